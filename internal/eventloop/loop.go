@@ -1,0 +1,62 @@
+// Package eventloop runs the logic of one process on one goroutine.
+//
+// Node and gateway logic reaches time, randomness and blocking work only through Loop, so a
+// simulation can substitute a seeded implementation and replay an execution exactly. Such logic
+// must not start goroutines, read the system clock or depend on the iteration order of a map.
+package eventloop
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// Loop executes callbacks one at a time. Only Post is safe to call from another goroutine. Now
+// and WallTime may also be called from the work function of Parallel.
+type Loop interface {
+	// Now returns the monotonic time since the loop was created. Deadlines use this scale.
+	Now() time.Duration
+	// WallTime returns the system clock, which can jump in either direction.
+	WallTime() time.Time
+	// Rand returns the loop's random number generator.
+	Rand() *rand.Rand
+	// Post enqueues callback. Callbacks run in the order of their Post calls.
+	Post(callback func())
+	// After runs callback once, no earlier than delay from now.
+	After(delay time.Duration, callback func())
+	// Defer runs callback after the current batch of posted callbacks and timers. Components use
+	// it to send everything that the batch produced as one message.
+	Defer(callback func())
+	// Go runs work outside the loop and then done on the loop. Calls are not ordered.
+	Go(work, done func())
+	// Parallel calls work for each index in [0, count), possibly concurrently, and returns when
+	// all calls have returned.
+	Parallel(count int, work func(index int))
+	// Tasks returns the coroutines of this loop.
+	Tasks() *TaskSet
+}
+
+// Repeat runs callback on loop every interval. Missed intervals are skipped, not caught up.
+func Repeat(loop Loop, interval time.Duration, callback func()) {
+	var run func()
+	run = func() {
+		callback()
+		loop.After(interval, run)
+	}
+	loop.After(interval, run)
+}
+
+// NewTrigger returns a function that defers callback to the end of the loop's current batch.
+// Calls made before callback starts are merged into one.
+func NewTrigger(loop Loop, callback func()) func() {
+	isScheduled := false
+	run := func() {
+		isScheduled = false
+		callback()
+	}
+	return func() {
+		if !isScheduled {
+			isScheduled = true
+			loop.Defer(run)
+		}
+	}
+}

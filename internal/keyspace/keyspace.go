@@ -1,0 +1,98 @@
+// Package keyspace defines the ordered key space that ranges partition. The first byte of a key
+// selects its table, and no range spans two tables.
+package keyspace
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+)
+
+// Table is the first byte of a key.
+type Table byte
+
+// Tables, in key order.
+const (
+	// TablePlacement and TableOracle each hold one range, which never splits.
+	TablePlacement Table = 1
+	TableOracle    Table = 2
+	// TableAccount keys are a 2-byte hash of the account ID, the ID and a zero byte. The entries
+	// of the account follow, suffixed with the complement of their commit timestamp.
+	TableAccount Table = 3
+	// TableEvidence keys are a tail index byte and the start timestamp.
+	TableEvidence Table = 4
+	// TableRequest keys are a request digest.
+	TableRequest Table = 5
+	// TableJournal holds append-only sequences, such as the sealed log. A key is a journal ID
+	// byte, which is the head row; items follow, suffixed with the complement of their index.
+	TableJournal Table = 6
+)
+
+// DigestSize is the length of a request digest.
+const DigestSize = 16
+
+// GetTable returns the table of a non-empty key.
+func GetTable(key []byte) Table { return Table(key[0]) }
+
+// StartKey returns the lowest key of the table.
+func (t Table) StartKey() []byte { return []byte{byte(t)} }
+
+// EndKey returns the exclusive upper bound of the table's keys.
+func (t Table) EndKey() []byte { return []byte{byte(t) + 1} }
+
+// IsSystem reports whether the table belongs to placement or to the oracle.
+func (t Table) IsSystem() bool { return t == TablePlacement || t == TableOracle }
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// AppendAccountKey appends the key of an account row. The hash spreads sequential account IDs
+// evenly over ranges. accountID must not contain a zero byte.
+func AppendAccountKey(buffer []byte, accountID string) []byte {
+	buffer = append(buffer, byte(TableAccount), 0, 0)
+	offset := len(buffer)
+	buffer = append(buffer, accountID...)
+	binary.BigEndian.PutUint16(buffer[offset-2:], uint16(crc32.Checksum(buffer[offset:], castagnoliTable)))
+	return append(buffer, 0)
+}
+
+// CutAccountKey splits a key of TableAccount into the key of the account row and the rest. It
+// returns false if key is shorter than a complete account key.
+func CutAccountKey(key []byte) (accountKey, suffix []byte, ok bool) {
+	if len(key) < 4 {
+		return nil, nil, false
+	}
+	index := bytes.IndexByte(key[3:], 0)
+	if index < 0 {
+		return nil, nil, false
+	}
+	return key[:index+4], key[index+4:], true
+}
+
+// GetAccountID returns the account ID in the key of an account row.
+func GetAccountID(accountKey []byte) string { return string(accountKey[3 : len(accountKey)-1]) }
+
+// AppendDescending appends position so that higher positions sort first. After an account key it
+// forms an entry key from a commit timestamp, and after a journal key an item key from an index.
+func AppendDescending(buffer []byte, position uint64) []byte {
+	return binary.BigEndian.AppendUint64(buffer, ^position)
+}
+
+// GetTailIndex returns the evidence tail, among tailCount, that holds startTimestamp.
+func GetTailIndex(startTimestamp uint64, tailCount int) byte {
+	return byte(startTimestamp % uint64(tailCount))
+}
+
+// AppendEvidenceKey appends the key of the evidence row with startTimestamp in tail tailIndex.
+func AppendEvidenceKey(buffer []byte, tailIndex byte, startTimestamp uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, byte(TableEvidence), tailIndex), startTimestamp)
+}
+
+// AppendRequestKey appends the key of the request row with digest.
+func AppendRequestKey(buffer []byte, digest [DigestSize]byte) []byte {
+	return append(append(buffer, byte(TableRequest)), digest[:]...)
+}
+
+// AppendJournalKey appends the key of the head row of journal journalID.
+func AppendJournalKey(buffer []byte, journalID byte) []byte {
+	return append(buffer, byte(TableJournal), journalID)
+}
