@@ -1,0 +1,190 @@
+package evidence
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"time"
+)
+
+// keyChangeDomain precedes a key change in the message that the root key signs.
+const keyChangeDomain = "kalden key change v1\n"
+
+// RevocationDelay bounds how long a gateway can be unaware of a revocation. A record is invalid if
+// its transfer ID exceeds the commit timestamp of its key's revocation by more than this.
+const RevocationDelay = uint64(time.Hour)
+
+// KeyID is the first 8 bytes of the SHA-256 hash of a public key.
+type KeyID uint64
+
+// ComputeKeyID returns the ID of publicKey.
+func ComputeKeyID(publicKey ed25519.PublicKey) KeyID {
+	digest := sha256.Sum256(publicKey)
+	return KeyID(binary.BigEndian.Uint64(digest[:]))
+}
+
+// ParseKeyID decodes a key ID written by String.
+func ParseKeyID(text string) (KeyID, error) {
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("key_id=%q is not an unsigned 64-bit decimal integer", text)
+	}
+	return KeyID(value), nil
+}
+
+// String returns the ID in decimal, as the API writes every 64-bit ID.
+func (id KeyID) String() string { return strconv.FormatUint(uint64(id), 10) }
+
+// Purpose states what a key may sign.
+type Purpose byte
+
+// Key purposes.
+const (
+	PurposeRecords     Purpose = 1
+	PurposeCheckpoints Purpose = 2
+)
+
+// String returns the name of the purpose in the API.
+func (p Purpose) String() string {
+	if p == PurposeCheckpoints {
+		return "checkpoints"
+	}
+	return "records"
+}
+
+// KeyAction is what a key change does.
+type KeyAction byte
+
+// Key actions.
+const (
+	ActionCertify KeyAction = 1
+	ActionRevoke  KeyAction = 2
+)
+
+// String returns the name of the action in the API.
+func (a KeyAction) String() string {
+	if a == ActionRevoke {
+		return "revoke"
+	}
+	return "certify"
+}
+
+// KeyChange is a statement of the root key: a certificate or a revocation. Values that this
+// package returns have a valid signature by RootKey, which the caller compares with the key it trusts.
+type KeyChange struct {
+	Action    KeyAction
+	Purpose   Purpose
+	RootKey   ed25519.PublicKey
+	PublicKey ed25519.PublicKey
+	// Name identifies the holder of the key, such as a gateway.
+	Name      string
+	Signature []byte
+}
+
+// GenerateKey returns a new key from the system's random number generator.
+func GenerateKey() ed25519.PrivateKey {
+	_, privateKey, _ := ed25519.GenerateKey(nil) // Cannot fail with the default generator.
+	return privateKey
+}
+
+// DeriveKey returns a key that depends only on seed. It is for tests and simulations.
+func DeriveKey(seed string) ed25519.PrivateKey {
+	digest := sha256.Sum256([]byte(seed))
+	return ed25519.NewKeyFromSeed(digest[:])
+}
+
+// GetPublicKey returns the public half of privateKey.
+func GetPublicKey(privateKey ed25519.PrivateKey) ed25519.PublicKey {
+	return bytes.Clone(privateKey[ed25519.SeedSize:])
+}
+
+// CertifyKey returns a signer for privateKey with a certificate by rootKey.
+func CertifyKey(rootKey, privateKey ed25519.PrivateKey, purpose Purpose, name string) *Signer {
+	change := KeyChange{Action: ActionCertify, Purpose: purpose, PublicKey: GetPublicKey(privateKey), Name: name}
+	return &Signer{privateKey: privateKey, certificate: change.signWith(rootKey), keyID: change.GetKeyID()}
+}
+
+// RevokeKey returns the revocation, by rootKey, of the key in certificate.
+func RevokeKey(rootKey ed25519.PrivateKey, certificate *KeyChange) *KeyChange {
+	change := *certificate
+	change.Action = ActionRevoke
+	return change.signWith(rootKey)
+}
+
+func (c *KeyChange) signWith(rootKey ed25519.PrivateKey) *KeyChange {
+	c.RootKey = GetPublicKey(rootKey)
+	c.Signature = ed25519.Sign(rootKey, c.appendStatement([]byte(keyChangeDomain)))
+	return c
+}
+
+// GetKeyID returns the ID of the key that is certified or revoked.
+func (c *KeyChange) GetKeyID() KeyID { return ComputeKeyID(c.PublicKey) }
+
+// CheckIssuer returns an error unless rootKey issued the change.
+func (c *KeyChange) CheckIssuer(rootKey ed25519.PublicKey) error {
+	if !c.RootKey.Equal(rootKey) {
+		return fmt.Errorf("key %s was issued by root key %s, expected root key %s",
+			c.GetKeyID(), ComputeKeyID(c.RootKey), ComputeKeyID(rootKey))
+	}
+	return nil
+}
+
+// CheckCertificate returns an error unless the change is a certificate by rootKey for purpose.
+func (c *KeyChange) CheckCertificate(rootKey ed25519.PublicKey, purpose Purpose) error {
+	if c.Action != ActionCertify || c.Purpose != purpose {
+		return fmt.Errorf("key %s has action=%s purpose=%s, expected a certificate with purpose=%s",
+			c.GetKeyID(), c.Action, c.Purpose, purpose)
+	}
+	return c.CheckIssuer(rootKey)
+}
+
+func (c *KeyChange) appendStatement(buffer []byte) []byte {
+	buffer = append(append(buffer, byte(c.Action), byte(c.Purpose)), c.RootKey...)
+	return appendString(append(buffer, c.PublicKey...), c.Name)
+}
+
+// AppendBody appends the canonical encoding of the change, including its signature.
+func (c *KeyChange) AppendBody(buffer []byte) []byte {
+	return append(c.appendStatement(buffer), c.Signature...)
+}
+
+// ComputeKeyChangeDigest returns the request digest of action on keyID. Each key therefore has at
+// most one certificate and one revocation in the log.
+func ComputeKeyChangeDigest(action KeyAction, keyID KeyID) [DigestSize]byte {
+	return computeDigest(TypeKeyChange, action.String(), keyID.String())
+}
+
+// AppendStored appends the stored form of the record that puts the change into the log.
+func (c *KeyChange) AppendStored(buffer []byte, transferID uint64, caller string) []byte {
+	keyID := c.GetKeyID()
+	header := Header{KeyID: keyID, TransferID: transferID, RequestDigest: ComputeKeyChangeDigest(c.Action, keyID), Caller: caller}
+	return c.AppendBody(header.appendTo(append(buffer, byte(SchemeRoot)), TypeKeyChange))
+}
+
+// ParseKeyChange decodes the output of AppendBody and checks its signature.
+func ParseKeyChange(data []byte) (*KeyChange, error) {
+	input := decoder{rest: string(data)}
+	change := readKeyChange(&input)
+	if err := input.finish(); err != nil {
+		return nil, fmt.Errorf("malformed key change: %w", err)
+	}
+	return change, nil
+}
+
+func readKeyChange(input *decoder) *KeyChange {
+	change := &KeyChange{
+		Action:    KeyAction(input.readBoundedUvarint("action", uint64(ActionCertify), uint64(ActionRevoke))),
+		Purpose:   Purpose(input.readBoundedUvarint("purpose", uint64(PurposeRecords), uint64(PurposeCheckpoints))),
+		RootKey:   []byte(input.readFixed("root_key", ed25519.PublicKeySize)),
+		PublicKey: []byte(input.readFixed("public_key", ed25519.PublicKeySize)),
+		Name:      input.readString("name"),
+		Signature: []byte(input.readFixed("root_signature", ed25519.SignatureSize)),
+	}
+	if input.err == nil && !ed25519.Verify(change.RootKey, change.appendStatement([]byte(keyChangeDomain)), change.Signature) {
+		input.fail("root_signature for key %s is invalid", change.GetKeyID())
+	}
+	return change
+}
