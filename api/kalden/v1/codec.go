@@ -1,0 +1,44 @@
+// Package kaldenv1 holds the messages, gRPC services and HTTP mappings of the public API.
+package kaldenv1
+
+import (
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+)
+
+// Codec is a gRPC codec with the standard protobuf wire format that encodes this package's
+// messages with generated code instead of reflection. Install it with grpc.ForceServerCodecV2 or
+// grpc.ForceCodecV2. Unlike the standard codec it does not check that strings are valid UTF-8.
+type Codec struct{}
+
+type generatedMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	UnmarshalVT(data []byte) error
+}
+
+// Name implements encoding.CodecV2.
+func (Codec) Name() string { return proto.Name }
+
+// Marshal implements encoding.CodecV2. Messages of other packages use the standard codec.
+func (Codec) Marshal(value any) (mem.BufferSlice, error) {
+	message, ok := value.(generatedMessage)
+	if !ok {
+		return encoding.GetCodecV2(proto.Name).Marshal(value)
+	}
+	buffer := make([]byte, message.SizeVT())
+	_, err := message.MarshalToSizedBufferVT(buffer)
+	return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
+}
+
+// Unmarshal implements encoding.CodecV2. Messages of other packages use the standard codec.
+func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
+	message, ok := value.(generatedMessage)
+	if !ok {
+		return encoding.GetCodecV2(proto.Name).Unmarshal(data, value)
+	}
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buffer.Free()
+	return message.UnmarshalVT(buffer.ReadOnlyData())
+}
