@@ -1,0 +1,133 @@
+package config
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Role permits a group of API calls. No role implies another.
+type Role string
+
+// Roles.
+const (
+	// RolePost opens accounts, and posts, looks up and cancels transfers.
+	RolePost Role = "post"
+	// RoleRead reads accounts, balances, statements and the evidence of single transfers.
+	RoleRead Role = "read"
+	// RoleAudit reads the whole evidence log and runs audits.
+	RoleAudit Role = "audit"
+	// RoleAdmin changes ranges and nodes.
+	RoleAdmin Role = "admin"
+)
+
+// AllRoles lists every role.
+var AllRoles = []Role{RolePost, RoleRead, RoleAudit, RoleAdmin}
+
+// Credential maps one token or client certificate to an identity. Several credentials can have
+// the same identity, which scopes request keys.
+type Credential struct {
+	Name     string `json:"name"`
+	Identity string `json:"identity"`
+	Roles    []Role `json:"roles"`
+	// Exactly one of the two digests is set, in lower-case hexadecimal.
+	TokenSHA256       string `json:"token_sha256,omitempty"`
+	CertificateSHA256 string `json:"certificate_sha256,omitempty"`
+}
+
+// HasRole reports whether the credential has role.
+func (c *Credential) HasRole(role Role) bool { return slices.Contains(c.Roles, role) }
+
+// Validate returns an error for each field with an unusable value.
+func (c *Credential) Validate() error {
+	problems := []error{ValidateName("name", c.Name), ValidateName("identity", c.Identity), validateMinimum("len(roles)", len(c.Roles), 1)}
+	for _, role := range c.Roles {
+		if !slices.Contains(AllRoles, role) {
+			problems = append(problems, fmt.Errorf("roles: %q is not one of %v", role, AllRoles))
+		}
+	}
+	digest, err := hex.DecodeString(c.TokenSHA256 + c.CertificateSHA256)
+	if err != nil || len(digest) != sha256.Size || (c.TokenSHA256 != "" && c.CertificateSHA256 != "") {
+		problems = append(problems, fmt.Errorf("exactly one of token_sha256=%q and certificate_sha256=%q must be 64 hexadecimal digits",
+			c.TokenSHA256, c.CertificateSHA256))
+	}
+	return errors.Join(problems...)
+}
+
+// GetDigest returns the value of token_sha256 for a token, or of certificate_sha256 for a DER certificate.
+func GetDigest(content []byte) string {
+	digest := sha256.Sum256(content)
+	return hex.EncodeToString(digest[:])
+}
+
+// CredentialsFile lists the credentials that gateways accept. It holds no secret.
+type CredentialsFile struct {
+	Version     int          `json:"version"`
+	Credentials []Credential `json:"credentials"`
+}
+
+// LoadCredentialsFile reads and validates a credentials file.
+func LoadCredentialsFile(path string) (*CredentialsFile, error) {
+	file := &CredentialsFile{}
+	if err := ReadJSON(path, file); err != nil {
+		return nil, err
+	}
+	for index := range file.Credentials {
+		if err := file.Credentials[index].Validate(); err != nil {
+			return nil, fmt.Errorf("validate %s: credentials[%d]: %w", path, index, err)
+		}
+	}
+	return file, nil
+}
+
+type credentialKey struct {
+	isCertificate bool
+	digest        [sha256.Size]byte
+}
+
+type credentialIndex map[credentialKey]*Credential
+
+// Credentials authenticates clients against a credentials file, which it reads again within a
+// second of a change. It is safe for concurrent use.
+type Credentials struct{ index *reloader[credentialIndex] }
+
+// OpenCredentials reads the credentials file at path.
+func OpenCredentials(path string) (*Credentials, error) {
+	index, err := newReloader(func() (*credentialIndex, error) { return loadCredentialIndex(path) }, path)
+	if err != nil {
+		return nil, fmt.Errorf("load credentials_file: %w", err)
+	}
+	return &Credentials{index: index}, nil
+}
+
+func loadCredentialIndex(path string) (*credentialIndex, error) {
+	file, err := LoadCredentialsFile(path)
+	if err != nil {
+		return nil, err
+	}
+	index := credentialIndex{}
+	for _, credential := range file.Credentials {
+		key := credentialKey{isCertificate: credential.CertificateSHA256 != ""}
+		if _, err := hex.Decode(key.digest[:], []byte(credential.TokenSHA256+credential.CertificateSHA256)); err != nil {
+			return nil, fmt.Errorf("decode the digest of name=%q: %w", credential.Name, err)
+		}
+		if other := index[key]; other != nil {
+			return nil, fmt.Errorf("validate %s: name=%q and name=%q have the same digest", path, other.Name, credential.Name)
+		}
+		index[key] = &credential
+	}
+	return &index, nil
+}
+
+// FindToken returns the credential of a bearer token, or nil.
+func (c *Credentials) FindToken(token string) *Credential {
+	return (*c.index.getValue())[credentialKey{digest: sha256.Sum256([]byte(token))}]
+}
+
+// FindCertificate returns the credential of a client certificate that TLS has verified, or nil.
+func (c *Credentials) FindCertificate(certificate *x509.Certificate) *Credential {
+	return (*c.index.getValue())[credentialKey{isCertificate: true, digest: sha256.Sum256(certificate.Raw)}]
+}

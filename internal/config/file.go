@@ -1,0 +1,76 @@
+// Package config defines the files that configure nodes, gateways and clients: versioned JSON in
+// which unknown fields are errors and relative paths start at the file's directory.
+package config
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// FormatVersion is the version of every file that this package reads and writes.
+const FormatVersion = 1
+
+// File permissions. Keys and tokens are readable by their owner only.
+const (
+	SecretMode    os.FileMode = 0o600
+	PublicMode    os.FileMode = 0o644
+	DirectoryMode os.FileMode = 0o700
+)
+
+// ReadJSON decodes the file at path into value. It refuses unknown fields, and a "version" field
+// other than FormatVersion.
+func ReadJSON(path string, value any) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	content = bytes.TrimPrefix(content, []byte("\ufeff"))
+	header := struct {
+		Version int `json:"version"`
+	}{Version: FormatVersion}
+	if err := json.Unmarshal(content, &header); err != nil {
+		return fmt.Errorf("parse %s: %w", path, err)
+	}
+	if header.Version != FormatVersion {
+		return fmt.Errorf("parse %s: version=%d is not supported; this binary reads version %d", path, header.Version, FormatVersion)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return fmt.Errorf("parse %s: %w", path, err)
+	}
+	return nil
+}
+
+// WriteJSON atomically replaces the file at path with the indented encoding of value.
+func WriteJSON(path string, value any, mode os.FileMode) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return WriteFile(path, append(content, '\n'), mode)
+}
+
+// WriteFile atomically and durably replaces the file at path.
+func WriteFile(path string, content []byte, mode os.FileMode) error {
+	return renameio.WriteFile(path, content, mode, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(mode))
+}
+
+// resolvePaths makes each non-empty path absolute, starting at the directory of filePath.
+func resolvePaths(filePath string, paths ...*string) error {
+	directory, err := filepath.Abs(filepath.Dir(filePath))
+	if err != nil {
+		return fmt.Errorf("resolve the directory of %s: %w", filePath, err)
+	}
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(directory, *path)
+		}
+	}
+	return nil
+}

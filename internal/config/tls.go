@@ -1,0 +1,76 @@
+package config
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+)
+
+// TLSFiles names the PEM files of one end of a TLS connection.
+type TLSFiles struct {
+	// CAFile holds the certificates that are trusted to sign the other end's.
+	CAFile          string `json:"ca_file"`
+	CertificateFile string `json:"certificate_file"`
+	KeyFile         string `json:"key_file"`
+}
+
+func (f TLSFiles) validate(field string) error {
+	return errors.Join(
+		validatePresent(field+".ca_file", f.CAFile),
+		validatePresent(field+".certificate_file", f.CertificateFile),
+		validatePresent(field+".key_file", f.KeyFile),
+	)
+}
+
+// LoadClusterTLS returns the mutual TLS settings of the node protocol, for both accepting and
+// dialing. The certificate and key are read again when their files change.
+func (p *Process) LoadClusterTLS() (*tls.Config, error) {
+	return p.ClusterTLS.load(tls.RequireAndVerifyClientCert, tls.VersionTLS13)
+}
+
+// LoadAPITLS returns the server settings of the API. A client certificate is optional, and is
+// verified if present. The certificate and key are read again when their files change.
+func (g *Gateway) LoadAPITLS() (*tls.Config, error) {
+	return g.APITLS.load(tls.VerifyClientCertIfGiven, tls.VersionTLS12)
+}
+
+func (f TLSFiles) load(clientAuth tls.ClientAuthType, minVersion uint16) (*tls.Config, error) {
+	authorities, err := LoadCertificatePool(f.CAFile)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := newReloader(func() (*tls.Certificate, error) {
+		pair, err := tls.LoadX509KeyPair(f.CertificateFile, f.KeyFile)
+		return &pair, err
+	}, f.CertificateFile, f.KeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("load certificate_file=%q key_file=%q: %w", f.CertificateFile, f.KeyFile, err)
+	}
+	return &tls.Config{
+		MinVersion: minVersion,
+		RootCAs:    authorities,
+		ClientCAs:  authorities,
+		ClientAuth: clientAuth,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return certificate.getValue(), nil
+		},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return certificate.getValue(), nil
+		},
+	}, nil
+}
+
+// LoadCertificatePool reads the PEM certificates in caFile.
+func LoadCertificatePool(caFile string) (*x509.CertPool, error) {
+	content, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, fmt.Errorf("load ca_file: %w", err)
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("ca_file=%q holds no PEM certificate", caFile)
+	}
+	return pool, nil
+}
