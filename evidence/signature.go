@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"crypto/ed25519"
-	"encoding/binary"
 	"errors"
 	"fmt"
 )
@@ -105,17 +104,4 @@ func (s *Signer) SignRecords(records [][]byte) [][]byte {
 		results[index] = buffer[offset:len(buffer):len(buffer)]
 	}
 	return results
-}
-
-// AppendLeaf appends the log entry of a committed record.
-func AppendLeaf(buffer []byte, commitTimestamp uint64, stored []byte) []byte {
-	return append(binary.BigEndian.AppendUint64(buffer, commitTimestamp), stored...)
-}
-
-// CutLeaf splits a log entry into the arguments of AppendLeaf.
-func CutLeaf(leaf []byte) (commitTimestamp uint64, stored []byte, err error) {
-	if len(leaf) < 8 {
-		return 0, nil, fmt.Errorf("leaf of %d bytes is truncated", len(leaf))
-	}
-	return binary.BigEndian.Uint64(leaf), leaf[8:], nil
 }

@@ -1,0 +1,86 @@
+package evidence
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"slices"
+)
+
+// Leaf is a decoded log entry: a committed record.
+type Leaf struct {
+	Record
+	Signed          Signed
+	CommitTimestamp uint64
+}
+
+// AppendLeaf appends the log entry of a committed record.
+func AppendLeaf(buffer []byte, commitTimestamp uint64, stored []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(buffer, commitTimestamp), stored...)
+}
+
+// CutLeaf splits a log entry into the arguments of AppendLeaf.
+func CutLeaf(leaf []byte) (commitTimestamp uint64, stored []byte, err error) {
+	if len(leaf) < 8 {
+		return 0, nil, fmt.Errorf("leaf of %d bytes is truncated", len(leaf))
+	}
+	return binary.BigEndian.Uint64(leaf), leaf[8:], nil
+}
+
+// ParseLeaf decodes a log entry. It checks neither the record's signature nor its inclusion.
+func ParseLeaf(data []byte) (leaf Leaf, err error) {
+	var stored []byte
+	if leaf.CommitTimestamp, stored, err = CutLeaf(data); err != nil {
+		return Leaf{}, err
+	}
+	leaf.Signed, leaf.Record, err = ParseStored(stored)
+	return leaf, err
+}
+
+// CheckSignature returns an error unless the key in certificate signed the record. The caller has
+// checked the certificate's issuer.
+func (l *Leaf) CheckSignature(certificate *KeyChange) error {
+	if !l.Signed.VerifySignature(certificate.PublicKey) {
+		return fmt.Errorf("the signature by key %s is invalid", l.KeyID)
+	}
+	return nil
+}
+
+// Entry is the net effect of one transfer on one account.
+type Entry struct {
+	AccountID string
+	Currency  string
+	Amount    int64
+}
+
+// ComputeEntries returns one entry for each account that the transfer names, even if its net
+// amount is zero. It reuses the capacity of buffer.
+func (t *Transfer) ComputeEntries(buffer []Entry) ([]Entry, error) {
+	entries := buffer[:0]
+	// The net amount of entries[index] is 128 bits wide; highWords[index] is its upper half.
+	highWords := make([]int64, 0, 8)
+	for _, posting := range t.Postings {
+		for _, side := range [2]Entry{
+			{posting.DebitAccountID, posting.Currency, -posting.Amount},
+			{posting.CreditAccountID, posting.Currency, posting.Amount},
+		} {
+			index := slices.IndexFunc(entries, func(entry Entry) bool { return entry.AccountID == side.AccountID })
+			if index < 0 {
+				entries, highWords = append(entries, side), append(highWords, side.Amount>>63)
+				continue
+			}
+			if entries[index].Currency != side.Currency {
+				return nil, fmt.Errorf("account %q is posted to in both %q and %q", side.AccountID, entries[index].Currency, side.Currency)
+			}
+			sum, carry := bits.Add64(uint64(entries[index].Amount), uint64(side.Amount), 0)
+			entries[index].Amount = int64(sum)
+			highWords[index] += side.Amount>>63 + int64(carry)
+		}
+	}
+	for index, entry := range entries {
+		if highWords[index] != entry.Amount>>63 {
+			return nil, fmt.Errorf("the net amount for account %q overflows 64 bits", entry.AccountID)
+		}
+	}
+	return entries, nil
+}

@@ -1,0 +1,219 @@
+package tiles
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/kalden/kalden/evidence"
+)
+
+const exportWorkerCount = 4
+
+// ExportOptions configures Export.
+type ExportOptions struct {
+	// RootKey is the bank's public key.
+	RootKey ed25519.PublicKey
+	// SignedCheckpoint is the checkpoint up to which the log is exported.
+	SignedCheckpoint []byte
+	// FetchLeaves returns count leaves from startIndex on. It is called concurrently.
+	FetchLeaves func(ctx context.Context, startIndex uint64, count int) ([][]byte, error)
+	// ReportProgress, if not nil, receives the number of leaves in the directory so far.
+	ReportProgress func(leafCount uint64)
+}
+
+// ExportResult describes a finished export.
+type ExportResult struct {
+	Checkpoint evidence.Checkpoint
+	// PreviousTreeSize is the size of the checkpoint that the directory had before.
+	PreviousTreeSize uint64
+}
+
+// Export extends the directory to options.SignedCheckpoint, creating it if needed. It fetches only
+// bundles that the directory lacks. The checkpoint file is replaced last, and only if the new tree
+// extends the old one, so an interrupted or refused export leaves the previous one valid.
+func (d Directory) Export(ctx context.Context, options ExportOptions) (ExportResult, error) {
+	checkpoint, err := evidence.OpenCheckpoint(options.SignedCheckpoint, options.RootKey)
+	if err != nil {
+		return ExportResult{}, err
+	}
+	lock, err := d.acquireLock()
+	if err != nil {
+		return ExportResult{}, err
+	}
+	defer lock.Close()
+	run := export{ExportOptions: options, directory: d, checkpoint: checkpoint}
+	run.builder.Emit = func(tile Tile, hashes []tlog.Hash) error { return d.writeFile(tile.GetPath(), EncodeHashes(hashes)) }
+	if err = run.loadPrevious(); err == nil {
+		err = run.extend(ctx)
+	}
+	if err != nil {
+		return ExportResult{}, fmt.Errorf("export to %q: %w", d, err)
+	}
+	return ExportResult{Checkpoint: checkpoint, PreviousTreeSize: run.previous.TreeSize}, nil
+}
+
+// acquireLock creates the directory and excludes other exports until the result is closed.
+func (d Directory) acquireLock() (*os.File, error) {
+	if err := os.MkdirAll(string(d), 0o750); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(string(d))
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %q, which another export may be writing: %w", d, err), file.Close())
+	}
+	return file, nil
+}
+
+func (d Directory) writeFile(path string, content []byte) error {
+	parent := filepath.Dir(d.join(path))
+	if err := os.MkdirAll(parent, 0o750); err != nil {
+		return err
+	}
+	return renameio.WriteFile(d.join(path), content, 0o640, renameio.WithTempDir(parent))
+}
+
+type export struct {
+	ExportOptions
+	directory  Directory
+	checkpoint evidence.Checkpoint
+	previous   evidence.Checkpoint
+	builder    Builder
+	// previousHashes are the leaf hashes of the previous checkpoint's partial bundle.
+	previousHashes []tlog.Hash
+}
+
+// loadPrevious restores the builder from the partial tiles of the directory's checkpoint.
+func (e *export) loadPrevious() error {
+	signed, err := e.directory.ReadFile(CheckpointPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		e.previous, err = evidence.OpenCheckpoint(signed, e.RootKey)
+	}
+	if err != nil {
+		return fmt.Errorf("existing export: %w", err)
+	}
+	if e.previous.TreeSize > e.checkpoint.TreeSize {
+		return fmt.Errorf("the directory holds %d records, but the new checkpoint only %d", e.previous.TreeSize, e.checkpoint.TreeSize)
+	}
+	for _, tile := range slices.Backward(listPartialTiles(e.previous.TreeSize)) {
+		hashes, err := e.directory.ReadHashes(tile)
+		if err != nil {
+			return fmt.Errorf("existing export: %w", err)
+		}
+		if tile.Level == 0 {
+			e.previousHashes = hashes
+			continue
+		}
+		e.builder.partialTiles[tile.Level] = hashes
+		for _, hash := range hashes {
+			e.builder.Tree.AppendSubtree(tile.Level*evidence.BundleHeight, hash, nil)
+		}
+	}
+	if e.builder.Tree.ComputeRoot(e.previousHashes) != e.previous.RootHash {
+		return errors.New("the tiles of the existing export do not match its checkpoint")
+	}
+	return nil
+}
+
+func (e *export) extend(ctx context.Context) error {
+	firstBundle, endBundle := e.previous.TreeSize/evidence.BundleSize, CountBundles(e.checkpoint.TreeSize)
+	var partialHashes []tlog.Hash
+	err := RunPipeline(ctx, firstBundle, endBundle, exportWorkerCount,
+		func(bundleIndex uint64) func() ([]tlog.Hash, error) {
+			return func() ([]tlog.Hash, error) { return e.copyBundle(ctx, GetBundle(bundleIndex, e.checkpoint.TreeSize)) }
+		},
+		func(hashes []tlog.Hash) error {
+			if e.ReportProgress != nil {
+				e.ReportProgress(e.builder.Tree.Size + uint64(len(hashes)))
+			}
+			if len(hashes) < evidence.BundleSize {
+				partialHashes = hashes
+				return nil
+			}
+			return e.builder.AppendBundle(evidence.ComputeRoot(hashes))
+		})
+	if err != nil {
+		return err
+	}
+	if e.builder.Tree.ComputeRoot(partialHashes) != e.checkpoint.RootHash {
+		// The next export must not resume from these bundles.
+		err = fmt.Errorf("the checkpoint of %d records does not match the %d records exported earlier followed by the new ones",
+			e.checkpoint.TreeSize, e.previous.TreeSize)
+		for bundleIndex := firstBundle; bundleIndex < e.checkpoint.TreeSize/evidence.BundleSize; bundleIndex++ {
+			err = errors.Join(err, os.Remove(e.directory.join(GetBundle(bundleIndex, e.checkpoint.TreeSize).GetPath())))
+		}
+		return err
+	}
+	if err := e.builder.EmitPartialTiles(); err != nil {
+		return err
+	}
+	if err := e.directory.writeFile(CheckpointPath, e.SignedCheckpoint); err != nil {
+		return err
+	}
+	return e.removeSupersededTiles()
+}
+
+// copyBundle writes an entry bundle and its leaf hashes, which it returns.
+func (e *export) copyBundle(ctx context.Context, bundle Tile) ([]tlog.Hash, error) {
+	// An interrupted export may have written a full bundle already. The root hash verifies it.
+	leaves, err := e.directory.ReadLeaves(bundle)
+	needsFetch := err != nil || bundle.Width < evidence.BundleSize
+	startIndex := bundle.Index * evidence.BundleSize
+	if needsFetch {
+		if leaves, err = e.FetchLeaves(ctx, startIndex, bundle.Width); err != nil {
+			return nil, fmt.Errorf("fetch %d records from index %d: %w", bundle.Width, startIndex, err)
+		}
+	}
+	hashes := evidence.HashLeaves(leaves)
+	if len(hashes) != bundle.Width {
+		return nil, fmt.Errorf("received %d records from index %d, expected %d", len(hashes), startIndex, bundle.Width)
+	}
+	if bundle.Index == e.previous.TreeSize/evidence.BundleSize && !slices.Equal(hashes[:len(e.previousHashes)], e.previousHashes) {
+		return nil, fmt.Errorf("the records from index %d differ from those exported earlier", startIndex)
+	}
+	if needsFetch {
+		if err := e.directory.writeFile(bundle.GetPath(), EncodeBundle(leaves)); err != nil {
+			return nil, err
+		}
+	}
+	return hashes, e.directory.writeFile(bundle.GetLeafTile().GetPath(), EncodeHashes(hashes))
+}
+
+// removeSupersededTiles removes the partial tiles that only the previous checkpoint needed.
+func (e *export) removeSupersededTiles() error {
+	current := listPartialTiles(e.checkpoint.TreeSize)
+	for _, tile := range listPartialTiles(e.previous.TreeSize) {
+		if slices.Contains(current, tile) {
+			continue
+		}
+		paths := []string{tile.GetPath()}
+		if tile.Level == 0 {
+			paths = append(paths, GetBundle(tile.Index, e.previous.TreeSize).GetPath())
+		}
+		isStillPartial := slices.ContainsFunc(current, func(other Tile) bool { return other.Level == tile.Level && other.Index == tile.Index })
+		for _, path := range paths {
+			if !isStillPartial {
+				path = filepath.Dir(path)
+			}
+			if err := os.RemoveAll(e.directory.join(path)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

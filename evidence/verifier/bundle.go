@@ -1,0 +1,133 @@
+package verifier
+
+import (
+	"fmt"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/tiles"
+)
+
+// bundleResult is what the checks of one bundle contribute to the checks of the whole log.
+type bundleResult struct {
+	hashes              []tlog.Hash
+	rootHash            tlog.Hash
+	first               evidence.Leaf
+	lastCommitTimestamp uint64
+	events              []byte
+	counts              Counts
+	// opening and statementEntries are those of Options.StatementAccountID, without running balances.
+	opening          *evidence.Opening
+	statementEntries []StatementEntry
+	entryBuffer      []evidence.Entry
+}
+
+// checkBundle makes every check that needs no other bundle. It runs concurrently.
+func (v *verification) checkBundle(bundle tiles.Tile, leaves [][]byte, keys keySet) (*bundleResult, error) {
+	startIndex := bundle.Index * evidence.BundleSize
+	storedHashes, err := v.directory.ReadHashes(bundle.GetLeafTile())
+	if err != nil {
+		return nil, fmt.Errorf("records %d to %d: %w", startIndex, startIndex+uint64(bundle.Width)-1, err)
+	}
+	result := &bundleResult{hashes: evidence.HashLeaves(leaves), events: make([]byte, 0, 128*len(leaves))}
+	result.rootHash = evidence.ComputeRoot(result.hashes)
+	for offset, data := range leaves {
+		index := startIndex + uint64(offset)
+		leaf, err := evidence.ParseLeaf(data)
+		if err == nil {
+			err = v.checkRecord(index, &leaf, keys, result)
+		}
+		if err == nil && result.hashes[offset] != storedHashes[offset] {
+			err = fmt.Errorf("its hash is not the one in file %s: it was changed, moved or inserted", bundle.GetLeafTile().GetPath())
+		}
+		if err != nil {
+			return nil, &RecordError{Index: index, TransferID: leaf.TransferID, Reason: err.Error()}
+		}
+		if offset == 0 {
+			result.first = leaf
+		} else if leaf.CommitTimestamp <= result.lastCommitTimestamp {
+			return nil, newOrderError(index, &leaf, result.lastCommitTimestamp)
+		}
+		result.lastCommitTimestamp = leaf.CommitTimestamp
+	}
+	return result, nil
+}
+
+func newOrderError(index uint64, leaf *evidence.Leaf, previousTimestamp uint64) error {
+	return &RecordError{Index: index, TransferID: leaf.TransferID, Reason: fmt.Sprintf(
+		"it is out of order: commit timestamp %d does not follow %d", leaf.CommitTimestamp, previousTimestamp)}
+}
+
+func (v *verification) checkRecord(index uint64, leaf *evidence.Leaf, keys keySet, result *bundleResult) error {
+	if err := v.checkAuthor(index, leaf, keys, &result.counts); err != nil {
+		return err
+	}
+	if err := v.checkTimestamps(index, leaf); err != nil {
+		return err
+	}
+	result.events = appendUniquenessEvents(result.events, index, &leaf.Header)
+	switch leaf.Type {
+	case evidence.TypeKeyChange:
+		result.counts.KeyChangeCount++
+	case evidence.TypeOpening:
+		result.counts.AccountCount++
+		result.events = appendOpeningEvent(result.events, index, leaf.TransferID, &leaf.Opening)
+		if leaf.Opening.AccountID == v.StatementAccountID && v.StatementAccountID != "" {
+			opening := leaf.Opening
+			result.opening = &opening
+		}
+	case evidence.TypeTransfer:
+		result.counts.TransferCount++
+		return v.addEntries(index, leaf, result)
+	}
+	return nil
+}
+
+func (v *verification) checkAuthor(index uint64, leaf *evidence.Leaf, keys keySet, counts *Counts) error {
+	if change := leaf.KeyChange; change != nil {
+		if leaf.KeyID != change.GetKeyID() || leaf.RequestDigest != evidence.ComputeKeyChangeDigest(change.Action, leaf.KeyID) {
+			return fmt.Errorf("its header does not match the change of key %s", change.GetKeyID())
+		}
+		return change.CheckIssuer(v.RootKey)
+	}
+	key := keys[leaf.KeyID]
+	if key.certificate == nil || key.certificateIndex > index || key.certificate.Purpose != evidence.PurposeRecords {
+		return fmt.Errorf("no earlier record certifies key %s for signing records", leaf.KeyID)
+	}
+	if key.revocation != nil && key.revocationIndex < index {
+		if leaf.TransferID > key.revocationTimestamp && leaf.TransferID-key.revocationTimestamp > evidence.RevocationDelay {
+			return fmt.Errorf("it was signed by key %s, which record %d revoked", leaf.KeyID, key.revocationIndex)
+		}
+		counts.AfterRevocationCount++
+	}
+	return leaf.CheckSignature(key.certificate)
+}
+
+func (v *verification) checkTimestamps(index uint64, leaf *evidence.Leaf) error {
+	switch {
+	case leaf.CommitTimestamp <= leaf.TransferID:
+		return fmt.Errorf("commit timestamp %d does not follow the transfer ID", leaf.CommitTimestamp)
+	case leaf.CommitTimestamp > v.checkpoint.Timestamp:
+		return fmt.Errorf("commit timestamp %d follows the checkpoint's timestamp %d", leaf.CommitTimestamp, v.checkpoint.Timestamp)
+	case v.earlier != nil && index >= v.earlier.TreeSize && leaf.CommitTimestamp <= v.earlier.Timestamp:
+		return fmt.Errorf("it is backdated: the earlier checkpoint omits it, but covers commit timestamp %d", leaf.CommitTimestamp)
+	}
+	return nil
+}
+
+func (v *verification) addEntries(index uint64, leaf *evidence.Leaf, result *bundleResult) (err error) {
+	if result.entryBuffer, err = leaf.Transfer.ComputeEntries(result.entryBuffer); err != nil {
+		return err
+	}
+	for _, entry := range result.entryBuffer {
+		result.events = appendEntryEvent(result.events, index, leaf.TransferID, entry)
+		if entry.AccountID == v.StatementAccountID {
+			result.statementEntries = append(result.statementEntries, StatementEntry{
+				RecordIndex: index, TransferID: leaf.TransferID, CommitTimestamp: leaf.CommitTimestamp,
+				Amount: entry.Amount, ValueDate: leaf.Transfer.ValueDate, Reference: leaf.Transfer.Reference,
+			})
+		}
+	}
+	return nil
+}

@@ -1,0 +1,72 @@
+package verifier
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kalden/kalden/evidence"
+)
+
+// keyHistory holds the first certificate and the first revocation of one key. Either may be nil.
+type keyHistory struct {
+	certificate         *evidence.KeyChange
+	certificateIndex    uint64
+	revocation          *evidence.KeyChange
+	revocationIndex     uint64
+	revocationTimestamp uint64
+}
+
+// keySet is immutable, so that workers can share it.
+type keySet map[evidence.KeyID]keyHistory
+
+// extend returns the set with the key changes among leaves added. It skips a malformed change and
+// checks no issuer, because checkBundle fails on such a record before any record that depends on it.
+func (s keySet) extend(startIndex uint64, leaves [][]byte) keySet {
+	isCopied := false
+	for offset, data := range leaves {
+		if _, stored, err := evidence.CutLeaf(data); err != nil || !evidence.IsKeyChange(stored) {
+			continue
+		}
+		leaf, err := evidence.ParseLeaf(data)
+		if err != nil {
+			continue
+		}
+		if !isCopied {
+			copied := make(keySet, len(s)+1)
+			maps.Copy(copied, s)
+			s, isCopied = copied, true
+		}
+		key, index := s[leaf.KeyID], startIndex+uint64(offset)
+		if leaf.KeyChange.Action == evidence.ActionCertify && key.certificate == nil {
+			key.certificate, key.certificateIndex = leaf.KeyChange, index
+		}
+		if leaf.KeyChange.Action == evidence.ActionRevoke && key.revocation == nil {
+			key.revocation, key.revocationIndex, key.revocationTimestamp = leaf.KeyChange, index, leaf.CommitTimestamp
+		}
+		s[leaf.KeyID] = key
+	}
+	return s
+}
+
+// checkCheckpointKey returns an error if the checkpoint's tree holds the revocation of its own key.
+func (s keySet) checkCheckpointKey(checkpoint *evidence.Checkpoint) error {
+	keyID := checkpoint.Certificate.GetKeyID()
+	if key := s[keyID]; key.revocation != nil && key.revocationIndex < checkpoint.TreeSize {
+		return fmt.Errorf("the checkpoint of %d records was signed by key %s, which record %d revoked", checkpoint.TreeSize, keyID, key.revocationIndex)
+	}
+	return nil
+}
+
+func (s keySet) summarize() []KeySummary {
+	summaries := make([]KeySummary, 0, len(s))
+	for _, keyID := range slices.Sorted(maps.Keys(s)) {
+		key := s[keyID]
+		change := cmp.Or(key.certificate, key.revocation)
+		summaries = append(summaries, KeySummary{
+			KeyID: keyID, Name: change.Name, Purpose: change.Purpose.String(), RevocationTimestamp: key.revocationTimestamp,
+		})
+	}
+	return summaries
+}

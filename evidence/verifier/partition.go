@@ -1,0 +1,104 @@
+package verifier
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"os"
+)
+
+const partitionCount = 64
+
+// eventHeaderSize covers the two uint32 lengths, of the key and of the value, that begin an event.
+const eventHeaderSize = 8
+
+// beginEvent appends the header and key of an event. The caller appends the value, then calls endEvent.
+func beginEvent[T string | []byte](buffer []byte, namespace byte, key T) []byte {
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(1+len(key)))
+	return append(append(buffer, 0, 0, 0, 0, namespace), key...)
+}
+
+// endEvent writes the value length of the event that starts at offset.
+func endEvent(buffer []byte, offset int) []byte {
+	keyLength := int(binary.LittleEndian.Uint32(buffer[offset:]))
+	binary.LittleEndian.PutUint32(buffer[offset+4:], uint32(len(buffer)-offset-eventHeaderSize-keyLength))
+	return buffer
+}
+
+// getEventBounds returns the end offsets of the key and of the value of the event at the start of data.
+func getEventBounds(data []byte) (keyEnd, valueEnd int) {
+	keyEnd = eventHeaderSize + int(binary.LittleEndian.Uint32(data))
+	return keyEnd, keyEnd + int(binary.LittleEndian.Uint32(data[4:]))
+}
+
+// partitions distributes events over temporary files by a hash of their key. The events of one key
+// stay in order, in one file.
+type partitions struct {
+	seed    maphash.Seed
+	files   []*os.File
+	writers []*bufio.Writer
+}
+
+func createPartitions(pathPrefix string) (*partitions, error) {
+	created := &partitions{seed: maphash.MakeSeed()}
+	for index := range partitionCount {
+		file, err := os.Create(fmt.Sprintf("%s.%d", pathPrefix, index))
+		if err != nil {
+			created.closeFiles()
+			return nil, fmt.Errorf("create temporary file: %w", err)
+		}
+		created.files, created.writers = append(created.files, file), append(created.writers, bufio.NewWriterSize(file, 32<<10))
+	}
+	return created, nil
+}
+
+// writeEvents distributes a concatenation of events.
+func (p *partitions) writeEvents(events []byte) error {
+	for len(events) > 0 {
+		keyEnd, valueEnd := getEventBounds(events)
+		writer := p.writers[maphash.Bytes(p.seed, events[eventHeaderSize:keyEnd])%partitionCount]
+		if _, err := writer.Write(events[:valueEnd]); err != nil {
+			return fmt.Errorf("write temporary file: %w", err)
+		}
+		events = events[valueEnd:]
+	}
+	return nil
+}
+
+// readEvents calls visit for each event of one partition, in order. It may be called again, and
+// concurrently for other partitions. event is valid only during the call.
+func (p *partitions) readEvents(index int, visit func(event []byte) error) error {
+	if err := p.writers[index].Flush(); err != nil {
+		return fmt.Errorf("write temporary file: %w", err)
+	}
+	// The buffer holds the largest event, whose strings come from one leaf.
+	reader := bufio.NewReaderSize(io.NewSectionReader(p.files[index], 0, 1<<62), 128<<10)
+	for {
+		event, err := reader.Peek(eventHeaderSize)
+		if len(event) == 0 && errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			_, length := getEventBounds(event)
+			event, err = reader.Peek(length)
+		}
+		if err != nil {
+			return fmt.Errorf("read temporary file: %w", err)
+		}
+		if err := visit(event); err != nil {
+			return err
+		}
+		_, _ = reader.Discard(len(event)) // Cannot fail after Peek.
+	}
+}
+
+// closeFiles closes and removes the files.
+func (p *partitions) closeFiles() {
+	for _, file := range p.files {
+		_ = file.Close() // The content is no longer needed.
+		_ = os.Remove(file.Name())
+	}
+}

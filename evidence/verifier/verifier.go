@@ -1,0 +1,180 @@
+// Package verifier checks an exported log offline, against nothing but the bank's public key.
+//
+// Bundles are decoded, hashed and signature-checked in parallel and then consumed in log order.
+// The checks that need state per request key or account run afterwards, over temporary files
+// partitioned by key, so memory does not grow with the log.
+package verifier
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/tiles"
+)
+
+// Options configures VerifyExport.
+type Options struct {
+	// RootKey is the bank's public key.
+	RootKey ed25519.PublicKey
+	// EarlierCheckpoint, if not nil, is a signed checkpoint that the export must extend.
+	EarlierCheckpoint []byte
+	// StatementAccountID, if not empty, selects the account for Report.Statement.
+	StatementAccountID string
+	// TemporaryDirectory receives about 150 bytes per record. Empty selects the system's default.
+	TemporaryDirectory string
+	// ReportProgress, if not nil, receives the number of records read so far and their total.
+	ReportProgress func(recordCount, treeSize uint64)
+	// maxPartitionKeys overrides defaultMaxPartitionKeys in tests.
+	maxPartitionKeys int
+}
+
+// VerifyExport checks every file, record and rule of the export in directory. An error about one
+// record is a *RecordError.
+func VerifyExport(ctx context.Context, directory string, options Options) (*Report, error) {
+	run := verification{Options: options, directory: tiles.Directory(directory), report: &Report{}}
+	if err := run.openCheckpoints(); err != nil {
+		return nil, err
+	}
+	temporaryDirectory, err := os.MkdirTemp(options.TemporaryDirectory, "kalden-verify-")
+	if err != nil {
+		return nil, fmt.Errorf("create temporary directory: %w", err)
+	}
+	defer os.RemoveAll(temporaryDirectory)
+	if run.events, err = createPartitions(temporaryDirectory + "/events"); err != nil {
+		return nil, err
+	}
+	defer run.events.closeFiles()
+	if err := run.checkLog(ctx); err != nil {
+		return nil, err
+	}
+	if run.report.Currencies, err = replayEvents(ctx, run.events, options.maxPartitionKeys); err != nil {
+		return nil, err
+	}
+	if options.StatementAccountID != "" && run.report.Statement == nil {
+		return nil, fmt.Errorf("the export is valid, but it has no account %q", options.StatementAccountID)
+	}
+	return run.report, nil
+}
+
+type verification struct {
+	Options
+	directory  tiles.Directory
+	checkpoint evidence.Checkpoint
+	earlier    *evidence.Checkpoint
+	// keys belongs to the pipeline's first stage, and the remaining fields to its last.
+	keys                keySet
+	report              *Report
+	builder             tiles.Builder
+	partialHashes       []tlog.Hash
+	events              *partitions
+	lastCommitTimestamp uint64
+}
+
+func (v *verification) openCheckpoints() error {
+	signed, err := v.directory.ReadFile(tiles.CheckpointPath)
+	if err == nil {
+		v.checkpoint, err = evidence.OpenCheckpoint(signed, v.RootKey)
+	}
+	if err != nil {
+		return fmt.Errorf("file %s: %w", tiles.CheckpointPath, err)
+	}
+	v.report.TreeSize, v.report.Timestamp = v.checkpoint.TreeSize, v.checkpoint.Timestamp
+	v.report.RootHash, v.report.VerifierKey = v.checkpoint.RootHash, v.checkpoint.Certificate.GetVerifierKey()
+	if v.EarlierCheckpoint == nil {
+		return nil
+	}
+	earlier, err := evidence.OpenCheckpoint(v.EarlierCheckpoint, v.RootKey)
+	if err != nil {
+		return fmt.Errorf("earlier checkpoint: %w", err)
+	}
+	if earlier.TreeSize > v.checkpoint.TreeSize {
+		return fmt.Errorf("the export has %d records, fewer than the %d of the earlier checkpoint: it is older, or records were removed",
+			v.checkpoint.TreeSize, earlier.TreeSize)
+	}
+	v.earlier, v.report.EarlierTreeSize = &earlier, &earlier.TreeSize
+	return nil
+}
+
+func (v *verification) checkLog(ctx context.Context) error {
+	v.builder.Emit = v.compareTile
+	err := tiles.RunPipeline(ctx, 0, tiles.CountBundles(v.checkpoint.TreeSize), runtime.GOMAXPROCS(0), v.readBundle, v.consumeBundle)
+	if err != nil {
+		return err
+	}
+	if err := v.builder.EmitPartialTiles(); err != nil {
+		return err
+	}
+	if v.builder.Tree.ComputeRoot(v.partialHashes) != v.checkpoint.RootHash {
+		return fmt.Errorf("the %d records do not have the root hash in the checkpoint: records were changed, removed, reordered or inserted",
+			v.checkpoint.TreeSize)
+	}
+	for _, checkpoint := range []*evidence.Checkpoint{&v.checkpoint, v.earlier} {
+		if checkpoint != nil {
+			if err := v.keys.checkCheckpointKey(checkpoint); err != nil {
+				return err
+			}
+		}
+	}
+	v.report.Keys = v.keys.summarize()
+	return nil
+}
+
+// readBundle runs in log order, so that each bundle is checked with the keys that precede it.
+func (v *verification) readBundle(bundleIndex uint64) func() (*bundleResult, error) {
+	bundle := tiles.GetBundle(bundleIndex, v.checkpoint.TreeSize)
+	startIndex := bundleIndex * evidence.BundleSize
+	leaves, err := v.directory.ReadLeaves(bundle)
+	if err != nil {
+		err = fmt.Errorf("records %d to %d: %w", startIndex, startIndex+uint64(bundle.Width)-1, err)
+		return func() (*bundleResult, error) { return nil, err }
+	}
+	v.keys = v.keys.extend(startIndex, leaves)
+	keys := v.keys
+	return func() (*bundleResult, error) { return v.checkBundle(bundle, leaves, keys) }
+}
+
+func (v *verification) consumeBundle(result *bundleResult) error {
+	startIndex := v.builder.Tree.Size
+	if result.first.CommitTimestamp <= v.lastCommitTimestamp {
+		return newOrderError(startIndex, &result.first, v.lastCommitTimestamp)
+	}
+	v.lastCommitTimestamp = result.lastCommitTimestamp
+	endIndex := startIndex + uint64(len(result.hashes))
+	if earlier := v.earlier; earlier != nil && startIndex < earlier.TreeSize && earlier.TreeSize <= endIndex &&
+		v.builder.Tree.ComputeRoot(result.hashes[:earlier.TreeSize-startIndex]) != earlier.RootHash {
+		return fmt.Errorf("records 0 to %d differ from those under the earlier checkpoint: history was rewritten", earlier.TreeSize-1)
+	}
+	v.report.addBundle(result)
+	if err := v.events.writeEvents(result.events); err != nil {
+		return err
+	}
+	if v.ReportProgress != nil {
+		v.ReportProgress(endIndex, v.checkpoint.TreeSize)
+	}
+	if len(result.hashes) < evidence.BundleSize {
+		v.partialHashes = result.hashes
+		return nil
+	}
+	return v.builder.AppendBundle(result.rootHash)
+}
+
+func (v *verification) compareTile(tile tiles.Tile, expected []tlog.Hash) error {
+	hashes, err := v.directory.ReadHashes(tile)
+	if err != nil || slices.Equal(hashes, expected) {
+		return err
+	}
+	offset := uint64(0)
+	for hashes[offset] == expected[offset] {
+		offset++
+	}
+	height := tile.Level * evidence.BundleHeight
+	startIndex := (tile.Index*evidence.BundleSize + offset) << height
+	return fmt.Errorf("records %d to %d do not have the hash in file %s", startIndex, startIndex+1<<height-1, tile.GetPath())
+}
