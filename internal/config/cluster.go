@@ -1,9 +1,6 @@
 package config
 
-import (
-	"crypto/tls"
-	"fmt"
-)
+import "fmt"
 
 // Cluster is cluster.json: how a client reaches a cluster and authenticates. `kalden dev` also
 // lists its processes in it.
@@ -16,9 +13,11 @@ type Cluster struct {
 	CertificateFile string `json:"certificate_file,omitempty"`
 	KeyFile         string `json:"key_file,omitempty"`
 	// EvidenceKeyFile is the public half of the evidence root key.
-	EvidenceKeyFile string           `json:"evidence_key_file"`
-	Gateways        []ClusterGateway `json:"gateways"`
-	Nodes           []ClusterNode    `json:"nodes,omitempty"`
+	EvidenceKeyFile string `json:"evidence_key_file"`
+	// EvidenceRootKeyFile is the private half. Only `kalden dev` sets it.
+	EvidenceRootKeyFile string           `json:"evidence_root_key_file,omitempty"`
+	Gateways            []ClusterGateway `json:"gateways"`
+	Nodes               []ClusterNode    `json:"nodes,omitempty"`
 }
 
 // LocalProcess describes a process of `kalden dev`.
@@ -54,26 +53,5 @@ func LoadCluster(path string) (*Cluster, error) {
 	if err := validateMinimum("len(gateways)", len(cluster.Gateways), 1); err != nil {
 		return nil, fmt.Errorf("validate %s: %w", path, err)
 	}
-	return cluster, resolvePaths(path, &cluster.CAFile, &cluster.CertificateFile, &cluster.KeyFile, &cluster.EvidenceKeyFile)
-}
-
-// GetGatewayURLs returns the URL of every gateway.
-func (c *Cluster) GetGatewayURLs() []string {
-	urls := make([]string, len(c.Gateways))
-	for index, gateway := range c.Gateways {
-		urls[index] = gateway.URL
-	}
-	return urls
-}
-
-// LoadTLS returns the client's TLS settings.
-func (c *Cluster) LoadTLS() (*tls.Config, error) {
-	if c.CertificateFile != "" {
-		return TLSFiles{CAFile: c.CAFile, CertificateFile: c.CertificateFile, KeyFile: c.KeyFile}.load(tls.NoClientCert, tls.VersionTLS13)
-	}
-	authorities, err := LoadCertificatePool(c.CAFile)
-	if err != nil {
-		return nil, err
-	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: authorities}, nil
+	return cluster, resolvePaths(path, &cluster.CAFile, &cluster.CertificateFile, &cluster.KeyFile, &cluster.EvidenceKeyFile, &cluster.EvidenceRootKeyFile)
 }

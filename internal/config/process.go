@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"strconv"
 
-	"github.com/kalden/kalden/internal/placement"
 	"github.com/kalden/kalden/internal/protocol"
 )
 
@@ -40,8 +39,8 @@ type Node struct {
 	// MemoryMiB sizes all caches and buffers.
 	MemoryMiB int64 `json:"memory_mib"`
 	// MonitoringAddress is the host:port of the metrics and health endpoints. Empty disables them.
-	MonitoringAddress string             `json:"monitoring_address,omitempty"`
-	Placement         placement.Settings `json:"placement"`
+	MonitoringAddress string    `json:"monitoring_address,omitempty"`
+	Placement         Placement `json:"placement"`
 }
 
 // Gateway is the configuration file of `kalden gateway`.
@@ -52,12 +51,10 @@ type Gateway struct {
 	// APITLS holds the server certificate of the API and the CA of client certificates.
 	APITLS          TLSFiles `json:"api_tls"`
 	CredentialsFile string   `json:"credentials_file"`
-	// SigningKeyFile signs evidence records. SigningCertificateFile is the root key's statement about it.
-	SigningKeyFile         string `json:"signing_key_file"`
-	SigningCertificateFile string `json:"signing_certificate_file"`
-	// CheckpointKeyFile signs checkpoints. CheckpointCertificateFile is the root key's statement about it.
-	CheckpointKeyFile         string `json:"checkpoint_key_file"`
-	CheckpointCertificateFile string `json:"checkpoint_certificate_file"`
+	// SigningKeyFile signs evidence records, and CheckpointKeyFile signs checkpoints. Each holds a
+	// private key and its certificate by the evidence root key.
+	SigningKeyFile    string `json:"signing_key_file"`
+	CheckpointKeyFile string `json:"checkpoint_key_file"`
 	// EvidenceKeyFile is the public half of the evidence root key.
 	EvidenceKeyFile string `json:"evidence_key_file"`
 }
@@ -82,8 +79,7 @@ func LoadGateway(path string) (*Gateway, error) {
 	gateway := &Gateway{}
 	err := loadProcess(path, gateway, &gateway.Process,
 		&gateway.APITLS.CAFile, &gateway.APITLS.CertificateFile, &gateway.APITLS.KeyFile, &gateway.CredentialsFile,
-		&gateway.SigningKeyFile, &gateway.SigningCertificateFile,
-		&gateway.CheckpointKeyFile, &gateway.CheckpointCertificateFile, &gateway.EvidenceKeyFile)
+		&gateway.SigningKeyFile, &gateway.CheckpointKeyFile, &gateway.EvidenceKeyFile)
 	if err != nil {
 		return nil, err
 	}
@@ -105,6 +101,7 @@ func (n *Node) Validate() error {
 	problems := []error{
 		n.validate(), ValidateName("rack", n.Rack), ValidateAddress("address", n.Address),
 		validatePresent("data_directory", n.DataDirectory), validateMinimum("memory_mib", n.MemoryMiB, MinMemoryMiB),
+		n.Placement.validate(),
 	}
 	if n.MonitoringAddress != "" {
 		problems = append(problems, validateListenAddress("monitoring_address", n.MonitoringAddress))
@@ -119,9 +116,7 @@ func (g *Gateway) Validate() error {
 		validateMinimum("evidence_tail_count", g.EvidenceTailCount, 1),
 		validatePresent("credentials_file", g.CredentialsFile),
 		validatePresent("signing_key_file", g.SigningKeyFile),
-		validatePresent("signing_certificate_file", g.SigningCertificateFile),
 		validatePresent("checkpoint_key_file", g.CheckpointKeyFile),
-		validatePresent("checkpoint_certificate_file", g.CheckpointCertificateFile),
 		validatePresent("evidence_key_file", g.EvidenceKeyFile),
 	)
 }
@@ -174,7 +169,7 @@ func validatePresent(field, value string) error {
 	return nil
 }
 
-func validateMinimum[T int | int64 | float64](field string, value, minimum T) error {
+func validateMinimum[T int | ~int64 | float64](field string, value, minimum T) error {
 	if value < minimum {
 		return fmt.Errorf("%s=%v must be at least %v", field, value, minimum)
 	}
