@@ -1,0 +1,206 @@
+// Package raftlog is the append-only log that all Raft groups of a store share. It stores opaque
+// batches in numbered, preallocated segment files, with one checksum and one sync per batch.
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrCorrupt reports damage before the last batch, or a missing segment.
+var ErrCorrupt = errors.New("raft log is corrupt")
+
+const (
+	// maxSpareSegments bounds the released files that are kept for recycling.
+	maxSpareSegments = 4
+	// maxGrowthBytes bounds the zeros that Append adds to a segment that was not preallocated.
+	maxGrowthBytes = 256 << 10
+	// maxRetainedBufferBytes bounds the write buffer that is kept between batches.
+	maxRetainedBufferBytes = 8 << 20
+)
+
+// Options configures a Log.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// SegmentBytes is the size at which the log moves to a new segment. A batch may exceed it.
+	SegmentBytes int64
+}
+
+// Log is not safe for concurrent use, except that Prepare may run beside the other methods.
+type Log struct {
+	options   Options
+	directory vfs.File
+	buffer    pageBuffer
+
+	// Only Prepare uses these fields after Open. Segments below durableFirst are never replayed,
+	// and spareNames are their files.
+	durableFirst uint64
+	spareNames   []string
+
+	// mutex guards the fields below, and is never held during I/O. Only Append changes current
+	// and offset, so it reads them without the mutex.
+	mutex   sync.Mutex
+	current *segment
+	offset  int64
+	// next, if not nil, is the durable and empty successor of current.
+	next           *segment
+	isCreatingNext bool
+	// first is the argument of the latest Truncate, and preparedFirst its value at the latest Prepare.
+	first, preparedFirst uint64
+	failure              error
+}
+
+// Append writes the concatenation of parts as one batch and syncs it. After an error, every later
+// call fails.
+func (l *Log) Append(parts ...[]byte) error {
+	payloadBytes := 0
+	for _, part := range parts {
+		payloadBytes += len(part)
+	}
+	if payloadBytes > MaxBatchBytes {
+		return l.recordFailure(fmt.Errorf("append batch: size=%d exceeds limit=%d", payloadBytes, MaxBatchBytes))
+	}
+	if err := l.recordFailure(nil); err != nil {
+		return err
+	}
+	writeBytes := roundUpToPage(batchHeaderBytes + payloadBytes)
+	end := l.offset + int64(writeBytes)
+
+	// The batch that ends a segment says so, and its successor is durable first. Recovery can
+	// therefore detect a missing last segment. While Prepare is busy the segment just grows.
+	var next *segment
+	if end >= l.options.SegmentBytes {
+		var err error
+		if next, err = l.ensureNextSegment(l.createEmptySegment); err != nil {
+			return err
+		}
+	} else if end > l.current.fileBytes {
+		// Growing in steps spares most syncs the update of the file's metadata.
+		writeBytes += roundUpToPage(int(min(l.offset, maxGrowthBytes, l.options.SegmentBytes-end)))
+	}
+
+	output := l.buffer.getPages(writeBytes)
+	encodeBatch(output, l.current.salt, l.offset, next != nil, parts)
+	err := l.current.writeAndSync(output, l.offset)
+	if writeBytes > maxRetainedBufferBytes {
+		l.buffer = nil
+	}
+	if err != nil {
+		return l.recordFailure(err)
+	}
+
+	previous := l.current
+	l.mutex.Lock()
+	l.offset = end
+	if next != nil {
+		l.current, l.next, l.offset = next, nil, pageBytes
+	}
+	l.mutex.Unlock()
+	if next != nil {
+		return l.recordFailure(previous.file.Close())
+	}
+	return nil
+}
+
+// recordFailure keeps err if it is the first failure, and returns the first failure.
+func (l *Log) recordFailure(err error) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.failure == nil && err != nil {
+		l.failure = fmt.Errorf("raft log directory=%q: %w", l.options.Directory, err)
+	}
+	return l.failure
+}
+
+// ensureNextSegment returns the successor of the current segment, calling create if there is
+// none. It returns nil if another goroutine is creating it.
+func (l *Log) ensureNextSegment(create func(number uint64) (*segment, error)) (*segment, error) {
+	l.mutex.Lock()
+	next, number := l.next, l.current.number+1
+	if next != nil || l.isCreatingNext {
+		l.mutex.Unlock()
+		return next, nil
+	}
+	l.isCreatingNext = true
+	l.mutex.Unlock()
+
+	next, err := create(number)
+	if err != nil {
+		// isCreatingNext stays set, because the file may exist and must not be created again.
+		return nil, l.recordFailure(fmt.Errorf("create segment=%d: %w", number, err))
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.next, l.isCreatingNext = next, false
+	return next, nil
+}
+
+// GetSegment returns the number of the current segment. Later batches go to it or to higher ones.
+func (l *Log) GetSegment() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.current.number
+}
+
+// Truncate releases the segments below segment. It does no I/O; Prepare deletes or recycles their
+// files. After a crash, a suffix of the released segments may be replayed again.
+func (l *Log) Truncate(segment uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.first = max(l.first, min(segment, l.current.number))
+}
+
+// NeedsPrepare reports whether Prepare has work.
+func (l *Log) NeedsPrepare() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.failure == nil && (l.first > l.preparedFirst || l.needsNextSegment())
+}
+
+// needsNextSegment waits for a half-full segment, so that an idle log stays small. The caller
+// holds the mutex.
+func (l *Log) needsNextSegment() bool {
+	return l.next == nil && !l.isCreatingNext && l.offset >= l.options.SegmentBytes/2
+}
+
+// Prepare does the slow file work that keeps Append fast: it readies the next segment and disposes
+// of released ones. Append works without it. One call at a time, and none during Close.
+func (l *Log) Prepare() error {
+	l.mutex.Lock()
+	first, needsNext, err := l.first, l.needsNextSegment(), l.failure
+	l.preparedFirst = first
+	l.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	if err := l.releaseSegments(first); err != nil {
+		return l.recordFailure(fmt.Errorf("release segments below segment=%d: %w", first, err))
+	}
+	if needsNext {
+		if _, err := l.ensureNextSegment(l.createPreallocatedSegment); err != nil {
+			return err
+		}
+	}
+	return l.recordFailure(l.removeExcessSpares())
+}
+
+// Close closes the files. Later calls of Append and Prepare fail.
+func (l *Log) Close() error {
+	if l.directory == nil {
+		return nil
+	}
+	_ = l.recordFailure(fs.ErrClosed)
+	err := l.directory.Close()
+	l.directory = nil
+	for _, segment := range []*segment{l.current, l.next} {
+		if segment != nil {
+			err = errors.Join(err, segment.file.Close())
+		}
+	}
+	return err
+}

@@ -1,0 +1,224 @@
+// Package storage keeps the rows of all ranges of a store in Pebble, behind a write-back buffer
+// per range. Pebble has no write-ahead log: the Raft log replays whatever was not flushed. Every
+// write is one atomic ingestion of sstables, so Pebble's memtable is always empty.
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrCorrupt marks errors caused by damaged or missing files, as opposed to failed I/O.
+var ErrCorrupt = errors.New("stored data is corrupt")
+
+// Column is an independent key space. A range owns its span in every column.
+type Column byte
+
+// Columns. Locks are separate so that opening a range can list them without scanning its data.
+const (
+	ColumnData Column = iota + 1
+	ColumnLock
+	// columnMetadata holds the store's metadata, which belongs to no range.
+	columnMetadata
+
+	columnCount = int(columnMetadata - ColumnData)
+)
+
+const (
+	stagingDirectoryName = "staging"
+	// deterministicCompactionInterval is the number of writes between synchronous compactions.
+	deterministicCompactionInterval = 16
+)
+
+// Options configures an Engine.
+type Options struct {
+	FS         vfs.FS
+	Directory  string
+	CacheBytes int64
+	Logger     *slog.Logger
+	// IsDeterministic is for simulation: no file is touched after a call has returned, and no
+	// result depends on timing.
+	IsDeterministic bool
+	// Fail is called, from any goroutine, when a read or background job fails. It does not return.
+	Fail func(error)
+}
+
+// Engine is the Pebble database of a store. Flush.Write, Ingestion.Commit and DeleteSpan block,
+// are durable when they return, and are never called concurrently with each other.
+type Engine struct {
+	options       Options
+	database      *pebble.DB
+	writerOptions sstable.WriterOptions
+
+	iteratorSlots    [iteratorSlotCount]iteratorSlot
+	openedRangeCount atomic.Uint64
+	stagedFileCount  atomic.Uint64
+	writeCount       int
+
+	// compactionEnded wakes the goroutine that invalidates iterators. Pebble reports the event
+	// under a mutex that closing an iterator also takes.
+	compactionEnded chan struct{}
+	closing         chan struct{}
+	background      sync.WaitGroup
+
+	// resources maps each open Snapshot and Ingestion to the function that releases it.
+	resources sync.Map
+}
+
+// MetadataWrite sets a key of the store's metadata, which is outside all columns. A nil Value
+// deletes the key. Of several writes to one key, the last applies.
+type MetadataWrite struct{ Key, Value []byte }
+
+func appendPebbleKey(buffer []byte, column Column, key []byte) []byte {
+	return append(append(buffer, byte(column)), key...)
+}
+
+// Open opens or creates the database, and locks its directory against other processes.
+func Open(options Options) (*Engine, error) {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	engine := &Engine{options: options, compactionEnded: make(chan struct{}, 1), closing: make(chan struct{})}
+	pebbleOptions := engine.newPebbleOptions()
+	database, err := pebble.Open(options.Directory, pebbleOptions)
+	if err != nil {
+		return nil, fmt.Errorf("open storage directory=%q: %w", options.Directory, classifyOpenError(err))
+	}
+	engine.database = database
+	engine.writerOptions = pebbleOptions.MakeWriterOptions(0, database.TableFormat())
+	staging := options.FS.PathJoin(options.Directory, stagingDirectoryName)
+	if err := errors.Join(options.FS.RemoveAll(staging), options.FS.MkdirAll(staging, 0o700)); err != nil {
+		return nil, fmt.Errorf("reset staging directory=%q: %w", staging, errors.Join(err, database.Close()))
+	}
+	if !options.IsDeterministic {
+		engine.background.Go(engine.watchCompactions)
+	}
+	engine.waitForFileDeletions()
+	return engine, nil
+}
+
+// classifyError marks Pebble's corruption errors with ErrCorrupt.
+func classifyError(err error) error {
+	if pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// classifyOpenError also covers missing and truncated files, which pebble.Open does not mark.
+func classifyOpenError(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "size mismatch") {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return classifyError(err)
+}
+
+func (e *Engine) reportFailure(err error) {
+	err = fmt.Errorf("storage directory=%q: %w", e.options.Directory, classifyError(err))
+	if e.options.Fail != nil {
+		e.options.Fail(err)
+	}
+	panic(err)
+}
+
+func (e *Engine) watchCompactions() {
+	for {
+		select {
+		case <-e.compactionEnded:
+			e.invalidateIterators()
+		case <-e.closing:
+			return
+		}
+	}
+}
+
+// waitForFileDeletions keeps the promise of IsDeterministic after files have become obsolete.
+func (e *Engine) waitForFileDeletions() {
+	if e.options.IsDeterministic {
+		e.database.TestOnlyWaitForCleaning()
+	}
+}
+
+// releaseResource releases a Snapshot or Ingestion, unless that has happened.
+func (e *Engine) releaseResource(resource any) {
+	if release, isOpen := e.resources.LoadAndDelete(resource); isOpen {
+		release.(func())()
+	}
+}
+
+// Close closes the database, and any Range, Snapshot or Ingestion still open, without flushing.
+// No other call may be in progress.
+func (e *Engine) Close() error {
+	close(e.closing)
+	e.background.Wait()
+	for resource := range e.resources.Range {
+		e.releaseResource(resource)
+	}
+	e.invalidateIterators()
+	if err := e.database.Close(); err != nil {
+		return fmt.Errorf("close storage directory=%q: %w", e.options.Directory, err)
+	}
+	return nil
+}
+
+// ScanMetadata calls visit for each metadata key, in order. The arguments are valid during the call.
+func (e *Engine) ScanMetadata(visit func(key, value []byte) error) error {
+	iterator := e.newIterator()
+	defer closeIterator(iterator)
+	for isValid := iterator.SeekGE([]byte{byte(columnMetadata)}); isValid; isValid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			break
+		}
+		if err := visit(iterator.Key()[1:], value); err != nil {
+			return err
+		}
+	}
+	if err := iterator.Error(); err != nil {
+		return fmt.Errorf("scan metadata: %w", classifyError(err))
+	}
+	return nil
+}
+
+// EstimateBytes estimates the flushed size of [startKey, endKey). It is safe on any goroutine.
+func (e *Engine) EstimateBytes(startKey, endKey []byte) uint64 {
+	size, err := e.database.EstimateDiskUsage(appendPebbleKey(nil, ColumnData, startKey), appendPebbleKey(nil, ColumnData, endKey))
+	if err != nil {
+		e.reportFailure(fmt.Errorf("estimate size of startKey=%x endKey=%x: %w", startKey, endKey, err))
+	}
+	return size
+}
+
+// Compact rewrites all flushed rows into the last level, which minimizes their size. It blocks.
+func (e *Engine) Compact() error {
+	err := e.database.Compact(context.Background(), []byte{byte(ColumnData)}, []byte{byte(columnMetadata + 1)}, !e.options.IsDeterministic)
+	e.invalidateIterators()
+	e.waitForFileDeletions()
+	if err != nil {
+		return fmt.Errorf("compact: %w", classifyError(err))
+	}
+	return nil
+}
+
+// ingestFiles atomically and durably adds staged sstables, which must not overlap each other.
+func (e *Engine) ingestFiles(paths []string) error {
+	if err := e.database.Ingest(context.Background(), paths); err != nil {
+		return fmt.Errorf("ingest fileCount=%d: %w", len(paths), classifyError(err))
+	}
+	e.invalidateIterators()
+	e.waitForFileDeletions()
+	if e.writeCount++; e.options.IsDeterministic && e.writeCount%deterministicCompactionInterval == 0 {
+		return e.Compact()
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/kalden/kalden/internal/codec"
+)
+
+var errIngestionEnded = errors.New("ingestion was committed or aborted")
+
+// Ingestion stages a snapshot in temporary files. One goroutine at a time may use it.
+//
+// Each sstable carries a range deletion for its share of the span. Pebble gives all keys of an
+// ingested sstable one sequence number, so the deletion hides only the older rows.
+type Ingestion struct {
+	writer           tableWriter
+	startKey, endKey []byte
+	hasVersion       bool
+	// The current sstable holds column from fileStartKey.
+	column       Column
+	fileStartKey []byte
+	// lastKey is the Pebble key of the latest row.
+	lastKey []byte
+	failure error
+}
+
+// NewIngestion starts staging a replacement for [startKey, endKey). It does no I/O.
+func (e *Engine) NewIngestion(startKey, endKey []byte) *Ingestion {
+	ingestion := &Ingestion{
+		writer: tableWriter{engine: e}, startKey: bytes.Clone(startKey), endKey: bytes.Clone(endKey), column: ColumnData,
+	}
+	ingestion.fileStartKey = ingestion.startKey
+	e.resources.Store(ingestion, func() {
+		ingestion.writer.removeFiles()
+		ingestion.failure = errIngestionEnded
+	})
+	return ingestion
+}
+
+// DeleteSpan atomically deletes [startKey, endKey) from all columns and writes metadata.
+func (e *Engine) DeleteSpan(startKey, endKey []byte, metadata []MetadataWrite) error {
+	return e.NewIngestion(startKey, endKey).Commit(metadata)
+}
+
+// AddChunk stages the output of Snapshot.AppendChunk. Chunks must be added in order. After an
+// error, Commit fails.
+func (i *Ingestion) AddChunk(chunk []byte) error {
+	if i.failure == nil {
+		i.failure = i.addRows(codec.NewReader(chunk))
+	}
+	if i.failure != nil {
+		return fmt.Errorf("stage snapshot startKey=%x endKey=%x: %w", i.startKey, i.endKey, i.failure)
+	}
+	return nil
+}
+
+func (i *Ingestion) addRows(reader codec.Reader) error {
+	if !i.hasVersion && reader.Len() > 0 {
+		if version := reader.ReadUint8(); version != snapshotVersion {
+			return fmt.Errorf("unsupported version=%d, expected %d", version, snapshotVersion)
+		}
+		i.hasVersion = true
+	}
+	for reader.Len() > 0 {
+		column, key, value := Column(reader.ReadUint8()), reader.ReadBytes(), reader.ReadBytes()
+		if err := reader.Err(); err != nil {
+			return err
+		}
+		if column < i.column || column >= columnMetadata || bytes.Compare(key, i.startKey) < 0 || bytes.Compare(key, i.endKey) >= 0 ||
+			column == i.column && i.lastKey != nil && bytes.Compare(key, i.lastKey[1:]) <= 0 {
+			return fmt.Errorf("%w: column=%d key=%x is out of order or outside the span", codec.ErrMalformed, column, key)
+		}
+		if err := i.advanceToColumn(column); err != nil {
+			return err
+		}
+		if i.writer.isFileFull() {
+			if err := i.finishFile(key); err != nil {
+				return err
+			}
+		}
+		i.lastKey = appendPebbleKey(i.lastKey[:0], column, key)
+		if err := i.writer.addRow(i.lastKey, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// finishFile ends the current sstable, whose share of the span ends at endKey.
+func (i *Ingestion) finishFile(endKey []byte) error {
+	if err := i.writer.ensureFile(); err != nil {
+		return err
+	}
+	if err := i.writer.file.DeleteRange(appendPebbleKey(nil, i.column, i.fileStartKey), appendPebbleKey(nil, i.column, endKey)); err != nil {
+		return err
+	}
+	i.fileStartKey = bytes.Clone(endKey)
+	return i.writer.finishFile()
+}
+
+func (i *Ingestion) advanceToColumn(column Column) error {
+	for ; i.column < column; i.column, i.fileStartKey = i.column+1, i.startKey {
+		if err := i.finishFile(i.endKey); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Commit atomically replaces the span in all columns and writes metadata. Open a new Range after
+// it. A Flush that holds rows of the span must be written before it.
+func (i *Ingestion) Commit(metadata []MetadataWrite) error {
+	defer i.Abort()
+	if err := i.ingestFiles(metadata); err != nil {
+		return fmt.Errorf("replace startKey=%x endKey=%x: %w", i.startKey, i.endKey, err)
+	}
+	i.writer.paths = nil // Pebble has removed them.
+	return nil
+}
+
+func (i *Ingestion) ingestFiles(metadata []MetadataWrite) error {
+	if i.failure != nil {
+		return i.failure
+	}
+	if err := i.advanceToColumn(columnMetadata); err != nil {
+		return err
+	}
+	if err := errors.Join(i.writer.addMetadata(metadata), i.writer.finishFile()); err != nil {
+		return err
+	}
+	return i.writer.engine.ingestFiles(i.writer.paths)
+}
+
+// Abort deletes the staged files. It does nothing after Commit.
+func (i *Ingestion) Abort() { i.writer.engine.releaseResource(i) }

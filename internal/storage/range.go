@@ -1,0 +1,134 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+)
+
+// Range is the rows of one range: a write-back buffer over Pebble. It is not safe for concurrent
+// use, but different Ranges are independent. Keys must be inside its span.
+type Range struct {
+	engine           *Engine
+	startKey, endKey []byte
+	columns          [columnCount]layers
+	// flush owns the frozen buffers, if any.
+	flush *Flush
+	// getSlot and scanSlot are shared with other ranges.
+	getSlot, scanSlot *iteratorSlot
+	// encodedKeys and storedValue are reused between calls.
+	encodedKeys, storedValue []byte
+}
+
+// OpenRange returns the rows in [startKey, endKey), with an empty buffer. It does no I/O.
+func (e *Engine) OpenRange(startKey, endKey []byte) *Range {
+	index := 2 * e.openedRangeCount.Add(1) % iteratorSlotCount
+	return &Range{
+		engine: e, startKey: bytes.Clone(startKey), endKey: bytes.Clone(endKey),
+		getSlot: &e.iteratorSlots[index], scanSlot: &e.iteratorSlots[index+1],
+	}
+}
+
+// Get returns the value of key, which is valid until the next call on r. It is fast for absent keys.
+func (r *Range) Get(column Column, key []byte) (value []byte, found bool) {
+	layers := r.columns[column-ColumnData]
+	if value, found = layers.active.getValue(key); !found {
+		value, found = layers.frozen.getValue(key)
+	}
+	if found {
+		return value, value != nil
+	}
+	r.encodedKeys = appendPebbleKey(r.encodedKeys[:0], column, key)
+	iterator := r.getSlot.acquireIterator(r.engine)
+	// Unlike DB.Get, a prefix seek uses the bloom filters of the last level.
+	var err error
+	if found = iterator.SeekPrefixGE(r.encodedKeys); found {
+		value, err = iterator.ValueAndErr()
+		r.storedValue = append(r.storedValue[:0], value...)
+		value = r.storedValue
+	} else {
+		err = iterator.Error()
+	}
+	r.getSlot.releaseIterator(iterator)
+	if err != nil {
+		r.engine.reportFailure(fmt.Errorf("get column=%d key=%x: %w", column, r.encodedKeys[1:], err))
+	}
+	return value, found
+}
+
+// Set copies key and value into the buffer.
+func (r *Range) Set(column Column, key, value []byte) { r.putRow(column, key, value, false) }
+
+// Delete removes key.
+func (r *Range) Delete(column Column, key []byte) { r.putRow(column, key, nil, true) }
+
+func (r *Range) putRow(column Column, key, value []byte, isTombstone bool) {
+	if bytes.Compare(key, r.startKey) < 0 || bytes.Compare(key, r.endKey) >= 0 {
+		panic(fmt.Sprintf("key=%x is outside startKey=%x endKey=%x", string(key), r.startKey, r.endKey))
+	}
+	layers := &r.columns[column-ColumnData]
+	if layers.active == nil {
+		layers.active = &buffer{}
+	}
+	layers.active.putRow(key, value, isTombstone)
+}
+
+// Scan calls visit for the rows in [startKey, endKey), clipped to the span, in ascending order
+// until visit returns false. An empty endKey means the end of the span. The arguments are valid
+// during the call, and visit must not use r.
+func (r *Range) Scan(column Column, startKey, endKey []byte, visit func(key, value []byte) bool) {
+	r.scanRows(column, startKey, endKey, false, visit)
+}
+
+// ScanReverse is Scan in descending order.
+func (r *Range) ScanReverse(column Column, startKey, endKey []byte, visit func(key, value []byte) bool) {
+	r.scanRows(column, startKey, endKey, true, visit)
+}
+
+func (r *Range) scanRows(column Column, startKey, endKey []byte, isReverse bool, visit func(key, value []byte) bool) {
+	if bytes.Compare(startKey, r.startKey) < 0 {
+		startKey = r.startKey
+	}
+	if len(endKey) == 0 || bytes.Compare(endKey, r.endKey) > 0 {
+		endKey = r.endKey
+	}
+	if bytes.Compare(startKey, endKey) >= 0 {
+		return
+	}
+	r.encodedKeys = appendPebbleKey(appendPebbleKey(r.encodedKeys[:0], column, startKey), column, endKey)
+	lower, upper := r.encodedKeys[:1+len(startKey)], r.encodedKeys[1+len(startKey):]
+	iterator := r.scanSlot.acquireIterator(r.engine)
+	err := r.columns[column-ColumnData].scanRows(iterator.Iterator, lower, upper, isReverse, visit)
+	r.scanSlot.releaseIterator(iterator)
+	if err != nil {
+		r.engine.reportFailure(fmt.Errorf("scan column=%d startKey=%x endKey=%x: %w", column, lower[1:], upper[1:], err))
+	}
+}
+
+// GetBufferedBytes returns the memory used by rows written since the last BeginFlush.
+func (r *Range) GetBufferedBytes() int {
+	total := 0
+	for _, layers := range r.columns {
+		if layers.active != nil {
+			total += layers.active.byteCount
+		}
+	}
+	return total
+}
+
+// Split shrinks r to end at key, and returns the rest, with its buffered rows, as a new Range.
+func (r *Range) Split(key []byte) *Range {
+	right := r.engine.OpenRange(key, r.endKey)
+	r.endKey = right.startKey
+	for index := range r.columns {
+		left := &r.columns[index]
+		right.columns[index] = layers{active: left.active.copySpan(right.startKey, right.endKey), frozen: left.frozen}
+		left.active = left.active.copySpan(r.startKey, r.endKey)
+	}
+	if r.flush != nil {
+		r.flush.addRange(right)
+	}
+	return right
+}
+
+// Close discards the buffer. A flush that has begun is unaffected.
+func (r *Range) Close() { r.columns = [columnCount]layers{} }

@@ -1,0 +1,91 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// tableWriter stages ascending rows in a sequence of sstables.
+type tableWriter struct {
+	engine *Engine
+	paths  []string
+	// file is nil between sstables. fileBytes is the uncompressed size of its rows.
+	file      *sstable.Writer
+	fileBytes int
+}
+
+func (w *tableWriter) ensureFile() error {
+	if w.file != nil {
+		return nil
+	}
+	options := &w.engine.options
+	path := options.FS.PathJoin(options.Directory, stagingDirectoryName, fmt.Sprintf("%d.sst", w.engine.stagedFileCount.Add(1)))
+	file, err := options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	w.paths = append(w.paths, path)
+	// Incremental writeback keeps the final sync from delaying the Raft log's.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
+	w.file = sstable.NewWriter(objstorageprovider.NewFileWritable(file), w.engine.writerOptions)
+	return nil
+}
+
+// addRow adds a row, or a tombstone if value is nil.
+func (w *tableWriter) addRow(pebbleKey, value []byte) error {
+	if err := w.ensureFile(); err != nil {
+		return err
+	}
+	w.fileBytes += len(pebbleKey) + len(value)
+	if value == nil {
+		return w.file.Delete(pebbleKey)
+	}
+	return w.file.Set(pebbleKey, value)
+}
+
+func (w *tableWriter) isFileFull() bool { return w.fileBytes >= targetFileBytes }
+
+// finishFile syncs and closes the current sstable, if any.
+func (w *tableWriter) finishFile() error {
+	if w.file == nil {
+		return nil
+	}
+	file := w.file
+	w.file, w.fileBytes = nil, 0
+	return file.Close()
+}
+
+// addMetadata adds the writes, which sort after the rows of all ranges.
+func (w *tableWriter) addMetadata(metadata []MetadataWrite) error {
+	metadata = slices.Clone(metadata)
+	slices.SortStableFunc(metadata, func(a, b MetadataWrite) int { return bytes.Compare(a.Key, b.Key) })
+	var pebbleKey []byte
+	for index, write := range metadata {
+		if index+1 < len(metadata) && bytes.Equal(write.Key, metadata[index+1].Key) {
+			continue
+		}
+		pebbleKey = appendPebbleKey(pebbleKey[:0], columnMetadata, write.Key)
+		if err := w.addRow(pebbleKey, write.Value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeFiles deletes the staged files. Open deletes any that remain.
+func (w *tableWriter) removeFiles() {
+	_ = w.finishFile() // The content is being discarded.
+	for _, path := range w.paths {
+		if err := w.engine.options.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			w.engine.options.Logger.Warn("cannot remove staged file", "path", path, "error", err)
+		}
+	}
+	w.paths = nil
+}
