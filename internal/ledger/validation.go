@@ -1,0 +1,145 @@
+package ledger
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+// Limits of the public API.
+const (
+	// MaxBatchSize is the largest number of items in a batch, a stream message or a balance read.
+	MaxBatchSize = 10_000
+	// MaxPostingCount is the largest number of postings in a transfer.
+	MaxPostingCount = 128
+	// MaxPageSize is the largest number of entries in a statement page.
+	MaxPageSize = 1000
+
+	defaultPageSize     = 100
+	maxAccountIDLength  = 64
+	maxRequestKeyLength = 128
+	maxReferenceLength  = 140
+	minCurrencyLength   = 3
+	maxCurrencyLength   = 12
+	// maxQuotedLength bounds the bytes of a rejected value that an error message repeats.
+	maxQuotedLength = 160
+)
+
+// fieldError is invalid input. Its text starts with the name of the field.
+type fieldError string
+
+func (e fieldError) Error() string { return string(e) }
+
+// GRPCStatus makes the error an InvalidArgument status.
+func (e fieldError) GRPCStatus() *status.Status { return status.New(codes.InvalidArgument, string(e)) }
+
+func newFieldError(format string, arguments ...any) error {
+	return fieldError(fmt.Sprintf(format, arguments...))
+}
+
+// quoteValue returns value as a quoted string of bounded length that is valid UTF-8.
+func quoteValue(value string) string {
+	if len(value) > maxQuotedLength {
+		return fmt.Sprintf("%q... (%d bytes)", value[:maxQuotedLength], len(value))
+	}
+	return strconv.Quote(value)
+}
+
+// ValidateBatchSize returns an InvalidArgument error if the list in field has too many items.
+func ValidateBatchSize(field string, itemCount int) error {
+	if itemCount > MaxBatchSize {
+		return newFieldError("%s has %d items, expected at most %d", field, itemCount, MaxBatchSize)
+	}
+	return nil
+}
+
+func validateAccountID(field, accountID string) error {
+	return validateName(field, accountID, maxAccountIDLength)
+}
+
+func validateRequestKey(requestKey string) error {
+	return validateName("request_key", requestKey, maxRequestKeyLength)
+}
+
+// validateName accepts only names that are safe as one segment of a URL path.
+func validateName(field, name string, maxLength int) error {
+	isValid := name != "" && len(name) <= maxLength && name != "." && name != ".."
+	for index := 0; isValid && index < len(name); index++ {
+		isValid = isNameCharacter[name[index]]
+	}
+	if !isValid {
+		return newFieldError(`%s=%s must be 1 to %d characters of [A-Za-z0-9._:-], other than "." and ".."`,
+			field, quoteValue(name), maxLength)
+	}
+	return nil
+}
+
+// isNameCharacter is a table because random request keys defeat branch prediction.
+var isNameCharacter = func() (table [256]bool) {
+	for _, character := range "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789._:-" {
+		table[character] = true
+	}
+	return table
+}()
+
+func validateCurrency(currency string) error {
+	isValid := len(currency) >= minCurrencyLength && len(currency) <= maxCurrencyLength
+	for index := 0; isValid && index < len(currency); index++ {
+		character := currency[index]
+		isValid = 'A' <= character && character <= 'Z' || index > 0 && '0' <= character && character <= '9'
+	}
+	if !isValid {
+		return newFieldError("currency=%s must be %d to %d characters of [A-Z0-9], starting with a letter, such as EUR",
+			quoteValue(currency), minCurrencyLength, maxCurrencyLength)
+	}
+	return nil
+}
+
+func validateTransfer(request *kaldenv1.TransferRequest) error {
+	if err := validateRequestKey(request.GetRequestKey()); err != nil {
+		return err
+	}
+	if count := len(request.Postings); count == 0 || count > MaxPostingCount {
+		return newFieldError("postings has %d items, expected 1 to %d", count, MaxPostingCount)
+	}
+	for index, posting := range request.Postings {
+		if err := validatePosting(posting); err != nil {
+			return newFieldError("postings[%d].%v", index, err)
+		}
+	}
+	if request.ValueDate != "" {
+		if _, err := time.Parse(time.DateOnly, request.ValueDate); err != nil {
+			return newFieldError("value_date=%s must be a calendar date in the format YYYY-MM-DD", quoteValue(request.ValueDate))
+		}
+	}
+	if !utf8.ValidString(request.Reference) {
+		return newFieldError("reference=%s must be valid UTF-8", quoteValue(request.Reference))
+	}
+	if length := utf8.RuneCountInString(request.Reference); length > maxReferenceLength {
+		return newFieldError("reference=%s has %d characters, expected at most %d",
+			quoteValue(request.Reference), length, maxReferenceLength)
+	}
+	return nil
+}
+
+func validatePosting(posting *kaldenv1.Posting) error {
+	if err := validateAccountID("debit_account_id", posting.GetDebitAccountId()); err != nil {
+		return err
+	}
+	if err := validateAccountID("credit_account_id", posting.CreditAccountId); err != nil {
+		return err
+	}
+	if posting.CreditAccountId == posting.DebitAccountId {
+		return newFieldError("credit_account_id=%q must differ from debit_account_id", posting.CreditAccountId)
+	}
+	if posting.Amount <= 0 {
+		return newFieldError("amount=%d must be positive", posting.Amount)
+	}
+	return validateCurrency(posting.Currency)
+}

@@ -1,0 +1,50 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/txn"
+)
+
+// writeCall is the part of a call that executes a transaction with an evidence record. The struct
+// that embeds it adds AppendEvidence and sets itself as the transaction's Handler.
+type writeCall struct {
+	transaction txn.Transaction
+	fingerprint Fingerprint
+	header      evidence.Header
+	signer      *evidence.Signer
+	done        func()
+	result      txn.Result
+}
+
+func (c *writeCall) prepare(handler txn.Handler, caller string, digest txn.Digest, fingerprint Fingerprint) {
+	c.header = evidence.Header{RequestDigest: digest, Caller: caller}
+	c.fingerprint = fingerprint
+	c.transaction.Digest, c.transaction.Fingerprint, c.transaction.Handler = digest, c.fingerprint[:], handler
+}
+
+// Start implements Call.
+func (c *writeCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
+	c.signer, c.done = ledger.options.Signer, done
+	c.header.KeyID = c.signer.GetKeyID()
+	c.transaction.Deadline = deadline
+	ledger.options.Transactions.Execute(&c.transaction)
+}
+
+// Finish implements txn.Handler.
+func (c *writeCall) Finish(result txn.Result) {
+	c.result = result
+	c.done()
+}
+
+// newHeader returns a copy of the header, because attempts can be signed concurrently.
+func (c *writeCall) newHeader(startTimestamp uint64) evidence.Header {
+	header := c.header
+	header.TransferID = startTimestamp
+	return header
+}
+
+func (c *writeCall) appendSigned(buffer, record []byte) []byte {
+	return append(buffer, c.signer.SignRecords([][]byte{record})[0]...)
+}
