@@ -1,0 +1,238 @@
+package sealer
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/eventloop"
+	"github.com/kalden/kalden/internal/protocol"
+	"github.com/kalden/kalden/internal/txn"
+)
+
+const (
+	// maxPageBytes ends a page of ReadLeaves early.
+	maxPageBytes = 1 << 20
+	// waitPollInterval is how often WaitForHead looks at the gateway's copy of the head.
+	waitPollInterval = 20 * time.Millisecond
+)
+
+// WaitForHead returns a head whose tree holds every record that committed by timestamp.
+func (s *Sealer) WaitForHead(task *eventloop.Task, timestamp uint64, deadline time.Duration) (*Head, error) {
+	_, err := s.ReadHead(task, deadline)
+	for err == nil && (s.head.version == 0 || s.head.Timestamp < timestamp) {
+		if s.options.Loop.Now()+waitPollInterval >= deadline {
+			return nil, fmt.Errorf("the log is sealed up to timestamp %d, not yet %d: %w", s.head.Timestamp, timestamp, protocol.ErrDeadlineExceeded)
+		}
+		task.Sleep(waitPollInterval)
+	}
+	return s.head, err
+}
+
+// ReadLeaves returns at most count consecutive leaves from startIndex on, and a head that covers
+// them. The result is empty only if startIndex is the size of the newest tree.
+func (s *Sealer) ReadLeaves(task *eventloop.Task, startIndex uint64, count int, deadline time.Duration) ([][]byte, *Head, error) {
+	reader, err := s.newLogReader(task, startIndex+uint64(count), deadline)
+	if err != nil {
+		return nil, nil, err
+	}
+	treeSize := reader.head.Tree.Size
+	if startIndex > treeSize {
+		return nil, nil, fmt.Errorf("%w: start_index=%d exceeds tree_size=%d", ErrInvalidArgument, startIndex, treeSize)
+	}
+	var page [][]byte
+	pageBytes := 0
+	for index, endIndex := startIndex, min(startIndex+uint64(count), treeSize); index < endIndex; index = startIndex + uint64(len(page)) {
+		item, err := reader.readBundle(index / evidence.BundleSize)
+		if err != nil {
+			return nil, nil, err
+		}
+		transferIDs := item.transferIDs[index%evidence.BundleSize:]
+		leaves, err := reader.readLeaves(transferIDs[:min(uint64(len(transferIDs)), endIndex-index)])
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, leaf := range leaves {
+			if page, pageBytes = append(page, leaf), pageBytes+len(leaf); pageBytes >= maxPageBytes {
+				return page, reader.head, nil
+			}
+		}
+	}
+	return page, reader.head, nil
+}
+
+// ProveConsistency returns the RFC 6962 proof that the tree of newSize leaves extends that of oldSize.
+func (s *Sealer) ProveConsistency(task *eventloop.Task, oldSize, newSize uint64, deadline time.Duration) (tlog.TreeProof, error) {
+	reader, err := s.newLogReader(task, newSize, deadline)
+	switch {
+	case err != nil:
+		return nil, err
+	case newSize > reader.head.Tree.Size:
+		return nil, fmt.Errorf("%w: new_tree_size=%d exceeds tree_size=%d", ErrInvalidArgument, newSize, reader.head.Tree.Size)
+	case oldSize > newSize:
+		return nil, fmt.Errorf("%w: old_tree_size=%d exceeds new_tree_size=%d", ErrInvalidArgument, oldSize, newSize)
+	case oldSize == 0:
+		return nil, nil
+	}
+	return tlog.ProveTree(int64(newSize), int64(oldSize), reader)
+}
+
+// BuildReceipt waits until the record of transferID is sealed and returns its receipt. It fails
+// with txn.ErrNotFound if no such record has committed.
+func (s *Sealer) BuildReceipt(task *eventloop.Task, transferID uint64, deadline time.Duration) ([]byte, error) {
+	row, record, err := s.readRecord(task, transferID, deadline)
+	if err != nil {
+		return nil, err
+	}
+	var certificate *evidence.KeyChange
+	if record.Type != evidence.TypeKeyChange {
+		if certificate, err = s.ReadCertificate(task, record.KeyID, deadline); err != nil {
+			return nil, err
+		}
+	}
+	head, err := s.WaitForHead(task, row.CommitTimestamp, deadline)
+	if err != nil {
+		return nil, err
+	}
+	reader := s.newLogReaderAt(task, head, deadline)
+	index, err := reader.findLeafIndex(row)
+	if err != nil {
+		return nil, err
+	}
+	proof, err := tlog.ProveRecord(int64(head.Tree.Size), int64(index), reader)
+	if err != nil {
+		return nil, err
+	}
+	return evidence.EncodeReceipt(evidence.AppendLeaf(nil, row.CommitTimestamp, row.Value), certificate, index, proof, head.SignedCheckpoint), nil
+}
+
+func (s *Sealer) readRecord(task *eventloop.Task, transferID uint64, deadline time.Duration) (txn.Evidence, evidence.Record, error) {
+	var record evidence.Record
+	row, err := eventloop.Await(task, func(done func(txn.Evidence, error)) {
+		s.options.Transactions.ReadEvidence(transferID, deadline, done)
+	})
+	if err == nil {
+		_, record, err = evidence.ParseStored(row.Value)
+	}
+	if err != nil {
+		return row, record, fmt.Errorf("transfer_id=%d: %w", transferID, err)
+	}
+	return row, record, nil
+}
+
+// logReader reads the tree of one head, for one call. It implements tlog.HashReader.
+type logReader struct {
+	transactions *txn.Client
+	task         *eventloop.Task
+	deadline     time.Duration
+	head         *Head
+	// leafHashes caches the hashes of each bundle that a proof descends into.
+	leafHashes map[uint64][]tlog.Hash
+}
+
+// newLogReader reads the head again unless the gateway's copy has minimumSize leaves.
+func (s *Sealer) newLogReader(task *eventloop.Task, minimumSize uint64, deadline time.Duration) (*logReader, error) {
+	if s.head.version == 0 || s.head.Tree.Size < minimumSize {
+		if _, err := s.WaitForHead(task, 0, deadline); err != nil {
+			return nil, err
+		}
+	}
+	return s.newLogReaderAt(task, s.head, deadline), nil
+}
+
+func (s *Sealer) newLogReaderAt(task *eventloop.Task, head *Head, deadline time.Duration) *logReader {
+	return &logReader{transactions: s.options.Transactions, task: task, deadline: deadline, head: head, leafHashes: map[uint64][]tlog.Hash{}}
+}
+
+// readBundle returns a full bundle, or the transfer IDs of the partial one that follows them.
+func (r *logReader) readBundle(bundleIndex uint64) (bundle, error) {
+	if bundleIndex == r.head.Tree.Size/evidence.BundleSize {
+		return bundle{transferIDs: r.head.PartialBundle}, nil
+	}
+	items, err := eventloop.Await(r.task, func(done func([][]byte, error)) {
+		r.transactions.ReadJournalItems(journalID, []uint64{bundleIndex}, r.deadline, done)
+	})
+	if err != nil {
+		return bundle{}, fmt.Errorf("read bundle %d: %w", bundleIndex, err)
+	}
+	return decodeBundle(items[0])
+}
+
+func (r *logReader) readLeaves(transferIDs []uint64) ([][]byte, error) {
+	rows, err := eventloop.Await(r.task, func(done func([]txn.Evidence, error)) {
+		r.transactions.ReadEvidenceBatch(transferIDs, r.deadline, done)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read %d sealed records: %w", len(transferIDs), err)
+	}
+	leaves := make([][]byte, len(rows))
+	for index, row := range rows {
+		leaves[index] = evidence.AppendLeaf(make([]byte, 0, 8+len(row.Value)), row.CommitTimestamp, row.Value)
+	}
+	return leaves, nil
+}
+
+// findLeafIndex locates a sealed row by a binary search over the bundles, which are in commit order.
+func (r *logReader) findLeafIndex(row txn.Evidence) (uint64, error) {
+	var item bundle
+	var err error
+	bundleIndex := uint64(sort.Search(int(r.head.Tree.Size/evidence.BundleSize), func(index int) bool {
+		if err == nil {
+			item, err = r.readBundle(uint64(index))
+		}
+		return item.lastCommitTimestamp >= row.CommitTimestamp
+	}))
+	if err == nil {
+		item, err = r.readBundle(bundleIndex)
+	}
+	if err != nil {
+		return 0, err
+	}
+	offset := slices.Index(item.transferIDs, row.StartTimestamp)
+	if offset < 0 {
+		return 0, fmt.Errorf("transfer_id=%d with commit_timestamp=%d is missing from bundle %d", row.StartTimestamp, row.CommitTimestamp, bundleIndex)
+	}
+	return bundleIndex*evidence.BundleSize + uint64(offset), nil
+}
+
+// ReadHashes implements tlog.HashReader.
+func (r *logReader) ReadHashes(storedIndexes []int64) ([]tlog.Hash, error) {
+	hashes := make([]tlog.Hash, len(storedIndexes))
+	for position, storedIndex := range storedIndexes {
+		height, index := tlog.SplitStoredHashIndex(storedIndex)
+		var err error
+		if hashes[position], err = r.readHash(height, uint64(index)); err != nil {
+			return nil, err
+		}
+	}
+	return hashes, nil
+}
+
+// readHash returns the root of perfect subtree number index among those of height.
+func (r *logReader) readHash(height int, index uint64) (tlog.Hash, error) {
+	lastLeafIndex := (index+1)<<height - 1
+	bundleIndex := lastLeafIndex / evidence.BundleSize
+	if height >= evidence.BundleHeight {
+		item, err := r.readBundle(bundleIndex)
+		if err != nil {
+			return tlog.Hash{}, err
+		}
+		return item.hashes[height-evidence.BundleHeight], nil
+	}
+	if r.leafHashes[bundleIndex] == nil {
+		item, err := r.readBundle(bundleIndex)
+		if err != nil {
+			return tlog.Hash{}, err
+		}
+		leaves, err := r.readLeaves(item.transferIDs)
+		if err != nil {
+			return tlog.Hash{}, err
+		}
+		r.leafHashes[bundleIndex] = evidence.HashLeaves(leaves)
+	}
+	return evidence.ComputeRoot(r.leafHashes[bundleIndex][(index<<height)%evidence.BundleSize:][:1<<height]), nil
+}
