@@ -1,0 +1,162 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/kalden/kalden/internal/keyspace"
+	"github.com/kalden/kalden/internal/protocol"
+)
+
+// Leader weights are in operations per second.
+const (
+	// An idle leader weighs maxIdleLeaderWeight, but less where that would make the mean store's
+	// idle leaders weigh more than maxIdleStoreWeight and hide its load.
+	maxIdleLeaderWeight = 100
+	maxIdleStoreWeight  = 1000
+	// A leader moves only if its old store stays heavier than its new store was by this margin.
+	minLeaderMargin      = 200
+	leaderMarginFraction = 0.25
+)
+
+func (s *scheduler) weighLeaders() {
+	liveCount, leaderCount := max(1, countFunc(s.stores, isStoreLive)), 0
+	for _, store := range s.stores {
+		leaderCount += store.report.LeaderCount
+		s.meanLoad += store.report.Load / float64(liveCount)
+	}
+	s.idleLeaderWeight = min(maxIdleLeaderWeight, maxIdleStoreWeight*float64(liveCount)/float64(max(1, leaderCount)))
+	for _, store := range s.stores {
+		store.leaderWeight = store.report.Load + s.idleLeaderWeight*float64(store.report.LeaderCount)
+	}
+}
+
+// findLightestLeader returns the store, other than excluded, that should take a leader, or nil.
+func findLightestLeader(stores []*storeState, excluded protocol.StoreID) (best *storeState) {
+	for _, store := range stores {
+		if store.Store != excluded && store.isLive && store.State == StateActive && (best == nil || store.leaderWeight < best.leaderWeight) {
+			best = store
+		}
+	}
+	return best
+}
+
+// improvesBalance reports whether moving a leader with load from one store to another is worthwhile.
+func (s *scheduler) improvesBalance(from, to *storeState, load float64) bool {
+	margin := max(minLeaderMargin, leaderMarginFraction*from.leaderWeight)
+	return to != nil && to.isStable && !to.isHeld && from.leaderWeight-to.leaderWeight > load+s.idleLeaderWeight+margin
+}
+
+// planLeaders drains the leaders of stores that are not active and balances those of the others.
+func (s *scheduler) planLeaders(canMoveReplicas bool) {
+	for _, store := range s.stores {
+		switch {
+		case !store.isLive || store.Name == "":
+		case store.State != StateActive:
+			s.drainLeaders(store)
+		case store.isStable:
+			store.isSampleRequested = slices.ContainsFunc(store.copysets, func(set *copysetState) bool {
+				return set.holdsData() && s.improvesBalance(store, findLightestLeader(set.stores, store.Store), 0)
+			})
+			if !store.isHeld && !s.separateSystemLeaders(store) {
+				s.balanceLeaders(store, canMoveReplicas)
+			}
+		}
+		if store.isSampleRequested {
+			s.sampledStores = append(s.sampledStores, store.Store)
+		}
+	}
+}
+
+// findLedRange returns the descriptor and voters of a reported leader, or nil if it cannot move now.
+func (s *scheduler) findLedRange(led leaderReport) (*protocol.Descriptor, *copysetState) {
+	if s.isMoving[led.ID] {
+		return nil, nil
+	}
+	descriptor := s.directory.findRange(led.StartKey)
+	if descriptor == nil || descriptor.ID != led.ID {
+		return nil, nil
+	}
+	return descriptor, s.copysetsByID[newCopyset(descriptor).id]
+}
+
+func (s *scheduler) moveLeader(planned *move, from, to *storeState, load float64) {
+	planned.oldLeader, planned.newLeader = from.Store, to.GetLocation()
+	from.leaderWeight -= load + s.idleLeaderWeight
+	to.leaderWeight += load + s.idleLeaderWeight
+	s.addMove(planned)
+}
+
+func (s *scheduler) drainLeaders(store *storeState) {
+	store.isSampleRequested = true
+	for _, led := range store.report.Leaders {
+		if descriptor, set := s.findLedRange(led); set != nil {
+			if target := findLightestLeader(set.listVoters(), store.Store); target != nil {
+				s.moveLeader(&move{reason: reasonDrain, descriptor: descriptor}, store, target, led.Load)
+			}
+		}
+	}
+}
+
+// separateSystemLeaders moves the placement leader off the store of the oracle leader, whose event
+// loop it would delay. It reports whether it planned a move.
+func (s *scheduler) separateSystemLeaders(store *storeState) bool {
+	findTable := func(table keyspace.Table) int {
+		return slices.IndexFunc(store.report.Leaders, func(led leaderReport) bool { return slices.Equal(led.StartKey, table.StartKey()) })
+	}
+	if len(store.report.Leaders) < 2 || findTable(keyspace.TableOracle) < 0 || findTable(keyspace.TablePlacement) < 0 {
+		return false
+	}
+	descriptor, set := s.findLedRange(store.report.Leaders[findTable(keyspace.TablePlacement)])
+	if set == nil {
+		return false
+	}
+	target := findLightestLeader(set.listVoters(), store.Store)
+	if target == nil || !target.isStable {
+		return false
+	}
+	s.moveLeader(&move{reason: reasonLeaders, descriptor: descriptor}, store, target, 0)
+	return true
+}
+
+// balanceLeaders moves at most one leader of store. If no other member is light enough to take a
+// hot range, the store's replica moves to the lightest store of its rack, with the leadership.
+func (s *scheduler) balanceLeaders(store *storeState, canMoveReplicas bool) {
+	for _, led := range store.report.Leaders {
+		isHot := led.Load >= s.settings.SplitOperationRate
+		if len(led.StartKey) == 0 || isSystemKey(led.StartKey) || !isHot && !store.isSampleRequested {
+			continue
+		}
+		descriptor, set := s.findLedRange(led)
+		if set == nil || !set.isSettled {
+			continue
+		}
+		planned := &move{reason: reasonLeaders, descriptor: descriptor}
+		if led.Load > s.idleLeaderWeight {
+			planned.reason = reasonLoad
+		}
+		target := findLightestLeader(set.stores, store.Store)
+		// An evidence tail moves without copying when it next splits.
+		if !s.improvesBalance(store, target, led.Load) && isHot && canMoveReplicas && set.isMovable() &&
+			s.replicaMoveCount < maxBalancingCount && keyspace.GetTable(led.StartKey) != keyspace.TableEvidence {
+			target, planned.voters = s.findRelocation(set, store)
+		}
+		if s.improvesBalance(store, target, led.Load) {
+			s.moveLeader(planned, store, target, led.Load)
+			return
+		}
+	}
+}
+
+// findRelocation returns the lightest store that can take the replica of member, and the new voters.
+func (s *scheduler) findRelocation(set *copysetState, member *storeState) (best *storeState, locations []protocol.Location) {
+	for _, store := range s.stores {
+		if store.Rack != member.Rack || store.isHeld || slices.Contains(set.stores, store) || best != nil && store.leaderWeight >= best.leaderWeight {
+			continue
+		}
+		voters := append(removeStore(set.stores, member), store)
+		if isDestination(set, voters) && isCopysetAllowed(voters) && s.hasCapacity(set, voters) {
+			best, locations = store, getLocations(voters)
+		}
+	}
+	return best, locations
+}
