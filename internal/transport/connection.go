@@ -106,7 +106,7 @@ func (n *TLSNetwork) readFrames(peerName string, link *connection) {
 // when a write fails or link is idle.
 func (n *TLSNetwork) writeFrames(remote *peer, link *connection) {
 	defer link.close()
-	idleTicker := time.NewTicker(n.options.Timing.Apply(idleTimeout))
+	idleTicker := time.NewTicker(n.idleTimeout)
 	defer idleTicker.Stop()
 	var frames [][]byte
 	for {

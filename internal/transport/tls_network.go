@@ -52,6 +52,7 @@ type Options struct {
 type TLSNetwork struct {
 	options        Options
 	tlsConfig      *tls.Config
+	idleTimeout    time.Duration
 	unhandledBytes *semaphore.Weighted
 	warnings       rate.Sometimes
 	goroutines     sync.WaitGroup
@@ -74,6 +75,7 @@ func New(options Options) *TLSNetwork {
 	return &TLSNetwork{
 		options:        options,
 		tlsConfig:      newTLSConfig(options.TLS),
+		idleTimeout:    options.Timing.Apply(idleTimeout),
 		unhandledBytes: semaphore.NewWeighted(maxUnhandledBytes),
 		warnings:       rate.Sometimes{First: 5, Interval: 5 * time.Second},
 		peers:          make(map[string]*peer),

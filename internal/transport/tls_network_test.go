@@ -1,0 +1,225 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFramesArriveInOrderInBothDirectionsOverOneConnection(t *testing.T) {
+	issuer, firstListener := newAuthority(t), newRecordingListener(t)
+	first, second := issuer.newNode(t, firstListener).start(t), issuer.newNode(t, listenLoopback(t)).start(t)
+	sizes := []int{1, maxRecordPayload - frameHeaderSize - 1, 2, maxRecordPayload, 3, maxWriteSize + 1, 4, 5 << 20, 5}
+	for _, direction := range [][2]*endpoint{{first, second}, {second, first}, {first, first}} {
+		sender, receiver := direction[0], direction[1]
+		for index, size := range sizes {
+			sender.Send(receiver.name, bytes.Repeat([]byte{byte(index)}, size))
+		}
+		for index, size := range sizes {
+			received := receiveValue(t, receiver.events)
+			require.Equal(t, sender.name, received.peer)
+			require.True(t, bytes.Equal(bytes.Repeat([]byte{byte(index)}, size), received.frame), "size=%d", size)
+		}
+	}
+	require.Empty(t, firstListener.sockets)
+}
+
+func TestEachGatewayConnectionHasItsOwnName(t *testing.T) {
+	issuer := newAuthority(t)
+	node := issuer.newNode(t, listenLoopback(t)).start(t)
+	gateways := []*endpoint{issuer.newGateway(t).start(t), issuer.newGateway(t).start(t)}
+	var names []string
+	for _, gateway := range gateways {
+		gateway.Send(node.name, []byte("request"))
+		name := receiveValue(t, node.events).peer
+		require.False(t, IsNode(name))
+		require.NotContains(t, names, name)
+		names = append(names, name)
+		node.Send(name, []byte(name))
+		require.Equal(t, event{node.name, []byte(name)}, receiveValue(t, gateway.events))
+	}
+	gateways[0].stop()
+	require.Equal(t, event{peer: names[0]}, receiveValue(t, node.events))
+	node.Send(names[0], []byte("dropped"))
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	require.Len(t, node.peers, 1)
+}
+
+func TestSimultaneousDialReportsNoDisconnect(t *testing.T) {
+	issuer := newAuthority(t)
+	for range 20 {
+		nodes := []*endpoint{issuer.newNode(t, listenLoopback(t)), issuer.newNode(t, listenLoopback(t))}
+		nodes[0].Send(nodes[1].name, []byte{0})
+		nodes[1].Send(nodes[0].name, []byte{0})
+		nodes[0].start(t)
+		nodes[1].start(t)
+		for round := range byte(20) {
+			for index, node := range nodes {
+				require.Equal(t, event{nodes[1-index].name, []byte{round}}, receiveValue(t, node.events))
+			}
+			nodes[0].Send(nodes[1].name, []byte{round + 1})
+			nodes[1].Send(nodes[0].name, []byte{round + 1})
+		}
+	}
+}
+
+func TestClosedConnectionIsReportedAndRedialed(t *testing.T) {
+	issuer, listener := newAuthority(t), newRecordingListener(t)
+	node, gateway := issuer.newNode(t, listener).start(t), issuer.newGateway(t).start(t)
+	for range 3 {
+		gateway.Send(node.name, []byte("request"))
+		received := receiveValue(t, node.events)
+		require.Equal(t, "request", string(received.frame))
+		require.NoError(t, receiveValue(t, listener.sockets).Close())
+		require.Equal(t, event{peer: received.peer}, receiveValue(t, node.events))
+		require.Equal(t, event{peer: node.name}, receiveValue(t, gateway.events))
+	}
+}
+
+func TestFailedDialIsReported(t *testing.T) {
+	gateway := newAuthority(t).newGateway(t).start(t)
+	const address = "address without a port"
+	for range 2 {
+		gateway.Send(address, []byte("request"))
+		require.Equal(t, event{peer: address}, receiveValue(t, gateway.events))
+	}
+}
+
+func TestIdleConnectionIsClosed(t *testing.T) {
+	issuer := newAuthority(t)
+	node, gateway := issuer.newNode(t, listenLoopback(t)).start(t), issuer.newGateway(t)
+	gateway.idleTimeout = 50 * time.Millisecond
+	gateway.start(t).Send(node.name, []byte("request"))
+	require.Equal(t, event{peer: node.name}, receiveValue(t, gateway.events))
+}
+
+func TestWrongCertificateIsRefused(t *testing.T) {
+	issuer, foreignIssuer := newAuthority(t), newAuthority(t)
+	for name, scenario := range map[string]struct {
+		getServerConfig func(address string) *tls.Config
+		clientConfig    *tls.Config
+		expectedMessage string
+	}{
+		"server has another address": {
+			getServerConfig: func(string) *tls.Config { return issuer.newConfig(t, NodeUnit, "127.0.0.1:1") },
+			expectedMessage: "expected the node with advertised address",
+		},
+		"server is a gateway": {
+			getServerConfig: func(address string) *tls.Config { return issuer.newConfig(t, GatewayUnit, address) },
+			expectedMessage: "expected the node with advertised address",
+		},
+		"server has another CA": {
+			getServerConfig: func(address string) *tls.Config { return foreignIssuer.newConfig(t, NodeUnit, address) },
+			expectedMessage: "unknown authority",
+		},
+		"client has another CA":     {clientConfig: foreignIssuer.newConfig(t, GatewayUnit, "first"), expectedMessage: "unknown authority"},
+		"client has no certificate": {clientConfig: &tls.Config{MinVersion: tls.VersionTLS13}, expectedMessage: "didn't provide a certificate"},
+		"client has no role":        {clientConfig: issuer.newConfig(t, "client", "first"), expectedMessage: "neither a node nor a gateway"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			listener := listenLoopback(t)
+			node, gateway := issuer.newNode(t, listener), issuer.newGateway(t)
+			verifier := node
+			if scenario.clientConfig == nil {
+				node, verifier = newEndpoint(Options{Name: node.name, Listener: listener, TLS: scenario.getServerConfig(node.name)}), gateway
+			} else {
+				scenario.clientConfig.RootCAs = gateway.tlsConfig.RootCAs
+				gateway = newEndpoint(Options{TLS: scenario.clientConfig})
+			}
+			node.start(t)
+			gateway.start(t).Send(node.name, []byte("request"))
+			require.Equal(t, event{peer: node.name}, receiveValue(t, gateway.events))
+			require.Contains(t, receiveValue(t, verifier.logLines), scenario.expectedMessage)
+			require.Empty(t, node.events)
+		})
+	}
+}
+
+func TestInvalidStreamIsClosed(t *testing.T) {
+	hello := binary.BigEndian.AppendUint16([]byte(helloMagic), wireVersion)
+	for expectedMessage, stream := range map[string][]byte{
+		"wire version=2, newer than version=1": binary.BigEndian.AppendUint16([]byte(helloMagic), wireVersion+1),
+		"not the node protocol":                []byte("GET / HT"),
+		"frame size=0 ":                        binary.BigEndian.AppendUint32(bytes.Clone(hello), 0),
+		"frame size=67108865 ":                 binary.BigEndian.AppendUint32(bytes.Clone(hello), MaxFrameSize+1),
+	} {
+		t.Run(strings.TrimSpace(expectedMessage), func(t *testing.T) {
+			issuer := newAuthority(t)
+			node := issuer.newNode(t, listenLoopback(t)).start(t)
+			dialer := tls.Dialer{Config: issuer.newConfig(t, GatewayUnit, "first")}
+			socket, err := dialer.DialContext(t.Context(), "tcp", node.name)
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = socket.Close() })
+			require.NoError(t, socket.SetDeadline(time.Now().Add(eventTimeout)))
+			_, err = socket.Write(stream)
+			require.NoError(t, err)
+			received, err := io.ReadAll(socket)
+			require.NoError(t, err)
+			require.Equal(t, hello, received)
+			require.Contains(t, receiveValue(t, node.logLines), expectedMessage)
+		})
+	}
+}
+
+func TestBlockedLoopBoundsReceivedAndQueuedBytes(t *testing.T) {
+	issuer := newAuthority(t)
+	node, gateway := issuer.newNode(t, listenLoopback(t)).start(t), issuer.newGateway(t).start(t)
+	// Holding all but 2 MiB of the budget stands for earlier frames, and keeps the test small.
+	require.True(t, node.unhandledBytes.TryAcquire(maxUnhandledBytes-2<<20))
+	unblock := make(chan struct{})
+	node.options.Loop.Post(func() { <-unblock })
+	frame := make([]byte, 1<<20)
+	const sentCount = 1000
+	for range sentCount {
+		gateway.Send(node.name, frame)
+		time.Sleep(100 * time.Microsecond)
+	}
+	close(unblock)
+	receivedCount := 0
+	for len(receiveValue(t, node.events).frame) == len(frame) {
+		receivedCount++
+		gateway.Send(node.name, []byte("end"))
+	}
+	// The send queue, the batch being written, the kernel's buffers and the receive budget.
+	require.Less(t, receivedCount, 3*maxQueuedBytes/len(frame))
+}
+
+func TestRecordsOfOneBatchShareOneWrite(t *testing.T) {
+	counter := &countingSocket{}
+	socket := &bufferedSocket{Conn: counter}
+	require.NoError(t, socket.coalesceWrites(func() (err error) {
+		for range maxWriteSize / maxRecordPayload {
+			_, err = socket.Write(make([]byte, maxRecordPayload))
+		}
+		return err
+	}))
+	require.Equal(t, int64(1), counter.writeCount.Load())
+}
+
+// BenchmarkSend measures one-way frames over loopback TLS, in bursts of 100.
+func BenchmarkSend(b *testing.B) {
+	issuer := newAuthority(b)
+	node, gateway := issuer.newNode(b, listenLoopback(b)).start(b), issuer.newGateway(b).start(b)
+	for name, size := range map[string]int{"100B": 100, "64KiB": 64 << 10} {
+		b.Run(name, func(b *testing.B) {
+			const burstSize = 100
+			frame := make([]byte, size)
+			b.SetBytes(int64(size))
+			for sentCount := 0; sentCount < b.N; sentCount += burstSize {
+				for range burstSize {
+					gateway.Send(node.name, frame)
+				}
+				for range burstSize {
+					<-node.events
+				}
+			}
+		})
+	}
+}
