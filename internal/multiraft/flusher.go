@@ -1,0 +1,162 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kalden/kalden/internal/storage"
+)
+
+// flushTickCount bounds how long applied changes stay unflushed, and with it the replay at restart.
+const flushTickCount = 600
+
+// flusher writes the buffers of all dirty replicas to storage, and runs the jobs that replace or
+// delete a span. One job runs at a time and begins with a flush, so the stored replicas are always
+// a state that the store once had, in which no spans overlap.
+type flusher struct {
+	jobs      []storageJob
+	isRunning bool
+	// sequence counts the durable flushes of the store.
+	sequence uint64
+	// bufferedBytes and unflushedLogBytes have accumulated since the last flush began, at lastTick.
+	bufferedBytes     int
+	unflushedLogBytes int
+	lastTick          int
+	// blocked replicas have entries to apply once the buffers have room.
+	blocked replicaList
+	// generations lists, oldest first, how far each flush took each log. Entries are dropped from
+	// memory in that order.
+	generations [][]flushedLog
+}
+
+type storageJob struct {
+	work func() error
+	done func()
+}
+
+type flushedLog struct {
+	log   *rangeLog
+	index uint64
+}
+
+func (r *replica) markDirty() {
+	byteCount := r.rows.GetBufferedBytes()
+	r.store.flusher.bufferedBytes += byteCount - r.bufferedBytes
+	r.bufferedBytes = byteCount
+	r.store.dirty.add(r)
+}
+
+// saveMetadata moves all state of the replica into its rows, and returns what completes them.
+func (r *replica) saveMetadata() replicaMetadata {
+	return replicaMetadata{descriptor: r.descriptor, applied: r.applied, state: r.machine.Save()}
+}
+
+func (s *Store) isBufferFull() bool { return s.flusher.bufferedBytes >= 2*s.options.BufferBytes }
+
+// isApplyBehind reports whether r should accept no more entries until storage has caught up.
+func (s *Store) isApplyBehind(r *replica) bool {
+	return len(r.committed) > 0 && s.isBufferFull() && s.flusher.unflushedLogBytes >= 4*s.options.BufferBytes
+}
+
+// enqueueStorageJob runs work outside the loop after a flush, and then done on the loop.
+func (s *Store) enqueueStorageJob(work func() error, done func()) {
+	s.flusher.jobs = append(s.flusher.jobs, storageJob{work, done})
+	s.triggerStep()
+}
+
+func (s *Store) startStorageJob() {
+	f := &s.flusher
+	isFlushDue := len(s.dirty.items) > 0 && (f.bufferedBytes >= s.options.BufferBytes ||
+		f.unflushedLogBytes >= 2*s.options.BufferBytes || s.tickCount-f.lastTick >= flushTickCount)
+	if f.isRunning || len(f.jobs) == 0 && !isFlushDue {
+		return
+	}
+	jobs := f.jobs
+	flush, generation := s.beginFlush()
+	f.jobs, f.isRunning = nil, true
+	s.options.Loop.Go(func() {
+		s.checkIO("flush rows", flush.Write())
+		for _, job := range jobs {
+			s.checkIO("replace span", job.work())
+		}
+	}, func() {
+		flush.Finish()
+		f.isRunning = false
+		f.sequence++
+		s.statistics.FlushCount++
+		for _, flushed := range generation {
+			flushed.log.flushedIndex = flushed.index
+		}
+		f.generations = append(f.generations, generation)
+		for _, job := range jobs {
+			job.done()
+		}
+		s.compactLogs()
+		s.truncateLog()
+		s.triggerStep()
+	})
+}
+
+func (s *Store) beginFlush() (*storage.Flush, []flushedLog) {
+	f := &s.flusher
+	writes := []storage.MetadataWrite{storeMetadata{s.id, f.sequence + 1, s.logWriter.counter}.newWrite()}
+	var ranges []*storage.Range
+	var generation []flushedLog
+	for _, r := range s.dirty.take() {
+		if s.replicas[r.descriptor.ID] == r {
+			writes = append(writes, r.saveMetadata().newWrite())
+			ranges = append(ranges, r.rows)
+			generation = append(generation, flushedLog{r.log, r.applied.index})
+			r.bufferedBytes = 0
+		}
+	}
+	f.bufferedBytes, f.unflushedLogBytes, f.lastTick = 0, 0, s.tickCount
+	for _, r := range f.blocked.take() {
+		s.executable.add(r)
+	}
+	return s.engine.BeginFlush(ranges, writes), generation
+}
+
+// compactLogs drops the oldest flushed entries from memory until the logs fit LogBytes. Entries
+// that a live follower or a snapshot in transit still needs are kept up to twice that size.
+func (s *Store) compactLogs() {
+	f, byteCount := &s.flusher, 0
+	for _, log := range s.logs {
+		byteCount += log.entryBytes
+	}
+	var retained []flushedLog
+	for byteCount > s.options.LogBytes && len(f.generations) > 0 {
+		for _, flushed := range f.generations[0] {
+			log, index := flushed.log, flushed.index
+			if s.logs[log.rangeID] != log {
+				continue
+			}
+			if r := s.replicas[log.rangeID]; r != nil && r.isLeader() && byteCount < 2*s.options.LogBytes {
+				if index = min(index, r.getLowestNeededIndex()); index < flushed.index {
+					retained = append(retained, flushed)
+				}
+			}
+			byteCount -= log.entryBytes
+			log.compactTo(index)
+			byteCount += log.entryBytes
+		}
+		f.generations[0] = nil
+		f.generations = f.generations[1:]
+	}
+	if len(retained) > 0 {
+		f.generations = append(f.generations, retained)
+	}
+}
+
+// getLowestNeededIndex returns the index after which some live member still needs the entries.
+func (r *replica) getLowestNeededIndex() uint64 {
+	lowest := r.applied.index
+	r.visitProgress(func(m *member, progress tracker.Progress) {
+		switch {
+		case m.snapshot != nil && m.snapshot.rows != nil:
+			lowest = min(lowest, m.snapshot.index)
+		case m.isUp() && progress.Match >= r.log.base.index:
+			lowest = min(lowest, progress.Match)
+		}
+	})
+	return lowest
+}

@@ -1,0 +1,135 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kalden/kalden/internal/protocol"
+)
+
+// missingTickCount is how long a voter may lack its replica before it is sent a snapshot. It is
+// usually about to apply the split that creates the replica.
+const missingTickCount = 3
+
+// heartbeatState decides when a leader stops ticking.
+type heartbeatState struct {
+	// announcedIndex is the commit index that the latest heartbeats carried to every live member.
+	announcedIndex uint64
+	// eagerTickCount counts down the ticks during which commit notifications are not omitted.
+	eagerTickCount int
+}
+
+// followerState is what a leader tracks about a member, besides the library's Progress.
+type followerState struct {
+	// matchAtTick is the member's match index at the previous tick.
+	matchAtTick          uint64
+	wasSentEntries       bool
+	hasAnsweredHeartbeat bool
+	// missingTick is the store tick, plus one, at which the member reported that it does not exist.
+	missingTick int
+	// snapshot is the queued or running transfer to the member.
+	snapshot *outgoingSnapshot
+	// snapshotEndTick limits transfers to one per tick while the member rejects them.
+	snapshotEndTick int
+}
+
+func (f *followerState) needsSnapshot() bool { return f.snapshot != nil || f.missingTick != 0 }
+
+// wake makes the store tick the replica until it is idle again.
+func (r *replica) wake() {
+	r.announcedIndex = 0
+	r.store.awake.add(r)
+}
+
+func (r *replica) sendHeartbeats() {
+	r.stepLocal(raftpb.MsgBeat)
+	r.wake()
+}
+
+// canOmitAppend reports whether message only advances the commit index of a follower that was just
+// sent entries. The next append or heartbeat carries that index, which halves the messages of a
+// round. Loss is still detected, because an append passes once a tick has gone by without entries.
+func (r *replica) canOmitAppend(m *member, message *raftpb.Message) bool {
+	if len(message.GetEntries()) > 0 {
+		m.wasSentEntries = true
+		return false
+	}
+	return m.wasSentEntries && r.eagerTickCount == 0
+}
+
+func (r *replica) visitProgress(visit func(*member, tracker.Progress)) {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if m := r.findMember(protocol.ReplicaID(id)); m != nil {
+			visit(m, progress)
+		}
+	})
+}
+
+// tick expires the requests of a replica without a leader, and drives a leader's heartbeats. A
+// leader sends none while all members advance, and stops once all live ones know all is committed.
+func (r *replica) tick() {
+	if !r.isLeader() {
+		r.expireQueued()
+		return
+	}
+	r.eagerTickCount = max(r.eagerTickCount-1, 0)
+	r.tickAdmin()
+	status := r.raft.BasicStatus()
+	lastIndex := r.log.getLastIndex()
+	isWaiting := status.LeadTransferee != 0 || len(r.readBatches) > 0
+	isSettled := !isWaiting && r.applied.index == lastIndex && len(r.proposals) == 0 && !r.hasAdminWork()
+	isIdle, needsHeartbeat := r.announcedIndex == lastIndex, isWaiting || !r.descriptor.HasQuorum(r.isUp)
+	r.visitProgress(func(m *member, progress tracker.Progress) {
+		if m.isUp() {
+			isSettled = isSettled && progress.Match == lastIndex
+			isIdle = isIdle && m.hasAnsweredHeartbeat
+			needsHeartbeat = needsHeartbeat || progress.Match == m.matchAtTick
+			if m.missingTick != 0 && r.store.tickCount >= m.missingTick+missingTickCount {
+				r.requestSnapshot(m)
+			}
+		}
+		m.matchAtTick, m.wasSentEntries, m.hasAnsweredHeartbeat = progress.Match, false, false
+	})
+	if isSettled && isIdle {
+		return
+	}
+	r.wake()
+	if isSettled {
+		r.announcedIndex = lastIndex
+	}
+	if needsHeartbeat || isSettled {
+		r.raft.Tick()
+		r.store.pending.add(r)
+	}
+}
+
+// handleFollowerChange reacts on the leader to a member's store going down or coming up.
+func (r *replica) handleFollowerChange(m *member) {
+	r.store.changed.add(r)
+	if m.isUp() {
+		r.sendHeartbeats()
+		return
+	}
+	r.raft.ReportUnreachable(uint64(m.ID))
+	if !r.descriptor.HasQuorum(r.isUp) {
+		// The first check clears the members' activity, so the second one steps down.
+		r.stepLocal(raftpb.MsgCheckQuorum)
+		r.stepLocal(raftpb.MsgCheckQuorum)
+	}
+}
+
+// handleMissing reacts to a member's report that its store does not hold it.
+func (r *replica) handleMissing(m *member) {
+	if !r.isLeader() {
+		r.forgetLeader(m)
+		return
+	}
+	if m.missingTick == 0 {
+		m.missingTick = r.store.tickCount + 1
+		r.store.changed.add(r)
+	}
+	if r.wake(); m.Role == protocol.RoleLearner {
+		r.requestSnapshot(m)
+	}
+}

@@ -1,0 +1,191 @@
+package multiraft
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kalden/kalden/internal/codec"
+	"github.com/kalden/kalden/internal/liveness"
+	"github.com/kalden/kalden/internal/protocol"
+	"github.com/kalden/kalden/internal/raftlog"
+)
+
+// witnessTickCount is how long changed witness counters may wait for a batch to share.
+const witnessTickCount = 10
+
+// logWriter groups the records of all replicas into batches, of which one is written at a time.
+// A batch holds the store ID, the sync counter, the sequence number of the last durable flush,
+// changed witness counters, and records.
+type logWriter struct {
+	log       *raftlog.Log
+	witnesses *liveness.Witnesses
+	// open collects records while writing is on its way to the disk.
+	open, writing logBatch
+	isWriting     bool
+	isPreparing   bool
+	startTick     int
+	// syncedSequence is the sequence number of the last durable batch, and segment its segment.
+	syncedSequence uint64
+	segment        uint64
+	// counter is the durable sync counter. Batches without records do not raise it, or two stores
+	// would keep witnessing each other.
+	counter uint64
+	// markSegment is the segment below which the next truncation releases the log.
+	markSegment uint64
+}
+
+type logBatch struct {
+	sequence uint64
+	records  []byte
+	// responses and callbacks are released by the sync.
+	responses []heldResponses
+	callbacks []func()
+	// truncateSegment, if not zero, releases the segments below it after the sync.
+	truncateSegment uint64
+}
+
+type heldResponses struct {
+	replica  *replica
+	messages []*raftpb.Message
+}
+
+func (s *Store) isLogSynced(log *rangeLog) bool { return log.lastBatch <= s.logWriter.syncedSequence }
+
+// findUnsyncedBatch returns the batch that holds the latest record of log, or nil if it is durable.
+func (s *Store) findUnsyncedBatch(log *rangeLog) *logBatch {
+	switch w := &s.logWriter; {
+	case s.isLogSynced(log):
+		return nil
+	case log.lastBatch == w.open.sequence:
+		return &w.open
+	default:
+		return &w.writing
+	}
+}
+
+// appendToLog handles a MsgStorageAppend. A new commit index alone is not written.
+func (s *Store) appendToLog(r *replica, message *raftpb.Message) {
+	log, entries := r.log, message.GetEntries()
+	mustSync := len(entries) > 0
+	if message.Term != nil {
+		mustSync = mustSync || message.GetTerm() != log.term || message.GetVote() != log.vote
+		log.term, log.vote, log.commit = message.GetTerm(), message.GetVote(), message.GetCommit()
+	}
+	if mustSync {
+		log.appendEntries(entries)
+		s.addRecord(log, entries)
+		s.flusher.unflushedLogBytes += measureEntries(entries)
+	}
+	held := heldResponses{r, message.GetResponses()}
+	if batch := s.findUnsyncedBatch(log); batch == nil {
+		held.deliver()
+	} else if len(held.messages) > 0 {
+		batch.responses = append(batch.responses, held)
+	}
+}
+
+func (h heldResponses) deliver() {
+	for _, message := range h.messages {
+		if h.replica.isRunning() {
+			h.replica.routeRaftMessage(message)
+		}
+	}
+}
+
+func (s *Store) addRecord(log *rangeLog, entries []*raftpb.Entry) {
+	batch := &s.logWriter.open
+	batch.records = log.appendRecord(batch.records, entries)
+	log.lastBatch = batch.sequence
+}
+
+func (s *Store) startLogWrite() {
+	w := &s.logWriter
+	isWitnessDue := s.hasJoined && w.witnesses.HasChanges() && s.tickCount-w.startTick >= witnessTickCount
+	if w.isWriting || len(w.open.records) == 0 && w.open.truncateSegment == 0 && !isWitnessDue {
+		return
+	}
+	w.isWriting, w.startTick = true, s.tickCount
+	w.open, w.writing = w.writing, w.open
+	w.open.sequence = w.writing.sequence + 1
+	counter, records, truncateSegment := w.counter, w.writing.records, w.writing.truncateSegment
+	if len(records) > 0 {
+		counter++
+	}
+	header := codec.AppendUvarint(codec.AppendUint64(make([]byte, 0, 64), s.id), counter)
+	header = w.witnesses.AppendChanges(codec.AppendUvarint(header, s.flusher.sequence))
+	var segment uint64
+	var needsPrepare bool
+	s.options.Loop.Go(func() {
+		s.checkIO("append to log", w.log.Append(header, records))
+		if truncateSegment != 0 {
+			w.log.Truncate(truncateSegment)
+		}
+		segment, needsPrepare = w.log.GetSegment(), w.log.NeedsPrepare()
+	}, func() {
+		w.counter, w.segment = counter, segment
+		s.finishLogWrite()
+		if needsPrepare && !w.isPreparing {
+			w.isPreparing = true
+			s.options.Loop.Go(func() { s.checkIO("prepare log segment", w.log.Prepare()) }, func() { w.isPreparing = false })
+		}
+	})
+}
+
+func (s *Store) finishLogWrite() {
+	w, batch := &s.logWriter, &s.logWriter.writing
+	w.isWriting, w.syncedSequence, s.isDiskStalled = false, batch.sequence, false
+	s.monitor.SetCounter(w.counter)
+	s.statistics.LogSyncCount++
+	s.statistics.LogWrittenBytes += uint64(len(batch.records))
+	for _, held := range batch.responses {
+		held.deliver()
+	}
+	for _, callback := range batch.callbacks {
+		callback()
+	}
+	clear(batch.responses)
+	*batch = logBatch{records: batch.records[:0], responses: batch.responses[:0]}
+	s.triggerStep()
+}
+
+// truncateLog releases the segments from before the previous call, after a flush. It first writes
+// again what they alone may hold: every hard state, and the unflushed entries of a stuck range.
+func (s *Store) truncateLog() {
+	w := &s.logWriter
+	if w.segment <= w.markSegment {
+		return
+	}
+	for _, rangeID := range slices.Sorted(maps.Keys(s.logs)) {
+		log := s.logs[rangeID]
+		var entries []*raftpb.Entry
+		if durableIndex := max(log.flushedIndex, log.base.index); durableIndex < log.markIndex {
+			entries = log.entries[durableIndex-log.base.index:]
+		}
+		s.addRecord(log, entries)
+		log.markIndex = log.getLastIndex()
+	}
+	w.witnesses.MarkAllChanged()
+	w.open.truncateSegment, w.markSegment = w.markSegment, w.segment
+}
+
+// replayBatch applies one batch of the log at startup. stored is what the rows record of the store.
+func (s *Store) replayBatch(batch []byte, stored storeMetadata) error {
+	reader := codec.NewReader(batch)
+	storeID := protocol.StoreID(reader.ReadUint64())
+	s.logWriter.counter = reader.ReadUvarint()
+	if flushSequence := reader.ReadUvarint(); storeID != stored.id || flushSequence > stored.flushSequence {
+		return fmt.Errorf("%w: log belongs to store %d at flush %d, but rows to store %d at flush %d",
+			errInconsistent, storeID, flushSequence, stored.id, stored.flushSequence)
+	}
+	s.logWriter.witnesses.ReadChanges(&reader)
+	for reader.Len() > 0 {
+		replayRecord(&reader, s.logs)
+	}
+	if err := reader.Err(); err != nil {
+		return fmt.Errorf("%w: log batch: %w", errInconsistent, err)
+	}
+	return nil
+}

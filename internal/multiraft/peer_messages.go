@@ -1,0 +1,125 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kalden/kalden/internal/codec"
+	"github.com/kalden/kalden/internal/liveness"
+	"github.com/kalden/kalden/internal/protocol"
+)
+
+// maxEarlyMessageCount bounds Store.earlyMessages.
+const maxEarlyMessageCount = 64
+
+// earlyMessage is a vote request that arrived before the split that creates its recipient.
+type earlyMessage struct {
+	peer    *liveness.Peer
+	header  envelope
+	message *raftpb.Message
+}
+
+func (s *Store) handlePeerFrame(address string, reader *codec.Reader) {
+	peer := s.monitor.ReadHeader(address, reader)
+	for peer != nil && s.hasJoined && reader.Len() > 0 {
+		header := readEnvelope(reader)
+		if header.kind == messageRaft {
+			if message := readRaftMessage(reader, header); reader.Err() == nil {
+				s.handleRaftMessage(peer, header, message)
+			}
+		} else if body := reader.ReadBytes(); reader.Err() == nil {
+			s.handleMessage(peer, header, body)
+		}
+	}
+}
+
+// findRecipient returns the running replica that header addresses and the member that sent it. If
+// there is none, it tells the sender why where that helps, and returns nil.
+func (s *Store) findRecipient(peer *liveness.Peer, header envelope) (*replica, *member) {
+	r := s.replicas[header.rangeID]
+	switch {
+	case r == nil:
+		if header.kind == messageRaft || header.kind == messageCheckLeader {
+			s.sendMessage(peer, header.newReply(messageMissing), nil)
+		}
+		return nil, nil
+	case !r.isRunning() || header.to < r.id:
+		return nil, nil
+	case header.to > r.id:
+		// A store holds one member of a range, so this one was removed before the other was added.
+		r.destroy()
+		return nil, nil
+	}
+	m := r.findMember(header.from)
+	switch {
+	case m != nil:
+	case isRemoved(r.descriptor, header.from):
+		if header.kind != messageRemoved {
+			s.sendMessage(peer, header.newReply(messageRemoved), nil)
+		}
+		return nil, nil
+	default:
+		location := protocol.Location{Store: peer.Store, Address: peer.Address}
+		m = r.addMember(protocol.Replica{Location: location, ID: header.from, Role: protocol.RoleLearner})
+	}
+	if m.Store != peer.Store {
+		return nil, nil
+	}
+	return r, m
+}
+
+func (s *Store) handleRaftMessage(peer *liveness.Peer, header envelope, message *raftpb.Message) {
+	r, m := s.findRecipient(peer, header)
+	if r == nil {
+		if message.GetType() == raftpb.MsgPreVote && s.replicas[header.rangeID] == nil {
+			overflowCount := max(len(s.earlyMessages)+1-maxEarlyMessageCount, 0)
+			s.earlyMessages = append(s.earlyMessages[overflowCount:], earlyMessage{peer, header, message})
+		}
+		return
+	}
+	r.observeMessage(m, message)
+	if len(message.GetEntries()) > 0 && !r.isSystem() && s.isApplyBehind(r) {
+		return // The leader sends the entries again; accepting them would take unbounded memory.
+	}
+	r.step(message)
+}
+
+// replayEarlyMessages delivers the messages that were waiting for rangeID.
+func (s *Store) replayEarlyMessages(rangeID protocol.RangeID) {
+	s.earlyMessages = slices.DeleteFunc(s.earlyMessages, func(early earlyMessage) bool {
+		if early.header.rangeID == rangeID && early.peer.IsUp() {
+			s.handleRaftMessage(early.peer, early.header, early.message)
+		}
+		return early.header.rangeID == rangeID
+	})
+}
+
+func (s *Store) handleMessage(peer *liveness.Peer, header envelope, body []byte) {
+	if header.kind == messageSnapshot {
+		s.handleSnapshotPart(peer, header, body)
+		return
+	}
+	r, m := s.findRecipient(peer, header)
+	if r == nil {
+		return
+	}
+	switch header.kind {
+	case messageMissing:
+		r.handleMissing(m)
+	case messageRemoved:
+		r.destroy()
+	case messageCheckLeader:
+		if r.isLeader() {
+			r.sendHeartbeats()
+		} else {
+			r.sendMessage(m, messageNotLeader, nil)
+		}
+	case messageNotLeader:
+		r.forgetLeader(m)
+	case messageSnapshotReply:
+		s.handleSnapshotReply(m, body)
+	case messageChecksum:
+		r.handleChecksum(m.Store, body)
+	}
+}

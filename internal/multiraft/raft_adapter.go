@@ -1,0 +1,125 @@
+package multiraft
+
+import (
+	"fmt"
+	"io"
+	"log"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kalden/kalden/internal/protocol"
+)
+
+// quorumCheckTickCount is the number of ticks after which a leader that hears no quorum steps
+// down, and a leader transfer is abandoned. Followers are never ticked.
+const quorumCheckTickCount = 10
+
+// newRawNode starts the raft library on the replica's log and applied index.
+func newRawNode(r *replica) *raft.RawNode {
+	rawNode, err := raft.NewRawNode(&raft.Config{
+		ID:                        uint64(r.id),
+		Storage:                   raftStorage{r},
+		Applied:                   r.applied.index,
+		ElectionTick:              quorumCheckTickCount,
+		HeartbeatTick:             1,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             1 << 20,
+		MaxCommittedSizePerReady:  1 << 20,
+		MaxInflightMsgs:           256,
+		MaxInflightBytes:          8 << 20,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    quietLogger,
+	})
+	if err != nil {
+		panic(fmt.Sprintf("start raft for range %d: %v", r.descriptor.ID, err))
+	}
+	return rawNode
+}
+
+// quietLogger keeps the library's panics and drops its messages, which do not name the range.
+var quietLogger = raftLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
+
+type raftLogger struct{ *raft.DefaultLogger }
+
+func (raftLogger) Infof(string, ...any) {}
+
+// raftStorage implements raft.Storage.
+type raftStorage struct{ replica *replica }
+
+func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	l := s.replica.log
+	return &raftpb.HardState{Term: new(l.term), Vote: new(l.vote), Commit: new(l.commit)}, newConfState(s.replica.descriptor), nil
+}
+
+func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	l := s.replica.log
+	if low <= l.base.index {
+		return nil, raft.ErrCompacted
+	}
+	entries := l.entries[low-l.base.index-1 : high-l.base.index-1]
+	count, byteCount := 0, uint64(0)
+	for ; count < len(entries); count++ {
+		if byteCount += uint64(len(entries[count].GetData())); byteCount > maxBytes && count > 0 {
+			break
+		}
+	}
+	return entries[:count:count], nil
+}
+
+func (s raftStorage) Term(index uint64) (uint64, error) {
+	switch l := s.replica.log; {
+	case index < l.base.index:
+		return 0, raft.ErrCompacted
+	case index == l.base.index:
+		return l.base.term, nil
+	case index > l.getLastIndex():
+		return 0, raft.ErrUnavailable
+	default:
+		return l.entries[index-l.base.index-1].GetTerm(), nil
+	}
+}
+
+func (s raftStorage) LastIndex() (uint64, error)  { return s.replica.log.getLastIndex(), nil }
+func (s raftStorage) FirstIndex() (uint64, error) { return s.replica.log.base.index + 1, nil }
+
+// Snapshot returns a placeholder. Its MsgSnap is not sent, but starts a streamed snapshot.
+func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	applied := s.replica.applied
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &applied.index, Term: &applied.term}}, nil
+}
+
+func newConfState(descriptor *protocol.Descriptor) *raftpb.ConfState {
+	state, isJoint := &raftpb.ConfState{AutoLeave: new(false)}, descriptor.IsJoint()
+	for _, member := range descriptor.Replicas {
+		id := uint64(member.ID)
+		switch member.Role {
+		case protocol.RoleVoter:
+			if state.Voters = append(state.Voters, id); isJoint {
+				state.VotersOutgoing = append(state.VotersOutgoing, id)
+			}
+		case protocol.RoleIncoming:
+			state.Voters = append(state.Voters, id)
+		case protocol.RoleOutgoing:
+			state.VotersOutgoing = append(state.VotersOutgoing, id)
+			state.LearnersNext = append(state.LearnersNext, id)
+		case protocol.RoleLearner:
+			state.Learners = append(state.Learners, id)
+		}
+	}
+	return state
+}
+
+// stepLocal steps a message type that the library otherwise generates only from its own ticks.
+func (r *replica) stepLocal(messageType raftpb.MessageType) {
+	r.step(&raftpb.Message{Type: &messageType, From: new(raft.LocalAppendThread)})
+}
+
+// step passes message to the library, whose errors only mean that it ignored the message.
+func (r *replica) step(message *raftpb.Message) {
+	_ = r.raft.Step(message)
+	r.store.pending.add(r)
+}

@@ -1,0 +1,233 @@
+package multiraft
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/kalden/kalden/internal/codec"
+	"github.com/kalden/kalden/internal/protocol"
+)
+
+const (
+	// maxProposalCount and maxReadBatchCount bound the rounds in flight per range. Requests that
+	// arrive meanwhile share the next round, so batches grow with the load, with no fixed delay.
+	maxProposalCount  = 2
+	maxReadBatchCount = 2
+	maxEntryBytes     = 1 << 20
+	// maxQueuedBytes bounds the requests that wait for a round, over all ranges but the system ones.
+	maxQueuedBytes = 64 << 20
+	// leaderWaitTickCount is how long requests wait for an election, or for the end of a transfer.
+	leaderWaitTickCount = 2
+	// maxRedirectRouteCount bounds the routes in a redirect.
+	maxRedirectRouteCount = 4
+)
+
+// The first byte of a normal Raft entry gives its type.
+const (
+	// entryWrite is followed by the epoch and by length-prefixed operations.
+	entryWrite byte = iota + 1
+	// entrySplit is followed by the two new descriptors.
+	entrySplit
+	entryChecksum
+)
+
+// clientRequest is a protocol.Request that the store has accepted.
+type clientRequest struct {
+	protocol.Request
+	// peer is empty for a write that the state machine proposed.
+	peer           string
+	operationCount int
+	// deferredCount is the number of operations that were started and are not yet answered.
+	deferredCount int
+	arrivalTick   int
+}
+
+// readBatch holds the reads and admin requests that one quorum round confirms.
+type readBatch struct {
+	requests []*clientRequest
+	sequence uint64
+	// index must be applied before the batch runs. It is zero until the batch is confirmed.
+	index uint64
+}
+
+// requestQueues holds a replica's requests, from arrival to answer.
+type requestQueues struct {
+	queuedWrites, queuedReads []*clientRequest
+	// proposals has one element for each write entry of this term that is not yet applied.
+	proposals    [][]*clientRequest
+	readBatches  []readBatch
+	readSequence uint64
+	deferred     []*clientRequest
+}
+
+func (s *Store) handleRequestFrame(peer string, reader *codec.Reader) {
+	s.owners.Observe(protocol.OwnerID(reader.ReadUint64()), peer)
+	if reader.Len() == 0 {
+		s.getOutbox(peer, nil)
+	}
+	for reader.Len() > 0 {
+		request := &clientRequest{Request: protocol.ReadRequest(reader), peer: peer, arrivalTick: s.tickCount}
+		if reader.Err() == nil && !s.acceptRequest(request) {
+			reader.Fail()
+		}
+	}
+}
+
+// acceptRequest queues or answers request. It returns false if request is malformed.
+func (s *Store) acceptRequest(request *clientRequest) bool {
+	if request.Kind == protocol.KindLocate {
+		s.redirect(request, s.findReplica(request.Operations))
+		return true
+	}
+	operations := codec.NewReader(request.Operations)
+	for ; operations.Len() > 0; request.operationCount++ {
+		operations.ReadBytes()
+	}
+	if operations.Err() != nil || request.Kind < protocol.KindWrite || request.Kind > protocol.KindAdmin {
+		return false
+	}
+	switch r := s.replicas[request.RangeID]; {
+	case r == nil || !r.isRunning() || !s.hasJoined || r.descriptor.Epoch != request.Epoch:
+		s.redirect(request, r)
+	case s.queuedBytes > maxQueuedBytes && !r.isSystem():
+		s.sendResponse(request.peer, &protocol.Response{RequestID: request.ID, Status: protocol.StatusOverloaded})
+	default:
+		if request.Kind == protocol.KindWrite {
+			r.queuedWrites = append(r.queuedWrites, request)
+		} else {
+			r.queuedReads = append(r.queuedReads, request)
+		}
+		s.queuedBytes += len(request.Operations)
+		s.pending.add(r)
+	}
+	return true
+}
+
+// redirect answers request with the route of r, if there is one. If the range has split since the
+// request was routed, the ranges to its right follow.
+func (s *Store) redirect(request *clientRequest, r *replica) {
+	response := protocol.Response{RequestID: request.ID, Status: protocol.StatusRedirect}
+	for r != nil && r.log != nil && len(response.Routes) < maxRedirectRouteCount {
+		response.Routes = append(response.Routes, r.getRoute())
+		if request.Epoch == response.Routes[0].Descriptor.Epoch {
+			break
+		}
+		r, _ = s.byStartKey.Get(string(r.descriptor.EndKey))
+	}
+	s.sendResponse(request.peer, &response)
+}
+
+// dispatchRequests starts rounds for the queued requests, or passes them on to the leader.
+func (r *replica) dispatchRequests() {
+	if len(r.queuedWrites)+len(r.queuedReads)+len(r.ownWrites) == 0 {
+		return
+	}
+	r.wake()
+	switch status := r.raft.BasicStatus(); {
+	case status.RaftState == raft.StateLeader && r.isLeader() && status.GetTerm() == r.log.term:
+		if status.LeadTransferee == 0 {
+			r.proposeWrites()
+		}
+		r.requestReadIndex()
+	case status.Lead != uint64(r.leaderID):
+		// The next Ready reports the change, and makes the replica pending again.
+	case r.leaderID != 0 && !r.isLeader():
+		r.checkLeader()
+		r.redirectQueued()
+	}
+}
+
+func (r *replica) proposeWrites() {
+	for _, operation := range r.ownWrites {
+		request := protocol.Request{Epoch: r.descriptor.Epoch, Operations: codec.AppendBytes(nil, operation)}
+		r.queuedWrites = append(r.queuedWrites, &clientRequest{Request: request, operationCount: 1})
+		r.store.queuedBytes += len(request.Operations)
+	}
+	r.ownWrites = nil
+	for len(r.queuedWrites) > 0 && len(r.proposals) < maxProposalCount {
+		data := codec.AppendUvarint(append(r.store.entryBuffer[:0], entryWrite), r.descriptor.Epoch)
+		headerLength, count := len(data), 0
+		for ; count < len(r.queuedWrites) && len(data) < maxEntryBytes; count++ {
+			data = append(data, r.queuedWrites[count].Operations...)
+		}
+		r.store.entryBuffer = data // The library copies the data of a proposal.
+		if r.raft.Propose(data) != nil {
+			return
+		}
+		r.store.queuedBytes -= len(data) - headerLength
+		r.proposals = append(r.proposals, slices.Clone(r.queuedWrites[:count]))
+		r.queuedWrites = slices.Delete(r.queuedWrites, 0, count)
+	}
+}
+
+// requestReadIndex asks a quorum to confirm leadership for reads that have already arrived.
+func (r *replica) requestReadIndex() {
+	if !r.isServing || len(r.queuedReads) == 0 || len(r.readBatches) >= maxReadBatchCount {
+		return
+	}
+	r.readSequence++
+	r.readBatches = append(r.readBatches, readBatch{requests: r.takeQueue(&r.queuedReads), sequence: r.readSequence})
+	r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, r.readSequence))
+}
+
+func (r *replica) confirmReads(state raft.ReadState) {
+	for index := range r.readBatches {
+		if batch := &r.readBatches[index]; batch.sequence == binary.BigEndian.Uint64(state.RequestCtx) {
+			batch.index = state.Index
+			r.store.executable.add(r)
+		}
+	}
+}
+
+func (r *replica) takeQueue(queue *[]*clientRequest) []*clientRequest {
+	requests := *queue
+	*queue = nil
+	for _, request := range requests {
+		r.store.queuedBytes -= len(request.Operations)
+	}
+	return requests
+}
+
+// expireQueued redirects requests that have waited too long for a leader.
+func (r *replica) expireQueued() {
+	for _, queue := range []*[]*clientRequest{&r.queuedWrites, &r.queuedReads} {
+		switch {
+		case len(*queue) == 0:
+		case r.store.tickCount-(*queue)[0].arrivalTick >= leaderWaitTickCount:
+			r.redirectAll(r.takeQueue(queue))
+		default:
+			r.wake()
+		}
+	}
+}
+
+func (r *replica) redirectQueued() {
+	r.redirectAll(r.takeQueue(&r.queuedWrites))
+	r.redirectAll(r.takeQueue(&r.queuedReads))
+}
+
+// redirectDispatched redirects the requests whose round has started.
+func (r *replica) redirectDispatched() {
+	for _, requests := range r.proposals {
+		r.redirectAll(requests)
+	}
+	r.proposals = nil
+	r.redirectReads()
+}
+
+func (r *replica) redirectReads() {
+	for _, batch := range r.readBatches {
+		r.redirectAll(batch.requests)
+	}
+	r.sendAnswers()
+	r.redirectAll(r.deferred)
+	r.readBatches, r.deferred, r.ownWrites = nil, nil, nil
+}
+
+func (r *replica) redirectAll(requests []*clientRequest) {
+	for _, request := range requests {
+		r.store.redirect(request, r)
+	}
+}

@@ -1,0 +1,161 @@
+package multiraft
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/kalden/kalden/internal/codec"
+	"github.com/kalden/kalden/internal/liveness"
+	"github.com/kalden/kalden/internal/storage"
+)
+
+const maxIncomingSnapshotCount = 8
+
+// incomingSnapshot is a snapshot that is being staged.
+//
+// A snapshot holds committed state, so it is valid whatever the sender's term. Installing it is a
+// restart of one replica from newer rows: the raft library never sees it.
+type incomingSnapshot struct {
+	id        uint64
+	metadata  replicaMetadata
+	ingestion *storage.Ingestion
+	// sequence is that of the last part that was accepted, and isBusy is set until it is staged.
+	sequence     uint64
+	isBusy       bool
+	progressTick int
+}
+
+func (s *Store) handleSnapshotPart(peer *liveness.Peer, header envelope, body []byte) {
+	reader := codec.NewReader(body)
+	transferID, sequence := reader.ReadUint64(), reader.ReadUvarint()
+	reply := func(status snapshotStatus) {
+		s.sendMessage(peer, header.newReply(messageSnapshotReply), append(beginSnapshotMessage(transferID, sequence), byte(status)))
+	}
+	index := slices.IndexFunc(s.snapshots.incoming, func(in *incomingSnapshot) bool { return in.id == transferID })
+	if index < 0 {
+		status := snapshotRejected
+		if sequence == 0 {
+			status = s.handleSnapshotOffer(transferID, header, &reader)
+		}
+		reply(status)
+		return
+	}
+	switch in := s.snapshots.incoming[index]; {
+	case in.isBusy:
+	case sequence == in.sequence:
+		reply(snapshotContinue)
+	case sequence == in.sequence+1 && reader.Len() > 0:
+		in.sequence, in.isBusy = sequence, true
+		chunk, isLast := reader.ReadFixed(reader.Len()-1), reader.ReadBool()
+		s.options.Loop.Go(func() { s.checkIO("stage snapshot", in.ingestion.AddChunk(chunk)) }, func() {
+			if isLast {
+				s.installSnapshot(in, reply)
+			} else {
+				in.isBusy, in.progressTick = false, s.tickCount
+				reply(snapshotContinue)
+			}
+		})
+	}
+}
+
+func (s *Store) handleSnapshotOffer(transferID uint64, header envelope, reader *codec.Reader) snapshotStatus {
+	metadata := readReplicaMetadata(reader)
+	self, isMember := metadata.descriptor.FindStore(s.id)
+	if reader.Finish() != nil || !isMember || self.ID != header.to {
+		return snapshotRejected
+	}
+	if status := s.checkSnapshot(metadata); status != snapshotContinue {
+		return status
+	}
+	if len(s.snapshots.incoming) >= maxIncomingSnapshotCount {
+		return snapshotRejected
+	}
+	s.snapshots.incoming = append(s.snapshots.incoming, &incomingSnapshot{
+		id: transferID, metadata: metadata, progressTick: s.tickCount,
+		ingestion: s.engine.NewIngestion(metadata.descriptor.StartKey, metadata.descriptor.EndKey),
+	})
+	return snapshotContinue
+}
+
+// checkSnapshot returns snapshotContinue if the snapshot with metadata could be installed now.
+func (s *Store) checkSnapshot(metadata replicaMetadata) snapshotStatus {
+	descriptor := metadata.descriptor
+	self, _ := descriptor.FindStore(s.id)
+	if other := s.findOverlapping(descriptor); other != nil {
+		// The other replica has yet to apply a split, or to learn of its removal.
+		if other.isRunning() {
+			other.checkLeader()
+		}
+		return snapshotRejected
+	}
+	switch r := s.replicas[descriptor.ID]; {
+	case self.ID <= s.tombstones[descriptor.ID]:
+		return snapshotRejected
+	case r == nil:
+		return snapshotContinue
+	case !r.isRunning() || r.id != self.ID:
+		s.ObserveDescriptor(descriptor)
+		return snapshotRejected
+	case r.applied.index >= metadata.applied.index:
+		return snapshotInstalled
+	default:
+		return snapshotContinue
+	}
+}
+
+func (s *Store) installSnapshot(in *incomingSnapshot, reply func(snapshotStatus)) {
+	if status := s.checkSnapshot(in.metadata); status != snapshotContinue {
+		s.abortIncomingSnapshot(in)
+		reply(status)
+		return
+	}
+	descriptor := in.metadata.descriptor
+	old := s.replicas[descriptor.ID]
+	if old == nil {
+		old = s.reserveReplica(descriptor)
+	} else {
+		old.stop()
+	}
+	oldEndKey := old.descriptor.EndKey
+	reopen := func() {
+		old.release()
+		r := s.openReplica(in.metadata, s.engine.OpenRange(descriptor.StartKey, descriptor.EndKey))
+		r.log.flushedIndex = r.applied.index
+		r.scheduleFirstCampaign(startupStagger)
+		s.options.Logger.Info("installed snapshot", "range_id", descriptor.ID, "index", r.applied.index)
+		s.forgetIncomingSnapshot(in)
+		reply(snapshotInstalled)
+	}
+	s.enqueueStorageJob(func() error {
+		err := in.ingestion.Commit([]storage.MetadataWrite{in.metadata.newWrite()})
+		if err != nil || bytes.Equal(oldEndKey, descriptor.EndKey) {
+			return err
+		}
+		// The snapshot skips a split. The other side arrives in a snapshot of its own, if at all.
+		return s.engine.DeleteSpan(descriptor.EndKey, oldEndKey, nil)
+	}, func() {
+		// The new replica takes the entries in its log to be durable.
+		if batch := s.findUnsyncedBatch(getRangeLog(s.logs, descriptor.ID, old.id)); batch != nil {
+			batch.callbacks = append(batch.callbacks, reopen)
+		} else {
+			reopen()
+		}
+	})
+}
+
+func (s *Store) forgetIncomingSnapshot(in *incomingSnapshot) {
+	s.snapshots.incoming = slices.DeleteFunc(s.snapshots.incoming, func(other *incomingSnapshot) bool { return other == in })
+}
+
+func (s *Store) abortIncomingSnapshot(in *incomingSnapshot) {
+	s.forgetIncomingSnapshot(in)
+	s.options.Loop.Go(in.ingestion.Abort, func() {})
+}
+
+func (s *Store) expireIncomingSnapshots() {
+	for _, in := range slices.Clone(s.snapshots.incoming) {
+		if !in.isBusy && s.tickCount-in.progressTick >= snapshotTimeoutTickCount {
+			s.abortIncomingSnapshot(in)
+		}
+	}
+}

@@ -1,0 +1,240 @@
+package multiraft
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/tidwall/btree"
+
+	"github.com/kalden/kalden/internal/codec"
+	"github.com/kalden/kalden/internal/eventloop"
+	"github.com/kalden/kalden/internal/liveness"
+	"github.com/kalden/kalden/internal/protocol"
+	"github.com/kalden/kalden/internal/storage"
+	"github.com/kalden/kalden/internal/transport"
+)
+
+const (
+	// joinTickCount bounds the wait for all peers to answer after a restart.
+	joinTickCount = 20
+	// diskStallTickCount is the duration of a log write from which the disk counts as stalled.
+	diskStallTickCount = 14
+)
+
+// Options configures a Store.
+type Options struct {
+	Loop      eventloop.Loop
+	Network   transport.Network
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+	Timing    protocol.Timing
+	// Fail stops the process and does not return. It can be called from any goroutine.
+	Fail             func(error)
+	OpenStateMachine OpenStateMachine
+	// IsDeterministic is passed to storage.Options.
+	IsDeterministic bool
+
+	// CacheBytes is the size of Pebble's block cache.
+	CacheBytes int64
+	// BufferBytes is the size of the write-back buffers, and of the unflushed log, that starts a
+	// flush. Entries are not applied while the buffers are at twice that size.
+	BufferBytes int
+	// LogBytes is the memory for applied entries, from which lagging followers catch up.
+	LogBytes int
+	// SnapshotBytesPerSecond limits the sum of all outgoing snapshots.
+	SnapshotBytesPerSecond int
+}
+
+// Store holds the replicas of one data directory. All methods run on the loop.
+//
+// Events only change state in memory and put replicas on work lists. Once per loop batch, runStep
+// turns the lists into one frame per destination, one log write and one round of execution.
+type Store struct {
+	options Options
+	id      protocol.StoreID
+	engine  *storage.Engine
+	monitor *liveness.Monitor
+	owners  *liveness.Owners
+
+	replicas   map[protocol.RangeID]*replica
+	byStartKey btree.Map[string, *replica]
+	logs       map[protocol.RangeID]*rangeLog
+	// tombstones holds the ID of the last removed replica of each range, which must not come back.
+	tombstones map[protocol.RangeID]protocol.ReplicaID
+	// earlyMessages holds recent messages for ranges that a split may be about to create.
+	earlyMessages []earlyMessage
+
+	// pending replicas may have requests to dispatch or a Raft Ready; executable ones have entries
+	// to apply or reads to run; awake ones are ticked; dirty ones have unflushed state.
+	pending, executable, awake, dirty replicaList
+	// The remaining lists back VisitBusyLeaders, TakeChangedRanges and TakeActiveRanges.
+	busy, changed, active replicaList
+
+	outboxes    []*outbox
+	outboxCount int
+	outboxByKey map[outboxKey]*outbox
+
+	logWriter logWriter
+	flusher   flusher
+	snapshots snapshotTransfers
+
+	// recovered holds the stored replicas between Open and Start.
+	recovered     []replicaMetadata
+	entryBuffer   []byte
+	statistics    Statistics
+	triggerStep   func()
+	now           time.Duration
+	tickCount     int
+	queuedBytes   int
+	hasJoined     bool
+	isDiskStalled bool
+}
+
+// replicaList is an ordered set of replicas.
+type replicaList struct {
+	bit          uint8
+	items, spare []*replica
+}
+
+func (l *replicaList) add(r *replica) {
+	if r.listBits&l.bit == 0 {
+		r.listBits |= l.bit
+		l.items = append(l.items, r)
+	}
+}
+
+// take empties the list. The result is valid until the next call.
+func (l *replicaList) take() []*replica {
+	items := l.items
+	clear(l.spare)
+	l.items, l.spare = l.spare[:0], items
+	for _, r := range items {
+		r.listBits &^= l.bit
+	}
+	return items
+}
+
+// HandleFrame handles a protocol.FrameRequest or protocol.FramePeer.
+func (s *Store) HandleFrame(peer string, frame []byte) {
+	reader := codec.NewReader(frame[1:])
+	switch {
+	case frame[0] == protocol.FrameRequest:
+		s.handleRequestFrame(peer, &reader)
+	case frame[0] == protocol.FramePeer && transport.IsNode(peer):
+		s.handlePeerFrame(peer, &reader)
+	default:
+		reader.Fail()
+	}
+	if err := reader.Err(); err != nil {
+		s.options.Logger.Warn("dropped frame", "peer", peer, "frame_type", frame[0], "error", err)
+	}
+	s.triggerStep()
+}
+
+// HandleDisconnect implements transport.Handler.
+func (s *Store) HandleDisconnect(peer string) {
+	s.owners.HandleDisconnect(peer)
+	s.monitor.HandleDisconnect(peer)
+}
+
+// runStep sends replication traffic before it executes, so that both overlap. It executes one
+// bounded round and then yields, so that a long catch-up cannot delay heartbeats.
+func (s *Store) runStep() {
+	s.now = s.options.Loop.Now()
+	s.processPending()
+	s.executeReplicas()
+	s.processPending()
+	s.startStorageJob()
+	if len(s.executable.items) > 0 {
+		s.options.Loop.Post(s.triggerStep)
+	}
+}
+
+func (s *Store) processPending() {
+	for len(s.pending.items) > 0 {
+		for _, r := range s.pending.take() {
+			if r.isRunning() {
+				r.dispatchRequests()
+				r.handleReady()
+				r.ensureCampaignTimer()
+			}
+		}
+	}
+	s.startLogWrite()
+	s.sendOutboxes()
+}
+
+func (s *Store) tick() {
+	s.tickCount++
+	s.now = s.options.Loop.Now()
+	isStalled := s.logWriter.isWriting && s.tickCount-s.logWriter.startTick >= diskStallTickCount
+	if isStalled && !s.isDiskStalled {
+		s.options.Logger.Warn("disk is stalled; the store is silent until the log write returns")
+	}
+	s.isDiskStalled = isStalled
+	s.owners.Tick()
+	s.monitor.Tick()
+	s.joinIfConfirmed()
+	for _, r := range s.awake.take() {
+		if r.isRunning() {
+			r.tick()
+		}
+	}
+	s.tickSnapshots()
+	s.triggerStep()
+}
+
+// joinIfConfirmed lets the replicas take part in Raft once no peer can still report that the disk
+// went back. After the timeout, a peer that has not answered stays excluded until it does.
+func (s *Store) joinIfConfirmed() {
+	if s.hasJoined || !s.monitor.HaveAllAnswered() && s.tickCount < joinTickCount {
+		return
+	}
+	s.hasJoined = true
+	s.options.Logger.Info("store joined", "store", s.id, "replica_count", len(s.replicas))
+	for _, r := range s.byStartKey.Values() {
+		r.scheduleFirstCampaign(0)
+	}
+}
+
+func (s *Store) handlePeerChange(peer *liveness.Peer) {
+	if !s.hasJoined {
+		s.joinIfConfirmed()
+		return
+	}
+	s.options.Logger.Info("peer changed state", "peer", peer.Address, "is_up", peer.IsUp())
+	for _, r := range s.byStartKey.Values() {
+		if r.isRunning() {
+			r.handlePeerChange(peer)
+		}
+	}
+	s.triggerStep()
+}
+
+// findReplica returns the replica whose span contains key, or nil.
+func (s *Store) findReplica(key []byte) (found *replica) {
+	s.byStartKey.Descend(string(key), func(_ string, r *replica) bool {
+		if r.descriptor.ContainsKey(key) {
+			found = r
+		}
+		return false
+	})
+	return found
+}
+
+// findOverlapping returns a replica of another range whose span overlaps descriptor, or nil.
+func (s *Store) findOverlapping(descriptor *protocol.Descriptor) *replica {
+	if r := s.findReplica(descriptor.StartKey); r != nil && r.descriptor.ID != descriptor.ID {
+		return r
+	}
+	var found *replica
+	s.byStartKey.Ascend(string(descriptor.StartKey), func(_ string, r *replica) bool {
+		if r.descriptor.ID != descriptor.ID && r.descriptor.Overlaps(descriptor) {
+			found = r
+		}
+		return r.descriptor.ID == descriptor.ID
+	})
+	return found
+}

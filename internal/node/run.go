@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kalden/kalden/internal/config"
+	"github.com/kalden/kalden/internal/eventloop"
+	"github.com/kalden/kalden/internal/multiraft"
+	"github.com/kalden/kalden/internal/transport"
+)
+
+// minHeapLimitBytes keeps the garbage collector from running continuously under a tiny setting.
+const minHeapLimitBytes = 48 << 20
+
+// Run runs a node until ctx is done. It does not close the store: stopping is the same as a crash,
+// so there is only one recovery path, and the process is expected to exit.
+func Run(ctx context.Context, settings *config.Node) error {
+	memoryBytes := settings.GetMemoryBytes()
+	debug.SetGCPercent(400)
+	debug.SetMemoryLimit(max(memoryBytes-memoryBytes/blockCacheDivisor, minHeapLimitBytes))
+
+	tlsConfig, err := settings.LoadClusterTLS()
+	if err != nil {
+		return err
+	}
+	loop := eventloop.NewRunner()
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen_address: %w", err)
+	}
+	network := transport.New(transport.Options{
+		Loop: loop, Timing: settings.GetTiming(), TLS: tlsConfig, Listener: listener, Name: settings.Address,
+	})
+	node, err := Open(Options{
+		Loop: loop, Network: network, FS: vfs.Default, Logger: slog.Default(), Fail: stopProcess,
+		Name: settings.Name, Rack: settings.Rack, Address: settings.Address, Seeds: settings.Seeds,
+		DataDirectory: settings.DataDirectory, Timing: settings.GetTiming(), MemoryBytes: memoryBytes,
+		Placement: settings.Placement.GetSettings(),
+		GetDiskUsage: func() (uint64, uint64, error) {
+			usage, err := vfs.Default.GetDiskUsage(settings.DataDirectory)
+			return usage.AvailBytes, usage.TotalBytes, err
+		},
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err), listener.Close())
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return network.Run(ctx, node) })
+	if settings.MonitoringAddress != "" {
+		group.Go(func() error { return serveMonitoring(ctx, settings.MonitoringAddress, loop, node) })
+	}
+	go writeProfilesOnSignal(ctx, settings.DataDirectory)
+	loop.Run(ctx)
+	return group.Wait()
+}
+
+// stopProcess exits. A retired store restarts in place instead, to rejoin as a new one unattended.
+func stopProcess(cause error) {
+	slog.Error("node stops", "error", cause)
+	if errors.Is(cause, multiraft.ErrStoreRetired) {
+		executable, err := os.Executable()
+		if err == nil {
+			err = syscall.Exec(executable, os.Args, os.Environ())
+		}
+		slog.Error("restart as a new store", "error", err)
+	}
+	os.Exit(1)
+}
