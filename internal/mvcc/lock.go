@@ -1,0 +1,184 @@
+package mvcc
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kalden/kalden/internal/protocol"
+	"github.com/kalden/kalden/internal/storage"
+)
+
+// lockKind is stored in lock rows.
+type lockKind uint8
+
+const (
+	lockPrimary lockKind = iota + 1
+	lockEvidence
+	lockPut
+	lockAdd
+	// lockReservation is a debit that is not admitted yet, and that later debits must leave room for.
+	lockReservation
+)
+
+// scope selects one of the two lists that a lock is on.
+type scope uint8
+
+const (
+	scopeRange scope = iota
+	scopeAccount
+)
+
+// lockList is a doubly linked list in arrival order.
+type lockList struct{ oldest, newest *lock }
+
+// lockContent is the replicated part of a lock.
+type lockContent struct {
+	Attempt
+	kind    lockKind
+	arrival uint64
+	// amount is the change of an Add or reservation, or the minimum of a Put.
+	amount   int64
+	priority uint64
+	// numberingBound is the highest commit timestamp among the account's entries that wait for this
+	// lock, and for the older ones, before they are numbered.
+	numberingBound uint64
+}
+
+type lock struct {
+	lockContent
+	key []byte
+	// value is the fingerprint of a primary, the guard of a Put, or the evidence.
+	value []byte
+
+	links         [2]struct{ older, newer *lock }
+	nextOfAttempt *lock
+	account       *account
+	reads         []*deferredRead
+	// isStored means that storage has a row for the lock, and isSaved that the row is current.
+	isStored, isSaved bool
+	// createdAt and retryAt are local times that only the resolver uses.
+	createdAt, retryAt time.Duration
+}
+
+// ownerLocks counts the locks of one owner.
+type ownerLocks struct {
+	owner protocol.OwnerID
+	count int
+}
+
+var lockPool = sync.Pool{New: func() any { return new(lock) }}
+
+func (l *lockList) push(added *lock, listScope scope) {
+	added.links[listScope].older = l.newest
+	if l.newest == nil {
+		l.oldest = added
+	} else {
+		l.newest.links[listScope].newer = added
+	}
+	l.newest = added
+}
+
+func (l *lockList) remove(removed *lock, listScope scope) {
+	links := removed.links[listScope]
+	if links.older == nil {
+		l.oldest = links.newer
+	} else {
+		links.older.links[listScope].newer = links.newer
+	}
+	if links.newer == nil {
+		l.newest = links.older
+	} else {
+		links.newer.links[listScope].older = links.older
+	}
+}
+
+func (m *Machine) findSecondaryLock(key []byte, startTimestamp uint64) *lock {
+	held := m.secondaryLocks[startTimestamp]
+	for held != nil && !bytes.Equal(held.key, key) {
+		held = held.nextOfAttempt
+	}
+	return held
+}
+
+// createLock adds a lock with the next arrival number. lockedAccount is nil outside the account table.
+func (m *Machine) createLock(content lockContent, key, value []byte, lockedAccount *account) {
+	m.lastArrival++
+	content.arrival = m.lastArrival
+	m.insertLock(content, key, value, lockedAccount)
+}
+
+func (m *Machine) insertLock(content lockContent, key, value []byte, lockedAccount *account) *lock {
+	added, _ := lockPool.Get().(*lock)
+	added.lockContent, added.account, added.createdAt = content, lockedAccount, m.host.GetTime()
+	added.key, added.value = append(added.key, key...), append(added.value, value...)
+	m.locks.push(added, scopeRange)
+	m.countLocks(content.Owner, 1)
+	if content.kind == lockPrimary {
+		if m.primaryLocks == nil {
+			m.primaryLocks = make(map[Digest]*lock)
+		}
+		m.primaryLocks[content.Primary] = added
+		return added
+	}
+	if m.secondaryLocks == nil {
+		m.secondaryLocks = make(map[uint64]*lock)
+	}
+	added.nextOfAttempt = m.secondaryLocks[content.StartTimestamp]
+	m.secondaryLocks[content.StartTimestamp] = added
+	if lockedAccount != nil {
+		lockedAccount.attachLock(added)
+	}
+	return added
+}
+
+// removeLock unlinks and recycles a lock.
+func (m *Machine) removeLock(removed *lock) {
+	if removed.isStored {
+		m.rows.Delete(storage.ColumnLock, m.buildLockKey(removed))
+	}
+	for _, read := range removed.reads {
+		m.advanceRead(read, removed)
+	}
+	m.locks.remove(removed, scopeRange)
+	m.countLocks(removed.Owner, -1)
+	if removed.kind == lockPrimary {
+		delete(m.primaryLocks, removed.Primary)
+	} else {
+		m.unindexSecondaryLock(removed)
+	}
+	if removed.account != nil {
+		removed.account.detachLock(removed)
+	}
+	*removed = lock{key: removed.key[:0], value: removed.value[:0]}
+	lockPool.Put(removed)
+}
+
+func (m *Machine) unindexSecondaryLock(removed *lock) {
+	previous := m.secondaryLocks[removed.StartTimestamp]
+	switch {
+	case previous != removed:
+		for previous.nextOfAttempt != removed {
+			previous = previous.nextOfAttempt
+		}
+		previous.nextOfAttempt = removed.nextOfAttempt
+	case removed.nextOfAttempt != nil:
+		m.secondaryLocks[removed.StartTimestamp] = removed.nextOfAttempt
+	default:
+		delete(m.secondaryLocks, removed.StartTimestamp)
+	}
+}
+
+func (m *Machine) countLocks(owner protocol.OwnerID, change int) {
+	m.lockCount += change
+	for index := range m.owners {
+		if counter := &m.owners[index]; counter.owner == owner {
+			if counter.count += change; counter.count == 0 {
+				m.owners = slices.Delete(m.owners, index, index+1)
+			}
+			return
+		}
+	}
+	m.owners = append(m.owners, ownerLocks{owner: owner, count: change})
+}

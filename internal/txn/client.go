@@ -1,0 +1,172 @@
+package txn
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kalden/kalden/internal/codec"
+	"github.com/kalden/kalden/internal/eventloop"
+	"github.com/kalden/kalden/internal/mvcc"
+	"github.com/kalden/kalden/internal/oracle"
+	"github.com/kalden/kalden/internal/protocol"
+)
+
+// retryDelay is the pause before repeating an expired read or an attempt that could not be signed.
+const retryDelay = 10 * time.Millisecond
+
+// Oracle issues unique timestamps in real-time order. *oracle.Client implements it.
+type Oracle interface {
+	GetTimestamp(deadline time.Duration, waiter oracle.Waiter)
+	IsUnavailable() bool
+}
+
+// Options configures a Client.
+type Options struct {
+	Loop   eventloop.Loop
+	Sender protocol.Sender
+	Oracle Oracle
+	Timing protocol.Timing
+	// TailCount is the number of evidence tails, from 1 to 256. Zero means 1.
+	TailCount int
+	// SignRecords, if set, maps a batch of outputs of Handler.AppendEvidence to the values to store.
+	// It runs outside the loop, concurrently with itself.
+	SignRecords func(records [][]byte) [][]byte
+	// CanSign, if set, is asked on the loop before each attempt. While it returns false the
+	// transaction waits, for about half a second, and then ends with ErrCannotSign.
+	CanSign func(startTimestamp uint64) bool
+}
+
+// Client runs transactions and reads.
+type Client struct {
+	options Options
+	// highestTimestamp is the highest timestamp that this client has had from the oracle.
+	highestTimestamp uint64
+	unsigned         []*attempt
+	triggerSigning   func()
+}
+
+// NewClient returns a Client.
+func NewClient(options Options) *Client {
+	options.TailCount = max(options.TailCount, 1)
+	client := &Client{options: options}
+	client.triggerSigning = eventloop.NewTrigger(options.Loop, client.startSigning)
+	return client
+}
+
+// GetTailCount returns the number of evidence tails.
+func (c *Client) GetTailCount() int { return c.options.TailCount }
+
+// GetTimestamp obtains a fresh timestamp.
+func (c *Client) GetTimestamp(deadline time.Duration, done func(uint64, error)) {
+	if c.options.Oracle.IsUnavailable() {
+		done(0, errOracleUnavailable)
+		return
+	}
+	c.options.Oracle.GetTimestamp(deadline, oracle.WaiterFunc(func(timestamp uint64, err error) {
+		c.highestTimestamp = max(c.highestTimestamp, timestamp)
+		done(timestamp, err)
+	}))
+}
+
+var errOracleUnavailable = fmt.Errorf("timestamp oracle: %w", ErrUnavailable)
+
+// chooseSnapshot yields a fresh timestamp if requested is zero, and otherwise requested, provided
+// that the oracle has reached it.
+func (c *Client) chooseSnapshot(requested uint64, deadline time.Duration, done func(uint64, error)) {
+	if requested != 0 && requested <= c.highestTimestamp {
+		done(requested, nil)
+		return
+	}
+	c.GetTimestamp(deadline, func(fresh uint64, err error) {
+		switch {
+		case err != nil || requested == 0:
+			done(fresh, err)
+		case requested > fresh:
+			done(0, fmt.Errorf("%w: timestamp=%d, current timestamp=%d", ErrFutureTimestamp, requested, fresh))
+		default:
+			done(requested, nil)
+		}
+	})
+}
+
+// reply is a decoded result. If err is set, status is zero.
+type reply struct {
+	status  mvcc.Status
+	payload []byte
+	err     error
+}
+
+var errMalformedOperation = fmt.Errorf("range rejected an operation: %w", codec.ErrMalformed)
+
+func decodeReply(result []byte, err error) reply {
+	if err != nil {
+		return reply{err: err}
+	}
+	status, payload := mvcc.CutStatus(result)
+	if status == mvcc.StatusMalformed {
+		return reply{err: errMalformedOperation}
+	}
+	return reply{status: status, payload: payload}
+}
+
+// call is an operation outside the commit path.
+type call struct {
+	client       *Client
+	kind         protocol.Kind
+	deadline     time.Duration
+	key, payload []byte
+	done         func(reply)
+}
+
+// send executes an operation, and repeats a read that has expired.
+func (c *Client) send(kind protocol.Kind, deadline time.Duration, key, payload []byte, done func(reply)) {
+	(&call{client: c, kind: kind, deadline: deadline, key: key, payload: payload, done: done}).start()
+}
+
+func (c *call) start() {
+	switch options := &c.client.options; {
+	case options.Sender.IsUnavailable(c.key):
+		c.done(reply{err: ErrUnavailable})
+	case options.Loop.Now() >= c.deadline:
+		c.done(reply{err: protocol.ErrDeadlineExceeded})
+	default:
+		options.Sender.Send(c.kind, c.deadline, c)
+	}
+}
+
+func (c *call) GetKey() []byte                { return c.key }
+func (c *call) AppendTo(buffer []byte) []byte { return append(buffer, c.payload...) }
+
+func (c *call) Complete(result []byte, err error) {
+	if decoded := decodeReply(result, err); decoded.status != mvcc.StatusExpired {
+		c.done(decoded)
+		return
+	}
+	c.client.options.Loop.After(retryDelay, c.start)
+}
+
+// newOperationBuffer returns a buffer in which an operation with key and small arguments fits.
+func newOperationBuffer(key []byte) []byte { return make([]byte, 0, len(key)+24) }
+
+// gather calls start for each index in [0, count), and then done with all values or the first error.
+func gather[T any](count int, start func(index int, done func(T, error)), done func([]T, error)) {
+	values, pendingCount := make([]T, count), count
+	if count == 0 {
+		done(values, nil)
+	}
+	for index := 0; index < count && pendingCount > 0; index++ {
+		start(index, func(value T, err error) {
+			switch {
+			case pendingCount == 0:
+			case err != nil:
+				pendingCount = 0
+				done(nil, err)
+			default:
+				values[index] = value
+				if pendingCount--; pendingCount == 0 {
+					done(values, nil)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,104 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/kalden/kalden/internal/eventloop"
+	"github.com/kalden/kalden/internal/keyspace"
+	"github.com/kalden/kalden/internal/multiraft"
+	"github.com/kalden/kalden/internal/mvcc"
+	"github.com/kalden/kalden/internal/protocol"
+)
+
+// Unscaled intervals of the resolver. See journal/lock-resolution.md.
+const (
+	resolverTickInterval = 25 * time.Millisecond
+	electionGrace        = 250 * time.Millisecond
+	lockAgeLimit         = 2 * time.Second
+	resolutionTimeout    = time.Second
+	deferredReadTimeout  = 3 * time.Second
+)
+
+// maxOrphansPerTick bounds the work of one tick. Locks whose primary is unreachable are offered
+// once per resolutionTimeout, so they cannot use up every tick.
+const maxOrphansPerTick = 8192
+
+// Store is the part of *multiraft.Store that the resolver uses.
+type Store interface {
+	VisitBusyLeaders(visit func(multiraft.StateMachine))
+	IsOwnerAlive(owner protocol.OwnerID) bool
+}
+
+// Resolver removes the orphan locks of the ranges that one store leads.
+type Resolver struct {
+	loop   eventloop.Loop
+	sender protocol.Sender
+	store  Store
+	policy mvcc.OrphanPolicy
+}
+
+// StartResolver starts resolving locks whose owner is down or that have passed the age limit.
+func StartResolver(loop eventloop.Loop, sender protocol.Sender, store Store, timing protocol.Timing) *Resolver {
+	resolver := &Resolver{loop: loop, sender: sender, store: store, policy: mvcc.OrphanPolicy{
+		IsOwnerAlive:  store.IsOwnerAlive,
+		ElectionGrace: timing.Apply(electionGrace),
+		AgeLimit:      timing.Apply(lockAgeLimit),
+		RetryInterval: timing.Apply(resolutionTimeout),
+		ReadTimeout:   timing.Apply(deferredReadTimeout),
+	}}
+	eventloop.Repeat(loop, timing.Apply(resolverTickInterval), resolver.resolveOrphans)
+	return resolver
+}
+
+func (r *Resolver) visitMachines(visit func(*mvcc.Machine)) {
+	r.store.VisitBusyLeaders(func(stateMachine multiraft.StateMachine) {
+		if machine, ok := stateMachine.(*mvcc.Machine); ok {
+			visit(machine)
+		}
+	})
+}
+
+// GetLockStatus returns the number of locks, and the age of the oldest, in the ranges that the
+// store leads.
+func (r *Resolver) GetLockStatus() (lockCount int, oldestLockAge time.Duration) {
+	r.visitMachines(func(machine *mvcc.Machine) {
+		count, age := machine.GetLockStatus(r.loop.Now())
+		lockCount, oldestLockAge = lockCount+count, max(oldestLockAge, age)
+	})
+	return lockCount, oldestLockAge
+}
+
+// resolveOrphans checks the primary of each orphan lock; the sender batches the operations. A
+// failed step needs no handling, because a lock that remains is collected again.
+func (r *Resolver) resolveOrphans() {
+	var orphans []mvcc.Orphan
+	now := r.loop.Now()
+	r.visitMachines(func(machine *mvcc.Machine) {
+		orphans = machine.CollectOrphans(orphans, maxOrphansPerTick, now, &r.policy)
+	})
+	for _, orphan := range orphans {
+		checkPrimary(r.sender, now+r.policy.RetryInterval, &orphan.Attempt, func(commitTimestamp uint64, err error) {
+			if err != nil || orphan.Key == nil {
+				return
+			}
+			r.sender.Send(protocol.KindWrite, r.loop.Now()+r.policy.RetryInterval, &protocol.EncodedOperation{
+				Key:     orphan.Key,
+				Payload: mvcc.AppendResolveLock(newOperationBuffer(orphan.Key), orphan.Key, orphan.StartTimestamp, commitTimestamp),
+				Done:    func([]byte, error) {},
+			})
+		})
+	}
+}
+
+// checkPrimary rolls an attempt back unless it has committed. It yields the commit timestamp, or
+// zero if the attempt can never commit.
+func checkPrimary(sender protocol.Sender, deadline time.Duration, checked *mvcc.Attempt, done func(commitTimestamp uint64, err error)) {
+	key, start := keyspace.AppendRequestKey(nil, checked.Primary), checked.StartTimestamp
+	sender.Send(protocol.KindWrite, deadline, &protocol.EncodedOperation{
+		Key: key, Payload: mvcc.AppendCheckRequest(newOperationBuffer(key), key, start),
+		Done: func(result []byte, err error) {
+			request, err := decodeRequest(decodeReply(result, err))
+			done(getCommitTimestamp(&request, start), err)
+		},
+	})
+}

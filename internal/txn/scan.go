@@ -1,0 +1,106 @@
+package txn
+
+import (
+	"errors"
+	"time"
+
+	"github.com/kalden/kalden/internal/codec"
+	"github.com/kalden/kalden/internal/keyspace"
+	"github.com/kalden/kalden/internal/mvcc"
+	"github.com/kalden/kalden/internal/protocol"
+)
+
+func decodeRows[T any](answer reply, decode func(key, row []byte) (T, error)) (items []T, resumeKey []byte, err error) {
+	if answer.err != nil {
+		return nil, nil, answer.err
+	}
+	resumeKey, err = mvcc.DecodeRows(answer.payload, func(key, row []byte) error {
+		item, err := decode(key, row)
+		items = append(items, item)
+		return err
+	})
+	return items, resumeKey, err
+}
+
+// scanPage reads one page of scan from the table of kind.
+func scanPage[T any](c *Client, kind mvcc.ScanKind, scan Scan, deadline time.Duration, decode func(key, row []byte) (T, error), done func(Page[T], error)) {
+	if scan.Timestamp == 0 {
+		done(Page[T]{}, errors.New("scan requires a nonzero Timestamp"))
+		return
+	}
+	if len(scan.StartKey) == 0 {
+		scan.StartKey = kind.GetTable().StartKey()
+	}
+	if len(scan.EndKey) == 0 {
+		scan.EndKey = kind.GetTable().EndKey()
+	}
+	c.chooseSnapshot(scan.Timestamp, deadline, func(_ uint64, err error) {
+		if err != nil {
+			done(Page[T]{}, err)
+			return
+		}
+		operation := mvcc.Scan{Kind: kind, StartKey: scan.StartKey, EndKey: scan.EndKey, MinTimestamp: scan.MinTimestamp, MaxTimestamp: scan.Timestamp}
+		c.send(protocol.KindRead, deadline, scan.StartKey, operation.AppendTo(nil), func(answer reply) {
+			items, resumeKey, err := decodeRows(answer, decode)
+			page := Page[T]{Items: items}
+			if len(resumeKey) > 0 {
+				scan.StartKey = resumeKey
+				page.Next = &scan
+			}
+			done(page, err)
+		})
+	})
+}
+
+// ScanAccounts reads a page of the accounts that are open in the snapshot, with their balances.
+func (c *Client) ScanAccounts(scan Scan, deadline time.Duration, done func(Page[Account], error)) {
+	scanPage(c, mvcc.ScanAccounts, scan, deadline, func(key, _ []byte) (string, error) {
+		accountKey, _, ok := keyspace.CutAccountKey(key)
+		if !ok {
+			return "", codec.ErrMalformed
+		}
+		return keyspace.GetAccountID(accountKey), nil
+	}, func(accountIDs Page[string], err error) {
+		if err != nil {
+			done(Page[Account]{}, err)
+			return
+		}
+		c.ReadAccounts(accountIDs.Items, scan.Timestamp, deadline, func(snapshot Snapshot, err error) {
+			page := Page[Account]{Items: snapshot.Accounts[:0], Next: accountIDs.Next}
+			for _, account := range snapshot.Accounts {
+				if account.Exists {
+					page.Items = append(page.Items, account)
+				}
+			}
+			done(page, err)
+		})
+	})
+}
+
+// ScanEntries reads a page of the entries in the snapshot, grouped by account, newest first.
+func (c *Client) ScanEntries(scan Scan, deadline time.Duration, done func(Page[AccountEntry], error)) {
+	scanPage(c, mvcc.ScanEntries, scan, deadline, func(key, row []byte) (AccountEntry, error) {
+		accountKey, entry, err := mvcc.DecodeEntry(key, row)
+		if err != nil {
+			return AccountEntry{}, err
+		}
+		return AccountEntry{AccountID: keyspace.GetAccountID(accountKey), Entry: entry}, nil
+	}, done)
+}
+
+// ScanRequests reads a page of the refused and cancelled requests, and of the committed ones if
+// includesCommitted is set. Commits and refusals are complete up to scan.Timestamp. A cancellation
+// takes no lock, so it can be stored after a scan that covers its timestamp; an incremental backup
+// must overlap its scans by more than the longest deadline.
+func (c *Client) ScanRequests(scan Scan, includesCommitted bool, deadline time.Duration, done func(Page[RequestRow], error)) {
+	kind := mvcc.ScanUncommittedRequests
+	if includesCommitted {
+		kind = mvcc.ScanRequests
+	}
+	scanPage(c, kind, scan, deadline, func(key, row []byte) (RequestRow, error) {
+		request, err := mvcc.DecodeRequest(row)
+		decoded := RequestRow{Fingerprint: request.Fingerprint, Result: convertRequest(&request)}
+		copy(decoded.Digest[:], key[1:])
+		return decoded, err
+	}, done)
+}
