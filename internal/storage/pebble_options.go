@@ -53,14 +53,16 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.FileCacheShards = 4
-	options.Experimental.EnableColumnarBlocks = func() bool { return true }
+	// Columnar blocks are 3% smaller and cost 13% more CPU, so they suit only a store that is short
+	// of disk space (journal/storage-engine.md).
+	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	for level := range options.Levels {
 		options.TargetFileSizes[level] = targetFileBytes
 		options.Levels[level] = pebble.LevelOptions{
-			BlockSize:      4 << 10,
+			BlockSize:      16 << 10,
 			IndexBlockSize: 256 << 10,
 			FilterPolicy:   bloom.FilterPolicy(10),
-			Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
+			Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 		}
 	}
 	options.EnsureDefaults()
