@@ -1,0 +1,215 @@
+package multiraft_test
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/keyspace"
+	"github.com/kalden/kalden/internal/multiraft"
+	"github.com/kalden/kalden/internal/protocol"
+	"github.com/kalden/kalden/internal/router"
+	"github.com/kalden/kalden/internal/simworld"
+	"github.com/kalden/kalden/internal/storage"
+)
+
+// keySet is a state machine whose writes insert their operation as a key and whose reads test it.
+type keySet struct{ host multiraft.Host }
+
+func (k keySet) Apply(key, result []byte) []byte {
+	k.host.GetRows().Set(storage.ColumnData, key, make([]byte, 100))
+	return append(result, 1)
+}
+
+func (k keySet) Read(key, result []byte, _ multiraft.ReadTicket) []byte {
+	if _, found := k.host.GetRows().Get(storage.ColumnData, key); found {
+		return append(result, 1)
+	}
+	return append(result, 0)
+}
+
+func (keySet) Save() []byte                    { return nil }
+func (keySet) SetLeader(bool)                  {}
+func (keySet) IsBusy() bool                    { return false }
+func (keySet) AlignSplitKey(key []byte) []byte { return key }
+func (keySet) GetLoadMedianKey() []byte        { return nil }
+func (keySet) Close()                          {}
+
+type testNode struct {
+	address      string
+	fs           *vfs.MemFS
+	process      *simworld.Process
+	store        *multiraft.Store
+	failureCause error
+}
+
+type testCluster struct {
+	t      testing.TB
+	world  *simworld.World
+	nodes  []*testNode
+	client *simworld.Process
+	router *router.Router
+}
+
+// startCluster starts nodeCount stores, of which the first three hold the only range.
+func startCluster(t testing.TB, seed uint64, nodeCount int) *testCluster {
+	c := &testCluster{t: t, world: simworld.New(seed)}
+	descriptor := &protocol.Descriptor{
+		ID: 1, StartKey: keyspace.TableRequest.StartKey(), EndKey: keyspace.TableRequest.EndKey(),
+		Epoch: 1, Generation: 1, NextReplicaID: 4,
+	}
+	var seeds []string
+	for index := range nodeCount {
+		node := &testNode{address: fmt.Sprintf("node-%d", index), fs: vfs.NewCrashableMem()}
+		c.nodes, seeds = append(c.nodes, node), append(seeds, node.address)
+		if index < 3 {
+			location := protocol.Location{Store: protocol.StoreID(index + 1), Address: node.address}
+			descriptor.Replicas = append(descriptor.Replicas, protocol.Replica{Location: location, ID: protocol.ReplicaID(index + 1)})
+		}
+	}
+	for index, node := range c.nodes {
+		if index < 3 {
+			manifest := multiraft.Manifest{Store: protocol.StoreID(index + 1), Descriptors: []*protocol.Descriptor{descriptor}}
+			require.NoError(t, multiraft.WriteManifest(node.fs, "/data", manifest))
+		}
+		c.startNode(node)
+	}
+	c.client = c.world.NewProcess("gateway/client")
+	c.router = router.New(router.Options{Loop: c.client, Network: c.client, Seeds: seeds})
+	c.client.Handler = c.router
+	t.Cleanup(func() {
+		for _, node := range c.nodes {
+			c.crashNode(node, false)
+		}
+	})
+	return c
+}
+
+func (c *testCluster) startNode(node *testNode) {
+	logger := slog.New(slog.DiscardHandler)
+	if os.Getenv("KALDEN_TEST_LOG") != "" {
+		logger = slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey {
+				return slog.Duration("time", c.world.Now())
+			}
+			return attribute
+		}})).With("node", node.address)
+	}
+	node.process = c.world.NewProcess(node.address)
+	node.process.OnFail = func(cause error) {
+		node.failureCause = cause
+		c.crashNode(node, true)
+		c.startNode(node)
+	}
+	store, err := multiraft.Open(multiraft.Options{
+		Loop: node.process, Network: node.process, FS: node.fs, Directory: "/data", Logger: logger,
+		Fail: node.process.Fail, IsDeterministic: true,
+		OpenStateMachine: func(host multiraft.Host, _ []byte) multiraft.StateMachine { return keySet{host} },
+		CacheBytes:       1 << 20, BufferBytes: 16 << 10, LogBytes: 32 << 10, SnapshotBytesPerSecond: 8 << 20,
+	})
+	require.NoError(c.t, err)
+	node.store, node.process.Handler = store, store
+	store.Start()
+}
+
+// crashNode kills node and drops a random part of its unsynced writes.
+func (c *testCluster) crashNode(node *testNode, closesConnections bool) {
+	if node.store == nil {
+		return
+	}
+	node.process.Kill(closesConnections)
+	node.fs = node.fs.CrashClone(vfs.CrashCloneCfg{
+		UnsyncedDataPercent: c.world.Rand().IntN(101), RNG: rand.New(rand.NewPCG(c.world.Rand().Uint64(), 0)),
+	})
+	require.NoError(c.t, node.store.Close())
+	node.store = nil
+}
+
+func (n *testNode) getLocation() protocol.Location {
+	return protocol.Location{Store: n.store.GetID(), Address: n.address}
+}
+
+func (c *testCluster) newKey() []byte {
+	return fmt.Appendf(keyspace.TableRequest.StartKey(), "%016x", c.world.Rand().Uint64())
+}
+
+func (c *testCluster) send(kind protocol.Kind, key []byte, timeout time.Duration, done func([]byte, error)) {
+	c.router.Send(kind, c.client.Now()+timeout, &protocol.EncodedOperation{Key: key, Payload: key, Done: done})
+}
+
+// execute runs one operation to completion.
+func (c *testCluster) execute(kind protocol.Kind, key []byte) (result []byte, err error) {
+	c.send(kind, key, 5*time.Second, func(doneResult []byte, doneErr error) { result, err = doneResult, doneErr })
+	c.world.RunUntil(time.Minute, func() bool { return result != nil || err != nil })
+	return result, err
+}
+
+func (c *testCluster) writeKeys(count int) (keys [][]byte) {
+	for range count {
+		key := c.newKey()
+		_, err := c.execute(protocol.KindWrite, key)
+		require.NoError(c.t, err)
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+func (c *testCluster) requireKeys(keys [][]byte) {
+	remainingCount := len(keys)
+	for _, key := range keys {
+		c.send(protocol.KindRead, key, 10*time.Second, func(result []byte, err error) {
+			require.NoError(c.t, err, "key=%q", key)
+			require.Equal(c.t, []byte{1}, result, "acknowledged key=%q is missing", key)
+			remainingCount--
+		})
+	}
+	require.True(c.t, c.world.RunUntil(time.Minute, func() bool { return remainingCount == 0 }))
+}
+
+// pollAdmin repeats request until it is done, refused or past deadline.
+func (c *testCluster) pollAdmin(request protocol.AdminRequest, deadline time.Duration, done func(protocol.AdminResponse, error)) {
+	protocol.SendAdmin(c.router, deadline, request, func(response protocol.AdminResponse, err error) {
+		if err != nil || response.IsDone {
+			done(response, err)
+			return
+		}
+		request.Generation = response.Status.Descriptor.Generation
+		c.client.After(20*time.Millisecond, func() {
+			if c.client.Now() >= deadline {
+				done(response, protocol.ErrDeadlineExceeded)
+			} else {
+				c.pollAdmin(request, deadline, done)
+			}
+		})
+	})
+}
+
+func (c *testCluster) runAdmin(request protocol.AdminRequest) (response protocol.AdminResponse) {
+	c.pollAdmin(request, c.client.Now()+30*time.Second, func(doneResponse protocol.AdminResponse, err error) {
+		require.NoError(c.t, err, "action=%s key=%q status=%s", request.Action, request.Key, protocol.EncodeJSON(doneResponse.Status))
+		response = doneResponse
+	})
+	require.True(c.t, c.world.RunUntil(time.Minute, func() bool { return response.IsDone }))
+	return response
+}
+
+// requireEqualReplicas checks that every member of every range has the same contents, and returns
+// the number of members.
+func (c *testCluster) requireEqualReplicas() (replicaCount int) {
+	for key := keyspace.TableRequest.StartKey(); keyspace.GetTable(key) == keyspace.TableRequest; {
+		response := c.runAdmin(protocol.AdminRequest{Action: protocol.ActionChecksum, Key: key})
+		descriptor := response.Status.Descriptor
+		for _, member := range descriptor.Replicas {
+			require.Contains(c.t, response.Checksums, member.Store, "status=%s", protocol.EncodeJSON(response.Status))
+			require.Equal(c.t, response.Checksums[descriptor.Replicas[0].Store], response.Checksums[member.Store])
+		}
+		key, replicaCount = descriptor.EndKey, replicaCount+len(descriptor.Replicas)
+	}
+	return replicaCount
+}
