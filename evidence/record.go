@@ -52,24 +52,24 @@ type Header struct {
 
 // Posting subtracts Amount, which is positive, from one account and adds it to another.
 type Posting struct {
-	DebitAccountID  string
-	CreditAccountID string
-	Amount          int64
-	Currency        string
+	DebitAccountID  string `json:"debit_account_id"`
+	CreditAccountID string `json:"credit_account_id"`
+	Amount          int64  `json:"amount,string"`
+	Currency        string `json:"currency"`
 }
 
 // Transfer is the body of a TypeTransfer record. ValueDate and Reference may be empty.
 type Transfer struct {
-	Postings  []Posting
-	ValueDate string
-	Reference string
+	Postings  []Posting `json:"postings"`
+	ValueDate string    `json:"value_date"`
+	Reference string    `json:"reference"`
 }
 
 // Opening is the body of a TypeOpening record.
 type Opening struct {
-	AccountID     string
-	Currency      string
-	AllowNegative bool
+	AccountID     string `json:"id"`
+	Currency      string `json:"currency"`
+	AllowNegative bool   `json:"allow_negative"`
 }
 
 // Record is a decoded record. Only the body that Type selects is set.

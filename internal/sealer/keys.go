@@ -133,7 +133,7 @@ func (s *Sealer) commitKeyChange(task *eventloop.Task, change *evidence.KeyChang
 		transaction := &keyTransaction{change: change, caller: caller, done: done}
 		transaction.Transaction = txn.Transaction{
 			Digest: evidence.ComputeKeyChangeDigest(change.Action, change.GetKeyID()), Fingerprint: fingerprint[:],
-			Deadline: deadline, Handler: transaction,
+			Deadline: deadline, Handler: transaction, IsPresigned: true,
 		}
 		s.options.Transactions.Execute(&transaction.Transaction)
 	})

@@ -17,8 +17,8 @@ import (
 const (
 	// maxPageBytes ends a page of ReadLeaves early.
 	maxPageBytes = 1 << 20
-	// waitPollInterval is how often WaitForHead looks at the gateway's copy of the head.
-	waitPollInterval = 20 * time.Millisecond
+	// waitPollInterval is how often the callers of WaitForHead, together, read the head.
+	waitPollInterval = 50 * time.Millisecond
 )
 
 // WaitForHead returns a head whose tree holds every record that committed by timestamp.
@@ -29,40 +29,58 @@ func (s *Sealer) WaitForHead(task *eventloop.Task, timestamp uint64, deadline ti
 			return nil, fmt.Errorf("the log is sealed up to timestamp %d, not yet %d: %w", s.head.Timestamp, timestamp, protocol.ErrDeadlineExceeded)
 		}
 		task.Sleep(waitPollInterval)
+		if s.options.Loop.Now()-s.headReadTime >= waitPollInterval {
+			_, err = s.ReadHead(task, deadline)
+		}
 	}
 	return s.head, err
 }
 
-// ReadLeaves returns at most count consecutive leaves from startIndex on, and a head that covers
-// them. The result is empty only if startIndex is the size of the newest tree.
-func (s *Sealer) ReadLeaves(task *eventloop.Task, startIndex uint64, count int, deadline time.Duration) ([][]byte, *Head, error) {
+// WaitForCurrentHead returns a head whose tree holds every record that committed before the call.
+func (s *Sealer) WaitForCurrentHead(task *eventloop.Task, deadline time.Duration) (*Head, error) {
+	timestamp, err := s.getTimestamp(task, deadline)
+	if err != nil {
+		return nil, err
+	}
+	return s.WaitForHead(task, timestamp, deadline)
+}
+
+// LeafPage is a run of consecutive leaves and a head that covers them.
+type LeafPage struct {
+	Leaves [][]byte
+	Head   *Head
+}
+
+// ReadLeaves returns at most count consecutive leaves from startIndex on. The page is empty
+// only if startIndex is the size of the newest tree.
+func (s *Sealer) ReadLeaves(task *eventloop.Task, startIndex uint64, count int, deadline time.Duration) (LeafPage, error) {
 	reader, err := s.newLogReader(task, startIndex+uint64(count), deadline)
 	if err != nil {
-		return nil, nil, err
+		return LeafPage{}, err
 	}
 	treeSize := reader.head.Tree.Size
 	if startIndex > treeSize {
-		return nil, nil, fmt.Errorf("%w: start_index=%d exceeds tree_size=%d", ErrInvalidArgument, startIndex, treeSize)
+		return LeafPage{}, fmt.Errorf("%w: start_index=%d exceeds tree_size=%d", ErrInvalidArgument, startIndex, treeSize)
 	}
 	var page [][]byte
 	pageBytes := 0
 	for index, endIndex := startIndex, min(startIndex+uint64(count), treeSize); index < endIndex; index = startIndex + uint64(len(page)) {
 		item, err := reader.readBundle(index / evidence.BundleSize)
 		if err != nil {
-			return nil, nil, err
+			return LeafPage{}, err
 		}
 		transferIDs := item.transferIDs[index%evidence.BundleSize:]
 		leaves, err := reader.readLeaves(transferIDs[:min(uint64(len(transferIDs)), endIndex-index)])
 		if err != nil {
-			return nil, nil, err
+			return LeafPage{}, err
 		}
 		for _, leaf := range leaves {
 			if page, pageBytes = append(page, leaf), pageBytes+len(leaf); pageBytes >= maxPageBytes {
-				return page, reader.head, nil
+				return LeafPage{Leaves: page, Head: reader.head}, nil
 			}
 		}
 	}
-	return page, reader.head, nil
+	return LeafPage{Leaves: page, Head: reader.head}, nil
 }
 
 // ProveConsistency returns the RFC 6962 proof that the tree of newSize leaves extends that of oldSize.

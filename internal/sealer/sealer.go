@@ -66,6 +66,8 @@ type Sealer struct {
 	// head is the newest head seen, and headChangeTime the loop time at which it was first seen.
 	head           *Head
 	headChangeTime time.Duration
+	// headReadTime is the loop time at which the last read of the head started.
+	headReadTime time.Duration
 	// samples is ordered by time, and holds at most one sample that is older than boundAge.
 	samples []timestampSample
 	// carried holds, if carriedVersion is the head's version, every record that started at or
@@ -208,6 +210,7 @@ func (s *Sealer) getTimestamp(task *eventloop.Task, deadline time.Duration) (uin
 
 // ReadHead returns a head that is at least as new as every head returned by any gateway before.
 func (s *Sealer) ReadHead(task *eventloop.Task, deadline time.Duration) (*Head, error) {
+	s.headReadTime = s.options.Loop.Now()
 	stored, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) {
 		s.options.Transactions.ReadJournalHead(journalID, deadline, done)
 	})

@@ -1,0 +1,132 @@
+// Package audit checks a running cluster through its API: that balances sum to zero at one
+// snapshot, that accounts and entries are exactly those that the sealed log implies, and that the
+// replicas of each range are identical.
+package audit
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+)
+
+// maxProblemCount limits the length of Report.Problems.
+const maxProblemCount = 100
+
+// Options configures Run.
+type Options struct {
+	Client kaldenv1.EvidenceClient
+	// RootKey is the bank's public key.
+	RootKey ed25519.PublicKey
+	// SignedCheckpoint selects the snapshot.
+	SignedCheckpoint []byte
+	// RowsPerSecond limits the load on the cluster. It must be positive.
+	RowsPerSecond int
+	// ReportProgress, if not nil, receives the number of rows in each page read.
+	ReportProgress func(rowCount int)
+}
+
+// Report is the result of an audit.
+type Report struct {
+	// IsConsistent is true if Problems is empty.
+	IsConsistent bool   `json:"consistent"`
+	Timestamp    uint64 `json:"timestamp,string"`
+	RecordCount  uint64 `json:"record_count"`
+	AccountCount uint64 `json:"account_count"`
+	EntryCount   uint64 `json:"entry_count"`
+	// Totals holds the sum of the balances in each currency, in decimal.
+	Totals       map[string]string `json:"totals"`
+	RangeCount   int               `json:"range_count"`
+	ReplicaCount int               `json:"replica_count"`
+	// UncheckedReplicaCount counts the replicas that did not answer, because their node is down.
+	UncheckedReplicaCount int      `json:"unchecked_replica_count"`
+	Problems              []string `json:"problems"`
+}
+
+func (r *Report) addProblem(format string, arguments ...any) {
+	if len(r.Problems) < maxProblemCount {
+		r.Problems = append(r.Problems, fmt.Sprintf(format, arguments...))
+	}
+}
+
+type auditor struct {
+	Options
+	checkpoint evidence.Checkpoint
+	limiter    *rate.Limiter
+}
+
+// Run audits the cluster. An error means that the audit could not finish; inconsistencies are in the report.
+func Run(ctx context.Context, options Options) (*Report, error) {
+	if options.RowsPerSecond <= 0 {
+		return nil, fmt.Errorf("rows_per_second=%d must be positive", options.RowsPerSecond)
+	}
+	checkpoint, err := evidence.OpenCheckpoint(options.SignedCheckpoint, options.RootKey)
+	if err != nil {
+		return nil, err
+	}
+	a := &auditor{Options: options, checkpoint: checkpoint, limiter: rate.NewLimiter(rate.Limit(options.RowsPerSecond), pacingRowCount)}
+	report := &Report{Timestamp: checkpoint.Timestamp, Problems: []string{}}
+	if err := a.compareWithLog(ctx, report); err != nil {
+		return nil, err
+	}
+	if err := a.compareReplicas(ctx, report); err != nil {
+		return nil, err
+	}
+	report.IsConsistent = len(report.Problems) == 0
+	return report, nil
+}
+
+// pacingRowCount is the burst size of the limiter.
+const pacingRowCount = 1024
+
+// recordPage reports progress and waits until the rate limit allows the next page.
+func (a *auditor) recordPage(ctx context.Context, rowCount int) error {
+	if a.ReportProgress != nil {
+		a.ReportProgress(rowCount)
+	}
+	for ; rowCount > 0; rowCount -= pacingRowCount {
+		if err := a.limiter.WaitN(ctx, min(rowCount, pacingRowCount)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compareReplicas checks one range at a time, in key order.
+func (a *auditor) compareReplicas(ctx context.Context, report *Report) error {
+	for request := (&kaldenv1.ComputeChecksumsRequest{}); ; {
+		response, err := a.computeChecksums(ctx, request)
+		if err != nil {
+			return fmt.Errorf("compute the checksums of the range of key %x: %w", request.PageToken, err)
+		}
+		report.RangeCount++
+		var first *kaldenv1.ReplicaChecksum
+		for _, replica := range response.Replicas {
+			report.ReplicaCount++
+			switch {
+			case replica.Checksum == "":
+				report.UncheckedReplicaCount++
+			case first == nil:
+				first = replica
+			case replica.Checksum != first.Checksum:
+				report.addProblem("range %d has checksum %s on %s but %s on %s",
+					response.RangeId, first.Checksum, first.Address, replica.Checksum, replica.Address)
+			}
+		}
+		if request.PageToken = response.NextPageToken; len(request.PageToken) == 0 {
+			return nil
+		}
+	}
+}
+
+// computeChecksums allows for hashing a whole range, which can exceed the default deadline.
+func (a *auditor) computeChecksums(ctx context.Context, request *kaldenv1.ComputeChecksumsRequest) (*kaldenv1.ComputeChecksumsResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	return a.Client.ComputeChecksums(ctx, request)
+}

@@ -1,0 +1,107 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"hash/maphash"
+	"slices"
+)
+
+const (
+	bucketCount = 1 << 16
+	// maxListedFactCount bounds the memory of the pass that names differences.
+	maxListedFactCount = 1 << 20
+)
+
+type factKind uint8
+
+const (
+	// factOpening and factEntry follow from the log, and must be stored in the account table.
+	factOpening factKind = iota
+	factEntry
+	// factBalance follows from an account's newest entry, and must be what a read of the account returns.
+	factBalance
+)
+
+// fact is a statement that two independent sources must both make, exactly once.
+type fact struct {
+	kind          factKind
+	accountID     string
+	currency      string
+	allowNegative bool
+	transferID    uint64
+	// position is a commit timestamp, or the entry count of a factBalance.
+	position uint64
+	amount   int64
+}
+
+// The weight of a fact is expectedWeight in the source that implies it, and storedWeight in the other.
+const (
+	expectedWeight = 1
+	storedWeight   = -1
+)
+
+func (f fact) describe(weight int) string {
+	isExpected := weight > 0
+	if f.kind == factBalance {
+		source := map[bool]string{true: "its entries but not the account", false: "the account but not its entries"}[isExpected]
+		return fmt.Sprintf("account %q: balance %d after %d entries is shown by %s", f.accountID, f.amount, f.position, source)
+	}
+	source := map[bool]string{true: "the log but not in the account", false: "the account but not in the log"}[isExpected]
+	if f.kind == factOpening {
+		return fmt.Sprintf("account %q: the opening with currency=%q allow_negative=%t commit_timestamp=%d is in %s",
+			f.accountID, f.currency, f.allowNegative, f.position, source)
+	}
+	return fmt.Sprintf("account %q: the entry with transfer_id=%d commit_timestamp=%d amount=%d is in %s",
+		f.accountID, f.transferID, f.position, f.amount, source)
+}
+
+// compareWithLog compares the two multisets of facts in constant memory, by summing their randomly
+// keyed hashes into buckets. If a bucket is not zero, a second pass lists the facts in it.
+func (a *auditor) compareWithLog(ctx context.Context, report *Report) error {
+	bucketSeed, valueSeed := maphash.MakeSeed(), maphash.MakeSeed()
+	sums := make([]uint64, bucketCount)
+	err := a.visitFacts(ctx, report, func(visited fact, weight int) {
+		sums[maphash.Comparable(bucketSeed, visited)%bucketCount] += uint64(weight) * maphash.Comparable(valueSeed, visited)
+	})
+	if err != nil {
+		return err
+	}
+	expectedFactsPerBucket := 1 + (report.EntryCount+2*report.AccountCount)/bucketCount
+	listedBucketCount := uint64(0)
+	for index := range sums {
+		if sums[index] == 0 {
+			continue
+		}
+		if listedBucketCount++; listedBucketCount > 1 && listedBucketCount*expectedFactsPerBucket > maxListedFactCount {
+			sums[index] = 0
+		}
+	}
+	if listedBucketCount == 0 {
+		return nil
+	}
+	weights := map[fact]int{}
+	err = a.visitFacts(ctx, &Report{}, func(visited fact, weight int) {
+		if sums[maphash.Comparable(bucketSeed, visited)%bucketCount] != 0 {
+			weights[visited] += weight
+		}
+	})
+	reportDifferences(report, weights)
+	return err
+}
+
+func reportDifferences(report *Report, weights map[fact]int) {
+	var descriptions []string
+	for listed, weight := range weights {
+		if weight != 0 {
+			descriptions = append(descriptions, listed.describe(weight))
+		}
+	}
+	if len(descriptions) == 0 {
+		report.addProblem("two reads of the snapshot at timestamp %d returned different rows", report.Timestamp)
+	}
+	slices.Sort(descriptions)
+	for _, description := range descriptions {
+		report.addProblem("%s", description)
+	}
+}
