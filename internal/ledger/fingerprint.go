@@ -10,8 +10,8 @@ const (
 	fingerprintVersion = 1
 	fingerprintSize    = 16
 	fingerprintDomain  = "kalden fingerprint v1\n"
-	// recordBufferSize keeps the encoding of a typical record on the stack.
-	recordBufferSize = 512
+	// inputBufferSize keeps the hash input of a typical transfer on the stack.
+	inputBufferSize = 512
 )
 
 // Fingerprint identifies the body of a request: a version byte and 15 bytes of the SHA-256 hash of
@@ -21,7 +21,7 @@ type Fingerprint [fingerprintSize]byte
 
 // ComputeTransferFingerprint returns the fingerprint of the request that posted transfer.
 func ComputeTransferFingerprint(transfer *evidence.Transfer) Fingerprint {
-	input := append(make([]byte, 0, recordBufferSize), fingerprintDomain...)
+	input := append(make([]byte, 0, inputBufferSize), fingerprintDomain...)
 	return hashFingerprintInput(transfer.AppendBody(append(input, byte(evidence.TypeTransfer))))
 }
 

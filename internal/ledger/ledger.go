@@ -18,21 +18,16 @@ import (
 	"github.com/kalden/kalden/internal/txn"
 )
 
-// Options configures a Ledger.
-type Options struct {
-	Transactions *txn.Client
-	// Signer signs the evidence records.
-	Signer *evidence.Signer
-	// CanSign reports whether Signer's key is valid for a record with the given transfer ID. It
-	// is called on the loop.
-	CanSign func(transferID uint64) bool
+// Ledger holds what calls need on the loop. It has no mutable state.
+type Ledger struct {
+	transactions *txn.Client
+	keyID        evidence.KeyID
 }
 
-// Ledger holds what calls need on the loop. It has no mutable state.
-type Ledger struct{ options Options }
-
-// New returns a Ledger.
-func New(options Options) *Ledger { return &Ledger{options} }
+// New returns a Ledger whose records name keyID, the key that transactions signs them with.
+func New(transactions *txn.Client, keyID evidence.KeyID) *Ledger {
+	return &Ledger{transactions: transactions, keyID: keyID}
+}
 
 // Call is one API call whose response has type R. The request that it was constructed from must
 // not be modified until GetResult has returned.
@@ -74,7 +69,7 @@ type queryCall[V, R any] struct {
 }
 
 func (c *queryCall[V, R]) Start(ledger *Ledger, deadline time.Duration, done func()) {
-	c.query(ledger.options.Transactions, deadline, func(value V, err error) {
+	c.query(ledger.transactions, deadline, func(value V, err error) {
 		c.value, c.err = value, err
 		done()
 	})
@@ -84,7 +79,7 @@ func (c *queryCall[V, R]) GetResult() (R, error) { return c.convert(c.value, c.e
 
 // convertError gives a gRPC status to an error of package txn that the request did not cause.
 func convertError(err error) error {
-	if errors.Is(err, protocol.ErrDeadlineExceeded) || errors.Is(err, txn.ErrUnavailable) {
+	if errors.Is(err, protocol.ErrDeadlineExceeded) || errors.Is(err, txn.ErrUnavailable) || errors.Is(err, txn.ErrCannotSign) {
 		return status.Error(codes.Unavailable, err.Error())
 	}
 	return status.Error(codes.Internal, err.Error())

@@ -66,25 +66,13 @@ func TestFingerprintsOfVersion1NeverChange(t *testing.T) {
 	require.Equal(t, "01a8d57817b78616ae1e7029b181a19d", hex.EncodeToString(opening[:]))
 }
 
-func BenchmarkTransferCall(b *testing.B) {
+func BenchmarkNewTransferCall(b *testing.B) {
 	request := &kaldenv1.TransferRequest{
 		RequestKey: "9f86d081884c7d659a2feaa0c55ad015",
 		Postings:   []*kaldenv1.Posting{{DebitAccountId: "account-654321", CreditAccountId: "account-123456", Amount: 1250, Currency: "EUR"}},
 	}
-	b.Run("prepare", func(b *testing.B) {
-		b.ReportAllocs()
-		for b.Loop() {
-			NewTransferCall("payments", request)
-		}
-	})
-	b.Run("sign", func(b *testing.B) {
-		call, err := prepareTransfer("payments", request)
-		require.NoError(b, err)
-		call.signer = evidence.CertifyKey(evidence.DeriveKey("root"), evidence.DeriveKey("records"), evidence.PurposeRecords, "gateway")
-		buffer := make([]byte, 0, recordBufferSize)
-		b.ReportAllocs()
-		for b.Loop() {
-			call.AppendEvidence(buffer, 1)
-		}
-	})
+	b.ReportAllocs()
+	for b.Loop() {
+		NewTransferCall("payments", request)
+	}
 }

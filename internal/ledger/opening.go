@@ -43,7 +43,7 @@ func NewOpenAccountCall(caller string, request *kaldenv1.OpenAccountRequest) Cal
 // AppendEvidence implements txn.Handler.
 func (c *openingCall) AppendEvidence(buffer []byte, startTimestamp uint64) []byte {
 	header := c.newHeader(startTimestamp)
-	return c.appendSigned(buffer, evidence.AppendOpening(make([]byte, 0, recordBufferSize), &header, &c.body))
+	return evidence.AppendOpening(buffer, &header, &c.body)
 }
 
 // GetResult implements Call.

@@ -56,7 +56,7 @@ func prepareTransfer(caller string, request *kaldenv1.TransferRequest) (*transfe
 // AppendEvidence implements txn.Handler.
 func (c *transferCall) AppendEvidence(buffer []byte, startTimestamp uint64) []byte {
 	header := c.newHeader(startTimestamp)
-	return c.appendSigned(buffer, evidence.AppendTransfer(make([]byte, 0, recordBufferSize), &header, &c.body))
+	return evidence.AppendTransfer(buffer, &header, &c.body)
 }
 
 // GetResult implements Call.

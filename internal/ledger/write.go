@@ -13,7 +13,6 @@ type writeCall struct {
 	transaction txn.Transaction
 	fingerprint Fingerprint
 	header      evidence.Header
-	signer      *evidence.Signer
 	done        func()
 	result      txn.Result
 }
@@ -26,10 +25,8 @@ func (c *writeCall) prepare(handler txn.Handler, caller string, digest txn.Diges
 
 // Start implements Call.
 func (c *writeCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
-	c.signer, c.done = ledger.options.Signer, done
-	c.header.KeyID = c.signer.GetKeyID()
-	c.transaction.Deadline = deadline
-	ledger.options.Transactions.Execute(&c.transaction)
+	c.header.KeyID, c.transaction.Deadline, c.done = ledger.keyID, deadline, done
+	ledger.transactions.Execute(&c.transaction)
 }
 
 // Finish implements txn.Handler.
@@ -38,13 +35,9 @@ func (c *writeCall) Finish(result txn.Result) {
 	c.done()
 }
 
-// newHeader returns a copy of the header, because attempts can be signed concurrently.
+// newHeader returns a copy of the header, because attempts can be encoded concurrently.
 func (c *writeCall) newHeader(startTimestamp uint64) evidence.Header {
 	header := c.header
 	header.TransferID = startTimestamp
 	return header
-}
-
-func (c *writeCall) appendSigned(buffer, record []byte) []byte {
-	return append(buffer, c.signer.SignRecords([][]byte{record})[0]...)
 }

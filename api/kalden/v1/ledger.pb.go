@@ -1110,7 +1110,7 @@ type TransferResult struct {
 	CommitTimestamp uint64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	Reason          Reason `protobuf:"varint,5,opt,name=reason,proto3,enum=kalden.v1.Reason" json:"reason,omitempty"`
 	Message         string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
-	// Whether the final outcome had been stored by an earlier call.
+	// Whether a posted transfer got a final outcome that another call had stored.
 	Replayed      bool `protobuf:"varint,7,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
