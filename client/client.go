@@ -1,0 +1,145 @@
+// Package client is the Go client of Kalden.
+//
+// A Client merges concurrent transfers and reads into batches, spreads them over the gateways,
+// moves them when a gateway dies or goes silent, and retries them with the same request key until
+// their deadline. It is safe for concurrent use; a program needs only one.
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+const (
+	maxResponseBytes = 256 << 20
+	// flowControlBytes is the HTTP/2 window. A fixed window disables gRPC's bandwidth probes.
+	flowControlBytes = 8 << 20
+	// tickInterval is the resolution of deadlines, retry delays and silence detection.
+	tickInterval = 10 * time.Millisecond
+)
+
+// Client calls the gateways of one cluster. It implements grpc.ClientConnInterface.
+type Client struct {
+	// Ledger, Evidence and Admin have a blocking method for every API call, with failover and
+	// retries. Their errors are gRPC status errors. They ignore call options.
+	Ledger   kaldenv1.LedgerClient
+	Evidence kaldenv1.EvidenceClient
+	Admin    kaldenv1.AdminClient
+
+	options     Options
+	startTime   time.Time
+	connections []*grpc.ClientConn
+	transfers   *dispatcher[*kaldenv1.TransferRequest, *kaldenv1.TransferResult]
+	reads       *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
+	stop        context.CancelFunc
+	goroutines  sync.WaitGroup
+}
+
+// Open returns a Client for the cluster.json file at path.
+func Open(path string) (*Client, error) {
+	options, err := LoadOptions(path)
+	if err != nil {
+		return nil, err
+	}
+	return New(options)
+}
+
+// New returns a Client, which connects in the background. Calls wait for a gateway until their
+// deadline.
+func New(options Options) (*Client, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, err
+	}
+	dialOptions, err := getDialOptions(&options)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{options: options, startTime: time.Now()}
+	for _, gatewayURL := range options.URLs {
+		connection, err := createConnection(gatewayURL, dialOptions)
+		if err != nil {
+			c.closeConnections()
+			return nil, err
+		}
+		c.connections = append(c.connections, connection)
+	}
+	c.Ledger, c.Evidence, c.Admin = kaldenv1.NewLedgerClient(c), kaldenv1.NewEvidenceClient(c), kaldenv1.NewAdminClient(c)
+	ctx, stop := context.WithCancel(context.Background())
+	c.stop = stop
+	c.transfers = startDispatcher(ctx, c, transferProtocol{})
+	c.reads = startDispatcher(ctx, c, readProtocol{})
+	return c, nil
+}
+
+// Close ends all unfinished calls, waits for their callbacks and closes the connections. A transfer
+// that was in flight ends as UNKNOWN. Close must not be called from a callback.
+func (c *Client) Close() error {
+	c.stop()
+	c.goroutines.Wait()
+	c.transfers.close()
+	c.reads.close()
+	c.closeConnections()
+	return nil
+}
+
+func (c *Client) closeConnections() {
+	for _, connection := range c.connections {
+		_ = connection.Close() // It fails only if the connection is already closed.
+	}
+}
+
+// getTime returns the monotonic time on whose scale deadlines are kept.
+func (c *Client) getTime() time.Duration { return time.Since(c.startTime) }
+
+func getDialOptions(options *Options) ([]grpc.DialOption, error) {
+	tlsSettings, err := options.loadTLS()
+	if err != nil {
+		return nil, err
+	}
+	dialOptions := []grpc.DialOption{
+		grpc.WithTransportCredentials(credentials.NewTLS(tlsSettings)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(kaldenv1.Codec{}), grpc.MaxCallRecvMsgSize(maxResponseBytes)),
+		grpc.WithStaticConnWindowSize(4 * flowControlBytes),
+		grpc.WithStaticStreamWindowSize(flowControlBytes),
+		grpc.WithDisableServiceConfig(),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 300 * time.Millisecond},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+	}
+	if options.Token != "" {
+		dialOptions = append(dialOptions, grpc.WithPerRPCCredentials(bearerToken(options.Token)))
+	}
+	return dialOptions, nil
+}
+
+func createConnection(gatewayURL string, dialOptions []grpc.DialOption) (*grpc.ClientConn, error) {
+	address, err := parseAddress(gatewayURL)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := grpc.NewClient("passthrough:///"+address, dialOptions...)
+	if err != nil {
+		return nil, fmt.Errorf("create connection to %q: %w", gatewayURL, err)
+	}
+	return connection, nil
+}
+
+// bearerToken implements credentials.PerRPCCredentials.
+type bearerToken string
+
+func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + string(t)}, nil
+}
+
+func (bearerToken) RequireTransportSecurity() bool { return true }

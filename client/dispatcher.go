@@ -1,0 +1,312 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// maxItemBytes exceeds every valid transfer and read. A larger item fails in the client, because
+	// an oversized message would end the stream that it shares with other calls.
+	maxItemBytes = 1 << 20
+	// runLength consecutive calls go to one stream, so that batches do not thin out as gateways are added.
+	runLength = 64
+)
+
+var (
+	errClosed     = status.Error(codes.Canceled, "the client is closed")
+	errNoResponse = status.Error(codes.DeadlineExceeded, "no gateway answered before the deadline")
+)
+
+// streamProtocol describes one streaming call of the API.
+type streamProtocol[Request, Result any] interface {
+	getMethod() string
+	getSize(request Request) int
+	// buildMessage returns the request message for calls, whose item IDs count up from firstID.
+	buildMessage(calls []*call[Request, Result], firstID uint64, now time.Duration) any
+	// receiveMessage appends the results of the stream's next message.
+	receiveMessage(stream grpc.ClientStream, results []itemResult[Result]) ([]itemResult[Result], error)
+	classifyResult(result Result) attemptStatus
+	// buildFailure returns the result of a call that ends without a final result from a gateway.
+	buildFailure(failed *call[Request, Result]) Result
+}
+
+type itemResult[Result any] struct {
+	id     uint64
+	result Result
+}
+
+// call is one transfer or read. It has one owner at a time: a stream, or the dispatcher.
+type call[Request, Result any] struct {
+	request  Request
+	callback func(Result)
+	size     int
+	deadline time.Duration
+	// retryTime is the earliest time of the next attempt.
+	retryTime    time.Duration
+	attemptCount int
+	// lastGatewayIndex is valid if attemptCount is positive.
+	lastGatewayIndex int
+	// The latest failure is lastErr if that is set, otherwise lastResult.
+	lastErr    error
+	lastResult Result
+	// isAmbiguous is set once any attempt may have had an effect.
+	isAmbiguous bool
+	// isAbandoned is set by a blocking caller whose context has ended.
+	isAbandoned atomic.Bool
+}
+
+// getTimeoutMilliseconds returns the timeout_ms of an attempt that is sent at now.
+func (c *call[Request, Result]) getTimeoutMilliseconds(now time.Duration) uint32 {
+	return uint32(min(max((c.deadline-now).Milliseconds(), 1), 1<<31))
+}
+
+// dispatcher assigns calls to streams and retries them.
+type dispatcher[Request, Result any] struct {
+	client       *Client
+	protocol     streamProtocol[Request, Result]
+	streams      []*stream[Request, Result]
+	callNumber   atomic.Uint64
+	pendingCount atomic.Int64
+	budget       retryBudget
+
+	mutex sync.Mutex
+	// delayed calls wait for their retryTime or for an open stream.
+	delayed  []*call[Request, Result]
+	isClosed bool
+}
+
+func startDispatcher[Request, Result any](ctx context.Context, c *Client, protocol streamProtocol[Request, Result]) *dispatcher[Request, Result] {
+	d := &dispatcher[Request, Result]{client: c, protocol: protocol}
+	d.callNumber.Store(uint64(rand.Uint32()))
+	for range c.options.StreamsPerGateway {
+		for gatewayIndex := range c.connections {
+			d.streams = append(d.streams, newStream(d, gatewayIndex))
+		}
+	}
+	for _, s := range d.streams {
+		c.goroutines.Go(func() { s.run(ctx) })
+	}
+	c.goroutines.Go(func() { d.runTimers(ctx) })
+	return d
+}
+
+// submit starts a call. It neither blocks nor runs the callback.
+func (d *dispatcher[Request, Result]) submit(request Request, timeout time.Duration, callback func(Result)) *call[Request, Result] {
+	c := &call[Request, Result]{request: request, callback: callback, size: d.protocol.getSize(request), deadline: d.client.getTime() + timeout}
+	maxPendingCalls := d.client.options.MaxPendingCalls
+	switch pendingCount := d.pendingCount.Add(1); {
+	case c.size > maxItemBytes:
+		c.deadline, c.lastErr = 0, status.Errorf(codes.InvalidArgument, "the request has %d bytes; the limit is %d", c.size, maxItemBytes)
+	case pendingCount > int64(maxPendingCalls):
+		c.deadline, c.lastErr = 0, status.Errorf(codes.ResourceExhausted, "the client has MaxPendingCalls=%d unfinished calls", maxPendingCalls)
+	case d.assignStream(c):
+		return c
+	}
+	d.delayCalls(c)
+	return c
+}
+
+// await is the blocking form of submit. It returns false if ctx ends first; the call is then not retried.
+func (d *dispatcher[Request, Result]) await(ctx context.Context, request Request) (result Result, isFinished bool) {
+	results := make(chan Result, 1)
+	c := d.submit(request, d.client.getTimeout(ctx), func(result Result) { results <- result })
+	select {
+	case result = <-results:
+		return result, true
+	case <-ctx.Done():
+		c.isAbandoned.Store(true)
+		return result, false
+	}
+}
+
+// getTimeout returns the timeout of a call under ctx. It ends slightly before ctx does, so that the
+// caller gets the call's own result.
+func (c *Client) getTimeout(ctx context.Context) time.Duration {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return c.options.Timeout
+	}
+	timeout := time.Until(deadline)
+	return timeout - min(timeout/8, 2*tickInterval)
+}
+
+// selectStream returns an open stream, to another gateway than avoidedGatewayIndex if there is one, or nil.
+func (d *dispatcher[Request, Result]) selectStream(avoidedGatewayIndex int) *stream[Request, Result] {
+	var fallback *stream[Request, Result]
+	for range d.streams {
+		number := d.callNumber.Add(1)
+		s := d.streams[number/runLength%uint64(len(d.streams))]
+		if s.isOpen.Load() && s.gatewayIndex != avoidedGatewayIndex {
+			return s
+		}
+		// Skipping the rest of the run spreads a dead gateway's share over all the others.
+		d.callNumber.CompareAndSwap(number, number+runLength-1-number%runLength)
+	}
+	// Concurrent callers can make the loop above miss a stream.
+	for _, s := range d.streams {
+		if s.isOpen.Load() && (fallback == nil || s.gatewayIndex != avoidedGatewayIndex) {
+			fallback = s
+		}
+	}
+	return fallback
+}
+
+func (d *dispatcher[Request, Result]) assignStream(c *call[Request, Result]) bool {
+	avoidedGatewayIndex := -1
+	if c.attemptCount > 0 {
+		avoidedGatewayIndex = c.lastGatewayIndex
+	}
+	s := d.selectStream(avoidedGatewayIndex)
+	return s != nil && s.enqueueCall(c)
+}
+
+func (d *dispatcher[Request, Result]) delayCalls(calls ...*call[Request, Result]) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.isClosed {
+		d.delayed = append(d.delayed, calls...)
+		return
+	}
+	for _, c := range calls {
+		c.lastErr = errClosed
+		go d.failCall(c)
+	}
+}
+
+func (d *dispatcher[Request, Result]) finishCall(c *call[Request, Result], result Result) {
+	d.pendingCount.Add(-1)
+	c.callback(result)
+}
+
+func (d *dispatcher[Request, Result]) failCall(c *call[Request, Result]) {
+	d.finishCall(c, d.protocol.buildFailure(c))
+}
+
+// handleResult finishes or retries c, and reports whether the result was final.
+func (d *dispatcher[Request, Result]) handleResult(c *call[Request, Result], result Result) bool {
+	attempt := d.protocol.classifyResult(result)
+	if attempt == attemptFinal {
+		d.finishCall(c, result)
+		return true
+	}
+	c.lastResult, c.lastErr = result, nil
+	c.isAmbiguous = c.isAmbiguous || attempt == attemptAmbiguous
+	c.retryTime = d.client.getTime() + getRetryDelay(c.attemptCount)
+	canRetry := c.retryTime+tickInterval < c.deadline && d.client.options.canAttemptAgain(c.attemptCount)
+	// An ambiguous call is retried regardless of the budget: its caller has no answer to act on.
+	if canRetry && (attempt != attemptOverloaded || c.isAmbiguous || d.budget.acquireRetry()) {
+		d.delayCalls(c)
+	} else {
+		d.failCall(c)
+	}
+	return false
+}
+
+// dispatchDelayed sends the delayed calls that are due, and fails those that cannot be sent any more.
+func (d *dispatcher[Request, Result]) dispatchDelayed() {
+	d.mutex.Lock()
+	calls := d.delayed
+	d.delayed = nil
+	d.mutex.Unlock()
+	if len(calls) == 0 {
+		return
+	}
+	now := d.client.getTime()
+	connectionErr := d.getConnectionError()
+	d.delayCalls(slices.DeleteFunc(calls, func(c *call[Request, Result]) bool {
+		if connectionErr != nil && c.attemptCount == 0 && c.deadline != 0 {
+			c.lastErr = connectionErr
+		}
+		if now >= c.deadline || c.isAbandoned.Load() || !d.client.options.canAttemptAgain(c.attemptCount) || isCredentialError(connectionErr) {
+			d.failCall(c)
+			return true
+		}
+		return now >= c.retryTime && connectionErr == nil && d.assignStream(c)
+	})...)
+}
+
+// getConnectionError returns nil if a stream is open, and otherwise the reason why none is. It
+// returns a credential error only when every gateway has been tried.
+func (d *dispatcher[Request, Result]) getConnectionError() error {
+	var connectionErr error
+	isConnecting := false
+	for _, s := range d.streams {
+		if s.isOpen.Load() {
+			return nil
+		}
+		if err := s.openErr.Load(); err == nil {
+			isConnecting = true
+		} else if !isCredentialError(connectionErr) {
+			connectionErr = *err
+		}
+	}
+	if isConnecting && (connectionErr == nil || isCredentialError(connectionErr)) {
+		return errNoResponse
+	}
+	return connectionErr
+}
+
+func isCredentialError(err error) bool {
+	if err == nil {
+		return false
+	}
+	code := status.Code(err)
+	return code == codes.Unauthenticated || code == codes.PermissionDenied
+}
+
+func (d *dispatcher[Request, Result]) runTimers(ctx context.Context) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		d.detectSilence()
+		for _, s := range d.streams {
+			s.expireCalls()
+		}
+		d.dispatchDelayed()
+	}
+}
+
+// detectSilence ends each silent stream whose calls can move to a responsive gateway. It counts
+// ticks instead of elapsed time, so a client that was itself paused does not suspect its gateways.
+func (d *dispatcher[Request, Result]) detectSilence() {
+	tickLimit := int64(d.client.options.SilenceTimeout / tickInterval)
+	for _, s := range d.streams {
+		if s.isOpen.Load() && s.silentTickCount.Add(1) > tickLimit && slices.ContainsFunc(d.streams, func(other *stream[Request, Result]) bool {
+			return other.gatewayIndex != s.gatewayIndex && other.isOpen.Load() && other.silentTickCount.Load() <= tickLimit/2
+		}) {
+			s.session.Load().cancel(status.Errorf(codes.Unavailable, "gateway %s sent nothing for SilenceTimeout=%s", s.getURL(), d.client.options.SilenceTimeout))
+		}
+	}
+}
+
+// close fails the remaining calls. The dispatcher's goroutines have returned.
+func (d *dispatcher[Request, Result]) close() {
+	d.mutex.Lock()
+	calls := d.delayed
+	d.delayed, d.isClosed = nil, true
+	d.mutex.Unlock()
+	for _, c := range calls {
+		c.lastErr = errClosed
+		d.failCall(c)
+	}
+}
+
+func (d *dispatcher[Request, Result]) hasClosed() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.isClosed
+}

@@ -1,0 +1,146 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+// Invoke implements grpc.ClientConnInterface. Transfers and reads join the batches of the streams.
+// Any other call is sent by itself, and repeated on another gateway after UNAVAILABLE or
+// RESOURCE_EXHAUSTED, until the deadline.
+func (c *Client) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
+	switch method {
+	case kaldenv1.Ledger_PostTransfer_FullMethodName:
+		proto.Merge(response.(proto.Message), c.PostTransfer(ctx, request.(*kaldenv1.TransferRequest)))
+		return nil
+	case kaldenv1.Ledger_BatchPostTransfers_FullMethodName:
+		response.(*kaldenv1.BatchPostTransfersResponse).Results = c.PostTransfers(ctx, request.(*kaldenv1.BatchPostTransfersRequest).GetTransfers())
+		return nil
+	case kaldenv1.Ledger_GetAccount_FullMethodName, kaldenv1.Ledger_ReadBalances_FullMethodName, kaldenv1.Ledger_ListEntries_FullMethodName,
+		kaldenv1.Ledger_GetRequest_FullMethodName, kaldenv1.Ledger_GetEvidence_FullMethodName:
+		return c.invokeRead(ctx, request.(proto.Message), response.(proto.Message))
+	}
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.options.Timeout)
+		defer cancel()
+	}
+	if method == kaldenv1.Ledger_BatchOpenAccounts_FullMethodName {
+		return c.openAccounts(ctx, request.(*kaldenv1.BatchOpenAccountsRequest), response.(*kaldenv1.BatchOpenAccountsResponse))
+	}
+	return c.invokeUnary(ctx, method, request, response)
+}
+
+// NewStream implements grpc.ClientConnInterface. It always fails: the client manages its own streams.
+func (c *Client) NewStream(_ context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, status.Errorf(codes.Unimplemented, "the client does not expose the stream %s; use its asynchronous methods", method)
+}
+
+func (c *Client) invokeRead(ctx context.Context, request, response proto.Message) error {
+	result, isFinished := c.reads.await(ctx, newReadItem(proto.Clone(request)))
+	if !isFinished {
+		return getContextError(ctx)
+	}
+	if err := convertItemError(result.GetError()); err != nil {
+		return err
+	}
+	message := result.ProtoReflect()
+	field := message.WhichOneof(message.Descriptor().Oneofs().ByName("response"))
+	if field == nil || field.Message() != response.ProtoReflect().Descriptor() {
+		return status.Errorf(codes.Internal, "the gateway answered %T with %T", request, result.Response)
+	}
+	proto.Merge(response, message.Get(field).Message().Interface())
+	return nil
+}
+
+// invokeUnary sends a call to a gateway whose read stream is open, and abandons the attempt when
+// that stream ends, which is how it detects a silent gateway.
+func (c *Client) invokeUnary(ctx context.Context, method string, request, response any) error {
+	attemptCount, lastGatewayIndex := 0, -1
+	lastErr := errNoResponse
+	for {
+		delay := tickInterval
+		if s := c.reads.selectStream(lastGatewayIndex); s != nil {
+			attemptCount, lastGatewayIndex = attemptCount+1, s.gatewayIndex
+			lastErr = invokeInSession(ctx, s.session.Load(), c.connections[s.gatewayIndex], method, request, response)
+			if !c.shouldRetry(status.Code(lastErr), attemptCount) {
+				return lastErr
+			}
+			delay = getRetryDelay(attemptCount)
+		} else if c.reads.hasClosed() {
+			return errClosed
+		} else if err := c.reads.getConnectionError(); isCredentialError(err) {
+			return err
+		} else if err != nil && attemptCount == 0 {
+			lastErr = err
+		}
+		if !waitForRetry(ctx, delay) {
+			return lastErr
+		}
+	}
+}
+
+func invokeInSession(ctx context.Context, current *session, connection *grpc.ClientConn, method string, request, response any) error {
+	attemptCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(current.ctx, cancel)()
+	err := connection.Invoke(attemptCtx, method, request, response)
+	if status.Code(err) == codes.Canceled && ctx.Err() == nil {
+		return status.Error(codes.Unavailable, status.Convert(context.Cause(current.ctx)).Message())
+	}
+	return err
+}
+
+func (c *Client) shouldRetry(code codes.Code, attemptCount int) bool {
+	attempt := classifyCode(code)
+	if attempt == attemptFinal {
+		c.reads.budget.addTokens(1)
+		return false
+	}
+	return c.options.canAttemptAgain(attemptCount) && (attempt != attemptOverloaded || c.reads.budget.acquireRetry())
+}
+
+// waitForRetry waits for delay, and reports whether ctx leaves time for another attempt.
+func waitForRetry(ctx context.Context, delay time.Duration) bool {
+	if deadline, _ := ctx.Deadline(); time.Until(deadline) < delay+tickInterval {
+		return false
+	}
+	select {
+	case <-time.After(delay):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// openAccounts sends a batch, and then again the items of it that failed with a transient error.
+func (c *Client) openAccounts(ctx context.Context, request *kaldenv1.BatchOpenAccountsRequest, response *kaldenv1.BatchOpenAccountsResponse) error {
+	const method = kaldenv1.Ledger_BatchOpenAccounts_FullMethodName
+	if err := c.invokeUnary(ctx, method, request, response); err != nil {
+		return err
+	}
+	for attemptCount := 1; ; attemptCount++ {
+		var indexes []int
+		var retry kaldenv1.BatchOpenAccountsRequest
+		var retried kaldenv1.BatchOpenAccountsResponse
+		for index, result := range response.Results {
+			if c.shouldRetry(codes.Code(result.GetError().GetCode()), attemptCount) {
+				indexes = append(indexes, index)
+				retry.Accounts = append(retry.Accounts, request.Accounts[index])
+			}
+		}
+		if len(indexes) == 0 || !waitForRetry(ctx, getRetryDelay(attemptCount)) || c.invokeUnary(ctx, method, &retry, &retried) != nil {
+			return nil // Each item's result reports its own failure.
+		}
+		for retryIndex, result := range retried.Results {
+			response.Results[indexes[retryIndex]] = result
+		}
+	}
+}

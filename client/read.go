@@ -1,0 +1,107 @@
+package client
+
+import (
+	"cmp"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+// GetAccountAsync is Ledger.GetAccount with the callback rules of PostTransferAsync.
+func (c *Client) GetAccountAsync(request *kaldenv1.GetAccountRequest, callback func(*kaldenv1.Account, error)) {
+	submitRead(c, newReadItem(request), (*kaldenv1.ReadItemResult).GetAccount, callback)
+}
+
+// ReadBalancesAsync is Ledger.ReadBalances with the callback rules of PostTransferAsync.
+func (c *Client) ReadBalancesAsync(request *kaldenv1.ReadBalancesRequest, callback func(*kaldenv1.ReadBalancesResponse, error)) {
+	submitRead(c, newReadItem(request), (*kaldenv1.ReadItemResult).GetBalances, callback)
+}
+
+// ListEntriesAsync is Ledger.ListEntries with the callback rules of PostTransferAsync.
+func (c *Client) ListEntriesAsync(request *kaldenv1.ListEntriesRequest, callback func(*kaldenv1.ListEntriesResponse, error)) {
+	submitRead(c, newReadItem(request), (*kaldenv1.ReadItemResult).GetEntries, callback)
+}
+
+// GetRequestAsync is Ledger.GetRequest with the callback rules of PostTransferAsync.
+func (c *Client) GetRequestAsync(request *kaldenv1.GetRequestRequest, callback func(*kaldenv1.TransferResult, error)) {
+	submitRead(c, newReadItem(request), (*kaldenv1.ReadItemResult).GetRequest, callback)
+}
+
+// GetEvidenceAsync is Ledger.GetEvidence with the callback rules of PostTransferAsync.
+func (c *Client) GetEvidenceAsync(request *kaldenv1.GetEvidenceRequest, callback func(*kaldenv1.TransferEvidence, error)) {
+	submitRead(c, newReadItem(request), (*kaldenv1.ReadItemResult).GetEvidence, callback)
+}
+
+func submitRead[Response any](c *Client, item *kaldenv1.ReadItem, getResponse func(*kaldenv1.ReadItemResult) Response, callback func(Response, error)) {
+	c.reads.submit(item, c.options.Timeout, func(result *kaldenv1.ReadItemResult) {
+		callback(getResponse(result), convertItemError(result.GetError()))
+	})
+}
+
+// newReadItem returns the stream item for request, or nil if StreamReads cannot carry its type.
+func newReadItem(request any) *kaldenv1.ReadItem {
+	switch request := request.(type) {
+	case *kaldenv1.GetAccountRequest:
+		return &kaldenv1.ReadItem{Request: &kaldenv1.ReadItem_GetAccount{GetAccount: request}}
+	case *kaldenv1.ReadBalancesRequest:
+		return &kaldenv1.ReadItem{Request: &kaldenv1.ReadItem_ReadBalances{ReadBalances: request}}
+	case *kaldenv1.ListEntriesRequest:
+		return &kaldenv1.ReadItem{Request: &kaldenv1.ReadItem_ListEntries{ListEntries: request}}
+	case *kaldenv1.GetRequestRequest:
+		return &kaldenv1.ReadItem{Request: &kaldenv1.ReadItem_GetRequest{GetRequest: request}}
+	case *kaldenv1.GetEvidenceRequest:
+		return &kaldenv1.ReadItem{Request: &kaldenv1.ReadItem_GetEvidence{GetEvidence: request}}
+	default:
+		return nil
+	}
+}
+
+func convertItemError(itemErr *kaldenv1.Error) error {
+	if itemErr == nil {
+		return nil
+	}
+	return status.Error(cmp.Or(codes.Code(itemErr.Code), codes.Unknown), itemErr.Message)
+}
+
+type readCall = call[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
+
+// readProtocol is the streamProtocol of StreamReads.
+type readProtocol struct{}
+
+func (readProtocol) getMethod() string { return kaldenv1.Ledger_StreamReads_FullMethodName }
+
+func (readProtocol) getSize(item *kaldenv1.ReadItem) int { return item.SizeVT() }
+
+func (readProtocol) buildMessage(calls []*readCall, firstID uint64, now time.Duration) any {
+	message := &kaldenv1.StreamReadsRequest{Items: make([]*kaldenv1.ReadItem, len(calls))}
+	for index, c := range calls {
+		c.request.ItemId, c.request.TimeoutMs = firstID+uint64(index), c.getTimeoutMilliseconds(now)
+		message.Items[index] = c.request
+	}
+	return message
+}
+
+func (readProtocol) receiveMessage(rpc grpc.ClientStream, results []itemResult[*kaldenv1.ReadItemResult]) ([]itemResult[*kaldenv1.ReadItemResult], error) {
+	var message kaldenv1.StreamReadsResponse
+	err := rpc.RecvMsg(&message)
+	for _, item := range message.Results {
+		results = append(results, itemResult[*kaldenv1.ReadItemResult]{id: item.ItemId, result: item})
+	}
+	return results, err
+}
+
+func (readProtocol) classifyResult(result *kaldenv1.ReadItemResult) attemptStatus {
+	return classifyCode(codes.Code(result.GetError().GetCode()))
+}
+
+func (readProtocol) buildFailure(failed *readCall) *kaldenv1.ReadItemResult {
+	if failed.lastErr == nil && failed.lastResult != nil {
+		return failed.lastResult
+	}
+	cause := status.Convert(cmp.Or(failed.lastErr, errNoResponse))
+	return &kaldenv1.ReadItemResult{Response: &kaldenv1.ReadItemResult_Error{Error: &kaldenv1.Error{Code: int32(cause.Code()), Message: cause.Message()}}}
+}

@@ -1,0 +1,278 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	maxBatchItemCount = 512
+	maxBatchBytes     = 1 << 20
+	reopenDelay       = 50 * time.Millisecond
+	// With lingerCallCount calls in flight, the sender waits lingerDelay after a partial batch, so
+	// that the cost of a message is shared by more calls.
+	lingerCallCount = 128
+	lingerDelay     = 200 * time.Microsecond
+)
+
+// stream is one streaming call to one gateway, reopened whenever it ends.
+type stream[Request, Result any] struct {
+	dispatcher   *dispatcher[Request, Result]
+	gatewayIndex int
+	wakeup       chan struct{}
+	// isOpen is true from the gateway's first heartbeat until the session ends. It changes under mutex.
+	isOpen  atomic.Bool
+	session atomic.Pointer[session]
+	// openErr is why the latest session failed to open, or nil if it did open.
+	openErr atomic.Pointer[error]
+	// silentTickCount counts the ticks for which the receiver has been waiting for a message.
+	silentTickCount atomic.Int64
+
+	// encodeMutex is held while requests are being encoded. No such call may finish meanwhile,
+	// because its caller could then modify the request. It is acquired before mutex.
+	encodeMutex sync.Mutex
+	mutex       sync.Mutex
+	unsent      []*call[Request, Result]
+	inFlight    map[uint64]*call[Request, Result]
+	nextID      uint64
+	// minDeadline is a lower bound of the deadlines in unsent and inFlight.
+	minDeadline time.Duration
+}
+
+// session is one incarnation of a stream. Its context ends when the gateway dies or goes silent.
+type session struct {
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+}
+
+func newStream[Request, Result any](d *dispatcher[Request, Result], gatewayIndex int) *stream[Request, Result] {
+	return &stream[Request, Result]{dispatcher: d, gatewayIndex: gatewayIndex, wakeup: make(chan struct{}, 1), inFlight: map[uint64]*call[Request, Result]{}}
+}
+
+func (s *stream[Request, Result]) getURL() string {
+	return s.dispatcher.client.options.URLs[s.gatewayIndex]
+}
+
+// enqueueCall takes ownership of c, unless the stream is closed.
+func (s *stream[Request, Result]) enqueueCall(c *call[Request, Result]) bool {
+	s.mutex.Lock()
+	if !s.isOpen.Load() {
+		s.mutex.Unlock()
+		return false
+	}
+	s.unsent = append(s.unsent, c)
+	s.minDeadline = min(s.minDeadline, c.deadline)
+	isFirst := len(s.unsent) == 1
+	s.mutex.Unlock()
+	if isFirst {
+		select {
+		case s.wakeup <- struct{}{}:
+		default:
+		}
+	}
+	return true
+}
+
+func (s *stream[Request, Result]) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		s.runSession(ctx)
+		select {
+		case <-ctx.Done():
+		case <-time.After(reopenDelay):
+		}
+	}
+}
+
+func (s *stream[Request, Result]) runSession(ctx context.Context) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	d := s.dispatcher
+	rpc, err := d.client.connections[s.gatewayIndex].NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, d.protocol.getMethod())
+	if err == nil {
+		_, err = d.protocol.receiveMessage(rpc, nil)
+	}
+	if err != nil {
+		err = s.describeError(err)
+		s.openErr.Store(&err)
+		return
+	}
+	s.openErr.Store(nil)
+	s.session.Store(&session{ctx: ctx, cancel: cancel})
+	s.silentTickCount.Store(0)
+	s.mutex.Lock()
+	s.isOpen.Store(true)
+	s.mutex.Unlock()
+	d.dispatchDelayed()
+
+	var sender sync.WaitGroup
+	sender.Go(func() { s.sendCalls(ctx, cancel, rpc) })
+	err = s.receiveResults(rpc)
+	// A gateway ends a stream with these codes only after it has answered every item that it started.
+	isDrained := isCredentialError(err) || status.Code(err) == codes.Aborted
+	cancel(s.describeError(err))
+	sender.Wait()
+	s.returnCalls(context.Cause(ctx), isDrained)
+}
+
+func (s *stream[Request, Result]) describeError(err error) error {
+	if isCredentialError(err) {
+		return err
+	}
+	return status.Errorf(codes.Unavailable, "gateway %s: %s", s.getURL(), status.Convert(err).Message())
+}
+
+func (s *stream[Request, Result]) sendCalls(ctx context.Context, cancel context.CancelCauseFunc, rpc grpc.ClientStream) {
+	var batch []*call[Request, Result]
+	for ctx.Err() == nil {
+		var message grpc.PreparedMsg
+		var firstID uint64
+		var shouldLinger bool
+		var err error
+		s.encodeMutex.Lock()
+		if batch, firstID, shouldLinger = s.takeBatch(batch[:0]); len(batch) > 0 {
+			err = message.Encode(rpc, s.dispatcher.protocol.buildMessage(batch, firstID, s.dispatcher.client.getTime()))
+		}
+		s.encodeMutex.Unlock()
+		if len(batch) == 0 {
+			select {
+			case <-s.wakeup:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		clear(batch)
+		if err == nil {
+			err = rpc.SendMsg(&message)
+		}
+		if errors.Is(err, io.EOF) {
+			return // The receiver gets the remaining results and the status.
+		} else if err != nil {
+			cancel(s.describeError(err))
+		} else if shouldLinger {
+			time.Sleep(lingerDelay)
+		}
+	}
+}
+
+// takeBatch moves the next calls from unsent to inFlight, and appends them to batch.
+func (s *stream[Request, Result]) takeBatch(batch []*call[Request, Result]) (_ []*call[Request, Result], firstID uint64, shouldLinger bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	firstID = s.nextID
+	byteCount := 0
+	for _, c := range s.unsent {
+		if len(batch) == maxBatchItemCount || byteCount >= maxBatchBytes {
+			break
+		}
+		c.attemptCount++
+		c.lastGatewayIndex = s.gatewayIndex
+		s.inFlight[s.nextID] = c
+		s.nextID++
+		byteCount += c.size
+		batch = append(batch, c)
+	}
+	clear(s.unsent[:len(batch)])
+	if len(batch) == len(s.unsent) {
+		s.unsent = s.unsent[:0]
+	} else {
+		s.unsent = s.unsent[len(batch):]
+	}
+	return batch, firstID, len(s.unsent) == 0 && len(s.inFlight) >= lingerCallCount
+}
+
+func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
+	d := s.dispatcher
+	var results []itemResult[Result]
+	var calls []*call[Request, Result]
+	for {
+		var err error
+		s.silentTickCount.Store(0)
+		if results, err = d.protocol.receiveMessage(rpc, results[:0]); err != nil {
+			return err
+		}
+		s.silentTickCount.Store(math.MinInt64) // Time spent in callbacks is not silence.
+		calls = calls[:0]
+		s.mutex.Lock()
+		for _, item := range results {
+			calls = append(calls, s.inFlight[item.id])
+			delete(s.inFlight, item.id)
+		}
+		s.mutex.Unlock()
+		finalCount := 0
+		for index, c := range calls {
+			// A call is missing if its deadline has passed.
+			if c != nil && d.handleResult(c, results[index].result) {
+				finalCount++
+			}
+		}
+		d.budget.addTokens(finalCount)
+		clear(calls)
+		clear(results)
+	}
+}
+
+// returnCalls closes the stream and hands its calls back to the dispatcher for an immediate retry.
+func (s *stream[Request, Result]) returnCalls(cause error, isDrained bool) {
+	s.mutex.Lock()
+	s.isOpen.Store(false)
+	calls := s.unsent
+	for _, c := range s.inFlight {
+		c.isAmbiguous = c.isAmbiguous || !isDrained
+		calls = append(calls, c)
+	}
+	s.unsent, s.inFlight = nil, map[uint64]*call[Request, Result]{}
+	s.mutex.Unlock()
+	for _, c := range calls {
+		c.lastErr = cause
+		if status.Code(cause) == codes.PermissionDenied {
+			c.deadline = 0
+		}
+	}
+	s.dispatcher.delayCalls(calls...)
+	s.dispatcher.dispatchDelayed()
+}
+
+// expireCalls fails the calls whose deadline has passed.
+func (s *stream[Request, Result]) expireCalls() {
+	for _, c := range s.removeExpiredCalls(s.dispatcher.client.getTime()) {
+		c.lastErr = errNoResponse
+		s.dispatcher.failCall(c)
+	}
+}
+
+func (s *stream[Request, Result]) removeExpiredCalls(now time.Duration) (expired []*call[Request, Result]) {
+	s.encodeMutex.Lock()
+	defer s.encodeMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now < s.minDeadline {
+		return nil
+	}
+	s.minDeadline = math.MaxInt64
+	collectIfExpired := func(c *call[Request, Result]) bool {
+		if now < c.deadline {
+			s.minDeadline = min(s.minDeadline, c.deadline)
+			return false
+		}
+		expired = append(expired, c)
+		return true
+	}
+	s.unsent = slices.DeleteFunc(s.unsent, collectIfExpired)
+	for id, c := range s.inFlight {
+		if collectIfExpired(c) {
+			c.isAmbiguous = true
+			delete(s.inFlight, id)
+		}
+	}
+	return expired
+}

@@ -1,0 +1,146 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+// PostTransfer posts transfer and retries it, with the same request key, until it has a final
+// outcome or ctx ends. Every failure is an outcome: NOT_ATTEMPTED only if no attempt can have moved
+// money, and UNKNOWN otherwise.
+func (c *Client) PostTransfer(ctx context.Context, transfer *kaldenv1.TransferRequest) *kaldenv1.TransferResult {
+	if ctx.Err() != nil {
+		return buildTransferFailure(transfer, getContextError(ctx), false)
+	}
+	// The call can outlive ctx, and the caller may then modify transfer.
+	result, isFinished := c.transfers.await(ctx, proto.CloneOf(transfer))
+	if !isFinished {
+		return buildTransferFailure(transfer, getContextError(ctx), true)
+	}
+	return result
+}
+
+// PostTransferAsync is PostTransfer without blocking, bounded by Options.Timeout. It calls callback
+// exactly once, on a goroutine of the client. Callbacks run concurrently and must not block. The
+// caller must not modify transfer before the callback runs.
+func (c *Client) PostTransferAsync(transfer *kaldenv1.TransferRequest, callback func(*kaldenv1.TransferResult)) {
+	c.transfers.submit(transfer, c.options.Timeout, callback)
+}
+
+// PostTransfers is PostTransfer for many independent transfers. Results are in request order.
+func (c *Client) PostTransfers(ctx context.Context, transfers []*kaldenv1.TransferRequest) []*kaldenv1.TransferResult {
+	results := make([]*kaldenv1.TransferResult, len(transfers))
+	finished := make(chan itemResult[*kaldenv1.TransferResult], len(transfers))
+	var calls []*transferCall
+	if timeout := c.getTimeout(ctx); ctx.Err() == nil {
+		for index, transfer := range transfers {
+			calls = append(calls, c.transfers.submit(proto.CloneOf(transfer), timeout, func(result *kaldenv1.TransferResult) {
+				finished <- itemResult[*kaldenv1.TransferResult]{id: uint64(index), result: result}
+			}))
+		}
+	}
+	for remainingCount := len(calls); remainingCount > 0 && (ctx.Err() == nil || len(finished) > 0); {
+		select {
+		case item := <-finished:
+			results[item.id] = item.result
+			remainingCount--
+		case <-ctx.Done():
+		}
+	}
+	for _, pending := range calls {
+		pending.isAbandoned.Store(true)
+	}
+	for index, result := range results {
+		if result == nil {
+			results[index] = buildTransferFailure(transfers[index], getContextError(ctx), len(calls) > 0)
+		}
+	}
+	return results
+}
+
+func getContextError(ctx context.Context) error { return status.FromContextError(ctx.Err()).Err() }
+
+func buildTransferFailure(transfer *kaldenv1.TransferRequest, cause error, isAmbiguous bool) *kaldenv1.TransferResult {
+	result := &kaldenv1.TransferResult{
+		RequestKey: transfer.GetRequestKey(),
+		Outcome:    kaldenv1.Outcome_NOT_ATTEMPTED,
+		Message:    status.Convert(cause).Message(),
+	}
+	switch status.Code(cause) {
+	case codes.InvalidArgument:
+		result.Outcome, result.Reason = kaldenv1.Outcome_INVALID, kaldenv1.Reason_INVALID_FIELD
+	case codes.ResourceExhausted:
+		result.Reason = kaldenv1.Reason_OVERLOADED
+	case codes.DeadlineExceeded:
+		result.Reason = kaldenv1.Reason_DEADLINE_EXCEEDED
+	case codes.Unavailable:
+		result.Reason = kaldenv1.Reason_UNAVAILABLE
+	}
+	if isAmbiguous {
+		result.Outcome = kaldenv1.Outcome_UNKNOWN
+	}
+	return result
+}
+
+type transferCall = call[*kaldenv1.TransferRequest, *kaldenv1.TransferResult]
+
+// transferProtocol is the streamProtocol of StreamTransfers.
+type transferProtocol struct{}
+
+func (transferProtocol) getMethod() string { return kaldenv1.Ledger_StreamTransfers_FullMethodName }
+
+func (transferProtocol) getSize(transfer *kaldenv1.TransferRequest) int { return transfer.SizeVT() }
+
+func (transferProtocol) buildMessage(calls []*transferCall, firstID uint64, now time.Duration) any {
+	items := make([]kaldenv1.TransferItem, len(calls))
+	message := &kaldenv1.StreamTransfersRequest{Items: make([]*kaldenv1.TransferItem, len(calls))}
+	for index, c := range calls {
+		item := &items[index]
+		item.ItemId, item.TimeoutMs, item.Transfer = firstID+uint64(index), c.getTimeoutMilliseconds(now), c.request
+		message.Items[index] = item
+	}
+	return message
+}
+
+func (transferProtocol) receiveMessage(rpc grpc.ClientStream, results []itemResult[*kaldenv1.TransferResult]) ([]itemResult[*kaldenv1.TransferResult], error) {
+	var message kaldenv1.StreamTransfersResponse
+	err := rpc.RecvMsg(&message)
+	for _, item := range message.Results {
+		results = append(results, itemResult[*kaldenv1.TransferResult]{id: item.ItemId, result: item.Result})
+	}
+	return results, err
+}
+
+func (transferProtocol) classifyResult(result *kaldenv1.TransferResult) attemptStatus {
+	switch result.GetOutcome() {
+	case kaldenv1.Outcome_COMMITTED, kaldenv1.Outcome_REFUSED, kaldenv1.Outcome_CANCELLED, kaldenv1.Outcome_INVALID:
+		return attemptFinal
+	case kaldenv1.Outcome_NOT_ATTEMPTED:
+		if result.Reason == kaldenv1.Reason_OVERLOADED {
+			return attemptOverloaded
+		}
+		return attemptUnavailable
+	default:
+		return attemptAmbiguous
+	}
+}
+
+func (transferProtocol) buildFailure(failed *transferCall) *kaldenv1.TransferResult {
+	if failed.lastErr != nil {
+		return buildTransferFailure(failed.request, failed.lastErr, failed.isAmbiguous)
+	}
+	if failed.lastResult == nil {
+		return buildTransferFailure(failed.request, errNoResponse, failed.isAmbiguous)
+	}
+	if failed.isAmbiguous {
+		failed.lastResult.Outcome = kaldenv1.Outcome_UNKNOWN
+	}
+	return failed.lastResult
+}
