@@ -1,0 +1,231 @@
+package gateway
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kalden/kalden/internal/eventloop"
+	"github.com/kalden/kalden/internal/protocol"
+)
+
+// Admission settings; journal/admission-control.md derives them. A simple transfer or read costs 1.
+// Durations are counted in ticks, which follow the cluster's timeout scale.
+const (
+	admissionTickInterval = 50 * time.Millisecond
+	// The window is the most work completed within windowTickCount ticks during the last
+	// historyTickCount ticks. By Little's law, latency at capacity is then windowTickCount ticks.
+	windowTickCount  = 4
+	historyTickCount = 40
+	minWindowCost    = 512
+	// An item that has run for stallTickCount ticks no longer counts against the window.
+	stallTickCount = 8
+	// The queue is overloaded once it has not been empty for overloadTickCount ticks, and until it
+	// has refused nothing for recoveryTickCount ticks.
+	overloadTickCount = 40
+	recoveryTickCount = 20
+	// A job may wait long enough to outlast a failover, but only briefly under overload.
+	maxWaitTickCount           = 15
+	maxOverloadedWaitTickCount = 2
+	// turnCost is how much of one job starts before the next job gets a turn.
+	turnCost = 512
+	// maxQueuedCost and maxInFlightCost bound memory.
+	maxQueuedCost   = 1 << 17
+	maxInFlightCost = 1 << 17
+)
+
+// Reasons why an item was not started.
+var (
+	errOverloaded     = status.Error(codes.ResourceExhausted, "the gateway is overloaded; retry after a delay")
+	errQueueDeadline  = status.Error(codes.Unavailable, "the deadline passed before the gateway could start the request")
+	errIncompleteBody = status.Error(codes.Unavailable, "the request body did not arrive completely")
+	errShuttingDown   = status.Error(codes.Unavailable, "the gateway is shutting down; retry on another gateway")
+)
+
+// job is the items of one unary call or one stream message.
+type job struct {
+	// queued holds the items that have been neither started nor refused.
+	queued []*item
+	// start executes an item and calls done once, possibly before it returns.
+	start func(started *item, done func())
+	// finish is called once for every item. refusal is nil if the item was started.
+	finish func(finished *item, refusal error)
+	// arrivalTime is when the gateway received the job, on the scale of Loop.Now.
+	arrivalTime time.Duration
+	minDeadline time.Duration
+	hasStarted  bool
+	// usedCost is the cost started in the current turn.
+	usedCost int
+}
+
+// admissionQueue bounds the work in flight and the time that work waits. It runs on the loop.
+//
+// Waiting work holds no locks and can be refused without ambiguity, so an overloaded gateway keeps
+// its backlog here instead of in the cluster. A job that has begun is refused only at its deadline.
+type admissionQueue struct {
+	loop          eventloop.Loop
+	tickInterval  time.Duration
+	scheduleStart func()
+	jobs          []*job
+	queuedCost    int
+
+	tick int
+	// activeCost counts started items that have not stalled, and inFlightCost all started items.
+	activeCost       int
+	inFlightCost     int
+	activeCostByTick [stallTickCount]int
+	// recentCost sums servedCostByTick; recentCostByTick is its history, whose maximum is peakCost.
+	recentCost       int
+	servedCostByTick [windowTickCount]int
+	recentCostByTick [historyTickCount]int
+	peakCost         int
+	// isStarting is set during job.start. An item that ends within it measures no capacity.
+	isStarting bool
+
+	lastEmptyTick   int
+	overloadEndTick int
+}
+
+func newAdmissionQueue(loop eventloop.Loop, timing protocol.Timing) *admissionQueue {
+	q := &admissionQueue{loop: loop, tickInterval: timing.Apply(admissionTickInterval)}
+	q.scheduleStart = eventloop.NewTrigger(loop, q.startJobs)
+	eventloop.Repeat(loop, q.tickInterval, q.advanceTick)
+	return q
+}
+
+// submitJob takes ownership of submitted.
+func (q *admissionQueue) submitJob(submitted *job) {
+	isFull := q.queuedCost >= maxQueuedCost
+	submitted.minDeadline = math.MaxInt64
+	for _, queued := range submitted.queued {
+		q.queuedCost += queued.cost
+		submitted.minDeadline = min(submitted.minDeadline, queued.deadline)
+	}
+	if isFull {
+		q.refuseJob(submitted)
+	} else if len(submitted.queued) > 0 {
+		q.jobs = append(q.jobs, submitted)
+		q.startJobs()
+	}
+}
+
+func (q *admissionQueue) getWindowCost() int { return max(minWindowCost, q.peakCost, q.recentCost) }
+
+func (q *admissionQueue) isOverloaded() bool { return q.tick < q.overloadEndTick }
+
+func (q *admissionQueue) hasWaitedTooLong(waiting *job, now time.Duration) bool {
+	limit := maxWaitTickCount * q.tickInterval
+	if q.isOverloaded() {
+		limit = maxOverloadedWaitTickCount * q.tickInterval
+	}
+	return !waiting.hasStarted && now-waiting.arrivalTime > limit
+}
+
+func (q *admissionQueue) startJobs() {
+	now := q.loop.Now()
+	for len(q.jobs) > 0 && q.activeCost < q.getWindowCost() && q.inFlightCost < maxInFlightCost {
+		head := q.jobs[0]
+		if q.hasWaitedTooLong(head, now) {
+			q.refuseJob(head)
+		} else {
+			q.startNextItem(head, now)
+		}
+		if len(head.queued) > 0 && head.usedCost < turnCost {
+			continue
+		}
+		q.jobs[0] = nil
+		q.jobs = q.jobs[1:]
+		if len(head.queued) > 0 {
+			head.usedCost = 0
+			q.jobs = append(q.jobs, head)
+		}
+	}
+	if len(q.jobs) == 0 {
+		q.lastEmptyTick = q.tick
+	}
+}
+
+func (q *admissionQueue) startNextItem(owner *job, now time.Duration) {
+	next := owner.queued[0]
+	owner.queued = owner.queued[1:]
+	if now >= next.deadline {
+		q.refuseItem(owner, next, errQueueDeadline)
+		return
+	}
+	owner.hasStarted = true
+	owner.usedCost += next.cost
+	q.queuedCost -= next.cost
+	q.inFlightCost += next.cost
+	q.activeCost += next.cost
+	startTick := q.tick
+	q.activeCostByTick[startTick%stallTickCount] += next.cost
+	q.isStarting = true
+	owner.start(next, func() {
+		q.releaseCost(next.cost, startTick)
+		owner.finish(next, nil)
+	})
+	q.isStarting = false
+}
+
+func (q *admissionQueue) releaseCost(cost, startTick int) {
+	q.inFlightCost -= cost
+	if q.tick-startTick < stallTickCount {
+		q.activeCost -= cost
+		q.activeCostByTick[startTick%stallTickCount] -= cost
+		if !q.isStarting {
+			q.recentCost += cost
+			q.servedCostByTick[q.tick%windowTickCount] += cost
+		}
+	}
+	if len(q.jobs) > 0 {
+		q.scheduleStart()
+	}
+}
+
+func (q *admissionQueue) refuseItem(owner *job, refused *item, refusal error) {
+	q.queuedCost -= refused.cost
+	owner.finish(refused, refusal)
+}
+
+func (q *admissionQueue) refuseJob(refused *job) {
+	for _, queued := range refused.queued {
+		q.refuseItem(refused, queued, errOverloaded)
+	}
+	refused.queued = nil
+	if q.isOverloaded() {
+		q.overloadEndTick = q.tick + recoveryTickCount
+	}
+}
+
+func (q *admissionQueue) advanceTick() {
+	q.recentCostByTick[q.tick%historyTickCount] = q.recentCost
+	q.peakCost = slices.Max(q.recentCostByTick[:])
+	q.tick++
+	q.recentCost -= q.servedCostByTick[q.tick%windowTickCount]
+	q.servedCostByTick[q.tick%windowTickCount] = 0
+	q.activeCost -= q.activeCostByTick[q.tick%stallTickCount]
+	q.activeCostByTick[q.tick%stallTickCount] = 0
+	if q.tick-q.lastEmptyTick > overloadTickCount {
+		q.overloadEndTick = q.tick + recoveryTickCount
+	}
+
+	now := q.loop.Now()
+	q.jobs = slices.DeleteFunc(q.jobs, func(waiting *job) bool {
+		if q.hasWaitedTooLong(waiting, now) {
+			q.refuseJob(waiting)
+		} else if nextTickTime := now + q.tickInterval; nextTickTime >= waiting.minDeadline {
+			waiting.queued = slices.DeleteFunc(waiting.queued, func(queued *item) bool {
+				isExpiring := nextTickTime >= queued.deadline
+				if isExpiring {
+					q.refuseItem(waiting, queued, errQueueDeadline)
+				}
+				return isExpiring
+			})
+		}
+		return len(waiting.queued) == 0
+	})
+	q.startJobs()
+}

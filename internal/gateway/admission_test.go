@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/protocol"
+	"github.com/kalden/kalden/internal/simworld"
+)
+
+// admissionModel drives an admissionQueue, in simulated time, against a cluster that serves
+// capacity items per second in arrival order, with a fixed latency on top.
+type admissionModel struct {
+	world    *simworld.World
+	loop     *simworld.Process
+	queue    *admissionQueue
+	capacity int
+	// busyUntil is when the cluster will have served every started item.
+	busyUntil time.Duration
+	// Every stuckInterval-th item gets no answer before its deadline.
+	stuckInterval int
+	startedCount  int
+
+	latencies      []time.Duration
+	refusalDelays  []time.Duration
+	maxServiceTime time.Duration
+	maxHeldCost    int
+}
+
+const modelLatency = 5 * time.Millisecond
+
+func newAdmissionModel(t *testing.T, capacity int) *admissionModel {
+	world := simworld.New(1)
+	t.Cleanup(world.Close)
+	loop := world.NewProcess("gateway")
+	return &admissionModel{world: world, loop: loop, queue: newAdmissionQueue(loop, protocol.Timing{}), capacity: capacity}
+}
+
+func (m *admissionModel) submitItems(itemCount int) {
+	arrivalTime := m.loop.Now()
+	submitted := &job{arrivalTime: arrivalTime, start: m.startItem, finish: func(finished *item, refusal error) {
+		if now := m.loop.Now(); refusal != nil {
+			m.refusalDelays = append(m.refusalDelays, now-arrivalTime)
+		} else if now < finished.deadline {
+			m.latencies = append(m.latencies, now-arrivalTime)
+		}
+	}}
+	for range itemCount {
+		submitted.queued = append(submitted.queued, &item{cost: 1, deadline: arrivalTime + defaultTimeout})
+	}
+	m.loop.Post(func() {
+		m.queue.submitJob(submitted)
+		m.maxHeldCost = max(m.maxHeldCost, m.queue.queuedCost+m.queue.inFlightCost)
+	})
+}
+
+func (m *admissionModel) startItem(started *item, done func()) {
+	now := m.loop.Now()
+	if m.startedCount++; m.stuckInterval > 0 && m.startedCount%m.stuckInterval == 0 {
+		m.loop.After(started.deadline-now, done)
+		return
+	}
+	m.busyUntil = max(m.busyUntil, now) + time.Second/time.Duration(m.capacity)
+	serviceTime := m.busyUntil - now + modelLatency
+	m.maxServiceTime = max(m.maxServiceTime, serviceTime)
+	m.loop.After(serviceTime, done)
+}
+
+func (m *admissionModel) offerLoad(rate int, duration time.Duration) {
+	const messagesPerSecond = 200
+	for range duration * messagesPerSecond / time.Second {
+		m.submitItems(rate / messagesPerSecond)
+		m.world.RunFor(time.Second / messagesPerSecond)
+	}
+}
+
+func (m *admissionModel) resetResults() { m.latencies, m.refusalDelays = nil, nil }
+
+func (m *admissionModel) requireDrained(t *testing.T) {
+	m.world.RunFor(defaultTimeout + time.Second)
+	require.Empty(t, m.queue.jobs)
+	require.Equal(t, []int{0, 0, 0}, []int{m.queue.queuedCost, m.queue.inFlightCost, m.queue.activeCost})
+}
+
+func TestAdmissionAtThreeTimesCapacity(t *testing.T) {
+	for _, capacity := range []int{2_000, 40_000} {
+		m := newAdmissionModel(t, capacity)
+		m.offerLoad(3*capacity, 3*time.Second)
+		m.resetResults()
+		m.offerLoad(3*capacity, 4*time.Second)
+		t.Logf("capacity=%d goodput=%d maxLatency=%s maxRefusalDelay=%s maxServiceTime=%s maxHeldCost=%d",
+			capacity, len(m.latencies)/4, slices.Max(m.latencies), slices.Max(m.refusalDelays), m.maxServiceTime, m.maxHeldCost)
+		require.Greater(t, len(m.latencies), 4*capacity*95/100)
+		require.Less(t, slices.Max(m.latencies), 500*time.Millisecond)
+		require.Less(t, slices.Max(m.refusalDelays), 200*time.Millisecond)
+		require.Less(t, m.maxServiceTime, 400*time.Millisecond)
+
+		m.offerLoad(capacity/2, time.Second)
+		m.resetResults()
+		m.offerLoad(capacity/2, time.Second)
+		require.Empty(t, m.refusalDelays)
+		require.Less(t, slices.Max(m.latencies), 50*time.Millisecond)
+		m.requireDrained(t)
+	}
+}
+
+func TestAdmissionHoldsBurstDuringFailover(t *testing.T) {
+	m := newAdmissionModel(t, 150_000)
+	m.offerLoad(100_000, time.Second)
+	m.busyUntil = m.loop.Now() + 500*time.Millisecond
+	m.offerLoad(100_000, 2*time.Second)
+	m.requireDrained(t)
+	t.Logf("maxLatency=%s maxHeldCost=%d", slices.Max(m.latencies), m.maxHeldCost)
+	require.Len(t, m.latencies, 300_000)
+}
+
+func TestAdmissionIgnoresStalledItems(t *testing.T) {
+	m := newAdmissionModel(t, 100_000)
+	m.offerLoad(25_000, time.Second)
+	m.resetResults()
+	m.stuckInterval = 5
+	m.offerLoad(25_000, 6*time.Second)
+	m.requireDrained(t)
+	t.Logf("maxLatency=%s", slices.Max(m.latencies))
+	require.Empty(t, m.refusalDelays)
+	require.Less(t, slices.Max(m.latencies), 50*time.Millisecond)
+}
+
+func TestAdmissionFeedsFullBatchAndInterleavesOtherJobs(t *testing.T) {
+	m := newAdmissionModel(t, 3_000)
+	m.submitItems(10_000)
+	m.world.RunFor(time.Second)
+	isFinished := false
+	m.loop.Post(func() {
+		m.queue.submitJob(&job{
+			queued: []*item{{cost: 1, deadline: m.loop.Now() + defaultTimeout}}, arrivalTime: m.loop.Now(), start: m.startItem,
+			finish: func(_ *item, refusal error) { isFinished = refusal == nil },
+		})
+	})
+	m.world.RunFor(500 * time.Millisecond)
+	require.True(t, isFinished)
+	m.requireDrained(t)
+	require.Len(t, m.latencies, 10_000)
+	require.Less(t, m.maxServiceTime, 400*time.Millisecond)
+}
+
+func TestAdmissionBoundsWorkDuringOutage(t *testing.T) {
+	m := newAdmissionModel(t, 100_000)
+	m.stuckInterval = 1
+	m.submitItems(10_000)
+	m.offerLoad(300_000, time.Second)
+	m.requireDrained(t)
+	require.Less(t, m.maxHeldCost, maxQueuedCost+10_000)
+	require.Len(t, m.refusalDelays, 310_000-m.startedCount)
+	require.LessOrEqual(t, slices.Max(m.refusalDelays), defaultTimeout)
+}
