@@ -12,6 +12,10 @@ import (
 // grpc.ForceCodecV2. Unlike the standard codec it does not check that strings are valid UTF-8.
 type Codec struct{}
 
+// messageBuffers has tiers for the sizes of batches. gRPC's default pool has none between 32 KiB
+// and 1 MiB, and clears a whole buffer on each use.
+var messageBuffers = mem.NewTieredBufferPool(4<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 1<<20)
+
 type generatedMessage interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
@@ -38,7 +42,7 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, value)
 	}
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := data.MaterializeToBuffer(messageBuffers)
 	defer buffer.Free()
 	return message.UnmarshalVT(buffer.ReadOnlyData())
 }
