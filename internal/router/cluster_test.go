@@ -72,10 +72,10 @@ func newFakeCluster(t *testing.T, seed uint64, nodeCount int) *fakeCluster {
 	return cluster
 }
 
-// newCachedCluster is newFakeCluster with the route already in the router's cache.
-func newCachedCluster(t *testing.T, nodeCount int) *fakeCluster {
+// newCachedCluster is newFakeCluster with 3 nodes and the route already in the router's cache.
+func newCachedCluster(t *testing.T) *fakeCluster {
 	t.Helper()
-	cluster := newFakeCluster(t, 1, nodeCount)
+	cluster := newFakeCluster(t, 1, 3)
 	cluster.router.AddRoutes(cluster.routes)
 	return cluster
 }

@@ -25,7 +25,7 @@ func TestLeaderFailover(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := newCachedCluster(t, 3)
+			cluster := newCachedCluster(t)
 			cluster.requireSuccess(t, time.Millisecond, cluster.sendWrites(1)...)
 			scenario.injectFault(cluster.nodes[0])
 			cluster.world.After(scenario.electionTime, func() { cluster.electLeader(0, 2) })
@@ -41,7 +41,7 @@ func TestLeaderFailover(t *testing.T) {
 }
 
 func TestFollowersThatNameDeposedLeaderCauseNoRedirectLoop(t *testing.T) {
-	cluster := newCachedCluster(t, 3)
+	cluster := newCachedCluster(t)
 	deposed := cluster.nodes[0]
 	deposed.intercept = func(request protocol.Request) bool {
 		route := protocol.Route{Descriptor: cluster.routes[0].Descriptor, Term: 1}
@@ -56,7 +56,7 @@ func TestFollowersThatNameDeposedLeaderCauseNoRedirectLoop(t *testing.T) {
 }
 
 func TestClosedConnectionToLiveLeaderCostsOneRoundTrip(t *testing.T) {
-	cluster := newCachedCluster(t, 3)
+	cluster := newCachedCluster(t)
 	cluster.requireSuccess(t, time.Millisecond, cluster.sendWrites(1)...)
 	operations := cluster.sendWrites(100)
 	cluster.router.HandleDisconnect(getAddress(0))
@@ -64,7 +64,7 @@ func TestClosedConnectionToLiveLeaderCostsOneRoundTrip(t *testing.T) {
 }
 
 func TestUnavailableRangeIsProbedUntilItRecovers(t *testing.T) {
-	cluster := newCachedCluster(t, 3)
+	cluster := newCachedCluster(t)
 	for _, member := range cluster.nodes {
 		member.process.Kill(true)
 	}
@@ -81,7 +81,7 @@ func TestUnavailableRangeIsProbedUntilItRecovers(t *testing.T) {
 }
 
 func TestUnavailableReportLapsesWithoutCallers(t *testing.T) {
-	cluster := newCachedCluster(t, 3)
+	cluster := newCachedCluster(t)
 	cluster.nodes[0].intercept = func(protocol.Request) bool { return true }
 	cluster.send(protocol.KindWrite, 2*time.Second, makeKey(1))
 	cluster.world.RunFor(1500 * time.Millisecond)
@@ -91,7 +91,7 @@ func TestUnavailableReportLapsesWithoutCallers(t *testing.T) {
 }
 
 func TestSlowOperationDoesNotMakeRangeUnavailable(t *testing.T) {
-	cluster := newCachedCluster(t, 3)
+	cluster := newCachedCluster(t)
 	cluster.nodes[0].intercept = func(request protocol.Request) bool { return len(splitOperations(request)[0]) > 0 }
 	cluster.send(protocol.KindRead, 10*time.Second, makeKey(1))
 	require.False(t, cluster.world.RunUntil(10*time.Second, func() bool { return cluster.router.IsUnavailable(makeKey(1)) }))

@@ -26,7 +26,7 @@ func TestBatchBecomesOneRequestPerRangeAndKindInOneFrame(t *testing.T) {
 }
 
 func TestLargeBatchIsDivided(t *testing.T) {
-	cluster := newCachedCluster(t, 3)
+	cluster := newCachedCluster(t)
 	const operationSize = 100_000
 	var operations []*testOperation
 	for index := range 100 {
@@ -41,7 +41,7 @@ func TestLargeBatchIsDivided(t *testing.T) {
 }
 
 func TestLazyWriteJoinsNextWriteOrLeavesAlone(t *testing.T) {
-	cluster := newCachedCluster(t, 3)
+	cluster := newCachedCluster(t)
 	lazy := &testOperation{key: makeKey(1)}
 	cluster.router.SendLazily(testTimeout, lazy)
 	cluster.requireSuccess(t, time.Millisecond, cluster.send(protocol.KindRead, testTimeout, makeKey(2)))
@@ -56,7 +56,7 @@ func TestLazyWriteJoinsNextWriteOrLeavesAlone(t *testing.T) {
 }
 
 func TestDeferredResultOfFirstTransmissionCompletesAfterResend(t *testing.T) {
-	cluster := newCachedCluster(t, 3)
+	cluster := newCachedCluster(t)
 	leader := cluster.nodes[0]
 	leader.intercept = func(protocol.Request) bool { return true }
 	operations := cluster.sendWrites(3)
@@ -114,7 +114,7 @@ func TestEachOperationHasItsOwnDeadline(t *testing.T) {
 }
 
 func TestOverloadBacksOff(t *testing.T) {
-	cluster := newCachedCluster(t, 3)
+	cluster := newCachedCluster(t)
 	leader := cluster.nodes[0]
 	leader.intercept = func(request protocol.Request) bool {
 		leader.respond(protocol.Response{RequestID: request.ID, Status: protocol.StatusOverloaded})
@@ -129,7 +129,7 @@ func TestOverloadBacksOff(t *testing.T) {
 }
 
 func TestSplitWithStaleCache(t *testing.T) {
-	cluster := newCachedCluster(t, 3)
+	cluster := newCachedCluster(t)
 	cluster.splitRange(makeKey(100))
 	cluster.splitRange(makeKey(200))
 	cluster.electLeader(2, 2)
@@ -174,7 +174,7 @@ func TestRangeWithoutRouteDoesNotBlockItsNeighbor(t *testing.T) {
 }
 
 func TestUsedNodeReceivesHeartbeats(t *testing.T) {
-	cluster := newCachedCluster(t, 3)
+	cluster := newCachedCluster(t)
 	cluster.requireSuccess(t, time.Millisecond, cluster.sendWrites(1)...)
 	cluster.world.RunFor(time.Second)
 	require.InDelta(t, 19, cluster.nodes[0].heartbeatCount, 1)
@@ -190,7 +190,7 @@ func FuzzHandleFrame(f *testing.F) {
 	}}}}
 	f.Add(response.AppendTo(nil)[8:])
 	f.Fuzz(func(t *testing.T, afterRequestID []byte) {
-		cluster := newCachedCluster(t, 3)
+		cluster := newCachedCluster(t)
 		for _, member := range cluster.nodes {
 			member.intercept = func(request protocol.Request) bool {
 				member.process.Send(gatewayName, append(codec.AppendUint64([]byte{protocol.FrameResponse}, request.ID), afterRequestID...))
