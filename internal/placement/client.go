@@ -53,6 +53,7 @@ func listRoutes(sender protocol.Sender, deadline time.Duration, key []byte, limi
 
 // Client makes blocking calls to placement and to ranges from within one task.
 type Client struct {
+	Loop   eventloop.Loop
 	Task   *eventloop.Task
 	Sender protocol.Sender
 	Timing protocol.Timing
@@ -60,19 +61,34 @@ type Client struct {
 	Deadline time.Duration
 }
 
-// WaitToPoll suspends the task between two calls that wait for a change.
-func (c Client) WaitToPoll() { c.Task.Sleep(c.Timing.Apply(pollInterval)) }
+// WithTimeout returns a Client whose deadline is at most timeout, scaled by Timing, from now.
+func (c Client) WithTimeout(timeout time.Duration) Client {
+	c.Deadline = min(c.Deadline, c.Loop.Now()+c.Timing.Apply(timeout))
+	return c
+}
+
+// WaitToPoll suspends the task between two calls that wait for a change. It fails once the deadline
+// has passed.
+func (c Client) WaitToPoll() error {
+	c.Task.Sleep(c.Timing.Apply(pollInterval))
+	if c.Loop.Now() >= c.Deadline {
+		return protocol.ErrDeadlineExceeded
+	}
+	return nil
+}
 
 func (c Client) call(kind protocol.Kind, operation request) (response, error) {
 	for {
 		result, err := eventloop.Await(c.Task, func(done func(response, error)) { send(c.Sender, kind, c.Deadline, operation, done) })
+		if err == nil && !result.IsRetryRequired {
+			return result, nil
+		}
+		if err == nil {
+			err = c.WaitToPoll()
+		}
 		if err != nil {
 			return response{}, fmt.Errorf("placement action %s: %w", operation.Action, err)
 		}
-		if !result.IsRetryRequired {
-			return result, nil
-		}
-		c.WaitToPoll()
 	}
 }
 
@@ -156,6 +172,8 @@ func (c Client) CompleteAdmin(adminRequest protocol.AdminRequest) (protocol.Rang
 		if err != nil || result.IsDone {
 			return result.Status, err
 		}
-		c.WaitToPoll()
+		if err = c.WaitToPoll(); err != nil {
+			return result.Status, fmt.Errorf("range action %s has not taken effect on range %d: %w", adminRequest.Action, result.Status.Descriptor.ID, err)
+		}
 	}
 }

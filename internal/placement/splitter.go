@@ -82,14 +82,9 @@ func (a *Agent) splitBySize(client Client, key []byte) error {
 	if err != nil {
 		return err
 	}
-	var tailIndex byte
-	if len(key) > 1 {
-		tailIndex = key[1]
-	}
-	splitKey := keyspace.AppendEvidenceKey(nil, tailIndex, timestamp+uint64(a.timing.Apply(tailLeadTime)))
-	// An evidence range that ends before splitKey is about to stop growing.
-	if !status.Descriptor.ContainsKey(splitKey) || bytes.Equal(splitKey, key) {
-		return nil
+	splitKey := GetTailSplitKey(status.Descriptor, timestamp+uint64(a.timing.Apply(tailLeadTime)))
+	if splitKey == nil {
+		return nil // The range is about to stop growing.
 	}
 	if err = a.splitAt(client, splitKey, "tail"); err != nil {
 		return err
@@ -98,6 +93,20 @@ func (a *Agent) splitBySize(client Client, key []byte) error {
 		a.newTails = append(a.newTails, status.Descriptor)
 	}
 	return err
+}
+
+// GetTailSplitKey returns the key of timestamp in the evidence range descriptor, or nil if the
+// range cannot split there.
+func GetTailSplitKey(descriptor *protocol.Descriptor, timestamp uint64) []byte {
+	var tailIndex byte
+	if len(descriptor.StartKey) > 1 {
+		tailIndex = descriptor.StartKey[1]
+	}
+	key := keyspace.AppendEvidenceKey(nil, tailIndex, timestamp)
+	if !descriptor.ContainsKey(key) || bytes.Equal(key, descriptor.StartKey) {
+		return nil
+	}
+	return key
 }
 
 func (a *Agent) splitInMiddle(client Client, key []byte, findAction protocol.AdminAction) error {

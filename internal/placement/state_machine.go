@@ -30,7 +30,7 @@ type environment struct {
 
 // newClient returns a Client whose deadline is timeout, scaled by the timing, from now.
 func (e *environment) newClient(task *eventloop.Task, timeout time.Duration) Client {
-	return Client{Task: task, Sender: e.sender, Timing: e.timing, Deadline: e.loop.Now() + e.timing.Apply(timeout)}
+	return Client{Loop: e.loop, Task: task, Sender: e.sender, Timing: e.timing, Deadline: e.loop.Now() + e.timing.Apply(timeout)}
 }
 
 // stateMachine is one replica of the placement group. Apply writes its changes to the rows at once,

@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/keyspace"
+	"github.com/kalden/kalden/internal/placement"
+	"github.com/kalden/kalden/internal/protocol"
+)
+
+// Timeouts, before scaling. A new placement leader needs up to 0.8 s to learn which nodes are down.
+const (
+	leaderProbeTimeout = 800 * time.Millisecond
+	summaryTimeout     = 1500 * time.Millisecond
+)
+
+// GetStatus asks the oracle, placement and tail ranges for their leaders directly, so that it
+// reports them also while placement is down.
+func (s *adminService) GetStatus(ctx context.Context, _ *kaldenv1.GetStatusRequest) (*kaldenv1.ClusterStatus, error) {
+	return runAdminTask(ctx, s, func(client placement.Client) (*kaldenv1.ClusterStatus, error) {
+		// The probes follow the summary, whose wait for a new leader would make them stale.
+		summary, err := client.WithTimeout(summaryTimeout).GetSummary()
+		tables := []keyspace.Table{keyspace.TableOracle, keyspace.TablePlacement, keyspace.TableEvidence}
+		probes := make([]protocol.RangeStatus, len(tables))
+		runConcurrently(client.WithTimeout(leaderProbeTimeout), len(tables), func(client placement.Client, index int) {
+			key := tables[index].StartKey()
+			if tables[index] == keyspace.TableEvidence {
+				key = keyspace.AppendEvidenceKey(nil, 0, s.getCurrentTimestamp(client))
+			}
+			probes[index] = s.probeRange(client, key)
+		})
+		answered := slices.DeleteFunc(slices.Clone(probes), func(probe protocol.RangeStatus) bool { return !probe.IsLeader })
+		if err == nil {
+			s.lastSummary = *summary
+			s.loadNodeNames(client, answered...)
+		} else {
+			summary = s.estimateSummary(answered)
+		}
+		return &kaldenv1.ClusterStatus{
+			Oracle: s.buildRangeLeader(probes[0]), Placement: s.buildRangeLeader(probes[1]), EvidenceTail: s.buildRangeLeader(probes[2]),
+			NodeCount:                 uint32(summary.NodeCount),
+			LiveNodeCount:             uint32(summary.LiveNodeCount),
+			RangeCount:                uint32(summary.RangeCount),
+			UnavailableRangeCount:     uint32(max(summary.UnavailableRangeCount, len(probes)-len(answered))),
+			UnderReplicatedRangeCount: uint32(summary.UnderReplicatedRangeCount),
+			MovingRangeCount:          uint32(summary.MovingRangeCount),
+			LockCount:                 uint32(summary.LockCount),
+			OldestLockAgeMs:           uint32(summary.OldestLockAge.Milliseconds()),
+			IsPartial:                 err != nil,
+		}, nil
+	})
+}
+
+// probeRange describes the range of key. If no leader answers, it returns the cached route, which
+// may have no descriptor.
+func (s *adminService) probeRange(client placement.Client, key []byte) protocol.RangeStatus {
+	described, err := client.DescribeRange(key)
+	if err != nil {
+		route, _ := s.core.Router.GetRoute(key)
+		return protocol.RangeStatus{Route: route}
+	}
+	return described
+}
+
+// estimateSummary derives what it can from the ranges whose leaders answered.
+func (s *adminService) estimateSummary(answered []protocol.RangeStatus) *placement.Summary {
+	summary := &placement.Summary{NodeCount: s.lastSummary.NodeCount, RangeCount: s.lastSummary.RangeCount}
+	liveStores := make(map[protocol.StoreID]bool)
+	for _, described := range answered {
+		for _, replica := range described.Descriptor.Replicas {
+			if !slices.Contains(described.UnhealthyReplicas, replica.ID) {
+				liveStores[replica.Store] = true
+			}
+		}
+		summary.UnderReplicatedRangeCount += min(1, len(described.UnhealthyReplicas))
+	}
+	summary.LiveNodeCount = len(liveStores)
+	return summary
+}
+
+func (s *adminService) buildRangeLeader(described protocol.RangeStatus) *kaldenv1.RangeLeader {
+	if described.Descriptor == nil {
+		return &kaldenv1.RangeLeader{}
+	}
+	return &kaldenv1.RangeLeader{RangeId: uint64(described.Descriptor.ID), Leader: s.getLeaderName(described)}
+}
