@@ -277,3 +277,27 @@ func FuzzOpen(f *testing.F) {
 		require.Equal(t, append(replayed, []byte("next")), extended)
 	})
 }
+
+func TestDroppedBatchStaysDropped(t *testing.T) {
+	fileSystem, _ := createLog(t, 1, 0)
+	const payloadOffset = pageBytes + batchHeaderBytes
+	overwriteFile(t, fileSystem, getSegmentPath(1), payloadOffset, []byte("torn"))
+	for range 2 {
+		_, replayed, err := openLog(fileSystem)
+		require.NoError(t, err)
+		require.Empty(t, replayed)
+		// A later torn write supplies the bytes that the dropped batch lacked.
+		overwriteFile(t, fileSystem, getSegmentPath(1), payloadOffset, []byte("batch 0"))
+	}
+}
+
+func TestOpenRewritesLastBatchOfPreviousSegment(t *testing.T) {
+	fileSystem, _ := createLog(t, 7, 0)
+	var operations []errorfs.Op
+	_, _, err := openLog(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		operations = append(operations, operation)
+		return nil
+	})))
+	require.NoError(t, err)
+	require.Contains(t, operations, errorfs.Op{Kind: errorfs.OpFileWriteAt, Path: getSegmentPath(1), Offset: 7 * pageBytes})
+}

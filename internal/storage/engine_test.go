@@ -283,3 +283,30 @@ func TestReadsDuringConcurrentFlushes(t *testing.T) {
 	}
 	require.NoError(t, engine.Close())
 }
+
+func TestDeterministicEngineRepeatsItsWrites(t *testing.T) {
+	recordWrites := func() (writes []string) {
+		var mutex sync.Mutex
+		engine := openEngine(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose {
+				mutex.Lock()
+				defer mutex.Unlock()
+				writes = append(writes, fmt.Sprint(operation.Kind, operation.Path))
+			}
+			return nil
+		})), true)
+		rows := engine.OpenRange([]byte{1}, []byte{2})
+		for round := range 3 * deterministicCompactionInterval {
+			fillRange(rows, rowModel{}, 200, fmt.Sprint(round))
+			snapshot := rows.NewSnapshot()
+			flushRanges(t, engine, nil, rows)
+			snapshot.Close()
+			mutex.Lock()
+			writes = append(writes, "returned")
+			mutex.Unlock()
+		}
+		require.NoError(t, engine.Close())
+		return writes
+	}
+	require.Equal(t, recordWrites(), recordWrites())
+}
