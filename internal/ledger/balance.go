@@ -14,7 +14,7 @@ import (
 
 // NewGetAccountCall prepares the read of one account.
 func NewGetAccountCall(request *kaldenv1.GetAccountRequest) Call[*kaldenv1.Account] {
-	if err := validateAccountID("id", request.GetId()); err != nil {
+	if err := ValidateAccountID("id", request.GetId()); err != nil {
 		return &rejectedCall[*kaldenv1.Account]{err: err}
 	}
 	return newSnapshotCall([]string{request.Id}, request.Timestamp, func(snapshot txn.Snapshot) *kaldenv1.Account {
@@ -48,7 +48,7 @@ func validateAccountIDs(accountIDs []string) error {
 		return newFieldError("account_ids has %d items, expected 1 to %d", count, MaxBatchSize)
 	}
 	for index, accountID := range accountIDs {
-		if err := validateAccountID("", accountID); err != nil {
+		if err := ValidateAccountID("", accountID); err != nil {
 			return newFieldError("account_ids[%d]%v", index, err)
 		}
 	}

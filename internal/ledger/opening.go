@@ -21,7 +21,7 @@ type openingCall struct {
 // NewOpenAccountCall prepares an account opening by the client identity caller. The request row
 // is derived from the account ID alone, so a repetition by any caller gets the original response.
 func NewOpenAccountCall(caller string, request *kaldenv1.OpenAccountRequest) Call[*kaldenv1.Account] {
-	err := validateAccountID("id", request.GetId())
+	err := ValidateAccountID("id", request.GetId())
 	if err == nil {
 		err = validateCurrency(request.Currency)
 	}

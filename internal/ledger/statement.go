@@ -44,7 +44,7 @@ func NewListEntriesCall(request *kaldenv1.ListEntriesRequest) Call[*kaldenv1.Lis
 }
 
 func newStatementQuery(request *kaldenv1.ListEntriesRequest) (query txn.StatementQuery, err error) {
-	if err := validateAccountID("id", request.GetId()); err != nil {
+	if err := ValidateAccountID("id", request.GetId()); err != nil {
 		return query, err
 	}
 	if request.PageSize < 0 || request.PageSize > MaxPageSize {

@@ -59,7 +59,8 @@ func ValidateBatchSize(field string, itemCount int) error {
 	return nil
 }
 
-func validateAccountID(field, accountID string) error {
+// ValidateAccountID returns an InvalidArgument error that names field if accountID is malformed.
+func ValidateAccountID(field, accountID string) error {
 	return validateName(field, accountID, maxAccountIDLength)
 }
 
@@ -129,10 +130,10 @@ func validateTransfer(request *kaldenv1.TransferRequest) error {
 }
 
 func validatePosting(posting *kaldenv1.Posting) error {
-	if err := validateAccountID("debit_account_id", posting.GetDebitAccountId()); err != nil {
+	if err := ValidateAccountID("debit_account_id", posting.GetDebitAccountId()); err != nil {
 		return err
 	}
-	if err := validateAccountID("credit_account_id", posting.CreditAccountId); err != nil {
+	if err := ValidateAccountID("credit_account_id", posting.CreditAccountId); err != nil {
 		return err
 	}
 	if posting.CreditAccountId == posting.DebitAccountId {

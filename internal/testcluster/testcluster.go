@@ -117,18 +117,19 @@ func (c *Cluster) StartGateway() *Gateway {
 
 // Future is the result of a call that may still be running.
 type Future[R any] struct {
-	cluster *Cluster
-	call    ledger.Call[R]
-	isDone  bool
+	cluster  *Cluster
+	response R
+	err      error
+	isDone   bool
 }
 
 // StartCall starts call on target. It does not advance the simulated time.
 func StartCall[R any](target *Gateway, call ledger.Call[R]) *Future[R] {
-	future := &Future[R]{cluster: target.cluster, call: call}
+	future := &Future[R]{cluster: target.cluster}
 	target.Process.Post(func() {
-		call.Start(target.Ledger, target.Process.Now()+CallTimeout, func() {
+		ledger.Run(target.Ledger, call, target.Process.Now()+CallTimeout, func(response R, err error) {
 			require.False(target.cluster.t, future.isDone, "call completed twice")
-			future.isDone = true
+			future.response, future.err, future.isDone = response, err, true
 		})
 	})
 	return future
@@ -140,7 +141,7 @@ func (f *Future[R]) WaitForResult() (R, error) {
 	const tolerance = 200 * time.Millisecond
 	f.cluster.t.Helper()
 	require.True(f.cluster.t, f.cluster.World.RunUntil(CallTimeout+tolerance, func() bool { return f.isDone }), "call did not complete by its deadline")
-	return f.call.GetResult()
+	return f.response, f.err
 }
 
 // RunCall is StartCall followed by WaitForResult.
