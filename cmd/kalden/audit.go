@@ -1,0 +1,65 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/audit"
+)
+
+func init() { rootCommand.AddCommand(newAuditCommand()) }
+
+func newAuditCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "audit",
+		Short: "Check zero-sum, entries against evidence, and replicas against each other",
+		Args:  cobra.NoArgs,
+	}
+	rowsPerSecond := command.Flags().Int("rate", 200_000, "rows to read per second, at most")
+	return addKeyFlag(addNoWaitFlag(newClientCommand(command, func(command *cobra.Command, _ []string, cluster *client.Client) error {
+		rootKey, err := readRootKey(command)
+		if err != nil {
+			return err
+		}
+		checkpoint, err := fetchCheckpoint(command, cluster)
+		if err != nil {
+			return err
+		}
+		bar := newProgressBar(-1, "auditing rows")
+		report, err := audit.Run(command.Context(), audit.Options{
+			Client: cluster.Evidence, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: *rowsPerSecond,
+			ReportProgress: func(rowCount int) { _ = bar.Add(rowCount) },
+		})
+		_ = bar.Finish()
+		if err != nil {
+			return err
+		}
+		if err := printResult(command, report, func(output io.Writer) { printAuditReport(output, report) }); err != nil {
+			return err
+		}
+		if !report.IsConsistent {
+			return fmt.Errorf("the audit failed: %s", report.Problems[0])
+		}
+		return nil
+	})))
+}
+
+func printAuditReport(output io.Writer, report *audit.Report) {
+	fmt.Fprintf(output, "Snapshot\t%s\nRecords\t%d\nAccounts\t%d\nEntries\t%d\n",
+		formatTimestamp(report.Timestamp), report.RecordCount, report.AccountCount, report.EntryCount)
+	for _, currency := range slices.Sorted(maps.Keys(report.Totals)) {
+		fmt.Fprintf(output, "Total in %s\t%s\n", currency, report.Totals[currency])
+	}
+	fmt.Fprintf(output, "Replicas compared\t%d of %d, in %d ranges\n\n", report.ReplicaCount-report.UncheckedReplicaCount, report.ReplicaCount, report.RangeCount)
+	for _, problem := range report.Problems {
+		fmt.Fprintln(output, "PROBLEM:", problem)
+	}
+	if report.IsConsistent {
+		fmt.Fprintln(output, "PASSED: balances sum to zero, accounts and entries match the sealed log, and the compared replicas are identical.")
+	}
+}

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/evidence"
+)
+
+func addRootKeyFlag(command *cobra.Command) *string {
+	path := command.Flags().String("root-key", "", "file with the private root key")
+	cobra.CheckErr(command.MarkFlagRequired("root-key"))
+	return path
+}
+
+func newRotateKeyCommand() *cobra.Command {
+	command := addJSONFlag(&cobra.Command{
+		Use:   "rotate-key KEY_FILE --root-key FILE",
+		Short: "Replace the key in a gateway's signing or checkpoint key file",
+		Long: "Replace the key in a gateway's signing or checkpoint key file with a new one that the root key certifies.\n" +
+			"This works offline. A gateway records the certificate in the log and uses the key when it next starts.",
+		Args: cobra.ExactArgs(1),
+	})
+	rootKeyPath := addRootKeyFlag(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		rootKey, err := evidence.ReadPrivateKey(*rootKeyPath)
+		if err != nil {
+			return err
+		}
+		previous, err := evidence.ReadCertificate(args[0])
+		if err != nil {
+			return err
+		}
+		if err := previous.CheckIssuer(evidence.GetPublicKey(rootKey)); err != nil {
+			return fmt.Errorf("--root-key=%q: %w", *rootKeyPath, err)
+		}
+		signer := evidence.CertifyKey(rootKey, evidence.GenerateKey(), previous.Purpose, previous.Name)
+		if err := renameio.WriteFile(args[0], evidence.EncodeSigner(signer), 0o600); err != nil {
+			return fmt.Errorf("write key file: %w", err)
+		}
+		summary := struct {
+			KeyID         evidence.KeyID `json:"key_id,string"`
+			PreviousKeyID evidence.KeyID `json:"previous_key_id,string"`
+		}{signer.GetKeyID(), previous.GetKeyID()}
+		return printResult(command, summary, func(output io.Writer) {
+			fmt.Fprintf(output, "%s now holds key %s. Restart each gateway that reads it, then run:\n", args[0], summary.KeyID)
+			fmt.Fprintf(output, "  kalden evidence revoke-key %s --root-key %s\n", summary.PreviousKeyID, *rootKeyPath)
+		})
+	}
+	return command
+}
+
+func newRevokeKeyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "revoke-key KEY_ID --root-key FILE",
+		Short: "Record the revocation of a signing or checkpoint key",
+		Long: "Record the revocation of a signing or checkpoint key in the log. Earlier records stay valid. A gateway that\n" +
+			"still has the key stops using it. The root key signs the revocation locally and is not sent.",
+		Args: cobra.ExactArgs(1),
+	}
+	rootKeyPath := addRootKeyFlag(command)
+	return newClientCommand(command, func(command *cobra.Command, args []string, cluster *client.Client) error {
+		keyID, err := evidence.ParseKeyID(args[0])
+		if err != nil {
+			return err
+		}
+		rootKey, err := evidence.ReadPrivateKey(*rootKeyPath)
+		if err != nil {
+			return err
+		}
+		key, err := cluster.Evidence.GetSigningKey(command.Context(), &kaldenv1.GetSigningKeyRequest{KeyId: keyID.String()})
+		if err != nil {
+			return err
+		}
+		certificate, err := evidence.ParseKeyChange(key.Certificate)
+		if err != nil {
+			return err
+		}
+		if certificate.GetKeyID() != keyID {
+			return fmt.Errorf("the gateway returned key %s, expected %s", certificate.GetKeyID(), keyID)
+		}
+		if err := certificate.CheckIssuer(evidence.GetPublicKey(rootKey)); err != nil {
+			return fmt.Errorf("--root-key=%q: %w", *rootKeyPath, err)
+		}
+		request := &kaldenv1.RevokeSigningKeyRequest{Revocation: evidence.RevokeKey(rootKey, certificate).AppendBody(nil)}
+		response, err := cluster.Evidence.RevokeSigningKey(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		return printResult(command, response, func(output io.Writer) {
+			fmt.Fprintf(output, "Key %s (%q, signs %s) was revoked at %s.\n", keyID, certificate.Name, certificate.Purpose, formatTimestamp(response.CommitTimestamp))
+		})
+	})
+}

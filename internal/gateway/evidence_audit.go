@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/eventloop"
+	"github.com/kalden/kalden/internal/keyspace"
+	"github.com/kalden/kalden/internal/protocol"
+	"github.com/kalden/kalden/internal/txn"
+)
+
+// maxAuditTokenSize exceeds the length of every key. An audit page token is the key to continue from.
+const maxAuditTokenSize = 128
+
+func validateAuditToken(token []byte, firstTable, lastTable keyspace.Table) error {
+	if len(token) > 0 && (len(token) > maxAuditTokenSize || keyspace.GetTable(token) < firstTable || keyspace.GetTable(token) > lastTable) {
+		return status.Errorf(codes.InvalidArgument, "page_token=%.32x was not returned by this call", token)
+	}
+	return nil
+}
+
+// scanAccountTable reads one page with scan, a method of txn.Client, and returns the next page token.
+func scanAccountTable[T any](ctx context.Context, s *evidenceService, request *kaldenv1.AuditScanRequest,
+	scan func(*txn.Client, txn.Scan, time.Duration, func(txn.Page[T], error)),
+) (items []T, nextPageToken []byte, err error) {
+	if request.Timestamp == 0 {
+		return nil, nil, status.Error(codes.InvalidArgument, "timestamp=0: a snapshot is required")
+	}
+	if err := validateAuditToken(request.PageToken, keyspace.TableAccount, keyspace.TableAccount); err != nil {
+		return nil, nil, err
+	}
+	query := txn.Scan{Timestamp: request.Timestamp}
+	if len(request.PageToken) > 0 {
+		query.StartKey = request.PageToken
+	}
+	page, err := runEvidenceTask(ctx, s, func(task *eventloop.Task, deadline time.Duration) (txn.Page[T], error) {
+		return eventloop.Await(task, func(done func(txn.Page[T], error)) { scan(s.core.Transactions, query, deadline, done) })
+	})
+	if page.Next != nil {
+		nextPageToken = page.Next.StartKey
+	}
+	return page.Items, nextPageToken, err
+}
+
+func (s *evidenceService) ScanAccounts(ctx context.Context, request *kaldenv1.AuditScanRequest) (*kaldenv1.ScanAccountsResponse, error) {
+	accounts, nextPageToken, err := scanAccountTable(ctx, s, request, (*txn.Client).ScanAccounts)
+	if err != nil {
+		return nil, err
+	}
+	response := &kaldenv1.ScanAccountsResponse{NextPageToken: nextPageToken}
+	for _, account := range accounts {
+		response.Accounts = append(response.Accounts, &kaldenv1.AuditAccount{
+			Id: account.ID, Currency: account.Guard, AllowNegative: account.Minimum < 0,
+			OpenTimestamp: account.OpenTimestamp, Balance: account.Balance, EntryCount: account.EntryCount,
+		})
+	}
+	return response, nil
+}
+
+func (s *evidenceService) ScanEntries(ctx context.Context, request *kaldenv1.AuditScanRequest) (*kaldenv1.ScanEntriesResponse, error) {
+	entries, nextPageToken, err := scanAccountTable(ctx, s, request, (*txn.Client).ScanEntries)
+	if err != nil {
+		return nil, err
+	}
+	response := &kaldenv1.ScanEntriesResponse{NextPageToken: nextPageToken}
+	for _, entry := range entries {
+		response.Entries = append(response.Entries, &kaldenv1.AuditEntry{
+			AccountId: entry.AccountID, SequenceNumber: entry.SequenceNumber, TransferId: entry.StartTimestamp,
+			CommitTimestamp: entry.CommitTimestamp, Amount: entry.Amount, Balance: entry.Balance,
+		})
+	}
+	return response, nil
+}
+
+func (s *evidenceService) ComputeChecksums(ctx context.Context, request *kaldenv1.ComputeChecksumsRequest) (*kaldenv1.ComputeChecksumsResponse, error) {
+	if err := validateAuditToken(request.PageToken, keyspace.TablePlacement, keyspace.TableJournal); err != nil {
+		return nil, err
+	}
+	command := protocol.AdminRequest{Action: protocol.ActionChecksum, Key: request.PageToken}
+	if len(command.Key) == 0 {
+		command.Key = keyspace.TablePlacement.StartKey()
+	}
+	result, err := callLoop(ctx, s.server, func(deadline time.Duration, done func(protocol.AdminResponse, error)) {
+		protocol.SendAdmin(s.core.Router, deadline, command, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !result.IsDone {
+		return nil, status.Errorf(codes.Unavailable, "the replicas of the range of key %x did not all report a checksum", command.Key)
+	}
+	descriptor := result.Status.Descriptor
+	response := &kaldenv1.ComputeChecksumsResponse{RangeId: uint64(descriptor.ID)}
+	for _, replica := range descriptor.Replicas {
+		response.Replicas = append(response.Replicas, &kaldenv1.ReplicaChecksum{Address: replica.Address, Checksum: result.Checksums[replica.Store]})
+	}
+	if keyspace.GetTable(descriptor.EndKey) <= keyspace.TableJournal {
+		response.NextPageToken = descriptor.EndKey
+	}
+	return response, nil
+}
