@@ -37,7 +37,7 @@ func (g *Gateway) LoadAPITLS() (*tls.Config, error) {
 }
 
 func (f TLSFiles) load(clientAuth tls.ClientAuthType, minVersion uint16) (*tls.Config, error) {
-	authorities, err := loadCertificatePool(f.CAFile)
+	authorities, err := LoadCertificatePool(f.CAFile)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,8 @@ func (f TLSFiles) load(clientAuth tls.ClientAuthType, minVersion uint16) (*tls.C
 	}, nil
 }
 
-func loadCertificatePool(caFile string) (*x509.CertPool, error) {
+// LoadCertificatePool reads the PEM certificates in caFile.
+func LoadCertificatePool(caFile string) (*x509.CertPool, error) {
 	content, err := os.ReadFile(caFile)
 	if err != nil {
 		return nil, fmt.Errorf("load ca_file: %w", err)

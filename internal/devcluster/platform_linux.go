@@ -1,0 +1,28 @@
+package devcluster
+
+import (
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// getProcessAttributes makes a child end with its parent, even if the parent is killed.
+func getProcessAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+}
+
+// getMachineMemory returns the bytes of physical memory, or the container's limit if that is lower.
+func getMachineMemory() (int64, error) {
+	var info syscall.Sysinfo_t
+	if err := syscall.Sysinfo(&info); err != nil {
+		return 0, err
+	}
+	total := int64(info.Totalram) * int64(info.Unit)
+	// The file is absent without cgroup v2, and holds "max" without a limit.
+	content, _ := os.ReadFile("/sys/fs/cgroup/memory.max")
+	if limit, err := strconv.ParseInt(strings.TrimSpace(string(content)), 10, 64); err == nil {
+		total = min(total, limit)
+	}
+	return total, nil
+}

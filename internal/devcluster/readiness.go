@@ -1,0 +1,97 @@
+package devcluster
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/config"
+)
+
+const (
+	// readyTimeout covers the replay of full Raft logs on a slow machine.
+	readyTimeout  = 2 * time.Minute
+	probeTimeout  = 2 * time.Second
+	probeInterval = 50 * time.Millisecond
+	logTailLength = 20
+)
+
+// WaitUntilReady waits until every range is available and every running gateway accepts transfers.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error { return c.waitUntilReady(ctx, false) }
+
+// waitUntilReady also waits for every node to be live if isNew. Nodes of an older cluster may have
+// been decommissioned. It fails at once if a process exits meanwhile.
+func (c *Cluster) waitUntilReady(ctx context.Context, isNew bool) error {
+	file, err := c.describeCluster()
+	if err != nil {
+		return err
+	}
+	authorities, err := config.LoadCertificatePool(file.CAFile)
+	if err != nil {
+		return err
+	}
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS13}}}
+	defer httpClient.CloseIdleConnections()
+	var running []*Process
+	var gatewayURLs []string
+	for _, process := range c.ListProcesses() {
+		if process.isExpectedToRun() {
+			running = append(running, process)
+			if process.DataDirectory == "" {
+				gatewayURLs = append(gatewayURLs, "https://"+process.Address)
+			}
+		}
+	}
+	cluster, err := client.New(client.Options{URLs: gatewayURLs, CAFile: file.CAFile, Token: file.Token})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+
+	_, err = backoff.Retry(ctx, func() (struct{}, error) {
+		for _, process := range running {
+			if !process.IsRunning() {
+				return struct{}{}, backoff.Permanent(fmt.Errorf("%s exited; %s ends with:\n%s", process.Name, process.LogFile, process.ReadLogTail(logTailLength)))
+			}
+		}
+		ctx, cancel := context.WithTimeout(ctx, c.getTimeout(probeTimeout))
+		defer cancel()
+		for _, url := range gatewayURLs {
+			if err := probeGateway(ctx, httpClient, url); err != nil {
+				return struct{}{}, err
+			}
+		}
+		status, err := cluster.Admin.GetStatus(ctx, &kaldenv1.GetStatusRequest{})
+		if err == nil && (status.GetOracle().GetLeader() == "" || status.UnavailableRangeCount > 0 || (isNew && int(status.LiveNodeCount) < len(c.Nodes))) {
+			err = fmt.Errorf("status is {%v}", status)
+		}
+		return struct{}{}, err
+	}, backoff.WithBackOff(backoff.NewConstantBackOff(probeInterval)), backoff.WithMaxElapsedTime(readyTimeout+c.getTimeout(5*time.Second)))
+	if err != nil {
+		return fmt.Errorf("cluster in directory=%q is not ready: %w", c.layout, err)
+	}
+	return nil
+}
+
+func probeGateway(ctx context.Context, httpClient *http.Client, url string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/readyz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return errors.New(request.URL.String() + " answered " + response.Status)
+	}
+	return nil
+}

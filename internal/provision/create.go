@@ -1,0 +1,109 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/config"
+	"github.com/kalden/kalden/internal/keyspace"
+	"github.com/kalden/kalden/internal/multiraft"
+	"github.com/kalden/kalden/internal/node"
+	"github.com/kalden/kalden/internal/placement"
+	"github.com/kalden/kalden/internal/protocol"
+)
+
+// AdminCredential is the name and identity of the first credential, which has every role.
+const AdminCredential = "admin"
+
+// Create writes the files of a new cluster. The directory must be absent or empty.
+func (l Layout) Create(topology Topology) error {
+	topology.Version = config.FormatVersion
+	if err := topology.validate(); err != nil {
+		return err
+	}
+	manifests, err := planManifests(&topology)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(string(l), config.DirectoryMode); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(string(l))
+	if err != nil {
+		return err
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("directory=%q is not empty (it has %q); a new cluster never overwrites files", l, entries[0].Name())
+	}
+	directory := &Directory{Layout: l, topology: topology, rootKey: evidence.GenerateKey()}
+	if err := directory.createOperatorFiles(); err != nil {
+		return err
+	}
+	err = forEachMember(topology.Nodes, func(index int, member Member) error {
+		if err := directory.createNode(member); err != nil {
+			return err
+		}
+		return node.WriteManifest(vfs.Default, GetDataDirectory(l.GetNodeDirectory(member.Name)), manifests[index])
+	})
+	if err != nil {
+		return err
+	}
+	if err := forEachMember(topology.Gateways, func(_ int, member Member) error { return directory.createGateway(member) }); err != nil {
+		return err
+	}
+	if err := directory.CreateCredential(AdminCredential, AdminCredential, config.AllRoles, false); err != nil {
+		return err
+	}
+	// The topology comes last: its presence means that the directory is complete.
+	return directory.writeTopology()
+}
+
+// planManifests draws the store IDs and the initial ranges, and sets the default topology.Seeds.
+func planManifests(topology *Topology) ([]multiraft.Manifest, error) {
+	nodes := make([]placement.Node, len(topology.Nodes))
+	for index, member := range topology.Nodes {
+		nodes[index] = placement.Node{Name: member.Name, Rack: member.Rack, Address: member.Address, Store: protocol.StoreID(rand.Uint64())}
+	}
+	options := placement.BootstrapOptions{TailCount: topology.EvidenceTailCount, RangesPerTable: topology.RangesPerTable}
+	manifests, err := placement.PlanBootstrap(nodes, options, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	if err != nil || len(topology.Seeds) > 0 {
+		return manifests, err
+	}
+	for index, manifest := range manifests {
+		if slices.ContainsFunc(manifest.Descriptors, func(descriptor *protocol.Descriptor) bool {
+			return keyspace.GetTable(descriptor.StartKey).IsSystem()
+		}) {
+			topology.Seeds = append(topology.Seeds, nodes[index].Address)
+		}
+	}
+	return manifests, nil
+}
+
+func (d *Directory) createOperatorFiles() (err error) {
+	// Mkdir fails for the second of two commands that found the directory empty.
+	if err := os.Mkdir(filepath.Join(string(d.Layout), operatorDirectory), config.DirectoryMode); err != nil {
+		return err
+	}
+	if d.clusterAuthority, err = createAuthority("Kalden cluster CA"); err != nil {
+		return err
+	}
+	if d.apiAuthority, err = createAuthority("Kalden API CA"); err != nil {
+		return err
+	}
+	checkpointSigner := evidence.CertifyKey(d.rootKey, evidence.GenerateKey(), evidence.PurposeCheckpoints, "checkpoints")
+	return errors.Join(
+		d.clusterAuthority.writeSecret(d.getOperatorFile(clusterAuthorityFile)),
+		d.apiAuthority.writeSecret(d.getOperatorFile(apiAuthorityFile)),
+		config.WriteFile(d.GetRootKeyFile(), evidence.EncodePrivateKey(d.rootKey), config.SecretMode),
+		config.WriteFile(d.getOperatorFile(evidenceKeyFile), evidence.EncodePublicKey(evidence.GetPublicKey(d.rootKey)), config.PublicMode),
+		config.WriteFile(d.getOperatorFile(checkpointKeyFile), evidence.EncodeSigner(checkpointSigner), config.SecretMode),
+		config.WriteJSON(d.getOperatorFile(credentialsFile), config.CredentialsFile{Version: config.FormatVersion}, config.SecretMode),
+	)
+}

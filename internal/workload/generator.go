@@ -1,0 +1,205 @@
+package workload
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+const (
+	maxAmount = 1000
+	// zipfExponent sends about 7% of the traffic to the busiest of a million accounts.
+	zipfExponent = 1.01
+	// Of the reads, these shares are lookups and statement pages. The rest are balances.
+	lookupShare, statementShare = 0.2, 0.2
+	statementPageSize           = 10
+	// recentTransferCount committed transfers per generator are the targets of retries and lookups.
+	recentTransferCount = 1024
+)
+
+// asyncClient is the part of client.Client that generates load.
+type asyncClient interface {
+	PostTransferAsync(*kaldenv1.TransferRequest, func(*kaldenv1.TransferResult))
+	ReadBalancesAsync(*kaldenv1.ReadBalancesRequest, func(*kaldenv1.ReadBalancesResponse, error))
+	GetRequestAsync(*kaldenv1.GetRequestRequest, func(*kaldenv1.TransferResult, error))
+	ListEntriesAsync(*kaldenv1.ListEntriesRequest, func(*kaldenv1.ListEntriesResponse, error))
+}
+
+// generator draws and sends one scheduler's share of a run. One goroutine calls the send methods;
+// the client's goroutines handle the results.
+type generator struct {
+	*run
+	random *rand.Rand
+	zipf   *rand.Zipf
+	// inFlight counts the calls without a result.
+	inFlight sync.WaitGroup
+
+	mutex      sync.Mutex
+	statistics statistics
+	// recent is a ring of the last committed transfers, indexed by statistics.committedCount.
+	recent [recentTransferCount]transfer
+}
+
+func newGenerator(run *run) *generator {
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	return &generator{
+		run: run, random: random, statistics: newStatistics(),
+		zipf: rand.NewZipf(random, zipfExponent, 1, uint64(run.accounts.customerCount-1)),
+	}
+}
+
+func (g *generator) drawCustomer() int32 {
+	if g.mix.isZipf {
+		return int32(g.zipf.Uint64())
+	}
+	return g.random.Int32N(int32(g.accounts.customerCount))
+}
+
+func (g *generator) drawTransfer() transfer {
+	t := transfer{debitIndex: g.drawCustomer(), amount: 1 + g.random.Int64N(maxAmount)}
+	binary.LittleEndian.PutUint64(t.key[:], g.random.Uint64())
+	binary.LittleEndian.PutUint64(t.key[8:], g.random.Uint64())
+	if g.random.Float64() < g.mix.merchantShare {
+		t.creditIndex = int32(g.accounts.getMerchantIndex())
+		if g.random.Float64() < g.mix.merchantDebitShare {
+			t.debitIndex, t.creditIndex = t.creditIndex, t.debitIndex
+		}
+		return t
+	}
+	for t.creditIndex = g.drawCustomer(); t.creditIndex == t.debitIndex; {
+		t.creditIndex = g.drawCustomer()
+	}
+	return t
+}
+
+// drawCommitted returns a recently committed transfer, or false if there is none yet.
+func (g *generator) drawCommitted() (transfer, bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.statistics.committedCount == 0 {
+		return transfer{}, false
+	}
+	return g.recent[g.random.Int64N(min(g.statistics.committedCount, recentTransferCount))], true
+}
+
+// transferCall holds everything that one call needs in one allocation.
+type transferCall struct {
+	generator *generator
+	transfer
+	kind      Kind
+	scheduled time.Duration
+	request   kaldenv1.TransferRequest
+	posting   kaldenv1.Posting
+	postings  [1]*kaldenv1.Posting
+}
+
+func (g *generator) sendTransfer(scheduled time.Duration) {
+	call := &transferCall{generator: g, transfer: g.drawTransfer(), kind: KindTransfer, scheduled: scheduled}
+	switch choice := g.random.Float64(); {
+	case choice < g.mix.refusalShare:
+		call.kind, call.amount = KindRefusal, refusedAmount
+	case choice < g.mix.refusalShare+g.mix.retryShare:
+		if committed, exists := g.drawCommitted(); exists {
+			call.kind, call.transfer = KindRetry, committed
+		}
+	}
+	posting := &call.posting
+	posting.DebitAccountId, posting.CreditAccountId = g.accounts.getID(int(call.debitIndex)), g.accounts.getID(int(call.creditIndex))
+	posting.Amount, posting.Currency = call.amount, currency
+	call.postings[0] = posting
+	call.request.RequestKey, call.request.Postings = call.getRequestKey(), call.postings[:]
+	g.inFlight.Add(1)
+	g.client.PostTransferAsync(&call.request, call.handleResult)
+}
+
+func (c *transferCall) handleResult(result *kaldenv1.TransferResult) {
+	g := c.generator
+	var committed *transfer
+	if c.kind != KindRetry {
+		if g.history.recordResult(&c.transfer, result) {
+			committed = &c.transfer
+		}
+	} else if isFinal(result) && (!c.matchesResult(result) || !result.Replayed) {
+		g.history.addViolation("retry of transfer_id=%d commit_timestamp=%d has the result {%v}", c.transferID, c.commitTimestamp, result)
+	}
+	merchantIndex := int32(g.accounts.getMerchantIndex())
+	g.finishCall(Result{
+		Kind: c.kind, Scheduled: c.scheduled, IsMiss: !isFinal(result),
+		IsMerchant: c.debitIndex == merchantIndex || c.creditIndex == merchantIndex,
+		Request:    &c.request, Transfer: result,
+	}, committed)
+}
+
+func (g *generator) sendRead(scheduled time.Duration) {
+	g.inFlight.Add(1)
+	choice := g.random.Float64()
+	if choice < lookupShare {
+		if committed, exists := g.drawCommitted(); exists {
+			g.sendLookup(scheduled, committed)
+			return
+		}
+	}
+	result := Result{Kind: KindBalance, Scheduled: scheduled, IsMerchant: g.random.Float64() < g.mix.merchantShare}
+	accountID := g.accounts.merchantID
+	if !result.IsMerchant {
+		accountID = g.accounts.getID(int(g.drawCustomer()))
+	}
+	if choice >= 1-statementShare {
+		result.Kind = KindStatement
+		request := &kaldenv1.ListEntriesRequest{Id: accountID, PageSize: statementPageSize, Descending: true}
+		g.client.ListEntriesAsync(request, func(response *kaldenv1.ListEntriesResponse, err error) {
+			g.finishRead(result, accountID, response, err == nil && isStatementConsistent(response.Entries), err)
+		})
+		return
+	}
+	g.client.ReadBalancesAsync(&kaldenv1.ReadBalancesRequest{AccountIds: []string{accountID}}, func(response *kaldenv1.ReadBalancesResponse, err error) {
+		// Every account is funded far above what a run can spend.
+		g.finishRead(result, accountID, response, err == nil && len(response.Balances) == 1 && response.Balances[0].Balance > 0, err)
+	})
+}
+
+func (g *generator) sendLookup(scheduled time.Duration, committed transfer) {
+	requestKey := committed.getRequestKey()
+	g.client.GetRequestAsync(&kaldenv1.GetRequestRequest{RequestKey: requestKey}, func(response *kaldenv1.TransferResult, err error) {
+		g.finishRead(Result{Kind: KindLookup, Scheduled: scheduled}, requestKey, response, err == nil && committed.matchesResult(response), err)
+	})
+}
+
+// isStatementConsistent checks a descending statement page of a funded account.
+func isStatementConsistent(entries []*kaldenv1.Entry) bool {
+	for index := 1; index < len(entries); index++ {
+		newer, older := entries[index-1], entries[index]
+		if newer.SequenceNumber != older.SequenceNumber+1 || newer.Balance != older.Balance+newer.Amount || newer.CommitTimestamp <= older.CommitTimestamp {
+			return false
+		}
+	}
+	return len(entries) > 0
+}
+
+func (g *generator) finishRead(result Result, subject string, response any, isCorrect bool, err error) {
+	result.IsMiss, result.Err = err != nil, err
+	if !isCorrect && !isTransient(err) {
+		g.history.addViolation("%s read of %q returned {%v} with error %v", result.Kind, subject, response, err)
+	}
+	g.finishCall(result, nil)
+}
+
+// finishCall records a call's result. committed is set if the call committed a new transfer.
+func (g *generator) finishCall(result Result, committed *transfer) {
+	defer g.inFlight.Done()
+	result.Completed = time.Since(g.startTime)
+	g.markAcknowledgement(&result)
+	g.mutex.Lock()
+	if committed != nil {
+		g.recent[g.statistics.committedCount%recentTransferCount] = *committed
+		g.statistics.committedCount++
+	}
+	g.statistics.addResult(&g.load, &result)
+	g.mutex.Unlock()
+	if g.load.OnResult != nil {
+		g.load.OnResult(result)
+	}
+}

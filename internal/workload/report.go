@@ -1,0 +1,89 @@
+package workload
+
+import (
+	"math"
+	"time"
+)
+
+// Latency is a distribution in milliseconds, from the scheduled send time. A miss counts as at least 5 s.
+type Latency struct {
+	P50  float64 `json:"p50_ms"`
+	P99  float64 `json:"p99_ms"`
+	P999 float64 `json:"p999_ms"`
+	Max  float64 `json:"max_ms"`
+}
+
+// Report is the measurement of one run. Latencies are those of the calls scheduled after the
+// warm-up, and rates count the calls answered between then and the end of the schedule.
+type Report struct {
+	Workload        string  `json:"workload"`
+	AccountCount    int     `json:"account_count"`
+	Rate            float64 `json:"rate"`
+	DurationSeconds float64 `json:"duration_seconds"`
+	// TransfersPerSecond counts final outcomes, including the workload's retries and refusals.
+	TransfersPerSecond float64 `json:"transfers_per_second"`
+	Latency
+	// ErrorCount is the number of misses among transfers and reads, in the warm-up too.
+	ErrorCount int64  `json:"error_count"`
+	FirstError string `json:"first_error,omitempty"`
+	// IsSustained is set if p99 is within LatencyTarget, for transfers and for reads.
+	IsSustained    bool     `json:"sustained"`
+	ReadsPerSecond float64  `json:"reads_per_second"`
+	Reads          *Latency `json:"reads,omitempty"`
+	// The longest time in which no transfer, or none of the merchant, was acknowledged.
+	LongestGapMilliseconds         int64 `json:"longest_gap_ms"`
+	LongestMerchantGapMilliseconds int64 `json:"longest_merchant_gap_ms,omitempty"`
+	// CPUPerTransfer has microseconds by role, and their "total".
+	CPUPerTransfer map[string]float64 `json:"cpu_us_per_transfer,omitempty"`
+	Timeline       []Interval         `json:"timeline,omitempty"`
+	// Probes are the runs of a search, in order.
+	Probes []Probe `json:"probes,omitempty"`
+}
+
+// Interval is the transfers of one part of a run.
+type Interval struct {
+	// StartSeconds counts from the end of the warm-up.
+	StartSeconds       float64 `json:"start_seconds"`
+	TransfersPerSecond float64 `json:"transfers_per_second"`
+	Latency
+	ErrorCount int64 `json:"error_count"`
+}
+
+func divideRounded(amount, divisor float64) float64 { return math.Round(amount/divisor*10) / 10 }
+
+func (r *run) buildReport(total *statistics, startCPU, endCPU map[string]time.Duration) *Report {
+	seconds := r.load.Duration.Seconds()
+	report := &Report{
+		Rate: r.load.Rate, DurationSeconds: seconds,
+		TransfersPerSecond: divideRounded(float64(total.transfers.answeredCount), seconds),
+		ReadsPerSecond:     divideRounded(float64(total.reads.answeredCount), seconds),
+		Latency:            total.transfers.summarize(),
+		ErrorCount:         total.errorCount, FirstError: total.firstError,
+		IsSustained:            !r.isStopped.Load() && total.transfers.count > 0 && total.transfers.meetsTarget() && total.reads.meetsTarget(),
+		LongestGapMilliseconds: r.anyCommits.findLongestGap(),
+	}
+	if r.mix.merchantShare > 0 {
+		report.LongestMerchantGapMilliseconds = r.merchantCommits.findLongestGap()
+	}
+	if total.reads.count > 0 {
+		report.Reads = new(total.reads.summarize())
+	}
+	if endCPU != nil && total.transfers.answeredCount > 0 {
+		report.CPUPerTransfer = map[string]float64{}
+		var sum time.Duration
+		for role, end := range endCPU {
+			sum += end - startCPU[role]
+			report.CPUPerTransfer[role] = divideRounded(float64((end - startCPU[role]).Microseconds()), float64(total.transfers.answeredCount))
+		}
+		report.CPUPerTransfer["total"] = divideRounded(float64(sum.Microseconds()), float64(total.transfers.answeredCount))
+	}
+	for index, interval := range total.timeline {
+		start := time.Duration(index) * r.load.TimelineInterval
+		report.Timeline = append(report.Timeline, Interval{
+			StartSeconds:       start.Seconds(),
+			TransfersPerSecond: divideRounded(float64(interval.answeredCount), min(r.load.TimelineInterval, r.load.Duration-start).Seconds()),
+			Latency:            interval.summarize(), ErrorCount: interval.missCount,
+		})
+	}
+	return report
+}

@@ -1,0 +1,215 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+const (
+	// LatencyTarget is the p99 latency up to which a rate counts as sustained.
+	LatencyTarget = 50 * time.Millisecond
+	// missLatency is the least latency that a miss counts as, however early it was refused.
+	missLatency = 5 * time.Second
+	// callsPerScheduler is the calls per second that one scheduler goroutine sends.
+	callsPerScheduler = 100_000
+	progressInterval  = 100 * time.Millisecond
+
+	maxRate          = 100_000_000
+	maxDuration      = 7 * 24 * time.Hour
+	maxIntervalCount = 100_000
+)
+
+// Kind is the type of a generated call.
+type Kind string
+
+// Kinds. The first three are transfers.
+const (
+	KindTransfer Kind = "transfer"
+	// KindRetry repeats a committed transfer.
+	KindRetry Kind = "retry"
+	// KindRefusal overdraws its account.
+	KindRefusal   Kind = "refusal"
+	KindBalance   Kind = "balance"
+	KindLookup    Kind = "lookup"
+	KindStatement Kind = "statement"
+)
+
+// Result describes one finished call.
+type Result struct {
+	Kind Kind
+	// Scheduled and Completed count from the start of the run, which is the start of the warm-up.
+	Scheduled, Completed time.Duration
+	// IsMiss is set if the call got no final answer: it timed out or was refused for overload.
+	IsMiss     bool
+	IsMerchant bool
+	// Request and Transfer are set for transfers, and Err for reads that failed.
+	Request  *kaldenv1.TransferRequest
+	Transfer *kaldenv1.TransferResult
+	Err      error
+}
+
+// Load is the schedule of a run.
+type Load struct {
+	// Rate is transfers per second. Reads come on top.
+	Rate float64
+	// The measured Duration follows Warmup, which has the same rate.
+	Warmup, Duration time.Duration
+	// TimelineInterval, if set, is the resolution of Report.Timeline.
+	TimelineInterval time.Duration
+	// OnStart, if set, is called with the time from which Result counts.
+	OnStart func(time.Time)
+	// OnResult, if set, is called concurrently for every call. It must not block.
+	OnResult func(Result)
+	// ReadCPU, if set, returns the CPU time used so far by each role, for Report.CPUPerTransfer.
+	ReadCPU func() (map[string]time.Duration, error)
+}
+
+// Validate returns an error that names the first unusable field. Search ignores Rate, so zero is valid.
+func (l *Load) Validate() error {
+	switch {
+	case !(l.Rate >= 0 && l.Rate <= maxRate):
+		return fmt.Errorf("rate=%v must be from 0 to %d", l.Rate, maxRate)
+	case l.Duration < time.Millisecond || l.Duration > maxDuration:
+		return fmt.Errorf("duration=%s must be from 1ms to %s", l.Duration, maxDuration)
+	case l.Warmup < 0 || l.Warmup > maxDuration:
+		return fmt.Errorf("warmup=%s must be from 0 to %s", l.Warmup, maxDuration)
+	case l.TimelineInterval != 0 && l.TimelineInterval < l.Duration/maxIntervalCount:
+		return fmt.Errorf("timeline=%s must be at least %s", l.TimelineInterval, l.Duration/maxIntervalCount)
+	}
+	return nil
+}
+
+func (l *Load) getEnd() time.Duration { return l.Warmup + l.Duration }
+
+// isMeasured reports whether a time of the run is after the warm-up and before the end.
+func (l *Load) isMeasured(offset time.Duration) bool {
+	return offset >= l.Warmup && offset < l.getEnd()
+}
+
+// run is the state that the generators of one run share.
+type run struct {
+	client    asyncClient
+	mix       mix
+	accounts  *accountSet
+	history   *history
+	load      Load
+	startTime time.Time
+	// The measured milliseconds in which any transfer, or one of the merchant, committed.
+	anyCommits, merchantCommits activityMap
+	isStopped                   atomic.Bool
+}
+
+// Run sends load, waits for every result, and settles the unknown outcomes.
+func (b *Benchmark) Run(ctx context.Context, load Load) (*Report, error) {
+	return b.runLoad(ctx, load, false)
+}
+
+// runLoad is Run. With stopOnFailure it stops sending once the rate cannot be sustained any more.
+func (b *Benchmark) runLoad(ctx context.Context, load Load, stopOnFailure bool) (*Report, error) {
+	if err := load.Validate(); err != nil {
+		return nil, err
+	}
+	if load.Rate == 0 {
+		return nil, errors.New("rate=0 must be positive outside a search")
+	}
+	r := &run{client: b.client, mix: b.mix, accounts: b.accounts, history: b.history, load: load}
+	report, err := r.execute(ctx, stopOnFailure, b.options.OnProgress)
+	if err != nil {
+		return nil, err
+	}
+	report.Workload, report.AccountCount = b.options.Workload, b.options.AccountCount
+	return report, b.settleUnknownOutcomes(ctx)
+}
+
+func (r *run) execute(ctx context.Context, stopOnFailure bool, onProgress func(string, int64, int64)) (*Report, error) {
+	r.anyCommits, r.merchantCommits = newActivityMap(r.load.Duration), newActivityMap(r.load.Duration)
+	callRate := r.load.Rate * float64(1+r.mix.readsPerTransfer)
+	generators := make([]*generator, min(int(callRate/callsPerScheduler)+1, runtime.GOMAXPROCS(0)))
+	for index := range generators {
+		generators[index] = newGenerator(r)
+	}
+	r.startTime = time.Now()
+	if r.load.OnStart != nil {
+		r.load.OnStart(r.startTime)
+	}
+	var schedulers sync.WaitGroup
+	for index, g := range generators {
+		schedulers.Go(func() { g.runSchedule(index, len(generators)) })
+	}
+
+	stage := fmt.Sprintf("sending %.0f transfers/s", r.load.Rate)
+	// waitUntil supervises the run until offset, and then reads the CPU times.
+	waitUntil := func(offset time.Duration) (map[string]time.Duration, error) {
+		for elapsed := time.Since(r.startTime); elapsed < offset && !r.isStopped.Load(); elapsed = time.Since(r.startTime) {
+			onProgress(stage, int64(elapsed/time.Second), int64((r.load.getEnd()+time.Second-1)/time.Second))
+			time.Sleep(min(progressInterval, offset-elapsed))
+			r.isStopped.Store(ctx.Err() != nil || (stopOnFailure && r.hasFailed(generators)))
+		}
+		if r.load.ReadCPU == nil {
+			return nil, nil
+		}
+		return r.load.ReadCPU()
+	}
+	startCPU, startErr := waitUntil(r.load.Warmup)
+	endCPU, endErr := waitUntil(r.load.getEnd())
+	schedulers.Wait()
+
+	total := newStatistics()
+	for _, g := range generators {
+		total.merge(&g.statistics)
+	}
+	r.history.committedCount += total.committedCount
+	if err := errors.Join(ctx.Err(), startErr, endErr); err != nil {
+		return nil, err
+	}
+	return r.buildReport(&total, startCPU, endCPU), nil
+}
+
+// hasFailed reports whether more than 1% of the transfers that the run measures are late already.
+func (r *run) hasFailed(generators []*generator) bool {
+	var lateCount int64
+	for _, g := range generators {
+		g.mutex.Lock()
+		lateCount += g.statistics.transfers.lateCount
+		g.mutex.Unlock()
+	}
+	return float64(lateCount) > r.load.Rate*r.load.Duration.Seconds()/100
+}
+
+// runSchedule sends transfers number first, first+step and so on at evenly spaced times, however
+// late the results are, and then waits for the results.
+func (g *generator) runSchedule(first, step int) {
+	defer g.inFlight.Wait()
+	var now time.Duration
+	for number := first; !g.isStopped.Load(); number += step {
+		scheduled := time.Duration(float64(number) / g.load.Rate * float64(time.Second))
+		if scheduled >= g.load.getEnd() {
+			return
+		}
+		for now < scheduled && !g.isStopped.Load() {
+			if now = time.Since(g.startTime); now < scheduled {
+				time.Sleep(min(scheduled-now, progressInterval))
+			}
+		}
+		g.sendTransfer(scheduled)
+		for range g.mix.readsPerTransfer {
+			g.sendRead(scheduled)
+		}
+	}
+}
+
+func (r *run) markAcknowledgement(result *Result) {
+	if result.Kind == KindTransfer && !result.IsMiss && r.load.isMeasured(result.Completed) {
+		r.anyCommits.markTime(result.Completed - r.load.Warmup)
+		if result.IsMerchant {
+			r.merchantCommits.markTime(result.Completed - r.load.Warmup)
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+// concurrentCallCount single-item calls are in flight during verification. The client batches them.
+const concurrentCallCount = 512
+
+// Verification is the comparison of the ledger with everything that the benchmark was told.
+type Verification struct {
+	// CommittedCount transfers committed in all runs. SettledCount had an unknown outcome at first.
+	CommittedCount int64 `json:"committed_count"`
+	SettledCount   int64 `json:"settled_count"`
+	// BalanceCount balances were compared at one snapshot.
+	BalanceCount int `json:"balance_count"`
+	// EvidenceCount of the committed transfers, a random sample, had their evidence checked.
+	EvidenceCount  int   `json:"evidence_count"`
+	ViolationCount int64 `json:"violation_count"`
+	// Violations describes the first few.
+	Violations []string `json:"violations"`
+}
+
+// GetError returns nil if every answer was right, and otherwise the violations.
+func (v *Verification) GetError() error {
+	if v.ViolationCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("verification found %d violations:\n%s", v.ViolationCount, strings.Join(v.Violations, "\n"))
+}
+
+// Verify checks the balances and the evidence. An error means that the check could not be
+// completed; wrong answers, also those during the runs, are in the Verification.
+func (b *Benchmark) Verify(ctx context.Context) (*Verification, error) {
+	balanceCount, err := b.verifyBalances(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("verify balances: %w", err)
+	}
+	sample := b.history.getSample()
+	if err := b.verifyEvidence(ctx, sample); err != nil {
+		return nil, fmt.Errorf("verify evidence: %w", err)
+	}
+	if b.options.SharedMerchant != "" {
+		if err := b.verifyMerchantStatement(ctx, sample); err != nil {
+			return nil, fmt.Errorf("verify the statement of %q: %w", b.accounts.merchantID, err)
+		}
+	}
+	return &Verification{
+		CommittedCount: b.history.committedCount, SettledCount: b.history.settledCount,
+		BalanceCount: balanceCount, EvidenceCount: len(sample),
+		ViolationCount: b.history.violationCount, Violations: slices.Clone(b.history.violations),
+	}, nil
+}
+
+// settleUnknownOutcomes looks up each transfer with an unknown outcome, and cancels it if that is not final.
+func (b *Benchmark) settleUnknownOutcomes(ctx context.Context) error {
+	unsettled := b.history.unsettled
+	b.history.unsettled = nil
+	var doneCount, committedCount atomic.Int64
+	err := forEachIndex(ctx, len(unsettled), concurrentCallCount, func(ctx context.Context, index int) error {
+		requestKey := unsettled[index].getRequestKey()
+		result, err := callUntilAvailable(ctx, b.client.Ledger.GetRequest, &kaldenv1.GetRequestRequest{RequestKey: requestKey})
+		if err == nil && !isFinal(result) {
+			result, err = callUntilAvailable(ctx, b.client.Ledger.CancelRequest, &kaldenv1.CancelRequestRequest{RequestKey: requestKey})
+		}
+		switch {
+		case err != nil:
+			return fmt.Errorf("settle request_key=%q: %w", requestKey, err)
+		case !isFinal(result):
+			b.history.addViolation("cancel returned the result {%v}, which is not final", result)
+		case result.Outcome != kaldenv1.Outcome_CANCELLED && b.history.recordResult(&unsettled[index], result):
+			committedCount.Add(1)
+		}
+		b.options.OnProgress("settling unknown outcomes", doneCount.Add(1), int64(len(unsettled)))
+		return nil
+	})
+	b.history.settledCount += doneCount.Load()
+	b.history.committedCount += committedCount.Load()
+	return err
+}
+
+// verifyBalances compares every balance at one snapshot, and returns their number. Other
+// benchmarks change a shared merchant's balance, so that one and the sum are then left out.
+func (b *Benchmark) verifyBalances(ctx context.Context) (int, error) {
+	first, err := b.readBalances(ctx, 0, 1, 0)
+	if err != nil {
+		return 0, err
+	}
+	isShared := b.options.SharedMerchant != ""
+	var sum, balanceCount atomic.Int64
+	err = b.forEachChunk(ctx, "verifying balances", len(b.accounts.balances), func(ctx context.Context, start, end int) error {
+		response, err := b.readBalances(ctx, start, end, first.Timestamp)
+		for offset, actual := range response.GetBalances() {
+			index := start + offset
+			if isShared && index == b.accounts.getMerchantIndex() {
+				continue
+			}
+			if expected := b.accounts.balances[index].Load(); actual.Balance != expected || actual.AccountId != b.accounts.getID(index) {
+				b.history.addViolation("account %q has {%v} at timestamp=%d; the acknowledged transfers give balance=%d",
+					b.accounts.getID(index), actual, first.Timestamp, expected)
+			}
+			sum.Add(actual.Balance)
+			balanceCount.Add(1)
+		}
+		return err
+	})
+	if err == nil && !isShared && sum.Load() != 0 {
+		b.history.addViolation("the balances at timestamp=%d sum to %d instead of zero", first.Timestamp, sum.Load())
+	}
+	return int(balanceCount.Load()), err
+}
+
+// verifyMerchantStatement checks that the merchant's statement is gapless and has each of the
+// sampled transfers of the merchant exactly once.
+func (b *Benchmark) verifyMerchantStatement(ctx context.Context, sample []transfer) error {
+	request := &kaldenv1.ListEntriesRequest{Id: b.accounts.merchantID, PageSize: 1000, Descending: true}
+	expectedAmounts, entryCounts := map[uint64]int64{}, map[uint64]int{}
+	for _, t := range sample {
+		switch b.accounts.getMerchantIndex() {
+		case int(t.creditIndex):
+			expectedAmounts[t.transferID] = t.amount
+		case int(t.debitIndex):
+			expectedAmounts[t.transferID] = -t.amount
+		}
+		if request.MinTimestamp == 0 || t.transferID < request.MinTimestamp {
+			request.MinTimestamp = t.transferID
+		}
+	}
+	var entries []*kaldenv1.Entry
+	for hasNextPage := len(expectedAmounts) > 0; hasNextPage; hasNextPage = request.PageToken != "" {
+		page, err := callUntilAvailable(ctx, b.client.Ledger.ListEntries, request)
+		if err != nil {
+			return err
+		}
+		// The last entry of the previous page stays, to check the boundary.
+		entries, request.PageToken = slices.Concat(entries[max(len(entries)-1, 0):], page.Entries), page.NextPageToken
+		if !isStatementConsistent(entries) {
+			b.history.addViolation("statement of %q is inconsistent before page_token=%q", request.Id, request.PageToken)
+		}
+		for _, entry := range page.Entries {
+			if amount, isSampled := expectedAmounts[entry.TransferId]; isSampled && amount == entry.Amount {
+				entryCounts[entry.TransferId]++
+			}
+		}
+	}
+	for transferID, amount := range expectedAmounts {
+		if entryCounts[transferID] != 1 {
+			b.history.addViolation("statement of %q has %d entries with transfer_id=%d amount=%d", request.Id, entryCounts[transferID], transferID, amount)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+// Package workload generates open-loop load through the public API, measures it, and verifies the
+// ledger against what was acknowledged.
+//
+// Call Prepare once, Run or Search any number of times, and Verify at the end.
+package workload
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kalden/kalden/client"
+)
+
+// mix is the traffic of a workload. Shares are fractions of the transfers.
+type mix struct {
+	isZipf bool
+	// merchantDebitShare is a fraction of merchantShare.
+	merchantShare, merchantDebitShare float64
+	retryShare, refusalShare          float64
+	readsPerTransfer                  int
+}
+
+var mixes = map[string]mix{
+	"mixed":   {isZipf: true, merchantShare: 0.12, merchantDebitShare: 0.1, retryShare: 0.01, refusalShare: 0.01, readsPerTransfer: 2},
+	"peak":    {merchantShare: 0.12},
+	"uniform": {},
+	"hot":     {merchantShare: 1, merchantDebitShare: 0.5},
+}
+
+// Limits of Options.AccountCount. Account IDs have nine digits.
+const (
+	minAccountCount = 10
+	maxAccountCount = 500_000_000
+)
+
+// Options selects the traffic and the accounts.
+type Options struct {
+	// Workload is mixed, peak, uniform or hot.
+	Workload     string
+	AccountCount int
+	// Namespace and AccountCount determine the account IDs. Benchmarks that run at the same time
+	// need different namespaces; a later one with the same namespace reuses the accounts.
+	Namespace string
+	// SharedMerchant is the ID of a merchant account that other benchmarks use too. Empty gives
+	// this benchmark its own.
+	SharedMerchant string
+	// EvidenceKey is the public evidence root key.
+	EvidenceKey ed25519.PublicKey
+	// EvidenceSampleSize is the most transfers whose evidence Verify checks. They are a uniform
+	// random sample of the committed ones.
+	EvidenceSampleSize int
+	// OnProgress, if set, is called from any goroutine with the state of the current stage.
+	OnProgress func(stage string, doneCount, totalCount int64)
+}
+
+// Validate returns an error that names the first unusable option.
+func (o *Options) Validate() error {
+	if _, exists := mixes[o.Workload]; !exists {
+		return fmt.Errorf("workload=%q must be one of %s", o.Workload, strings.Join(slices.Sorted(maps.Keys(mixes)), ", "))
+	}
+	if o.AccountCount < minAccountCount || o.AccountCount > maxAccountCount {
+		return fmt.Errorf("accounts=%d must be from %d to %d", o.AccountCount, minAccountCount, maxAccountCount)
+	}
+	if o.EvidenceSampleSize < 1 {
+		return fmt.Errorf("evidence sample size=%d must be positive", o.EvidenceSampleSize)
+	}
+	return nil
+}
+
+// Benchmark is a set of funded accounts and the record of what the cluster acknowledged on them.
+// Its methods must not be called concurrently.
+type Benchmark struct {
+	client   *client.Client
+	options  Options
+	mix      mix
+	accounts *accountSet
+	history  *history
+}
+
+// Prepare opens and funds the accounts that do not exist yet, and reads the balances of the others.
+func Prepare(ctx context.Context, cluster *client.Client, options Options) (*Benchmark, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	if options.OnProgress == nil {
+		options.OnProgress = func(string, int64, int64) {}
+	}
+	accounts := newAccountSet(options)
+	b := &Benchmark{
+		client: cluster, options: options, mix: mixes[options.Workload],
+		accounts: accounts, history: newHistory(accounts, options.EvidenceSampleSize),
+	}
+	if err := b.prepareAccounts(ctx); err != nil {
+		return nil, fmt.Errorf("prepare accounts: %w", err)
+	}
+	return b, nil
+}
+
+// GetMerchantID returns the ID of the merchant account.
+func (b *Benchmark) GetMerchantID() string { return b.accounts.merchantID }
