@@ -98,7 +98,11 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := StartProcesses(c.ListProcesses()); err != nil {
 		return err
 	}
-	if err := c.waitUntilReady(ctx, isNew); err != nil {
+	wait := c.WaitUntilReady // A node of an older cluster may be decommissioned or under repair.
+	if isNew {
+		wait = c.WaitUntilHealthy
+	}
+	if err := wait(ctx); err != nil {
 		return err
 	}
 	return c.WriteClusterFile()

@@ -24,11 +24,25 @@ const (
 )
 
 // WaitUntilReady waits until every range is available and every running gateway accepts transfers.
-func (c *Cluster) WaitUntilReady(ctx context.Context) error { return c.waitUntilReady(ctx, false) }
+// It fails at once if a process exits meanwhile.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	return c.waitForStatus(ctx, isAvailable)
+}
 
-// waitUntilReady also waits for every node to be live if isNew. Nodes of an older cluster may have
-// been decommissioned. It fails at once if a process exits meanwhile.
-func (c *Cluster) waitUntilReady(ctx context.Context, isNew bool) error {
+// WaitUntilHealthy is WaitUntilReady, and also waits until every node is live and every range has
+// all its replicas.
+func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
+	return c.waitForStatus(ctx, func(status *kaldenv1.ClusterStatus) bool {
+		return isAvailable(status) && int(status.LiveNodeCount) >= len(c.Nodes) && status.UnderReplicatedRangeCount == 0
+	})
+}
+
+func isAvailable(status *kaldenv1.ClusterStatus) bool {
+	return !status.IsPartial && status.RangeCount > 0 && status.UnavailableRangeCount == 0 &&
+		status.Oracle.GetLeader() != "" && status.EvidenceTail.GetLeader() != ""
+}
+
+func (c *Cluster) waitForStatus(ctx context.Context, isReady func(*kaldenv1.ClusterStatus) bool) error {
 	file, err := c.describeCluster()
 	if err != nil {
 		return err
@@ -69,7 +83,7 @@ func (c *Cluster) waitUntilReady(ctx context.Context, isNew bool) error {
 			}
 		}
 		status, err := cluster.Admin.GetStatus(ctx, &kaldenv1.GetStatusRequest{})
-		if err == nil && (status.GetOracle().GetLeader() == "" || status.UnavailableRangeCount > 0 || (isNew && int(status.LiveNodeCount) < len(c.Nodes))) {
+		if err == nil && !isReady(status) {
 			err = fmt.Errorf("status is {%v}", status)
 		}
 		return struct{}{}, err
