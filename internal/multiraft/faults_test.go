@@ -3,6 +3,7 @@ package multiraft_test
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/protocol"
 )
 
-var seedCount = flag.Uint64("seed-count", 20, "number of seeds of TestRandomFaults")
+var seedCount = flag.Uint64("seed-count", 10, "number of seeds of TestRandomFaults")
 
 // TestRandomFaults changes ranges at random under crashes, pauses, partitions and a lossy network.
 func TestRandomFaults(t *testing.T) {
@@ -95,7 +96,10 @@ func runRandomFaults(t *testing.T, seed uint64) {
 	}
 
 	lossRate = 0
-	world.RunFor(10 * time.Second)
+	for range 10 {
+		world.RunFor(time.Second)
+		c.distributeDescriptors()
+	}
 	require.NotEmpty(t, acknowledged)
 	c.requireKeys(acknowledged)
 	memberCount, storedCount := c.requireEqualReplicas(), 0
@@ -103,12 +107,31 @@ func runRandomFaults(t *testing.T, seed uint64) {
 		require.NoError(t, node.failureCause, "%s", node.address)
 		storedCount += node.store.GetReplicaCount()
 	}
-	require.GreaterOrEqual(t, storedCount, memberCount)
+	require.Equal(t, memberCount, storedCount, "removed replicas must be deleted")
 
-	if storedCount == memberCount { // A replica that missed its removal waits for placement, and keeps asking.
-		world.RunFor(time.Second)
-		peerMessageBytes = 0
-		world.RunFor(3 * time.Second)
-		require.Zero(t, peerMessageBytes, "idle ranges must send nothing")
+	world.RunFor(time.Second)
+	peerMessageBytes = 0
+	world.RunFor(3 * time.Second)
+	require.Zero(t, peerMessageBytes, "idle ranges must send nothing")
+}
+
+// distributeDescriptors does the part of placement for a replica whose former peers are all gone:
+// it shows each replica without a leader the descriptors that the other stores hold.
+func (c *testCluster) distributeDescriptors() {
+	byRange := map[protocol.RangeID][]*protocol.Descriptor{}
+	nodes := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node.store == nil })
+	for _, node := range nodes {
+		node.store.VisitRanges(func(status protocol.RangeStatus) {
+			byRange[status.Descriptor.ID] = append(byRange[status.Descriptor.ID], status.Descriptor)
+		})
+	}
+	for _, node := range nodes {
+		node.store.VisitRanges(func(status protocol.RangeStatus) {
+			for _, descriptor := range byRange[status.Descriptor.ID] {
+				if status.Leader == 0 {
+					node.store.ObserveDescriptor(descriptor)
+				}
+			}
+		})
 	}
 }

@@ -78,7 +78,7 @@ func (s *Store) handleRequestFrame(peer string, reader *codec.Reader) {
 // acceptRequest queues or answers request. It returns false if request is malformed.
 func (s *Store) acceptRequest(request *clientRequest) bool {
 	if request.Kind == protocol.KindLocate {
-		s.redirect(request, s.findReplica(request.Operations))
+		s.locateKey(request)
 		return true
 	}
 	operations := codec.NewReader(request.Operations)
@@ -103,6 +103,22 @@ func (s *Store) acceptRequest(request *clientRequest) bool {
 		s.pending.add(r)
 	}
 	return true
+}
+
+// locateKey answers with the route of the key. If the store does not hold it, a few arbitrary routes
+// let the sender discover more nodes to ask, which it needs while placement is down.
+func (s *Store) locateKey(request *clientRequest) {
+	if r := s.findReplica(request.Operations); r != nil {
+		s.redirect(request, r)
+		return
+	}
+	response := protocol.Response{RequestID: request.ID, Status: protocol.StatusRedirect}
+	for range min(maxRedirectRouteCount, s.byStartKey.Len()) {
+		if _, r, _ := s.byStartKey.GetAt(s.options.Loop.Rand().IntN(s.byStartKey.Len())); r.isRunning() {
+			response.Routes = append(response.Routes, r.getRoute())
+		}
+	}
+	s.sendResponse(request.peer, &response)
 }
 
 // redirect answers request with the route of r, if there is one. If the range has split since the

@@ -68,6 +68,8 @@ func (s *Store) handleSnapshotOffer(transferID uint64, header envelope, reader *
 		return status
 	}
 	if len(s.snapshots.incoming) >= maxIncomingSnapshotCount {
+		// A sender does not announce that it has given up, so a transfer that stands still yields.
+		s.expireIncomingSnapshots(3 * snapshotResendTickCount)
 		return snapshotRejected
 	}
 	s.snapshots.incoming = append(s.snapshots.incoming, &incomingSnapshot{
@@ -152,9 +154,9 @@ func (s *Store) abortIncomingSnapshot(in *incomingSnapshot) {
 	s.options.Loop.Go(in.ingestion.Abort, func() {})
 }
 
-func (s *Store) expireIncomingSnapshots() {
+func (s *Store) expireIncomingSnapshots(idleTickCount int) {
 	for _, in := range slices.Clone(s.snapshots.incoming) {
-		if !in.isBusy && s.tickCount-in.progressTick >= snapshotTimeoutTickCount {
+		if !in.isBusy && s.tickCount-in.progressTick >= idleTickCount {
 			s.abortIncomingSnapshot(in)
 		}
 	}

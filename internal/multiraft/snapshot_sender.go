@@ -151,5 +151,5 @@ func (s *Store) tickSnapshots() {
 		}
 	}
 	s.startSnapshots()
-	s.expireIncomingSnapshots()
+	s.expireIncomingSnapshots(snapshotTimeoutTickCount)
 }

@@ -25,7 +25,7 @@ const (
 	// KindAdmin operations are JSON AdminRequests, which the leader answers with AdminResponses.
 	KindAdmin
 	// KindLocate asks any node for routes. Operations is one key, without a length prefix, and
-	// RangeID is unused. The response is a StatusRedirect, with no routes if the node knows none.
+	// RangeID is unused. The response is a StatusRedirect, with other routes if the node lacks the key.
 	KindLocate
 )
 
