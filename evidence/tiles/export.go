@@ -91,8 +91,8 @@ type export struct {
 	checkpoint evidence.Checkpoint
 	previous   evidence.Checkpoint
 	builder    Builder
-	// previousHashes are the leaf hashes of the previous checkpoint's partial bundle.
-	previousHashes []tlog.Hash
+	// previousHashes and partialHashes are the leaf hashes of the partial bundle of each checkpoint.
+	previousHashes, partialHashes []tlog.Hash
 }
 
 // loadPrevious restores the builder from the partial tiles of the directory's checkpoint.
@@ -132,25 +132,16 @@ func (e *export) loadPrevious() error {
 
 func (e *export) extend(ctx context.Context) error {
 	firstBundle, endBundle := e.previous.TreeSize/evidence.BundleSize, CountBundles(e.checkpoint.TreeSize)
-	var partialHashes []tlog.Hash
-	err := RunPipeline(ctx, firstBundle, endBundle, exportWorkerCount,
-		func(bundleIndex uint64) func() ([]tlog.Hash, error) {
-			return func() ([]tlog.Hash, error) { return e.copyBundle(ctx, GetBundle(bundleIndex, e.checkpoint.TreeSize)) }
-		},
-		func(hashes []tlog.Hash) error {
-			if e.ReportProgress != nil {
-				e.ReportProgress(e.builder.Tree.Size + uint64(len(hashes)))
-			}
-			if len(hashes) < evidence.BundleSize {
-				partialHashes = hashes
-				return nil
-			}
-			return e.builder.AppendBundle(evidence.ComputeRoot(hashes))
-		})
+	// The bundle that overlaps the previous export goes first, so that a fork in it leaves no files.
+	secondBundle := min(firstBundle+1, endBundle)
+	err := e.copyBundles(ctx, firstBundle, secondBundle)
+	if err == nil {
+		err = e.copyBundles(ctx, secondBundle, endBundle)
+	}
 	if err != nil {
 		return err
 	}
-	if e.builder.Tree.ComputeRoot(partialHashes) != e.checkpoint.RootHash {
+	if e.builder.Tree.ComputeRoot(e.partialHashes) != e.checkpoint.RootHash {
 		// The next export must not resume from these bundles.
 		err = fmt.Errorf("the checkpoint of %d records does not match the %d records exported earlier followed by the new ones",
 			e.checkpoint.TreeSize, e.previous.TreeSize)
@@ -166,6 +157,23 @@ func (e *export) extend(ctx context.Context) error {
 		return err
 	}
 	return e.removeSupersededTiles()
+}
+
+func (e *export) copyBundles(ctx context.Context, startBundle, endBundle uint64) error {
+	return RunPipeline(ctx, startBundle, endBundle, exportWorkerCount,
+		func(bundleIndex uint64) func() ([]tlog.Hash, error) {
+			return func() ([]tlog.Hash, error) { return e.copyBundle(ctx, GetBundle(bundleIndex, e.checkpoint.TreeSize)) }
+		},
+		func(hashes []tlog.Hash) error {
+			if e.ReportProgress != nil {
+				e.ReportProgress(e.builder.Tree.Size + uint64(len(hashes)))
+			}
+			if len(hashes) < evidence.BundleSize {
+				e.partialHashes = hashes
+				return nil
+			}
+			return e.builder.AppendBundle(evidence.ComputeRoot(hashes))
+		})
 }
 
 // copyBundle writes an entry bundle and its leaf hashes, which it returns.
