@@ -68,3 +68,7 @@ A profile of P, in µs per transfer: compactions 4.2, flush 2.6, absent-key seek
 `Set` calls 2.3, buffer lookups of `Get` 1.2. Three replicas thus take about 40 µs, most of the goal.
 The cost is per row with a random key, so the next gain must come from fewer such rows. Larger
 flushes, and skewed traffic, were not measured.
+
+The cost grows with the store. One run of the chosen design with 12 million transfers took 19.4 µs
+of CPU per transfer (8.0 µs in the foreground), 233 compacted bytes, and 42 µs per cold scan. The
+options were compared only at the smaller size; a higher level 0 threshold may win at this one.
