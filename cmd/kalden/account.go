@@ -1,0 +1,119 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/client"
+)
+
+func init() {
+	rootCommand.AddCommand(newGroupCommand("account", "Open accounts, and read balances and statements",
+		newAccountOpenCommand(), newAccountShowCommand(), newAccountBalancesCommand(), newAccountEntriesCommand()))
+}
+
+// addTimestampFlag adds a flag that takes a ledger timestamp or an RFC 3339 time.
+func addTimestampFlag(command *cobra.Command, timestamp *uint64, name, usage string) {
+	command.Flags().Func(name, usage+", as a ledger timestamp or an RFC 3339 `TIME`", func(value string) (err error) {
+		if parsed, err := time.Parse(time.RFC3339Nano, value); err == nil && parsed.Unix() > 0 && parsed.Year() < 2262 {
+			*timestamp = uint64(parsed.UnixNano())
+			return nil
+		}
+		if *timestamp, err = strconv.ParseUint(value, 10, 64); err != nil {
+			return fmt.Errorf("expected nanoseconds since 1970, or a time from 1970 to 2261 such as %s", time.Now().UTC().Format(time.RFC3339))
+		}
+		return nil
+	})
+}
+
+func printAccount(command *cobra.Command, account *kaldenv1.Account) error {
+	return printResult(command, account, func(output io.Writer) {
+		fmt.Fprintf(output, "Account\t%s\nCurrency\t%s\nAllow negative\t%t\nBalance\t%d\nAs of\t%s\n",
+			account.Id, account.Currency, account.AllowNegative, account.Balance, formatTimestamp(account.Timestamp))
+	})
+}
+
+func newAccountOpenCommand() *cobra.Command {
+	request := &kaldenv1.OpenAccountRequest{}
+	command := newClientCommand(&cobra.Command{Use: "open ID", Aliases: []string{"create"}, Short: "Open an account", Args: cobra.ExactArgs(1)},
+		func(command *cobra.Command, args []string, cluster *client.Client) error {
+			request.Id = args[0]
+			account, err := cluster.Ledger.OpenAccount(command.Context(), request)
+			if err != nil {
+				return err
+			}
+			return printAccount(command, account)
+		})
+	command.Flags().StringVar(&request.Currency, "currency", "", "currency, such as EUR")
+	command.Flags().BoolVar(&request.AllowNegative, "allow-negative", false, "let the balance fall below zero")
+	cobra.CheckErr(command.MarkFlagRequired("currency"))
+	return command
+}
+
+func newAccountShowCommand() *cobra.Command {
+	request := &kaldenv1.GetAccountRequest{}
+	command := newClientCommand(&cobra.Command{Use: "show ID", Aliases: []string{"get"}, Short: "Show an account and its balance", Args: cobra.ExactArgs(1)},
+		func(command *cobra.Command, args []string, cluster *client.Client) error {
+			request.Id = args[0]
+			account, err := cluster.Ledger.GetAccount(command.Context(), request)
+			if err != nil {
+				return err
+			}
+			return printAccount(command, account)
+		})
+	addTimestampFlag(command, &request.Timestamp, "timestamp", "snapshot to read")
+	return command
+}
+
+func newAccountBalancesCommand() *cobra.Command {
+	request := &kaldenv1.ReadBalancesRequest{}
+	command := newClientCommand(&cobra.Command{Use: "balances ID...", Short: "Read several balances at one snapshot", Args: cobra.MinimumNArgs(1)},
+		func(command *cobra.Command, args []string, cluster *client.Client) error {
+			request.AccountIds = args
+			response, err := cluster.Ledger.ReadBalances(command.Context(), request)
+			if err != nil {
+				return err
+			}
+			return printResult(command, response, func(output io.Writer) {
+				fmt.Fprintln(output, "ACCOUNT\tBALANCE")
+				for _, balance := range response.Balances {
+					fmt.Fprintf(output, "%s\t%d\n", balance.AccountId, balance.Balance)
+				}
+				fmt.Fprintf(output, "As of %s\n", formatTimestamp(response.Timestamp))
+			})
+		})
+	addTimestampFlag(command, &request.Timestamp, "timestamp", "snapshot to read")
+	return command
+}
+
+func newAccountEntriesCommand() *cobra.Command {
+	request := &kaldenv1.ListEntriesRequest{}
+	command := newClientCommand(&cobra.Command{Use: "entries ID", Aliases: []string{"statement"}, Short: "Read a page of an account's statement", Args: cobra.ExactArgs(1)},
+		func(command *cobra.Command, args []string, cluster *client.Client) error {
+			request.Id = args[0]
+			page, err := cluster.Ledger.ListEntries(command.Context(), request)
+			if err != nil {
+				return err
+			}
+			return printResult(command, page, func(output io.Writer) {
+				fmt.Fprintln(output, "NUMBER\tCOMMITTED\tTRANSFER\tAMOUNT\tBALANCE")
+				for _, entry := range page.Entries {
+					fmt.Fprintf(output, "%d\t%s\t%d\t%+d\t%d\n", entry.SequenceNumber, formatTimestamp(entry.CommitTimestamp), entry.TransferId, entry.Amount, entry.Balance)
+				}
+				if page.NextPageToken != "" {
+					fmt.Fprintf(output, "Next page: add --page-token=%s\n", page.NextPageToken)
+				}
+			})
+		})
+	command.Flags().Int32Var(&request.PageSize, "page-size", 100, "entries per page, up to 1000")
+	command.Flags().StringVar(&request.PageToken, "page-token", "", "token that the previous page printed")
+	command.Flags().BoolVar(&request.Descending, "descending", false, "newest entry first")
+	addTimestampFlag(command, &request.MinTimestamp, "since", "earliest commit")
+	addTimestampFlag(command, &request.MaxTimestamp, "until", "latest commit")
+	return command
+}

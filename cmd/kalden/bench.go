@@ -1,0 +1,211 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/config"
+	"github.com/kalden/kalden/internal/devcluster"
+	"github.com/kalden/kalden/internal/workload"
+)
+
+const (
+	// evidenceChecksPerCore take a few seconds.
+	evidenceChecksPerCore = 10_000
+	// benchGCPercent spends memory to keep the load generator's collections rare.
+	benchGCPercent    = 400
+	maxNamespaceCount = 1024
+)
+
+func init() { rootCommand.AddCommand(newBenchCommand()) }
+
+// benchSettings holds the flags of `kalden bench`.
+type benchSettings struct {
+	options workload.Options
+	load    workload.Load
+	timeout time.Duration
+}
+
+// benchResult is the output of `kalden bench`.
+type benchResult struct {
+	*workload.Report
+	IsVerified   bool                   `json:"verified"`
+	Verification *workload.Verification `json:"verification"`
+}
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure a cluster under open-loop load, and verify the result",
+		Long: "Measure a cluster under open-loop load, and verify balances and evidence against what was\n" +
+			"acknowledged. Without --cluster, it starts a local cluster and removes it afterwards.",
+		Args: cobra.NoArgs,
+	}
+	addClusterFlag(command)
+	var settings benchSettings
+	flags, coreCount := command.Flags(), runtime.GOMAXPROCS(0)
+	flags.StringVar(&settings.options.Workload, "workload", "mixed", "mixed, peak, uniform or hot")
+	flags.IntVar(&settings.options.AccountCount, "accounts", 1_000_000, "number of funded accounts")
+	flags.Float64Var(&settings.load.Rate, "rate", 0, "transfers per second; 0 searches for the highest rate with p99 <= 50 ms")
+	flags.DurationVar(&settings.load.Duration, "duration", 10*time.Second, "length of the measurement")
+	flags.DurationVar(&settings.load.Warmup, "warmup", time.Second, "load before the measurement")
+	flags.DurationVar(&settings.load.TimelineInterval, "timeline", 0, "also report each interval of this length")
+	flags.DurationVar(&settings.timeout, "timeout", 5*time.Second, "deadline of each call, retries included")
+	flags.IntVar(&settings.options.EvidenceSampleSize, "evidence-sample", evidenceChecksPerCore*coreCount, "most transfers whose evidence is verified")
+	flags.StringVar(&settings.options.Namespace, "namespace", "", "name of the set of accounts (default: the host name and a number not in use on this host)")
+	flags.StringVar(&settings.options.SharedMerchant, "shared-merchant", "", "`ID` of a merchant account that several benchmarks use at once")
+	local := devcluster.Options{NodeCount: devcluster.DefaultNodeCount, GatewayCount: max(coreCount/8, 1)}
+	localFlags := newLocalClusterFlags(&local)
+	flags.AddFlagSet(localFlags)
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := settings.options.Validate(); err != nil {
+			return err
+		}
+		if err := settings.load.Validate(); err != nil {
+			return err
+		}
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(benchGCPercent)
+		}
+		if path := command.Flag("cluster").Value.String(); path != "" {
+			var conflict error
+			localFlags.VisitAll(func(flag *pflag.Flag) {
+				if flag.Changed {
+					conflict = fmt.Errorf("--%s shapes a local cluster, but --cluster or %s selects %s", flag.Name, clusterVariable, path)
+				}
+			})
+			if conflict != nil {
+				return conflict
+			}
+			return runBench(command, path, settings)
+		}
+		return runWithTemporaryCluster(command.Context(), local, func(cluster *devcluster.Cluster) error {
+			fmt.Fprintf(os.Stderr, "local cluster: %s\n", describeLocalCluster(cluster))
+			if runtime.GOOS == "linux" {
+				settings.load.ReadCPU = cluster.ReadCPU
+			}
+			return runBench(command, cluster.GetClusterFile(), settings)
+		})
+	}
+	return addJSONFlag(command)
+}
+
+func runBench(command *cobra.Command, clusterPath string, settings benchSettings) error {
+	ctx := command.Context()
+	if settings.options.Namespace == "" {
+		namespace, lock, err := claimNamespace()
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		settings.options.Namespace = namespace
+	}
+	cluster, err := openClient(clusterPath, settings.timeout)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	progress := &stageProgress{}
+	defer progress.finishStage()
+	settings.options.OnProgress = progress.showProgress
+	benchmark, err := prepareBenchmark(ctx, cluster, clusterPath, settings.options)
+	if err != nil {
+		return err
+	}
+
+	run := benchmark.Run
+	if settings.load.Rate == 0 {
+		run = benchmark.Search
+	}
+	var result benchResult
+	if result.Report, err = run(ctx, settings.load); result.Report == nil {
+		return err
+	}
+	// The measurement is printed even if the verification cannot be completed.
+	if err == nil {
+		result.Verification, err = benchmark.Verify(ctx)
+	}
+	if err == nil {
+		err = result.Verification.GetError()
+	}
+	result.IsVerified = err == nil
+	progress.finishStage()
+	return errors.Join(printResult(command, result, result.printText), err)
+}
+
+// prepareBenchmark is workload.Prepare with the evidence key of the cluster file.
+func prepareBenchmark(ctx context.Context, cluster *client.Client, clusterPath string, options workload.Options) (*workload.Benchmark, error) {
+	file, err := config.LoadCluster(clusterPath)
+	if err != nil {
+		return nil, err
+	}
+	if options.EvidenceKey, err = evidence.ReadPublicKey(file.EvidenceKeyFile); err != nil {
+		return nil, fmt.Errorf("evidence_key_file of %s: %w", clusterPath, err)
+	}
+	return workload.Prepare(ctx, cluster, options)
+}
+
+// claimNamespace returns the first namespace of this host that no running benchmark has locked.
+func claimNamespace() (string, io.Closer, error) {
+	hostname, err := os.Hostname()
+	if err != nil {
+		return "", nil, err
+	}
+	for number := range maxNamespaceCount {
+		var lock io.Closer
+		if lock, err = vfs.Default.Lock(filepath.Join(os.TempDir(), fmt.Sprintf("kalden-bench-%d.lock", number))); err == nil {
+			return fmt.Sprint(hostname, "/", number), lock, nil
+		}
+	}
+	return "", nil, fmt.Errorf("lock a default --namespace: %w", err)
+}
+
+func formatLatency(latency workload.Latency) string {
+	return fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms", latency.P50, latency.P99, latency.P999, latency.Max)
+}
+
+func (r *benchResult) printText(output io.Writer) {
+	for _, probe := range r.Probes {
+		fmt.Fprintf(output, "Probe\t%.0f/s for %g s: p99 %.1f ms, sustained: %t\n", probe.Rate, probe.DurationSeconds, probe.P99, probe.IsSustained)
+	}
+	for _, interval := range r.Timeline {
+		fmt.Fprintf(output, "At %g s\t%.0f/s, %s, %d errors\n", interval.StartSeconds, interval.TransfersPerSecond, formatLatency(interval.Latency), interval.ErrorCount)
+	}
+	fmt.Fprintf(output, "Workload\t%s, %d accounts, %.0f transfers/s offered for %g s\n", r.Workload, r.AccountCount, r.Rate, r.DurationSeconds)
+	fmt.Fprintf(output, "Transfers\t%.0f/s, %s\n", r.TransfersPerSecond, formatLatency(r.Latency))
+	if r.Reads != nil {
+		fmt.Fprintf(output, "Reads\t%.0f/s, %s\n", r.ReadsPerSecond, formatLatency(*r.Reads))
+	}
+	fmt.Fprintf(output, "Sustained\t%t\nErrors\t%d\n", r.IsSustained, r.ErrorCount)
+	if r.FirstError != "" {
+		fmt.Fprintf(output, "First error\t%s\n", r.FirstError)
+	}
+	fmt.Fprintf(output, "Longest gap\t%d ms\n", r.LongestGapMilliseconds)
+	if r.LongestMerchantGapMilliseconds > 0 {
+		fmt.Fprintf(output, "Longest merchant gap\t%d ms\n", r.LongestMerchantGapMilliseconds)
+	}
+	for _, role := range slices.Sorted(maps.Keys(r.CPUPerTransfer)) {
+		fmt.Fprintf(output, "CPU, %s\t%.1f µs per transfer\n", role, r.CPUPerTransfer[role])
+	}
+	fmt.Fprintf(output, "Verified\t%t\n", r.IsVerified)
+	if v := r.Verification; v != nil {
+		fmt.Fprintf(output, "Checked\t%d balances, the evidence of %d of %d committed transfers, %d unknown outcomes\n",
+			v.BalanceCount, v.EvidenceCount, v.CommittedCount, v.SettledCount)
+	}
+}

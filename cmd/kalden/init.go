@@ -1,0 +1,138 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kalden/kalden/internal/config"
+	"github.com/kalden/kalden/internal/provision"
+)
+
+func init() {
+	initCommand := newInitCommand()
+	initCommand.AddCommand(newInitAddCommand())
+	rootCommand.AddCommand(initCommand, newGroupCommand("certificate", "Maintain TLS certificates", newCertificateRenewCommand()))
+}
+
+// addDirectoryFlag adds the required --directory flag of the commands that work on a cluster's files.
+func addDirectoryFlag(command *cobra.Command) *provision.Layout {
+	layout := new(provision.Layout)
+	command.Flags().StringVar((*string)(layout), "directory", "", "directory of the cluster's keys and configuration")
+	cobra.CheckErr(command.MarkFlagRequired("directory"))
+	return layout
+}
+
+// addMemberFlags adds --node and --gateway, which append to topology.
+func addMemberFlags(command *cobra.Command, topology *provision.Topology) {
+	command.Flags().Func("node", "a node as `NAME,RACK,HOST:PORT` (repeatable)", func(value string) error {
+		fields := strings.Split(value, ",")
+		if len(fields) != 3 {
+			return errors.New("expected NAME,RACK,HOST:PORT")
+		}
+		topology.Nodes = append(topology.Nodes, provision.Member{Name: fields[0], Rack: fields[1], Address: fields[2]})
+		return nil
+	})
+	command.Flags().Func("gateway", "a gateway as `NAME,HOST:PORT` (repeatable)", func(value string) error {
+		fields := strings.Split(value, ",")
+		if len(fields) != 2 {
+			return errors.New("expected NAME,HOST:PORT")
+		}
+		topology.Gateways = append(topology.Gateways, provision.Member{Name: fields[0], Address: fields[1]})
+		return nil
+	})
+}
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Create the certificates, keys and configuration of a new cluster",
+		Example: `  kalden init --directory bank --node node-1,a,10.0.1.1:7400 --node node-2,b,10.0.2.1:7400 \
+    --node node-3,c,10.0.3.1:7400 --gateway gateway-1,10.0.1.2:7401`,
+		Args: cobra.NoArgs,
+	}
+	layout := addDirectoryFlag(command)
+	var topology provision.Topology
+	addMemberFlags(command, &topology)
+	flags := command.Flags()
+	flags.Int64Var(&topology.Settings.MemoryMiB, "memory-mib", provision.DefaultMemoryMiB, "memory of each node's caches and buffers")
+	flags.Float64Var(&topology.Settings.TimeoutScale, "timeout-scale", 1, "factor on all failure-detection intervals")
+	flags.IntVar(&topology.EvidenceTailCount, "evidence-tails", 1, "number of evidence tails")
+	topologyFile := flags.String("topology", "", "JSON `FILE` with the nodes, gateways and settings, instead of the flags")
+	for _, name := range []string{"node", "gateway", "memory-mib", "timeout-scale", "evidence-tails"} {
+		command.MarkFlagsMutuallyExclusive("topology", name)
+	}
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *topologyFile != "" {
+			if err := config.ReadJSON(*topologyFile, &topology); err != nil {
+				return err
+			}
+		}
+		if err := layout.Create(topology); err != nil {
+			return err
+		}
+		return printMembers(command, *layout, topology)
+	}
+	return addJSONFlag(command)
+}
+
+func newInitAddCommand() *cobra.Command {
+	command := &cobra.Command{Use: "add", Short: "Create the directories of further nodes and gateways", Args: cobra.NoArgs}
+	layout := addDirectoryFlag(command)
+	var added provision.Topology
+	addMemberFlags(command, &added)
+	command.MarkFlagsOneRequired("node", "gateway")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		err := layout.Update(func(directory *provision.Directory) error { return directory.AddMembers(added.Nodes, added.Gateways) })
+		if err != nil {
+			return err
+		}
+		return printMembers(command, *layout, added)
+	}
+	return addJSONFlag(command)
+}
+
+func printMembers(command *cobra.Command, layout provision.Layout, topology provision.Topology) error {
+	type process struct {
+		Name      string `json:"name"`
+		Role      string `json:"role"`
+		Address   string `json:"address"`
+		Directory string `json:"directory"`
+	}
+	var processes []process
+	for _, member := range topology.Nodes {
+		processes = append(processes, process{member.Name, "node", member.Address, layout.GetNodeDirectory(member.Name)})
+	}
+	for _, member := range topology.Gateways {
+		processes = append(processes, process{member.Name, "gateway", member.Address, layout.GetGatewayDirectory(member.Name)})
+	}
+	clusterFile := layout.GetClusterFile(provision.AdminCredential)
+	return printResult(command, map[string]any{"processes": processes, "cluster_file": clusterFile}, func(output io.Writer) {
+		fmt.Fprintln(output, "NAME\tADDRESS\tCOPY TO ITS SERVER\tRUN IN THE COPY")
+		for _, process := range processes {
+			fmt.Fprintf(output, "%s\t%s\t%s\tkalden %s --config config.json\n", process.Name, process.Address, process.Directory, process.Role)
+		}
+		fmt.Fprintf(output, "\nCluster file with every role: %s\nKeep the operator directory off the servers, and back it up.\n", clusterFile)
+	})
+}
+
+func newCertificateRenewCommand() *cobra.Command {
+	command := &cobra.Command{Use: "renew [NAME...]", Short: "Issue new TLS certificates to the named processes, or to all"}
+	layout := addDirectoryFlag(command)
+	command.RunE = func(command *cobra.Command, names []string) error {
+		return layout.Update(func(directory *provision.Directory) error {
+			directories, err := directory.RenewCertificates(names)
+			if err != nil {
+				return err
+			}
+			return printResult(command, map[string]any{"directories": directories}, func(output io.Writer) {
+				fmt.Fprintln(output, "Copy the .pem files of these directories to their servers; no restart is needed:")
+				fmt.Fprintln(output, strings.Join(directories, "\n"))
+			})
+		})
+	}
+	return addJSONFlag(command)
+}

@@ -1,0 +1,42 @@
+// Command kalden runs the nodes and gateways of a Kalden cluster, and is its command-line client.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// rootCommand is `kalden`. Each file adds its subcommands from an init function.
+var rootCommand = &cobra.Command{
+	Use:           "kalden",
+	Short:         "A replicated, sharded ledger database with signed evidence",
+	SilenceUsage:  true,
+	SilenceErrors: true,
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal cancels the command's context; a second one ends the process.
+	context.AfterFunc(ctx, stop)
+	if err := rootCommand.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "kalden:", err)
+		os.Exit(1)
+	}
+}
+
+// newGroupCommand returns a command that only holds subcommands. An unknown subcommand is an error.
+func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(subcommands...)
+	return command
+}

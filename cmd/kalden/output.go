@@ -1,0 +1,67 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// addJSONFlag gives command the --json flag that printResult follows.
+func addJSONFlag(command *cobra.Command) *cobra.Command {
+	command.Flags().Bool("json", false, "print the result as JSON")
+	return command
+}
+
+// printResult prints value as JSON under --json, a protobuf message as the HTTP API would.
+// Otherwise it calls printText, in whose output tabs separate aligned columns.
+func printResult(command *cobra.Command, value any, printText func(output io.Writer)) error {
+	isJSON, err := command.Flags().GetBool("json")
+	if err != nil {
+		return err
+	}
+	if !isJSON {
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		printText(table)
+		return table.Flush()
+	}
+	if message, isMessage := value.(proto.Message); isMessage {
+		encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(message)
+		if err != nil {
+			return fmt.Errorf("encode %T: %w", value, err)
+		}
+		value = json.RawMessage(encoded)
+	}
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+// formatTimestamp returns a ledger timestamp as UTC time.
+func formatTimestamp(timestamp uint64) string {
+	return time.Unix(0, int64(timestamp)).UTC().Format("2006-01-02T15:04:05.000000000Z")
+}
+
+// newProgressBar returns a bar on standard error, which is visible on a terminal only. A total
+// of -1 means unknown.
+func newProgressBar(total int64, description string) *progressbar.ProgressBar {
+	return progressbar.NewOptions64(total,
+		progressbar.OptionSetWriter(os.Stderr),
+		progressbar.OptionSetVisibility(isTerminal()),
+		progressbar.OptionSetDescription(description),
+		progressbar.OptionThrottle(100*time.Millisecond),
+		progressbar.OptionShowCount(),
+		progressbar.OptionClearOnFinish(),
+	)
+}
+
+func isTerminal() bool { return term.IsTerminal(int(os.Stderr.Fd())) }

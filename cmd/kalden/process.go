@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kalden/kalden/internal/config"
+	"github.com/kalden/kalden/internal/gateway"
+	"github.com/kalden/kalden/internal/node"
+)
+
+// nodeCommand is `kalden node`. Its subcommands administer the nodes of a running cluster.
+var nodeCommand = newProcessCommand("node", "Run a node, or administer the nodes of a cluster", func(ctx context.Context, path string) error {
+	settings, err := config.LoadNode(path)
+	if err != nil {
+		return err
+	}
+	applyProcessSettings(&settings.Process)
+	return node.Run(ctx, settings)
+})
+
+func init() {
+	rootCommand.AddCommand(nodeCommand, newProcessCommand("gateway", "Run a gateway", func(ctx context.Context, path string) error {
+		settings, err := config.LoadGateway(path)
+		if err != nil {
+			return err
+		}
+		applyProcessSettings(&settings.Process)
+		return gateway.Run(ctx, settings)
+	}))
+}
+
+func newProcessCommand(name, summary string, run func(ctx context.Context, configPath string) error) *cobra.Command {
+	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
+	configPath := command.Flags().String("config", "", "configuration `FILE` written by kalden init")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	var level slog.Level
+	command.Flags().TextVar(&level, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
+		return run(command.Context(), *configPath)
+	}
+	return command
+}
+
+func applyProcessSettings(settings *config.Process) {
+	slog.SetDefault(slog.With("process", settings.Name))
+	if settings.CPUCount > 0 {
+		runtime.GOMAXPROCS(settings.CPUCount)
+	}
+}

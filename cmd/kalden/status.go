@@ -1,0 +1,35 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/client"
+)
+
+func init() {
+	rootCommand.AddCommand(newClientCommand(&cobra.Command{Use: "status", Short: "Show the health of the cluster", Args: cobra.NoArgs}, runStatus))
+}
+
+func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error {
+	status, err := cluster.Admin.GetStatus(command.Context(), &kaldenv1.GetStatusRequest{})
+	if err != nil {
+		return err
+	}
+	return printResult(command, status, func(output io.Writer) {
+		fmt.Fprintf(output, "Nodes\t%d of %d live\n", status.LiveNodeCount, status.NodeCount)
+		fmt.Fprintf(output, "Ranges\t%d: %d unavailable, %d under-replicated, %d moving\n",
+			status.RangeCount, status.UnavailableRangeCount, status.UnderReplicatedRangeCount, status.MovingRangeCount)
+		fmt.Fprintf(output, "Oracle leader\t%s\n", cmp.Or(status.Oracle.GetLeader(), "none"))
+		fmt.Fprintf(output, "Placement leader\t%s\n", cmp.Or(status.Placement.GetLeader(), "none"))
+		fmt.Fprintf(output, "Evidence tail\trange %d, leader %s\n", status.EvidenceTail.GetRangeId(), cmp.Or(status.EvidenceTail.GetLeader(), "none"))
+		fmt.Fprintf(output, "Locks\t%d, the oldest %d ms\n", status.LockCount, status.OldestLockAgeMs)
+		if status.IsPartial {
+			fmt.Fprintln(output, "Placement did not answer, so the counts are incomplete.")
+		}
+	})
+}
