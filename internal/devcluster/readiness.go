@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
@@ -32,14 +34,14 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 // WaitUntilHealthy is WaitUntilReady, and also waits until every node is live and every range has
 // all its replicas.
 func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
-	return c.waitForStatus(ctx, func(status *kaldenv1.ClusterStatus) bool {
-		return isAvailable(status) && int(status.LiveNodeCount) >= len(c.Nodes) && status.UnderReplicatedRangeCount == 0
+	return c.waitForStatus(ctx, func(s *kaldenv1.ClusterStatus) bool {
+		return isAvailable(s) && int(s.LiveNodeCount) >= len(c.Nodes) && s.UnderReplicatedRangeCount == 0
 	})
 }
 
-func isAvailable(status *kaldenv1.ClusterStatus) bool {
-	return !status.IsPartial && status.RangeCount > 0 && status.UnavailableRangeCount == 0 &&
-		status.Oracle.GetLeader() != "" && status.EvidenceTail.GetLeader() != ""
+func isAvailable(s *kaldenv1.ClusterStatus) bool {
+	return !s.IsPartial && s.RangeCount > 0 && s.UnavailableRangeCount == 0 &&
+		s.Oracle.GetLeader() != "" && s.EvidenceTail.GetLeader() != ""
 }
 
 func (c *Cluster) waitForStatus(ctx context.Context, isReady func(*kaldenv1.ClusterStatus) bool) error {
@@ -82,9 +84,12 @@ func (c *Cluster) waitForStatus(ctx context.Context, isReady func(*kaldenv1.Clus
 				return struct{}{}, err
 			}
 		}
-		status, err := cluster.Admin.GetStatus(ctx, &kaldenv1.GetStatusRequest{})
-		if err == nil && !isReady(status) {
-			err = fmt.Errorf("status is {%v}", status)
+		clusterStatus, err := cluster.Admin.GetStatus(ctx, &kaldenv1.GetStatusRequest{})
+		switch code := status.Code(err); {
+		case code == codes.Unauthenticated || code == codes.PermissionDenied:
+			err = backoff.Permanent(err)
+		case err == nil && !isReady(clusterStatus):
+			err = fmt.Errorf("status is {%v}", clusterStatus)
 		}
 		return struct{}{}, err
 	}, backoff.WithBackOff(backoff.NewConstantBackOff(probeInterval)), backoff.WithMaxElapsedTime(readyTimeout+c.getTimeout(5*time.Second)))
