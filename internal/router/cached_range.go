@@ -73,13 +73,13 @@ func (c *cachedRange) findQueuedKey() []byte {
 
 func (c *cachedRange) hasLiveLeader() bool { return c.leader != nil && !c.leader.isDown }
 
-// resolveLeader sets leader from route.Leader.
-func (c *cachedRange) resolveLeader() {
-	c.leader = nil
+// findHintedLeader returns the node of route.Leader, or nil.
+func (c *cachedRange) findHintedLeader() *node {
 	isLeader := func(replica protocol.Replica) bool { return replica.ID == c.route.Leader }
 	if index := slices.IndexFunc(c.route.Descriptor.Replicas, isLeader); index >= 0 {
-		c.leader = c.replicaNodes[index]
+		return c.replicaNodes[index]
 	}
+	return nil
 }
 
 func (c *cachedRange) getUnansweredDuration() time.Duration {

@@ -6,6 +6,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/eventloop"
@@ -139,12 +140,21 @@ func (r *Router) IsUnavailable(key []byte) bool {
 	return true
 }
 
-// GetRoute returns the cached route of the range that contains key.
+// GetRoute returns the cached route of the range that contains key. Its Leader is the replica that
+// receives operations, which can be newer than Term because a result does not carry a term.
 func (r *Router) GetRoute(key []byte) (protocol.Route, bool) {
-	if entry := r.cache.find(key); entry != nil {
-		return entry.route, true
+	entry := r.cache.find(key)
+	if entry == nil {
+		return protocol.Route{}, false
 	}
-	return protocol.Route{}, false
+	route := entry.route
+	if entry.leader != entry.findHintedLeader() {
+		route.Leader = 0
+		if index := slices.Index(entry.replicaNodes, entry.leader); index >= 0 {
+			route.Leader = route.Descriptor.Replicas[index].ID
+		}
+	}
+	return route, true
 }
 
 // AddRoutes caches those of routes that are newer than the cached ones that they overlap.
@@ -174,7 +184,7 @@ func (r *Router) addRoute(route protocol.Route) {
 		isChanged = true
 	}
 	if isChanged {
-		entry.resolveLeader()
+		entry.leader = entry.findHintedLeader()
 		r.releaseQueues(entry)
 	}
 	for _, old := range superseded {

@@ -139,6 +139,14 @@ func TestSplitWithStaleCache(t *testing.T) {
 	require.Equal(t, cluster.routes[2], route)
 }
 
+func TestRouteNamesLeaderThatWasFoundByItsAnswer(t *testing.T) {
+	cluster := newFakeCluster(t, 1, 3)
+	cluster.router.AddRoutes([]protocol.Route{{Descriptor: cluster.routes[0].Descriptor}})
+	cluster.requireSuccess(t, 2*time.Millisecond, cluster.sendWrites(10)...)
+	route, _ := cluster.router.GetRoute(makeKey(1))
+	require.Equal(t, cluster.routes[0].Leader, route.Leader)
+}
+
 func TestMissesShareOneDirectoryLookup(t *testing.T) {
 	cluster := newFakeCluster(t, 1, 3)
 	lookupCount := 0
