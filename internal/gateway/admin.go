@@ -15,9 +15,6 @@ import (
 	"github.com/kalden/kalden/internal/protocol"
 )
 
-// anyRole marks a method that every authenticated client may call.
-const anyRole config.Role = "any"
-
 // optionalCallTimeout bounds a call to placement without which a command still works.
 const optionalCallTimeout = time.Second
 

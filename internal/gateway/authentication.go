@@ -15,6 +15,9 @@ import (
 	"github.com/kalden/kalden/internal/config"
 )
 
+// anyRole marks a method that every authenticated client may call.
+const anyRole config.Role = "any"
+
 // caller is an authenticated client. It keeps what the client presented, so that a stream can check
 // it again.
 type caller struct {
@@ -88,7 +91,7 @@ func (s *server) authorize(credential *config.Credential, method string) error {
 }
 
 func checkRole(credential *config.Credential, role config.Role, operation string) error {
-	if !credential.HasRole(role) {
+	if role != anyRole && !credential.HasRole(role) {
 		return status.Errorf(codes.PermissionDenied, "%s needs the role %q; credential %q has %q", operation, role, credential.Name, credential.Roles)
 	}
 	return nil

@@ -68,14 +68,14 @@ func (s *server) newHTTPHandler(services []service) (http.Handler, error) {
 	}
 
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", h.requireCredential("", h.bufferBody(calls)))
+	mux.Handle("/v1/", h.requireCredential(anyRole, h.bufferBody(calls)))
 	mux.HandleFunc("GET /openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
 		_, _ = writer.Write(api.OpenAPIDocument)
 	})
 	mux.HandleFunc("GET /healthz", h.newProbe(func() error { return nil }))
 	mux.HandleFunc("GET /readyz", h.newProbe(s.checkReadiness))
-	mux.Handle("GET /metrics", h.requireCredential("", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{})))
+	mux.Handle("GET /metrics", h.requireCredential(anyRole, promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{})))
 	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace} {
 		mux.Handle("/debug/pprof/"+name, h.requireCredential(config.RoleAdmin, handler))
 	}
@@ -95,14 +95,14 @@ func (h *httpAPI) newProbe(check func() error) http.HandlerFunc {
 	}
 }
 
-// requireCredential passes on the requests whose credential has role, or any credential if role is empty.
+// requireCredential passes on the requests whose credential has role.
 func (h *httpAPI) requireCredential(role config.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		ctx, err := h.authenticate(request.Context(), request.Header.Values("Authorization"), getTLSState(request.Context()))
 		if err != nil {
 			h.metrics.authenticationFailureCount.Inc()
 			writer.Header().Set("WWW-Authenticate", "Bearer")
-		} else if role != "" {
+		} else {
 			err = checkRole(getCaller(ctx).credential, role, request.URL.Path)
 		}
 		if err != nil {
