@@ -105,14 +105,19 @@ func (s *Store) acceptRequest(request *clientRequest) bool {
 	return true
 }
 
-// locateKey answers with the route of the key. If the store does not hold it, a few arbitrary routes
-// let the sender discover more nodes to ask, which it needs while placement is down.
+// locateKey answers with the route of the key. If the store does not hold it, a cached route and a
+// few arbitrary ones let the sender find placement, or more nodes to ask while placement is down.
 func (s *Store) locateKey(request *clientRequest) {
 	if r := s.findReplica(request.Operations); r != nil {
 		s.redirect(request, r)
 		return
 	}
 	response := protocol.Response{RequestID: request.ID, Status: protocol.StatusRedirect}
+	if getRoute := s.options.GetCachedRoute; getRoute != nil && len(request.Operations) > 0 {
+		if route, found := getRoute(request.Operations); found {
+			response.Routes = append(response.Routes, route)
+		}
+	}
 	for range min(maxRedirectRouteCount, s.byStartKey.Len()) {
 		if _, r, _ := s.byStartKey.GetAt(s.options.Loop.Rand().IntN(s.byStartKey.Len())); r.isRunning() {
 			response.Routes = append(response.Routes, r.getRoute())

@@ -33,6 +33,8 @@ type Options struct {
 	// Fail stops the process and does not return. It can be called from any goroutine.
 	Fail             func(error)
 	OpenStateMachine OpenStateMachine
+	// GetCachedRoute, if set, returns a hint for a key that the store does not hold.
+	GetCachedRoute func(key []byte) (protocol.Route, bool)
 	// IsDeterministic is passed to storage.Options.
 	IsDeterministic bool
 

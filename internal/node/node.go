@@ -3,6 +3,7 @@ package node
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -72,6 +73,11 @@ func WriteManifest(fs vfs.FS, dataDirectory string, manifest multiraft.Manifest)
 
 // Open recovers the store and starts the node. Call it on the loop, or before the loop runs.
 func Open(options Options) (*Node, error) {
+	seeds := options.Seeds
+	if !slices.Contains(seeds, options.Address) {
+		seeds = append(slices.Clip(seeds), options.Address)
+	}
+	n := &Node{router: router.New(router.Options{Loop: options.Loop, Network: options.Network, Timing: options.Timing, Seeds: seeds})}
 	var agent *placement.Agent
 	accounts := mvcc.NewCache(options.MemoryBytes / accountCacheDivisor)
 	store, err := multiraft.Open(multiraft.Options{
@@ -81,6 +87,7 @@ func Open(options Options) (*Node, error) {
 		BufferBytes:            int(min(options.MemoryBytes/bufferDivisor, maxBufferBytes)),
 		LogBytes:               int(options.MemoryBytes / logDivisor),
 		SnapshotBytesPerSecond: snapshotBytesPerSecond,
+		GetCachedRoute:         n.router.GetRoute,
 		OpenStateMachine: func(host multiraft.Host, state []byte) multiraft.StateMachine {
 			switch keyspace.GetTable(host.GetDescriptor().StartKey) {
 			case keyspace.TablePlacement:
@@ -95,9 +102,7 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Store: store, router: router.New(router.Options{
-		Loop: options.Loop, Network: options.Network, Timing: options.Timing, Seeds: options.Seeds,
-	})}
+	n.Store = store
 	n.router.SetDirectory(func(key []byte, deadline time.Duration, done func([]protocol.Route, error)) {
 		placement.LookupRoutes(n.router, deadline, key, done)
 	})

@@ -109,7 +109,7 @@ func ReadResponse(reader *codec.Reader) Response {
 		FirstIndex: int(uint32(reader.ReadUvarint())),
 		Results:    reader.ReadBytes(),
 	}
-	for range reader.ReadCount() {
+	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
 		response.Routes = append(response.Routes, ReadRoute(reader))
 	}
 	return response
