@@ -1,0 +1,129 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/devcluster"
+	"github.com/kalden/kalden/internal/devcluster/devclustertest"
+)
+
+// waitTimeout only ends a test that would otherwise hang.
+const waitTimeout = 2 * time.Minute
+
+// waitUntil polls isDone on the test's goroutine.
+func waitUntil(t *testing.T, description string, isDone func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !isDone(); time.Sleep(20 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
+	}
+}
+
+func TestDemoVerifiesAndRemovesItsCluster(t *testing.T) {
+	temporaryDirectory := t.TempDir()
+	command := newKaldenCommand(t, "demo")
+	command.Env = append(os.Environ(), "TMPDIR="+temporaryDirectory)
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "Verified: all 1002 balances")
+	entries, err := os.ReadDir(temporaryDirectory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestBadArgumentsNameTheValue(t *testing.T) {
+	requireKaldenFailure(t, "set --cluster or KALDEN_CLUSTER", "status")
+	requireKaldenFailure(t, `unknown command "opne"`, "account", "opne")
+	requireKaldenFailure(t, `workload="peek"`, "bench", "--workload", "peek")
+	requireKaldenFailure(t, "rate=-1", "bench", "--rate", "-1")
+	requireKaldenFailure(t, "--nodes shapes a local cluster", "bench", "--cluster", "cluster.json", "--nodes", "5")
+	requireKaldenFailure(t, "do not fit this machine", "dev", "--directory", "cluster", "--nodes", "1000000")
+	requireKaldenFailure(t, "expected NAME,RACK,HOST:PORT", "init", "--directory", "cluster", "--node", "n1,127.0.0.1:1")
+	requireKaldenFailure(t, "missing.json", "node", "--config", "missing.json")
+}
+
+func TestInitCreatesAndExtendsACluster(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "bank")
+	create := []string{"init", "--directory", directory, "--node", "n1,a,127.0.0.1:7400", "--gateway", "g1,127.0.0.1:7401"}
+	require.FileExists(t, runKaldenJSON(t, create...)["cluster_file"].(string))
+	requireKaldenFailure(t, "never overwrites", create...)
+	require.Contains(t, runKalden(t, "init", "add", "--directory", directory, "--node", "n2,b,127.0.0.1:7402"), filepath.Join(directory, "nodes", "n2"))
+	require.Len(t, runKaldenJSON(t, "certificate", "renew", "--directory", directory)["directories"], 3)
+
+	copied := filepath.Join(t.TempDir(), "copy")
+	require.Len(t, runKaldenJSON(t, "init", "--directory", copied, "--topology", filepath.Join(directory, "operator", "topology.json"))["processes"], 3)
+}
+
+func TestClientCommands(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{GatewayCount: 1})
+	t.Setenv(clusterVariable, cluster.GetClusterFile())
+
+	t.Run("ledger", func(t *testing.T) {
+		runKalden(t, "account", "open", "bank", "--currency", "EUR", "--allow-negative")
+		runKalden(t, "account", "open", "alice", "--currency", "EUR")
+		runKalden(t, "account", "open", "bob", "--currency", "EUR")
+		requireKaldenFailure(t, "bob", "account", "open", "bob", "--currency", "USD")
+		requireKaldenFailure(t, "carol", "account", "show", "carol")
+
+		deposit := []string{"transfer", "bank", "alice", "1000", "EUR", "--request-key", "deposit"}
+		first, second := runKaldenJSON(t, deposit...), runKaldenJSON(t, deposit...)
+		require.Equal(t, "COMMITTED", first["outcome"])
+		require.Equal(t, first["transfer_id"], second["transfer_id"])
+		require.Equal(t, []any{false, true}, []any{first["replayed"], second["replayed"]})
+		require.Contains(t, runKalden(t, "transfer", "--posting", "alice,bob,300,EUR", "--posting", "alice,bank,5,EUR"), "COMMITTED")
+		requireKaldenFailure(t, "INSUFFICIENT_FUNDS", "transfer", "alice", "bob", "696", "EUR")
+		requireKaldenFailure(t, `amount="12.50"`, "transfer", "alice", "bob", "12.50", "EUR")
+
+		require.Equal(t, "695", runKaldenJSON(t, "account", "show", "alice")["balance"])
+		require.Equal(t, "1000", runKaldenJSON(t, "account", "show", "alice", "--timestamp", first["commit_timestamp"].(string))["balance"])
+		require.Regexp(t, `bank +-995\nbob +300\n`, runKalden(t, "account", "balances", "bank", "bob"))
+		require.Regexp(t, `(?s)\n2 .* -305 +695\nNext page`, runKalden(t, "account", "entries", "alice", "--descending", "--page-size", "1"))
+
+		require.Equal(t, first["transfer_id"], runKaldenJSON(t, "request", "show", "deposit")["transfer_id"])
+		require.Equal(t, "COMMITTED", runKaldenJSON(t, "request", "cancel", "deposit")["outcome"])
+		require.Equal(t, "CANCELLED", runKaldenJSON(t, "request", "cancel", "late")["outcome"])
+		requireKaldenFailure(t, "CANCELLED", "transfer", "alice", "bob", "1", "EUR", "--request-key", "late")
+
+		require.Equal(t, 3.0, runKaldenJSON(t, "status")["node_count"])
+		require.Regexp(t, `Oracle leader +node-`, runKalden(t, "status"))
+	})
+
+	t.Run("credentials", func(t *testing.T) {
+		directory := filepath.Dir(cluster.GetClusterFile())
+		for name, kindFlag := range map[string]string{"by-token": "--certificate=false", "by-certificate": "--certificate"} {
+			clusterFile := runKaldenJSON(t, "credential", "create", name, "--directory", directory, "--roles", "read", kindFlag)["cluster_file"].(string)
+			isAccepted := func() bool { return newKaldenCommand(t, "status", "--cluster", clusterFile).Run() == nil }
+			waitUntil(t, "the credential is accepted", isAccepted)
+			require.Contains(t, runKalden(t, "credential", "list", "--directory", directory), name)
+			requireKaldenFailure(t, "PermissionDenied", "account", "open", "denied", "--currency", "EUR", "--cluster", clusterFile)
+			runKalden(t, "credential", "revoke", name, "--directory", directory)
+			waitUntil(t, "the credential is refused", func() bool { return !isAccepted() })
+			requireKaldenFailure(t, "Unauthenticated", "status", "--cluster", clusterFile)
+		}
+	})
+
+	t.Run("bench", func(t *testing.T) {
+		for _, workload := range []string{"mixed", "peak", "uniform", "hot"} {
+			result := runKaldenJSON(t, "bench", "--workload", workload, "--accounts", "200", "--rate", "500", "--duration", "500ms", "--warmup", "0", "--namespace", "reused")
+			require.Equal(t, true, result["verified"], workload)
+			require.Positive(t, result["verification"].(map[string]any)["evidence_count"])
+			for _, field := range []string{"transfers_per_second", "p50_ms", "p99_ms", "max_ms", "error_count"} {
+				require.IsType(t, 0.0, result[field], field)
+			}
+		}
+	})
+
+	t.Run("concurrent benchmarks", func(t *testing.T) {
+		for _, name := range []string{"first", "second"} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				result := runKaldenJSON(t, "bench", "--workload", "hot", "--accounts", "100", "--rate", "600", "--duration", "1s", "--shared-merchant", "shop")
+				require.Equal(t, true, result["verified"])
+			})
+		}
+	})
+}
