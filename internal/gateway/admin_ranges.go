@@ -14,6 +14,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/eventloop"
 	"github.com/kalden/kalden/internal/keyspace"
+	"github.com/kalden/kalden/internal/ledger"
 	"github.com/kalden/kalden/internal/oracle"
 	"github.com/kalden/kalden/internal/placement"
 	"github.com/kalden/kalden/internal/protocol"
@@ -54,7 +55,7 @@ func (s *adminService) findSelectedKey(client placement.Client, selector *kalden
 	case int(tailIndex) >= tailCount:
 		return nil, status.Errorf(codes.InvalidArgument, "selector.tail_index=%d must be below the tail count %d", tailIndex, tailCount)
 	case accountID != "":
-		return keyspace.AppendAccountKey(nil, accountID), nil
+		return keyspace.AppendAccountKey(nil, accountID), ledger.ValidateAccountID("selector.account_id", accountID)
 	case table == tableNames[keyspace.TableEvidence]:
 		return keyspace.AppendEvidenceKey(nil, byte(tailIndex), s.getCurrentTimestamp(client)), nil
 	case table == tableNames[keyspace.TableOracle]:

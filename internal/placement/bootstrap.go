@@ -53,13 +53,13 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 		plan.addRange(table.StartKey(), table.EndKey(), plan.drawCopyset(getSystemVoterCount(len(nodes))))
 	}
 	plan.drawDataCopysets()
-	plan.addTable(keyspace.TableEvidence, tailCount, func(index int) []byte { return []byte{byte(index)} })
-	plan.addTable(keyspace.TableJournal, 1, nil)
 	for _, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableRequest} {
 		plan.addTable(table, rangeCount, func(index int) []byte {
 			return binary.BigEndian.AppendUint16(nil, uint16(index*maxRangesPerTable/rangeCount))
 		})
 	}
+	plan.addTable(keyspace.TableEvidence, tailCount, func(index int) []byte { return []byte{byte(index)} })
+	plan.addTable(keyspace.TableJournal, 1, nil)
 	return manifests, nil
 }
 
@@ -90,11 +90,12 @@ type bootstrapNode struct {
 }
 
 type bootstrapPlan struct {
-	random         *rand.Rand
-	nodes          []*bootstrapNode
-	dataCopysets   [][]*bootstrapNode
-	rangeCount     int
-	dataRangeCount int
+	random       *rand.Rand
+	nodes        []*bootstrapNode
+	dataCopysets [][]*bootstrapNode
+	rangeCount   int
+	// slotCount is the position in dataCopysets, in which each copyset has one slot per member.
+	slotCount int
 }
 
 // drawCopyset returns size nodes in as many racks as possible, preferring nodes in few copysets.
@@ -103,10 +104,16 @@ func (p *bootstrapPlan) drawCopyset(size int) []*bootstrapNode {
 	candidates := slices.Clone(p.nodes)
 	p.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	var members []*bootstrapNode
-	memberCounts := make(map[string]int)
+	memberCounts, unusedCounts := make(map[string]int), make(map[string]int)
+	lowestCount := slices.MinFunc(candidates, func(a, b *bootstrapNode) int { return a.copysetCount - b.copysetCount }).copysetCount
+	for _, node := range candidates {
+		if node.copysetCount == lowestCount {
+			unusedCounts[node.Rack]++
+		}
+	}
 	for range size {
 		member := slices.MinFunc(candidates, func(a, b *bootstrapNode) int {
-			return cmp.Or(memberCounts[a.Rack]-memberCounts[b.Rack], a.copysetCount-b.copysetCount)
+			return cmp.Or(memberCounts[a.Rack]-memberCounts[b.Rack], a.copysetCount-b.copysetCount, unusedCounts[b.Rack]-unusedCounts[a.Rack])
 		})
 		candidates = slices.DeleteFunc(candidates, func(node *bootstrapNode) bool { return node == member })
 		memberCounts[member.Rack]++
@@ -126,7 +133,8 @@ func (p *bootstrapPlan) drawDataCopysets() {
 }
 
 // addTable adds rangeCount ranges. getBoundary returns the start key of a range after the first,
-// without the table byte. A copyset takes one range per member in a row, so that each member leads one.
+// without the table byte. A copyset takes one account or request range per member in a row, so that
+// each member leads one. Tails get a copyset each.
 func (p *bootstrapPlan) addTable(table keyspace.Table, rangeCount int, getBoundary func(index int) []byte) {
 	startKey := table.StartKey()
 	for index := 1; index <= rangeCount; index++ {
@@ -134,8 +142,12 @@ func (p *bootstrapPlan) addTable(table keyspace.Table, rangeCount int, getBounda
 		if index < rangeCount {
 			endKey = append(table.StartKey(), getBoundary(index)...)
 		}
-		p.addRange(startKey, endKey, p.dataCopysets[p.dataRangeCount/len(p.dataCopysets[0])%len(p.dataCopysets)])
-		p.dataRangeCount++
+		copysetSize := len(p.dataCopysets[0])
+		if table == keyspace.TableEvidence || table == keyspace.TableJournal {
+			p.slotCount += copysetSize - 1
+		}
+		p.addRange(startKey, endKey, p.dataCopysets[p.slotCount/copysetSize%len(p.dataCopysets)])
+		p.slotCount++
 		startKey = endKey
 	}
 }

@@ -48,6 +48,8 @@ type copysetState struct {
 	isSystem bool
 	// isSettled is false during a membership change.
 	isSettled bool
+	// isSurplus is set by the scheduler on a copyset that it is dissolving.
+	isSurplus bool
 }
 
 func (s *clusterState) addCopyset(set copyset) *copysetState {

@@ -99,6 +99,7 @@ func planMoves(state *clusterState) schedule {
 	for _, running := range state.runningMoves {
 		s.projectMove(running, cmp.Or(state.directory.findRange(running.descriptor.StartKey), running.descriptor))
 	}
+	s.markSurplusCopysets()
 	for _, tail := range state.newTails {
 		s.planNewTail(tail)
 	}
@@ -186,11 +187,14 @@ func containsAll(stores, subset []*storeState) bool {
 	return !slices.ContainsFunc(subset, func(store *storeState) bool { return !slices.Contains(stores, store) })
 }
 
-// isExistingCopyset reports whether some data range has exactly these voters.
-func isExistingCopyset(voters []*storeState) bool {
-	return slices.ContainsFunc(voters[len(voters)-1].copysets, func(set *copysetState) bool {
-		return set.holdsData() && len(set.stores) == len(voters) && containsAll(set.stores, voters)
-	})
+// findCopyset returns the copyset of data ranges that has exactly these voters, or nil.
+func findCopyset(voters []*storeState) *copysetState {
+	for _, set := range voters[len(voters)-1].copysets {
+		if set.holdsData() && len(set.stores) == len(voters) && containsAll(set.stores, voters) {
+			return set
+		}
+	}
+	return nil
 }
 
 // compareBool orders false before true.

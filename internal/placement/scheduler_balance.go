@@ -41,10 +41,12 @@ func isDestination(source *copysetState, voters []*storeState) bool {
 		})
 }
 
-// isCopysetAllowed reports whether voters is a copyset or may become one.
+// isCopysetAllowed reports whether voters is a copyset that stays, or may become one.
 func isCopysetAllowed(voters []*storeState) bool {
-	return isExistingCopyset(voters) ||
-		slices.ContainsFunc(voters, func(store *storeState) bool { return store.getCopysetCount() < targetCopysetCount }) ||
+	if set := findCopyset(voters); set != nil {
+		return !set.isSurplus
+	}
+	return slices.ContainsFunc(voters, func(store *storeState) bool { return store.getCopysetCount() < targetCopysetCount }) ||
 		!slices.ContainsFunc(voters, func(store *storeState) bool { return store.getCopysetCount() >= maxCopysetCount })
 }
 
@@ -83,7 +85,7 @@ func (s *scheduler) balancePair(donor, receiver *storeState) {
 			return
 		}
 		score := float64(gain) / float64(countCopies(source.stores, voters))
-		if !isExistingCopyset(voters) && receiver.getCopysetCount() >= targetCopysetCount {
+		if findCopyset(voters) == nil && receiver.getCopysetCount() >= targetCopysetCount {
 			// A further copyset is the last resort: this is below the score of any existing one.
 			score = 1 - 1/score
 		}
@@ -127,32 +129,36 @@ func (s *scheduler) findHotLeader(set *copysetState, descriptor *protocol.Descri
 	return nil, 0
 }
 
-// planCopysetLimit dissolves the smallest copyset of each store that has too many. It spares a
+// markSurplusCopysets marks the smallest copyset of each store that has too many. It spares a
 // copyset that some member needs, which balancing would only create again.
-func (s *scheduler) planCopysetLimit() {
+func (s *scheduler) markSurplusCopysets() {
 	for _, store := range s.stores {
-		if s.replicaMoveCount >= maxBalancingCount {
-			return
-		}
 		if store.getCopysetCount() <= maxCopysetCount {
 			continue
 		}
-		var source *copysetState
+		var smallest *copysetState
 		for _, set := range store.copysets {
 			isNeeded := slices.ContainsFunc(set.stores, func(member *storeState) bool { return member.getCopysetCount() <= targetCopysetCount })
-			if set.holdsData() && set.isMovable() && !isNeeded && (source == nil || set.rangeCount < source.rangeCount) {
-				source = set
+			if set.holdsData() && !isNeeded && (smallest == nil || set.rangeCount < smallest.rangeCount) {
+				smallest = set
 			}
 		}
-		if source == nil {
+		if smallest != nil {
+			smallest.isSurplus = true
+		}
+	}
+}
+
+// planCopysetLimit empties the surplus copysets into copysets that share a store with them.
+func (s *scheduler) planCopysetLimit() {
+	for _, source := range s.copysets {
+		if !source.isSurplus || !source.isMovable() || s.replicaMoveCount >= maxBalancingCount {
 			continue
 		}
 		var neighbours []*copysetState
 		for _, member := range source.stores {
 			neighbours = append(neighbours, member.copysets...)
 		}
-		// Ranges flow only to copysets that are at least as large, so two cannot exchange them forever.
-		neighbours = slices.DeleteFunc(neighbours, func(set *copysetState) bool { return set == source || set.rangeCount < source.rangeCount })
 		if voters := findEmptiestCopyset(source, neighbours); voters != nil {
 			s.moveRange(reasonCopysets, source, voters, func(descriptor *protocol.Descriptor) bool {
 				leader, _ := s.findHotLeader(source, descriptor)
@@ -165,7 +171,7 @@ func (s *scheduler) planCopysetLimit() {
 // findEmptiestCopyset returns the stores of the destination for source with the fewest replicas, or nil.
 func findEmptiestCopyset(source *copysetState, candidates []*copysetState) (best []*storeState) {
 	for _, set := range candidates {
-		if set.holdsData() && (best == nil || sumReplicaCounts(set.stores) < sumReplicaCounts(best)) &&
+		if set.holdsData() && !set.isSurplus && (best == nil || sumReplicaCounts(set.stores) < sumReplicaCounts(best)) &&
 			isDestination(source, set.stores) && !slices.ContainsFunc(set.stores, func(store *storeState) bool { return !store.isPreferred() }) {
 			best = set.stores
 		}

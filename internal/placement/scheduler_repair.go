@@ -138,7 +138,7 @@ func (s *scheduler) planRackSpread() {
 				continue
 			}
 			voters := s.replaceMember(set, member)
-			if voters != nil && countRackPairs(voters) < countRackPairs(set.stores) && (best == nil || isExistingCopyset(voters)) {
+			if voters != nil && countRackPairs(voters) < countRackPairs(set.stores) && (best == nil || findCopyset(voters) != nil) {
 				best = voters
 			}
 		}

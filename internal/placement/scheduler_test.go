@@ -1,0 +1,205 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/keyspace"
+	"github.com/kalden/kalden/internal/protocol"
+)
+
+func TestNewClusterOfAnyShapeNeedsNoMoves(t *testing.T) {
+	for _, nodeCount := range []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 13, 14, 20, 31, 100} {
+		for rackCount := 1; rackCount <= min(nodeCount, 5); rackCount++ {
+			t.Run(fmt.Sprintf("nodes=%d,racks=%d", nodeCount, rackCount), func(t *testing.T) {
+				m := newModel(t, makeNodes(nodeCount, rackCount), 1)
+				m.runSteps(5)
+				require.Empty(t, m.moveCounts)
+				m.requireHealthy(rackCount)
+			})
+		}
+	}
+}
+
+func TestRepairWaitsAndCopiesEachLostReplicaOnce(t *testing.T) {
+	m := newModel(t, makeNodes(30, 3), 50)
+	lostCount := m.read(request{Action: actionListNodes}).Nodes[0].ReplicaCount
+	m.nodes[0].isDown = true
+	m.runFor(m.machine.settings.ReplaceAfter - 2*m.getStepDuration())
+	require.Empty(t, m.moveCounts)
+	require.Equal(t, lostCount, m.getSummary().UnderReplicatedRangeCount)
+
+	for m.getSummary().UnderReplicatedRangeCount > m.getSummary().MovingRangeCount {
+		m.runStep()
+		receiveCounts := make(map[protocol.StoreID]int)
+		for _, running := range m.machine.leader.runningMoves.Values() {
+			require.Equal(t, reasonRepair, running.reason)
+			receiveCounts[running.voters[len(running.voters)-1].Store]++
+		}
+		for _, receiveCount := range receiveCounts {
+			require.LessOrEqual(t, receiveCount, m.machine.settings.MovesPerNode)
+		}
+	}
+	m.runStep()
+	require.Equal(t, lostCount, m.copyCount)
+	m.requireHealthy(3)
+}
+
+func TestNewLeaderDoesNotMistakeSilenceForFailure(t *testing.T) {
+	m := newModel(t, makeNodes(9, 3), 1)
+	m.nodes[0].isDown = true
+	m.runFor(4 * time.Minute)
+	m.reopen()
+	require.True(t, m.read(request{Action: actionGetSummary}).IsRetryRequired)
+	m.runFor(4 * time.Minute)
+	require.Equal(t, 8, m.getSummary().LiveNodeCount)
+
+	// The leader is paused for an hour, and then hears from one node before the others.
+	m.world.RunFor(time.Hour)
+	m.read(request{Action: actionReport, Node: &m.nodes[1].Node, Report: &report{}})
+	require.Equal(t, 8, m.getSummary().LiveNodeCount)
+	require.Empty(t, m.machine.leader.planStep())
+	require.Zero(t, m.moveCounts[reasonRepair])
+}
+
+func TestDeathsAndJoinsKeepBalanceAndCopysetLimit(t *testing.T) {
+	m := newModel(t, makeNodes(30, 3), 15)
+	for range 20 {
+		live := slices.DeleteFunc(slices.Clone(m.nodes), func(node *modelNode) bool { return node.isDown })
+		dead := live[m.world.Rand().IntN(len(live))]
+		dead.isDown = true
+		m.runUntilIdle()
+		m.requireHealthy(3)
+		m.addNode(makeNode(len(m.nodes), dead.Rack))
+		m.runUntilIdle()
+		lowest, highest := m.getExtremes(getDataReplicaCount)
+		require.LessOrEqual(t, highest-lowest, 9, "the mean is 90")
+		_, copysetCount := m.getExtremes((*storeState).getCopysetCount)
+		require.LessOrEqual(t, copysetCount, maxCopysetCount+1)
+	}
+}
+
+func TestLostRackIsRestoredInOtherRacksAndMovedBack(t *testing.T) {
+	m := newModel(t, makeNodes(12, 3), 20)
+	setRackDown := func(isDown bool) {
+		for _, node := range m.nodes {
+			node.isDown = isDown && node.Rack == "b"
+		}
+	}
+	setRackDown(true)
+	m.runFor(29 * time.Minute)
+	require.Empty(t, m.moveCounts)
+	m.runUntilIdle()
+	m.requireHealthy(2)
+	setRackDown(false)
+	m.runUntilIdle()
+	m.requireHealthy(3)
+	lowest, highest := m.getExtremes(getDataReplicaCount)
+	require.LessOrEqual(t, highest-lowest, 12, "the mean is 120")
+}
+
+func TestSingleNodeGrowsToFullReplication(t *testing.T) {
+	m := newModel(t, makeNodes(1, 1), 1)
+	for _, node := range makeNodes(5, 3)[1:] {
+		m.addNode(node)
+		m.runUntilIdle()
+	}
+	m.requireHealthy(3)
+	require.Len(t, m.machine.directory.findRange(keyspace.TableOracle.StartKey()).Replicas, systemVoterCount)
+	require.Len(t, m.machine.directory.findRange(keyspace.TableJournal.StartKey()).Replicas, dataVoterCount)
+}
+
+func TestDeadVoterStaysWithoutReplacement(t *testing.T) {
+	m := newModel(t, makeNodes(4, 3), 1)
+	m.nodes[0].isDown = true
+	m.runSteps(int(silenceTimeout / reportInterval))
+	m.nodes[3].availableBytes = 1 << 20
+	m.runUntilIdle()
+	require.Zero(t, m.copyCount, "the only other node is full")
+	m.nodes[3].availableBytes = modelDiskBytes / 2
+	m.runUntilIdle()
+	m.requireHealthy(3)
+}
+
+func TestNearlyFullDiskShedsReplicasUnlessAllAre(t *testing.T) {
+	m := newModel(t, makeNodes(9, 3), 10)
+	for _, node := range m.nodes {
+		node.availableBytes = modelDiskBytes / 25
+	}
+	m.runUntilIdle()
+	require.Empty(t, m.moveCounts)
+	for _, node := range m.nodes[1:] {
+		node.availableBytes = modelDiskBytes / 2
+	}
+	getReplicaCount := func() int { return m.machine.leader.getClusterState().storesByID[1].dataReplicaCount }
+	before := getReplicaCount()
+	m.runSteps(5)
+	m.nodes[0].availableBytes = modelDiskBytes / 15
+	m.runUntilIdle()
+	require.Equal(t, before-m.moveCounts[reasonDiskSpace], getReplicaCount())
+	require.Less(t, getReplicaCount(), before)
+	m.requireHealthy(3)
+}
+
+func TestHotLeadersSpreadBeyondTheirCopysetAndStay(t *testing.T) {
+	const hotCount, load = 6, 10_000
+	m := newModel(t, makeNodes(12, 3), 20)
+	busiest := m.machine.leader.getClusterState().stores[0]
+	set := busiest.copysets[slices.IndexFunc(busiest.copysets, func(set *copysetState) bool { return set.rangeCount >= hotCount })]
+	for _, descriptor := range m.machine.directory.listRanges(set.id, hotCount) {
+		m.nodes[0].leaders = append(m.nodes[0].leaders, leaderReport{ID: descriptor.ID, StartKey: descriptor.StartKey, Load: load})
+	}
+	m.runUntilIdle()
+	_, highestLoad := m.getExtremes(func(store *storeState) int { return int(store.report.Load) })
+	require.Equal(t, load, highestLoad)
+	require.LessOrEqual(t, m.moveCounts[reasonLoad], 2*hotCount)
+	m.requireHealthy(3)
+}
+
+func TestRestartedNodeRegainsLeadersUnlessHeld(t *testing.T) {
+	m := newModel(t, makeNodes(3, 3), 1)
+	m.nodes[0].leaders, m.nodes[1].leaders = nil, append(m.nodes[1].leaders, m.nodes[0].leaders...)
+	m.Propose(protocol.EncodeJSON(request{Version: formatVersion, Action: actionHoldLeaders, Stores: []protocol.StoreID{1, 2, 3}}))
+	m.runFor(operatorHoldDuration - time.Minute)
+	require.Empty(t, m.moveCounts)
+	m.runUntilIdle()
+	lowest, highest := m.getExtremes(func(store *storeState) int { return store.report.LeaderCount })
+	require.LessOrEqual(t, highest-lowest, 3)
+}
+
+func TestNewTailsFillStoresEvenlyWithoutCopies(t *testing.T) {
+	m := newModel(t, makeNodes(30, 3), 1)
+	tail := m.machine.directory.findRange(keyspace.TableEvidence.StartKey())
+	for range 600 {
+		tail = m.recordSplit(tail, 2)
+		m.machine.leader.newTails = []newTail{{descriptor: tail, leader: tail.Replicas[0].Store}}
+		m.runSteps(2)
+		tail = m.machine.directory.findRange(tail.StartKey)
+	}
+	require.Equal(t, 600, m.moveCounts[reasonNewTail])
+	require.LessOrEqual(t, m.moveCounts[reasonBalance], 600/20)
+	lowest, highest := m.getExtremes(getDataReplicaCount)
+	require.LessOrEqual(t, highest-lowest, 6)
+	_, copysetCount := m.getExtremes((*storeState).getCopysetCount)
+	require.LessOrEqual(t, copysetCount, maxCopysetCount)
+	m.requireHealthy(3)
+}
+
+func TestLaggingReplicaBlocksStoppingAnother(t *testing.T) {
+	m := newModel(t, makeNodes(3, 3), 1)
+	findBlockers := func(name string) response { return m.read(request{Action: actionFindBlockers, Names: []string{name}}) }
+	require.Zero(t, findBlockers("node-2").Blockers.RangeCount)
+	require.Contains(t, findBlockers("node-9").Error, `"node-9" is not registered`)
+
+	journal := m.machine.directory.findRange(keyspace.TableJournal.StartKey())
+	m.read(request{Action: actionReport, Node: &m.nodes[0].Node, Report: &report{Degraded: []degradedRanges{
+		{Copyset: newCopyset(journal).id, UnhealthyStores: []protocol.StoreID{3}, RangeCount: 1, SampleKey: journal.StartKey},
+	}}})
+	require.Equal(t, &Blockers{RangeCount: 1, Ranges: []*protocol.Descriptor{journal}}, findBlockers("node-2").Blockers)
+	require.Zero(t, findBlockers("node-3").Blockers.RangeCount)
+	require.Equal(t, 1, m.getSummary().UnderReplicatedRangeCount)
+}
