@@ -54,7 +54,9 @@ func TestOutcomeAfterRetries(t *testing.T) {
 	unknown := answerWith(kaldenv1.Outcome_UNKNOWN, kaldenv1.Reason_UNAVAILABLE)
 	notAttempted := answerWith(kaldenv1.Outcome_NOT_ATTEMPTED, kaldenv1.Reason_UNAVAILABLE)
 	endStream := func(code codes.Code) answer {
-		return func(*kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error) { return nil, status.Error(code, "ended") }
+		return func(*kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error) {
+			return nil, status.Error(code, "ended")
+		}
 	}
 	for name, test := range map[string]struct {
 		answers  []answer

@@ -1,3 +1,5 @@
+// Package gateway serves the public API over gRPC and HTTP/JSON. It authenticates clients, admits
+// their calls to the event loop, and coordinates transactions there (Core). It has no durable state.
 package gateway
 
 import (
