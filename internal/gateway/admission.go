@@ -3,6 +3,7 @@ package gateway
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -30,6 +31,8 @@ const (
 	// A job may wait long enough to outlast a failover, but only briefly under overload.
 	maxWaitTickCount           = 15
 	maxOverloadedWaitTickCount = 2
+	// Under overload, jobs are refused on arrival while more than this fraction of the window waits.
+	overloadedQueueDivisor = 4
 	// turnCost is how much of one job starts before the next job gets a turn.
 	turnCost = 512
 	// maxQueuedCost and maxInFlightCost bound memory.
@@ -56,7 +59,8 @@ type job struct {
 	// arrivalTime is when the gateway received the job, on the scale of Loop.Now.
 	arrivalTime time.Duration
 	minDeadline time.Duration
-	hasStarted  bool
+	// waitingCost is the cost of the whole job until its first item starts, and then zero.
+	waitingCost int
 	// usedCost is the cost started in the current turn.
 	usedCost int
 }
@@ -70,7 +74,12 @@ type admissionQueue struct {
 	tickInterval  time.Duration
 	scheduleStart func()
 	jobs          []*job
-	queuedCost    int
+	// queuedCost counts all queued items, and waitingCost those of jobs that have not begun.
+	queuedCost  int
+	waitingCost int
+	// isRefusing is true while arriving jobs are refused. Any goroutine may read it, to refuse a
+	// job before the cost of preparing it.
+	isRefusing atomic.Bool
 
 	tick int
 	// activeCost counts started items that have not stalled, and inFlightCost all started items.
@@ -98,13 +107,14 @@ func newAdmissionQueue(loop eventloop.Loop, timing protocol.Timing) *admissionQu
 
 // submitJob takes ownership of submitted.
 func (q *admissionQueue) submitJob(submitted *job) {
-	isFull := q.queuedCost >= maxQueuedCost
 	submitted.minDeadline = math.MaxInt64
 	for _, queued := range submitted.queued {
-		q.queuedCost += queued.cost
+		submitted.waitingCost += queued.cost
 		submitted.minDeadline = min(submitted.minDeadline, queued.deadline)
 	}
-	if isFull {
+	q.queuedCost += submitted.waitingCost
+	q.waitingCost += submitted.waitingCost
+	if q.isRefusing.Load() {
 		q.refuseJob(submitted)
 	} else if len(submitted.queued) > 0 {
 		q.jobs = append(q.jobs, submitted)
@@ -121,7 +131,7 @@ func (q *admissionQueue) hasWaitedTooLong(waiting *job, now time.Duration) bool 
 	if q.isOverloaded() {
 		limit = maxOverloadedWaitTickCount * q.tickInterval
 	}
-	return !waiting.hasStarted && now-waiting.arrivalTime > limit
+	return waiting.waitingCost > 0 && now-waiting.arrivalTime > limit
 }
 
 func (q *admissionQueue) startJobs() {
@@ -146,16 +156,21 @@ func (q *admissionQueue) startJobs() {
 	if len(q.jobs) == 0 {
 		q.lastEmptyTick = q.tick
 	}
+	isShedding := q.isOverloaded() && q.waitingCost > q.getWindowCost()/overloadedQueueDivisor
+	if isShedding {
+		q.overloadEndTick = q.tick + recoveryTickCount
+	}
+	q.isRefusing.Store(isShedding || q.queuedCost >= maxQueuedCost)
 }
 
 func (q *admissionQueue) startNextItem(owner *job, now time.Duration) {
 	next := owner.queued[0]
 	owner.queued = owner.queued[1:]
+	q.endWaiting(owner)
 	if now >= next.deadline {
 		q.refuseItem(owner, next, errQueueDeadline)
 		return
 	}
-	owner.hasStarted = true
 	owner.usedCost += next.cost
 	q.queuedCost -= next.cost
 	q.inFlightCost += next.cost
@@ -170,15 +185,20 @@ func (q *admissionQueue) startNextItem(owner *job, now time.Duration) {
 	q.isStarting = false
 }
 
+func (q *admissionQueue) endWaiting(ended *job) {
+	q.waitingCost -= ended.waitingCost
+	ended.waitingCost = 0
+}
+
 func (q *admissionQueue) releaseCost(cost, startTick int) {
 	q.inFlightCost -= cost
 	if q.tick-startTick < stallTickCount {
 		q.activeCost -= cost
 		q.activeCostByTick[startTick%stallTickCount] -= cost
-		if !q.isStarting {
-			q.recentCost += cost
-			q.servedCostByTick[q.tick%windowTickCount] += cost
-		}
+	}
+	if !q.isStarting {
+		q.recentCost += cost
+		q.servedCostByTick[q.tick%windowTickCount] += cost
 	}
 	if len(q.jobs) > 0 {
 		q.scheduleStart()
@@ -195,6 +215,7 @@ func (q *admissionQueue) refuseJob(refused *job) {
 		q.refuseItem(refused, queued, errOverloaded)
 	}
 	refused.queued = nil
+	q.endWaiting(refused)
 	if q.isOverloaded() {
 		q.overloadEndTick = q.tick + recoveryTickCount
 	}
@@ -224,6 +245,9 @@ func (q *admissionQueue) advanceTick() {
 				}
 				return isExpiring
 			})
+		}
+		if len(waiting.queued) == 0 {
+			q.endWaiting(waiting)
 		}
 		return len(waiting.queued) == 0
 	})

@@ -82,7 +82,7 @@ func (m *admissionModel) resetResults() { m.latencies, m.refusalDelays = nil, ni
 func (m *admissionModel) requireDrained(t *testing.T) {
 	m.world.RunFor(defaultTimeout + time.Second)
 	require.Empty(t, m.queue.jobs)
-	require.Equal(t, []int{0, 0, 0}, []int{m.queue.queuedCost, m.queue.inFlightCost, m.queue.activeCost})
+	require.Equal(t, []int{0, 0, 0, 0}, []int{m.queue.queuedCost, m.queue.waitingCost, m.queue.inFlightCost, m.queue.activeCost})
 }
 
 func TestAdmissionAtThreeTimesCapacity(t *testing.T) {

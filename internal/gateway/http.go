@@ -30,6 +30,8 @@ const (
 	messageTimeout = 30 * time.Second
 	// bodyChunkBytes is the unit in which a body is charged to the request budget as it arrives.
 	bodyChunkBytes = 256 << 10
+	// maxDiscardedBytes is how much of an oversized body is read before the error is sent.
+	maxDiscardedBytes = 4 * maxRequestBytes
 )
 
 // httpAPI serves the HTTP/JSON mapping and the operational endpoints. It is also the connection
@@ -123,6 +125,8 @@ func (h *httpAPI) bufferBody(next http.Handler) http.Handler {
 			byteCount, err := io.CopyN(&body, request.Body, bodyChunkBytes)
 			switch {
 			case max(int64(body.Len()), request.ContentLength) > maxRequestBytes:
+				// Clients lose a response that arrives while they are still sending.
+				_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
 				err = status.Errorf(codes.InvalidArgument, "the request body exceeds the limit of %d bytes; send smaller batches", maxRequestBytes)
 			case err != nil && !errors.Is(err, io.EOF):
 				// An incomplete body is not an invalid one: the caller may send it again.

@@ -70,7 +70,7 @@ func (l *ledgerService) BatchOpenAccounts(ctx context.Context, request *kaldenv1
 	identity := getCaller(ctx).identity
 	items := make([]item, len(request.Accounts))
 	for index, account := range request.Accounts {
-		if items[index].err = checkFields(account); items[index].err == nil {
+		if items[index].err, items[index].cost = checkFields(account), 1; items[index].err == nil {
 			items[index].setRequest(identity, account)
 		}
 	}

@@ -29,11 +29,15 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 		if err := l.authorize(credential, kaldenv1.Ledger_PostTransfer_FullMethodName); err != nil {
 			return nil, err
 		}
-		now := l.loop.Now()
+		now, refusal := l.loop.Now(), stream.getRefusal()
 		items := make([]item, len(message.Items))
 		for index, received := range message.Items {
 			items[index].setStreamFields(received.ItemId, received.TimeoutMs, now)
-			items[index].setTransfer(credential.Identity, received.Transfer)
+			if refusal != nil {
+				items[index].err, items[index].requestKey = refusal, received.Transfer.GetRequestKey()
+			} else {
+				items[index].setTransfer(credential.Identity, received.Transfer)
+			}
 		}
 		return items, nil
 	}
@@ -66,13 +70,12 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 		if err != nil {
 			return nil, err
 		}
-		now := l.loop.Now()
+		now, refusal := l.loop.Now(), stream.getRefusal()
 		items := make([]item, len(message.Items))
 		for index, received := range message.Items {
 			items[index].setStreamFields(received.ItemId, received.TimeoutMs, now)
-			if request, err := l.checkReadItem(credential, received); err != nil {
-				items[index].err, items[index].cost = err, 1
-			} else {
+			request, err := l.checkReadItem(credential, received)
+			if items[index].err = cmp.Or(err, refusal); items[index].err == nil {
 				items[index].setRequest(credential.Identity, request)
 			}
 		}
@@ -107,7 +110,7 @@ func (s *server) checkStreamMessage(ctx context.Context, message proto.Message, 
 
 func (i *item) setStreamFields(id uint64, timeoutMilliseconds uint32, now time.Duration) {
 	timeout := cmp.Or(time.Duration(timeoutMilliseconds)*time.Millisecond, defaultTimeout)
-	i.id, i.arrivalTime, i.deadline = id, now, now+subtractMargin(subtractMargin(timeout))
+	i.id, i.cost, i.arrivalTime, i.deadline = id, 1, now, now+subtractMargin(subtractMargin(timeout))
 }
 
 // checkReadItem returns the request in received if credential may execute it.

@@ -11,6 +11,8 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +38,10 @@ const (
 	secondaryCommitDelay = 50 * time.Millisecond
 	// flowControlBytes is the HTTP/2 window of a gRPC stream. A fixed window disables bandwidth probes.
 	flowControlBytes = 1 << 20
+	// A gateway's live heap is a few megabytes, so the garbage collector would run many times a
+	// second. The ballast, whose pages are never touched, makes it run once per 128 MiB allocated.
+	ballastBytes = 64 << 20
+	gcPercent    = 200
 )
 
 // server is the state that the handlers share.
@@ -70,6 +76,8 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 		return fmt.Errorf("listen on listen_address=%q: %w", settings.ListenAddress, err)
 	}
 	defer listener.Close()
+	debug.SetGCPercent(gcPercent)
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 
 	loop := eventloop.NewRunner()
 	timing := settings.GetTiming()

@@ -14,6 +14,7 @@ import (
 func (s *server) listServices() []service {
 	return []service{
 		newService(&kaldenv1.Ledger_ServiceDesc, &ledgerService{server: s}, ledgerRoles, kaldenv1.NewLedgerClient, kaldenv1.RegisterLedgerHandlerClient),
+		newService(&kaldenv1.Evidence_ServiceDesc, &evidenceService{server: s}, evidenceRoles, kaldenv1.NewEvidenceClient, kaldenv1.RegisterEvidenceHandlerClient),
 		newService(&kaldenv1.Admin_ServiceDesc, &adminService{server: s}, adminRoles, kaldenv1.NewAdminClient, kaldenv1.RegisterAdminHandlerClient),
 	}
 }

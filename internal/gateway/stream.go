@@ -34,7 +34,8 @@ var errStreamDrained = status.Error(codes.Aborted, "the gateway is shutting down
 type itemStream struct {
 	server *server
 	queue  *admissionQueue
-	// receiveItems returns the items of the next message. sendItems sends results as one message.
+	// receiveItems returns the items of the next message. If getRefusal gives an error, it only sets
+	// that on them. sendItems sends results as one message.
 	receiveItems func() ([]item, error)
 	sendItems    func([]*item) error
 
@@ -158,18 +159,20 @@ func (t *itemStream) receiveJobs(ctx context.Context) error {
 			return err
 		}
 		submitted := &job{queued: make([]*item, len(items)), start: start, finish: finish, arrivalTime: loop.Now()}
-		cost := 0
+		cost, hasCall := 0, false
 		for index := range items {
 			submitted.queued[index] = &items[index]
 			cost += items[index].cost
+			hasCall = hasCall || items[index].call != nil
 		}
 		t.mutex.Lock()
 		t.unsentCount += len(items)
 		t.unsentCost += cost
 		isEnding := t.isEnding
 		t.mutex.Unlock()
-		if isEnding {
-			// Answering at once lets the client use another gateway while earlier items finish.
+		if isEnding || !hasCall {
+			// An ending stream answers at once, so that its client can use another gateway while
+			// earlier items finish. An item without a call keeps the error that it has.
 			for _, refused := range submitted.queued {
 				refused.setRefusal(errShuttingDown)
 			}
@@ -185,6 +188,14 @@ func (t *itemStream) receiveJobs(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// getRefusal returns the error for items that arrive now, or nil if they may be admitted.
+func (t *itemStream) getRefusal() error {
+	if t.queue.isRefusing.Load() {
+		return errOverloaded
+	}
+	return nil
 }
 
 func (t *itemStream) isBacklogged() bool {
