@@ -229,13 +229,14 @@ func (s *adminService) TransferLeader(ctx context.Context, request *kaldenv1.Tra
 		if err != nil {
 			return nil, err
 		}
-		// Without placement there is no scheduler to hold back, and the last known node states serve.
-		if client.WithTimeout(optionalCallTimeout).HoldLeaders(described.Descriptor) == nil {
-			_, _ = s.loadNodes(client.WithTimeout(optionalCallTimeout))
-		}
+		// Without placement the last known node states serve, and there is no scheduler to hold back.
+		_, placementErr := s.loadNodes(client.WithTimeout(optionalCallTimeout))
 		target, err := s.chooseLeader(described, request.Node)
 		if err != nil {
 			return nil, err
+		}
+		if leader, _ := described.Descriptor.FindReplica(described.Leader); placementErr == nil {
+			_ = client.WithTimeout(optionalCallTimeout).HoldLeaders(leader.Store, target.Store)
 		}
 		described, err = client.CompleteAdmin(protocol.AdminRequest{
 			Action: protocol.ActionTransferLeader, Key: described.Descriptor.StartKey, Targets: []protocol.Location{target.Location},

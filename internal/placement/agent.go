@@ -16,6 +16,7 @@ const scanPeriod = 25
 // LocalStore is the part of multiraft.Store that an Agent uses.
 type LocalStore interface {
 	GetID() protocol.StoreID
+	GetReplicaCount() int
 	IsHealthy() bool
 	VisitRanges(visit func(protocol.RangeStatus))
 	TakeChangedRanges() []protocol.RangeStatus
@@ -80,8 +81,12 @@ func (a *Agent) Start(store LocalStore) {
 
 func (a *Agent) tick() {
 	a.ranges.update(a.store, a.loop.Now(), a.timing)
-	if a.tickCount%scanPeriod == 0 {
+	isScanDue := a.tickCount%scanPeriod == 0
+	if isScanDue || a.store.GetReplicaCount() < a.ranges.all.Len() {
 		a.ranges.scan(a.store)
+	}
+	if isScanDue {
+		a.ranges.queueChecks()
 		a.measureDisk()
 	}
 	a.tickCount++

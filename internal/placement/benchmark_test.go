@@ -16,17 +16,20 @@ import (
 	"github.com/kalden/kalden/internal/protocol"
 )
 
-var weekCount = flag.Int("weeks", 8, "server deaths that BenchmarkTenYearsOfData simulates")
+var (
+	benchmarkNodeCount = flag.Int("nodes", 1000, "nodes of BenchmarkTenYearsOfData, each with 4,500 replicas")
+	weekCount          = flag.Int("weeks", 8, "server deaths that BenchmarkTenYearsOfData simulates")
+)
 
 // BenchmarkTenYearsOfData runs placement for 1,000 nodes and 1.5 million ranges. Each week a server
 // dies, is repaired and is replaced; idle time is skipped. A move takes one step of 6 s: a mean
 // range of 192 MiB, two at a time, at the snapshot rate limit of 64 MiB/s. Use -benchtime 1x.
 func BenchmarkTenYearsOfData(b *testing.B) {
-	const nodeCount, rangesPerTable, splitFactor = 1000, 2000, 375
+	const splitFactor = 1500 / targetCopysetCount
 	for b.Loop() {
 		heapBefore := measureHeap()
 		m := openModel(b, vfs.Default, b.TempDir(), protocol.Timing{Scale: 30})
-		m.bootstrap(makeNodes(nodeCount, 3), BootstrapOptions{RangesPerTable: rangesPerTable}, splitFactor)
+		m.bootstrap(makeNodes(*benchmarkNodeCount, 3), BootstrapOptions{RangesPerTable: *benchmarkNodeCount * targetCopysetCount / 2}, splitFactor)
 		m.runUntilIdle()
 		b.ReportMetric(100*m.getDoubleFailureChance(), "initial-fatal-pairs-%")
 		m.copyCount = 0
@@ -48,6 +51,7 @@ func BenchmarkTenYearsOfData(b *testing.B) {
 		_, highest = m.getExtremes((*storeState).getCopysetCount)
 		b.ReportMetric(float64(highest), "max-copysets")
 		b.ReportMetric(float64(m.getSummary().RangeCount), "ranges")
+		b.ReportMetric(measureMicroseconds(100, func() { m.machine.leader.planStep() })/1000, "ms/idle-scheduler-run")
 		m.reportReadCosts(b)
 
 		m.flush()

@@ -137,14 +137,10 @@ func (c Client) SetNodeState(node NodeStatus, state NodeState) error {
 	return err
 }
 
-// HoldLeaders suspends leader balancing on the stores of descriptor for ten minutes, so that the
-// scheduler neither reverts nor compensates for an operator's leader transfer.
-func (c Client) HoldLeaders(descriptor *protocol.Descriptor) error {
-	operation := request{Action: actionHoldLeaders}
-	for _, replica := range descriptor.Replicas {
-		operation.Stores = append(operation.Stores, replica.Store)
-	}
-	_, err := c.call(protocol.KindWrite, operation)
+// HoldLeaders suspends leader balancing on stores for ten minutes, so that the scheduler neither
+// reverts nor compensates for an operator's leader transfer between them.
+func (c Client) HoldLeaders(stores ...protocol.StoreID) error {
+	_, err := c.call(protocol.KindWrite, request{Action: actionHoldLeaders, Stores: stores})
 	return err
 }
 

@@ -52,7 +52,7 @@ type copysetState struct {
 	isSurplus bool
 }
 
-func (s *clusterState) addCopyset(set copyset) *copysetState {
+func (s *clusterState) addCopyset(set copyset) {
 	added := &copysetState{copyset: set, isSystem: isSystemKey(set.template.StartKey), isSettled: true}
 	added.rangeCount = 0
 	for _, member := range set.template.Replicas {
@@ -64,7 +64,6 @@ func (s *clusterState) addCopyset(set copyset) *copysetState {
 	added.addRanges(set.rangeCount)
 	s.copysets = append(s.copysets, added)
 	s.copysetsByID[set.id] = added
-	return added
 }
 
 func (c *copysetState) addRanges(count int) {

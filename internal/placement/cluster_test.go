@@ -2,6 +2,7 @@ package placement_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/keyspace"
+	"github.com/kalden/kalden/internal/ledger"
 	"github.com/kalden/kalden/internal/placement"
 	"github.com/kalden/kalden/internal/protocol"
 )
@@ -198,12 +201,35 @@ func TestBalancedClusterMakesNoMovesAfterOperatorTransfers(t *testing.T) {
 	c := startCluster(t, 3, placement.Settings{})
 	descriptors, target := c.listDescriptors(), c.nodes[0].identity.GetLocation()
 	for _, descriptor := range descriptors {
+		oldLeader := c.findLeader(descriptor.StartKey)
 		callAdmin(c, func(client placement.Client) (protocol.RangeStatus, error) {
-			require.NoError(t, client.HoldLeaders(descriptor))
+			require.NoError(t, client.HoldLeaders(oldLeader.identity.Store, target.Store))
 			return client.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionTransferLeader, Key: descriptor.StartKey, Targets: []protocol.Location{target}})
 		})
 	}
 	c.world.RunFor(15 * time.Second)
 	require.Equal(t, len(descriptors), c.getNodeStatus(c.nodes[0]).LeaderCount)
 	require.Equal(t, descriptors, c.listDescriptors())
+}
+
+func TestHotRangeSplitsOnceBetweenTwoHotAccounts(t *testing.T) {
+	c := startCluster(t, 3, placement.Settings{SplitOperationRate: 50})
+	merchantKey := keyspace.AppendAccountKey(nil, merchantID)
+	parent, rangeCount := c.describeRange(merchantKey).Descriptor, len(c.listDescriptors())
+	neighbourID := merchantID
+	for index := 0; neighbourID == merchantID || !parent.ContainsKey(keyspace.AppendAccountKey(nil, neighbourID)); index++ {
+		neighbourID = fmt.Sprint("neighbour-", index)
+	}
+	runCall(c, ledger.NewOpenAccountCall("test", &kaldenv1.OpenAccountRequest{Id: neighbourID, Currency: "EUR"}))
+	readFor := func(duration time.Duration) {
+		for deadline := c.world.Now() + duration; c.world.Now() < deadline; c.world.RunFor(10 * time.Millisecond) {
+			runCall(c, ledger.NewReadBalancesCall(&kaldenv1.ReadBalancesRequest{AccountIds: []string{merchantID, neighbourID}}))
+			runCall(c, ledger.NewGetAccountCall(&kaldenv1.GetAccountRequest{Id: merchantID}))
+		}
+	}
+	readFor(8 * time.Second)
+	require.Len(t, c.listDescriptors(), rangeCount, "a short burst does not split")
+	readFor(25 * time.Second)
+	require.False(t, c.describeRange(merchantKey).Descriptor.ContainsKey(keyspace.AppendAccountKey(nil, neighbourID)))
+	require.Len(t, c.listDescriptors(), rangeCount+1, "a single account cannot be divided")
 }

@@ -139,7 +139,7 @@ func (r *localRanges) update(store LocalStore, now time.Duration, timing protoco
 	}
 }
 
-// scan forgets deleted replicas and queues some others for a check against the directory.
+// scan finds the replicas that were loaded at startup, and forgets deleted ones.
 func (r *localRanges) scan(store LocalStore) {
 	store.VisitRanges(func(status protocol.RangeStatus) {
 		local, _ := r.observe(status)
@@ -154,6 +154,10 @@ func (r *localRanges) scan(store LocalStore) {
 			}
 		}
 	}
+}
+
+// queueChecks has the next few replicas in rotation checked against the directory.
+func (r *localRanges) queueChecks() {
 	for _, local := range append(takeNext(&r.leaderless, &r.leaderlessCursor, leaderlessCheckCount), takeNext(&r.all, &r.routineCursor, routineCheckCount)...) {
 		setMembership(&r.unchecked, local, true)
 	}
