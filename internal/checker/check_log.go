@@ -1,0 +1,166 @@
+package checker
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/kalden/kalden/evidence"
+)
+
+// ledgerModel is the result of executing the log serially.
+type ledgerModel struct {
+	accounts []accountModel
+	// leavesByID holds the indexes of the log in transfer ID order.
+	leavesByID []uint32
+}
+
+type accountModel struct {
+	// opening is nil if the account never existed.
+	opening *Leaf
+	entries []entryModel
+}
+
+type entryModel struct {
+	leaf    *Leaf
+	balance int64
+}
+
+func (a *accountModel) existsAt(timestamp uint64) bool {
+	return a.opening != nil && a.opening.CommitTimestamp <= timestamp
+}
+
+// countEntries returns the number of entries that committed at or before timestamp.
+func (a *accountModel) countEntries(timestamp uint64) int {
+	return sort.Search(len(a.entries), func(index int) bool { return a.entries[index].leaf.CommitTimestamp > timestamp })
+}
+
+// getBalance returns the balance after the first entryCount entries.
+func (a *accountModel) getBalance(entryCount int) int64 {
+	if entryCount == 0 {
+		return 0
+	}
+	return a.entries[entryCount-1].balance
+}
+
+// change is the net effect of a transfer on one account. The traffic's net amounts fit in 64 bits.
+type change struct {
+	account uint32
+	amount  int64
+	// currencyMask has one bit for each currency that a posting uses the account with.
+	currencyMask uint8
+}
+
+func (h *History) netPostings(body Body) (changes []change) {
+	for posting := range h.Postings.IterateRange(body.FirstPosting, uint32(body.PostingCount)) {
+		for _, side := range [2]change{{account: posting.Debit, amount: -posting.Amount}, {account: posting.Credit, amount: posting.Amount}} {
+			index := slices.IndexFunc(changes, func(other change) bool { return other.account == side.account })
+			if index < 0 {
+				index, changes = len(changes), append(changes, change{account: side.account})
+			}
+			changes[index].amount += side.amount
+			changes[index].currencyMask |= 1 << posting.Currency
+		}
+	}
+	return changes
+}
+
+func (h *History) isValid(body Body) bool {
+	for posting := range h.Postings.IterateRange(body.FirstPosting, uint32(body.PostingCount)) {
+		if posting.Amount <= 0 || posting.Debit == posting.Credit {
+			return false
+		}
+	}
+	return body.PostingCount > 0
+}
+
+func (c change) mismatches(settings Account) bool { return c.currencyMask != 1<<settings.Currency }
+
+func (c change) overflows(balance int64) bool {
+	return c.amount > 0 && balance > math.MaxInt64-c.amount || c.amount < 0 && balance < math.MinInt64-c.amount
+}
+
+func (c change) overdraws(settings Account, balance int64) bool {
+	return !settings.AllowNegative && c.amount < 0 && balance < -c.amount
+}
+
+// replayLog builds the model, and checks that each record was legal at its position.
+func (c *checker) replayLog() {
+	c.ledger.accounts = make([]accountModel, c.Accounts.Length)
+	for index := range c.Log {
+		leaf := &c.Log[index]
+		c.ledger.leavesByID = append(c.ledger.leavesByID, uint32(index))
+		if leaf.TransferID >= leaf.CommitTimestamp || index > 0 && c.Log[index-1].CommitTimestamp >= leaf.CommitTimestamp {
+			c.addViolation(CheckTimestamps, "record %d has commit_timestamp=%d, not above its transfer_id=%d and the preceding commit", index, leaf.CommitTimestamp, leaf.TransferID)
+		}
+		switch {
+		case leaf.Type == evidence.TypeKeyChange:
+		case leaf.Type == evidence.TypeTransfer && leaf.Subject < c.Keys.Length:
+			c.replayTransfer(leaf)
+		case leaf.Type != evidence.TypeOpening || leaf.Subject >= c.Accounts.Length:
+			c.addViolation(CheckEvidence, "record %d of type=%s matches no request", index, leaf.Type)
+		case c.ledger.accounts[leaf.Subject].opening != nil:
+			c.addViolation(CheckAtMostOnce, "record %d opens account %d a second time", index, leaf.Subject)
+		default:
+			c.ledger.accounts[leaf.Subject].opening = leaf
+		}
+	}
+	slices.SortFunc(c.ledger.leavesByID, func(left, right uint32) int { return cmp.Compare(c.Log[left].TransferID, c.Log[right].TransferID) })
+}
+
+func (c *checker) replayTransfer(leaf *Leaf) {
+	key, bodies := &c.keys[leaf.Subject], c.Keys.GetRow(leaf.Subject).Bodies
+	bodyIndex := slices.IndexFunc(bodies[:], func(body Body) bool {
+		record := c.buildRecord(leaf.Subject, body)
+		return c.isValid(body) && computeFingerprint(&record) == leaf.Fingerprint
+	})
+	if bodyIndex < 0 {
+		c.addViolation(CheckEvidence, "the record of transfer_id=%d differs from every valid body of key %d", leaf.TransferID, leaf.Subject)
+		return
+	}
+	if key.leaf != nil {
+		c.addViolation(CheckAtMostOnce, "key %d committed as transfer_id=%d and as transfer_id=%d", leaf.Subject, key.leaf.TransferID, leaf.TransferID)
+	}
+	key.leaf, key.excludedBodies[1-bodyIndex] = leaf, true
+	for _, change := range c.netPostings(bodies[bodyIndex]) {
+		account := &c.ledger.accounts[change.account]
+		balance := account.getBalance(len(account.entries))
+		if account.opening == nil || change.mismatches(account.opening.Settings) || change.overflows(balance) || change.overdraws(account.opening.Settings, balance) {
+			c.addViolation(CheckSerialOrder, "transfer_id=%d must be refused: change=%+v, balance=%d, opening=%+v", leaf.TransferID, change, balance, account.opening)
+		}
+		account.entries = append(account.entries, entryModel{leaf: leaf, balance: balance + change.amount})
+	}
+}
+
+// findLeaf returns nil if the log has no record with transferID.
+func (c *checker) findLeaf(transferID uint64) *Leaf {
+	position, isFound := slices.BinarySearchFunc(c.ledger.leavesByID, transferID, func(index uint32, target uint64) int {
+		return cmp.Compare(c.Log[index].TransferID, target)
+	})
+	if !isFound {
+		return nil
+	}
+	return &c.Log[c.ledger.leavesByID[position]]
+}
+
+// checkSignatures requires a key that the root key certified earlier in the log.
+func (c *checker) checkSignatures() {
+	certificates := map[evidence.KeyID]*evidence.KeyChange{}
+	for _, index := range slices.Sorted(maps.Keys(c.SampledLeaves)) {
+		leaf, err := evidence.ParseLeaf(c.SampledLeaves[index])
+		switch {
+		case err != nil:
+		case leaf.Type == evidence.TypeKeyChange:
+			certificates[leaf.KeyID], err = leaf.KeyChange, leaf.KeyChange.CheckIssuer(c.RootKey)
+		case certificates[leaf.KeyID] == nil:
+			c.addViolation(CheckEvidence, "record %d is signed by key %s, which no earlier record certifies", index, leaf.KeyID)
+		default:
+			err = leaf.CheckSignature(certificates[leaf.KeyID])
+		}
+		if err != nil {
+			c.addViolation(CheckEvidence, "record %d: %v", index, err)
+		}
+	}
+}

@@ -1,0 +1,253 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+)
+
+// Environment connects the traffic to a cluster. No method may block or call its callback before
+// it returns. Callbacks may run concurrently.
+type Environment interface {
+	// Now reads one monotonic clock.
+	Now() time.Duration
+	// After calls callback after delay.
+	After(delay time.Duration, callback func())
+	// Send makes the API call whose request type is that of request, through any gateway, as the
+	// identity Options.Callers[callerIndex]. It calls done once, with the response or a gRPC status.
+	Send(callerIndex int, request proto.Message, done func(response proto.Message, err error))
+}
+
+// recorder makes API calls and appends them to the history. Its methods require mutex, and call
+// their callbacks with it held.
+type recorder struct {
+	mutex        sync.Mutex
+	environment  Environment
+	history      *History
+	pendingCount int
+}
+
+// sendRequest passes done a nil response if the call failed.
+func sendRequest[R proto.Message](r *recorder, callerIndex int, request proto.Message, done func(Call, R)) {
+	r.pendingCount++
+	start := r.environment.Now()
+	r.environment.Send(callerIndex, request, func(message proto.Message, err error) {
+		call := Call{Span: Span{Start: start, End: r.environment.Now()}, Code: status.Code(err)}
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		var response R
+		if err == nil {
+			response = message.(R)
+		} else if !call.isUnanswered() && !slices.Contains([]codes.Code{codes.InvalidArgument, codes.NotFound, codes.AlreadyExists}, call.Code) {
+			r.addMalformed("%T{%v} failed with an undocumented error: %v", request, request, err)
+		}
+		done(call, response)
+		r.pendingCount--
+	})
+}
+
+func (r *recorder) scheduleCallback(delay time.Duration, callback func()) {
+	r.pendingCount++
+	r.environment.After(delay, func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		callback()
+		r.pendingCount--
+	})
+}
+
+func (r *recorder) addMalformed(format string, arguments ...any) {
+	if len(r.history.Malformed) < maxViolationsPerCheck {
+		r.history.Malformed = append(r.history.Malformed, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (r *recorder) callKey(method Method, key uint32, bodyIndex uint8, done func(KeyCall)) {
+	requestKey := r.history.formatRequestKey(key)
+	var request proto.Message
+	switch method {
+	case MethodPost:
+		request = r.history.buildRequest(key, r.history.Keys.GetRow(key).Bodies[bodyIndex])
+	case MethodLookup:
+		request = &kaldenv1.GetRequestRequest{RequestKey: requestKey}
+	case MethodCancel:
+		request = &kaldenv1.CancelRequestRequest{RequestKey: requestKey}
+	}
+	sendRequest(r, r.history.getCallerIndex(key), request, func(call Call, response *kaldenv1.TransferResult) {
+		row := KeyCall{Call: call, Key: key, Method: method, BodyIndex: bodyIndex, Result: Result{Outcome: kaldenv1.Outcome_UNKNOWN}}
+		if response != nil {
+			row.Result = Result{TransferID: response.TransferId, CommitTimestamp: response.CommitTimestamp, Outcome: response.Outcome, Reason: response.Reason}
+			row.IsReplayed = response.Replayed
+			if row.Outcome == kaldenv1.Outcome_REFUSED {
+				row.Account = parseRefusedAccount(response.Message)
+			}
+			if response.RequestKey != requestKey {
+				r.addMalformed("the result for request_key=%q has request_key=%q", requestKey, response.RequestKey)
+			}
+		}
+		r.history.KeyCalls.Append(row)
+		done(row)
+	})
+}
+
+func (r *recorder) openAccount(callerIndex int, account uint32, settings Account, done func(OpeningCall)) {
+	request := &kaldenv1.OpenAccountRequest{Id: formatAccountID(account), Currency: currencies[settings.Currency], AllowNegative: settings.AllowNegative}
+	sendRequest(r, callerIndex, request, func(call Call, response *kaldenv1.Account) {
+		if response != nil && (response.Id != request.Id || parseSettings(response.Currency, response.AllowNegative) != settings || response.Balance != 0) {
+			r.addMalformed("opening {%v} returned {%v}", request, response)
+		}
+		row := OpeningCall{Call: call, Account: account, Settings: settings, Timestamp: response.GetTimestamp()}
+		r.history.OpeningCalls.Append(row)
+		done(row)
+	})
+}
+
+func (r *recorder) readAccount(account uint32, timestamp uint64, done func(SnapshotCall)) {
+	request := &kaldenv1.GetAccountRequest{Id: formatAccountID(account), Timestamp: timestamp}
+	sendRequest(r, 0, request, func(call Call, response *kaldenv1.Account) {
+		if response != nil && response.Id != request.Id {
+			r.addMalformed("the read of id=%q returned id=%q", request.Id, response.Id)
+		}
+		row := SnapshotCall{
+			Call: call, RequestedTimestamp: timestamp, Timestamp: response.GetTimestamp(), BalanceCount: 1,
+			FirstBalance: r.history.Balances.Append(Balance{Account: account, Balance: response.GetBalance()}),
+			Settings:     parseSettings(response.GetCurrency(), response.GetAllowNegative()), HasSettings: true,
+		}
+		r.history.SnapshotCalls.Append(row)
+		done(row)
+	})
+}
+
+func (r *recorder) readBalances(accounts []uint32, timestamp uint64, done func(SnapshotCall)) {
+	request := &kaldenv1.ReadBalancesRequest{Timestamp: timestamp}
+	for _, account := range accounts {
+		request.AccountIds = append(request.AccountIds, formatAccountID(account))
+	}
+	sendRequest(r, 0, request, func(call Call, response *kaldenv1.ReadBalancesResponse) {
+		row := SnapshotCall{
+			Call: call, RequestedTimestamp: timestamp, Timestamp: response.GetTimestamp(),
+			FirstBalance: r.history.Balances.Length, BalanceCount: uint32(len(accounts)),
+		}
+		isAligned := slices.EqualFunc(response.GetBalances(), request.AccountIds, func(balance *kaldenv1.Balance, accountID string) bool {
+			return balance.AccountId == accountID
+		})
+		if response != nil && !isAligned {
+			r.addMalformed("the read of account_ids=%q returned {%v}", request.AccountIds, response)
+		}
+		for index, account := range accounts {
+			balance := Balance{Account: account}
+			if isAligned {
+				balance.Balance = response.Balances[index].Balance
+			}
+			r.history.Balances.Append(balance)
+		}
+		r.history.SnapshotCalls.Append(row)
+		done(row)
+	})
+}
+
+// statementCursor is the request for one page. The response fields of its StatementCall are unused.
+type statementCursor struct {
+	StatementCall
+	pageToken string
+}
+
+func (r *recorder) readPage(cursor statementCursor, done func(page StatementCall, next statementCursor)) {
+	request := &kaldenv1.ListEntriesRequest{
+		Id: formatAccountID(cursor.Account), PageSize: int32(cursor.PageSize), PageToken: cursor.pageToken,
+		Descending: cursor.IsDescending, MinTimestamp: cursor.MinTimestamp, MaxTimestamp: cursor.MaxTimestamp,
+	}
+	sendRequest(r, 0, request, func(call Call, response *kaldenv1.ListEntriesResponse) {
+		row, next := cursor.StatementCall, cursor
+		row.Call = call
+		if response != nil {
+			row.Timestamp, row.EntryCount, row.HasNextPage = response.Timestamp, uint16(len(response.Entries)), response.NextPageToken != ""
+			for _, entry := range response.Entries {
+				row.Digest = addEntry(row.Digest, entry)
+			}
+			next.pageToken, next.FirstPageTimestamp = response.NextPageToken, response.Timestamp
+			next.PrecedingCount += uint32(row.EntryCount)
+		}
+		r.history.StatementCalls.Append(row)
+		done(row, next)
+	})
+}
+
+func (r *recorder) readEvidence(transferID uint64, done func(Call)) {
+	sendRequest(r, 0, &kaldenv1.GetEvidenceRequest{TransferId: transferID}, func(call Call, response *kaldenv1.TransferEvidence) {
+		row := EvidenceCall{Call: call, TransferID: transferID}
+		if response != nil {
+			record := evidence.Record{Header: evidence.Header{Caller: response.Caller}, Transfer: convertTransfer(response.Postings, response.ValueDate, response.Reference)}
+			copy(record.RequestDigest[:], response.RequestDigest)
+			row.Fingerprint = computeFingerprint(&record)
+			row.LeafHashPrefix = hashSignedRecord(response.CommitTimestamp, response.Signature, response.Record)
+			if response.TransferId != transferID {
+				r.addMalformed("the evidence of transfer_id=%d has transfer_id=%d", transferID, response.TransferId)
+			}
+		}
+		r.history.EvidenceCalls.Append(row)
+		done(call)
+	})
+}
+
+func hashSignedRecord(commitTimestamp uint64, signature, record []byte) uint64 {
+	stored := slices.Concat([]byte{byte(evidence.SchemeEd25519)}, signature, record)
+	return getHashPrefix(tlog.RecordHash(evidence.AppendLeaf(nil, commitTimestamp, stored)))
+}
+
+func (r *recorder) readReceipt(transferID uint64) {
+	sendRequest(r, 0, &kaldenv1.GetReceiptRequest{TransferId: transferID}, func(call Call, response *kaldenv1.TransferReceipt) {
+		row := EvidenceCall{Call: call, TransferID: transferID}
+		if response != nil {
+			receipt, err := evidence.OpenReceipt([]byte(response.Receipt), r.history.RootKey)
+			if err != nil {
+				r.addMalformed("the receipt of transfer_id=%d is invalid: %v", transferID, err)
+				return
+			}
+			row.Fingerprint = computeFingerprint(&receipt.Leaf.Record)
+			row.LeafHashPrefix = hashSignedRecord(receipt.Leaf.CommitTimestamp, receipt.Leaf.Signed.Signature, receipt.Leaf.Signed.Record)
+			r.addCheckpoint(call, receipt.Checkpoint, false)
+		}
+		r.history.EvidenceCalls.Append(row)
+	})
+}
+
+func (r *recorder) readCheckpoint(isCurrent bool, done func(CheckpointCall)) {
+	sendRequest(r, 0, &kaldenv1.GetCheckpointRequest{Wait: isCurrent}, func(call Call, response *kaldenv1.SignedCheckpoint) {
+		var checkpoint evidence.Checkpoint
+		if response != nil {
+			var err error
+			checkpoint, err = evidence.OpenCheckpoint([]byte(response.Checkpoint), r.history.RootKey)
+			if err != nil || checkpoint.TreeSize != response.TreeSize || checkpoint.Timestamp != response.Timestamp {
+				r.addMalformed("checkpoint {%v} is invalid or differs from its fields: error=%v", response, err)
+			}
+		}
+		done(r.addCheckpoint(call, checkpoint, isCurrent))
+	})
+}
+
+func (r *recorder) addCheckpoint(call Call, checkpoint evidence.Checkpoint, isCurrent bool) CheckpointCall {
+	row := CheckpointCall{Call: call, TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp, RootHash: checkpoint.RootHash, IsCurrent: isCurrent}
+	r.history.CheckpointCalls.Append(row)
+	return row
+}
+
+func convertLeaf(data []byte) (Leaf, error) {
+	parsed, err := evidence.ParseLeaf(data)
+	leaf := Leaf{Hash: tlog.RecordHash(data), TransferID: parsed.TransferID, CommitTimestamp: parsed.CommitTimestamp, Type: parsed.Type}
+	if parsed.Type == evidence.TypeOpening {
+		leaf.Subject, leaf.Settings = parseAccountID(parsed.Opening.AccountID), parseSettings(parsed.Opening.Currency, parsed.Opening.AllowNegative)
+	} else {
+		leaf.Subject, leaf.Fingerprint = parseReference(parsed.Transfer.Reference), computeFingerprint(&parsed.Record)
+	}
+	return leaf, err
+}
