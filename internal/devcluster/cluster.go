@@ -87,7 +87,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("locate the kalden executable: %w", err)
 	}
-	isNew, err := c.prepareDirectory()
+	isNew, err := c.prepareDirectory(ctx)
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func (c *Cluster) start(ctx context.Context) error {
 }
 
 // prepareDirectory writes or updates the configuration, and reserves the ports.
-func (c *Cluster) prepareDirectory() (isNew bool, err error) {
+func (c *Cluster) prepareDirectory(ctx context.Context) (isNew bool, err error) {
 	topology, err := c.layout.ReadTopology()
 	if isNew = errors.Is(err, fs.ErrNotExist); err != nil && !isNew {
 		return false, err
@@ -118,7 +118,7 @@ func (c *Cluster) prepareDirectory() (isNew bool, err error) {
 		return false, err
 	}
 	for _, member := range slices.Concat(topology.Nodes, topology.Gateways) {
-		if err := c.ports.reserveAddress(member.Address); err != nil {
+		if err := c.ports.reclaimAddress(ctx, member.Address); err != nil {
 			return false, fmt.Errorf("reopen directory=%q: %s may still be running: %w", c.layout, member.Name, err)
 		}
 	}

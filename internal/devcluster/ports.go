@@ -1,11 +1,15 @@
 package devcluster
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
 )
 
 // Listening ports come from below the ephemeral ranges of Linux (from 32768) and macOS (from
@@ -14,6 +18,8 @@ const (
 	firstPort = 10000
 	portCount = 32768 - firstPort
 )
+
+const reclaimTimeout = 3 * time.Second
 
 // portReservations keeps other local clusters off this one's ports. A reservation is a UDP socket
 // with the same port number: it does not block the TCP listener, and it ends with this process.
@@ -32,6 +38,13 @@ func (r *portReservations) reserveAddress(address string) error {
 	}
 	*r = append(*r, reservation)
 	return listener.Close()
+}
+
+// reclaimAddress is reserveAddress for a reopened cluster, whose killed processes may not have exited yet.
+func (r *portReservations) reclaimAddress(ctx context.Context, address string) error {
+	_, err := backoff.Retry(ctx, func() (struct{}, error) { return struct{}{}, r.reserveAddress(address) },
+		backoff.WithBackOff(backoff.NewConstantBackOff(probeInterval)), backoff.WithMaxElapsedTime(reclaimTimeout))
+	return err
 }
 
 // reserveFreeAddress returns a free loopback address.

@@ -22,7 +22,7 @@ import (
 // AdminCredential is the name and identity of the first credential, which has every role.
 const AdminCredential = "admin"
 
-// Create writes the files of a new cluster. The directory must be absent or empty.
+// Create writes the files of a new cluster. The directory must have no file of another one.
 func (l Layout) Create(topology Topology) error {
 	topology.Version = config.FormatVersion
 	if err := topology.validate(); err != nil {
@@ -35,12 +35,10 @@ func (l Layout) Create(topology Topology) error {
 	if err := os.MkdirAll(string(l), config.DirectoryMode); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(string(l))
-	if err != nil {
-		return err
-	}
-	if len(entries) > 0 {
-		return fmt.Errorf("directory=%q is not empty (it has %q); a new cluster never overwrites files", l, entries[0].Name())
+	for _, name := range []string{operatorDirectory, nodesDirectory, gatewaysDirectory, clientsDirectory, clusterFile} {
+		if _, err := os.Lstat(filepath.Join(string(l), name)); err == nil {
+			return fmt.Errorf("directory=%q already has %q; a new cluster never overwrites files", l, name)
+		}
 	}
 	directory := &Directory{Layout: l, topology: topology, rootKey: evidence.GenerateKey()}
 	if err := directory.createOperatorFiles(); err != nil {
@@ -87,7 +85,7 @@ func planManifests(topology *Topology) ([]multiraft.Manifest, error) {
 }
 
 func (d *Directory) createOperatorFiles() (err error) {
-	// Mkdir fails for the second of two commands that found the directory empty.
+	// Mkdir fails for the second of two commands that run at the same time.
 	if err := os.Mkdir(filepath.Join(string(d.Layout), operatorDirectory), config.DirectoryMode); err != nil {
 		return err
 	}

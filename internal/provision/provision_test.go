@@ -112,7 +112,7 @@ func TestCreateRefusesBadInputAndWritesNothing(t *testing.T) {
 		require.ErrorContains(t, Layout(directory).Create(topology), expected)
 		require.NoDirExists(t, directory)
 	}
-	require.ErrorContains(t, createCluster(t).Create(newTopology()), "is not empty")
+	require.ErrorContains(t, createCluster(t).Create(newTopology()), `already has "operator"`)
 }
 
 func TestAddedNodeHasAnEmptyStore(t *testing.T) {
