@@ -79,7 +79,7 @@ func (c *cluster) holdMessages(matches func(message) bool) (release func()) {
 }
 
 func (c *cluster) IsOwnerAlive(owner protocol.OwnerID) bool {
-	return c.senders[owner].process.IsAlive()
+	return c.senders[owner].process.IsAlive() && !c.senders[owner].isSuspected
 }
 
 func (c *cluster) split(key []byte) []byte {
@@ -107,6 +107,8 @@ type testSender struct {
 	cluster *cluster
 	process *simworld.Process
 	owner   protocol.OwnerID
+	// isSuspected makes the resolver treat the process as dead although it runs.
+	isSuspected bool
 }
 
 func (c *cluster) newSender() *testSender {

@@ -17,7 +17,7 @@ import (
 	"github.com/kalden/kalden/internal/storage"
 )
 
-var seedCount = flag.Uint64("seeds", 40, "number of seeds of TestRandomExecutionsMatchModel")
+var seedCount = flag.Uint64("seeds", 60, "number of seeds of TestRandomExecutionsMatchModel")
 
 const stepCount = 400
 
@@ -110,6 +110,8 @@ func (e *execution) takeStep() {
 		e.startCall(g, e.drawTransfer(string(e.calls[len(e.calls)-1].Digest[:])))
 	case choice < 58:
 		e.startCall(g, newCall(fmt.Sprint(e.random.Uint32()), &Put{"late", testGuard, 0}))
+	case choice < 61:
+		e.stallGateway(g)
 	case choice < 90:
 		read := draw(e, []func(*eventloop.Task, *gateway){
 			e.readSnapshot, e.readSnapshot, e.readStatement, e.readStatement, e.readRequest, e.scanEvidence, e.scanAccountsAndEntries,
@@ -129,6 +131,17 @@ func (e *execution) takeStep() {
 	default:
 		e.requireEqualReplicas()
 	}
+}
+
+// stallGateway cuts g off from one table for a while, during which it may be suspected.
+func (e *execution) stallGateway(g *gateway) {
+	table := draw(e, []keyspace.Table{keyspace.TableRequest, keyspace.TableEvidence, keyspace.TableAccount, keyspace.TableOracle})
+	release := e.holdMessages(func(sent message) bool { return sent.sender == g.testSender && sent.isForTable(table) })
+	g.isSuspected = e.random.IntN(2) == 0
+	e.world.After(e.world.DrawDuration(0, 150*time.Millisecond), func() {
+		g.isSuspected = false
+		release()
+	})
 }
 
 func (e *execution) drawTransfer(requestKey string) *testCall {

@@ -73,15 +73,17 @@ func TestLockOfEarlierAttemptIsNotRolledForward(t *testing.T) {
 		c, g := newFundedCluster(t)
 		crashed := c.newGateway()
 		c.holdMessages(func(sent message) bool {
-			return sent.sender == crashed.testSender && !sent.isForAccount("b") && !sent.isForTable(keyspace.TableOracle)
+			return sent.sender == crashed.testSender && (sent.isForAccount("a") || sent.isForTable(keyspace.TableRequest))
 		})
-		crashed.start(newTransfer("key", "a", "b", 60))
-		c.waitUntil(func() bool { return c.getLockCount() == 1 })
+		abandoned := crashed.start(newTransfer("key", "a", "b", 60))
+		c.waitUntil(func() bool { return c.getLockCount() == 2 })
 		if expected == OutcomeRefused {
 			g.run(OutcomeCommitted, newTransfer("drain", "a", "c", 60))
 		}
 		g.run(expected, newTransfer("key", "a", "b", 60))
 		crashed.process.Kill(true)
+		_, err := await(g, g.ReadEvidence, abandoned.first.identity.StartTimestamp)
+		require.ErrorIs(t, err, ErrNotFound)
 		if expected == OutcomeRefused {
 			g.requireBalances(40, 0, 60)
 		} else {

@@ -66,7 +66,7 @@ func getTicketNumber(ticket *multiraft.ReadTicket) *int {
 // NewStore returns an empty store whose account cache has cacheBytes.
 func NewStore(t testing.TB, cacheBytes int64) *Store {
 	engine, err := storage.Open(storage.Options{
-		FS: vfs.NewMem(), Directory: "data", CacheBytes: 1 << 20, IsDeterministic: true,
+		FS: vfs.NewMem(), Directory: "data", CacheBytes: 256 << 20, IsDeterministic: true,
 		Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
 	})
 	require.NoError(t, err)
