@@ -17,13 +17,15 @@ import (
 // Durations are counted in ticks, which follow the cluster's timeout scale.
 const (
 	admissionTickInterval = 50 * time.Millisecond
-	// The window is the most work completed within windowTickCount ticks during the last
+	// The window is the work that the cluster completes in windowTickCount ticks, measured over
 	// historyTickCount ticks. By Little's law, latency at capacity is then windowTickCount ticks.
 	windowTickCount  = 4
-	historyTickCount = 40
+	historyTickCount = 20
 	minWindowCost    = 512
-	// An item that has run for stallTickCount ticks no longer counts against the window.
-	stallTickCount = 8
+	// An item that has run for stallTickCount ticks is stalled. It stops counting against the window
+	// as long as other items complete within responsiveTickCount ticks.
+	stallTickCount      = 8
+	responsiveTickCount = 2
 	// The queue is overloaded once it has not been empty for overloadTickCount ticks, and until it
 	// has refused nothing for recoveryTickCount ticks.
 	overloadTickCount = 40
@@ -82,15 +84,16 @@ type admissionQueue struct {
 	isRefusing atomic.Bool
 
 	tick int
-	// activeCost counts started items that have not stalled, and inFlightCost all started items.
-	activeCost       int
-	inFlightCost     int
-	activeCostByTick [stallTickCount]int
-	// recentCost sums servedCostByTick; recentCostByTick is its history, whose maximum is peakCost.
-	recentCost       int
-	servedCostByTick [windowTickCount]int
-	recentCostByTick [historyTickCount]int
+	// inFlightCost counts all started items, and active those that have not stalled.
+	inFlightCost int
+	active       slidingSum
+	// served counts all completions, and timely those within windowTickCount ticks of their start.
+	served, timely slidingSum
+	// peakCost is the maximum of timelyCostByTick, the history of timely.
+	timelyCostByTick [historyTickCount]int
 	peakCost         int
+	// Until responsiveEndTick, a recent quick completion shows that stalled items have their own cause.
+	responsiveEndTick int
 	// isStarting is set during job.start. An item that ends within it measures no capacity.
 	isStarting bool
 
@@ -100,6 +103,7 @@ type admissionQueue struct {
 
 func newAdmissionQueue(loop eventloop.Loop, timing protocol.Timing) *admissionQueue {
 	q := &admissionQueue{loop: loop, tickInterval: timing.Apply(admissionTickInterval)}
+	q.active, q.served, q.timely = newSlidingSum(stallTickCount), newSlidingSum(historyTickCount), newSlidingSum(windowTickCount)
 	q.scheduleStart = eventloop.NewTrigger(loop, q.startJobs)
 	eventloop.Repeat(loop, q.tickInterval, q.advanceTick)
 	return q
@@ -122,7 +126,21 @@ func (q *admissionQueue) submitJob(submitted *job) {
 	}
 }
 
-func (q *admissionQueue) getWindowCost() int { return max(minWindowCost, q.peakCost, q.recentCost) }
+// getWindowCost takes the larger of two estimates. The mean rate is robust but lags. The peak grows
+// within a few round trips, and ignores slow completions: those that arrive as one batch would
+// otherwise confirm a window of any size.
+func (q *admissionQueue) getWindowCost() int {
+	return max(minWindowCost, q.served.total*windowTickCount/historyTickCount, q.peakCost, q.timely.total)
+}
+
+// canStartItem always allows minWindowCost of active work, which probes whether the cluster responds.
+func (q *admissionQueue) canStartItem() bool {
+	countedCost := q.inFlightCost
+	if q.tick < q.responsiveEndTick {
+		countedCost = q.active.total
+	}
+	return q.inFlightCost < maxInFlightCost && (q.active.total < minWindowCost || countedCost < q.getWindowCost())
+}
 
 func (q *admissionQueue) isOverloaded() bool { return q.tick < q.overloadEndTick }
 
@@ -136,7 +154,7 @@ func (q *admissionQueue) hasWaitedTooLong(waiting *job, now time.Duration) bool 
 
 func (q *admissionQueue) startJobs() {
 	now := q.loop.Now()
-	for len(q.jobs) > 0 && q.activeCost < q.getWindowCost() && q.inFlightCost < maxInFlightCost {
+	for len(q.jobs) > 0 && q.canStartItem() {
 		head := q.jobs[0]
 		if q.hasWaitedTooLong(head, now) {
 			q.refuseJob(head)
@@ -174,9 +192,8 @@ func (q *admissionQueue) startNextItem(owner *job, now time.Duration) {
 	owner.usedCost += next.cost
 	q.queuedCost -= next.cost
 	q.inFlightCost += next.cost
-	q.activeCost += next.cost
 	startTick := q.tick
-	q.activeCostByTick[startTick%stallTickCount] += next.cost
+	q.active.addValue(startTick, next.cost)
 	q.isStarting = true
 	owner.start(next, func() {
 		q.releaseCost(next.cost, startTick)
@@ -192,13 +209,18 @@ func (q *admissionQueue) endWaiting(ended *job) {
 
 func (q *admissionQueue) releaseCost(cost, startTick int) {
 	q.inFlightCost -= cost
-	if q.tick-startTick < stallTickCount {
-		q.activeCost -= cost
-		q.activeCostByTick[startTick%stallTickCount] -= cost
+	tickCount := q.tick - startTick
+	if tickCount < stallTickCount {
+		q.active.addValue(startTick, -cost)
 	}
 	if !q.isStarting {
-		q.recentCost += cost
-		q.servedCostByTick[q.tick%windowTickCount] += cost
+		q.served.addValue(q.tick, cost)
+		if tickCount < windowTickCount {
+			q.timely.addValue(q.tick, cost)
+		}
+		if tickCount < responsiveTickCount {
+			q.responsiveEndTick = q.tick + windowTickCount
+		}
 	}
 	if len(q.jobs) > 0 {
 		q.scheduleStart()
@@ -222,13 +244,12 @@ func (q *admissionQueue) refuseJob(refused *job) {
 }
 
 func (q *admissionQueue) advanceTick() {
-	q.recentCostByTick[q.tick%historyTickCount] = q.recentCost
-	q.peakCost = slices.Max(q.recentCostByTick[:])
+	q.timelyCostByTick[q.tick%historyTickCount] = q.timely.total
+	q.peakCost = slices.Max(q.timelyCostByTick[:])
 	q.tick++
-	q.recentCost -= q.servedCostByTick[q.tick%windowTickCount]
-	q.servedCostByTick[q.tick%windowTickCount] = 0
-	q.activeCost -= q.activeCostByTick[q.tick%stallTickCount]
-	q.activeCostByTick[q.tick%stallTickCount] = 0
+	q.served.beginTick(q.tick)
+	q.timely.beginTick(q.tick)
+	q.active.beginTick(q.tick)
 	if q.tick-q.lastEmptyTick > overloadTickCount {
 		q.overloadEndTick = q.tick + recoveryTickCount
 	}
@@ -253,3 +274,20 @@ func (q *admissionQueue) advanceTick() {
 	})
 	q.startJobs()
 }
+
+// slidingSum is the total of the values of the most recent ticks.
+type slidingSum struct {
+	total       int
+	valueByTick []int
+}
+
+func newSlidingSum(tickCount int) slidingSum { return slidingSum{valueByTick: make([]int, tickCount)} }
+
+// addValue adds value to a tick that the sum still covers.
+func (s *slidingSum) addValue(tick, value int) {
+	s.total += value
+	s.valueByTick[tick%len(s.valueByTick)] += value
+}
+
+// beginTick replaces the oldest tick with tick.
+func (s *slidingSum) beginTick(tick int) { s.addValue(tick, -s.valueByTick[tick%len(s.valueByTick)]) }

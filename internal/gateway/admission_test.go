@@ -23,6 +23,10 @@ type admissionModel struct {
 	// Every stuckInterval-th item gets no answer before its deadline.
 	stuckInterval int
 	startedCount  int
+	// If isBatching is set, the cluster serves everything that has arrived as one batch, whose items
+	// all complete together. nextBatch holds their completions.
+	isBatching bool
+	nextBatch  []func()
 
 	latencies      []time.Duration
 	refusalDelays  []time.Duration
@@ -63,10 +67,29 @@ func (m *admissionModel) startItem(started *item, done func()) {
 		m.loop.After(started.deadline-now, done)
 		return
 	}
+	if m.isBatching {
+		if m.nextBatch = append(m.nextBatch, done); len(m.nextBatch) == 1 {
+			m.loop.After(max(m.busyUntil-now, modelLatency), func() { m.serveBatch(now) })
+		}
+		return
+	}
 	m.busyUntil = max(m.busyUntil, now) + time.Second/time.Duration(m.capacity)
 	serviceTime := m.busyUntil - now + modelLatency
 	m.maxServiceTime = max(m.maxServiceTime, serviceTime)
 	m.loop.After(serviceTime, done)
+}
+
+func (m *admissionModel) serveBatch(firstStartTime time.Duration) {
+	batch := m.nextBatch
+	m.nextBatch = nil
+	duration := time.Duration(len(batch)) * time.Second / time.Duration(m.capacity)
+	m.busyUntil = m.loop.Now() + duration
+	m.maxServiceTime = max(m.maxServiceTime, m.busyUntil-firstStartTime)
+	m.loop.After(duration, func() {
+		for _, done := range batch {
+			done()
+		}
+	})
 }
 
 func (m *admissionModel) offerLoad(rate int, duration time.Duration) {
@@ -82,7 +105,7 @@ func (m *admissionModel) resetResults() { m.latencies, m.refusalDelays = nil, ni
 func (m *admissionModel) requireDrained(t *testing.T) {
 	m.world.RunFor(defaultTimeout + time.Second)
 	require.Empty(t, m.queue.jobs)
-	require.Equal(t, []int{0, 0, 0, 0}, []int{m.queue.queuedCost, m.queue.waitingCost, m.queue.inFlightCost, m.queue.activeCost})
+	require.Equal(t, []int{0, 0, 0, 0}, []int{m.queue.queuedCost, m.queue.waitingCost, m.queue.inFlightCost, m.queue.active.total})
 }
 
 func TestAdmissionAtThreeTimesCapacity(t *testing.T) {
@@ -105,6 +128,22 @@ func TestAdmissionAtThreeTimesCapacity(t *testing.T) {
 		require.Less(t, slices.Max(m.latencies), 50*time.Millisecond)
 		m.requireDrained(t)
 	}
+}
+
+func TestAdmissionShrinksWindowWhenCompletionsAreBatched(t *testing.T) {
+	m := newAdmissionModel(t, 80_000)
+	m.isBatching = true
+	m.offerLoad(60_000, time.Second)
+	m.capacity = 20_000
+	m.offerLoad(60_000, 4*time.Second)
+	t.Logf("while adapting: maxServiceTime=%s", m.maxServiceTime)
+	m.resetResults()
+	m.maxServiceTime = 0
+	m.offerLoad(60_000, 4*time.Second)
+	t.Logf("goodput=%d maxServiceTime=%s", len(m.latencies)/4, m.maxServiceTime)
+	require.Greater(t, len(m.latencies), 4*m.capacity*90/100)
+	require.Less(t, m.maxServiceTime, 500*time.Millisecond)
+	m.requireDrained(t)
 }
 
 func TestAdmissionHoldsBurstDuringFailover(t *testing.T) {

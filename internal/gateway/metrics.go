@@ -78,12 +78,12 @@ func (m *metrics) sampleQueue(name string, queue *admissionQueue) {
 	}
 	queued := newGauge("queued", "Work waiting for admission; a simple transfer or read counts 1.")
 	inFlight := newGauge("in_flight", "Work started and not finished, stalled work included.")
-	stalled := newGauge("stalled", "Work in flight for so long that it no longer counts against the window.")
-	window := newGauge("window", "The current limit of work in flight that has not stalled.")
+	stalled := newGauge("stalled", "Work in flight for more than twice the target latency.")
+	window := newGauge("window", "The current limit of work in flight.")
 	eventloop.Repeat(queue.loop, queueSampleInterval, func() {
 		queued.Set(float64(queue.queuedCost))
 		inFlight.Set(float64(queue.inFlightCost))
-		stalled.Set(float64(queue.inFlightCost - queue.activeCost))
+		stalled.Set(float64(queue.inFlightCost - queue.active.total))
 		window.Set(float64(queue.getWindowCost()))
 	})
 }
