@@ -53,6 +53,7 @@ type Agent struct {
 	tickCount                  int
 	availableBytes, totalBytes uint64
 	feedback                   reportFeedback
+	lastReportErr              error
 	newTails                   []*protocol.Descriptor
 	isReporting, isSplitting   bool
 	isMeasuringDisk            bool
@@ -129,11 +130,13 @@ func (a *Agent) sendReport() {
 		operation.Descriptors = descriptor.AppendTo(operation.Descriptors)
 	}
 	send(a.sender, protocol.KindRead, a.loop.Now()+a.timing.Apply(requestTimeout), operation, func(result response, err error) {
-		if err != nil || result.Feedback == nil {
-			a.isReporting = false
-			return
+		a.isReporting = false
+		if err == nil {
+			a.handleFeedback(*result.Feedback, descriptors)
+		} else if a.lastReportErr == nil {
+			a.logger.Warn("could not report to placement", "error", err)
 		}
-		a.handleFeedback(*result.Feedback, descriptors)
+		a.lastReportErr = err
 	})
 }
 
@@ -143,7 +146,6 @@ func (a *Agent) handleFeedback(feedback reportFeedback, reported []*protocol.Des
 	for _, descriptor := range feedback.Newer {
 		a.store.ObserveDescriptor(descriptor)
 	}
-	a.isReporting = false
 	if feedback.IsRegistrationRequired {
 		operation := request{Action: actionRegister, Node: &a.node, Revision: feedback.Revision}
 		send(a.sender, protocol.KindWrite, a.loop.Now()+a.timing.Apply(requestTimeout), operation, func(_ response, err error) {

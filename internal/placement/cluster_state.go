@@ -34,7 +34,9 @@ type storeState struct {
 	isLive   bool
 	isStable bool
 	isHeld   bool
-	copysets []*copysetState
+	// sampledRunCount counts the consecutive scheduler runs in which the store had too many leaders.
+	sampledRunCount int
+	copysets        []*copysetState
 	// dataReplicaCount excludes replicas of system ranges.
 	dataReplicaCount int
 

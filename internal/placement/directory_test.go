@@ -110,3 +110,14 @@ func TestMalformedOperationsYieldErrorsAndChangeNothing(t *testing.T) {
 	}
 	require.Equal(t, before, m.getSummary())
 }
+
+func TestNameOfLiveNodeCannotBeTaken(t *testing.T) {
+	m := newModel(t, makeNodes(3, 3), 1)
+	duplicate := makeNode(8, "a")
+	duplicate.Name = m.nodes[0].Name
+	duplicateReport := request{Action: actionReport, Node: &duplicate, Report: &report{}}
+	require.Contains(t, m.read(duplicateReport).Error, `node name "node-1" belongs to the node at node-1:7400`)
+	m.nodes[0].isDown = true
+	m.runSteps(int(silenceTimeout / reportInterval))
+	require.True(t, m.read(duplicateReport).Feedback.IsRegistrationRequired)
+}

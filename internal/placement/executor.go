@@ -36,13 +36,14 @@ func (l *leader) runScheduler() {
 
 // planStep runs the scheduler once and marks its moves as running.
 func (l *leader) planStep() []*move {
-	result := planMoves(l.getClusterState())
+	state := l.getClusterState()
+	result := planMoves(state)
 	l.newTails, l.meanLoad = nil, result.meanLoad
 	for _, heard := range l.observations {
-		heard.isSampleRequested = false
+		heard.sampledRunCount = 0
 	}
 	for _, store := range result.sampledStores {
-		l.observations[store].isSampleRequested = true
+		l.observations[store].sampledRunCount = state.storesByID[store].sampledRunCount + 1
 	}
 	for _, planned := range result.moves {
 		l.runningMoves.Set(planned.descriptor.ID, planned)

@@ -17,9 +17,10 @@ const descriptorCheckLimit = 2000
 type observation struct {
 	report *report
 	// lastReportTime and liveSince are on the scale of leader.clock.
-	lastReportTime    time.Duration
-	liveSince         time.Duration
-	isSampleRequested bool
+	lastReportTime time.Duration
+	liveSince      time.Duration
+	// sampledRunCount counts the consecutive scheduler runs that asked the store for a sample.
+	sampledRunCount int
 }
 
 // leader is the memory of one term of the placement leader. None of it is replicated.
@@ -54,6 +55,11 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 	now := l.host.GetTime()
 	l.clock += min(now-l.lastArrivalTime, l.timing.Apply(reportInterval))
 	l.lastArrivalTime = now
+	// Two processes with one name would otherwise supersede each other's store in turn.
+	if holder, found := l.registry.byName.Get(node.Name); found && holder.Store != node.Store && holder.Address != node.Address &&
+		(l.isLive(holder.Store) || l.clock < l.timing.Apply(silenceTimeout)) {
+		return nil, fmt.Errorf("node name %q belongs to the node at %s, which may be live", node.Name, holder.Address)
+	}
 	if !l.isLive(node.Store) {
 		l.observations[node.Store] = &observation{liveSince: l.clock}
 	}
@@ -65,7 +71,7 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 		}
 	}
 
-	feedback := &reportFeedback{IsSampleRequested: heard.isSampleRequested, MeanLoad: l.meanLoad}
+	feedback := &reportFeedback{IsSampleRequested: heard.sampledRunCount > 0, MeanLoad: l.meanLoad}
 	if !l.registry.isRegistered(node) {
 		feedback.IsRegistrationRequired = true
 		_, feedback.Revision = l.registry.findConflicts(node)
@@ -162,6 +168,7 @@ func (l *leader) addStore(state *clusterState, entry registration) {
 	switch {
 	case l.isLive(entry.Store) && !entry.IsSuperseded:
 		store.isLive, store.downtime, store.report = true, 0, *heard.report
+		store.sampledRunCount = heard.sampledRunCount
 		store.isStable = l.clock-heard.liveSince >= l.timing.Apply(stableUptime)
 	case heard != nil:
 		store.downtime -= heard.lastReportTime

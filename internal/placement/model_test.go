@@ -232,7 +232,7 @@ func (m *model) runFor(duration time.Duration) { m.runSteps(int(duration / m.get
 
 // runUntilIdle steps until no move has started for longer than any timeout of a single node.
 func (m *model) runUntilIdle() {
-	const idleStepCount, maxStepCount = 64, 20_000
+	const idleStepCount, maxStepCount = 100, 20_000
 	for stepCount, idleCount := 0, 0; idleCount < idleStepCount; stepCount++ {
 		if idleCount++; m.runStep() {
 			idleCount = 0

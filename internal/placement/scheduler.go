@@ -62,14 +62,13 @@ type storePlan struct {
 	receiveCount int
 	sendCount    int
 	// leaderWeight is the load of the store plus a constant for each leader.
-	leaderWeight      float64
-	isSampleRequested bool
+	leaderWeight float64
 }
 
 // schedule is the output of the scheduler.
 type schedule struct {
 	moves []*move
-	// sampledStores are asked to report leaders that are not hot.
+	// sampledStores have too many leaders, and are asked to also report some that are not hot.
 	sampledStores []protocol.StoreID
 	meanLoad      float64
 }

@@ -121,7 +121,7 @@ func (s *scheduler) balancePair(donor, receiver *storeState) {
 func (s *scheduler) findHotLeader(set *copysetState, descriptor *protocol.Descriptor) (*storeState, float64) {
 	for _, store := range set.stores {
 		for _, led := range store.report.Leaders {
-			if led.ID == descriptor.ID && led.Load >= s.settings.SplitOperationRate {
+			if led.ID == descriptor.ID && s.isHot(led) {
 				return store, led.Load
 			}
 		}

@@ -18,6 +18,10 @@ const (
 	leaderMarginFraction = 0.25
 )
 
+// imbalanceRunCount is the number of scheduler runs for which a store must have too many leaders
+// before one moves, so that a burst of load moves none.
+const imbalanceRunCount = 40
+
 func (s *scheduler) weighLeaders() {
 	liveCount, leaderCount := max(1, countFunc(s.stores, isStoreLive)), 0
 	for _, store := range s.stores {
@@ -43,7 +47,21 @@ func findLightestLeader(stores []*storeState, excluded protocol.StoreID) (best *
 // improvesBalance reports whether moving a leader with load from one store to another is worthwhile.
 func (s *scheduler) improvesBalance(from, to *storeState, load float64) bool {
 	margin := max(minLeaderMargin, leaderMarginFraction*from.leaderWeight)
-	return to != nil && to.isStable && !to.isHeld && from.leaderWeight-to.leaderWeight > load+s.idleLeaderWeight+margin
+	return to != nil && to.isStable && from.leaderWeight-to.leaderWeight > load+s.idleLeaderWeight+margin
+}
+
+// isHot reports whether the load of a range justifies copying it. Ranges that are small against the
+// load of a store can be balanced by leader transfers alone.
+func (s *scheduler) isHot(led leaderReport) bool {
+	return led.Load >= max(s.settings.SplitOperationRate, s.meanLoad/2)
+}
+
+// hasTooManyLeaders reports whether store is much heavier than a store that could relieve it.
+func (s *scheduler) hasTooManyLeaders(store *storeState) bool {
+	return store.report.Load > overloadFactor*s.meanLoad && slices.ContainsFunc(store.report.Leaders, s.isHot) ||
+		slices.ContainsFunc(store.copysets, func(set *copysetState) bool {
+			return set.holdsData() && s.improvesBalance(store, findLightestLeader(set.stores, store.Store), 0)
+		})
 }
 
 // planLeaders drains the leaders of stores that are not active and balances those of the others.
@@ -52,17 +70,14 @@ func (s *scheduler) planLeaders(canMoveReplicas bool) {
 		switch {
 		case !store.isLive || store.Name == "":
 		case store.State != StateActive:
+			s.sampledStores = append(s.sampledStores, store.Store)
 			s.drainLeaders(store)
 		case store.isStable:
-			store.isSampleRequested = slices.ContainsFunc(store.copysets, func(set *copysetState) bool {
-				return set.holdsData() && s.improvesBalance(store, findLightestLeader(set.stores, store.Store), 0)
-			})
-			if !store.isHeld && !s.separateSystemLeaders(store) {
+			s.separateSystemLeaders(store)
+			if s.hasTooManyLeaders(store) {
+				s.sampledStores = append(s.sampledStores, store.Store)
 				s.balanceLeaders(store, canMoveReplicas)
 			}
-		}
-		if store.isSampleRequested {
-			s.sampledStores = append(s.sampledStores, store.Store)
 		}
 	}
 }
@@ -87,7 +102,6 @@ func (s *scheduler) moveLeader(planned *move, from, to *storeState, load float64
 }
 
 func (s *scheduler) drainLeaders(store *storeState) {
-	store.isSampleRequested = true
 	for _, led := range store.report.Leaders {
 		if descriptor, set := s.findLedRange(led); set != nil {
 			if target := findLightestLeader(set.listVoters(), store.Store); target != nil {
@@ -98,32 +112,33 @@ func (s *scheduler) drainLeaders(store *storeState) {
 }
 
 // separateSystemLeaders moves the placement leader off the store of the oracle leader, whose event
-// loop it would delay. It reports whether it planned a move.
-func (s *scheduler) separateSystemLeaders(store *storeState) bool {
+// loop it would delay.
+func (s *scheduler) separateSystemLeaders(store *storeState) {
 	findTable := func(table keyspace.Table) int {
 		return slices.IndexFunc(store.report.Leaders, func(led leaderReport) bool { return slices.Equal(led.StartKey, table.StartKey()) })
 	}
-	if len(store.report.Leaders) < 2 || findTable(keyspace.TableOracle) < 0 || findTable(keyspace.TablePlacement) < 0 {
-		return false
+	if store.isHeld || findTable(keyspace.TableOracle) < 0 || findTable(keyspace.TablePlacement) < 0 {
+		return
 	}
 	descriptor, set := s.findLedRange(store.report.Leaders[findTable(keyspace.TablePlacement)])
 	if set == nil {
-		return false
+		return
 	}
-	target := findLightestLeader(set.listVoters(), store.Store)
-	if target == nil || !target.isStable {
-		return false
+	if target := findLightestLeader(set.listVoters(), store.Store); target != nil && target.isStable {
+		s.moveLeader(&move{reason: reasonLeaders, descriptor: descriptor}, store, target, 0)
 	}
-	s.moveLeader(&move{reason: reasonLeaders, descriptor: descriptor}, store, target, 0)
-	return true
 }
 
 // balanceLeaders moves at most one leader of store. If no other member is light enough to take a
 // hot range, the store's replica moves to the lightest store of its rack, with the leadership.
 func (s *scheduler) balanceLeaders(store *storeState, canMoveReplicas bool) {
+	if store.isHeld || store.sampledRunCount < imbalanceRunCount {
+		return
+	}
 	for _, led := range store.report.Leaders {
-		isHot := led.Load >= s.settings.SplitOperationRate
-		if len(led.StartKey) == 0 || isSystemKey(led.StartKey) || !isHot && !store.isSampleRequested {
+		// Every transfer needs the oracle and the tail, so the other leaders make way for them. The
+		// tail moves when it next splits.
+		if len(led.StartKey) == 0 || isSystemKey(led.StartKey) || keyspace.GetTable(led.StartKey) == keyspace.TableEvidence && led.Load > 0 {
 			continue
 		}
 		descriptor, set := s.findLedRange(led)
@@ -135,12 +150,10 @@ func (s *scheduler) balanceLeaders(store *storeState, canMoveReplicas bool) {
 			planned.reason = reasonLoad
 		}
 		target := findLightestLeader(set.stores, store.Store)
-		// An evidence tail moves without copying when it next splits.
-		if !s.improvesBalance(store, target, led.Load) && isHot && canMoveReplicas && set.isMovable() &&
-			s.replicaMoveCount < maxBalancingCount && keyspace.GetTable(led.StartKey) != keyspace.TableEvidence {
+		if !s.improvesBalance(store, target, led.Load) && s.isHot(led) && canMoveReplicas && set.isMovable() && s.replicaMoveCount < maxBalancingCount {
 			target, planned.voters = s.findRelocation(set, store)
 		}
-		if s.improvesBalance(store, target, led.Load) {
+		if s.improvesBalance(store, target, led.Load) && !target.isHeld {
 			s.moveLeader(planned, store, target, led.Load)
 			return
 		}

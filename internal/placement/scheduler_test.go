@@ -17,7 +17,7 @@ func TestNewClusterOfAnyShapeNeedsNoMoves(t *testing.T) {
 		for rackCount := 1; rackCount <= min(nodeCount, 5); rackCount++ {
 			t.Run(fmt.Sprintf("nodes=%d,racks=%d", nodeCount, rackCount), func(t *testing.T) {
 				m := newModel(t, makeNodes(nodeCount, rackCount), 1)
-				m.runSteps(5)
+				m.runUntilIdle()
 				require.Empty(t, m.moveCounts)
 				m.requireHealthy(rackCount)
 			})
@@ -153,6 +153,8 @@ func TestHotLeadersSpreadBeyondTheirCopysetAndStay(t *testing.T) {
 	for _, descriptor := range m.machine.directory.listRanges(set.id, hotCount) {
 		m.nodes[0].leaders = append(m.nodes[0].leaders, leaderReport{ID: descriptor.ID, StartKey: descriptor.StartKey, Load: load})
 	}
+	m.runSteps(imbalanceRunCount)
+	require.Empty(t, m.moveCounts, "a burst moves nothing")
 	m.runUntilIdle()
 	_, highestLoad := m.getExtremes(func(store *storeState) int { return int(store.report.Load) })
 	require.Equal(t, load, highestLoad)

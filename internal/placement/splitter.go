@@ -29,6 +29,9 @@ const (
 func (a *Agent) startSplit() {
 	var oversized, overloaded *localRange
 	checkThreshold := max(1, a.settings.MaxRangeBytes/sizeCheckFraction/estimatedOperationBytes)
+	if a.tickCount%scanPeriod == 0 {
+		checkThreshold = 1 // Operations can be far larger than the estimate.
+	}
 	leaders, _ := a.ranges.listActiveLeaders()
 	for _, local := range leaders {
 		table := keyspace.GetTable(local.status.Descriptor.StartKey)
