@@ -229,7 +229,10 @@ func (t *Table[T]) IterateRows() iter.Seq[*T] { return t.IterateRange(0, t.Lengt
 // IterateRange yields count rows, starting at firstIndex.
 func (t *Table[T]) IterateRange(firstIndex, count uint32) iter.Seq[*T] {
 	return func(yield func(*T) bool) {
-		for index := firstIndex; index < firstIndex+count && yield(t.GetRow(index)); index++ {
+		for index := firstIndex; index < firstIndex+count; index++ {
+			if !yield(t.GetRow(index)) {
+				return
+			}
 		}
 	}
 }
