@@ -12,6 +12,9 @@ import (
 // usually about to apply the split that creates the replica.
 const missingTickCount = 3
 
+// missingCampaignCount is the same for a replica without a leader, in failed campaigns.
+const missingCampaignCount = 4
+
 // heartbeatState decides when a leader stops ticking.
 type heartbeatState struct {
 	// announcedIndex is the commit index that the latest heartbeats carried to every live member.
@@ -123,6 +126,10 @@ func (r *replica) handleFollowerChange(m *member) {
 func (r *replica) handleMissing(m *member) {
 	if !r.isLeader() {
 		r.forgetLeader(m)
+		// No leader can be elected to create a missing voter if the election needs that voter.
+		if r.leaderID == 0 && r.campaignCount >= missingCampaignCount && m.Role != protocol.RoleLearner {
+			r.requestSnapshot(m)
+		}
 		return
 	}
 	if m.missingTick == 0 {

@@ -58,7 +58,7 @@ func (o *outgoingSnapshot) isNeeded() bool {
 }
 
 func (r *replica) requestSnapshot(m *member) {
-	if m.snapshot == nil && r.isLeader() {
+	if m.snapshot == nil && (r.isLeader() || r.leaderID == 0) {
 		m.snapshot = &outgoingSnapshot{replica: r, member: m}
 		r.store.snapshots.queued = append(r.store.snapshots.queued, m.snapshot)
 		r.store.changed.add(r)
@@ -127,7 +127,7 @@ func (s *Store) endSnapshot(o *outgoingSnapshot, isInstalled bool) {
 	}
 	r, m := o.replica, o.member
 	m.snapshot, m.missingTick, m.snapshotEndTick = nil, 0, s.tickCount
-	if isInstalled {
+	if isInstalled && r.isLeader() {
 		// The member durably holds the committed state at o.index, which is what an append
 		// response for that index asserts.
 		r.step(&raftpb.Message{
