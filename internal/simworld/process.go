@@ -31,6 +31,7 @@ type Process struct {
 	connected   map[string]bool
 	isScheduled bool
 	isPaused    bool
+	isSilenced  bool
 	isDead      bool
 }
 
@@ -76,6 +77,10 @@ func (p *Process) Kill(closesConnections bool) {
 		}
 	}
 }
+
+// Silence drops every frame that the process sends from now on. It models a crash in the middle of
+// a callback, which cannot be interrupted: the caller kills the process when the callback has ended.
+func (p *Process) Silence() { p.isSilenced = true }
 
 // SetPaused suspends or resumes the loop. Events accumulate while it is paused.
 func (p *Process) SetPaused(isPaused bool) {
@@ -139,6 +144,9 @@ func (p *Process) Parallel(count int, work func(index int)) {
 
 // Send implements transport.Network. A frame that reaches no live process causes a disconnect.
 func (p *Process) Send(peer string, frame []byte) {
+	if p.isSilenced {
+		return
+	}
 	if peer == p.name {
 		p.Post(func() { p.Handler.HandleFrame(peer, frame) })
 		return

@@ -1,0 +1,94 @@
+package simulation_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/simulation"
+)
+
+var (
+	firstSeed    = flag.Uint64("first-seed", 0, "first seed of TestSeeds and TestReplay")
+	seedCount    = flag.Uint64("seed-count", 24, "number of seeds of TestSeeds")
+	replayCount  = flag.Uint64("replay-count", 3, "number of seeds of TestReplay")
+	failureLimit = flag.Int64("failure-limit", 20, "number of failed seeds after which TestSeeds starts no more")
+	printsLog    = flag.Bool("log", false, "print the faults and the logs of all processes")
+)
+
+// TestMain trades memory for speed: the live heap is small, so the collector would run constantly.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(600)
+	os.Exit(m.Run())
+}
+
+func runSeed(seed uint64) (simulation.Result, error) {
+	var logOutput io.Writer
+	if *printsLog {
+		logOutput = os.Stdout
+	}
+	result, err := simulation.Run(seed, logOutput)
+	if err != nil {
+		err = fmt.Errorf("seed %d failed: %w", seed, err)
+	}
+	return result, err
+}
+
+// TestSeeds runs as many seeds at a time as -test.parallel allows.
+func TestSeeds(t *testing.T) {
+	var (
+		workers                 sync.WaitGroup
+		mutex                   sync.Mutex
+		nextIndex, failureCount atomic.Int64
+		counts                  = map[string]int{}
+	)
+	for range flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int) {
+		workers.Go(func() {
+			for index := uint64(nextIndex.Add(1) - 1); index < *seedCount && failureCount.Load() < *failureLimit; index = uint64(nextIndex.Add(1) - 1) {
+				result, err := runSeed(*firstSeed + index)
+				if err != nil {
+					failureCount.Add(1)
+					t.Error(err)
+				}
+				mutex.Lock()
+				counts["seed"]++
+				for name, count := range result.Counts {
+					counts[name] += count
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%s_count=%d", name, counts[name])
+	}
+}
+
+func TestReplay(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*replayCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var results [2]simulation.Result
+			var logs [2]bytes.Buffer
+			for index := range results {
+				var err error
+				results[index], err = simulation.Run(seed, &logs[index])
+				require.NoError(t, err)
+			}
+			require.Equal(t, logs[0].String(), logs[1].String())
+			require.Equal(t, results[0].EventCount, results[1].EventCount)
+			require.Equal(t, results[0], results[1])
+		})
+	}
+}
