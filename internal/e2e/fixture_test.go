@@ -52,6 +52,7 @@ func TestAPI(t *testing.T) {
 	})
 	t.Run("client calls", func(t *testing.T) { testLedgerCalls(t.Context(), t, "client", openClient(t, f.admin).Ledger) })
 	t.Run("stream", f.testStream)
+	t.Run("slow reader", f.testSlowReader)
 	t.Run("roles", f.testRoles)
 	t.Run("client certificate", f.testClientCertificate)
 	t.Run("revocation", f.testRevocation)

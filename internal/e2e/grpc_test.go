@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -97,4 +98,26 @@ func (f *fixture) testStream(t *testing.T) {
 		}
 	}
 	require.Equal(t, map[uint64]kaldenv1.Outcome{7: kaldenv1.Outcome_COMMITTED, 8: kaldenv1.Outcome_INVALID}, outcomes)
+}
+
+// testSlowReader leaves more results unread than flow control buffers, and checks that the gateway
+// still serves other calls and loses none of the results.
+func (f *fixture) testSlowReader(t *testing.T) {
+	const messageCount, itemsPerMessage = 5, 10_000
+	ctx, ledger := withToken(t.Context(), f.admin), f.dialGRPC(t, f.admin)
+	stream, err := ledger.StreamTransfers(ctx)
+	require.NoError(t, err)
+	message := &kaldenv1.StreamTransfersRequest{}
+	for range itemsPerMessage {
+		message.Items = append(message.Items, &kaldenv1.TransferItem{Transfer: &kaldenv1.TransferRequest{RequestKey: strings.Repeat("!", 128)}})
+	}
+	for range messageCount {
+		require.NoError(t, stream.Send(message))
+	}
+	newHTTPClient(t, f.admin).openAccounts("slow-reader")
+	for resultCount := 0; resultCount < messageCount*itemsPerMessage; {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		resultCount += len(response.Results)
+	}
 }
