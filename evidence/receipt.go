@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"fmt"
 	"math"
 
@@ -25,7 +26,7 @@ type Receipt struct {
 // certificate of its signing key. certificate is nil for a key change.
 func EncodeReceipt(leaf []byte, certificate *KeyChange, index uint64, proof tlog.RecordProof, signedCheckpoint []byte) []byte {
 	encoded := formatsproof.TLogProof{Index: index, Checkpoint: signedCheckpoint}
-	encoded.ExtraData = appendString([]byte{receiptVersion}, string(leaf))
+	encoded.ExtraData = append(binary.BigEndian.AppendUint16([]byte{receiptVersion}, uint16(len(leaf))), leaf...)
 	if certificate != nil {
 		encoded.ExtraData = certificate.AppendBody(encoded.ExtraData)
 	}
@@ -43,7 +44,8 @@ func OpenReceipt(data []byte, rootKey ed25519.PublicKey) (*Receipt, error) {
 	}
 	input := decoder{rest: string(encoded.ExtraData)}
 	input.readBoundedUvarint("version", receiptVersion, receiptVersion)
-	leaf := []byte(input.readString("leaf"))
+	leafLength := uint64(input.readByte("leaf_length"))<<8 | uint64(input.readByte("leaf_length"))
+	leaf := []byte(input.readFixed("leaf", leafLength))
 	receipt := &Receipt{Index: encoded.Index}
 	if input.rest != "" {
 		receipt.Certificate = readKeyChange(&input)

@@ -39,9 +39,10 @@ type Cluster struct {
 	// RootKey certifies the signing keys.
 	RootKey ed25519.PrivateKey
 
-	t      testing.TB
-	logger *slog.Logger
-	seeds  []string
+	t         testing.TB
+	logger    *slog.Logger
+	seeds     []string
+	tailCount int
 }
 
 // Gateway is the core of one gateway and the process that runs it.
@@ -56,11 +57,18 @@ type Gateway struct {
 // Start returns a cluster whose gateways accept transfers. It stops when the test ends.
 func Start(t testing.TB, seed uint64) *Cluster {
 	t.Helper()
+	return StartWithTails(t, seed, 1)
+}
+
+// StartWithTails is Start with tailCount evidence tails.
+func StartWithTails(t testing.TB, seed uint64, tailCount int) *Cluster {
+	t.Helper()
 	cluster := &Cluster{
-		World:   simworld.New(seed),
-		RootKey: evidence.DeriveKey("root"),
-		t:       t,
-		logger:  slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
+		World:     simworld.New(seed),
+		RootKey:   evidence.DeriveKey("root"),
+		t:         t,
+		tailCount: tailCount,
+		logger:    slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}
 	cluster.startNodes()
 	for range gatewayCount {
@@ -79,7 +87,7 @@ func (c *Cluster) startNodes() {
 		members[index] = placement.Node{Name: name, Rack: fmt.Sprintf("rack-%d", index+1), Address: name + ":7400", Store: protocol.StoreID(index + 1)}
 		c.seeds = append(c.seeds, members[index].Address)
 	}
-	manifests, err := placement.PlanBootstrap(members, placement.BootstrapOptions{TailCount: 1, RangesPerTable: rangesPerTable}, c.World.Rand())
+	manifests, err := placement.PlanBootstrap(members, placement.BootstrapOptions{TailCount: c.tailCount, RangesPerTable: rangesPerTable}, c.World.Rand())
 	require.NoError(c.t, err)
 	for index, member := range members {
 		fileSystem, process := vfs.NewMem(), c.World.NewProcess(member.Address)
@@ -105,7 +113,7 @@ func (c *Cluster) StartGateway() *Gateway {
 	process := c.World.NewProcess(transport.GatewayPrefix + name)
 	signer := evidence.CertifyKey(c.RootKey, evidence.DeriveKey(name), evidence.PurposeRecords, name)
 	core := gateway.NewCore(gateway.CoreOptions{
-		Loop: process, Network: process, Logger: c.logger, Seeds: c.seeds, RecordSigner: signer,
+		Loop: process, Network: process, Logger: c.logger, Seeds: c.seeds, TailCount: c.tailCount, RecordSigner: signer,
 		CheckpointSigner: evidence.CertifyKey(c.RootKey, evidence.DeriveKey("checkpoints"), evidence.PurposeCheckpoints, "checkpoints"),
 	})
 	process.Handler = core

@@ -1,0 +1,115 @@
+package audit
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+)
+
+// fakeCluster serves one row per page, so that every check crosses page boundaries.
+type fakeCluster struct {
+	kaldenv1.EvidenceClient
+	leaves   [][]byte
+	accounts []*kaldenv1.AuditAccount
+	entries  []*kaldenv1.AuditEntry
+	replicas []*kaldenv1.ReplicaChecksum
+}
+
+func getPage[T any](rows []T, token []byte) (page []T, nextToken []byte) {
+	if index := len(token); index+1 < len(rows) {
+		nextToken = make([]byte, index+1)
+	}
+	return rows[len(token):][:1], nextToken
+}
+
+func (c *fakeCluster) ListSealedRecords(_ context.Context, request *kaldenv1.ListSealedRecordsRequest, _ ...grpc.CallOption) (*kaldenv1.ListSealedRecordsResponse, error) {
+	return &kaldenv1.ListSealedRecordsResponse{Records: []*kaldenv1.SealedRecord{{Leaf: c.leaves[request.StartIndex]}}}, nil
+}
+
+func (c *fakeCluster) ScanAccounts(_ context.Context, request *kaldenv1.AuditScanRequest, _ ...grpc.CallOption) (*kaldenv1.ScanAccountsResponse, error) {
+	page, nextToken := getPage(c.accounts, request.PageToken)
+	return &kaldenv1.ScanAccountsResponse{Accounts: page, NextPageToken: nextToken}, nil
+}
+
+func (c *fakeCluster) ScanEntries(_ context.Context, request *kaldenv1.AuditScanRequest, _ ...grpc.CallOption) (*kaldenv1.ScanEntriesResponse, error) {
+	page, nextToken := getPage(c.entries, request.PageToken)
+	return &kaldenv1.ScanEntriesResponse{Entries: page, NextPageToken: nextToken}, nil
+}
+
+func (c *fakeCluster) ComputeChecksums(context.Context, *kaldenv1.ComputeChecksumsRequest, ...grpc.CallOption) (*kaldenv1.ComputeChecksumsResponse, error) {
+	return &kaldenv1.ComputeChecksumsResponse{RangeId: 7, Replicas: c.replicas}, nil
+}
+
+// newFakeCluster returns a consistent ledger in which "funding" pays "alice" 5 and then 7.
+func newFakeCluster() (*fakeCluster, Options) {
+	rootKey := evidence.DeriveKey("root")
+	signer := evidence.CertifyKey(rootKey, evidence.DeriveKey("key"), evidence.PurposeCheckpoints, "key")
+	newTransfer := func(transferID uint64, amount int64) []byte {
+		return evidence.AppendTransfer(nil, &evidence.Header{TransferID: transferID}, &evidence.Transfer{
+			Postings: []evidence.Posting{{DebitAccountID: "funding", CreditAccountID: "alice", Amount: amount, Currency: "EUR"}},
+		})
+	}
+	cluster := &fakeCluster{
+		accounts: []*kaldenv1.AuditAccount{
+			{Id: "alice", Currency: "EUR", OpenTimestamp: 20, Balance: 12, EntryCount: 2},
+			{Id: "funding", Currency: "EUR", AllowNegative: true, OpenTimestamp: 10, Balance: -12, EntryCount: 2},
+		},
+		entries: []*kaldenv1.AuditEntry{
+			{AccountId: "alice", SequenceNumber: 2, TransferId: 39, CommitTimestamp: 40, Amount: 7, Balance: 12},
+			{AccountId: "alice", SequenceNumber: 1, TransferId: 29, CommitTimestamp: 30, Amount: 5, Balance: 5},
+			{AccountId: "funding", SequenceNumber: 2, TransferId: 39, CommitTimestamp: 40, Amount: -7, Balance: -12},
+			{AccountId: "funding", SequenceNumber: 1, TransferId: 29, CommitTimestamp: 30, Amount: -5, Balance: -5},
+		},
+		replicas: []*kaldenv1.ReplicaChecksum{{Address: "a"}, {Address: "b", Checksum: "01"}, {Address: "c", Checksum: "01"}},
+	}
+	for index, stored := range signer.SignRecords([][]byte{
+		evidence.AppendOpening(nil, &evidence.Header{}, &evidence.Opening{AccountID: "funding", Currency: "EUR", AllowNegative: true}),
+		evidence.AppendOpening(nil, &evidence.Header{}, &evidence.Opening{AccountID: "alice", Currency: "EUR"}),
+		newTransfer(29, 5), newTransfer(39, 7),
+	}) {
+		cluster.leaves = append(cluster.leaves, evidence.AppendLeaf(nil, uint64(10*(index+1)), stored))
+	}
+	return cluster, Options{
+		Client: cluster, RootKey: evidence.GetPublicKey(rootKey), RowsPerSecond: 1000,
+		SignedCheckpoint: signer.SignCheckpoint(4, evidence.ComputeRoot(evidence.HashLeaves(cluster.leaves)), 50),
+	}
+}
+
+func TestConsistentClusterPasses(t *testing.T) {
+	_, options := newFakeCluster()
+	report, err := Run(t.Context(), options)
+	require.NoError(t, err)
+	require.Equal(t, &Report{
+		IsConsistent: true, Timestamp: 50, RecordCount: 4, AccountCount: 2, EntryCount: 4, Totals: map[string]string{"EUR": "0"},
+		RangeCount: 1, ReplicaCount: 3, UncheckedReplicaCount: 1, Problems: []string{},
+	}, report)
+}
+
+func TestEachInconsistencyIsNamed(t *testing.T) {
+	for problem, damage := range map[string]func(c *fakeCluster){
+		`the balances in "EUR" sum to 1`:                                 func(c *fakeCluster) { c.accounts[0].Balance++ },
+		`"alice": balance 12 after 3 entries is shown by the account`:    func(c *fakeCluster) { c.accounts[0].EntryCount++ },
+		`"funding" may not go negative`:                                  func(c *fakeCluster) { c.accounts[1].AllowNegative = false },
+		`allow_negative=true commit_timestamp=20 is in the account but`:  func(c *fakeCluster) { c.accounts[0].AllowNegative = true },
+		`transfer_id=39 commit_timestamp=40 amount=7 is in the log but`:  func(c *fakeCluster) { c.entries = c.entries[1:] },
+		`transfer_id=28 commit_timestamp=30 amount=5 is in the account`:  func(c *fakeCluster) { c.entries[1].TransferId-- },
+		`transfer_id=29 commit_timestamp=30 amount=5 is in the account`:  func(c *fakeCluster) { c.entries = slices.Insert(c.entries, 1, c.entries[1]) },
+		`"funding": entry 1 with amount=-5 balance=-4 does not continue`: func(c *fakeCluster) { c.entries[3].Balance++ },
+		`do not have the root hash`:                                      func(c *fakeCluster) { c.leaves[2][20] ^= 1 },
+		`range 7 has checksum 01 on b but 02 on c`:                       func(c *fakeCluster) { c.replicas[2].Checksum = "02" },
+	} {
+		cluster, options := newFakeCluster()
+		damage(cluster)
+		report, err := Run(t.Context(), options)
+		require.NoError(t, err)
+		require.False(t, report.IsConsistent)
+		require.Contains(t, strings.Join(report.Problems, "\n"), problem)
+	}
+}
