@@ -17,7 +17,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 )
 
-const exportWorkerCount = 4
+const exportWorkerCount = 8
 
 // ExportOptions configures Export.
 type ExportOptions struct {
