@@ -82,6 +82,12 @@ func (s *Store) handleRaftMessage(peer *liveness.Peer, header envelope, message 
 	if len(message.GetEntries()) > 0 && !r.isSystem() && s.isApplyBehind(r) {
 		return // The leader sends the entries again; accepting them would take unbounded memory.
 	}
+	// The library can win an election on the others' votes before its own term is durable. After a
+	// crash it could then lead that term again, and write different entries at the same positions.
+	if batch := s.findUnsyncedBatch(r.log); batch != nil && message.GetType() == raftpb.MsgVoteResp {
+		batch.responses = append(batch.responses, heldResponses{r, []*raftpb.Message{message}})
+		return
+	}
 	r.step(message)
 }
 
