@@ -6,7 +6,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
+	"time"
 )
 
 // Role permits a group of API calls. No role implies another.
@@ -20,12 +23,16 @@ const (
 	RoleRead Role = "read"
 	// RoleAudit reads the whole evidence log and runs audits.
 	RoleAudit Role = "audit"
+	// RoleMonitor uses the web console: it sees nodes, hot accounts and the outcome of any request key.
+	RoleMonitor Role = "monitor"
+	// RoleBackup reads refusals and cancellations, and attaches a backup. A backup also needs RoleAudit.
+	RoleBackup Role = "backup"
 	// RoleAdmin changes ranges and nodes.
 	RoleAdmin Role = "admin"
 )
 
 // AllRoles lists every role.
-var AllRoles = []Role{RolePost, RoleRead, RoleAudit, RoleAdmin}
+var AllRoles = []Role{RolePost, RoleRead, RoleAudit, RoleBackup, RoleMonitor, RoleAdmin}
 
 // Credential maps one token or client certificate to an identity. Several credentials can have
 // the same identity, which scopes request keys.
@@ -36,6 +43,8 @@ type Credential struct {
 	// Exactly one of the two digests is set, in lower-case hexadecimal.
 	TokenSHA256       string `json:"token_sha256,omitempty"`
 	CertificateSHA256 string `json:"certificate_sha256,omitempty"`
+	// CertificateExpiry is the end of the certificate's validity, for monitoring.
+	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 }
 
 // HasRole reports whether the credential has role.
@@ -120,6 +129,11 @@ func loadCredentialIndex(path string) (*credentialIndex, error) {
 		index[key] = &credential
 	}
 	return &index, nil
+}
+
+// ListCredentials returns the accepted credentials, in no particular order.
+func (c *Credentials) ListCredentials() iter.Seq[*Credential] {
+	return maps.Values(*c.index.getValue())
 }
 
 // FindToken returns the credential of a bearer token, or nil.

@@ -20,6 +20,8 @@ const optionalCallTimeout = time.Second
 
 var adminRoles = map[string]config.Role{
 	kaldenv1.Admin_GetStatus_FullMethodName:         anyRole,
+	kaldenv1.Admin_GetOverview_FullMethodName:       config.RoleMonitor,
+	kaldenv1.Admin_LookUpRequest_FullMethodName:     config.RoleMonitor,
 	kaldenv1.Admin_ListRanges_FullMethodName:        config.RoleAdmin,
 	kaldenv1.Admin_GetRange_FullMethodName:          config.RoleAdmin,
 	kaldenv1.Admin_SplitRange_FullMethodName:        config.RoleAdmin,

@@ -25,15 +25,18 @@ func (s *adminService) ListNodes(ctx context.Context, _ *kaldenv1.ListNodesReque
 	if err != nil {
 		return nil, err
 	}
-	response := &kaldenv1.ListNodesResponse{}
+	return &kaldenv1.ListNodesResponse{Nodes: buildNodeInfos(nodes)}, nil
+}
+
+func buildNodeInfos(nodes []placement.NodeStatus) (infos []*kaldenv1.NodeInfo) {
 	for _, node := range nodes {
-		response.Nodes = append(response.Nodes, &kaldenv1.NodeInfo{
+		infos = append(infos, &kaldenv1.NodeInfo{
 			Name: node.Name, Rack: node.Rack, Address: node.Address, StoreId: uint64(node.Store), State: describeNodeState(node), IsLive: node.IsLive,
 			ReplicaCount: uint32(node.ReplicaCount), LeaderCount: uint32(node.LeaderCount), CopysetCount: uint32(node.CopysetCount),
 			OperationsPerSecond: uint32(node.Load), AvailableBytes: node.AvailableBytes, TotalBytes: node.TotalBytes,
 		})
 	}
-	return response, nil
+	return infos
 }
 
 func describeNodeState(node placement.NodeStatus) string {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -17,41 +18,59 @@ const (
 	summaryTimeout     = 1500 * time.Millisecond
 )
 
-// GetStatus asks the oracle, placement and tail ranges for their leaders directly, so that it
-// reports them also while placement is down.
+// GetStatus returns the health of the cluster.
 func (s *adminService) GetStatus(ctx context.Context, _ *kaldenv1.GetStatusRequest) (*kaldenv1.ClusterStatus, error) {
-	return runAdminTask(ctx, s, func(client placement.Client) (*kaldenv1.ClusterStatus, error) {
-		// The probes follow the summary, whose wait for a new leader would make them stale.
-		summary, err := client.WithTimeout(summaryTimeout).GetSummary()
-		tables := []keyspace.Table{keyspace.TableOracle, keyspace.TablePlacement, keyspace.TableEvidence}
-		probes := make([]protocol.RangeStatus, len(tables))
-		runConcurrently(client.WithTimeout(leaderProbeTimeout), len(tables), func(client placement.Client, index int) {
-			key := tables[index].StartKey()
-			if tables[index] == keyspace.TableEvidence {
-				key = keyspace.AppendEvidenceKey(nil, 0, s.getCurrentTimestamp(client))
-			}
-			probes[index] = s.probeRange(client, key)
-		})
-		answered := slices.DeleteFunc(slices.Clone(probes), func(probe protocol.RangeStatus) bool { return !probe.IsLeader })
-		if err == nil {
-			s.lastSummary = *summary
-			s.loadNodeNames(client, answered...)
-		} else {
-			summary = s.estimateSummary(answered)
+	return runAdminTask(ctx, s, func(client placement.Client) (*kaldenv1.ClusterStatus, error) { return s.collectStatus(client), nil })
+}
+
+// collectStatus asks the oracle, placement and tail ranges for their leaders directly, so that it
+// reports them also while placement is down.
+func (s *adminService) collectStatus(client placement.Client) *kaldenv1.ClusterStatus {
+	// The probes follow the summary, whose wait for a new leader would make them stale.
+	summary, err := client.WithTimeout(summaryTimeout).GetSummary()
+	tables := []keyspace.Table{keyspace.TableOracle, keyspace.TablePlacement, keyspace.TableEvidence}
+	probes := make([]protocol.RangeStatus, len(tables))
+	var timestamp uint64
+	runConcurrently(client.WithTimeout(leaderProbeTimeout), len(tables), func(client placement.Client, index int) {
+		key := tables[index].StartKey()
+		if tables[index] == keyspace.TableEvidence {
+			timestamp = s.getCurrentTimestamp(client)
+			key = keyspace.AppendEvidenceKey(nil, 0, timestamp)
 		}
-		return &kaldenv1.ClusterStatus{
-			Oracle: s.buildRangeLeader(probes[0]), Placement: s.buildRangeLeader(probes[1]), EvidenceTail: s.buildRangeLeader(probes[2]),
-			NodeCount:                 uint32(summary.NodeCount),
-			LiveNodeCount:             uint32(summary.LiveNodeCount),
-			RangeCount:                uint32(summary.RangeCount),
-			UnavailableRangeCount:     uint32(max(summary.UnavailableRangeCount, len(probes)-len(answered))),
-			UnderReplicatedRangeCount: uint32(summary.UnderReplicatedRangeCount),
-			MovingRangeCount:          uint32(summary.MovingRangeCount),
-			LockCount:                 uint32(summary.LockCount),
-			OldestLockAgeMs:           uint32(summary.OldestLockAge.Milliseconds()),
-			IsPartial:                 err != nil,
-		}, nil
+		probes[index] = s.probeRange(client, key)
 	})
+	answered := slices.DeleteFunc(slices.Clone(probes), func(probe protocol.RangeStatus) bool { return !probe.IsLeader })
+	if err == nil {
+		s.lastSummary = *summary
+		s.loadNodeNames(client, answered...)
+	} else {
+		summary = s.estimateSummary(answered)
+	}
+	head := s.core.Sealer.GetLastHead()
+	var sealingLag time.Duration
+	if head.Timestamp > 0 && timestamp > head.Timestamp {
+		sealingLag = time.Duration(timestamp - head.Timestamp)
+	}
+	return &kaldenv1.ClusterStatus{
+		Oracle: s.buildRangeLeader(probes[0]), Placement: s.buildRangeLeader(probes[1]), EvidenceTail: s.buildRangeLeader(probes[2]),
+		NodeCount:                 uint32(summary.NodeCount),
+		LiveNodeCount:             uint32(summary.LiveNodeCount),
+		RangeCount:                uint32(summary.RangeCount),
+		UnavailableRangeCount:     uint32(max(summary.UnavailableRangeCount, len(probes)-len(answered))),
+		UnderReplicatedRangeCount: uint32(summary.UnderReplicatedRangeCount),
+		MovingRangeCount:          uint32(summary.MovingRangeCount),
+		LockCount:                 uint32(summary.LockCount),
+		OldestLockAgeMs:           convertToMilliseconds(summary.OldestLockAge),
+		IsPartial:                 err != nil,
+		SealedRecordCount:         uint64(head.Tree.Size),
+		SealedTimestamp:           head.Timestamp,
+		SealingLagMs:              convertToMilliseconds(sealingLag),
+	}
+}
+
+// convertToMilliseconds saturates at 49 days.
+func convertToMilliseconds(duration time.Duration) uint32 {
+	return uint32(min(duration.Milliseconds(), math.MaxUint32))
 }
 
 // probeRange describes the range of key. If no leader answers, it returns the cached route, which

@@ -23,6 +23,7 @@ import (
 	"github.com/kalden/kalden/api"
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/config"
+	"github.com/kalden/kalden/internal/console"
 )
 
 const (
@@ -70,7 +71,10 @@ func (s *server) newHTTPHandler(services []service) (http.Handler, error) {
 	}
 
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", h.requireCredential(anyRole, h.bufferBody(calls)))
+	// A browser that holds a client certificate for the console also presents it for other sites' forms.
+	mux.Handle("/v1/", http.NewCrossOriginProtection().Handler(h.requireCredential(anyRole, h.bufferBody(calls))))
+	mux.Handle("GET "+console.Path, console.NewHandler())
+	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
 	mux.HandleFunc("GET /openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
 		_, _ = writer.Write(api.OpenAPIDocument)

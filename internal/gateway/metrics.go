@@ -1,12 +1,13 @@
 package gateway
 
 import (
+	"fmt"
 	"path"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -31,9 +32,8 @@ type metrics struct {
 	authenticationFailureCount prometheus.Counter
 }
 
-func newMetrics() *metrics {
-	m := &metrics{registry: prometheus.NewRegistry()}
-	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+func newMetrics(registry *prometheus.Registry) *metrics {
+	m := &metrics{registry: registry}
 	factory := promauto.With(m.registry)
 	m.callDuration = factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "kalden_gateway_call_duration_seconds", Help: "Unary calls and streamed reads, by method and gRPC status code.", Buckets: latencyBuckets,
@@ -59,6 +59,23 @@ func (m *metrics) recordCall(fullMethod string, code codes.Code, latency time.Du
 
 func (m *metrics) recordTransfer(outcome kaldenv1.Outcome, latency time.Duration) {
 	m.transferDurationByOutcome[outcome].Observe(latency.Seconds())
+}
+
+// readTransferStatistics returns what recordTransfer has recorded.
+func (m *metrics) readTransferStatistics() (all []*kaldenv1.OutcomeStatistics, err error) {
+	for outcome := kaldenv1.Outcome_COMMITTED; outcome <= kaldenv1.Outcome_UNKNOWN; outcome++ {
+		var series dto.Metric
+		if err := m.transferDurationByOutcome[outcome].(prometheus.Metric).Write(&series); err != nil {
+			return nil, fmt.Errorf("read the histogram of outcome=%s: %w", outcome, err)
+		}
+		statistics := &kaldenv1.OutcomeStatistics{Outcome: outcome, TransferCount: series.Histogram.GetSampleCount()}
+		for _, bucket := range series.Histogram.Bucket {
+			statistics.LatencyBuckets = append(statistics.LatencyBuckets,
+				&kaldenv1.LatencyBucket{UpperBoundMs: 1000 * bucket.GetUpperBound(), CumulativeCount: bucket.GetCumulativeCount()})
+		}
+		all = append(all, statistics)
+	}
+	return all, nil
 }
 
 func (m *metrics) recordStreamRead(err error, latency time.Duration) {

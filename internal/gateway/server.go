@@ -27,6 +27,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/config"
 	"github.com/kalden/kalden/internal/eventloop"
+	"github.com/kalden/kalden/internal/monitoring"
 	"github.com/kalden/kalden/internal/transport"
 )
 
@@ -86,7 +87,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 		settings:      settings,
 		credentials:   clientCredentials,
 		roles:         map[string]config.Role{},
-		metrics:       newMetrics(),
+		metrics:       newMetrics(monitoring.NewRegistry(map[string]*tls.Config{"cluster": clusterTLS, "api": apiTLS})),
 		requestBudget: semaphore.NewWeighted(requestBudgetBytes),
 		loop:          loop,
 		writes:        newAdmissionQueue(loop, timing),
@@ -98,6 +99,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	}
 	s.metrics.sampleQueue("writes", s.writes)
 	s.metrics.sampleQueue("reads", s.reads)
+	s.metrics.registry.MustRegister(statusCollector{&adminService{server: s}})
 
 	// The loop and the network outlive ctx, until the API has drained.
 	coreCtx, stopCore := context.WithCancel(context.WithoutCancel(ctx))

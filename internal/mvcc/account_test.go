@@ -210,9 +210,8 @@ func TestCollectOrphans(t *testing.T) {
 	collect(30)
 	f.requireAnswer(mvcc.StatusExpired, read)
 
-	lockCount, oldestAge := f.GetMachine(accountKey).GetLockStatus(40)
-	require.Equal(t, 1, lockCount)
-	require.EqualValues(t, 40, oldestAge)
+	expectedStatus := mvcc.LockStatus{Count: 1, OldestAge: 40, OldestKey: accountKey, OldestAttempt: expected[0].Attempt}
+	require.Equal(t, expectedStatus, f.GetMachine(accountKey).GetLockStatus(40))
 }
 
 func TestLossOfLeadershipDropsWaitingReads(t *testing.T) {

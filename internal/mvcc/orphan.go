@@ -72,11 +72,29 @@ func (m *Machine) expireReads(held *lock, cutoff time.Duration) {
 	})
 }
 
-// GetLockStatus returns the number of locks and the age of the oldest, which restarts when the
-// state machine is opened.
-func (m *Machine) GetLockStatus(now time.Duration) (lockCount int, oldestAge time.Duration) {
-	if m.locks.oldest == nil {
-		return 0, 0
+// LockStatus describes the locks of one or more ranges.
+type LockStatus struct {
+	Count int `json:"count"`
+	// The other fields describe the oldest lock. Its age restarts when its state machine is opened.
+	OldestAge     time.Duration `json:"oldest_age"`
+	OldestKey     []byte        `json:"oldest_key"`
+	OldestAttempt Attempt       `json:"oldest_attempt"`
+}
+
+// Merge adds the locks of other to s.
+func (s *LockStatus) Merge(other LockStatus) {
+	count := s.Count + other.Count
+	if s.Count == 0 || other.OldestAge > s.OldestAge {
+		*s = other
 	}
-	return m.lockCount, now - m.locks.oldest.createdAt
+	s.Count = count
+}
+
+// GetLockStatus describes the locks of the range.
+func (m *Machine) GetLockStatus(now time.Duration) LockStatus {
+	oldest := m.locks.oldest
+	if oldest == nil {
+		return LockStatus{}
+	}
+	return LockStatus{Count: m.lockCount, OldestAge: now - oldest.createdAt, OldestKey: bytes.Clone(oldest.key), OldestAttempt: oldest.Attempt}
 }

@@ -95,6 +95,8 @@ func (m *Machine) executeQuery(operation, result []byte, wait *lockWait) []byte 
 		return m.readEvidence(key, &reader, result, wait)
 	case codeReadJournal:
 		return m.readRow(key, &reader, result)
+	case codeReadLoad:
+		return m.readLoad(&reader, result)
 	case codeScan:
 		return m.scanRows(key, &reader, result, wait)
 	default:

@@ -64,6 +64,7 @@ type Node struct {
 	Store    *multiraft.Store
 	router   *router.Router
 	resolver *txn.Resolver
+	agent    *placement.Agent
 }
 
 // WriteManifest makes dataDirectory a store of a new cluster. The first Open consumes the manifest.
@@ -78,7 +79,6 @@ func Open(options Options) (*Node, error) {
 		seeds = append(slices.Clip(seeds), options.Address)
 	}
 	n := &Node{router: router.New(router.Options{Loop: options.Loop, Network: options.Network, Timing: options.Timing, Seeds: seeds})}
-	var agent *placement.Agent
 	accounts := mvcc.NewCache(options.MemoryBytes / accountCacheDivisor)
 	store, err := multiraft.Open(multiraft.Options{
 		Loop: options.Loop, Network: options.Network, FS: options.FS, Directory: options.DataDirectory,
@@ -91,7 +91,7 @@ func Open(options Options) (*Node, error) {
 		OpenStateMachine: func(host multiraft.Host, state []byte) multiraft.StateMachine {
 			switch keyspace.GetTable(host.GetDescriptor().StartKey) {
 			case keyspace.TablePlacement:
-				return agent.OpenStateMachine(host, state)
+				return n.agent.OpenStateMachine(host, state)
 			case keyspace.TableOracle:
 				return oracle.Open(host, state)
 			default:
@@ -108,17 +108,17 @@ func Open(options Options) (*Node, error) {
 	})
 	n.resolver = txn.StartResolver(options.Loop, n.router, store, options.Timing)
 	timestamps := oracle.NewClient(options.Loop, n.router)
-	agent = placement.NewAgent(placement.AgentOptions{
+	n.agent = placement.NewAgent(placement.AgentOptions{
 		Loop: options.Loop, Sender: n.router, Logger: options.Logger, Timing: options.Timing, Settings: options.Placement,
 		Name: options.Name, Rack: options.Rack, Address: options.Address,
-		GetLockStatistics: n.resolver.GetLockStatus,
-		GetDiskUsage:      options.GetDiskUsage,
+		GetLockStatus: n.resolver.GetLockStatus,
+		GetDiskUsage:  options.GetDiskUsage,
 		GetTimestamp: func(deadline time.Duration, done func(uint64, error)) {
 			timestamps.GetTimestamp(deadline, oracle.WaiterFunc(done))
 		},
 	})
 	store.Start()
-	agent.Start(store)
+	n.agent.Start(store)
 	return n, nil
 }
 

@@ -57,7 +57,7 @@ func Run(ctx context.Context, settings *config.Node) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return network.Run(ctx, node) })
 	if settings.MonitoringAddress != "" {
-		group.Go(func() error { return serveMonitoring(ctx, settings.MonitoringAddress, loop, node) })
+		group.Go(func() error { return serveMonitoring(ctx, settings.MonitoringAddress, tlsConfig, loop, node) })
 	}
 	go writeProfilesOnSignal(ctx, settings.DataDirectory)
 	loop.Run(ctx)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kalden/kalden/internal/eventloop"
 	"github.com/kalden/kalden/internal/multiraft"
+	"github.com/kalden/kalden/internal/mvcc"
 	"github.com/kalden/kalden/internal/protocol"
 )
 
@@ -33,8 +34,8 @@ type AgentOptions struct {
 	Settings Settings
 
 	Name, Rack, Address string
-	// GetLockStatistics describes the locks of the ranges that the node leads.
-	GetLockStatistics func() (lockCount int, oldestLockAge time.Duration)
+	// GetLockStatus describes the locks of the ranges that the node leads.
+	GetLockStatus func() mvcc.LockStatus
 	// GetDiskUsage runs outside the loop. If it is nil, the disk never counts as full.
 	GetDiskUsage func() (availableBytes, totalBytes uint64, err error)
 	// GetTimestamp asks the oracle, whose time tells the evidence tail from full evidence ranges.
@@ -98,6 +99,11 @@ func (a *Agent) tick() {
 	}
 }
 
+// GetDiskUsage returns the latest measurement, or zeros before the first.
+func (a *Agent) GetDiskUsage() (availableBytes, totalBytes uint64) {
+	return a.availableBytes, a.totalBytes
+}
+
 func (a *Agent) measureDisk() {
 	if a.options.GetDiskUsage == nil || a.isMeasuringDisk {
 		return
@@ -121,7 +127,7 @@ func (a *Agent) sendReport() {
 	}
 	a.isReporting = true
 	nodeReport := a.ranges.buildReport(a.feedback.IsSampleRequested)
-	nodeReport.LockCount, nodeReport.OldestLockAge = a.options.GetLockStatistics()
+	nodeReport.Locks = a.options.GetLockStatus()
 	nodeReport.AvailableBytes, nodeReport.TotalBytes = a.availableBytes, a.totalBytes
 	nodeReport.NewTails, a.newTails = a.newTails, nil
 	operation := request{Action: actionReport, Node: &a.node, Report: nodeReport}

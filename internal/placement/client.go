@@ -119,6 +119,12 @@ func (c Client) GetSummary() (*Summary, error) {
 	return result.Summary, err
 }
 
+// GetDetails returns the ranges and the lock that need an operator's attention.
+func (c Client) GetDetails() (*Details, error) {
+	result, err := c.call(protocol.KindRead, request{Action: actionGetDetails})
+	return result.Details, err
+}
+
 // ListNodes returns the registered nodes, in name order.
 func (c Client) ListNodes() ([]NodeStatus, error) {
 	result, err := c.call(protocol.KindRead, request{Action: actionListNodes})

@@ -90,6 +90,13 @@ func (c *copysetState) listVoters() (voters []*storeState) {
 	return voters
 }
 
+// lacksLiveVoters reports whether a voter is down, or the copyset has fewer voters than a cluster
+// of nodeCount nodes allows.
+func (c *copysetState) lacksLiveVoters(nodeCount int) bool {
+	voters := c.listVoters()
+	return countFunc(voters, isStoreLive) < max(len(voters), min(dataVoterCount, nodeCount))
+}
+
 func (s *storeState) getCopysetCount() int { return countFunc(s.copysets, (*copysetState).holdsData) }
 
 // isMember reports whether the store is the current one of a node that is still in the cluster.
@@ -135,8 +142,8 @@ func (s *clusterState) summarize() *Summary {
 				summary.LiveNodeCount++
 			}
 		}
-		summary.LockCount += store.report.LockCount
-		summary.OldestLockAge = max(summary.OldestLockAge, store.report.OldestLockAge)
+		summary.LockCount += store.report.Locks.Count
+		summary.OldestLockAge = max(summary.OldestLockAge, store.report.Locks.OldestAge)
 	}
 	degradedCounts := make(map[*copysetState]int)
 	s.visitDegraded(func(set *copysetState, degraded degradedRanges) { degradedCounts[set] += degraded.RangeCount })
@@ -145,8 +152,7 @@ func (s *clusterState) summarize() *Summary {
 		if !s.hasQuorum(set) {
 			summary.UnavailableRangeCount += set.rangeCount
 		}
-		voters := set.listVoters()
-		if countFunc(voters, isStoreLive) < max(len(voters), min(dataVoterCount, summary.NodeCount)) {
+		if set.lacksLiveVoters(summary.NodeCount) {
 			summary.UnderReplicatedRangeCount += set.rangeCount
 		} else {
 			summary.UnderReplicatedRangeCount += min(set.rangeCount, degradedCounts[set])

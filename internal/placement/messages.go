@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/codec"
+	"github.com/kalden/kalden/internal/mvcc"
 	"github.com/kalden/kalden/internal/protocol"
 )
 
@@ -26,6 +27,7 @@ const (
 	actionListRoutes   action = "list_routes"
 	actionFindRange    action = "find_range"
 	actionGetSummary   action = "get_summary"
+	actionGetDetails   action = "get_details"
 	actionListNodes    action = "list_nodes"
 	actionFindBlockers action = "find_blockers"
 )
@@ -59,6 +61,7 @@ type response struct {
 	Descriptor *protocol.Descriptor `json:"descriptor,omitempty"`
 	Feedback   *reportFeedback      `json:"feedback,omitempty"`
 	Summary    *Summary             `json:"summary,omitempty"`
+	Details    *Details             `json:"details,omitempty"`
 	Nodes      []NodeStatus         `json:"nodes,omitempty"`
 	Blockers   *Blockers            `json:"blockers,omitempty"`
 }
@@ -67,11 +70,10 @@ type response struct {
 type report struct {
 	LeaderCount int `json:"leader_count,omitempty"`
 	// Load is the operations per second of the ranges that the node leads.
-	Load           float64       `json:"load,omitempty"`
-	LockCount      int           `json:"lock_count,omitempty"`
-	OldestLockAge  time.Duration `json:"oldest_lock_age,omitempty"`
-	AvailableBytes uint64        `json:"available_bytes,omitempty"`
-	TotalBytes     uint64        `json:"total_bytes,omitempty"`
+	Load           float64         `json:"load,omitempty"`
+	Locks          mvcc.LockStatus `json:"locks,omitzero"`
+	AvailableBytes uint64          `json:"available_bytes,omitempty"`
+	TotalBytes     uint64          `json:"total_bytes,omitempty"`
 	// Leaders holds the node's system ranges and hottest ranges, followed by a sample of its other
 	// leaders if reportFeedback.IsSampleRequested was set.
 	Leaders  []leaderReport   `json:"leaders,omitempty"`

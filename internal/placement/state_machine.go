@@ -151,6 +151,8 @@ func (m *stateMachine) executeRead(read request) (response, error) {
 	switch read.Action {
 	case actionGetSummary:
 		return response{Summary: state.summarize()}, nil
+	case actionGetDetails:
+		return response{Details: state.collectDetails()}, nil
 	case actionListNodes:
 		return response{Nodes: state.listNodes()}, nil
 	case actionFindBlockers:

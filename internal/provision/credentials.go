@@ -53,6 +53,7 @@ func (d *Directory) CreateCredential(name, identity string, roles []config.Role,
 			return err
 		}
 		credential.TokenSHA256, credential.CertificateSHA256 = "", config.GetDigest(pair.certificate.Raw)
+		credential.CertificateExpiry = pair.certificate.NotAfter
 		cluster.CertificateFile, cluster.KeyFile = apiKeyPairFile, apiKeyPairFile
 	} else {
 		cluster.Token = token

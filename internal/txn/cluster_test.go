@@ -89,8 +89,7 @@ func (c *cluster) split(key []byte) []byte {
 }
 
 func (c *cluster) getLockCount() int {
-	lockCount, _ := c.resolver.GetLockStatus()
-	return lockCount
+	return c.resolver.GetLockStatus().Count
 }
 
 func (c *cluster) waitUntil(condition func() bool) {

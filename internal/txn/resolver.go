@@ -58,14 +58,10 @@ func (r *Resolver) visitMachines(visit func(*mvcc.Machine)) {
 	})
 }
 
-// GetLockStatus returns the number of locks, and the age of the oldest, in the ranges that the
-// store leads.
-func (r *Resolver) GetLockStatus() (lockCount int, oldestLockAge time.Duration) {
-	r.visitMachines(func(machine *mvcc.Machine) {
-		count, age := machine.GetLockStatus(r.loop.Now())
-		lockCount, oldestLockAge = lockCount+count, max(oldestLockAge, age)
-	})
-	return lockCount, oldestLockAge
+// GetLockStatus describes the locks of the ranges that the store leads.
+func (r *Resolver) GetLockStatus() (status mvcc.LockStatus) {
+	r.visitMachines(func(machine *mvcc.Machine) { status.Merge(machine.GetLockStatus(r.loop.Now())) })
+	return status
 }
 
 // resolveOrphans checks the primary of each orphan lock; the sender batches the operations. A

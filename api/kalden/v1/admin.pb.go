@@ -77,7 +77,13 @@ type ClusterStatus struct {
 	MovingRangeCount uint32 `protobuf:"varint,11,opt,name=moving_range_count,json=movingRangeCount,proto3" json:"moving_range_count,omitempty"`
 	// Set if placement did not answer. node_count and range_count are then the last known values,
 	// and the other counts cover only the three ranges above.
-	IsPartial     bool `protobuf:"varint,12,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	IsPartial bool `protobuf:"varint,12,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// The size and the timestamp of the newest checkpoint that the gateway has seen. The timestamp is
+	// zero if it has seen none.
+	SealedRecordCount uint64 `protobuf:"varint,13,opt,name=sealed_record_count,json=sealedRecordCount,proto3" json:"sealed_record_count,omitempty"`
+	SealedTimestamp   uint64 `protobuf:"varint,14,opt,name=sealed_timestamp,json=sealedTimestamp,proto3" json:"sealed_timestamp,omitempty"`
+	// The age of sealed_timestamp, or zero with it.
+	SealingLagMs  uint32 `protobuf:"varint,15,opt,name=sealing_lag_ms,json=sealingLagMs,proto3" json:"sealing_lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +202,503 @@ func (x *ClusterStatus) GetIsPartial() bool {
 	return false
 }
 
+func (x *ClusterStatus) GetSealedRecordCount() uint64 {
+	if x != nil {
+		return x.SealedRecordCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetSealedTimestamp() uint64 {
+	if x != nil {
+		return x.SealedTimestamp
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetSealingLagMs() uint32 {
+	if x != nil {
+		return x.SealingLagMs
+	}
+	return 0
+}
+
+type GetOverviewRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOverviewRequest) Reset() {
+	*x = GetOverviewRequest{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOverviewRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOverviewRequest) ProtoMessage() {}
+
+func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
+func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+// If placement does not answer, only the first four fields are set.
+type Overview struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the gateway that answered.
+	Gateway string `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// The gateway's clock when it read transfer_statistics, in nanoseconds since the Unix epoch.
+	GatewayTime uint64 `protobuf:"varint,2,opt,name=gateway_time,json=gatewayTime,proto3" json:"gateway_time,omitempty"`
+	// The transfers of that gateway since it started.
+	TransferStatistics []*OutcomeStatistics `protobuf:"bytes,3,rep,name=transfer_statistics,json=transferStatistics,proto3" json:"transfer_statistics,omitempty"`
+	Status             *ClusterStatus       `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
+	Nodes              []*NodeInfo          `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Up to 20 each. An unavailable range is not listed as under-replicated. leader and size_bytes
+	// are not set.
+	UnavailableRanges     []*RangeInfo `protobuf:"bytes,6,rep,name=unavailable_ranges,json=unavailableRanges,proto3" json:"unavailable_ranges,omitempty"`
+	UnderReplicatedRanges []*RangeInfo `protobuf:"bytes,7,rep,name=under_replicated_ranges,json=underReplicatedRanges,proto3" json:"under_replicated_ranges,omitempty"`
+	// Up to 10, the busiest first.
+	HotAccounts []*HotAccount `protobuf:"bytes,8,rep,name=hot_accounts,json=hotAccounts,proto3" json:"hot_accounts,omitempty"`
+	// Absent if there is no lock.
+	OldestLock    *LockInfo `protobuf:"bytes,9,opt,name=oldest_lock,json=oldestLock,proto3" json:"oldest_lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overview) Reset() {
+	*x = Overview{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overview) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overview) ProtoMessage() {}
+
+func (x *Overview) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overview.ProtoReflect.Descriptor instead.
+func (*Overview) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Overview) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *Overview) GetGatewayTime() uint64 {
+	if x != nil {
+		return x.GatewayTime
+	}
+	return 0
+}
+
+func (x *Overview) GetTransferStatistics() []*OutcomeStatistics {
+	if x != nil {
+		return x.TransferStatistics
+	}
+	return nil
+}
+
+func (x *Overview) GetStatus() *ClusterStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *Overview) GetNodes() []*NodeInfo {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Overview) GetUnavailableRanges() []*RangeInfo {
+	if x != nil {
+		return x.UnavailableRanges
+	}
+	return nil
+}
+
+func (x *Overview) GetUnderReplicatedRanges() []*RangeInfo {
+	if x != nil {
+		return x.UnderReplicatedRanges
+	}
+	return nil
+}
+
+func (x *Overview) GetHotAccounts() []*HotAccount {
+	if x != nil {
+		return x.HotAccounts
+	}
+	return nil
+}
+
+func (x *Overview) GetOldestLock() *LockInfo {
+	if x != nil {
+		return x.OldestLock
+	}
+	return nil
+}
+
+type OutcomeStatistics struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Outcome        Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=kalden.v1.Outcome" json:"outcome,omitempty"`
+	TransferCount  uint64                 `protobuf:"varint,2,opt,name=transfer_count,json=transferCount,proto3" json:"transfer_count,omitempty"`
+	LatencyBuckets []*LatencyBucket       `protobuf:"bytes,3,rep,name=latency_buckets,json=latencyBuckets,proto3" json:"latency_buckets,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *OutcomeStatistics) Reset() {
+	*x = OutcomeStatistics{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutcomeStatistics) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutcomeStatistics) ProtoMessage() {}
+
+func (x *OutcomeStatistics) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutcomeStatistics.ProtoReflect.Descriptor instead.
+func (*OutcomeStatistics) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OutcomeStatistics) GetOutcome() Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *OutcomeStatistics) GetTransferCount() uint64 {
+	if x != nil {
+		return x.TransferCount
+	}
+	return 0
+}
+
+func (x *OutcomeStatistics) GetLatencyBuckets() []*LatencyBucket {
+	if x != nil {
+		return x.LatencyBuckets
+	}
+	return nil
+}
+
+// Counts the transfers that took at most upper_bound_ms.
+type LatencyBucket struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	UpperBoundMs    float64                `protobuf:"fixed64,1,opt,name=upper_bound_ms,json=upperBoundMs,proto3" json:"upper_bound_ms,omitempty"`
+	CumulativeCount uint64                 `protobuf:"varint,2,opt,name=cumulative_count,json=cumulativeCount,proto3" json:"cumulative_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LatencyBucket) Reset() {
+	*x = LatencyBucket{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatencyBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatencyBucket) ProtoMessage() {}
+
+func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
+func (*LatencyBucket) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LatencyBucket) GetUpperBoundMs() float64 {
+	if x != nil {
+		return x.UpperBoundMs
+	}
+	return 0
+}
+
+func (x *LatencyBucket) GetCumulativeCount() uint64 {
+	if x != nil {
+		return x.CumulativeCount
+	}
+	return 0
+}
+
+type HotAccount struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	RangeId   uint64                 `protobuf:"varint,2,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	// Estimated from a sample. A transfer takes two operations per account, and a balance read one.
+	OperationsPerSecond uint32 `protobuf:"varint,3,opt,name=operations_per_second,json=operationsPerSecond,proto3" json:"operations_per_second,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *HotAccount) Reset() {
+	*x = HotAccount{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotAccount) ProtoMessage() {}
+
+func (x *HotAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
+func (*HotAccount) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HotAccount) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *HotAccount) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *HotAccount) GetOperationsPerSecond() uint32 {
+	if x != nil {
+		return x.OperationsPerSecond
+	}
+	return 0
+}
+
+type LockInfo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node that leads the locked range.
+	Node  string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	AgeMs uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// "account", "evidence" or "request".
+	Table string `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
+	// Set if table is "account".
+	AccountId string `protobuf:"bytes,4,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	// The start timestamp of the attempt, which is its transfer ID if it commits.
+	StartTimestamp uint64 `protobuf:"varint,5,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	// The hexadecimal digest of the request row that decides the attempt.
+	Primary string `protobuf:"bytes,6,opt,name=primary,proto3" json:"primary,omitempty"`
+	// The range of that row. The lock cannot be resolved while it has no leader.
+	PrimaryRange  *RangeLeader `protobuf:"bytes,7,opt,name=primary_range,json=primaryRange,proto3" json:"primary_range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockInfo) Reset() {
+	*x = LockInfo{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockInfo) ProtoMessage() {}
+
+func (x *LockInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
+func (*LockInfo) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LockInfo) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *LockInfo) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *LockInfo) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *LockInfo) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *LockInfo) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *LockInfo) GetPrimary() string {
+	if x != nil {
+		return x.Primary
+	}
+	return ""
+}
+
+func (x *LockInfo) GetPrimaryRange() *RangeLeader {
+	if x != nil {
+		return x.PrimaryRange
+	}
+	return nil
+}
+
+type LookUpRequestRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	RequestKey    string                 `protobuf:"bytes,2,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookUpRequestRequest) Reset() {
+	*x = LookUpRequestRequest{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookUpRequestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookUpRequestRequest) ProtoMessage() {}
+
+func (x *LookUpRequestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookUpRequestRequest.ProtoReflect.Descriptor instead.
+func (*LookUpRequestRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LookUpRequestRequest) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *LookUpRequestRequest) GetRequestKey() string {
+	if x != nil {
+		return x.RequestKey
+	}
+	return ""
+}
+
 type RangeLeader struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	RangeId uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
@@ -207,7 +710,7 @@ type RangeLeader struct {
 
 func (x *RangeLeader) Reset() {
 	*x = RangeLeader{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	mi := &file_kalden_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +722,7 @@ func (x *RangeLeader) String() string {
 func (*RangeLeader) ProtoMessage() {}
 
 func (x *RangeLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	mi := &file_kalden_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +735,7 @@ func (x *RangeLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLeader.ProtoReflect.Descriptor instead.
 func (*RangeLeader) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RangeLeader) GetRangeId() uint64 {
@@ -265,7 +768,7 @@ type RangeSelector struct {
 
 func (x *RangeSelector) Reset() {
 	*x = RangeSelector{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	mi := &file_kalden_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +780,7 @@ func (x *RangeSelector) String() string {
 func (*RangeSelector) ProtoMessage() {}
 
 func (x *RangeSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	mi := &file_kalden_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +793,7 @@ func (x *RangeSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeSelector.ProtoReflect.Descriptor instead.
 func (*RangeSelector) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangeSelector) GetRangeId() uint64 {
@@ -346,7 +849,7 @@ type RangeInfo struct {
 
 func (x *RangeInfo) Reset() {
 	*x = RangeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	mi := &file_kalden_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +861,7 @@ func (x *RangeInfo) String() string {
 func (*RangeInfo) ProtoMessage() {}
 
 func (x *RangeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	mi := &file_kalden_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +874,7 @@ func (x *RangeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeInfo.ProtoReflect.Descriptor instead.
 func (*RangeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RangeInfo) GetRangeId() uint64 {
@@ -455,7 +958,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[5]
+	mi := &file_kalden_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +970,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[5]
+	mi := &file_kalden_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +983,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRangesRequest) GetPageSize() uint32 {
@@ -508,7 +1011,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[6]
+	mi := &file_kalden_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +1023,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[6]
+	mi := &file_kalden_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +1036,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeInfo {
@@ -559,7 +1062,7 @@ type GetRangeRequest struct {
 
 func (x *GetRangeRequest) Reset() {
 	*x = GetRangeRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[7]
+	mi := &file_kalden_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +1074,7 @@ func (x *GetRangeRequest) String() string {
 func (*GetRangeRequest) ProtoMessage() {}
 
 func (x *GetRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[7]
+	mi := &file_kalden_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +1087,7 @@ func (x *GetRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRangeRequest.ProtoReflect.Descriptor instead.
 func (*GetRangeRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetRangeRequest) GetSelector() *RangeSelector {
@@ -606,7 +1109,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[8]
+	mi := &file_kalden_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +1121,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[8]
+	mi := &file_kalden_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +1134,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SplitRangeRequest) GetSelector() *RangeSelector {
@@ -658,7 +1161,7 @@ type SplitRangeResponse struct {
 
 func (x *SplitRangeResponse) Reset() {
 	*x = SplitRangeResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	mi := &file_kalden_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +1173,7 @@ func (x *SplitRangeResponse) String() string {
 func (*SplitRangeResponse) ProtoMessage() {}
 
 func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	mi := &file_kalden_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +1186,7 @@ func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeResponse.ProtoReflect.Descriptor instead.
 func (*SplitRangeResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SplitRangeResponse) GetLeft() *RangeInfo {
@@ -711,7 +1214,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	mi := &file_kalden_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +1226,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	mi := &file_kalden_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +1239,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TransferLeaderRequest) GetSelector() *RangeSelector {
@@ -761,7 +1264,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	mi := &file_kalden_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +1276,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	mi := &file_kalden_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +1289,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type ListNodesResponse struct {
@@ -798,7 +1301,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[12]
+	mi := &file_kalden_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +1313,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[12]
+	mi := &file_kalden_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +1326,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListNodesResponse) GetNodes() []*NodeInfo {
@@ -855,7 +1358,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	mi := &file_kalden_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +1370,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	mi := &file_kalden_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1383,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -978,7 +1481,7 @@ type ChangeNodesRequest struct {
 
 func (x *ChangeNodesRequest) Reset() {
 	*x = ChangeNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[14]
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1493,7 @@ func (x *ChangeNodesRequest) String() string {
 func (*ChangeNodesRequest) ProtoMessage() {}
 
 func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[14]
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1506,7 @@ func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChangeNodesRequest) GetNames() []string {
@@ -1036,7 +1539,7 @@ type ChangeNodesResponse struct {
 
 func (x *ChangeNodesResponse) Reset() {
 	*x = ChangeNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[15]
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1551,7 @@ func (x *ChangeNodesResponse) String() string {
 func (*ChangeNodesResponse) ProtoMessage() {}
 
 func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[15]
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1564,7 @@ func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeNodesResponse) GetRefusal() string {
@@ -1096,8 +1599,8 @@ var File_kalden_v1_admin_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xac\x04\n" +
+	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x16kalden/v1/ledger.proto\"\x12\n" +
+	"\x10GetStatusRequest\"\xad\x05\n" +
 	"\rClusterStatus\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
 	"\tplacement\x18\x02 \x01(\v2\x16.kalden.v1.RangeLeaderR\tplacement\x12;\n" +
@@ -1115,7 +1618,48 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	" \x01(\rR\tnodeCount\x12,\n" +
 	"\x12moving_range_count\x18\v \x01(\rR\x10movingRangeCount\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\f \x01(\bR\tisPartial\"@\n" +
+	"is_partial\x18\f \x01(\bR\tisPartial\x12.\n" +
+	"\x13sealed_record_count\x18\r \x01(\x04R\x11sealedRecordCount\x12)\n" +
+	"\x10sealed_timestamp\x18\x0e \x01(\x04R\x0fsealedTimestamp\x12$\n" +
+	"\x0esealing_lag_ms\x18\x0f \x01(\rR\fsealingLagMs\"\x14\n" +
+	"\x12GetOverviewRequest\"\xf6\x03\n" +
+	"\bOverview\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\tR\agateway\x12!\n" +
+	"\fgateway_time\x18\x02 \x01(\x04R\vgatewayTime\x12M\n" +
+	"\x13transfer_statistics\x18\x03 \x03(\v2\x1c.kalden.v1.OutcomeStatisticsR\x12transferStatistics\x120\n" +
+	"\x06status\x18\x04 \x01(\v2\x18.kalden.v1.ClusterStatusR\x06status\x12)\n" +
+	"\x05nodes\x18\x05 \x03(\v2\x13.kalden.v1.NodeInfoR\x05nodes\x12C\n" +
+	"\x12unavailable_ranges\x18\x06 \x03(\v2\x14.kalden.v1.RangeInfoR\x11unavailableRanges\x12L\n" +
+	"\x17under_replicated_ranges\x18\a \x03(\v2\x14.kalden.v1.RangeInfoR\x15underReplicatedRanges\x128\n" +
+	"\fhot_accounts\x18\b \x03(\v2\x15.kalden.v1.HotAccountR\vhotAccounts\x124\n" +
+	"\voldest_lock\x18\t \x01(\v2\x13.kalden.v1.LockInfoR\n" +
+	"oldestLock\"\xab\x01\n" +
+	"\x11OutcomeStatistics\x12,\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2\x12.kalden.v1.OutcomeR\aoutcome\x12%\n" +
+	"\x0etransfer_count\x18\x02 \x01(\x04R\rtransferCount\x12A\n" +
+	"\x0flatency_buckets\x18\x03 \x03(\v2\x18.kalden.v1.LatencyBucketR\x0elatencyBuckets\"`\n" +
+	"\rLatencyBucket\x12$\n" +
+	"\x0eupper_bound_ms\x18\x01 \x01(\x01R\fupperBoundMs\x12)\n" +
+	"\x10cumulative_count\x18\x02 \x01(\x04R\x0fcumulativeCount\"z\n" +
+	"\n" +
+	"HotAccount\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tR\taccountId\x12\x19\n" +
+	"\brange_id\x18\x02 \x01(\x04R\arangeId\x122\n" +
+	"\x15operations_per_second\x18\x03 \x01(\rR\x13operationsPerSecond\"\xea\x01\n" +
+	"\bLockInfo\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\x14\n" +
+	"\x05table\x18\x03 \x01(\tR\x05table\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x04 \x01(\tR\taccountId\x12'\n" +
+	"\x0fstart_timestamp\x18\x05 \x01(\x04R\x0estartTimestamp\x12\x18\n" +
+	"\aprimary\x18\x06 \x01(\tR\aprimary\x12;\n" +
+	"\rprimary_range\x18\a \x01(\v2\x16.kalden.v1.RangeLeaderR\fprimaryRange\"S\n" +
+	"\x14LookUpRequestRequest\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1f\n" +
+	"\vrequest_key\x18\x02 \x01(\tR\n" +
+	"requestKey\"@\n" +
 	"\vRangeLeader\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\"~\n" +
@@ -1184,10 +1728,12 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x19\n" +
 	"\bcan_stop\x18\x02 \x01(\bR\acanStop\x120\n" +
 	"\x14blocking_range_count\x18\x03 \x01(\rR\x12blockingRangeCount\x12=\n" +
-	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\x96\a\n" +
+	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\xda\b\n" +
 	"\x05Admin\x12V\n" +
 	"\tGetStatus\x12\x1b.kalden.v1.GetStatusRequest\x1a\x18.kalden.v1.ClusterStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
-	"/v1/status\x12]\n" +
+	"/v1/status\x12W\n" +
+	"\vGetOverview\x12\x1d.kalden.v1.GetOverviewRequest\x1a\x13.kalden.v1.Overview\"\x14\x82\xd3\xe4\x93\x02\x0e\x12\f/v1/overview\x12i\n" +
+	"\rLookUpRequest\x12\x1f.kalden.v1.LookUpRequestRequest\x1a\x19.kalden.v1.TransferResult\"\x1c\x82\xd3\xe4\x93\x02\x16\x12\x14/v1/requests:look-up\x12]\n" +
 	"\n" +
 	"ListRanges\x12\x1c.kalden.v1.ListRangesRequest\x1a\x1d.kalden.v1.ListRangesResponse\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/ranges\x12U\n" +
@@ -1213,60 +1759,83 @@ func file_kalden_v1_admin_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_admin_proto_rawDescData
 }
 
-var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_kalden_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),      // 0: kalden.v1.GetStatusRequest
 	(*ClusterStatus)(nil),         // 1: kalden.v1.ClusterStatus
-	(*RangeLeader)(nil),           // 2: kalden.v1.RangeLeader
-	(*RangeSelector)(nil),         // 3: kalden.v1.RangeSelector
-	(*RangeInfo)(nil),             // 4: kalden.v1.RangeInfo
-	(*ListRangesRequest)(nil),     // 5: kalden.v1.ListRangesRequest
-	(*ListRangesResponse)(nil),    // 6: kalden.v1.ListRangesResponse
-	(*GetRangeRequest)(nil),       // 7: kalden.v1.GetRangeRequest
-	(*SplitRangeRequest)(nil),     // 8: kalden.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),    // 9: kalden.v1.SplitRangeResponse
-	(*TransferLeaderRequest)(nil), // 10: kalden.v1.TransferLeaderRequest
-	(*ListNodesRequest)(nil),      // 11: kalden.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),     // 12: kalden.v1.ListNodesResponse
-	(*NodeInfo)(nil),              // 13: kalden.v1.NodeInfo
-	(*ChangeNodesRequest)(nil),    // 14: kalden.v1.ChangeNodesRequest
-	(*ChangeNodesResponse)(nil),   // 15: kalden.v1.ChangeNodesResponse
+	(*GetOverviewRequest)(nil),    // 2: kalden.v1.GetOverviewRequest
+	(*Overview)(nil),              // 3: kalden.v1.Overview
+	(*OutcomeStatistics)(nil),     // 4: kalden.v1.OutcomeStatistics
+	(*LatencyBucket)(nil),         // 5: kalden.v1.LatencyBucket
+	(*HotAccount)(nil),            // 6: kalden.v1.HotAccount
+	(*LockInfo)(nil),              // 7: kalden.v1.LockInfo
+	(*LookUpRequestRequest)(nil),  // 8: kalden.v1.LookUpRequestRequest
+	(*RangeLeader)(nil),           // 9: kalden.v1.RangeLeader
+	(*RangeSelector)(nil),         // 10: kalden.v1.RangeSelector
+	(*RangeInfo)(nil),             // 11: kalden.v1.RangeInfo
+	(*ListRangesRequest)(nil),     // 12: kalden.v1.ListRangesRequest
+	(*ListRangesResponse)(nil),    // 13: kalden.v1.ListRangesResponse
+	(*GetRangeRequest)(nil),       // 14: kalden.v1.GetRangeRequest
+	(*SplitRangeRequest)(nil),     // 15: kalden.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),    // 16: kalden.v1.SplitRangeResponse
+	(*TransferLeaderRequest)(nil), // 17: kalden.v1.TransferLeaderRequest
+	(*ListNodesRequest)(nil),      // 18: kalden.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),     // 19: kalden.v1.ListNodesResponse
+	(*NodeInfo)(nil),              // 20: kalden.v1.NodeInfo
+	(*ChangeNodesRequest)(nil),    // 21: kalden.v1.ChangeNodesRequest
+	(*ChangeNodesResponse)(nil),   // 22: kalden.v1.ChangeNodesResponse
+	(Outcome)(0),                  // 23: kalden.v1.Outcome
+	(*TransferResult)(nil),        // 24: kalden.v1.TransferResult
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
-	2,  // 0: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
-	2,  // 1: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
-	2,  // 2: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
-	4,  // 3: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
-	3,  // 4: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	3,  // 5: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	4,  // 6: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
-	4,  // 7: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
-	3,  // 8: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
-	13, // 9: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
-	4,  // 10: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
-	0,  // 11: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
-	5,  // 12: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
-	7,  // 13: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
-	8,  // 14: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
-	10, // 15: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
-	11, // 16: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
-	14, // 17: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	14, // 18: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
-	14, // 19: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	1,  // 20: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	6,  // 21: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	4,  // 22: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	9,  // 23: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	4,  // 24: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	12, // 25: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	15, // 26: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	15, // 27: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	15, // 28: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	20, // [20:29] is the sub-list for method output_type
-	11, // [11:20] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 0: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
+	9,  // 1: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
+	9,  // 2: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
+	4,  // 3: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
+	1,  // 4: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
+	20, // 5: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
+	11, // 6: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
+	11, // 7: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
+	6,  // 8: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
+	7,  // 9: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
+	23, // 10: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
+	5,  // 11: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
+	9,  // 12: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
+	11, // 13: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
+	10, // 14: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	10, // 15: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	11, // 16: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
+	11, // 17: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
+	10, // 18: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
+	20, // 19: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
+	11, // 20: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
+	0,  // 21: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
+	2,  // 22: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
+	8,  // 23: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
+	12, // 24: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
+	14, // 25: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
+	15, // 26: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
+	17, // 27: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
+	18, // 28: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
+	21, // 29: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	21, // 30: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
+	21, // 31: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	1,  // 32: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	3,  // 33: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	24, // 34: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	13, // 35: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	11, // 36: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	16, // 37: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	11, // 38: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	19, // 39: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	22, // 40: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	22, // 41: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	22, // 42: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	32, // [32:43] is the sub-list for method output_type
+	21, // [21:32] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_admin_proto_init() }
@@ -1274,13 +1843,14 @@ func file_kalden_v1_admin_proto_init() {
 	if File_kalden_v1_admin_proto != nil {
 		return
 	}
+	file_kalden_v1_ledger_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_admin_proto_rawDesc), len(file_kalden_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

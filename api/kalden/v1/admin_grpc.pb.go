@@ -20,6 +20,8 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Admin_GetStatus_FullMethodName         = "/kalden.v1.Admin/GetStatus"
+	Admin_GetOverview_FullMethodName       = "/kalden.v1.Admin/GetOverview"
+	Admin_LookUpRequest_FullMethodName     = "/kalden.v1.Admin/LookUpRequest"
 	Admin_ListRanges_FullMethodName        = "/kalden.v1.Admin/ListRanges"
 	Admin_GetRange_FullMethodName          = "/kalden.v1.Admin/GetRange"
 	Admin_SplitRange_FullMethodName        = "/kalden.v1.Admin/SplitRange"
@@ -38,6 +40,10 @@ const (
 type AdminClient interface {
 	// Returns the health of the cluster, at most a second old. Any role may call it.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
+	// Returns what the web console shows. It needs the role monitor.
+	GetOverview(ctx context.Context, in *GetOverviewRequest, opts ...grpc.CallOption) (*Overview, error)
+	// Looks up the request key of any client identity. It needs the role monitor.
+	LookUpRequest(ctx context.Context, in *LookUpRequestRequest, opts ...grpc.CallOption) (*TransferResult, error)
 	// Reads one page of the ranges, in key order.
 	ListRanges(ctx context.Context, in *ListRangesRequest, opts ...grpc.CallOption) (*ListRangesResponse, error)
 	// Describes one range.
@@ -70,6 +76,26 @@ func (c *adminClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterStatus)
 	err := c.cc.Invoke(ctx, Admin_GetStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) GetOverview(ctx context.Context, in *GetOverviewRequest, opts ...grpc.CallOption) (*Overview, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Overview)
+	err := c.cc.Invoke(ctx, Admin_GetOverview_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) LookUpRequest(ctx context.Context, in *LookUpRequestRequest, opts ...grpc.CallOption) (*TransferResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TransferResult)
+	err := c.cc.Invoke(ctx, Admin_LookUpRequest_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -164,6 +190,10 @@ func (c *adminClient) UndrainNodes(ctx context.Context, in *ChangeNodesRequest, 
 type AdminServer interface {
 	// Returns the health of the cluster, at most a second old. Any role may call it.
 	GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error)
+	// Returns what the web console shows. It needs the role monitor.
+	GetOverview(context.Context, *GetOverviewRequest) (*Overview, error)
+	// Looks up the request key of any client identity. It needs the role monitor.
+	LookUpRequest(context.Context, *LookUpRequestRequest) (*TransferResult, error)
 	// Reads one page of the ranges, in key order.
 	ListRanges(context.Context, *ListRangesRequest) (*ListRangesResponse, error)
 	// Describes one range.
@@ -194,6 +224,12 @@ type UnimplementedAdminServer struct{}
 
 func (UnimplementedAdminServer) GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+}
+func (UnimplementedAdminServer) GetOverview(context.Context, *GetOverviewRequest) (*Overview, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetOverview not implemented")
+}
+func (UnimplementedAdminServer) LookUpRequest(context.Context, *LookUpRequestRequest) (*TransferResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method LookUpRequest not implemented")
 }
 func (UnimplementedAdminServer) ListRanges(context.Context, *ListRangesRequest) (*ListRangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRanges not implemented")
@@ -254,6 +290,42 @@ func _Admin_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).GetStatus(ctx, req.(*GetStatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_GetOverview_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetOverviewRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetOverview(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetOverview_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetOverview(ctx, req.(*GetOverviewRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_LookUpRequest_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LookUpRequestRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).LookUpRequest(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_LookUpRequest_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).LookUpRequest(ctx, req.(*LookUpRequestRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -412,6 +484,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStatus",
 			Handler:    _Admin_GetStatus_Handler,
+		},
+		{
+			MethodName: "GetOverview",
+			Handler:    _Admin_GetOverview_Handler,
+		},
+		{
+			MethodName: "LookUpRequest",
+			Handler:    _Admin_LookUpRequest_Handler,
 		},
 		{
 			MethodName: "ListRanges",
