@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -84,14 +85,8 @@ func newBenchCommand() *cobra.Command {
 			debug.SetGCPercent(benchGCPercent)
 		}
 		if path := command.Flag("cluster").Value.String(); path != "" {
-			var conflict error
-			localFlags.VisitAll(func(flag *pflag.Flag) {
-				if flag.Changed {
-					conflict = fmt.Errorf("--%s shapes a local cluster, but --cluster or %s selects %s", flag.Name, clusterVariable, path)
-				}
-			})
-			if conflict != nil {
-				return conflict
+			if err := rejectLocalFlags(localFlags, path); err != nil {
+				return err
 			}
 			return runBench(command, path, settings)
 		}
@@ -151,14 +146,33 @@ func runBench(command *cobra.Command, clusterPath string, settings benchSettings
 
 // prepareBenchmark is workload.Prepare with the evidence key of the cluster file.
 func prepareBenchmark(ctx context.Context, cluster *client.Client, clusterPath string, options workload.Options) (*workload.Benchmark, error) {
+	var err error
+	if options.EvidenceKey, err = readEvidenceKey(clusterPath); err != nil {
+		return nil, err
+	}
+	return workload.Prepare(ctx, cluster, options)
+}
+
+func readEvidenceKey(clusterPath string) (ed25519.PublicKey, error) {
 	file, err := config.LoadCluster(clusterPath)
 	if err != nil {
 		return nil, err
 	}
-	if options.EvidenceKey, err = evidence.ReadPublicKey(file.EvidenceKeyFile); err != nil {
+	key, err := evidence.ReadPublicKey(file.EvidenceKeyFile)
+	if err != nil {
 		return nil, fmt.Errorf("evidence_key_file of %s: %w", clusterPath, err)
 	}
-	return workload.Prepare(ctx, cluster, options)
+	return key, nil
+}
+
+// rejectLocalFlags fails if one of localFlags is set although clusterPath selects a cluster.
+func rejectLocalFlags(localFlags *pflag.FlagSet, clusterPath string) (conflict error) {
+	localFlags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			conflict = fmt.Errorf("--%s shapes a local cluster, but --cluster or %s selects %s", flag.Name, clusterVariable, clusterPath)
+		}
+	})
+	return conflict
 }
 
 // claimNamespace returns the first namespace of this host that no running benchmark has locked.

@@ -79,7 +79,9 @@ func runWithTemporaryCluster(ctx context.Context, options devcluster.Options, ru
 	if err != nil {
 		return err
 	}
-	options.Directory, options.OnExit = directory, printProcessExit
+	if options.Directory = directory; options.OnExit == nil {
+		options.OnExit = printProcessExit
+	}
 	cluster, err := devcluster.Start(ctx, options)
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(directory))

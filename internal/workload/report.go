@@ -77,13 +77,18 @@ func (r *run) buildReport(total *statistics, startCPU, endCPU map[string]time.Du
 		}
 		report.CPUPerTransfer["total"] = divideRounded(float64(sum.Microseconds()), float64(total.transfers.answeredCount))
 	}
-	for index, interval := range total.timeline {
-		start := time.Duration(index) * r.load.TimelineInterval
-		report.Timeline = append(report.Timeline, Interval{
+	report.Timeline = total.summarizeTimeline(&r.load)
+	return report
+}
+
+func (s *statistics) summarizeTimeline(load *Load) (intervals []Interval) {
+	for index, interval := range s.timeline {
+		start := time.Duration(index) * load.TimelineInterval
+		intervals = append(intervals, Interval{
 			StartSeconds:       start.Seconds(),
-			TransfersPerSecond: divideRounded(float64(interval.answeredCount), min(r.load.TimelineInterval, r.load.Duration-start).Seconds()),
+			TransfersPerSecond: divideRounded(float64(interval.answeredCount), min(load.TimelineInterval, load.Duration-start).Seconds()),
 			Latency:            interval.summarize(), ErrorCount: interval.missCount,
 		})
 	}
-	return report
+	return intervals
 }

@@ -67,6 +67,8 @@ type Load struct {
 	OnStart func(time.Time)
 	// OnResult, if set, is called concurrently for every call. It must not block.
 	OnResult func(Result)
+	// ShouldStop, if set, is polled and ends the run early. The rates of the Report are then too low.
+	ShouldStop func() bool
 	// ReadCPU, if set, returns the CPU time used so far by each role, for Report.CPUPerTransfer.
 	ReadCPU func() (map[string]time.Duration, error)
 }
@@ -150,7 +152,7 @@ func (r *run) execute(ctx context.Context, stopOnFailure bool, onProgress func(s
 		for elapsed := time.Since(r.startTime); elapsed < offset && !r.isStopped.Load(); elapsed = time.Since(r.startTime) {
 			onProgress(stage, int64(elapsed/time.Second), int64((r.load.getEnd()+time.Second-1)/time.Second))
 			time.Sleep(min(progressInterval, offset-elapsed))
-			r.isStopped.Store(ctx.Err() != nil || (stopOnFailure && r.hasFailed(generators)))
+			r.isStopped.Store(ctx.Err() != nil || (r.load.ShouldStop != nil && r.load.ShouldStop()) || (stopOnFailure && r.hasFailed(generators)))
 		}
 		if r.load.ReadCPU == nil {
 			return nil, nil

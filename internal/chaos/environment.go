@@ -1,0 +1,97 @@
+package chaos
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/workload"
+)
+
+// environment implements checker.Environment with the Go client and the monotonic clock.
+type environment struct {
+	ctx       context.Context
+	client    *client.Client
+	startTime time.Time
+	// measurement is set while the load runs.
+	measurement atomic.Pointer[measurement]
+}
+
+type measurement struct {
+	startTime time.Time
+	timeline  *workload.Timeline
+}
+
+func (e *environment) Now() time.Duration { return time.Since(e.startTime) }
+
+func (e *environment) After(delay time.Duration, callback func()) {
+	time.AfterFunc(delay, func() {
+		if e.ctx.Err() == nil {
+			callback()
+		}
+	})
+}
+
+type responseCallback = func(proto.Message, error)
+
+func adaptCallback[R proto.Message](done responseCallback) func(R, error) {
+	return func(response R, err error) { done(response, err) }
+}
+
+func startUnaryCall[Q, R proto.Message](ctx context.Context, call func(context.Context, Q, ...grpc.CallOption) (R, error), request Q, done responseCallback) {
+	go func() { done(call(ctx, request)) }()
+}
+
+func (e *environment) Send(_ int, message proto.Message, done responseCallback) {
+	switch request := message.(type) {
+	case *kaldenv1.TransferRequest:
+		e.postTransfer(request, done)
+	case *kaldenv1.GetAccountRequest:
+		e.client.GetAccountAsync(request, adaptCallback[*kaldenv1.Account](done))
+	case *kaldenv1.ReadBalancesRequest:
+		e.client.ReadBalancesAsync(request, adaptCallback[*kaldenv1.ReadBalancesResponse](done))
+	case *kaldenv1.ListEntriesRequest:
+		e.client.ListEntriesAsync(request, adaptCallback[*kaldenv1.ListEntriesResponse](done))
+	case *kaldenv1.GetRequestRequest:
+		e.client.GetRequestAsync(request, adaptCallback[*kaldenv1.TransferResult](done))
+	case *kaldenv1.GetEvidenceRequest:
+		e.client.GetEvidenceAsync(request, adaptCallback[*kaldenv1.TransferEvidence](done))
+	case *kaldenv1.OpenAccountRequest:
+		startUnaryCall(e.ctx, e.client.Ledger.OpenAccount, request, done)
+	case *kaldenv1.CancelRequestRequest:
+		startUnaryCall(e.ctx, e.client.Ledger.CancelRequest, request, done)
+	case *kaldenv1.GetCheckpointRequest:
+		startUnaryCall(e.ctx, e.client.Evidence.GetCheckpoint, request, done)
+	case *kaldenv1.GetReceiptRequest:
+		startUnaryCall(e.ctx, e.client.Evidence.GetReceipt, request, done)
+	case *kaldenv1.ListSealedRecordsRequest:
+		startUnaryCall(e.ctx, e.client.Evidence.ListSealedRecords, request, done)
+	default:
+		go done(nil, status.Errorf(codes.Unimplemented, "request type %T is not supported", message))
+	}
+}
+
+func (e *environment) postTransfer(request *kaldenv1.TransferRequest, done responseCallback) {
+	current, sendTime := e.measurement.Load(), time.Now()
+	e.client.PostTransferAsync(request, func(result *kaldenv1.TransferResult) {
+		if current != nil {
+			current.timeline.AddResult(workload.Result{
+				Scheduled: sendTime.Sub(current.startTime), Completed: time.Since(current.startTime), Transfer: result,
+				IsMiss: result.Outcome == kaldenv1.Outcome_UNKNOWN || (result.Outcome == kaldenv1.Outcome_NOT_ATTEMPTED && isTransient(result.Reason)),
+			})
+		}
+		done(result, nil)
+	})
+}
+
+// isTransient excludes the invalid requests that the traffic sends on purpose.
+func isTransient(reason kaldenv1.Reason) bool {
+	return reason != kaldenv1.Reason_INVALID_FIELD && reason != kaldenv1.Reason_REQUEST_KEY_REUSED
+}
