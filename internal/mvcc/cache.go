@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -59,6 +60,9 @@ type Cache struct {
 	shards        [cacheShardCount]cacheShard
 	maxSetCount   int
 	lastMachineID atomic.Uint64
+	// closedLockTimes passes the creation times of locks from the machine that was closed last to
+	// those that a split opens in its place. Only Open and Close, which run on the loop, use it.
+	closedLockTimes map[lockIdentity]time.Duration
 }
 
 // NewCache returns a cache that uses at most budgetBytes. An account takes 64 bytes, and misses

@@ -62,6 +62,11 @@ type lock struct {
 	createdAt, retryAt time.Duration
 }
 
+// lockIdentity identifies a lock within a range and the ranges that split from it.
+type lockIdentity struct{ startTimestamp, arrival uint64 }
+
+func (l *lock) getIdentity() lockIdentity { return lockIdentity{l.StartTimestamp, l.arrival} }
+
 // ownerLocks counts the locks of one owner.
 type ownerLocks struct {
 	owner protocol.OwnerID

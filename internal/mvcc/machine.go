@@ -199,4 +199,10 @@ func (m *Machine) SetLeader(isLeader bool) {
 func (m *Machine) IsBusy() bool { return m.lockCount > 0 }
 
 // Close implements multiraft.StateMachine.
-func (m *Machine) Close() { m.SetLeader(false) }
+func (m *Machine) Close() {
+	m.SetLeader(false)
+	m.cache.closedLockTimes = make(map[lockIdentity]time.Duration, m.lockCount)
+	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
+		m.cache.closedLockTimes[held.getIdentity()] = held.createdAt
+	}
+}

@@ -98,6 +98,10 @@ func (m *Machine) loadLocks() {
 		}
 		loaded := m.insertLock(stored.lockContent, stored.key, stored.value, lockedAccount)
 		loaded.isSaved, loaded.isStored = true, true
+		// A range that splits more often than the age limit would otherwise never have an old lock.
+		if createdAt, wasOpen := m.cache.closedLockTimes[loaded.getIdentity()]; wasOpen {
+			loaded.createdAt = createdAt
+		}
 		m.releaseAccount(lockedAccount)
 	}
 	// An account with unnumbered entries has a lock, so it is in m.accounts.
