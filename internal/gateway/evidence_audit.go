@@ -38,7 +38,7 @@ func scanAccountTable[T any](ctx context.Context, s *evidenceService, request *k
 	if len(request.PageToken) > 0 {
 		query.StartKey = request.PageToken
 	}
-	page, err := runEvidenceTask(ctx, s, func(task *eventloop.Task, deadline time.Duration) (txn.Page[T], error) {
+	page, err := runEvidenceTask(ctx, s.server, func(task *eventloop.Task, deadline time.Duration) (txn.Page[T], error) {
 		return eventloop.Await(task, func(done func(txn.Page[T], error)) { scan(s.core.Transactions, query, deadline, done) })
 	})
 	if page.Next != nil {

@@ -38,8 +38,8 @@ var evidenceRoles = map[string]config.Role{
 }
 
 // runEvidenceTask is runTask with the errors of packages sealer and txn mapped to status codes.
-func runEvidenceTask[T any](ctx context.Context, s *evidenceService, body func(task *eventloop.Task, deadline time.Duration) (T, error)) (T, error) {
-	value, err := runTask(ctx, s.server, body)
+func runEvidenceTask[T any](ctx context.Context, s *server, body func(task *eventloop.Task, deadline time.Duration) (T, error)) (T, error) {
+	value, err := runTask(ctx, s, body)
 	switch {
 	case errors.Is(err, sealer.ErrInvalidArgument), errors.Is(err, txn.ErrFutureTimestamp):
 		err = status.Error(codes.InvalidArgument, err.Error())
@@ -51,25 +51,25 @@ func runEvidenceTask[T any](ctx context.Context, s *evidenceService, body func(t
 	return value, err
 }
 
-func newSignedCheckpoint(head *sealer.Head) *kaldenv1.SignedCheckpoint {
-	return &kaldenv1.SignedCheckpoint{Checkpoint: string(head.SignedCheckpoint), TreeSize: head.Tree.Size, Timestamp: head.Timestamp}
+func newSignedCheckpoint(release sealer.Release) *kaldenv1.SignedCheckpoint {
+	return &kaldenv1.SignedCheckpoint{Checkpoint: string(release.SignedCheckpoint), TreeSize: release.TreeSize, Timestamp: release.Timestamp}
 }
 
 func (s *evidenceService) GetCheckpoint(ctx context.Context, request *kaldenv1.GetCheckpointRequest) (*kaldenv1.SignedCheckpoint, error) {
-	head, err := runEvidenceTask(ctx, s, func(task *eventloop.Task, deadline time.Duration) (*sealer.Head, error) {
+	release, err := runEvidenceTask(ctx, s.server, func(task *eventloop.Task, deadline time.Duration) (sealer.Release, error) {
 		if request.Wait {
-			return s.core.Sealer.WaitForCurrentHead(task, deadline)
+			return s.core.Sealer.WaitForCurrentRelease(task, deadline)
 		}
-		return s.core.Sealer.WaitForHead(task, 0, deadline)
+		return s.core.Sealer.WaitForRelease(task, 0, deadline)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return newSignedCheckpoint(head), nil
+	return newSignedCheckpoint(release), nil
 }
 
 func (s *evidenceService) GetConsistencyProof(ctx context.Context, request *kaldenv1.GetConsistencyProofRequest) (*kaldenv1.ConsistencyProof, error) {
-	proof, err := runEvidenceTask(ctx, s, func(task *eventloop.Task, deadline time.Duration) (tlog.TreeProof, error) {
+	proof, err := runEvidenceTask(ctx, s.server, func(task *eventloop.Task, deadline time.Duration) (tlog.TreeProof, error) {
 		return s.core.Sealer.ProveConsistency(task, request.OldTreeSize, request.NewTreeSize, deadline)
 	})
 	if err != nil {
@@ -83,7 +83,7 @@ func (s *evidenceService) GetConsistencyProof(ctx context.Context, request *kald
 }
 
 func (s *evidenceService) GetReceipt(ctx context.Context, request *kaldenv1.GetReceiptRequest) (*kaldenv1.TransferReceipt, error) {
-	return runEvidenceTask(ctx, s, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.TransferReceipt, error) {
+	return runEvidenceTask(ctx, s.server, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.TransferReceipt, error) {
 		receipt, err := s.core.Sealer.BuildReceipt(task, request.TransferId, deadline)
 		return &kaldenv1.TransferReceipt{Receipt: string(receipt)}, err
 	})
@@ -93,13 +93,24 @@ func (s *evidenceService) ListSealedRecords(ctx context.Context, request *kalden
 	if request.PageSize > maxRecordPageSize {
 		return nil, status.Errorf(codes.InvalidArgument, "page_size=%d exceeds %d", request.PageSize, maxRecordPageSize)
 	}
-	page, err := runEvidenceTask(ctx, s, func(task *eventloop.Task, deadline time.Duration) (sealer.LeafPage, error) {
-		return s.core.Sealer.ReadLeaves(task, request.StartIndex, cmp.Or(int(request.PageSize), evidence.BundleSize), deadline)
+	type releasedPage struct {
+		sealer.LeafPage
+		release sealer.Release
+	}
+	page, err := runEvidenceTask(ctx, s.server, func(task *eventloop.Task, deadline time.Duration) (page releasedPage, err error) {
+		page.LeafPage, err = s.core.Sealer.ReadLeaves(task, request.StartIndex, cmp.Or(int(request.PageSize), evidence.BundleSize), deadline)
+		if err == nil {
+			page.release, err = s.core.Sealer.GetRelease(task, page.Head, deadline)
+		}
+		return page, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	response := &kaldenv1.ListSealedRecordsResponse{NextIndex: request.StartIndex, Checkpoint: newSignedCheckpoint(page.Head)}
+	response := &kaldenv1.ListSealedRecordsResponse{NextIndex: request.StartIndex}
+	if page.release.TreeSize >= request.StartIndex+uint64(len(page.Leaves)) {
+		response.Checkpoint = newSignedCheckpoint(page.release)
+	}
 	for _, leaf := range page.Leaves {
 		record := &kaldenv1.SealedRecord{Index: response.NextIndex, Leaf: leaf}
 		if !request.LeavesOnly {
@@ -137,7 +148,7 @@ func (s *evidenceService) GetSigningKey(ctx context.Context, request *kaldenv1.G
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	certificate, err := runEvidenceTask(ctx, s, func(task *eventloop.Task, deadline time.Duration) (*evidence.KeyChange, error) {
+	certificate, err := runEvidenceTask(ctx, s.server, func(task *eventloop.Task, deadline time.Duration) (*evidence.KeyChange, error) {
 		return s.core.Sealer.ReadCertificate(task, keyID, deadline)
 	})
 	if err != nil {
@@ -155,7 +166,7 @@ func (s *evidenceService) RevokeSigningKey(ctx context.Context, request *kaldenv
 		return nil, status.Errorf(codes.InvalidArgument, "revocation: %v", err)
 	}
 	identity := getCaller(ctx).identity
-	result, err := runEvidenceTask(ctx, s, func(task *eventloop.Task, deadline time.Duration) (txn.Result, error) {
+	result, err := runEvidenceTask(ctx, s.server, func(task *eventloop.Task, deadline time.Duration) (txn.Result, error) {
 		return s.core.Sealer.RevokeKey(task, revocation, identity, deadline)
 	})
 	if err != nil {

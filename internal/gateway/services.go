@@ -15,6 +15,7 @@ func (s *server) listServices() []service {
 	return []service{
 		newService(&kaldenv1.Ledger_ServiceDesc, &ledgerService{server: s}, ledgerRoles, kaldenv1.NewLedgerClient, kaldenv1.RegisterLedgerHandlerClient),
 		newService(&kaldenv1.Evidence_ServiceDesc, &evidenceService{server: s}, evidenceRoles, kaldenv1.NewEvidenceClient, kaldenv1.RegisterEvidenceHandlerClient),
+		newService(&kaldenv1.Backup_ServiceDesc, &backupService{server: s}, backupRoles, kaldenv1.NewBackupClient, kaldenv1.RegisterBackupHandlerClient),
 		newService(&kaldenv1.Admin_ServiceDesc, &adminService{server: s}, adminRoles, kaldenv1.NewAdminClient, kaldenv1.RegisterAdminHandlerClient),
 	}
 }

@@ -33,12 +33,13 @@ func (m *Machine) commitEvidence(held *lock, commit uint64) {
 	m.rows.Set(storage.ColumnData, held.key, m.valueBuffer)
 }
 
-func (m *Machine) closeEvidence(reader *codec.Reader) Status {
+func (m *Machine) closeRange(reader *codec.Reader) Status {
 	bound := readTimestamp(reader)
 	if reader.Finish() != nil {
 		return StatusMalformed
 	}
 	m.closedBound = max(m.closedBound, bound)
+	m.uncommitted.raiseFloor(bound - min(bound, uncommittedRetention))
 	return StatusOK
 }
 

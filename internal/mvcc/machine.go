@@ -27,14 +27,19 @@ type Machine struct {
 	// id separates this machine's cache slots from those of earlier machines of the same keys.
 	id uint64
 
-	// The next three fields form the Save state.
+	// The next four fields form the Save state.
 
 	// lastArrival is the arrival number of the newest lock ever created.
 	lastArrival uint64
-	// closedBound is the highest start timestamp for which new evidence locks are rejected.
+	// closedBound is the highest start timestamp for which new evidence locks are rejected, and the
+	// highest timestamp for which new cancellations are.
 	closedBound uint64
 	// highestEvidence is an upper bound of the start timestamps of the committed evidence rows.
 	highestEvidence uint64
+	// highestUncommitted is an upper bound of the timestamps of the refusals and cancellations.
+	highestUncommitted uint64
+
+	uncommitted uncommittedIndex
 
 	locks     lockList
 	lockCount int
@@ -68,6 +73,8 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 			panic(fmt.Sprintf("range %d has row format version %d; this binary reads version %d", span.ID, version, formatVersion))
 		}
 		m.lastArrival, m.closedBound, m.highestEvidence = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+		m.highestUncommitted = reader.ReadUvarint()
+		m.uncommitted.floor = m.highestUncommitted
 		hasLocks := reader.ReadBool()
 		mustDecode(reader.Finish(), span.StartKey)
 		if hasLocks {
@@ -87,7 +94,7 @@ func (m *Machine) Save() []byte {
 	}
 	state := codec.AppendUvarint([]byte{formatVersion}, m.lastArrival)
 	state = codec.AppendUvarint(codec.AppendUvarint(state, m.closedBound), m.highestEvidence)
-	return codec.AppendBool(state, m.lockCount > 0)
+	return codec.AppendBool(codec.AppendUvarint(state, m.highestUncommitted), m.lockCount > 0)
 }
 
 // readHeader decodes the code and the key of an operation. The code is 0 if the key is invalid.
@@ -107,7 +114,9 @@ func (m *Machine) isValidKey(operationCode code, key []byte) bool {
 		return m.isAccountKey(key, 0)
 	case codeReadEntries:
 		return m.isAccountKey(key, timestampSize)
-	case codePrewriteEvidence, codeCloseEvidence, codeReadEvidence:
+	case codeCloseRange:
+		return m.table == keyspace.TableEvidence || m.table == keyspace.TableRequest
+	case codePrewriteEvidence, codeReadEvidence:
 		return m.table == keyspace.TableEvidence && len(key) == evidenceKeySize
 	case codeAppendJournal:
 		return m.table == keyspace.TableJournal && len(key) == journalKeySize
@@ -149,8 +158,8 @@ func (m *Machine) Apply(operation, result []byte) []byte {
 		result = appendStatus(result, m.prewriteEvidence(key, &reader))
 	case codeResolveLock:
 		result = appendStatus(result, m.resolveLock(key, &reader))
-	case codeCloseEvidence:
-		result = appendStatus(result, m.closeEvidence(&reader))
+	case codeCloseRange:
+		result = appendStatus(result, m.closeRange(&reader))
 	case codeAppendJournal:
 		result = m.appendJournal(key, &reader, result)
 	default:

@@ -66,8 +66,8 @@ func TestClosedBoundIsInheritedAndScanWaitsForLocksBelowIt(t *testing.T) {
 	f.prewriteEvidence(mvcc.StatusOK, 30, "above the bound")
 	scan := mvcc.Scan{Kind: mvcc.ScanClosedEvidence, StartKey: getEvidenceKey(0), EndKey: getEvidenceKey(21), MaxTimestamp: 20}
 	f.requireAnswer(mvcc.StatusRejected, f.startRead(scan.StartKey, scan.AppendTo(nil)))
-	f.requireStatus(mvcc.StatusOK, scan.StartKey, mvcc.AppendCloseEvidence(nil, scan.StartKey, 20))
-	f.requireStatus(mvcc.StatusOK, scan.StartKey, mvcc.AppendCloseEvidence(nil, scan.StartKey, 5))
+	f.requireStatus(mvcc.StatusOK, scan.StartKey, mvcc.AppendCloseRange(nil, scan.StartKey, 20))
+	f.requireStatus(mvcc.StatusOK, scan.StartKey, mvcc.AppendCloseRange(nil, scan.StartKey, 5))
 	require.NotNil(t, f.Split(getEvidenceKey(15)))
 	f.prewriteEvidence(mvcc.StatusRejected, 20, "late")
 	f.prewriteEvidence(mvcc.StatusOK, 10, "first")
@@ -162,7 +162,7 @@ func FuzzOperations(f *testing.F) {
 		mvcc.AppendPrewritePut(nil, keyspace.AppendAccountKey(nil, "new"), newAttempt(20), 0, testGuard),
 		mvcc.AppendPrewriteEvidence(nil, getEvidenceKey(20), newAttempt(20), []byte("value")),
 		mvcc.AppendResolveLock(nil, accountKey, 10, 20),
-		mvcc.AppendCloseEvidence(nil, evidenceKey, 20),
+		mvcc.AppendCloseRange(nil, evidenceKey, 20),
 		mvcc.AppendJournalAppend(nil, journalKey, 1, 0, []byte("head"), [][]byte{{1}}),
 		mvcc.AppendReadRequest(nil, requestKey, true),
 		mvcc.AppendReadAccount(nil, accountKey, 20, 10),

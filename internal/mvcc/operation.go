@@ -23,7 +23,7 @@ const (
 	codePrewritePut
 	codePrewriteEvidence
 	codeResolveLock
-	codeCloseEvidence
+	codeCloseRange
 	codeAppendJournal
 	codeReadRequest
 	codeReadAccount
@@ -52,7 +52,7 @@ const (
 	StatusLocked
 	// StatusRolledBack means that the attempt can never commit.
 	StatusRolledBack
-	// StatusRejected means that the account, the journal or the evidence bound does not allow the
+	// StatusRejected means that the account, the journal or the closed bound does not allow the
 	// operation now.
 	StatusRejected
 	// StatusReserved means that the prewrite holds the account's reservation and should be repeated.
@@ -132,7 +132,7 @@ func AppendCheckRequest(buffer, key []byte, startTimestamp uint64) []byte {
 }
 
 // AppendCancelRequest encodes the write that cancels a request unless it has a final outcome. It
-// yields StatusFinal.
+// yields StatusFinal, or StatusRejected if the range is closed up to timestamp.
 func AppendCancelRequest(buffer, key []byte, timestamp uint64) []byte {
 	return codec.AppendUint64(beginOperation(buffer, codeCancelRequest, key), timestamp)
 }
@@ -164,10 +164,10 @@ func AppendResolveLock(buffer, key []byte, startTimestamp, commitTimestamp uint6
 	return codec.AppendUvarint(buffer, max(commitTimestamp, startTimestamp)-startTimestamp)
 }
 
-// AppendCloseEvidence encodes the write that makes the range of key reject new locks with a start
-// timestamp at or below bound. It yields StatusOK.
-func AppendCloseEvidence(buffer, key []byte, bound uint64) []byte {
-	return codec.AppendUint64(beginOperation(buffer, codeCloseEvidence, key), bound)
+// AppendCloseRange encodes the write that makes the range of key reject new evidence locks
+// with a start timestamp at or below bound, and new cancellations with such a timestamp. It yields StatusOK.
+func AppendCloseRange(buffer, key []byte, bound uint64) []byte {
+	return codec.AppendUint64(beginOperation(buffer, codeCloseRange, key), bound)
 }
 
 // AppendJournalAppend encodes a compare-and-append. writeID is random and lets a duplicate
@@ -225,7 +225,8 @@ const (
 	ScanEntries
 	// ScanRequests returns final request rows, for DecodeRequest.
 	ScanRequests
-	// ScanUncommittedRequests is ScanRequests without the committed rows.
+	// ScanUncommittedRequests is ScanRequests without the committed rows. It yields StatusRejected
+	// unless the range is closed up to MaxTimestamp.
 	ScanUncommittedRequests
 	// ScanEvidence returns evidence rows, for DecodeEvidence. Its bounds apply to start timestamps.
 	ScanEvidence

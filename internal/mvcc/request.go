@@ -26,6 +26,9 @@ func (m *Machine) loadRequest(key []byte) Request {
 func (m *Machine) storeRequest(key []byte, request *Request) {
 	m.valueBuffer = request.appendTo(m.valueBuffer[:0])
 	m.rows.Set(storage.ColumnData, key, m.valueBuffer)
+	if request.State > RequestCommitted {
+		m.recordUncommitted(key, request.Timestamp)
+	}
 }
 
 func appendFinal(result []byte, request *Request) []byte {
@@ -103,6 +106,9 @@ func (m *Machine) cancelRequest(key []byte, reader *codec.Reader, result []byte)
 	}
 	stored := m.loadRequest(key)
 	if !stored.State.IsFinal() {
+		if timestamp <= m.closedBound {
+			return appendStatus(result, StatusRejected)
+		}
 		stored = Request{State: RequestCancelled, StartTimestamp: timestamp, Timestamp: timestamp}
 		m.storeRequest(key, &stored)
 		if held := m.findPrimaryLock(key); held != nil {

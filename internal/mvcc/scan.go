@@ -50,7 +50,7 @@ func (m *Machine) scanRows(key []byte, reader *codec.Reader, result []byte, wait
 	if reader.Finish() != nil || scan.Kind.GetTable() != m.table || bytes.Compare(key, scan.EndKey) >= 0 {
 		return appendStatus(result, StatusMalformed)
 	}
-	if scan.Kind == ScanClosedEvidence && m.closedBound < scan.MaxTimestamp {
+	if (scan.Kind == ScanClosedEvidence || scan.Kind == ScanUncommittedRequests) && m.closedBound < scan.MaxTimestamp {
 		return appendStatus(result, StatusRejected)
 	}
 	filter := lockFilter{scope: scopeRange, maxStart: scan.MaxTimestamp}
@@ -61,6 +61,10 @@ func (m *Machine) scanRows(key []byte, reader *codec.Reader, result []byte, wait
 		return result
 	}
 	s := scanner{Scan: scan, machine: m, result: appendStatus(result, StatusOK), resultLimit: len(result) + maxScanResultBytes, seekKey: key}
+	if scan.Kind == ScanUncommittedRequests && scan.MinTimestamp > m.uncommitted.floor {
+		s.seekKey = nil
+		s.visitIndexedRows()
+	}
 	for s.seekKey != nil && bytes.Compare(s.seekKey, scan.EndKey) < 0 && m.span.ContainsKey(s.seekKey) {
 		startKey := s.seekKey
 		s.seekKey = nil

@@ -169,7 +169,10 @@ func (m *stateMachine) SetLeader(isLeader bool) {
 }
 
 // Save implements multiraft.StateMachine.
-func (m *stateMachine) Save() []byte { return codec.AppendUint64([]byte{stateVersion}, m.limit) }
+func (m *stateMachine) Save() []byte { return EncodeState(m.limit) }
+
+// EncodeState returns the saved state of an oracle that issues only timestamps above limit.
+func EncodeState(limit uint64) []byte { return codec.AppendUint64([]byte{stateVersion}, limit) }
 
 // IsBusy implements multiraft.StateMachine.
 func (*stateMachine) IsBusy() bool { return false }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -27,6 +28,8 @@ type BootstrapOptions struct {
 	// RangesPerTable is the number of account ranges and of request ranges, up to 65,536. More
 	// ranges mean smaller batches. Default: the lowest multiple of the node count that is at least 4.
 	RangesPerTable int
+	// SplitKeys are further range boundaries, for a cluster that starts with rows.
+	SplitKeys [][]byte
 }
 
 // PlanBootstrap returns the manifest of each node of a new cluster, in the order of nodes.
@@ -43,7 +46,7 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 		return nil, fmt.Errorf("ranges per table %d must be from 1 to %d", rangeCount, maxRangesPerTable)
 	}
 
-	plan := bootstrapPlan{random: random}
+	plan := bootstrapPlan{random: random, splitKeys: options.SplitKeys}
 	manifests := make([]multiraft.Manifest, len(nodes))
 	for index, node := range nodes {
 		manifests[index].Store = node.Store
@@ -93,6 +96,7 @@ type bootstrapPlan struct {
 	random       *rand.Rand
 	nodes        []*bootstrapNode
 	dataCopysets [][]*bootstrapNode
+	splitKeys    [][]byte
 	rangeCount   int
 	// slotCount is the position in dataCopysets, in which each copyset has one slot per member.
 	slotCount int
@@ -132,16 +136,22 @@ func (p *bootstrapPlan) drawDataCopysets() {
 	}
 }
 
-// addTable adds rangeCount ranges. getBoundary returns the start key of a range after the first,
+// addTable adds rangeCount ranges, divided further at splitKeys. getBoundary returns the start key of a range after the first,
 // without the table byte. A copyset takes one account or request range per member in a row, so that
 // each member leads one. Tails get a copyset each.
 func (p *bootstrapPlan) addTable(table keyspace.Table, rangeCount int, getBoundary func(index int) []byte) {
-	startKey := table.StartKey()
-	for index := 1; index <= rangeCount; index++ {
-		endKey := table.EndKey()
-		if index < rangeCount {
-			endKey = append(table.StartKey(), getBoundary(index)...)
+	endKeys := [][]byte{table.EndKey()}
+	for index := 1; index < rangeCount; index++ {
+		endKeys = append(endKeys, append(table.StartKey(), getBoundary(index)...))
+	}
+	for _, key := range p.splitKeys {
+		if keyspace.GetTable(key) == table {
+			endKeys = append(endKeys, key)
 		}
+	}
+	slices.SortFunc(endKeys, bytes.Compare)
+	startKey := table.StartKey()
+	for _, endKey := range slices.CompactFunc(endKeys, bytes.Equal) {
 		copysetSize := len(p.dataCopysets[0])
 		if table == keyspace.TableEvidence || table == keyspace.TableJournal {
 			p.slotCount += copysetSize - 1

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -24,11 +25,33 @@ const AdminCredential = "admin"
 
 // Create writes the files of a new cluster. The directory must have no file of another one.
 func (l Layout) Create(topology Topology) error {
-	topology.Version = config.FormatVersion
-	if err := topology.validate(); err != nil {
-		return err
-	}
-	manifests, err := planManifests(&topology)
+	return l.CreateWithContent(topology, Content{
+		RootKey: evidence.GenerateKey(),
+		WriteStore: func(dataDirectory string, manifest multiraft.Manifest) error {
+			return node.WriteManifest(vfs.Default, dataDirectory, manifest)
+		},
+	})
+}
+
+// Content is what a new cluster starts with.
+type Content struct {
+	// RootKey is the evidence root key.
+	RootKey ed25519.PrivateKey
+	// SplitKeys are those of placement.BootstrapOptions.
+	SplitKeys [][]byte
+	// WriteStore initializes the data directory of one node. It is called concurrently.
+	WriteStore func(dataDirectory string, manifest multiraft.Manifest) error
+}
+
+// Validate returns the error for which Create would refuse the topology.
+func (t Topology) Validate() error {
+	_, err := planManifests(&t, nil)
+	return err
+}
+
+// CreateWithContent is Create for a cluster that continues an existing ledger.
+func (l Layout) CreateWithContent(topology Topology, content Content) error {
+	manifests, err := planManifests(&topology, content.SplitKeys)
 	if err != nil {
 		return err
 	}
@@ -40,7 +63,7 @@ func (l Layout) Create(topology Topology) error {
 			return fmt.Errorf("directory=%q already has %q; a new cluster never overwrites files", l, name)
 		}
 	}
-	directory := &Directory{Layout: l, topology: topology, rootKey: evidence.GenerateKey()}
+	directory := &Directory{Layout: l, topology: topology, rootKey: content.RootKey}
 	if err := directory.createOperatorFiles(); err != nil {
 		return err
 	}
@@ -48,7 +71,7 @@ func (l Layout) Create(topology Topology) error {
 		if err := directory.createNode(member); err != nil {
 			return err
 		}
-		return node.WriteManifest(vfs.Default, GetDataDirectory(l.GetNodeDirectory(member.Name)), manifests[index])
+		return content.WriteStore(GetDataDirectory(l.GetNodeDirectory(member.Name)), manifests[index])
 	})
 	if err != nil {
 		return err
@@ -63,13 +86,17 @@ func (l Layout) Create(topology Topology) error {
 	return directory.writeTopology()
 }
 
-// planManifests draws the store IDs and the initial ranges, and sets the default topology.Seeds.
-func planManifests(topology *Topology) ([]multiraft.Manifest, error) {
+// planManifests validates topology, draws the store IDs and the initial ranges, and sets the default topology.Seeds.
+func planManifests(topology *Topology, splitKeys [][]byte) ([]multiraft.Manifest, error) {
+	topology.Version = config.FormatVersion
+	if err := topology.validate(); err != nil {
+		return nil, err
+	}
 	nodes := make([]placement.Node, len(topology.Nodes))
 	for index, member := range topology.Nodes {
 		nodes[index] = placement.Node{Name: member.Name, Rack: member.Rack, Address: member.Address, Store: protocol.StoreID(rand.Uint64())}
 	}
-	options := placement.BootstrapOptions{TailCount: topology.EvidenceTailCount, RangesPerTable: topology.RangesPerTable}
+	options := placement.BootstrapOptions{TailCount: topology.EvidenceTailCount, RangesPerTable: topology.RangesPerTable, SplitKeys: splitKeys}
 	manifests, err := placement.PlanBootstrap(nodes, options, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err != nil || len(topology.Seeds) > 0 {
 		return manifests, err

@@ -127,12 +127,17 @@ func (t *keyTransaction) Finish(result txn.Result) {
 	t.done(result, err)
 }
 
-func (s *Sealer) commitKeyChange(task *eventloop.Task, change *evidence.KeyChange, caller string, deadline time.Duration) (txn.Result, error) {
+// ComputeKeyChangeFingerprint returns the fingerprint in the request row of change.
+func ComputeKeyChangeFingerprint(change *evidence.KeyChange) []byte {
 	fingerprint := sha256.Sum256(change.AppendBody(nil))
+	return fingerprint[:]
+}
+
+func (s *Sealer) commitKeyChange(task *eventloop.Task, change *evidence.KeyChange, caller string, deadline time.Duration) (txn.Result, error) {
 	return eventloop.Await(task, func(done func(txn.Result, error)) {
 		transaction := &keyTransaction{change: change, caller: caller, done: done}
 		transaction.Transaction = txn.Transaction{
-			Digest: evidence.ComputeKeyChangeDigest(change.Action, change.GetKeyID()), Fingerprint: fingerprint[:],
+			Digest: evidence.ComputeKeyChangeDigest(change.Action, change.GetKeyID()), Fingerprint: ComputeKeyChangeFingerprint(change),
 			Deadline: deadline, Handler: transaction, IsPresigned: true,
 		}
 		s.options.Transactions.Execute(&transaction.Transaction)

@@ -99,7 +99,7 @@ func (s *Sealer) ProveConsistency(task *eventloop.Task, oldSize, newSize uint64,
 	return tlog.ProveTree(int64(newSize), int64(oldSize), reader)
 }
 
-// BuildReceipt waits until the record of transferID is sealed and returns its receipt. It fails
+// BuildReceipt waits until the record of transferID is under a released checkpoint and returns its receipt. It fails
 // with txn.ErrNotFound if no such record has committed.
 func (s *Sealer) BuildReceipt(task *eventloop.Task, transferID uint64, deadline time.Duration) ([]byte, error) {
 	row, record, err := s.readRecord(task, transferID, deadline)
@@ -112,20 +112,23 @@ func (s *Sealer) BuildReceipt(task *eventloop.Task, transferID uint64, deadline 
 			return nil, err
 		}
 	}
-	head, err := s.WaitForHead(task, row.CommitTimestamp, deadline)
+	release, err := s.WaitForRelease(task, row.CommitTimestamp, deadline)
 	if err != nil {
 		return nil, err
 	}
-	reader := s.newLogReaderAt(task, head, deadline)
+	reader, err := s.newLogReader(task, release.TreeSize, deadline)
+	if err != nil {
+		return nil, err
+	}
 	index, err := reader.findLeafIndex(row)
 	if err != nil {
 		return nil, err
 	}
-	proof, err := tlog.ProveRecord(int64(head.Tree.Size), int64(index), reader)
+	proof, err := tlog.ProveRecord(int64(release.TreeSize), int64(index), reader)
 	if err != nil {
 		return nil, err
 	}
-	return evidence.EncodeReceipt(evidence.AppendLeaf(nil, row.CommitTimestamp, row.Value), certificate, index, proof, head.SignedCheckpoint), nil
+	return evidence.EncodeReceipt(evidence.AppendLeaf(nil, row.CommitTimestamp, row.Value), certificate, index, proof, release.SignedCheckpoint), nil
 }
 
 func (s *Sealer) readRecord(task *eventloop.Task, transferID uint64, deadline time.Duration) (txn.Evidence, evidence.Record, error) {
@@ -159,11 +162,7 @@ func (s *Sealer) newLogReader(task *eventloop.Task, minimumSize uint64, deadline
 			return nil, err
 		}
 	}
-	return s.newLogReaderAt(task, s.head, deadline), nil
-}
-
-func (s *Sealer) newLogReaderAt(task *eventloop.Task, head *Head, deadline time.Duration) *logReader {
-	return &logReader{transactions: s.options.Transactions, task: task, deadline: deadline, head: head, leafHashes: map[uint64][]tlog.Hash{}}
+	return &logReader{transactions: s.options.Transactions, task: task, deadline: deadline, head: s.head, leafHashes: map[uint64][]tlog.Hash{}}, nil
 }
 
 // readBundle returns a full bundle, or the transfer IDs of the partial one that follows them.

@@ -62,11 +62,7 @@ func (c *Client) scanEvidenceRange(query EvidenceQuery, deadline time.Duration, 
 	if query.ShouldClose {
 		scan.Kind = mvcc.ScanClosedEvidence
 	}
-	c.send(protocol.KindRead, deadline, scan.StartKey, scan.AppendTo(nil), func(answer reply) {
-		if answer.status == mvcc.StatusRejected {
-			c.closeAndScanEvidenceRange(scan.StartKey, query, deadline, done)
-			return
-		}
+	c.sendScan(&scan, deadline, func(answer reply) {
 		records, resumeKey, err := decodeRows(answer, mvcc.DecodeEvidence)
 		page := EvidencePage{Records: records}
 		if len(resumeKey) > 0 {
@@ -74,15 +70,5 @@ func (c *Client) scanEvidenceRange(query EvidenceQuery, deadline time.Duration, 
 			page.Next = &query
 		}
 		done(page, err)
-	})
-}
-
-func (c *Client) closeAndScanEvidenceRange(key []byte, query EvidenceQuery, deadline time.Duration, done func(EvidencePage, error)) {
-	c.send(protocol.KindWrite, deadline, key, mvcc.AppendCloseEvidence(nil, key, query.MaxTimestamp), func(answer reply) {
-		if answer.err != nil {
-			done(EvidencePage{}, answer.err)
-			return
-		}
-		c.scanEvidenceRange(query, deadline, done)
 	})
 }

@@ -269,7 +269,7 @@ func (e *execution) verify() {
 
 	g, scan := e.newGateway(), Scan{Timestamp: e.lastTimestamp}
 	rows := scanAll(g, func(scan Scan, deadline time.Duration, done func(Page[RequestRow], error)) {
-		g.ScanRequests(scan, true, deadline, done)
+		g.ScanRequests(scan, deadline, done)
 	}, scan)
 	rowsByDigest, bodies := map[Digest]RequestRow{}, map[Digest]*testCall{}
 	for _, row := range rows {

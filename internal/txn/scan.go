@@ -22,6 +22,23 @@ func decodeRows[T any](answer reply, decode func(key, row []byte) (T, error)) (i
 	return items, resumeKey, err
 }
 
+// sendScan executes scan. If its kind needs a closed range and the range is not, it closes it first.
+func (c *Client) sendScan(scan *mvcc.Scan, deadline time.Duration, done func(reply)) {
+	c.send(protocol.KindRead, deadline, scan.StartKey, scan.AppendTo(nil), func(answer reply) {
+		if answer.status != mvcc.StatusRejected {
+			done(answer)
+			return
+		}
+		c.send(protocol.KindWrite, deadline, scan.StartKey, mvcc.AppendCloseRange(nil, scan.StartKey, scan.MaxTimestamp), func(answer reply) {
+			if answer.err != nil {
+				done(answer)
+				return
+			}
+			c.sendScan(scan, deadline, done)
+		})
+	})
+}
+
 // scanPage reads one page of scan from the table of kind.
 func scanPage[T any](c *Client, kind mvcc.ScanKind, scan Scan, deadline time.Duration, decode func(key, row []byte) (T, error), done func(Page[T], error)) {
 	if scan.Timestamp == 0 {
@@ -40,7 +57,7 @@ func scanPage[T any](c *Client, kind mvcc.ScanKind, scan Scan, deadline time.Dur
 			return
 		}
 		operation := mvcc.Scan{Kind: kind, StartKey: scan.StartKey, EndKey: scan.EndKey, MinTimestamp: scan.MinTimestamp, MaxTimestamp: scan.Timestamp}
-		c.send(protocol.KindRead, deadline, scan.StartKey, operation.AppendTo(nil), func(answer reply) {
+		c.sendScan(&operation, deadline, func(answer reply) {
 			items, resumeKey, err := decodeRows(answer, decode)
 			page := Page[T]{Items: items}
 			if len(resumeKey) > 0 {
@@ -88,16 +105,10 @@ func (c *Client) ScanEntries(scan Scan, deadline time.Duration, done func(Page[A
 	}, done)
 }
 
-// ScanRequests reads a page of the refused and cancelled requests, and of the committed ones if
-// includesCommitted is set. Commits and refusals are complete up to scan.Timestamp. A cancellation
-// takes no lock, so it can be stored after a scan that covers its timestamp; an incremental backup
-// must overlap its scans by more than the longest deadline.
-func (c *Client) ScanRequests(scan Scan, includesCommitted bool, deadline time.Duration, done func(Page[RequestRow], error)) {
-	kind := mvcc.ScanUncommittedRequests
-	if includesCommitted {
-		kind = mvcc.ScanRequests
-	}
-	scanPage(c, kind, scan, deadline, func(key, row []byte) (RequestRow, error) {
+// ScanRequests reads a page of the requests with a final outcome. Commits and refusals are complete
+// up to scan.Timestamp. A cancellation takes no lock, so only ScanUncommittedRequests is sure to see it.
+func (c *Client) ScanRequests(scan Scan, deadline time.Duration, done func(Page[RequestRow], error)) {
+	scanPage(c, mvcc.ScanRequests, scan, deadline, func(key, row []byte) (RequestRow, error) {
 		request, err := mvcc.DecodeRequest(row)
 		decoded := RequestRow{Fingerprint: request.Fingerprint, Result: convertRequest(&request)}
 		copy(decoded.Digest[:], key[1:])

@@ -118,21 +118,20 @@ func convertRequest(request *mvcc.Request) Result {
 	return result
 }
 
-func (c *Client) sendForResult(kind protocol.Kind, deadline time.Duration, key, payload []byte, done func(Result, error)) {
-	c.send(kind, deadline, key, payload, func(answer reply) {
-		request, err := decodeRequest(answer)
-		if err != nil {
-			done(Result{}, err)
-			return
-		}
-		done(convertRequest(&request), nil)
-	})
+func decodeResult(answer reply) (Result, error) {
+	request, err := decodeRequest(answer)
+	if err != nil {
+		return Result{}, err
+	}
+	return convertRequest(&request), nil
 }
 
 // LookUpRequest yields the final outcome of a request, OutcomePending or OutcomeNotFound.
 func (c *Client) LookUpRequest(digest Digest, deadline time.Duration, done func(Result, error)) {
 	key := keyspace.AppendRequestKey(make([]byte, 0, 1+len(digest)), digest)
-	c.sendForResult(protocol.KindRead, deadline, key, mvcc.AppendReadRequest(newOperationBuffer(key), key, false), done)
+	c.send(protocol.KindRead, deadline, key, mvcc.AppendReadRequest(newOperationBuffer(key), key, false), func(answer reply) {
+		done(decodeResult(answer))
+	})
 }
 
 // CancelRequest yields the final outcome of a request: the existing one, else OutcomeCancelled.
@@ -143,6 +142,12 @@ func (c *Client) CancelRequest(digest Digest, deadline time.Duration, done func(
 			return
 		}
 		key := keyspace.AppendRequestKey(nil, digest)
-		c.sendForResult(protocol.KindWrite, deadline, key, mvcc.AppendCancelRequest(nil, key, timestamp), done)
+		c.send(protocol.KindWrite, deadline, key, mvcc.AppendCancelRequest(nil, key, timestamp), func(answer reply) {
+			if answer.status == mvcc.StatusRejected { // A backup has scanned past timestamp.
+				c.CancelRequest(digest, deadline, done)
+				return
+			}
+			done(decodeResult(answer))
+		})
 	})
 }

@@ -518,7 +518,7 @@ type ListSealedRecordsResponse struct {
 	// Empty if the log has no further record yet.
 	Records   []*SealedRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	NextIndex uint64          `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
-	// A checkpoint that covers the records.
+	// A checkpoint that covers the records. Absent while the attached backup has not stored them.
 	Checkpoint    *SignedCheckpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
