@@ -38,9 +38,9 @@ func ParseLeaf(data []byte) (leaf Leaf, err error) {
 }
 
 // CheckSignature returns an error unless the key in certificate signed the record. The caller has
-// checked the certificate's issuer.
-func (l *Leaf) CheckSignature(certificate *KeyChange) error {
-	if !l.Signed.VerifySignature(certificate.PublicKey) {
+// checked the certificate's issuer. cache may be nil.
+func (l *Leaf) CheckSignature(certificate *KeyChange, cache *SignatureCache) error {
+	if !l.Signed.verifyWithCache(certificate.PublicKey, cache) {
 		return fmt.Errorf("the signature by key %s is invalid", l.KeyID)
 	}
 	return nil

@@ -79,7 +79,7 @@ func (r *Receipt) checkAuthor(rootKey ed25519.PublicKey) error {
 	if err := r.Certificate.CheckCertificate(rootKey, PurposeRecords); err != nil {
 		return err
 	}
-	return r.Leaf.CheckSignature(r.Certificate)
+	return r.Leaf.CheckSignature(r.Certificate, nil)
 }
 
 func (r *Receipt) checkInclusion(leaf []byte, hashes [][tlog.HashSize]byte) error {

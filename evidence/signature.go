@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // recordDomain precedes a record in the signed message.
@@ -13,7 +14,7 @@ const recordDomain = "kalden record v1\n"
 const MaxLeafSize = 1<<16 - 1
 
 // Scheme is the first byte of a signed record. It determines the length and meaning of the
-// signature that follows. Other values are reserved, for example for one signature over a batch.
+// signature that follows. Other values are reserved.
 type Scheme byte
 
 // Signature schemes.
@@ -22,16 +23,34 @@ const (
 	SchemeRoot Scheme = 0
 	// SchemeEd25519 is one Ed25519 signature of the record.
 	SchemeEd25519 Scheme = 1
+	// SchemeBatch is one Ed25519 signature of the Merkle tree of several records, and a batch proof.
+	SchemeBatch Scheme = 2
 )
 
 // Signed is the stored form of a record, split into its parts, which alias the input.
 type Signed struct {
 	Scheme    Scheme
 	Signature []byte
-	Record    []byte
+	// BatchProof shows that the record is in the signed batch. Only SchemeBatch has one.
+	BatchProof []byte
+	Record     []byte
 }
 
-// ParseSigned splits the stored form of a record: scheme, signature, record. It does not allocate.
+// JoinSigned returns the Signed of a transfer or an opening from the parts that the API gives.
+func JoinSigned(signature, batchProof, record []byte) Signed {
+	signed := Signed{Scheme: SchemeEd25519, Signature: signature, BatchProof: batchProof, Record: record}
+	if len(batchProof) > 0 {
+		signed.Scheme = SchemeBatch
+	}
+	return signed
+}
+
+// Encode returns the stored form.
+func (s Signed) Encode() []byte {
+	return slices.Concat([]byte{byte(s.Scheme)}, s.Signature, s.BatchProof, s.Record)
+}
+
+// ParseSigned splits the stored form of a record: scheme, signature, batch proof, record. It does not allocate.
 func ParseSigned(stored []byte) (Signed, error) {
 	if len(stored) == 0 {
 		return Signed{}, errors.New("signed record is empty")
@@ -39,15 +58,23 @@ func ParseSigned(stored []byte) (Signed, error) {
 	scheme, offset := Scheme(stored[0]), 1
 	switch scheme {
 	case SchemeRoot:
-	case SchemeEd25519:
+	case SchemeEd25519, SchemeBatch:
 		offset += ed25519.SignatureSize
 	default:
 		return Signed{}, fmt.Errorf("signature scheme=%d is not supported", scheme)
 	}
+	proofOffset := offset
+	if scheme == SchemeBatch && len(stored) > offset {
+		proofSize, err := measureBatchProof(stored[offset:])
+		if err != nil {
+			return Signed{}, err
+		}
+		offset += proofSize
+	}
 	if len(stored) <= offset {
 		return Signed{}, fmt.Errorf("signed record of %d bytes is truncated", len(stored))
 	}
-	return Signed{Scheme: scheme, Signature: stored[1:offset], Record: stored[offset:]}, nil
+	return Signed{Scheme: scheme, Signature: stored[1:proofOffset], BatchProof: stored[proofOffset:offset], Record: stored[offset:]}, nil
 }
 
 // ParseStored decodes the stored form of a record. It checks no signature.
@@ -68,8 +95,23 @@ func IsKeyChange(stored []byte) bool { return len(stored) > 0 && Scheme(stored[0
 
 // VerifySignature reports whether publicKey signed the record.
 func (s Signed) VerifySignature(publicKey ed25519.PublicKey) bool {
-	message := append(append(make([]byte, 0, 512), recordDomain...), s.Record...)
-	return s.Scheme == SchemeEd25519 && ed25519.Verify(publicKey, message, s.Signature)
+	return s.verifyWithCache(publicKey, nil)
+}
+
+func (s Signed) verifyWithCache(publicKey ed25519.PublicKey, cache *SignatureCache) bool {
+	message := make([]byte, 0, 512)
+	if s.Scheme == SchemeEd25519 {
+		return ed25519.Verify(publicKey, append(append(message, recordDomain...), s.Record...), s.Signature)
+	}
+	proofSize, err := measureBatchProof(s.BatchProof)
+	if s.Scheme != SchemeBatch || err != nil || proofSize != len(s.BatchProof) || len(s.Signature) != ed25519.SignatureSize {
+		return false
+	}
+	message = appendBatchMessage(message, s.BatchProof[0], computeBatchRoot(s.BatchProof, s.Record))
+	if cache == nil {
+		return ed25519.Verify(publicKey, message, s.Signature)
+	}
+	return cache.verifySignature(publicKey, message, s.Signature)
 }
 
 // Signer signs with a certified key: records if its purpose is PurposeRecords, and checkpoints if
@@ -86,14 +128,18 @@ func (s *Signer) GetKeyID() KeyID { return s.keyID }
 // GetCertificate returns the root key's certificate for the signer's key.
 func (s *Signer) GetCertificate() *KeyChange { return s.certificate }
 
-// SignRecords returns the stored form of each record, in order. The results share one allocation
-// and do not alias records. Callers must not assume the length of a signature.
-func (s *Signer) SignRecords(records [][]byte) [][]byte {
-	totalSize := 0
+// measureStored returns the size of the stored forms of records, without batch proofs.
+func measureStored(records [][]byte) (totalSize int) {
 	for _, record := range records {
 		totalSize += 1 + ed25519.SignatureSize + len(record)
 	}
-	buffer := make([]byte, 0, totalSize)
+	return totalSize
+}
+
+// SignRecords signs each record, and returns the stored forms in order. The results share one
+// allocation and do not alias records.
+func (s *Signer) SignRecords(records [][]byte) [][]byte {
+	buffer := make([]byte, 0, measureStored(records))
 	results := make([][]byte, len(records))
 	message := append(make([]byte, 0, 512), recordDomain...)
 	for index, record := range records {

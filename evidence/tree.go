@@ -61,11 +61,14 @@ func (t *Tree) ComputeRoot(leafHashes []tlog.Hash) tlog.Hash {
 // ComputeRoot returns the hash of the tree that has the given leaf hashes.
 func ComputeRoot(leafHashes []tlog.Hash) tlog.Hash { return new(Tree).ComputeRoot(leafHashes) }
 
+// hashLeaf is tlog.RecordHash without an allocation for a typical leaf.
+func hashLeaf(leaf []byte) tlog.Hash { return sha256.Sum256(append(make([]byte, 1, 512), leaf...)) }
+
 // HashLeaves returns the RFC 6962 hash of each leaf.
 func HashLeaves(leaves [][]byte) []tlog.Hash {
 	hashes := make([]tlog.Hash, len(leaves))
 	for index, leaf := range leaves {
-		hashes[index] = tlog.RecordHash(leaf)
+		hashes[index] = hashLeaf(leaf)
 	}
 	return hashes
 }

@@ -4,11 +4,13 @@ package tiles
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 
+	"github.com/google/renameio/v2"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/kalden/kalden/evidence"
@@ -17,8 +19,8 @@ import (
 // CheckpointPath is the path of the checkpoint within an export.
 const CheckpointPath = "checkpoint"
 
-// maxFileSize is the size of a bundle of the largest leaves.
-const maxFileSize = evidence.BundleSize * (2 + evidence.MaxLeafSize)
+// MaxFileSize is the size of a bundle of the largest leaves.
+const MaxFileSize = evidence.BundleSize * (2 + evidence.MaxLeafSize)
 
 // EntriesLevel is the Level of an entry bundle.
 const EntriesLevel = -1
@@ -69,7 +71,18 @@ func (t Tile) GetPath() string {
 	return fmt.Sprintf("tile/%d/%s", t.Level, path)
 }
 
-// Directory is the path of an export.
+// Store holds the files of an export. Paths are relative and separated by slashes. Its methods are
+// called concurrently.
+type Store interface {
+	// ReadFile fails with fs.ErrNotExist if path is absent. It may truncate a file to more than MaxFileSize.
+	ReadFile(path string) ([]byte, error)
+	// WriteFile creates or replaces path atomically and durably.
+	WriteFile(path string, content []byte) error
+	// RemoveAll removes the file path, or the files below it. There may be none.
+	RemoveAll(path string) error
+}
+
+// Directory is the path of an export. It implements Store.
 type Directory string
 
 func (d Directory) join(path string) string { return filepath.Join(string(d), path) }
@@ -85,14 +98,40 @@ func (d Directory) ReadFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	content := make([]byte, min(info.Size(), maxFileSize+1))
+	content := make([]byte, min(info.Size(), MaxFileSize+1))
 	_, err = io.ReadFull(file, content)
 	return content, err
 }
 
+// WriteFile implements Store.
+func (d Directory) WriteFile(path string, content []byte) error {
+	parent := filepath.Dir(d.join(path))
+	if err := os.MkdirAll(parent, 0o750); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(d.join(path), content, 0o640, renameio.WithTempDir(parent)); err != nil {
+		return err
+	}
+	// The rename, and each directory that was created, is durable only once its parent is synced.
+	for path != "." {
+		path = filepath.Dir(path)
+		directory, err := os.Open(d.join(path))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RemoveAll implements Store.
+func (d Directory) RemoveAll(path string) error { return os.RemoveAll(d.join(path)) }
+
 // ReadLeaves returns the leaves in an entry bundle.
-func (d Directory) ReadLeaves(bundle Tile) ([][]byte, error) {
-	content, err := d.ReadFile(bundle.GetPath())
+func ReadLeaves(store Store, bundle Tile) ([][]byte, error) {
+	content, err := store.ReadFile(bundle.GetPath())
 	if err != nil {
 		return nil, err
 	}
@@ -107,8 +146,8 @@ func (d Directory) ReadLeaves(bundle Tile) ([][]byte, error) {
 }
 
 // ReadHashes returns the hashes in a tile.
-func (d Directory) ReadHashes(tile Tile) ([]tlog.Hash, error) {
-	content, err := d.ReadFile(tile.GetPath())
+func ReadHashes(store Store, tile Tile) ([]tlog.Hash, error) {
+	content, err := store.ReadFile(tile.GetPath())
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/kalden/kalden/evidence"
@@ -38,32 +37,37 @@ type ExportResult struct {
 	PreviousTreeSize uint64
 }
 
-// Export extends the directory to options.SignedCheckpoint, creating it if needed. It fetches only
-// bundles that the directory lacks. The checkpoint file is replaced last, and only if the new tree
-// extends the old one, so an interrupted or refused export leaves the previous one valid.
+// Export locks the directory, creating it if needed, and calls Export.
 func (d Directory) Export(ctx context.Context, options ExportOptions) (ExportResult, error) {
-	checkpoint, err := evidence.OpenCheckpoint(options.SignedCheckpoint, options.RootKey)
-	if err != nil {
-		return ExportResult{}, err
-	}
-	lock, err := d.acquireLock()
+	lock, err := d.AcquireLock()
 	if err != nil {
 		return ExportResult{}, err
 	}
 	defer lock.Close()
-	run := export{ExportOptions: options, directory: d, checkpoint: checkpoint}
-	run.builder.Emit = func(tile Tile, hashes []tlog.Hash) error { return d.writeFile(tile.GetPath(), EncodeHashes(hashes)) }
+	return Export(ctx, d, options)
+}
+
+// Export extends store, which has no other writer, to options.SignedCheckpoint. It fetches only
+// bundles that store lacks. The checkpoint file is replaced last, and only if the new tree extends
+// the old one, so an interrupted or refused export leaves the previous one valid.
+func Export(ctx context.Context, store Store, options ExportOptions) (ExportResult, error) {
+	checkpoint, err := evidence.OpenCheckpoint(options.SignedCheckpoint, options.RootKey)
+	if err != nil {
+		return ExportResult{}, err
+	}
+	run := export{ExportOptions: options, store: store, checkpoint: checkpoint}
+	run.builder.Emit = func(tile Tile, hashes []tlog.Hash) error { return store.WriteFile(tile.GetPath(), EncodeHashes(hashes)) }
 	if err = run.loadPrevious(); err == nil {
 		err = run.extend(ctx)
 	}
 	if err != nil {
-		return ExportResult{}, fmt.Errorf("export to %q: %w", d, err)
+		return ExportResult{}, fmt.Errorf("export to %q: %w", store, err)
 	}
 	return ExportResult{Checkpoint: checkpoint, PreviousTreeSize: run.previous.TreeSize}, nil
 }
 
-// acquireLock creates the directory and excludes other exports until the result is closed.
-func (d Directory) acquireLock() (*os.File, error) {
+// AcquireLock creates the directory and excludes other exports until the result is closed.
+func (d Directory) AcquireLock() (*os.File, error) {
 	if err := os.MkdirAll(string(d), 0o750); err != nil {
 		return nil, err
 	}
@@ -77,17 +81,9 @@ func (d Directory) acquireLock() (*os.File, error) {
 	return file, nil
 }
 
-func (d Directory) writeFile(path string, content []byte) error {
-	parent := filepath.Dir(d.join(path))
-	if err := os.MkdirAll(parent, 0o750); err != nil {
-		return err
-	}
-	return renameio.WriteFile(d.join(path), content, 0o640, renameio.WithTempDir(parent))
-}
-
 type export struct {
 	ExportOptions
-	directory  Directory
+	store      Store
 	checkpoint evidence.Checkpoint
 	previous   evidence.Checkpoint
 	builder    Builder
@@ -97,7 +93,7 @@ type export struct {
 
 // loadPrevious restores the builder from the partial tiles of the directory's checkpoint.
 func (e *export) loadPrevious() error {
-	signed, err := e.directory.ReadFile(CheckpointPath)
+	signed, err := e.store.ReadFile(CheckpointPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -111,7 +107,7 @@ func (e *export) loadPrevious() error {
 		return fmt.Errorf("the directory holds %d records, but the new checkpoint only %d", e.previous.TreeSize, e.checkpoint.TreeSize)
 	}
 	for _, tile := range slices.Backward(listPartialTiles(e.previous.TreeSize)) {
-		hashes, err := e.directory.ReadHashes(tile)
+		hashes, err := ReadHashes(e.store, tile)
 		if err != nil {
 			return fmt.Errorf("existing export: %w", err)
 		}
@@ -146,14 +142,14 @@ func (e *export) extend(ctx context.Context) error {
 		err = fmt.Errorf("the checkpoint of %d records does not match the %d records exported earlier followed by the new ones",
 			e.checkpoint.TreeSize, e.previous.TreeSize)
 		for bundleIndex := firstBundle; bundleIndex < e.checkpoint.TreeSize/evidence.BundleSize; bundleIndex++ {
-			err = errors.Join(err, os.Remove(e.directory.join(GetBundle(bundleIndex, e.checkpoint.TreeSize).GetPath())))
+			err = errors.Join(err, e.store.RemoveAll(GetBundle(bundleIndex, e.checkpoint.TreeSize).GetPath()))
 		}
 		return err
 	}
 	if err := e.builder.EmitPartialTiles(); err != nil {
 		return err
 	}
-	if err := e.directory.writeFile(CheckpointPath, e.SignedCheckpoint); err != nil {
+	if err := e.store.WriteFile(CheckpointPath, e.SignedCheckpoint); err != nil {
 		return err
 	}
 	return e.removeSupersededTiles()
@@ -179,7 +175,7 @@ func (e *export) copyBundles(ctx context.Context, startBundle, endBundle uint64)
 // copyBundle writes an entry bundle and its leaf hashes, which it returns.
 func (e *export) copyBundle(ctx context.Context, bundle Tile) ([]tlog.Hash, error) {
 	// An interrupted export may have written a full bundle already. The root hash verifies it.
-	leaves, err := e.directory.ReadLeaves(bundle)
+	leaves, err := ReadLeaves(e.store, bundle)
 	needsFetch := err != nil || bundle.Width < evidence.BundleSize
 	startIndex := bundle.Index * evidence.BundleSize
 	if needsFetch {
@@ -195,11 +191,11 @@ func (e *export) copyBundle(ctx context.Context, bundle Tile) ([]tlog.Hash, erro
 		return nil, fmt.Errorf("the records from index %d differ from those exported earlier", startIndex)
 	}
 	if needsFetch {
-		if err := e.directory.writeFile(bundle.GetPath(), EncodeBundle(leaves)); err != nil {
+		if err := e.store.WriteFile(bundle.GetPath(), EncodeBundle(leaves)); err != nil {
 			return nil, err
 		}
 	}
-	return hashes, e.directory.writeFile(bundle.GetLeafTile().GetPath(), EncodeHashes(hashes))
+	return hashes, e.store.WriteFile(bundle.GetLeafTile().GetPath(), EncodeHashes(hashes))
 }
 
 // removeSupersededTiles removes the partial tiles that only the previous checkpoint needed.
@@ -218,7 +214,7 @@ func (e *export) removeSupersededTiles() error {
 			if !isStillPartial {
 				path = filepath.Dir(path)
 			}
-			if err := os.RemoveAll(e.directory.join(path)); err != nil {
+			if err := e.store.RemoveAll(path); err != nil {
 				return err
 			}
 		}

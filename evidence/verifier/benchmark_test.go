@@ -92,18 +92,18 @@ func BenchmarkVerifyExport(b *testing.B) {
 	log, treeSize := testlog.New(), *benchmarkRecordCount
 	directory := writeLargeExport(b, log, treeSize)
 	sample := generateBundle(tiles.GetBundle(1, 512), *log, 10)
-	checkSignatures := func() (struct{}, error) {
+	checkSignatures := func() (int, error) {
 		for _, leaf := range sample {
 			if signed, err := evidence.ParseSigned(leaf[8:]); err != nil || !signed.VerifySignature(log.RecordSigner.GetCertificate().PublicKey) {
-				return struct{}{}, errors.New("invalid sample signature")
+				return 0, errors.New("invalid sample signature")
 			}
 		}
-		return struct{}{}, nil
+		return len(sample), nil
 	}
 	for b.Loop() {
 		sampleElapsed, sampleCPU, _ := measureWork(b, func() {
 			require.NoError(b, tiles.RunPipeline(b.Context(), 0, sampleBundleCount, runtime.GOMAXPROCS(0),
-				func(uint64) func() (struct{}, error) { return checkSignatures }, func(struct{}) error { return nil }))
+				func(uint64) func() (int, error) { return checkSignatures }, func(int) error { return nil }))
 		})
 		elapsed, cpu, peakKiB := measureWork(b, func() {
 			_, err := VerifyExport(b.Context(), directory, Options{RootKey: log.GetRootKey()})

@@ -26,7 +26,7 @@ type bundleResult struct {
 // checkBundle makes every check that needs no other bundle. It runs concurrently.
 func (v *verification) checkBundle(bundle tiles.Tile, leaves [][]byte, keys keySet) (*bundleResult, error) {
 	startIndex := bundle.Index * evidence.BundleSize
-	storedHashes, err := v.directory.ReadHashes(bundle.GetLeafTile())
+	storedHashes, err := tiles.ReadHashes(v.directory, bundle.GetLeafTile())
 	if err != nil {
 		return nil, fmt.Errorf("records %d to %d: %w", startIndex, startIndex+uint64(bundle.Width)-1, err)
 	}
@@ -101,7 +101,7 @@ func (v *verification) checkAuthor(index uint64, leaf *evidence.Leaf, keys keySe
 		}
 		counts.AfterRevocationCount++
 	}
-	return leaf.CheckSignature(key.certificate)
+	return leaf.CheckSignature(key.certificate, &v.signatures)
 }
 
 func (v *verification) checkTimestamps(index uint64, leaf *evidence.Leaf) error {

@@ -68,6 +68,7 @@ type verification struct {
 	directory  tiles.Directory
 	checkpoint evidence.Checkpoint
 	earlier    *evidence.Checkpoint
+	signatures evidence.SignatureCache
 	// keys belongs to the pipeline's first stage, and the remaining fields to its last.
 	keys                keySet
 	report              *Report
@@ -130,7 +131,7 @@ func (v *verification) checkLog(ctx context.Context) error {
 func (v *verification) readBundle(bundleIndex uint64) func() (*bundleResult, error) {
 	bundle := tiles.GetBundle(bundleIndex, v.checkpoint.TreeSize)
 	startIndex := bundleIndex * evidence.BundleSize
-	leaves, err := v.directory.ReadLeaves(bundle)
+	leaves, err := tiles.ReadLeaves(v.directory, bundle)
 	if err != nil {
 		err = fmt.Errorf("records %d to %d: %w", startIndex, startIndex+uint64(bundle.Width)-1, err)
 		return func() (*bundleResult, error) { return nil, err }
@@ -166,7 +167,7 @@ func (v *verification) consumeBundle(result *bundleResult) error {
 }
 
 func (v *verification) compareTile(tile tiles.Tile, expected []tlog.Hash) error {
-	hashes, err := v.directory.ReadHashes(tile)
+	hashes, err := tiles.ReadHashes(v.directory, tile)
 	if err != nil || slices.Equal(hashes, expected) {
 		return err
 	}

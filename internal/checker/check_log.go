@@ -157,7 +157,7 @@ func (c *checker) checkSignatures() {
 		case certificates[leaf.KeyID] == nil:
 			c.addViolation(CheckEvidence, "record %d is signed by key %s, which no earlier record certifies", index, leaf.KeyID)
 		default:
-			err = leaf.CheckSignature(certificates[leaf.KeyID])
+			err = leaf.CheckSignature(certificates[leaf.KeyID], nil)
 		}
 		if err != nil {
 			c.addViolation(CheckEvidence, "record %d: %v", index, err)

@@ -189,7 +189,7 @@ func (r *recorder) readEvidence(transferID uint64, done func(Call)) {
 			record := evidence.Record{Header: evidence.Header{Caller: response.Caller}, Transfer: convertTransfer(response.Postings, response.ValueDate, response.Reference)}
 			copy(record.RequestDigest[:], response.RequestDigest)
 			row.Fingerprint = computeFingerprint(&record)
-			row.LeafHashPrefix = hashSignedRecord(response.CommitTimestamp, response.Signature, response.Record)
+			row.LeafHashPrefix = hashSignedRecord(response.CommitTimestamp, evidence.JoinSigned(response.Signature, response.BatchProof, response.Record))
 			if response.TransferId != transferID {
 				r.addMalformed("the evidence of transfer_id=%d has transfer_id=%d", transferID, response.TransferId)
 			}
@@ -199,9 +199,8 @@ func (r *recorder) readEvidence(transferID uint64, done func(Call)) {
 	})
 }
 
-func hashSignedRecord(commitTimestamp uint64, signature, record []byte) uint64 {
-	stored := slices.Concat([]byte{byte(evidence.SchemeEd25519)}, signature, record)
-	return getHashPrefix(tlog.RecordHash(evidence.AppendLeaf(nil, commitTimestamp, stored)))
+func hashSignedRecord(commitTimestamp uint64, signed evidence.Signed) uint64 {
+	return getHashPrefix(tlog.RecordHash(evidence.AppendLeaf(nil, commitTimestamp, signed.Encode())))
 }
 
 func (r *recorder) readReceipt(transferID uint64) {
@@ -214,7 +213,7 @@ func (r *recorder) readReceipt(transferID uint64) {
 				return
 			}
 			row.Fingerprint = computeFingerprint(&receipt.Leaf.Record)
-			row.LeafHashPrefix = hashSignedRecord(receipt.Leaf.CommitTimestamp, receipt.Leaf.Signed.Signature, receipt.Leaf.Signed.Record)
+			row.LeafHashPrefix = hashSignedRecord(receipt.Leaf.CommitTimestamp, receipt.Leaf.Signed)
 			r.addCheckpoint(call, receipt.Checkpoint, false)
 		}
 		r.history.EvidenceCalls.Append(row)

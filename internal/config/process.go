@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strconv"
 
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/protocol"
 )
 
@@ -48,6 +49,10 @@ type Gateway struct {
 	Process
 	// EvidenceTailCount is the number of evidence tails. It is fixed when the cluster is created.
 	EvidenceTailCount int `json:"evidence_tail_count"`
+	// SignatureBatchSize is the most records under one signature. Zero selects the default. 1 signs
+	// each record, for consumers that cannot check a batch proof, at about 23 µs more CPU per
+	// transfer (journal/batch-signatures.md).
+	SignatureBatchSize int `json:"signature_batch_size,omitempty"`
 	// APITLS holds the server certificate of the API and the CA of client certificates.
 	APITLS          TLSFiles `json:"api_tls"`
 	CredentialsFile string   `json:"credentials_file"`
@@ -114,11 +119,19 @@ func (g *Gateway) Validate() error {
 	return errors.Join(
 		g.validate(), g.APITLS.validate("api_tls"),
 		validateMinimum("evidence_tail_count", g.EvidenceTailCount, 1),
+		validateSignatureBatchSize(g.SignatureBatchSize),
 		validatePresent("credentials_file", g.CredentialsFile),
 		validatePresent("signing_key_file", g.SigningKeyFile),
 		validatePresent("checkpoint_key_file", g.CheckpointKeyFile),
 		validatePresent("evidence_key_file", g.EvidenceKeyFile),
 	)
+}
+
+func validateSignatureBatchSize(size int) error {
+	if size < 0 || size > evidence.MaxBatchSize {
+		return fmt.Errorf("signature_batch_size=%d must be from 0 to %d", size, evidence.MaxBatchSize)
+	}
+	return nil
 }
 
 func (p *Process) validate() error {

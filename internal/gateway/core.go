@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 	"github.com/kalden/kalden/internal/txn"
 )
 
+// defaultSignatureBatchSize balances signing time against proof bytes (journal/batch-signatures.md).
+const defaultSignatureBatchSize = 16
+
 // CoreOptions configures a Core.
 type CoreOptions struct {
 	Loop    eventloop.Loop
@@ -28,6 +32,8 @@ type CoreOptions struct {
 	TailCount int
 	// RecordSigner signs evidence records, and CheckpointSigner checkpoints.
 	RecordSigner, CheckpointSigner *evidence.Signer
+	// SignatureBatchSize is the most records under one signature. Zero selects the default.
+	SignatureBatchSize int
 }
 
 // Core is the logic of a gateway without its API server. It is deterministic, so the simulation
@@ -51,10 +57,12 @@ func NewCore(options CoreOptions) *Core {
 		},
 	})
 	core.Oracle = oracle.NewClient(loop, core.Router)
+	batchSize := cmp.Or(options.SignatureBatchSize, defaultSignatureBatchSize)
 	core.Transactions = txn.NewClient(txn.Options{
 		Loop: loop, Sender: core.Router, Oracle: core.Oracle, Timing: timing, TailCount: options.TailCount,
-		SignRecords: options.RecordSigner.SignRecords,
-		CanSign:     func(startTimestamp uint64) bool { return core.Sealer.CanSign(startTimestamp) },
+		SignRecords:        func(records [][]byte) [][]byte { return options.RecordSigner.SignBatches(records, batchSize) },
+		SignatureBatchSize: batchSize,
+		CanSign:            func(startTimestamp uint64) bool { return core.Sealer.CanSign(startTimestamp) },
 	})
 	core.Sealer = sealer.Start(sealer.Options{
 		Loop: loop, Timing: timing, Logger: options.Logger, Transactions: core.Transactions,

@@ -95,6 +95,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 		core: NewCore(CoreOptions{
 			Loop: loop, Network: network, Timing: timing, Seeds: settings.Seeds, Logger: slog.Default(),
 			TailCount: settings.EvidenceTailCount, RecordSigner: recordSigner, CheckpointSigner: checkpointSigner,
+			SignatureBatchSize: settings.SignatureBatchSize,
 		}),
 	}
 	s.metrics.sampleQueue("writes", s.writes)

@@ -42,6 +42,7 @@ func convertEvidence(row txn.Evidence) (*kaldenv1.TransferEvidence, error) {
 	response := &kaldenv1.TransferEvidence{
 		Record:          signed.Record,
 		Signature:       signed.Signature,
+		BatchProof:      signed.BatchProof,
 		KeyId:           record.KeyID.String(),
 		CommitTimestamp: row.CommitTimestamp,
 		TransferId:      record.TransferID,

@@ -170,7 +170,7 @@ func TestEvidenceIsSignedAndRebuildsTheRequestRow(t *testing.T) {
 		CommitTimestamp: result.CommitTimestamp, TransferId: result.TransferId, Caller: caller, RequestDigest: digest[:],
 		Postings: request.Postings, ValueDate: request.ValueDate, Reference: request.Reference,
 	}, response)
-	signed := evidence.Signed{Scheme: evidence.SchemeEd25519, Signature: response.Signature, Record: response.Record}
+	signed := evidence.JoinSigned(response.Signature, response.BatchProof, response.Record)
 	require.True(t, signed.VerifySignature(target.RecordSigner.GetCertificate().PublicKey))
 
 	record, err := evidence.ParseRecord(response.Record)
@@ -192,7 +192,7 @@ func (f *fixture) scanRequestRows(timestamp uint64) map[txn.Digest]txn.RequestRo
 	eventloop.Spawn(target.Process, func(task *eventloop.Task) {
 		for scan != nil {
 			page, err := eventloop.Await(task, func(done func(txn.Page[txn.RequestRow], error)) {
-				target.Transactions.ScanRequests(*scan, true, target.Process.Now()+testcluster.CallTimeout, done)
+				target.Transactions.ScanRequests(*scan, target.Process.Now()+testcluster.CallTimeout, done)
 			})
 			require.NoError(f.t, err)
 			for _, row := range page.Items {

@@ -31,6 +31,8 @@ type Options struct {
 	// SignRecords, if set, maps a batch of outputs of Handler.AppendEvidence to the values to store.
 	// It runs outside the loop, concurrently with itself.
 	SignRecords func(records [][]byte) [][]byte
+	// SignatureBatchSize is the number of records that SignRecords covers with one signature. Zero means 1.
+	SignatureBatchSize int
 	// CanSign, if set, is asked on the loop before each attempt. While it returns false the
 	// transaction waits, for about half a second, and then ends with ErrCannotSign.
 	CanSign func(startTimestamp uint64) bool

@@ -1,13 +1,15 @@
 package txn
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kalden/kalden/internal/keyspace"
+)
 
 const (
-	// A loop batch is divided into about signingJobCount jobs. The lower bound on their size
-	// amortizes the cost of a job; the upper bound limits the latency of a job to about 1 ms.
-	signingJobCount   = 8
-	minSigningJobSize = 8
-	maxSigningJobSize = 32
+	// signaturesPerJob amortizes the cost of a job, and limits its latency to about 0.25 ms.
+	signaturesPerJob = 8
 	// typicalRecordSize sizes the buffer of a job.
 	typicalRecordSize = 160
 )
@@ -25,7 +27,12 @@ func (c *Client) enqueueSigning(unsigned *attempt) {
 func (c *Client) startSigning() {
 	attempts := c.unsigned
 	c.unsigned = make([]*attempt, 0, len(attempts))
-	for job := range slices.Chunk(attempts, min(max(len(attempts)/signingJobCount, minSigningJobSize), maxSigningJobSize)) {
+	if tailCount := c.options.TailCount; tailCount > 1 {
+		// The records of a batch share bytes, which compress only if they are stored together.
+		getTailIndex := func(a *attempt) byte { return keyspace.GetTailIndex(a.identity.StartTimestamp, tailCount) }
+		slices.SortStableFunc(attempts, func(left, right *attempt) int { return cmp.Compare(getTailIndex(left), getTailIndex(right)) })
+	}
+	for job := range slices.Chunk(attempts, signaturesPerJob*max(c.options.SignatureBatchSize, 1)) {
 		c.startSigningJob(job, c.options.SignRecords)
 	}
 }

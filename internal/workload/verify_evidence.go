@@ -60,7 +60,7 @@ func (b *Benchmark) fetchSigningKey(ctx context.Context, keyID string) (ed25519.
 }
 
 func checkEvidence(accounts *accountSet, t *transfer, response *kaldenv1.TransferEvidence, publicKey ed25519.PublicKey) error {
-	signed := evidence.Signed{Scheme: evidence.SchemeEd25519, Signature: response.Signature, Record: response.Record}
+	signed := evidence.JoinSigned(response.Signature, response.BatchProof, response.Record)
 	if !signed.VerifySignature(publicKey) {
 		return fmt.Errorf("the signature is not by key_id=%s", response.KeyId)
 	}

@@ -1420,8 +1420,10 @@ type TransferEvidence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The signed bytes. The fields from transfer_id on are decoded from them.
 	Record []byte `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	// The Ed25519 signature of the record.
+	// The Ed25519 signature of the record or, if batch_proof is not empty, of the record's batch.
 	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The size of the batch, the record's index in it and its inclusion path; see docs/evidence-format.md.
+	BatchProof []byte `protobuf:"bytes,11,opt,name=batch_proof,json=batchProof,proto3" json:"batch_proof,omitempty"`
 	// The ID of the signing key.
 	KeyId           string `protobuf:"bytes,3,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	CommitTimestamp uint64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
@@ -1477,6 +1479,13 @@ func (x *TransferEvidence) GetRecord() []byte {
 func (x *TransferEvidence) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *TransferEvidence) GetBatchProof() []byte {
+	if x != nil {
+		return x.BatchProof
 	}
 	return nil
 }
@@ -2228,10 +2237,12 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"requestKey\"5\n" +
 	"\x12GetEvidenceRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
-	"transferId\"\xd7\x02\n" +
+	"transferId\"\xf8\x02\n" +
 	"\x10TransferEvidence\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x15\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1f\n" +
+	"\vbatch_proof\x18\v \x01(\fR\n" +
+	"batchProof\x12\x15\n" +
 	"\x06key_id\x18\x03 \x01(\tR\x05keyId\x12)\n" +
 	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\x12\x1f\n" +
 	"\vtransfer_id\x18\x05 \x01(\x04R\n" +

@@ -68,10 +68,14 @@ func (l *Log) AddOpening(opening evidence.Opening) {
 	l.AddStored(l.RecordSigner.SignRecords([][]byte{record})[0])
 }
 
+// EncodeTransfer returns the unsigned record of an attempt.
+func (l *Log) EncodeTransfer(requestKey string, transfer evidence.Transfer) []byte {
+	return evidence.AppendTransfer(nil, l.newHeader(evidence.ComputeRequestDigest("shop", requestKey)), &transfer)
+}
+
 // SignTransfer returns the stored form of an attempt, without committing it.
 func (l *Log) SignTransfer(requestKey string, transfer evidence.Transfer) []byte {
-	record := evidence.AppendTransfer(nil, l.newHeader(evidence.ComputeRequestDigest("shop", requestKey)), &transfer)
-	return l.RecordSigner.SignRecords([][]byte{record})[0]
+	return l.RecordSigner.SignRecords([][]byte{l.EncodeTransfer(requestKey, transfer)})[0]
 }
 
 // NewTransfer returns a transfer with one posting in EUR.
