@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,6 +17,7 @@ import (
 // Names within a data directory. The last three are inside storeName.
 const (
 	manifestName      = "bootstrap.json"
+	formatPrefix      = "format-"
 	retiredPrefix     = "retired-"
 	storeName         = "store"
 	rowsName          = "rows"
@@ -46,7 +49,7 @@ func WriteManifest(fs vfs.FS, directory string, manifest Manifest) error {
 	if err := d.create(); err != nil {
 		return err
 	}
-	return d.writeFile(protocol.EncodeJSON(manifestFile{formatVersion, manifest}), manifestName)
+	return d.writeFile(protocol.EncodeJSON(manifestFile{FormatVersion, manifest}), manifestName)
 }
 
 type dataDirectory struct {
@@ -62,7 +65,28 @@ func (d dataDirectory) create() error {
 	if err := d.fs.MkdirAll(d.getPath(storeName), 0o700); err != nil {
 		return err
 	}
-	return errors.Join(d.syncDirectory(d.path), d.syncDirectory(d.fs.PathDir(d.path)))
+	markerName := formatPrefix + strconv.Itoa(FormatVersion)
+	_, err := d.fs.Stat(d.getPath(markerName))
+	if errors.Is(err, os.ErrNotExist) {
+		err = d.writeFile(nil, markerName)
+	}
+	return errors.Join(err, d.syncDirectory(d.path), d.syncDirectory(d.fs.PathDir(d.path)))
+}
+
+// checkFormat fails if the directory has the marker of a newer storage format, whose files could
+// look damaged. It changes nothing. The version is in the marker's name, which cannot be torn.
+func (d dataDirectory) checkFormat() error {
+	names, err := d.fs.List(d.path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	for _, name := range names {
+		suffix, isMarker := strings.CutPrefix(name, formatPrefix)
+		if version, err := strconv.Atoi(suffix); isMarker && err == nil && version > FormatVersion {
+			return fmt.Errorf("storage format=%d is newer than format=%d of this binary: run a newer kalden; no file was changed", version, FormatVersion)
+		}
+	}
+	return nil
 }
 
 func (d dataDirectory) syncDirectory(path string) error {
@@ -97,8 +121,8 @@ func (d dataDirectory) readManifest() (Manifest, error) {
 	if err := errors.Join(err, file.Close(), json.Unmarshal(content, &decoded)); err != nil {
 		return Manifest{}, fmt.Errorf("read %s: %w", path, err)
 	}
-	if decoded.FormatVersion != formatVersion {
-		return Manifest{}, fmt.Errorf("%s has format_version %d, but this binary supports %d", path, decoded.FormatVersion, formatVersion)
+	if decoded.FormatVersion != FormatVersion {
+		return Manifest{}, fmt.Errorf("%s has format_version %d, but this binary supports %d", path, decoded.FormatVersion, FormatVersion)
 	}
 	return decoded.Manifest, nil
 }

@@ -8,8 +8,9 @@ import (
 	"github.com/kalden/kalden/internal/storage"
 )
 
-// formatVersion covers the metadata below, the log batches and the entries in them.
-const formatVersion = 1
+// FormatVersion is the storage format of a data directory. It covers the metadata below, the log
+// batches and the entries in them, and also increases with the format of the rows or the log files.
+const FormatVersion = 1
 
 // The first byte of a metadata key gives its type. A range ID follows in the last two.
 const (
@@ -27,7 +28,7 @@ type storeMetadata struct {
 }
 
 func (m storeMetadata) newWrite() storage.MetadataWrite {
-	value := codec.AppendUint64(codec.AppendUvarint(nil, formatVersion), m.id)
+	value := codec.AppendUint64(codec.AppendUvarint(nil, FormatVersion), m.id)
 	value = codec.AppendUvarint(codec.AppendUvarint(value, m.flushSequence), m.counter)
 	return storage.MetadataWrite{Key: []byte{metadataStore}, Value: value}
 }

@@ -25,6 +25,9 @@ func isDamage(err error) bool {
 // by Start.
 func Open(options Options) (*Store, error) {
 	directory := dataDirectory{options.FS, options.Directory}
+	if err := directory.checkFormat(); err != nil {
+		return nil, err
+	}
 	if directory.isRetired() {
 		if err := directory.moveStoreAside(options.Loop.Rand().Uint32()); err != nil {
 			return nil, err
@@ -93,9 +96,9 @@ func (s *Store) loadMetadata() (stored storeMetadata, err error) {
 		keyReader, reader := codec.NewReader(key[1:]), codec.NewReader(value)
 		switch key[0] {
 		case metadataStore:
-			if version := reader.ReadUvarint(); version != formatVersion {
+			if version := reader.ReadUvarint(); version != FormatVersion {
 				return fmt.Errorf("data directory %s has storage format %d, but this binary supports format %d",
-					s.options.Directory, version, formatVersion)
+					s.options.Directory, version, FormatVersion)
 			}
 			stored = readStoreMetadata(&reader)
 		case metadataReplica:
