@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"runtime"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/kalden/kalden/internal/config"
 	"github.com/kalden/kalden/internal/gateway"
+	"github.com/kalden/kalden/internal/monitoring"
 	"github.com/kalden/kalden/internal/node"
 )
 
@@ -40,15 +42,31 @@ func newProcessCommand(name, summary string, run func(ctx context.Context, confi
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	var level slog.Level
 	command.Flags().TextVar(&level, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
+	format := command.Flags().String("log-format", "text", "`FORMAT` of the log: text (key=value) or json")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
-		return run(command.Context(), *configPath)
+		options := &slog.HandlerOptions{Level: level}
+		switch *format {
+		case "text":
+			slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, options)))
+		case "json":
+			slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, options)))
+		default:
+			return fmt.Errorf(`log-format=%q must be "text" or "json"`, *format)
+		}
+		err := run(command.Context(), *configPath)
+		if err != nil && *format == "json" {
+			// The line that main prints would not be JSON.
+			slog.Error("process failed", "error", err)
+			os.Exit(1)
+		}
+		return err
 	}
 	return command
 }
 
 func applyProcessSettings(settings *config.Process) {
 	slog.SetDefault(slog.With("process", settings.Name))
+	slog.Info("process starts", "version", monitoring.GetVersion())
 	if settings.CPUCount > 0 {
 		runtime.GOMAXPROCS(settings.CPUCount)
 	}

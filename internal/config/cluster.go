@@ -41,6 +41,8 @@ type ClusterNode struct {
 	Rack          string `json:"rack"`
 	Address       string `json:"address"`
 	DataDirectory string `json:"data_directory"`
+	// MonitoringAddress serves /metrics, /healthz and /readyz over plain HTTP.
+	MonitoringAddress string `json:"monitoring_address,omitempty"`
 	LocalProcess
 }
 

@@ -118,7 +118,11 @@ func (c *Cluster) prepareDirectory(ctx context.Context) (isNew bool, err error) 
 		return false, err
 	}
 	for _, member := range slices.Concat(topology.Nodes, topology.Gateways) {
-		if err := c.ports.reclaimAddress(ctx, member.Address); err != nil {
+		err := c.ports.reclaimAddress(ctx, member.Address)
+		if err == nil && member.MonitoringAddress != "" {
+			err = c.ports.reclaimAddress(ctx, member.MonitoringAddress)
+		}
+		if err != nil {
 			return false, fmt.Errorf("reopen directory=%q: %s may still be running: %w", c.layout, member.Name, err)
 		}
 	}
@@ -172,7 +176,9 @@ func (c *Cluster) resolveOptions(existing provision.Topology) error {
 func (c *Cluster) planMembers(nodeCount, gatewayCount int) (nodes, gateways []provision.Member, err error) {
 	for index := len(c.Nodes); index < nodeCount && err == nil; index++ {
 		member := provision.Member{Name: fmt.Sprint("node-", index+1), Rack: racks[index%len(racks)]}
-		member.Address, err = c.ports.reserveFreeAddress()
+		if member.Address, err = c.ports.reserveFreeAddress(); err == nil {
+			member.MonitoringAddress, err = c.ports.reserveFreeAddress()
+		}
 		nodes = append(nodes, member)
 	}
 	for index := len(c.Gateways); index < gatewayCount && err == nil; index++ {
@@ -197,7 +203,7 @@ func (c *Cluster) addProcesses(nodes, gateways []provision.Member) {
 
 func (c *Cluster) newProcess(subcommand string, member provision.Member, directory string) *Process {
 	return &Process{
-		Name: member.Name, Rack: member.Rack, Address: member.Address,
+		Name: member.Name, Rack: member.Rack, Address: member.Address, MonitoringAddress: member.MonitoringAddress,
 		Command: []string{c.options.Binary, subcommand, "--config", provision.GetConfigFile(directory)},
 		LogFile: filepath.Join(directory, subcommand+".log"),
 		onExit:  c.options.OnExit,
@@ -280,7 +286,8 @@ func (c *Cluster) describeCluster() (*config.Cluster, error) {
 	}
 	for _, node := range c.Nodes {
 		file.Nodes = append(file.Nodes, config.ClusterNode{
-			Name: node.Name, Rack: node.Rack, Address: node.Address, DataDirectory: node.DataDirectory, LocalProcess: describe(node),
+			Name: node.Name, Rack: node.Rack, Address: node.Address, DataDirectory: node.DataDirectory,
+			MonitoringAddress: node.MonitoringAddress, LocalProcess: describe(node),
 		})
 	}
 	return file, nil

@@ -19,11 +19,12 @@ const stopTimeout = 10 * time.Second
 // Process is a node or gateway of a local cluster. Its methods are safe for concurrent use.
 type Process struct {
 	Name string
-	// Rack and DataDirectory are empty for a gateway.
-	Rack, DataDirectory string
-	Address             string
-	Command             []string
-	LogFile             string
+	// Rack, DataDirectory and MonitoringAddress are empty for a gateway.
+	Rack, DataDirectory, MonitoringAddress string
+
+	Address string
+	Command []string
+	LogFile string
 
 	onExit func(*Process, error)
 

@@ -22,6 +22,8 @@ type Member struct {
 	Address string `json:"address"`
 	// ListenAddress is the host:port that the process binds. Default: Address.
 	ListenAddress string `json:"listen_address,omitempty"`
+	// MonitoringAddress is the host:port of a node's metrics and health endpoints. Default: none.
+	MonitoringAddress string `json:"monitoring_address,omitempty"`
 	// Hosts are further names in a gateway's server certificate, such as that of a load balancer.
 	Hosts []string `json:"hosts,omitempty"`
 }
@@ -90,7 +92,7 @@ func (t *Topology) newProcessConfig(member Member, cpuCount int) config.Process 
 func (t *Topology) newNodeConfig(member Member) *config.Node {
 	return &config.Node{
 		Process: t.newProcessConfig(member, t.Settings.NodeCPUCount),
-		Rack:    member.Rack, Address: member.Address, DataDirectory: dataDirectory,
+		Rack:    member.Rack, Address: member.Address, DataDirectory: dataDirectory, MonitoringAddress: member.MonitoringAddress,
 		MemoryMiB: cmp.Or(t.Settings.MemoryMiB, DefaultMemoryMiB), Placement: t.Settings.Placement,
 	}
 }

@@ -19,11 +19,12 @@ const (
 	GatewayUnit = "gateway"
 )
 
+// WireVersion covers the framing and the contents of all frames.
+const WireVersion = 1
+
 const (
-	// After the TLS handshake each side sends helloMagic and its wire version as 2 bytes. The version
-	// covers the framing and the contents of all frames.
-	helloMagic  = "kalden"
-	wireVersion = 1
+	// After the TLS handshake each side sends helloMagic and its wire version as 2 bytes.
+	helloMagic = "kalden"
 	// handshakeTimeout is before scaling.
 	handshakeTimeout = 5 * time.Second
 )
@@ -88,7 +89,7 @@ func getIdentity(certificate *x509.Certificate) (string, error) {
 }
 
 func exchangeHello(stream io.ReadWriter) error {
-	hello := binary.BigEndian.AppendUint16([]byte(helloMagic), wireVersion)
+	hello := binary.BigEndian.AppendUint16([]byte(helloMagic), WireVersion)
 	if _, err := stream.Write(hello); err != nil {
 		return fmt.Errorf("send wire version: %w", err)
 	}
@@ -99,10 +100,10 @@ func exchangeHello(stream io.ReadWriter) error {
 	switch {
 	case string(hello[:len(helloMagic)]) != helloMagic:
 		return fmt.Errorf("peer sent hello=%q, which is not the node protocol", hello)
-	case version > wireVersion:
-		return fmt.Errorf("peer has wire version=%d, newer than version=%d of this binary: upgrade this process", version, wireVersion)
-	case version < wireVersion:
-		return fmt.Errorf("peer has wire version=%d, older than version=%d of this binary: upgrade the peer", version, wireVersion)
+	case version > WireVersion:
+		return fmt.Errorf("peer has wire version=%d, newer than version=%d of this binary: upgrade this process", version, WireVersion)
+	case version < WireVersion:
+		return fmt.Errorf("peer has wire version=%d, older than version=%d of this binary: upgrade the peer", version, WireVersion)
 	}
 	return nil
 }

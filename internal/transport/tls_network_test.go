@@ -143,9 +143,9 @@ func TestWrongCertificateIsRefused(t *testing.T) {
 }
 
 func TestInvalidStreamIsClosed(t *testing.T) {
-	hello := binary.BigEndian.AppendUint16([]byte(helloMagic), wireVersion)
+	hello := binary.BigEndian.AppendUint16([]byte(helloMagic), WireVersion)
 	for expectedMessage, stream := range map[string][]byte{
-		"wire version=2, newer than version=1": binary.BigEndian.AppendUint16([]byte(helloMagic), wireVersion+1),
+		"wire version=2, newer than version=1": binary.BigEndian.AppendUint16([]byte(helloMagic), WireVersion+1),
 		"not the node protocol":                []byte("GET / HT"),
 		"frame size=0 ":                        binary.BigEndian.AppendUint32(bytes.Clone(hello), 0),
 		"frame size=67108865 ":                 binary.BigEndian.AppendUint32(bytes.Clone(hello), MaxFrameSize+1),

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kalden/kalden/internal/config"
+	"github.com/kalden/kalden/internal/monitoring"
+	"github.com/kalden/kalden/internal/multiraft"
+	"github.com/kalden/kalden/internal/transport"
+)
+
+func init() {
+	rootCommand.Version = monitoring.GetVersion()
+	rootCommand.AddCommand(addJSONFlag(&cobra.Command{
+		Use: "version", Short: "Show the version of this binary and of its formats", Args: cobra.NoArgs, RunE: runVersion,
+	}))
+}
+
+func runVersion(command *cobra.Command, _ []string) error {
+	versions := map[string]any{
+		"version": monitoring.GetVersion(), "go_version": runtime.Version(),
+		"storage_format": multiraft.FormatVersion, "wire_version": transport.WireVersion, "configuration_version": config.FormatVersion,
+	}
+	return printResult(command, versions, func(output io.Writer) {
+		fmt.Fprintf(output, "kalden %s (%s %s/%s)\n", monitoring.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		fmt.Fprintf(output, "storage format %d, wire version %d, configuration version %d\n", multiraft.FormatVersion, transport.WireVersion, config.FormatVersion)
+	})
+}
