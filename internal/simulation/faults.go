@@ -20,10 +20,12 @@ type faultType struct {
 var faultTypes = []faultType{
 	{"partition", (*run).partitionNetwork},
 	{"isolation", (*run).isolateProcess},
+	{"half_open_connections", (*run).resetPeers},
 	{"partial_partition", (*run).cutLinks},
 	{"disconnect", (*run).closeConnection},
-	{"node_pause", func(r *run, target *Node) bool { return r.pauseProcess(target.Process) }},
-	{"gateway_pause", func(r *run, _ *Node) bool { return r.pauseProcess(r.drawGateway().Process) }},
+	{"node_pause", func(r *run, target *Node) bool { return r.pauseProcess(target.Process, r.drawFaultDuration()) }},
+	{"gateway_pause", (*run).pauseGateway},
+	{"gateway_stall", (*run).stallGateway},
 	{"gateway_crash", (*run).crashGateway},
 	{"clock_jump", (*run).jumpClock},
 	{"slow_disk", (*run).slowDisk},
@@ -106,10 +108,16 @@ func (r *run) listProcesses() (processes []*simworld.Process) {
 	return processes
 }
 
-// cutNetwork cuts each direction of each link for which isCut returns true.
+// cutNetwork is addCuts with a random cut.
 func (r *run) cutNetwork(isCut func(from, to *simworld.Process) bool) bool {
-	added, processes := cut{endTime: r.World.Now() + r.drawFaultDuration(), holdsFrames: r.drawChance(0.5)}, r.listProcesses()
+	r.addCuts(cut{endTime: r.World.Now() + r.drawFaultDuration(), holdsFrames: r.drawChance(0.5)}, isCut)
+	return true
+}
+
+// addCuts applies added to each direction of each link for which isCut returns true.
+func (r *run) addCuts(added cut, isCut func(from, to *simworld.Process) bool) {
 	added.endTime = min(added.endTime, r.faultEndTime)
+	processes := r.listProcesses()
 	for _, from := range processes {
 		for _, to := range processes {
 			if isCut(from, to) {
@@ -117,7 +125,6 @@ func (r *run) cutNetwork(isCut func(from, to *simworld.Process) bool) bool {
 			}
 		}
 	}
-	return true
 }
 
 // partitionNetwork separates target and some gateways and nodes from the rest, perhaps in one direction.
@@ -143,6 +150,22 @@ func (r *run) isolateProcess(target *Node) bool {
 	})
 }
 
+// resetPeers cuts target off from the nodes and some gateways, and closes only their ends of the
+// connections. They replace its leaders at once, while it still serves the other gateways.
+func (r *run) resetPeers(target *Node) bool {
+	isReset := map[*simworld.Process]bool{}
+	for index, process := range r.listProcesses() {
+		if isReset[process] = process != target.Process && (index < len(r.Nodes) || r.drawChance(0.5)); isReset[process] {
+			r.World.After(r.scenario.Latency, func() {
+				process.Post(func() { process.Handler.HandleDisconnect(target.Address) })
+			})
+		}
+	}
+	return r.cutNetwork(func(from, to *simworld.Process) bool {
+		return from == target.Process && isReset[to] || to == target.Process && isReset[from]
+	})
+}
+
 func (r *run) cutLinks(*Node) bool {
 	return r.cutNetwork(func(_, _ *simworld.Process) bool { return r.drawChance(0.15) })
 }
@@ -155,30 +178,51 @@ func (r *run) closeConnection(target *Node) bool {
 	return peer != target.Address
 }
 
-func (r *run) pauseProcess(process *simworld.Process) bool {
+func (r *run) pauseProcess(process *simworld.Process, duration time.Duration) bool {
 	if !process.IsAlive() || r.pauseEndTimes[process] >= r.World.Now() {
 		return false
 	}
-	duration := r.drawFaultDuration()
 	r.pauseEndTimes[process] = min(r.World.Now()+duration, r.faultEndTime)
 	process.SetPaused(true)
 	r.scheduleUndo(duration, func() { process.SetPaused(false) })
 	return true
 }
 
-// crashGateway strikes while a burst of transfers is at some step of its commit.
-func (r *run) crashGateway(*Node) bool {
-	g := r.drawGateway()
-	for range r.random.IntN(r.scenario.BurstSize + 1) {
+// interruptTransfers starts a burst of transfers, and calls action at some step of their commits.
+func (r *run) interruptTransfers(action func()) bool {
+	for range 1 + r.random.IntN(6) {
 		r.traffic.StartTransfer()
 	}
-	r.World.After(r.World.DrawDuration(0, readDelayFactor*r.scenario.Latency), func() {
-		if g.Process.IsAlive() && r.isInjecting {
+	r.World.After(r.World.DrawDuration(0, readDelayFactor*r.scenario.Latency)>>r.random.IntN(4), func() {
+		if r.isInjecting {
+			action()
+		}
+	})
+	return true
+}
+
+func (r *run) pauseGateway(*Node) bool {
+	return r.interruptTransfers(func() { r.pauseProcess(r.drawGateway().Process, r.World.DrawDuration(0, 3*time.Second)) })
+}
+
+// stallGateway holds back what a gateway sends to target, and soon everything that it sends. Nodes
+// resolve its locks while its other prewrites, which have not timed out yet, are still in transit.
+func (r *run) stallGateway(target *Node) bool {
+	stalled := r.drawGateway().Process
+	held := cut{endTime: r.World.Now() + r.World.DrawDuration(300*time.Millisecond, 800*time.Millisecond), holdsFrames: true}
+	r.addCuts(held, func(from, to *simworld.Process) bool { return from == stalled && to == target.Process })
+	return r.interruptTransfers(func() {
+		r.addCuts(held, func(from, _ *simworld.Process) bool { return from == stalled })
+	})
+}
+
+func (r *run) crashGateway(*Node) bool {
+	return r.interruptTransfers(func() {
+		if g := r.drawGateway(); g.Process.IsAlive() {
 			g.Process.Kill(r.drawChance(0.5))
 			r.scheduleUndo(r.drawFaultDuration()/4, func() { r.startGateway(g) })
 		}
 	})
-	return true
 }
 
 func (r *run) jumpClock(target *Node) bool {

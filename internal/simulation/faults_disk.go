@@ -12,6 +12,7 @@ import (
 
 	"github.com/kalden/kalden/internal/multiraft"
 	"github.com/kalden/kalden/internal/protocol"
+	"github.com/kalden/kalden/internal/simworld"
 )
 
 const (
@@ -79,7 +80,8 @@ func (r *run) cutPower(n *Node, random *rand.Rand) {
 	wasOpen := n.opened != nil
 	r.World.After(0, func() {
 		if !wasOpen {
-			// The store that the interrupted start created may not have reached the disk.
+			// The store that an interrupted start created may not have reached the disk, so its ID
+			// must not be recorded.
 			r.reportFailure(n.killProcess(false))
 		}
 		r.stopNode(n, false, r.drawFaultDuration()/2, func() { n.disk.files, n.poweredOffFiles = n.poweredOffFiles, nil })
@@ -154,19 +156,42 @@ func (r *run) fillDisk(target *Node) bool {
 	return true
 }
 
-// loseDisk stays within the fault model: no range may still depend on a store that was lost before.
-func (r *run) loseDisk(target *Node, changeDisk func()) bool {
+// canLoseDisk keeps the run within the fault model: no range may still depend on a store that was
+// lost before.
+func (r *run) canLoseDisk(target *Node) bool {
 	isRepaired := len(r.lostStores) == 0 || !slices.ContainsFunc(r.Nodes, func(n *Node) bool { return n.opened == nil || slices.Contains(r.lostStores, n.Store) })
 	r.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
 		for _, member := range status.Descriptor.Replicas {
 			isRepaired = isRepaired && !slices.Contains(r.lostStores, member.Store)
 		}
 	})
-	if !isRepaired || !target.isRunning() || target.opened == nil {
+	return r.isInjecting && isRepaired && target.isRunning() && target.opened != nil
+}
+
+// loseDisk often arranges the worst case: another node lags, so that the lost disk holds one of only
+// two copies of recent writes, and afterwards the lagging node is the only one that target reaches.
+func (r *run) loseDisk(target *Node, changeDisk func()) bool {
+	if !r.canLoseDisk(target) {
 		return false
 	}
-	r.lostStores = append(r.lostStores, target.Store)
-	r.stopNode(target, r.drawChance(0.5), r.drawFaultDuration(), changeDisk)
+	lagging, lagDuration, downtime := drawElement(r.random, r.Nodes...), r.drawFaultDuration()/2, r.drawFaultDuration()/4
+	if lagging == target {
+		lagDuration, downtime = 0, r.drawFaultDuration()
+	}
+	r.addCuts(cut{endTime: r.World.Now() + lagDuration}, func(_, to *simworld.Process) bool { return lagging != target && to == lagging.Process })
+	r.World.After(lagDuration, func() {
+		if !r.canLoseDisk(target) {
+			return
+		}
+		r.logger.Info("losing disk", "process", target.Name)
+		r.counts["lost_disk"]++
+		r.lostStores = append(r.lostStores, target.Store)
+		r.stopNode(target, r.drawChance(0.5), downtime, changeDisk)
+		nodes, pair := r.listProcesses()[:len(r.Nodes)], []*simworld.Process{target.Process, lagging.Process}
+		r.addCuts(cut{endTime: r.World.Now() + downtime + r.World.DrawDuration(0, 2*time.Second)}, func(from, to *simworld.Process) bool {
+			return lagging != target && slices.Contains(nodes, from) && slices.Contains(nodes, to) && slices.Contains(pair, from) != slices.Contains(pair, to)
+		})
+	})
 	return true
 }
 
