@@ -32,6 +32,9 @@ type CoreOptions struct {
 	TailCount int
 	// RecordSigner signs evidence records, and CheckpointSigner checkpoints.
 	RecordSigner, CheckpointSigner *evidence.Signer
+	// WrapSender, if set, intercepts the operations of transactions. The stall benchmark uses it to
+	// stop a coordinator in the middle of its commits.
+	WrapSender func(protocol.Sender) protocol.Sender
 	// SignatureBatchSize is the most records under one signature. Zero selects the default.
 	SignatureBatchSize int
 }
@@ -58,8 +61,12 @@ func NewCore(options CoreOptions) *Core {
 	})
 	core.Oracle = oracle.NewClient(loop, core.Router)
 	batchSize := cmp.Or(options.SignatureBatchSize, defaultSignatureBatchSize)
+	var sender protocol.Sender = core.Router
+	if options.WrapSender != nil {
+		sender = options.WrapSender(sender)
+	}
 	core.Transactions = txn.NewClient(txn.Options{
-		Loop: loop, Sender: core.Router, Oracle: core.Oracle, Timing: timing, TailCount: options.TailCount,
+		Loop: loop, Sender: sender, Oracle: core.Oracle, Timing: timing, TailCount: options.TailCount,
 		SignRecords:        func(records [][]byte) [][]byte { return options.RecordSigner.SignBatches(records, batchSize) },
 		SignatureBatchSize: batchSize,
 		CanSign:            func(startTimestamp uint64) bool { return core.Sealer.CanSign(startTimestamp) },

@@ -55,7 +55,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 					responses = response.AppendTo(responses)
 				}
 				network.frames = network.frames[:0]
-				router.HandleFrame("node0:1", responses)
+				router.HandleFrame(getAddress(0), responses)
 			}
 			if completedCount != b.N {
 				b.Fatalf("completedCount=%d, expected %d", completedCount, b.N)

@@ -42,7 +42,7 @@ type fakeNode struct {
 
 func makeKey(suffix ...byte) []byte { return append([]byte{byte(keyspace.TableAccount)}, suffix...) }
 
-func getAddress(nodeIndex int) string { return fmt.Sprintf("node%d:1", nodeIndex) }
+func getAddress(nodeIndex int) string { return fmt.Sprintf("store-%d:1", nodeIndex) }
 
 // makeReplicas gives the replica on node i the ID i+1.
 func makeReplicas(nodeIndexes ...int) (replicas []protocol.Replica) {

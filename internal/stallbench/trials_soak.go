@@ -1,0 +1,75 @@
+package stallbench
+
+import (
+	"bytes"
+	"os"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/kalden/kalden/internal/devcluster"
+	"github.com/kalden/kalden/internal/workload"
+)
+
+const (
+	overloadFactor = 3
+	capacityTime   = 10 * time.Second
+)
+
+func chooseOverload(s *session, benchmark *workload.Benchmark) error {
+	report, err := benchmark.Search(s.ctx, workload.Load{Warmup: time.Second, Duration: capacityTime})
+	if err == nil {
+		s.capacity, s.options.Rate = report.Rate, overloadFactor*report.Rate
+	}
+	return err
+}
+
+// observeSoak injects nothing. An election is needless if it follows from a suspected peer; splits
+// and leader transfers cause the others.
+func observeSoak(s *session) (result trial, err error) {
+	before, err := s.countLogEvents()
+	if err != nil {
+		return result, err
+	}
+	result.faulted, _ = s.measure(s.options.SoakTime, func() error { return nil })
+	if result.metrics, err = s.countLogEvents(); err != nil {
+		return result, err
+	}
+	for name, count := range before {
+		result.metrics[name] -= count
+	}
+	if result.metrics["node_peak_rss_mib"], err = getPeakMemory(s.cluster.Nodes); err == nil {
+		result.metrics["gateway_peak_rss_mib"], err = getPeakMemory(s.cluster.Gateways)
+	}
+	return result, err
+}
+
+func (s *session) countLogEvents() (Metrics, error) {
+	counts := Metrics{}
+	for _, node := range s.cluster.Nodes {
+		content, err := os.ReadFile(node.LogFile)
+		if err != nil {
+			return nil, err
+		}
+		for name, text := range map[string]string{metricSuspicions: "is_up=false", "election_count": "elected leader", "split_count": `"split range"`} {
+			counts[name] += bytes.Count(content, []byte(text))
+		}
+	}
+	return counts, nil
+}
+
+// getPeakMemory returns the highest resident set size that one of processes has had, in MiB.
+func getPeakMemory(processes []*devcluster.Process) (peakMiB int, err error) {
+	for _, process := range processes {
+		entry, err := procfs.NewProc(process.GetPID())
+		if err != nil {
+			return 0, err
+		}
+		status, err := entry.NewStatus()
+		if err != nil {
+			return 0, err
+		}
+		peakMiB = max(peakMiB, int(status.VmHWM>>20))
+	}
+	return peakMiB, nil
+}
