@@ -19,7 +19,7 @@ import (
 )
 
 // A partition with more distinct keys than defaultMaxPartitionKeys is partitioned again. With
-// maxReplayWorkerCount, this bounds the memory of the replay to about 250 MB.
+// maxReplayWorkerCount, this bounds the memory of the replay to about 400 MB.
 const (
 	defaultMaxPartitionKeys = 400_000
 	maxReplayWorkerCount    = 8
