@@ -10,8 +10,7 @@ import (
 	"time"
 )
 
-// Loop executes callbacks one at a time. Only Post is safe to call from another goroutine. Now
-// and WallTime may also be called from the work function of Parallel.
+// Loop executes callbacks one at a time. Only Post is safe to call from another goroutine.
 type Loop interface {
 	// Now returns the monotonic time since the loop was created. Deadlines use this scale.
 	Now() time.Duration
@@ -28,9 +27,6 @@ type Loop interface {
 	Defer(callback func())
 	// Go runs work outside the loop and then done on the loop. Calls are not ordered.
 	Go(work, done func())
-	// Parallel calls work for each index in [0, count), possibly concurrently, and returns when
-	// all calls have returned.
-	Parallel(count int, work func(index int))
 	// Tasks returns the coroutines of this loop.
 	Tasks() *TaskSet
 }

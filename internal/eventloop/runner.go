@@ -4,9 +4,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"math/rand/v2"
-	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -17,7 +15,7 @@ type Runner struct {
 	tasks     TaskSet
 	deferred  []func()
 	wakeup    chan struct{}
-	// idleWorkers hands a job of Go or Parallel to a goroutine whose stack has already grown.
+	// idleWorkers hands a job of Go to a goroutine whose stack has already grown.
 	idleWorkers chan func()
 	stopped     chan struct{}
 
@@ -104,25 +102,6 @@ func (r *Runner) Go(work, done func()) {
 		work()
 		r.Post(done)
 	})
-}
-
-// Parallel implements Loop. The calling goroutine takes part, and never waits for a worker that
-// has not claimed an index.
-func (r *Runner) Parallel(count int, work func(index int)) {
-	var nextIndex atomic.Int64
-	var remaining sync.WaitGroup
-	remaining.Add(count)
-	drain := func() {
-		for index := int(nextIndex.Add(1)) - 1; index < count; index = int(nextIndex.Add(1)) - 1 {
-			work(index)
-			remaining.Done()
-		}
-	}
-	for range min(count, runtime.GOMAXPROCS(0)) - 1 {
-		r.startJob(drain)
-	}
-	drain()
-	remaining.Wait()
 }
 
 func (r *Runner) startJob(job func()) {

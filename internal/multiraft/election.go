@@ -57,6 +57,7 @@ func (r *replica) setLeader(leaderID protocol.ReplicaID) {
 
 // endTerm drops everything that is valid only while this replica leads.
 func (r *replica) endTerm() {
+	r.join()
 	if r.isServing {
 		r.isServing = false
 		r.machine.SetLeader(false)

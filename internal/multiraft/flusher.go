@@ -47,6 +47,7 @@ func (r *replica) markDirty() {
 
 // saveMetadata moves all state of the replica into its rows, and returns what completes them.
 func (r *replica) saveMetadata() replicaMetadata {
+	r.join()
 	return replicaMetadata{descriptor: r.descriptor, applied: r.applied, state: r.machine.Save()}
 }
 
@@ -79,6 +80,7 @@ func (s *Store) startStorageJob() {
 			s.checkIO("replace span", job.work())
 		}
 	}, func() {
+		s.joinAll()
 		flush.Finish()
 		f.isRunning = false
 		f.sequence++
@@ -97,6 +99,7 @@ func (s *Store) startStorageJob() {
 }
 
 func (s *Store) beginFlush() (*storage.Flush, []flushedLog) {
+	s.joinAll()
 	f := &s.flusher
 	writes := []storage.MetadataWrite{storeMetadata{s.id, f.sequence + 1, s.logWriter.counter}.newWrite()}
 	var ranges []*storage.Range

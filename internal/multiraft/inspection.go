@@ -32,7 +32,7 @@ func (s *Store) TakeActiveRanges() []protocol.RangeStatus { return getStatuses(s
 func (s *Store) VisitBusyLeaders(visit func(StateMachine)) {
 	s.now = s.options.Loop.Now()
 	for _, r := range s.busy.take() {
-		if r.isServing && r.machine.IsBusy() {
+		if r.join(); r.isServing && r.machine.IsBusy() {
 			s.busy.add(r)
 			visit(r.machine)
 		}

@@ -38,6 +38,7 @@ type replica struct {
 	leadership
 	requestQueues
 	execution
+	round
 	adminState
 }
 
@@ -236,9 +237,6 @@ func (r *replica) GetDescriptor() *protocol.Descriptor { return r.descriptor }
 
 // GetRows implements Host.
 func (r *replica) GetRows() *storage.Range { return r.rows }
-
-// GetTime implements Host.
-func (r *replica) GetTime() time.Duration { return r.store.now }
 
 // GetMedianWallTime implements Host.
 func (r *replica) GetMedianWallTime() time.Time {

@@ -55,11 +55,12 @@ type readBatch struct {
 // requestQueues holds a replica's requests, from arrival to answer.
 type requestQueues struct {
 	queuedWrites, queuedReads []*clientRequest
-	// proposals has one element for each write entry of this term that is not yet applied.
+	// proposals has one element for each write entry of this term whose round has not begun.
 	proposals    [][]*clientRequest
 	readBatches  []readBatch
 	readSequence uint64
-	deferred     []*clientRequest
+	// ownWrites holds the operations of Host.Propose until the next dispatch.
+	ownWrites [][]byte
 }
 
 func (s *Store) handleRequestFrame(peer string, reader *codec.Reader) {
@@ -244,7 +245,8 @@ func (r *replica) redirectReads() {
 	}
 	r.sendAnswers()
 	r.redirectAll(r.deferred)
-	r.readBatches, r.deferred, r.ownWrites = nil, nil, nil
+	r.redirectAll(r.confirmedAdmin)
+	r.readBatches, r.deferred, r.confirmedAdmin, r.ownWrites = nil, nil, nil, nil
 }
 
 func (r *replica) redirectAll(requests []*clientRequest) {

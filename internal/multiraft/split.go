@@ -40,6 +40,7 @@ func (r *replica) findSizeSplitKey(ticket ReadTicket) {
 	}, func() {
 		if rows.Close(); r.medianKeySearch == search {
 			r.medianKeySearch = nil
+			r.join()
 			for _, ticket := range search.tickets {
 				r.answerAdmin(ticket, r.newSplitKeyResponse(key))
 			}

@@ -11,8 +11,9 @@ import (
 
 // StateMachine is the replicated state of one range.
 //
-// Apply and Read may run concurrently with those of other ranges while the loop waits, so they
-// must not use the loop or unsynchronized shared state. The other methods run on the loop.
+// Apply and Read may run outside the loop, concurrently with those of other ranges, so they must
+// not use the loop or unsynchronized shared state. The other methods run on the loop, and so does
+// everything in a system table. No two methods of one state machine run at once.
 // Operations alias network buffers: a state machine copies what it keeps.
 //
 // A split or a snapshot closes the state machine and opens a new one from the saved rows.
@@ -43,7 +44,7 @@ type StateMachine interface {
 }
 
 // Host is what a store provides to the state machine of one range. Every StateMachine method may
-// use it, as may code on the loop.
+// use it, but only those of a system table may call GetMedianWallTime and Propose.
 type Host interface {
 	// GetDescriptor returns the current descriptor. Its span is fixed until Close.
 	GetDescriptor() *protocol.Descriptor

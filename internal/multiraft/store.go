@@ -78,6 +78,7 @@ type Store struct {
 	outboxCount int
 	outboxByKey map[outboxKey]*outbox
 
+	jobs      []*executionJob
 	logWriter logWriter
 	flusher   flusher
 	snapshots snapshotTransfers
@@ -141,8 +142,8 @@ func (s *Store) HandleDisconnect(peer string) {
 	s.monitor.HandleDisconnect(peer)
 }
 
-// runStep sends replication traffic before it executes, so that both overlap. It executes one
-// bounded round and then yields, so that a long catch-up cannot delay heartbeats.
+// runStep sends replication traffic before it executes, so that both overlap. It starts one
+// bounded round per replica and then yields, so that a long catch-up cannot delay heartbeats.
 func (s *Store) runStep() {
 	s.now = s.options.Loop.Now()
 	s.processPending()

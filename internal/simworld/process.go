@@ -135,13 +135,6 @@ func (p *Process) Go(work, done func()) {
 	})
 }
 
-// Parallel implements eventloop.Loop.
-func (p *Process) Parallel(count int, work func(index int)) {
-	for index := range count {
-		work(index)
-	}
-}
-
 // Send implements transport.Network. A frame that reaches no live process causes a disconnect.
 func (p *Process) Send(peer string, frame []byte) {
 	if p.isSilenced {

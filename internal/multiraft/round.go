@@ -1,0 +1,197 @@
+package multiraft
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kalden/kalden/internal/codec"
+	"github.com/kalden/kalden/internal/protocol"
+)
+
+// round is one turn of a state machine: some write entries, and then the reads that are due. It is
+// all that runRound may change.
+type round struct {
+	writes []committedWrite
+	reads  []*clientRequest
+	// responses tell the raft library of the applied entries.
+	responses []*raftpb.Message
+	startTime time.Duration
+
+	executedCount int
+	answers       []answer
+	// deferred holds the requests with operations that are started and not yet answered.
+	deferred []*clientRequest
+}
+
+type committedWrite struct {
+	entry *raftpb.Entry
+	// requests is nil unless this replica proposed the entry and must answer.
+	requests []*clientRequest
+}
+
+// answer is a response that waits for the end of the round.
+type answer struct {
+	request *clientRequest
+	index   int
+	// results is nil for a redirect.
+	results []byte
+}
+
+// beginRound moves entries up to the next control entry, and reads, into the round. It returns their cost.
+func (r *replica) beginRound() (costBytes int) {
+	lastIndex, count := r.applied.index, 0
+	for ; count < len(r.committed) && isWrite(r.committed[count]); count++ {
+		write := committedWrite{entry: r.committed[count]}
+		if r.isOwnEntry(write.entry) {
+			write.requests = r.proposals[0]
+			r.proposals = slices.Delete(r.proposals, 0, 1)
+			r.store.pending.add(r)
+		}
+		r.writes, lastIndex = append(r.writes, write), write.entry.GetIndex()
+		costBytes += len(write.entry.GetData())
+	}
+	if r.committed = slices.Delete(r.committed, 0, count); len(r.committed) == 0 {
+		r.responses, r.applyResponses = r.applyResponses, r.responses
+	}
+	for ; r.hasReadsDueAt(lastIndex); r.readBatches = slices.Delete(r.readBatches, 0, 1) {
+		for _, request := range r.readBatches[0].requests {
+			if request.Kind == protocol.KindAdmin {
+				r.confirmedAdmin = append(r.confirmedAdmin, request)
+			} else {
+				r.reads = append(r.reads, request)
+				costBytes += readCostBytes * request.operationCount
+			}
+		}
+	}
+	r.startTime = r.store.now
+	return costBytes
+}
+
+func (r *replica) hasReadsDueAt(appliedIndex uint64) bool {
+	return len(r.readBatches) > 0 && r.readBatches[0].index != 0 && r.readBatches[0].index <= appliedIndex
+}
+
+func (r *replica) runRound() {
+	for _, write := range r.writes {
+		r.applyWrite(write)
+	}
+	for _, request := range r.reads {
+		r.runReads(request)
+	}
+}
+
+func (r *replica) applyWrite(write committedWrite) {
+	operations := codec.NewReader(write.entry.GetData()[1:])
+	// A split can precede the entry in the log, after which its keys may belong to another range.
+	isCurrent := operations.ReadUvarint() == r.descriptor.Epoch
+	if write.requests == nil {
+		for result := make([]byte, 0, 64); isCurrent && operations.Len() > 0; r.executedCount++ {
+			result = r.machine.Apply(operations.ReadBytes(), result[:0])
+		}
+	}
+	for _, request := range write.requests {
+		var results []byte
+		if isCurrent {
+			results = r.collectResults(request, func(_ int, results []byte) []byte {
+				return r.machine.Apply(operations.ReadBytes(), results)
+			})
+		}
+		r.answers = append(r.answers, answer{request: request, results: results})
+	}
+}
+
+func (r *replica) runReads(request *clientRequest) {
+	operations := codec.NewReader(request.Operations)
+	results := r.collectResults(request, func(index int, results []byte) []byte {
+		extended := r.machine.Read(operations.ReadBytes(), results, ReadTicket{request, index})
+		if len(extended) == len(results) {
+			request.deferredCount++
+		}
+		return extended
+	})
+	r.answers = append(r.answers, answer{request: request, results: results})
+	if request.deferredCount > 0 {
+		r.deferred = append(r.deferred, request)
+	}
+}
+
+// collectResults calls appendResult for each operation of request, and length-prefixes the results.
+func (r *replica) collectResults(request *clientRequest, appendResult func(index int, results []byte) []byte) []byte {
+	results := make([]byte, 0, 32+8*request.operationCount)
+	for index := range request.operationCount {
+		extended, offset := codec.BeginBytes(results)
+		results = codec.EndBytes(appendResult(index, extended), offset)
+	}
+	r.executedCount += request.operationCount
+	return results
+}
+
+// finishRound publishes the results of the round on the loop.
+func (r *replica) finishRound() {
+	s := r.store
+	r.sendAnswers()
+	if len(r.writes) > 0 {
+		last := r.writes[len(r.writes)-1].entry
+		r.applied = position{last.GetIndex(), last.GetTerm()}
+		r.markDirty()
+	}
+	for _, response := range r.responses {
+		r.step(response)
+	}
+	r.operationCount, r.executedCount = r.operationCount+uint64(r.executedCount), 0
+	r.writes, r.reads, r.responses = clearSlice(r.writes), clearSlice(r.reads), clearSlice(r.responses)
+	if len(r.committed)+len(r.applyResponses)+len(r.confirmedAdmin) > 0 || r.hasReadsDueAt(r.applied.index) {
+		s.executable.add(r)
+	}
+	if r.isServing && r.machine.IsBusy() {
+		s.busy.add(r)
+	}
+	s.active.add(r)
+	s.pending.add(r)
+	s.triggerStep()
+}
+
+// clearSlice empties values and keeps its capacity.
+func clearSlice[T any](values []T) []T { return slices.Delete(values, 0, len(values)) }
+
+func (r *replica) sendAnswers() {
+	for _, a := range r.answers {
+		if a.results == nil {
+			r.store.redirect(a.request, r)
+			continue
+		}
+		r.store.sendResponse(a.request.peer, &protocol.Response{
+			RequestID: a.request.ID, Status: protocol.StatusOK, FirstIndex: a.index, Results: a.results,
+		})
+	}
+	r.answers = clearSlice(r.answers)
+	r.deferred = slices.DeleteFunc(r.deferred, func(request *clientRequest) bool { return request.deferredCount == 0 })
+}
+
+// GetTime implements Host.
+func (r *replica) GetTime() time.Duration {
+	if r.job != nil {
+		return r.startTime
+	}
+	return r.store.now
+}
+
+// Propose implements Host.
+func (r *replica) Propose(operation []byte) {
+	if r.isLeader() {
+		r.ownWrites = append(r.ownWrites, bytes.Clone(operation))
+		r.store.pending.add(r)
+		r.store.triggerStep()
+	}
+}
+
+// CompleteRead implements Host.
+func (r *replica) CompleteRead(ticket ReadTicket, result []byte) {
+	ticket.request.deferredCount--
+	if r.answers = append(r.answers, answer{ticket.request, ticket.index, codec.AppendBytes(nil, result)}); r.job == nil {
+		r.sendAnswers()
+	}
+}
