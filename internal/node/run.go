@@ -26,6 +26,7 @@ const minHeapLimitBytes = 48 << 20
 // so there is only one recovery path, and the process is expected to exit.
 func Run(ctx context.Context, settings *config.Node) error {
 	memoryBytes := settings.GetMemoryBytes()
+	adviseHugePages(memoryBytes)
 	debug.SetGCPercent(400)
 	debug.SetMemoryLimit(max(memoryBytes-memoryBytes/blockCacheDivisor, minHeapLimitBytes))
 
