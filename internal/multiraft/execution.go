@@ -27,6 +27,8 @@ type execution struct {
 	confirmedAdmin []*clientRequest
 	// job owns the replica's round, machine and rows while it is not nil.
 	job *executionJob
+	// pendingVisit is the callback of a VisitBusyLeaders that found the replica in a job.
+	pendingVisit func(StateMachine)
 }
 
 // executionJob runs the rounds of some replicas outside the loop, which meanwhile goes on with Raft

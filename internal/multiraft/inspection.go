@@ -29,11 +29,20 @@ func (s *Store) TakeChangedRanges() []protocol.RangeStatus { return getStatuses(
 func (s *Store) TakeActiveRanges() []protocol.RangeStatus { return getStatuses(s.active.take()) }
 
 // VisitBusyLeaders calls visit for each range that this store leads and whose state machine is busy.
+// A range that is executing is visited when its round ends, unless a later call replaces visit.
 func (s *Store) VisitBusyLeaders(visit func(StateMachine)) {
 	s.now = s.options.Loop.Now()
 	for _, r := range s.busy.take() {
-		if r.join(); r.isServing && r.machine.IsBusy() {
-			s.busy.add(r)
+		if r.pendingVisit = visit; r.job == nil {
+			r.updateBusyState()
+		}
+	}
+}
+
+func (r *replica) updateBusyState() {
+	visit := r.pendingVisit
+	if r.pendingVisit = nil; r.isServing && r.machine.IsBusy() {
+		if r.store.busy.add(r); visit != nil {
 			visit(r.machine)
 		}
 	}

@@ -146,9 +146,7 @@ func (r *replica) finishRound() {
 	if len(r.committed)+len(r.applyResponses)+len(r.confirmedAdmin) > 0 || r.hasReadsDueAt(r.applied.index) {
 		s.executable.add(r)
 	}
-	if r.isServing && r.machine.IsBusy() {
-		s.busy.add(r)
-	}
+	r.updateBusyState()
 	s.active.add(r)
 	s.pending.add(r)
 	s.triggerStep()

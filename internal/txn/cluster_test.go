@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/keyspace"
+	"github.com/kalden/kalden/internal/multiraft"
+	"github.com/kalden/kalden/internal/mvcc"
 	"github.com/kalden/kalden/internal/mvcc/mvcctest"
 	"github.com/kalden/kalden/internal/oracle"
 	"github.com/kalden/kalden/internal/protocol"
@@ -88,8 +90,9 @@ func (c *cluster) split(key []byte) []byte {
 	return aligned
 }
 
-func (c *cluster) getLockCount() int {
-	return c.resolver.GetLockStatus().Count
+func (c *cluster) getLockCount() (count int) {
+	c.VisitBusyLeaders(func(machine multiraft.StateMachine) { count += machine.(*mvcc.Machine).GetLockStatus(0).Count })
+	return count
 }
 
 func (c *cluster) waitUntil(condition func() bool) {

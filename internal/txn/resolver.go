@@ -35,6 +35,9 @@ type Resolver struct {
 	sender protocol.Sender
 	store  Store
 	policy mvcc.OrphanPolicy
+	// status and orphanCount accumulate over the current tick.
+	status, previousStatus mvcc.LockStatus
+	orphanCount            int
 }
 
 // StartResolver starts resolving locks whose owner is down or that have passed the age limit.
@@ -46,32 +49,29 @@ func StartResolver(loop eventloop.Loop, sender protocol.Sender, store Store, tim
 		RetryInterval: timing.Apply(resolutionTimeout),
 		ReadTimeout:   timing.Apply(deferredReadTimeout),
 	}}
-	eventloop.Repeat(loop, timing.Apply(resolverTickInterval), resolver.resolveOrphans)
+	eventloop.Repeat(loop, timing.Apply(resolverTickInterval), resolver.tick)
 	return resolver
 }
 
-func (r *Resolver) visitMachines(visit func(*mvcc.Machine)) {
-	r.store.VisitBusyLeaders(func(stateMachine multiraft.StateMachine) {
-		if machine, ok := stateMachine.(*mvcc.Machine); ok {
-			visit(machine)
-		}
-	})
-}
+// GetLockStatus describes the locks of the ranges that the store leads, as of the previous tick.
+func (r *Resolver) GetLockStatus() mvcc.LockStatus { return r.previousStatus }
 
-// GetLockStatus describes the locks of the ranges that the store leads.
-func (r *Resolver) GetLockStatus() (status mvcc.LockStatus) {
-	r.visitMachines(func(machine *mvcc.Machine) { status.Merge(machine.GetLockStatus(r.loop.Now())) })
-	return status
+func (r *Resolver) tick() {
+	r.previousStatus, r.status, r.orphanCount = r.status, mvcc.LockStatus{}, 0
+	r.store.VisitBusyLeaders(r.resolveOrphans)
 }
 
 // resolveOrphans checks the primary of each orphan lock; the sender batches the operations. A
 // failed step needs no handling, because a lock that remains is collected again.
-func (r *Resolver) resolveOrphans() {
-	var orphans []mvcc.Orphan
+func (r *Resolver) resolveOrphans(stateMachine multiraft.StateMachine) {
+	machine, ok := stateMachine.(*mvcc.Machine)
+	if !ok {
+		return
+	}
 	now := r.loop.Now()
-	r.visitMachines(func(machine *mvcc.Machine) {
-		orphans = machine.CollectOrphans(orphans, maxOrphansPerTick, now, &r.policy)
-	})
+	r.status.Merge(machine.GetLockStatus(now))
+	orphans := machine.CollectOrphans(nil, maxOrphansPerTick-r.orphanCount, now, &r.policy)
+	r.orphanCount += len(orphans)
 	for _, orphan := range orphans {
 		checkPrimary(r.sender, now+r.policy.RetryInterval, &orphan.Attempt, func(commitTimestamp uint64, err error) {
 			if err != nil || orphan.Key == nil {
