@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -16,6 +17,10 @@ const (
 	// because waking a thread would take longer than the work.
 	jobCostBytes       = 8 << 10
 	maxInlineCostBytes = 2 << 10
+	// Nobody waits for a follower, so it gathers followerRoundBytes, for at most followerRoundDelay.
+	// Most locks are then created and removed within one round, while they are in the CPU cache.
+	followerRoundBytes = 128 << 10
+	followerRoundDelay = 10 * time.Millisecond
 )
 
 // execution is the work that waits for a replica's next round.
@@ -73,7 +78,20 @@ func (s *Store) joinAll() {
 func (r *replica) enqueueEntries(message *raftpb.Message) {
 	r.committed = append(r.committed, message.GetEntries()...)
 	r.applyResponses = append(r.applyResponses, message.GetResponses()...)
-	r.store.executable.add(r)
+	if r.isSystem() || measureEntries(r.committed) >= followerRoundBytes || r.isOwnEntry(r.committed[len(r.committed)-1]) ||
+		slices.ContainsFunc(message.GetEntries(), isControl) {
+		r.store.executable.add(r)
+	} else {
+		r.store.delayed.add(r)
+		r.store.triggerDelayedRounds()
+	}
+}
+
+func (s *Store) startDelayedRounds() {
+	for _, r := range s.delayed.take() {
+		s.executable.add(r)
+	}
+	s.triggerStep()
 }
 
 // executeReplicas starts a round for each replica that has work and no job.
@@ -124,7 +142,7 @@ func (r *replica) runLoopWork() bool {
 	for _, request := range requests {
 		r.runAdminRequest(request)
 	}
-	for r.isRunning() && len(r.committed) > 0 && !isWrite(r.committed[0]) {
+	for r.isRunning() && len(r.committed) > 0 && isControl(r.committed[0]) {
 		entry := r.committed[0]
 		r.committed = slices.Delete(r.committed, 0, 1)
 		r.applyControlEntry(entry)
@@ -135,8 +153,8 @@ func (r *replica) runLoopWork() bool {
 	return r.isRunning()
 }
 
-func isWrite(entry *raftpb.Entry) bool {
-	return entry.GetType() == raftpb.EntryNormal && bytes.HasPrefix(entry.GetData(), []byte{entryWrite})
+func isControl(entry *raftpb.Entry) bool {
+	return entry.GetType() != raftpb.EntryNormal || !bytes.HasPrefix(entry.GetData(), []byte{entryWrite})
 }
 
 // isOwnEntry reports whether this replica proposed entry during the term in which it still leads.

@@ -54,11 +54,12 @@ func recoverStore(options Options) (_ *Store, err error) {
 		logWriter:   logWriter{witnesses: liveness.NewWitnesses(), open: logBatch{sequence: 1}},
 	}
 	for index, list := range []*replicaList{
-		&s.pending, &s.executable, &s.awake, &s.dirty, &s.busy, &s.changed, &s.active, &s.flusher.blocked,
+		&s.pending, &s.executable, &s.delayed, &s.awake, &s.dirty, &s.busy, &s.changed, &s.active, &s.flusher.blocked,
 	} {
 		list.bit = 1 << index
 	}
 	s.triggerStep = eventloop.NewTrigger(options.Loop, s.runStep)
+	s.triggerDelayedRounds = eventloop.NewDelayedTrigger(options.Loop, followerRoundDelay, s.startDelayedRounds)
 	directory := dataDirectory{options.FS, options.Directory}
 	if err := directory.create(); err != nil {
 		return nil, err

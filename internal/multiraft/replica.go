@@ -31,7 +31,7 @@ type replica struct {
 	machine StateMachine
 	applied position
 
-	listBits       uint8
+	listBits       uint16
 	bufferedBytes  int
 	operationCount uint64
 

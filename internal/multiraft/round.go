@@ -43,7 +43,7 @@ type answer struct {
 // beginRound moves entries up to the next control entry, and reads, into the round. It returns their cost.
 func (r *replica) beginRound() (costBytes int) {
 	lastIndex, count := r.applied.index, 0
-	for ; count < len(r.committed) && isWrite(r.committed[count]); count++ {
+	for ; count < len(r.committed) && !isControl(r.committed[count]); count++ {
 		write := committedWrite{entry: r.committed[count]}
 		if r.isOwnEntry(write.entry) {
 			write.requests = r.proposals[0]

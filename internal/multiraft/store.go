@@ -71,6 +71,8 @@ type Store struct {
 	// pending replicas may have requests to dispatch or a Raft Ready; executable ones have entries
 	// to apply or reads to run; awake ones are ticked; dirty ones have unflushed state.
 	pending, executable, awake, dirty replicaList
+	// delayed replicas are followers that gather entries for a larger round.
+	delayed replicaList
 	// The remaining lists back VisitBusyLeaders, TakeChangedRanges and TakeActiveRanges.
 	busy, changed, active replicaList
 
@@ -84,20 +86,21 @@ type Store struct {
 	snapshots snapshotTransfers
 
 	// recovered holds the stored replicas between Open and Start.
-	recovered     []replicaMetadata
-	entryBuffer   []byte
-	statistics    Statistics
-	triggerStep   func()
-	now           time.Duration
-	tickCount     int
-	queuedBytes   int
-	hasJoined     bool
-	isDiskStalled bool
+	recovered            []replicaMetadata
+	entryBuffer          []byte
+	statistics           Statistics
+	triggerDelayedRounds func()
+	triggerStep          func()
+	now                  time.Duration
+	tickCount            int
+	queuedBytes          int
+	hasJoined            bool
+	isDiskStalled        bool
 }
 
 // replicaList is an ordered set of replicas.
 type replicaList struct {
-	bit          uint8
+	bit          uint16
 	items, spare []*replica
 }
 
