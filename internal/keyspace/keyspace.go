@@ -16,7 +16,7 @@ const (
 	// TablePlacement and TableOracle each hold one range, which never splits.
 	TablePlacement Table = 1
 	TableOracle    Table = 2
-	// TableAccount keys are a 2-byte hash of the account ID, the ID and a zero byte. The entries
+	// TableAccount keys are a 4-byte hash of the account ID, the ID and a zero byte. The entries
 	// of the account follow, suffixed with the complement of their commit timestamp.
 	TableAccount Table = 3
 	// TableEvidence keys are a tail index byte and the start timestamp.
@@ -43,33 +43,36 @@ func (t Table) EndKey() []byte { return []byte{byte(t) + 1} }
 // IsSystem reports whether the table belongs to placement or to the oracle.
 func (t Table) IsSystem() bool { return t == TablePlacement || t == TableOracle }
 
+// accountPrefixSize is the length of the table byte and the hash that precede an account ID.
+const accountPrefixSize = 5
+
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // AppendAccountKey appends the key of an account row. The hash spreads sequential account IDs
-// evenly over ranges. accountID must not contain a zero byte.
+// evenly over ranges, and lets the first bytes of two keys decide their order. accountID must not contain a zero byte.
 func AppendAccountKey(buffer []byte, accountID string) []byte {
-	buffer = append(buffer, byte(TableAccount), 0, 0)
+	buffer = append(buffer, byte(TableAccount), 0, 0, 0, 0)
 	offset := len(buffer)
 	buffer = append(buffer, accountID...)
-	binary.BigEndian.PutUint16(buffer[offset-2:], uint16(crc32.Checksum(buffer[offset:], castagnoliTable)))
+	binary.BigEndian.PutUint32(buffer[1+offset-accountPrefixSize:], crc32.Checksum(buffer[offset:], castagnoliTable))
 	return append(buffer, 0)
 }
 
 // CutAccountKey splits a key of TableAccount into the key of the account row and the rest. It
 // returns false if key is shorter than a complete account key.
 func CutAccountKey(key []byte) (accountKey, suffix []byte, ok bool) {
-	if len(key) < 4 {
+	if len(key) <= accountPrefixSize {
 		return nil, nil, false
 	}
-	index := bytes.IndexByte(key[3:], 0)
+	index := bytes.IndexByte(key[accountPrefixSize:], 0)
 	if index < 0 {
 		return nil, nil, false
 	}
-	return key[:index+4], key[index+4:], true
+	return key[:accountPrefixSize+index+1], key[accountPrefixSize+index+1:], true
 }
 
 // GetAccountID returns the account ID in the key of an account row.
-func GetAccountID(accountKey []byte) string { return string(accountKey[3 : len(accountKey)-1]) }
+func GetAccountID(accountKey []byte) string { return string(accountKey[accountPrefixSize : len(accountKey)-1]) }
 
 // AppendDescending appends position so that higher positions sort first. After an account key it
 // forms an entry key from a commit timestamp, and after a journal key an item key from an index.

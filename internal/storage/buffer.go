@@ -2,16 +2,16 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 )
 
 const (
-	maxLeafItems  = 128
 	minChunkBytes = 256
 	maxChunkBytes = 256 << 10
-	// indexBytesPerRow is the size of an item divided by the mean occupancy of a leaf.
-	indexBytesPerRow = 24
+	// indexBytesPerRow covers an item and its share of one index.
+	indexBytesPerRow = 40
 )
 
 // item locates a record, and holds the first bytes of its key so that most comparisons do not
@@ -21,25 +21,22 @@ type item struct {
 	chunk, offset uint32
 }
 
-// separator holds the lower bound of a leaf's keys. That of the first leaf is never compared.
-type separator struct {
-	item
-	leaf int
-}
-
-// buffer is an ordered map from keys to values or tombstones: a two-level B+ tree over an
-// append-only arena. Only the headers of chunks and leaves contain pointers. A record is the key
-// length, the value length plus one (zero for a tombstone), the key and the value, and is
-// immutable. A nil buffer is empty, and a buffer that is no longer written is safe to share.
+// buffer maps keys to values or tombstones. A write only appends a record and an item. The two
+// indexes catch up when a read needs them, so rows that nobody reads are sorted once, by the flush,
+// and cost no random memory access before it.
+//
+// A record is the key length, the value length plus one (zero for a tombstone), the key and the
+// value. Records and items are immutable and hold no pointers. A nil buffer is empty, and no other is.
 type buffer struct {
 	chunks [][]byte
 	// freeBytes is the unused suffix of the last chunk.
 	freeBytes int
-	// separators is in key order; leaves is in allocation order. No leaf is empty.
-	separators []separator
-	leaves     [][]item
-	rowCount   int
-	byteCount  int
+	// items is in write order.
+	items     []item
+	byteCount int
+
+	hashTable
+	tree
 }
 
 func getPrefix(key []byte) uint64 {
@@ -87,164 +84,54 @@ func (b *buffer) compareKey(location item, key []byte) int {
 	return bytes.Compare(storedKey, key)
 }
 
-func (b *buffer) getLeaf(position int) []item { return b.leaves[b.separators[position].leaf] }
-
-// search returns the position of the only leaf that can hold key, and the index in it of the
-// first item at or after key. The buffer must not be empty.
-func (b *buffer) search(key []byte) (position, index int, found bool) {
-	prefix := getPrefix(key)
-	low, high := 1, len(b.separators)
-	for low < high {
-		middle := int(uint(low+high) >> 1)
-		if candidate := b.separators[middle].item; candidate.prefix < prefix ||
-			candidate.prefix == prefix && b.compareKey(candidate, key) <= 0 {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	position = low - 1
-	leaf := b.getLeaf(position)
-	low, high = 0, len(leaf)
-	for low < high {
-		middle := int(uint(low+high) >> 1)
-		isBefore := leaf[middle].prefix < prefix
-		if leaf[middle].prefix == prefix {
-			order := b.compareKey(leaf[middle], key)
-			if order == 0 {
-				return position, middle, true
-			}
-			isBefore = order < 0
-		}
-		if isBefore {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return position, low, false
-}
-
-// getValue returns a nil value and true for a tombstone.
-func (b *buffer) getValue(key []byte) (value []byte, found bool) {
-	if b == nil {
-		return nil, false
-	}
-	position, index, found := b.search(key)
-	if found {
-		_, value = b.readRecord(b.getLeaf(position)[index])
-	}
-	return value, found
-}
-
-func (b *buffer) isAfterLastKey(prefix uint64, key []byte) bool {
-	if b.rowCount == 0 {
-		return true
-	}
-	leaf := b.getLeaf(len(b.separators) - 1)
-	last := leaf[len(leaf)-1]
-	return last.prefix < prefix || last.prefix == prefix && b.compareKey(last, key) < 0
-}
-
 func (b *buffer) putRow(key, value []byte, isTombstone bool) {
-	added := b.appendRecord(key, value, isTombstone)
-	if b.isAfterLastKey(added.prefix, key) {
-		b.appendItem(added)
-		return
-	}
-	position, index, found := b.search(key)
-	leaf := &b.leaves[b.separators[position].leaf]
-	if found {
-		(*leaf)[index] = added
-		return
-	}
-	if len(*leaf) == maxLeafItems {
-		const half = maxLeafItems / 2
-		upper := (*leaf)[half:]
-		*leaf = (*leaf)[:half]
-		b.insertLeaf(position+1, append(make([]item, 0, maxLeafItems), upper...))
-		if index > half {
-			position, index = position+1, index-half
+	b.items = append(b.items, b.appendRecord(key, value, isTombstone))
+}
+
+// sortItems returns the latest item of each key, in key order. It does not use the indexes, so it
+// can run beside the reads of a buffer that is no longer written.
+func (b *buffer) sortItems() []item {
+	compareKeys := func(first, second item) int {
+		if first.prefix != second.prefix {
+			return cmp.Compare(first.prefix, second.prefix)
 		}
-		leaf = &b.leaves[b.separators[position].leaf]
+		key, _ := b.readRecord(second)
+		return b.compareKey(first, key)
 	}
-	*leaf = append(*leaf, item{})
-	copy((*leaf)[index+1:], (*leaf)[index:])
-	(*leaf)[index] = added
-	b.rowCount++
+	sorted := slices.Clone(b.items)
+	slices.SortFunc(sorted, func(first, second item) int {
+		if first.prefix != second.prefix {
+			return cmp.Compare(first.prefix, second.prefix)
+		}
+		return cmp.Or(compareKeys(first, second), cmp.Compare(second.chunk, first.chunk), cmp.Compare(second.offset, first.offset))
+	})
+	return slices.CompactFunc(sorted, func(first, second item) bool { return compareKeys(first, second) == 0 })
 }
 
-// appendItem adds an item whose key is above all others.
-func (b *buffer) appendItem(added item) {
-	switch count := len(b.separators); {
-	case count == 0:
-		b.insertLeaf(0, []item{added})
-	case len(b.getLeaf(count-1)) == maxLeafItems:
-		b.insertLeaf(count, append(make([]item, 0, maxLeafItems), added))
-	default:
-		leaf := &b.leaves[b.separators[count-1].leaf]
-		*leaf = append(*leaf, added)
-	}
-	b.rowCount++
-}
-
-func (b *buffer) insertLeaf(position int, leaf []item) {
-	b.separators = slices.Insert(b.separators, position, separator{item: leaf[0], leaf: len(b.leaves)})
-	b.leaves = append(b.leaves, leaf)
-}
-
-// copySpan returns an independent buffer of the rows in [startKey, endKey). It shares the records.
-func (b *buffer) copySpan(startKey, endKey []byte) *buffer {
-	position, end := b.seekCursor(startKey, false), b.seekCursor(endKey, false)
-	if position == end {
+// newView returns, in constant time, a buffer of the present rows with indexes of its own.
+func (b *buffer) newView() *buffer {
+	if b == nil {
 		return nil
 	}
-	result := &buffer{chunks: slices.Clone(b.chunks)}
-	for ; position != end; position.advance(false) {
-		result.appendItem(position.getItem())
-	}
-	result.byteCount = b.byteCount * result.rowCount / b.rowCount
-	return result
+	return &buffer{chunks: slices.Clip(b.chunks), items: slices.Clip(b.items), byteCount: b.byteCount}
 }
 
-// cursor is a position in a buffer. The zero value is exhausted.
-type cursor struct {
-	buffer          *buffer
-	position, index int
-}
-
-// seekCursor returns the first row at or after key or, if isReverse, the last row before key.
-func (b *buffer) seekCursor(key []byte, isReverse bool) cursor {
+// splitAt returns independent buffers of the rows before key and of the rest. They share the records.
+func (b *buffer) splitAt(key []byte) (left, right *buffer) {
 	if b == nil {
-		return cursor{}
+		return nil, nil
 	}
-	result := cursor{buffer: b}
-	result.position, result.index, _ = b.search(key)
-	if !isReverse {
-		result.index--
+	prefix := getPrefix(key)
+	for _, moved := range b.items {
+		side := &right
+		if moved.prefix < prefix || moved.prefix == prefix && b.compareKey(moved, key) < 0 {
+			side = &left
+		}
+		if *side == nil {
+			*side = &buffer{chunks: slices.Clip(b.chunks)}
+		}
+		(*side).items = append((*side).items, moved)
+		(*side).byteCount += b.byteCount / len(b.items)
 	}
-	result.advance(isReverse)
-	return result
-}
-
-func (c *cursor) isValid() bool { return c.buffer != nil }
-
-func (c *cursor) getItem() item { return c.buffer.getLeaf(c.position)[c.index] }
-
-func (c *cursor) readRow() (key, value []byte) { return c.buffer.readRecord(c.getItem()) }
-
-func (c *cursor) advance(isReverse bool) {
-	switch {
-	case !isReverse && c.index+1 < len(c.buffer.getLeaf(c.position)):
-		c.index++
-	case !isReverse && c.position+1 < len(c.buffer.separators):
-		c.position, c.index = c.position+1, 0
-	case isReverse && c.index > 0:
-		c.index--
-	case isReverse && c.position > 0:
-		c.position--
-		c.index = len(c.buffer.getLeaf(c.position)) - 1
-	default:
-		*c = cursor{}
-	}
+	return left, right
 }

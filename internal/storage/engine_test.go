@@ -50,9 +50,13 @@ func TestBufferOrdersManyKeys(t *testing.T) {
 		key := fmt.Sprintf("%0*d", 1+random.IntN(12), random.IntN(5000))
 		expected[key] = fmt.Sprint(index)
 		rows.putRow([]byte(key), []byte(expected[key]), false)
+		if index%1000 == 0 { // The indexes catch up both by insertion and by rebuilding.
+			rows.seekCursor(nil, false)
+			rows.getValue(nil)
+		}
 	}
 	keys := slices.Sorted(maps.Keys(expected))
-	require.Equal(t, len(keys), rows.rowCount)
+	require.Len(t, rows.sortItems(), len(keys))
 	forward, backward := rows.seekCursor(nil, false), rows.seekCursor([]byte("x"), true)
 	for index, expectedKey := range keys {
 		key, _ := forward.readRow()

@@ -127,8 +127,8 @@ func writeGroup(writer *tableWriter, group []frozenBuffer, metadata []MetadataWr
 	var pebbleKey []byte
 	hasSought := false
 	for _, frozen := range group {
-		for position := (cursor{buffer: frozen.buffer}); position.isValid(); position.advance(false) {
-			key, value := position.readRow()
+		for _, location := range frozen.sortItems() {
+			key, value := frozen.readRecord(location)
 			pebbleKey = appendPebbleKey(pebbleKey[:0], frozen.column, key)
 			if value == nil {
 				// A row that was created and deleted between two flushes needs no tombstone.

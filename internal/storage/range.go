@@ -121,8 +121,8 @@ func (r *Range) Split(key []byte) *Range {
 	r.endKey = right.startKey
 	for index := range r.columns {
 		left := &r.columns[index]
-		right.columns[index] = layers{active: left.active.copySpan(right.startKey, right.endKey), frozen: left.frozen}
-		left.active = left.active.copySpan(r.startKey, r.endKey)
+		left.active, right.columns[index].active = left.active.splitAt(key)
+		right.columns[index].frozen = left.frozen.newView()
 	}
 	if r.flush != nil {
 		r.flush.addRange(right)

@@ -29,7 +29,7 @@ type Snapshot struct {
 func (r *Range) NewSnapshot() *Snapshot {
 	snapshot := &Snapshot{engine: r.engine, iterator: r.engine.newIterator(), startKey: r.startKey, endKey: r.endKey}
 	for index, source := range r.columns {
-		snapshot.columns[index] = layers{active: source.active.copySpan(r.startKey, r.endKey), frozen: source.frozen}
+		snapshot.columns[index] = layers{active: source.active.newView(), frozen: source.frozen.newView()}
 	}
 	r.engine.resources.Store(snapshot, func() {
 		closeIterator(snapshot.iterator)

@@ -1,0 +1,147 @@
+package storage
+
+import (
+	"slices"
+)
+
+const maxLeafItems = 128
+
+// separator holds the lower bound of a leaf's keys. That of the first leaf is never compared.
+type separator struct {
+	item
+	leaf int
+}
+
+// tree is the ordered index of a buffer: a two-level B+ tree of the latest item of each key.
+type tree struct {
+	// separators is in key order; leaves is in allocation order. No leaf is empty.
+	separators []separator
+	leaves     [][]item
+	// orderedCount is the number of the buffer's items that the tree covers.
+	orderedCount int
+}
+
+// updateTree adds the items written since the last call, or rebuilds the tree if they are many.
+func (b *buffer) updateTree() {
+	pending := b.items[b.orderedCount:]
+	if len(pending) > b.orderedCount {
+		b.tree = tree{}
+		for leaf := range slices.Chunk(b.sortItems(), maxLeafItems) {
+			b.insertLeaf(len(b.separators), leaf)
+		}
+	} else {
+		for _, added := range pending {
+			b.insertItem(added)
+		}
+	}
+	b.orderedCount = len(b.items)
+}
+
+func (b *buffer) getLeaf(position int) []item { return b.leaves[b.separators[position].leaf] }
+
+// search returns the position of the only leaf that can hold key, and the index in it of the
+// first item at or after key. The buffer must not be empty.
+func (b *buffer) search(key []byte) (position, index int, found bool) {
+	prefix := getPrefix(key)
+	low, high := 1, len(b.separators)
+	for low < high {
+		middle := int(uint(low+high) >> 1)
+		if candidate := b.separators[middle].item; candidate.prefix < prefix ||
+			candidate.prefix == prefix && b.compareKey(candidate, key) <= 0 {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	position = low - 1
+	leaf := b.getLeaf(position)
+	low, high = 0, len(leaf)
+	for low < high {
+		middle := int(uint(low+high) >> 1)
+		isBefore := leaf[middle].prefix < prefix
+		if leaf[middle].prefix == prefix {
+			order := b.compareKey(leaf[middle], key)
+			if order == 0 {
+				return position, middle, true
+			}
+			isBefore = order < 0
+		}
+		if isBefore {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return position, low, false
+}
+
+func (b *buffer) insertItem(added item) {
+	key, _ := b.readRecord(added)
+	position, index, found := b.search(key)
+	leaf := &b.leaves[b.separators[position].leaf]
+	if found {
+		(*leaf)[index] = added
+		return
+	}
+	if len(*leaf) == maxLeafItems {
+		const half = maxLeafItems / 2
+		upper := (*leaf)[half:]
+		*leaf = (*leaf)[:half]
+		b.insertLeaf(position+1, append(make([]item, 0, maxLeafItems), upper...))
+		if index > half {
+			position, index = position+1, index-half
+		}
+		leaf = &b.leaves[b.separators[position].leaf]
+	}
+	*leaf = append(*leaf, item{})
+	copy((*leaf)[index+1:], (*leaf)[index:])
+	(*leaf)[index] = added
+}
+
+func (b *buffer) insertLeaf(position int, leaf []item) {
+	b.separators = slices.Insert(b.separators, position, separator{item: leaf[0], leaf: len(b.leaves)})
+	b.leaves = append(b.leaves, leaf)
+}
+
+// cursor is a position in a buffer. The zero value is exhausted.
+type cursor struct {
+	buffer          *buffer
+	position, index int
+}
+
+// seekCursor returns the first row at or after key or, if isReverse, the last row before key.
+func (b *buffer) seekCursor(key []byte, isReverse bool) cursor {
+	if b == nil {
+		return cursor{}
+	}
+	b.updateTree()
+	result := cursor{buffer: b}
+	result.position, result.index, _ = b.search(key)
+	if !isReverse {
+		result.index--
+	}
+	result.advance(isReverse)
+	return result
+}
+
+func (c *cursor) isValid() bool { return c.buffer != nil }
+
+func (c *cursor) getItem() item { return c.buffer.getLeaf(c.position)[c.index] }
+
+func (c *cursor) readRow() (key, value []byte) { return c.buffer.readRecord(c.getItem()) }
+
+func (c *cursor) advance(isReverse bool) {
+	switch {
+	case !isReverse && c.index+1 < len(c.buffer.getLeaf(c.position)):
+		c.index++
+	case !isReverse && c.position+1 < len(c.buffer.separators):
+		c.position, c.index = c.position+1, 0
+	case isReverse && c.index > 0:
+		c.index--
+	case isReverse && c.position > 0:
+		c.position--
+		c.index = len(c.buffer.getLeaf(c.position)) - 1
+	default:
+		*c = cursor{}
+	}
+}
