@@ -46,15 +46,8 @@ func addMemberFlags(command *cobra.Command, topology *provision.Topology) {
 	})
 }
 
-func newInitCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "init",
-		Short: "Create the certificates, keys and configuration of a new cluster",
-		Example: `  kalden init --directory bank --node node-1,a,10.0.1.1:7400 --node node-2,b,10.0.2.1:7400 \
-    --node node-3,c,10.0.3.1:7400 --gateway gateway-1,10.0.1.2:7401`,
-		Args: cobra.NoArgs,
-	}
-	layout := addDirectoryFlag(command)
+// addTopologyFlags adds the flags that describe a new cluster, and returns the function that reads them.
+func addTopologyFlags(command *cobra.Command) func() (provision.Topology, error) {
 	var topology provision.Topology
 	addMemberFlags(command, &topology)
 	flags := command.Flags()
@@ -65,11 +58,29 @@ func newInitCommand() *cobra.Command {
 	for _, name := range []string{"node", "gateway", "memory-mib", "timeout-scale", "evidence-tails"} {
 		command.MarkFlagsMutuallyExclusive("topology", name)
 	}
-	command.RunE = func(command *cobra.Command, _ []string) error {
+	return func() (provision.Topology, error) {
+		var err error
 		if *topologyFile != "" {
-			if err := config.ReadJSON(*topologyFile, &topology); err != nil {
-				return err
-			}
+			err = config.ReadJSON(*topologyFile, &topology)
+		}
+		return topology, err
+	}
+}
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Create the certificates, keys and configuration of a new cluster",
+		Example: `  kalden init --directory bank --node node-1,a,10.0.1.1:7400 --node node-2,b,10.0.2.1:7400 \
+    --node node-3,c,10.0.3.1:7400 --gateway gateway-1,10.0.1.2:7401`,
+		Args: cobra.NoArgs,
+	}
+	layout := addDirectoryFlag(command)
+	readTopology := addTopologyFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		topology, err := readTopology()
+		if err != nil {
+			return err
 		}
 		if err := layout.Create(topology); err != nil {
 			return err
@@ -95,28 +106,41 @@ func newInitAddCommand() *cobra.Command {
 	return addJSONFlag(command)
 }
 
-func printMembers(command *cobra.Command, layout provision.Layout, topology provision.Topology) error {
-	type process struct {
-		Name      string `json:"name"`
-		Role      string `json:"role"`
-		Address   string `json:"address"`
-		Directory string `json:"directory"`
-	}
-	var processes []process
+type memberProcess struct {
+	Name      string `json:"name"`
+	Role      string `json:"role"`
+	Address   string `json:"address"`
+	Directory string `json:"directory"`
+}
+
+// memberSummary lists the directories that a command has created.
+type memberSummary struct {
+	Processes   []memberProcess `json:"processes"`
+	ClusterFile string          `json:"cluster_file"`
+}
+
+func summarizeMembers(layout provision.Layout, topology provision.Topology) memberSummary {
+	summary := memberSummary{ClusterFile: layout.GetClusterFile(provision.AdminCredential)}
 	for _, member := range topology.Nodes {
-		processes = append(processes, process{member.Name, "node", member.Address, layout.GetNodeDirectory(member.Name)})
+		summary.Processes = append(summary.Processes, memberProcess{member.Name, "node", member.Address, layout.GetNodeDirectory(member.Name)})
 	}
 	for _, member := range topology.Gateways {
-		processes = append(processes, process{member.Name, "gateway", member.Address, layout.GetGatewayDirectory(member.Name)})
+		summary.Processes = append(summary.Processes, memberProcess{member.Name, "gateway", member.Address, layout.GetGatewayDirectory(member.Name)})
 	}
-	clusterFile := layout.GetClusterFile(provision.AdminCredential)
-	return printResult(command, map[string]any{"processes": processes, "cluster_file": clusterFile}, func(output io.Writer) {
-		fmt.Fprintln(output, "NAME\tADDRESS\tCOPY TO ITS SERVER\tRUN IN THE COPY")
-		for _, process := range processes {
-			fmt.Fprintf(output, "%s\t%s\t%s\tkalden %s --config config.json\n", process.Name, process.Address, process.Directory, process.Role)
-		}
-		fmt.Fprintf(output, "\nCluster file with every role: %s\nKeep the operator directory off the servers, and back it up.\n", clusterFile)
-	})
+	return summary
+}
+
+func (s memberSummary) printText(output io.Writer) {
+	fmt.Fprintln(output, "NAME\tADDRESS\tCOPY TO ITS SERVER\tRUN IN THE COPY")
+	for _, process := range s.Processes {
+		fmt.Fprintf(output, "%s\t%s\t%s\tkalden %s --config config.json\n", process.Name, process.Address, process.Directory, process.Role)
+	}
+	fmt.Fprintf(output, "\nCluster file with every role: %s\nKeep the operator directory off the servers, and back it up.\n", s.ClusterFile)
+}
+
+func printMembers(command *cobra.Command, layout provision.Layout, topology provision.Topology) error {
+	summary := summarizeMembers(layout, topology)
+	return printResult(command, summary, summary.printText)
 }
 
 func newCertificateRenewCommand() *cobra.Command {

@@ -24,9 +24,13 @@ func main() {
 	// The first signal cancels the command's context; a second one ends the process.
 	context.AfterFunc(ctx, stop)
 	if err := rootCommand.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "kalden:", err)
-		os.Exit(1)
+		exitWithError(err)
 	}
+}
+
+func exitWithError(err error) {
+	fmt.Fprintln(os.Stderr, "kalden:", err)
+	os.Exit(1)
 }
 
 // newGroupCommand returns a command that only holds subcommands. An unknown subcommand is an error.

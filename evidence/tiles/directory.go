@@ -115,15 +115,20 @@ func (d Directory) WriteFile(path string, content []byte) error {
 	// The rename, and each directory that was created, is durable only once its parent is synced.
 	for path != "." {
 		path = filepath.Dir(path)
-		directory, err := os.Open(d.join(path))
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
+		if err := Directory(d.join(path)).Sync(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// Sync makes the names in the directory durable.
+func (d Directory) Sync() error {
+	directory, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // RemoveAll implements Store.

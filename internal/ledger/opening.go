@@ -18,6 +18,15 @@ type openingCall struct {
 	put  txn.Put
 }
 
+// NewPut returns the write that creates the account of opening.
+func NewPut(opening *evidence.Opening) txn.Put {
+	put := txn.Put{AccountID: opening.AccountID, Guard: opening.Currency}
+	if opening.AllowNegative {
+		put.Minimum = math.MinInt64
+	}
+	return put
+}
+
 // NewOpenAccountCall prepares an account opening by the client identity caller. The request row
 // is derived from the account ID alone, so a repetition by any caller gets the original response.
 func NewOpenAccountCall(caller string, request *kaldenv1.OpenAccountRequest) Call[*kaldenv1.Account] {
@@ -28,13 +37,8 @@ func NewOpenAccountCall(caller string, request *kaldenv1.OpenAccountRequest) Cal
 	if err != nil {
 		return &rejectedCall[*kaldenv1.Account]{err: err}
 	}
-	call := &openingCall{
-		body: evidence.Opening{AccountID: request.Id, Currency: request.Currency, AllowNegative: request.AllowNegative},
-		put:  txn.Put{AccountID: request.Id, Guard: request.Currency},
-	}
-	if request.AllowNegative {
-		call.put.Minimum = math.MinInt64
-	}
+	call := &openingCall{body: evidence.Opening{AccountID: request.Id, Currency: request.Currency, AllowNegative: request.AllowNegative}}
+	call.put = NewPut(&call.body)
 	call.transaction.Put = &call.put
 	call.prepare(call, caller, evidence.ComputeOpeningDigest(request.Id), ComputeOpeningFingerprint(&call.body))
 	return call

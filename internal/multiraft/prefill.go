@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -21,7 +22,7 @@ type ReadInitialRange func(descriptor *protocol.Descriptor) (rows *storage.Snaps
 
 // WritePrefilledStore is WriteManifest for a new cluster whose ranges start with content. After an
 // error, directory must be discarded.
-func WritePrefilledStore(fs vfs.FS, directory string, manifest Manifest, readRange ReadInitialRange) (err error) {
+func WritePrefilledStore(ctx context.Context, fs vfs.FS, directory string, manifest Manifest, readRange ReadInitialRange) (err error) {
 	d := dataDirectory{fs, directory}
 	if err := d.create(); err != nil {
 		return err
@@ -32,6 +33,9 @@ func WritePrefilledStore(fs vfs.FS, directory string, manifest Manifest, readRan
 	}
 	defer func() { err = errors.Join(err, engine.Close()) }()
 	for _, descriptor := range manifest.Descriptors {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		if err := prefillReplica(engine, descriptor, readRange); err != nil {
 			return fmt.Errorf("write range %d to directory=%q: %w", descriptor.ID, directory, err)
 		}

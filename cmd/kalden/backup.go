@@ -1,0 +1,175 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/backup"
+)
+
+const backupLocationHelp = "LOCATION is a directory or s3://BUCKET/PREFIX. S3 needs --s3-endpoint, and AWS_ACCESS_KEY_ID and\n" +
+	"AWS_SECRET_ACCESS_KEY in the environment."
+
+func init() {
+	rootCommand.AddCommand(newGroupCommand("backup", "Copy the ledger continuously to a directory or to S3",
+		newBackupRunCommand(), newBackupVerifyCommand(), newBackupDetachCommand()))
+}
+
+// addStoreFlags adds the S3 flags, and returns the function that opens a backup's location.
+func addStoreFlags(command *cobra.Command) func(location string) (tiles.Store, error) {
+	options := backup.S3Options{
+		AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
+	}
+	command.Flags().StringVar(&options.Endpoint, "s3-endpoint", "", "`URL` of the S3-compatible server")
+	command.Flags().StringVar(&options.Region, "s3-region", "us-east-1", "region of the bucket")
+	command.Long += "\n\n" + backupLocationHelp
+	return func(location string) (tiles.Store, error) {
+		return backup.OpenStore(command.Context(), location, options)
+	}
+}
+
+// runAsOnlyWriter calls write with the store at location, which it locks if it is a directory.
+func runAsOnlyWriter(openStore func(string) (tiles.Store, error), location string, write func(tiles.Store) error) error {
+	store, err := openStore(location)
+	if err != nil {
+		return err
+	}
+	if directory, isLocal := store.(tiles.Directory); isLocal {
+		lock, err := directory.AcquireLock()
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+	}
+	return write(store)
+}
+
+func newBackupRunCommand() *cobra.Command {
+	command := addKeyFlag(&cobra.Command{
+		Use:   "run LOCATION",
+		Short: "Keep a backup current, until interrupted",
+		Long: "Keep a backup current, until interrupted. Once it has caught up, it attaches to the cluster, which from then\n" +
+			"on releases a checkpoint or a receipt only after the backup has stored it.",
+		Args: cobra.ExactArgs(1),
+	})
+	openStore := addStoreFlags(command)
+	interval := command.Flags().Duration("interval", 500*time.Millisecond, "time between rounds")
+	isOnce := command.Flags().Bool("once", false, "store everything acknowledged so far and exit, without attaching")
+	isCopy := command.Flags().Bool("no-attach", false, "never attach, as for a second copy")
+	return newClientCommand(command, func(command *cobra.Command, args []string, cluster *client.Client) error {
+		if *interval <= 0 {
+			return fmt.Errorf("--interval=%s must be positive", *interval)
+		}
+		rootKey, err := readRootKey(command)
+		if err != nil {
+			return err
+		}
+		return runAsOnlyWriter(openStore, args[0], func(store tiles.Store) error {
+			writer := &backup.Writer{
+				Store: store, Service: kaldenv1.NewBackupClient(cluster), RootKey: rootKey,
+				FetchLeaves: func(ctx context.Context, startIndex uint64, count int) ([][]byte, error) {
+					return fetchLeaves(ctx, cluster.Evidence, startIndex, count)
+				},
+			}
+			if !*isOnce {
+				return writer.Run(command.Context(), *interval, !*isCopy, slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+			}
+			status, err := writer.RunRound(command.Context(), backup.RoundOptions{ShouldWait: true})
+			if err != nil {
+				return err
+			}
+			return printResult(command, status, func(output io.Writer) {
+				fmt.Fprintf(output, "%s holds all %d records up to %s.\n", args[0], status.TreeSize, formatTimestamp(status.Timestamp))
+			})
+		})
+	})
+}
+
+// addVerifyFlags adds the flags that select and check a backup. The function that it returns sets
+// every option but RootKey.
+func addVerifyFlags(command *cobra.Command, progress *stageProgress) func(location string) (backup.VerifyOptions, error) {
+	openStore := addStoreFlags(command)
+	checkpointPath := command.Flags().String("checkpoint", "", "`FILE` with the newest checkpoint known to be released, which the backup must extend")
+	return func(location string) (options backup.VerifyOptions, err error) {
+		options.ReportProgress = progress.showProgress
+		if options.Store, err = openStore(location); err == nil && *checkpointPath != "" {
+			options.ReleasedCheckpoint, err = readProofFile(*checkpointPath, "checkpoint")
+		}
+		return options, err
+	}
+}
+
+func newBackupVerifyCommand() *cobra.Command {
+	const summary = "Check everything that a restore would read, and change nothing"
+	command := addJSONFlag(&cobra.Command{Use: "verify LOCATION --key FILE", Short: summary, Long: summary + ".", Args: cobra.ExactArgs(1)})
+	var progress stageProgress
+	getOptions := addVerifyFlags(command, &progress)
+	keyPath := command.Flags().String("key", "", "the bank's public key")
+	cobra.CheckErr(command.MarkFlagRequired("key"))
+	command.RunE = func(command *cobra.Command, args []string) error {
+		options, err := getOptions(args[0])
+		if err != nil {
+			return err
+		}
+		if options.RootKey, err = evidence.ReadPublicKey(*keyPath); err != nil {
+			return err
+		}
+		workDirectory, err := os.MkdirTemp("", "kalden-backup-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(workDirectory)
+		report, err := backup.Verify(command.Context(), options, workDirectory)
+		progress.finishStage()
+		if err != nil {
+			return err
+		}
+		return printResult(command, report, func(output io.Writer) { printBackupReport(output, report) })
+	}
+	return command
+}
+
+func printBackupReport(output io.Writer, report *backup.Report) {
+	fmt.Fprintf(output, "VERIFIED: the backup is complete up to %s.\nIt has %d transfers, %d accounts, %d refusals and %d cancellations.\n",
+		formatTimestamp(report.Timestamp), report.TransferCount, report.AccountCount, report.RefusalCount, report.CancellationCount)
+	if !report.IsAttached {
+		fmt.Fprintln(output, "It is not attached to its cluster, which may have released later checkpoints.")
+	}
+}
+
+func newBackupDetachCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "detach LOCATION|--lost",
+		Short: "Release checkpoints and receipts without waiting for the backup",
+		Long:  "Release checkpoints and receipts without waiting for the backup. Stop `kalden backup run` first.",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	openStore := addStoreFlags(command)
+	isLost := command.Flags().Bool("lost", false, "detach a backup that cannot be reached; it must then never be restored")
+	return newClientCommand(command, func(command *cobra.Command, args []string, cluster *client.Client) (err error) {
+		service := kaldenv1.NewBackupClient(cluster)
+		switch {
+		case *isLost == (len(args) == 1):
+			return errors.New("give either the backup's LOCATION or --lost")
+		case *isLost:
+			_, err = service.DetachBackup(command.Context(), &kaldenv1.DetachBackupRequest{})
+		default:
+			err = runAsOnlyWriter(openStore, args[0], func(store tiles.Store) error { return backup.Detach(command.Context(), store, service) })
+		}
+		if err != nil {
+			return err
+		}
+		return printResult(command, map[string]bool{"is_attached": false}, func(output io.Writer) { fmt.Fprintln(output, "No backup is attached.") })
+	})
+}

@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/kalden/kalden/evidence/tiles"
+)
+
+// s3CallTimeout limits one call of the store, with the library's retries.
+const s3CallTimeout = 30 * time.Second
+
+// S3Options selects and authenticates an S3-compatible server. Nothing is looked up elsewhere: no
+// default endpoint, no configuration file and no metadata service.
+type S3Options struct {
+	// Endpoint is https://HOST[:PORT] or http://HOST[:PORT].
+	Endpoint string
+	Region   string
+	// SessionToken may be empty.
+	AccessKeyID, SecretAccessKey, SessionToken string
+}
+
+// OpenStore returns the store at location, which is a directory or s3://BUCKET[/PREFIX]. It does no
+// I/O. The calls of an S3 store end when ctx does.
+func OpenStore(ctx context.Context, location string, options S3Options) (tiles.Store, error) {
+	scheme, rest, hasScheme := strings.Cut(location, "://")
+	bucket, prefix, _ := strings.Cut(rest, "/")
+	switch {
+	case location != "" && !hasScheme:
+		return tiles.Directory(location), nil
+	case scheme != "s3" || bucket == "":
+		return nil, fmt.Errorf("location=%q is neither a directory nor s3://BUCKET/PREFIX", location)
+	case options.AccessKeyID == "" || options.SecretAccessKey == "":
+		return nil, errors.New("an S3 location needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment")
+	}
+	endpoint, err := url.Parse(options.Endpoint)
+	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" || endpoint.Host == "" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, fmt.Errorf("s3-endpoint=%q is not https://HOST[:PORT] or http://HOST[:PORT]", options.Endpoint)
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds:  credentials.NewStaticV4(options.AccessKeyID, options.SecretAccessKey, options.SessionToken),
+		Secure: endpoint.Scheme == "https", Region: options.Region,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("s3-endpoint=%q: %w", options.Endpoint, err)
+	}
+	return &s3Store{ctx: ctx, client: client, bucket: bucket, prefix: strings.Trim(prefix, "/")}, nil
+}
+
+// s3Store implements tiles.Store. The server must have read-after-write consistency, as S3 has.
+type s3Store struct {
+	ctx            context.Context
+	client         *minio.Client
+	bucket, prefix string
+}
+
+func (s *s3Store) String() string { return "s3://" + path.Join(s.bucket, s.prefix) }
+
+// callWithKey runs call with the object key of filePath and a timeout.
+func (s *s3Store) callWithKey(operation, filePath string, call func(ctx context.Context, key string) error) error {
+	ctx, cancel := context.WithTimeout(s.ctx, s3CallTimeout)
+	defer cancel()
+	err := call(ctx, path.Join(s.prefix, filePath))
+	if err == nil {
+		return nil
+	}
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fs.ErrNotExist
+	}
+	return fmt.Errorf("%s %s/%s: %w", operation, s, filePath, err)
+}
+
+func (s *s3Store) ReadFile(filePath string) (content []byte, err error) {
+	err = s.callWithKey("read", filePath, func(ctx context.Context, key string) error {
+		object, err := s.client.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
+		if err != nil {
+			return err
+		}
+		defer object.Close()
+		content, err = io.ReadAll(io.LimitReader(object, tiles.MaxFileSize+1))
+		return err
+	})
+	return content, err
+}
+
+func (s *s3Store) WriteFile(filePath string, content []byte) error {
+	return s.callWithKey("write", filePath, func(ctx context.Context, key string) error {
+		options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
+		_, err := s.client.PutObject(ctx, s.bucket, key, bytes.NewReader(content), int64(len(content)), options)
+		return err
+	})
+}
+
+func (s *s3Store) RemoveAll(filePath string) error {
+	return s.callWithKey("remove", filePath, func(ctx context.Context, key string) error {
+		for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: key, Recursive: true}) {
+			err := object.Err
+			if err == nil && (object.Key == key || strings.HasPrefix(object.Key, key+"/")) {
+				err = s.client.RemoveObject(ctx, s.bucket, object.Key, minio.RemoveObjectOptions{})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return ctx.Err()
+	})
+}
