@@ -203,6 +203,7 @@ func FuzzResults(f *testing.F) {
 			require.GreaterOrEqual(t, request.Timestamp, request.StartTimestamp)
 		}
 		_, _ = mvcc.DecodeAccount(payload)
+		_, _ = mvcc.DecodeHotAccounts(payload)
 		_, _, _ = mvcc.DecodeEntry(key, payload)
 		_, _, _ = mvcc.DecodeEntries(nil, payload)
 		_, _ = mvcc.DecodeEvidence(key, payload)
