@@ -19,7 +19,7 @@ import (
 
 // encodeHistory returns a correct history, which the simulation records.
 var encodeHistory = sync.OnceValues(func() ([]byte, error) {
-	result, err := simulation.Run(0, nil)
+	result, err := simulation.Run(0, simulation.Options{Faults: []string{"gateway_crash"}})
 	if err != nil {
 		return nil, err
 	}
@@ -53,10 +53,10 @@ func findLast[T any](f forger, table *checker.Table[T], matches func(*T) bool) (
 	return found
 }
 
-// findPost returns the last transfer that stored outcome itself.
-func (f forger) findPost(outcome kaldenv1.Outcome) *checker.KeyCall {
+// findCommit returns the last transfer that committed without being a replay.
+func (f forger) findCommit() *checker.KeyCall {
 	return findLast(f, &f.KeyCalls, func(call *checker.KeyCall) bool {
-		return call.Method == checker.MethodPost && call.Outcome == outcome && !call.IsReplayed
+		return call.Method == checker.MethodPost && call.Outcome == kaldenv1.Outcome_COMMITTED && !call.IsReplayed
 	})
 }
 
@@ -145,11 +145,11 @@ func TestForgedHistoriesFail(t *testing.T) {
 		}},
 
 		{"key applied twice", checker.CheckAtMostOnce, "committed as", func(f forger) {
-			f.Log = append(f.Log, f.Log[f.findLeaf(f.findPost(kaldenv1.Outcome_COMMITTED).TransferID)])
+			f.Log = append(f.Log, f.Log[f.findLeaf(f.findCommit().TransferID)])
 		}},
-		{"two original results", checker.CheckAtMostOnce, "replayed=false", func(f forger) { f.KeyCalls.Append(*f.findPost(kaldenv1.Outcome_COMMITTED)) }},
+		{"two original results", checker.CheckAtMostOnce, "replayed=false", func(f forger) { f.KeyCalls.Append(*f.findCommit()) }},
 		{"reused key accepted", checker.CheckAtMostOnce, "different body", func(f forger) {
-			call := *f.findPost(kaldenv1.Outcome_COMMITTED)
+			call := *f.findCommit()
 			bodies := &f.Keys.GetRow(call.Key).Bodies
 			bodies[1-call.BodyIndex] = bodies[call.BodyIndex]
 			bodies[1-call.BodyIndex].Style ^= 1
@@ -158,7 +158,7 @@ func TestForgedHistoriesFail(t *testing.T) {
 		}},
 
 		{"acknowledged transfer lost", checker.CheckOutcomes, "its record in the log is <nil>", func(f forger) {
-			index := f.findLeaf(f.findPost(kaldenv1.Outcome_COMMITTED).TransferID)
+			index := f.findLeaf(f.findCommit().TransferID)
 			f.Log = slices.Delete(f.Log, index, index+1)
 		}},
 		{"cancelled key committed", checker.CheckOutcomes, "its record in the log is &", func(f forger) {
@@ -178,10 +178,10 @@ func TestForgedHistoriesFail(t *testing.T) {
 			})
 		}},
 		{"INVALID applied", checker.CheckOutcomes, "is_valid=true", func(f forger) {
-			f.findPost(kaldenv1.Outcome_COMMITTED).Result = checker.Result{Outcome: kaldenv1.Outcome_INVALID, Reason: kaldenv1.Reason_INVALID_FIELD}
+			f.findCommit().Result = checker.Result{Outcome: kaldenv1.Outcome_INVALID, Reason: kaldenv1.Reason_INVALID_FIELD}
 		}},
 		{"key reported as reused by its own body", checker.CheckOutcomes, "no other body", func(f forger) {
-			call := *f.findPost(kaldenv1.Outcome_COMMITTED)
+			call := *f.findCommit()
 			call.Result = checker.Result{Outcome: kaldenv1.Outcome_INVALID, Reason: kaldenv1.Reason_REQUEST_KEY_REUSED}
 			f.KeyCalls.Append(call)
 		}},

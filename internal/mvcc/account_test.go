@@ -214,6 +214,14 @@ func TestCollectOrphans(t *testing.T) {
 	require.Equal(t, expectedStatus, f.GetMachine(accountKey).GetLockStatus(40))
 }
 
+func TestLockAgeSurvivesSplit(t *testing.T) {
+	f := newFundedFixture(t, 100)
+	f.prewriteAdd(mvcc.StatusOK, 10, 1)
+	f.GetTime = func() time.Duration { return 30 }
+	require.Equal(t, accountKey, f.Split(accountKey))
+	require.EqualValues(t, 40, f.GetMachine(accountKey).GetLockStatus(40).OldestAge)
+}
+
 func TestLossOfLeadershipDropsWaitingReads(t *testing.T) {
 	f := newFundedFixture(t, 100)
 	f.prewriteAdd(mvcc.StatusOK, 10, 1)

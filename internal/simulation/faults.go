@@ -179,7 +179,7 @@ func (r *run) closeConnection(target *Node) bool {
 }
 
 func (r *run) pauseProcess(process *simworld.Process, duration time.Duration) bool {
-	if !process.IsAlive() || r.pauseEndTimes[process] >= r.World.Now() {
+	if !r.isInjecting || !process.IsAlive() || r.pauseEndTimes[process] >= r.World.Now() {
 		return false
 	}
 	r.pauseEndTimes[process] = min(r.World.Now()+duration, r.faultEndTime)
@@ -188,11 +188,16 @@ func (r *run) pauseProcess(process *simworld.Process, duration time.Duration) bo
 	return true
 }
 
-// interruptTransfers starts a burst of transfers, and calls action at some step of their commits.
-func (r *run) interruptTransfers(action func()) bool {
-	for range 1 + r.random.IntN(6) {
+// startTransfers starts a burst, unless the read-out has begun.
+func (r *run) startTransfers() {
+	for count := 1 + r.random.IntN(6); count > 0 && !r.isReadingOut; count-- {
 		r.traffic.StartTransfer()
 	}
+}
+
+// interruptTransfers starts a burst of transfers, and calls action at some step of their commits.
+func (r *run) interruptTransfers(action func()) bool {
+	r.startTransfers()
 	r.World.After(r.World.DrawDuration(0, readDelayFactor*r.scenario.Latency)>>r.random.IntN(4), func() {
 		if r.isInjecting {
 			action()
@@ -201,8 +206,16 @@ func (r *run) interruptTransfers(action func()) bool {
 	return true
 }
 
+// pauseGateway often strikes while start timestamps are in transit, so that the gateway resumes with
+// attempts that are older than the sealed log.
 func (r *run) pauseGateway(*Node) bool {
-	return r.interruptTransfers(func() { r.pauseProcess(r.drawGateway().Process, r.World.DrawDuration(0, 3*time.Second)) })
+	pause := func() { r.pauseProcess(r.drawGateway().Process, r.World.DrawDuration(0, 4*time.Second)) }
+	if r.drawChance(0.5) {
+		return r.interruptTransfers(pause)
+	}
+	r.startTransfers()
+	r.World.After(r.scenario.Latency/2, pause)
+	return true
 }
 
 // stallGateway holds back what a gateway sends to target, and soon everything that it sends. Nodes

@@ -52,6 +52,8 @@ func (r *run) splitRange(target *Node) bool {
 			key = placement.GetTailSplitKey(descriptor, timestamp+leadTime)
 		}
 		if key != nil {
+			// Writes that are proposed right after the split must be routed again when they apply.
+			r.startTransfers()
 			_, _ = admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: key})
 		}
 	})

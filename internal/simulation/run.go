@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,8 +23,9 @@ const (
 	// warmUpDuration lets every peer witness, and persist, that the saved disk images are old.
 	warmUpDuration = 700 * time.Millisecond
 	// recoveryDuration is the time from the end of all faults until every call must succeed.
-	recoveryDuration = 5 * time.Second
-	progressDuration = 300 * time.Millisecond
+	recoveryDuration   = 5 * time.Second
+	progressDuration   = 300 * time.Millisecond
+	progressSplitCount = 4
 	// callInterval is the mean time per transfer, and per read.
 	callInterval = 10 * time.Millisecond
 	// readDelayFactor times the network latency spreads the reads of a burst over its commits.
@@ -53,6 +55,7 @@ type run struct {
 	failure  error
 
 	isInjecting  bool
+	isReadingOut bool
 	faultEndTime time.Duration
 	// undoActions end the faults that are still active.
 	undoActions   []func()
@@ -70,25 +73,47 @@ type oldDisk struct {
 	store protocol.StoreID
 }
 
-// Run simulates seed, and returns an error if a promise is broken. If logOutput is not nil, it
-// receives the faults and the logs of all processes.
-func Run(seed uint64, logOutput io.Writer) (result Result, err error) {
-	world := simworld.New(seed)
-	r := &run{
-		scenario: drawScenario(world.Rand()), random: world.Rand(), counts: map[string]int{},
+// Options configures a Run. The zero value runs the seed's own scenario silently.
+type Options struct {
+	// LogOutput, if not nil, receives the faults and the logs of all processes.
+	LogOutput io.Writer
+	// Faults, if not empty, replaces Scenario.Faults.
+	Faults []string
+}
+
+func newRun(world *simworld.World, scenario Scenario, logOutput io.Writer) (r *run, err error) {
+	r = &run{
+		scenario: scenario, random: world.Rand(), counts: map[string]int{},
 		pauseEndTimes: map[*simworld.Process]time.Duration{}, expectedStores: map[*Node]protocol.StoreID{},
 	}
-	result = Result{Scenario: r.scenario, Counts: r.counts}
 	r.network = &network{
-		world: world, latency: r.scenario.Latency, isHealed: true, cuts: map[link]cut{},
-		lossRate: r.scenario.LossRate, duplicationRate: r.scenario.DuplicationRate, delayRate: r.scenario.DelayRate,
+		world: world, latency: scenario.Latency, isHealed: true, cuts: map[link]cut{},
+		lossRate: scenario.LossRate, duplicationRate: scenario.DuplicationRate, delayRate: scenario.DelayRate,
 	}
-	world.Route, world.PreserveOrder = r.network.routeFrame, r.scenario.PreserveOrder
-	if r.Cluster, err = NewCluster(world, newLogger(world, logOutput), r.scenario.Cluster); err != nil {
+	world.Route, world.PreserveOrder = r.network.routeFrame, scenario.PreserveOrder
+	if r.Cluster, err = NewCluster(world, newLogger(world, logOutput), scenario.Cluster); err != nil {
+		return nil, err
+	}
+	r.OnNodeFailure = r.handleNodeFailure
+	return r, nil
+}
+
+// Run simulates seed, and returns an error if a promise is broken.
+func Run(seed uint64, options Options) (result Result, err error) {
+	world := simworld.New(seed)
+	result.Scenario = drawScenario(world.Rand())
+	for _, name := range options.Faults {
+		if !slices.ContainsFunc(faultTypes, func(fault faultType) bool { return fault.name == name }) {
+			return result, fmt.Errorf("fault=%q does not exist", name)
+		}
+		result.Scenario.Faults = options.Faults
+	}
+	r, err := newRun(world, result.Scenario, options.LogOutput)
+	if err != nil {
 		return result, err
 	}
+	result.Counts = r.counts
 	r.logger.Info("starting", "seed", seed, "scenario", fmt.Sprintf("%+v", r.scenario))
-	r.OnNodeFailure = r.handleNodeFailure
 	defer func() {
 		// After a panic the stores may hold mutexes, so they are not closed.
 		if value := recover(); value != nil {
@@ -112,7 +137,7 @@ func newLogger(world *simworld.World, output io.Writer) *slog.Logger {
 	}}))
 }
 
-func (r *run) runStages() (history *checker.History, err error) {
+func (r *run) prepareTraffic() error {
 	for range r.scenario.GatewayCount {
 		r.AddGateway()
 	}
@@ -120,7 +145,11 @@ func (r *run) runStages() (history *checker.History, err error) {
 		Seed: r.random.Uint64(), AccountCount: r.scenario.AccountCount, Callers: callers,
 		RootKey: evidence.GetPublicKey(r.RootKey), ContentionRate: r.scenario.ContentionRate,
 	})
-	if err := r.waitForCallback("prepare", r.traffic.Prepare); err != nil {
+	return r.waitForCallback("prepare", r.traffic.Prepare)
+}
+
+func (r *run) runStages() (*checker.History, error) {
+	if err := r.prepareTraffic(); err != nil {
 		return nil, err
 	}
 	for _, n := range r.Nodes {
@@ -132,8 +161,24 @@ func (r *run) runStages() (history *checker.History, err error) {
 	r.endFaults()
 	r.runLoad(recoveryDuration, 20*callInterval)
 	r.traffic.RequireProgress()
+	if slices.Contains(r.scenario.Faults, "split") {
+		// A split is normal operation, so it must fail no call.
+		for range progressSplitCount {
+			r.World.After(r.World.DrawDuration(0, progressDuration), func() { r.splitRange(r.drawNode()) })
+		}
+	}
 	r.runLoad(progressDuration, callInterval)
+	history, err := r.checkHistory()
+	if history == nil {
+		return nil, err
+	}
+	return history, errors.Join(err, r.waitForRepair())
+}
+
+// checkHistory returns no history if the read-out fails.
+func (r *run) checkHistory() (history *checker.History, err error) {
 	r.World.RunFor(readDelayFactor * r.scenario.Latency)
+	r.isReadingOut = true
 	err = r.waitForCallback("read out", func(done func(error)) {
 		r.traffic.Finish(func(finished *checker.History, err error) {
 			history = finished
@@ -147,7 +192,7 @@ func (r *run) runStages() (history *checker.History, err error) {
 	for name, count := range report.Counts {
 		r.counts[name] += count
 	}
-	return history, errors.Join(report.Err(), r.waitForRepair())
+	return history, report.Err()
 }
 
 // runLoad starts bursts of calls, the first of them at once.

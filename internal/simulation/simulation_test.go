@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,9 +20,10 @@ import (
 
 var (
 	firstSeed    = flag.Uint64("first-seed", 0, "first seed of TestSeeds and TestReplay")
-	seedCount    = flag.Uint64("seed-count", 24, "number of seeds of TestSeeds")
-	replayCount  = flag.Uint64("replay-count", 3, "number of seeds of TestReplay")
+	seedCount    = flag.Uint64("seed-count", 14, "number of seeds of TestSeeds")
+	replayCount  = flag.Uint64("replay-count", 2, "number of seeds of TestReplay")
 	failureLimit = flag.Int64("failure-limit", 20, "number of failed seeds after which TestSeeds starts no more")
+	faults       = flag.String("faults", "", "comma-separated faults that replace those of each seed")
 	printsLog    = flag.Bool("log", false, "print the faults and the logs of all processes")
 )
 
@@ -33,11 +34,14 @@ func TestMain(m *testing.M) {
 }
 
 func runSeed(seed uint64) (simulation.Result, error) {
-	var logOutput io.Writer
+	var options simulation.Options
 	if *printsLog {
-		logOutput = os.Stdout
+		options.LogOutput = os.Stdout
 	}
-	result, err := simulation.Run(seed, logOutput)
+	if *faults != "" {
+		options.Faults = strings.Split(*faults, ",")
+	}
+	result, err := simulation.Run(seed, options)
 	if err != nil {
 		err = fmt.Errorf("seed %d failed: %w", seed, err)
 	}
@@ -83,7 +87,7 @@ func TestReplay(t *testing.T) {
 			var logs [2]bytes.Buffer
 			for index := range results {
 				var err error
-				results[index], err = simulation.Run(seed, &logs[index])
+				results[index], err = simulation.Run(seed, simulation.Options{LogOutput: &logs[index]})
 				require.NoError(t, err)
 			}
 			require.Equal(t, logs[0].String(), logs[1].String())

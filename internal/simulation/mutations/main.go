@@ -28,7 +28,7 @@ const (
 
 var (
 	firstSeed   = flag.Int("first-seed", 0, "first seed to try")
-	seedCount   = flag.Int("seed-count", 200, "number of seeds after which a mutation has survived")
+	seedCount   = flag.Int("seed-count", 300, "number of seeds after which a mutation has survived")
 	namePattern = flag.String("run", "", "regular expression that selects mutations by name")
 
 	failurePattern = regexp.MustCompile(`seed (\d+) failed: (?:history has \d+ violations:\s*)?(.*)`)
@@ -91,7 +91,7 @@ func (m mutation) requireDetection(ctx context.Context, binary, baseline string)
 	if err := buildSimulation(ctx, binary, "-overlay", binary+".json"); err != nil {
 		return err
 	}
-	output, err := runSeeds(ctx, binary, strconv.Itoa(*firstSeed), *seedCount)
+	output, err := m.runSeeds(ctx, binary, strconv.Itoa(*firstSeed), *seedCount)
 	failure := failurePattern.FindStringSubmatch(output)
 	switch {
 	case err == nil:
@@ -99,7 +99,7 @@ func (m mutation) requireDetection(ctx context.Context, binary, baseline string)
 	case failure == nil:
 		return fmt.Errorf("the simulation ended without a failed seed: %w\n%s", err, output)
 	}
-	if output, err := runSeeds(ctx, baseline, failure[1], 1); err != nil {
+	if output, err := m.runSeeds(ctx, baseline, failure[1], 1); err != nil {
 		return fmt.Errorf("seed %s also fails without the mutation: %w\n%s", failure[1], err, output)
 	}
 	fmt.Printf("%-34s seed %3s: %.*s\n", m.name, failure[1], maxReasonLength, failure[2])
@@ -114,8 +114,9 @@ func buildSimulation(ctx context.Context, binary string, flags ...string) error 
 	return nil
 }
 
-func runSeeds(ctx context.Context, binary, first string, count int) (string, error) {
-	command := exec.CommandContext(ctx, binary, "-test.run=^TestSeeds$", "-test.timeout=10m", "-failure-limit=1", "-first-seed="+first, "-seed-count="+strconv.Itoa(count))
+func (m mutation) runSeeds(ctx context.Context, binary, first string, count int) (string, error) {
+	command := exec.CommandContext(ctx, binary, "-test.run=^TestSeeds$", "-test.timeout=10m", "-failure-limit=1",
+		"-faults="+m.faults, "-first-seed="+first, "-seed-count="+strconv.Itoa(count))
 	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(seedParallelism))
 	output, err := command.CombinedOutput()
 	return string(output), err

@@ -1,0 +1,27 @@
+package multiraft_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/protocol"
+)
+
+// A leader whose term is not durable could, after a power loss, lead the same term a second time.
+func TestCandidateLeadsOnlyAfterItsTermIsDurable(t *testing.T) {
+	const writeDelay = 100 * time.Millisecond
+	c := startCluster(t, 1, 3)
+	key, candidate := c.writeKeys(1)[0], c.nodes[1]
+	c.world.RunFor(time.Second)
+	isLeader := func() (isLeader bool) {
+		candidate.store.VisitRanges(func(status protocol.RangeStatus) { isLeader = status.IsLeader })
+		return isLeader
+	}
+	candidate.process.DrawJobDelay = func() time.Duration { return writeDelay }
+	request := protocol.AdminRequest{Action: protocol.ActionTransferLeader, Key: key, Targets: []protocol.Location{candidate.getLocation()}}
+	protocol.SendAdmin(c.router, c.client.Now()+time.Second, request, func(protocol.AdminResponse, error) {})
+	require.False(t, c.world.RunUntil(writeDelay, isLeader), "the candidate leads before its disk has written the term")
+	c.requireKeys(c.writeKeys(1))
+}
