@@ -1,0 +1,52 @@
+# Bugs found
+
+Each entry says how the bug was found, its root cause and the fix. Seeds refer to the simulation as it
+was then; later changes give a seed another execution.
+
+## Replicas diverged after one node led the same term twice
+
+- **Found:** simulation seed 809, 1 failure in 1,500 seeds. The final replica checksums
+  differed. The log showed `elected leader range_id=3 term=4` twice on one node.
+- **Root cause:** with asynchronous storage writes, the raft library sends vote requests before the
+  candidate's new term is durable, and two other votes win the election without its own. A node with a
+  slow disk won term 4, replicated entries to one follower and lost power. It restarted in term 3, won
+  term 4 again with the vote of the other follower, and wrote different entries at the same index and
+  term. The first follower took its old entries for the new ones. Balances could have been wrong.
+- **Fix:** a candidate holds vote responses until its own log batch is synced. Holding the requests
+  instead would put two syncs in series in every election.
+  `TestCandidateLeadsOnlyAfterItsTermIsDurable`.
+
+## A range stayed unavailable after the loss of one disk
+
+- **Found:** simulation seed 13, in the first 40 seeds: the read-out timed out, and one replica
+  existed without a leader.
+- **Root cause:** a lagging node that gets a snapshot from after a split has no replica of the right
+  side until that range's leader sends one. A store without the replica does not vote. When the
+  leader's disk was erased first, the only holder needed that vote to become the leader that would
+  have sent the snapshot.
+- **Fix:** after four failed campaigns, a replica without a leader sends the snapshot itself. A
+  snapshot holds committed state, so any replica may send it. Deliberate bug
+  `no_snapshot_without_leader`.
+
+## Abandoned locks blocked reads for as long as their range kept splitting
+
+- **Found:** simulation seed 595 (1448 and 1644 looked the same): check `progress`, with reads and refusals of the
+  contended accounts timing out 5 s after all faults had ended. The first guess, a livelock between
+  contending debits, was wrong: a trace showed almost no retries.
+- **Root cause:** a delayed copy of a prewrite leaves a lock whose gateway is alive, so only the 2 s
+  age limit removes it. A split reopened the state machine, which reset all ages, and these small
+  ranges split more often than that.
+- **Fix:** locks keep their creation time across a split. `TestLockAgeSurvivesSplit`.
+
+## What the simulation missed at first
+
+Uniformly random faults did not catch six deliberate bugs within a few minutes of seeds, or only by
+luck. Each needs a narrow window, so faults now aim at it.
+
+| Bug | Why it survived | Change | First failing seed |
+|---|---|---|---|
+| An old disk votes | Killing a node causes elections, after which an old disk looks like any lagging follower. | Make a second replica lag first, and leave the two alone together. | 8 |
+| No quorum check in the oracle, or for reads | A cut-off leader steps down after the same 300 ms that its followers wait. | Close connections at the followers' end only. | 15, 26 |
+| No rollback mark | The primary's prewrite must arrive after the resolver (300 ms) but before the attempt's timeout (750 ms). | Hold one gateway's frames for that long, starting with one link. | 10 |
+| No epoch check at apply | The state machine rejects keys outside its span, so the calls only failed, which faults excuse. | Split during bursts, also while every call must succeed. | 2 |
+| The sealer does not close the tail | A gateway must pause for 2 s while its start timestamp is in transit. | Pause half a round trip after a burst. | 104 |
