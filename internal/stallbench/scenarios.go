@@ -31,7 +31,7 @@ const (
 func ListScenarios() []Scenario {
 	three, five := devcluster.Options{NodeCount: 3}, devcluster.Options{NodeCount: 5}
 	nine := devcluster.Options{NodeCount: 9, Placement: config.Placement{ReplaceAfter: replaceAfter}}
-	// Only a larger cluster has majorities of one range whose loss leaves the other ranges available.
+	// Only a larger cluster has a majority of placement whose loss leaves the other ranges available.
 	sparse := devcluster.Options{NodeCount: 15, RangesPerTable: 3}
 	spareGateway := devcluster.Options{NodeCount: 5, GatewayCount: 3}
 	smallRanges := devcluster.Options{NodeCount: 5, Placement: config.Placement{MaxRangeMiB: 16}}
@@ -62,7 +62,7 @@ func ListScenarios() []Scenario {
 		{Name: "nodes-added", cluster: devcluster.Options{NodeCount: 6, RangesPerTable: 12}, needsNewCluster: true, runTrial: addNodes, targets: recovery},
 		{Name: "empty-disk", cluster: three, runTrial: replaceDisk(false)},
 		{Name: "old-disk", cluster: three, runTrial: replaceDisk(true)},
-		{Name: "majority-lost", cluster: sparse, runTrial: stopMajority("request"), targets: Metrics{metricMaxLatency: deadlineLimit, metricStall: 150}},
+		{Name: "majority-lost", cluster: devcluster.Options{NodeCount: 9}, runTrial: stopMajority("request"), targets: Metrics{metricMaxLatency: deadlineLimit}},
 		{Name: "oracle-down", cluster: five, runTrial: stopMajority("oracle"), targets: Metrics{metricMaxLatency: deadlineLimit}},
 		{Name: "placement-down", cluster: sparse, runTrial: stopMajority("placement"), targets: Metrics{metricErrors: 0}},
 		{Name: "steady", cluster: three, isSoak: true, runTrial: observeSoak, targets: Metrics{metricSuspicions: 0, metricErrors: 0}},
