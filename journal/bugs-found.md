@@ -25,8 +25,8 @@ was then; later changes give a seed another execution.
   leader's disk was erased first, the only holder needed that vote to become the leader that would
   have sent the snapshot.
 - **Fix:** after four failed campaigns, a replica without a leader sends the snapshot itself. A
-  snapshot holds committed state, so any replica may send it. Deliberate bug
-  `no_snapshot_without_leader`.
+  snapshot holds committed state, so any replica may send it.
+  `TestVoterThatSkippedSplitIsCreatedWithoutLeader`.
 
 ## Abandoned locks blocked reads for as long as their range kept splitting
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/keyspace"
 	"github.com/kalden/kalden/internal/protocol"
 )
 
@@ -24,4 +25,17 @@ func TestCandidateLeadsOnlyAfterItsTermIsDurable(t *testing.T) {
 	protocol.SendAdmin(c.router, c.client.Now()+time.Second, request, func(protocol.AdminResponse, error) {})
 	require.False(t, c.world.RunUntil(writeDelay, isLeader), "the candidate leads before its disk has written the term")
 	c.requireKeys(c.writeKeys(1))
+}
+
+// The lagging node gets the left side as a snapshot, so only a snapshot can give it the right side,
+// whose election needs its vote.
+func TestVoterThatSkippedSplitIsCreatedWithoutLeader(t *testing.T) {
+	c := startCluster(t, 2, 3)
+	c.writeKeys(1)
+	c.crashNode(c.nodes[2], true)
+	c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: append(keyspace.TableRequest.StartKey(), '8')})
+	keys := c.writeKeys(1000)
+	c.crashNode(c.nodes[0], true)
+	c.startNode(c.nodes[2])
+	c.requireKeys(keys)
 }

@@ -73,17 +73,31 @@ func checkMutations(ctx context.Context) (err error) {
 	return errors.Join(group.Wait(), errors.Join(failures...))
 }
 
+// findSource returns the file that holds the original text.
+func (m mutation) findSource() (path, source string, err error) {
+	paths, err := filepath.Glob(filepath.Join(m.directory, "*.go"))
+	matchCount := 0
+	for _, candidate := range paths {
+		content, readErr := os.ReadFile(candidate)
+		err = errors.Join(err, readErr)
+		if count := strings.Count(string(content), m.original); count > 0 && !strings.HasSuffix(candidate, "_test.go") {
+			path, source, matchCount = candidate, string(content), matchCount+count
+		}
+	}
+	if err == nil && matchCount != 1 {
+		err = fmt.Errorf("%q occurs %d times in %s, expected once", m.original, matchCount, m.directory)
+	}
+	return path, source, err
+}
+
 func (m mutation) requireDetection(ctx context.Context, binary, baseline string) error {
-	source, err := os.ReadFile(m.file)
+	path, source, err := m.findSource()
 	if err != nil {
 		return err
 	}
-	if count := strings.Count(string(source), m.original); count != 1 {
-		return fmt.Errorf("%q occurs %d times in %s, expected once", m.original, count, m.file)
-	}
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {m.file: binary + ".go"}})
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: binary + ".go"}})
 	if err := errors.Join(err,
-		os.WriteFile(binary+".go", []byte(strings.Replace(string(source), m.original, m.replacement, 1)), 0o600),
+		os.WriteFile(binary+".go", []byte(strings.Replace(source, m.original, m.replacement, 1)), 0o600),
 		os.WriteFile(binary+".json", overlay, 0o600),
 	); err != nil {
 		return err
