@@ -11,7 +11,11 @@ import (
 )
 
 func startAdminCluster(t *testing.T, nodeCount int) *devcluster.Cluster {
-	cluster := devclustertest.Start(t, devcluster.Options{NodeCount: nodeCount, GatewayCount: 1})
+	return startAdminClusterWith(t, devcluster.Options{NodeCount: nodeCount, GatewayCount: 1})
+}
+
+func startAdminClusterWith(t *testing.T, options devcluster.Options) *devcluster.Cluster {
+	cluster := devclustertest.Start(t, options)
 	require.NoError(t, cluster.WaitUntilHealthy(t.Context()))
 	t.Setenv(clusterVariable, cluster.GetClusterFile())
 	return cluster

@@ -2,10 +2,7 @@ package devcluster
 
 import (
 	"context"
-	"crypto/tls"
-	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -14,7 +11,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
-	"github.com/kalden/kalden/internal/config"
+	"github.com/kalden/kalden/internal/monitoring"
 )
 
 const (
@@ -49,12 +46,6 @@ func (c *Cluster) waitForStatus(ctx context.Context, isReady func(*kaldenv1.Clus
 	if err != nil {
 		return err
 	}
-	authorities, err := config.LoadCertificatePool(file.CAFile)
-	if err != nil {
-		return err
-	}
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS13}}}
-	defer httpClient.CloseIdleConnections()
 	var running []*Process
 	var gatewayURLs []string
 	for _, process := range c.ListProcesses() {
@@ -80,7 +71,7 @@ func (c *Cluster) waitForStatus(ctx context.Context, isReady func(*kaldenv1.Clus
 		ctx, cancel := context.WithTimeout(ctx, c.getTimeout(probeTimeout))
 		defer cancel()
 		for _, url := range gatewayURLs {
-			if err := probeGateway(ctx, httpClient, url); err != nil {
+			if err := monitoring.CheckGatewayReadiness(ctx, file.CAFile, url); err != nil {
 				return struct{}{}, err
 			}
 		}
@@ -95,22 +86,6 @@ func (c *Cluster) waitForStatus(ctx context.Context, isReady func(*kaldenv1.Clus
 	}, backoff.WithBackOff(backoff.NewConstantBackOff(probeInterval)), backoff.WithMaxElapsedTime(readyTimeout+c.getTimeout(5*time.Second)))
 	if err != nil {
 		return fmt.Errorf("cluster in directory=%q is not ready: %w", c.layout, err)
-	}
-	return nil
-}
-
-func probeGateway(ctx context.Context, httpClient *http.Client, url string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/readyz", nil)
-	if err != nil {
-		return err
-	}
-	response, err := httpClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return errors.New(request.URL.String() + " answered " + response.Status)
 	}
 	return nil
 }

@@ -62,7 +62,7 @@ func (s *adminService) collectStatus(client placement.Client) *kaldenv1.ClusterS
 		LockCount:                 uint32(summary.LockCount),
 		OldestLockAgeMs:           convertToMilliseconds(summary.OldestLockAge),
 		IsPartial:                 err != nil,
-		SealedRecordCount:         uint64(head.Tree.Size),
+		SealedRecordCount:         head.Tree.Size,
 		SealedTimestamp:           head.Timestamp,
 		SealingLagMs:              convertToMilliseconds(sealingLag),
 	}

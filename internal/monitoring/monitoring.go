@@ -1,4 +1,4 @@
-// Package monitoring has the metrics that nodes and gateways share.
+// Package monitoring has the metrics that nodes and gateways share, and the client of the readiness endpoint.
 package monitoring
 
 import (

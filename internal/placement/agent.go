@@ -51,6 +51,7 @@ type Agent struct {
 	store   LocalStore
 	ranges  localRanges
 
+	startTime                  uint64
 	tickCount                  int
 	availableBytes, totalBytes uint64
 	feedback                   reportFeedback
@@ -75,7 +76,7 @@ func (a *Agent) OpenStateMachine(host multiraft.Host, state []byte) multiraft.St
 
 // Start begins to report on store.
 func (a *Agent) Start(store LocalStore) {
-	a.store = store
+	a.store, a.startTime = store, uint64(a.loop.WallTime().UnixNano())
 	a.node = Node{Name: a.options.Name, Rack: a.options.Rack, Address: a.options.Address, Store: store.GetID()}
 	a.loop.Post(a.tick)
 	eventloop.Repeat(a.loop, a.timing.Apply(reportInterval), a.tick)
@@ -127,7 +128,7 @@ func (a *Agent) sendReport() {
 	}
 	a.isReporting = true
 	nodeReport := a.ranges.buildReport(a.feedback.IsSampleRequested)
-	nodeReport.Locks = a.options.GetLockStatus()
+	nodeReport.StartTime, nodeReport.Locks = a.startTime, a.options.GetLockStatus()
 	nodeReport.AvailableBytes, nodeReport.TotalBytes = a.availableBytes, a.totalBytes
 	nodeReport.NewTails, a.newTails = a.newTails, nil
 	operation := request{Action: actionReport, Node: &a.node, Report: nodeReport}

@@ -172,7 +172,7 @@ func (s *clusterState) listNodes() (nodes []NodeStatus) {
 		node := NodeStatus{
 			Node: store.Node, State: store.State, Revision: store.Revision, IsLive: store.isLive, Downtime: store.downtime,
 			CopysetCount: store.getCopysetCount(), LeaderCount: store.report.LeaderCount, Load: store.report.Load,
-			AvailableBytes: store.report.AvailableBytes, TotalBytes: store.report.TotalBytes,
+			AvailableBytes: store.report.AvailableBytes, TotalBytes: store.report.TotalBytes, StartTime: store.report.StartTime,
 		}
 		for _, set := range store.copysets {
 			node.ReplicaCount += set.rangeCount

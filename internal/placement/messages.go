@@ -68,7 +68,9 @@ type response struct {
 
 // report is the periodic message of a node. Its size does not depend on the node's range count.
 type report struct {
-	LeaderCount int `json:"leader_count,omitempty"`
+	// StartTime is the node's wall clock when it started, in nanoseconds. It reveals a restart.
+	StartTime   uint64 `json:"start_time,omitempty"`
+	LeaderCount int    `json:"leader_count,omitempty"`
 	// Load is the operations per second of the ranges that the node leads.
 	Load           float64         `json:"load,omitempty"`
 	Locks          mvcc.LockStatus `json:"locks,omitzero"`
@@ -131,6 +133,7 @@ type NodeStatus struct {
 	IsLive   bool   `json:"is_live"`
 	// Downtime is the time without a report, counted from the election of the placement leader.
 	Downtime       time.Duration `json:"downtime"`
+	StartTime      uint64        `json:"start_time"`
 	ReplicaCount   int           `json:"replica_count"`
 	CopysetCount   int           `json:"copyset_count"`
 	LeaderCount    int           `json:"leader_count"`

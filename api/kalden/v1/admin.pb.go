@@ -1352,8 +1352,10 @@ type NodeInfo struct {
 	OperationsPerSecond uint32 `protobuf:"varint,10,opt,name=operations_per_second,json=operationsPerSecond,proto3" json:"operations_per_second,omitempty"`
 	AvailableBytes      uint64 `protobuf:"varint,11,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	TotalBytes          uint64 `protobuf:"varint,12,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The node's clock when its process started, in nanoseconds since the Unix epoch. Zero unless is_live.
+	StartTime     uint64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
@@ -1466,6 +1468,13 @@ func (x *NodeInfo) GetAvailableBytes() uint64 {
 func (x *NodeInfo) GetTotalBytes() uint64 {
 	if x != nil {
 		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *NodeInfo) GetStartTime() uint64 {
+	if x != nil {
+		return x.StartTime
 	}
 	return 0
 }
@@ -1705,7 +1714,7 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\tR\x04node\"\x12\n" +
 	"\x10ListNodesRequest\">\n" +
 	"\x11ListNodesResponse\x12)\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x13.kalden.v1.NodeInfoR\x05nodes\"\x81\x03\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x13.kalden.v1.NodeInfoR\x05nodes\"\xa0\x03\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x18\n" +
@@ -1720,7 +1729,9 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	" \x01(\rR\x13operationsPerSecond\x12'\n" +
 	"\x0favailable_bytes\x18\v \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\f \x01(\x04R\n" +
-	"totalBytes\"C\n" +
+	"totalBytes\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\r \x01(\x04R\tstartTime\"C\n" +
 	"\x12ChangeNodesRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xbb\x01\n" +

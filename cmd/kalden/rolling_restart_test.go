@@ -1,0 +1,122 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/devcluster"
+	"github.com/kalden/kalden/internal/workload"
+)
+
+// startLoad runs mixed traffic with the credential of clusterFile. finishLoad ends it, requires
+// that every call got a final answer, and verifies the ledger.
+func startLoad(t *testing.T, clusterFile, namespace string) (finishLoad func()) {
+	t.Helper()
+	cluster, err := client.Open(clusterFile)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
+	options := workload.Options{Workload: "mixed", Namespace: namespace, AccountCount: 500, EvidenceSampleSize: 1_000_000}
+	benchmark, err := prepareBenchmark(t.Context(), cluster, clusterFile, options)
+	require.NoError(t, err)
+
+	var isFinished atomic.Bool
+	var group errgroup.Group
+	var report *workload.Report
+	hasResult := make(chan struct{})
+	signalResult := sync.OnceFunc(func() { close(hasResult) })
+	group.Go(func() (err error) {
+		defer signalResult()
+		report, err = benchmark.Run(t.Context(), workload.Load{
+			Rate: 500, Duration: 10 * time.Minute, ShouldStop: isFinished.Load, OnResult: func(workload.Result) { signalResult() },
+		})
+		return err
+	})
+	<-hasResult
+	return func() {
+		t.Helper()
+		isFinished.Store(true)
+		require.NoError(t, group.Wait())
+		t.Logf("namespace=%s p99_ms=%v max_ms=%v", namespace, report.P99, report.Max)
+		require.Zero(t, report.ErrorCount, report.FirstError)
+		requireVerified(t, benchmark)
+	}
+}
+
+// createRestartProgram returns a script that has the test restart a process, through two named pipes.
+func createRestartProgram(t *testing.T, local *devcluster.Cluster) string {
+	directory := t.TempDir()
+	openPipe := func(name string) *os.File {
+		require.NoError(t, syscall.Mkfifo(filepath.Join(directory, name), 0o600))
+		pipe, err := os.OpenFile(filepath.Join(directory, name), os.O_RDWR, 0)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, pipe.Close()) })
+		return pipe
+	}
+	requests, responses := openPipe("requests"), openPipe("responses")
+	go func() {
+		for lines := bufio.NewScanner(requests); lines.Scan(); {
+			kind, name, _ := strings.Cut(lines.Text(), " ")
+			process := local.FindProcess(name)
+			assert.Equal(t, process.Command[1], kind)
+			process.Stop()
+			assert.NoError(t, process.Start())
+			fmt.Fprintln(responses)
+		}
+	}()
+	path := filepath.Join(directory, "restart")
+	script := "#!/bin/sh\ncd \"${0%/*}\" && echo \"$1 $2\" >requests && read -r _ <responses\n"
+	require.NoError(t, os.WriteFile(path, []byte(script), 0o700))
+	return path
+}
+
+func TestRollingRestartFailsNoTransfer(t *testing.T) {
+	local := startAdminClusterWith(t, devcluster.Options{})
+	var oldPIDs []int
+	for _, process := range local.ListProcesses() {
+		oldPIDs = append(oldPIDs, process.GetPID())
+	}
+	finishLoad := startLoad(t, local.GetClusterFile(), "restart")
+	result := runKaldenJSON(t, "rolling-restart", "--command", createRestartProgram(t, local))
+	finishLoad()
+
+	require.Equal(t, []any{"node-1", "node-2", "node-3", "gateway-1", "gateway-2"}, result["restarted"])
+	for index, process := range local.ListProcesses() {
+		require.NotEqual(t, oldPIDs[index], process.GetPID(), process.Name)
+	}
+	require.NotContains(t, runKalden(t, "node", "list"), "drain")
+}
+
+func TestRollingRestartStopsBeforeItWouldCauseAnOutage(t *testing.T) {
+	local := startAdminCluster(t, 3)
+	requireKaldenFailure(t, `command="no-such-program"`, "rolling-restart", "--command", "no-such-program")
+	requireKaldenFailure(t, `name="node-9" is neither`, "rolling-restart", "--command", "true", "node-1", "node-9")
+	requireKaldenFailure(t, "false node node-1: exit status 1", "rolling-restart", "--command", "false")
+	// On a slow machine, an earlier wait can be the one that times out.
+	waitUntil(t, "a program that restarts nothing is detected", func() bool {
+		_, stderr, err := captureKalden(t, "rolling-restart", "--command", "true", "--wait", "1s", "node-1")
+		require.Error(t, err)
+		return strings.Contains(stderr, "for a report of the new process")
+	})
+	require.NotContains(t, runKalden(t, "node", "list"), "drain")
+
+	runKalden(t, "node", "drain", "node-2")
+	requireKaldenFailure(t, "kalden node undrain node-2", "rolling-restart", "--command", "true")
+	runKalden(t, "node", "undrain", "node-2")
+
+	local.Nodes[2].Kill()
+	waitUntil(t, "node-3 counts as down", func() bool { return runKaldenJSON(t, "status")["live_node_count"] == 2.0 })
+	requireKaldenFailure(t, "for full replication", "rolling-restart", "--command", "false", "--wait", "1ms")
+}

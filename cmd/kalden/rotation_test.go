@@ -1,0 +1,94 @@
+package main
+
+import (
+	"crypto/tls"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/config"
+	"github.com/kalden/kalden/internal/devcluster"
+	"github.com/kalden/kalden/internal/provision"
+)
+
+// dialProcess completes a TLS handshake with a node, as the first gateway, or with a gateway's API.
+func dialProcess(t *testing.T, local *devcluster.Cluster, process *devcluster.Process) *tls.Conn {
+	t.Helper()
+	gateway, err := config.LoadGateway(getConfigFile(local.Gateways[0]))
+	require.NoError(t, err)
+	settings, err := gateway.LoadClusterTLS()
+	require.NoError(t, err)
+	if process.DataDirectory == "" {
+		settings = &tls.Config{}
+		settings.RootCAs, err = config.LoadCertificatePool(gateway.APITLS.CAFile)
+		require.NoError(t, err)
+	}
+	connection, err := tls.Dial("tcp", process.Address, settings)
+	require.NoError(t, err)
+	return connection
+}
+
+func getConfigFile(process *devcluster.Process) string {
+	return process.Command[len(process.Command)-1]
+}
+
+// waitForCredential waits until every gateway accepts, or rejects, the credential in clusterFile.
+func waitForCredential(t *testing.T, clusterFile string, isAccepted bool) {
+	t.Helper()
+	file, err := config.LoadCluster(clusterFile)
+	require.NoError(t, err)
+	singleGatewayFile := filepath.Join(t.TempDir(), "cluster.json")
+	for _, gateway := range file.Gateways {
+		file.Gateways = []config.ClusterGateway{gateway}
+		require.NoError(t, config.WriteJSON(singleGatewayFile, file, config.SecretMode))
+		waitUntil(t, gateway.Name+" has reloaded its credentials", func() bool {
+			_, stderr, err := captureKalden(t, "status", "--cluster", singleGatewayFile)
+			return isAccepted && err == nil || !isAccepted && strings.Contains(stderr, "unknown or revoked")
+		})
+	}
+}
+
+func TestRotationUnderLoadFailsNoTransfer(t *testing.T) {
+	local := startAdminClusterWith(t, devcluster.Options{})
+	directory := filepath.Dir(local.GetClusterFile())
+	createCredential := func(name string, flags ...string) string {
+		runKalden(t, append([]string{"credential", "create", name, "--directory", directory, "--identity", "payments", "--roles", "post,read"}, flags...)...)
+		clusterFile := provision.Layout(directory).GetClusterFile(name)
+		waitForCredential(t, clusterFile, true)
+		return clusterFile
+	}
+	runKalden(t, "account", "open", "bank", "--currency", "EUR", "--allow-negative")
+	runKalden(t, "account", "open", "alice", "--currency", "EUR")
+	postDeposit := func(clusterFile string) map[string]any {
+		return runKaldenJSON(t, "transfer", "bank", "alice", "5", "EUR", "--request-key", "deposit", "--cluster", clusterFile)
+	}
+
+	oldFile := createCredential("payments-1")
+	finishOldLoad := startLoad(t, oldFile, "old")
+	deposit := postDeposit(oldFile)
+	newFile := createCredential("payments-2", "--certificate")
+	finishNewLoad := startLoad(t, newFile, "new")
+	finishOldLoad()
+	runKalden(t, "credential", "revoke", "payments-1", "--directory", directory)
+	waitForCredential(t, oldFile, false)
+	require.Equal(t, deposit["transfer_id"], postDeposit(newFile)["transfer_id"])
+
+	getSerialNumber := func(process *devcluster.Process) string {
+		connection := dialProcess(t, local, process)
+		defer connection.Close()
+		return connection.ConnectionState().PeerCertificates[0].SerialNumber.String()
+	}
+	oldSerialNumbers := map[*devcluster.Process]string{}
+	for _, process := range local.ListProcesses() {
+		oldSerialNumbers[process] = getSerialNumber(process)
+	}
+	runKalden(t, "certificate", "renew", "--directory", directory)
+	for process, oldSerialNumber := range oldSerialNumbers {
+		waitUntil(t, process.Name+" has reloaded its certificate", func() bool { return getSerialNumber(process) != oldSerialNumber })
+	}
+	// New connections of all three kinds now have a renewed certificate at the end that kept running.
+	runKalden(t, "rolling-restart", "--command", createRestartProgram(t, local), "node-1", "gateway-1")
+	finishNewLoad()
+}
