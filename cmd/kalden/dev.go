@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/kalden/kalden/internal/console"
 	"github.com/kalden/kalden/internal/devcluster"
 )
 
@@ -57,6 +58,7 @@ func newDevCommand() *cobra.Command {
 		for _, gateway := range cluster.Gateways {
 			fmt.Fprintf(output, "  %s  https://%s\n", gateway.Name, gateway.Address)
 		}
+		fmt.Fprintf(output, "Console: https://%s%s (sign in with the token in cluster.json)\n", cluster.Gateways[0].Address, console.Path)
 		fmt.Fprintf(output, "In another terminal:\n  export %s=%q\n  kalden status\nCtrl-C stops the cluster.\n", clusterVariable, cluster.GetClusterFile())
 		<-ctx.Done()
 		return nil

@@ -19,7 +19,11 @@ import (
 	"github.com/kalden/kalden/internal/placement"
 )
 
-const maxHotAccountCount = 10
+const (
+	maxHotAccountCount = 10
+	// minHotAccountRate, in operations per second, hides the old sample of a range that has gone idle.
+	minHotAccountRate = 10
+)
 
 // GetOverview collects everything that the console shows. It does not fail for unavailable ranges.
 func (s *adminService) GetOverview(ctx context.Context, _ *kaldenv1.GetOverviewRequest) (*kaldenv1.Overview, error) {
@@ -68,7 +72,7 @@ func (s *adminService) listHotAccounts(client placement.Client, ranges []placeme
 			return
 		}
 		for _, account := range sampled {
-			if rate := uint32(math.Round(account.Share * hotRange.Load)); rate > 0 {
+			if rate := uint32(math.Round(account.Share * hotRange.Load)); rate >= minHotAccountRate {
 				accounts = append(accounts, &kaldenv1.HotAccount{AccountId: account.AccountID, RangeId: uint64(hotRange.ID), OperationsPerSecond: rate})
 			}
 		}

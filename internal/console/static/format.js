@@ -1,0 +1,28 @@
+const countFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+/** @param {number | string} count */
+export function formatCount(count) {
+  return countFormat.format(Number(count));
+}
+
+/** @param {number} value */
+export function formatCompact(value) {
+  return compactFormat.format(value);
+}
+
+/** @param {number} milliseconds */
+export function formatDuration(milliseconds) {
+  if (milliseconds < 1000) return `${milliseconds} ms`;
+  return milliseconds < 120_000 ? `${(milliseconds / 1000).toFixed(1)} s` : `${formatCount(milliseconds / 60_000)} min`;
+}
+
+/** @param {string} timestamp Nanoseconds since the Unix epoch. */
+export function convertToMilliseconds(timestamp) {
+  return Number(BigInt(timestamp) / 1_000_000n);
+}
+
+/** @param {number} milliseconds Since the Unix epoch. */
+export function formatTimeOfDay(milliseconds) {
+  return new Date(milliseconds).toISOString().slice(11, 19);
+}

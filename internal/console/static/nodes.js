@@ -1,0 +1,88 @@
+import { createElement, createNote, createTable, setChildren } from "./elements.js";
+import { formatCount } from "./format.js";
+
+/** @import { NodeInfo } from "./api.js" */
+
+/** Above this count, a node is a square without its name. */
+const MAX_NAMED_NODE_COUNT = 36;
+const MAX_ROW_COUNT = 6;
+const MAX_LOAD_LEVEL = 4;
+/** Keeps the background traffic of an idle cluster from looking like load. */
+const MIN_FULL_LOAD = 1000;
+const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+
+/** @param {NodeInfo} node */
+function isDown(node) {
+  return !node.is_live && node.state !== "decommissioned";
+}
+
+/** @param {NodeInfo} node */
+function describeState(node) {
+  if (!isDown(node)) return node.state;
+  return node.state === "active" ? "down" : `down, ${node.state}`;
+}
+
+/**
+ * @param {string} name
+ * @param {NodeInfo[]} members
+ * @param {(node: NodeInfo) => HTMLElement} createCell
+ */
+function createRack(name, members, createCell) {
+  const downCount = members.filter(isDown).length;
+  const summary = `${formatCount(members.filter((node) => node.is_live).length)} live${downCount ? `, ${formatCount(downCount)} down` : ""}`;
+  return createElement("div", "rack",
+    createElement("h3", "", `Rack ${name}`, createElement("span", downCount ? "critical" : "note", summary)),
+    createElement("div", "", ...members.sort((a, b) => compareNames(a.name, b.name)).map(createCell)));
+}
+
+/**
+ * Lists nodes that are down first, then those out of service, then the busiest.
+ * @param {NodeInfo[]} nodes
+ */
+function createNodeTable(nodes) {
+  /** @type {(node: NodeInfo) => number} */
+  const getSeverity = (node) => (isDown(node) ? 2 : Number(node.state !== "active" && node.state !== "decommissioned"));
+  const rows = nodes
+    .toSorted((a, b) => getSeverity(b) - getSeverity(a) || b.operations_per_second - a.operations_per_second || compareNames(a.name, b.name))
+    .slice(0, MAX_ROW_COUNT)
+    .map((node) => [
+      node.name, node.rack, node.address, createElement("span", ["", "warning", "critical"][getSeverity(node)], describeState(node)),
+      formatCount(node.replica_count),
+      ...(node.is_live ? [formatCount(node.leader_count), formatCount(node.operations_per_second), formatFreeSpace(node)] : ["–", "–", "–"]),
+    ]);
+  return createTable(["Node", "Rack", "Address", "State", "Replicas", "Leaders", "Operations/s", "Free disk"], 4, rows);
+}
+
+/** @param {NodeInfo} node */
+function formatFreeSpace(node) {
+  const [available, total] = [Number(node.available_bytes), Number(node.total_bytes)];
+  return total ? `${formatCount(available / 2 ** 30)} GiB (${formatCount((100 * available) / total)}%)` : "–";
+}
+
+/**
+ * @param {NodeInfo[]} nodes
+ * @param {string} filter Matches a whole name or rack if there is one, else a part of a name, address or state.
+ */
+export function renderNodes(nodes, filter) {
+  const text = filter.trim().toLowerCase();
+  let matches = nodes.filter((node) => node.name.toLowerCase() === text || node.rack.toLowerCase() === text);
+  if (matches.length === 0) matches = nodes.filter((node) => `${node.name} ${node.address} ${describeState(node)}`.toLowerCase().includes(text));
+  const matchSet = new Set(matches);
+  const fullLoad = Math.max(MIN_FULL_LOAD, ...nodes.map((node) => node.operations_per_second));
+
+  /** @param {NodeInfo} node */
+  function createCell(node) {
+    const level = `load-${Math.round((MAX_LOAD_LEVEL * node.operations_per_second) / fullLoad)}`;
+    const className = isDown(node) ? "down" : node.state === "active" ? level : "inactive";
+    const cell = createElement("span", `node ${className}`, ...(nodes.length <= MAX_NAMED_NODE_COUNT ? [node.name] : []));
+    cell.classList.toggle("excluded", !matchSet.has(node));
+    cell.dataset.name = node.name;
+    cell.title = `${node.name}: ${describeState(node)}`;
+    return cell;
+  }
+
+  const racks = [...Map.groupBy(nodes, (node) => node.rack)].sort(([a], [b]) => compareNames(a, b));
+  setChildren("racks", ...racks.map(([name, members]) => createRack(name, members, createCell)));
+  const note = createNote(`${MAX_ROW_COUNT} of ${formatCount(matches.length)} nodes: those that need attention, then the busiest. Click or filter for others.`);
+  setChildren("nodes", ...(matches.length === 0 ? [createNote("No node matches.")] : [createNodeTable(matches)]), ...(matches.length > MAX_ROW_COUNT ? [note] : []));
+}
