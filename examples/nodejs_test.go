@@ -1,0 +1,5 @@
+//go:build nodejs
+
+package examples
+
+func init() { commandsByLanguage["nodejs"] = []string{"node", "node/post_transfer.mjs"} }
