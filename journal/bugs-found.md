@@ -50,3 +50,15 @@ luck. Each needs a narrow window, so faults now aim at it.
 | No rollback mark | The primary's prewrite must arrive after the resolver (300 ms) but before the attempt's timeout (750 ms). | Hold one gateway's frames for that long, starting with one link. | 10 |
 | No epoch check at apply | The state machine rejects keys outside its span, so the calls only failed, which faults excuse. | Split during bursts, also while every call must succeed. | 2 |
 | The sealer does not close the tail | A gateway must pause for 2 s while its start timestamp is in transit. | Pause half a round trip after a burst. | 104 |
+
+## A returning node stalled the whole cluster for a second or more
+
+- **Found:** the stall benchmark. Killing a leader cost 50 ms, but restarting it 3 s later stopped
+  all acknowledgements for up to 1.3 s. On separate machines every healed partition did the same. The
+  first guess, that the catch-up saturated the disk which the local nodes share, was wrong: it also
+  happened on tmpfs.
+- **Root cause:** the raft library repeats its probe of a follower, with up to 1 MiB of entries, on
+  every heartbeat response. Each batch of reads causes one, so leaders encoded the backlog hundreds of
+  times per second.
+- **Fix:** a probe of more than 4 KiB is sent without its entries.
+  `TestReturningFollowerIsSentItsBacklogOnce` counted 21 copies before.

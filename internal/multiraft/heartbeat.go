@@ -15,6 +15,9 @@ const missingTickCount = 3
 // missingCampaignCount is the same for a replica without a leader, in failed campaigns.
 const missingCampaignCount = 4
 
+// maxProbeBytes is the size of the entries that an append may carry to a follower under probing.
+const maxProbeBytes = 4 << 10
+
 // heartbeatState decides when a leader stops ticking.
 type heartbeatState struct {
 	// announcedIndex is the commit index that the latest heartbeats carried to every live member.
@@ -59,6 +62,19 @@ func (r *replica) canOmitAppend(m *member, message *raftpb.Message) bool {
 		return false
 	}
 	return m.wasSentEntries && r.eagerTickCount == 0
+}
+
+// limitProbe removes the entries from a large append to a follower whose log position is not known
+// yet. The library repeats such a probe on every heartbeat response, and each batch of reads causes
+// one, so a returning follower would be sent its backlog hundreds of times per second.
+func (r *replica) limitProbe(m *member, message *raftpb.Message) {
+	if measureEntries(message.GetEntries()) > maxProbeBytes {
+		r.visitProgress(func(visited *member, progress tracker.Progress) {
+			if visited == m && progress.State == tracker.StateProbe {
+				message.Entries = nil
+			}
+		})
+	}
 }
 
 func (r *replica) visitProgress(visit func(*member, tracker.Progress)) {

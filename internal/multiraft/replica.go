@@ -186,6 +186,7 @@ func (r *replica) routeRaftMessage(message *raftpb.Message) {
 		if r.canOmitAppend(m, message) {
 			return
 		}
+		r.limitProbe(m, message)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		if !message.GetReject() {
 			r.postponeCampaign()

@@ -1,0 +1,37 @@
+package multiraft_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/protocol"
+)
+
+func TestReturningFollowerIsSentItsBacklogOnce(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	follower := c.nodes[2]
+	requireSuccess := func(_ []byte, err error) { require.NoError(t, err) }
+	c.world.RunFor(time.Second)
+	c.crashNode(follower, true)
+	marker := bytes.Repeat([]byte("backlog"), 1000)
+	c.send(protocol.KindWrite, append(c.newKey(), marker...), time.Second, requireSuccess)
+	c.world.RunFor(time.Second)
+
+	copyCount := 0
+	c.world.Route = func(_, to string, frame []byte) []time.Duration {
+		if to != follower.address {
+			return []time.Duration{100 * time.Microsecond}
+		}
+		copyCount += bytes.Count(frame, marker)
+		return []time.Duration{20 * time.Millisecond}
+	}
+	c.startNode(follower)
+	for range 1000 {
+		c.send(protocol.KindRead, c.newKey(), time.Second, requireSuccess)
+		c.world.RunFor(time.Millisecond)
+	}
+	require.Equal(t, 1, copyCount)
+}
