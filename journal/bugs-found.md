@@ -62,3 +62,13 @@ luck. Each needs a narrow window, so faults now aim at it.
   times per second.
 - **Fix:** a probe of more than 4 KiB is sent without its entries.
   `TestReturningFollowerIsSentItsBacklogOnce` counted 21 copies before.
+
+## A slow disk kept its leaders
+
+- **Found:** `kalden chaos --cluster` on separate machines, with the disks of one rack capped at 20
+  operations per second. Goodput fell from 10,000/s to 2,300/s for as long as the cap lasted.
+- **Root cause:** a sync took about 450 ms, below the 700 ms after which a store goes silent. The
+  followers committed without the leader, but the library lets it apply only what it has stored.
+- **Fix:** a leader whose log write has taken 300 ms, while the others have committed the entry,
+  transfers the leadership. If all disks are slow, no leader moves. A fully stalled disk now costs
+  294 ms instead of 993 ms in the simulated test. `TestLeaderYieldsOnlyIfItsDiskIsSlowerThanOthers`.

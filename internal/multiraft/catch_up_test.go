@@ -35,3 +35,19 @@ func TestReturningFollowerIsSentItsBacklogOnce(t *testing.T) {
 	}
 	require.Equal(t, 1, copyCount)
 }
+
+func TestLeaderYieldsOnlyIfItsDiskIsSlowerThanOthers(t *testing.T) {
+	for slowCount, isMoveExpected := range map[int]bool{1: true, 3: false} {
+		c := startCluster(t, 1, 3)
+		keys := c.writeKeys(1)
+		describe := protocol.AdminRequest{Action: protocol.ActionDescribe, Key: keys[0]}
+		require.EqualValues(t, 1, c.runAdmin(describe).Status.Leader)
+		for _, node := range c.nodes[:slowCount] {
+			// A job waits twice, so a log write takes 500 ms: less than a stalled one.
+			node.process.DrawJobDelay = func() time.Duration { return 250 * time.Millisecond }
+		}
+		keys = append(keys, c.writeKeys(3)...)
+		require.Equal(t, isMoveExpected, c.runAdmin(describe).Status.Leader != 1, "slowCount=%d", slowCount)
+		c.requireKeys(keys)
+	}
+}

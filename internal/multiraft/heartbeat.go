@@ -94,6 +94,7 @@ func (r *replica) tick() {
 	}
 	r.eagerTickCount = max(r.eagerTickCount-1, 0)
 	r.tickAdmin()
+	r.yieldIfDiskLags()
 	status := r.raft.BasicStatus()
 	lastIndex := r.log.getLastIndex()
 	isWaiting := status.LeadTransferee != 0 || len(r.readBatches) > 0
@@ -120,6 +121,30 @@ func (r *replica) tick() {
 	if needsHeartbeat || isSettled {
 		r.raft.Tick()
 		r.store.pending.add(r)
+	}
+}
+
+// yieldIfDiskLags moves the leadership to a follower if the others have committed an entry that
+// the local disk is slow to write, because the leader can apply only what it has stored. If all
+// disks are slow, nothing commits ahead of the leader, and it stays.
+func (r *replica) yieldIfDiskLags() {
+	w := &r.store.logWriter
+	if !w.isWriting || r.store.tickCount-w.startTick < protocol.SilentHeartbeatLimit {
+		return
+	}
+	status := r.raft.Status()
+	if status.Progress[uint64(r.id)].Match >= status.GetCommit() || status.LeadTransferee != 0 {
+		return
+	}
+	var targetID protocol.ReplicaID
+	r.visitProgress(func(m *member, progress tracker.Progress) {
+		if progress.Match >= status.GetCommit() && m.isUp() && m.Role == protocol.RoleVoter {
+			targetID = m.ID
+		}
+	})
+	if targetID != 0 {
+		r.store.options.Logger.Warn("disk is slow; transferring the leadership", "range_id", r.descriptor.ID)
+		r.transferLeader(targetID)
 	}
 }
 
