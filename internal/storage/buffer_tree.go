@@ -21,8 +21,13 @@ type tree struct {
 	orderedCount int
 }
 
+func (b *buffer) isOrdered() bool { return b.orderedCount == len(b.items) }
+
 // updateTree adds the items written since the last call, or rebuilds the tree if they are many.
 func (b *buffer) updateTree() {
+	if b.isOrdered() {
+		return
+	}
 	pending := b.items[b.orderedCount:]
 	if len(pending) > b.orderedCount {
 		b.tree = tree{}

@@ -13,7 +13,7 @@ const (
 	// separateFileBytes is the buffer size from which a range gets sstables of its own. Those of
 	// a range with ascending keys then overlap nothing, enter the last level and are never compacted.
 	separateFileBytes = 1 << 20
-	flushConcurrency  = 4
+	flushConcurrency  = 2
 )
 
 // Flush is a set of frozen buffers.
@@ -31,6 +31,19 @@ type frozenBuffer struct {
 	*buffer
 	column   Column
 	startKey []byte
+	// hasTree means that the buffer's tree was complete, and so immutable, when it was frozen.
+	hasTree bool
+}
+
+func (f frozenBuffer) listItems() []item {
+	if !f.hasTree {
+		return f.sortItems()
+	}
+	items := make([]item, 0, len(f.items))
+	for position := range f.separators {
+		items = append(items, f.getLeaf(position)...)
+	}
+	return items
 }
 
 // BeginFlush freezes the buffers of ranges in O(len(ranges)). Frozen rows stay readable, and new
@@ -48,8 +61,8 @@ func (e *Engine) BeginFlush(ranges []*Range, metadata []MetadataWrite) *Flush {
 		flush.addRange(source)
 		for index := range source.columns {
 			if active := source.columns[index].active; active != nil {
-				source.columns[index] = layers{frozen: active}
-				flush.buffers = append(flush.buffers, frozenBuffer{active, ColumnData + Column(index), source.startKey})
+				source.columns[index] = layers{frozen: active, scanCredit: max(source.columns[index].scanCredit-1, 0)}
+				flush.buffers = append(flush.buffers, frozenBuffer{active, ColumnData + Column(index), source.startKey, active.isOrdered()})
 			}
 		}
 	}
@@ -127,7 +140,7 @@ func writeGroup(writer *tableWriter, group []frozenBuffer, metadata []MetadataWr
 	var pebbleKey []byte
 	hasSought := false
 	for _, frozen := range group {
-		for _, location := range frozen.sortItems() {
+		for _, location := range frozen.listItems() {
 			key, value := frozen.readRecord(location)
 			pebbleKey = appendPebbleKey(pebbleKey[:0], frozen.column, key)
 			if value == nil {

@@ -69,7 +69,9 @@ func (r *Range) putRow(column Column, key, value []byte, isTombstone bool) {
 	if layers.active == nil {
 		layers.active = &buffer{}
 	}
-	layers.active.putRow(key, value, isTombstone)
+	if layers.active.putRow(key, value, isTombstone); layers.scanCredit > 0 {
+		layers.active.updateTree()
+	}
 }
 
 // Scan calls visit for the rows in [startKey, endKey), clipped to the span, in ascending order
@@ -96,6 +98,7 @@ func (r *Range) scanRows(column Column, startKey, endKey []byte, isReverse bool,
 	}
 	r.encodedKeys = appendPebbleKey(appendPebbleKey(r.encodedKeys[:0], column, startKey), column, endKey)
 	lower, upper := r.encodedKeys[:1+len(startKey)], r.encodedKeys[1+len(startKey):]
+	r.columns[column-ColumnData].scanCredit = 2
 	iterator := r.scanSlot.acquireIterator(r.engine)
 	err := r.columns[column-ColumnData].scanRows(iterator.Iterator, lower, upper, isReverse, visit)
 	r.scanSlot.releaseIterator(iterator)

@@ -8,7 +8,12 @@ import (
 
 // layers is the buffers of one column of a range. Rows in active hide those in frozen, which hide
 // those in Pebble.
-type layers struct{ active, frozen *buffer }
+type layers struct {
+	active, frozen *buffer
+	// scanCredit is the number of further flushes after which active is ordered with each write.
+	// A range that is being scanned would otherwise stall for a large catch-up.
+	scanCredit int
+}
 
 // scanRows merges the layers with iterator over [lower, upper), which are Pebble keys of one
 // column. It passes keys without the column to visit.
