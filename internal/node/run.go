@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"syscall"
 
@@ -19,15 +20,22 @@ import (
 	"github.com/kalden/kalden/internal/transport"
 )
 
-// minHeapLimitBytes keeps the garbage collector from running continuously under a tiny setting.
-const minHeapLimitBytes = 48 << 20
+const (
+	// The heap is mostly buffers without pointers, so a collection is cheap, while the first touch
+	// of a page is not. A ballast, which is never touched, spaces the collections of a small heap.
+	gcPercent      = 50
+	ballastDivisor = 16
+	// minHeapLimitBytes keeps the garbage collector from running continuously under a tiny setting.
+	minHeapLimitBytes = 48 << 20
+)
 
 // Run runs a node until ctx is done. It does not close the store: stopping is the same as a crash,
 // so there is only one recovery path, and the process is expected to exit.
 func Run(ctx context.Context, settings *config.Node) error {
 	memoryBytes := settings.GetMemoryBytes()
 	adviseHugePages(memoryBytes)
-	debug.SetGCPercent(400)
+	debug.SetGCPercent(gcPercent)
+	defer runtime.KeepAlive(make([]byte, memoryBytes/ballastDivisor))
 	debug.SetMemoryLimit(max(memoryBytes-memoryBytes/blockCacheDivisor, minHeapLimitBytes))
 
 	tlsConfig, err := settings.LoadClusterTLS()
