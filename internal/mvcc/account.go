@@ -45,6 +45,11 @@ type account struct {
 	// numbered. unsavedCount counts the unnumbered entries without isStored.
 	entries                     []recentEntry
 	numberedCount, unsavedCount int
+
+	// These back key, row and entries when they fit, which saves three cache misses.
+	inlineKey     [40]byte
+	inlineRow     [cachedRowCapacity]byte
+	inlineEntries [1]recentEntry
 }
 
 var accountPool = sync.Pool{New: func() any { return new(account) }}
@@ -56,7 +61,8 @@ func (m *Machine) acquireAccount(key []byte) *account {
 		return locked
 	}
 	loaded, _ := accountPool.Get().(*account)
-	loaded.hash, loaded.key = hash, append(loaded.key, key...)
+	loaded.hash, loaded.key = hash, append(loaded.inlineKey[:0], key...)
+	loaded.row, loaded.entries = loaded.inlineRow[:0], loaded.inlineEntries[:0]
 	if slot, found := m.cache.get(hash); found {
 		loaded.setRow(slot.row[:slot.rowSize])
 		loaded.head, loaded.isCached = slot.head, true
@@ -79,11 +85,7 @@ func (m *Machine) releaseAccount(released *account) {
 		if released.exists() && !released.isCached {
 			m.cache.put(released.hash, released.row, released.head)
 		}
-		entries := released.entries[:0]
-		if cap(entries) > 4*retainedEntryCount {
-			entries = nil
-		}
-		*released = account{key: released.key[:0], row: released.row[:0], entries: entries}
+		*released = account{}
 		accountPool.Put(released)
 	case !released.isInMap:
 		if m.accounts == nil {

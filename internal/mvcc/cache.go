@@ -43,7 +43,7 @@ type cacheSlot struct {
 	row     [cachedRowCapacity]byte
 }
 
-// cacheSet holds its occupied slots first, from the most to the least recently written.
+// cacheSet holds its occupied slots first, roughly from the most to the least recently written.
 type cacheSet [cacheWayCount]cacheSlot
 
 type cacheShard struct {
@@ -121,8 +121,12 @@ func (s *cacheShard) insert(slot *cacheSlot) {
 	if set[index].rowSize == 0 {
 		s.usedCount++
 	}
-	copy(set[1:], set[:index])
-	set[0] = *slot
+	// A slot in the front half is not about to be evicted, so it is updated without moving others.
+	if index >= cacheWayCount/2 {
+		copy(set[1:], set[:index])
+		index = 0
+	}
+	set[index] = *slot
 }
 
 func (s *cacheShard) resize(setCount int) {

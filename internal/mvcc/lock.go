@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -47,15 +46,20 @@ type lockContent struct {
 }
 
 type lock struct {
+	indexKey     uint64
+	nextInBucket *lock
+	// inlineBytes backs key and value when they fit, which saves two cache misses.
+	inlineBytes [48]byte
 	lockContent
 	key []byte
 	// value is the fingerprint of a primary, the guard of a Put, or the evidence.
 	value []byte
+	// valueBuffer backs a larger value, and is recycled with the lock.
+	valueBuffer []byte
 
-	links         [2]struct{ older, newer *lock }
-	nextOfAttempt *lock
-	account       *account
-	reads         []*deferredRead
+	links   [2]struct{ older, newer *lock }
+	account *account
+	reads   []*deferredRead
 	// isStored means that storage has a row for the lock, and isSaved that the row is current.
 	isStored, isSaved bool
 	// createdAt and retryAt are local times that only the resolver uses.
@@ -100,11 +104,7 @@ func (l *lockList) remove(removed *lock, listScope scope) {
 }
 
 func (m *Machine) findSecondaryLock(key []byte, startTimestamp uint64) *lock {
-	held := m.secondaryLocks[startTimestamp]
-	for held != nil && !bytes.Equal(held.key, key) {
-		held = held.nextOfAttempt
-	}
-	return held
+	return m.index.find(startTimestamp, key)
 }
 
 // createLock adds a lock with the next arrival number. lockedAccount is nil outside the account table.
@@ -117,21 +117,19 @@ func (m *Machine) createLock(content lockContent, key, value []byte, lockedAccou
 func (m *Machine) insertLock(content lockContent, key, value []byte, lockedAccount *account) *lock {
 	added, _ := lockPool.Get().(*lock)
 	added.lockContent, added.account, added.createdAt = content, lockedAccount, m.host.GetTime()
-	added.key, added.value = append(added.key, key...), append(added.value, value...)
+	added.key = append(added.inlineBytes[:0], key...)
+	if len(key)+len(value) <= len(added.inlineBytes) {
+		added.value = append(added.key[len(key):], value...)
+	} else {
+		added.valueBuffer = append(added.valueBuffer, value...)
+		added.value = added.valueBuffer
+	}
 	m.locks.push(added, scopeRange)
 	m.countLocks(content.Owner, 1)
-	if content.kind == lockPrimary {
-		if m.primaryLocks == nil {
-			m.primaryLocks = make(map[Digest]*lock)
-		}
-		m.primaryLocks[content.Primary] = added
-		return added
+	if added.indexKey = content.StartTimestamp; content.kind == lockPrimary {
+		added.indexKey = getPrimaryIndexKey(key)
 	}
-	if m.secondaryLocks == nil {
-		m.secondaryLocks = make(map[uint64]*lock)
-	}
-	added.nextOfAttempt = m.secondaryLocks[content.StartTimestamp]
-	m.secondaryLocks[content.StartTimestamp] = added
+	m.index.add(added)
 	if lockedAccount != nil {
 		lockedAccount.attachLock(added)
 	}
@@ -148,35 +146,15 @@ func (m *Machine) removeLock(removed *lock) {
 	}
 	m.locks.remove(removed, scopeRange)
 	m.countLocks(removed.Owner, -1)
-	if removed.kind == lockPrimary {
-		delete(m.primaryLocks, removed.Primary)
-	} else {
-		m.unindexSecondaryLock(removed)
-	}
+	m.index.remove(removed)
 	if removed.account != nil {
 		removed.account.detachLock(removed)
 	}
-	*removed = lock{key: removed.key[:0], value: removed.value[:0]}
+	*removed = lock{valueBuffer: removed.valueBuffer[:0]}
 	lockPool.Put(removed)
 }
 
-func (m *Machine) unindexSecondaryLock(removed *lock) {
-	previous := m.secondaryLocks[removed.StartTimestamp]
-	switch {
-	case previous != removed:
-		for previous.nextOfAttempt != removed {
-			previous = previous.nextOfAttempt
-		}
-		previous.nextOfAttempt = removed.nextOfAttempt
-	case removed.nextOfAttempt != nil:
-		m.secondaryLocks[removed.StartTimestamp] = removed.nextOfAttempt
-	default:
-		delete(m.secondaryLocks, removed.StartTimestamp)
-	}
-}
-
 func (m *Machine) countLocks(owner protocol.OwnerID, change int) {
-	m.lockCount += change
 	for index := range m.owners {
 		if counter := &m.owners[index]; counter.owner == owner {
 			if counter.count += change; counter.count == 0 {

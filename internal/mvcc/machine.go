@@ -41,12 +41,8 @@ type Machine struct {
 
 	uncommitted uncommittedIndex
 
-	locks     lockList
-	lockCount int
-	// primaryLocks indexes the locks of a request range. secondaryLocks indexes those of other
-	// ranges by start timestamp, through lock.nextOfAttempt.
-	primaryLocks   map[Digest]*lock
-	secondaryLocks map[uint64]*lock
+	locks lockList
+	index lockIndex
 	// accounts holds the accounts that have locks.
 	accounts map[accountHash]*account
 	owners   []ownerLocks
@@ -87,14 +83,14 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 // Save implements multiraft.StateMachine.
 func (m *Machine) Save() []byte {
 	m.saveLocks()
-	if m.lockCount == 0 {
+	if m.index.count == 0 {
 		// Maps do not shrink, and the range may now stay idle.
-		m.primaryLocks, m.secondaryLocks, m.accounts = nil, nil, nil
+		m.index, m.accounts = lockIndex{}, nil
 		m.owners, m.readyReads, m.valueBuffer = nil, nil, nil
 	}
 	state := codec.AppendUvarint([]byte{formatVersion}, m.lastArrival)
 	state = codec.AppendUvarint(codec.AppendUvarint(state, m.closedBound), m.highestEvidence)
-	return codec.AppendBool(codec.AppendUvarint(state, m.highestUncommitted), m.lockCount > 0)
+	return codec.AppendBool(codec.AppendUvarint(state, m.highestUncommitted), m.index.count > 0)
 }
 
 // readHeader decodes the code and the key of an operation. The code is 0 if the key is invalid.
@@ -205,12 +201,12 @@ func (m *Machine) SetLeader(isLeader bool) {
 }
 
 // IsBusy implements multiraft.StateMachine. A range is busy while it has locks.
-func (m *Machine) IsBusy() bool { return m.lockCount > 0 }
+func (m *Machine) IsBusy() bool { return m.index.count > 0 }
 
 // Close implements multiraft.StateMachine.
 func (m *Machine) Close() {
 	m.SetLeader(false)
-	m.cache.closedLockTimes = make(map[lockIdentity]time.Duration, m.lockCount)
+	m.cache.closedLockTimes = make(map[lockIdentity]time.Duration, m.index.count)
 	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
 		m.cache.closedLockTimes[held.getIdentity()] = held.createdAt
 	}

@@ -96,5 +96,5 @@ func (m *Machine) GetLockStatus(now time.Duration) LockStatus {
 	if oldest == nil {
 		return LockStatus{}
 	}
-	return LockStatus{Count: m.lockCount, OldestAge: now - oldest.createdAt, OldestKey: bytes.Clone(oldest.key), OldestAttempt: oldest.Attempt}
+	return LockStatus{Count: m.index.count, OldestAge: now - oldest.createdAt, OldestKey: bytes.Clone(oldest.key), OldestAttempt: oldest.Attempt}
 }

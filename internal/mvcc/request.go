@@ -10,7 +10,9 @@ import (
 // it final or raises the rollback mark to the lock's start timestamp. An attempt that has lost the
 // primary lock therefore never regains it.
 
-func (m *Machine) findPrimaryLock(key []byte) *lock { return m.primaryLocks[Digest(key[1:])] }
+func (m *Machine) findPrimaryLock(key []byte) *lock {
+	return m.index.find(getPrimaryIndexKey(key), key)
+}
 
 // loadRequest returns the stored row, which is valid until the next use of m.rows.
 func (m *Machine) loadRequest(key []byte) Request {
