@@ -28,6 +28,8 @@ type execution struct {
 	committed []*raftpb.Entry
 	// applyResponses are stepped once committed has been applied.
 	applyResponses []*raftpb.Message
+	// outcomes are the leader's, for entries whose round has not begun.
+	outcomes []entryOutcomes
 	// confirmedAdmin holds admin requests, which run on the loop after the current round.
 	confirmedAdmin []*clientRequest
 	// job owns the replica's round, machine and rows while it is not nil.

@@ -26,6 +26,8 @@ const (
 	messageSnapshotReply
 	// messageChecksum has a length-prefixed log index and digest.
 	messageChecksum
+	// messageOutcomes has a length-prefixed log index and one byte per operation.
+	messageOutcomes
 )
 
 type envelope struct {

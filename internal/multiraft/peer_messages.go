@@ -125,6 +125,8 @@ func (s *Store) handleMessage(peer *liveness.Peer, header envelope, body []byte)
 		r.forgetLeader(m)
 	case messageSnapshotReply:
 		s.handleSnapshotReply(m, body)
+	case messageOutcomes:
+		r.handleOutcomes(body)
 	case messageChecksum:
 		r.handleChecksum(m.Store, body)
 	}

@@ -20,8 +20,9 @@ type round struct {
 	responses []*raftpb.Message
 	startTime time.Duration
 
-	executedCount int
-	answers       []answer
+	executedCount  int
+	answers        []answer
+	unsentOutcomes []entryOutcomes
 	// deferred holds the requests with operations that are started and not yet answered.
 	deferred []*clientRequest
 }
@@ -30,6 +31,8 @@ type committedWrite struct {
 	entry *raftpb.Entry
 	// requests is nil unless this replica proposed the entry and must answer.
 	requests []*clientRequest
+	// outcomes is nil unless the leader has sent them.
+	outcomes []byte
 }
 
 // answer is a response that waits for the end of the round.
@@ -45,7 +48,7 @@ func (r *replica) beginRound() (costBytes int) {
 	lastIndex, count := r.applied.index, 0
 	for ; count < len(r.committed) && !isControl(r.committed[count]); count++ {
 		write := committedWrite{entry: r.committed[count]}
-		if r.isOwnEntry(write.entry) {
+		if write.outcomes = r.takeOutcomes(write.entry.GetIndex()); r.isOwnEntry(write.entry) {
 			write.requests = r.proposals[0]
 			r.proposals = slices.Delete(r.proposals, 0, 1)
 			r.store.pending.add(r)
@@ -88,18 +91,42 @@ func (r *replica) applyWrite(write committedWrite) {
 	// A split can precede the entry in the log, after which its keys may belong to another range.
 	isCurrent := operations.ReadUvarint() == r.descriptor.Epoch
 	if write.requests == nil {
-		for result := make([]byte, 0, 64); isCurrent && operations.Len() > 0; r.executedCount++ {
-			result = r.machine.Apply(operations.ReadBytes(), result[:0])
+		if isCurrent {
+			r.applyAsFollower(&operations, write.outcomes)
 		}
+		return
 	}
+	var outcomes []byte
+	follower, usesOutcomes := r.machine.(OutcomeFollower)
+	usesOutcomes = usesOutcomes && follower.UsesOutcomes()
 	for _, request := range write.requests {
 		var results []byte
 		if isCurrent {
 			results = r.collectResults(request, func(_ int, results []byte) []byte {
-				return r.machine.Apply(operations.ReadBytes(), results)
+				extended := r.machine.Apply(operations.ReadBytes(), results)
+				if usesOutcomes {
+					outcomes = append(outcomes, extended[len(results)])
+				}
+				return extended
 			})
 		}
 		r.answers = append(r.answers, answer{request: request, results: results})
+	}
+	if len(outcomes) >= minOutcomeCount {
+		r.unsentOutcomes = append(r.unsentOutcomes, entryOutcomes{write.entry.GetIndex(), outcomes})
+	}
+}
+
+func (r *replica) applyAsFollower(operations *codec.Reader, outcomes []byte) {
+	follower, _ := r.machine.(OutcomeFollower)
+	result := make([]byte, 0, 64)
+	for index := 0; operations.Len() > 0; index++ {
+		if index < len(outcomes) {
+			follower.ApplyOutcome(operations.ReadBytes(), outcomes[index])
+		} else {
+			result = r.machine.Apply(operations.ReadBytes(), result[:0])
+		}
+		r.executedCount++
 	}
 }
 
@@ -133,6 +160,7 @@ func (r *replica) collectResults(request *clientRequest, appendResult func(index
 func (r *replica) finishRound() {
 	s := r.store
 	r.sendAnswers()
+	r.sendOutcomes()
 	if len(r.writes) > 0 {
 		last := r.writes[len(r.writes)-1].entry
 		r.applied = position{last.GetIndex(), last.GetTerm()}

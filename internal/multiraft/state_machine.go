@@ -43,6 +43,15 @@ type StateMachine interface {
 	Close()
 }
 
+// OutcomeFollower is a StateMachine that applies an operation more cheaply if it knows the outcome
+// on the leader. Followers get outcomes only as a hint, and otherwise call Apply.
+type OutcomeFollower interface {
+	// UsesOutcomes reports whether the leader should send them.
+	UsesOutcomes() bool
+	// ApplyOutcome has the effect of Apply, whose result is known to start with the byte outcome.
+	ApplyOutcome(operation []byte, outcome byte)
+}
+
 // Host is what a store provides to the state machine of one range. Every StateMachine method may
 // use it, but only those of a system table may call GetMedianWallTime and Propose.
 type Host interface {

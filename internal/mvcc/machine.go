@@ -52,7 +52,10 @@ type Machine struct {
 	readyReads    []*deferredRead
 	load          loadSampler
 
-	keyBuffer, valueBuffer []byte
+	// isKnownToSucceed is set while ApplyOutcome applies an operation that gave StatusOK.
+	isKnownToSucceed bool
+
+	keyBuffer, valueBuffer, ignoredResult []byte
 }
 
 // Open is a multiraft.OpenStateMachine for the account, evidence, request and journal tables. It
@@ -165,6 +168,17 @@ func (m *Machine) Apply(operation, result []byte) []byte {
 		m.completeReadyReads()
 	}
 	return result
+}
+
+// UsesOutcomes implements multiraft.OutcomeFollower.
+func (m *Machine) UsesOutcomes() bool { return m.table == keyspace.TableRequest }
+
+// ApplyOutcome implements multiraft.OutcomeFollower. A primary prewrite that succeeded on the leader
+// needs no lookup of its row, which is the only read from storage that a transfer always makes.
+func (m *Machine) ApplyOutcome(operation []byte, outcome byte) {
+	m.isKnownToSucceed = Status(outcome) == StatusOK
+	m.ignoredResult = m.Apply(operation, m.ignoredResult[:0])
+	m.isKnownToSucceed = false
 }
 
 // resolveLock commits or rolls back a secondary lock.

@@ -49,7 +49,10 @@ func (m *Machine) prewriteRequest(key []byte, reader *codec.Reader, result []byt
 		}
 		return appendStatus(result, StatusLocked)
 	}
-	stored := m.loadRequest(key)
+	var stored Request
+	if !m.isKnownToSucceed {
+		stored = m.loadRequest(key)
+	}
 	if stored.State.IsFinal() {
 		return appendFinal(result, &stored)
 	}
