@@ -55,6 +55,8 @@ func TestAPI(t *testing.T) {
 	t.Run("slow reader", f.testSlowReader)
 	t.Run("roles", f.testRoles)
 	t.Run("client certificate", f.testClientCertificate)
+	t.Run("metrics", f.testMetrics)
+	t.Run("console calls", f.testConsoleCalls)
 	t.Run("revocation", f.testRevocation)
 	t.Run("certificate renewal", f.testCertificateRenewal)
 	t.Run("gateway failover", f.testGatewayFailover)

@@ -1,0 +1,110 @@
+# Every gateway exports the kalden_cluster_ metrics, so the rules aggregate them. The target label
+# `cluster` is optional. docs/operations.md says what to do about each alert.
+groups:
+  - name: kalden
+    rules:
+      - alert: KaldenRangesUnavailable
+        expr: max by (cluster) (kalden_cluster_unavailable_ranges) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} ranges have no majority."}
+
+      - alert: KaldenOracleDown
+        expr: max by (cluster) (kalden_cluster_oracle_up) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No gateway reaches the oracle, so no transfer commits."}
+
+      - alert: KaldenPlacementDown
+        expr: max by (cluster) (kalden_cluster_placement_up) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No gateway reaches placement, so repairs and the cluster metrics have stopped."}
+
+      - alert: KaldenTransfersFailing
+        expr: |
+          sum by (cluster) (rate(kalden_gateway_transfer_duration_seconds_count{outcome=~"UNKNOWN|NOT_ATTEMPTED"}[2m]))
+            / sum by (cluster) (rate(kalden_gateway_transfer_duration_seconds_count[2m])) > 0.01
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value | humanizePercentage }} of transfers get no final outcome."}
+
+      - alert: KaldenSealingLagHigh
+        expr: min by (cluster) (kalden_cluster_sealing_lag_seconds) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The newest checkpoint is {{ $value | humanizeDuration }} old."}
+
+      - alert: KaldenDiskAlmostFull
+        expr: kalden_node_disk_available_bytes / kalden_node_disk_size_bytes < 0.1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."}
+
+      - alert: KaldenDiskFillingUp
+        expr: |
+          predict_linear(kalden_node_disk_available_bytes[6h], 7 * 86400) < 0
+            and kalden_node_disk_available_bytes / kalden_node_disk_size_bytes < 0.5
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} will be full within a week."}
+
+      - alert: KaldenProcessDown
+        expr: up{job=~"kalden-(node|gateway)"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Prometheus cannot scrape {{ $labels.instance }}."}
+
+      - alert: KaldenProcessNotReady
+        expr: kalden_node_ready == 0 or kalden_gateway_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} runs but does not serve."}
+
+      - alert: KaldenNodesDown
+        expr: max by (cluster) (kalden_cluster_nodes - kalden_cluster_live_nodes) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes do not report to placement."}
+
+      - alert: KaldenRangesUnderReplicated
+        expr: max by (cluster) (kalden_cluster_under_replicated_ranges) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} ranges still lack a replica."}
+
+      - alert: KaldenLockStuck
+        expr: max by (cluster) (kalden_cluster_oldest_lock_age_seconds) > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A lock is {{ $value | humanizeDuration }} old; the console shows its primary."}
+
+      - alert: KaldenTransferLatencyHigh
+        expr: |
+          histogram_quantile(0.99,
+            sum by (cluster, le) (rate(kalden_gateway_transfer_duration_seconds_bucket{outcome="COMMITTED"}[5m]))) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 latency of transfers is {{ $value | humanizeDuration }}."}
+
+      - alert: KaldenElectionsFrequent
+        expr: increase(kalden_node_elections_total[5m]) > kalden_node_replicas
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps winning elections; check the network, the disks and timeout_scale."}
+
+      - alert: KaldenAuthenticationFailing
+        expr: sum by (cluster) (rate(kalden_gateway_authentication_failures_total[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A client keeps calling without a valid credential."}
+
+      - alert: KaldenCertificateExpiring
+        expr: kalden_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days."}
+
+      - alert: KaldenClientCertificateExpiring
+        expr: min by (cluster, credential) (kalden_client_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of credential {{ $labels.credential }} expires within 30 days."}
