@@ -62,6 +62,9 @@ luck. Each needs a narrow window, so faults now aim at it.
   times per second.
 - **Fix:** a probe of more than 4 KiB is sent without its entries.
   `TestReturningFollowerIsSentItsBacklogOnce` counted 21 copies before.
+- **Second cause:** 250 to 450 ms remained. A watchdog on the event loop showed single batches of 110
+  to 391 ms, in which a leader encoded 8 MiB of backlog per range. A follower that catches up now has
+  at most 16 appends of 32 KiB in flight per range.
 
 ## A slow disk kept its leaders
 

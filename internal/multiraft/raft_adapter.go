@@ -15,6 +15,13 @@ import (
 // down, and a leader transfer is abandoned. Followers are never ticked.
 const quorumCheckTickCount = 10
 
+// A follower that catches up has at most their product in flight, so encoding its backlog does not
+// block the leader's loop. An append has at least one entry, so large entries are not slowed down.
+const (
+	maxAppendBytes         = 32 << 10
+	maxInflightAppendCount = 16
+)
+
 // newRawNode starts the raft library on the replica's log and applied index.
 func newRawNode(r *replica) *raft.RawNode {
 	rawNode, err := raft.NewRawNode(&raft.Config{
@@ -24,9 +31,9 @@ func newRawNode(r *replica) *raft.RawNode {
 		ElectionTick:              quorumCheckTickCount,
 		HeartbeatTick:             1,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             1 << 20,
+		MaxSizePerMsg:             maxAppendBytes,
 		MaxCommittedSizePerReady:  1 << 20,
-		MaxInflightMsgs:           256,
+		MaxInflightMsgs:           maxInflightAppendCount,
 		MaxInflightBytes:          8 << 20,
 		CheckQuorum:               true,
 		PreVote:                   true,
