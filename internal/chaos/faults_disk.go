@@ -25,16 +25,17 @@ type diskState struct {
 func (s *schedule) chooseDiskTarget() (*devcluster.Process, error) {
 	target, previous := s.drawNode(), s.disks.damagedNode
 	for ; s.ctx.Err() == nil; sleep(s.ctx, repairPollInterval) {
+		if previous != nil { // A rebuild next to the retired store would need twice the disk space.
+			if err := previous.RemoveRetiredStores(); err != nil {
+				return nil, err
+			}
+		}
 		storeIDs, err := devcluster.GetRepairedStores(s.ctx, s.client)
 		if err != nil {
 			continue
 		}
 		if previous != nil && storeIDs[previous.Name] == s.disks.damagedStoreID {
 			target = previous
-		} else if previous != nil {
-			if err := previous.RemoveRetiredStores(); err != nil {
-				return nil, err
-			}
 		}
 		s.disks = diskState{target, storeIDs[target.Name]}
 		return target, nil
