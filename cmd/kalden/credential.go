@@ -23,7 +23,7 @@ func newCredentialCreateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "create NAME", Short: "Issue a token or client certificate, in a cluster file", Args: cobra.ExactArgs(1)}
 	layout := addDirectoryFlag(command)
 	identity := command.Flags().String("identity", "", "client identity, which scopes request keys (default NAME)")
-	roleNames := command.Flags().StringSlice("roles", nil, "comma-separated roles: post, read, audit, monitor, admin")
+	roleNames := command.Flags().StringSlice("roles", nil, "comma-separated roles: post, read, audit, backup, monitor, admin")
 	useCertificate := command.Flags().Bool("certificate", false, "issue a client certificate instead of a token")
 	cobra.CheckErr(command.MarkFlagRequired("roles"))
 	command.RunE = func(command *cobra.Command, args []string) error {

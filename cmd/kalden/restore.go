@@ -3,13 +3,16 @@ package main
 import (
 	"fmt"
 	"io"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/backup"
-	"github.com/kalden/kalden/internal/config"
 )
+
+// minRestoreMemoryMiB leaves room for the verifier.
+const minRestoreMemoryMiB = 512
 
 func init() { rootCommand.AddCommand(newRestoreCommand()) }
 
@@ -25,12 +28,13 @@ func newRestoreCommand() *cobra.Command {
 	})
 	var progress stageProgress
 	layout, readTopology, rootKeyPath, getOptions := addDirectoryFlag(command), addTopologyFlags(command), addRootKeyFlag(command), addVerifyFlags(command, &progress)
-	allowsFork := command.Flags().Bool("allow-fork", false, "accept a backup that may be older than a released checkpoint")
+	allowsFork := command.Flags().Bool("allow-fork", false, "accept a backup that may be older than a released checkpoint, and do not mark it")
 	memoryMiB := command.Flags().Int64("restore-memory-mib", 2048, "memory of this command's caches and buffers")
 	command.RunE = func(command *cobra.Command, args []string) (err error) {
-		if *memoryMiB < config.MinMemoryMiB {
-			return fmt.Errorf("--restore-memory-mib=%d must be at least %d", *memoryMiB, config.MinMemoryMiB)
+		if *memoryMiB < minRestoreMemoryMiB {
+			return fmt.Errorf("--restore-memory-mib=%d must be at least %d", *memoryMiB, minRestoreMemoryMiB)
 		}
+		debug.SetMemoryLimit(backup.GetHeapLimit(*memoryMiB << 20))
 		options := backup.RestoreOptions{Layout: *layout, AllowsFork: *allowsFork, MemoryBytes: *memoryMiB << 20, Fail: exitWithError}
 		if options.Topology, err = readTopology(); err != nil {
 			return err

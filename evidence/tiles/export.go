@@ -56,7 +56,9 @@ func Export(ctx context.Context, store Store, options ExportOptions) (ExportResu
 		return ExportResult{}, err
 	}
 	run := export{ExportOptions: options, store: store, checkpoint: checkpoint}
-	run.builder.Emit = func(tile Tile, hashes []tlog.Hash) error { return store.WriteFile(tile.GetPath(), EncodeHashes(hashes)) }
+	run.builder.Emit = func(tile Tile, hashes []tlog.Hash) error {
+		return store.WriteFile(tile.GetPath(), EncodeHashes(hashes))
+	}
 	if err = run.loadPrevious(); err == nil {
 		err = run.extend(ctx)
 	}

@@ -26,7 +26,7 @@ type bundleResult struct {
 // checkBundle makes every check that needs no other bundle. It runs concurrently.
 func (v *verification) checkBundle(bundle tiles.Tile, leaves [][]byte, keys keySet) (*bundleResult, error) {
 	startIndex := bundle.Index * evidence.BundleSize
-	storedHashes, err := tiles.ReadHashes(v.directory, bundle.GetLeafTile())
+	storedHashes, err := tiles.ReadHashes(v.store, bundle.GetLeafTile())
 	if err != nil {
 		return nil, fmt.Errorf("records %d to %d: %w", startIndex, startIndex+uint64(bundle.Width)-1, err)
 	}

@@ -38,7 +38,16 @@ type Options struct {
 // VerifyExport checks every file, record and rule of the export in directory. An error about one
 // record is a *RecordError.
 func VerifyExport(ctx context.Context, directory string, options Options) (*Report, error) {
-	run := verification{Options: options, directory: tiles.Directory(directory), report: &Report{}}
+	snapshot, err := tiles.OpenSnapshot(tiles.Directory(directory), options.RootKey)
+	if err != nil {
+		return nil, err
+	}
+	return VerifySnapshot(ctx, snapshot, options)
+}
+
+// VerifySnapshot is VerifyExport for a snapshot that was opened with options.RootKey.
+func VerifySnapshot(ctx context.Context, snapshot *tiles.Snapshot, options Options) (*Report, error) {
+	run := verification{Options: options, store: snapshot, checkpoint: snapshot.Checkpoint, report: &Report{}}
 	if err := run.openCheckpoints(); err != nil {
 		return nil, err
 	}
@@ -65,7 +74,7 @@ func VerifyExport(ctx context.Context, directory string, options Options) (*Repo
 
 type verification struct {
 	Options
-	directory  tiles.Directory
+	store      tiles.Store
 	checkpoint evidence.Checkpoint
 	earlier    *evidence.Checkpoint
 	signatures evidence.SignatureCache
@@ -79,13 +88,6 @@ type verification struct {
 }
 
 func (v *verification) openCheckpoints() error {
-	signed, err := v.directory.ReadFile(tiles.CheckpointPath)
-	if err == nil {
-		v.checkpoint, err = evidence.OpenCheckpoint(signed, v.RootKey)
-	}
-	if err != nil {
-		return fmt.Errorf("file %s: %w", tiles.CheckpointPath, err)
-	}
 	v.report.TreeSize, v.report.Timestamp = v.checkpoint.TreeSize, v.checkpoint.Timestamp
 	v.report.RootHash, v.report.VerifierKey = v.checkpoint.RootHash, v.checkpoint.Certificate.GetVerifierKey()
 	if v.EarlierCheckpoint == nil {
@@ -131,7 +133,7 @@ func (v *verification) checkLog(ctx context.Context) error {
 func (v *verification) readBundle(bundleIndex uint64) func() (*bundleResult, error) {
 	bundle := tiles.GetBundle(bundleIndex, v.checkpoint.TreeSize)
 	startIndex := bundleIndex * evidence.BundleSize
-	leaves, err := tiles.ReadLeaves(v.directory, bundle)
+	leaves, err := tiles.ReadLeaves(v.store, bundle)
 	if err != nil {
 		err = fmt.Errorf("records %d to %d: %w", startIndex, startIndex+uint64(bundle.Width)-1, err)
 		return func() (*bundleResult, error) { return nil, err }
@@ -167,7 +169,7 @@ func (v *verification) consumeBundle(result *bundleResult) error {
 }
 
 func (v *verification) compareTile(tile tiles.Tile, expected []tlog.Hash) error {
-	hashes, err := tiles.ReadHashes(v.directory, tile)
+	hashes, err := tiles.ReadHashes(v.store, tile)
 	if err != nil || slices.Equal(hashes, expected) {
 		return err
 	}

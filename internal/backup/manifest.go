@@ -24,6 +24,8 @@ const (
 	manifestPath = "manifest"
 	// restoredMarkerPath exists once a cluster has been restored from the backup.
 	restoredMarkerPath = "restored"
+	// probePath exists only while a restore checks its write access.
+	probePath = "probe"
 )
 
 const (

@@ -25,7 +25,7 @@ type recordBatch struct {
 
 // replayLog applies the transactions of the log to target, in commit order, and rebuilds its journal.
 func (s *source) replayLog(ctx context.Context, target *staging, tailCount int) error {
-	journal := sealer.NewRebuilder(s.checkpoint, s.signedCheckpoint, tailCount)
+	journal := sealer.NewRebuilder(s.checkpoint, s.export.SignedCheckpoint, tailCount)
 	// The last batch may be empty, which gives even an empty log its head.
 	batchCount := tiles.CountBundles(s.checkpoint.TreeSize)/bundlesPerBatch + 1
 	err := tiles.RunPipeline(ctx, 0, batchCount, decodeWorkerCount,

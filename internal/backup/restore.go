@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -30,7 +29,7 @@ const (
 	defaultRangeBytes = 128 << 20
 )
 
-var errStillWritten = errors.New("the backup changed while it was read, so its cluster and `kalden backup run` are still running: stop them, or use a copy")
+var errStillWritten = errors.New("the backup changed while it was read, so its cluster and `kalden backup run` are still running: stop them first")
 
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
@@ -40,8 +39,8 @@ type RestoreOptions struct {
 	// Layout is the directory of the new cluster. It must not exist.
 	Layout   provision.Layout
 	Topology provision.Topology
-	// AllowsFork accepts a backup that may lack released checkpoints: one that is not attached, or
-	// from which another cluster has been restored.
+	// AllowsFork accepts a backup that may lack released checkpoints: one that is not attached, is
+	// still being written, or has been restored. The backup is then only read, and fences nothing.
 	AllowsFork  bool
 	MemoryBytes int64
 	// RangeBytes is the size of the initial ranges. Zero selects the default.
@@ -71,11 +70,13 @@ func Restore(ctx context.Context, options RestoreOptions) (_ *Report, err error)
 		return nil, err
 	}
 	run := restoration{RestoreOptions: options, backup: backup, cluster: provision.Layout(filepath.Join(workDirectory, "cluster"))}
-	if err := run.checkFork(); err != nil {
-		return nil, err
+	if !options.AllowsFork {
+		if err := run.checkCanFence(); err != nil {
+			return nil, err
+		}
 	}
 	if err := run.buildCluster(ctx); err != nil {
-		return nil, errors.Join(run.checkUnchanged(), err)
+		return nil, err
 	}
 	if err := run.publishCluster(directory); err != nil {
 		return nil, err
@@ -107,9 +108,6 @@ type restoration struct {
 // checkFork fails if another checkpoint of the same size as a future one may have been released.
 func (r *restoration) checkFork() error {
 	const advice = "the new cluster could sign checkpoints that conflict with released ones; --allow-fork accepts that"
-	if r.AllowsFork {
-		return nil
-	}
 	if !r.backup.manifest.IsAttached {
 		return fmt.Errorf("backup %q was not attached to its cluster, so %s", r.Store, advice)
 	}
@@ -120,9 +118,20 @@ func (r *restoration) checkFork() error {
 	return err
 }
 
+// checkCanFence finds, before the long work, the reasons for which fenceOldCluster would fail after it.
+func (r *restoration) checkCanFence() error {
+	if err := r.checkFork(); err != nil {
+		return err
+	}
+	if err := r.Store.WriteFile(probePath, nil); err != nil {
+		return fmt.Errorf("a restore needs write access, to mark the backup as restored: %w", err)
+	}
+	return r.Store.RemoveAll(probePath)
+}
+
 func (r *restoration) checkUnchanged() error {
 	current, err := openSource(r.VerifyOptions, "")
-	if err == nil && (current.report.Status != r.backup.report.Status || !bytes.Equal(current.signedCheckpoint, r.backup.signedCheckpoint)) {
+	if err == nil && (current.report.Status != r.backup.report.Status || current.checkpoint.Timestamp != r.backup.checkpoint.Timestamp) {
 		return errStillWritten
 	}
 	return err
@@ -187,24 +196,35 @@ func (r *restoration) writeCluster(ctx context.Context, staged *staging) error {
 	})
 }
 
-// publishCluster fences the old cluster, and renames the new one to directory. Writer.RunRound has
-// the other half of the protocol.
+// publishCluster renames the new cluster to directory.
 func (r *restoration) publishCluster(directory string) error {
-	if err := cmp.Or(syncDirectoryTree(string(r.cluster)), r.checkFork(), r.checkUnchanged()); err != nil {
-		return err
+	err := syncDirectoryTree(string(r.cluster))
+	if err == nil && !r.AllowsFork {
+		err = r.fenceOldCluster(directory)
 	}
-	marker := fmt.Sprintf("restored to %s at %s", directory, time.Now().UTC().Format(time.RFC3339))
-	if err := r.Store.WriteFile(restoredMarkerPath, []byte(marker)); err != nil {
-		return fmt.Errorf("mark the backup as restored, which needs write access: %w", err)
-	}
-	err := r.checkUnchanged()
 	if err == nil {
 		err = os.Rename(string(r.cluster), directory)
 	}
 	if err != nil {
-		return fmt.Errorf("%w (no cluster was created; to undo the attempt, delete file %s of the backup)", err, restoredMarkerPath)
+		return err
 	}
 	return tiles.Directory(filepath.Dir(directory)).Sync()
+}
+
+// fenceOldCluster ensures that the old cluster releases no checkpoint after the restored one.
+// Writer.RunRound has the other half of the protocol.
+func (r *restoration) fenceOldCluster(directory string) error {
+	if err := cmp.Or(r.checkFork(), r.checkUnchanged()); err != nil {
+		return err
+	}
+	marker := fmt.Sprintf("restored to %s at %s", directory, time.Now().UTC().Format(time.RFC3339))
+	if err := r.Store.WriteFile(restoredMarkerPath, []byte(marker)); err != nil {
+		return fmt.Errorf("mark the backup as restored: %w", err)
+	}
+	if err := r.checkUnchanged(); err != nil {
+		return fmt.Errorf("%w (no cluster was created; before the next attempt, delete file %s of the backup)", err, restoredMarkerPath)
+	}
+	return nil
 }
 
 func syncDirectoryTree(root string) error {

@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -83,12 +85,22 @@ func TestRestoredClusterContinuesALedgerFromTheFuture(t *testing.T) {
 	checkpoint, err := cluster.Evidence.GetCheckpoint(t.Context(), &kaldenv1.GetCheckpointRequest{Wait: true})
 	require.NoError(t, err)
 	report, err := audit.Run(t.Context(), audit.Options{
-		Client: cluster.Evidence, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: 1_000_000,
+		Client: withoutChecksums{cluster.Evidence}, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: 1_000_000,
 	})
 	require.NoError(t, err)
 	require.Empty(t, report.Problems)
 	require.EqualValues(t, 7202, report.EntryCount)
-	require.Greater(t, report.RangeCount, 100)
+	status, err := cluster.Admin.GetStatus(t.Context(), &kaldenv1.GetStatusRequest{})
+	require.NoError(t, err)
+	require.Greater(t, status.RangeCount, uint32(100))
+}
+
+// withoutChecksums omits an audit's comparison of replicas, which takes a heartbeat interval per
+// range. The tests of cmd/kalden run it on a restored cluster.
+type withoutChecksums struct{ kaldenv1.EvidenceClient }
+
+func (withoutChecksums) ComputeChecksums(context.Context, *kaldenv1.ComputeChecksumsRequest, ...grpc.CallOption) (*kaldenv1.ComputeChecksumsResponse, error) {
+	return &kaldenv1.ComputeChecksumsResponse{}, nil
 }
 
 func TestDamageToAnyFileIsRefused(t *testing.T) {
@@ -187,10 +199,39 @@ func TestRestoreThatOverlapsARoundCreatesNothing(t *testing.T) {
 	old := newMockCluster(3)
 	store := old.writeBackup(t)
 	old.addTransfers(1)
-	options := old.newRestoreOptions(t, hookedStore{store, func(string) error { return old.runRound(t.Context(), store) }})
+	options := old.newRestoreOptions(t, hookedStore{store, func(path string) (err error) {
+		if path == "restored" {
+			err = old.runRound(t.Context(), store)
+		}
+		return err
+	}})
 	_, err := backup.Restore(t.Context(), options)
 	require.ErrorContains(t, err, "still running")
 	require.NoDirExists(t, string(options.Layout))
+}
+
+func TestGrowingBackupCanBeVerifiedAndForkedButNotRestored(t *testing.T) {
+	old := newMockCluster(3)
+	old.addTransfers(300)
+	store := old.writeBackup(t)
+	// A store that is not a tiles.Directory reports progress before it reads the last bundle.
+	options := old.newRestoreOptions(t, newFailingStore(store, 0))
+	requireRefusal(t.Context(), t, options, "needs write access")
+	options.ReportProgress = func(stage string, _, _ int64) {
+		if stage == "downloading" {
+			old.addTransfers(1)
+			assert.NoError(t, old.runRound(t.Context(), store))
+		}
+	}
+	report, err := backup.Verify(t.Context(), options.VerifyOptions, t.TempDir())
+	require.NoError(t, err)
+	require.EqualValues(t, 300, report.TransferCount)
+
+	options.Store = newFailingStore(store, 2)
+	requireRefusal(t.Context(), t, options, "still running")
+	options.AllowsFork = true
+	_, err = backup.Restore(t.Context(), options)
+	require.NoError(t, err)
 }
 
 // BenchmarkRestore restores a backup in a directory to three nodes.

@@ -34,11 +34,10 @@ type Report struct {
 // source is one state of a backup.
 type source struct {
 	VerifyOptions
-	manifest         manifest
-	signedCheckpoint []byte
-	checkpoint       evidence.Checkpoint
-	// export holds the log, and is in workDirectory unless Store is a directory.
-	export        tiles.Directory
+	manifest   manifest
+	checkpoint evidence.Checkpoint
+	// export is the log. downloadExport moves it to workDirectory unless Store is a directory.
+	export        *tiles.Snapshot
 	workDirectory string
 	report        Report
 }
@@ -68,12 +67,10 @@ func openSource(options VerifyOptions, workDirectory string) (_ *source, err err
 	if s.manifest, err = readManifest(s.Store); err != nil {
 		return nil, err
 	}
-	if s.signedCheckpoint, err = s.Store.ReadFile(tiles.CheckpointPath); err != nil {
+	if s.export, err = tiles.OpenSnapshot(s.Store, s.RootKey); err != nil {
 		return nil, err
 	}
-	if s.checkpoint, err = evidence.OpenCheckpoint(s.signedCheckpoint, s.RootKey); err != nil {
-		return nil, fmt.Errorf("file %s: %w", tiles.CheckpointPath, err)
-	}
+	s.checkpoint = s.export.Checkpoint
 	if s.checkpoint.Timestamp < s.manifest.Timestamp {
 		return nil, fmt.Errorf("file %s has timestamp=%d, which is older than the manifest's %d", tiles.CheckpointPath, s.checkpoint.Timestamp, s.manifest.Timestamp)
 	}
@@ -81,34 +78,33 @@ func openSource(options VerifyOptions, workDirectory string) (_ *source, err err
 	return s, nil
 }
 
-// downloadExport sets s.export. The log is read twice, so a remote one is copied first.
+// downloadExport copies a remote log, which would otherwise be read twice and one bundle at a time.
 func (s *source) downloadExport(ctx context.Context) error {
-	var isLocal bool
-	if s.export, isLocal = s.Store.(tiles.Directory); isLocal {
+	if _, isLocal := s.Store.(tiles.Directory); isLocal {
 		return nil
 	}
-	s.export = tiles.Directory(filepath.Join(s.workDirectory, "export"))
-	_, err := s.export.Export(ctx, tiles.ExportOptions{
-		RootKey: s.RootKey, SignedCheckpoint: s.signedCheckpoint,
+	local := tiles.Directory(filepath.Join(s.workDirectory, "export"))
+	_, err := local.Export(ctx, tiles.ExportOptions{
+		RootKey: s.RootKey, SignedCheckpoint: s.export.SignedCheckpoint,
 		FetchLeaves: func(_ context.Context, startIndex uint64, _ int) ([][]byte, error) {
-			return tiles.ReadLeaves(s.Store, tiles.GetBundle(startIndex/evidence.BundleSize, s.checkpoint.TreeSize))
+			return tiles.ReadLeaves(s.export, tiles.GetBundle(startIndex/evidence.BundleSize, s.checkpoint.TreeSize))
 		},
 		ReportProgress: func(leafCount uint64) {
 			s.ReportProgress("downloading", int64(leafCount), int64(s.checkpoint.TreeSize))
 		},
 	})
+	if err == nil {
+		s.export, err = tiles.OpenSnapshot(local, s.RootKey)
+	}
 	return err
 }
 
 func (s *source) verifyExport(ctx context.Context, reportProgress func(recordCount, treeSize uint64)) error {
-	verified, err := verifier.VerifyExport(ctx, string(s.export), verifier.Options{
+	verified, err := verifier.VerifySnapshot(ctx, s.export, verifier.Options{
 		RootKey: s.RootKey, EarlierCheckpoint: s.ReleasedCheckpoint, TemporaryDirectory: s.workDirectory, ReportProgress: reportProgress,
 	})
 	if err != nil {
 		return fmt.Errorf("NOT VERIFIED: %w", err)
-	}
-	if verified.RootHash != s.checkpoint.RootHash {
-		return errStillWritten
 	}
 	s.report.Counts = verified.Counts
 	return nil

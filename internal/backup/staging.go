@@ -24,6 +24,9 @@ const (
 	bufferDivisor       = 16
 )
 
+// GetHeapLimit returns the part of RestoreOptions.MemoryBytes that is left for the Go heap.
+func GetHeapLimit(memoryBytes int64) int64 { return memoryBytes - memoryBytes/blockCacheDivisor }
+
 // staging holds the whole ledger in one storage engine, with one unreplicated range per table.
 // Its rows come from the same state machine as those of a running cluster.
 type staging struct {

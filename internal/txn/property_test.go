@@ -268,9 +268,7 @@ func (e *execution) verify() {
 	e.requireEqualReplicas()
 
 	g, scan := e.newGateway(), Scan{Timestamp: e.lastTimestamp}
-	rows := scanAll(g, func(scan Scan, deadline time.Duration, done func(Page[RequestRow], error)) {
-		g.ScanRequests(scan, deadline, done)
-	}, scan)
+	rows := scanAll(g, g.ScanRequests, scan)
 	rowsByDigest, bodies := map[Digest]RequestRow{}, map[Digest]*testCall{}
 	for _, row := range rows {
 		rowsByDigest[row.Digest] = row
