@@ -43,8 +43,7 @@ type stream[Request, Result any] struct {
 	encodeMutex sync.Mutex
 	mutex       sync.Mutex
 	unsent      []*call[Request, Result]
-	inFlight    map[uint64]*call[Request, Result]
-	nextID      uint64
+	inFlight    inFlightTable[call[Request, Result]]
 	// minDeadline is a lower bound of the deadlines in unsent and inFlight.
 	minDeadline time.Duration
 }
@@ -56,7 +55,7 @@ type session struct {
 }
 
 func newStream[Request, Result any](d *dispatcher[Request, Result], gatewayIndex int) *stream[Request, Result] {
-	return &stream[Request, Result]{dispatcher: d, gatewayIndex: gatewayIndex, wakeup: make(chan struct{}, 1), inFlight: map[uint64]*call[Request, Result]{}}
+	return &stream[Request, Result]{dispatcher: d, gatewayIndex: gatewayIndex, wakeup: make(chan struct{}, 1)}
 }
 
 func (s *stream[Request, Result]) getURL() string {
@@ -168,7 +167,6 @@ func (s *stream[Request, Result]) sendCalls(ctx context.Context, cancel context.
 func (s *stream[Request, Result]) takeBatch(batch []*call[Request, Result]) (_ []*call[Request, Result], firstID uint64, shouldLinger bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	firstID = s.nextID
 	byteCount := 0
 	for _, c := range s.unsent {
 		if len(batch) == maxBatchItemCount || byteCount >= maxBatchBytes {
@@ -176,10 +174,11 @@ func (s *stream[Request, Result]) takeBatch(batch []*call[Request, Result]) (_ [
 		}
 		c.attemptCount++
 		c.lastGatewayIndex = s.gatewayIndex
-		s.inFlight[s.nextID] = c
-		s.nextID++
 		byteCount += c.size
 		batch = append(batch, c)
+	}
+	if len(batch) > 0 {
+		firstID = s.inFlight.addMessage(slices.Clone(batch))
 	}
 	clear(s.unsent[:len(batch)])
 	if len(batch) == len(s.unsent) {
@@ -187,7 +186,7 @@ func (s *stream[Request, Result]) takeBatch(batch []*call[Request, Result]) (_ [
 	} else {
 		s.unsent = s.unsent[len(batch):]
 	}
-	return batch, firstID, len(s.unsent) == 0 && len(s.inFlight) >= lingerCallCount
+	return batch, firstID, len(s.unsent) == 0 && s.inFlight.callCount >= lingerCallCount
 }
 
 func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
@@ -204,8 +203,7 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 		calls = calls[:0]
 		s.mutex.Lock()
 		for _, item := range results {
-			calls = append(calls, s.inFlight[item.id])
-			delete(s.inFlight, item.id)
+			calls = append(calls, s.inFlight.removeCall(item.id))
 		}
 		s.mutex.Unlock()
 		finalCount := 0
@@ -226,11 +224,11 @@ func (s *stream[Request, Result]) returnCalls(cause error, isDrained bool) {
 	s.mutex.Lock()
 	s.isOpen.Store(false)
 	calls := s.unsent
-	for _, c := range s.inFlight {
+	for _, c := range s.inFlight.listCalls() {
 		c.isAmbiguous = c.isAmbiguous || !isDrained
 		calls = append(calls, c)
 	}
-	s.unsent, s.inFlight = nil, map[uint64]*call[Request, Result]{}
+	s.unsent, s.inFlight = nil, inFlightTable[call[Request, Result]]{}
 	s.mutex.Unlock()
 	for _, c := range calls {
 		c.lastErr = cause
@@ -268,10 +266,10 @@ func (s *stream[Request, Result]) removeExpiredCalls(now time.Duration) (expired
 		return true
 	}
 	s.unsent = slices.DeleteFunc(s.unsent, collectIfExpired)
-	for id, c := range s.inFlight {
+	for id, c := range s.inFlight.listCalls() {
 		if collectIfExpired(c) {
 			c.isAmbiguous = true
-			delete(s.inFlight, id)
+			s.inFlight.removeCall(id)
 		}
 	}
 	return expired
