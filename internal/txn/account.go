@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/keyspace"
@@ -12,10 +13,11 @@ import (
 // MaxStatementLimit is the largest page of a statement.
 const MaxStatementLimit = 10_000
 
-// buildAccountKey leaves capacity for the suffix of an entry key.
-func buildAccountKey(accountID string) []byte {
-	return keyspace.AppendAccountKey(make([]byte, 0, len(accountID)+12), accountID)
-}
+// minEntrySize is a lower bound on the encoding of an entry, which sizes the decoded page.
+const minEntrySize = 12
+
+// readBufferSize holds the key and the operation of a read, for an account ID of up to 30 bytes.
+const readBufferSize = 104
 
 // ReadAccounts reads accounts, in the order of accountIDs, at timestamp. Zero means a fresh timestamp.
 func (c *Client) ReadAccounts(accountIDs []string, timestamp uint64, deadline time.Duration, done func(Snapshot, error)) {
@@ -24,37 +26,82 @@ func (c *Client) ReadAccounts(accountIDs []string, timestamp uint64, deadline ti
 
 // readSnapshot does not wait for the locks of the attempt ignoredStart, which must be aborted.
 func (c *Client) readSnapshot(accountIDs []string, requested, ignoredStart uint64, deadline time.Duration, done func(Snapshot, error)) {
-	c.chooseSnapshot(requested, deadline, func(timestamp uint64, err error) {
-		if err != nil {
-			done(Snapshot{}, err)
-			return
-		}
-		gather(len(accountIDs), func(index int, done func(Account, error)) {
-			c.readAccount(accountIDs[index], timestamp, ignoredStart, deadline, done)
-		}, func(accounts []Account, err error) {
-			done(Snapshot{Timestamp: timestamp, Accounts: accounts}, err)
-		})
-	})
+	read := &snapshotRead{accountIDs: accountIDs, ignoredStart: ignoredStart, deadline: deadline, done: done}
+	read.choice.start(c, requested, deadline, read)
 }
 
-func (c *Client) readAccount(accountID string, timestamp, ignoredStart uint64, deadline time.Duration, done func(Account, error)) {
-	key := buildAccountKey(accountID)
-	c.send(protocol.KindRead, deadline, key, mvcc.AppendReadAccount(newOperationBuffer(key), key, timestamp, ignoredStart), func(answer reply) {
-		if answer.status != mvcc.StatusOK {
-			done(Account{ID: accountID}, answer.err)
-			return
+// snapshotRead is one call of readSnapshot. For one account it is the only allocation.
+type snapshotRead struct {
+	choice       snapshotChoice
+	accountIDs   []string
+	ignoredStart uint64
+	deadline     time.Duration
+	done         func(Snapshot, error)
+	snapshot     Snapshot
+	// pendingCount is zero once done has been called.
+	pendingCount   int
+	inlineAccounts [1]Account
+	inlineReads    [1]accountRead
+}
+
+type accountRead struct {
+	call   call
+	parent *snapshotRead
+	index  int
+	buffer [readBufferSize]byte
+}
+
+// HandleTimestamp implements oracle.Waiter.
+func (r *snapshotRead) HandleTimestamp(timestamp uint64, err error) {
+	count := len(r.accountIDs)
+	if err != nil || count == 0 {
+		r.done(Snapshot{Timestamp: timestamp}, err)
+		return
+	}
+	r.snapshot, r.pendingCount = Snapshot{Timestamp: timestamp, Accounts: slices.Grow(r.inlineAccounts[:0], count)[:count]}, count
+	reads := slices.Grow(r.inlineReads[:0], count)[:count]
+	for index := 0; index < count && r.pendingCount > 0; index++ {
+		read := &reads[index]
+		read.parent, read.index = r, index
+		key := keyspace.AppendAccountKey(read.buffer[:0], r.accountIDs[index])
+		read.call = call{
+			client: r.choice.client, kind: protocol.KindRead, deadline: r.deadline, handler: read,
+			key: key, payload: mvcc.AppendReadAccount(key[len(key):], key, timestamp, r.ignoredStart),
 		}
-		row, err := mvcc.DecodeAccount(answer.payload)
-		account := Account{
-			ID: accountID, Exists: true, Guard: string(row.Guard), Minimum: row.Minimum,
-			OpenTimestamp: row.OpenTimestamp, Balance: row.Balance, EntryCount: row.EntryCount,
+		read.call.start()
+	}
+}
+
+func (r *accountRead) handleReply(answer reply) {
+	accountID := r.parent.accountIDs[r.index]
+	if answer.status != mvcc.StatusOK {
+		r.finish(Account{ID: accountID}, answer.err)
+		return
+	}
+	row, err := mvcc.DecodeAccount(answer.payload)
+	account := Account{
+		ID: accountID, Exists: true, Guard: string(row.Guard), Minimum: row.Minimum,
+		OpenTimestamp: row.OpenTimestamp, Balance: row.Balance, EntryCount: row.EntryCount,
+	}
+	if err != nil || !row.NeedsHistory {
+		r.finish(account, err)
+		return
+	}
+	r.call.client.readHistoricalBalance(account, r.parent.snapshot.Timestamp, r.call.deadline, r.finish)
+}
+
+func (r *accountRead) finish(account Account, err error) {
+	switch parent := r.parent; {
+	case parent.pendingCount == 0:
+	case err != nil:
+		parent.pendingCount = 0
+		parent.done(Snapshot{}, err)
+	default:
+		parent.snapshot.Accounts[r.index] = account
+		if parent.pendingCount--; parent.pendingCount == 0 {
+			parent.done(parent.snapshot, nil)
 		}
-		if err != nil || !row.NeedsHistory {
-			done(account, err)
-			return
-		}
-		c.readHistoricalBalance(account, timestamp, deadline, done)
-	})
+	}
 }
 
 // readHistoricalBalance completes account from an entry that a split has moved to another range.
@@ -70,13 +117,13 @@ func (c *Client) readHistoricalBalance(account Account, timestamp uint64, deadli
 // readEntries extends entries to at most limit elements, with those that committed from first to
 // last, inclusively. It follows the history across ranges.
 func (c *Client) readEntries(entries []Entry, accountID string, first, last uint64, limit int, deadline time.Duration, done func([]Entry, error)) {
-	key := keyspace.AppendDescending(buildAccountKey(accountID), first)
-	c.send(protocol.KindRead, deadline, key, mvcc.AppendReadEntries(newOperationBuffer(key), key, last, limit-len(entries)), func(answer reply) {
+	key := keyspace.AppendDescending(keyspace.AppendAccountKey(make([]byte, 0, readBufferSize), accountID), first)
+	c.send(protocol.KindRead, deadline, key, mvcc.AppendReadEntries(key[len(key):], key, last, limit-len(entries)), func(answer reply) {
 		if answer.err != nil {
 			done(nil, answer.err)
 			return
 		}
-		extended, resumeTimestamp, err := mvcc.DecodeEntries(entries, answer.payload)
+		extended, resumeTimestamp, err := mvcc.DecodeEntries(slices.Grow(entries, min(limit, len(answer.payload)/minEntrySize)), answer.payload)
 		if err != nil || resumeTimestamp == 0 {
 			done(extended, err)
 			return
@@ -135,8 +182,8 @@ func buildStatementPage(query StatementQuery, entries []Entry) StatementPage {
 
 // finishEmptyStatement distinguishes an account without matching entries from a missing one.
 func (c *Client) finishEmptyStatement(query StatementQuery, deadline time.Duration, done func(StatementPage, error)) {
-	c.readAccount(query.AccountID, query.Timestamp, 0, deadline, func(account Account, err error) {
-		if err == nil && !account.Exists {
+	c.ReadAccounts([]string{query.AccountID}, query.Timestamp, deadline, func(snapshot Snapshot, err error) {
+		if err == nil && !snapshot.Accounts[0].Exists {
 			err = fmt.Errorf("account %q at timestamp %d: %w", query.AccountID, query.Timestamp, ErrNotFound)
 		}
 		done(StatementPage{Timestamp: query.Timestamp}, err)

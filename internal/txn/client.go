@@ -29,7 +29,7 @@ type Options struct {
 	// TailCount is the number of evidence tails, from 1 to 256. Zero means 1.
 	TailCount int
 	// SignRecords, if set, maps a batch of outputs of Handler.AppendEvidence to the values to store.
-	// It runs outside the loop, concurrently with itself.
+	// It can run outside the loop, concurrently with itself.
 	SignRecords func(records [][]byte) [][]byte
 	// SignatureBatchSize is the number of records that SignRecords covers with one signature. Zero means 1.
 	SignatureBatchSize int
@@ -60,35 +60,46 @@ func (c *Client) GetTailCount() int { return c.options.TailCount }
 
 // GetTimestamp obtains a fresh timestamp.
 func (c *Client) GetTimestamp(deadline time.Duration, done func(uint64, error)) {
-	if c.options.Oracle.IsUnavailable() {
-		done(0, errOracleUnavailable)
-		return
-	}
-	c.options.Oracle.GetTimestamp(deadline, oracle.WaiterFunc(func(timestamp uint64, err error) {
-		c.highestTimestamp = max(c.highestTimestamp, timestamp)
-		done(timestamp, err)
-	}))
+	c.chooseSnapshot(0, deadline, done)
 }
 
 var errOracleUnavailable = fmt.Errorf("timestamp oracle: %w", ErrUnavailable)
 
-// chooseSnapshot yields a fresh timestamp if requested is zero, and otherwise requested, provided
-// that the oracle has reached it.
 func (c *Client) chooseSnapshot(requested uint64, deadline time.Duration, done func(uint64, error)) {
-	if requested != 0 && requested <= c.highestTimestamp {
-		done(requested, nil)
-		return
+	new(snapshotChoice).start(c, requested, deadline, oracle.WaiterFunc(done))
+}
+
+// snapshotChoice yields a fresh timestamp if requested is zero, and otherwise requested, provided
+// that the oracle has reached it. A frequent read embeds it, and call, to save allocations.
+type snapshotChoice struct {
+	client    *Client
+	requested uint64
+	next      oracle.Waiter
+}
+
+func (s *snapshotChoice) start(client *Client, requested uint64, deadline time.Duration, next oracle.Waiter) {
+	*s = snapshotChoice{client: client, requested: requested, next: next}
+	switch {
+	case requested != 0 && requested <= client.highestTimestamp:
+		next.HandleTimestamp(requested, nil)
+	case client.options.Oracle.IsUnavailable():
+		next.HandleTimestamp(0, errOracleUnavailable)
+	default:
+		client.options.Oracle.GetTimestamp(deadline, s)
 	}
-	c.GetTimestamp(deadline, func(fresh uint64, err error) {
-		switch {
-		case err != nil || requested == 0:
-			done(fresh, err)
-		case requested > fresh:
-			done(0, fmt.Errorf("%w: timestamp=%d, current timestamp=%d", ErrFutureTimestamp, requested, fresh))
-		default:
-			done(requested, nil)
-		}
-	})
+}
+
+// HandleTimestamp implements oracle.Waiter.
+func (s *snapshotChoice) HandleTimestamp(fresh uint64, err error) {
+	s.client.highestTimestamp = max(s.client.highestTimestamp, fresh)
+	switch {
+	case err != nil || s.requested == 0:
+		s.next.HandleTimestamp(fresh, err)
+	case s.requested > fresh:
+		s.next.HandleTimestamp(0, fmt.Errorf("%w: timestamp=%d, current timestamp=%d", ErrFutureTimestamp, s.requested, fresh))
+	default:
+		s.next.HandleTimestamp(s.requested, nil)
+	}
 }
 
 // reply is a decoded result. If err is set, status is zero.
@@ -117,20 +128,26 @@ type call struct {
 	kind         protocol.Kind
 	deadline     time.Duration
 	key, payload []byte
-	done         func(reply)
+	handler      replyHandler
 }
+
+type replyHandler interface{ handleReply(answer reply) }
+
+type replyFunc func(answer reply)
+
+func (f replyFunc) handleReply(answer reply) { f(answer) }
 
 // send executes an operation, and repeats a read that has expired.
 func (c *Client) send(kind protocol.Kind, deadline time.Duration, key, payload []byte, done func(reply)) {
-	(&call{client: c, kind: kind, deadline: deadline, key: key, payload: payload, done: done}).start()
+	(&call{client: c, kind: kind, deadline: deadline, key: key, payload: payload, handler: replyFunc(done)}).start()
 }
 
 func (c *call) start() {
 	switch options := &c.client.options; {
 	case options.Sender.IsUnavailable(c.key):
-		c.done(reply{err: ErrUnavailable})
+		c.handler.handleReply(reply{err: ErrUnavailable})
 	case options.Loop.Now() >= c.deadline:
-		c.done(reply{err: protocol.ErrDeadlineExceeded})
+		c.handler.handleReply(reply{err: protocol.ErrDeadlineExceeded})
 	default:
 		options.Sender.Send(c.kind, c.deadline, c)
 	}
@@ -141,7 +158,7 @@ func (c *call) AppendTo(buffer []byte) []byte { return append(buffer, c.payload.
 
 func (c *call) Complete(result []byte, err error) {
 	if decoded := decodeReply(result, err); decoded.status != mvcc.StatusExpired {
-		c.done(decoded)
+		c.handler.handleReply(decoded)
 		return
 	}
 	c.client.options.Loop.After(retryDelay, c.start)

@@ -325,3 +325,5 @@ func (m message) isForAccount(accountID string) bool {
 	return bytes.Equal(m.key, buildAccountKey(accountID))
 }
 func (m message) isForTable(table keyspace.Table) bool { return keyspace.GetTable(m.key) == table }
+
+func buildAccountKey(accountID string) []byte { return keyspace.AppendAccountKey(nil, accountID) }
