@@ -147,8 +147,8 @@ func (a *attempt) startPrewrites(startTimestamp uint64) {
 	}
 	a.phase, a.deadline = phasePrewriting, min(transaction.Deadline, options.Loop.Now()+timeout)
 	a.pendingCount, a.nextIndex = 2, 1
+	transaction.client.enqueueSigning(a) // First, so that its trigger precedes the sender's flush.
 	options.Sender.Send(protocol.KindWrite, a.deadline, a)
-	transaction.client.enqueueSigning(a)
 	if !a.isOrdered() {
 		a.prewriteNextAccounts()
 	}
