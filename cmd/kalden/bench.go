@@ -58,7 +58,7 @@ func newBenchCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	addClusterFlag(command)
-	var settings benchSettings
+	settings := benchSettings{options: workload.Options{ShouldLimitThreads: true}}
 	flags, coreCount := command.Flags(), runtime.GOMAXPROCS(0)
 	flags.StringVar(&settings.options.Workload, "workload", "mixed", "mixed, peak, uniform or hot")
 	flags.IntVar(&settings.options.AccountCount, "accounts", 1_000_000, "number of funded accounts")

@@ -18,8 +18,10 @@ const (
 	// missLatency is the least latency that a miss counts as, however early it was refused.
 	missLatency = 5 * time.Second
 	// callsPerScheduler is the calls per second that one scheduler goroutine sends.
-	callsPerScheduler = 100_000
-	progressInterval  = 100 * time.Millisecond
+	callsPerScheduler = 200_000
+	// minThreadCount leaves a thread for results while another sends or collects garbage.
+	minThreadCount   = 2
+	progressInterval = 100 * time.Millisecond
 
 	maxRate          = 100_000_000
 	maxDuration      = 7 * 24 * time.Hour
@@ -120,6 +122,11 @@ func (b *Benchmark) runLoad(ctx context.Context, load Load, stopOnFailure bool) 
 	}
 	if load.Rate == 0 {
 		return nil, errors.New("rate=0 must be positive outside a search")
+	}
+	if b.options.ShouldLimitThreads {
+		// Go wakes an idle thread for every goroutine that becomes runnable, which costs more than the calls.
+		threadCount := min(minThreadCount+int(load.Rate*float64(1+b.mix.readsPerTransfer)/callsPerScheduler), runtime.GOMAXPROCS(0))
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(threadCount))
 	}
 	r := &run{client: b.client, mix: b.mix, accounts: b.accounts, history: b.history, load: load}
 	report, err := r.execute(ctx, stopOnFailure, b.options.OnProgress)

@@ -53,6 +53,8 @@ type Options struct {
 	// EvidenceSampleSize is the most transfers whose evidence Verify checks. They are a uniform
 	// random sample of the committed ones.
 	EvidenceSampleSize int
+	// ShouldLimitThreads lowers GOMAXPROCS during each run to what its rate needs.
+	ShouldLimitThreads bool
 	// OnProgress, if set, is called from any goroutine with the state of the current stage.
 	OnProgress func(stage string, doneCount, totalCount int64)
 }
