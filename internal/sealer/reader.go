@@ -3,7 +3,6 @@ package sealer
 import (
 	"fmt"
 	"slices"
-	"sort"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -17,6 +16,8 @@ import (
 const (
 	// maxPageBytes ends a page of ReadLeaves early.
 	maxPageBytes = 1 << 20
+	// searchProbeCount bundles are read at once, so a search gains 4 bits per round trip.
+	searchProbeCount = 15
 	// waitPollInterval is how often the callers of WaitForHead, together, read the head.
 	waitPollInterval = 50 * time.Millisecond
 )
@@ -64,12 +65,16 @@ func (s *Sealer) ReadLeaves(task *eventloop.Task, startIndex uint64, count int, 
 	}
 	var page [][]byte
 	pageBytes := 0
-	for index, endIndex := startIndex, min(startIndex+uint64(count), treeSize); index < endIndex; index = startIndex + uint64(len(page)) {
-		item, err := reader.readBundle(index / evidence.BundleSize)
-		if err != nil {
-			return LeafPage{}, err
-		}
-		transferIDs := item.transferIDs[index%evidence.BundleSize:]
+	endIndex := min(startIndex+uint64(count), treeSize)
+	var bundleIndexes []uint64
+	for index := startIndex / evidence.BundleSize; index*evidence.BundleSize < endIndex; index++ {
+		bundleIndexes = append(bundleIndexes, index)
+	}
+	if err := reader.loadBundles(bundleIndexes...); err != nil {
+		return LeafPage{}, err
+	}
+	for index := startIndex; index < endIndex; index = startIndex + uint64(len(page)) {
+		transferIDs := reader.bundles[index/evidence.BundleSize].transferIDs[index%evidence.BundleSize:]
 		leaves, err := reader.readLeaves(transferIDs[:min(uint64(len(transferIDs)), endIndex-index)])
 		if err != nil {
 			return LeafPage{}, err
@@ -151,6 +156,8 @@ type logReader struct {
 	task         *eventloop.Task
 	deadline     time.Duration
 	head         *Head
+	// bundles holds the loaded full bundles, and the transfer IDs of the partial one that follows them.
+	bundles map[uint64]bundle
 	// leafHashes caches the hashes of each bundle that a proof descends into.
 	leafHashes map[uint64][]tlog.Hash
 }
@@ -162,21 +169,31 @@ func (s *Sealer) newLogReader(task *eventloop.Task, minimumSize uint64, deadline
 			return nil, err
 		}
 	}
-	return &logReader{transactions: s.options.Transactions, task: task, deadline: deadline, head: s.head, leafHashes: map[uint64][]tlog.Hash{}}, nil
+	return &logReader{
+		transactions: s.options.Transactions, task: task, deadline: deadline, head: s.head, leafHashes: map[uint64][]tlog.Hash{},
+		bundles: map[uint64]bundle{s.head.Tree.Size / evidence.BundleSize: {transferIDs: s.head.PartialBundle}},
+	}, nil
 }
 
-// readBundle returns a full bundle, or the transfer IDs of the partial one that follows them.
-func (r *logReader) readBundle(bundleIndex uint64) (bundle, error) {
-	if bundleIndex == r.head.Tree.Size/evidence.BundleSize {
-		return bundle{transferIDs: r.head.PartialBundle}, nil
+// loadBundles reads, in one round trip, those of the bundles that the reader does not have yet.
+func (r *logReader) loadBundles(bundleIndexes ...uint64) error {
+	missing := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(bundleIndexes))), func(index uint64) bool {
+		_, isLoaded := r.bundles[index]
+		return isLoaded
+	})
+	if len(missing) == 0 {
+		return nil
 	}
 	items, err := eventloop.Await(r.task, func(done func([][]byte, error)) {
-		r.transactions.ReadJournalItems(journalID, []uint64{bundleIndex}, r.deadline, done)
+		r.transactions.ReadJournalItems(journalID, missing, r.deadline, done)
 	})
-	if err != nil {
-		return bundle{}, fmt.Errorf("read bundle %d: %w", bundleIndex, err)
+	for position := 0; err == nil && position < len(items); position++ {
+		r.bundles[missing[position]], err = decodeBundle(items[position])
 	}
-	return decodeBundle(items[0])
+	if err != nil {
+		return fmt.Errorf("read bundles %d: %w", missing, err)
+	}
+	return nil
 }
 
 func (r *logReader) readLeaves(transferIDs []uint64) ([][]byte, error) {
@@ -193,23 +210,27 @@ func (r *logReader) readLeaves(transferIDs []uint64) ([][]byte, error) {
 	return leaves, nil
 }
 
-// findLeafIndex locates a sealed row by a binary search over the bundles, which are in commit order.
+// findLeafIndex locates a sealed row by a search over the bundles, which are in commit order.
 func (r *logReader) findLeafIndex(row txn.Evidence) (uint64, error) {
-	var item bundle
-	var err error
-	bundleIndex := uint64(sort.Search(int(r.head.Tree.Size/evidence.BundleSize), func(index int) bool {
-		if err == nil {
-			item, err = r.readBundle(uint64(index))
+	// The row is in one of the bundles from bundleIndex to lastIndex, inclusively.
+	bundleIndex, lastIndex := uint64(0), r.head.Tree.Size/evidence.BundleSize
+	for bundleIndex < lastIndex {
+		probes := make([]uint64, searchProbeCount)
+		for position := range probes {
+			probes[position] = bundleIndex + (lastIndex-bundleIndex)*uint64(position+1)/(searchProbeCount+1)
 		}
-		return item.lastCommitTimestamp >= row.CommitTimestamp
-	}))
-	if err == nil {
-		item, err = r.readBundle(bundleIndex)
+		if err := r.loadBundles(probes...); err != nil {
+			return 0, err
+		}
+		for _, probe := range probes {
+			if r.bundles[probe].lastCommitTimestamp >= row.CommitTimestamp {
+				lastIndex = probe
+				break
+			}
+			bundleIndex = probe + 1
+		}
 	}
-	if err != nil {
-		return 0, err
-	}
-	offset := slices.Index(item.transferIDs, row.StartTimestamp)
+	offset := slices.Index(r.bundles[bundleIndex].transferIDs, row.StartTimestamp)
 	if offset < 0 {
 		return 0, fmt.Errorf("transfer_id=%d with commit_timestamp=%d is missing from bundle %d", row.StartTimestamp, row.CommitTimestamp, bundleIndex)
 	}
@@ -218,6 +239,14 @@ func (r *logReader) findLeafIndex(row txn.Evidence) (uint64, error) {
 
 // ReadHashes implements tlog.HashReader.
 func (r *logReader) ReadHashes(storedIndexes []int64) ([]tlog.Hash, error) {
+	bundleIndexes := make([]uint64, len(storedIndexes))
+	for position, storedIndex := range storedIndexes {
+		height, index := tlog.SplitStoredHashIndex(storedIndex)
+		bundleIndexes[position] = getLastBundleIndex(height, uint64(index))
+	}
+	if err := r.loadBundles(bundleIndexes...); err != nil {
+		return nil, err
+	}
 	hashes := make([]tlog.Hash, len(storedIndexes))
 	for position, storedIndex := range storedIndexes {
 		height, index := tlog.SplitStoredHashIndex(storedIndex)
@@ -229,22 +258,19 @@ func (r *logReader) ReadHashes(storedIndexes []int64) ([]tlog.Hash, error) {
 	return hashes, nil
 }
 
-// readHash returns the root of perfect subtree number index among those of height.
+// getLastBundleIndex returns the bundle in which perfect subtree number index among those of height ends.
+func getLastBundleIndex(height int, index uint64) uint64 {
+	return ((index+1)<<height - 1) / evidence.BundleSize
+}
+
+// readHash returns the root of such a subtree, whose last bundle must be loaded.
 func (r *logReader) readHash(height int, index uint64) (tlog.Hash, error) {
-	lastLeafIndex := (index+1)<<height - 1
-	bundleIndex := lastLeafIndex / evidence.BundleSize
+	bundleIndex := getLastBundleIndex(height, index)
+	item := r.bundles[bundleIndex]
 	if height >= evidence.BundleHeight {
-		item, err := r.readBundle(bundleIndex)
-		if err != nil {
-			return tlog.Hash{}, err
-		}
 		return item.hashes[height-evidence.BundleHeight], nil
 	}
 	if r.leafHashes[bundleIndex] == nil {
-		item, err := r.readBundle(bundleIndex)
-		if err != nil {
-			return tlog.Hash{}, err
-		}
 		leaves, err := r.readLeaves(item.transferIDs)
 		if err != nil {
 			return tlog.Hash{}, err
