@@ -64,7 +64,16 @@ luck. Each needs a narrow window, so faults now aim at it.
   `TestReturningFollowerIsSentItsBacklogOnce` counted 21 copies before.
 - **Second cause:** 250 to 450 ms remained. A watchdog on the event loop showed single batches of 110
   to 391 ms, in which a leader encoded 8 MiB of backlog per range. A follower that catches up now has
-  at most 16 appends of 32 KiB in flight per range.
+  at most 32 appends of 64 KiB in flight per range. 16 of 32 KiB caught up too slowly on a slow disk.
+
+## A follower that was far behind counted as healthy
+
+- **Found:** the stall benchmark. The first kill of a series cost 33 ms, later ones up to 1.6 s.
+- **Root cause:** a member was healthy as soon as its process was up. The benchmark then killed the
+  next node, and its ranges waited for the first to catch up. The dry run of `node drain`, and with
+  it a rolling restart, relied on the same status.
+- **Fix:** a member that lacks over 256 applied entries is unhealthy until it is within 16.
+  `TestFollowerIsUnhealthyUntilItHasCaughtUp`.
 
 ## A slow disk kept its leaders
 

@@ -51,3 +51,20 @@ func TestLeaderYieldsOnlyIfItsDiskIsSlowerThanOthers(t *testing.T) {
 		c.requireKeys(keys)
 	}
 }
+
+func TestFollowerIsUnhealthyUntilItHasCaughtUp(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	describe := protocol.AdminRequest{Action: protocol.ActionDescribe, Key: c.writeKeys(1)[0]}
+	follower := c.nodes[2].process
+	defaultDelay := follower.DrawJobDelay
+	follower.DrawJobDelay = func() time.Duration { return 300 * time.Millisecond }
+	for range 300 {
+		c.send(protocol.KindWrite, c.newKey(), time.Second, func(_ []byte, err error) { require.NoError(t, err) })
+		c.world.RunFor(time.Millisecond)
+	}
+	c.world.RunFor(100 * time.Millisecond)
+	require.Equal(t, []protocol.ReplicaID{3}, c.runAdmin(describe).Status.UnhealthyReplicas)
+	follower.DrawJobDelay = defaultDelay
+	c.world.RunFor(2 * time.Second)
+	require.Empty(t, c.runAdmin(describe).Status.UnhealthyReplicas)
+}

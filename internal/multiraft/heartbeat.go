@@ -15,6 +15,10 @@ const missingTickCount = 3
 // missingCampaignCount is the same for a replica without a leader, in failed campaigns.
 const missingCampaignCount = 4
 
+// maxHealthyLag is the number of applied entries that a healthy member may lack: under load, those of
+// about a second. If another voter stopped, the range would stall until the member had them.
+const maxHealthyLag = 256
+
 // maxProbeBytes is the size of the entries that an append may carry to a follower under probing.
 const maxProbeBytes = 4 << 10
 
@@ -32,6 +36,8 @@ type followerState struct {
 	matchAtTick          uint64
 	wasSentEntries       bool
 	hasAnsweredHeartbeat bool
+	// isLagging is set from maxHealthyLag until the member is within maxCaughtUpLag.
+	isLagging bool
 	// missingTick is the store tick, plus one, at which the member reported that it does not exist.
 	missingTick int
 	// snapshot is the queued or running transfer to the member.
@@ -109,6 +115,7 @@ func (r *replica) tick() {
 				r.requestSnapshot(m)
 			}
 		}
+		r.updateLag(m, progress.Match)
 		m.matchAtTick, m.wasSentEntries, m.hasAnsweredHeartbeat = progress.Match, false, false
 	})
 	if isSettled && isIdle {
@@ -121,6 +128,17 @@ func (r *replica) tick() {
 	if needsHeartbeat || isSettled {
 		r.raft.Tick()
 		r.store.pending.add(r)
+	}
+}
+
+func (r *replica) updateLag(m *member, matchIndex uint64) {
+	limit := uint64(maxHealthyLag)
+	if m.isLagging {
+		limit = maxCaughtUpLag
+	}
+	if isLagging := matchIndex+limit < r.applied.index; isLagging != m.isLagging {
+		m.isLagging = isLagging
+		r.store.changed.add(r)
 	}
 }
 

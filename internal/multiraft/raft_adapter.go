@@ -18,8 +18,8 @@ const quorumCheckTickCount = 10
 // A follower that catches up has at most their product in flight, so encoding its backlog does not
 // block the leader's loop. An append has at least one entry, so large entries are not slowed down.
 const (
-	maxAppendBytes         = 32 << 10
-	maxInflightAppendCount = 16
+	maxAppendBytes         = 64 << 10
+	maxInflightAppendCount = 32
 )
 
 // newRawNode starts the raft library on the replica's log and applied index.

@@ -56,7 +56,7 @@ type RangeStatus struct {
 	IsLeader bool `json:"is_leader"`
 	// OperationCount counts the operations executed since the replica was opened or split.
 	OperationCount uint64 `json:"operation_count"`
-	// UnhealthyReplicas lists, on the leader, members that are down or need a snapshot.
+	// UnhealthyReplicas lists, on the leader, members that are down, far behind or need a snapshot.
 	UnhealthyReplicas []ReplicaID `json:"unhealthy_replicas,omitempty"`
 	// SizeBytes estimates the stored size. Only admin responses set it.
 	SizeBytes uint64 `json:"size_bytes,omitempty"`
