@@ -9,7 +9,7 @@ import (
 	"github.com/kalden/kalden/internal/workload"
 )
 
-// percentileWindow is the period over which p99 is compared with workload.LatencyTarget.
+// percentileWindow is the period, in milliseconds, over which p99 is compared with workload.LatencyTarget.
 const percentileWindow = 500
 
 // slot holds one millisecond of a run.
@@ -80,6 +80,15 @@ func (r *recorder) checkTimestampOrder() error {
 		newestTimestamp = max(newestTimestamp, current.maxCommitTimestamp)
 	}
 	return nil
+}
+
+// getLatePermille returns the thousandths of the transfers of period that missed the latency target.
+func (r *recorder) getLatePermille(period window) int {
+	var transferCount, lateCount int
+	for index := period.start; index < period.end; index++ {
+		transferCount, lateCount = transferCount+r.getSlot(index).transferCount, lateCount+r.getSlot(index).lateCount
+	}
+	return lateCount * 1000 / max(1, transferCount)
 }
 
 func (r *recorder) measureWindow(period window) Metrics {

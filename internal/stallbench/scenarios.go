@@ -25,6 +25,8 @@ const (
 	replaceAfter = config.Duration(3 * time.Second)
 	// deadlineLimit is the client's deadline and the precision of its timers, in milliseconds.
 	deadlineLimit = 5100
+	// recoveryLimit is the time after a fault from which p99 must meet its target, in milliseconds.
+	recoveryLimit = 2000
 )
 
 // ListScenarios returns all scenarios.
@@ -35,7 +37,7 @@ func ListScenarios() []Scenario {
 	sparse := devcluster.Options{NodeCount: 15, RangesPerTable: 3}
 	spareGateway := devcluster.Options{NodeCount: 5, GatewayCount: 3}
 	smallRanges := devcluster.Options{NodeCount: 5, Placement: config.Placement{MaxRangeMiB: 16}}
-	recovery, split := Metrics{metricRecovery: 2000}, Metrics{metricStall: 100, metricErrors: 0}
+	recovery, split := Metrics{metricRecovery: recoveryLimit}, Metrics{metricStall: 100, metricErrors: 0}
 	return []Scenario{
 		{Name: "oracle-killed", cluster: five, runTrial: failLeader(selectOracle, kill), targets: Metrics{metricStall: 150}},
 		{Name: "oracle-silent", cluster: five, runTrial: failLeader(selectOracle, pause), targets: Metrics{metricStall: 500}},

@@ -185,6 +185,9 @@ func (s *session) runTrials(benchmark *workload.Benchmark, runTrial func(*sessio
 func (s *session) measureTrial(finished trial) Metrics {
 	metrics := s.recorder.measureWindow(finished.faulted)
 	maps.Copy(metrics, finished.metrics)
+	warmupEnd := int(warmupTime.Milliseconds())
+	metrics["baseline_late_permille"] = s.recorder.getLatePermille(window{warmupEnd / 2, warmupEnd})
+	metrics["late_permille"] = s.recorder.getLatePermille(window{finished.faulted.start + recoveryLimit, finished.faulted.end})
 	if finished.returned.end > 0 {
 		returned := s.recorder.measureWindow(finished.returned)
 		for _, name := range []string{metricStall, metricMaxLatency, metricErrors, metricRecovery} {
