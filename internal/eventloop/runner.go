@@ -15,6 +15,8 @@ type Runner struct {
 	tasks     TaskSet
 	deferred  []func()
 	wakeup    chan struct{}
+	// minBatchInterval belongs to the loop.
+	minBatchInterval time.Duration
 	// idleWorkers hands a job of Go to a goroutine whose stack has already grown.
 	idleWorkers chan func()
 	stopped     chan struct{}
@@ -41,7 +43,12 @@ func (r *Runner) Run(ctx context.Context) {
 	defer close(r.stopped)
 	defer r.tasks.Stop()
 	var batch []func()
+	var batchTime time.Duration
 	for {
+		if r.minBatchInterval > 0 {
+			time.Sleep(batchTime + r.minBatchInterval - r.Now())
+			batchTime = r.Now()
+		}
 		r.mutex.Lock()
 		batch, r.posted = r.posted, batch[:0]
 		r.mutex.Unlock()
@@ -61,6 +68,10 @@ func (r *Runner) Run(ctx context.Context) {
 		}
 	}
 }
+
+// SetMinBatchInterval sets the least time between the starts of two batches of callbacks, which
+// trades latency for fewer and larger messages. Call it on the loop.
+func (r *Runner) SetMinBatchInterval(interval time.Duration) { r.minBatchInterval = interval }
 
 // Now implements Loop.
 func (r *Runner) Now() time.Duration { return time.Since(r.startTime) }

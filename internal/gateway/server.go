@@ -43,6 +43,10 @@ const (
 	// second. The ballast, whose pages are never touched, makes it run once per 128 MiB allocated.
 	ballastBytes = 64 << 20
 	gcPercent    = 200
+	// With busyCost in flight, the loop runs a batch at most every busyBatchInterval. Fewer frames
+	// then reach the nodes (journal/gateway-speed.md).
+	busyCost          = 1024
+	busyBatchInterval = time.Millisecond
 )
 
 // server is the state that the handlers share.
@@ -98,6 +102,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 			SignatureBatchSize: settings.SignatureBatchSize,
 		}),
 	}
+	s.adaptBatchInterval(loop)
 	s.metrics.sampleQueue("writes", s.writes)
 	s.metrics.sampleQueue("reads", s.reads)
 	s.metrics.registry.MustRegister(statusCollector{&adminService{server: s}})
@@ -115,6 +120,17 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 		return s.serveAPI(apiCtx, listener, apiTLS)
 	})
 	return group.Wait()
+}
+
+// adaptBatchInterval spaces the loop's batches while many calls are in flight.
+func (s *server) adaptBatchInterval(loop *eventloop.Runner) {
+	eventloop.Repeat(loop, admissionTickInterval, func() {
+		if s.writes.active.total+s.reads.active.total >= busyCost {
+			loop.SetMinBatchInterval(busyBatchInterval)
+		} else {
+			loop.SetMinBatchInterval(0)
+		}
+	})
 }
 
 func (s *server) serveAPI(ctx context.Context, listener net.Listener, apiTLS *tls.Config) error {
