@@ -62,18 +62,18 @@ func orphanLocks(isSilent bool) func(*session) (trial, error) {
 
 		ctx, endSilence := context.WithCancel(s.ctx)
 		defer endSilence()
+		transferIDs, err := s.holdLocks(victim, expected)
+		if err != nil {
+			return result, err
+		}
 		result.faulted, err = s.measure(faultTime, func() error {
-			transferIDs, err := s.holdLocks(victim, expected)
-			if err != nil {
-				return err
-			}
 			failureTime := time.Now()
 			if isSilent {
 				victim.loop.Post(func() { <-ctx.Done() })
 			} else {
 				victim.disconnect()
 			}
-			err = s.readLockedRows(transferIDs, expected)
+			err := s.readLockedRows(transferIDs, expected)
 			result.metrics = Metrics{
 				metricResolution: int(time.Since(failureTime).Milliseconds()), "locked_transfer_count": orphanCount,
 				"locked_merchant_transfer_count": orphanCount / merchantStride, "committed_primary_count": len(transferIDs),
