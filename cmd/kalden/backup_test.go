@@ -194,7 +194,9 @@ func TestDetachedBackupDelaysNothingAndNeedsAllowFork(t *testing.T) {
 	require.Subset(t, runKaldenJSON(t, "backup", "run", "--once", secondCopy), map[string]any{"tree_size": "3", "is_attached": false})
 	require.NotEqual(t, "3", runKaldenJSON(t, "evidence", "checkpoint", "--no-wait")["tree_size"])
 	requireKaldenFailure(t, "but the attached backup has", "backup", "detach", secondCopy)
+	require.Contains(t, runKalden(t, "status"), "Backup")
 	runKalden(t, "backup", "detach", attached)
+	require.NotContains(t, runKalden(t, "status"), "Backup")
 	require.Equal(t, "3", runKaldenJSON(t, "evidence", "checkpoint", "--no-wait")["tree_size"])
 
 	restoreArgs := []string{

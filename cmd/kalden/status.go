@@ -29,6 +29,9 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 		fmt.Fprintf(output, "Evidence tail\trange %d, leader %s\n", status.EvidenceTail.GetRangeId(), cmp.Or(status.EvidenceTail.GetLeader(), "none"))
 		fmt.Fprintf(output, "Locks\t%d, the oldest %d ms\n", status.LockCount, status.OldestLockAgeMs)
 		fmt.Fprintf(output, "Sealed log\t%d records, %d ms behind\n", status.SealedRecordCount, status.SealingLagMs)
+		if status.BackupLagMs > 0 {
+			fmt.Fprintf(output, "Backup\t%d ms behind\n", status.BackupLagMs)
+		}
 		if status.IsPartial {
 			fmt.Fprintln(output, "Placement did not answer, so the counts are incomplete.")
 		}

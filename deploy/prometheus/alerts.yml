@@ -35,6 +35,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The newest checkpoint is {{ $value | humanizeDuration }} old."}
 
+      - alert: KaldenBackupLagHigh
+        expr: min by (cluster) (kalden_cluster_backup_lag_seconds) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The backup is {{ $value | humanizeDuration }} behind, and receipts wait for it."}
+
       - alert: KaldenDiskAlmostFull
         expr: kalden_node_disk_available_bytes / kalden_node_disk_size_bytes < 0.1
         for: 1m

@@ -66,6 +66,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'kalden_cluster_backup_lag_seconds{cluster="bank", instance="gateway-1"}', values: 2x9 60+60x10}
+    alert_rule_test:
+      - {alertname: KaldenBackupLagHigh, eval_time: 9m, exp_alerts: []}
+      - alertname: KaldenBackupLagHigh
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {cluster: bank, severity: critical}
+            exp_annotations: {summary: "The backup is 3m 0s behind, and receipts wait for it."}
+
+  - interval: 1m
+    input_series:
       - {series: 'kalden_node_disk_available_bytes{cluster="bank", instance="node-1"}', values: 0x3 20x5 5x10}
       - {series: 'kalden_node_disk_size_bytes{cluster="bank", instance="node-1"}', values: 0x3 100x20}
     alert_rule_test:

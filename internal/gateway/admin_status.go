@@ -30,8 +30,14 @@ func (s *adminService) collectStatus(client placement.Client) *kaldenv1.ClusterS
 	summary, err := client.WithTimeout(summaryTimeout).GetSummary()
 	tables := []keyspace.Table{keyspace.TableOracle, keyspace.TablePlacement, keyspace.TableEvidence}
 	probes := make([]protocol.RangeStatus, len(tables))
-	var timestamp uint64
-	runConcurrently(client.WithTimeout(leaderProbeTimeout), len(tables), func(client placement.Client, index int) {
+	var timestamp, backupTimestamp uint64
+	var isBackupAttached bool
+	runConcurrently(client.WithTimeout(leaderProbeTimeout), len(tables)+1, func(client placement.Client, index int) {
+		if index == len(tables) {
+			// The status reports an unavailable range through the counts, not as an error.
+			backupTimestamp, isBackupAttached, _ = s.core.Sealer.ReadBackupTimestamp(client.Task, client.Deadline)
+			return
+		}
 		key := tables[index].StartKey()
 		if tables[index] == keyspace.TableEvidence {
 			timestamp = s.getCurrentTimestamp(client)
@@ -47,9 +53,12 @@ func (s *adminService) collectStatus(client placement.Client) *kaldenv1.ClusterS
 		summary = s.estimateSummary(answered)
 	}
 	head := s.core.Sealer.GetLastHead()
-	var sealingLag time.Duration
+	var sealingLag, backupLag time.Duration
 	if head.Timestamp > 0 && timestamp > head.Timestamp {
 		sealingLag = time.Duration(timestamp - head.Timestamp)
+	}
+	if isBackupAttached && timestamp > backupTimestamp {
+		backupLag = time.Duration(timestamp - backupTimestamp)
 	}
 	return &kaldenv1.ClusterStatus{
 		Oracle: s.buildRangeLeader(probes[0]), Placement: s.buildRangeLeader(probes[1]), EvidenceTail: s.buildRangeLeader(probes[2]),
@@ -65,6 +74,7 @@ func (s *adminService) collectStatus(client placement.Client) *kaldenv1.ClusterS
 		SealedRecordCount:         head.Tree.Size,
 		SealedTimestamp:           head.Timestamp,
 		SealingLagMs:              convertToMilliseconds(sealingLag),
+		BackupLagMs:               convertToMilliseconds(backupLag),
 	}
 }
 

@@ -38,8 +38,10 @@ func (m *Machine) closeRange(reader *codec.Reader) Status {
 	if reader.Finish() != nil {
 		return StatusMalformed
 	}
-	m.closedBound = max(m.closedBound, bound)
-	m.uncommitted.raiseFloor(bound - min(bound, uncommittedRetention))
+	if bound > m.closedBound {
+		m.uncommitted.removeUpTo(m.closedBound - min(m.closedBound, uncommittedRetention))
+		m.closedBound = bound
+	}
 	return StatusOK
 }
 

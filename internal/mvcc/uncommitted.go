@@ -12,7 +12,8 @@ import (
 const (
 	// maxUncommittedIndexSize bounds the index of one range to 1.5 MiB.
 	maxUncommittedIndexSize = 1 << 16
-	// uncommittedRetention is how far below the closed bound the index reaches.
+	// uncommittedRetention is how far below the previous closed bound the index reaches, for a second
+	// backup and for a round that is repeated.
 	uncommittedRetention = uint64(time.Minute)
 )
 
@@ -29,10 +30,15 @@ type uncommittedItem struct {
 	timestamp uint64
 }
 
-// raiseFloor removes the items at or below floor.
-func (i *uncommittedIndex) raiseFloor(floor uint64) {
-	i.floor = max(i.floor, floor)
-	if i.items = slices.DeleteFunc(i.items, func(item uncommittedItem) bool { return item.timestamp <= i.floor }); len(i.items) == 0 {
+// removeUpTo removes the items at or below timestamp.
+func (i *uncommittedIndex) removeUpTo(timestamp uint64) {
+	i.items = slices.DeleteFunc(i.items, func(item uncommittedItem) bool {
+		if item.timestamp <= timestamp {
+			i.floor = max(i.floor, item.timestamp)
+		}
+		return item.timestamp <= timestamp
+	})
+	if len(i.items) == 0 {
 		i.items = nil
 	}
 }
@@ -40,8 +46,13 @@ func (i *uncommittedIndex) raiseFloor(floor uint64) {
 // recordUncommitted notes that the row of key is a refusal or a cancellation with timestamp.
 func (m *Machine) recordUncommitted(key []byte, timestamp uint64) {
 	m.highestUncommitted = max(m.highestUncommitted, timestamp)
+	isOverflowing := len(m.uncommitted.items) == maxUncommittedIndexSize
+	if isOverflowing {
+		m.uncommitted.removeUpTo(m.closedBound)
+		isOverflowing = len(m.uncommitted.items) > maxUncommittedIndexSize/2
+	}
 	// A range that was never closed has no backup to serve.
-	if m.closedBound == 0 || len(m.uncommitted.items) == maxUncommittedIndexSize {
+	if m.closedBound == 0 || isOverflowing {
 		m.uncommitted = uncommittedIndex{floor: m.highestUncommitted}
 		return
 	}

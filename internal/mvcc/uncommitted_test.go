@@ -72,15 +72,17 @@ func TestIncrementalScanSkipsCommittedRows(t *testing.T) {
 	for number := range 5000 {
 		f.storeOutcome(getNumberedRequestKey(30_000+number), mvcc.RequestRefused, 25)
 	}
-	timestamps, pageCount = f.scanUncommitted(21, 30)
+	// However long the interval since the previous scan.
+	const nextDay = uint64(24 * time.Hour)
+	timestamps, pageCount = f.scanUncommitted(21, nextDay)
 	require.Len(t, timestamps, 5000)
 	require.Equal(t, 2, pageCount)
 
 	// More outcomes than the index holds.
 	for number := range 66_000 {
-		f.storeOutcome(getNumberedRequestKey(40_000+number), mvcc.RequestCancelled, 35)
+		f.storeOutcome(getNumberedRequestKey(40_000+number), mvcc.RequestCancelled, nextDay+5)
 	}
-	timestamps, _ = f.scanUncommitted(31, 40)
+	timestamps, _ = f.scanUncommitted(nextDay+1, nextDay+10)
 	require.Len(t, timestamps, 66_000)
 }
 

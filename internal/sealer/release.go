@@ -73,6 +73,12 @@ func (s *Sealer) updateAttachment(task *eventloop.Task, deadline time.Duration, 
 	}
 }
 
+// ReadBackupTimestamp returns the timestamp up to which the attached backup is complete.
+func (s *Sealer) ReadBackupTimestamp(task *eventloop.Task, deadline time.Duration) (timestamp uint64, isAttached bool, err error) {
+	current, err := s.readAttachment(task, deadline)
+	return current.Release.Timestamp, current.BackupID != 0, err
+}
+
 // GetRelease returns the newest checkpoint that may be released, given a head that was read earlier.
 func (s *Sealer) GetRelease(task *eventloop.Task, head *Head, deadline time.Duration) (Release, error) {
 	current, err := s.readAttachment(task, deadline)

@@ -83,7 +83,9 @@ type ClusterStatus struct {
 	SealedRecordCount uint64 `protobuf:"varint,13,opt,name=sealed_record_count,json=sealedRecordCount,proto3" json:"sealed_record_count,omitempty"`
 	SealedTimestamp   uint64 `protobuf:"varint,14,opt,name=sealed_timestamp,json=sealedTimestamp,proto3" json:"sealed_timestamp,omitempty"`
 	// The age of sealed_timestamp, or zero with it.
-	SealingLagMs  uint32 `protobuf:"varint,15,opt,name=sealing_lag_ms,json=sealingLagMs,proto3" json:"sealing_lag_ms,omitempty"`
+	SealingLagMs uint32 `protobuf:"varint,15,opt,name=sealing_lag_ms,json=sealingLagMs,proto3" json:"sealing_lag_ms,omitempty"`
+	// The age of the newest checkpoint in the attached backup. Zero if none is attached, or if that is unknown.
+	BackupLagMs   uint32 `protobuf:"varint,16,opt,name=backup_lag_ms,json=backupLagMs,proto3" json:"backup_lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +221,13 @@ func (x *ClusterStatus) GetSealedTimestamp() uint64 {
 func (x *ClusterStatus) GetSealingLagMs() uint32 {
 	if x != nil {
 		return x.SealingLagMs
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetBackupLagMs() uint32 {
+	if x != nil {
+		return x.BackupLagMs
 	}
 	return 0
 }
@@ -1609,7 +1618,7 @@ var File_kalden_v1_admin_proto protoreflect.FileDescriptor
 const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x16kalden/v1/ledger.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xad\x05\n" +
+	"\x10GetStatusRequest\"\xd1\x05\n" +
 	"\rClusterStatus\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
 	"\tplacement\x18\x02 \x01(\v2\x16.kalden.v1.RangeLeaderR\tplacement\x12;\n" +
@@ -1630,7 +1639,8 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"is_partial\x18\f \x01(\bR\tisPartial\x12.\n" +
 	"\x13sealed_record_count\x18\r \x01(\x04R\x11sealedRecordCount\x12)\n" +
 	"\x10sealed_timestamp\x18\x0e \x01(\x04R\x0fsealedTimestamp\x12$\n" +
-	"\x0esealing_lag_ms\x18\x0f \x01(\rR\fsealingLagMs\"\x14\n" +
+	"\x0esealing_lag_ms\x18\x0f \x01(\rR\fsealingLagMs\x12\"\n" +
+	"\rbackup_lag_ms\x18\x10 \x01(\rR\vbackupLagMs\"\x14\n" +
 	"\x12GetOverviewRequest\"\xf6\x03\n" +
 	"\bOverview\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12!\n" +

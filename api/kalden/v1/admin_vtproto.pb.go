@@ -83,6 +83,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackupLagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupLagMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.SealingLagMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SealingLagMs))
 		i--
@@ -1486,6 +1493,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.SealingLagMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SealingLagMs))
 	}
+	if m.BackupLagMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupLagMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2403,6 +2413,25 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SealingLagMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupLagMs", wireType)
+			}
+			m.BackupLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupLagMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
