@@ -12,14 +12,17 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/eventloop"
 	"github.com/kalden/kalden/internal/workload"
 )
 
-// environment implements checker.Environment with the Go client and the monotonic clock.
+// environment implements checker.Environment with the Go client. All callbacks run on one loop,
+// because the traffic has a single mutex: thousands of retry timers that wait for it would also
+// block the client's goroutines, and the load generator would never recover from an outage.
 type environment struct {
-	ctx       context.Context
-	client    *client.Client
-	startTime time.Time
+	eventloop.Loop
+	ctx    context.Context
+	client *client.Client
 	// measurement is set while the load runs.
 	measurement atomic.Pointer[measurement]
 }
@@ -27,16 +30,6 @@ type environment struct {
 type measurement struct {
 	startTime time.Time
 	timeline  *workload.Timeline
-}
-
-func (e *environment) Now() time.Duration { return time.Since(e.startTime) }
-
-func (e *environment) After(delay time.Duration, callback func()) {
-	time.AfterFunc(delay, func() {
-		if e.ctx.Err() == nil {
-			callback()
-		}
-	})
 }
 
 type responseCallback = func(proto.Message, error)
@@ -49,7 +42,8 @@ func startUnaryCall[Q, R proto.Message](ctx context.Context, call func(context.C
 	go func() { done(call(ctx, request)) }()
 }
 
-func (e *environment) Send(_ int, message proto.Message, done responseCallback) {
+func (e *environment) Send(_ int, message proto.Message, onResponse responseCallback) {
+	done := func(response proto.Message, err error) { e.Post(func() { onResponse(response, err) }) }
 	switch request := message.(type) {
 	case *kaldenv1.TransferRequest:
 		e.postTransfer(request, done)
@@ -74,7 +68,7 @@ func (e *environment) Send(_ int, message proto.Message, done responseCallback) 
 	case *kaldenv1.ListSealedRecordsRequest:
 		startUnaryCall(e.ctx, e.client.Evidence.ListSealedRecords, request, done)
 	default:
-		go done(nil, status.Errorf(codes.Unimplemented, "request type %T is not supported", message))
+		done(nil, status.Errorf(codes.Unimplemented, "request type %T is not supported", message))
 	}
 }
 

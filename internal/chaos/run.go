@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/internal/checker"
 	"github.com/kalden/kalden/internal/devcluster"
+	"github.com/kalden/kalden/internal/eventloop"
 	"github.com/kalden/kalden/internal/workload"
 )
 
@@ -85,8 +86,10 @@ func Run(ctx context.Context, cluster *client.Client, local *devcluster.Cluster,
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	clock := &environment{ctx: ctx, client: cluster, startTime: time.Now()}
-	traffic := checker.NewTraffic(clock, checker.Options{
+	loop := eventloop.NewRunner()
+	go loop.Run(ctx)
+	connection := &environment{Loop: loop, ctx: ctx, client: cluster}
+	traffic := checker.NewTraffic(connection, checker.Options{
 		Seed: options.Seed, AccountCount: options.AccountCount, Callers: []string{options.Identity}, RootKey: options.RootKey,
 		ContentionRate: min(contendedRate/options.Rate, maxContendedShare), HasHiddenRetries: true, SampleSize: sampleSize,
 	})
@@ -97,7 +100,7 @@ func Run(ctx context.Context, cluster *client.Client, local *devcluster.Cluster,
 	// The faults that are under way at the end of Duration, and the restarts, take some more time.
 	measured := &measurement{startTime: time.Now(), timeline: workload.NewTimeline(options.Duration+options.RecoveryTime+time.Hour, timelineInterval)}
 	events := &eventLog{startTime: measured.startTime, onEvent: options.OnEvent, faultCounts: map[string]int{}}
-	clock.measurement.Store(measured)
+	connection.measurement.Store(measured)
 	err := runLoad(ctx, traffic, options, func(ctx context.Context) error {
 		events.addStage("load starts")
 		if local == nil {
@@ -112,7 +115,7 @@ func Run(ctx context.Context, cluster *client.Client, local *devcluster.Cluster,
 		sleep(ctx, progressDuration)
 		return ctx.Err()
 	})
-	clock.measurement.Store(nil)
+	connection.measurement.Store(nil)
 
 	report := &Report{Seed: options.Seed, Rate: options.Rate}
 	if err == nil {
