@@ -130,7 +130,11 @@ func replaceDisk(isOldCopy bool) func(*session) (trial, error) {
 			change, err = node.RestoreData, errors.Join(node.SaveData(), node.Start(), s.waitForRepair())
 			s.sleep(faultTime)
 		}
-		previous, listErr := devcluster.GetRepairedStores(s.ctx, s.client)
+		var previous map[string]uint64
+		listErr := s.waitUntil(func() (err error) {
+			previous, err = devcluster.GetRepairedStores(s.ctx, s.client)
+			return err
+		})
 		if err := errors.Join(err, listErr); err != nil {
 			return trial{}, err
 		}
