@@ -84,3 +84,10 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Fix:** a leader whose log write has taken 300 ms, while the others have committed the entry,
   transfers the leadership. If all disks are slow, no leader moves. A fully stalled disk now costs
   294 ms instead of 993 ms in the simulated test. `TestLeaderYieldsOnlyIfItsDiskIsSlowerThanOthers`.
+
+## An audit waited 30 s for one replica's checksum
+
+- **Found:** by the restore test's audit, in 3 of 12 runs on a loaded machine.
+- **Root cause:** a follower sent its digest once. A lost or early message left the leader waiting for its
+  timeout. `TestChecksumSurvivesLostReport` reproduces the wait; which loss occurred in those runs is not known.
+- **Fix:** the leader asks for missing digests on every tick.

@@ -72,7 +72,9 @@ func CutAccountKey(key []byte) (accountKey, suffix []byte, ok bool) {
 }
 
 // GetAccountID returns the account ID in the key of an account row.
-func GetAccountID(accountKey []byte) string { return string(accountKey[accountPrefixSize : len(accountKey)-1]) }
+func GetAccountID(accountKey []byte) string {
+	return string(accountKey[accountPrefixSize : len(accountKey)-1])
+}
 
 // AppendDescending appends position so that higher positions sort first. After an account key it
 // forms an entry key from a commit timestamp, and after a journal key an item key from an index.

@@ -24,6 +24,7 @@ func (r *replica) hasAdminWork() bool {
 func (r *replica) tickAdmin() {
 	r.leaveJointConfiguration()
 	r.finishChecksum()
+	r.requestChecksums()
 }
 
 // runAdminRequest executes admin operations on a leader that has confirmed its leadership.

@@ -9,7 +9,7 @@ import (
 	"github.com/kalden/kalden/internal/protocol"
 )
 
-// checksumTickCount bounds the wait for a member that skipped the entry or lost its message.
+// checksumTickCount bounds the wait for a member that skipped the entry or restarted.
 const checksumTickCount = 600
 
 // checksumRound collects the digests of all replicas at one log index.
@@ -28,6 +28,7 @@ func (r *replica) startChecksum(ticket ReadTicket) {
 			return
 		}
 		r.checksum = &checksumRound{startTick: r.store.tickCount, digests: make(map[protocol.StoreID]string)}
+		r.eagerTickCount = 2
 		r.wake()
 	}
 	r.checksum.tickets = append(r.checksum.tickets, ticket)
@@ -52,6 +53,7 @@ func (r *replica) applyChecksum(isOwnEntry bool) {
 		report = hash.Sum(report)
 	}, func() {
 		rows.Close()
+		r.checksumReport = report
 		if leader := r.findMember(r.leaderID); leader != nil {
 			r.sendMessage(leader, messageChecksum, report)
 		} else {
@@ -62,9 +64,18 @@ func (r *replica) applyChecksum(isOwnEntry bool) {
 
 func (r *replica) handleChecksum(storeID protocol.StoreID, report []byte) {
 	reader := codec.NewReader(report)
-	if round := r.checksum; round != nil && round.index == reader.ReadUvarint() {
+	if round := r.checksum; round != nil && round.index != 0 && round.index == reader.ReadUvarint() {
 		round.digests[storeID] = hex.EncodeToString(reader.ReadRest())
 		r.finishChecksum()
+	}
+}
+
+// requestChecksums asks again for the reports that are missing, because messages can be lost.
+func (r *replica) requestChecksums() {
+	for _, m := range r.members {
+		if r.checksum != nil && r.checksum.digests[m.Store] == "" {
+			r.sendMessage(m, messageChecksumRequest, nil)
+		}
 	}
 }
 

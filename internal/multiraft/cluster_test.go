@@ -144,16 +144,17 @@ func (c *testCluster) send(kind protocol.Kind, key []byte, timeout time.Duration
 }
 
 // execute runs one operation to completion.
-func (c *testCluster) execute(kind protocol.Kind, key []byte) (result []byte, err error) {
-	c.send(kind, key, 5*time.Second, func(doneResult []byte, doneErr error) { result, err = doneResult, doneErr })
-	c.world.RunUntil(time.Minute, func() bool { return result != nil || err != nil })
-	return result, err
+func (c *testCluster) execute(kind protocol.Kind, key []byte) (err error) {
+	isDone := false
+	c.send(kind, key, 5*time.Second, func(_ []byte, doneErr error) { isDone, err = true, doneErr })
+	require.True(c.t, c.world.RunUntil(time.Minute, func() bool { return isDone }))
+	return err
 }
 
 func (c *testCluster) writeKeys(count int) (keys [][]byte) {
 	for range count {
 		key := c.newKey()
-		_, err := c.execute(protocol.KindWrite, key)
+		err := c.execute(protocol.KindWrite, key)
 		require.NoError(c.t, err)
 		keys = append(keys, key)
 	}

@@ -26,6 +26,8 @@ const (
 	messageSnapshotReply
 	// messageChecksum has a length-prefixed log index and digest.
 	messageChecksum
+	// messageChecksumRequest asks for the latest messageChecksum again.
+	messageChecksumRequest
 	// messageOutcomes has a length-prefixed log index and one byte per operation.
 	messageOutcomes
 )

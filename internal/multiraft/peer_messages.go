@@ -127,6 +127,8 @@ func (s *Store) handleMessage(peer *liveness.Peer, header envelope, body []byte)
 		s.handleSnapshotReply(m, body)
 	case messageOutcomes:
 		r.handleOutcomes(body)
+	case messageChecksumRequest:
+		r.sendMessage(m, messageChecksum, r.checksumReport)
 	case messageChecksum:
 		r.handleChecksum(m.Store, body)
 	}

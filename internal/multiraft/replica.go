@@ -34,6 +34,8 @@ type replica struct {
 	listBits       uint16
 	bufferedBytes  int
 	operationCount uint64
+	// checksumReport is the body of the latest messageChecksum.
+	checksumReport []byte
 
 	leadership
 	requestQueues

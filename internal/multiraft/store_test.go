@@ -48,7 +48,7 @@ func TestOldDiskRetiresBeforeItVotes(t *testing.T) {
 	c.crashNode(restored, true)
 	c.world.Route, restored.fs = defaultRoute, oldDisk
 	c.startNode(restored)
-	_, err := c.execute(protocol.KindRead, keys[9])
+	err := c.execute(protocol.KindRead, keys[9])
 	require.ErrorIs(t, err, protocol.ErrDeadlineExceeded)
 	require.ErrorIs(t, restored.failureCause, multiraft.ErrStoreRetired)
 
@@ -147,4 +147,26 @@ func TestLogIsTruncated(t *testing.T) {
 		c.startNode(node)
 	}
 	c.requireKeys(keys)
+}
+
+func TestChecksumSurvivesLostReport(t *testing.T) {
+	c := startCluster(t, 5, 3)
+	keys := c.writeKeys(1)
+	c.world.RunFor(time.Second)
+	// The loss ends before the node counts as down, which would exclude it from the answer.
+	defaultRoute, healTime := c.world.Route, c.world.Now()+150*time.Millisecond
+	c.world.Route = func(from, to string, frame []byte) []time.Duration {
+		if from == c.nodes[2].address && c.world.Now() < healTime {
+			return nil
+		}
+		return defaultRoute(from, to, frame)
+	}
+	var response protocol.AdminResponse
+	request := protocol.AdminRequest{Action: protocol.ActionChecksum, Key: keys[0]}
+	protocol.SendAdmin(c.router, c.client.Now()+5*time.Second, request, func(answer protocol.AdminResponse, err error) {
+		require.NoError(t, err)
+		response = answer
+	})
+	c.world.RunFor(6 * time.Second)
+	require.Len(t, response.Checksums, 3)
 }
