@@ -14,7 +14,7 @@ func TestPlanResourcesFitsTheMachine(t *testing.T) {
 		expected             Resources
 	}{
 		{3, 2, 4 << 10, Resources{MemoryMiB: 642, NodeCPUCount: 2, GatewayCPUCount: 2, TimeoutScale: 2}},
-		{3, 32, 128 << 10, Resources{MemoryMiB: 4096, NodeCPUCount: 9, GatewayCPUCount: 9, TimeoutScale: 1}},
+		{3, 32, 128 << 10, Resources{MemoryMiB: 4096, NodeCPUCount: 16, GatewayCPUCount: 9, TimeoutScale: 1}},
 		{1000, 32, 128 << 10, Resources{MemoryMiB: 25, NodeCPUCount: 2, GatewayCPUCount: 4, TimeoutScale: 21}},
 	} {
 		plan, err := planResources(Options{NodeCount: test.nodeCount, GatewayCount: 2}, test.coreCount, test.machineMiB)

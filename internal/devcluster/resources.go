@@ -45,7 +45,8 @@ func planResources(options Options, coreCount int, machineMiB int64) (Resources,
 	// Two is the minimum: with one, a blocking system call delays the event loop.
 	share := min(max(coreCount*3/2/processCount, 2), coreCount)
 	if plan.NodeCPUCount == 0 {
-		plan.NodeCPUCount = share
+		// Go polls the network only from an idle processor, so a node needs more than it keeps busy.
+		plan.NodeCPUCount = max(share, min(coreCount*3/2/options.NodeCount, coreCount/2))
 	}
 	if plan.GatewayCPUCount == 0 {
 		plan.GatewayCPUCount = max(share, min(coreCount/4/options.GatewayCount, 4))
