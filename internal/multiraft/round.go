@@ -23,6 +23,7 @@ type round struct {
 	executedCount  int
 	answers        []answer
 	unsentOutcomes []entryOutcomes
+	detachedReads  []detachedRead
 	// deferred holds the requests with operations that are started and not yet answered.
 	deferred []*clientRequest
 }
@@ -41,6 +42,11 @@ type answer struct {
 	index   int
 	// results is nil for a redirect.
 	results []byte
+}
+
+type detachedRead struct {
+	ticket  ReadTicket
+	compute func() []byte
 }
 
 // beginRound moves entries up to the next control entry, and reads, into the round. It returns their cost.
@@ -161,6 +167,10 @@ func (r *replica) finishRound() {
 	s := r.store
 	r.sendAnswers()
 	r.sendOutcomes()
+	for _, read := range r.detachedReads {
+		s.startDetachedRead(read)
+	}
+	r.detachedReads = nil
 	if len(r.writes) > 0 {
 		last := r.writes[len(r.writes)-1].entry
 		r.applied = position{last.GetIndex(), last.GetTerm()}
@@ -220,4 +230,17 @@ func (r *replica) CompleteRead(ticket ReadTicket, result []byte) {
 	if r.answers = append(r.answers, answer{ticket.request, ticket.index, codec.AppendBytes(nil, result)}); r.job == nil {
 		r.sendAnswers()
 	}
+}
+
+// DetachRead implements Host.
+func (r *replica) DetachRead(ticket ReadTicket, compute func() []byte) {
+	ticket.request.deferredCount--
+	r.detachedReads = append(r.detachedReads, detachedRead{ticket, compute})
+}
+
+// startDetachedRead answers whoever leads by then: the read's data was fixed under confirmed leadership.
+func (s *Store) startDetachedRead(read detachedRead) {
+	request := read.ticket.request
+	response := &protocol.Response{RequestID: request.ID, Status: protocol.StatusOK, FirstIndex: read.ticket.index}
+	s.options.Loop.Go(func() { response.Results = codec.AppendBytes(nil, read.compute()) }, func() { s.sendResponse(request.peer, response) })
 }

@@ -67,6 +67,9 @@ type Host interface {
 	Propose(operation []byte)
 	// CompleteRead answers a deferred Read. It copies result, which must not be empty.
 	CompleteRead(ticket ReadTicket, result []byte)
+	// DetachRead answers a deferred Read with the result of compute, which runs beside the range's
+	// later operations and so may use only immutable data. Only Apply and Read may call it.
+	DetachRead(ticket ReadTicket, compute func() []byte)
 }
 
 // OpenStateMachine creates the state machine of a range. state is the value that Save returned,

@@ -49,6 +49,7 @@ type Machine struct {
 
 	electedAt     time.Duration
 	deferredCount int
+	detachedScan  func() []byte
 	readyReads    []*deferredRead
 	load          loadSampler
 

@@ -68,6 +68,7 @@ func (m *Machine) Read(operation, result []byte, ticket multiraft.ReadTicket) []
 	var wait lockWait
 	result = m.executeQuery(operation, result, &wait)
 	if wait.blocker == nil {
+		m.detachScan(ticket)
 		return result
 	}
 	if m.deferredCount >= maxDeferredReadCount {
@@ -104,6 +105,15 @@ func (m *Machine) executeQuery(operation, result []byte, wait *lockWait) []byte 
 	}
 }
 
+// detachScan hands over the scan that the latest query left in m.detachedScan, if there is one.
+func (m *Machine) detachScan(ticket multiraft.ReadTicket) bool {
+	scan := m.detachedScan
+	if m.detachedScan = nil; scan != nil {
+		m.host.DetachRead(ticket, scan)
+	}
+	return scan != nil
+}
+
 // advanceRead moves read from a lock that is being removed to its next blocker.
 func (m *Machine) advanceRead(read *deferredRead, removed *lock) {
 	if blocker := read.filter.findBlocker(removed.links[read.filter.scope].older); blocker != nil {
@@ -116,8 +126,9 @@ func (m *Machine) advanceRead(read *deferredRead, removed *lock) {
 // completeReadyReads answers the reads whose last blocker the current operation has removed.
 func (m *Machine) completeReadyReads() {
 	for _, read := range m.readyReads {
-		m.valueBuffer = m.executeQuery(read.operation, m.valueBuffer[:0], nil)
-		m.host.CompleteRead(read.ticket, m.valueBuffer)
+		if m.valueBuffer = m.executeQuery(read.operation, m.valueBuffer[:0], nil); !m.detachScan(read.ticket) {
+			m.host.CompleteRead(read.ticket, m.valueBuffer)
+		}
 	}
 	m.deferredCount -= len(m.readyReads)
 	clear(m.readyReads)

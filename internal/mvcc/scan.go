@@ -60,6 +60,17 @@ func (m *Machine) scanRows(key []byte, reader *codec.Reader, result []byte, wait
 	if wait.blockOnList(m.locks, filter) {
 		return result
 	}
+	if m.table == keyspace.TableEvidence {
+		// The sealer reads every record, which would take a third of the tail's only thread.
+		rows := m.rows.NewScanSnapshot(key, scan.EndKey)
+		m.detachedScan = func() []byte {
+			defer rows.Close()
+			s := scanner{Scan: scan, machine: m, result: appendStatus(nil, StatusOK), resultLimit: maxScanResultBytes}
+			rows.Scan(s.visitRow)
+			return s.finishResult()
+		}
+		return result
+	}
 	s := scanner{Scan: scan, machine: m, result: appendStatus(result, StatusOK), resultLimit: len(result) + maxScanResultBytes, seekKey: key}
 	if scan.Kind == ScanUncommittedRequests && scan.MinTimestamp > m.uncommitted.floor {
 		s.seekKey = nil
@@ -70,8 +81,12 @@ func (m *Machine) scanRows(key []byte, reader *codec.Reader, result []byte, wait
 		s.seekKey = nil
 		m.rows.Scan(storage.ColumnData, startKey, scan.EndKey, s.visitRow)
 	}
-	if s.resumeKey == nil && bytes.Compare(m.span.EndKey, scan.EndKey) < 0 {
-		s.resumeKey = m.span.EndKey
+	return s.finishResult()
+}
+
+func (s *scanner) finishResult() []byte {
+	if endKey := s.machine.span.EndKey; s.resumeKey == nil && bytes.Compare(endKey, s.EndKey) < 0 {
+		s.resumeKey = endKey
 	}
 	return append(append(s.result, 0), s.resumeKey...)
 }

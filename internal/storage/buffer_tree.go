@@ -30,16 +30,40 @@ func (b *buffer) updateTree() {
 	}
 	pending := b.items[b.orderedCount:]
 	if len(pending) > b.orderedCount {
-		b.tree = tree{}
-		for leaf := range slices.Chunk(b.sortItems(), maxLeafItems) {
-			b.insertLeaf(len(b.separators), leaf)
-		}
+		b.buildTree(b.sortItems())
 	} else {
 		for _, added := range pending {
 			b.insertItem(added)
 		}
 	}
 	b.orderedCount = len(b.items)
+}
+
+func (b *buffer) buildTree(sorted []item) {
+	b.tree = tree{orderedCount: len(b.items)}
+	for leaf := range slices.Chunk(sorted, maxLeafItems) {
+		b.insertLeaf(len(b.separators), leaf)
+	}
+}
+
+// newOrderedView returns a buffer of the present rows in [startKey, endKey) that needs no sorting.
+func (b *buffer) newOrderedView(startKey, endKey []byte) *buffer {
+	if b == nil {
+		return nil
+	}
+	b.updateTree()
+	firstPosition, firstIndex, _ := b.search(startKey)
+	lastPosition, endIndex, _ := b.search(endKey)
+	items := make([]item, 0, (lastPosition-firstPosition+1)*maxLeafItems)
+	for position := firstPosition; position < lastPosition; position++ {
+		items = append(items, b.getLeaf(position)...)
+	}
+	if items = append(items, b.getLeaf(lastPosition)[:endIndex]...)[firstIndex:]; len(items) == 0 {
+		return nil
+	}
+	view := &buffer{chunks: slices.Clip(b.chunks), items: items}
+	view.buildTree(items)
+	return view
 }
 
 func (b *buffer) getLeaf(position int) []item { return b.leaves[b.separators[position].leaf] }

@@ -86,19 +86,24 @@ func (r *Range) ScanReverse(column Column, startKey, endKey []byte, visit func(k
 	r.scanRows(column, startKey, endKey, true, visit)
 }
 
-func (r *Range) scanRows(column Column, startKey, endKey []byte, isReverse bool, visit func(key, value []byte) bool) {
+func (r *Range) clipBounds(startKey, endKey []byte) (clippedStart, clippedEnd []byte) {
 	if bytes.Compare(startKey, r.startKey) < 0 {
 		startKey = r.startKey
 	}
 	if len(endKey) == 0 || bytes.Compare(endKey, r.endKey) > 0 {
 		endKey = r.endKey
 	}
+	return startKey, endKey
+}
+
+func (r *Range) scanRows(column Column, startKey, endKey []byte, isReverse bool, visit func(key, value []byte) bool) {
+	startKey, endKey = r.clipBounds(startKey, endKey)
 	if bytes.Compare(startKey, endKey) >= 0 {
 		return
 	}
 	r.encodedKeys = appendPebbleKey(appendPebbleKey(r.encodedKeys[:0], column, startKey), column, endKey)
 	lower, upper := r.encodedKeys[:1+len(startKey)], r.encodedKeys[1+len(startKey):]
-	r.columns[column-ColumnData].scanCredit = 2
+	r.columns[column-ColumnData].scanCredit = maxScanCredit
 	iterator := r.scanSlot.acquireIterator(r.engine)
 	err := r.columns[column-ColumnData].scanRows(iterator.Iterator, lower, upper, isReverse, visit)
 	r.scanSlot.releaseIterator(iterator)

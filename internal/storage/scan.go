@@ -6,6 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
+const maxScanCredit = 2
+
 // layers is the buffers of one column of a range. Rows in active hide those in frozen, which hide
 // those in Pebble.
 type layers struct {

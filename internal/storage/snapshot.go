@@ -27,9 +27,28 @@ type Snapshot struct {
 
 // NewSnapshot returns an immutable view of all rows, buffered ones included. It does no I/O.
 func (r *Range) NewSnapshot() *Snapshot {
-	snapshot := &Snapshot{engine: r.engine, iterator: r.engine.newIterator(), startKey: r.startKey, endKey: r.endKey}
+	return r.newSnapshot(r.startKey, r.endKey, (*buffer).newView)
+}
+
+// NewScanSnapshot returns an immutable view of the rows in [startKey, endKey), clipped to the span,
+// for a Scan outside the range's own work. It costs time in proportion to the buffered rows in it.
+func (r *Range) NewScanSnapshot(startKey, endKey []byte) *Snapshot {
+	startKey, endKey = r.clipBounds(bytes.Clone(startKey), bytes.Clone(endKey))
+	r.columns[0].scanCredit = maxScanCredit
+	return r.newSnapshot(startKey, endKey, func(source *buffer) *buffer { return source.newOrderedView(startKey, endKey) })
+}
+
+// Scan is Range.Scan of all rows of ColumnData in the view.
+func (s *Snapshot) Scan(visit func(key, value []byte) bool) {
+	if err := s.scanRows(ColumnData, s.startKey, visit); err != nil {
+		s.engine.reportFailure(err)
+	}
+}
+
+func (r *Range) newSnapshot(startKey, endKey []byte, newView func(*buffer) *buffer) *Snapshot {
+	snapshot := &Snapshot{engine: r.engine, iterator: r.engine.newIterator(), startKey: startKey, endKey: endKey}
 	for index, source := range r.columns {
-		snapshot.columns[index] = layers{active: source.active.newView(), frozen: source.frozen.newView()}
+		snapshot.columns[index] = layers{active: newView(source.active), frozen: newView(source.frozen)}
 	}
 	r.engine.resources.Store(snapshot, func() {
 		closeIterator(snapshot.iterator)

@@ -58,6 +58,10 @@ func (h *host) CompleteRead(ticket multiraft.ReadTicket, result []byte) {
 	done(bytes.Clone(result))
 }
 
+func (h *host) DetachRead(ticket multiraft.ReadTicket, compute func() []byte) {
+	h.CompleteRead(ticket, compute())
+}
+
 // getTicketNumber exposes the integer field of a ticket, which only multiraft can set otherwise.
 func getTicketNumber(ticket *multiraft.ReadTicket) *int {
 	return (*int)(reflect.ValueOf(ticket).Elem().FieldByName("index").Addr().UnsafePointer())
@@ -119,10 +123,9 @@ func (s *Store) Read(key, operation []byte, done func(result []byte)) {
 	s.lastTicket++
 	*getTicketNumber(&ticket) = s.lastTicket
 	target := s.hosts[s.findIndex(key)]
+	target.reads[s.lastTicket] = done
 	if result := target.machine.Read(operation, nil, ticket); len(result) > 0 {
-		done(result)
-	} else {
-		target.reads[s.lastTicket] = done
+		target.CompleteRead(ticket, result)
 	}
 }
 
