@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Regenerates the Go code and the OpenAPI document from kalden/v1/*.proto. Needs only Go.
+# Arguments go to `buf generate`.
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -12,7 +13,5 @@ tools=(
 	google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
 )
 export GOBIN="$PWD/../bin/tools"
-for tool in "${tools[@]}"; do
-	go install "$tool"
-done
-PATH="$GOBIN:$PATH" buf generate
+printf '%s\n' "${tools[@]}" | xargs -n 1 -P 0 go install
+PATH="$GOBIN:$PATH" buf generate "$@"

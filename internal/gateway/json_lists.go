@@ -79,7 +79,9 @@ func appendJSONValue(buffer []byte, field protoreflect.FieldDescriptor, value pr
 }
 
 func appendJSONString(buffer []byte, text string) []byte {
-	if strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' || character == '"' || character == '\\' }) {
+	if strings.ContainsFunc(text, func(character rune) bool {
+		return character < ' ' || character > '~' || character == '"' || character == '\\'
+	}) {
 		quoted, _ := json.Marshal(text) // A string always has an encoding.
 		return append(buffer, quoted...)
 	}

@@ -1,0 +1,79 @@
+# The steps of .ci/run. Each prints its output in one piece when it ends.
+SHELL := bash
+.SHELLFLAGS := -euo pipefail -c
+.ONESHELL:
+.SILENT:
+
+golangci_lint_version := v2.15.0
+
+# Packages that run on one goroutine in the simulation gain little from the race detector, and
+# take ten times as long under it.
+race_packages := ./client/... ./evidence/... \
+	./internal/{config,devcluster,eventloop,gateway,provision,raftlog,storage,transport,workload}/...
+
+# These steps do not depend on elapsed time, so they may saturate the processors.
+build_steps := mutations generated-code lint build build-race build-static format modules debian-packages alerts
+# These steps run real processes with real timeouts. They start after the build steps, because a
+# process that waits for a processor is indistinguishable from a failed one.
+cluster_steps := test race race-cluster evidence backup-s3 console packages
+
+report_result = trap 'if [ $$? = 0 ]; then echo "=== $@ passed in $$SECONDS s"; else echo "=== $@ FAILED"; fi' EXIT
+
+.PHONY: all $(build_steps) $(cluster_steps)
+all: $(build_steps) $(cluster_steps)
+
+ifeq ($(MAKECMDGOALS),)
+$(cluster_steps): $(build_steps)
+endif
+mutations: build
+alerts console packages: debian-packages
+
+format:
+	$(report_result)
+	diff /dev/null <(git ls-files -z '*.go' | xargs -0 gofmt -l) || { echo "run gofmt -w on the files above"; exit 1; }
+
+modules:
+	$(report_result)
+	go mod tidy -diff
+
+build:
+	$(report_result)
+	go vet -tags nodejs,s3 ./...
+	go build ./...
+
+build-race:
+	$(report_result)
+	go build -race ./...
+
+build-static:
+	$(report_result)
+	CGO_ENABLED=0 go build -trimpath ./...
+
+lint:
+	$(report_result)
+	GOBIN=$$PWD/bin/tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(golangci_lint_version)
+	bin/tools/golangci-lint run ./...
+
+debian-packages:
+	$(report_result)
+	if ! PATH=$$PATH:bin/tools hash chromium systemd-analyze promtool 2>/dev/null; then
+		apt-get update -qq
+		DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends chromium systemd >/dev/null
+	fi
+
+test:
+	$(report_result)
+	go test -count=1 -tags nodejs ./...
+
+race:
+	$(report_result)
+	go test -count=1 -race $(race_packages)
+
+# GOFLAGS also reaches the build of the node and gateway binary; a race ends the process, which fails the test.
+race-cluster:
+	$(report_result)
+	GOFLAGS=-race GORACE=halt_on_error=1 go test -count=1 -run SIGKILL ./cmd/kalden
+
+alerts backup-s3 console evidence generated-code mutations packages:
+	$(report_result)
+	bash .ci/check-$@
