@@ -78,7 +78,9 @@ func Open(options Options) (*Node, error) {
 	if !slices.Contains(seeds, options.Address) {
 		seeds = append(slices.Clip(seeds), options.Address)
 	}
-	n := &Node{router: router.New(router.Options{Loop: options.Loop, Network: options.Network, Timing: options.Timing, Seeds: seeds})}
+	n := &Node{router: router.New(router.Options{
+		Loop: options.Loop, Network: options.Network, Timing: options.Timing, Seeds: seeds, IsBackground: true,
+	})}
 	accounts := mvcc.NewCache(options.MemoryBytes / accountCacheDivisor)
 	store, err := multiraft.Open(multiraft.Options{
 		Loop: options.Loop, Network: options.Network, FS: options.FS, Directory: options.DataDirectory,

@@ -26,7 +26,8 @@ const (
 	gcPercent      = 50
 	ballastDivisor = 16
 	// minHeapLimitBytes keeps the garbage collector from running continuously under a tiny setting.
-	minHeapLimitBytes = 48 << 20
+	// A placement replica has a connection from every node, and 1,000 of them take about 40 MiB.
+	minHeapLimitBytes = 160 << 20
 )
 
 // Run runs a node until ctx is done. It does not close the store: stopping is the same as a crash,

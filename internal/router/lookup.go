@@ -18,6 +18,8 @@ const (
 	// A lookup asks minLocateFanout nodes, and one more per minLookupInterval spent so far.
 	minLocateFanout = 4
 	maxLocateFanout = 32
+	// backgroundLocateFanout replaces both. If all nodes search at once, each opens that many connections per lookup.
+	backgroundLocateFanout = 1
 )
 
 // miss holds the operations whose keys fall into one gap between cached ranges. It looks up one of
@@ -31,6 +33,8 @@ type miss struct {
 	startTime time.Duration
 	// isAskingDirectory is set while a Directory call is outstanding.
 	isAskingDirectory bool
+	// hasAskedDirectory is set once one has ended.
+	hasAskedDirectory bool
 	isFinished        bool
 }
 
@@ -75,7 +79,7 @@ func (r *Router) lookUpMiss(lookup *miss, isFirstAttempt bool) {
 	hasDirectory := r.hasDirectory(lookup.key)
 	if hasDirectory && !lookup.isAskingDirectory {
 		lookup.isAskingDirectory = true
-		r.askDirectory(lookup.key, now, func() { lookup.isAskingDirectory = false })
+		r.askDirectory(lookup.key, now, func() { lookup.isAskingDirectory, lookup.hasAskedDirectory = false, true })
 	}
 	if hasDirectory && isFirstAttempt {
 		return
@@ -86,7 +90,10 @@ func (r *Router) lookUpMiss(lookup *miss, isFirstAttempt bool) {
 			r.sendLocate(target, lookup.key)
 		}
 	}
-	r.askKnownNodes(lookup.key, elapsed)
+	// If every node searched whenever the directory is busy, each would connect to all the others.
+	if !r.isBackground || !hasDirectory || lookup.hasAskedDirectory {
+		r.askKnownNodes(lookup.key, elapsed)
+	}
 }
 
 // chooseLookupKey draws the key at random, so that a key whose range cannot be found does not block
@@ -144,6 +151,9 @@ func (r *Router) askDirectory(key []byte, now time.Duration, done func()) {
 // askKnownNodes sends KindLocate to the next known nodes in rotation.
 func (r *Router) askKnownNodes(key []byte, elapsed time.Duration) {
 	fanout := min(minLocateFanout+int(elapsed/r.timing.Apply(minLookupInterval)), maxLocateFanout, len(r.knownNodes))
+	if r.isBackground {
+		fanout = min(fanout, backgroundLocateFanout)
+	}
 	for range fanout {
 		r.locateCursor = (r.locateCursor + 1) % len(r.knownNodes)
 		r.sendLocate(r.knownNodes[r.locateCursor], key)

@@ -131,7 +131,7 @@ func (r *Router) checkNode(target *node) {
 	if len(target.requests) > 0 {
 		target.idleCount = 0
 	}
-	if target.idleCount > idleHeartbeatLimit {
+	if target.idleCount > idleHeartbeatLimit || r.isBackground && target.idleCount > 0 {
 		target.isActive, target.frame = false, nil
 	} else if !target.hasSent || !target.hasReceived {
 		r.sendHeartbeat(target)

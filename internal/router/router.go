@@ -38,6 +38,9 @@ type Options struct {
 	Seeds []string
 	// Directory is optional, and is never asked about system tables.
 	Directory Directory
+	// IsBackground suits a process that holds no locks and serves no clients, of which a cluster
+	// has many. It sends heartbeats only while a request is unanswered, and searches few nodes at a time.
+	IsBackground bool
 }
 
 // Router implements protocol.Sender, and transport.Handler for FrameResponse.
@@ -48,6 +51,8 @@ type Router struct {
 	directory Directory
 	owner     protocol.OwnerID
 	cache     *rangeCache
+
+	isBackground bool
 
 	// dirtyRanges are flushed at the end of the loop's batch, and lazyRanges after lazyDelay.
 	// blockedRanges had operations left in their queues after a flush.
@@ -80,6 +85,7 @@ func New(options Options) *Router {
 		network:        options.Network,
 		timing:         options.Timing,
 		directory:      options.Directory,
+		isBackground:   options.IsBackground,
 		owner:          protocol.OwnerID(loop.Rand().Uint64() | 1),
 		lastRequestID:  loop.Rand().Uint64(),
 		cache:          newRangeCache(maxCachedRanges),

@@ -210,3 +210,31 @@ func FuzzHandleFrame(f *testing.F) {
 		require.NotEqual(t, operation.err != nil, len(operation.result) > 0)
 	})
 }
+
+func TestBackgroundRouterSendsHeartbeatsOnlyWhileItWaits(t *testing.T) {
+	cluster := newCachedCluster(t)
+	cluster.router.isBackground = true
+	cluster.requireSuccess(t, time.Millisecond, cluster.sendWrites(1)...)
+	cluster.world.RunFor(time.Second)
+	require.Zero(t, cluster.nodes[0].heartbeatCount)
+
+	cluster.nodes[0].intercept = func(protocol.Request) bool { return true }
+	cluster.send(protocol.KindWrite, time.Second, makeKey(1))
+	cluster.requireIdle(t)
+	require.Positive(t, cluster.nodes[0].heartbeatCount)
+}
+
+func TestBackgroundRouterSearchesOnlyAfterDirectoryFails(t *testing.T) {
+	cluster := newFakeCluster(t, 1, 40)
+	cluster.router.isBackground = true
+	cluster.router.SetDirectory(func(_ []byte, deadline time.Duration, done func([]protocol.Route, error)) {
+		cluster.gateway.After(deadline-cluster.gateway.Now(), func() { done(nil, protocol.ErrDeadlineExceeded) })
+	})
+	cluster.moveRange(0, 20, 21, 22)
+	operations := cluster.sendWrites(10)
+	cluster.world.RunFor(directoryTimeout - time.Millisecond)
+	for _, node := range cluster.nodes {
+		require.Zero(t, node.frameCount)
+	}
+	cluster.requireSuccess(t, testTimeout, operations...)
+}
