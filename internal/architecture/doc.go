@@ -1,0 +1,2 @@
+// Package architecture holds the test of the import order that docs/architecture.md describes.
+package architecture
