@@ -6,8 +6,12 @@ import (
 	"github.com/kalden/kalden/internal/protocol"
 )
 
-// maxFrameBytes is the size at which an outbox is sent before the end of the step.
-const maxFrameBytes = 4 << 20
+const (
+	// maxFrameBytes is the size at which an outbox is sent before the end of the step. It is below
+	// maxRetainedOutboxBytes, so that a follower's backlog does not regrow the buffer in every step.
+	maxFrameBytes          = 256 << 10
+	maxRetainedOutboxBytes = 1 << 20
+)
 
 // outbox collects the body of the next frame to one destination.
 type outbox struct {
@@ -74,7 +78,7 @@ func (s *Store) sendOutbox(box *outbox) {
 		}
 		s.options.Network.Send(box.address, append(frame, box.body...))
 	}
-	if box.body = box.body[:0]; cap(box.body) > maxFrameBytes/4 {
+	if box.body = box.body[:0]; cap(box.body) > maxRetainedOutboxBytes {
 		box.body = nil
 	}
 }
