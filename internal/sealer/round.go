@@ -21,14 +21,6 @@ type pendingRecord struct {
 	revokedKey evidence.KeyID
 }
 
-// tailScan is the result of scanning one evidence tail.
-type tailScan struct {
-	records []pendingRecord
-	// bound is the start timestamp up to which records is complete.
-	bound uint64
-	err   error
-}
-
 // sealRound extends the log from head toward bound. isBehind reports that it stopped earlier.
 func (s *Sealer) sealRound(task *eventloop.Task, head *Head, bound uint64) (isBehind bool, err error) {
 	query := txn.EvidenceQuery{MinTimestamp: head.RescanTimestamp, MaxTimestamp: bound, ShouldClose: true}
@@ -63,47 +55,6 @@ func (s *Sealer) sealRound(task *eventloop.Task, head *Head, bound uint64) (isBe
 	}
 	s.carried, s.carriedVersion = carried, next.version
 	return bound < query.MaxTimestamp, nil
-}
-
-func (s *Sealer) scanTails(task *eventloop.Task, head *Head, query txn.EvidenceQuery) []tailScan {
-	scans := make([]tailScan, head.TailCount)
-	task.Wait(func(done func()) {
-		remainingCount := len(scans)
-		for tailIndex := range scans {
-			query.TailIndex = byte(tailIndex)
-			eventloop.Spawn(s.options.Loop, func(tailTask *eventloop.Task) {
-				scans[tailIndex] = s.scanTail(tailTask, head, query)
-				if remainingCount--; remainingCount == 0 {
-					s.options.Loop.Post(done)
-				}
-			})
-		}
-	})
-	return scans
-}
-
-// scanTail closes one tail, and hashes its records that committed after the head's timestamp.
-func (s *Sealer) scanTail(task *eventloop.Task, head *Head, query txn.EvidenceQuery) tailScan {
-	scan := tailScan{bound: query.MaxTimestamp}
-	for next := &query; next != nil; {
-		page, err := eventloop.Await(task, func(done func(txn.EvidencePage, error)) {
-			s.options.Transactions.ScanEvidence(*next, s.getDeadline(), done)
-		})
-		if err != nil {
-			return tailScan{err: err}
-		}
-		next = page.Next
-		if len(page.Records) == 0 {
-			continue
-		}
-		task.RunBlocking(func() { scan.records = appendPendingRecords(scan.records, page.Records, head.Timestamp) })
-		lastTimestamp := page.Records[len(page.Records)-1].StartTimestamp
-		if next != nil && lastTimestamp > head.Timestamp && len(scan.records)*head.TailCount >= s.options.MaxRoundSize {
-			scan.bound = lastTimestamp
-			break
-		}
-	}
-	return scan
 }
 
 // appendPendingRecords appends the rows that committed after sealedTimestamp.
