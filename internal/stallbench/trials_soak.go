@@ -2,6 +2,7 @@ package stallbench
 
 import (
 	"bytes"
+	"math"
 	"os"
 	"time"
 
@@ -13,15 +14,23 @@ import (
 
 const (
 	overloadFactor = 3
-	capacityTime   = 10 * time.Second
+	capacityTime   = 5 * time.Second
+	capacityStep   = 1.25
 )
 
+// chooseOverload raises the rate until calls are refused. The capacity is the highest goodput up to
+// then, whatever the latency: three times the rate with a p99 of 50 ms may be no overload at all.
 func chooseOverload(s *session, benchmark *workload.Benchmark) error {
-	report, err := benchmark.Search(s.ctx, workload.Load{Warmup: time.Second, Duration: capacityTime})
-	if err == nil {
-		s.capacity, s.options.Rate = report.Rate, overloadFactor*report.Rate
+	for rate := s.options.Rate / 2; ; rate *= capacityStep {
+		report, err := benchmark.Run(s.ctx, workload.Load{Rate: rate, Warmup: 2 * time.Second, Duration: capacityTime})
+		if err != nil {
+			return err
+		}
+		if s.capacity = max(s.capacity, report.TransfersPerSecond); report.ErrorCount > 0 {
+			s.options.Rate = math.Round(overloadFactor * s.capacity)
+			return nil
+		}
 	}
-	return err
 }
 
 // observeSoak injects nothing. An election is needless if it follows from a suspected peer; splits
