@@ -187,10 +187,10 @@ func TestForgedHistoriesFail(t *testing.T) {
 		}},
 
 		{"covered transfer refused", checker.CheckRefusals, "held at no timestamp", func(f forger) {
-			key := findLast(f, &f.KeyCalls, func(call *checker.KeyCall) bool { return call.Reason == kaldenv1.Reason_INSUFFICIENT_FUNDS }).Key
-			for _, body := range f.Keys.GetRow(key).Bodies {
+			refusal := findLast(f, &f.KeyCalls, func(call *checker.KeyCall) bool { return call.Reason == kaldenv1.Reason_INSUFFICIENT_FUNDS })
+			for _, body := range f.Keys.GetRow(refusal.Key).Bodies {
 				for posting := range f.Postings.IterateRange(body.FirstPosting, uint32(body.PostingCount)) {
-					posting.Debit, posting.Credit = posting.Credit, posting.Debit
+					posting.Debit, posting.Credit = 0, refusal.Account
 				}
 			}
 		}},
