@@ -1,15 +1,20 @@
 package simulation
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/kalden/kalden/internal/simworld"
 )
 
+// maxSentBytes ends a message storm, in which simulated time would hardly advance.
+const maxSentBytes = 256 << 20
+
 // network decides the fate of each frame.
 type network struct {
-	world   *simworld.World
-	latency time.Duration
+	world     *simworld.World
+	latency   time.Duration
+	sentBytes int
 	// lossRate, duplicationRate and delayRate apply to every frame until isHealed is set.
 	lossRate, duplicationRate, delayRate float64
 	isHealed                             bool
@@ -25,7 +30,10 @@ type cut struct {
 	holdsFrames bool
 }
 
-func (n *network) routeFrame(from, to string, _ []byte) []time.Duration {
+func (n *network) routeFrame(from, to string, frame []byte) []time.Duration {
+	if n.sentBytes += len(frame); n.sentBytes > maxSentBytes {
+		panic(fmt.Sprintf("message storm: more than %d bytes were sent, the last from %s to %s", maxSentBytes, from, to))
+	}
 	delay, random := n.world.DrawDuration(n.latency/4, n.latency), n.world.Rand()
 	if n.isHealed {
 		return []time.Duration{delay}
