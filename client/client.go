@@ -85,8 +85,8 @@ func New(options Options) (*Client, error) {
 func (c *Client) Close() error {
 	c.stop()
 	c.goroutines.Wait()
-	c.transfers.close()
-	c.reads.close()
+	c.transfers.failRemainingCalls()
+	c.reads.failRemainingCalls()
 	c.closeConnections()
 	return nil
 }

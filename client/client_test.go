@@ -41,7 +41,7 @@ func requireOutcomes(t *testing.T, c *Client, count int, expected kaldenv1.Outco
 func ignoreTransfer(*kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error) { return nil, nil }
 
 func TestCallsAreBatchedAndSpreadOverGateways(t *testing.T) {
-	first, second := (&mockGateway{answerTransfer: commitTransfer}).start(t), (&mockGateway{answerTransfer: commitTransfer}).start(t)
+	first, second := (&mockGateway{answerTransfer: commitTransfer}).startServer(t), (&mockGateway{answerTransfer: commitTransfer}).startServer(t)
 	requireOutcomes(t, connectClient(t, Options{SilenceTimeout: testTimeout}, first, second), 200*runLength, kaldenv1.Outcome_COMMITTED)
 	for _, gateway := range []*mockGateway{first, second} {
 		require.EqualValues(t, 100*runLength, gateway.itemCount.Load())
@@ -75,7 +75,7 @@ func TestOutcomeAfterRetries(t *testing.T) {
 			var attemptCount atomic.Int64
 			gateway := (&mockGateway{answerTransfer: func(transfer *kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error) {
 				return test.answers[attemptCount.Add(1)-1](transfer)
-			}}).start(t)
+			}}).startServer(t)
 			requireOutcomes(t, connectClient(t, Options{MaxAttempts: len(test.answers)}, gateway), 1, test.expected)
 			require.EqualValues(t, len(test.answers), attemptCount.Load())
 		})
@@ -88,7 +88,7 @@ func TestFailover(t *testing.T) {
 		"silent":  func(gateway *mockGateway) { gateway.isSilent.Store(true) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			failing, healthy := (&mockGateway{answerTransfer: ignoreTransfer}).start(t), (&mockGateway{answerTransfer: commitTransfer}).start(t)
+			failing, healthy := (&mockGateway{answerTransfer: ignoreTransfer}).startServer(t), (&mockGateway{answerTransfer: commitTransfer}).startServer(t)
 			c := connectClient(t, Options{}, failing, healthy)
 			go func() {
 				for failing.itemCount.Load() == 0 && t.Context().Err() == nil {
@@ -121,7 +121,7 @@ func TestUnaryCallLeavesSilentGatewayAndRetriesFailedItems(t *testing.T) {
 			}
 			return response
 		}
-		gateway.start(t)
+		gateway.startServer(t)
 	}
 	request := &kaldenv1.BatchOpenAccountsRequest{Accounts: []*kaldenv1.OpenAccountRequest{{Id: "a"}, {Id: "b"}, {Id: "c"}}}
 	response, err := connectClient(t, Options{}, gateways...).Ledger.BatchOpenAccounts(t.Context(), request)
@@ -132,32 +132,32 @@ func TestUnaryCallLeavesSilentGatewayAndRetriesFailedItems(t *testing.T) {
 }
 
 func TestSlowCallStaysOnResponsiveGatewayAndEndsUnknown(t *testing.T) {
-	first, second := (&mockGateway{answerTransfer: ignoreTransfer}).start(t), (&mockGateway{answerTransfer: ignoreTransfer}).start(t)
+	first, second := (&mockGateway{answerTransfer: ignoreTransfer}).startServer(t), (&mockGateway{answerTransfer: ignoreTransfer}).startServer(t)
 	requireOutcomes(t, connectClient(t, Options{Timeout: 1500 * time.Millisecond, SilenceTimeout: time.Second}, first, second), 1, kaldenv1.Outcome_UNKNOWN)
 	require.EqualValues(t, 1, first.itemCount.Load()+second.itemCount.Load())
 }
 
 func TestReconnectsToRestartedGateway(t *testing.T) {
-	gateway := (&mockGateway{answerTransfer: commitTransfer}).start(t)
+	gateway := (&mockGateway{answerTransfer: commitTransfer}).startServer(t)
 	c := connectClient(t, Options{}, gateway)
 	gateway.server.Stop()
 	waitUntil(t, func() bool { return !c.transfers.streams[0].isOpen.Load() })
 	results := make(chan *kaldenv1.TransferResult, 1)
-	c.transfers.submit(buildTransfers(1)[0], 50*time.Millisecond, func(result *kaldenv1.TransferResult) { results <- result })
+	c.transfers.submitCall(buildTransfers(1)[0], 50*time.Millisecond, func(result *kaldenv1.TransferResult) { results <- result })
 	require.Equal(t, kaldenv1.Outcome_NOT_ATTEMPTED, (<-results).Outcome)
-	gateway.start(t)
+	gateway.startServer(t)
 	requireOutcomes(t, c, 1, kaldenv1.Outcome_COMMITTED)
 }
 
 func TestRetriesDoNotAmplifyOverload(t *testing.T) {
 	const transferCount = 50_000
-	gateway := (&mockGateway{answerTransfer: answerWith(kaldenv1.Outcome_NOT_ATTEMPTED, kaldenv1.Reason_OVERLOADED)}).start(t)
+	gateway := (&mockGateway{answerTransfer: answerWith(kaldenv1.Outcome_NOT_ATTEMPTED, kaldenv1.Reason_OVERLOADED)}).startServer(t)
 	requireOutcomes(t, connectClient(t, Options{}, gateway), transferCount, kaldenv1.Outcome_NOT_ATTEMPTED)
 	require.EqualValues(t, transferCount+maxTokenCount/retryTokenCount, gateway.itemCount.Load())
 }
 
 func TestLimitsAndClose(t *testing.T) {
-	gateway := (&mockGateway{answerTransfer: ignoreTransfer}).start(t)
+	gateway := (&mockGateway{answerTransfer: ignoreTransfer}).startServer(t)
 	c := connectClient(t, Options{MaxPendingCalls: 1}, gateway)
 	oversized := c.PostTransfer(t.Context(), &kaldenv1.TransferRequest{Reference: strings.Repeat("x", maxItemBytes)})
 	require.Equal(t, kaldenv1.Outcome_INVALID, oversized.Outcome)
@@ -196,7 +196,7 @@ func TestOptions(t *testing.T) {
 
 // BenchmarkPostTransferAsync includes the mock gateway, which runs in the same process.
 func BenchmarkPostTransferAsync(b *testing.B) {
-	c := connectClient(b, Options{}, (&mockGateway{answerTransfer: commitTransfer}).start(b))
+	c := connectClient(b, Options{}, (&mockGateway{answerTransfer: commitTransfer}).startServer(b))
 	transfers := buildTransfers(4096)
 	var pending sync.WaitGroup
 	callback := func(*kaldenv1.TransferResult) { pending.Done() }

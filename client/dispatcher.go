@@ -93,14 +93,14 @@ func startDispatcher[Request, Result any](ctx context.Context, c *Client, protoc
 		}
 	}
 	for _, s := range d.streams {
-		c.goroutines.Go(func() { s.run(ctx) })
+		c.goroutines.Go(func() { s.runSessions(ctx) })
 	}
 	c.goroutines.Go(func() { d.runTimers(ctx) })
 	return d
 }
 
-// submit starts a call. It neither blocks nor runs the callback.
-func (d *dispatcher[Request, Result]) submit(request Request, timeout time.Duration, callback func(Result)) *call[Request, Result] {
+// submitCall starts a call. It neither blocks nor runs the callback.
+func (d *dispatcher[Request, Result]) submitCall(request Request, timeout time.Duration, callback func(Result)) *call[Request, Result] {
 	c := &call[Request, Result]{request: request, callback: callback, size: d.protocol.getSize(request), deadline: d.client.getTime() + timeout}
 	maxPendingCalls := d.client.options.MaxPendingCalls
 	switch pendingCount := d.pendingCount.Add(1); {
@@ -115,10 +115,10 @@ func (d *dispatcher[Request, Result]) submit(request Request, timeout time.Durat
 	return c
 }
 
-// await is the blocking form of submit. It returns false if ctx ends first; the call is then not retried.
-func (d *dispatcher[Request, Result]) await(ctx context.Context, request Request) (result Result, isFinished bool) {
+// awaitCall is the blocking form of submit. It returns false if ctx ends first; the call is then not retried.
+func (d *dispatcher[Request, Result]) awaitCall(ctx context.Context, request Request) (result Result, isFinished bool) {
 	results := make(chan Result, 1)
-	c := d.submit(request, d.client.getTimeout(ctx), func(result Result) { results <- result })
+	c := d.submitCall(request, d.client.getTimeout(ctx), func(result Result) { results <- result })
 	select {
 	case result = <-results:
 		return result, true
@@ -293,8 +293,8 @@ func (d *dispatcher[Request, Result]) detectSilence() {
 	}
 }
 
-// close fails the remaining calls. The dispatcher's goroutines have returned.
-func (d *dispatcher[Request, Result]) close() {
+// failRemainingCalls fails the remaining calls. The dispatcher's goroutines have returned.
+func (d *dispatcher[Request, Result]) failRemainingCalls() {
 	d.mutex.Lock()
 	calls := d.delayed
 	d.delayed, d.isClosed = nil, true

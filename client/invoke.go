@@ -44,7 +44,7 @@ func (c *Client) NewStream(_ context.Context, _ *grpc.StreamDesc, method string,
 }
 
 func (c *Client) invokeRead(ctx context.Context, request, response proto.Message) error {
-	result, isFinished := c.reads.await(ctx, newReadItem(proto.Clone(request)))
+	result, isFinished := c.reads.awaitCall(ctx, newReadItem(proto.Clone(request)))
 	if !isFinished {
 		return getContextError(ctx)
 	}

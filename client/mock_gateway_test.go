@@ -51,7 +51,7 @@ func answerWith(outcome kaldenv1.Outcome, reason kaldenv1.Reason) func(*kaldenv1
 
 var commitTransfer = answerWith(kaldenv1.Outcome_COMMITTED, 0)
 
-func (g *mockGateway) start(t testing.TB) *mockGateway {
+func (g *mockGateway) startServer(t testing.TB) *mockGateway {
 	if g.address == "" {
 		g.address = "127.0.0.1:0"
 	}

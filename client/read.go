@@ -37,7 +37,7 @@ func (c *Client) GetEvidenceAsync(request *kaldenv1.GetEvidenceRequest, callback
 }
 
 func submitRead[Response any](c *Client, item *kaldenv1.ReadItem, getResponse func(*kaldenv1.ReadItemResult) Response, callback func(Response, error)) {
-	c.reads.submit(item, c.options.Timeout, func(result *kaldenv1.ReadItemResult) {
+	c.reads.submitCall(item, c.options.Timeout, func(result *kaldenv1.ReadItemResult) {
 		callback(getResponse(result), convertItemError(result.GetError()))
 	})
 }

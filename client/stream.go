@@ -82,7 +82,7 @@ func (s *stream[Request, Result]) enqueueCall(c *call[Request, Result]) bool {
 	return true
 }
 
-func (s *stream[Request, Result]) run(ctx context.Context) {
+func (s *stream[Request, Result]) runSessions(ctx context.Context) {
 	for ctx.Err() == nil {
 		s.runSession(ctx)
 		select {

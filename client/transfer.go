@@ -20,7 +20,7 @@ func (c *Client) PostTransfer(ctx context.Context, transfer *kaldenv1.TransferRe
 		return buildTransferFailure(transfer, getContextError(ctx), false)
 	}
 	// The call can outlive ctx, and the caller may then modify transfer.
-	result, isFinished := c.transfers.await(ctx, proto.CloneOf(transfer))
+	result, isFinished := c.transfers.awaitCall(ctx, proto.CloneOf(transfer))
 	if !isFinished {
 		return buildTransferFailure(transfer, getContextError(ctx), true)
 	}
@@ -31,7 +31,7 @@ func (c *Client) PostTransfer(ctx context.Context, transfer *kaldenv1.TransferRe
 // exactly once, on a goroutine of the client. Callbacks run concurrently and must not block. The
 // caller must not modify transfer before the callback runs.
 func (c *Client) PostTransferAsync(transfer *kaldenv1.TransferRequest, callback func(*kaldenv1.TransferResult)) {
-	c.transfers.submit(transfer, c.options.Timeout, callback)
+	c.transfers.submitCall(transfer, c.options.Timeout, callback)
 }
 
 // PostTransfers is PostTransfer for many independent transfers. Results are in request order.
@@ -41,7 +41,7 @@ func (c *Client) PostTransfers(ctx context.Context, transfers []*kaldenv1.Transf
 	var calls []*transferCall
 	if timeout := c.getTimeout(ctx); ctx.Err() == nil {
 		for index, transfer := range transfers {
-			calls = append(calls, c.transfers.submit(proto.CloneOf(transfer), timeout, func(result *kaldenv1.TransferResult) {
+			calls = append(calls, c.transfers.submitCall(proto.CloneOf(transfer), timeout, func(result *kaldenv1.TransferResult) {
 				finished <- itemResult[*kaldenv1.TransferResult]{id: uint64(index), result: result}
 			}))
 		}

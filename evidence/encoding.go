@@ -16,22 +16,22 @@ type decoder struct {
 	err  error
 }
 
-func (d *decoder) fail(format string, arguments ...any) {
+func (d *decoder) setError(format string, arguments ...any) {
 	if d.err == nil {
 		d.rest, d.err = "", fmt.Errorf(format, arguments...)
 	}
 }
 
-func (d *decoder) finish() error {
+func (d *decoder) finishDecoding() error {
 	if len(d.rest) > 0 {
-		d.fail("%d trailing bytes", len(d.rest))
+		d.setError("%d trailing bytes", len(d.rest))
 	}
 	return d.err
 }
 
 func (d *decoder) readFixed(field string, length uint64) string {
 	if length > uint64(len(d.rest)) {
-		d.fail("%s needs %d bytes, %d remain", field, length, len(d.rest))
+		d.setError("%s needs %d bytes, %d remain", field, length, len(d.rest))
 		return ""
 	}
 	value := d.rest[:length]
@@ -57,9 +57,9 @@ func (d *decoder) readBoundedUvarint(field string, minimum, maximum uint64) uint
 	value, length := binary.Uvarint([]byte(d.rest[:min(len(d.rest), binary.MaxVarintLen64)]))
 	switch {
 	case length <= 0 || (length > 1 && d.rest[length-1] == 0):
-		d.fail("%s is not a minimal varint", field)
+		d.setError("%s is not a minimal varint", field)
 	case value < minimum || value > maximum:
-		d.fail("%s=%d is outside [%d, %d]", field, value, minimum, maximum)
+		d.setError("%s=%d is outside [%d, %d]", field, value, minimum, maximum)
 	default:
 		d.rest = d.rest[length:]
 		return value

@@ -168,7 +168,7 @@ func (c *KeyChange) AppendStored(buffer []byte, transferID uint64, caller string
 func ParseKeyChange(data []byte) (*KeyChange, error) {
 	input := decoder{rest: string(data)}
 	change := readKeyChange(&input)
-	if err := input.finish(); err != nil {
+	if err := input.finishDecoding(); err != nil {
 		return nil, fmt.Errorf("malformed key change: %w", err)
 	}
 	return change, nil
@@ -184,7 +184,7 @@ func readKeyChange(input *decoder) *KeyChange {
 		Signature: []byte(input.readFixed("root_signature", ed25519.SignatureSize)),
 	}
 	if input.err == nil && !ed25519.Verify(change.RootKey, change.appendStatement([]byte(keyChangeDomain)), change.Signature) {
-		input.fail("root_signature for key %s is invalid", change.GetKeyID())
+		input.setError("root_signature for key %s is invalid", change.GetKeyID())
 	}
 	return change
 }

@@ -50,7 +50,7 @@ func OpenReceipt(data []byte, rootKey ed25519.PublicKey) (*Receipt, error) {
 	if input.rest != "" {
 		receipt.Certificate = readKeyChange(&input)
 	}
-	err := input.finish()
+	err := input.finishDecoding()
 	if err == nil {
 		receipt.Leaf, err = ParseLeaf(leaf)
 	}

@@ -156,9 +156,9 @@ func ParseRecord(data []byte) (Record, error) {
 	case TypeKeyChange:
 		record.KeyChange = readKeyChange(&input)
 	default:
-		input.fail("type=%d is not supported", record.Type)
+		input.setError("type=%d is not supported", record.Type)
 	}
-	if err := input.finish(); err != nil {
+	if err := input.finishDecoding(); err != nil {
 		return Record{}, fmt.Errorf("malformed record: %w", err)
 	}
 	return record, nil

@@ -85,11 +85,11 @@ type Store interface {
 // Directory is the path of an export. It implements Store.
 type Directory string
 
-func (d Directory) join(path string) string { return filepath.Join(string(d), path) }
+func (d Directory) joinPath(path string) string { return filepath.Join(string(d), path) }
 
 // ReadFile returns the content of path, or a prefix of it that is longer than any valid file.
 func (d Directory) ReadFile(path string) ([]byte, error) {
-	file, err := os.Open(d.join(path))
+	file, err := os.Open(d.joinPath(path))
 	if err != nil {
 		return nil, err
 	}
@@ -105,17 +105,17 @@ func (d Directory) ReadFile(path string) ([]byte, error) {
 
 // WriteFile implements Store.
 func (d Directory) WriteFile(path string, content []byte) error {
-	parent := filepath.Dir(d.join(path))
+	parent := filepath.Dir(d.joinPath(path))
 	if err := os.MkdirAll(parent, 0o750); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(d.join(path), content, 0o640, renameio.WithTempDir(parent)); err != nil {
+	if err := renameio.WriteFile(d.joinPath(path), content, 0o640, renameio.WithTempDir(parent)); err != nil {
 		return err
 	}
 	// The rename, and each directory that was created, is durable only once its parent is synced.
 	for path != "." {
 		path = filepath.Dir(path)
-		if err := Directory(d.join(path)).Sync(); err != nil {
+		if err := Directory(d.joinPath(path)).Sync(); err != nil {
 			return err
 		}
 	}
@@ -132,7 +132,7 @@ func (d Directory) Sync() error {
 }
 
 // RemoveAll implements Store.
-func (d Directory) RemoveAll(path string) error { return os.RemoveAll(d.join(path)) }
+func (d Directory) RemoveAll(path string) error { return os.RemoveAll(d.joinPath(path)) }
 
 // ReadLeaves returns the leaves in an entry bundle.
 func ReadLeaves(store Store, bundle Tile) ([][]byte, error) {

@@ -60,7 +60,7 @@ func Export(ctx context.Context, store Store, options ExportOptions) (ExportResu
 		return store.WriteFile(tile.GetPath(), EncodeHashes(hashes))
 	}
 	if err = run.loadPrevious(); err == nil {
-		err = run.extend(ctx)
+		err = run.extendTree(ctx)
 	}
 	if err != nil {
 		return ExportResult{}, fmt.Errorf("export to %q: %w", store, err)
@@ -128,7 +128,7 @@ func (e *export) loadPrevious() error {
 	return nil
 }
 
-func (e *export) extend(ctx context.Context) error {
+func (e *export) extendTree(ctx context.Context) error {
 	firstBundle, endBundle := e.previous.TreeSize/evidence.BundleSize, CountBundles(e.checkpoint.TreeSize)
 	// The bundle that overlaps the previous export goes first, so that a fork in it leaves no files.
 	secondBundle := min(firstBundle+1, endBundle)

@@ -41,7 +41,7 @@ const (
 	storedWeight   = -1
 )
 
-func (f fact) describe(weight int) string {
+func (f fact) describeMismatch(weight int) string {
 	isExpected := weight > 0
 	if f.kind == factBalance {
 		source := map[bool]string{true: "its entries but not the account", false: "the account but not its entries"}[isExpected]
@@ -94,7 +94,7 @@ func reportDifferences(report *Report, weights map[fact]int) {
 	var descriptions []string
 	for listed, weight := range weights {
 		if weight != 0 {
-			descriptions = append(descriptions, listed.describe(weight))
+			descriptions = append(descriptions, listed.describeMismatch(weight))
 		}
 	}
 	if len(descriptions) == 0 {

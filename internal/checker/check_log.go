@@ -76,13 +76,15 @@ func (h *History) isValid(body Body) bool {
 	return body.PostingCount > 0
 }
 
-func (c change) mismatches(settings Account) bool { return c.currencyMask != 1<<settings.Currency }
+func (c change) hasCurrencyMismatch(settings Account) bool {
+	return c.currencyMask != 1<<settings.Currency
+}
 
-func (c change) overflows(balance int64) bool {
+func (c change) causesOverflow(balance int64) bool {
 	return c.amount > 0 && balance > math.MaxInt64-c.amount || c.amount < 0 && balance < math.MinInt64-c.amount
 }
 
-func (c change) overdraws(settings Account, balance int64) bool {
+func (c change) causesOverdraft(settings Account, balance int64) bool {
 	return !settings.AllowNegative && c.amount < 0 && balance < -c.amount
 }
 
@@ -127,7 +129,7 @@ func (c *checker) replayTransfer(leaf *Leaf) {
 	for _, change := range c.netPostings(bodies[bodyIndex]) {
 		account := &c.ledger.accounts[change.account]
 		balance := account.getBalance(len(account.entries))
-		if account.opening == nil || change.mismatches(account.opening.Settings) || change.overflows(balance) || change.overdraws(account.opening.Settings, balance) {
+		if account.opening == nil || change.hasCurrencyMismatch(account.opening.Settings) || change.causesOverflow(balance) || change.causesOverdraft(account.opening.Settings, balance) {
 			c.addViolation(CheckSerialOrder, "transfer_id=%d must be refused: change=%+v, balance=%d, opening=%+v", leaf.TransferID, change, balance, account.opening)
 		}
 		account.entries = append(account.entries, entryModel{leaf: leaf, balance: balance + change.amount})

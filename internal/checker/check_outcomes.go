@@ -197,12 +197,12 @@ func (a *accountModel) justifiesRefusal(reason kaldenv1.Reason, change change, m
 	case !a.existsAt(maximum):
 		return false
 	case reason == kaldenv1.Reason_CURRENCY_MISMATCH:
-		return change.mismatches(a.opening.Settings)
+		return change.hasCurrencyMismatch(a.opening.Settings)
 	}
 	for count, maxCount := a.countEntries(minimum), a.countEntries(maximum); count <= maxCount; count++ {
 		balance := a.getBalance(count)
-		if reason == kaldenv1.Reason_INSUFFICIENT_FUNDS && change.overdraws(a.opening.Settings, balance) ||
-			reason == kaldenv1.Reason_BALANCE_OVERFLOW && change.overflows(balance) {
+		if reason == kaldenv1.Reason_INSUFFICIENT_FUNDS && change.causesOverdraft(a.opening.Settings, balance) ||
+			reason == kaldenv1.Reason_BALANCE_OVERFLOW && change.causesOverflow(balance) {
 			return true
 		}
 	}

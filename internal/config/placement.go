@@ -40,7 +40,7 @@ func (p Placement) GetSettings() placement.Settings {
 	}
 }
 
-func (p Placement) validate() error {
+func (p Placement) validateFields() error {
 	return errors.Join(
 		validateMinimum("placement.replace_after", time.Duration(p.ReplaceAfter), 0),
 		validateMinimum("placement.replace_rack_after", time.Duration(p.ReplaceRackAfter), 0),

@@ -104,9 +104,9 @@ func loadProcess(path string, file interface{ Validate() error }, process *Proce
 // Validate returns an error for each field with an unusable value.
 func (n *Node) Validate() error {
 	problems := []error{
-		n.validate(), ValidateName("rack", n.Rack), ValidateAddress("address", n.Address),
+		n.validateFields(), ValidateName("rack", n.Rack), ValidateAddress("address", n.Address),
 		validatePresent("data_directory", n.DataDirectory), validateMinimum("memory_mib", n.MemoryMiB, MinMemoryMiB),
-		n.Placement.validate(),
+		n.Placement.validateFields(),
 	}
 	if n.MonitoringAddress != "" {
 		problems = append(problems, validateListenAddress("monitoring_address", n.MonitoringAddress))
@@ -117,7 +117,7 @@ func (n *Node) Validate() error {
 // Validate returns an error for each field with an unusable value.
 func (g *Gateway) Validate() error {
 	return errors.Join(
-		g.validate(), g.APITLS.validate("api_tls"),
+		g.validateFields(), g.APITLS.validateFields("api_tls"),
 		validateMinimum("evidence_tail_count", g.EvidenceTailCount, 1),
 		validateSignatureBatchSize(g.SignatureBatchSize),
 		validatePresent("credentials_file", g.CredentialsFile),
@@ -134,11 +134,11 @@ func validateSignatureBatchSize(size int) error {
 	return nil
 }
 
-func (p *Process) validate() error {
+func (p *Process) validateFields() error {
 	problems := []error{
 		ValidateName("name", p.Name), validateListenAddress("listen_address", p.ListenAddress),
 		validateMinimum("timeout_scale", p.TimeoutScale, 0), validateMinimum("cpu_count", p.CPUCount, 0),
-		validateMinimum("len(seeds)", len(p.Seeds), 1), p.ClusterTLS.validate("cluster_tls"),
+		validateMinimum("len(seeds)", len(p.Seeds), 1), p.ClusterTLS.validateFields("cluster_tls"),
 	}
 	for index, seed := range p.Seeds {
 		problems = append(problems, ValidateAddress(fmt.Sprintf("seeds[%d]", index), seed))

@@ -28,21 +28,21 @@ type reloader[T any] struct {
 
 func newReloader[T any](load func() (*T, error), paths ...string) (*reloader[T], error) {
 	r := &reloader[T]{paths: paths, load: load, created: time.Now()}
-	return r, r.reload()
+	return r, r.reloadFiles()
 }
 
 func (r *reloader[T]) getValue() *T {
 	if now := time.Since(r.created); int64(now) >= r.nextCheck.Load() && r.mutex.TryLock() {
 		defer r.mutex.Unlock()
 		r.nextCheck.Store(int64(now + reloadInterval))
-		if err := r.reload(); err != nil {
+		if err := r.reloadFiles(); err != nil {
 			slog.Error("reload failed; the previous contents stay in use", "paths", r.paths, "error", err)
 		}
 	}
 	return r.value.Load()
 }
 
-func (r *reloader[T]) reload() error {
+func (r *reloader[T]) reloadFiles() error {
 	fileInfos := make([]os.FileInfo, len(r.paths))
 	for index, path := range r.paths {
 		var err error

@@ -16,7 +16,7 @@ type TLSFiles struct {
 	KeyFile         string `json:"key_file"`
 }
 
-func (f TLSFiles) validate(field string) error {
+func (f TLSFiles) validateFields(field string) error {
 	return errors.Join(
 		validatePresent(field+".ca_file", f.CAFile),
 		validatePresent(field+".certificate_file", f.CertificateFile),
@@ -27,16 +27,16 @@ func (f TLSFiles) validate(field string) error {
 // LoadClusterTLS returns the mutual TLS settings of the node protocol, for both accepting and
 // dialing. The certificate and key are read again when their files change.
 func (p *Process) LoadClusterTLS() (*tls.Config, error) {
-	return p.ClusterTLS.load(tls.RequireAndVerifyClientCert, tls.VersionTLS13)
+	return p.ClusterTLS.loadConfig(tls.RequireAndVerifyClientCert, tls.VersionTLS13)
 }
 
 // LoadAPITLS returns the server settings of the API. A client certificate is optional, and is
 // verified if present. The certificate and key are read again when their files change.
 func (g *Gateway) LoadAPITLS() (*tls.Config, error) {
-	return g.APITLS.load(tls.VerifyClientCertIfGiven, tls.VersionTLS12)
+	return g.APITLS.loadConfig(tls.VerifyClientCertIfGiven, tls.VersionTLS12)
 }
 
-func (f TLSFiles) load(clientAuth tls.ClientAuthType, minVersion uint16) (*tls.Config, error) {
+func (f TLSFiles) loadConfig(clientAuth tls.ClientAuthType, minVersion uint16) (*tls.Config, error) {
 	authorities, err := LoadCertificatePool(f.CAFile)
 	if err != nil {
 		return nil, err

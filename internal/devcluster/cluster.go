@@ -63,14 +63,14 @@ type Cluster struct {
 // writes its cluster file. The caller must call Stop.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	c := &Cluster{options: options}
-	if err := c.start(ctx); err != nil {
+	if err := c.startCluster(ctx); err != nil {
 		c.Stop()
 		return nil, err
 	}
 	return c, nil
 }
 
-func (c *Cluster) start(ctx context.Context) error {
+func (c *Cluster) startCluster(ctx context.Context) error {
 	if c.options.Directory == "" {
 		return errors.New("directory is required")
 	}

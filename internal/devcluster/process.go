@@ -97,10 +97,10 @@ func (p *Process) IsRunning() bool {
 }
 
 // Kill sends SIGKILL, if the process is running, and waits for it to exit.
-func (p *Process) Kill() { p.end(syscall.SIGKILL) }
+func (p *Process) Kill() { p.stopWithSignal(syscall.SIGKILL) }
 
 // Stop sends SIGTERM, if the process is running, and waits for it to exit. After a timeout it kills it.
-func (p *Process) Stop() { p.end(syscall.SIGTERM) }
+func (p *Process) Stop() { p.stopWithSignal(syscall.SIGTERM) }
 
 // Restart kills the process, if it is running, and starts it again.
 func (p *Process) Restart() error {
@@ -159,7 +159,7 @@ func (p *Process) sendSignal(signal syscall.Signal) error {
 	return nil
 }
 
-func (p *Process) end(signal syscall.Signal) {
+func (p *Process) stopWithSignal(signal syscall.Signal) {
 	current := p.getExecution(true)
 	if current == nil {
 		return

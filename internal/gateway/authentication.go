@@ -32,9 +32,9 @@ type callerKey struct{}
 // getCaller returns the client of a call that has passed authenticate.
 func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
 
-// authenticate returns ctx with the caller. An Authorization header takes precedence over a client
+// authenticateCaller returns ctx with the caller. An Authorization header takes precedence over a client
 // certificate, also when it is wrong. Both protocols call it before they read a request body.
-func (s *server) authenticate(ctx context.Context, authorization []string, connection *tls.ConnectionState) (context.Context, error) {
+func (s *server) authenticateCaller(ctx context.Context, authorization []string, connection *tls.ConnectionState) (context.Context, error) {
 	presented := &caller{}
 	switch {
 	case len(authorization) > 0:
@@ -60,7 +60,7 @@ func (s *server) authenticate(ctx context.Context, authorization []string, conne
 func (s *server) authenticateGRPC(ctx context.Context, info *tap.Info) (context.Context, error) {
 	client, _ := peer.FromContext(ctx)
 	connection := client.AuthInfo.(credentials.TLSInfo).State
-	authenticated, err := s.authenticate(ctx, info.Header.Get("authorization"), &connection)
+	authenticated, err := s.authenticateCaller(ctx, info.Header.Get("authorization"), &connection)
 	if err != nil {
 		s.metrics.authenticationFailureCount.Inc()
 	}
@@ -81,8 +81,8 @@ func (s *server) findCredential(presented *caller) (*config.Credential, error) {
 	return nil, status.Error(codes.Unauthenticated, "the bearer token is unknown or revoked")
 }
 
-// authorize checks that credential has the role of method. A method without a role is denied.
-func (s *server) authorize(credential *config.Credential, method string) error {
+// authorizeMethod checks that credential has the role of method. A method without a role is denied.
+func (s *server) authorizeMethod(credential *config.Credential, method string) error {
 	role, isListed := s.roles[method]
 	if !isListed {
 		return status.Errorf(codes.PermissionDenied, "no role permits %s", method)

@@ -24,6 +24,6 @@ func TestEveryUnaryMethodHasARole(t *testing.T) {
 }
 
 func TestMethodWithoutRoleIsDenied(t *testing.T) {
-	err := (&server{roles: ledgerRoles}).authorize(&config.Credential{Roles: config.AllRoles}, "/kalden.v1.Ledger/Unlisted")
+	err := (&server{roles: ledgerRoles}).authorizeMethod(&config.Credential{Roles: config.AllRoles}, "/kalden.v1.Ledger/Unlisted")
 	require.Equal(t, codes.PermissionDenied, status.Code(err))
 }

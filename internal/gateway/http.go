@@ -104,7 +104,7 @@ func (h *httpAPI) newProbe(check func() error) http.HandlerFunc {
 // requireCredential passes on the requests whose credential has role.
 func (h *httpAPI) requireCredential(role config.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		ctx, err := h.authenticate(request.Context(), request.Header.Values("Authorization"), getTLSState(request.Context()))
+		ctx, err := h.authenticateCaller(request.Context(), request.Header.Values("Authorization"), getTLSState(request.Context()))
 		if err != nil {
 			h.metrics.authenticationFailureCount.Inc()
 			writer.Header().Set("WWW-Authenticate", "Bearer")

@@ -75,8 +75,8 @@ func (i *item) setRequest(identity string, request any) {
 	}
 }
 
-// start runs on the loop.
-func (i *item) start(target *ledger.Ledger, done func()) {
+// startCall runs on the loop.
+func (i *item) startCall(target *ledger.Ledger, done func()) {
 	if i.call == nil {
 		done()
 		return
@@ -140,7 +140,7 @@ func (s *server) executeItems(ctx context.Context, queue *admissionQueue, items 
 		arrivalTime: s.loop.Now(),
 		start: func(started *item, done func()) {
 			if started.state.CompareAndSwap(itemQueued, itemStarted) {
-				started.start(s.core.Ledger, done)
+				started.startCall(s.core.Ledger, done)
 			} else {
 				done()
 			}

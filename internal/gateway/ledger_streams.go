@@ -26,7 +26,7 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 		if err != nil {
 			return nil, err
 		}
-		if err := l.authorize(credential, kaldenv1.Ledger_PostTransfer_FullMethodName); err != nil {
+		if err := l.authorizeMethod(credential, kaldenv1.Ledger_PostTransfer_FullMethodName); err != nil {
 			return nil, err
 		}
 		now, refusal := l.loop.Now(), stream.getRefusal()
@@ -56,7 +56,7 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 		}
 		return rpc.Send(message)
 	}
-	return stream.serve(rpc.Context())
+	return stream.serveItems(rpc.Context())
 }
 
 func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.StreamReadsRequest, kaldenv1.StreamReadsResponse]) error {
@@ -96,7 +96,7 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 		}
 		return rpc.Send(message)
 	}
-	return stream.serve(rpc.Context())
+	return stream.serveItems(rpc.Context())
 }
 
 // checkStreamMessage returns the stream's credential as it is now, so revocation and changed roles
@@ -131,7 +131,7 @@ func (s *server) checkReadItem(credential *config.Credential, received *kaldenv1
 	default:
 		return nil, status.Error(codes.InvalidArgument, "request is required")
 	}
-	return request, cmp.Or(s.authorize(credential, method), checkFields(request))
+	return request, cmp.Or(s.authorizeMethod(credential, method), checkFields(request))
 }
 
 func setReadResponse(result *kaldenv1.ReadItemResult, finished *item) error {

@@ -54,14 +54,14 @@ type itemStream struct {
 	endErr   error
 }
 
-func notify(wakeup chan struct{}) {
+func signalWakeup(wakeup chan struct{}) {
 	select {
 	case wakeup <- struct{}{}:
 	default:
 	}
 }
 
-func (t *itemStream) serve(ctx context.Context) error {
+func (t *itemStream) serveItems(ctx context.Context) error {
 	t.senderWakeup, t.receiverWakeup = make(chan struct{}, 1), make(chan struct{}, 1)
 	t.server.metrics.streamCount.Inc()
 	defer t.server.metrics.streamCount.Dec()
@@ -115,7 +115,7 @@ func (t *itemStream) beginEnding(err error) {
 	defer t.mutex.Unlock()
 	if !t.isEnding {
 		t.isEnding, t.endErr = true, err
-		notify(t.senderWakeup)
+		signalWakeup(t.senderWakeup)
 	}
 }
 
@@ -133,7 +133,7 @@ func (t *itemStream) sendBatch(batch []*item) error {
 		t.unsentCount -= count
 		t.unsentCost -= cost
 		t.mutex.Unlock()
-		notify(t.receiverWakeup)
+		signalWakeup(t.receiverWakeup)
 		if batch = batch[count:]; len(batch) == 0 {
 			return nil
 		}
@@ -147,7 +147,7 @@ func (t *itemStream) receiveJobs(ctx context.Context) error {
 		clear(t.finishedOnLoop)
 		t.finishedOnLoop = t.finishedOnLoop[:0]
 	})
-	start := func(started *item, done func()) { started.start(t.server.core.Ledger, done) }
+	start := func(started *item, done func()) { started.startCall(t.server.core.Ledger, done) }
 	finish := func(ended *item, refusal error) {
 		ended.setRefusal(refusal)
 		t.finishedOnLoop = append(t.finishedOnLoop, ended)
@@ -208,5 +208,5 @@ func (t *itemStream) handOverItems(items []*item) {
 	t.mutex.Lock()
 	t.finished = append(t.finished, items...)
 	t.mutex.Unlock()
-	notify(t.senderWakeup)
+	signalWakeup(t.senderWakeup)
 }

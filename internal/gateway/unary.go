@@ -41,7 +41,7 @@ func (s *server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 }
 
 func (s *server) executeUnary(ctx context.Context, request proto.Message, method string, handler grpc.UnaryHandler) (any, error) {
-	if err := s.authorize(getCaller(ctx).credential, method); err != nil {
+	if err := s.authorizeMethod(getCaller(ctx).credential, method); err != nil {
 		return nil, err
 	}
 	byteCount := int64(proto.Size(request) + callOverheadBytes)

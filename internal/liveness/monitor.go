@@ -145,7 +145,7 @@ func (m *Monitor) ReadHeader(address string, reader *codec.Reader) *Peer {
 		}
 		m.hasAnswered[peer.Store] = true
 	}
-	m.options.Witnesses.raise(peer.Store, incoming.counter)
+	m.options.Witnesses.raiseCounter(peer.Store, incoming.counter)
 	if m.setUp(peer, incoming.isReceiving); !peer.isUp {
 		return nil
 	}

@@ -17,7 +17,7 @@ type Witnesses struct {
 // NewWitnesses returns an empty table.
 func NewWitnesses() *Witnesses { return &Witnesses{counters: make(map[protocol.StoreID]uint64)} }
 
-func (w *Witnesses) raise(store protocol.StoreID, counter uint64) {
+func (w *Witnesses) raiseCounter(store protocol.StoreID, counter uint64) {
 	if counter > w.counters[store] {
 		w.counters[store] = counter
 		if !slices.Contains(w.changed, store) {

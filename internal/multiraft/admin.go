@@ -75,7 +75,7 @@ func (r *replica) runAdminOperation(ticket ReadTicket, operation []byte) error {
 }
 
 func (r *replica) answerAdmin(ticket ReadTicket, response protocol.AdminResponse) {
-	r.join()
+	r.joinExecution()
 	response.Status = r.getStatus()
 	response.Status.SizeBytes = r.store.engine.EstimateBytes(r.descriptor.StartKey, r.descriptor.EndKey) + uint64(r.rows.GetBufferedBytes())
 	r.CompleteRead(ticket, protocol.EncodeJSON(response))
@@ -85,8 +85,8 @@ func (r *replica) answerAdmin(ticket ReadTicket, response protocol.AdminResponse
 // its commit at once, because a new range or voter cannot work until they have applied it.
 func (r *replica) beginChange(proposalErr error) {
 	r.isChanging, r.eagerTickCount = proposalErr == nil, 3
-	r.wake()
-	r.store.pending.add(r)
+	r.startTicking()
+	r.store.pending.addReplica(r)
 }
 
 // canChange reports whether a split or membership change can be proposed now.

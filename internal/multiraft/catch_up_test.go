@@ -17,7 +17,7 @@ func TestReturningFollowerIsSentItsBacklogOnce(t *testing.T) {
 	c.world.RunFor(time.Second)
 	c.crashNode(follower, true)
 	marker := bytes.Repeat([]byte("backlog"), 1000)
-	c.send(protocol.KindWrite, append(c.newKey(), marker...), time.Second, requireSuccess)
+	c.sendOperation(protocol.KindWrite, append(c.newKey(), marker...), time.Second, requireSuccess)
 	c.world.RunFor(time.Second)
 
 	copyCount := 0
@@ -30,7 +30,7 @@ func TestReturningFollowerIsSentItsBacklogOnce(t *testing.T) {
 	}
 	c.startNode(follower)
 	for range 1000 {
-		c.send(protocol.KindRead, c.newKey(), time.Second, requireSuccess)
+		c.sendOperation(protocol.KindRead, c.newKey(), time.Second, requireSuccess)
 		c.world.RunFor(time.Millisecond)
 	}
 	require.Equal(t, 1, copyCount)
@@ -59,7 +59,7 @@ func TestFollowerIsUnhealthyUntilItHasCaughtUp(t *testing.T) {
 	defaultDelay := follower.DrawJobDelay
 	follower.DrawJobDelay = func() time.Duration { return 300 * time.Millisecond }
 	for range 300 {
-		c.send(protocol.KindWrite, c.newKey(), time.Second, func(_ []byte, err error) { require.NoError(t, err) })
+		c.sendOperation(protocol.KindWrite, c.newKey(), time.Second, func(_ []byte, err error) { require.NoError(t, err) })
 		c.world.RunFor(time.Millisecond)
 	}
 	c.world.RunFor(100 * time.Millisecond)

@@ -29,7 +29,7 @@ func (r *replica) startChecksum(ticket ReadTicket) {
 		}
 		r.checksum = &checksumRound{startTick: r.store.tickCount, digests: make(map[protocol.StoreID]string)}
 		r.eagerTickCount = 2
-		r.wake()
+		r.startTicking()
 	}
 	r.checksum.tickets = append(r.checksum.tickets, ticket)
 }

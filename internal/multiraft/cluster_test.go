@@ -139,14 +139,14 @@ func (c *testCluster) newKey() []byte {
 	return fmt.Appendf(keyspace.TableRequest.StartKey(), "%016x", c.world.Rand().Uint64())
 }
 
-func (c *testCluster) send(kind protocol.Kind, key []byte, timeout time.Duration, done func([]byte, error)) {
+func (c *testCluster) sendOperation(kind protocol.Kind, key []byte, timeout time.Duration, done func([]byte, error)) {
 	c.router.Send(kind, c.client.Now()+timeout, &protocol.EncodedOperation{Key: key, Payload: key, Done: done})
 }
 
-// execute runs one operation to completion.
-func (c *testCluster) execute(kind protocol.Kind, key []byte) (err error) {
+// executeOperation runs one operation to completion.
+func (c *testCluster) executeOperation(kind protocol.Kind, key []byte) (err error) {
 	isDone := false
-	c.send(kind, key, 5*time.Second, func(_ []byte, doneErr error) { isDone, err = true, doneErr })
+	c.sendOperation(kind, key, 5*time.Second, func(_ []byte, doneErr error) { isDone, err = true, doneErr })
 	require.True(c.t, c.world.RunUntil(time.Minute, func() bool { return isDone }))
 	return err
 }
@@ -154,7 +154,7 @@ func (c *testCluster) execute(kind protocol.Kind, key []byte) (err error) {
 func (c *testCluster) writeKeys(count int) (keys [][]byte) {
 	for range count {
 		key := c.newKey()
-		err := c.execute(protocol.KindWrite, key)
+		err := c.executeOperation(protocol.KindWrite, key)
 		require.NoError(c.t, err)
 		keys = append(keys, key)
 	}
@@ -164,7 +164,7 @@ func (c *testCluster) writeKeys(count int) (keys [][]byte) {
 func (c *testCluster) requireKeys(keys [][]byte) {
 	remainingCount := len(keys)
 	for _, key := range keys {
-		c.send(protocol.KindRead, key, 10*time.Second, func(result []byte, err error) {
+		c.sendOperation(protocol.KindRead, key, 10*time.Second, func(result []byte, err error) {
 			require.NoError(c.t, err, "key=%q", key)
 			require.Equal(c.t, []byte{1}, result, "acknowledged key=%q is missing", key)
 			remainingCount--

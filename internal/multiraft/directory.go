@@ -46,7 +46,7 @@ type manifestFile struct {
 // a directory that is emptied later cannot create the initial ranges again.
 func WriteManifest(fs vfs.FS, directory string, manifest Manifest) error {
 	d := dataDirectory{fs, directory}
-	if err := d.create(); err != nil {
+	if err := d.createDirectory(); err != nil {
 		return err
 	}
 	return d.writeFile(protocol.EncodeJSON(manifestFile{FormatVersion, manifest}), manifestName)
@@ -61,7 +61,7 @@ func (d dataDirectory) getPath(names ...string) string {
 	return d.fs.PathJoin(append([]string{d.path}, names...)...)
 }
 
-func (d dataDirectory) create() error {
+func (d dataDirectory) createDirectory() error {
 	if err := d.fs.MkdirAll(d.getPath(storeName), 0o700); err != nil {
 		return err
 	}

@@ -49,15 +49,15 @@ func (r *replica) setLeader(leaderID protocol.ReplicaID) {
 	if r.isLeader() {
 		r.store.statistics.ElectionCount++
 		r.store.options.Logger.Info("elected leader", "range_id", r.descriptor.ID, "term", r.log.term)
-		r.wake()
+		r.startTicking()
 	}
-	r.store.changed.add(r)
-	r.store.pending.add(r)
+	r.store.changed.addReplica(r)
+	r.store.pending.addReplica(r)
 }
 
 // endTerm drops everything that is valid only while this replica leads.
 func (r *replica) endTerm() {
-	r.join()
+	r.joinExecution()
 	if r.isServing {
 		r.isServing = false
 		r.machine.SetLeader(false)
@@ -75,7 +75,7 @@ func (r *replica) forgetLeader(m *member) {
 		return
 	}
 	_ = r.raft.ForgetLeader() // Step fails only for a nil message or a dropped proposal.
-	r.store.pending.add(r)
+	r.store.pending.addReplica(r)
 	r.restartCampaign(m.ID)
 }
 
@@ -119,9 +119,9 @@ func (r *replica) scheduleCampaign(delay time.Duration) {
 			return
 		}
 		if r.hasCampaignTimer = false; r.raft.BasicStatus().Lead == 0 {
-			r.campaign()
+			r.startElection()
 		}
-		r.store.pending.add(r)
+		r.store.pending.addReplica(r)
 		r.store.triggerStep()
 	})
 }
@@ -134,7 +134,7 @@ func (r *replica) ensureCampaignTimer() {
 	}
 }
 
-func (r *replica) campaign() {
+func (r *replica) startElection() {
 	switch {
 	case r.getRole() == protocol.RoleLearner:
 		// A learner cannot campaign, but must still find the leader or learn of its removal.
@@ -143,7 +143,7 @@ func (r *replica) campaign() {
 		}
 	case r.store.isLogSynced(r.log): // Otherwise a vote is still being written: let it finish.
 		_ = r.raft.Campaign() // Step fails only for a nil message or a dropped proposal.
-		r.store.pending.add(r)
+		r.store.pending.addReplica(r)
 	}
 	r.postponeCampaign()
 	r.campaignCount++
@@ -162,7 +162,7 @@ func (r *replica) checkLeader() {
 func (r *replica) observeMessage(m *member, message *raftpb.Message) {
 	if m.missingTick != 0 {
 		m.missingTick = 0
-		r.store.changed.add(r)
+		r.store.changed.addReplica(r)
 	}
 	switch message.GetType() {
 	case raftpb.MsgHeartbeatResp:

@@ -45,7 +45,7 @@ type executionJob struct {
 	replicas []*replica
 }
 
-func (j *executionJob) run() {
+func (j *executionJob) executeReplicas() {
 	j.once.Do(func() {
 		for _, r := range j.replicas {
 			r.runRound()
@@ -53,9 +53,9 @@ func (j *executionJob) run() {
 	})
 }
 
-// finish waits for the job, or runs it if it has not started, and collects its results.
-func (j *executionJob) finish() {
-	j.run()
+// collectResults waits for the job, or runs it if it has not started, and collects its results.
+func (j *executionJob) collectResults() {
+	j.executeReplicas()
 	for _, r := range j.replicas {
 		if r.job == j {
 			r.job = nil
@@ -64,16 +64,16 @@ func (j *executionJob) finish() {
 	}
 }
 
-// join returns the replica's state machine and rows to the loop.
-func (r *replica) join() {
+// joinExecution returns the replica's state machine and rows to the loop.
+func (r *replica) joinExecution() {
 	if r.job != nil {
-		r.job.finish()
+		r.job.collectResults()
 	}
 }
 
 func (s *Store) joinAll() {
 	for _, job := range s.jobs {
-		job.finish()
+		job.collectResults()
 	}
 }
 
@@ -82,16 +82,16 @@ func (r *replica) enqueueEntries(message *raftpb.Message) {
 	r.applyResponses = append(r.applyResponses, message.GetResponses()...)
 	if r.isSystem() || measureEntries(r.committed) >= followerRoundBytes || r.isOwnEntry(r.committed[len(r.committed)-1]) ||
 		slices.ContainsFunc(message.GetEntries(), isControl) {
-		r.store.executable.add(r)
+		r.store.executable.addReplica(r)
 	} else {
-		r.store.delayed.add(r)
+		r.store.delayed.addReplica(r)
 		r.store.triggerDelayedRounds()
 	}
 }
 
 func (s *Store) startDelayedRounds() {
-	for _, r := range s.delayed.take() {
-		s.executable.add(r)
+	for _, r := range s.delayed.takeReplicas() {
+		s.executable.addReplica(r)
 	}
 	s.triggerStep()
 }
@@ -99,14 +99,14 @@ func (s *Store) startDelayedRounds() {
 // executeReplicas starts a round for each replica that has work and no job.
 func (s *Store) executeReplicas() {
 	// All loop work comes first, because it must not join a job that is still being assembled.
-	replicas := slices.DeleteFunc(s.executable.take(), func(r *replica) bool { return r.job != nil || !r.runLoopWork() })
+	replicas := slices.DeleteFunc(s.executable.takeReplicas(), func(r *replica) bool { return r.job != nil || !r.runLoopWork() })
 	job, costBytes := &executionJob{}, 0
 	for _, r := range replicas {
 		if !r.isRunning() {
 			continue
 		}
 		if len(r.committed) > 0 && !r.isSystem() && s.isBufferFull() {
-			s.flusher.blocked.add(r)
+			s.flusher.blocked.addReplica(r)
 			continue
 		}
 		roundBytes := r.beginRound()
@@ -124,14 +124,14 @@ func (s *Store) executeReplicas() {
 	if costBytes > maxInlineCostBytes {
 		s.startJob(job)
 	} else {
-		job.finish()
+		job.collectResults()
 	}
 }
 
 func (s *Store) startJob(job *executionJob) {
 	s.jobs = append(s.jobs, job)
-	s.options.Loop.Go(job.run, func() {
-		job.finish()
+	s.options.Loop.Go(job.executeReplicas, func() {
+		job.collectResults()
 		s.jobs = slices.DeleteFunc(s.jobs, func(other *executionJob) bool { return other == job })
 	})
 }

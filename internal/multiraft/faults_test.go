@@ -52,14 +52,14 @@ func runRandomFaults(t *testing.T, seed uint64) {
 	const faultDuration = 20 * time.Second
 	for world.Now() < faultDuration {
 		key, node := c.newKey(), c.nodes[random.IntN(len(c.nodes))]
-		c.send(protocol.KindWrite, key, time.Second, func(_ []byte, err error) {
+		c.sendOperation(protocol.KindWrite, key, time.Second, func(_ []byte, err error) {
 			if err == nil {
 				acknowledged = append(acknowledged, key)
 			}
 		})
 		if len(acknowledged) > 0 {
 			latest := acknowledged[len(acknowledged)-1]
-			c.send(protocol.KindRead, latest, time.Second, func(result []byte, err error) {
+			c.sendOperation(protocol.KindRead, latest, time.Second, func(result []byte, err error) {
 				require.True(t, err != nil || result[0] == 1, "stale read of key=%q", latest)
 			})
 		}

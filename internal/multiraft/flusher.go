@@ -42,12 +42,12 @@ func (r *replica) markDirty() {
 	byteCount := r.rows.GetBufferedBytes()
 	r.store.flusher.bufferedBytes += byteCount - r.bufferedBytes
 	r.bufferedBytes = byteCount
-	r.store.dirty.add(r)
+	r.store.dirty.addReplica(r)
 }
 
 // saveMetadata moves all state of the replica into its rows, and returns what completes them.
 func (r *replica) saveMetadata() replicaMetadata {
-	r.join()
+	r.joinExecution()
 	return replicaMetadata{descriptor: r.descriptor, applied: r.applied, state: r.machine.Save()}
 }
 
@@ -104,7 +104,7 @@ func (s *Store) beginFlush() (*storage.Flush, []flushedLog) {
 	writes := []storage.MetadataWrite{storeMetadata{s.id, f.sequence + 1, s.logWriter.counter}.newWrite()}
 	var ranges []*storage.Range
 	var generation []flushedLog
-	for _, r := range s.dirty.take() {
+	for _, r := range s.dirty.takeReplicas() {
 		if s.replicas[r.descriptor.ID] == r {
 			writes = append(writes, r.saveMetadata().newWrite())
 			ranges = append(ranges, r.rows)
@@ -113,8 +113,8 @@ func (s *Store) beginFlush() (*storage.Flush, []flushedLog) {
 		}
 	}
 	f.bufferedBytes, f.unflushedLogBytes, f.lastTick = 0, 0, s.tickCount
-	for _, r := range f.blocked.take() {
-		s.executable.add(r)
+	for _, r := range f.blocked.takeReplicas() {
+		s.executable.addReplica(r)
 	}
 	return s.engine.BeginFlush(ranges, writes), generation
 }

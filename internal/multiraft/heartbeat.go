@@ -48,15 +48,15 @@ type followerState struct {
 
 func (f *followerState) needsSnapshot() bool { return f.snapshot != nil || f.missingTick != 0 }
 
-// wake makes the store tick the replica until it is idle again.
-func (r *replica) wake() {
+// startTicking makes the store tick the replica until it is idle again.
+func (r *replica) startTicking() {
 	r.announcedIndex = 0
-	r.store.awake.add(r)
+	r.store.ticking.addReplica(r)
 }
 
 func (r *replica) sendHeartbeats() {
 	r.stepLocal(raftpb.MsgBeat)
-	r.wake()
+	r.startTicking()
 }
 
 // canOmitAppend reports whether message only advances the commit index of a follower that was just
@@ -91,9 +91,9 @@ func (r *replica) visitProgress(visit func(*member, tracker.Progress)) {
 	})
 }
 
-// tick expires the requests of a replica without a leader, and drives a leader's heartbeats. A
+// handleTick expires the requests of a replica without a leader, and drives a leader's heartbeats. A
 // leader sends none while all members advance, and stops once all live ones know all is committed.
-func (r *replica) tick() {
+func (r *replica) handleTick() {
 	if !r.isLeader() {
 		r.expireQueued()
 		return
@@ -121,13 +121,13 @@ func (r *replica) tick() {
 	if isSettled && isIdle {
 		return
 	}
-	r.wake()
+	r.startTicking()
 	if isSettled {
 		r.announcedIndex = lastIndex
 	}
 	if needsHeartbeat || isSettled {
 		r.raft.Tick()
-		r.store.pending.add(r)
+		r.store.pending.addReplica(r)
 	}
 }
 
@@ -138,7 +138,7 @@ func (r *replica) updateLag(m *member, matchIndex uint64) {
 	}
 	if isLagging := matchIndex+limit < r.applied.index; isLagging != m.isLagging {
 		m.isLagging = isLagging
-		r.store.changed.add(r)
+		r.store.changed.addReplica(r)
 	}
 }
 
@@ -168,7 +168,7 @@ func (r *replica) yieldIfDiskLags() {
 
 // handleFollowerChange reacts on the leader to a member's store going down or coming up.
 func (r *replica) handleFollowerChange(m *member) {
-	r.store.changed.add(r)
+	r.store.changed.addReplica(r)
 	if m.isUp() {
 		r.sendHeartbeats()
 		return
@@ -193,9 +193,9 @@ func (r *replica) handleMissing(m *member) {
 	}
 	if m.missingTick == 0 {
 		m.missingTick = r.store.tickCount + 1
-		r.store.changed.add(r)
+		r.store.changed.addReplica(r)
 	}
-	if r.wake(); m.Role == protocol.RoleLearner {
+	if r.startTicking(); m.Role == protocol.RoleLearner {
 		r.requestSnapshot(m)
 	}
 }

@@ -23,16 +23,20 @@ func (s *Store) VisitRanges(visit func(protocol.RangeStatus)) {
 
 // TakeChangedRanges returns the replicas whose descriptor, leader or unhealthy members have
 // changed since the last call.
-func (s *Store) TakeChangedRanges() []protocol.RangeStatus { return getStatuses(s.changed.take()) }
+func (s *Store) TakeChangedRanges() []protocol.RangeStatus {
+	return getStatuses(s.changed.takeReplicas())
+}
 
 // TakeActiveRanges returns the replicas that have executed operations since the last call.
-func (s *Store) TakeActiveRanges() []protocol.RangeStatus { return getStatuses(s.active.take()) }
+func (s *Store) TakeActiveRanges() []protocol.RangeStatus {
+	return getStatuses(s.active.takeReplicas())
+}
 
 // VisitBusyLeaders calls visit for each range that this store leads and whose state machine is busy.
 // A range that is executing is visited when its round ends, unless a later call replaces visit.
 func (s *Store) VisitBusyLeaders(visit func(StateMachine)) {
 	s.now = s.options.Loop.Now()
-	for _, r := range s.busy.take() {
+	for _, r := range s.busy.takeReplicas() {
 		if r.pendingVisit = visit; r.job == nil {
 			r.updateBusyState()
 		}
@@ -42,7 +46,7 @@ func (s *Store) VisitBusyLeaders(visit func(StateMachine)) {
 func (r *replica) updateBusyState() {
 	visit := r.pendingVisit
 	if r.pendingVisit = nil; r.isServing && r.machine.IsBusy() {
-		if r.store.busy.add(r); visit != nil {
+		if r.store.busy.addReplica(r); visit != nil {
 			visit(r.machine)
 		}
 	}
@@ -51,7 +55,7 @@ func (r *replica) updateBusyState() {
 // ObserveDescriptor deletes the local replica of a range if descriptor shows that it was removed.
 func (s *Store) ObserveDescriptor(descriptor *protocol.Descriptor) {
 	if r := s.replicas[descriptor.ID]; r != nil && r.isRunning() && isRemoved(descriptor, r.id) {
-		r.destroy()
+		r.destroyReplica()
 	}
 }
 

@@ -81,13 +81,13 @@ func (s *Store) appendToLog(r *replica, message *raftpb.Message) {
 	}
 	held := heldResponses{r, message.GetResponses()}
 	if batch := s.findUnsyncedBatch(log); batch == nil {
-		held.deliver()
+		held.deliverMessages()
 	} else if len(held.messages) > 0 {
 		batch.responses = append(batch.responses, held)
 	}
 }
 
-func (h heldResponses) deliver() {
+func (h heldResponses) deliverMessages() {
 	for _, message := range h.messages {
 		if h.replica.isRunning() {
 			h.replica.routeRaftMessage(message)
@@ -141,7 +141,7 @@ func (s *Store) finishLogWrite() {
 	s.statistics.LogSyncCount++
 	s.statistics.LogWrittenBytes += uint64(len(batch.records))
 	for _, held := range batch.responses {
-		held.deliver()
+		held.deliverMessages()
 	}
 	for _, callback := range batch.callbacks {
 		callback()

@@ -160,7 +160,7 @@ func (r *replica) applyMembershipChange(data []byte, previous position) {
 	if isRemoved(next, r.id) {
 		// The flush that precedes the deletion must not record this entry as applied.
 		r.applied = previous
-		r.destroy()
+		r.destroyReplica()
 		return
 	}
 	if leader := r.findMember(r.leaderID); leader != nil && isRemoved(next, leader.ID) {

@@ -54,14 +54,14 @@ func recoverStore(options Options) (_ *Store, err error) {
 		logWriter:   logWriter{witnesses: liveness.NewWitnesses(), open: logBatch{sequence: 1}},
 	}
 	for index, list := range []*replicaList{
-		&s.pending, &s.executable, &s.delayed, &s.awake, &s.dirty, &s.busy, &s.changed, &s.active, &s.flusher.blocked,
+		&s.pending, &s.executable, &s.delayed, &s.ticking, &s.dirty, &s.busy, &s.changed, &s.active, &s.flusher.blocked,
 	} {
 		list.bit = 1 << index
 	}
 	s.triggerStep = eventloop.NewTrigger(options.Loop, s.runStep)
 	s.triggerDelayedRounds = eventloop.NewDelayedTrigger(options.Loop, followerRoundDelay, s.startDelayedRounds)
 	directory := dataDirectory{options.FS, options.Directory}
-	if err := directory.create(); err != nil {
+	if err := directory.createDirectory(); err != nil {
 		return nil, err
 	}
 	s.engine, err = storage.Open(storage.Options{
@@ -154,7 +154,7 @@ func (s *Store) replayLog(directory dataDirectory, stored storeMetadata) (err er
 	for _, metadata := range s.recovered {
 		self, _ := metadata.descriptor.FindStore(s.id)
 		log := getRangeLog(s.logs, metadata.descriptor.ID, self.ID)
-		if err := log.reconcile(metadata.applied); err != nil {
+		if err := log.reconcileWithRows(metadata.applied); err != nil {
 			return fmt.Errorf("%w: %w", errInconsistent, err)
 		}
 		log.flushedIndex = metadata.applied.index
@@ -175,14 +175,14 @@ func (s *Store) Start() {
 		Loop: s.options.Loop, Store: s.id, Counter: s.logWriter.counter, Witnesses: s.logWriter.witnesses,
 		SendHeartbeat: func(peer *liveness.Peer) { s.getOutbox(peer.Address, peer) },
 		OnChange:      s.handlePeerChange,
-		OnRollback:    s.retire,
+		OnRollback:    s.retireStore,
 	})
 	for _, metadata := range s.recovered {
 		s.openReplica(metadata, s.engine.OpenRange(metadata.descriptor.StartKey, metadata.descriptor.EndKey))
 	}
 	s.recovered = nil
 	s.joinIfConfirmed()
-	eventloop.Repeat(s.options.Loop, s.options.Timing.GetHeartbeatInterval(), s.tick)
+	eventloop.Repeat(s.options.Loop, s.options.Timing.GetHeartbeatInterval(), s.handleTick)
 	s.triggerStep()
 }
 
@@ -200,14 +200,14 @@ func (s *Store) Close() error {
 func (s *Store) checkIO(operation string, err error) {
 	switch {
 	case isDamage(err):
-		s.retire(fmt.Errorf("%s: %w", operation, err))
+		s.retireStore(fmt.Errorf("%s: %w", operation, err))
 	case err != nil:
 		s.options.Fail(fmt.Errorf("%s: %w", operation, err))
 	}
 }
 
-// retire stops the process so that it restarts as a new store. It is safe on any goroutine.
-func (s *Store) retire(cause error) {
+// retireStore stops the process so that it restarts as a new store. It is safe on any goroutine.
+func (s *Store) retireStore(cause error) {
 	if err := (dataDirectory{s.options.FS, s.options.Directory}).markRetired(cause); err != nil {
 		s.options.Fail(errors.Join(cause, err))
 	}

@@ -48,7 +48,7 @@ func (s *Store) findRecipient(peer *liveness.Peer, header envelope) (*replica, *
 		return nil, nil
 	case header.to > r.id:
 		// A store holds one member of a range, so this one was removed before the other was added.
-		r.destroy()
+		r.destroyReplica()
 		return nil, nil
 	}
 	m := r.findMember(header.from)
@@ -88,7 +88,7 @@ func (s *Store) handleRaftMessage(peer *liveness.Peer, header envelope, message 
 		batch.responses = append(batch.responses, heldResponses{r, []*raftpb.Message{message}})
 		return
 	}
-	r.step(message)
+	r.stepRaft(message)
 }
 
 // replayEarlyMessages delivers the messages that were waiting for rangeID.
@@ -114,7 +114,7 @@ func (s *Store) handleMessage(peer *liveness.Peer, header envelope, body []byte)
 	case messageMissing:
 		r.handleMissing(m)
 	case messageRemoved:
-		r.destroy()
+		r.destroyReplica()
 	case messageCheckLeader:
 		if r.isLeader() {
 			r.sendHeartbeats()

@@ -24,7 +24,7 @@ type ReadInitialRange func(descriptor *protocol.Descriptor) (rows *storage.Snaps
 // error, directory must be discarded.
 func WritePrefilledStore(ctx context.Context, fs vfs.FS, directory string, manifest Manifest, readRange ReadInitialRange) (err error) {
 	d := dataDirectory{fs, directory}
-	if err := d.create(); err != nil {
+	if err := d.createDirectory(); err != nil {
 		return err
 	}
 	engine, err := storage.Open(storage.Options{FS: fs, Directory: d.getPath(storeName, rowsName), CacheBytes: prefillCacheBytes})

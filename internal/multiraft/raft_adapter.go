@@ -122,11 +122,11 @@ func newConfState(descriptor *protocol.Descriptor) *raftpb.ConfState {
 
 // stepLocal steps a message type that the library otherwise generates only from its own ticks.
 func (r *replica) stepLocal(messageType raftpb.MessageType) {
-	r.step(&raftpb.Message{Type: &messageType, From: new(raft.LocalAppendThread)})
+	r.stepRaft(&raftpb.Message{Type: &messageType, From: new(raft.LocalAppendThread)})
 }
 
-// step passes message to the library, whose errors only mean that it ignored the message.
-func (r *replica) step(message *raftpb.Message) {
+// stepRaft passes message to the library, whose errors only mean that it ignored the message.
+func (r *replica) stepRaft(message *raftpb.Message) {
 	_ = r.raft.Step(message)
-	r.store.pending.add(r)
+	r.store.pending.addReplica(r)
 }

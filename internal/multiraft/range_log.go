@@ -85,9 +85,9 @@ func (l *rangeLog) compactTo(index uint64) {
 	l.entries = append([]*raftpb.Entry(nil), l.entries[droppedCount:]...)
 }
 
-// reconcile makes the log consistent with rows that hold the committed state at applied. A log
+// reconcileWithRows makes the log consistent with rows that hold the committed state at applied. A log
 // that does not contain that position is behind it or conflicts with it, and is discarded.
-func (l *rangeLog) reconcile(applied position) error {
+func (l *rangeLog) reconcileWithRows(applied position) error {
 	switch {
 	case l.base.index > applied.index:
 		return fmt.Errorf("range %d: log starts after index %d, but rows end at index %d", l.rangeID, l.base.index, applied.index)

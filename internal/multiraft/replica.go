@@ -74,13 +74,13 @@ func (s *Store) reserveReplica(descriptor *protocol.Descriptor) *replica {
 func (s *Store) openReplica(metadata replicaMetadata, rows *storage.Range) *replica {
 	r := s.reserveReplica(metadata.descriptor)
 	r.log, r.rows, r.applied = getRangeLog(s.logs, r.descriptor.ID, r.id), rows, metadata.applied
-	if err := r.log.reconcile(r.applied); err != nil {
-		s.retire(err)
+	if err := r.log.reconcileWithRows(r.applied); err != nil {
+		s.retireStore(err)
 	}
 	r.setDescriptor(r.descriptor)
 	r.machine = s.options.OpenStateMachine(r, metadata.state)
 	r.raft = newRawNode(r)
-	s.pending.add(r)
+	s.pending.addReplica(r)
 	return r
 }
 
@@ -105,7 +105,7 @@ func (r *replica) setDescriptor(descriptor *protocol.Descriptor) {
 			r.addMember(listed)
 		}
 	}
-	r.store.changed.add(r)
+	r.store.changed.addReplica(r)
 }
 
 func (r *replica) addMember(listed protocol.Replica) *member {
@@ -173,7 +173,7 @@ func (r *replica) handleReady() {
 // routeRaftMessage delivers a message of the raft library to this replica or to a member.
 func (r *replica) routeRaftMessage(message *raftpb.Message) {
 	if message.GetTo() == uint64(r.id) {
-		r.step(message)
+		r.stepRaft(message)
 		return
 	}
 	m := r.findMember(protocol.ReplicaID(message.GetTo()))
@@ -200,9 +200,9 @@ func (r *replica) routeRaftMessage(message *raftpb.Message) {
 	}
 }
 
-// stop ends the replica's part in Raft. Its rows stay open, because a split that is not yet
+// stopRaft ends the replica's part in Raft. Its rows stay open, because a split that is not yet
 // flushed must reach storage together with both of its sides.
-func (r *replica) stop() {
+func (r *replica) stopRaft() {
 	r.leaderID = 0
 	r.endTerm()
 	r.redirectQueued()
@@ -212,8 +212,8 @@ func (r *replica) stop() {
 	r.raft, r.members = nil, nil
 }
 
-// release closes the rows of a stopped replica and frees its span.
-func (r *replica) release() {
+// releaseRows closes the rows of a stopped replica and frees its span.
+func (r *replica) releaseRows() {
 	if r.machine != nil {
 		r.machine.Close()
 		r.rows.Close()
@@ -222,15 +222,15 @@ func (r *replica) release() {
 	r.store.byStartKey.Delete(string(r.descriptor.StartKey))
 }
 
-// destroy deletes a replica that has been removed from its range.
-func (r *replica) destroy() {
+// destroyReplica deletes a replica that has been removed from its range.
+func (r *replica) destroyReplica() {
 	s, descriptor := r.store, r.descriptor
 	s.options.Logger.Info("deleting removed replica", "range_id", descriptor.ID, "replica_id", r.id)
-	r.stop()
+	r.stopRaft()
 	s.tombstones[descriptor.ID] = max(s.tombstones[descriptor.ID], r.id)
 	writes := newTombstoneWrites(descriptor.ID, s.tombstones[descriptor.ID])
 	s.enqueueStorageJob(func() error { return s.engine.DeleteSpan(descriptor.StartKey, descriptor.EndKey, writes) }, func() {
-		r.release()
+		r.releaseRows()
 		delete(s.logs, descriptor.ID)
 	})
 }

@@ -91,7 +91,7 @@ func (s *Store) acceptRequest(request *clientRequest) bool {
 	}
 	switch r := s.replicas[request.RangeID]; {
 	case r == nil || !r.isRunning() || !s.hasJoined || r.descriptor.Epoch != request.Epoch:
-		s.redirect(request, r)
+		s.redirectRequest(request, r)
 	case s.queuedBytes > maxQueuedBytes && !r.isSystem():
 		s.sendResponse(request.peer, &protocol.Response{RequestID: request.ID, Status: protocol.StatusOverloaded})
 	default:
@@ -101,7 +101,7 @@ func (s *Store) acceptRequest(request *clientRequest) bool {
 			r.queuedReads = append(r.queuedReads, request)
 		}
 		s.queuedBytes += len(request.Operations)
-		s.pending.add(r)
+		s.pending.addReplica(r)
 	}
 	return true
 }
@@ -110,7 +110,7 @@ func (s *Store) acceptRequest(request *clientRequest) bool {
 // few arbitrary ones let the sender find placement, or more nodes to ask while placement is down.
 func (s *Store) locateKey(request *clientRequest) {
 	if r := s.findReplica(request.Operations); r != nil {
-		s.redirect(request, r)
+		s.redirectRequest(request, r)
 		return
 	}
 	response := protocol.Response{RequestID: request.ID, Status: protocol.StatusRedirect}
@@ -127,9 +127,9 @@ func (s *Store) locateKey(request *clientRequest) {
 	s.sendResponse(request.peer, &response)
 }
 
-// redirect answers request with the route of r, if there is one. If the range has split since the
+// redirectRequest answers request with the route of r, if there is one. If the range has split since the
 // request was routed, the ranges to its right follow.
-func (s *Store) redirect(request *clientRequest, r *replica) {
+func (s *Store) redirectRequest(request *clientRequest, r *replica) {
 	response := protocol.Response{RequestID: request.ID, Status: protocol.StatusRedirect}
 	for r != nil && r.log != nil && len(response.Routes) < maxRedirectRouteCount {
 		response.Routes = append(response.Routes, r.getRoute())
@@ -146,7 +146,7 @@ func (r *replica) dispatchRequests() {
 	if len(r.queuedWrites)+len(r.queuedReads)+len(r.ownWrites) == 0 {
 		return
 	}
-	r.wake()
+	r.startTicking()
 	switch status := r.raft.BasicStatus(); {
 	case status.RaftState == raft.StateLeader && r.isLeader() && status.GetTerm() == r.log.term:
 		if status.LeadTransferee == 0 {
@@ -198,7 +198,7 @@ func (r *replica) confirmReads(state raft.ReadState) {
 	for index := range r.readBatches {
 		if batch := &r.readBatches[index]; batch.sequence == binary.BigEndian.Uint64(state.RequestCtx) {
 			batch.index = state.Index
-			r.store.executable.add(r)
+			r.store.executable.addReplica(r)
 		}
 	}
 }
@@ -220,7 +220,7 @@ func (r *replica) expireQueued() {
 		case r.store.tickCount-(*queue)[0].arrivalTick >= leaderWaitTickCount:
 			r.redirectAll(r.takeQueue(queue))
 		default:
-			r.wake()
+			r.startTicking()
 		}
 	}
 }
@@ -251,6 +251,6 @@ func (r *replica) redirectReads() {
 
 func (r *replica) redirectAll(requests []*clientRequest) {
 	for _, request := range requests {
-		r.store.redirect(request, r)
+		r.store.redirectRequest(request, r)
 	}
 }

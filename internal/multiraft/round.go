@@ -57,7 +57,7 @@ func (r *replica) beginRound() (costBytes int) {
 		if write.outcomes = r.takeOutcomes(write.entry.GetIndex()); r.isOwnEntry(write.entry) {
 			write.requests = r.proposals[0]
 			r.proposals = slices.Delete(r.proposals, 0, 1)
-			r.store.pending.add(r)
+			r.store.pending.addReplica(r)
 		}
 		r.writes, lastIndex = append(r.writes, write), write.entry.GetIndex()
 		costBytes += len(write.entry.GetData())
@@ -177,16 +177,16 @@ func (r *replica) finishRound() {
 		r.markDirty()
 	}
 	for _, response := range r.responses {
-		r.step(response)
+		r.stepRaft(response)
 	}
 	r.operationCount, r.executedCount = r.operationCount+uint64(r.executedCount), 0
 	r.writes, r.reads, r.responses = clearSlice(r.writes), clearSlice(r.reads), clearSlice(r.responses)
 	if len(r.committed)+len(r.applyResponses)+len(r.confirmedAdmin) > 0 || r.hasReadsDueAt(r.applied.index) {
-		s.executable.add(r)
+		s.executable.addReplica(r)
 	}
 	r.updateBusyState()
-	s.active.add(r)
-	s.pending.add(r)
+	s.active.addReplica(r)
+	s.pending.addReplica(r)
 	s.triggerStep()
 }
 
@@ -196,7 +196,7 @@ func clearSlice[T any](values []T) []T { return slices.Delete(values, 0, len(val
 func (r *replica) sendAnswers() {
 	for _, a := range r.answers {
 		if a.results == nil {
-			r.store.redirect(a.request, r)
+			r.store.redirectRequest(a.request, r)
 			continue
 		}
 		r.store.sendResponse(a.request.peer, &protocol.Response{
@@ -219,7 +219,7 @@ func (r *replica) GetTime() time.Duration {
 func (r *replica) Propose(operation []byte) {
 	if r.isLeader() {
 		r.ownWrites = append(r.ownWrites, bytes.Clone(operation))
-		r.store.pending.add(r)
+		r.store.pending.addReplica(r)
 		r.store.triggerStep()
 	}
 }

@@ -116,11 +116,11 @@ func (s *Store) installSnapshot(in *incomingSnapshot, reply func(snapshotStatus)
 	if old == nil {
 		old = s.reserveReplica(descriptor)
 	} else {
-		old.stop()
+		old.stopRaft()
 	}
 	oldEndKey := old.descriptor.EndKey
 	reopen := func() {
-		old.release()
+		old.releaseRows()
 		r := s.openReplica(in.metadata, s.engine.OpenRange(descriptor.StartKey, descriptor.EndKey))
 		r.log.flushedIndex = r.applied.index
 		r.scheduleFirstCampaign(startupStagger)

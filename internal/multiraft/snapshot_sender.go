@@ -61,7 +61,7 @@ func (r *replica) requestSnapshot(m *member) {
 	if m.snapshot == nil && (r.isLeader() || r.leaderID == 0) {
 		m.snapshot = &outgoingSnapshot{replica: r, member: m}
 		r.store.snapshots.queued = append(r.store.snapshots.queued, m.snapshot)
-		r.store.changed.add(r)
+		r.store.changed.addReplica(r)
 		r.store.startSnapshots()
 	}
 }
@@ -130,14 +130,14 @@ func (s *Store) endSnapshot(o *outgoingSnapshot, isInstalled bool) {
 	if isInstalled && r.isLeader() {
 		// The member durably holds the committed state at o.index, which is what an append
 		// response for that index asserts.
-		r.step(&raftpb.Message{
+		r.stepRaft(&raftpb.Message{
 			Type: raftpb.MsgAppResp.Enum(), From: new(uint64(m.ID)), Term: new(r.log.term), Index: new(o.index),
 		})
 		s.statistics.SnapshotCount++
 	}
 	r.raft.ReportSnapshot(uint64(m.ID), raft.SnapshotFailure) // No effect if the response sufficed.
-	r.wake()
-	s.changed.add(r)
+	r.startTicking()
+	s.changed.addReplica(r)
 }
 
 func (s *Store) tickSnapshots() {

@@ -40,7 +40,7 @@ func (r *replica) findSizeSplitKey(ticket ReadTicket) {
 	}, func() {
 		if rows.Close(); r.medianKeySearch == search {
 			r.medianKeySearch = nil
-			r.join()
+			r.joinExecution()
 			for _, ticket := range search.tickets {
 				r.answerAdmin(ticket, r.newSplitKeyResponse(key))
 			}
@@ -92,11 +92,11 @@ func (r *replica) applySplit(data []byte) {
 	}
 	switch {
 	case child.id <= s.tombstones[right.ID]:
-		child.destroy() // A snapshot created this replica earlier, and it has been removed since.
+		child.destroyReplica() // A snapshot created this replica earlier, and it has been removed since.
 	case !s.hasJoined:
 	case r.isLeader():
 		s.options.Logger.Info("split range", "range_id", left.ID, "new_range_id", right.ID, "key", fmt.Sprintf("%x", right.StartKey))
-		child.campaign()
+		child.startElection()
 	default:
 		child.scheduleFirstCampaign(startupStagger)
 	}

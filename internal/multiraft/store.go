@@ -70,7 +70,7 @@ type Store struct {
 
 	// pending replicas may have requests to dispatch or a Raft Ready; executable ones have entries
 	// to apply or reads to run; awake ones are ticked; dirty ones have unflushed state.
-	pending, executable, awake, dirty replicaList
+	pending, executable, ticking, dirty replicaList
 	// delayed replicas are followers that gather entries for a larger round.
 	delayed replicaList
 	// The remaining lists back VisitBusyLeaders, TakeChangedRanges and TakeActiveRanges.
@@ -104,15 +104,15 @@ type replicaList struct {
 	items, spare []*replica
 }
 
-func (l *replicaList) add(r *replica) {
+func (l *replicaList) addReplica(r *replica) {
 	if r.listBits&l.bit == 0 {
 		r.listBits |= l.bit
 		l.items = append(l.items, r)
 	}
 }
 
-// take empties the list. The result is valid until the next call.
-func (l *replicaList) take() []*replica {
+// takeReplicas empties the list. The result is valid until the next call.
+func (l *replicaList) takeReplicas() []*replica {
 	items := l.items
 	clear(l.spare)
 	l.items, l.spare = l.spare[:0], items
@@ -160,7 +160,7 @@ func (s *Store) runStep() {
 
 func (s *Store) processPending() {
 	for len(s.pending.items) > 0 {
-		for _, r := range s.pending.take() {
+		for _, r := range s.pending.takeReplicas() {
 			if r.isRunning() {
 				r.dispatchRequests()
 				r.handleReady()
@@ -172,7 +172,7 @@ func (s *Store) processPending() {
 	s.sendOutboxes()
 }
 
-func (s *Store) tick() {
+func (s *Store) handleTick() {
 	s.tickCount++
 	s.now = s.options.Loop.Now()
 	isStalled := s.logWriter.isWriting && s.tickCount-s.logWriter.startTick >= diskStallTickCount
@@ -183,9 +183,9 @@ func (s *Store) tick() {
 	s.owners.Tick()
 	s.monitor.Tick()
 	s.joinIfConfirmed()
-	for _, r := range s.awake.take() {
+	for _, r := range s.ticking.takeReplicas() {
 		if r.isRunning() {
-			r.tick()
+			r.handleTick()
 		}
 	}
 	s.tickSnapshots()

@@ -48,7 +48,7 @@ func TestOldDiskRetiresBeforeItVotes(t *testing.T) {
 	c.crashNode(restored, true)
 	c.world.Route, restored.fs = defaultRoute, oldDisk
 	c.startNode(restored)
-	err := c.execute(protocol.KindRead, keys[9])
+	err := c.executeOperation(protocol.KindRead, keys[9])
 	require.ErrorIs(t, err, protocol.ErrDeadlineExceeded)
 	require.ErrorIs(t, restored.failureCause, multiraft.ErrStoreRetired)
 

@@ -63,7 +63,7 @@ func (m *Machine) acquireAccount(key []byte) *account {
 	loaded, _ := accountPool.Get().(*account)
 	loaded.hash, loaded.key = hash, append(loaded.inlineKey[:0], key...)
 	loaded.row, loaded.entries = loaded.inlineRow[:0], loaded.inlineEntries[:0]
-	if slot, found := m.cache.get(hash); found {
+	if slot, found := m.cache.getSlot(hash); found {
 		loaded.setRow(slot.row[:slot.rowSize])
 		loaded.head, loaded.isCached = slot.head, true
 	} else if row, exists := m.rows.Get(storage.ColumnData, key); exists {
@@ -82,8 +82,8 @@ func (m *Machine) releaseAccount(released *account) {
 		if released.isInMap {
 			delete(m.accounts, released.hash)
 		}
-		if released.exists() && !released.isCached {
-			m.cache.put(released.hash, released.row, released.head)
+		if released.isPresent() && !released.isCached {
+			m.cache.putSlot(released.hash, released.row, released.head)
 		}
 		*released = account{}
 		accountPool.Put(released)
@@ -95,13 +95,13 @@ func (m *Machine) releaseAccount(released *account) {
 	}
 }
 
-func (a *account) exists() bool { return len(a.row) > 0 }
+func (a *account) isPresent() bool { return len(a.row) > 0 }
 
 func (a *account) setRow(row []byte) {
 	a.row = append(a.row[:0], row...)
 	reader := codec.NewReader(a.row)
 	a.profile = readProfile(&reader)
-	mustDecode(reader.Err(), a.key)
+	assertRowDecoded(reader.Err(), a.key)
 }
 
 func (a *account) getUnnumbered() []recentEntry { return a.entries[a.numberedCount:] }
@@ -112,7 +112,7 @@ func (a *account) countEntriesUpTo(timestamp uint64) int {
 }
 
 func (a *account) attachLock(added *lock) {
-	a.locks.push(added, scopeAccount)
+	a.locks.pushLock(added, scopeAccount)
 	switch {
 	case added.kind == lockReservation:
 		a.reservation = added
@@ -124,7 +124,7 @@ func (a *account) attachLock(added *lock) {
 }
 
 func (a *account) detachLock(removed *lock) {
-	a.locks.remove(removed, scopeAccount)
+	a.locks.removeLock(removed, scopeAccount)
 	switch {
 	case removed.kind == lockReservation:
 		a.reservation = nil
@@ -147,7 +147,7 @@ func (m *Machine) prewriteAdd(key []byte, reader *codec.Reader) Status {
 	}
 	target := m.acquireAccount(key)
 	defer m.releaseAccount(target)
-	if !target.exists() || !bytes.Equal(guard, target.guard) {
+	if !target.isPresent() || !bytes.Equal(guard, target.guard) {
 		return StatusRejected
 	}
 	if content.amount < 0 {
@@ -204,7 +204,7 @@ func (m *Machine) prewritePut(key []byte, reader *codec.Reader) Status {
 	}
 	target := m.acquireAccount(key)
 	defer m.releaseAccount(target)
-	if target.exists() || target.locks.oldest != nil {
+	if target.isPresent() || target.locks.oldest != nil {
 		return StatusRejected
 	}
 	m.createLock(content, key, guard, target)
@@ -268,7 +268,7 @@ func (m *Machine) numberEntries(target *account, bound uint64) {
 		if entry.CommitTimestamp > bound {
 			break
 		}
-		target.head, target.isCached = target.head.number(&entry.Entry), false
+		target.head, target.isCached = target.head.numberEntry(&entry.Entry), false
 		if entry.isStored {
 			m.rows.Delete(storage.ColumnLock, m.buildTaggedKey(target.key, tagUnnumbered, entry.CommitTimestamp))
 		} else {
@@ -284,8 +284,8 @@ func (m *Machine) numberEntries(target *account, bound uint64) {
 	}
 }
 
-// number sets the sequence number and balance of the entry that follows h, and returns the new head.
-func (h head) number(entry *Entry) head {
+// numberEntry sets the sequence number and balance of the entry that follows h, and returns the new head.
+func (h head) numberEntry(entry *Entry) head {
 	entry.SequenceNumber, entry.Balance = h.sequenceNumber+1, h.balance+entry.Amount
 	return entry.getHead()
 }

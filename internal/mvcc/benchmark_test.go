@@ -21,7 +21,7 @@ type applier struct {
 	operation, result []byte
 }
 
-func (a *applier) apply(machine *mvcc.Machine, operation []byte) {
+func (a *applier) applyOperation(machine *mvcc.Machine, operation []byte) {
 	a.operation, a.result = operation[:0], machine.Apply(operation, a.result[:0])
 	if status, _ := mvcc.CutStatus(a.result); status != mvcc.StatusOK {
 		a.t.Fatalf("operation=%x has status=%d", operation, status)
@@ -49,10 +49,10 @@ func BenchmarkHotAccount(b *testing.B) {
 				if index == lockCount {
 					b.ResetTimer()
 				}
-				a.apply(machine, mvcc.AppendPrewriteAdd(a.operation, accountKey, newAttempt(uint64(10+2*index)), int64(index%2*2-1), testGuard, 0))
+				a.applyOperation(machine, mvcc.AppendPrewriteAdd(a.operation, accountKey, newAttempt(uint64(10+2*index)), int64(index%2*2-1), testGuard, 0))
 				if resolved := index - lockCount; resolved >= 0 {
 					start := uint64(10 + 2*(resolved/64*64+order[resolved%64]))
-					a.apply(machine, mvcc.AppendResolveLock(a.operation, accountKey, start, start+uint64(2*lockCount+1)))
+					a.applyOperation(machine, mvcc.AppendResolveLock(a.operation, accountKey, start, start+uint64(2*lockCount+1)))
 				}
 				a.flushPeriodically(b, index)
 			}
@@ -81,14 +81,14 @@ func BenchmarkTransfer(b *testing.B) {
 		binary.BigEndian.PutUint64(attempt.Primary[:], random.Uint64())
 		primaryKey, evidenceKey = keyspace.AppendRequestKey(primaryKey[:0], attempt.Primary), keyspace.AppendEvidenceKey(evidenceKey[:0], 0, start)
 		debitKey, creditKey := keys[random.IntN(len(keys)/2)], keys[len(keys)/2+random.IntN(len(keys)/2)]
-		a.apply(requests, mvcc.AppendPrewriteRequest(a.operation, primaryKey, &attempt, record[:16]))
-		a.apply(accounts, mvcc.AppendPrewriteAdd(a.operation, debitKey, &attempt, -5, testGuard, 0))
-		a.apply(accounts, mvcc.AppendPrewriteAdd(a.operation, creditKey, &attempt, 5, testGuard, 0))
-		a.apply(evidence, mvcc.AppendPrewriteEvidence(a.operation, evidenceKey, &attempt, record))
-		a.apply(requests, mvcc.AppendCommitRequest(a.operation, primaryKey, start, commit))
-		a.apply(accounts, mvcc.AppendResolveLock(a.operation, debitKey, start, commit))
-		a.apply(accounts, mvcc.AppendResolveLock(a.operation, creditKey, start, commit))
-		a.apply(evidence, mvcc.AppendResolveLock(a.operation, evidenceKey, start, commit))
+		a.applyOperation(requests, mvcc.AppendPrewriteRequest(a.operation, primaryKey, &attempt, record[:16]))
+		a.applyOperation(accounts, mvcc.AppendPrewriteAdd(a.operation, debitKey, &attempt, -5, testGuard, 0))
+		a.applyOperation(accounts, mvcc.AppendPrewriteAdd(a.operation, creditKey, &attempt, 5, testGuard, 0))
+		a.applyOperation(evidence, mvcc.AppendPrewriteEvidence(a.operation, evidenceKey, &attempt, record))
+		a.applyOperation(requests, mvcc.AppendCommitRequest(a.operation, primaryKey, start, commit))
+		a.applyOperation(accounts, mvcc.AppendResolveLock(a.operation, debitKey, start, commit))
+		a.applyOperation(accounts, mvcc.AppendResolveLock(a.operation, creditKey, start, commit))
+		a.applyOperation(evidence, mvcc.AppendResolveLock(a.operation, evidenceKey, start, commit))
 		a.flushPeriodically(b, index)
 	}
 }

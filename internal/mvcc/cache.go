@@ -86,7 +86,7 @@ func (s *cacheSet) findIndex(hash accountHash) int {
 	return index
 }
 
-func (c *Cache) get(hash accountHash) (slot cacheSlot, found bool) {
+func (c *Cache) getSlot(hash accountHash) (slot cacheSlot, found bool) {
 	shard := &c.shards[hash[0]%cacheShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
@@ -98,9 +98,9 @@ func (c *Cache) get(hash accountHash) (slot cacheSlot, found bool) {
 	return slot, slot.rowSize != 0 && slot.hash == hash
 }
 
-// put replaces the slot of hash. An account row never changes, so a row that is too large for a
+// putSlot replaces the slot of hash. An account row never changes, so a row that is too large for a
 // slot leaves no stale slot behind.
-func (c *Cache) put(hash accountHash, row []byte, newest head) {
+func (c *Cache) putSlot(hash accountHash, row []byte, newest head) {
 	if len(row) > cachedRowCapacity || c.maxSetCount <= 0 {
 		return
 	}
@@ -110,12 +110,12 @@ func (c *Cache) put(hash accountHash, row []byte, newest head) {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if shard.usedCount >= len(shard.sets)*cacheWayCount*3/8 && len(shard.sets) < c.maxSetCount {
-		shard.resize(min(2*len(shard.sets)+1, c.maxSetCount))
+		shard.resizeSets(min(2*len(shard.sets)+1, c.maxSetCount))
 	}
-	shard.insert(&slot)
+	shard.insertSlot(&slot)
 }
 
-func (s *cacheShard) insert(slot *cacheSlot) {
+func (s *cacheShard) insertSlot(slot *cacheSlot) {
 	set := s.getSet(slot.hash)
 	index := set.findIndex(slot.hash)
 	if set[index].rowSize == 0 {
@@ -129,13 +129,13 @@ func (s *cacheShard) insert(slot *cacheSlot) {
 	set[index] = *slot
 }
 
-func (s *cacheShard) resize(setCount int) {
+func (s *cacheShard) resizeSets(setCount int) {
 	oldSets := s.sets
 	s.sets, s.usedCount = make([]cacheSet, setCount), 0
 	for setIndex := range oldSets {
 		for index := cacheWayCount - 1; index >= 0; index-- {
 			if slot := &oldSets[setIndex][index]; slot.rowSize != 0 {
-				s.insert(slot)
+				s.insertSlot(slot)
 			}
 		}
 	}

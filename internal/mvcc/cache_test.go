@@ -19,12 +19,12 @@ func TestCacheStaysWithinBudgetAndEvictsIdleRanges(t *testing.T) {
 	cache := NewCache(budgetBytes)
 	fill := func(machineID uint64) {
 		for index := range accountCount {
-			cache.put(getTestHash(machineID, index), []byte{1}, head{sequenceNumber: machineID, balance: int64(index)})
+			cache.putSlot(getTestHash(machineID, index), []byte{1}, head{sequenceNumber: machineID, balance: int64(index)})
 		}
 	}
 	countHits := func(machineID uint64) (hitCount int) {
 		for index := range accountCount {
-			if slot, found := cache.get(getTestHash(machineID, index)); found {
+			if slot, found := cache.getSlot(getTestHash(machineID, index)); found {
 				require.Equal(t, head{sequenceNumber: machineID, balance: int64(index)}, slot.head)
 				hitCount++
 			}

@@ -26,7 +26,7 @@ func (m *Machine) scanEntries(accountKey []byte, low, high uint64, isDescending 
 	scan(storage.ColumnData, keys[:startSize], keys[startSize:], func(key, row []byte) bool {
 		reader := codec.NewReader(row)
 		entry := readEntry(&reader, getDescending(key))
-		mustDecode(reader.Finish(), key)
+		assertRowDecoded(reader.Finish(), key)
 		return visit(entry)
 	})
 }
@@ -83,7 +83,7 @@ func (m *Machine) readAccount(key []byte, reader *codec.Reader, result []byte, w
 	if wait.blockOnAccount(target, timestamp, ignoredStart) {
 		return result
 	}
-	if !target.exists() || target.openTimestamp > timestamp {
+	if !target.isPresent() || target.openTimestamp > timestamp {
 		return appendStatus(result, StatusNotFound)
 	}
 	state, isInMemory := target.findHead(timestamp)
@@ -116,7 +116,7 @@ func (a *account) visitUnnumbered(low, high uint64, isDescending bool, visit fun
 	}
 	state, _ := a.findHead(low - 1)
 	for _, entry := range entries {
-		state = state.number(&entry.Entry)
+		state = state.numberEntry(&entry.Entry)
 		if !visit(entry.Entry) {
 			return false
 		}

@@ -13,7 +13,7 @@ func (m *Machine) loadJournalHead(key []byte) (stored JournalHead, writeID uint6
 		return JournalHead{}, 0
 	}
 	stored, writeID, err := DecodeJournalHead(row)
-	mustDecode(err, key)
+	assertRowDecoded(err, key)
 	return stored, writeID
 }
 

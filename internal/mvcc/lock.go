@@ -79,7 +79,7 @@ type ownerLocks struct {
 
 var lockPool = sync.Pool{New: func() any { return new(lock) }}
 
-func (l *lockList) push(added *lock, listScope scope) {
+func (l *lockList) pushLock(added *lock, listScope scope) {
 	added.links[listScope].older = l.newest
 	if l.newest == nil {
 		l.oldest = added
@@ -89,7 +89,7 @@ func (l *lockList) push(added *lock, listScope scope) {
 	l.newest = added
 }
 
-func (l *lockList) remove(removed *lock, listScope scope) {
+func (l *lockList) removeLock(removed *lock, listScope scope) {
 	links := removed.links[listScope]
 	if links.older == nil {
 		l.oldest = links.newer
@@ -104,7 +104,7 @@ func (l *lockList) remove(removed *lock, listScope scope) {
 }
 
 func (m *Machine) findSecondaryLock(key []byte, startTimestamp uint64) *lock {
-	return m.index.find(startTimestamp, key)
+	return m.index.findLock(startTimestamp, key)
 }
 
 // createLock adds a lock with the next arrival number. lockedAccount is nil outside the account table.
@@ -124,12 +124,12 @@ func (m *Machine) insertLock(content lockContent, key, value []byte, lockedAccou
 		added.valueBuffer = append(added.valueBuffer, value...)
 		added.value = added.valueBuffer
 	}
-	m.locks.push(added, scopeRange)
+	m.locks.pushLock(added, scopeRange)
 	m.countLocks(content.Owner, 1)
 	if added.indexKey = content.StartTimestamp; content.kind == lockPrimary {
 		added.indexKey = getPrimaryIndexKey(key)
 	}
-	m.index.add(added)
+	m.index.addLock(added)
 	if lockedAccount != nil {
 		lockedAccount.attachLock(added)
 	}
@@ -144,9 +144,9 @@ func (m *Machine) removeLock(removed *lock) {
 	for _, read := range removed.reads {
 		m.advanceRead(read, removed)
 	}
-	m.locks.remove(removed, scopeRange)
+	m.locks.removeLock(removed, scopeRange)
 	m.countLocks(removed.Owner, -1)
-	m.index.remove(removed)
+	m.index.removeLock(removed)
 	if removed.account != nil {
 		removed.account.detachLock(removed)
 	}

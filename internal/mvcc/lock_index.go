@@ -19,8 +19,8 @@ func (i *lockIndex) getBucket(indexKey uint64) **lock {
 	return &i.buckets[indexKey&uint64(len(i.buckets)-1)]
 }
 
-// find returns the lock with indexKey on the row with key, or nil.
-func (i *lockIndex) find(indexKey uint64, key []byte) *lock {
+// findLock returns the lock with indexKey on the row with key, or nil.
+func (i *lockIndex) findLock(indexKey uint64, key []byte) *lock {
 	if i.count == 0 {
 		return nil
 	}
@@ -31,27 +31,27 @@ func (i *lockIndex) find(indexKey uint64, key []byte) *lock {
 	return held
 }
 
-func (i *lockIndex) add(added *lock) {
+func (i *lockIndex) addLock(added *lock) {
 	if i.count++; 4*i.count > len(i.buckets) {
 		oldBuckets := i.buckets
 		i.buckets = make([]*lock, max(2*len(oldBuckets), minBucketCount))
 		for _, moved := range oldBuckets {
 			for moved != nil {
 				next := moved.nextInBucket
-				i.link(moved)
+				i.linkLock(moved)
 				moved = next
 			}
 		}
 	}
-	i.link(added)
+	i.linkLock(added)
 }
 
-func (i *lockIndex) link(added *lock) {
+func (i *lockIndex) linkLock(added *lock) {
 	bucket := i.getBucket(added.indexKey)
 	added.nextInBucket, *bucket = *bucket, added
 }
 
-func (i *lockIndex) remove(removed *lock) {
+func (i *lockIndex) removeLock(removed *lock) {
 	reference := i.getBucket(removed.indexKey)
 	for *reference != removed {
 		reference = &(*reference).nextInBucket

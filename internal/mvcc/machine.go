@@ -76,7 +76,7 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 		m.highestUncommitted = reader.ReadUvarint()
 		m.uncommitted.floor = m.highestUncommitted
 		hasLocks := reader.ReadBool()
-		mustDecode(reader.Finish(), span.StartKey)
+		assertRowDecoded(reader.Finish(), span.StartKey)
 		if hasLocks {
 			m.loadLocks()
 		}
@@ -138,7 +138,7 @@ func appendStatus(result []byte, status Status) []byte { return append(result, b
 func (m *Machine) Apply(operation, result []byte) []byte {
 	reader := codec.NewReader(operation)
 	operationCode, key := m.readHeader(&reader)
-	m.load.observe(key)
+	m.load.observeKey(key)
 	switch operationCode {
 	case codePrewriteRequest:
 		result = m.prewriteRequest(key, &reader, result)

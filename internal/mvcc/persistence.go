@@ -86,7 +86,7 @@ func (m *Machine) loadLocks() {
 			}
 			locks = append(locks, lock{lockContent: content, key: key, value: bytes.Clone(reader.ReadRest())})
 		}
-		mustDecode(reader.Finish(), key)
+		assertRowDecoded(reader.Finish(), key)
 		return true
 	})
 	slices.SortFunc(locks, func(first, second lock) int { return cmp.Compare(first.arrival, second.arrival) })

@@ -88,7 +88,7 @@ func (m *Machine) executeQuery(operation, result []byte, wait *lockWait) []byte 
 	case codeReadRequest:
 		return m.readRequest(key, &reader, result, wait)
 	case codeReadAccount:
-		m.load.observe(key)
+		m.load.observeKey(key)
 		return m.readAccount(key, &reader, result, wait)
 	case codeReadEntries:
 		return m.readEntries(key, &reader, result, wait)

@@ -11,7 +11,7 @@ import (
 // primary lock therefore never regains it.
 
 func (m *Machine) findPrimaryLock(key []byte) *lock {
-	return m.index.find(getPrimaryIndexKey(key), key)
+	return m.index.findLock(getPrimaryIndexKey(key), key)
 }
 
 // loadRequest returns the stored row, which is valid until the next use of m.rows.
@@ -21,7 +21,7 @@ func (m *Machine) loadRequest(key []byte) Request {
 		return Request{}
 	}
 	request, err := DecodeRequest(row)
-	mustDecode(err, key)
+	assertRowDecoded(err, key)
 	return request
 }
 

@@ -17,9 +17,9 @@ const (
 	journalKeySize  = 2
 )
 
-// mustDecode panics if a row that this package wrote is malformed. Storage checksums and the
+// assertRowDecoded panics if a row that this package wrote is malformed. Storage checksums and the
 // format version exclude every cause but a programming error.
-func mustDecode(err error, key []byte) {
+func assertRowDecoded(err error, key []byte) {
 	if err != nil {
 		panic(fmt.Sprintf("decode stored row: key=%x: %v", key, err))
 	}

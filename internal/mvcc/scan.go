@@ -102,7 +102,7 @@ func (s *scanner) visitRow(key, row []byte) bool {
 		return s.visitAccountRow(key, row)
 	case keyspace.TableRequest:
 		request, err := DecodeRequest(row)
-		mustDecode(err, key)
+		assertRowDecoded(err, key)
 		if request.State.IsFinal() && (s.Kind == ScanRequests || request.State != RequestCommitted) {
 			s.addRow(request.Timestamp, key, row)
 		}

@@ -20,7 +20,7 @@ type loadSampler struct {
 	operationCount uint64
 }
 
-func (s *loadSampler) observe(key []byte) {
+func (s *loadSampler) observeKey(key []byte) {
 	if s.operationCount++; s.operationCount%loadSampleInterval != 0 || key == nil {
 		return
 	}

@@ -62,8 +62,8 @@ type batch struct {
 // NewClient returns a Client that reaches the oracle through sender.
 func NewClient(loop eventloop.Loop, sender protocol.Sender) *Client {
 	client := &Client{loop: loop, sender: sender}
-	client.scheduleFlush = eventloop.NewTrigger(loop, client.flush)
-	client.scheduleSweep = eventloop.NewDelayedTrigger(loop, sweepInterval, client.sweep)
+	client.scheduleFlush = eventloop.NewTrigger(loop, client.sendBatches)
+	client.scheduleSweep = eventloop.NewDelayedTrigger(loop, sweepInterval, client.expireCallers)
 	return client
 }
 
@@ -78,7 +78,7 @@ func (c *Client) GetTimestamp(deadline time.Duration, waiter Waiter) {
 // IsUnavailable is protocol.Sender.IsUnavailable for the oracle's range.
 func (c *Client) IsUnavailable() bool { return c.sender.IsUnavailable(oracleKey) }
 
-func (c *Client) flush() {
+func (c *Client) sendBatches() {
 	for len(c.unsent) > 0 && len(c.inFlight) < maxBatchesInFlight {
 		next := c.allocateBatch()
 		count := min(len(c.unsent), maxBatchSize)
@@ -104,8 +104,8 @@ func (c *Client) allocateBatch() *batch {
 	return next
 }
 
-// sweep fails the callers whose deadlines have passed. It runs while any batch is in flight.
-func (c *Client) sweep() {
+// expireCallers fails the callers whose deadlines have passed. It runs while any batch is in flight.
+func (c *Client) expireCallers() {
 	now := c.loop.Now()
 	var expired []Waiter
 	expireCallers := func(callers []caller) {

@@ -65,7 +65,7 @@ func (f *fakeRange) findCompleted() int {
 
 func (f *fakeRange) CompleteRead(_ multiraft.ReadTicket, result []byte) {
 	index := f.findCompleted()
-	f.respond(f.deferred[index], result)
+	f.sendResult(f.deferred[index], result)
 	f.deferred = append(f.deferred[:index], f.deferred[index+1:]...)
 }
 
@@ -78,7 +78,7 @@ func (f *fakeRange) changeLeader() {
 	deferred := f.deferred
 	f.deferred = nil
 	for _, operation := range deferred {
-		f.execute(operation)
+		f.executeOperation(operation)
 	}
 }
 
@@ -88,18 +88,18 @@ func (f *fakeRange) Send(_ protocol.Kind, deadline time.Duration, operation prot
 		f.process.After(deadline-f.world.Now(), func() { operation.Complete(nil, protocol.ErrDeadlineExceeded) })
 		return
 	}
-	f.world.After(f.world.DrawDuration(0, 2*time.Millisecond), func() { f.execute(operation) })
+	f.world.After(f.world.DrawDuration(0, 2*time.Millisecond), func() { f.executeOperation(operation) })
 }
 
-func (f *fakeRange) execute(operation protocol.Operation) {
+func (f *fakeRange) executeOperation(operation protocol.Operation) {
 	if result := f.machine.Read(operation.AppendTo(nil), nil, multiraft.ReadTicket{}); len(result) > 0 {
-		f.respond(operation, result)
+		f.sendResult(operation, result)
 	} else {
 		f.deferred = append(f.deferred, operation)
 	}
 }
 
-func (f *fakeRange) respond(operation protocol.Operation, result []byte) {
+func (f *fakeRange) sendResult(operation protocol.Operation, result []byte) {
 	f.process.After(f.world.DrawDuration(0, 2*time.Millisecond), func() { operation.Complete(result, nil) })
 }
 

@@ -104,7 +104,7 @@ func (m *stateMachine) Read(operation, result []byte, ticket multiraft.ReadTicke
 		return append(result, resultMalformed)
 	}
 	request := allocation{ticket: ticket, count: count, clock: m.readClock()}
-	result, isAllocated := m.allocate(request, result)
+	result, isAllocated := m.allocateTimestamps(request, result)
 	if !isAllocated {
 		m.leader.deferred = append(m.leader.deferred, request)
 		m.leader.deferredCount += count
@@ -113,8 +113,8 @@ func (m *stateMachine) Read(operation, result []byte, ticket multiraft.ReadTicke
 	return result
 }
 
-// allocate appends the result of request, or returns false if it would exceed the limit.
-func (m *stateMachine) allocate(request allocation, result []byte) ([]byte, bool) {
+// allocateTimestamps appends the result of request, or returns false if it would exceed the limit.
+func (m *stateMachine) allocateTimestamps(request allocation, result []byte) ([]byte, bool) {
 	first := max(m.leader.lastTimestamp+1, request.clock)
 	last := first + request.count - 1
 	if last > m.limit {
@@ -130,7 +130,7 @@ func (m *stateMachine) completeDeferred() {
 	leader.deferred, leader.deferredCount = nil, 0
 	var latestClock uint64
 	for _, request := range deferred {
-		if result, isAllocated := m.allocate(request, nil); isAllocated {
+		if result, isAllocated := m.allocateTimestamps(request, nil); isAllocated {
 			m.host.CompleteRead(request.ticket, result)
 			continue
 		}

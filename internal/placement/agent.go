@@ -78,15 +78,15 @@ func (a *Agent) OpenStateMachine(host multiraft.Host, state []byte) multiraft.St
 func (a *Agent) Start(store LocalStore) {
 	a.store, a.startTime = store, uint64(a.loop.WallTime().UnixNano())
 	a.node = Node{Name: a.options.Name, Rack: a.options.Rack, Address: a.options.Address, Store: store.GetID()}
-	a.loop.Post(a.tick)
-	eventloop.Repeat(a.loop, a.timing.Apply(reportInterval), a.tick)
+	a.loop.Post(a.handleTick)
+	eventloop.Repeat(a.loop, a.timing.Apply(reportInterval), a.handleTick)
 }
 
-func (a *Agent) tick() {
-	a.ranges.update(a.store, a.loop.Now(), a.timing)
+func (a *Agent) handleTick() {
+	a.ranges.applyChanges(a.store, a.loop.Now(), a.timing)
 	isScanDue := a.tickCount%scanPeriod == 0
 	if isScanDue || a.store.GetReplicaCount() < a.ranges.all.Len() {
-		a.ranges.scan(a.store)
+		a.ranges.scanReplicas(a.store)
 	}
 	if isScanDue {
 		a.ranges.queueChecks()
@@ -136,7 +136,7 @@ func (a *Agent) sendReport() {
 	for _, descriptor := range descriptors {
 		operation.Descriptors = descriptor.AppendTo(operation.Descriptors)
 	}
-	send(a.sender, protocol.KindRead, a.loop.Now()+a.timing.Apply(requestTimeout), operation, func(result response, err error) {
+	sendRequest(a.sender, protocol.KindRead, a.loop.Now()+a.timing.Apply(requestTimeout), operation, func(result response, err error) {
 		a.isReporting = false
 		if err == nil {
 			a.handleFeedback(*result.Feedback, descriptors)
@@ -149,13 +149,13 @@ func (a *Agent) sendReport() {
 
 func (a *Agent) handleFeedback(feedback reportFeedback, reported []*protocol.Descriptor) {
 	a.feedback = feedback
-	a.ranges.confirm(reported, feedback.Confirmed)
+	a.ranges.confirmReported(reported, feedback.Confirmed)
 	for _, descriptor := range feedback.Newer {
 		a.store.ObserveDescriptor(descriptor)
 	}
 	if feedback.IsRegistrationRequired {
 		operation := request{Action: actionRegister, Node: &a.node, Revision: feedback.Revision}
-		send(a.sender, protocol.KindWrite, a.loop.Now()+a.timing.Apply(requestTimeout), operation, func(_ response, err error) {
+		sendRequest(a.sender, protocol.KindWrite, a.loop.Now()+a.timing.Apply(requestTimeout), operation, func(_ response, err error) {
 			if err != nil {
 				a.logger.Warn("could not register with placement", "error", err)
 			}

@@ -29,7 +29,7 @@ func BenchmarkTenYearsOfData(b *testing.B) {
 	for b.Loop() {
 		heapBefore := measureHeap()
 		m := openModel(b, vfs.Default, b.TempDir(), protocol.Timing{Scale: 30})
-		m.bootstrap(makeNodes(*benchmarkNodeCount, 3), BootstrapOptions{RangesPerTable: *benchmarkNodeCount * targetCopysetCount / 2}, splitFactor)
+		m.bootstrapCluster(makeNodes(*benchmarkNodeCount, 3), BootstrapOptions{RangesPerTable: *benchmarkNodeCount * targetCopysetCount / 2}, splitFactor)
 		m.runUntilIdle()
 		b.ReportMetric(100*m.getDoubleFailureChance(), "initial-fatal-pairs-%")
 		m.copyCount = 0
@@ -54,10 +54,10 @@ func BenchmarkTenYearsOfData(b *testing.B) {
 		b.ReportMetric(measureMicroseconds(100, func() { m.machine.leader.planStep() })/1000, "ms/idle-scheduler-run")
 		m.reportReadCosts(b)
 
-		m.flush()
+		m.flushRows()
 		b.ReportMetric(measureHeap()-heapBefore, "heap-MiB")
 		b.ReportMetric(float64(m.engine.EstimateBytes(keyspace.TablePlacement.StartKey(), keyspace.TablePlacement.EndKey()))/(1<<20), "disk-MiB")
-		b.ReportMetric(measureMicroseconds(3, m.reopen)/1000, "ms/reopen")
+		b.ReportMetric(measureMicroseconds(3, m.reopenMachine)/1000, "ms/reopen")
 	}
 }
 

@@ -16,7 +16,7 @@ var ErrRefused = errors.New("placement refused the request")
 
 const lookupRouteCount = 32
 
-func send(sender protocol.Sender, kind protocol.Kind, deadline time.Duration, operation request, done func(response, error)) {
+func sendRequest(sender protocol.Sender, kind protocol.Kind, deadline time.Duration, operation request, done func(response, error)) {
 	operation.Version = formatVersion
 	protocol.SendJSON(sender, kind, deadline, keyspace.TablePlacement.StartKey(), operation, func(result response, err error) {
 		if err == nil && result.Error != "" {
@@ -38,7 +38,7 @@ func LookupRoutes(sender protocol.Sender, deadline time.Duration, key []byte, do
 }
 
 func listRoutes(sender protocol.Sender, deadline time.Duration, key []byte, limit int, done func([]protocol.Route, error)) {
-	send(sender, protocol.KindRead, deadline, request{Action: actionListRoutes, Key: key, Limit: limit}, func(result response, err error) {
+	sendRequest(sender, protocol.KindRead, deadline, request{Action: actionListRoutes, Key: key, Limit: limit}, func(result response, err error) {
 		reader := codec.NewReader(result.Routes)
 		var routes []protocol.Route
 		for reader.Len() > 0 {
@@ -77,9 +77,9 @@ func (c Client) WaitToPoll() error {
 	return nil
 }
 
-func (c Client) call(kind protocol.Kind, operation request) (response, error) {
+func (c Client) executeRequest(kind protocol.Kind, operation request) (response, error) {
 	for {
-		result, err := eventloop.Await(c.Task, func(done func(response, error)) { send(c.Sender, kind, c.Deadline, operation, done) })
+		result, err := eventloop.Await(c.Task, func(done func(response, error)) { sendRequest(c.Sender, kind, c.Deadline, operation, done) })
 		if err == nil && !result.IsRetryRequired {
 			return result, nil
 		}
@@ -99,7 +99,7 @@ func (c Client) ListRoutes(key []byte, limit int) ([]protocol.Route, error) {
 
 // FindRange returns the directory's descriptor of rangeID, or nil if there is none.
 func (c Client) FindRange(rangeID protocol.RangeID) (*protocol.Descriptor, error) {
-	result, err := c.call(protocol.KindRead, request{Action: actionFindRange, RangeID: rangeID})
+	result, err := c.executeRequest(protocol.KindRead, request{Action: actionFindRange, RangeID: rangeID})
 	return result.Descriptor, err
 }
 
@@ -109,44 +109,44 @@ func (c Client) RecordRanges(descriptors ...*protocol.Descriptor) error {
 	for _, descriptor := range descriptors {
 		operation.Descriptors = descriptor.AppendTo(operation.Descriptors)
 	}
-	_, err := c.call(protocol.KindWrite, operation)
+	_, err := c.executeRequest(protocol.KindWrite, operation)
 	return err
 }
 
 // GetSummary returns the health of the cluster.
 func (c Client) GetSummary() (*Summary, error) {
-	result, err := c.call(protocol.KindRead, request{Action: actionGetSummary})
+	result, err := c.executeRequest(protocol.KindRead, request{Action: actionGetSummary})
 	return result.Summary, err
 }
 
 // GetDetails returns the ranges and the lock that need an operator's attention.
 func (c Client) GetDetails() (*Details, error) {
-	result, err := c.call(protocol.KindRead, request{Action: actionGetDetails})
+	result, err := c.executeRequest(protocol.KindRead, request{Action: actionGetDetails})
 	return result.Details, err
 }
 
 // ListNodes returns the registered nodes, in name order.
 func (c Client) ListNodes() ([]NodeStatus, error) {
-	result, err := c.call(protocol.KindRead, request{Action: actionListNodes})
+	result, err := c.executeRequest(protocol.KindRead, request{Action: actionListNodes})
 	return result.Nodes, err
 }
 
 // FindBlockers returns the ranges that would have no quorum if the named nodes stopped.
 func (c Client) FindBlockers(names []string) (*Blockers, error) {
-	result, err := c.call(protocol.KindRead, request{Action: actionFindBlockers, Names: names})
+	result, err := c.executeRequest(protocol.KindRead, request{Action: actionFindBlockers, Names: names})
 	return result.Blockers, err
 }
 
 // SetNodeState sets the state of node. It fails if the node has changed since ListNodes returned it.
 func (c Client) SetNodeState(node NodeStatus, state NodeState) error {
-	_, err := c.call(protocol.KindWrite, request{Action: actionSetNodeState, Node: &node.Node, Revision: node.Revision, State: state})
+	_, err := c.executeRequest(protocol.KindWrite, request{Action: actionSetNodeState, Node: &node.Node, Revision: node.Revision, State: state})
 	return err
 }
 
 // HoldLeaders suspends leader balancing on stores for ten minutes, so that the scheduler neither
 // reverts nor compensates for an operator's leader transfer between them.
 func (c Client) HoldLeaders(stores ...protocol.StoreID) error {
-	_, err := c.call(protocol.KindWrite, request{Action: actionHoldLeaders, Stores: stores})
+	_, err := c.executeRequest(protocol.KindWrite, request{Action: actionHoldLeaders, Stores: stores})
 	return err
 }
 

@@ -133,7 +133,7 @@ func (s *clusterState) visitDegraded(visit func(*copysetState, degradedRanges)) 
 	}
 }
 
-func (s *clusterState) summarize() *Summary {
+func (s *clusterState) buildSummary() *Summary {
 	summary := &Summary{MovingRangeCount: len(s.runningMoves)}
 	for _, store := range s.stores {
 		if store.isMember() {

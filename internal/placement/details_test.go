@@ -13,17 +13,17 @@ import (
 
 func TestDetailsNameWhatTheSummaryCounts(t *testing.T) {
 	m := newModel(t, makeNodes(3, 3), 10)
-	getDetails := func() *Details { return m.read(request{Action: actionGetDetails}).Details }
+	getDetails := func() *Details { return m.executeRead(request{Action: actionGetDetails}).Details }
 	require.Equal(t, &Details{}, getDetails())
 
 	journal := m.machine.directory.findRange(keyspace.TableJournal.StartKey())
 	accountKey, requestKey := keyspace.TableAccount.StartKey(), keyspace.TableRequest.StartKey()
 	oldest := mvcc.LockStatus{Count: 1, OldestAge: time.Minute, OldestKey: requestKey, OldestAttempt: mvcc.Attempt{StartTimestamp: 1<<62 + 1, Primary: mvcc.Digest{7}}}
-	m.read(request{Action: actionReport, Node: &m.nodes[0].Node, Report: &report{
+	m.executeRead(request{Action: actionReport, Node: &m.nodes[0].Node, Report: &report{
 		Locks: oldest, Leaders: []leaderReport{{ID: 101, StartKey: accountKey, Load: 5}, {ID: 102, StartKey: requestKey, Load: 99}},
 		Degraded: []degradedRanges{{Copyset: newCopyset(journal).id, UnhealthyStores: []protocol.StoreID{3}, RangeCount: 1, SampleKey: journal.StartKey}},
 	}})
-	m.read(request{Action: actionReport, Node: &m.nodes[1].Node, Report: &report{
+	m.executeRead(request{Action: actionReport, Node: &m.nodes[1].Node, Report: &report{
 		Locks: mvcc.LockStatus{Count: 9, OldestAge: time.Second}, Leaders: []leaderReport{{ID: 103, StartKey: accountKey, Load: 8}},
 	}})
 	lagging, _ := journal.FindStore(3)

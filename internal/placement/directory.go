@@ -34,8 +34,8 @@ func makeRowKey(rowType byte, suffix ...byte) []byte {
 	return append([]byte{byte(keyspace.TablePlacement), rowType}, suffix...)
 }
 
-// mustDecode panics if a row, which storage has checksummed, could not be decoded.
-func mustDecode(rowKey []byte, err error) {
+// assertRowDecoded panics if a row, which storage has checksummed, could not be decoded.
+func assertRowDecoded(rowKey []byte, err error) {
 	if err != nil {
 		panic(fmt.Sprintf("decode placement row %x: %v", rowKey, err))
 	}
@@ -87,7 +87,7 @@ func openDirectory(rows *storage.Range, boundaryHash uint64) *directory {
 	rows.Scan(storage.ColumnData, makeRowKey(rowCopyset), makeRowKey(rowCopyset+1), func(key, value []byte) bool {
 		reader := codec.NewReader(value)
 		rangeCount, template := int(reader.ReadUvarint()), protocol.ReadDescriptor(&reader)
-		mustDecode(key, reader.Finish())
+		assertRowDecoded(key, reader.Finish())
 		set := newCopyset(template)
 		set.rangeCount = rangeCount
 		d.copysets.Set(set.id, set)
@@ -101,19 +101,19 @@ func (d *directory) isComplete() bool {
 	return d.boundaryHash == hashBytes(keyspace.TablePlacement.StartKey())^hashBytes(keyspace.TableJournal.EndKey())
 }
 
-// scan visits the descriptors that end after key, in key order, until visit returns false.
-func (d *directory) scan(key []byte, visit func(*protocol.Descriptor) bool) {
+// scanDescriptors visits the descriptors that end after key, in key order, until visit returns false.
+func (d *directory) scanDescriptors(key []byte, visit func(*protocol.Descriptor) bool) {
 	d.rows.Scan(storage.ColumnData, append(makeRowKey(rowDescriptor, key...), 0), makeRowKey(rowDescriptor+1), func(rowKey, value []byte) bool {
 		reader := codec.NewReader(value)
 		descriptor := protocol.ReadDescriptor(&reader)
-		mustDecode(rowKey, reader.Finish())
+		assertRowDecoded(rowKey, reader.Finish())
 		return visit(descriptor)
 	})
 }
 
 // findRange returns the descriptor that contains key, or nil.
 func (d *directory) findRange(key []byte) (found *protocol.Descriptor) {
-	d.scan(key, func(descriptor *protocol.Descriptor) bool {
+	d.scanDescriptors(key, func(descriptor *protocol.Descriptor) bool {
 		if descriptor.ContainsKey(key) {
 			found = descriptor
 		}
@@ -153,7 +153,7 @@ func (d *directory) listRanges(id copysetID, limit int) []*protocol.Descriptor {
 // least as new, it returns only that one and isNewest is false.
 func (d *directory) findOverlaps(descriptor *protocol.Descriptor) (overlaps []*protocol.Descriptor, isNewest bool) {
 	isNewest = true
-	d.scan(descriptor.StartKey, func(entry *protocol.Descriptor) bool {
+	d.scanDescriptors(descriptor.StartKey, func(entry *protocol.Descriptor) bool {
 		if !entry.Overlaps(descriptor) {
 			return false
 		}
@@ -166,8 +166,8 @@ func (d *directory) findOverlaps(descriptor *protocol.Descriptor) (overlaps []*p
 	return overlaps, isNewest
 }
 
-// record enters descriptor unless an overlapping entry is at least as new.
-func (d *directory) record(descriptor *protocol.Descriptor) {
+// recordDescriptor enters descriptor unless an overlapping entry is at least as new.
+func (d *directory) recordDescriptor(descriptor *protocol.Descriptor) {
 	overlaps, isNewest := d.findOverlaps(descriptor)
 	if !isNewest {
 		return

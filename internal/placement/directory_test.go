@@ -47,17 +47,17 @@ func TestDirectoryConvergesUnderReorderedAndRepeatedReports(t *testing.T) {
 		for index, descriptor := range history {
 			m.machine.proposeRanges(descriptor.AppendTo(nil))
 			if index%50 == 0 {
-				m.reopen()
+				m.reopenMachine()
 			}
 			coveredKey, hasGap := keyspace.TablePlacement.StartKey(), false
-			m.machine.directory.scan(nil, func(entry *protocol.Descriptor) bool {
+			m.machine.directory.scanDescriptors(nil, func(entry *protocol.Descriptor) bool {
 				require.LessOrEqual(t, coveredKey, entry.StartKey)
 				hasGap, coveredKey = hasGap || !bytes.Equal(coveredKey, entry.StartKey), entry.EndKey
 				return true
 			})
 			require.Equal(t, !hasGap && bytes.Equal(coveredKey, keyspace.TableJournal.EndKey()), m.machine.directory.isComplete())
 		}
-		m.reopen()
+		m.reopenMachine()
 		var indexed []*protocol.Descriptor
 		for _, set := range m.machine.directory.copysets.Values() {
 			members := m.machine.directory.listRanges(set.id, len(history))
@@ -82,15 +82,15 @@ func TestDelayedRegistryWritesCannotUndoLaterOnes(t *testing.T) {
 	newStore.Store = 77
 	drain := request{Action: actionSetNodeState, Node: &oldStore, Revision: 1, State: StateDraining}
 	require.Equal(t, "{}", apply(drain))
-	feedback := m.read(request{Action: actionReport, Node: &newStore, Report: &report{}}).Feedback
+	feedback := m.executeRead(request{Action: actionReport, Node: &newStore, Report: &report{}}).Feedback
 	require.True(t, feedback.IsRegistrationRequired)
 	apply(request{Action: actionRegister, Node: &newStore, Revision: feedback.Revision})
 	apply(request{Action: actionRegister, Node: &oldStore})
-	require.Equal(t, StateDraining, m.read(request{Action: actionListNodes}).Nodes[0].State)
+	require.Equal(t, StateDraining, m.executeRead(request{Action: actionListNodes}).Nodes[0].State)
 	require.Equal(t, "{}", apply(request{Action: actionSetNodeState, Node: &newStore, Revision: 3, State: StateActive}))
 	require.Contains(t, apply(drain), "has revision 4, expected 1")
 
-	m.reopen()
+	m.reopenMachine()
 	entry, _ := m.machine.registry.byName.Get(newStore.Name)
 	require.Equal(t, &registration{Node: newStore, State: StateActive, Revision: 4}, entry)
 }
@@ -116,8 +116,8 @@ func TestNameOfLiveNodeCannotBeTaken(t *testing.T) {
 	duplicate := makeNode(8, "a")
 	duplicate.Name = m.nodes[0].Name
 	duplicateReport := request{Action: actionReport, Node: &duplicate, Report: &report{}}
-	require.Contains(t, m.read(duplicateReport).Error, `node name "node-1" belongs to the node at node-1:7400`)
+	require.Contains(t, m.executeRead(duplicateReport).Error, `node name "node-1" belongs to the node at node-1:7400`)
 	m.nodes[0].isDown = true
 	m.runSteps(int(silenceTimeout / reportInterval))
-	require.True(t, m.read(duplicateReport).Feedback.IsRegistrationRequired)
+	require.True(t, m.executeRead(duplicateReport).Feedback.IsRegistrationRequired)
 }

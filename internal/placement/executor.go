@@ -39,8 +39,8 @@ func (l *leader) planStep() []*move {
 	state := l.getClusterState()
 	result := planMoves(state)
 	l.newTails, l.meanLoad = nil, result.meanLoad
-	for _, heard := range l.observations {
-		heard.sampledRunCount = 0
+	for _, observed := range l.observations {
+		observed.sampledRunCount = 0
 	}
 	for _, store := range result.sampledStores {
 		l.observations[store].sampledRunCount = state.storesByID[store].sampledRunCount + 1

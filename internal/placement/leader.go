@@ -47,8 +47,8 @@ func newLeader(machine *stateMachine) *leader {
 func (l *leader) isCurrent() bool { return l.leader == l }
 
 func (l *leader) isLive(store protocol.StoreID) bool {
-	heard := l.observations[store]
-	return heard != nil && l.clock-heard.lastReportTime < l.timing.Apply(silenceTimeout)
+	observed := l.observations[store]
+	return observed != nil && l.clock-observed.lastReportTime < l.timing.Apply(silenceTimeout)
 }
 
 func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors []byte) (*reportFeedback, error) {
@@ -63,15 +63,15 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 	if !l.isLive(node.Store) {
 		l.observations[node.Store] = &observation{liveSince: l.clock}
 	}
-	heard := l.observations[node.Store]
-	heard.report, heard.lastReportTime = nodeReport, l.clock
+	observed := l.observations[node.Store]
+	observed.report, observed.lastReportTime = nodeReport, l.clock
 	for _, descriptor := range nodeReport.NewTails {
 		if descriptor != nil && len(descriptor.StartKey) > 0 {
 			l.newTails = append(l.newTails, newTail{descriptor: descriptor, leader: node.Store})
 		}
 	}
 
-	feedback := &reportFeedback{IsSampleRequested: heard.sampledRunCount > 0, MeanLoad: l.meanLoad}
+	feedback := &reportFeedback{IsSampleRequested: observed.sampledRunCount > 0, MeanLoad: l.meanLoad}
 	if !l.registry.isRegistered(node) {
 		feedback.IsRegistrationRequired = true
 		_, feedback.Revision = l.registry.findConflicts(node)
@@ -164,14 +164,14 @@ func (l *leader) getClusterState() *clusterState {
 
 func (l *leader) addStore(state *clusterState, entry registration) {
 	store := &storeState{registration: entry, downtime: l.clock, isHeld: l.host.GetTime() < l.holdDeadlines[entry.Store]}
-	heard := l.observations[entry.Store]
+	observed := l.observations[entry.Store]
 	switch {
 	case l.isLive(entry.Store) && !entry.IsSuperseded:
-		store.isLive, store.downtime, store.report = true, 0, *heard.report
-		store.sampledRunCount = heard.sampledRunCount
-		store.isStable = l.clock-heard.liveSince >= l.timing.Apply(stableUptime)
-	case heard != nil:
-		store.downtime -= heard.lastReportTime
+		store.isLive, store.downtime, store.report = true, 0, *observed.report
+		store.sampledRunCount = observed.sampledRunCount
+		store.isStable = l.clock-observed.liveSince >= l.timing.Apply(stableUptime)
+	case observed != nil:
+		store.downtime -= observed.lastReportTime
 	case !entry.IsSuperseded && l.clock < l.timing.Apply(silenceTimeout):
 		state.isLivenessKnown = false
 	}

@@ -80,8 +80,8 @@ func takeNext(set *rangeSet, cursor *protocol.RangeID, count int) (taken []*loca
 	return taken
 }
 
-// observe records the status of a replica and returns it with the number of its new operations.
-func (r *localRanges) observe(status protocol.RangeStatus) (*localRange, uint64) {
+// observeStatus records the status of a replica and returns it with the number of its new operations.
+func (r *localRanges) observeStatus(status protocol.RangeStatus) (*localRange, uint64) {
 	local, found := r.all.Get(status.Descriptor.ID)
 	if !found {
 		local = new(localRange)
@@ -102,7 +102,7 @@ func (r *localRanges) observe(status protocol.RangeStatus) (*localRange, uint64)
 	}
 	if isChanged || previous.IsLeader != status.IsLeader || previous.Leader != status.Leader ||
 		!slices.Equal(previous.UnhealthyReplicas, status.UnhealthyReplicas) {
-		r.classify(local, true)
+		r.classifyRange(local, true)
 	}
 	if status.OperationCount < previous.OperationCount {
 		return local, status.OperationCount
@@ -110,7 +110,7 @@ func (r *localRanges) observe(status protocol.RangeStatus) (*localRange, uint64)
 	return local, status.OperationCount - previous.OperationCount
 }
 
-func (r *localRanges) classify(local *localRange, exists bool) {
+func (r *localRanges) classifyRange(local *localRange, exists bool) {
 	isLeader := exists && local.status.IsLeader
 	setMembership(&r.leaders, local, isLeader)
 	setMembership(&r.systemLeaders, local, isLeader && isSystemKey(local.status.Descriptor.StartKey))
@@ -119,8 +119,8 @@ func (r *localRanges) classify(local *localRange, exists bool) {
 	r.isDegradedReportStale = true
 }
 
-// update takes the changes and the activity since its last call from store.
-func (r *localRanges) update(store LocalStore, now time.Duration, timing protocol.Timing) {
+// applyChanges takes the changes and the activity since its last call from store.
+func (r *localRanges) applyChanges(store LocalStore, now time.Duration, timing protocol.Timing) {
 	timeConstant := timing.Apply(loadTimeConstant).Seconds()
 	decay := math.Exp(-(now - r.lastUpdateTime).Seconds() / timeConstant)
 	r.lastUpdateTime = now
@@ -131,7 +131,7 @@ func (r *localRanges) update(store LocalStore, now time.Duration, timing protoco
 		}
 	}
 	for _, status := range slices.Concat(store.TakeActiveRanges(), store.TakeChangedRanges()) {
-		if local, operationCount := r.observe(status); operationCount > 0 {
+		if local, operationCount := r.observeStatus(status); operationCount > 0 {
 			local.load += float64(operationCount) / timeConstant
 			local.uncheckedOperationCount += operationCount
 			setMembership(&r.active, local, true)
@@ -139,16 +139,16 @@ func (r *localRanges) update(store LocalStore, now time.Duration, timing protoco
 	}
 }
 
-// scan finds the replicas that were loaded at startup, and forgets deleted ones.
-func (r *localRanges) scan(store LocalStore) {
+// scanReplicas finds the replicas that were loaded at startup, and forgets deleted ones.
+func (r *localRanges) scanReplicas(store LocalStore) {
 	store.VisitRanges(func(status protocol.RangeStatus) {
-		local, _ := r.observe(status)
+		local, _ := r.observeStatus(status)
 		local.scanNumber = r.scanNumber + 1
 	})
 	r.scanNumber++
 	for _, local := range r.all.Values() {
 		if local.scanNumber != r.scanNumber {
-			r.classify(local, false)
+			r.classifyRange(local, false)
 			for _, set := range []*rangeSet{&r.all, &r.active, &r.changed, &r.unchecked} {
 				setMembership(set, local, false)
 			}
@@ -177,7 +177,7 @@ func (r *localRanges) listUnconfirmed() (descriptors []*protocol.Descriptor) {
 	return descriptors
 }
 
-func (r *localRanges) confirm(reported []*protocol.Descriptor, confirmedIDs []protocol.RangeID) {
+func (r *localRanges) confirmReported(reported []*protocol.Descriptor, confirmedIDs []protocol.RangeID) {
 	for _, descriptor := range reported {
 		local, found := r.all.Get(descriptor.ID)
 		if found && local.status.Descriptor.Generation == descriptor.Generation && slices.Contains(confirmedIDs, descriptor.ID) {

@@ -83,11 +83,11 @@ func openModel(t testing.TB, fileSystem vfs.FS, directory string, timing protoco
 // splitFactor ranges.
 func newModel(t testing.TB, nodes []Node, splitFactor int) *model {
 	m := openModel(t, vfs.NewMem(), "/rows", protocol.Timing{Scale: 30})
-	m.bootstrap(nodes, BootstrapOptions{}, splitFactor)
+	m.bootstrapCluster(nodes, BootstrapOptions{}, splitFactor)
 	return m
 }
 
-func (m *model) bootstrap(nodes []Node, options BootstrapOptions, splitFactor int) {
+func (m *model) bootstrapCluster(nodes []Node, options BootstrapOptions, splitFactor int) {
 	manifests, err := PlanBootstrap(nodes, options, m.world.Rand())
 	require.NoError(m.t, err)
 	for index, manifest := range manifests {
@@ -99,7 +99,7 @@ func (m *model) bootstrap(nodes []Node, options BootstrapOptions, splitFactor in
 			case splitFactor > 1 && (table == keyspace.TableAccount || table == keyspace.TableRequest):
 				m.recordSplit(descriptor, splitFactor)
 			default:
-				m.machine.directory.record(descriptor)
+				m.machine.directory.recordDescriptor(descriptor)
 				node.leaders = append(node.leaders, leaderReport{ID: descriptor.ID, StartKey: descriptor.StartKey})
 			}
 		}
@@ -123,7 +123,7 @@ func (m *model) recordSplit(descriptor *protocol.Descriptor, count int) (last *p
 		if index < count {
 			part.EndKey = binary.BigEndian.AppendUint64(slices.Concat(descriptor.StartKey, []byte{0, 0})[:3], uint64(m.nextRangeID+1))
 		}
-		m.machine.directory.record(&part)
+		m.machine.directory.recordDescriptor(&part)
 		startKey, last = part.EndKey, &part
 	}
 	return last
@@ -137,27 +137,27 @@ func (m *model) addNode(node Node) *modelNode {
 
 func (m *model) flushIfFull() {
 	if m.rows.GetBufferedBytes() > 16<<20 {
-		m.flush()
+		m.flushRows()
 	}
 }
 
-func (m *model) flush() {
+func (m *model) flushRows() {
 	flush := m.engine.BeginFlush([]*storage.Range{m.rows}, nil)
 	require.NoError(m.t, flush.Write())
 	flush.Finish()
 }
 
-// reopen restarts the state machine from its saved rows and elects it.
-func (m *model) reopen() {
+// reopenMachine restarts the state machine from its saved rows and elects it.
+func (m *model) reopenMachine() {
 	state := m.machine.Save()
-	m.flush()
+	m.flushRows()
 	m.rows.Close()
 	m.rows = m.engine.OpenRange(keyspace.TablePlacement.StartKey(), keyspace.TablePlacement.EndKey())
 	m.machine = openStateMachine(m.machine.environment, m, state)
 	m.machine.leader = newLeader(m.machine)
 }
 
-func (m *model) read(operation request) (result response) {
+func (m *model) executeRead(operation request) (result response) {
 	operation.Version = formatVersion
 	require.NoError(m.t, json.Unmarshal(m.machine.Read(protocol.EncodeJSON(operation), nil, multiraft.ReadTicket{}), &result))
 	return result
@@ -203,7 +203,7 @@ func (m *model) applyMove(running *move) {
 			}
 			next.Replicas = append(next.Replicas, protocol.Replica{Location: voter})
 		}
-		m.machine.directory.record(&next)
+		m.machine.directory.recordDescriptor(&next)
 	}
 	for _, member := range running.descriptor.Replicas {
 		node := m.nodes[member.Store-1]
@@ -243,7 +243,9 @@ func (m *model) runUntilIdle() {
 	}
 }
 
-func (m *model) getSummary() *Summary { return m.read(request{Action: actionGetSummary}).Summary }
+func (m *model) getSummary() *Summary {
+	return m.executeRead(request{Action: actionGetSummary}).Summary
+}
 
 // getExtremes returns the lowest and highest value among the live stores.
 func (m *model) getExtremes(getValue func(*storeState) int) (lowest, highest int) {

@@ -32,14 +32,14 @@ func openRegistry(rows *storage.Range) *registry {
 	r := &registry{rows: rows}
 	rows.Scan(storage.ColumnData, makeRowKey(rowStore), makeRowKey(rowStore+1), func(key, value []byte) bool {
 		entry := new(registration)
-		mustDecode(key, json.Unmarshal(value, entry))
-		r.index(entry)
+		assertRowDecoded(key, json.Unmarshal(value, entry))
+		r.indexRegistration(entry)
 		return true
 	})
 	return r
 }
 
-func (r *registry) index(entry *registration) {
+func (r *registry) indexRegistration(entry *registration) {
 	if previous, found := r.stores.Set(entry.Store, entry); found {
 		if current, _ := r.byName.Get(previous.Name); current == previous {
 			r.byName.Delete(previous.Name)
@@ -50,9 +50,9 @@ func (r *registry) index(entry *registration) {
 	}
 }
 
-func (r *registry) write(entry registration) {
+func (r *registry) writeRegistration(entry registration) {
 	r.rows.Set(storage.ColumnData, codec.AppendUint64(makeRowKey(rowStore), entry.Store), protocol.EncodeJSON(entry))
-	r.index(&entry)
+	r.indexRegistration(&entry)
 }
 
 // isRegistered reports whether node is the current registration of its name.
@@ -72,8 +72,8 @@ func (r *registry) findConflicts(node Node) (conflicts []registration, revision 
 	return conflicts, revision
 }
 
-// register makes node the current store of its name and address. The name keeps its state.
-func (r *registry) register(node Node, expectedRevision uint64) error {
+// registerNode makes node the current store of its name and address. The name keeps its state.
+func (r *registry) registerNode(node Node, expectedRevision uint64) error {
 	if err := validateNodes([]Node{node}); err != nil {
 		return err
 	}
@@ -88,10 +88,10 @@ func (r *registry) register(node Node, expectedRevision uint64) error {
 	for _, entry := range conflicts {
 		if !entry.IsSuperseded {
 			entry.IsSuperseded = true
-			r.write(entry)
+			r.writeRegistration(entry)
 		}
 	}
-	r.write(registration{Node: node, State: state, Revision: revision + 1})
+	r.writeRegistration(registration{Node: node, State: state, Revision: revision + 1})
 	return nil
 }
 
@@ -107,6 +107,6 @@ func (r *registry) setState(name string, state NodeState, expectedRevision uint6
 	case entry.Revision != expectedRevision:
 		return fmt.Errorf("node %q has revision %d, expected %d", name, entry.Revision, expectedRevision)
 	}
-	r.write(registration{Node: entry.Node, State: state, Revision: entry.Revision + 1})
+	r.writeRegistration(registration{Node: entry.Node, State: state, Revision: entry.Revision + 1})
 	return nil
 }

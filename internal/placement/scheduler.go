@@ -94,7 +94,7 @@ func planMoves(state *clusterState) schedule {
 	}
 	s := &scheduler{clusterState: state, isMoving: make(map[protocol.RangeID]bool)}
 	s.classifyStores()
-	s.weighLeaders()
+	s.computeLeaderWeights()
 	for _, running := range state.runningMoves {
 		s.projectMove(running, cmp.Or(state.directory.findRange(running.descriptor.StartKey), running.descriptor))
 	}
@@ -105,7 +105,7 @@ func planMoves(state *clusterState) schedule {
 	isRepairing := s.planRepairs()
 	if state.directory.isComplete() && !isRepairing {
 		s.planRackSpread()
-		s.planDiskRelief()
+		s.planLowDiskMoves()
 		s.planReplicaBalance()
 		s.planCopysetLimit()
 	}

@@ -22,7 +22,7 @@ const (
 // before one moves, so that a burst of load moves none.
 const imbalanceRunCount = 40
 
-func (s *scheduler) weighLeaders() {
+func (s *scheduler) computeLeaderWeights() {
 	liveCount, leaderCount := max(1, countFunc(s.stores, isStoreLive)), 0
 	for _, store := range s.stores {
 		leaderCount += store.report.LeaderCount

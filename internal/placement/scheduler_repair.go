@@ -159,9 +159,9 @@ func (s *scheduler) replaceMember(set *copysetState, member *storeState) []*stor
 	return append(kept, candidate)
 }
 
-// planDiskRelief moves replicas off nearly full stores. It starts at half the free space at which
+// planLowDiskMoves moves replicas off nearly full stores. It starts at half the free space at which
 // a store stops receiving, so that the two rules do not alternate.
-func (s *scheduler) planDiskRelief() {
+func (s *scheduler) planLowDiskMoves() {
 	for _, store := range s.stores {
 		if !store.isNearlyFull || store.getFreeFraction() >= nearlyFullFraction/2 {
 			continue

@@ -27,7 +27,7 @@ func TestNewClusterOfAnyShapeNeedsNoMoves(t *testing.T) {
 
 func TestRepairWaitsAndCopiesEachLostReplicaOnce(t *testing.T) {
 	m := newModel(t, makeNodes(30, 3), 50)
-	lostCount := m.read(request{Action: actionListNodes}).Nodes[0].ReplicaCount
+	lostCount := m.executeRead(request{Action: actionListNodes}).Nodes[0].ReplicaCount
 	m.nodes[0].isDown = true
 	m.runFor(m.machine.settings.ReplaceAfter - 2*m.getStepDuration())
 	require.Empty(t, m.moveCounts)
@@ -53,14 +53,14 @@ func TestNewLeaderDoesNotMistakeSilenceForFailure(t *testing.T) {
 	m := newModel(t, makeNodes(9, 3), 1)
 	m.nodes[0].isDown = true
 	m.runFor(4 * time.Minute)
-	m.reopen()
-	require.True(t, m.read(request{Action: actionGetSummary}).IsRetryRequired)
+	m.reopenMachine()
+	require.True(t, m.executeRead(request{Action: actionGetSummary}).IsRetryRequired)
 	m.runFor(4 * time.Minute)
 	require.Equal(t, 8, m.getSummary().LiveNodeCount)
 
 	// The leader is paused for an hour, and then hears from one node before the others.
 	m.world.RunFor(time.Hour)
-	m.read(request{Action: actionReport, Node: &m.nodes[1].Node, Report: &report{}})
+	m.executeRead(request{Action: actionReport, Node: &m.nodes[1].Node, Report: &report{}})
 	require.Equal(t, 8, m.getSummary().LiveNodeCount)
 	require.Empty(t, m.machine.leader.planStep())
 	require.Zero(t, m.moveCounts[reasonRepair])
@@ -193,12 +193,14 @@ func TestNewTailsFillStoresEvenlyWithoutCopies(t *testing.T) {
 
 func TestLaggingReplicaBlocksStoppingAnother(t *testing.T) {
 	m := newModel(t, makeNodes(3, 3), 1)
-	findBlockers := func(name string) response { return m.read(request{Action: actionFindBlockers, Names: []string{name}}) }
+	findBlockers := func(name string) response {
+		return m.executeRead(request{Action: actionFindBlockers, Names: []string{name}})
+	}
 	require.Zero(t, findBlockers("node-2").Blockers.RangeCount)
 	require.Contains(t, findBlockers("node-9").Error, `"node-9" is not registered`)
 
 	journal := m.machine.directory.findRange(keyspace.TableJournal.StartKey())
-	m.read(request{Action: actionReport, Node: &m.nodes[0].Node, Report: &report{Degraded: []degradedRanges{
+	m.executeRead(request{Action: actionReport, Node: &m.nodes[0].Node, Report: &report{Degraded: []degradedRanges{
 		{Copyset: newCopyset(journal).id, UnhealthyStores: []protocol.StoreID{3}, RangeCount: 1, SampleKey: journal.StartKey},
 	}}})
 	require.Equal(t, &Blockers{RangeCount: 1, Ranges: []*protocol.Descriptor{journal}}, findBlockers("node-2").Blockers)

@@ -54,7 +54,7 @@ func openStateMachine(env *environment, host multiraft.Host, state []byte) *stat
 			panic(fmt.Sprintf("placement state has version %d, expected %d", version, formatVersion))
 		}
 		boundaryHash = reader.ReadUint64()
-		mustDecode(nil, reader.Finish())
+		assertRowDecoded(nil, reader.Finish())
 	}
 	return &stateMachine{
 		environment:   env,
@@ -89,7 +89,7 @@ func (m *stateMachine) Apply(operation, result []byte) []byte {
 func (m *stateMachine) applyWrite(write request) error {
 	switch {
 	case write.Action == actionRegister && write.Node != nil:
-		return m.registry.register(*write.Node, write.Revision)
+		return m.registry.registerNode(*write.Node, write.Revision)
 	case write.Action == actionSetNodeState && write.Node != nil:
 		return m.registry.setState(write.Node.Name, write.State, write.Revision)
 	case write.Action == actionRecordRanges:
@@ -112,7 +112,7 @@ func (m *stateMachine) recordRanges(encoded []byte) error {
 		if bytes.Compare(descriptor.StartKey, descriptor.EndKey) >= 0 {
 			return fmt.Errorf("range %d: start key %x is not below end key %x", descriptor.ID, descriptor.StartKey, descriptor.EndKey)
 		}
-		m.directory.record(descriptor)
+		m.directory.recordDescriptor(descriptor)
 	}
 	return nil
 }
@@ -150,7 +150,7 @@ func (m *stateMachine) executeRead(read request) (response, error) {
 	}
 	switch read.Action {
 	case actionGetSummary:
-		return response{Summary: state.summarize()}, nil
+		return response{Summary: state.buildSummary()}, nil
 	case actionGetDetails:
 		return response{Details: state.collectDetails()}, nil
 	case actionListNodes:
@@ -164,7 +164,7 @@ func (m *stateMachine) executeRead(read request) (response, error) {
 }
 
 func (m *stateMachine) listRoutes(key []byte, limit int) (encoded []byte) {
-	m.directory.scan(key, func(descriptor *protocol.Descriptor) bool {
+	m.directory.scanDescriptors(key, func(descriptor *protocol.Descriptor) bool {
 		encoded = m.leader.getRoute(descriptor).AppendTo(encoded)
 		limit--
 		return limit > 0

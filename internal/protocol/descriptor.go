@@ -71,15 +71,15 @@ func (d *Descriptor) Overlaps(other *Descriptor) bool {
 
 // FindReplica returns the member with replicaID.
 func (d *Descriptor) FindReplica(replicaID ReplicaID) (Replica, bool) {
-	return d.find(func(replica Replica) bool { return replica.ID == replicaID })
+	return d.findMatchingReplica(func(replica Replica) bool { return replica.ID == replicaID })
 }
 
 // FindStore returns the member on storeID. A store holds at most one member of a range.
 func (d *Descriptor) FindStore(storeID StoreID) (Replica, bool) {
-	return d.find(func(replica Replica) bool { return replica.Store == storeID })
+	return d.findMatchingReplica(func(replica Replica) bool { return replica.Store == storeID })
 }
 
-func (d *Descriptor) find(matches func(Replica) bool) (Replica, bool) {
+func (d *Descriptor) findMatchingReplica(matches func(Replica) bool) (Replica, bool) {
 	if index := slices.IndexFunc(d.Replicas, matches); index >= 0 {
 		return d.Replicas[index], true
 	}
@@ -88,7 +88,7 @@ func (d *Descriptor) find(matches func(Replica) bool) (Replica, bool) {
 
 // IsJoint reports whether the range is in a joint configuration.
 func (d *Descriptor) IsJoint() bool {
-	_, isJoint := d.find(func(replica Replica) bool {
+	_, isJoint := d.findMatchingReplica(func(replica Replica) bool {
 		return replica.Role == RoleIncoming || replica.Role == RoleOutgoing
 	})
 	return isJoint

@@ -89,7 +89,7 @@ func (l Layout) CreateWithContent(topology Topology, content Content) error {
 // planManifests validates topology, draws the store IDs and the initial ranges, and sets the default topology.Seeds.
 func planManifests(topology *Topology, splitKeys [][]byte) ([]multiraft.Manifest, error) {
 	topology.Version = config.FormatVersion
-	if err := topology.validate(); err != nil {
+	if err := topology.validateFields(); err != nil {
 		return nil, err
 	}
 	nodes := make([]placement.Node, len(topology.Nodes))

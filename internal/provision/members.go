@@ -33,7 +33,7 @@ func forEachMember(members []Member, visit func(index int, member Member) error)
 func (d *Directory) AddMembers(nodes, gateways []Member) error {
 	d.topology.Nodes = append(d.topology.Nodes, nodes...)
 	d.topology.Gateways = append(d.topology.Gateways, gateways...)
-	if err := d.topology.validate(); err != nil {
+	if err := d.topology.validateFields(); err != nil {
 		return err
 	}
 	err := errors.Join(
@@ -52,7 +52,7 @@ func (d *Directory) ApplySettings(settings Settings) error {
 		return nil
 	}
 	d.topology.Settings = settings
-	if err := d.topology.validate(); err != nil {
+	if err := d.topology.validateFields(); err != nil {
 		return err
 	}
 	err := errors.Join(

@@ -50,7 +50,7 @@ type Topology struct {
 	Settings          Settings `json:"settings,omitzero"`
 }
 
-func (t *Topology) validate() error {
+func (t *Topology) validateFields() error {
 	if len(t.Nodes) == 0 || len(t.Gateways) == 0 {
 		return fmt.Errorf("nodes=%d gateways=%d: a cluster needs at least one of each", len(t.Nodes), len(t.Gateways))
 	}

@@ -47,7 +47,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 				if index%256 != 255 && index != b.N-1 {
 					continue
 				}
-				router.flush()
+				router.flushOperations()
 				responses = append(responses[:0], protocol.FrameResponse)
 				for reader := codec.NewReader(network.frames[0][9:]); reader.Len() > 0; {
 					request := protocol.ReadRequest(&reader)

@@ -119,7 +119,7 @@ func (n *fakeNode) HandleFrame(_ string, frame []byte) {
 	reader.ReadUint64()
 	if reader.Len() == 0 {
 		n.heartbeatCount++
-		n.respond()
+		n.sendResponses()
 		return
 	}
 	n.frameCount++
@@ -127,21 +127,21 @@ func (n *fakeNode) HandleFrame(_ string, frame []byte) {
 		request := protocol.ReadRequest(&reader)
 		if request.Kind == protocol.KindLocate {
 			n.locateCount++
-			n.redirect(request, func(descriptor *protocol.Descriptor) bool { return descriptor.ContainsKey(request.Operations) })
+			n.redirectRequest(request, func(descriptor *protocol.Descriptor) bool { return descriptor.ContainsKey(request.Operations) })
 			continue
 		}
 		n.requests = append(n.requests, request)
 		if n.intercept == nil || !n.intercept(request) {
-			n.execute(request)
+			n.executeRequest(request)
 		}
 	}
 }
 
-func (n *fakeNode) execute(request protocol.Request) {
+func (n *fakeNode) executeRequest(request protocol.Request) {
 	route := n.cluster.routes[request.RangeID-1]
 	leader, _ := route.Descriptor.FindReplica(route.Leader)
 	if leader.Address != n.process.GetName() || route.Descriptor.Epoch != request.Epoch {
-		n.redirect(request, func(descriptor *protocol.Descriptor) bool { return descriptor.ID == request.RangeID })
+		n.redirectRequest(request, func(descriptor *protocol.Descriptor) bool { return descriptor.ID == request.RangeID })
 		return
 	}
 	var results []byte
@@ -151,11 +151,11 @@ func (n *fakeNode) execute(request protocol.Request) {
 		}
 		results = codec.AppendBytes(results, "ok:"+string(operation))
 	}
-	n.respond(protocol.Response{RequestID: request.ID, Status: protocol.StatusOK, Results: results})
+	n.sendResponses(protocol.Response{RequestID: request.ID, Status: protocol.StatusOK, Results: results})
 }
 
-// redirect answers with the routes that match and that have a replica on this node.
-func (n *fakeNode) redirect(request protocol.Request, matches func(*protocol.Descriptor) bool) {
+// redirectRequest answers with the routes that match and that have a replica on this node.
+func (n *fakeNode) redirectRequest(request protocol.Request, matches func(*protocol.Descriptor) bool) {
 	response := protocol.Response{RequestID: request.ID, Status: protocol.StatusRedirect}
 	isLocal := func(replica protocol.Replica) bool { return replica.Address == n.process.GetName() }
 	for _, route := range n.cluster.routes {
@@ -163,10 +163,10 @@ func (n *fakeNode) redirect(request protocol.Request, matches func(*protocol.Des
 			response.Routes = append(response.Routes, route)
 		}
 	}
-	n.respond(response)
+	n.sendResponses(response)
 }
 
-func (n *fakeNode) respond(responses ...protocol.Response) {
+func (n *fakeNode) sendResponses(responses ...protocol.Response) {
 	frame := []byte{protocol.FrameResponse}
 	for _, response := range responses {
 		frame = response.AppendTo(frame)
@@ -202,7 +202,7 @@ func (o *testOperation) Complete(result []byte, err error) {
 	o.result, o.err, o.isComplete = result, err, true
 }
 
-func (c *fakeCluster) send(kind protocol.Kind, timeout time.Duration, key []byte) *testOperation {
+func (c *fakeCluster) sendOperation(kind protocol.Kind, timeout time.Duration, key []byte) *testOperation {
 	operation := &testOperation{key: key}
 	c.router.Send(kind, c.gateway.Now()+timeout, operation)
 	return operation
@@ -210,7 +210,7 @@ func (c *fakeCluster) send(kind protocol.Kind, timeout time.Duration, key []byte
 
 func (c *fakeCluster) sendWrites(count int) (operations []*testOperation) {
 	for index := range count {
-		operations = append(operations, c.send(protocol.KindWrite, testTimeout, makeKey(byte(index), byte(index>>8))))
+		operations = append(operations, c.sendOperation(protocol.KindWrite, testTimeout, makeKey(byte(index), byte(index>>8))))
 	}
 	return operations
 }

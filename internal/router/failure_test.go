@@ -45,7 +45,7 @@ func TestFollowersThatNameDeposedLeaderCauseNoRedirectLoop(t *testing.T) {
 	deposed := cluster.nodes[0]
 	deposed.intercept = func(request protocol.Request) bool {
 		route := protocol.Route{Descriptor: cluster.routes[0].Descriptor, Term: 1}
-		deposed.respond(protocol.Response{RequestID: request.ID, Status: protocol.StatusRedirect, Routes: []protocol.Route{route}})
+		deposed.sendResponses(protocol.Response{RequestID: request.ID, Status: protocol.StatusRedirect, Routes: []protocol.Route{route}})
 		return true
 	}
 	operations := cluster.sendWrites(1)
@@ -68,7 +68,7 @@ func TestUnavailableRangeIsProbedUntilItRecovers(t *testing.T) {
 	for _, member := range cluster.nodes {
 		member.process.Kill(true)
 	}
-	cluster.send(protocol.KindWrite, 1200*time.Millisecond, makeKey(1))
+	cluster.sendOperation(protocol.KindWrite, 1200*time.Millisecond, makeKey(1))
 	cluster.world.RunFor(900 * time.Millisecond)
 	require.False(t, cluster.router.IsUnavailable(makeKey(2)))
 	for range 30 {
@@ -83,7 +83,7 @@ func TestUnavailableRangeIsProbedUntilItRecovers(t *testing.T) {
 func TestUnavailableReportLapsesWithoutCallers(t *testing.T) {
 	cluster := newCachedCluster(t)
 	cluster.nodes[0].intercept = func(protocol.Request) bool { return true }
-	cluster.send(protocol.KindWrite, 2*time.Second, makeKey(1))
+	cluster.sendOperation(protocol.KindWrite, 2*time.Second, makeKey(1))
 	cluster.world.RunFor(1500 * time.Millisecond)
 	require.True(t, cluster.router.IsUnavailable(makeKey(1)))
 	cluster.requireIdle(t)
@@ -93,7 +93,7 @@ func TestUnavailableReportLapsesWithoutCallers(t *testing.T) {
 func TestSlowOperationDoesNotMakeRangeUnavailable(t *testing.T) {
 	cluster := newCachedCluster(t)
 	cluster.nodes[0].intercept = func(request protocol.Request) bool { return len(splitOperations(request)[0]) > 0 }
-	cluster.send(protocol.KindRead, 10*time.Second, makeKey(1))
+	cluster.sendOperation(protocol.KindRead, 10*time.Second, makeKey(1))
 	require.False(t, cluster.world.RunUntil(10*time.Second, func() bool { return cluster.router.IsUnavailable(makeKey(1)) }))
 }
 
@@ -115,7 +115,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint64 {
 	var operations []*testOperation
 	for range 400 {
 		key := makeKey(byte(random.IntN(256)))
-		operations = append(operations, cluster.send(protocol.Kind(1+random.IntN(3)), testTimeout, key), &testOperation{key: key})
+		operations = append(operations, cluster.sendOperation(protocol.Kind(1+random.IntN(3)), testTimeout, key), &testOperation{key: key})
 		cluster.router.SendLazily(cluster.gateway.Now()+testTimeout, operations[len(operations)-1])
 		rangeIndex, nodeIndex := random.IntN(len(cluster.routes)), random.IntN(nodeCount)
 		switch random.IntN(30) {

@@ -48,11 +48,11 @@ func (r *Router) releaseLazyWrites() {
 		entry.isLazy = false
 		r.releaseQueues(entry)
 	}
-	r.lazyRanges = truncate(r.lazyRanges)
+	r.lazyRanges = resetSlice(r.lazyRanges)
 }
 
-// flush turns the operations that the loop's batch produced into one frame per node.
-func (r *Router) flush() {
+// flushOperations turns the operations that the loop's batch produced into one frame per node.
+func (r *Router) flushOperations() {
 	now := r.loop.Now()
 	if r.hasNewRanges {
 		r.hasNewRanges = false
@@ -64,11 +64,11 @@ func (r *Router) flush() {
 		entry.isDirty = false
 		r.flushRange(entry, now)
 	}
-	r.dirtyRanges = truncate(r.dirtyRanges)
+	r.dirtyRanges = resetSlice(r.dirtyRanges)
 	for _, target := range r.framedNodes {
 		r.sendFrame(target)
 	}
-	r.framedNodes = truncate(r.framedNodes)
+	r.framedNodes = resetSlice(r.framedNodes)
 }
 
 func (r *Router) flushRange(entry *cachedRange, now time.Duration) {
@@ -119,8 +119,8 @@ func (r *Router) searchLeader(entry *cachedRange, now time.Duration) {
 	isStale := search.disownedCount >= liveCount || elapsed >= r.timing.Apply(staleRouteAfter)
 	if isStale && now >= search.nextRefreshTime {
 		search.nextRefreshTime = now + r.getLookupInterval(elapsed)
-		r.askDirectory(key, now, func() {})
-		r.askKnownNodes(key, elapsed)
+		r.queryDirectory(key, now, func() {})
+		r.queryKnownNodes(key, elapsed)
 	}
 }
 
@@ -165,8 +165,8 @@ func (r *Router) blockRange(entry *cachedRange, now, retryTime time.Duration) {
 	}
 }
 
-// truncate empties values for reuse, and releases what its elements reference.
-func truncate[T any](values []T) []T {
+// resetSlice empties values for reuse, and releases what its elements reference.
+func resetSlice[T any](values []T) []T {
 	clear(values)
 	return values[:0]
 }
@@ -176,7 +176,7 @@ func recycleOperations(operations []pendingOperation) []pendingOperation {
 	if cap(operations) > maxRetainedOperations {
 		return nil
 	}
-	return truncate(operations)
+	return resetSlice(operations)
 }
 
 // appendRequest adds a request with a new ID to the unsent frame of target, and returns the ID.

@@ -79,7 +79,7 @@ func (r *Router) lookUpMiss(lookup *miss, isFirstAttempt bool) {
 	hasDirectory := r.hasDirectory(lookup.key)
 	if hasDirectory && !lookup.isAskingDirectory {
 		lookup.isAskingDirectory = true
-		r.askDirectory(lookup.key, now, func() { lookup.isAskingDirectory, lookup.hasAskedDirectory = false, true })
+		r.queryDirectory(lookup.key, now, func() { lookup.isAskingDirectory, lookup.hasAskedDirectory = false, true })
 	}
 	if hasDirectory && isFirstAttempt {
 		return
@@ -92,7 +92,7 @@ func (r *Router) lookUpMiss(lookup *miss, isFirstAttempt bool) {
 	}
 	// If every node searched whenever the directory is busy, each would connect to all the others.
 	if !r.isBackground || !hasDirectory || lookup.hasAskedDirectory {
-		r.askKnownNodes(lookup.key, elapsed)
+		r.queryKnownNodes(lookup.key, elapsed)
 	}
 }
 
@@ -100,7 +100,7 @@ func (r *Router) lookUpMiss(lookup *miss, isFirstAttempt bool) {
 // the others. It returns false if there is no operation, or if one has a route by now.
 func (r *Router) chooseLookupKey(lookup *miss) bool {
 	operations := slices.Concat(lookup.queues[:]...)
-	hasRoute := func(pending pendingOperation) bool { return r.cache.find(pending.operation.GetKey()) != nil }
+	hasRoute := func(pending pendingOperation) bool { return r.cache.findRange(pending.operation.GetKey()) != nil }
 	if len(operations) == 0 || slices.ContainsFunc(operations, hasRoute) {
 		return false
 	}
@@ -109,7 +109,7 @@ func (r *Router) chooseLookupKey(lookup *miss) bool {
 }
 
 func (r *Router) resolveMisses() {
-	r.finishMisses(func(lookup *miss) bool { return r.cache.find(lookup.key) != nil })
+	r.finishMisses(func(lookup *miss) bool { return r.cache.findRange(lookup.key) != nil })
 }
 
 // finishMisses removes the misses that match, and routes their operations again.
@@ -137,9 +137,9 @@ func (r *Router) hasDirectory(key []byte) bool {
 	return r.directory != nil && len(key) > 0 && !keyspace.GetTable(key).IsSystem()
 }
 
-// askDirectory does nothing unless hasDirectory(key). A failure needs no handling, because the
+// queryDirectory does nothing unless hasDirectory(key). A failure needs no handling, because the
 // caller repeats the lookup while operations wait.
-func (r *Router) askDirectory(key []byte, now time.Duration, done func()) {
+func (r *Router) queryDirectory(key []byte, now time.Duration, done func()) {
 	if r.hasDirectory(key) {
 		r.directory(bytes.Clone(key), now+r.timing.Apply(directoryTimeout), func(routes []protocol.Route, _ error) {
 			r.AddRoutes(routes)
@@ -148,8 +148,8 @@ func (r *Router) askDirectory(key []byte, now time.Duration, done func()) {
 	}
 }
 
-// askKnownNodes sends KindLocate to the next known nodes in rotation.
-func (r *Router) askKnownNodes(key []byte, elapsed time.Duration) {
+// queryKnownNodes sends KindLocate to the next known nodes in rotation.
+func (r *Router) queryKnownNodes(key []byte, elapsed time.Duration) {
 	fanout := min(minLocateFanout+int(elapsed/r.timing.Apply(minLookupInterval)), maxLocateFanout, len(r.knownNodes))
 	if r.isBackground {
 		fanout = min(fanout, backgroundLocateFanout)

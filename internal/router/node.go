@@ -74,7 +74,7 @@ func (r *Router) markUsed(target *node) {
 	}
 }
 
-func (r *Router) markHeard(source *node) {
+func (r *Router) recordResponse(source *node) {
 	source.hasReceived = true
 	if !source.isDown {
 		return

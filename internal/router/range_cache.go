@@ -50,8 +50,8 @@ func (c *cachedRange) containsKey(key []byte, prefix uint64) bool {
 	return c.startPrefix < prefix && prefix < c.endPrefix
 }
 
-// find returns the range that contains key, or nil.
-func (c *rangeCache) find(key []byte) *cachedRange {
+// findRange returns the range that contains key, or nil.
+func (c *rangeCache) findRange(key []byte) *cachedRange {
 	prefix := getKeyPrefix(key)
 	hint := &c.hints[prefix<<5>>(64-hintBits)]
 	entry := *hint
@@ -75,10 +75,10 @@ func (c *rangeCache) findFloor(key []byte) (entry *cachedRange) {
 	return entry
 }
 
-// insert returns the entry for descriptor's range and epoch, holding the newer of descriptor and
+// insertRange returns the entry for descriptor's range and epoch, holding the newer of descriptor and
 // the cached one, and the overlapping entries that it removed. entry is nil if descriptor is invalid
 // or is from before a split that the cache already reflects.
-func (c *rangeCache) insert(descriptor *protocol.Descriptor) (entry *cachedRange, superseded []*cachedRange) {
+func (c *rangeCache) insertRange(descriptor *protocol.Descriptor) (entry *cachedRange, superseded []*cachedRange) {
 	if descriptor == nil || len(descriptor.Replicas) == 0 || bytes.Compare(descriptor.StartKey, descriptor.EndKey) >= 0 {
 		return nil, nil
 	}
@@ -96,7 +96,7 @@ func (c *rangeCache) insert(descriptor *protocol.Descriptor) (entry *cachedRange
 		}
 	}
 	for _, other := range superseded {
-		c.remove(other)
+		c.removeRange(other)
 	}
 	if c.tree.Len() >= c.capacity {
 		c.evictColdRange()
@@ -121,7 +121,7 @@ func (c *rangeCache) findOverlapping(descriptor *protocol.Descriptor) (entries [
 	return entries
 }
 
-func (c *rangeCache) remove(entry *cachedRange) {
+func (c *rangeCache) removeRange(entry *cachedRange) {
 	entry.isRemoved = true
 	c.tree.Delete(cacheItem{startKey: entry.route.Descriptor.StartKey})
 }
@@ -140,7 +140,7 @@ func (c *rangeCache) evictColdRange() {
 		})
 		if victim != nil {
 			c.evictionKey = victim.route.Descriptor.EndKey
-			c.remove(victim)
+			c.removeRange(victim)
 			return
 		}
 		c.evictionKey = nil

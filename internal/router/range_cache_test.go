@@ -27,32 +27,32 @@ func TestCacheConvergesInAnyInsertionOrder(t *testing.T) {
 		}
 		cache := newRangeCache(maxCachedRanges)
 		for _, route := range rapid.Permutation(history).Draw(t, "order") {
-			cache.insert(route.Descriptor)
-			cache.find(route.Descriptor.StartKey)
+			cache.insertRange(route.Descriptor)
+			cache.findRange(route.Descriptor.StartKey)
 		}
 		require.Equal(t, len(cluster.routes), cache.tree.Len())
 		for _, key := range rapid.SliceOfN(drawKey, 20, 20).Draw(t, "keys") {
 			index := slices.IndexFunc(cluster.routes, func(route protocol.Route) bool { return route.Descriptor.ContainsKey(key) })
-			require.Equal(t, cluster.routes[index].Descriptor, cache.find(key).route.Descriptor)
+			require.Equal(t, cluster.routes[index].Descriptor, cache.findRange(key).route.Descriptor)
 		}
-		require.Nil(t, cache.find(nil))
-		require.Nil(t, cache.find([]byte{4}))
+		require.Nil(t, cache.findRange(nil))
+		require.Nil(t, cache.findRange([]byte{4}))
 	})
 }
 
 func TestEvictionKeepsHotAndQueuedRanges(t *testing.T) {
 	cache := newRangeCache(8)
 	for index := range byte(200) {
-		entry, _ := cache.insert(&protocol.Descriptor{
+		entry, _ := cache.insertRange(&protocol.Descriptor{
 			ID: protocol.RangeID(index), StartKey: makeKey(index), EndKey: makeKey(index + 1), Replicas: makeReplicas(0),
 		})
 		if index == 0 {
 			entry.queues[0].operations = []pendingOperation{{operation: &testOperation{key: makeKey(0)}}}
 		}
 		if index >= 20 {
-			require.NotNil(t, cache.find(makeKey(20)), "index=%d", index)
+			require.NotNil(t, cache.findRange(makeKey(20)), "index=%d", index)
 		}
 		require.LessOrEqual(t, cache.tree.Len(), 8)
 	}
-	require.True(t, bytes.Equal(makeKey(0), cache.find(makeKey(0)).findQueuedKey()))
+	require.True(t, bytes.Equal(makeKey(0), cache.findRange(makeKey(0)).findQueuedKey()))
 }

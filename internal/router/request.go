@@ -71,7 +71,7 @@ func (r *Router) startRequest(
 	if batch.unansweredCount == 0 {
 		r.finishRequest(batch)
 	} else {
-		r.transmit(transmission{request: batch}, encoded, now)
+		r.transmitRequest(transmission{request: batch}, encoded, now)
 	}
 	return operations
 }
@@ -86,7 +86,7 @@ func (r *Router) resendRequest(batch *request, now time.Duration) {
 			operationIndexes = append(operationIndexes, index)
 		}
 	}
-	r.transmit(transmission{batch, operationIndexes}, encoded, now)
+	r.transmitRequest(transmission{batch, operationIndexes}, encoded, now)
 }
 
 func appendOperation(buffer []byte, operation protocol.Operation) []byte {
@@ -94,7 +94,7 @@ func appendOperation(buffer []byte, operation protocol.Operation) []byte {
 	return codec.EndBytes(operation.AppendTo(buffer), offset)
 }
 
-func (r *Router) transmit(sent transmission, encoded []byte, now time.Duration) {
+func (r *Router) transmitRequest(sent transmission, encoded []byte, now time.Duration) {
 	batch := sent.request
 	descriptor := batch.entry.route.Descriptor
 	id := r.appendRequest(batch.target, protocol.Request{
@@ -144,7 +144,7 @@ func (r *Router) HandleFrame(peer string, frame []byte) {
 	if source == nil || reader.ReadUint8() != protocol.FrameResponse {
 		return
 	}
-	r.markHeard(source)
+	r.recordResponse(source)
 	for reader.Len() > 0 {
 		response := protocol.ReadResponse(&reader)
 		if reader.Err() != nil {

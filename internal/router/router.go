@@ -93,9 +93,9 @@ func New(options Options) *Router {
 		nodesByAddress: make(map[string]*node),
 		transmissions:  make(map[uint64]transmission),
 	}
-	r.scheduleFlush = eventloop.NewTrigger(loop, r.flush)
+	r.scheduleFlush = eventloop.NewTrigger(loop, r.flushOperations)
 	r.scheduleLazyFlush = eventloop.NewDelayedTrigger(loop, r.timing.Apply(lazyDelay), r.releaseLazyWrites)
-	r.scheduleSweep = eventloop.NewDelayedTrigger(loop, sweepInterval, r.sweep)
+	r.scheduleSweep = eventloop.NewDelayedTrigger(loop, sweepInterval, r.sweepOperations)
 	r.scheduleHeartbeat = eventloop.NewDelayedTrigger(loop, r.timing.GetHeartbeatInterval(), r.checkNodes)
 	for _, address := range options.Seeds {
 		r.getNode(address)
@@ -111,13 +111,13 @@ func (r *Router) GetOwner() protocol.OwnerID { return r.owner }
 
 // Send implements protocol.Sender. kind is KindWrite, KindRead or KindAdmin.
 func (r *Router) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
-	r.enqueue(kind, pendingOperation{operation, deadline})
+	r.enqueueOperation(kind, pendingOperation{operation, deadline})
 }
 
 // SendLazily implements protocol.Sender.
 func (r *Router) SendLazily(deadline time.Duration, operation protocol.Operation) {
 	pending := pendingOperation{operation, deadline}
-	entry := r.cache.find(operation.GetKey())
+	entry := r.cache.findRange(operation.GetKey())
 	if entry == nil {
 		r.addMiss(protocol.KindWrite, pending)
 		return
@@ -133,7 +133,7 @@ func (r *Router) SendLazily(deadline time.Duration, operation protocol.Operation
 
 // IsUnavailable implements protocol.Sender. A true result also keeps a probe of the range in flight.
 func (r *Router) IsUnavailable(key []byte) bool {
-	entry := r.cache.find(key)
+	entry := r.cache.findRange(key)
 	limit := r.timing.Apply(unavailableAfter)
 	if entry == nil || entry.getUnansweredDuration() < limit {
 		return false
@@ -149,7 +149,7 @@ func (r *Router) IsUnavailable(key []byte) bool {
 // GetRoute returns the cached route of the range that contains key. Its Leader is the replica that
 // receives operations, which can be newer than Term because a result does not carry a term.
 func (r *Router) GetRoute(key []byte) (protocol.Route, bool) {
-	entry := r.cache.find(key)
+	entry := r.cache.findRange(key)
 	if entry == nil {
 		return protocol.Route{}, false
 	}
@@ -171,7 +171,7 @@ func (r *Router) AddRoutes(routes []protocol.Route) {
 }
 
 func (r *Router) addRoute(route protocol.Route) {
-	entry, superseded := r.cache.insert(route.Descriptor)
+	entry, superseded := r.cache.insertRange(route.Descriptor)
 	if entry == nil {
 		return
 	}
@@ -202,9 +202,9 @@ func (r *Router) addRoute(route protocol.Route) {
 	}
 }
 
-// enqueue routes pending by its key and schedules its transmission.
-func (r *Router) enqueue(kind protocol.Kind, pending pendingOperation) {
-	entry := r.cache.find(pending.operation.GetKey())
+// enqueueOperation routes pending by its key and schedules its transmission.
+func (r *Router) enqueueOperation(kind protocol.Kind, pending pendingOperation) {
+	entry := r.cache.findRange(pending.operation.GetKey())
 	if entry == nil {
 		r.addMiss(kind, pending)
 		return
@@ -218,7 +218,7 @@ func (r *Router) enqueue(kind protocol.Kind, pending pendingOperation) {
 func (r *Router) enqueueAll(kind protocol.Kind, operations []pendingOperation) {
 	for _, pending := range operations {
 		if pending.operation != nil {
-			r.enqueue(kind, pending)
+			r.enqueueOperation(kind, pending)
 		}
 	}
 }

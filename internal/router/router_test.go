@@ -18,7 +18,7 @@ func TestBatchBecomesOneRequestPerRangeAndKindInOneFrame(t *testing.T) {
 	cluster := newFakeCluster(t, 1, 3)
 	cluster.splitRange(makeKey(128))
 	cluster.router.AddRoutes(cluster.routes)
-	operations := append(cluster.sendWrites(256), cluster.send(protocol.KindRead, testTimeout, makeKey(1)))
+	operations := append(cluster.sendWrites(256), cluster.sendOperation(protocol.KindRead, testTimeout, makeKey(1)))
 	cluster.requireSuccess(t, time.Millisecond, operations...)
 	require.Equal(t, 1, cluster.nodes[0].frameCount)
 	require.Len(t, cluster.nodes[0].requests, 3)
@@ -31,7 +31,7 @@ func TestLargeBatchIsDivided(t *testing.T) {
 	var operations []*testOperation
 	for index := range 100 {
 		key := makeKey(bytes.Repeat([]byte{byte(index)}, operationSize)...)
-		operations = append(operations, cluster.send(protocol.KindWrite, testTimeout, key))
+		operations = append(operations, cluster.sendOperation(protocol.KindWrite, testTimeout, key))
 	}
 	cluster.requireSuccess(t, time.Millisecond, operations...)
 	require.Equal(t, 3, cluster.nodes[0].frameCount)
@@ -44,9 +44,9 @@ func TestLazyWriteJoinsNextWriteOrLeavesAlone(t *testing.T) {
 	cluster := newCachedCluster(t)
 	lazy := &testOperation{key: makeKey(1)}
 	cluster.router.SendLazily(testTimeout, lazy)
-	cluster.requireSuccess(t, time.Millisecond, cluster.send(protocol.KindRead, testTimeout, makeKey(2)))
+	cluster.requireSuccess(t, time.Millisecond, cluster.sendOperation(protocol.KindRead, testTimeout, makeKey(2)))
 	require.False(t, lazy.isComplete)
-	cluster.requireSuccess(t, time.Millisecond, cluster.send(protocol.KindWrite, testTimeout, makeKey(3)), lazy)
+	cluster.requireSuccess(t, time.Millisecond, cluster.sendOperation(protocol.KindWrite, testTimeout, makeKey(3)), lazy)
 	require.Equal(t, [][]byte{makeKey(1), makeKey(3)}, splitOperations(cluster.nodes[0].requests[1]))
 
 	cluster.requireIdle(t)
@@ -69,7 +69,7 @@ func TestDeferredResultOfFirstTransmissionCompletesAfterResend(t *testing.T) {
 			}
 			response.Results = codec.AppendBytes(response.Results, result)
 		}
-		leader.respond(response, response)
+		leader.sendResponses(response, response)
 	}
 	cluster.world.RunFor(time.Millisecond)
 	respond(0, 0, operations[0], nil, nil)
@@ -100,7 +100,7 @@ func TestEachOperationHasItsOwnDeadline(t *testing.T) {
 			timeouts := []time.Duration{3 * time.Second, 0, 40 * time.Millisecond, 900 * time.Millisecond}
 			var operations []*testOperation
 			for _, timeout := range timeouts {
-				operations = append(operations, cluster.send(protocol.KindWrite, timeout, makeKey(1)))
+				operations = append(operations, cluster.sendOperation(protocol.KindWrite, timeout, makeKey(1)))
 			}
 			for _, index := range []int{1, 2, 3, 0} {
 				require.True(t, cluster.world.RunUntil(testTimeout, func() bool { return operations[index].isComplete }))
@@ -117,7 +117,7 @@ func TestOverloadBacksOff(t *testing.T) {
 	cluster := newCachedCluster(t)
 	leader := cluster.nodes[0]
 	leader.intercept = func(request protocol.Request) bool {
-		leader.respond(protocol.Response{RequestID: request.ID, Status: protocol.StatusOverloaded})
+		leader.sendResponses(protocol.Response{RequestID: request.ID, Status: protocol.StatusOverloaded})
 		return true
 	}
 	operations := cluster.sendWrites(10)
@@ -158,7 +158,7 @@ func TestMissesShareOneDirectoryLookup(t *testing.T) {
 	require.Equal(t, 1, lookupCount)
 	require.Zero(t, cluster.nodes[0].locateCount)
 
-	cluster.send(protocol.KindRead, time.Second, keyspace.TableOracle.StartKey())
+	cluster.sendOperation(protocol.KindRead, time.Second, keyspace.TableOracle.StartKey())
 	cluster.requireIdle(t)
 	require.Equal(t, 1, lookupCount, "the directory was asked about a system table")
 }
@@ -177,8 +177,8 @@ func TestRangeWithoutRouteDoesNotBlockItsNeighbor(t *testing.T) {
 	cluster := newFakeCluster(t, 1, 3)
 	cluster.splitRange(makeKey(128))
 	cluster.moveRange(0, 7, 8, 9)
-	cluster.send(protocol.KindWrite, testTimeout, makeKey(1))
-	cluster.requireSuccess(t, time.Second, cluster.send(protocol.KindWrite, testTimeout, makeKey(200)))
+	cluster.sendOperation(protocol.KindWrite, testTimeout, makeKey(1))
+	cluster.requireSuccess(t, time.Second, cluster.sendOperation(protocol.KindWrite, testTimeout, makeKey(200)))
 }
 
 func TestUsedNodeReceivesHeartbeats(t *testing.T) {
@@ -205,7 +205,7 @@ func FuzzHandleFrame(f *testing.F) {
 				return true
 			}
 		}
-		operation := cluster.send(protocol.KindWrite, 100*time.Millisecond, makeKey(1))
+		operation := cluster.sendOperation(protocol.KindWrite, 100*time.Millisecond, makeKey(1))
 		require.True(t, cluster.world.RunUntil(time.Second, func() bool { return operation.isComplete }))
 		require.NotEqual(t, operation.err != nil, len(operation.result) > 0)
 	})
@@ -219,7 +219,7 @@ func TestBackgroundRouterSendsHeartbeatsOnlyWhileItWaits(t *testing.T) {
 	require.Zero(t, cluster.nodes[0].heartbeatCount)
 
 	cluster.nodes[0].intercept = func(protocol.Request) bool { return true }
-	cluster.send(protocol.KindWrite, time.Second, makeKey(1))
+	cluster.sendOperation(protocol.KindWrite, time.Second, makeKey(1))
 	cluster.requireIdle(t)
 	require.Positive(t, cluster.nodes[0].heartbeatCount)
 }

@@ -24,8 +24,8 @@ const (
 	maxResendDoublings = 2
 )
 
-// sweep enforces deadlines and retransmits. It runs every sweepInterval while operations are pending.
-func (r *Router) sweep() {
+// sweepOperations enforces deadlines and retransmits. It runs every sweepInterval while operations are pending.
+func (r *Router) sweepOperations() {
 	now := r.loop.Now()
 	for _, target := range r.activeNodes {
 		// Descending order tolerates the removal of the current request.

@@ -65,7 +65,7 @@ type bundle struct {
 	transferIDs []uint64
 }
 
-func (b *bundle) encode() []byte {
+func (b *bundle) encodeBundle() []byte {
 	encoded := codec.AppendUint64(append(make([]byte, 0, 1024), journalFormat), b.lastCommitTimestamp)
 	encoded = codec.AppendUvarint(encoded, len(b.hashes))
 	for _, hash := range b.hashes {

@@ -110,7 +110,7 @@ func extendHead(head *Head, records []pendingRecord, bound uint64) (next *Head, 
 		next.Tree.AppendSubtree(0, record.hash, collectHash)
 		if current.transferIDs = append(current.transferIDs, record.startTimestamp); len(current.transferIDs) == evidence.BundleSize {
 			current.lastCommitTimestamp = record.commitTimestamp
-			items = append(items, current.encode())
+			items = append(items, current.encodeBundle())
 			current.hashes, current.transferIDs = current.hashes[:0], current.transferIDs[:0]
 		}
 	}

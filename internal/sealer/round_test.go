@@ -14,7 +14,7 @@ func FuzzDecodeBundle(f *testing.F) {
 	f.Add(items[1])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, err := decodeBundle(encoded); err == nil {
-			again, err := decodeBundle(decoded.encode())
+			again, err := decodeBundle(decoded.encodeBundle())
 			require.NoError(t, err)
 			require.Equal(t, decoded, again)
 		}

@@ -90,7 +90,7 @@ func Start(options Options) *Sealer {
 		options: options, sealerID: options.Loop.Rand().Uint64(), head: &Head{},
 		certificates: map[evidence.KeyID]*evidence.KeyChange{},
 	}
-	options.Loop.Post(func() { eventloop.Spawn(options.Loop, s.run) })
+	options.Loop.Post(func() { eventloop.Spawn(options.Loop, s.runSealing) })
 	return s
 }
 
@@ -111,7 +111,7 @@ func (s *Sealer) getInterval() time.Duration {
 	return s.options.Timing.Apply(busyInterval)
 }
 
-func (s *Sealer) run(task *eventloop.Task) {
+func (s *Sealer) runSealing(task *eventloop.Task) {
 	s.retryUntilSuccess(task, "open the sealed log", func() error { return s.openLog(task) })
 	eventloop.Spawn(s.options.Loop, s.maintainKeys)
 	jitter := time.Duration(s.options.Loop.Rand().Int64N(int64(takeoverJitter)))

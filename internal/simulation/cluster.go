@@ -115,7 +115,7 @@ func (c *Cluster) startNode(n *Node) {
 	process.OnFail = func(cause error) { c.OnNodeFailure(n, cause) }
 	process.Post(func() {
 		opened, err := node.Open(node.Options{
-			Loop: process, Network: process, FS: n.disk.mount(), Logger: c.logger.With("process", n.Name), Fail: process.Fail,
+			Loop: process, Network: process, FS: n.disk.mountFiles(), Logger: c.logger.With("process", n.Name), Fail: process.Fail,
 			Name: n.Name, Rack: n.Rack, Address: n.Address, Seeds: c.seeds, DataDirectory: dataDirectory,
 			MemoryBytes: c.options.MemoryBytes, Placement: c.options.Placement, IsDeterministic: true,
 		})
@@ -129,7 +129,7 @@ func (c *Cluster) startNode(n *Node) {
 // killProcess stops the node. Its unsynced writes stay in the page cache.
 func (n *Node) killProcess(closesConnections bool) (err error) {
 	n.Process.Kill(closesConnections)
-	n.disk.unmount()
+	n.disk.unmountFiles()
 	if n.opened != nil {
 		err, n.opened = n.opened.Close(), nil
 	}

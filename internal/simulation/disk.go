@@ -35,7 +35,7 @@ type disk struct {
 
 func newDisk() *disk { return &disk{files: vfs.NewCrashableMem()} }
 
-func (d *disk) mount() vfs.FS {
+func (d *disk) mountFiles() vfs.FS {
 	d.isMounted = true
 	return unlockedFS{errorfs.Wrap(d.files, errorfs.InjectorFunc(d.injectFault))}
 }
@@ -45,8 +45,8 @@ type unlockedFS struct{ vfs.FS }
 
 func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
-// unmount keeps faults out of the calls that release a dead process's resources.
-func (d *disk) unmount() { d.isMounted = false }
+// unmountFiles keeps faults out of the calls that release a dead process's resources.
+func (d *disk) unmountFiles() { d.isMounted = false }
 
 func (d *disk) injectFault(operation errorfs.Op) error {
 	d.mutex.Lock()

@@ -28,7 +28,7 @@ var faultTypes = []faultType{
 	{"gateway_stall", (*run).stallGateway},
 	{"gateway_crash", (*run).crashGateway},
 	{"clock_jump", (*run).jumpClock},
-	{"slow_disk", (*run).slowDisk},
+	{"slow_disk", (*run).delayDisk},
 	{"node_kill", (*run).killNode},
 	{"power_loss", (*run).losePower},
 	{"cluster_power_loss", (*run).loseAllPower},
@@ -249,8 +249,8 @@ func (r *run) jumpClock(target *Node) bool {
 	return true
 }
 
-// slowDisk delays the jobs of a node, up to hanging them until the fault ends.
-func (r *run) slowDisk(target *Node) bool {
+// delayDisk delays the jobs of a node, up to hanging them until the fault ends.
+func (r *run) delayDisk(target *Node) bool {
 	process, drawJobDelay := target.Process, target.Process.DrawJobDelay
 	endTime, divisor := min(r.World.Now()+r.drawFaultDuration(), r.faultEndTime), drawElement[time.Duration](r.random, 1, 10, 100)
 	process.DrawJobDelay = func() time.Duration {

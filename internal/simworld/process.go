@@ -85,7 +85,7 @@ func (p *Process) Silence() { p.isSilenced = true }
 // SetPaused suspends or resumes the loop. Events accumulate while it is paused.
 func (p *Process) SetPaused(isPaused bool) {
 	p.isPaused = isPaused
-	p.schedule()
+	p.scheduleBatch()
 }
 
 // Fail kills the process from within one of its callbacks or jobs. It does not return.
@@ -112,7 +112,7 @@ func (p *Process) Tasks() *eventloop.TaskSet { return &p.tasks }
 func (p *Process) Post(callback func()) {
 	if !p.isDead {
 		p.posted = append(p.posted, callback)
-		p.schedule()
+		p.scheduleBatch()
 	}
 }
 
@@ -124,7 +124,7 @@ func (p *Process) After(delay time.Duration, callback func()) {
 // Defer implements eventloop.Loop.
 func (p *Process) Defer(callback func()) {
 	p.deferred = append(p.deferred, callback)
-	p.schedule()
+	p.scheduleBatch()
 }
 
 // Go implements eventloop.Loop.
@@ -145,7 +145,7 @@ func (p *Process) Send(peer string, frame []byte) {
 		return
 	}
 	p.connected[peer] = true
-	p.world.transmit(p.name, peer, frame, func() {
+	p.world.transmitFrame(p.name, peer, frame, func() {
 		receiver := p.world.processes[peer]
 		if receiver == nil {
 			p.world.deliverDisconnect(peer, p.name)
@@ -156,8 +156,8 @@ func (p *Process) Send(peer string, frame []byte) {
 	})
 }
 
-// schedule arranges one batch. The short delay lets several events share it.
-func (p *Process) schedule() {
+// scheduleBatch arranges one batch. The short delay lets several events share it.
+func (p *Process) scheduleBatch() {
 	if !p.isScheduled && len(p.posted)+len(p.deferred) > 0 {
 		p.isScheduled = true
 		p.world.After(p.world.DrawDuration(time.Microsecond, 50*time.Microsecond), p.runBatch)
@@ -179,7 +179,7 @@ func (p *Process) runBatch() {
 		p.deferred[index]()
 	}
 	p.deferred, p.isScheduled = p.deferred[:0], false
-	p.schedule()
+	p.scheduleBatch()
 }
 
 func (p *Process) recoverFailure() {

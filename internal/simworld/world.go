@@ -128,8 +128,8 @@ func (w *World) listProcesses() []*Process {
 	return processes
 }
 
-// transmit calls deliver once for each copy of frame that the network lets through.
-func (w *World) transmit(from, to string, frame []byte, deliver func()) {
+// transmitFrame calls deliver once for each copy of frame that the network lets through.
+func (w *World) transmitFrame(from, to string, frame []byte, deliver func()) {
 	for _, delay := range w.Route(from, to, frame) {
 		if w.PreserveOrder {
 			link := [2]string{from, to}
@@ -147,7 +147,7 @@ func (w *World) deliverDisconnect(from, to string) {
 	if receiver == nil {
 		return
 	}
-	w.transmit(from, to, nil, func() {
+	w.transmitFrame(from, to, nil, func() {
 		receiver.Post(func() { receiver.Handler.HandleDisconnect(from) })
 	})
 }

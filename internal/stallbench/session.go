@@ -201,8 +201,8 @@ func (s *session) measureTrial(finished trial) Metrics {
 	return metrics
 }
 
-// measure returns the window from before action until minDuration has passed and action has returned.
-func (s *session) measure(minDuration time.Duration, action func() error) (window, error) {
+// recordWindow returns the window from before action until minDuration has passed and action has returned.
+func (s *session) recordWindow(minDuration time.Duration, action func() error) (window, error) {
 	start, endTime := s.recorder.getOffset(), time.Now().Add(minDuration)
 	err := action()
 	s.sleep(time.Until(endTime))

@@ -66,7 +66,7 @@ func orphanLocks(isSilent bool) func(*session) (trial, error) {
 		if err != nil {
 			return result, err
 		}
-		result.faulted, err = s.measure(faultTime, func() error {
+		result.faulted, err = s.recordWindow(faultTime, func() error {
 			failureTime := time.Now()
 			if isSilent {
 				victim.loop.Post(func() { <-ctx.Done() })

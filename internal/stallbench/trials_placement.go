@@ -16,7 +16,7 @@ const (
 )
 
 func splitTail(s *session) (result trial, err error) {
-	result.faulted, err = s.measure(faultTime, func() error {
+	result.faulted, err = s.recordWindow(faultTime, func() error {
 		if _, err := s.client.Admin.SplitRange(s.ctx, &kaldenv1.SplitRangeRequest{Selector: selectTail(s)}); err != nil {
 			return err
 		}
@@ -32,7 +32,7 @@ func waitForTailMove(s *session) (result trial, err error) {
 	if err != nil {
 		return result, err
 	}
-	result.faulted, err = s.measure(0, func() error {
+	result.faulted, err = s.recordWindow(0, func() error {
 		defer s.sleep(time.Second)
 		return s.waitUntil(func() error {
 			current, _, err := s.findLeader(selectTail)
@@ -47,7 +47,7 @@ func waitForTailMove(s *session) (result trial, err error) {
 
 // measureRepair measures from before action until every range has three healthy replicas again.
 func (s *session) measureRepair(action func() error) (result trial, err error) {
-	result.faulted, err = s.measure(faultTime, func() error {
+	result.faulted, err = s.recordWindow(faultTime, func() error {
 		startTime := time.Now()
 		err := errors.Join(action(), s.waitForRepair())
 		result.metrics = Metrics{metricRepair: int(time.Since(startTime).Milliseconds())}
@@ -70,14 +70,14 @@ func destroyNode(s *session) (trial, error) {
 	if err != nil {
 		return result, err
 	}
-	result.returned, err = s.measure(outageTime, func() error { return errors.Join(node.EraseData(), node.Start(), s.waitForRepair()) })
+	result.returned, err = s.recordWindow(outageTime, func() error { return errors.Join(node.EraseData(), node.Start(), s.waitForRepair()) })
 	return result, err
 }
 
 // addNodes lasts until each new node has replicas and nothing moves any more.
 func addNodes(s *session) (result trial, err error) {
 	s.sleep(warmupTime)
-	result.faulted, err = s.measure(0, func() error {
+	result.faulted, err = s.recordWindow(0, func() error {
 		for range addedCount {
 			if _, err := s.cluster.AddNode(); err != nil {
 				return err

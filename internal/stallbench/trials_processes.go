@@ -82,10 +82,10 @@ func (s *session) failProcesses(failure fault, duration time.Duration, targets .
 		}
 		return err
 	}
-	if result.faulted, err = s.measure(duration, func() error { return applyToAll(failure.inject) }); err != nil {
+	if result.faulted, err = s.recordWindow(duration, func() error { return applyToAll(failure.inject) }); err != nil {
 		return result, err
 	}
-	result.returned, err = s.measure(returnTime, func() error { return errors.Join(applyToAll(failure.undo), s.waitForRepair()) })
+	result.returned, err = s.recordWindow(returnTime, func() error { return errors.Join(applyToAll(failure.undo), s.waitForRepair()) })
 	return result, err
 }
 

@@ -40,7 +40,7 @@ func observeSoak(s *session) (result trial, err error) {
 	if err != nil {
 		return result, err
 	}
-	result.faulted, _ = s.measure(s.options.SoakTime, func() error { return nil })
+	result.faulted, _ = s.recordWindow(s.options.SoakTime, func() error { return nil })
 	if result.metrics, err = s.countLogEvents(); err != nil {
 		return result, err
 	}

@@ -48,7 +48,7 @@ func (b *buffer) updateHashTable() {
 		for slotCount < 2*len(b.items) {
 			slotCount *= 2
 		}
-		b.resize(slotCount)
+		b.resizeSlots(slotCount)
 	}
 	for ; b.hashedCount < len(b.items); b.hashedCount++ {
 		key, _ := b.readRecord(b.items[b.hashedCount])
@@ -57,7 +57,7 @@ func (b *buffer) updateHashTable() {
 	}
 }
 
-func (t *hashTable) resize(slotCount int) {
+func (t *hashTable) resizeSlots(slotCount int) {
 	slots, mask := make([]hashSlot, slotCount), uint32(slotCount-1)
 	for _, slot := range t.slots {
 		if slot.itemNumber != 0 {

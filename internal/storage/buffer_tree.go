@@ -52,8 +52,8 @@ func (b *buffer) newOrderedView(startKey, endKey []byte) *buffer {
 		return nil
 	}
 	b.updateTree()
-	firstPosition, firstIndex, _ := b.search(startKey)
-	lastPosition, endIndex, _ := b.search(endKey)
+	firstPosition, firstIndex, _ := b.searchKey(startKey)
+	lastPosition, endIndex, _ := b.searchKey(endKey)
 	items := make([]item, 0, (lastPosition-firstPosition+1)*maxLeafItems)
 	for position := firstPosition; position < lastPosition; position++ {
 		items = append(items, b.getLeaf(position)...)
@@ -68,9 +68,9 @@ func (b *buffer) newOrderedView(startKey, endKey []byte) *buffer {
 
 func (b *buffer) getLeaf(position int) []item { return b.leaves[b.separators[position].leaf] }
 
-// search returns the position of the only leaf that can hold key, and the index in it of the
+// searchKey returns the position of the only leaf that can hold key, and the index in it of the
 // first item at or after key. The buffer must not be empty.
-func (b *buffer) search(key []byte) (position, index int, found bool) {
+func (b *buffer) searchKey(key []byte) (position, index int, found bool) {
 	prefix := getPrefix(key)
 	low, high := 1, len(b.separators)
 	for low < high {
@@ -106,7 +106,7 @@ func (b *buffer) search(key []byte) (position, index int, found bool) {
 
 func (b *buffer) insertItem(added item) {
 	key, _ := b.readRecord(added)
-	position, index, found := b.search(key)
+	position, index, found := b.searchKey(key)
 	leaf := &b.leaves[b.separators[position].leaf]
 	if found {
 		(*leaf)[index] = added
@@ -145,11 +145,11 @@ func (b *buffer) seekCursor(key []byte, isReverse bool) cursor {
 	}
 	b.updateTree()
 	result := cursor{buffer: b}
-	result.position, result.index, _ = b.search(key)
+	result.position, result.index, _ = b.searchKey(key)
 	if !isReverse {
 		result.index--
 	}
-	result.advance(isReverse)
+	result.advanceItem(isReverse)
 	return result
 }
 
@@ -159,7 +159,7 @@ func (c *cursor) getItem() item { return c.buffer.getLeaf(c.position)[c.index] }
 
 func (c *cursor) readRow() (key, value []byte) { return c.buffer.readRecord(c.getItem()) }
 
-func (c *cursor) advance(isReverse bool) {
+func (c *cursor) advanceItem(isReverse bool) {
 	switch {
 	case !isReverse && c.index+1 < len(c.buffer.getLeaf(c.position)):
 		c.index++

@@ -65,8 +65,8 @@ func TestBufferOrdersManyKeys(t *testing.T) {
 		require.Equal(t, expected[expectedKey], string(value))
 		key, _ = backward.readRow()
 		require.Equal(t, keys[len(keys)-1-index], string(key))
-		forward.advance(false)
-		backward.advance(true)
+		forward.advanceItem(false)
+		backward.advanceItem(true)
 	}
 	require.False(t, forward.isValid() || backward.isValid())
 }

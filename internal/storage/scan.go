@@ -68,7 +68,7 @@ func (l layers) scanRows(iterator *pebble.Iterator, lower, upper []byte, isRever
 
 		for index := range cursors {
 			if sources&(1<<index) != 0 {
-				cursors[index].advance(isReverse)
+				cursors[index].advanceItem(isReverse)
 			}
 		}
 		if sources&storedSource != 0 {

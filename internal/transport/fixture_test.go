@@ -104,7 +104,7 @@ func newEndpoint(options Options) *endpoint {
 	return result
 }
 
-func (e *endpoint) start(tb testing.TB) *endpoint {
+func (e *endpoint) startNetwork(tb testing.TB) *endpoint {
 	tb.Helper()
 	ctx, cancel := context.WithCancel(tb.Context())
 	var goroutines sync.WaitGroup

@@ -14,7 +14,7 @@ import (
 
 func TestFramesArriveInOrderInBothDirectionsOverOneConnection(t *testing.T) {
 	issuer, firstListener := newAuthority(t), newRecordingListener(t)
-	first, second := issuer.newNode(t, firstListener).start(t), issuer.newNode(t, listenLoopback(t)).start(t)
+	first, second := issuer.newNode(t, firstListener).startNetwork(t), issuer.newNode(t, listenLoopback(t)).startNetwork(t)
 	sizes := []int{1, maxRecordPayload - frameHeaderSize - 1, 2, maxRecordPayload, 3, maxWriteSize + 1, 4, 5 << 20, 5}
 	for _, direction := range [][2]*endpoint{{first, second}, {second, first}, {first, first}} {
 		sender, receiver := direction[0], direction[1]
@@ -32,8 +32,8 @@ func TestFramesArriveInOrderInBothDirectionsOverOneConnection(t *testing.T) {
 
 func TestEachGatewayConnectionHasItsOwnName(t *testing.T) {
 	issuer := newAuthority(t)
-	node := issuer.newNode(t, listenLoopback(t)).start(t)
-	gateways := []*endpoint{issuer.newGateway(t).start(t), issuer.newGateway(t).start(t)}
+	node := issuer.newNode(t, listenLoopback(t)).startNetwork(t)
+	gateways := []*endpoint{issuer.newGateway(t).startNetwork(t), issuer.newGateway(t).startNetwork(t)}
 	var names []string
 	for _, gateway := range gateways {
 		gateway.Send(node.name, []byte("request"))
@@ -58,8 +58,8 @@ func TestSimultaneousDialReportsNoDisconnect(t *testing.T) {
 		nodes := []*endpoint{issuer.newNode(t, listenLoopback(t)), issuer.newNode(t, listenLoopback(t))}
 		nodes[0].Send(nodes[1].name, []byte{0})
 		nodes[1].Send(nodes[0].name, []byte{0})
-		nodes[0].start(t)
-		nodes[1].start(t)
+		nodes[0].startNetwork(t)
+		nodes[1].startNetwork(t)
 		for round := range byte(20) {
 			for index, node := range nodes {
 				require.Equal(t, event{nodes[1-index].name, []byte{round}}, receiveValue(t, node.events))
@@ -72,7 +72,7 @@ func TestSimultaneousDialReportsNoDisconnect(t *testing.T) {
 
 func TestClosedConnectionIsReportedAndRedialed(t *testing.T) {
 	issuer, listener := newAuthority(t), newRecordingListener(t)
-	node, gateway := issuer.newNode(t, listener).start(t), issuer.newGateway(t).start(t)
+	node, gateway := issuer.newNode(t, listener).startNetwork(t), issuer.newGateway(t).startNetwork(t)
 	for range 3 {
 		gateway.Send(node.name, []byte("request"))
 		received := receiveValue(t, node.events)
@@ -84,7 +84,7 @@ func TestClosedConnectionIsReportedAndRedialed(t *testing.T) {
 }
 
 func TestFailedDialIsReported(t *testing.T) {
-	gateway := newAuthority(t).newGateway(t).start(t)
+	gateway := newAuthority(t).newGateway(t).startNetwork(t)
 	const address = "address without a port"
 	for range 2 {
 		gateway.Send(address, []byte("request"))
@@ -94,9 +94,9 @@ func TestFailedDialIsReported(t *testing.T) {
 
 func TestIdleConnectionIsClosed(t *testing.T) {
 	issuer := newAuthority(t)
-	node, gateway := issuer.newNode(t, listenLoopback(t)).start(t), issuer.newGateway(t)
+	node, gateway := issuer.newNode(t, listenLoopback(t)).startNetwork(t), issuer.newGateway(t)
 	gateway.idleTimeout = 50 * time.Millisecond
-	gateway.start(t).Send(node.name, []byte("request"))
+	gateway.startNetwork(t).Send(node.name, []byte("request"))
 	require.Equal(t, event{peer: node.name}, receiveValue(t, gateway.events))
 }
 
@@ -133,8 +133,8 @@ func TestWrongCertificateIsRefused(t *testing.T) {
 				scenario.clientConfig.RootCAs = gateway.tlsConfig.RootCAs
 				gateway = newEndpoint(Options{TLS: scenario.clientConfig})
 			}
-			node.start(t)
-			gateway.start(t).Send(node.name, []byte("request"))
+			node.startNetwork(t)
+			gateway.startNetwork(t).Send(node.name, []byte("request"))
 			require.Equal(t, event{peer: node.name}, receiveValue(t, gateway.events))
 			require.Contains(t, receiveValue(t, verifier.logLines), scenario.expectedMessage)
 			require.Empty(t, node.events)
@@ -152,7 +152,7 @@ func TestInvalidStreamIsClosed(t *testing.T) {
 	} {
 		t.Run(strings.TrimSpace(expectedMessage), func(t *testing.T) {
 			issuer := newAuthority(t)
-			node := issuer.newNode(t, listenLoopback(t)).start(t)
+			node := issuer.newNode(t, listenLoopback(t)).startNetwork(t)
 			dialer := tls.Dialer{Config: issuer.newConfig(t, GatewayUnit, "first")}
 			socket, err := dialer.DialContext(t.Context(), "tcp", node.name)
 			require.NoError(t, err)
@@ -170,7 +170,7 @@ func TestInvalidStreamIsClosed(t *testing.T) {
 
 func TestBlockedLoopBoundsReceivedAndQueuedBytes(t *testing.T) {
 	issuer := newAuthority(t)
-	node, gateway := issuer.newNode(t, listenLoopback(t)).start(t), issuer.newGateway(t).start(t)
+	node, gateway := issuer.newNode(t, listenLoopback(t)).startNetwork(t), issuer.newGateway(t).startNetwork(t)
 	// Holding all but 2 MiB of the budget stands for earlier frames, and keeps the test small.
 	require.True(t, node.unhandledBytes.TryAcquire(maxUnhandledBytes-2<<20))
 	unblock := make(chan struct{})
@@ -206,7 +206,7 @@ func TestRecordsOfOneBatchShareOneWrite(t *testing.T) {
 // BenchmarkSend measures one-way frames over loopback TLS, in bursts of 100.
 func BenchmarkSend(b *testing.B) {
 	issuer := newAuthority(b)
-	node, gateway := issuer.newNode(b, listenLoopback(b)).start(b), issuer.newGateway(b).start(b)
+	node, gateway := issuer.newNode(b, listenLoopback(b)).startNetwork(b), issuer.newGateway(b).startNetwork(b)
 	for name, size := range map[string]int{"100B": 100, "64KiB": 64 << 10} {
 		b.Run(name, func(b *testing.B) {
 			const burstSize = 100

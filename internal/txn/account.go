@@ -27,7 +27,7 @@ func (c *Client) ReadAccounts(accountIDs []string, timestamp uint64, deadline ti
 // readSnapshot does not wait for the locks of the attempt ignoredStart, which must be aborted.
 func (c *Client) readSnapshot(accountIDs []string, requested, ignoredStart uint64, deadline time.Duration, done func(Snapshot, error)) {
 	read := &snapshotRead{accountIDs: accountIDs, ignoredStart: ignoredStart, deadline: deadline, done: done}
-	read.choice.start(c, requested, deadline, read)
+	read.choice.chooseTimestamp(c, requested, deadline, read)
 }
 
 // snapshotRead is one call of readSnapshot. For one account it is the only allocation.
@@ -68,14 +68,14 @@ func (r *snapshotRead) HandleTimestamp(timestamp uint64, err error) {
 			client: r.choice.client, kind: protocol.KindRead, deadline: r.deadline, handler: read,
 			key: key, payload: mvcc.AppendReadAccount(key[len(key):], key, timestamp, r.ignoredStart),
 		}
-		read.call.start()
+		read.call.startCall()
 	}
 }
 
 func (r *accountRead) handleReply(answer reply) {
 	accountID := r.parent.accountIDs[r.index]
 	if answer.status != mvcc.StatusOK {
-		r.finish(Account{ID: accountID}, answer.err)
+		r.finishRead(Account{ID: accountID}, answer.err)
 		return
 	}
 	row, err := mvcc.DecodeAccount(answer.payload)
@@ -84,13 +84,13 @@ func (r *accountRead) handleReply(answer reply) {
 		OpenTimestamp: row.OpenTimestamp, Balance: row.Balance, EntryCount: row.EntryCount,
 	}
 	if err != nil || !row.NeedsHistory {
-		r.finish(account, err)
+		r.finishRead(account, err)
 		return
 	}
-	r.call.client.readHistoricalBalance(account, r.parent.snapshot.Timestamp, r.call.deadline, r.finish)
+	r.call.client.readHistoricalBalance(account, r.parent.snapshot.Timestamp, r.call.deadline, r.finishRead)
 }
 
-func (r *accountRead) finish(account Account, err error) {
+func (r *accountRead) finishRead(account Account, err error) {
 	switch parent := r.parent; {
 	case parent.pendingCount == 0:
 	case err != nil:

@@ -65,7 +65,7 @@ func (a *attempt) getOptions() *Options { return &a.transaction.client.options }
 // the rest. Two such attempts cannot keep defeating each other, as parallel ones can.
 func (a *attempt) isOrdered() bool { return a != &a.transaction.first }
 
-func (a *attempt) begin(transaction *Transaction) {
+func (a *attempt) beginAttempt(transaction *Transaction) {
 	a.transaction = transaction
 	a.buildKeys()
 	switch options := a.getOptions(); {
@@ -198,7 +198,7 @@ func (a *attempt) Complete(result []byte, err error) {
 	a.primaryStatus = answer.status
 	if answer.status != mvcc.StatusOK {
 		request, err := decodeRequest(answer)
-		a.abort(err)
+		a.abortAttempt(err)
 		if err == nil && request.State.IsFinal() {
 			a.transaction.finishWithRow(&request, a.identity.StartTimestamp)
 		}
@@ -206,9 +206,9 @@ func (a *attempt) Complete(result []byte, err error) {
 	a.finishPrewrite()
 }
 
-// abort ends the attempt's right to commit and releases its secondaries. Those whose prewrite is
+// abortAttempt ends the attempt's right to commit and releases its secondaries. Those whose prewrite is
 // unanswered release themselves. cause may be nil.
-func (a *attempt) abort(cause error) {
+func (a *attempt) abortAttempt(cause error) {
 	a.isAborted = true
 	if a.cause == nil {
 		a.cause = cause
@@ -219,7 +219,7 @@ func (a *attempt) abort(cause error) {
 func (a *attempt) resolveSecondaries(commitTimestamp uint64) {
 	a.commitTimestamp = commitTimestamp
 	for index := range a.secondaries {
-		a.secondaries[index].resolve()
+		a.secondaries[index].resolveLock()
 	}
 }
 
@@ -229,7 +229,7 @@ func (a *attempt) finishPrewrite() {
 	switch {
 	case a.pendingCount > 0:
 	case a.isAborted:
-		a.concludeAbort()
+		a.finishAbort()
 	case int(a.nextIndex) < len(a.secondaries):
 		a.prewriteNextAccounts()
 	default:
@@ -238,7 +238,7 @@ func (a *attempt) finishPrewrite() {
 	}
 }
 
-func (a *attempt) concludeAbort() {
+func (a *attempt) finishAbort() {
 	transaction := a.transaction
 	switch {
 	case transaction.isFinished:
@@ -282,8 +282,8 @@ func (a *attempt) sendCommit(commitTimestamp uint64, err error) {
 		options.Sender.Send(protocol.KindWrite, a.transaction.Deadline, a)
 		return
 	}
-	a.abort(err)
-	a.concludeAbort()
+	a.abortAttempt(err)
+	a.finishAbort()
 }
 
 // handleCommit acts on the answer to the primary commit. From here on, only the request row may

@@ -42,7 +42,7 @@ func (c *immediateCluster) SendLazily(_ time.Duration, operation protocol.Operat
 	c.buffer, c.operations = operation.AppendTo(c.buffer[:0]), append(c.operations, operation)
 }
 
-func drain[T any](queue *[]T, handle func(T)) {
+func drainQueue[T any](queue *[]T, handle func(T)) {
 	for index := 0; index < len(*queue); index++ {
 		handle((*queue)[index])
 	}
@@ -52,12 +52,12 @@ func drain[T any](queue *[]T, handle func(T)) {
 func (c *immediateCluster) runUntilIdle() {
 	result := []byte{byte(mvcc.StatusOK)}
 	for len(c.waiters) > 0 {
-		drain(&c.waiters, func(waiter oracle.Waiter) {
+		drainQueue(&c.waiters, func(waiter oracle.Waiter) {
 			c.lastTimestamp++
 			waiter.HandleTimestamp(c.lastTimestamp, nil)
 		})
-		drain(&c.callbacks, func(callback func()) { callback() })
-		drain(&c.operations, func(operation protocol.Operation) { operation.Complete(result, nil) })
+		drainQueue(&c.callbacks, func(callback func()) { callback() })
+		drainQueue(&c.operations, func(operation protocol.Operation) { operation.Complete(result, nil) })
 	}
 }
 

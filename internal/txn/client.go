@@ -66,7 +66,7 @@ func (c *Client) GetTimestamp(deadline time.Duration, done func(uint64, error)) 
 var errOracleUnavailable = fmt.Errorf("timestamp oracle: %w", ErrUnavailable)
 
 func (c *Client) chooseSnapshot(requested uint64, deadline time.Duration, done func(uint64, error)) {
-	new(snapshotChoice).start(c, requested, deadline, oracle.WaiterFunc(done))
+	new(snapshotChoice).chooseTimestamp(c, requested, deadline, oracle.WaiterFunc(done))
 }
 
 // snapshotChoice yields a fresh timestamp if requested is zero, and otherwise requested, provided
@@ -77,7 +77,7 @@ type snapshotChoice struct {
 	next      oracle.Waiter
 }
 
-func (s *snapshotChoice) start(client *Client, requested uint64, deadline time.Duration, next oracle.Waiter) {
+func (s *snapshotChoice) chooseTimestamp(client *Client, requested uint64, deadline time.Duration, next oracle.Waiter) {
 	*s = snapshotChoice{client: client, requested: requested, next: next}
 	switch {
 	case requested != 0 && requested <= client.highestTimestamp:
@@ -139,10 +139,10 @@ func (f replyFunc) handleReply(answer reply) { f(answer) }
 
 // send executes an operation, and repeats a read that has expired.
 func (c *Client) send(kind protocol.Kind, deadline time.Duration, key, payload []byte, done func(reply)) {
-	(&call{client: c, kind: kind, deadline: deadline, key: key, payload: payload, handler: replyFunc(done)}).start()
+	(&call{client: c, kind: kind, deadline: deadline, key: key, payload: payload, handler: replyFunc(done)}).startCall()
 }
 
-func (c *call) start() {
+func (c *call) startCall() {
 	switch options := &c.client.options; {
 	case options.Sender.IsUnavailable(c.key):
 		c.handler.handleReply(reply{err: ErrUnavailable})
@@ -161,14 +161,14 @@ func (c *call) Complete(result []byte, err error) {
 		c.handler.handleReply(decoded)
 		return
 	}
-	c.client.options.Loop.After(retryDelay, c.start)
+	c.client.options.Loop.After(retryDelay, c.startCall)
 }
 
 // newOperationBuffer returns a buffer in which an operation with key and small arguments fits.
 func newOperationBuffer(key []byte) []byte { return make([]byte, 0, len(key)+24) }
 
-// gather calls start for each index in [0, count), and then done with all values or the first error.
-func gather[T any](count int, start func(index int, done func(T, error)), done func([]T, error)) {
+// gatherResults calls start for each index in [0, count), and then done with all values or the first error.
+func gatherResults[T any](count int, start func(index int, done func(T, error)), done func([]T, error)) {
 	values, pendingCount := make([]T, count), count
 	if count == 0 {
 		done(values, nil)

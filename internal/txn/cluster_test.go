@@ -84,7 +84,7 @@ func (c *cluster) IsOwnerAlive(owner protocol.OwnerID) bool {
 	return c.senders[owner].process.IsAlive() && !c.senders[owner].isSuspected
 }
 
-func (c *cluster) split(key []byte) []byte {
+func (c *cluster) splitRange(key []byte) []byte {
 	aligned := c.Split(key)
 	require.Equal(c.t, aligned, c.follower.Split(key))
 	return aligned
@@ -119,8 +119,8 @@ func (c *cluster) newSender() *testSender {
 	return sender
 }
 
-// exchange repeats execute across the network until one of its results arrives or until deadline.
-func (s *testSender) exchange(sent message, deadline time.Duration, execute func(respond func(deliver func())), expire func()) {
+// exchangeMessage repeats execute across the network until one of its results arrives or until deadline.
+func (s *testSender) exchangeMessage(sent message, deadline time.Duration, execute func(respond func(deliver func())), expire func()) {
 	c, isDone := s.cluster, false
 	completeOnce := func(deliver func()) {
 		if !isDone {
@@ -150,7 +150,7 @@ func (s *testSender) exchange(sent message, deadline time.Duration, execute func
 
 func (s *testSender) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
 	c, key, payload := s.cluster, bytes.Clone(operation.GetKey()), operation.AppendTo(nil)
-	s.exchange(message{sender: s, key: key, sent: operation}, deadline, func(respond func(func())) {
+	s.exchangeMessage(message{sender: s, key: key, sent: operation}, deadline, func(respond func(func())) {
 		handleResult := func(result []byte) {
 			if result != nil {
 				respond(func() {
@@ -183,7 +183,7 @@ func (o testOracle) IsUnavailable() bool {
 }
 
 func (o testOracle) GetTimestamp(deadline time.Duration, waiter oracle.Waiter) {
-	o.sender.exchange(message{sender: o.sender, key: keyspace.TableOracle.StartKey()}, deadline, func(respond func(func())) {
+	o.sender.exchangeMessage(message{sender: o.sender, key: keyspace.TableOracle.StartKey()}, deadline, func(respond func(func())) {
 		o.sender.cluster.lastTimestamp++
 		timestamp := o.sender.cluster.lastTimestamp
 		respond(func() { waiter.HandleTimestamp(timestamp, nil) })
@@ -240,7 +240,7 @@ func (c *testCall) Finish(result Result) {
 
 func (c *testCall) hasResult() bool { return c.result.Outcome != 0 }
 
-func (g *gateway) start(started *testCall) *testCall {
+func (g *gateway) startCall(started *testCall) *testCall {
 	started.t, started.Handler = g.cluster.t, started
 	if started.Deadline == 0 {
 		started.Deadline = g.getDeadline()
@@ -256,13 +256,13 @@ func (c *cluster) requireOutcome(expected Outcome, started *testCall) Result {
 	return started.result
 }
 
-func (g *gateway) run(expected Outcome, started *testCall) Result {
+func (g *gateway) runCall(expected Outcome, started *testCall) Result {
 	g.cluster.t.Helper()
-	return g.cluster.requireOutcome(expected, g.start(started))
+	return g.cluster.requireOutcome(expected, g.startCall(started))
 }
 
-// await runs the world until a call of the Client has completed.
-func await[A, T any](g *gateway, method func(A, time.Duration, func(T, error)), argument A) (value T, err error) {
+// awaitCall runs the world until a call of the Client has completed.
+func awaitCall[A, T any](g *gateway, method func(A, time.Duration, func(T, error)), argument A) (value T, err error) {
 	isDone := false
 	g.process.Post(func() {
 		method(argument, g.getDeadline(), func(result T, resultErr error) {
@@ -274,9 +274,9 @@ func await[A, T any](g *gateway, method func(A, time.Duration, func(T, error)), 
 	return value, err
 }
 
-func mustAwait[A, T any](g *gateway, method func(A, time.Duration, func(T, error)), argument A) T {
+func requireCall[A, T any](g *gateway, method func(A, time.Duration, func(T, error)), argument A) T {
 	g.cluster.t.Helper()
-	value, err := await(g, method, argument)
+	value, err := awaitCall(g, method, argument)
 	require.NoError(g.cluster.t, err)
 	return value
 }
@@ -291,7 +291,7 @@ func (g *gateway) readAccountsAt(timestamp uint64) func([]string, time.Duration,
 func (g *gateway) requireBalances(expected ...int64) {
 	g.cluster.t.Helper()
 	var balances []int64
-	for _, account := range mustAwait(g, g.readAccountsAt(0), []string{"a", "b", "c"}).Accounts {
+	for _, account := range requireCall(g, g.readAccountsAt(0), []string{"a", "b", "c"}).Accounts {
 		balances = append(balances, account.Balance)
 	}
 	require.Equal(g.cluster.t, expected, balances)
@@ -301,11 +301,11 @@ func (g *gateway) requireBalances(expected ...int64) {
 func newFundedCluster(t *testing.T) (*cluster, *gateway) {
 	c := newCluster(t, 1, 1)
 	g := c.newGateway()
-	g.run(OutcomeCommitted, newOpening("mint", math.MinInt64))
+	g.runCall(OutcomeCommitted, newOpening("mint", math.MinInt64))
 	for _, accountID := range []string{"a", "b", "c"} {
-		g.run(OutcomeCommitted, newOpening(accountID, 0))
+		g.runCall(OutcomeCommitted, newOpening(accountID, 0))
 	}
-	g.run(OutcomeCommitted, newTransfer("fund", "mint", "a", 100))
+	g.runCall(OutcomeCommitted, newTransfer("fund", "mint", "a", 100))
 	c.world.RunFor(10 * time.Millisecond)
 	require.Zero(t, c.getLockCount())
 	return c, g

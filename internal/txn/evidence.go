@@ -31,7 +31,7 @@ func (c *Client) ReadEvidence(startTimestamp uint64, deadline time.Duration, don
 
 // ReadEvidenceBatch is ReadEvidence for several rows. It yields them in request order.
 func (c *Client) ReadEvidenceBatch(startTimestamps []uint64, deadline time.Duration, done func([]Evidence, error)) {
-	gather(len(startTimestamps), func(index int, done func(Evidence, error)) {
+	gatherResults(len(startTimestamps), func(index int, done func(Evidence, error)) {
 		c.ReadEvidence(startTimestamps[index], deadline, done)
 	}, done)
 }

@@ -27,7 +27,7 @@ func (c *Client) ReadJournalHead(journalID byte, deadline time.Duration, done fu
 
 // ReadJournalItems reads items in request order. It fails with ErrNotFound if one is missing.
 func (c *Client) ReadJournalItems(journalID byte, indexes []uint64, deadline time.Duration, done func([][]byte, error)) {
-	gather(len(indexes), func(index int, done func([]byte, error)) {
+	gatherResults(len(indexes), func(index int, done func([]byte, error)) {
 		key := keyspace.AppendDescending(keyspace.AppendJournalKey(nil, journalID), indexes[index])
 		c.send(protocol.KindRead, deadline, key, mvcc.AppendReadJournal(newOperationBuffer(key), key), func(answer reply) {
 			if answer.status == mvcc.StatusNotFound {

@@ -51,7 +51,7 @@ func TestRandomExecutionsMatchModel(t *testing.T) {
 				e.takeStep()
 				e.world.RunFor(e.world.DrawDuration(0, time.Duration(1+seed%3*6)*time.Millisecond))
 			}
-			e.verify()
+			e.verifyHistory()
 			for _, finished := range e.calls {
 				outcomeCounts[finished.result.Outcome]++
 			}
@@ -76,7 +76,7 @@ func (e *execution) enableFaults(probability float64) {
 	}
 }
 
-func draw[T any](e *execution, values []T) T { return values[e.random.IntN(len(values))] }
+func drawElement[T any](e *execution, values []T) T { return values[e.random.IntN(len(values))] }
 
 func (e *execution) drawPastTimestamp() uint64 {
 	if e.random.IntN(2) == 0 {
@@ -88,12 +88,12 @@ func (e *execution) drawPastTimestamp() uint64 {
 func (e *execution) drawKey() []byte {
 	switch e.random.IntN(5) {
 	case 0:
-		return keyspace.AppendRequestKey(nil, draw(e, e.calls).Digest)
+		return keyspace.AppendRequestKey(nil, drawElement(e, e.calls).Digest)
 	case 1:
 		return keyspace.AppendEvidenceKey(nil, byte(e.random.IntN(e.tailCount)), e.drawPastTimestamp())
 	default:
-		key := keyspace.AppendDescending(buildAccountKey(draw(e, accountIDs)), e.drawPastTimestamp())
-		return key[:draw(e, []int{len(key), len(key), len(key), 1 + e.random.IntN(len(key))})]
+		key := keyspace.AppendDescending(buildAccountKey(drawElement(e, accountIDs)), e.drawPastTimestamp())
+		return key[:drawElement(e, []int{len(key), len(key), len(key), 1 + e.random.IntN(len(key))})]
 	}
 }
 
@@ -113,7 +113,7 @@ func (e *execution) takeStep() {
 	case choice < 61:
 		e.stallGateway(g)
 	case choice < 90:
-		read := draw(e, []func(*eventloop.Task, *gateway){
+		read := drawElement(e, []func(*eventloop.Task, *gateway){
 			e.readSnapshot, e.readSnapshot, e.readStatement, e.readStatement, e.readRequest, e.scanEvidence, e.scanAccountsAndEntries,
 		})
 		g.process.Post(func() { eventloop.Spawn(g.process, func(task *eventloop.Task) { read(task, g) }) })
@@ -121,7 +121,7 @@ func (e *execution) takeStep() {
 		g.process.Kill(true)
 		e.gateways[index] = e.newGateway()
 	case choice < 95:
-		e.split(e.drawKey())
+		e.splitRange(e.drawKey())
 	case choice < 97:
 		e.Reopen(e.drawKey())
 	case choice < 99:
@@ -135,7 +135,7 @@ func (e *execution) takeStep() {
 
 // stallGateway cuts g off from one table for a while, during which it may be suspected.
 func (e *execution) stallGateway(g *gateway) {
-	table := draw(e, []keyspace.Table{keyspace.TableRequest, keyspace.TableEvidence, keyspace.TableAccount, keyspace.TableOracle})
+	table := drawElement(e, []keyspace.Table{keyspace.TableRequest, keyspace.TableEvidence, keyspace.TableAccount, keyspace.TableOracle})
 	release := e.holdMessages(func(sent message) bool { return sent.sender == g.testSender && sent.isForTable(table) })
 	g.isSuspected = e.random.IntN(2) == 0
 	e.world.After(e.world.DrawDuration(0, 150*time.Millisecond), func() {
@@ -145,9 +145,9 @@ func (e *execution) stallGateway(g *gateway) {
 }
 
 func (e *execution) drawTransfer(requestKey string) *testCall {
-	drawn := slices.Clone(accountIDs[:draw(e, []int{4, 4, 4, 5, 5, 6})])
+	drawn := slices.Clone(accountIDs[:drawElement(e, []int{4, 4, 4, 5, 5, 6})])
 	e.random.Shuffle(len(drawn), func(first, second int) { drawn[first], drawn[second] = drawn[second], drawn[first] })
-	amount := draw(e, []int64{0, 1, 2, 5, 10, 10, 30})
+	amount := drawElement(e, []int64{0, 1, 2, 5, 10, 10, 30})
 	switch e.random.IntN(40) {
 	case 0:
 		return newTransfer(requestKey, drawn[0], drawn[1], math.MaxInt64)
@@ -166,11 +166,11 @@ func (e *execution) startCall(g *gateway, started *testCall) {
 	}
 	before := e.lastTimestamp
 	started.onFinish = func() { e.callBounds[started] = [2]uint64{before, e.lastTimestamp} }
-	e.calls = append(e.calls, g.start(started))
+	e.calls = append(e.calls, g.startCall(started))
 }
 
 func (e *execution) readSnapshot(task *eventloop.Task, g *gateway) {
-	requested, before := draw(e, []uint64{0, e.drawPastTimestamp()}), e.lastTimestamp
+	requested, before := drawElement(e, []uint64{0, e.drawPastTimestamp()}), e.lastTimestamp
 	snapshot, err := eventloop.Await(task, func(done func(Snapshot, error)) { g.ReadAccounts(accountIDs, requested, g.getDeadline(), done) })
 	if err != nil {
 		return
@@ -185,8 +185,8 @@ func (e *execution) readSnapshot(task *eventloop.Task, g *gateway) {
 
 func (e *execution) readStatement(task *eventloop.Task, g *gateway) {
 	query := StatementQuery{
-		AccountID: draw(e, accountIDs), Timestamp: e.drawPastTimestamp(), IsDescending: e.random.IntN(2) == 0, Limit: 1 + e.random.IntN(30),
-		MinTimestamp: draw(e, []uint64{0, 0, e.drawPastTimestamp()}), MaxTimestamp: draw(e, []uint64{0, 0, e.drawPastTimestamp()}),
+		AccountID: drawElement(e, accountIDs), Timestamp: e.drawPastTimestamp(), IsDescending: e.random.IntN(2) == 0, Limit: 1 + e.random.IntN(30),
+		MinTimestamp: drawElement(e, []uint64{0, 0, e.drawPastTimestamp()}), MaxTimestamp: drawElement(e, []uint64{0, 0, e.drawPastTimestamp()}),
 	}
 	var entries []Entry
 	isMissing := false
@@ -224,7 +224,7 @@ func (e *execution) readRequest(task *eventloop.Task, g *gateway) {
 }
 
 func (e *execution) scanEvidence(task *eventloop.Task, g *gateway) {
-	query := EvidenceQuery{TailIndex: byte(e.random.IntN(e.tailCount)), MinTimestamp: draw(e, []uint64{0, e.drawPastTimestamp()}), MaxTimestamp: e.drawPastTimestamp(), ShouldClose: true}
+	query := EvidenceQuery{TailIndex: byte(e.random.IntN(e.tailCount)), MinTimestamp: drawElement(e, []uint64{0, e.drawPastTimestamp()}), MaxTimestamp: e.drawPastTimestamp(), ShouldClose: true}
 	var records []Evidence
 	for next := &query; next != nil; {
 		page, err := eventloop.Await(task, func(done func(EvidencePage, error)) { g.ScanEvidence(*next, g.getDeadline(), done) })
@@ -248,7 +248,7 @@ func scanInTask[T any](task *eventloop.Task, g *gateway, method func(Scan, time.
 }
 
 func (e *execution) scanAccountsAndEntries(task *eventloop.Task, g *gateway) {
-	scan := Scan{Timestamp: e.drawPastTimestamp(), MinTimestamp: draw(e, []uint64{0, e.drawPastTimestamp()})}
+	scan := Scan{Timestamp: e.drawPastTimestamp(), MinTimestamp: drawElement(e, []uint64{0, e.drawPastTimestamp()})}
 	entries, entriesErr := scanInTask(task, g, g.ScanEntries, scan)
 	accounts, accountsErr := scanInTask(task, g, g.ScanAccounts, scan)
 	if entriesErr == nil && accountsErr == nil {
@@ -259,8 +259,8 @@ func (e *execution) scanAccountsAndEntries(task *eventloop.Task, g *gateway) {
 	}
 }
 
-// verify ends the faults, requires every lock to disappear, and checks the history.
-func (e *execution) verify() {
+// verifyHistory ends the faults, requires every lock to disappear, and checks the history.
+func (e *execution) verifyHistory() {
 	e.requireEqualReplicas()
 	e.route = e.routeReliably
 	e.world.RunFor(2 * callTimeout)
@@ -291,7 +291,7 @@ func (e *execution) verify() {
 	}
 	require.Equal(e.t, m.getAllEntries(0, scan.Timestamp), scanAll(g, g.ScanEntries, scan))
 	for _, record := range m.evidence {
-		require.Equal(e.t, record, mustAwait(g, g.ReadEvidence, record.StartTimestamp))
+		require.Equal(e.t, record, requireCall(g, g.ReadEvidence, record.StartTimestamp))
 	}
 }
 

@@ -49,14 +49,14 @@ func StartResolver(loop eventloop.Loop, sender protocol.Sender, store Store, tim
 		RetryInterval: timing.Apply(resolutionTimeout),
 		ReadTimeout:   timing.Apply(deferredReadTimeout),
 	}}
-	eventloop.Repeat(loop, timing.Apply(resolverTickInterval), resolver.tick)
+	eventloop.Repeat(loop, timing.Apply(resolverTickInterval), resolver.handleTick)
 	return resolver
 }
 
 // GetLockStatus describes the locks of the ranges that the store leads, as of the previous tick.
 func (r *Resolver) GetLockStatus() mvcc.LockStatus { return r.previousStatus }
 
-func (r *Resolver) tick() {
+func (r *Resolver) handleTick() {
 	r.previousStatus, r.status, r.orphanCount = r.status, mvcc.LockStatus{}, 0
 	r.store.VisitBusyLeaders(r.resolveOrphans)
 }

@@ -44,8 +44,8 @@ func (s *secondary) sendPrewrite() {
 	a.getOptions().Sender.Send(protocol.KindWrite, a.deadline, s)
 }
 
-// resolve applies attempt.commitTimestamp to the row if it is locked.
-func (s *secondary) resolve() {
+// resolveLock applies attempt.commitTimestamp to the row if it is locked.
+func (s *secondary) resolveLock() {
 	if s.state != secondaryLocked {
 		return
 	}
@@ -93,7 +93,7 @@ func (s *secondary) Complete(result []byte, err error) {
 		answer.err = protocol.ErrDeadlineExceeded
 	}
 	if answer.status != mvcc.StatusOK || a.isAborted {
-		a.abort(answer.err)
+		a.abortAttempt(answer.err)
 	}
 	a.finishPrewrite()
 }

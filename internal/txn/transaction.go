@@ -40,10 +40,10 @@ type Transaction struct {
 // Handler.Finish.
 func (c *Client) Execute(transaction *Transaction) {
 	transaction.client = c
-	transaction.first.begin(transaction)
+	transaction.first.beginAttempt(transaction)
 }
 
-func (t *Transaction) retry() { new(attempt).begin(t) }
+func (t *Transaction) retry() { new(attempt).beginAttempt(t) }
 
 func (t *Transaction) finish(result Result) {
 	t.isFinished = true

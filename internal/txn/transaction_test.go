@@ -16,27 +16,27 @@ import (
 func TestReplayKeyReuseLookupAndCancel(t *testing.T) {
 	_, g := newFundedCluster(t)
 	first := newTransfer("key", "a", "b", 100)
-	require.Equal(t, OutcomeNotFound, mustAwait(g, g.LookUpRequest, first.Digest).Outcome)
-	expected := g.run(OutcomeCommitted, first)
+	require.Equal(t, OutcomeNotFound, requireCall(g, g.LookUpRequest, first.Digest).Outcome)
+	expected := g.runCall(OutcomeCommitted, first)
 	require.False(t, expected.IsReplayed)
-	require.Equal(t, first.AppendEvidence(nil, expected.StartTimestamp), mustAwait(g, g.ReadEvidence, expected.StartTimestamp).Value)
-	require.Equal(t, expected, mustAwait(g, g.LookUpRequest, first.Digest))
-	require.Equal(t, expected, mustAwait(g, g.CancelRequest, first.Digest))
+	require.Equal(t, first.AppendEvidence(nil, expected.StartTimestamp), requireCall(g, g.ReadEvidence, expected.StartTimestamp).Value)
+	require.Equal(t, expected, requireCall(g, g.LookUpRequest, first.Digest))
+	require.Equal(t, expected, requireCall(g, g.CancelRequest, first.Digest))
 	expected.IsReplayed = true
-	require.Equal(t, expected, g.run(OutcomeCommitted, newTransfer("key", "a", "b", 100)))
-	g.run(OutcomeKeyReused, newTransfer("key", "b", "c", 1))
+	require.Equal(t, expected, g.runCall(OutcomeCommitted, newTransfer("key", "a", "b", 100)))
+	g.runCall(OutcomeKeyReused, newTransfer("key", "b", "c", 1))
 
 	late := newTransfer("late", "b", "c", 1)
-	cancelled := mustAwait(g, g.CancelRequest, late.Digest)
+	cancelled := requireCall(g, g.CancelRequest, late.Digest)
 	require.NotZero(t, cancelled.Timestamp)
-	require.Equal(t, cancelled.Timestamp, g.run(OutcomeCancelled, late).Timestamp)
-	g.run(OutcomeCommitted, newCall("evidence only", nil))
+	require.Equal(t, cancelled.Timestamp, g.runCall(OutcomeCancelled, late).Timestamp)
+	g.runCall(OutcomeCommitted, newCall("evidence only", nil))
 	g.requireBalances(0, 100, 0)
 }
 
 func TestRefusalsNameTheAccountAndAreReplayed(t *testing.T) {
 	_, g := newFundedCluster(t)
-	g.run(OutcomeCommitted, newOpening("other mint", math.MinInt64))
+	g.runCall(OutcomeCommitted, newOpening("other mint", math.MinInt64))
 	for _, test := range []struct {
 		newCall   func() *testCall
 		reason    Reason
@@ -49,11 +49,11 @@ func TestRefusalsNameTheAccountAndAreReplayed(t *testing.T) {
 		{func() *testCall { return newTransfer("5", "mint", "b", math.MaxInt64) }, ReasonOverflow, "mint"},
 		{func() *testCall { return newCall("6", &Put{"a", testGuard, 0}) }, ReasonAccountExists, "a"},
 	} {
-		result := g.run(OutcomeRefused, test.newCall())
+		result := g.runCall(OutcomeRefused, test.newCall())
 		expected := Result{Outcome: OutcomeRefused, Reason: test.reason, AccountID: test.accountID, Timestamp: result.Timestamp}
 		require.Equal(t, expected, result)
 		expected.IsReplayed = true
-		require.Equal(t, expected, g.run(OutcomeRefused, test.newCall()))
+		require.Equal(t, expected, g.runCall(OutcomeRefused, test.newCall()))
 	}
 	g.requireBalances(100, 0, 0)
 }
@@ -61,10 +61,10 @@ func TestRefusalsNameTheAccountAndAreReplayed(t *testing.T) {
 // Postings A->B and A->C arrive netted, as one debit of A.
 func TestTransferWithSeveralPostingsWritesOneEntryPerAccount(t *testing.T) {
 	_, g := newFundedCluster(t)
-	g.run(OutcomeCommitted, newCall("key", nil, Add{"a", testGuard, -70}, Add{"b", testGuard, 30}, Add{"c", testGuard, 40}, Add{"mint", testGuard, 0}))
+	g.runCall(OutcomeCommitted, newCall("key", nil, Add{"a", testGuard, -70}, Add{"b", testGuard, 30}, Add{"c", testGuard, 40}, Add{"mint", testGuard, 0}))
 	g.requireBalances(30, 30, 40)
 	for _, accountID := range []string{"a", "mint"} {
-		require.Len(t, mustAwait(g, g.ReadStatement, StatementQuery{AccountID: accountID, Limit: 10}).Entries, 2)
+		require.Len(t, requireCall(g, g.ReadStatement, StatementQuery{AccountID: accountID, Limit: 10}).Entries, 2)
 	}
 }
 
@@ -75,14 +75,14 @@ func TestLockOfEarlierAttemptIsNotRolledForward(t *testing.T) {
 		c.holdMessages(func(sent message) bool {
 			return sent.sender == crashed.testSender && (sent.isForAccount("a") || sent.isForTable(keyspace.TableRequest))
 		})
-		abandoned := crashed.start(newTransfer("key", "a", "b", 60))
+		abandoned := crashed.startCall(newTransfer("key", "a", "b", 60))
 		c.waitUntil(func() bool { return c.getLockCount() == 2 })
 		if expected == OutcomeRefused {
-			g.run(OutcomeCommitted, newTransfer("drain", "a", "c", 60))
+			g.runCall(OutcomeCommitted, newTransfer("drain", "a", "c", 60))
 		}
-		g.run(expected, newTransfer("key", "a", "b", 60))
+		g.runCall(expected, newTransfer("key", "a", "b", 60))
 		crashed.process.Kill(true)
-		_, err := await(g, g.ReadEvidence, abandoned.first.identity.StartTimestamp)
+		_, err := awaitCall(g, g.ReadEvidence, abandoned.first.identity.StartTimestamp)
 		require.ErrorIs(t, err, ErrNotFound)
 		if expected == OutcomeRefused {
 			g.requireBalances(40, 0, 60)
@@ -97,7 +97,7 @@ func TestDelayedReleaseDoesNotAffectRetry(t *testing.T) {
 	releaseEvidence := c.holdMessages(func(sent message) bool { return sent.isForTable(keyspace.TableEvidence) })
 	releaseRollbacks := c.holdMessages(message.isResolution)
 	releaseCommit := c.holdMessages(message.isPrimaryCommit)
-	started := g.start(newTransfer("key", "a", "b", 10))
+	started := g.startCall(newTransfer("key", "a", "b", 10))
 	c.waitUntil(func() bool { return started.hasTimedOut })
 	releaseEvidence()
 	c.world.RunFor(200 * time.Millisecond)
@@ -112,9 +112,9 @@ func TestAcknowledgedOpeningAndCreditCountWhileStillLocks(t *testing.T) {
 	c, g := newFundedCluster(t)
 	slow := c.newGateway()
 	release := c.holdMessages(func(sent message) bool { return sent.sender == slow.testSender && sent.isResolution() })
-	slow.run(OutcomeCommitted, newOpening("new", 0))
-	slow.run(OutcomeCommitted, newTransfer("credit", "mint", "b", 5))
-	calls := []*testCall{g.start(newTransfer("1", "a", "new", 10)), g.start(newTransfer("2", "b", "c", 5))}
+	slow.runCall(OutcomeCommitted, newOpening("new", 0))
+	slow.runCall(OutcomeCommitted, newTransfer("credit", "mint", "b", 5))
+	calls := []*testCall{g.startCall(newTransfer("1", "a", "new", 10)), g.startCall(newTransfer("2", "b", "c", 5))}
 	c.world.RunFor(100 * time.Millisecond)
 	release()
 	for _, started := range calls {
@@ -128,9 +128,9 @@ func TestAttemptsWithSameKeyDoNotDeadlock(t *testing.T) {
 	c, x := newFundedCluster(t)
 	y := c.newGateway()
 	release := c.holdMessages(func(sent message) bool { return sent.sender == x.testSender && sent.isForTable(keyspace.TableRequest) })
-	first := x.start(newTransfer("key", "a", "b", 100))
+	first := x.startCall(newTransfer("key", "a", "b", 100))
 	c.world.RunFor(10 * time.Millisecond)
-	second := y.start(newTransfer("key", "a", "b", 100))
+	second := y.startCall(newTransfer("key", "a", "b", 100))
 	c.world.RunFor(10 * time.Millisecond)
 	require.Equal(t, secondaryRejected, second.first.secondaries[1].state)
 	release()
@@ -149,25 +149,25 @@ func TestLargeDebitOvertakesStreamOfSmallOnes(t *testing.T) {
 		c.world.After(time.Duration(index)*5*time.Millisecond, func() {
 			small := newTransfer(fmt.Sprint(index), "a", "c", 1)
 			small.Deadline = competitor.process.Now() + 20*time.Millisecond
-			competitor.start(small)
+			competitor.startCall(small)
 		})
 	}
 	c.world.RunFor(50 * time.Millisecond)
-	g.run(OutcomeCommitted, large)
+	g.runCall(OutcomeCommitted, large)
 	require.Less(t, c.world.Now(), time.Second, "the large debit waited for the end of the stream")
 }
 
 func TestUnavailableRangeReleasesLocksAndRefusesNewCalls(t *testing.T) {
 	for _, table := range []keyspace.Table{keyspace.TableRequest, keyspace.TableEvidence, keyspace.TableOracle} {
 		c, g := newFundedCluster(t)
-		started := g.start(newTransfer("key", "a", "b", 10))
+		started := g.startCall(newTransfer("key", "a", "b", 10))
 		c.waitUntil(func() bool { return started.first.phase == phasePrewriting })
 		c.holdMessages(func(sent message) bool { return sent.isForTable(table) })
 		c.isUnavailable = func(key []byte) bool { return keyspace.GetTable(key) == table }
 		require.ErrorIs(t, c.requireOutcome(OutcomeNotAttempted, started).Err, ErrUnavailable)
 		c.world.RunFor(10 * time.Millisecond)
 		require.False(t, c.GetMachine(buildAccountKey("a")).IsBusy())
-		require.ErrorIs(t, g.run(OutcomeNotAttempted, newTransfer("next", "a", "b", 10)).Err, ErrUnavailable)
+		require.ErrorIs(t, g.runCall(OutcomeNotAttempted, newTransfer("next", "a", "b", 10)).Err, ErrUnavailable)
 	}
 }
 
@@ -177,10 +177,10 @@ func TestUnansweredCommitIsUnknownAndSettlesEitherWay(t *testing.T) {
 		c.holdMessages(func(sent message) bool { return sent.isPrimaryCommit() && sent.isResult == isApplied })
 		started := newTransfer("key", "a", "b", 10)
 		started.Deadline = g.process.Now() + 100*time.Millisecond
-		require.ErrorIs(t, g.run(OutcomeUnknown, started).Err, protocol.ErrDeadlineExceeded)
+		require.ErrorIs(t, g.runCall(OutcomeUnknown, started).Err, protocol.ErrDeadlineExceeded)
 		c.world.RunFor(10 * time.Millisecond)
 		require.Zero(t, c.getLockCount())
-		if outcome := mustAwait(g, g.CancelRequest, started.Digest).Outcome; isApplied {
+		if outcome := requireCall(g, g.CancelRequest, started.Digest).Outcome; isApplied {
 			require.Equal(t, OutcomeCommitted, outcome)
 			g.requireBalances(90, 10, 0)
 		} else {
@@ -199,11 +199,11 @@ func TestResolverSettlesLocksOfCrashedGateway(t *testing.T) {
 		return sent.sender == crashed.testSender && (sent.isResolution() || sent.isPrimaryCommit() && sent.key[1] == '1')
 	})
 	for index := range transferCount {
-		crashed.start(newTransfer(fmt.Sprint(index%2, index), "mint", "b", 1))
+		crashed.startCall(newTransfer(fmt.Sprint(index%2, index), "mint", "b", 1))
 	}
 	c.world.RunFor(20 * time.Millisecond)
 	require.Equal(t, 3*transferCount+transferCount/2, c.getLockCount())
-	g.run(OutcomeCommitted, newTransfer("meanwhile", "a", "b", 1))
+	g.runCall(OutcomeCommitted, newTransfer("meanwhile", "a", "b", 1))
 	crashed.process.Kill(true)
 	c.world.RunFor(2 * resolverTickInterval)
 	require.Zero(t, c.getLockCount())
@@ -213,11 +213,11 @@ func TestResolverSettlesLocksOfCrashedGateway(t *testing.T) {
 func TestResolverRollsBackOldLocksOfLiveOwner(t *testing.T) {
 	c, g := newFundedCluster(t)
 	paused := c.newGateway()
-	started := paused.start(newTransfer("key", "a", "b", 10))
+	started := paused.startCall(newTransfer("key", "a", "b", 10))
 	c.waitUntil(func() bool { return started.first.phase == phaseCommitting })
 	paused.process.SetPaused(true)
 	c.world.RunFor(lockAgeLimit / 2)
-	require.Equal(t, OutcomePending, mustAwait(g, g.LookUpRequest, started.Digest).Outcome)
+	require.Equal(t, OutcomePending, requireCall(g, g.LookUpRequest, started.Digest).Outcome)
 	g.requireBalances(100, 0, 0)
 	paused.process.SetPaused(false)
 	c.requireOutcome(OutcomeCommitted, started)
@@ -228,13 +228,13 @@ func TestAttemptBelowClosedBoundIsRepeated(t *testing.T) {
 	c, g := newFundedCluster(t)
 	sealer := c.newGateway()
 	release := c.holdMessages(func(sent message) bool { return sent.sender == g.testSender && sent.isForTable(keyspace.TableEvidence) })
-	started := g.start(newTransfer("key", "a", "b", 10))
+	started := g.startCall(newTransfer("key", "a", "b", 10))
 	c.world.RunFor(10 * time.Millisecond)
 	query := EvidenceQuery{MaxTimestamp: c.lastTimestamp, ShouldClose: true}
-	expected := mustAwait(sealer, sealer.ScanEvidence, query)
+	expected := requireCall(sealer, sealer.ScanEvidence, query)
 	release()
 	require.Greater(t, c.requireOutcome(OutcomeCommitted, started).StartTimestamp, query.MaxTimestamp)
-	require.Equal(t, expected, mustAwait(sealer, sealer.ScanEvidence, query))
+	require.Equal(t, expected, requireCall(sealer, sealer.ScanEvidence, query))
 }
 
 func TestSigningOptions(t *testing.T) {
@@ -246,14 +246,14 @@ func TestSigningOptions(t *testing.T) {
 		return records
 	}
 	g.options.CanSign = func(uint64) bool { return false }
-	require.ErrorIs(t, g.run(OutcomeNotAttempted, newTransfer("key", "a", "b", 1)).Err, ErrCannotSign)
+	require.ErrorIs(t, g.runCall(OutcomeNotAttempted, newTransfer("key", "a", "b", 1)).Err, ErrCannotSign)
 	presigned := newCall("presigned", nil)
 	presigned.IsPresigned = true
-	start := g.run(OutcomeCommitted, presigned).StartTimestamp
-	require.Equal(t, presigned.AppendEvidence(nil, start), mustAwait(g, g.ReadEvidence, start).Value)
+	start := g.runCall(OutcomeCommitted, presigned).StartTimestamp
+	require.Equal(t, presigned.AppendEvidence(nil, start), requireCall(g, g.ReadEvidence, start).Value)
 
 	g.options.CanSign = func(timestamp uint64) bool { return timestamp > start+5 }
 	signed := newTransfer("key", "a", "b", 1)
-	signedStart := g.run(OutcomeCommitted, signed).StartTimestamp
-	require.Equal(t, bytes.ToUpper(signed.AppendEvidence(nil, signedStart)), mustAwait(g, g.ReadEvidence, signedStart).Value)
+	signedStart := g.runCall(OutcomeCommitted, signed).StartTimestamp
+	require.Equal(t, bytes.ToUpper(signed.AppendEvidence(nil, signedStart)), requireCall(g, g.ReadEvidence, signedStart).Value)
 }

@@ -9,7 +9,7 @@ import (
 func TestCancellationThatArrivesAfterAScanIsInTheNextScan(t *testing.T) {
 	c, g := newFundedCluster(t)
 	refused := newTransfer("refused", "missing", "also missing", 1)
-	g.run(OutcomeRefused, refused)
+	g.runCall(OutcomeRefused, refused)
 	isDelayed, digest := false, Digest{9}
 	release := c.holdMessages(func(sent message) bool {
 		operation, isCall := sent.sent.(*call)

@@ -110,13 +110,13 @@ func (h *history) recordCommit(t *transfer, result *kaldenv1.TransferResult) {
 	defer h.mutex.Unlock()
 	h.sample = append(h.sample, *t)
 	if len(h.sample)/2 >= h.sampleSize {
-		h.thinSample()
+		h.halveSample()
 	}
 }
 
-// thinSample halves the rank limit, which keeps at least about sampleSize transfers. It does not
+// halveSample halves the rank limit, which keeps at least about sampleSize transfers. It does not
 // sort, because a pause here would add to the measured latency.
-func (h *history) thinSample() {
+func (h *history) halveSample() {
 	maxRank := h.maxSampleRank.Load() / 2
 	h.maxSampleRank.Store(maxRank)
 	h.sample = slices.DeleteFunc(h.sample, func(t transfer) bool { return t.getSampleRank() > maxRank })

@@ -57,7 +57,7 @@ func (r *run) buildReport(total *statistics, startCPU, endCPU map[string]time.Du
 		Rate: r.load.Rate, DurationSeconds: seconds,
 		TransfersPerSecond: divideRounded(float64(total.transfers.answeredCount), seconds),
 		ReadsPerSecond:     divideRounded(float64(total.reads.answeredCount), seconds),
-		Latency:            total.transfers.summarize(),
+		Latency:            total.transfers.summarizeLatencies(),
 		ErrorCount:         total.errorCount, FirstError: total.firstError,
 		IsSustained:            !r.isStopped.Load() && total.transfers.count > 0 && total.transfers.meetsTarget() && total.reads.meetsTarget(),
 		LongestGapMilliseconds: r.anyCommits.findLongestGap(),
@@ -66,7 +66,7 @@ func (r *run) buildReport(total *statistics, startCPU, endCPU map[string]time.Du
 		report.LongestMerchantGapMilliseconds = r.merchantCommits.findLongestGap()
 	}
 	if total.reads.count > 0 {
-		report.Reads = new(total.reads.summarize())
+		report.Reads = new(total.reads.summarizeLatencies())
 	}
 	if endCPU != nil && total.transfers.answeredCount > 0 {
 		report.CPUPerTransfer = map[string]float64{}
@@ -87,7 +87,7 @@ func (s *statistics) summarizeTimeline(load *Load) (intervals []Interval) {
 		intervals = append(intervals, Interval{
 			StartSeconds:       start.Seconds(),
 			TransfersPerSecond: divideRounded(float64(interval.answeredCount), min(load.TimelineInterval, load.Duration-start).Seconds()),
-			Latency:            interval.summarize(), ErrorCount: interval.missCount,
+			Latency:            interval.summarizeLatencies(), ErrorCount: interval.missCount,
 		})
 	}
 	return intervals

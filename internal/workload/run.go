@@ -129,7 +129,7 @@ func (b *Benchmark) runLoad(ctx context.Context, load Load, stopOnFailure bool) 
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(threadCount))
 	}
 	r := &run{client: b.client, mix: b.mix, accounts: b.accounts, history: b.history, load: load}
-	report, err := r.execute(ctx, stopOnFailure, b.options.OnProgress)
+	report, err := r.executeLoad(ctx, stopOnFailure, b.options.OnProgress)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +137,7 @@ func (b *Benchmark) runLoad(ctx context.Context, load Load, stopOnFailure bool) 
 	return report, b.settleUnknownOutcomes(ctx)
 }
 
-func (r *run) execute(ctx context.Context, stopOnFailure bool, onProgress func(string, int64, int64)) (*Report, error) {
+func (r *run) executeLoad(ctx context.Context, stopOnFailure bool, onProgress func(string, int64, int64)) (*Report, error) {
 	r.anyCommits, r.merchantCommits = newActivityMap(r.load.Duration), newActivityMap(r.load.Duration)
 	callRate := r.load.Rate * float64(1+r.mix.readsPerTransfer)
 	generators := make([]*generator, min(int(callRate/callsPerScheduler)+1, runtime.GOMAXPROCS(0)))
@@ -172,7 +172,7 @@ func (r *run) execute(ctx context.Context, stopOnFailure bool, onProgress func(s
 
 	total := newStatistics()
 	for _, g := range generators {
-		total.merge(&g.statistics)
+		total.mergeStatistics(&g.statistics)
 	}
 	r.history.committedCount += total.committedCount
 	if err := errors.Join(ctx.Err(), startErr, endErr); err != nil {

@@ -49,7 +49,7 @@ func (l *latencies) addResult(result *Result) {
 	assertSketchSucceeded(l.sketch.Add(toMilliseconds(latency)))
 }
 
-func (l *latencies) merge(other *latencies) {
+func (l *latencies) mergeLatencies(other *latencies) {
 	assertSketchSucceeded(l.sketch.MergeWith(other.sketch))
 	l.maximum = max(l.maximum, other.maximum)
 	l.count += other.count
@@ -60,7 +60,7 @@ func (l *latencies) merge(other *latencies) {
 // meetsTarget reports whether p99 is at most LatencyTarget, without the error of the sketch.
 func (l *latencies) meetsTarget() bool { return l.lateCount*100 <= l.count }
 
-func (l *latencies) summarize() Latency {
+func (l *latencies) summarizeLatencies() Latency {
 	if l.count == 0 {
 		return Latency{}
 	}
@@ -79,8 +79,8 @@ type window struct {
 	answeredCount int64
 }
 
-func (w *window) merge(other *window) {
-	w.latencies.merge(&other.latencies)
+func (w *window) mergeWindow(other *window) {
+	w.latencies.mergeLatencies(&other.latencies)
 	w.answeredCount += other.answeredCount
 }
 
@@ -136,11 +136,11 @@ func describeMiss(result *Result) string {
 	return fmt.Sprintf("%s: %s (%s): %s", result.Kind, result.Transfer.Outcome, result.Transfer.Reason, result.Transfer.Message)
 }
 
-func (s *statistics) merge(other *statistics) {
-	s.transfers.merge(&other.transfers)
-	s.reads.merge(&other.reads)
+func (s *statistics) mergeStatistics(other *statistics) {
+	s.transfers.mergeWindow(&other.transfers)
+	s.reads.mergeWindow(&other.reads)
 	for index := range other.timeline {
-		s.getInterval(index).merge(&other.timeline[index])
+		s.getInterval(index).mergeWindow(&other.timeline[index])
 	}
 	s.committedCount += other.committedCount
 	s.errorCount += other.errorCount

@@ -66,7 +66,7 @@ func runFakeLoad(t *testing.T, workload string, load Load, hook func(time.Durati
 			hook:       func(result *kaldenv1.TransferResult) time.Duration { return hook(time.Since(start), result) },
 		}, workload, 1000, load)
 		var err error
-		report, err = r.execute(t.Context(), false, func(string, int64, int64) {})
+		report, err = r.executeLoad(t.Context(), false, func(string, int64, int64) {})
 		require.NoError(t, err)
 		recorded = r.history
 	})

@@ -33,12 +33,12 @@ var mutations = []mutation{
 	{
 		"no_oracle_quorum_check", "internal/multiraft", "half_open_connections",
 		"r.raft.ReadIndex(binary",
-		"if r.descriptor.StartKey[0] == 2 { r.readBatches[len(r.readBatches)-1].index = r.applied.index; r.store.executable.add(r); return }\nr.raft.ReadIndex(binary",
+		"if r.descriptor.StartKey[0] == 2 { r.readBatches[len(r.readBatches)-1].index = r.applied.index; r.store.executable.addReplica(r); return }\nr.raft.ReadIndex(binary",
 	},
 	{
 		"no_read_quorum_check", "internal/multiraft", "half_open_connections",
 		"r.raft.ReadIndex(binary",
-		"if !r.isSystem() { r.readBatches[len(r.readBatches)-1].index = r.applied.index; r.store.executable.add(r); return }\nr.raft.ReadIndex(binary",
+		"if !r.isSystem() { r.readBatches[len(r.readBatches)-1].index = r.applied.index; r.store.executable.addReplica(r); return }\nr.raft.ReadIndex(binary",
 	},
 	{
 		"oracle_ignores_limit", "internal/oracle", "clock_jump,node_kill",
