@@ -81,8 +81,10 @@ luck. Each needs a narrow window, so faults now aim at it.
   operations per second. Goodput fell from 10,000/s to 2,300/s for as long as the cap lasted.
 - **Root cause:** a sync took about 450 ms, below the 700 ms after which a store goes silent. The
   followers committed without the leader, but the library lets it apply only what it has stored.
-- **Fix:** a leader whose log write has taken 300 ms, while the others have committed the entry,
-  transfers the leadership. If all disks are slow, no leader moves. A fully stalled disk now costs
+- **Fix:** a leader transfers the leadership when the others keep committing entries that it has not
+  stored. The first rule, one write of 300 ms, left goodput at 3,000 to 11,000/s of 25,000/s for 7 s; a
+  series of writes above about 150 ms now counts too. If all disks are slow, no leader moves.
+  A fully stalled disk now costs
   294 ms instead of 993 ms in the simulated test. `TestLeaderYieldsOnlyIfItsDiskIsSlowerThanOthers`.
 
 ## An audit waited 30 s for one replica's checksum

@@ -43,10 +43,13 @@ func TestLeaderYieldsOnlyIfItsDiskIsSlowerThanOthers(t *testing.T) {
 		describe := protocol.AdminRequest{Action: protocol.ActionDescribe, Key: keys[0]}
 		require.EqualValues(t, 1, c.runAdmin(describe).Status.Leader)
 		for _, node := range c.nodes[:slowCount] {
-			// A job waits twice, so a log write takes 500 ms: less than a stalled one.
-			node.process.DrawJobDelay = func() time.Duration { return 250 * time.Millisecond }
+			// A job waits twice, so a log write takes 220 ms: far less than a stalled one.
+			node.process.DrawJobDelay = func() time.Duration { return 110 * time.Millisecond }
 		}
-		keys = append(keys, c.writeKeys(3)...)
+		for range 200 {
+			c.sendOperation(protocol.KindWrite, c.newKey(), 5*time.Second, func(_ []byte, err error) { require.NoError(t, err) })
+			c.world.RunFor(10 * time.Millisecond)
+		}
 		require.Equal(t, isMoveExpected, c.runAdmin(describe).Status.Leader != 1, "slowCount=%d", slowCount)
 		c.requireKeys(keys)
 	}

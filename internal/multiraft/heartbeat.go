@@ -15,6 +15,12 @@ const missingTickCount = 3
 // missingCampaignCount is the same for a replica without a leader, in failed campaigns.
 const missingCampaignCount = 4
 
+// A leader yields after one log write of 300 ms, or a series of writes of more than about 150 ms.
+const (
+	slowWriteTickCount  = 2
+	maxDiskLagTickCount = 5
+)
+
 // maxHealthyLag is the number of applied entries that a healthy member may lack: under load, those of
 // about a second. If another voter stopped, the range would stall until the member had them.
 const maxHealthyLag = 256
@@ -28,6 +34,8 @@ type heartbeatState struct {
 	announcedIndex uint64
 	// eagerTickCount counts down the ticks during which commit notifications are not omitted.
 	eagerTickCount int
+	// diskLagTickCount rises at each tick at which the local disk holds up the range, and falls at others.
+	diskLagTickCount int
 }
 
 // followerState is what a leader tracks about a member, besides the library's Progress.
@@ -142,18 +150,22 @@ func (r *replica) updateLag(m *member, matchIndex uint64) {
 	}
 }
 
-// yieldIfDiskLags moves the leadership to a follower if the others have committed an entry that
-// the local disk is slow to write, because the leader can apply only what it has stored. If all
-// disks are slow, nothing commits ahead of the leader, and it stays.
+// yieldIfDiskLags moves the leadership to a follower if the others keep committing entries that the
+// local disk is slow to write, because the leader can apply only what it has stored. If all disks
+// are equally slow, nothing commits ahead of the leader, and it stays.
 func (r *replica) yieldIfDiskLags() {
-	w := &r.store.logWriter
-	if !w.isWriting || r.store.tickCount-w.startTick < protocol.SilentHeartbeatLimit {
+	var status raft.Status
+	if w := &r.store.logWriter; w.isWriting && r.store.tickCount-w.startTick >= slowWriteTickCount {
+		status = r.raft.Status()
+	}
+	if status.Progress == nil || status.Progress[uint64(r.id)].Match >= status.GetCommit() || status.LeadTransferee != 0 {
+		r.diskLagTickCount = max(r.diskLagTickCount-1, 0)
 		return
 	}
-	status := r.raft.Status()
-	if status.Progress[uint64(r.id)].Match >= status.GetCommit() || status.LeadTransferee != 0 {
+	if r.diskLagTickCount++; r.diskLagTickCount < maxDiskLagTickCount {
 		return
 	}
+	r.diskLagTickCount = 0
 	var targetID protocol.ReplicaID
 	r.visitProgress(func(m *member, progress tracker.Progress) {
 		if progress.Match >= status.GetCommit() && m.isUp() && m.Role == protocol.RoleVoter {
