@@ -14,6 +14,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/wait"
 )
 
 const nodePollInterval = 100 * time.Millisecond
@@ -106,10 +107,8 @@ func waitForNodes(ctx context.Context, cluster *client.Client, names []string, c
 			return listed, nil
 		}
 		bar.Describe(fmt.Sprintf("%s: %d ranges left", change.name, remainingCount))
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, nodePollInterval) {
 			return nil, ctx.Err()
-		case <-time.After(nodePollInterval):
 		}
 	}
 }

@@ -10,13 +10,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"github.com/spf13/cobra"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/internal/config"
 	"github.com/kalden/kalden/internal/monitoring"
+	"github.com/kalden/kalden/internal/wait"
 )
 
 // restartCheckTimeout bounds one check of a condition that a rolling restart waits for.
@@ -177,11 +177,11 @@ func (r *rollingRestart) waitForNode(ctx context.Context, name, description stri
 }
 
 func (r *rollingRestart) waitUntil(ctx context.Context, description string, check func(context.Context) error) error {
-	_, err := backoff.Retry(ctx, func() (struct{}, error) {
+	err := wait.PollUntilSuccess(ctx, nodePollInterval, r.waitTimeout, func() error {
 		ctx, cancel := context.WithTimeout(ctx, restartCheckTimeout)
 		defer cancel()
-		return struct{}{}, check(ctx)
-	}, backoff.WithBackOff(backoff.NewConstantBackOff(nodePollInterval)), backoff.WithMaxElapsedTime(r.waitTimeout))
+		return check(ctx)
+	})
 	if err != nil {
 		return fmt.Errorf("wait up to %s for %s: %w", r.waitTimeout, description, err)
 	}

@@ -15,6 +15,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/internal/devcluster"
+	"github.com/kalden/kalden/internal/wait"
 )
 
 const (
@@ -79,7 +80,7 @@ func injectFaults(ctx context.Context, cluster *client.Client, local *devcluster
 func (s *schedule) runFaults(faults []fault, meanInterval time.Duration) error {
 	for {
 		for _, index := range s.random.Perm(len(faults)) {
-			if !sleep(s.ctx, time.Duration(s.random.Int64N(int64(2*meanInterval)))) {
+			if !wait.Sleep(s.ctx, time.Duration(s.random.Int64N(int64(2*meanInterval)))) {
 				return nil
 			}
 			if err := faults[index](s); err != nil {
@@ -142,7 +143,7 @@ func (s *schedule) killProcesses(kind string, candidates ...*devcluster.Process)
 	downtime := s.drawDowntime()
 	return s.runClaimed(kind, fmt.Sprint("for ", downtime), candidates, func(targets []*devcluster.Process) error {
 		devcluster.KillProcesses(targets)
-		sleep(s.ctx, downtime)
+		wait.Sleep(s.ctx, downtime)
 		return devcluster.StartProcesses(targets)
 	})
 }
@@ -153,7 +154,7 @@ func (s *schedule) pauseProcesses(kind string, candidates ...*devcluster.Process
 		for _, process := range targets {
 			err = errors.Join(err, process.Pause())
 		}
-		sleep(s.ctx, downtime)
+		wait.Sleep(s.ctx, downtime)
 		for _, process := range targets {
 			err = errors.Join(err, process.Resume())
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/devcluster"
+	"github.com/kalden/kalden/internal/wait"
 )
 
 const repairPollInterval = 200 * time.Millisecond
@@ -24,7 +25,7 @@ type diskState struct {
 // a block that it has not read, makes that node the only possible target.
 func (s *schedule) chooseDiskTarget() (*devcluster.Process, error) {
 	target, previous := s.drawNode(), s.disks.damagedNode
-	for ; s.ctx.Err() == nil; sleep(s.ctx, repairPollInterval) {
+	for ; s.ctx.Err() == nil; wait.Sleep(s.ctx, repairPollInterval) {
 		if previous != nil { // A rebuild next to the retired store would need twice the disk space.
 			if err := previous.RemoveRetiredStores(); err != nil {
 				return nil, err
@@ -46,7 +47,7 @@ func (s *schedule) chooseDiskTarget() (*devcluster.Process, error) {
 // changeDisk calls change while a node is down.
 func (s *schedule) changeDisk(kind string, change func(*devcluster.Process) error) error {
 	downtime := s.drawDowntime()
-	for isInjected := false; !isInjected; sleep(s.ctx, repairPollInterval) {
+	for isInjected := false; !isInjected; wait.Sleep(s.ctx, repairPollInterval) {
 		target, err := s.chooseDiskTarget()
 		if target == nil {
 			return err
@@ -57,7 +58,7 @@ func (s *schedule) changeDisk(kind string, change func(*devcluster.Process) erro
 			if err := change(target); err != nil {
 				return err
 			}
-			sleep(s.ctx, downtime)
+			wait.Sleep(s.ctx, downtime)
 			return target.Start()
 		})
 		if err != nil {
@@ -78,7 +79,7 @@ func (s *schedule) restoreOldDisk() error {
 		if err := errors.Join(node.SaveData(), node.Start()); err != nil {
 			return err
 		}
-		sleep(s.ctx, age)
+		wait.Sleep(s.ctx, age)
 		node.Kill()
 		return node.RestoreData()
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/checker"
 	"github.com/kalden/kalden/internal/devcluster"
 	"github.com/kalden/kalden/internal/eventloop"
+	"github.com/kalden/kalden/internal/wait"
 	"github.com/kalden/kalden/internal/workload"
 )
 
@@ -104,15 +105,15 @@ func Run(ctx context.Context, cluster *client.Client, local *devcluster.Cluster,
 	err := runLoad(ctx, traffic, options, func(ctx context.Context) error {
 		events.addStage("load starts")
 		if local == nil {
-			sleep(ctx, options.Duration)
+			wait.Sleep(ctx, options.Duration)
 		} else if err := injectFaults(ctx, cluster, local, events, options); err != nil {
 			return err
 		}
 		events.addStage("faults have ended")
-		sleep(ctx, options.RecoveryTime)
+		wait.Sleep(ctx, options.RecoveryTime)
 		events.addStage("every call must be answered")
 		traffic.RequireProgress()
-		sleep(ctx, progressDuration)
+		wait.Sleep(ctx, progressDuration)
 		return ctx.Err()
 	})
 	connection.measurement.Store(nil)
@@ -176,15 +177,5 @@ func waitForCallback(ctx context.Context, start func(done func(error))) error {
 		return err
 	case <-ctx.Done():
 		return context.Cause(ctx)
-	}
-}
-
-// sleep returns early, with false, if ctx ends.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
+	"github.com/kalden/kalden/internal/wait"
 )
 
 // Listening ports come from below the ephemeral ranges of Linux (from 32768) and macOS (from
@@ -42,9 +42,7 @@ func (r *portReservations) reserveAddress(address string) error {
 
 // reclaimAddress is reserveAddress for a reopened cluster, whose killed processes may not have exited yet.
 func (r *portReservations) reclaimAddress(ctx context.Context, address string) error {
-	_, err := backoff.Retry(ctx, func() (struct{}, error) { return struct{}{}, r.reserveAddress(address) },
-		backoff.WithBackOff(backoff.NewConstantBackOff(probeInterval)), backoff.WithMaxElapsedTime(reclaimTimeout))
-	return err
+	return wait.PollUntilSuccess(ctx, probeInterval, reclaimTimeout, func() error { return r.reserveAddress(address) })
 }
 
 // reserveFreeAddress returns a free loopback address.

@@ -12,6 +12,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/internal/monitoring"
+	"github.com/kalden/kalden/internal/wait"
 )
 
 const (
@@ -62,17 +63,17 @@ func (c *Cluster) waitForStatus(ctx context.Context, isReady func(*kaldenv1.Clus
 	}
 	defer cluster.Close()
 
-	_, err = backoff.Retry(ctx, func() (struct{}, error) {
+	err = wait.PollUntilSuccess(ctx, probeInterval, readyTimeout+c.getTimeout(5*time.Second), func() error {
 		for _, process := range running {
 			if !process.IsRunning() {
-				return struct{}{}, backoff.Permanent(fmt.Errorf("%s exited; %s ends with:\n%s", process.Name, process.LogFile, process.ReadLogTail(logTailLength)))
+				return backoff.Permanent(fmt.Errorf("%s exited; %s ends with:\n%s", process.Name, process.LogFile, process.ReadLogTail(logTailLength)))
 			}
 		}
 		ctx, cancel := context.WithTimeout(ctx, c.getTimeout(probeTimeout))
 		defer cancel()
 		for _, url := range gatewayURLs {
 			if err := monitoring.CheckGatewayReadiness(ctx, file.CAFile, url); err != nil {
-				return struct{}{}, err
+				return err
 			}
 		}
 		clusterStatus, err := cluster.Admin.GetStatus(ctx, &kaldenv1.GetStatusRequest{})
@@ -82,8 +83,8 @@ func (c *Cluster) waitForStatus(ctx context.Context, isReady func(*kaldenv1.Clus
 		case err == nil && !isReady(clusterStatus):
 			err = fmt.Errorf("status is {%v}", clusterStatus)
 		}
-		return struct{}{}, err
-	}, backoff.WithBackOff(backoff.NewConstantBackOff(probeInterval)), backoff.WithMaxElapsedTime(readyTimeout+c.getTimeout(5*time.Second)))
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("cluster in directory=%q is not ready: %w", c.layout, err)
 	}

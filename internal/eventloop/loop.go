@@ -40,19 +40,3 @@ func Repeat(loop Loop, interval time.Duration, callback func()) {
 	}
 	loop.After(interval, run)
 }
-
-// NewTrigger returns a function that defers callback to the end of the loop's current batch.
-// Calls made before callback starts are merged into one.
-func NewTrigger(loop Loop, callback func()) func() {
-	isScheduled := false
-	run := func() {
-		isScheduled = false
-		callback()
-	}
-	return func() {
-		if !isScheduled {
-			isScheduled = true
-			loop.Defer(run)
-		}
-	}
-}

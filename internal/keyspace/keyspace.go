@@ -101,3 +101,14 @@ func AppendRequestKey(buffer []byte, digest [DigestSize]byte) []byte {
 func AppendJournalKey(buffer []byte, journalID byte) []byte {
 	return append(buffer, byte(TableJournal), journalID)
 }
+
+// GetKeyPrefix returns the first 8 bytes of key, padded with zeros. Keys with different prefixes
+// compare as their prefixes do.
+func GetKeyPrefix(key []byte) uint64 {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
+	var padded [8]byte
+	copy(padded[:], key)
+	return binary.BigEndian.Uint64(padded[:])
+}

@@ -67,11 +67,6 @@ type Node struct {
 	agent    *placement.Agent
 }
 
-// WriteManifest makes dataDirectory a store of a new cluster. The first Open consumes the manifest.
-func WriteManifest(fs vfs.FS, dataDirectory string, manifest multiraft.Manifest) error {
-	return multiraft.WriteManifest(fs, dataDirectory, manifest)
-}
-
 // Open recovers the store and starts the node. Call it on the loop, or before the loop runs.
 func Open(options Options) (*Node, error) {
 	seeds := options.Seeds

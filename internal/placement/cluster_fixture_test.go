@@ -16,6 +16,7 @@ import (
 	"github.com/kalden/kalden/internal/eventloop"
 	"github.com/kalden/kalden/internal/gateway"
 	"github.com/kalden/kalden/internal/ledger"
+	"github.com/kalden/kalden/internal/multiraft"
 	"github.com/kalden/kalden/internal/node"
 	"github.com/kalden/kalden/internal/placement"
 	"github.com/kalden/kalden/internal/protocol"
@@ -66,7 +67,7 @@ func startCluster(t *testing.T, nodeCount int, settings placement.Settings) *clu
 	manifests, err := placement.PlanBootstrap(identities, placement.BootstrapOptions{}, c.world.Rand())
 	require.NoError(t, err)
 	for index, created := range c.nodes {
-		require.NoError(t, node.WriteManifest(created.fileSystem, dataDirectory, manifests[index]))
+		require.NoError(t, multiraft.WriteManifest(created.fileSystem, dataDirectory, manifests[index]))
 		c.startNode(created)
 	}
 	t.Cleanup(func() {

@@ -15,7 +15,6 @@ import (
 	"github.com/kalden/kalden/internal/config"
 	"github.com/kalden/kalden/internal/keyspace"
 	"github.com/kalden/kalden/internal/multiraft"
-	"github.com/kalden/kalden/internal/node"
 	"github.com/kalden/kalden/internal/placement"
 	"github.com/kalden/kalden/internal/protocol"
 )
@@ -28,7 +27,7 @@ func (l Layout) Create(topology Topology) error {
 	return l.CreateWithContent(topology, Content{
 		RootKey: evidence.GenerateKey(),
 		WriteStore: func(dataDirectory string, manifest multiraft.Manifest) error {
-			return node.WriteManifest(vfs.Default, dataDirectory, manifest)
+			return multiraft.WriteManifest(vfs.Default, dataDirectory, manifest)
 		},
 	})
 }

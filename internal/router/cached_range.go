@@ -22,7 +22,7 @@ type operationQueue struct {
 
 // cachedRange is the route of one range at one epoch, and the state of the traffic to it.
 type cachedRange struct {
-	// startPrefix and endPrefix are the first 8 bytes of the bounds; see getKeyPrefix.
+	// startPrefix and endPrefix are the first 8 bytes of the bounds; see keyspace.GetKeyPrefix.
 	startPrefix, endPrefix uint64
 	// isRemoved is set once the cache has dropped the entry. Its queues then stay empty.
 	isRemoved bool

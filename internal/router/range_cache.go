@@ -2,10 +2,10 @@ package router
 
 import (
 	"bytes"
-	"encoding/binary"
 
 	"github.com/tidwall/btree"
 
+	"github.com/kalden/kalden/internal/keyspace"
 	"github.com/kalden/kalden/internal/protocol"
 )
 
@@ -32,17 +32,6 @@ func newRangeCache(capacity int) *rangeCache {
 	return &rangeCache{tree: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}), capacity: capacity}
 }
 
-// getKeyPrefix returns the first 8 bytes of key, padded with zeros. Keys with different prefixes
-// compare as their prefixes do.
-func getKeyPrefix(key []byte) uint64 {
-	if len(key) >= 8 {
-		return binary.BigEndian.Uint64(key)
-	}
-	var padded [8]byte
-	copy(padded[:], key)
-	return binary.BigEndian.Uint64(padded[:])
-}
-
 func (c *cachedRange) containsKey(key []byte, prefix uint64) bool {
 	if prefix == c.startPrefix || prefix == c.endPrefix {
 		return c.route.Descriptor.ContainsKey(key)
@@ -52,7 +41,7 @@ func (c *cachedRange) containsKey(key []byte, prefix uint64) bool {
 
 // findRange returns the range that contains key, or nil.
 func (c *rangeCache) findRange(key []byte) *cachedRange {
-	prefix := getKeyPrefix(key)
+	prefix := keyspace.GetKeyPrefix(key)
 	hint := &c.hints[prefix<<5>>(64-hintBits)]
 	entry := *hint
 	if entry == nil || entry.isRemoved || !entry.containsKey(key, prefix) {
@@ -102,8 +91,8 @@ func (c *rangeCache) insertRange(descriptor *protocol.Descriptor) (entry *cached
 		c.evictColdRange()
 	}
 	entry = &cachedRange{
-		startPrefix:  getKeyPrefix(descriptor.StartKey),
-		endPrefix:    getKeyPrefix(descriptor.EndKey),
+		startPrefix:  keyspace.GetKeyPrefix(descriptor.StartKey),
+		endPrefix:    keyspace.GetKeyPrefix(descriptor.EndKey),
 		isReferenced: true,
 		route:        protocol.Route{Descriptor: descriptor},
 	}

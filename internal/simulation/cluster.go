@@ -13,6 +13,7 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/gateway"
+	"github.com/kalden/kalden/internal/multiraft"
 	"github.com/kalden/kalden/internal/node"
 	"github.com/kalden/kalden/internal/placement"
 	"github.com/kalden/kalden/internal/protocol"
@@ -89,7 +90,7 @@ func NewCluster(world *simworld.World, logger *slog.Logger, options ClusterOptio
 		return nil, err
 	}
 	for index, added := range c.Nodes {
-		if err := node.WriteManifest(added.disk.files, dataDirectory, manifests[index]); err != nil {
+		if err := multiraft.WriteManifest(added.disk.files, dataDirectory, manifests[index]); err != nil {
 			return nil, err
 		}
 		c.startNode(added)

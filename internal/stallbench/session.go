@@ -13,12 +13,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
-
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/config"
 	"github.com/kalden/kalden/internal/devcluster"
+	"github.com/kalden/kalden/internal/wait"
 	"github.com/kalden/kalden/internal/workload"
 )
 
@@ -160,9 +159,9 @@ func (s *session) runTrials(benchmark *workload.Benchmark, runTrial func(*sessio
 	trialErrors := make(chan error, 1)
 	runAll := func() (err error) {
 		defer isFinished.Store(true)
-		for s.sleep(warmupTime); len(trials) < trialCount && err == nil; {
+		for wait.Sleep(s.ctx, warmupTime); len(trials) < trialCount && err == nil; {
 			// The random part moves the fault relative to the heartbeats.
-			s.sleep(500*time.Millisecond + rand.N(200*time.Millisecond))
+			wait.Sleep(s.ctx, 500*time.Millisecond+rand.N(200*time.Millisecond))
 			var finished trial
 			finished, err = runTrial(s)
 			trials, err = append(trials, finished), cmp.Or(err, s.ctx.Err())
@@ -205,21 +204,12 @@ func (s *session) measureTrial(finished trial) Metrics {
 func (s *session) recordWindow(minDuration time.Duration, action func() error) (window, error) {
 	start, endTime := s.recorder.getOffset(), time.Now().Add(minDuration)
 	err := action()
-	s.sleep(time.Until(endTime))
+	wait.Sleep(s.ctx, time.Until(endTime))
 	return window{start, s.recorder.getOffset()}, err
 }
 
-func (s *session) sleep(duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-s.ctx.Done():
-	}
-}
-
 func (s *session) waitUntil(check func() error) error {
-	_, err := backoff.Retry(s.ctx, func() (struct{}, error) { return struct{}{}, check() },
-		backoff.WithBackOff(backoff.NewConstantBackOff(pollInterval)), backoff.WithMaxElapsedTime(waitTimeout))
-	return err
+	return wait.PollUntilSuccess(s.ctx, pollInterval, waitTimeout, check)
 }
 
 func (s *session) waitForRepair() error {

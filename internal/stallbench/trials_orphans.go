@@ -13,6 +13,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/ledger"
 	"github.com/kalden/kalden/internal/provision"
+	"github.com/kalden/kalden/internal/wait"
 	"github.com/kalden/kalden/internal/workload"
 )
 
@@ -58,7 +59,7 @@ func orphanLocks(isSilent bool) func(*session) (trial, error) {
 		}
 		defer victim.goroutines.Wait()
 		defer victim.disconnect()
-		s.sleep(time.Second) // It connects, and registers its signing key.
+		wait.Sleep(s.ctx, time.Second) // It connects, and registers its signing key.
 
 		ctx, endSilence := context.WithCancel(s.ctx)
 		defer endSilence()

@@ -7,6 +7,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/devcluster"
+	"github.com/kalden/kalden/internal/wait"
 )
 
 const (
@@ -33,7 +34,7 @@ func waitForTailMove(s *session) (result trial, err error) {
 		return result, err
 	}
 	result.faulted, err = s.recordWindow(0, func() error {
-		defer s.sleep(time.Second)
+		defer wait.Sleep(s.ctx, time.Second)
 		return s.waitUntil(func() error {
 			current, _, err := s.findLeader(selectTail)
 			if err == nil && (current.RangeId == first.RangeId || current.Leader == first.Leader) {
@@ -64,7 +65,7 @@ func destroyNode(s *session) (trial, error) {
 	}
 	result, err := s.measureRepair(func() error {
 		node.Kill()
-		s.sleep(pollInterval)
+		wait.Sleep(s.ctx, pollInterval)
 		return nil
 	})
 	if err != nil {
@@ -76,7 +77,7 @@ func destroyNode(s *session) (trial, error) {
 
 // addNodes lasts until each new node has replicas and nothing moves any more.
 func addNodes(s *session) (result trial, err error) {
-	s.sleep(warmupTime)
+	wait.Sleep(s.ctx, warmupTime)
 	result.faulted, err = s.recordWindow(0, func() error {
 		for range addedCount {
 			if _, err := s.cluster.AddNode(); err != nil {
@@ -128,7 +129,7 @@ func replaceDisk(isOldCopy bool) func(*session) (trial, error) {
 		if isOldCopy {
 			node.Kill()
 			change, err = node.RestoreData, errors.Join(node.SaveData(), node.Start(), s.waitForRepair())
-			s.sleep(faultTime)
+			wait.Sleep(s.ctx, faultTime)
 		}
 		var previous map[string]uint64
 		listErr := s.waitUntil(func() (err error) {

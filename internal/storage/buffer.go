@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+
+	"github.com/kalden/kalden/internal/keyspace"
 )
 
 const (
@@ -39,15 +41,6 @@ type buffer struct {
 	tree
 }
 
-func getPrefix(key []byte) uint64 {
-	if len(key) >= 8 {
-		return binary.BigEndian.Uint64(key)
-	}
-	var padded [8]byte
-	copy(padded[:], key)
-	return binary.BigEndian.Uint64(padded[:])
-}
-
 func (b *buffer) appendRecord(key, value []byte, isTombstone bool) item {
 	valueCode := uint64(len(value) + 1)
 	if isTombstone {
@@ -63,7 +56,7 @@ func (b *buffer) appendRecord(key, value []byte, isTombstone bool) item {
 	record = append(append(record, key...), value...)
 	b.freeBytes -= len(record)
 	b.byteCount += len(record) + indexBytesPerRow
-	return item{prefix: getPrefix(key), chunk: uint32(len(b.chunks) - 1), offset: uint32(offset)}
+	return item{prefix: keyspace.GetKeyPrefix(key), chunk: uint32(len(b.chunks) - 1), offset: uint32(offset)}
 }
 
 // readRecord returns a nil value for a tombstone, and only for a tombstone.
@@ -121,7 +114,7 @@ func (b *buffer) splitAt(key []byte) (left, right *buffer) {
 	if b == nil {
 		return nil, nil
 	}
-	prefix := getPrefix(key)
+	prefix := keyspace.GetKeyPrefix(key)
 	for _, moved := range b.items {
 		side := &right
 		if moved.prefix < prefix || moved.prefix == prefix && b.compareKey(moved, key) < 0 {

@@ -2,6 +2,8 @@ package storage
 
 import (
 	"slices"
+
+	"github.com/kalden/kalden/internal/keyspace"
 )
 
 const maxLeafItems = 128
@@ -71,7 +73,7 @@ func (b *buffer) getLeaf(position int) []item { return b.leaves[b.separators[pos
 // searchKey returns the position of the only leaf that can hold key, and the index in it of the
 // first item at or after key. The buffer must not be empty.
 func (b *buffer) searchKey(key []byte) (position, index int, found bool) {
-	prefix := getPrefix(key)
+	prefix := keyspace.GetKeyPrefix(key)
 	low, high := 1, len(b.separators)
 	for low < high {
 		middle := int(uint(low+high) >> 1)

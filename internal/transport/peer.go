@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/kalden/kalden/internal/wait"
 )
 
 const (
@@ -72,7 +74,7 @@ func (n *TLSNetwork) takeQueue(remote *peer, link *connection, spare [][]byte) [
 
 // serveOutbound dials remote after delay and serves the connection until it closes.
 func (n *TLSNetwork) serveOutbound(remote *peer, delay time.Duration) {
-	n.sleep(delay)
+	wait.Sleep(n.ctx, delay)
 	startTime := time.Now()
 	dialer := net.Dialer{Timeout: n.options.Timing.Apply(connectTimeout)}
 	socket, dialErr := dialer.DialContext(n.ctx, "tcp", remote.name)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kalden/kalden/internal/eventloop"
 	"github.com/kalden/kalden/internal/protocol"
+	"github.com/kalden/kalden/internal/wait"
 )
 
 // MaxFrameSize is the largest frame, in bytes, that a TLSNetwork sends or accepts.
@@ -123,7 +124,7 @@ func (n *TLSNetwork) acceptConnections(listener net.Listener) error {
 			return fmt.Errorf("accept connections: address=%s: %w", listener.Addr(), err)
 		default:
 			n.logWarning("cannot accept a connection", listener.Addr().String(), err)
-			n.sleep(acceptRetryInterval)
+			wait.Sleep(n.ctx, acceptRetryInterval)
 		}
 	}
 }
@@ -159,14 +160,6 @@ func checkFrameSize(size int) error {
 		return fmt.Errorf("frame size=%d is outside [1, %d]", size, MaxFrameSize)
 	}
 	return nil
-}
-
-// sleep returns after duration or when the network stops.
-func (n *TLSNetwork) sleep(duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-n.ctx.Done():
-	}
 }
 
 func (n *TLSNetwork) logWarning(message, peerName string, err error) {
