@@ -132,7 +132,7 @@ func (a *Agent) sendReport() {
 	nodeReport.AvailableBytes, nodeReport.TotalBytes = a.availableBytes, a.totalBytes
 	nodeReport.NewTails, a.newTails = a.newTails, nil
 	operation := request{Action: actionReport, Node: &a.node, Report: nodeReport}
-	descriptors := a.ranges.listUnconfirmed()
+	descriptors := a.ranges.listUnconfirmed(max(a.feedback.DescriptorLimit, minDescriptorLimit))
 	for _, descriptor := range descriptors {
 		operation.Descriptors = descriptor.AppendTo(operation.Descriptors)
 	}

@@ -72,6 +72,7 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 	}
 
 	feedback := &reportFeedback{IsSampleRequested: observed.sampledRunCount > 0, MeanLoad: l.meanLoad}
+	feedback.DescriptorLimit = descriptorCheckLimit / max(l.registry.byName.Len(), len(l.observations))
 	if !l.registry.isRegistered(node) {
 		feedback.IsRegistrationRequired = true
 		_, feedback.Revision = l.registry.findConflicts(node)

@@ -18,9 +18,9 @@ const (
 	minLoad = 0.05
 
 	// Limits per report.
-	hotRangeCount           = 8
-	sampledLeaderCount      = 32
-	reportedDescriptorCount = 32
+	hotRangeCount      = 8
+	sampledLeaderCount = 32
+	minDescriptorLimit = 32
 	// Limits per scan of the replicas that are checked against the directory without having
 	// changed, to find those that missed their removal.
 	leaderlessCheckCount = 64
@@ -163,11 +163,11 @@ func (r *localRanges) queueChecks() {
 	}
 }
 
-// listUnconfirmed returns the descriptors for the next report.
-func (r *localRanges) listUnconfirmed() (descriptors []*protocol.Descriptor) {
+// listUnconfirmed returns up to limit descriptors for the next report.
+func (r *localRanges) listUnconfirmed(limit int) (descriptors []*protocol.Descriptor) {
 	for _, set := range []*rangeSet{&r.changed, &r.unchecked} {
 		set.Scan(func(_ protocol.RangeID, local *localRange) bool {
-			if len(descriptors) == reportedDescriptorCount {
+			if len(descriptors) == limit {
 				return false
 			}
 			descriptors = append(descriptors, local.status.Descriptor)

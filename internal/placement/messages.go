@@ -106,6 +106,8 @@ type reportFeedback struct {
 	Revision               uint64  `json:"revision,omitempty"`
 	IsSampleRequested      bool    `json:"is_sample_requested,omitempty"`
 	MeanLoad               float64 `json:"mean_load,omitempty"`
+	// DescriptorLimit is the node's share of the descriptors that the leader checks per interval.
+	DescriptorLimit int `json:"descriptor_limit,omitempty"`
 	// Confirmed lists the reported descriptors for which the directory has that one or a newer one.
 	Confirmed []protocol.RangeID `json:"confirmed,omitempty"`
 	// Newer holds those newer descriptors.
