@@ -1,7 +1,7 @@
 // Package client is the Go client of Kalden.
 //
 // A Client merges concurrent transfers and reads into batches, spreads them over the gateways,
-// moves them when a gateway dies or goes silent, and retries them with the same request key until
+// moves them when a gateway fails or stops responding, and retries them with the same request key until
 // their deadline. It is safe for concurrent use; a program needs only one.
 package client
 

@@ -48,7 +48,7 @@ type stream[Request, Result any] struct {
 	minDeadline time.Duration
 }
 
-// session is one incarnation of a stream. Its context ends when the gateway dies or goes silent.
+// session is one incarnation of a stream. Its context ends when the gateway fails or stops responding.
 type session struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc

@@ -102,7 +102,7 @@ func (s *adminService) getNodeName(location protocol.Location) string {
 	if node, isKnown := s.nodesByStore[location.Store]; isKnown {
 		return node.Name
 	}
-	// The store may have been superseded before this gateway heard of it.
+	// The store may have been superseded before this gateway listed it.
 	for _, node := range s.nodesByStore {
 		if node.Address == location.Address {
 			return node.Name

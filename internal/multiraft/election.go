@@ -29,7 +29,7 @@ type leadership struct {
 	campaignToken    uint64
 	hasCampaignTimer bool
 	campaignCount    int
-	// leaderCheckTick is the store tick at which the leader was last questioned.
+	// leaderCheckTick is the store tick at which messageCheckLeader was last sent.
 	leaderCheckTick int
 	heartbeatState
 }

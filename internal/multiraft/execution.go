@@ -17,7 +17,7 @@ const (
 	// because waking a thread would take longer than the work.
 	jobCostBytes       = 8 << 10
 	maxInlineCostBytes = 2 << 10
-	// Nobody waits for a follower, so it gathers followerRoundBytes, for at most followerRoundDelay.
+	// No request waits for a follower, so it batches followerRoundBytes, for at most followerRoundDelay.
 	// Most locks are then created and removed within one round, while they are in the CPU cache.
 	followerRoundBytes = 128 << 10
 	followerRoundDelay = 10 * time.Millisecond

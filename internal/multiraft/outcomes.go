@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// minOutcomeCount is the number of operations from which an entry's outcomes repay their message.
+	// minOutcomeCount is the number of operations from which sending an entry's outcomes reduces CPU time.
 	minOutcomeCount = 4
 	// maxOutcomeEntryCount bounds the outcomes that a follower holds for entries it has not applied.
 	maxOutcomeEntryCount = 256

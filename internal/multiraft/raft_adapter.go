@@ -11,7 +11,7 @@ import (
 	"github.com/kalden/kalden/internal/protocol"
 )
 
-// quorumCheckTickCount is the number of ticks after which a leader that hears no quorum steps
+// quorumCheckTickCount is the number of ticks after which a leader without an active quorum steps
 // down, and a leader transfer is abandoned. Followers are never ticked.
 const quorumCheckTickCount = 10
 

@@ -238,7 +238,7 @@ func (r *replica) DetachRead(ticket ReadTicket, compute func() []byte) {
 	r.detachedReads = append(r.detachedReads, detachedRead{ticket, compute})
 }
 
-// startDetachedRead answers whoever leads by then: the read's data was fixed under confirmed leadership.
+// startDetachedRead responds even after a leader change: the read's data was fixed under confirmed leadership.
 func (s *Store) startDetachedRead(read detachedRead) {
 	request := read.ticket.request
 	response := &protocol.Response{RequestID: request.ID, Status: protocol.StatusOK, FirstIndex: read.ticket.index}

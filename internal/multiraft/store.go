@@ -69,7 +69,7 @@ type Store struct {
 	earlyMessages []earlyMessage
 
 	// pending replicas may have requests to dispatch or a Raft Ready; executable ones have entries
-	// to apply or reads to run; awake ones are ticked; dirty ones have unflushed state.
+	// to apply or reads to run; ticking ones get handleTick; dirty ones have unflushed state.
 	pending, executable, ticking, dirty replicaList
 	// delayed replicas are followers that gather entries for a larger round.
 	delayed replicaList

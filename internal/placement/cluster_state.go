@@ -50,7 +50,7 @@ type copysetState struct {
 	isSystem bool
 	// isSettled is false during a membership change.
 	isSettled bool
-	// isSurplus is set by the scheduler on a copyset that it is dissolving.
+	// isSurplus is set by the scheduler on a copyset that it is emptying.
 	isSurplus bool
 }
 

@@ -13,7 +13,7 @@ import (
 // interval. After a restart of the whole cluster, every node asks about all its replicas.
 const descriptorCheckLimit = 2000
 
-// observation is what the leader has heard from one store.
+// observation holds the reports that the leader has received from one store.
 type observation struct {
 	report *report
 	// lastReportTime and liveSince are on the scale of leader.clock.
@@ -27,7 +27,7 @@ type observation struct {
 type leader struct {
 	*stateMachine
 	// clock measures silence. It starts at the election and advances only when a report arrives, by
-	// at most one report interval, so a leader that was paused or cut off suspects nobody.
+	// at most one report interval, so a leader that was paused or partitioned suspects no store.
 	clock           time.Duration
 	lastArrivalTime time.Duration
 	observations    map[protocol.StoreID]*observation

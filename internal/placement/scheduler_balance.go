@@ -33,7 +33,7 @@ func countCopies(source, voters []*storeState) int {
 	return countFunc(voters, func(store *storeState) bool { return !slices.Contains(source, store) })
 }
 
-// isDestination reports whether a range may move from source to voters for the sake of balance.
+// isDestination reports whether a range may move from source to voters to improve balance.
 func isDestination(source *copysetState, voters []*storeState) bool {
 	return len(voters) == len(source.stores) && countRackPairs(voters) <= countRackPairs(source.stores) &&
 		!slices.ContainsFunc(voters, func(store *storeState) bool {
@@ -86,7 +86,7 @@ func (s *scheduler) balancePair(donor, receiver *storeState) {
 		}
 		score := float64(gain) / float64(countCopies(source.stores, voters))
 		if findCopyset(voters) == nil && receiver.getCopysetCount() >= targetCopysetCount {
-			// A further copyset is the last resort: this is below the score of any existing one.
+			// A further copyset has the lowest priority: this is below the score of any existing one.
 			score = 1 - 1/score
 		}
 		if score > bestScore {

@@ -56,7 +56,7 @@ func (s *scheduler) isHot(led leaderReport) bool {
 	return led.Load >= max(s.settings.SplitOperationRate, s.meanLoad/2)
 }
 
-// hasTooManyLeaders reports whether store is much heavier than a store that could relieve it.
+// hasTooManyLeaders reports whether store has a much higher leader weight than a store that could take one of its leaders.
 func (s *scheduler) hasTooManyLeaders(store *storeState) bool {
 	return store.report.Load > overloadFactor*s.meanLoad && slices.ContainsFunc(store.report.Leaders, s.isHot) ||
 		slices.ContainsFunc(store.copysets, func(set *copysetState) bool {

@@ -43,7 +43,7 @@ const (
 	systemVoterCount = 5
 
 	// A node acquires copysets until it has targetCopysetCount, which sets the parallelism of its
-	// repair. Above maxCopysetCount its smallest copyset is dissolved.
+	// repair. Above maxCopysetCount its smallest copyset is emptied.
 	targetCopysetCount = 4
 	maxCopysetCount    = 8
 )

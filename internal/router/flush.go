@@ -59,7 +59,7 @@ func (r *Router) flushOperations() {
 		r.resolveMisses()
 	}
 	// A Directory call can append to dirtyRanges.
-	for index := 0; index < len(r.dirtyRanges); index++ { //nolint:intrange // The length can grow.
+	for index := 0; index < len(r.dirtyRanges); index++ { // The length can grow.
 		entry := r.dirtyRanges[index]
 		entry.isDirty = false
 		r.flushRange(entry, now)
@@ -171,7 +171,7 @@ func resetSlice[T any](values []T) []T {
 	return values[:0]
 }
 
-// recycleOperations is truncate for a slice that a burst may have made too large to keep.
+// recycleOperations is resetSlice for a slice that a burst may have made too large to keep.
 func recycleOperations(operations []pendingOperation) []pendingOperation {
 	if cap(operations) > maxRetainedOperations {
 		return nil

@@ -206,7 +206,7 @@ func (r *run) interruptTransfers(action func()) bool {
 	return true
 }
 
-// pauseGateway often strikes while start timestamps are in transit, so that the gateway resumes with
+// pauseGateway often pauses while start timestamps are in transit, so that the gateway resumes with
 // attempts that are older than the sealed log.
 func (r *run) pauseGateway(*Node) bool {
 	pause := func() { r.pauseProcess(r.drawGateway().Process, r.World.DrawDuration(0, 4*time.Second)) }

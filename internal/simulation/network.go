@@ -10,7 +10,7 @@ import (
 // maxSentBytes ends a message storm, in which simulated time would hardly advance.
 const maxSentBytes = 256 << 20
 
-// network decides the fate of each frame.
+// network drops, duplicates or delays each frame.
 type network struct {
 	world     *simworld.World
 	latency   time.Duration

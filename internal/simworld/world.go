@@ -15,7 +15,7 @@ var epoch = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // World holds the clock, the network and the processes of one simulation.
 type World struct {
-	// Route decides the fate of each frame: it is delivered once after each returned delay, so no
+	// Route controls the delivery of each frame: it is delivered once after each returned delay, so no
 	// delay drops it and two duplicate it. The default delivers once, after 100 to 300 µs.
 	Route func(from, to string, frame []byte) []time.Duration
 	// PreserveOrder keeps the frames from one process to another in order, as TCP does. It is

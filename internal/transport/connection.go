@@ -36,7 +36,7 @@ type connection struct {
 	isOutbound bool
 	openTime   time.Time
 	// close cancels ctx, which closes the socket.
-	ctx        context.Context //nolint:containedctx // It is the lifetime of the connection.
+	ctx        context.Context // It is the lifetime of the connection.
 	close      context.CancelFunc
 	wakeup     chan struct{}
 	hasTraffic atomic.Bool

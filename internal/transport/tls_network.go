@@ -61,7 +61,7 @@ type TLSNetwork struct {
 	// mutex guards the fields below and those of every peer. ctx and handler are set once, by Run,
 	// before any goroutine starts.
 	mutex   sync.Mutex
-	ctx     context.Context //nolint:containedctx // Send starts dials that must end with Run.
+	ctx     context.Context // Send starts dials that must end with Run.
 	handler Handler
 	peers   map[string]*peer
 	// earlySends holds the Send calls made before Run.
