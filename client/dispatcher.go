@@ -115,7 +115,7 @@ func (d *dispatcher[Request, Result]) submitCall(request Request, timeout time.D
 	return c
 }
 
-// awaitCall is the blocking form of submit. It returns false if ctx ends first; the call is then not retried.
+// awaitCall is the blocking form of submitCall. It returns false if ctx ends first; the call is then not retried.
 func (d *dispatcher[Request, Result]) awaitCall(ctx context.Context, request Request) (result Result, isFinished bool) {
 	results := make(chan Result, 1)
 	c := d.submitCall(request, d.client.getTimeout(ctx), func(result Result) { results <- result })

@@ -34,7 +34,7 @@ only the compare-and-append, and the head names its writer as a hint. An idle se
 checkpoint each second. Writing nothing would be cheaper, but then a standby could not tell an idle
 sealer from a dead one, and no checkpoint would say that nothing happened.
 
-The design's bound of two seconds left little of the five allowed for a takeover. With 0.9 s and rounds of
+The initial bound of two seconds left little of the five allowed for a takeover. With 0.9 s and rounds of
 250 ms, the lag is 1.2 s, and 3.2 s at worst after SIGKILL. A prewrite's own deadline is 750 ms, so the
 younger bound restarts almost no attempt that would not restart anyway.
 

@@ -15,7 +15,7 @@ reasoning. All times are from a 32-vCPU AMD EPYC machine shared with builds and 
 | A rejection with no other lock present may refuse at once | Every refusal comes from a read at a fresh timestamp | One code path, and the stored timestamp names a snapshot in which a checker can verify the reason. It costs a refusal one oracle round and one read. |
 | The judging read waits for all locks | It skips the attempt's own | A delayed copy of its own prewrite could make it wait for the lock age limit. |
 | Each entry compares an arrival counter | A commit raises a bound on the account's newest lock; a removed lock passes its bound to the next older one, and the oldest numbers the entries | O(1), with no queue beside the lock list. |
-| Owners release secondaries when the primary's range is down | Prewrites get a 750 ms deadline of their own | The design did not say how an owner notices in mid-flight. The router's deadlines do it without a timer per transaction. |
+| Owners release secondaries when the primary's range is down | Prewrites get a 750 ms deadline of their own | An owner must notice the outage while its prewrites are in flight. The router's deadlines do it without a timer per transaction. |
 | Refusals and cancellations carry a timestamp so that a backup can collect them incrementally | True for refusals only | A refusal's primary lock precedes its timestamp, so a scan waits for it. A cancellation has no lock and can be stored after a scan has passed its timestamp. Scans must overlap. |
 | `Put` compares the row's commit timestamp | `Put` only creates | Nothing updates an account yet. Freezing will need versions of the account row for past snapshots. |
 

@@ -39,7 +39,7 @@ type execution struct {
 }
 
 // executionJob runs the rounds of some replicas outside the loop, which meanwhile goes on with Raft
-// traffic and other ranges. Code on the loop that needs a state machine calls join first.
+// traffic and other ranges. Code on the loop that needs a state machine calls joinExecution first.
 type executionJob struct {
 	once     sync.Once
 	replicas []*replica

@@ -29,7 +29,7 @@ type rangeLog struct {
 	replicaID protocol.ReplicaID
 
 	term, vote, commit uint64
-	// base is the position before entries[0]. Its term is unknown, and zero, until reconcile.
+	// base is the position before entries[0]. Its term is unknown, and zero, until reconcileWithRows.
 	base       position
 	entries    []*raftpb.Entry
 	entryBytes int
