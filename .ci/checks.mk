@@ -19,14 +19,16 @@ cluster_steps := test race race-cluster evidence backup-s3 console packages
 
 report_result = trap 'if [ $$? = 0 ]; then echo "=== $@ passed in $$SECONDS s"; else echo "=== $@ FAILED"; fi' EXIT
 
-.PHONY: all $(build_steps) $(cluster_steps)
-all: $(build_steps) $(cluster_steps)
-
-ifeq ($(MAKECMDGOALS),)
-$(cluster_steps): $(build_steps)
-endif
+.PHONY: build-steps cluster-steps download $(build_steps) $(cluster_steps)
+build-steps: $(build_steps)
+cluster-steps: $(cluster_steps)
+build build-race build-static modules: download
 mutations: build
 alerts console packages: debian-packages
+
+download:
+	$(report_result)
+	go mod download
 
 format:
 	$(report_result)
