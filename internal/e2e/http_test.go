@@ -31,6 +31,10 @@ func (f *fixture) testHTTPCalls(t *testing.T) {
 	h.requireResponse("/v1/requests/absent-1", "", http.StatusOK, object{"outcome": "REFUSED"})
 	withdrawal := strings.NewReplacer("debit", "credit", "credit", "debit").Replace(formatDeposit("http", "2", 101))
 	h.requireResponse("/v1/transfers", withdrawal, http.StatusPaymentRequired, object{"outcome": "REFUSED", "reason": "INSUFFICIENT_FUNDS"})
+	const maxPosting = `{"debit_account_id": "http-bank", "credit_account_id": "http-alice", "amount": "9223372036854775807", "currency": "EUR"}`
+	overflow := object{"outcome": "REFUSED", "reason": "BALANCE_OVERFLOW"}
+	h.requireResponse("/v1/transfers", `{"request_key": "http-overflow", "postings": [`+maxPosting+`,`+maxPosting+`]}`, http.StatusPaymentRequired, overflow)
+	h.requireResponse("/v1/requests/http-overflow", "", http.StatusOK, overflow)
 	h.requireResponse("/v1/requests/http-3", "", http.StatusOK, object{"outcome": "NOT_FOUND"})
 	h.requireResponse("/v1/requests:cancel", `{"request_key": "http-3"}`, http.StatusOK, object{"outcome": "CANCELLED"})
 	h.requireResponse("/v1/transfers", formatDeposit("http", "3", 1), http.StatusPaymentRequired, object{"outcome": "CANCELLED"})

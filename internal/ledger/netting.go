@@ -16,7 +16,7 @@ const mixedCurrencyGuard = "*"
 
 // netPostings returns one Add per account, in account ID order, using the capacity of buffer. The
 // sums have 128 bits, so the order of the postings cannot cause an overflow.
-func netPostings(buffer []txn.Add, postings []evidence.Posting) ([]txn.Add, error) {
+func netPostings(buffer []txn.Add, postings []evidence.Posting) []txn.Add {
 	changes := slices.Grow(buffer[:0], 2*len(postings))
 	for _, posting := range postings {
 		changes = append(changes,
@@ -39,10 +39,9 @@ func netPostings(buffer []txn.Add, postings []evidence.Posting) ([]txn.Add, erro
 		}
 		add.Amount = int64(low)
 		if high != uint64(add.Amount>>63) || add.Amount == math.MinInt64 {
-			return nil, newFieldError("postings have a net amount for account %q whose magnitude exceeds %d",
-				add.AccountID, int64(math.MaxInt64))
+			add.Amount, add.Guard = 0, txn.OverflowGuard
 		}
 		netted = append(netted, add)
 	}
-	return netted, nil
+	return netted
 }

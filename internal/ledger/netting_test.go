@@ -11,6 +11,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/txn"
 )
 
 func TestNettingMatchesArbitraryPrecisionSums(t *testing.T) {
@@ -37,14 +38,12 @@ func TestNettingMatchesArbitraryPrecisionSums(t *testing.T) {
 				}
 			}
 		}
-		adds, err := netPostings(nil, postings)
-		for _, sum := range sums {
+		for accountID, sum := range sums {
 			if sum.BitLen() > 63 {
-				require.ErrorContains(t, err, "net amount")
-				return
+				sums[accountID], guards[accountID] = new(big.Int), txn.OverflowGuard
 			}
 		}
-		require.NoError(t, err)
+		adds := netPostings(nil, postings)
 		require.Len(t, adds, len(sums))
 		for index, add := range adds {
 			require.Equal(t, sums[add.AccountID].Int64(), add.Amount)

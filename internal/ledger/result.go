@@ -62,7 +62,7 @@ func describeRefusal(reason txn.Reason, accountID string) (kaldenv1.Reason, stri
 	case txn.ReasonBelowMinimum:
 		return kaldenv1.Reason_INSUFFICIENT_FUNDS, account + " has insufficient funds"
 	case txn.ReasonOverflow:
-		return kaldenv1.Reason_BALANCE_OVERFLOW, "the balance of " + account + " would overflow 64 bits"
+		return kaldenv1.Reason_BALANCE_OVERFLOW, "the balance or the net amount of " + account + " would overflow 64 bits"
 	default:
 		// A newer gateway can store a reason that this one does not define.
 		return kaldenv1.Reason_REASON_UNSPECIFIED, fmt.Sprintf("%s caused a refusal with stored reason=%d", account, reason)

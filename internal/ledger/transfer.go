@@ -43,11 +43,7 @@ func prepareTransfer(caller string, request *kaldenv1.TransferRequest) (*transfe
 			Currency:        posting.Currency,
 		})
 	}
-	adds, err := netPostings(call.addBuffer[:], postings)
-	if err != nil {
-		return nil, err
-	}
-	call.transaction.Adds = adds
+	call.transaction.Adds = netPostings(call.addBuffer[:], postings)
 	call.body = evidence.Transfer{Postings: postings, ValueDate: request.ValueDate, Reference: request.Reference}
 	call.prepare(call, caller, evidence.ComputeRequestDigest(caller, request.RequestKey), ComputeTransferFingerprint(&call.body))
 	return call, nil

@@ -28,7 +28,6 @@ func TestInvalidTransferNamesFieldAndChangesNothing(t *testing.T) {
 		`postings[1].debit_account_id=""`:     newTransfer("key", valid, nil),
 		`postings[0].credit_account_id="bob"`: newTransfer("key", newPosting("bob", "bob", 1, "EUR")),
 		`(100000 bytes)`:                      newTransfer("key", newPosting("bank", strings.Repeat("a", 100_000), 1, "EUR")),
-		`net amount for account "alice"`:      newTransfer("key", valid, newPosting("bob", "alice", math.MaxInt64, "EUR")),
 		`reference="\xff" must be valid`:      {RequestKey: "key", Postings: []*kaldenv1.Posting{valid}, Reference: "\xff"},
 		`has 141 characters`:                  {RequestKey: "key", Postings: []*kaldenv1.Posting{valid}, Reference: strings.Repeat("€", 141)},
 	}

@@ -56,6 +56,8 @@ func findReason(account *Account, add *Add) Reason {
 		return 0
 	case !account.Exists:
 		return ReasonAccountNotFound
+	case add.Guard == OverflowGuard:
+		return ReasonOverflow
 	case add.Guard != account.Guard:
 		return ReasonGuardMismatch
 	case add.Amount >= 0 && account.Balance > math.MaxInt64-add.Amount:

@@ -38,6 +38,10 @@ type (
 	JournalHead = mvcc.JournalHead
 )
 
+// OverflowGuard is the guard of an Add whose amount does not fit in 64 bits. No account may have it,
+// so the transaction is refused, with ReasonOverflow if the account exists.
+const OverflowGuard = "!"
+
 // Add changes the balance of an existing account.
 type Add struct {
 	AccountID string
