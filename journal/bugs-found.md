@@ -93,3 +93,16 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Root cause:** a follower sent its digest once. A lost or early message left the leader waiting for its
   timeout. `TestChecksumSurvivesLostReport` reproduces the wait; which loss occurred in those runs is not known.
 - **Fix:** the leader asks for missing digests on every tick.
+
+## A net amount beyond 64 bits was invalid instead of refused
+
+- **Found:** an acceptance test with curl: two postings of 2^63 - 1 to one account got 400 `INVALID`.
+- **Root cause:** netting treated the overflow as bad input, so it consumed no request key, unlike every
+  other overflow of a balance.
+- **Fix:** the change carries `txn.OverflowGuard`, and is refused and stored like the others. `TestAPI`.
+
+## Status reported no live node and three unavailable ranges
+
+- **Found:** the same test, with two of three nodes killed. One node was live, and all 22 ranges were unavailable.
+- **Root cause:** without placement, the counts came only from the three probed leaders, and there was none.
+- **Fix:** they also use the router's heartbeats and cached ranges. `testStatusWithoutMajority`.

@@ -97,3 +97,20 @@ func (f *fixture) testDeadlines(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, committedCount, account.Balance)
 }
+
+// testStatusWithoutMajority checks the counts that the gateway derives while placement is down.
+func (f *fixture) testStatusWithoutMajority(t *testing.T) {
+	h := newHTTPClient(t, f.admin)
+	for _, node := range f.cluster.Nodes[:2] {
+		require.NoError(t, node.Pause())
+	}
+	waitUntil(t, func() bool {
+		status := h.requireResponse("/v1/status", "", http.StatusOK, nil)
+		unavailableCount := status["unavailable_range_count"].(float64)
+		return status["is_partial"] == true && status["live_node_count"] == 1.0 && unavailableCount > 3 && unavailableCount <= status["range_count"].(float64)
+	})
+	for _, node := range f.cluster.Nodes[:2] {
+		require.NoError(t, node.Resume())
+	}
+	require.NoError(t, f.cluster.WaitUntilReady(t.Context()))
+}

@@ -61,6 +61,7 @@ func TestAPI(t *testing.T) {
 	t.Run("certificate renewal", f.testCertificateRenewal)
 	t.Run("gateway failover", f.testGatewayFailover)
 	t.Run("deadlines", f.testDeadlines)
+	t.Run("status without a majority", f.testStatusWithoutMajority)
 }
 
 func loadOptions(t *testing.T, clusterFile string) client.Options {

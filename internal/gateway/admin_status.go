@@ -94,7 +94,7 @@ func (s *adminService) probeRange(client placement.Client, key []byte) protocol.
 	return described
 }
 
-// estimateSummary derives what it can from the ranges whose leaders answered.
+// estimateSummary derives what it can from the ranges whose leaders answered, and from the router.
 func (s *adminService) estimateSummary(answered []protocol.RangeStatus) *placement.Summary {
 	summary := &placement.Summary{NodeCount: s.lastSummary.NodeCount, RangeCount: s.lastSummary.RangeCount}
 	liveStores := make(map[protocol.StoreID]bool)
@@ -106,7 +106,11 @@ func (s *adminService) estimateSummary(answered []protocol.RangeStatus) *placeme
 		}
 		summary.UnderReplicatedRangeCount += min(1, len(described.UnhealthyReplicas))
 	}
-	summary.LiveNodeCount = len(liveStores)
+	reachability := s.core.Router.MeasureReachability()
+	summary.LiveNodeCount = max(len(liveStores), reachability.LiveNodeCount)
+	summary.NodeCount, summary.RangeCount = max(summary.NodeCount, summary.LiveNodeCount), max(summary.RangeCount, reachability.RangeCount)
+	summary.UnavailableRangeCount = reachability.UnavailableRangeCount
+	summary.UnderReplicatedRangeCount = max(summary.UnderReplicatedRangeCount, reachability.DegradedRangeCount)
 	return summary
 }
 

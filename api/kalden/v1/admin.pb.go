@@ -76,7 +76,7 @@ type ClusterStatus struct {
 	// Ranges whose replicas or leader the scheduler is moving.
 	MovingRangeCount uint32 `protobuf:"varint,11,opt,name=moving_range_count,json=movingRangeCount,proto3" json:"moving_range_count,omitempty"`
 	// Set if placement did not answer. node_count and range_count are then the last known values,
-	// and the other counts cover only the three ranges above.
+	// and the other counts are lower bounds.
 	IsPartial bool `protobuf:"varint,12,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// The size and the timestamp of the newest checkpoint that the gateway has seen. The timestamp is
 	// zero if it has seen none.
