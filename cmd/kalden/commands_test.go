@@ -67,7 +67,9 @@ func TestClientCommands(t *testing.T) {
 		runKalden(t, "account", "open", "alice", "--currency", "EUR")
 		runKalden(t, "account", "open", "bob", "--currency", "EUR")
 		requireKaldenFailure(t, "bob", "account", "open", "bob", "--currency", "USD")
-		requireKaldenFailure(t, "carol", "account", "show", "carol")
+		requireKaldenFailure(t, `kalden: NotFound: account id="carol"`, "account", "show", "carol")
+		require.Contains(t, runKalden(t, "--json", "account", "show", "bob"), `"id": "bob"`)
+		require.Contains(t, runKalden(t, "account", "--json", "--cluster", cluster.GetClusterFile(), "show", "bob"), `"id": "bob"`)
 
 		deposit := []string{"transfer", "bank", "alice", "1000", "EUR", "--request-key", "deposit"}
 		first, second := runKaldenJSON(t, deposit...), runKaldenJSON(t, deposit...)

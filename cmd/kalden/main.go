@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"regexp"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -19,18 +20,33 @@ var rootCommand = &cobra.Command{
 	SilenceErrors: true,
 }
 
+// statusPrefix matches the text that gRPC puts before the message of a status.
+var statusPrefix = regexp.MustCompile(`rpc error: code = (\w+) desc = `)
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal cancels the command's context; a second one ends the process.
 	context.AfterFunc(ctx, stop)
+	acceptLeadingJSONFlag(rootCommand)
 	if err := rootCommand.ExecuteContext(ctx); err != nil {
 		exitWithError(err)
 	}
 }
 
 func exitWithError(err error) {
-	fmt.Fprintln(os.Stderr, "kalden:", err)
+	fmt.Fprintln(os.Stderr, "kalden:", statusPrefix.ReplaceAllString(err.Error(), "$1: "))
 	os.Exit(1)
+}
+
+// acceptLeadingJSONFlag lets --json precede a subcommand's name. Cobra takes the word after a flag
+// that the parent does not define as that flag's value.
+func acceptLeadingJSONFlag(parent *cobra.Command) {
+	if parent.HasSubCommands() && parent.Flags().Lookup("json") == nil {
+		addJSONFlag(parent).Flag("json").Hidden = true
+	}
+	for _, subcommand := range parent.Commands() {
+		acceptLeadingJSONFlag(subcommand)
+	}
 }
 
 // newGroupCommand returns a command that only holds subcommands. An unknown subcommand is an error.

@@ -103,7 +103,7 @@ func printExportSummary(output io.Writer, report *verifier.Report) {
 	fmt.Fprintln(output, "- No record was changed, removed, reordered or added after the bank signed the ledger.")
 	fmt.Fprintln(output, "- No request was applied twice, and no account ever went beyond its limit.")
 	for _, currency := range report.Currencies {
-		fmt.Fprintf(output, "- The balances of the %d accounts in %q add up to zero.\n", currency.AccountCount, currency.Currency)
+		fmt.Fprintf(output, "- The balances in %q add up to zero (accounts: %d).\n", currency.Currency, currency.AccountCount)
 	}
 	if report.EarlierTreeSize != nil {
 		fmt.Fprintf(output, "- The first %d records are exactly those of your earlier checkpoint.\n", *report.EarlierTreeSize)
