@@ -206,7 +206,7 @@ func (c *Cluster) newProcess(subcommand string, member provision.Member, directo
 		Name: member.Name, Rack: member.Rack, Address: member.Address, MonitoringAddress: member.MonitoringAddress,
 		Command: []string{c.options.Binary, subcommand, "--config", provision.GetConfigFile(directory)},
 		LogFile: filepath.Join(directory, subcommand+".log"),
-		onExit:  c.options.OnExit,
+		onExit:  c.options.OnExit, timerSlack: c.getTimeout(timerSlackPerScale) - timerSlackPerScale,
 	}
 }
 

@@ -1,12 +1,16 @@
 package devcluster
 
 import (
+	"os/exec"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 func getProcessAttributes() *syscall.SysProcAttr { return nil }
+
+func startCommand(command *exec.Cmd, _ time.Duration) error { return command.Start() }
 
 // getMachineMemory returns the bytes of physical memory.
 func getMachineMemory() (int64, error) {

@@ -2,14 +2,30 @@ package devcluster
 
 import (
 	"os"
+	"os/exec"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // getProcessAttributes makes a child end with its parent, even if the parent is killed.
 func getProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+}
+
+// startCommand starts a child that inherits timerSlack from the calling thread.
+func startCommand(command *exec.Cmd, timerSlack time.Duration) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	// The slack only saves CPU time, so a failure is harmless. Zero restores the default.
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
+	err := command.Start()
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0)
+	return err
 }
 
 // getMachineMemory returns the bytes of physical memory, or the container's limit if that is lower.

@@ -27,6 +27,8 @@ type Process struct {
 	LogFile string
 
 	onExit func(*Process, error)
+	// timerSlack is how late the kernel may end the process's sleeps. Zero keeps the default.
+	timerSlack time.Duration
 
 	mutex   sync.Mutex
 	current *execution
@@ -64,7 +66,7 @@ func (p *Process) Start() error {
 	defer logFile.Close()
 	command := exec.Command(p.Command[0], p.Command[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, getProcessAttributes()
-	if err := command.Start(); err != nil {
+	if err := startCommand(command, p.timerSlack); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	started := &execution{process: command.Process, exited: make(chan struct{})}

@@ -3,6 +3,7 @@ package devcluster
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/kalden/kalden/internal/config"
 )
@@ -14,6 +15,9 @@ const (
 	maxNodeMemoryMiB = 4096
 	// maxProcessesPerCore is the density above which heartbeats alone would saturate the machine.
 	maxProcessesPerCore = 64
+	// timerSlackPerScale is the timer slack for each unit of TimeoutScale above 1. After every wake-up
+	// the Go runtime polls at intervals of 20 µs, which is a third of the CPU time of an idle process.
+	timerSlackPerScale = 250 * time.Microsecond
 )
 
 // Resources are the settings that fit a cluster to its machine.
