@@ -22,6 +22,8 @@ const (
 	windowTickCount  = 4
 	historyTickCount = 20
 	minWindowCost    = 512
+	// Beyond maxWindowCost in flight, the cluster's throughput falls (journal/gateway-speed.md).
+	maxWindowCost = 8192
 	// An item that has run for stallTickCount ticks is stalled. It stops counting against the window
 	// as long as other items complete within responsiveTickCount ticks.
 	stallTickCount      = 8
@@ -130,7 +132,7 @@ func (q *admissionQueue) submitJob(submitted *job) {
 // within a few round trips, and ignores slow completions: those that arrive as one batch would
 // otherwise confirm a window of any size.
 func (q *admissionQueue) getWindowCost() int {
-	return max(minWindowCost, q.served.total*windowTickCount/historyTickCount, q.peakCost, q.timely.total)
+	return min(maxWindowCost, max(minWindowCost, q.served.total*windowTickCount/historyTickCount, q.peakCost, q.timely.total))
 }
 
 // canStartItem always allows minWindowCost of active work, which probes whether the cluster responds.
