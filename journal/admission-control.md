@@ -18,7 +18,7 @@ and a refusal is an exact `NOT_ATTEMPTED`. Writes and reads have a queue each.
 
 | Part | Rule |
 |---|---|
-| Window | Work in flight is limited to what the cluster completes in 200 ms, and at least 512. |
+| Window | Work in flight is limited to what the cluster completes in 200 ms: at least 512, and at most 8,192 ([gateway-speed.md](gateway-speed.md)). |
 | Stalled work | After 400 ms an item stops counting, but only while other items complete within 100 ms. |
 | Wait | Up to 750 ms. Once the queue has not been empty for 2 s, arrivals are refused while a quarter of the window waits. |
 | Batches | A batch that has begun is refused only at its deadline, and yields to other jobs every 512 items. |
