@@ -26,7 +26,7 @@ func NewRebuilder(checkpoint evidence.Checkpoint, signedCheckpoint []byte, tailC
 // after the write for the last record, and needs at least one write, which may have no records.
 func (r *Rebuilder) AddRecords(rows []txn.Evidence) txn.JournalAppend {
 	version := r.head.version
-	next, items, _ := extendHead(r.head, appendPendingRecords(nil, rows, 0), r.timestamp)
+	next, items, _ := extendHead(r.head, hashPendingRecords(rows, 0), r.timestamp)
 	next.SignedCheckpoint, next.version = r.signedCheckpoint, version+1
 	r.head = next
 	return txn.JournalAppend{JournalID: journalID, ExpectedVersion: version, HeadValue: protocol.EncodeJSON(next), Items: items}

@@ -57,9 +57,9 @@ func (s *Sealer) sealRound(task *eventloop.Task, head *Head, bound uint64) (isBe
 	return bound < query.MaxTimestamp, nil
 }
 
-// appendPendingRecords appends the rows that committed after sealedTimestamp.
-func appendPendingRecords(records []pendingRecord, rows []txn.Evidence, sealedTimestamp uint64) []pendingRecord {
-	records = slices.Grow(records, len(rows))
+// hashPendingRecords returns the rows that committed after sealedTimestamp.
+func hashPendingRecords(rows []txn.Evidence, sealedTimestamp uint64) []pendingRecord {
+	records := make([]pendingRecord, 0, len(rows))
 	var leaf []byte
 	for _, row := range rows {
 		if row.CommitTimestamp <= sealedTimestamp {

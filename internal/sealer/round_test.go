@@ -10,7 +10,7 @@ import (
 )
 
 func FuzzDecodeBundle(f *testing.F) {
-	_, items, _ := extendHead(&Head{}, appendPendingRecords(nil, newRows(2*evidence.BundleSize), 0), 1<<62)
+	_, items, _ := extendHead(&Head{}, hashPendingRecords(newRows(2*evidence.BundleSize), 0), 1<<62)
 	f.Add(items[1])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, err := decodeBundle(encoded); err == nil {
@@ -35,7 +35,7 @@ func newRows(count int) []txn.Evidence {
 func BenchmarkSealRecords(b *testing.B) {
 	rows := newRows(100_000)
 	for b.Loop() {
-		extendHead(&Head{}, appendPendingRecords(nil, rows, 0), 1<<62)
+		extendHead(&Head{}, hashPendingRecords(rows, 0), 1<<62)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(rows)), "ns/record")
 }

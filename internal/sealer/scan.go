@@ -109,7 +109,7 @@ func (s *Sealer) scanPage(task *eventloop.Task, head *Head, query txn.EvidenceQu
 	if scan.err != nil || len(page.Records) == 0 {
 		return scan
 	}
-	task.RunBlocking(func() { scan.records = appendPendingRecords(nil, page.Records, head.Timestamp) })
+	task.RunBlocking(func() { scan.records = hashPendingRecords(page.Records, head.Timestamp) })
 	if page.Next != nil {
 		scan.bound = page.Records[len(page.Records)-1].StartTimestamp
 		scan.pageSpan = scan.bound - page.Records[0].StartTimestamp

@@ -80,7 +80,7 @@ type window struct {
 }
 
 func (w *window) mergeWindow(other *window) {
-	w.latencies.mergeLatencies(&other.latencies)
+	w.mergeLatencies(&other.latencies)
 	w.answeredCount += other.answeredCount
 }
 
