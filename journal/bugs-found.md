@@ -106,3 +106,13 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Found:** the same test, with two of three nodes killed. One node was live, and all 22 ranges were unavailable.
 - **Root cause:** without placement, the counts came only from the three probed leaders, and there was none.
 - **Fix:** they also use the router's heartbeats and cached ranges. `testStatusWithoutMajority`.
+
+## A follower with queued entries panicked when it campaigned
+
+- **Found:** two of six ten-minute runs of `kalden chaos` at 25,000/s on saturated machines: `error
+  scanning unapplied entries: requested index is unavailable due to compaction`. The simulation's
+  loads were too light to queue entries across a flush.
+- **Root cause:** a round stops at a split or at the first entry of a term, and the raft library
+  learns of applied entries only once none are queued. A flush in between let the log be compacted
+  beyond the library's applied index, from which it scans before a campaign. No data was affected.
+- **Fix:** compaction stops at the library's applied index. `TestFollowerCampaignsWhileEntriesAreQueued`.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/keyspace"
 	"github.com/kalden/kalden/internal/protocol"
 )
 
@@ -70,4 +71,28 @@ func TestFollowerIsUnhealthyUntilItHasCaughtUp(t *testing.T) {
 	follower.DrawJobDelay = defaultDelay
 	c.world.RunFor(2 * time.Second)
 	require.Empty(t, c.runAdmin(describe).Status.UnhealthyReplicas)
+}
+
+// A slow follower gets many writes at once, with splits between them. It flushes and
+// compacts the first while the rest are queued, and then loses its leader.
+func TestFollowerCampaignsWhileEntriesAreQueued(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	keys := c.writeKeys(1)
+	follower := c.nodes[2].process
+	defaultDelay := follower.DrawJobDelay
+	follower.DrawJobDelay = func() time.Duration { return 200 * time.Millisecond }
+	for index := range byte(10) {
+		key := append(append(keyspace.TableRequest.StartKey(), 0, index), make([]byte, 20<<10)...)
+		c.sendOperation(protocol.KindWrite, key, time.Second, func(_ []byte, err error) { require.NoError(t, err) })
+		c.world.RunFor(3 * time.Millisecond)
+		c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: append(keyspace.TableRequest.StartKey(), 20-index)})
+	}
+	c.world.RunFor(1200 * time.Millisecond)
+	for _, node := range c.nodes[:2] {
+		c.crashNode(node, true)
+	}
+	c.world.RunFor(time.Second)
+	follower.DrawJobDelay = defaultDelay
+	c.startNode(c.nodes[0])
+	c.requireKeys(keys)
 }

@@ -133,10 +133,16 @@ func (s *Store) compactLogs() {
 			if s.logs[log.rangeID] != log {
 				continue
 			}
-			if r := s.replicas[log.rangeID]; r != nil && r.isLeader() && byteCount < 2*s.options.LogBytes {
-				if index = min(index, r.getLowestNeededIndex()); index < flushed.index {
-					retained = append(retained, flushed)
+			if r := s.replicas[log.rangeID]; r != nil && r.isRunning() {
+				// The library learns of applied entries only when none are queued, and reads all
+				// later ones before a campaign.
+				index = min(index, r.raft.BasicStatus().Applied)
+				if r.isLeader() && byteCount < 2*s.options.LogBytes {
+					index = min(index, r.getLowestNeededIndex())
 				}
+			}
+			if index < flushed.index {
+				retained = append(retained, flushed)
 			}
 			byteCount -= log.entryBytes
 			log.compactTo(index)
