@@ -81,7 +81,7 @@ func TestFollowerCampaignsWhileEntriesAreQueued(t *testing.T) {
 	follower := c.nodes[2].process
 	defaultDelay := follower.DrawJobDelay
 	follower.DrawJobDelay = func() time.Duration { return 200 * time.Millisecond }
-	for index := range byte(10) {
+	for index := range byte(15) {
 		key := append(append(keyspace.TableRequest.StartKey(), 0, index), make([]byte, 20<<10)...)
 		c.sendOperation(protocol.KindWrite, key, time.Second, func(_ []byte, err error) { require.NoError(t, err) })
 		c.world.RunFor(3 * time.Millisecond)
@@ -91,6 +91,8 @@ func TestFollowerCampaignsWhileEntriesAreQueued(t *testing.T) {
 	for _, node := range c.nodes[:2] {
 		c.crashNode(node, true)
 	}
+	// A replica campaigns only between log writes, which equal delays would never leave room for.
+	follower.DrawJobDelay = func() time.Duration { return c.world.DrawDuration(0, 100*time.Millisecond) }
 	c.world.RunFor(time.Second)
 	follower.DrawJobDelay = defaultDelay
 	c.startNode(c.nodes[0])
