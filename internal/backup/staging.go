@@ -62,7 +62,7 @@ func openStaging(directory string, memoryBytes int64, fail func(error)) (*stagin
 	cache := mvcc.NewCache(memoryBytes / accountCacheDivisor)
 	for table := keyspace.TableAccount; table <= keyspace.TableJournal; table++ {
 		staged := &stagedTable{
-			descriptor: protocol.Descriptor{StartKey: table.StartKey(), EndKey: table.EndKey()}, rows: engine.OpenRange(table.StartKey(), table.EndKey()),
+			descriptor: protocol.Descriptor{StartKey: table.StartKey(), EndKey: table.GetEndKey()}, rows: engine.OpenRange(table.StartKey(), table.GetEndKey()),
 		}
 		staged.machine = cache.Open(staged, nil)
 		s.tables = append(s.tables, staged)

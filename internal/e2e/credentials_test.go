@@ -74,7 +74,7 @@ func (f *fixture) testRoles(t *testing.T) {
 		require.Equal(t, role != config.RolePost, result.Outcome == kaldenv1.Outcome_NOT_ATTEMPTED, "role=%s: %v", role, result)
 		_, err := c.Ledger.GetAccount(t.Context(), &kaldenv1.GetAccountRequest{Id: "roles-alice"})
 		require.Equal(t, role != config.RoleRead, status.Code(err) == codes.PermissionDenied, "role=%s: %v", role, err)
-		_, err = f.dialGRPC(t, options).GetAccount(withToken(t.Context(), options), &kaldenv1.GetAccountRequest{Id: "roles-alice"})
+		_, err = f.dialGRPC(t, options).GetAccount(attachToken(t.Context(), options), &kaldenv1.GetAccountRequest{Id: "roles-alice"})
 		require.Equal(t, role != config.RoleRead, status.Code(err) == codes.PermissionDenied, "role=%s: %v", role, err)
 	}
 
@@ -85,7 +85,7 @@ func (f *fixture) testRoles(t *testing.T) {
 		for _, call := range calls {
 			h.requireResponse(call.path, call.body, http.StatusUnauthorized, nil)
 		}
-		_, err := f.dialGRPC(t, options).PostTransfer(withToken(t.Context(), options), buildDeposit("roles", "3", 1))
+		_, err := f.dialGRPC(t, options).PostTransfer(attachToken(t.Context(), options), buildDeposit("roles", "3", 1))
 		requireCode(t, codes.Unauthenticated, err)
 	}
 	admin := newHTTPClient(t, f.admin)
@@ -119,7 +119,7 @@ func (f *fixture) testClientCertificate(t *testing.T) {
 func (f *fixture) testRevocation(t *testing.T) {
 	options := f.createCredential(t, "revoked", "revoked", config.RoleRead, false)
 	waitUntilAccepted(t, options)
-	stream, err := f.dialGRPC(t, options).StreamReads(withToken(t.Context(), options))
+	stream, err := f.dialGRPC(t, options).StreamReads(attachToken(t.Context(), options))
 	require.NoError(t, err)
 	_, err = stream.Recv()
 	require.NoError(t, err)

@@ -48,7 +48,7 @@ func TestAPI(t *testing.T) {
 	t.Run("HTTP versions", f.testHTTPVersions)
 	t.Run("operational endpoints", f.testOperationalEndpoints)
 	t.Run("gRPC calls", func(t *testing.T) {
-		testLedgerCalls(withToken(t.Context(), f.admin), t, "grpc", f.dialGRPC(t, f.admin))
+		testLedgerCalls(attachToken(t.Context(), f.admin), t, "grpc", f.dialGRPC(t, f.admin))
 	})
 	t.Run("client calls", func(t *testing.T) { testLedgerCalls(t.Context(), t, "client", openClient(t, f.admin).Ledger) })
 	t.Run("stream", f.testStream)
@@ -106,7 +106,7 @@ func (f *fixture) dialGRPC(t *testing.T, options client.Options) kaldenv1.Ledger
 	return kaldenv1.NewLedgerClient(connection)
 }
 
-func withToken(ctx context.Context, options client.Options) context.Context {
+func attachToken(ctx context.Context, options client.Options) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+options.Token)
 }
 

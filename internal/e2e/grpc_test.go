@@ -80,7 +80,7 @@ func testLedgerCalls(ctx context.Context, t *testing.T, prefix string, ledger ka
 // testStream checks that a stream that the client has half-closed answers every item and then ends.
 func (f *fixture) testStream(t *testing.T) {
 	newHTTPClient(t, f.admin).openAccounts("stream")
-	stream, err := f.dialGRPC(t, f.admin).StreamTransfers(withToken(t.Context(), f.admin))
+	stream, err := f.dialGRPC(t, f.admin).StreamTransfers(attachToken(t.Context(), f.admin))
 	require.NoError(t, err)
 	require.NoError(t, stream.Send(&kaldenv1.StreamTransfersRequest{Items: []*kaldenv1.TransferItem{
 		{ItemId: 7, Transfer: buildDeposit("stream", "1", 1)}, {ItemId: 8},
@@ -104,7 +104,7 @@ func (f *fixture) testStream(t *testing.T) {
 // still serves other calls and loses none of the results.
 func (f *fixture) testSlowReader(t *testing.T) {
 	const messageCount, itemsPerMessage = 5, 10_000
-	ctx, ledger := withToken(t.Context(), f.admin), f.dialGRPC(t, f.admin)
+	ctx, ledger := attachToken(t.Context(), f.admin), f.dialGRPC(t, f.admin)
 	stream, err := ledger.StreamTransfers(ctx)
 	require.NoError(t, err)
 	message := &kaldenv1.StreamTransfersRequest{}

@@ -14,10 +14,10 @@ import (
 type Loop interface {
 	// Now returns the monotonic time since the loop was created. Deadlines use this scale.
 	Now() time.Duration
-	// WallTime returns the system clock, which can jump in either direction.
-	WallTime() time.Time
-	// Rand returns the loop's random number generator.
-	Rand() *rand.Rand
+	// GetWallTime returns the system clock, which can jump in either direction.
+	GetWallTime() time.Time
+	// GetRandom returns the loop's random number generator.
+	GetRandom() *rand.Rand
 	// Post enqueues callback. Callbacks run in the order of their Post calls.
 	Post(callback func())
 	// After runs callback once, no earlier than delay from now.
@@ -27,8 +27,8 @@ type Loop interface {
 	Defer(callback func())
 	// Go runs work outside the loop and then done on the loop. Calls are not ordered.
 	Go(work, done func())
-	// Tasks returns the coroutines of this loop.
-	Tasks() *TaskSet
+	// GetTasks returns the coroutines of this loop.
+	GetTasks() *TaskSet
 }
 
 // Repeat runs callback on loop every interval. Missed intervals are skipped, not caught up.

@@ -76,14 +76,14 @@ func (r *Runner) SetMinBatchInterval(interval time.Duration) { r.minBatchInterva
 // Now implements Loop.
 func (r *Runner) Now() time.Duration { return time.Since(r.startTime) }
 
-// WallTime implements Loop.
-func (r *Runner) WallTime() time.Time { return time.Now() }
+// GetWallTime implements Loop.
+func (r *Runner) GetWallTime() time.Time { return time.Now() }
 
-// Rand implements Loop.
-func (r *Runner) Rand() *rand.Rand { return r.random }
+// GetRandom implements Loop.
+func (r *Runner) GetRandom() *rand.Rand { return r.random }
 
-// Tasks implements Loop.
-func (r *Runner) Tasks() *TaskSet { return &r.tasks }
+// GetTasks implements Loop.
+func (r *Runner) GetTasks() *TaskSet { return &r.tasks }
 
 // Post implements Loop.
 func (r *Runner) Post(callback func()) {

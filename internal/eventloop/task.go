@@ -29,7 +29,7 @@ func (s *TaskSet) Stop() {
 
 // Spawn runs body as a task until it first suspends or returns.
 func Spawn(loop Loop, body func(task *Task)) {
-	set := loop.Tasks()
+	set := loop.GetTasks()
 	if set.tasks == nil {
 		set.tasks = make(map[*Task]struct{})
 	}

@@ -40,7 +40,7 @@ func (s *adminService) getCurrentTimestamp(client placement.Client) uint64 {
 		s.core.Oracle.GetTimestamp(client.WithTimeout(timestampTimeout).Deadline, oracle.WaiterFunc(done))
 	})
 	if err != nil {
-		return uint64(s.loop.WallTime().UnixNano())
+		return uint64(s.loop.GetWallTime().UnixNano())
 	}
 	return timestamp
 }
@@ -128,7 +128,7 @@ func (s *adminService) ListRanges(ctx context.Context, request *kaldenv1.ListRan
 			}
 		})
 		response := &kaldenv1.ListRangesResponse{Ranges: s.buildRangeInfos(client, ranges...)}
-		if len(routes) == pageSize && !slices.Equal(routes[pageSize-1].Descriptor.EndKey, keyspace.TableJournal.EndKey()) {
+		if len(routes) == pageSize && !slices.Equal(routes[pageSize-1].Descriptor.EndKey, keyspace.TableJournal.GetEndKey()) {
 			response.NextPageToken = response.Ranges[pageSize-1].EndKey
 		}
 		return response, nil

@@ -37,8 +37,8 @@ func GetTable(key []byte) Table { return Table(key[0]) }
 // StartKey returns the lowest key of the table.
 func (t Table) StartKey() []byte { return []byte{byte(t)} }
 
-// EndKey returns the exclusive upper bound of the table's keys.
-func (t Table) EndKey() []byte { return []byte{byte(t) + 1} }
+// GetEndKey returns the exclusive upper bound of the table's keys.
+func (t Table) GetEndKey() []byte { return []byte{byte(t) + 1} }
 
 // IsSystem reports whether the table belongs to placement or to the oracle.
 func (t Table) IsSystem() bool { return t == TablePlacement || t == TableOracle }

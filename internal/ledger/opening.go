@@ -40,7 +40,7 @@ func NewOpenAccountCall(caller string, request *kaldenv1.OpenAccountRequest) Cal
 	call := &openingCall{body: evidence.Opening{AccountID: request.Id, Currency: request.Currency, AllowNegative: request.AllowNegative}}
 	call.put = NewPut(&call.body)
 	call.transaction.Put = &call.put
-	call.prepare(call, caller, evidence.ComputeOpeningDigest(request.Id), ComputeOpeningFingerprint(&call.body))
+	call.prepareTransaction(call, caller, evidence.ComputeOpeningDigest(request.Id), ComputeOpeningFingerprint(&call.body))
 	return call
 }
 

@@ -45,7 +45,7 @@ func prepareTransfer(caller string, request *kaldenv1.TransferRequest) (*transfe
 	}
 	call.transaction.Adds = netPostings(call.addBuffer[:], postings)
 	call.body = evidence.Transfer{Postings: postings, ValueDate: request.ValueDate, Reference: request.Reference}
-	call.prepare(call, caller, evidence.ComputeRequestDigest(caller, request.RequestKey), ComputeTransferFingerprint(&call.body))
+	call.prepareTransaction(call, caller, evidence.ComputeRequestDigest(caller, request.RequestKey), ComputeTransferFingerprint(&call.body))
 	return call, nil
 }
 

@@ -17,7 +17,7 @@ type writeCall struct {
 	result      txn.Result
 }
 
-func (c *writeCall) prepare(handler txn.Handler, caller string, digest txn.Digest, fingerprint Fingerprint) {
+func (c *writeCall) prepareTransaction(handler txn.Handler, caller string, digest txn.Digest, fingerprint Fingerprint) {
 	c.header = evidence.Header{RequestDigest: digest, Caller: caller}
 	c.fingerprint = fingerprint
 	c.transaction.Digest, c.transaction.Fingerprint, c.transaction.Handler = digest, c.fingerprint[:], handler

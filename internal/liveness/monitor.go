@@ -71,7 +71,7 @@ type Monitor struct {
 func NewMonitor(options Options) *Monitor {
 	return &Monitor{
 		options:     options,
-		incarnation: options.Loop.Rand().Uint64() | 1,
+		incarnation: options.Loop.GetRandom().Uint64() | 1,
 		counter:     options.Counter,
 		byAddress:   make(map[string]*Peer),
 		hasAnswered: make(map[protocol.StoreID]bool),
@@ -105,7 +105,7 @@ func (m *Monitor) AppendHeader(buffer []byte, peer *Peer) []byte {
 		store:             m.options.Store,
 		incarnation:       m.incarnation,
 		counter:           m.options.Counter,
-		wallTime:          uint64(m.options.Loop.WallTime().UnixNano()),
+		wallTime:          uint64(m.options.Loop.GetWallTime().UnixNano()),
 		echoedIncarnation: peer.last.incarnation,
 		witnessedCounter:  m.options.Witnesses.counters[peer.Store],
 		isReceiving:       peer.isReceiving(),

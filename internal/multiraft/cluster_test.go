@@ -61,7 +61,7 @@ type testCluster struct {
 func startCluster(t testing.TB, seed uint64, nodeCount int) *testCluster {
 	c := &testCluster{t: t, world: simworld.New(seed)}
 	descriptor := &protocol.Descriptor{
-		ID: 1, StartKey: keyspace.TableRequest.StartKey(), EndKey: keyspace.TableRequest.EndKey(),
+		ID: 1, StartKey: keyspace.TableRequest.StartKey(), EndKey: keyspace.TableRequest.GetEndKey(),
 		Epoch: 1, Generation: 1, NextReplicaID: 4,
 	}
 	var seeds []string
@@ -125,7 +125,7 @@ func (c *testCluster) crashNode(node *testNode, closesConnections bool) {
 	}
 	node.process.Kill(closesConnections)
 	node.fs = node.fs.CrashClone(vfs.CrashCloneCfg{
-		UnsyncedDataPercent: c.world.Rand().IntN(101), RNG: rand.New(rand.NewPCG(c.world.Rand().Uint64(), 0)),
+		UnsyncedDataPercent: c.world.GetRandom().IntN(101), RNG: rand.New(rand.NewPCG(c.world.GetRandom().Uint64(), 0)),
 	})
 	require.NoError(c.t, node.store.Close())
 	node.store = nil
@@ -136,7 +136,7 @@ func (n *testNode) getLocation() protocol.Location {
 }
 
 func (c *testCluster) newKey() []byte {
-	return fmt.Appendf(keyspace.TableRequest.StartKey(), "%016x", c.world.Rand().Uint64())
+	return fmt.Appendf(keyspace.TableRequest.StartKey(), "%016x", c.world.GetRandom().Uint64())
 }
 
 func (c *testCluster) sendOperation(kind protocol.Kind, key []byte, timeout time.Duration, done func([]byte, error)) {

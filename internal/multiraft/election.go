@@ -107,7 +107,7 @@ func (r *replica) getRank(isCounted func(protocol.Replica) bool) (rank int) {
 // postponeCampaign schedules the next campaign after a randomized, exponential backoff.
 func (r *replica) postponeCampaign() {
 	backoff := minCampaignBackoff << min(r.campaignCount, maxBackoffShift)
-	r.scheduleCampaign(backoff/2 + time.Duration(r.store.options.Loop.Rand().Int64N(int64(backoff))))
+	r.scheduleCampaign(backoff/2 + time.Duration(r.store.options.Loop.GetRandom().Int64N(int64(backoff))))
 }
 
 func (r *replica) scheduleCampaign(delay time.Duration) {

@@ -27,7 +27,7 @@ func TestRandomFaults(t *testing.T) {
 
 func runRandomFaults(t *testing.T, seed uint64) {
 	c := startCluster(t, seed, 5)
-	world, random := c.world, c.world.Rand()
+	world, random := c.world, c.world.GetRandom()
 	var locations []protocol.Location
 	var acknowledged [][]byte
 	for _, node := range c.nodes {

@@ -29,14 +29,14 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	if directory.isRetired() {
-		if err := directory.moveStoreAside(options.Loop.Rand().Uint32()); err != nil {
+		if err := directory.moveStoreAside(options.Loop.GetRandom().Uint32()); err != nil {
 			return nil, err
 		}
 	}
 	s, err := recoverStore(options)
 	if isDamage(err) {
 		options.Logger.Error("retiring damaged store", "error", err)
-		if err = directory.moveStoreAside(options.Loop.Rand().Uint32()); err == nil {
+		if err = directory.moveStoreAside(options.Loop.GetRandom().Uint32()); err == nil {
 			s, err = recoverStore(options)
 		}
 	}
@@ -123,7 +123,7 @@ func (s *Store) initializeRows(directory dataDirectory) (storeMetadata, error) {
 	}
 	stored := storeMetadata{id: manifest.Store}
 	if stored.id == 0 {
-		stored.id = protocol.StoreID(s.options.Loop.Rand().Uint64() | 1)
+		stored.id = protocol.StoreID(s.options.Loop.GetRandom().Uint64() | 1)
 	}
 	writes := []storage.MetadataWrite{stored.newWrite()}
 	for _, descriptor := range manifest.Descriptors {

@@ -243,7 +243,7 @@ func (r *replica) GetRows() *storage.Range { return r.rows }
 
 // GetMedianWallTime implements Host.
 func (r *replica) GetMedianWallTime() time.Time {
-	times := append(make([]time.Time, 0, 8), r.store.options.Loop.WallTime().Round(0))
+	times := append(make([]time.Time, 0, 8), r.store.options.Loop.GetWallTime().Round(0))
 	for _, m := range r.members {
 		if m.isUp() && m.Role != protocol.RoleLearner {
 			times = append(times, m.peer.GetWallTime(r.store.now))

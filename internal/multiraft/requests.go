@@ -120,7 +120,7 @@ func (s *Store) locateKey(request *clientRequest) {
 		}
 	}
 	for range min(maxRedirectRouteCount, s.byStartKey.Len()) {
-		if _, r, _ := s.byStartKey.GetAt(s.options.Loop.Rand().IntN(s.byStartKey.Len())); r.isRunning() {
+		if _, r, _ := s.byStartKey.GetAt(s.options.Loop.GetRandom().IntN(s.byStartKey.Len())); r.isRunning() {
 			response.Routes = append(response.Routes, r.getRoute())
 		}
 	}

@@ -76,7 +76,7 @@ func (s *Store) startSnapshots() {
 			return false
 		}
 		metadata := o.replica.saveMetadata()
-		o.id, o.index, o.rows = s.options.Loop.Rand().Uint64(), metadata.applied.index, o.replica.rows.NewSnapshot()
+		o.id, o.index, o.rows = s.options.Loop.GetRandom().Uint64(), metadata.applied.index, o.replica.rows.NewSnapshot()
 		t.outgoing = append(t.outgoing, o)
 		o.sendPart(metadata.appendTo(beginSnapshotMessage(o.id, 0)))
 		return true

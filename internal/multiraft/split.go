@@ -63,7 +63,7 @@ func (r *replica) proposeSplit(key []byte) (isDone bool, err error) {
 		right := left
 		left.EndKey, right.StartKey = key, key
 		// Bit 62 keeps the ID apart from those of bootstrap, and positive as an int64.
-		right.ID = protocol.RangeID(r.store.options.Loop.Rand().Uint64()>>2 | 1<<62)
+		right.ID = protocol.RangeID(r.store.options.Loop.GetRandom().Uint64()>>2 | 1<<62)
 		r.beginChange(r.raft.Propose(right.AppendTo(left.AppendTo([]byte{entrySplit}))))
 	}
 	return false, nil

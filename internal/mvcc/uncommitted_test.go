@@ -16,7 +16,7 @@ import (
 func (f *fixture) scanUncommitted(minTimestamp, maxTimestamp uint64) (timestamps map[string]uint64, pageCount int) {
 	timestamps = map[string]uint64{}
 	scan := mvcc.Scan{
-		Kind: mvcc.ScanUncommittedRequests, StartKey: keyspace.TableRequest.StartKey(), EndKey: keyspace.TableRequest.EndKey(),
+		Kind: mvcc.ScanUncommittedRequests, StartKey: keyspace.TableRequest.StartKey(), EndKey: keyspace.TableRequest.GetEndKey(),
 		MinTimestamp: minTimestamp, MaxTimestamp: maxTimestamp,
 	}
 	for ; len(scan.StartKey) > 0; pageCount++ {
@@ -51,7 +51,7 @@ func (f *fixture) storeOutcome(key []byte, state mvcc.RequestState, timestamp ui
 
 func TestClosedRequestRangeRejectsALateCancellation(t *testing.T) {
 	f := newFixture(t)
-	scan := mvcc.Scan{Kind: mvcc.ScanUncommittedRequests, StartKey: requestKey, EndKey: keyspace.TableRequest.EndKey(), MaxTimestamp: 20}
+	scan := mvcc.Scan{Kind: mvcc.ScanUncommittedRequests, StartKey: requestKey, EndKey: keyspace.TableRequest.GetEndKey(), MaxTimestamp: 20}
 	f.requireAnswer(mvcc.StatusRejected, f.startRead(requestKey, scan.AppendTo(nil)))
 	f.scanUncommitted(1, 20)
 	require.NotNil(t, f.Split(requestKey))

@@ -42,7 +42,7 @@ func newFakeRange(t *testing.T, seed uint64) *fakeRange {
 }
 
 func (f *fakeRange) GetTime() time.Duration       { return f.world.Now() }
-func (f *fakeRange) GetMedianWallTime() time.Time { return f.process.WallTime() }
+func (f *fakeRange) GetMedianWallTime() time.Time { return f.process.GetWallTime() }
 
 func (f *fakeRange) Propose(operation []byte) {
 	f.proposalCount++
@@ -112,13 +112,13 @@ func (f *fakeRange) getOffset(t *testing.T) time.Duration {
 		timestamp = value
 	}))
 	require.True(t, f.world.RunUntil(time.Minute, func() bool { return timestamp != 0 }))
-	return time.Unix(0, int64(timestamp)).Sub(f.process.WallTime())
+	return time.Unix(0, int64(timestamp)).Sub(f.process.GetWallTime())
 }
 
 func TestTimestampsAreUniqueAndInRealTimeOrder(t *testing.T) {
 	for seed := range uint64(30) {
 		fake := newFakeRange(t, seed)
-		random := fake.world.Rand()
+		random := fake.world.GetRandom()
 		clients := []*Client{NewClient(fake.process, fake), NewClient(fake.process, fake), NewClient(fake.process, fake)}
 		issued := make(map[uint64]bool)
 		var highestDelivered uint64

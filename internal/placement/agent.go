@@ -76,7 +76,7 @@ func (a *Agent) OpenStateMachine(host multiraft.Host, state []byte) multiraft.St
 
 // Start begins to report on store.
 func (a *Agent) Start(store LocalStore) {
-	a.store, a.startTime = store, uint64(a.loop.WallTime().UnixNano())
+	a.store, a.startTime = store, uint64(a.loop.GetWallTime().UnixNano())
 	a.node = Node{Name: a.options.Name, Rack: a.options.Rack, Address: a.options.Address, Store: store.GetID()}
 	a.loop.Post(a.handleTick)
 	eventloop.Repeat(a.loop, a.timing.Apply(reportInterval), a.handleTick)

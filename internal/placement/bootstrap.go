@@ -53,7 +53,7 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 		plan.nodes = append(plan.nodes, &bootstrapNode{Node: node, manifest: &manifests[index]})
 	}
 	for _, table := range []keyspace.Table{keyspace.TablePlacement, keyspace.TableOracle} {
-		plan.addRange(table.StartKey(), table.EndKey(), plan.drawCopyset(getSystemVoterCount(len(nodes))))
+		plan.addRange(table.StartKey(), table.GetEndKey(), plan.drawCopyset(getSystemVoterCount(len(nodes))))
 	}
 	plan.drawDataCopysets()
 	for _, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableRequest} {
@@ -140,7 +140,7 @@ func (p *bootstrapPlan) drawDataCopysets() {
 // without the table byte. A copyset takes one account or request range per member in a row, so that
 // each member leads one. Tails get a copyset each.
 func (p *bootstrapPlan) addTable(table keyspace.Table, rangeCount int, getBoundary func(index int) []byte) {
-	endKeys := [][]byte{table.EndKey()}
+	endKeys := [][]byte{table.GetEndKey()}
 	for index := 1; index < rangeCount; index++ {
 		endKeys = append(endKeys, append(table.StartKey(), getBoundary(index)...))
 	}

@@ -42,7 +42,7 @@ func TestBootstrapCoversKeySpaceAndSpreadsLeaders(t *testing.T) {
 			coveredKey = descriptor.EndKey
 			rangeCounts[keyspace.GetTable(descriptor.StartKey)]++
 		}
-		require.Equal(t, keyspace.TableJournal.EndKey(), coveredKey)
+		require.Equal(t, keyspace.TableJournal.GetEndKey(), coveredKey)
 		require.Len(t, rangeCounts, 6)
 		require.Equal(t, tailCount, rangeCounts[keyspace.TableEvidence])
 		require.Len(t, descriptors[1].Replicas, getSystemVoterCount(nodeCount))

@@ -64,7 +64,7 @@ func startCluster(t *testing.T, nodeCount int, settings placement.Settings) *clu
 	for _, identity := range identities {
 		c.seeds = append(c.seeds, identity.Address)
 	}
-	manifests, err := placement.PlanBootstrap(identities, placement.BootstrapOptions{}, c.world.Rand())
+	manifests, err := placement.PlanBootstrap(identities, placement.BootstrapOptions{}, c.world.GetRandom())
 	require.NoError(t, err)
 	for index, created := range c.nodes {
 		require.NoError(t, multiraft.WriteManifest(created.fileSystem, dataDirectory, manifests[index]))

@@ -20,7 +20,7 @@ import (
 var placementKey = keyspace.TablePlacement.StartKey()
 
 func (c *cluster) getTailKey() []byte {
-	return keyspace.AppendEvidenceKey(nil, 0, uint64(c.process.WallTime().UnixNano()))
+	return keyspace.AppendEvidenceKey(nil, 0, uint64(c.process.GetWallTime().UnixNano()))
 }
 
 func (c *cluster) isSpreadOverRacks() bool {

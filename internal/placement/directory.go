@@ -98,7 +98,7 @@ func openDirectory(rows *storage.Range, boundaryHash uint64) *directory {
 
 // isComplete reports whether the descriptors cover the whole key space.
 func (d *directory) isComplete() bool {
-	return d.boundaryHash == hashBytes(keyspace.TablePlacement.StartKey())^hashBytes(keyspace.TableJournal.EndKey())
+	return d.boundaryHash == hashBytes(keyspace.TablePlacement.StartKey())^hashBytes(keyspace.TableJournal.GetEndKey())
 }
 
 // scanDescriptors visits the descriptors that end after key, in key order, until visit returns false.

@@ -19,7 +19,7 @@ func drawHistory(random *rand.Rand) (history, final []*protocol.Descriptor) {
 	drawReplicas := func() []protocol.Replica {
 		return []protocol.Replica{{Location: makeNode(random.IntN(4), "a").GetLocation(), ID: 1}}
 	}
-	final = []*protocol.Descriptor{{ID: 1, StartKey: keyspace.TablePlacement.StartKey(), EndKey: keyspace.TableJournal.EndKey(), Replicas: drawReplicas()}}
+	final = []*protocol.Descriptor{{ID: 1, StartKey: keyspace.TablePlacement.StartKey(), EndKey: keyspace.TableJournal.GetEndKey(), Replicas: drawReplicas()}}
 	history = slices.Clone(final)
 	for range 60 {
 		key := []byte{byte(keyspace.TableAccount), byte(random.IntN(256))}
@@ -55,7 +55,7 @@ func TestDirectoryConvergesUnderReorderedAndRepeatedReports(t *testing.T) {
 				hasGap, coveredKey = hasGap || !bytes.Equal(coveredKey, entry.StartKey), entry.EndKey
 				return true
 			})
-			require.Equal(t, !hasGap && bytes.Equal(coveredKey, keyspace.TableJournal.EndKey()), m.machine.directory.isComplete())
+			require.Equal(t, !hasGap && bytes.Equal(coveredKey, keyspace.TableJournal.GetEndKey()), m.machine.directory.isComplete())
 		}
 		m.reopenMachine()
 		var indexed []*protocol.Descriptor

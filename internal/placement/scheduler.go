@@ -53,10 +53,10 @@ type newTail struct {
 
 // storePlan holds what the scheduler derives for one store.
 type storePlan struct {
-	// mustVacate is set if the replicas of the store have to be rebuilt elsewhere.
-	mustVacate   bool
-	isFull       bool
-	isNearlyFull bool
+	// needsReplacement is set if the replicas of the store have to be rebuilt elsewhere.
+	needsReplacement bool
+	isFull           bool
+	isNearlyFull     bool
 	// receiveCount and sendCount count the moves that add a replica to the store, and the moves of
 	// ranges that it holds.
 	receiveCount int
@@ -139,8 +139,8 @@ func (s *scheduler) classifyStores() {
 		if memberCounts[store.Rack] > 1 && !hasLiveStore[store.Rack] {
 			replaceAfter = s.settings.ReplaceRackAfter
 		}
-		store.mustVacate = store.IsSuperseded || store.State == StateDecommissioning || !store.isLive && store.downtime >= replaceAfter
-		if store.mustVacate {
+		store.needsReplacement = store.IsSuperseded || store.State == StateDecommissioning || !store.isLive && store.downtime >= replaceAfter
+		if store.needsReplacement {
 			continue
 		}
 		s.remainingCount++
@@ -158,7 +158,7 @@ func (s *scheduler) classifyStores() {
 
 // canReceive reports whether a repair may add a replica to the store.
 func (s *storeState) canReceive() bool {
-	return s.isLive && s.Name != "" && !s.mustVacate && !s.isFull
+	return s.isLive && s.Name != "" && !s.needsReplacement && !s.isFull
 }
 
 // isPreferred reports whether a move that is not a repair may add a replica to the store.

@@ -11,7 +11,7 @@ func (s *scheduler) planRepairs() (isRepairing bool) {
 	var damaged []*copysetState
 	for _, set := range s.copysets {
 		isDamaged := !set.isSettled || len(set.stores) != s.getVoterCount(set) ||
-			slices.ContainsFunc(set.stores, func(store *storeState) bool { return store.mustVacate })
+			slices.ContainsFunc(set.stores, func(store *storeState) bool { return store.needsReplacement })
 		if isDamaged && set.rangeCount > 0 && s.hasQuorum(set) {
 			damaged = append(damaged, set)
 		}
@@ -52,7 +52,7 @@ func (s *scheduler) getVoterCount(set *copysetState) int {
 func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 	var voters, vacating []*storeState
 	for _, store := range set.listVoters() {
-		if store.mustVacate {
+		if store.needsReplacement {
 			vacating = append(vacating, store)
 		} else {
 			voters = append(voters, store)
@@ -115,7 +115,7 @@ func (s *scheduler) findCandidate(voters, holders []*storeState) *storeState {
 // isMovable reports whether ranges may leave the copyset for a reason other than repair.
 func (c *copysetState) isMovable() bool {
 	return c.isSettled && c.rangeCount > 0 && !slices.ContainsFunc(c.stores, func(store *storeState) bool {
-		return !store.isStable || store.Name == "" || store.mustVacate
+		return !store.isStable || store.Name == "" || store.needsReplacement
 	})
 }
 

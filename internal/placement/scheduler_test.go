@@ -70,7 +70,7 @@ func TestDeathsAndJoinsKeepBalanceAndCopysetLimit(t *testing.T) {
 	m := newModel(t, makeNodes(30, 3), 15)
 	for range 20 {
 		live := slices.DeleteFunc(slices.Clone(m.nodes), func(node *modelNode) bool { return node.isDown })
-		dead := live[m.world.Rand().IntN(len(live))]
+		dead := live[m.world.GetRandom().IntN(len(live))]
 		dead.isDown = true
 		m.runUntilIdle()
 		m.requireHealthy(3)

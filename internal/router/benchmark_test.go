@@ -36,7 +36,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 			done := func([]byte, error) { completedCount++ }
 			operations := make([]protocol.EncodedOperation, 1<<14)
 			for index := range operations {
-				key := binary.BigEndian.AppendUint16(makeKey(), uint16(loop.Rand().IntN(0xffff)))
+				key := binary.BigEndian.AppendUint16(makeKey(), uint16(loop.GetRandom().IntN(0xffff)))
 				operations[index] = protocol.EncodedOperation{Key: append(key, "account-id"...), Payload: make([]byte, 64), Done: done}
 			}
 			var responses []byte

@@ -64,7 +64,7 @@ func newFakeCluster(t *testing.T, seed uint64, nodeCount int) *fakeCluster {
 		seeds = append(seeds, getAddress(index))
 	}
 	cluster.routes = []protocol.Route{{Leader: 1, Term: 1, Descriptor: &protocol.Descriptor{
-		ID: 1, StartKey: makeKey(), EndKey: keyspace.TableAccount.EndKey(), Epoch: 1, Generation: 1, Replicas: makeReplicas(0, 1, 2),
+		ID: 1, StartKey: makeKey(), EndKey: keyspace.TableAccount.GetEndKey(), Epoch: 1, Generation: 1, Replicas: makeReplicas(0, 1, 2),
 	}}}
 	cluster.gateway = cluster.world.NewProcess(gatewayName)
 	cluster.router = New(Options{Loop: cluster.gateway, Network: cluster.gateway, Seeds: seeds})

@@ -102,7 +102,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint64 {
 	t.Helper()
 	const nodeCount = 6
 	cluster := newFakeCluster(t, seed, nodeCount)
-	world, random := cluster.world, cluster.world.Rand()
+	world, random := cluster.world, cluster.world.GetRandom()
 	cluster.router.cache.capacity = 4
 	world.PreserveOrder = false
 	reliableRoute := world.Route

@@ -104,7 +104,7 @@ func (r *Router) chooseLookupKey(lookup *miss) bool {
 	if len(operations) == 0 || slices.ContainsFunc(operations, hasRoute) {
 		return false
 	}
-	lookup.key = bytes.Clone(operations[r.loop.Rand().IntN(len(operations))].operation.GetKey())
+	lookup.key = bytes.Clone(operations[r.loop.GetRandom().IntN(len(operations))].operation.GetKey())
 	return true
 }
 

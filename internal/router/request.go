@@ -172,7 +172,7 @@ func (r *Router) handleResponse(sent transmission, response *protocol.Response) 
 		r.recordAnswer(batch)
 		if now := r.loop.Now(); now >= entry.overloadedUntil {
 			delay := r.timing.Apply(minOverloadDelay) << min(entry.overloadCount, maxOverloadDoublings)
-			entry.overloadedUntil = now + delay - time.Duration(r.loop.Rand().Int64N(int64(delay/2)+1))
+			entry.overloadedUntil = now + delay - time.Duration(r.loop.GetRandom().Int64N(int64(delay/2)+1))
 			entry.overloadCount++
 		}
 	case protocol.StatusRedirect:

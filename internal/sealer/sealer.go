@@ -87,7 +87,7 @@ func Start(options Options) *Sealer {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.MaxRoundSize = cmp.Or(options.MaxRoundSize, defaultMaxRoundSize)
 	s := &Sealer{
-		options: options, sealerID: options.Loop.Rand().Uint64(), head: &Head{},
+		options: options, sealerID: options.Loop.GetRandom().Uint64(), head: &Head{},
 		certificates: map[evidence.KeyID]*evidence.KeyChange{},
 	}
 	options.Loop.Post(func() { eventloop.Spawn(options.Loop, s.runSealing) })
@@ -114,7 +114,7 @@ func (s *Sealer) getInterval() time.Duration {
 func (s *Sealer) runSealing(task *eventloop.Task) {
 	s.retryUntilSuccess(task, "open the sealed log", func() error { return s.openLog(task) })
 	eventloop.Spawn(s.options.Loop, s.maintainKeys)
-	jitter := time.Duration(s.options.Loop.Rand().Int64N(int64(takeoverJitter)))
+	jitter := time.Duration(s.options.Loop.GetRandom().Int64N(int64(takeoverJitter)))
 	for {
 		startTime := s.options.Loop.Now()
 		isBehind, err := s.runStep(task, s.options.Timing.Apply(takeoverDelay+jitter))

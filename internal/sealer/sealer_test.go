@@ -115,7 +115,7 @@ func TestSimultaneousRoundsReleaseOneHistory(t *testing.T) {
 	h := newHarness(t, 3, 1)
 	for _, gateway := range h.Gateways {
 		gateway.Process.DrawJobDelay = func() time.Duration {
-			if h.World.Rand().IntN(10) == 0 {
+			if h.World.GetRandom().IntN(10) == 0 {
 				return h.World.DrawDuration(0, 400*time.Millisecond)
 			}
 			return 0

@@ -85,7 +85,7 @@ func NewCluster(world *simworld.World, logger *slog.Logger, options ClusterOptio
 			c.seeds = append(c.seeds, added.Address)
 		}
 	}
-	manifests, err := placement.PlanBootstrap(members, options.Bootstrap, world.Rand())
+	manifests, err := placement.PlanBootstrap(members, options.Bootstrap, world.GetRandom())
 	if err != nil {
 		return nil, err
 	}

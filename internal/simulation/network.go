@@ -34,7 +34,7 @@ func (n *network) routeFrame(from, to string, frame []byte) []time.Duration {
 	if n.sentBytes += len(frame); n.sentBytes > maxSentBytes {
 		panic(fmt.Sprintf("message storm: more than %d bytes were sent, the last from %s to %s", maxSentBytes, from, to))
 	}
-	delay, random := n.world.DrawDuration(n.latency/4, n.latency), n.world.Rand()
+	delay, random := n.world.DrawDuration(n.latency/4, n.latency), n.world.GetRandom()
 	if n.isHealed {
 		return []time.Duration{delay}
 	}
@@ -61,5 +61,5 @@ func (n *network) drawLongDelay() time.Duration {
 	if n.world.PreserveOrder {
 		maximum = 50 * time.Millisecond
 	}
-	return n.world.DrawDuration(0, maximum) >> n.world.Rand().IntN(10)
+	return n.world.DrawDuration(0, maximum) >> n.world.GetRandom().IntN(10)
 }

@@ -83,7 +83,7 @@ type Options struct {
 
 func newRun(world *simworld.World, scenario Scenario, logOutput io.Writer) (r *run, err error) {
 	r = &run{
-		scenario: scenario, random: world.Rand(), counts: map[string]int{},
+		scenario: scenario, random: world.GetRandom(), counts: map[string]int{},
 		pauseEndTimes: map[*simworld.Process]time.Duration{}, expectedStores: map[*Node]protocol.StoreID{},
 	}
 	r.network = &network{
@@ -101,7 +101,7 @@ func newRun(world *simworld.World, scenario Scenario, logOutput io.Writer) (r *r
 // Run simulates seed, and returns an error if a promise is broken.
 func Run(seed uint64, options Options) (result Result, err error) {
 	world := simworld.New(seed)
-	result.Scenario = drawScenario(world.Rand())
+	result.Scenario = drawScenario(world.GetRandom())
 	for _, name := range options.Faults {
 		if !slices.ContainsFunc(faultTypes, func(fault faultType) bool { return fault.name == name }) {
 			return result, fmt.Errorf("fault=%q does not exist", name)

@@ -99,14 +99,14 @@ func (p *Process) Fail(err error) {
 // Now implements eventloop.Loop.
 func (p *Process) Now() time.Duration { return p.world.now - p.startTime }
 
-// WallTime implements eventloop.Loop.
-func (p *Process) WallTime() time.Time { return epoch.Add(p.world.now + p.ClockOffset) }
+// GetWallTime implements eventloop.Loop.
+func (p *Process) GetWallTime() time.Time { return epoch.Add(p.world.now + p.ClockOffset) }
 
-// Rand implements eventloop.Loop.
-func (p *Process) Rand() *rand.Rand { return p.random }
+// GetRandom implements eventloop.Loop.
+func (p *Process) GetRandom() *rand.Rand { return p.random }
 
-// Tasks implements eventloop.Loop.
-func (p *Process) Tasks() *eventloop.TaskSet { return &p.tasks }
+// GetTasks implements eventloop.Loop.
+func (p *Process) GetTasks() *eventloop.TaskSet { return &p.tasks }
 
 // Post implements eventloop.Loop.
 func (p *Process) Post(callback func()) {

@@ -70,8 +70,8 @@ func New(seed uint64) *World {
 // Now returns the simulated time since New.
 func (w *World) Now() time.Duration { return w.now }
 
-// Rand returns the world's random number generator.
-func (w *World) Rand() *rand.Rand { return w.random }
+// GetRandom returns the world's random number generator.
+func (w *World) GetRandom() *rand.Rand { return w.random }
 
 // DrawDuration returns a uniformly distributed duration in [minimum, maximum].
 func (w *World) DrawDuration(minimum, maximum time.Duration) time.Duration {

@@ -51,11 +51,11 @@ func ListScenarios() []Scenario {
 		{Name: "gateway-silent", cluster: five, runTrial: failGateway(pause), targets: Metrics{metricMerchantStall: 100, metricMaxReadLatency: 1000}},
 		{
 			Name: "orphan-locks-killed", cluster: spareGateway, hasOtherMerchantClient: true, prepare: prepareOrphans,
-			runTrial: orphanLocks(false), targets: Metrics{metricMerchantStall: 100, metricResolution: 300},
+			runTrial: newOrphanLockTrial(false), targets: Metrics{metricMerchantStall: 100, metricResolution: 300},
 		},
 		{
 			Name: "orphan-locks-silent", cluster: spareGateway, hasOtherMerchantClient: true, prepare: prepareOrphans,
-			runTrial: orphanLocks(true), targets: Metrics{metricMerchantStall: 100, metricResolution: 1000},
+			runTrial: newOrphanLockTrial(true), targets: Metrics{metricMerchantStall: 100, metricResolution: 1000},
 		},
 		{Name: "tail-split-commanded", cluster: five, runTrial: splitTail, targets: split},
 		{Name: "tail-split-automatic", cluster: smallRanges, runTrial: waitForTailMove, targets: split},

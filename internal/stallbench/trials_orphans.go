@@ -45,9 +45,9 @@ func prepareOrphans(s *session, _ *workload.Benchmark) error {
 	return group.Wait()
 }
 
-// orphanLocks ends a coordinator that holds the locks of orphanCount transfers, and measures how
+// newOrphanLockTrial ends a coordinator that holds the locks of orphanCount transfers, and measures how
 // long their rows are unreadable. It requires that exactly the acknowledged ones took effect.
-func orphanLocks(isSilent bool) func(*session) (trial, error) {
+func newOrphanLockTrial(isSilent bool) func(*session) (trial, error) {
 	return func(s *session) (result trial, err error) {
 		expected, err := s.readPayers()
 		if err != nil {

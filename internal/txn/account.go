@@ -118,7 +118,7 @@ func (c *Client) readHistoricalBalance(account Account, timestamp uint64, deadli
 // last, inclusively. It follows the history across ranges.
 func (c *Client) readEntries(entries []Entry, accountID string, first, last uint64, limit int, deadline time.Duration, done func([]Entry, error)) {
 	key := keyspace.AppendDescending(keyspace.AppendAccountKey(make([]byte, 0, readBufferSize), accountID), first)
-	c.send(protocol.KindRead, deadline, key, mvcc.AppendReadEntries(key[len(key):], key, last, limit-len(entries)), func(answer reply) {
+	c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadEntries(key[len(key):], key, last, limit-len(entries)), func(answer reply) {
 		if answer.err != nil {
 			done(nil, answer.err)
 			return

@@ -132,7 +132,7 @@ func (a *attempt) startPrewrites(startTimestamp uint64) {
 		if transaction.signDelayCount++; transaction.signDelayCount > maxSignDelayCount {
 			transaction.finishUnattempted(ErrCannotSign)
 		} else {
-			options.Loop.After(options.Timing.Apply(retryDelay), transaction.retry)
+			options.Loop.After(options.Timing.Apply(retryDelay), transaction.retryAttempt)
 		}
 		return
 	}
@@ -248,11 +248,11 @@ func (a *attempt) finishAbort() {
 	case a.primaryStatus == mvcc.StatusLocked:
 		transaction.awaitPrimary(a.primaryKey)
 	case a.primaryStatus == mvcc.StatusOK && slices.ContainsFunc(a.secondaries[1:], isRejected):
-		a.judgeRejection()
+		a.evaluateRejection()
 	default:
 		a.releasePrimary()
 		transaction.hasTimedOut = transaction.hasTimedOut || a.cause != nil
-		transaction.retry()
+		transaction.retryAttempt()
 	}
 }
 
@@ -292,7 +292,7 @@ func (a *attempt) handleCommit(answer reply) {
 	transaction, start := a.transaction, a.identity.StartTimestamp
 	if answer.status == mvcc.StatusOK {
 		a.resolveSecondaries(a.commitTimestamp)
-		transaction.finish(Result{Outcome: OutcomeCommitted, StartTimestamp: start, Timestamp: a.commitTimestamp})
+		transaction.finishTransaction(Result{Outcome: OutcomeCommitted, StartTimestamp: start, Timestamp: a.commitTimestamp})
 		return
 	}
 	request, err := decodeRequest(answer)
@@ -302,13 +302,13 @@ func (a *attempt) handleCommit(answer reply) {
 				a.resolveSecondaries(commitTimestamp)
 			}
 		})
-		transaction.finish(Result{Outcome: OutcomeUnknown, Err: err})
+		transaction.finishTransaction(Result{Outcome: OutcomeUnknown, Err: err})
 		return
 	}
 	a.resolveSecondaries(getCommitTimestamp(&request, start))
 	if request.State.IsFinal() {
 		transaction.finishWithRow(&request, start)
 	} else {
-		transaction.retry()
+		transaction.retryAttempt()
 	}
 }

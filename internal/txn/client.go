@@ -137,8 +137,8 @@ type replyFunc func(answer reply)
 
 func (f replyFunc) handleReply(answer reply) { f(answer) }
 
-// send executes an operation, and repeats a read that has expired.
-func (c *Client) send(kind protocol.Kind, deadline time.Duration, key, payload []byte, done func(reply)) {
+// sendOperation executes an operation, and repeats a read that has expired.
+func (c *Client) sendOperation(kind protocol.Kind, deadline time.Duration, key, payload []byte, done func(reply)) {
 	(&call{client: c, kind: kind, deadline: deadline, key: key, payload: payload, handler: replyFunc(done)}).startCall()
 }
 

@@ -17,7 +17,7 @@ func (c *Client) appendEvidenceKey(buffer []byte, startTimestamp uint64) []byte 
 // It fails with ErrNotFound if the attempt has not committed.
 func (c *Client) ReadEvidence(startTimestamp uint64, deadline time.Duration, done func(Evidence, error)) {
 	key := c.appendEvidenceKey(nil, startTimestamp)
-	c.send(protocol.KindRead, deadline, key, mvcc.AppendReadEvidence(newOperationBuffer(key), key), func(answer reply) {
+	c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadEvidence(newOperationBuffer(key), key), func(answer reply) {
 		switch {
 		case answer.err != nil:
 			done(Evidence{}, answer.err)

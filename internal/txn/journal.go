@@ -20,7 +20,7 @@ func decodeJournalHead(answer reply) (JournalHead, error) {
 // ReadJournalHead reads the head of a journal, which is the zero value before the first append.
 func (c *Client) ReadJournalHead(journalID byte, deadline time.Duration, done func(JournalHead, error)) {
 	key := keyspace.AppendJournalKey(nil, journalID)
-	c.send(protocol.KindRead, deadline, key, mvcc.AppendReadJournal(nil, key), func(answer reply) {
+	c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadJournal(nil, key), func(answer reply) {
 		done(decodeJournalHead(answer))
 	})
 }
@@ -29,7 +29,7 @@ func (c *Client) ReadJournalHead(journalID byte, deadline time.Duration, done fu
 func (c *Client) ReadJournalItems(journalID byte, indexes []uint64, deadline time.Duration, done func([][]byte, error)) {
 	gatherResults(len(indexes), func(index int, done func([]byte, error)) {
 		key := keyspace.AppendDescending(keyspace.AppendJournalKey(nil, journalID), indexes[index])
-		c.send(protocol.KindRead, deadline, key, mvcc.AppendReadJournal(newOperationBuffer(key), key), func(answer reply) {
+		c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadJournal(newOperationBuffer(key), key), func(answer reply) {
 			if answer.status == mvcc.StatusNotFound {
 				answer.err = fmt.Errorf("item %d of journal %d: %w", indexes[index], journalID, ErrNotFound)
 			}
@@ -42,8 +42,8 @@ func (c *Client) ReadJournalItems(journalID byte, indexes []uint64, deadline tim
 // ErrJournalConflict, the change may have been applied: read the head again.
 func (c *Client) AppendJournal(change JournalAppend, deadline time.Duration, done func(JournalHead, error)) {
 	key := keyspace.AppendJournalKey(nil, change.JournalID)
-	operation := mvcc.AppendJournalAppend(nil, key, c.options.Loop.Rand().Uint64(), change.ExpectedVersion, change.HeadValue, change.Items)
-	c.send(protocol.KindWrite, deadline, key, operation, func(answer reply) {
+	operation := mvcc.AppendJournalAppend(nil, key, c.options.Loop.GetRandom().Uint64(), change.ExpectedVersion, change.HeadValue, change.Items)
+	c.sendOperation(protocol.KindWrite, deadline, key, operation, func(answer reply) {
 		if answer.status == mvcc.StatusRejected {
 			answer.err = fmt.Errorf("%w: journal=%d, expected version=%d", ErrJournalConflict, change.JournalID, change.ExpectedVersion)
 		}

@@ -40,7 +40,7 @@ func TestRandomExecutionsMatchModel(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			e := &execution{cluster: newCluster(t, seed, 1+int(seed%2)), callBounds: map[*testCall][2]uint64{}}
-			e.random = e.world.Rand()
+			e.random = e.world.GetRandom()
 			e.gateways = []*gateway{e.newGateway(), e.newGateway(), e.newGateway()}
 			for _, accountID := range accountIDs[1:4] {
 				e.startCall(e.gateways[0], newOpening(accountID, 0))

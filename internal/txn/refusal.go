@@ -10,10 +10,10 @@ import (
 
 func isRejected(row secondary) bool { return row.state == secondaryRejected }
 
-// judgeRejection reads the accounts that rejected the attempt at a fresh timestamp, and stores a
+// evaluateRejection reads the accounts that rejected the attempt at a fresh timestamp, and stores a
 // refusal if one holds in that snapshot. A rejection alone proves nothing: it may be due to a debit
 // that will roll back, or to an acknowledged credit or opening that is still a lock.
-func (a *attempt) judgeRejection() {
+func (a *attempt) evaluateRejection() {
 	transaction := a.transaction
 	var accountIDs []string
 	var adds []*Add
@@ -43,7 +43,7 @@ func (a *attempt) judgeRejection() {
 			transaction.priority = a.identity.StartTimestamp
 		}
 		a.releasePrimary()
-		transaction.retry()
+		transaction.retryAttempt()
 	})
 }
 
@@ -75,17 +75,17 @@ func (a *attempt) storeRefusal(refusal Result) {
 	transaction, start := a.transaction, a.identity.StartTimestamp
 	reason := append([]byte{byte(refusal.Reason)}, refusal.AccountID...)
 	operation := mvcc.AppendRefuseRequest(nil, a.primaryKey, start, refusal.Timestamp, reason)
-	transaction.client.send(protocol.KindWrite, transaction.Deadline, a.primaryKey, operation, func(answer reply) {
+	transaction.client.sendOperation(protocol.KindWrite, transaction.Deadline, a.primaryKey, operation, func(answer reply) {
 		switch request, err := decodeRequest(answer); {
 		case err != nil:
 			a.releasePrimary()
 			transaction.finishUnattempted(err)
 		case answer.status == mvcc.StatusOK:
-			transaction.finish(refusal)
+			transaction.finishTransaction(refusal)
 		case request.State.IsFinal():
 			transaction.finishWithRow(&request, start)
 		default:
-			transaction.retry()
+			transaction.retryAttempt()
 		}
 	})
 }

@@ -24,12 +24,12 @@ func decodeRows[T any](answer reply, decode func(key, row []byte) (T, error)) (i
 
 // sendScan executes scan. If its kind needs a closed range and the range is not, it closes it first.
 func (c *Client) sendScan(scan *mvcc.Scan, deadline time.Duration, done func(reply)) {
-	c.send(protocol.KindRead, deadline, scan.StartKey, scan.AppendTo(nil), func(answer reply) {
+	c.sendOperation(protocol.KindRead, deadline, scan.StartKey, scan.AppendTo(nil), func(answer reply) {
 		if answer.status != mvcc.StatusRejected {
 			done(answer)
 			return
 		}
-		c.send(protocol.KindWrite, deadline, scan.StartKey, mvcc.AppendCloseRange(nil, scan.StartKey, scan.MaxTimestamp), func(answer reply) {
+		c.sendOperation(protocol.KindWrite, deadline, scan.StartKey, mvcc.AppendCloseRange(nil, scan.StartKey, scan.MaxTimestamp), func(answer reply) {
 			if answer.err != nil {
 				done(answer)
 				return
@@ -49,7 +49,7 @@ func scanPage[T any](c *Client, kind mvcc.ScanKind, scan Scan, deadline time.Dur
 		scan.StartKey = kind.GetTable().StartKey()
 	}
 	if len(scan.EndKey) == 0 {
-		scan.EndKey = kind.GetTable().EndKey()
+		scan.EndKey = kind.GetTable().GetEndKey()
 	}
 	c.chooseSnapshot(scan.Timestamp, deadline, func(_ uint64, err error) {
 		if err != nil {

@@ -43,38 +43,38 @@ func (c *Client) Execute(transaction *Transaction) {
 	transaction.first.beginAttempt(transaction)
 }
 
-func (t *Transaction) retry() { new(attempt).beginAttempt(t) }
+func (t *Transaction) retryAttempt() { new(attempt).beginAttempt(t) }
 
-func (t *Transaction) finish(result Result) {
+func (t *Transaction) finishTransaction(result Result) {
 	t.isFinished = true
 	t.Handler.Finish(result)
 }
 
 func (t *Transaction) finishUnattempted(cause error) {
-	t.finish(Result{Outcome: OutcomeNotAttempted, Err: cause})
+	t.finishTransaction(Result{Outcome: OutcomeNotAttempted, Err: cause})
 }
 
 // finishWithRow reports the final request row that the attempt with startTimestamp has found.
 func (t *Transaction) finishWithRow(request *mvcc.Request, startTimestamp uint64) {
 	if request.State != mvcc.RequestCancelled && !bytes.Equal(request.Fingerprint, t.Fingerprint) {
-		t.finish(Result{Outcome: OutcomeKeyReused})
+		t.finishTransaction(Result{Outcome: OutcomeKeyReused})
 		return
 	}
 	result := convertRequest(request)
 	result.IsReplayed = request.StartTimestamp != startTimestamp
-	t.finish(result)
+	t.finishTransaction(result)
 }
 
 // awaitPrimary waits, holding no lock, until another attempt has released the primary.
 func (t *Transaction) awaitPrimary(key []byte) {
-	t.client.send(protocol.KindRead, t.Deadline, key, mvcc.AppendReadRequest(nil, key, true), func(answer reply) {
+	t.client.sendOperation(protocol.KindRead, t.Deadline, key, mvcc.AppendReadRequest(nil, key, true), func(answer reply) {
 		switch request, err := decodeRequest(answer); {
 		case err != nil:
 			t.finishUnattempted(err)
 		case request.State.IsFinal():
 			t.finishWithRow(&request, 0)
 		default:
-			t.retry()
+			t.retryAttempt()
 		}
 	})
 }
@@ -129,7 +129,7 @@ func decodeResult(answer reply) (Result, error) {
 // LookUpRequest yields the final outcome of a request, OutcomePending or OutcomeNotFound.
 func (c *Client) LookUpRequest(digest Digest, deadline time.Duration, done func(Result, error)) {
 	key := keyspace.AppendRequestKey(make([]byte, 0, 1+len(digest)), digest)
-	c.send(protocol.KindRead, deadline, key, mvcc.AppendReadRequest(newOperationBuffer(key), key, false), func(answer reply) {
+	c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadRequest(newOperationBuffer(key), key, false), func(answer reply) {
 		done(decodeResult(answer))
 	})
 }
@@ -142,7 +142,7 @@ func (c *Client) CancelRequest(digest Digest, deadline time.Duration, done func(
 			return
 		}
 		key := keyspace.AppendRequestKey(nil, digest)
-		c.send(protocol.KindWrite, deadline, key, mvcc.AppendCancelRequest(nil, key, timestamp), func(answer reply) {
+		c.sendOperation(protocol.KindWrite, deadline, key, mvcc.AppendCancelRequest(nil, key, timestamp), func(answer reply) {
 			if answer.status == mvcc.StatusRejected { // A backup has scanned past timestamp.
 				c.CancelRequest(digest, deadline, done)
 				return

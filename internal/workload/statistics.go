@@ -33,7 +33,9 @@ func assertSketchSucceeded(err error) {
 	}
 }
 
-func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
+func convertToMilliseconds(duration time.Duration) float64 {
+	return float64(duration.Microseconds()) / 1000
+}
 
 func (l *latencies) addResult(result *Result) {
 	latency := result.Completed - result.Scheduled
@@ -46,7 +48,7 @@ func (l *latencies) addResult(result *Result) {
 	}
 	l.count++
 	l.maximum = max(l.maximum, latency)
-	assertSketchSucceeded(l.sketch.Add(toMilliseconds(latency)))
+	assertSketchSucceeded(l.sketch.Add(convertToMilliseconds(latency)))
 }
 
 func (l *latencies) mergeLatencies(other *latencies) {
@@ -67,9 +69,9 @@ func (l *latencies) summarizeLatencies() Latency {
 	values, err := l.sketch.GetValuesAtQuantiles([]float64{0.5, 0.99, 0.999})
 	assertSketchSucceeded(err)
 	round := func(milliseconds float64) float64 {
-		return toMilliseconds(min(time.Duration(milliseconds*float64(time.Millisecond)), l.maximum))
+		return convertToMilliseconds(min(time.Duration(milliseconds*float64(time.Millisecond)), l.maximum))
 	}
-	return Latency{P50: round(values[0]), P99: round(values[1]), P999: round(values[2]), Max: toMilliseconds(l.maximum)}
+	return Latency{P50: round(values[0]), P99: round(values[1]), P999: round(values[2]), Max: convertToMilliseconds(l.maximum)}
 }
 
 // window holds the latencies of the calls scheduled in a span of time, and the number of calls

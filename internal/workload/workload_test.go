@@ -142,7 +142,7 @@ func TestFastRefusalsForOverloadAreMisses(t *testing.T) {
 	})
 	require.Equal(t, int64(20), report.ErrorCount)
 	require.Equal(t, 980.0, report.TransfersPerSecond)
-	require.InEpsilon(t, toMilliseconds(missLatency), report.P99, quantileAccuracy*2)
+	require.InEpsilon(t, convertToMilliseconds(missLatency), report.P99, quantileAccuracy*2)
 	require.False(t, report.IsSustained)
 	require.Len(t, recorded.unsettled, 10)
 }

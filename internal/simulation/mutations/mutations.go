@@ -107,7 +107,7 @@ var mutations = []mutation{
 	},
 	{
 		"unknown_reported_as_not_attempted", "internal/txn", "",
-		"transaction.finish(Result{Outcome: OutcomeUnknown, Err: err})",
+		"transaction.finishTransaction(Result{Outcome: OutcomeUnknown, Err: err})",
 		"transaction.finishUnattempted(err)",
 	},
 	{
