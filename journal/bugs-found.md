@@ -116,3 +116,9 @@ luck. Each needs a narrow window, so faults now aim at it.
   learns of applied entries only once none are queued. A flush in between let the log be compacted
   beyond the library's applied index, from which it scans before a campaign. No data was affected.
 - **Fix:** compaction stops at the library's applied index. `TestFollowerCampaignsWhileEntriesAreQueued`.
+
+## Racks `a` and `A` counted as two failure domains
+
+- **Found:** running `kalden init` with node lists as people type them.
+- **Root cause:** rack names are compared exactly, so one rack could hold two replicas of a range.
+- **Fix:** `init` and `init add` refuse names that differ only in case. `TestCreateRefusesBadInputAndWritesNothing`.

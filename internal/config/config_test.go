@@ -39,6 +39,7 @@ func TestLoadNodeResolvesPathsAgainstTheFile(t *testing.T) {
 func TestLoadNodeNamesTheBadField(t *testing.T) {
 	for _, test := range []struct{ old, replacement, expected string }{
 		{`"version": 1`, `"version": 2, "added_later": 1`, "version=2 is not supported"},
+		{`"90s"`, `"90s",`, "line 3: invalid character"},
 		{`"rack"`, `"rak"`, `unknown field "rak"`},
 		{`"node-1"`, `"../node"`, `name="../node"`},
 		{`"10.0.0.1:7400"`, `"0.0.0.0:7400"`, `address="0.0.0.0:7400"`},

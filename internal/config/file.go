@@ -5,6 +5,7 @@ package config
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -34,6 +35,9 @@ func ReadJSON(path string, value any) error {
 		Version int `json:"version"`
 	}{Version: FormatVersion}
 	if err := json.Unmarshal(content, &header); err != nil {
+		if syntaxErr, isSyntax := errors.AsType[*json.SyntaxError](err); isSyntax {
+			return fmt.Errorf("parse %s: line %d: %w", path, 1+bytes.Count(content[:syntaxErr.Offset], []byte("\n")), err)
+		}
 		return fmt.Errorf("parse %s: %w", path, err)
 	}
 	if header.Version != FormatVersion {

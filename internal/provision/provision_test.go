@@ -102,10 +102,11 @@ func TestCreateRefusesBadInputAndWritesNothing(t *testing.T) {
 	for expected, corrupt := range map[string]func(*Topology){
 		"name=n1 belongs to another":               func(topology *Topology) { topology.Gateways[0].Name = "n1" },
 		"address=10.0.0.1:7400 belongs to another": func(topology *Topology) { topology.Nodes[2].Address = "10.0.0.1:7400" },
-		`name="../x"`:    func(topology *Topology) { topology.Nodes[1].Name = "../x" },
-		`rack=""`:        func(topology *Topology) { topology.Nodes[1].Rack = "" },
-		"gateways=0":     func(topology *Topology) { topology.Gateways = nil },
-		"tail count 300": func(topology *Topology) { topology.EvidenceTailCount = 300 },
+		`name="../x"`:      func(topology *Topology) { topology.Nodes[1].Name = "../x" },
+		`rack=""`:          func(topology *Topology) { topology.Nodes[1].Rack = "" },
+		`rack="A" differs`: func(topology *Topology) { topology.Nodes[1].Rack = "A" },
+		"gateways=0":       func(topology *Topology) { topology.Gateways = nil },
+		"tail count 300":   func(topology *Topology) { topology.EvidenceTailCount = 300 },
 	} {
 		topology, directory := newTopology(), filepath.Join(t.TempDir(), "cluster")
 		corrupt(&topology)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/kalden/kalden/internal/config"
 )
@@ -68,8 +69,16 @@ func (t *Topology) validateFields() error {
 			problems = append(problems, fmt.Errorf("process %q: %w", member.Name, problem))
 		}
 	}
+	// Two spellings of one rack would count as two failure domains.
+	rackSpellings := map[string]string{}
 	for _, member := range t.Nodes {
-		check(member, t.newNodeConfig(member).Validate())
+		problem, foldedRack := t.newNodeConfig(member).Validate(), strings.ToLower(member.Rack)
+		if spelling, isKnown := rackSpellings[foldedRack]; !isKnown {
+			rackSpellings[foldedRack] = member.Rack
+		} else if spelling != member.Rack {
+			problem = errors.Join(problem, fmt.Errorf("rack=%q differs from rack=%q only in letter case", member.Rack, spelling))
+		}
+		check(member, problem)
 	}
 	for _, member := range t.Gateways {
 		check(member, t.newGatewayConfig(member).Validate())
