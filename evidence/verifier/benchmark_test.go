@@ -20,7 +20,10 @@ import (
 	"github.com/kalden/kalden/evidence/tiles"
 )
 
-var benchmarkRecordCount = flag.Uint64("records", 100_000, "tree size of BenchmarkVerifyExport")
+var (
+	benchmarkRecordCount = flag.Uint64("records", 100_000, "tree size of BenchmarkVerifyExport")
+	benchmarkBatchSize   = flag.Int("batch-size", 16, "records under one signature in BenchmarkVerifyExport")
+)
 
 // generateBundle returns the leaves of a log in which a tenth of the records open accounts, and the
 // rest are transfers between them.
@@ -28,15 +31,19 @@ func generateBundle(bundle tiles.Tile, template testlog.Log, accountCount uint64
 	getAccountID := func(index uint64) string { return fmt.Sprintf("account-%d", 1+index%accountCount) }
 	log := template
 	log.Leaves, log.Timestamp = nil, log.Timestamp+2000*bundle.Index*evidence.BundleSize
+	var records [][]byte
 	for offset := range uint64(bundle.Width) {
 		switch index := bundle.Index*evidence.BundleSize + offset; {
 		case index == 0:
 			log.AddKeyChange(log.RecordSigner.GetCertificate())
 		case index <= accountCount:
-			log.AddOpening(evidence.Opening{AccountID: getAccountID(index), Currency: "EUR", AllowNegative: true})
+			records = append(records, log.EncodeOpening(evidence.Opening{AccountID: getAccountID(index), Currency: "EUR", AllowNegative: true}))
 		default:
-			log.AddStored(log.SignTransfer(strconv.FormatUint(index, 10), testlog.NewTransfer(getAccountID(index*7919), getAccountID(index*104729+1), 1250)))
+			records = append(records, log.EncodeTransfer(strconv.FormatUint(index, 10), testlog.NewTransfer(getAccountID(index*7919), getAccountID(index*104729+1), 1250)))
 		}
+	}
+	for _, stored := range log.RecordSigner.SignBatches(records, *benchmarkBatchSize) {
+		log.AddStored(stored)
 	}
 	return log.Leaves
 }
@@ -88,30 +95,41 @@ func measureWork(b *testing.B, work func()) (elapsedSeconds, cpuSeconds, peakKiB
 
 // BenchmarkVerifyExport compares verification with its signature checks alone, on all cores.
 func BenchmarkVerifyExport(b *testing.B) {
-	const sampleBundleCount = 2048
+	const sampleBundleCount = 8
+	sampleRunCount := uint64(128 * *benchmarkBatchSize)
 	log, treeSize := testlog.New(), *benchmarkRecordCount
 	directory := writeLargeExport(b, log, treeSize)
-	sample := generateBundle(tiles.GetBundle(1, 512), *log, 10)
+	var sample []evidence.Leaf
+	for bundleIndex := range uint64(sampleBundleCount) {
+		for _, data := range generateBundle(tiles.GetBundle(1+bundleIndex, 1<<20), *log, 10) {
+			leaf, err := evidence.ParseLeaf(data)
+			require.NoError(b, err)
+			sample = append(sample, leaf)
+		}
+	}
 	checkSignatures := func() (int, error) {
-		for _, leaf := range sample {
-			if signed, err := evidence.ParseSigned(leaf[8:]); err != nil || !signed.VerifySignature(log.RecordSigner.GetCertificate().PublicKey) {
-				return 0, errors.New("invalid sample signature")
+		// An empty cache makes each batch cost one Ed25519 check, and each record its batch proof.
+		var cache evidence.SignatureCache
+		for index := range sample {
+			if err := sample[index].CheckSignature(log.RecordSigner.GetCertificate(), &cache); err != nil {
+				return 0, err
 			}
 		}
 		return len(sample), nil
 	}
 	for b.Loop() {
 		sampleElapsed, sampleCPU, _ := measureWork(b, func() {
-			require.NoError(b, tiles.RunPipeline(b.Context(), 0, sampleBundleCount, runtime.GOMAXPROCS(0),
+			require.NoError(b, tiles.RunPipeline(b.Context(), 0, sampleRunCount, runtime.GOMAXPROCS(0),
 				func(uint64) func() (int, error) { return checkSignatures }, func(int) error { return nil }))
 		})
 		elapsed, cpu, peakKiB := measureWork(b, func() {
 			_, err := VerifyExport(b.Context(), directory, Options{RootKey: log.GetRootKey()})
 			require.NoError(b, err)
 		})
-		scale := float64(treeSize) / (sampleBundleCount * evidence.BundleSize)
+		scale := float64(treeSize) / float64(sampleRunCount*uint64(len(sample)))
 		b.ReportMetric(elapsed, "verify-s")
 		b.ReportMetric(1e6*cpu/float64(treeSize), "cpu-us/record")
+		b.ReportMetric(1e6*scale*sampleCPU/float64(treeSize), "signature-us/record")
 		b.ReportMetric(elapsed/(scale*sampleElapsed), "elapsed-ratio")
 		b.ReportMetric(cpu/(scale*sampleCPU), "cpu-ratio")
 		b.ReportMetric(peakKiB/1024, "peak-MiB")

@@ -15,8 +15,10 @@ type bundleResult struct {
 	rootHash            tlog.Hash
 	first               evidence.Leaf
 	lastCommitTimestamp uint64
-	events              []byte
-	counts              Counts
+	// events holds those of the current record, and eventGroups those of the earlier ones.
+	events      []byte
+	eventGroups *eventGroups
+	counts      Counts
 	// opening and statementEntries are those of Options.StatementAccountID, without running balances.
 	opening          *evidence.Opening
 	statementEntries []StatementEntry
@@ -30,7 +32,7 @@ func (v *verification) checkBundle(bundle tiles.Tile, leaves [][]byte, keys keyS
 	if err != nil {
 		return nil, fmt.Errorf("records %d to %d: %w", startIndex, startIndex+uint64(bundle.Width)-1, err)
 	}
-	result := &bundleResult{hashes: evidence.HashLeaves(leaves), events: make([]byte, 0, 128*len(leaves))}
+	result := &bundleResult{hashes: evidence.HashLeaves(leaves), eventGroups: v.emptyGroups.Get().(*eventGroups)}
 	result.rootHash = evidence.ComputeRoot(result.hashes)
 	for offset, data := range leaves {
 		index := startIndex + uint64(offset)
@@ -44,6 +46,7 @@ func (v *verification) checkBundle(bundle tiles.Tile, leaves [][]byte, keys keyS
 		if err != nil {
 			return nil, &RecordError{Index: index, TransferID: leaf.TransferID, Reason: err.Error()}
 		}
+		v.events.groupEvents(result.eventGroups, result.events)
 		if offset == 0 {
 			result.first = leaf
 		} else if leaf.CommitTimestamp <= result.lastCommitTimestamp {
@@ -66,7 +69,7 @@ func (v *verification) checkRecord(index uint64, leaf *evidence.Leaf, keys keySe
 	if err := v.checkTimestamps(index, leaf); err != nil {
 		return err
 	}
-	result.events = appendUniquenessEvents(result.events, index, &leaf.Header)
+	result.events = appendUniquenessEvents(result.events[:0], index, &leaf.Header)
 	switch leaf.Type {
 	case evidence.TypeKeyChange:
 		result.counts.KeyChangeCount++

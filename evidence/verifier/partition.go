@@ -10,7 +10,7 @@ import (
 	"os"
 )
 
-const partitionCount = 64
+const partitionCount = 128
 
 // eventHeaderSize covers the two uint32 lengths, of the key and of the value, that begin an event.
 const eventHeaderSize = 8
@@ -55,15 +55,39 @@ func createPartitions(pathPrefix string) (*partitions, error) {
 	return created, nil
 }
 
-// writeEvents distributes a concatenation of events.
-func (p *partitions) writeEvents(events []byte) error {
+// eventGroups holds a concatenation of events for each partition.
+type eventGroups [partitionCount][]byte
+
+// selectPartition returns the partition index and the length of the event at the start of data.
+func (p *partitions) selectPartition(data []byte) (index uint64, length int) {
+	keyEnd, valueEnd := getEventBounds(data)
+	return maphash.Bytes(p.seed, data[eventHeaderSize:keyEnd]) % partitionCount, valueEnd
+}
+
+// groupEvents distributes a concatenation of events over groups. It is safe for concurrent use.
+func (p *partitions) groupEvents(groups *eventGroups, events []byte) {
 	for len(events) > 0 {
-		keyEnd, valueEnd := getEventBounds(events)
-		writer := p.writers[maphash.Bytes(p.seed, events[eventHeaderSize:keyEnd])%partitionCount]
-		if _, err := writer.Write(events[:valueEnd]); err != nil {
+		index, length := p.selectPartition(events)
+		groups[index], events = append(groups[index], events[:length]...), events[length:]
+	}
+}
+
+// writeGroups appends each group to its partition, and empties it.
+func (p *partitions) writeGroups(groups *eventGroups) error {
+	for index, events := range groups {
+		if _, err := p.writers[index].Write(events); err != nil {
 			return fmt.Errorf("write temporary file: %w", err)
 		}
-		events = events[valueEnd:]
+		groups[index] = events[:0]
+	}
+	return nil
+}
+
+// writeEvent appends one event to its partition.
+func (p *partitions) writeEvent(event []byte) error {
+	index, _ := p.selectPartition(event)
+	if _, err := p.writers[index].Write(event); err != nil {
+		return fmt.Errorf("write temporary file: %w", err)
 	}
 	return nil
 }

@@ -21,8 +21,8 @@ import (
 // A partition with more distinct keys than defaultMaxPartitionKeys is partitioned again. With
 // maxReplayWorkerCount, this bounds the memory of the replay to about 400 MB.
 const (
-	defaultMaxPartitionKeys = 400_000
-	maxReplayWorkerCount    = 8
+	defaultMaxPartitionKeys = 200_000
+	maxReplayWorkerCount    = 16
 )
 
 // The first byte of an event's key. The value begins with the record's index and transfer ID.
@@ -147,8 +147,10 @@ type currencyTotal struct {
 // replay combines the results of all partitions.
 type replay struct {
 	maxKeyCount int
-	mutex       sync.Mutex
-	totals      map[string]*currencyTotal
+	// states holds *partitionState values, whose maps have grown to the size of a partition.
+	states sync.Pool
+	mutex  sync.Mutex
+	totals map[string]*currencyTotal
 	// failure is the one with the lowest index, so the result does not depend on the partitioning.
 	failure *RecordError
 }
@@ -189,7 +191,7 @@ func (r *replay) replayPartitions(ctx context.Context, events *partitions, worke
 				return err
 			}
 			defer smaller.closeFiles()
-			if err := events.readEvents(index, smaller.writeEvents); err != nil {
+			if err := events.readEvents(index, smaller.writeEvent); err != nil {
 				return err
 			}
 			return r.replayPartitions(ctx, smaller, 1)
@@ -199,7 +201,13 @@ func (r *replay) replayPartitions(ctx context.Context, events *partitions, worke
 }
 
 func (r *replay) replayInMemory(events *partitions, index int) error {
-	state := partitionState{firstIndexes: map[[1 + evidence.DigestSize]byte]uint64{}, accounts: map[string]*account{}}
+	state, isReused := r.states.Get().(*partitionState)
+	if !isReused {
+		state = &partitionState{firstIndexes: map[[1 + evidence.DigestSize]byte]uint64{}, accounts: map[string]*account{}}
+	}
+	defer r.states.Put(state)
+	clear(state.firstIndexes)
+	clear(state.accounts)
 	err := events.readEvents(index, func(event []byte) error {
 		if len(state.firstIndexes)+len(state.accounts) > r.maxKeyCount {
 			return errTooManyKeys

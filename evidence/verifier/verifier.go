@@ -12,11 +12,19 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
+)
+
+// The live heap of checkLog is a few MiB, at which garbage collection takes a tenth of its CPU time.
+// An untouched allocation spaces the cycles without changing the process's GOGC.
+const (
+	ballastBytes          = 96 << 20
+	ballastBytesPerRecord = 512
 )
 
 // Options configures VerifyExport.
@@ -74,10 +82,11 @@ func VerifySnapshot(ctx context.Context, snapshot *tiles.Snapshot, options Optio
 
 type verification struct {
 	Options
-	store      tiles.Store
-	checkpoint evidence.Checkpoint
-	earlier    *evidence.Checkpoint
-	signatures evidence.SignatureCache
+	store       tiles.Store
+	checkpoint  evidence.Checkpoint
+	earlier     *evidence.Checkpoint
+	signatures  evidence.SignatureCache
+	emptyGroups sync.Pool
 	// keys belongs to the pipeline's first stage, and the remaining fields to its last.
 	keys                keySet
 	report              *Report
@@ -106,7 +115,9 @@ func (v *verification) openCheckpoints() error {
 }
 
 func (v *verification) checkLog(ctx context.Context) error {
+	defer runtime.KeepAlive(make([]byte, min(v.checkpoint.TreeSize, ballastBytes/ballastBytesPerRecord)*ballastBytesPerRecord))
 	v.builder.Emit = v.compareTile
+	v.emptyGroups.New = func() any { return new(eventGroups) }
 	err := tiles.RunPipeline(ctx, 0, tiles.CountBundles(v.checkpoint.TreeSize), runtime.GOMAXPROCS(0), v.readBundle, v.consumeBundle)
 	if err != nil {
 		return err
@@ -155,9 +166,10 @@ func (v *verification) consumeBundle(result *bundleResult) error {
 		return fmt.Errorf("records 0 to %d differ from those under the earlier checkpoint: history was rewritten", earlier.TreeSize-1)
 	}
 	v.report.addBundle(result)
-	if err := v.events.writeEvents(result.events); err != nil {
+	if err := v.events.writeGroups(result.eventGroups); err != nil {
 		return err
 	}
+	v.emptyGroups.Put(result.eventGroups)
 	if v.ReportProgress != nil {
 		v.ReportProgress(endIndex, v.checkpoint.TreeSize)
 	}

@@ -62,10 +62,14 @@ func (l *Log) newHeader(digest [evidence.DigestSize]byte) *evidence.Header {
 	return &evidence.Header{KeyID: l.RecordSigner.GetKeyID(), TransferID: l.issueTimestamp(), RequestDigest: digest, Caller: "shop"}
 }
 
+// EncodeOpening returns the unsigned record of an account opening.
+func (l *Log) EncodeOpening(opening evidence.Opening) []byte {
+	return evidence.AppendOpening(nil, l.newHeader(evidence.ComputeOpeningDigest(opening.AccountID)), &opening)
+}
+
 // AddOpening commits an account opening.
 func (l *Log) AddOpening(opening evidence.Opening) {
-	record := evidence.AppendOpening(nil, l.newHeader(evidence.ComputeOpeningDigest(opening.AccountID)), &opening)
-	l.AddStored(l.RecordSigner.SignRecords([][]byte{record})[0])
+	l.AddStored(l.RecordSigner.SignRecords([][]byte{l.EncodeOpening(opening)})[0])
 }
 
 // EncodeTransfer returns the unsigned record of an attempt.
