@@ -1,0 +1,46 @@
+# Scaling to a thousand nodes
+
+Single-machine figures are from a 32-vCPU AMD EPYC virtual machine that other builds and benchmarks
+shared, mostly at a load average of 40 to 100. Each is one run.
+
+## 1,000 nodes carried 127 transfers/s
+
+`kalden dev --nodes 1000` was ready in 21 s, but 500/s timed out. The suspects were timers, the
+gateways' heartbeats, TLS set-up and the client's silence timeout. Counting sockets found the cause:
+
+| | Before | After |
+|---|---|---|
+| CPU of the idle placement leader | 169% | 24% |
+| Sockets of all nodes, idle | 16,900 | 14,200 |
+| Sockets of all nodes after load | 184,000 | 22,300 |
+| Sockets of the median node after load | 124 | 16 |
+
+1. Every node has a connection to the placement leader. 1,000 of them take about 40 MiB, and the heap
+   limit of a small node was 48 MiB, so the leader spent 84% of its CPU time collecting garbage. The
+   smallest limit is now 160 MiB. An ordinary node still uses 41 MB, because `GOGC` is 50.
+2. A node checks the size of its ranges through its router, which asks placement for the route. After
+   10 ms without an answer the router also asked up to 32 other nodes, again and again. That is right
+   for a few gateways, but 1,000 nodes opened connections to each other, which slowed placement more.
+   A node's router now searches only after the directory has answered or timed out, one node at a
+   time. The same rule for gateways would delay their lookups by a second while placement is down.
+3. A router sent heartbeats for 2 s after each request, so that its locks are not taken for orphans.
+   Nodes hold no locks, yet each sent the placement leader 20 heartbeats per 5 reports. They now send
+   them only while a request is unanswered.
+
+## Idle cost is wake-ups, not replicas
+
+Three nodes at `timeout_scale` 1, in percent of a core per node:
+
+| Timer slack | 12 replicas | 10,004 replicas |
+|---|---|---|
+| 50 µs, the kernel's default | 6.0-6.3 | 6.6-6.9 |
+| 500 µs | 4.7 | 5.4 |
+| 5 ms | 3.3 | 3.8 |
+
+The guess was the scan of all replicas every 5 s. The profile has 30% in the Go scheduler, 30% in its
+`sysmon` thread, which polls every 20 µs after a wake-up, and 12% in the event loop. A node has 65
+timer ticks a second and writes about 165 frames. Getting under 1% needs five times fewer of both, and
+so slower failure detection; that was not done. `dev` raises the timer slack with `timeout_scale`.
+
+With 10,000 ranges `dev` was not ready after 90 s: a node reported 32 descriptors at a time, a limit
+meant for 1,000 nodes. Placement now tells each node its share of 2,000, and it takes 7 s.
