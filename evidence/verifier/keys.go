@@ -21,9 +21,9 @@ type keyHistory struct {
 // keySet is immutable, so that workers can share it.
 type keySet map[evidence.KeyID]keyHistory
 
-// extend returns the set with the key changes among leaves added. It skips a malformed change and
+// addKeyChanges returns the set with the key changes among leaves added. It skips a malformed change and
 // checks no issuer, because checkBundle fails on such a record before any record that depends on it.
-func (s keySet) extend(startIndex uint64, leaves [][]byte) keySet {
+func (s keySet) addKeyChanges(startIndex uint64, leaves [][]byte) keySet {
 	isCopied := false
 	for offset, data := range leaves {
 		if _, stored, err := evidence.CutLeaf(data); err != nil || !evidence.IsKeyChange(stored) {
@@ -59,7 +59,7 @@ func (s keySet) checkCheckpointKey(checkpoint *evidence.Checkpoint) error {
 	return nil
 }
 
-func (s keySet) summarize() []KeySummary {
+func (s keySet) summarizeKeys() []KeySummary {
 	summaries := make([]KeySummary, 0, len(s))
 	for _, keyID := range slices.Sorted(maps.Keys(s)) {
 		key := s[keyID]

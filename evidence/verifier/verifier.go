@@ -136,7 +136,7 @@ func (v *verification) checkLog(ctx context.Context) error {
 			}
 		}
 	}
-	v.report.Keys = v.keys.summarize()
+	v.report.Keys = v.keys.summarizeKeys()
 	return nil
 }
 
@@ -149,7 +149,7 @@ func (v *verification) readBundle(bundleIndex uint64) func() (*bundleResult, err
 		err = fmt.Errorf("records %d to %d: %w", startIndex, startIndex+uint64(bundle.Width)-1, err)
 		return func() (*bundleResult, error) { return nil, err }
 	}
-	v.keys = v.keys.extend(startIndex, leaves)
+	v.keys = v.keys.addKeyChanges(startIndex, leaves)
 	keys := v.keys
 	return func() (*bundleResult, error) { return v.checkBundle(bundle, leaves, keys) }
 }
