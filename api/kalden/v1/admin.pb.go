@@ -68,7 +68,7 @@ type ClusterStatus struct {
 	RangeCount    uint32       `protobuf:"varint,5,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
 	// Ranges without a live majority.
 	UnavailableRangeCount uint32 `protobuf:"varint,6,opt,name=unavailable_range_count,json=unavailableRangeCount,proto3" json:"unavailable_range_count,omitempty"`
-	// Ranges with a voter that is missing, down or waiting for a snapshot.
+	// Ranges with a voter that is missing, down, far behind or waiting for a snapshot.
 	UnderReplicatedRangeCount uint32 `protobuf:"varint,7,opt,name=under_replicated_range_count,json=underReplicatedRangeCount,proto3" json:"under_replicated_range_count,omitempty"`
 	LockCount                 uint32 `protobuf:"varint,8,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
 	OldestLockAgeMs           uint32 `protobuf:"varint,9,opt,name=oldest_lock_age_ms,json=oldestLockAgeMs,proto3" json:"oldest_lock_age_ms,omitempty"`
@@ -842,7 +842,7 @@ type RangeInfo struct {
 	Replicas []string `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Members that do not vote, during a move.
 	Learners []string `protobuf:"bytes,4,rep,name=learners,proto3" json:"learners,omitempty"`
-	// Members that are down or waiting for a snapshot.
+	// Members that are down, far behind or waiting for a snapshot.
 	UnhealthyReplicas []string `protobuf:"bytes,5,rep,name=unhealthy_replicas,json=unhealthyReplicas,proto3" json:"unhealthy_replicas,omitempty"`
 	// "placement", "oracle", "account", "evidence", "request" or "journal".
 	Table string `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
