@@ -122,3 +122,10 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Found:** running `kalden init` with node lists as people type them.
 - **Root cause:** rack names are compared exactly, so one rack could hold two replicas of a range.
 - **Fix:** `init` and `init add` refuse names that differ only in case. `TestCreateRefusesBadInputAndWritesNothing`.
+
+## A restarted local node found its port taken
+
+- **Found:** a ten-minute run of `kalden chaos`: `bind: address already in use`.
+- **Root cause:** local clusters drew ports up to 32767, and that machine's ephemeral range starts at
+  16384. An outgoing connection can take the port of a node while it is down.
+- **Fix:** ports come from 10000 to 16383.

@@ -12,11 +12,12 @@ import (
 	"github.com/kalden/kalden/internal/wait"
 )
 
-// Listening ports come from below the ephemeral ranges of Linux (from 32768) and macOS (from
-// 49152), so that an outgoing connection cannot take the port of a process that is down.
+// Listening ports come from below the ephemeral ranges of Linux (from 32768, on some systems
+// 16384) and macOS (from 49152), so that an outgoing connection cannot take the port of a process
+// that is down.
 const (
 	firstPort = 10000
-	portCount = 32768 - firstPort
+	portCount = 16384 - firstPort
 )
 
 const reclaimTimeout = 3 * time.Second
