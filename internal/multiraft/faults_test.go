@@ -13,7 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/protocol"
 )
 
-var seedCount = flag.Uint64("seed-count", 10, "number of seeds of TestRandomFaults")
+var seedCount = flag.Uint64("seed-count", 20, "number of seeds of TestRandomFaults")
 
 // TestRandomFaults changes ranges at random under crashes, pauses, partitions and a lossy network.
 func TestRandomFaults(t *testing.T) {

@@ -65,6 +65,8 @@ type Engine struct {
 	stagedFileCount  atomic.Uint64
 	writeCount       int
 
+	filters filterRegistry
+
 	// compactionEnded wakes the goroutine that invalidates iterators. Pebble reports the event
 	// under a mutex that closing an iterator also takes.
 	compactionEnded chan struct{}

@@ -48,8 +48,9 @@ func (f frozenBuffer) listItems() []item {
 
 // BeginFlush freezes the buffers of ranges in O(len(ranges)). Frozen rows stay readable, and new
 // writes go to a new buffer. At most one flush exists at a time. metadata must not change until
-// Write returns.
+// Write returns. No call on any Range may be in progress.
 func (e *Engine) BeginFlush(ranges []*Range, metadata []MetadataWrite) *Flush {
+	e.dropUnusedFilters()
 	flush := &Flush{engine: e, metadata: metadata}
 	for _, source := range ranges {
 		if source.flush == flush {

@@ -11,6 +11,7 @@ type Range struct {
 	engine           *Engine
 	startKey, endKey []byte
 	columns          [columnCount]layers
+	filterState
 	// flush owns the frozen buffers, if any.
 	flush *Flush
 	// getSlot and scanSlot are shared with other ranges.
@@ -30,6 +31,9 @@ func (e *Engine) OpenRange(startKey, endKey []byte) *Range {
 
 // Get returns the value of key, which is valid until the next call on r. It is fast for absent keys.
 func (r *Range) Get(column Column, key []byte) (value []byte, found bool) {
+	if column == ColumnData && r.isAbsent(key) {
+		return nil, false
+	}
 	layers := r.columns[column-ColumnData]
 	if value, found = layers.active.getValue(key); !found {
 		value, found = layers.frozen.getValue(key)
@@ -52,6 +56,9 @@ func (r *Range) Get(column Column, key []byte) (value []byte, found bool) {
 	if err != nil {
 		r.engine.reportFailure(fmt.Errorf("get column=%d key=%x: %w", column, r.encodedKeys[1:], err))
 	}
+	if !found && column == ColumnData {
+		r.recordMiss()
+	}
 	return value, found
 }
 
@@ -64,6 +71,9 @@ func (r *Range) Delete(column Column, key []byte) { r.putRow(column, key, nil, t
 func (r *Range) putRow(column Column, key, value []byte, isTombstone bool) {
 	if bytes.Compare(key, r.startKey) < 0 || bytes.Compare(key, r.endKey) >= 0 {
 		panic(fmt.Sprintf("key=%x is outside startKey=%x endKey=%x", string(key), r.startKey, r.endKey))
+	}
+	if column == ColumnData {
+		r.addToFilter(key)
 	}
 	layers := &r.columns[column-ColumnData]
 	if layers.active == nil {

@@ -1,0 +1,36 @@
+package storage
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestKeyFilterNeverHidesARow(t *testing.T) {
+	for _, isDeterministic := range []bool{true, false} {
+		engine := openEngine(t, vfs.NewMem(), isDeterministic)
+		rows := engine.OpenRange([]byte("a"), []byte("b"))
+		getKey := func(index int) []byte { return fmt.Appendf(nil, "a%d", index) }
+		hadFilter := false
+		for index := range 20_000 {
+			_, found := rows.Get(ColumnData, getKey(index))
+			require.False(t, found)
+			rows.Set(ColumnData, getKey(index), []byte("value"))
+			for _, written := range []int{index, index / 2, max(index-100, 0)} {
+				_, found = rows.Get(ColumnData, getKey(written))
+				require.True(t, found, "index=%d written=%d", index, written)
+			}
+			if hadFilter = hadFilter || rows.filter != nil; index%3000 == 0 {
+				flushRanges(t, engine, nil, rows)
+			}
+		}
+		require.True(t, hadFilter)
+		flushRanges(t, engine, nil, rows)
+		flushRanges(t, engine, nil, rows)
+		require.Nil(t, rows.filter, "an unused filter is dropped")
+		require.Zero(t, engine.filters.reservedBytes)
+		require.NoError(t, engine.Close())
+	}
+}
