@@ -1,0 +1,6 @@
+package prefetch
+
+import "unsafe"
+
+//go:noescape
+func loadBytes(address unsafe.Pointer, byteCount uintptr)
