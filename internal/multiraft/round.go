@@ -92,31 +92,8 @@ func (r *replica) runRound() {
 	}
 }
 
-// prefetchCount is the number of operations whose memory is loaded together.
-const prefetchCount = 32
-
-// operationReader reads the operations of an entry, and shows them to prefetcher in advance.
-type operationReader struct {
-	codec.Reader
-	prefetcher      Prefetcher
-	prefetchedCount int
-}
-
-func (o *operationReader) readOperation() []byte {
-	if o.prefetchedCount == 0 && o.prefetcher != nil {
-		start, end := o.Reader, o.Reader
-		for ; o.prefetchedCount < prefetchCount && end.Len() > 0; o.prefetchedCount++ {
-			end.ReadBytes()
-		}
-		o.prefetcher.Prefetch(start.ReadFixed(start.Len() - end.Len()))
-	}
-	o.prefetchedCount--
-	return o.ReadBytes()
-}
-
 func (r *replica) applyWrite(write committedWrite) {
-	operations := operationReader{Reader: codec.NewReader(write.entry.GetData()[1:])}
-	operations.prefetcher, _ = r.machine.(Prefetcher)
+	operations := codec.NewReader(write.entry.GetData()[1:])
 	// A split can precede the entry in the log, after which its keys may belong to another range.
 	isCurrent := operations.ReadUvarint() == r.descriptor.Epoch
 	if write.requests == nil {
@@ -132,7 +109,7 @@ func (r *replica) applyWrite(write committedWrite) {
 		var results []byte
 		if isCurrent {
 			results = r.collectResults(request, func(_ int, results []byte) []byte {
-				extended := r.machine.Apply(operations.readOperation(), results)
+				extended := r.machine.Apply(operations.ReadBytes(), results)
 				if usesOutcomes {
 					outcomes = append(outcomes, extended[len(results)])
 				}
@@ -146,14 +123,14 @@ func (r *replica) applyWrite(write committedWrite) {
 	}
 }
 
-func (r *replica) applyAsFollower(operations *operationReader, outcomes []byte) {
+func (r *replica) applyAsFollower(operations *codec.Reader, outcomes []byte) {
 	follower, _ := r.machine.(OutcomeFollower)
 	result := make([]byte, 0, 64)
 	for index := 0; operations.Len() > 0; index++ {
 		if index < len(outcomes) {
-			follower.ApplyOutcome(operations.readOperation(), outcomes[index])
+			follower.ApplyOutcome(operations.ReadBytes(), outcomes[index])
 		} else {
-			result = r.machine.Apply(operations.readOperation(), result[:0])
+			result = r.machine.Apply(operations.ReadBytes(), result[:0])
 		}
 		r.executedCount++
 	}

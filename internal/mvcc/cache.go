@@ -57,9 +57,7 @@ type cacheShard struct {
 // set-associative table that grows on demand up to a byte budget. The slots of idle or closed
 // ranges are evicted by later writes. It is safe for concurrent use.
 type Cache struct {
-	shards [cacheShardCount]cacheShard
-	// shardSets repeats the sets of each shard, for prefetching without its mutex.
-	shardSets     [cacheShardCount]atomic.Pointer[[]cacheSet]
+	shards        [cacheShardCount]cacheShard
 	maxSetCount   int
 	lastMachineID atomic.Uint64
 	// closedLockTimes passes the creation times of locks from the machine that was closed last to
@@ -73,9 +71,9 @@ func NewCache(budgetBytes int64) *Cache {
 	return &Cache{maxSetCount: int(budgetBytes / (cacheShardCount * cacheWayCount * cacheSlotBytes))}
 }
 
-func getSet(sets []cacheSet, hash accountHash) *cacheSet {
-	index, _ := bits.Mul64(hash[1], uint64(len(sets)))
-	return &sets[index]
+func (s *cacheShard) getSet(hash accountHash) *cacheSet {
+	index, _ := bits.Mul64(hash[1], uint64(len(s.sets)))
+	return &s.sets[index]
 }
 
 // findIndex returns the index of the slot that has hash, else of the first empty slot, else of the
@@ -95,7 +93,7 @@ func (c *Cache) getSlot(hash accountHash) (slot cacheSlot, found bool) {
 	if len(shard.sets) == 0 {
 		return cacheSlot{}, false
 	}
-	set := getSet(shard.sets, hash)
+	set := shard.getSet(hash)
 	slot = set[set.findIndex(hash)]
 	return slot, slot.rowSize != 0 && slot.hash == hash
 }
@@ -113,13 +111,12 @@ func (c *Cache) putSlot(hash accountHash, row []byte, newest head) {
 	defer shard.mutex.Unlock()
 	if shard.usedCount >= len(shard.sets)*cacheWayCount*3/8 && len(shard.sets) < c.maxSetCount {
 		shard.resizeSets(min(2*len(shard.sets)+1, c.maxSetCount))
-		c.shardSets[hash[0]%cacheShardCount].Store(new(shard.sets))
 	}
 	shard.insertSlot(&slot)
 }
 
 func (s *cacheShard) insertSlot(slot *cacheSlot) {
-	set := getSet(s.sets, slot.hash)
+	set := s.getSet(slot.hash)
 	index := set.findIndex(slot.hash)
 	if set[index].rowSize == 0 {
 		s.usedCount++

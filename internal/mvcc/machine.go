@@ -47,12 +47,11 @@ type Machine struct {
 	accounts map[accountHash]*account
 	owners   []ownerLocks
 
-	electedAt       time.Duration
-	deferredCount   int
-	detachedScan    func() []byte
-	prefetchedLocks []*lock
-	readyReads      []*deferredRead
-	load            loadSampler
+	electedAt     time.Duration
+	deferredCount int
+	detachedScan  func() []byte
+	readyReads    []*deferredRead
+	load          loadSampler
 
 	// isKnownToSucceed is set while ApplyOutcome applies an operation that gave StatusOK.
 	isKnownToSucceed bool
@@ -91,7 +90,7 @@ func (m *Machine) Save() []byte {
 	if m.index.count == 0 {
 		// Maps do not shrink, and the range may now stay idle.
 		m.index, m.accounts = lockIndex{}, nil
-		m.owners, m.readyReads, m.prefetchedLocks, m.valueBuffer = nil, nil, nil, nil
+		m.owners, m.readyReads, m.valueBuffer = nil, nil, nil
 	}
 	state := codec.AppendUvarint([]byte{formatVersion}, m.lastArrival)
 	state = codec.AppendUvarint(codec.AppendUvarint(state, m.closedBound), m.highestEvidence)
