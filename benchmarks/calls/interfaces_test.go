@@ -3,10 +3,8 @@ package calls
 import (
 	"bytes"
 	"crypto/tls"
-	"crypto/x509"
 	"io"
 	"net/http"
-	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -20,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/config"
 	"github.com/kalden/kalden/internal/devcluster"
 	"github.com/kalden/kalden/internal/devcluster/devclustertest"
 )
@@ -51,10 +50,9 @@ func measureDuration(work func()) time.Duration {
 func openInterfaces(b *testing.B, cluster *devcluster.Cluster, goClient *client.Client) []apiInterface {
 	options, err := client.LoadOptions(cluster.GetClusterFile())
 	require.NoError(b, err)
-	authority, err := os.ReadFile(options.CAFile)
+	authorities, err := config.LoadCertificatePool(options.CAFile)
 	require.NoError(b, err)
-	settings := &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS13}
-	require.True(b, settings.RootCAs.AppendCertsFromPEM(authority))
+	settings := &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS13}
 	connection, err := grpc.NewClient(cluster.Gateways[0].Address, grpc.WithTransportCredentials(credentials.NewTLS(settings)))
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, connection.Close()) })

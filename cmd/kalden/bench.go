@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -16,10 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/kalden/kalden/client"
-	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/config"
 	"github.com/kalden/kalden/internal/devcluster"
 	"github.com/kalden/kalden/internal/workload"
@@ -147,32 +144,10 @@ func runBench(command *cobra.Command, clusterPath string, settings benchSettings
 // prepareBenchmark is workload.Prepare with the evidence key of the cluster file.
 func prepareBenchmark(ctx context.Context, cluster *client.Client, clusterPath string, options workload.Options) (*workload.Benchmark, error) {
 	var err error
-	if options.EvidenceKey, err = readEvidenceKey(clusterPath); err != nil {
+	if options.EvidenceKey, err = config.ReadEvidenceKey(clusterPath); err != nil {
 		return nil, err
 	}
 	return workload.Prepare(ctx, cluster, options)
-}
-
-func readEvidenceKey(clusterPath string) (ed25519.PublicKey, error) {
-	file, err := config.LoadCluster(clusterPath)
-	if err != nil {
-		return nil, err
-	}
-	key, err := evidence.ReadPublicKey(file.EvidenceKeyFile)
-	if err != nil {
-		return nil, fmt.Errorf("evidence_key_file of %s: %w", clusterPath, err)
-	}
-	return key, nil
-}
-
-// rejectLocalFlags fails if one of localFlags is set although clusterPath selects a cluster.
-func rejectLocalFlags(localFlags *pflag.FlagSet, clusterPath string) (conflict error) {
-	localFlags.VisitAll(func(flag *pflag.Flag) {
-		if flag.Changed {
-			conflict = fmt.Errorf("--%s shapes a local cluster, but --cluster or %s selects %s", flag.Name, clusterVariable, clusterPath)
-		}
-	})
-	return conflict
 }
 
 // claimNamespace returns the first namespace of this host that no running benchmark has locked.

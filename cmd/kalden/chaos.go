@@ -91,7 +91,7 @@ func runChaos(ctx context.Context, command *cobra.Command, clusterPath string, l
 		return err
 	}
 	defer cluster.Close()
-	if settings.options.RootKey, err = readEvidenceKey(clusterPath); err != nil {
+	if settings.options.RootKey, err = config.ReadEvidenceKey(clusterPath); err != nil {
 		return err
 	}
 	settings.options.OnEvent = func(event chaos.Event) {

@@ -24,7 +24,6 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/config"
 	"github.com/kalden/kalden/internal/eventloop"
 	"github.com/kalden/kalden/internal/monitoring"
@@ -71,9 +70,8 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	clusterTLS, clusterErr := settings.LoadClusterTLS()
 	apiTLS, apiErr := settings.LoadAPITLS()
 	clientCredentials, credentialsErr := config.OpenCredentials(settings.CredentialsFile)
-	recordSigner, recordErr := evidence.ReadSigner(settings.SigningKeyFile, evidence.PurposeRecords)
-	checkpointSigner, checkpointErr := evidence.ReadSigner(settings.CheckpointKeyFile, evidence.PurposeCheckpoints)
-	if err := errors.Join(clusterErr, apiErr, credentialsErr, recordErr, checkpointErr); err != nil {
+	recordSigner, checkpointSigner, signersErr := settings.ReadSigners()
+	if err := errors.Join(clusterErr, apiErr, credentialsErr, signersErr); err != nil {
 		return err
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/config"
 	"github.com/kalden/kalden/internal/devcluster"
 	"github.com/kalden/kalden/internal/eventloop"
@@ -35,9 +34,8 @@ func startCoordinator(ctx context.Context, process *devcluster.Process) (*coordi
 		return nil, err
 	}
 	clusterTLS, tlsErr := settings.LoadClusterTLS()
-	recordSigner, recordErr := evidence.ReadSigner(settings.SigningKeyFile, evidence.PurposeRecords)
-	checkpointSigner, checkpointErr := evidence.ReadSigner(settings.CheckpointKeyFile, evidence.PurposeCheckpoints)
-	if err := errors.Join(tlsErr, recordErr, checkpointErr); err != nil {
+	recordSigner, checkpointSigner, signersErr := settings.ReadSigners()
+	if err := errors.Join(tlsErr, signersErr); err != nil {
 		return nil, err
 	}
 	loop := eventloop.NewRunner()

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/client"
-	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/config"
 	"github.com/kalden/kalden/internal/devcluster"
 	"github.com/kalden/kalden/internal/wait"
@@ -135,14 +134,11 @@ func (s *Scenario) runOnCluster(ctx context.Context, options Options, directory 
 }
 
 func (s *session) prepareBenchmark(isMerchantShared bool) (*workload.Benchmark, error) {
-	file, err := config.LoadCluster(s.cluster.GetClusterFile())
+	evidenceKey, err := config.ReadEvidenceKey(s.cluster.GetClusterFile())
 	if err != nil {
 		return nil, err
 	}
-	options := workload.Options{Workload: "mixed", AccountCount: s.options.AccountCount, Namespace: "stalls", EvidenceSampleSize: evidenceSampleSize}
-	if options.EvidenceKey, err = evidence.ReadPublicKey(file.EvidenceKeyFile); err != nil {
-		return nil, err
-	}
+	options := workload.Options{Workload: "mixed", AccountCount: s.options.AccountCount, Namespace: "stalls", EvidenceSampleSize: evidenceSampleSize, EvidenceKey: evidenceKey}
 	if isMerchantShared {
 		options.SharedMerchant = sharedMerchantID
 	}
