@@ -62,7 +62,7 @@ func openStaging(directory string, memoryBytes int64, fail func(error)) (*stagin
 	cache := mvcc.NewCache(memoryBytes / accountCacheDivisor)
 	for table := keyspace.TableAccount; table <= keyspace.TableJournal; table++ {
 		staged := &stagedTable{
-			descriptor: protocol.Descriptor{StartKey: table.StartKey(), EndKey: table.GetEndKey()}, rows: engine.OpenRange(table.StartKey(), table.GetEndKey()),
+			descriptor: protocol.Descriptor{StartKey: table.GetStartKey(), EndKey: table.GetEndKey()}, rows: engine.OpenRange(table.GetStartKey(), table.GetEndKey()),
 		}
 		staged.machine = cache.Open(staged, nil)
 		s.tables = append(s.tables, staged)
@@ -122,7 +122,7 @@ func (s *staging) waitForFlush() error {
 // finishWrites makes timestamp the bound below which the new cluster adds nothing, and flushes all rows.
 func (s *staging) finishWrites(timestamp uint64) error {
 	var writes batch
-	writes.addWrites(keyspace.TableEvidence, mvcc.AppendCloseRange(nil, keyspace.TableEvidence.StartKey(), timestamp))
+	writes.addWrites(keyspace.TableEvidence, mvcc.AppendCloseRange(nil, keyspace.TableEvidence.GetStartKey(), timestamp))
 	if err := s.applyBatch(&writes); err != nil {
 		return err
 	}

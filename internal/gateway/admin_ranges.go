@@ -59,9 +59,9 @@ func (s *adminService) findSelectedKey(client placement.Client, selector *kalden
 	case table == tableNames[keyspace.TableEvidence]:
 		return keyspace.AppendEvidenceKey(nil, byte(tailIndex), s.getCurrentTimestamp(client)), nil
 	case table == tableNames[keyspace.TableOracle]:
-		return keyspace.TableOracle.StartKey(), nil
+		return keyspace.TableOracle.GetStartKey(), nil
 	case table == tableNames[keyspace.TablePlacement]:
-		return keyspace.TablePlacement.StartKey(), nil
+		return keyspace.TablePlacement.GetStartKey(), nil
 	case table != "":
 		return nil, status.Errorf(codes.InvalidArgument, `selector.table=%.100q must be "evidence", "oracle" or "placement"`, table)
 	}
@@ -217,7 +217,7 @@ func (s *adminService) chooseSplitKey(client placement.Client, descriptor *proto
 	getHash := func(key []byte) uint32 { return binary.BigEndian.Uint32(slices.Concat(key, []byte{0, 0, 0})) >> 8 }
 	startHash, endHash := getHash(descriptor.StartKey), getHash(descriptor.EndKey)
 	if (table == keyspace.TableAccount || table == keyspace.TableRequest) && endHash-startHash >= 2 {
-		return binary.BigEndian.AppendUint16(table.StartKey(), uint16((startHash+endHash)/2)), 0, nil
+		return binary.BigEndian.AppendUint16(table.GetStartKey(), uint16((startHash+endHash)/2)), 0, nil
 	}
 	return nil, 0, status.Errorf(codes.FailedPrecondition, "range %d has too few rows to split", descriptor.ID)
 }

@@ -38,7 +38,7 @@ func (s *adminService) collectStatus(client placement.Client) *kaldenv1.ClusterS
 			backupTimestamp, isBackupAttached, _ = s.core.Sealer.ReadBackupTimestamp(client.Task, client.Deadline)
 			return
 		}
-		key := tables[index].StartKey()
+		key := tables[index].GetStartKey()
 		if tables[index] == keyspace.TableEvidence {
 			timestamp = s.getCurrentTimestamp(client)
 			key = keyspace.AppendEvidenceKey(nil, 0, timestamp)

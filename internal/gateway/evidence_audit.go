@@ -83,7 +83,7 @@ func (s *evidenceService) ComputeChecksums(ctx context.Context, request *kaldenv
 	}
 	command := protocol.AdminRequest{Action: protocol.ActionChecksum, Key: request.PageToken}
 	if len(command.Key) == 0 {
-		command.Key = keyspace.TablePlacement.StartKey()
+		command.Key = keyspace.TablePlacement.GetStartKey()
 	}
 	result, err := callLoop(ctx, s.server, func(deadline time.Duration, done func(protocol.AdminResponse, error)) {
 		protocol.SendAdmin(s.core.Router, deadline, command, done)

@@ -34,8 +34,8 @@ const DigestSize = 16
 // GetTable returns the table of a non-empty key.
 func GetTable(key []byte) Table { return Table(key[0]) }
 
-// StartKey returns the lowest key of the table.
-func (t Table) StartKey() []byte { return []byte{byte(t)} }
+// GetStartKey returns the lowest key of the table.
+func (t Table) GetStartKey() []byte { return []byte{byte(t)} }
 
 // GetEndKey returns the exclusive upper bound of the table's keys.
 func (t Table) GetEndKey() []byte { return []byte{byte(t) + 1} }

@@ -82,10 +82,10 @@ func TestFollowerCampaignsWhileEntriesAreQueued(t *testing.T) {
 	defaultDelay := follower.DrawJobDelay
 	follower.DrawJobDelay = func() time.Duration { return 200 * time.Millisecond }
 	for index := range byte(15) {
-		key := append(append(keyspace.TableRequest.StartKey(), 0, index), make([]byte, 20<<10)...)
+		key := append(append(keyspace.TableRequest.GetStartKey(), 0, index), make([]byte, 20<<10)...)
 		c.sendOperation(protocol.KindWrite, key, time.Second, func(_ []byte, err error) { require.NoError(t, err) })
 		c.world.RunFor(3 * time.Millisecond)
-		c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: append(keyspace.TableRequest.StartKey(), 20-index)})
+		c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: append(keyspace.TableRequest.GetStartKey(), 20-index)})
 	}
 	c.world.RunFor(1200 * time.Millisecond)
 	for _, node := range c.nodes[:2] {

@@ -61,7 +61,7 @@ type testCluster struct {
 func startCluster(t testing.TB, seed uint64, nodeCount int) *testCluster {
 	c := &testCluster{t: t, world: simworld.New(seed)}
 	descriptor := &protocol.Descriptor{
-		ID: 1, StartKey: keyspace.TableRequest.StartKey(), EndKey: keyspace.TableRequest.GetEndKey(),
+		ID: 1, StartKey: keyspace.TableRequest.GetStartKey(), EndKey: keyspace.TableRequest.GetEndKey(),
 		Epoch: 1, Generation: 1, NextReplicaID: 4,
 	}
 	var seeds []string
@@ -136,7 +136,7 @@ func (n *testNode) getLocation() protocol.Location {
 }
 
 func (c *testCluster) newKey() []byte {
-	return fmt.Appendf(keyspace.TableRequest.StartKey(), "%016x", c.world.GetRandom().Uint64())
+	return fmt.Appendf(keyspace.TableRequest.GetStartKey(), "%016x", c.world.GetRandom().Uint64())
 }
 
 func (c *testCluster) sendOperation(kind protocol.Kind, key []byte, timeout time.Duration, done func([]byte, error)) {
@@ -203,7 +203,7 @@ func (c *testCluster) runAdmin(request protocol.AdminRequest) (response protocol
 // requireEqualReplicas checks that every member of every range has the same contents, and returns
 // the number of members.
 func (c *testCluster) requireEqualReplicas() (replicaCount int) {
-	for key := keyspace.TableRequest.StartKey(); keyspace.GetTable(key) == keyspace.TableRequest; {
+	for key := keyspace.TableRequest.GetStartKey(); keyspace.GetTable(key) == keyspace.TableRequest; {
 		response := c.runAdmin(protocol.AdminRequest{Action: protocol.ActionChecksum, Key: key})
 		descriptor := response.Status.Descriptor
 		for _, member := range descriptor.Replicas {

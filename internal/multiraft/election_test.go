@@ -33,7 +33,7 @@ func TestVoterThatSkippedSplitIsCreatedWithoutLeader(t *testing.T) {
 	c := startCluster(t, 2, 3)
 	c.writeKeys(1)
 	c.crashNode(c.nodes[2], true)
-	c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: append(keyspace.TableRequest.StartKey(), '8')})
+	c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: append(keyspace.TableRequest.GetStartKey(), '8')})
 	keys := c.writeKeys(1000)
 	c.crashNode(c.nodes[0], true)
 	c.startNode(c.nodes[2])

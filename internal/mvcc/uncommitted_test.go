@@ -16,7 +16,7 @@ import (
 func (f *fixture) scanUncommitted(minTimestamp, maxTimestamp uint64) (timestamps map[string]uint64, pageCount int) {
 	timestamps = map[string]uint64{}
 	scan := mvcc.Scan{
-		Kind: mvcc.ScanUncommittedRequests, StartKey: keyspace.TableRequest.StartKey(), EndKey: keyspace.TableRequest.GetEndKey(),
+		Kind: mvcc.ScanUncommittedRequests, StartKey: keyspace.TableRequest.GetStartKey(), EndKey: keyspace.TableRequest.GetEndKey(),
 		MinTimestamp: minTimestamp, MaxTimestamp: maxTimestamp,
 	}
 	for ; len(scan.StartKey) > 0; pageCount++ {

@@ -20,7 +20,7 @@ const (
 )
 
 var (
-	oracleKey           = keyspace.TableOracle.StartKey()
+	oracleKey           = keyspace.TableOracle.GetStartKey()
 	errDeadlineExceeded = fmt.Errorf("get timestamp from the oracle: %w", protocol.ErrDeadlineExceeded)
 )
 

@@ -127,7 +127,7 @@ func runClient(configFile string) error {
 			}
 			for _, duration := range []time.Duration{warmupDuration, measuredDuration} {
 				task.Sleep(duration)
-				route, _ := sender.GetRoute(keyspace.TableOracle.StartKey())
+				route, _ := sender.GetRoute(keyspace.TableOracle.GetStartKey())
 				leader, _ := route.Descriptor.FindReplica(route.Leader)
 				generator.report.LeaderAddress = leader.Address
 				if err := json.NewEncoder(os.Stdout).Encode(generator.report); err != nil {

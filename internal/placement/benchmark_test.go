@@ -56,7 +56,7 @@ func BenchmarkTenYearsOfData(b *testing.B) {
 
 		m.flushRows()
 		b.ReportMetric(measureHeap()-heapBefore, "heap-MiB")
-		b.ReportMetric(float64(m.engine.EstimateBytes(keyspace.TablePlacement.StartKey(), keyspace.TablePlacement.GetEndKey()))/(1<<20), "disk-MiB")
+		b.ReportMetric(float64(m.engine.EstimateBytes(keyspace.TablePlacement.GetStartKey(), keyspace.TablePlacement.GetEndKey()))/(1<<20), "disk-MiB")
 		b.ReportMetric(measureMicroseconds(3, m.reopenMachine)/1000, "ms/reopen")
 	}
 }
@@ -93,7 +93,7 @@ func (m *model) reportReadCosts(b *testing.B) {
 	}
 	b.ReportMetric(measureRead(100, func() request { return request{Action: actionGetSummary} }), "us/status")
 	b.ReportMetric(measureRead(5000, func() request {
-		key := binary.BigEndian.AppendUint64(keyspace.TableRequest.StartKey(), m.world.GetRandom().Uint64())
+		key := binary.BigEndian.AppendUint64(keyspace.TableRequest.GetStartKey(), m.world.GetRandom().Uint64())
 		return request{Action: actionListRoutes, Key: key, Limit: lookupRouteCount}
 	}), "us/lookup")
 	hottest := slices.Repeat([]leaderReport{{ID: 1 << 62, StartKey: make([]byte, 17), Term: 10, Load: 100}}, hotRangeCount)

@@ -53,7 +53,7 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 		plan.nodes = append(plan.nodes, &bootstrapNode{Node: node, manifest: &manifests[index]})
 	}
 	for _, table := range []keyspace.Table{keyspace.TablePlacement, keyspace.TableOracle} {
-		plan.addRange(table.StartKey(), table.GetEndKey(), plan.drawCopyset(getSystemVoterCount(len(nodes))))
+		plan.addRange(table.GetStartKey(), table.GetEndKey(), plan.drawCopyset(getSystemVoterCount(len(nodes))))
 	}
 	plan.drawDataCopysets()
 	for _, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableRequest} {
@@ -142,7 +142,7 @@ func (p *bootstrapPlan) drawDataCopysets() {
 func (p *bootstrapPlan) addTable(table keyspace.Table, rangeCount int, getBoundary func(index int) []byte) {
 	endKeys := [][]byte{table.GetEndKey()}
 	for index := 1; index < rangeCount; index++ {
-		endKeys = append(endKeys, append(table.StartKey(), getBoundary(index)...))
+		endKeys = append(endKeys, append(table.GetStartKey(), getBoundary(index)...))
 	}
 	for _, key := range p.splitKeys {
 		if keyspace.GetTable(key) == table {
@@ -150,7 +150,7 @@ func (p *bootstrapPlan) addTable(table keyspace.Table, rangeCount int, getBounda
 		}
 	}
 	slices.SortFunc(endKeys, bytes.Compare)
-	startKey := table.StartKey()
+	startKey := table.GetStartKey()
 	for _, endKey := range slices.CompactFunc(endKeys, bytes.Equal) {
 		copysetSize := len(p.dataCopysets[0])
 		if table == keyspace.TableEvidence || table == keyspace.TableJournal {

@@ -36,7 +36,7 @@ func TestBootstrapCoversKeySpaceAndSpreadsLeaders(t *testing.T) {
 		require.LessOrEqual(t, slices.Max(leaderCounts)-slices.Min(leaderCounts), 2, "node count %d", nodeCount)
 
 		slices.SortFunc(descriptors, func(a, b *protocol.Descriptor) int { return bytes.Compare(a.StartKey, b.StartKey) })
-		coveredKey, rangeCounts := keyspace.TablePlacement.StartKey(), make(map[keyspace.Table]int)
+		coveredKey, rangeCounts := keyspace.TablePlacement.GetStartKey(), make(map[keyspace.Table]int)
 		for _, descriptor := range descriptors {
 			require.Equal(t, coveredKey, descriptor.StartKey)
 			coveredKey = descriptor.EndKey

@@ -18,7 +18,7 @@ const lookupRouteCount = 32
 
 func sendRequest(sender protocol.Sender, kind protocol.Kind, deadline time.Duration, operation request, done func(response, error)) {
 	operation.Version = formatVersion
-	protocol.SendJSON(sender, kind, deadline, keyspace.TablePlacement.StartKey(), operation, func(result response, err error) {
+	protocol.SendJSON(sender, kind, deadline, keyspace.TablePlacement.GetStartKey(), operation, func(result response, err error) {
 		if err == nil && result.Error != "" {
 			err = fmt.Errorf("%w: %s", ErrRefused, result.Error)
 		}

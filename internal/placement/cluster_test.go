@@ -17,7 +17,7 @@ import (
 	"github.com/kalden/kalden/internal/protocol"
 )
 
-var placementKey = keyspace.TablePlacement.StartKey()
+var placementKey = keyspace.TablePlacement.GetStartKey()
 
 func (c *cluster) getTailKey() []byte {
 	return keyspace.AppendEvidenceKey(nil, 0, uint64(c.process.GetWallTime().UnixNano()))
@@ -84,7 +84,7 @@ func TestJoiningNodesReceiveReplicasLeadersAndSystemVoters(t *testing.T) {
 	})
 	c.waitUntilHealthy(6)
 	require.Len(t, c.describeRange(placementKey).Descriptor.Replicas, 5)
-	require.Len(t, c.describeRange(keyspace.TableOracle.StartKey()).Descriptor.Replicas, 5)
+	require.Len(t, c.describeRange(keyspace.TableOracle.GetStartKey()).Descriptor.Replicas, 5)
 	require.True(t, c.isSpreadOverRacks())
 	c.requireConsistentData()
 }
@@ -135,7 +135,7 @@ func TestLostRackIsRestoredLateAndMovedBack(t *testing.T) {
 
 func TestAbandonedLearnerIsRemoved(t *testing.T) {
 	c := startCluster(t, 3, placement.Settings{})
-	descriptor := c.describeRange(keyspace.TableRequest.StartKey()).Descriptor
+	descriptor := c.describeRange(keyspace.TableRequest.GetStartKey()).Descriptor
 	targets := []protocol.Location{{Store: 99, Address: "absent:7400"}}
 	for _, replica := range descriptor.Replicas {
 		targets = append(targets, replica.Location)

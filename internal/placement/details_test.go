@@ -16,8 +16,8 @@ func TestDetailsNameWhatTheSummaryCounts(t *testing.T) {
 	getDetails := func() *Details { return m.executeRead(request{Action: actionGetDetails}).Details }
 	require.Equal(t, &Details{}, getDetails())
 
-	journal := m.machine.directory.findRange(keyspace.TableJournal.StartKey())
-	accountKey, requestKey := keyspace.TableAccount.StartKey(), keyspace.TableRequest.StartKey()
+	journal := m.machine.directory.findRange(keyspace.TableJournal.GetStartKey())
+	accountKey, requestKey := keyspace.TableAccount.GetStartKey(), keyspace.TableRequest.GetStartKey()
 	oldest := mvcc.LockStatus{Count: 1, OldestAge: time.Minute, OldestKey: requestKey, OldestAttempt: mvcc.Attempt{StartTimestamp: 1<<62 + 1, Primary: mvcc.Digest{7}}}
 	m.executeRead(request{Action: actionReport, Node: &m.nodes[0].Node, Report: &report{
 		Locks: oldest, Leaders: []leaderReport{{ID: 101, StartKey: accountKey, Load: 5}, {ID: 102, StartKey: requestKey, Load: 99}},

@@ -56,9 +56,9 @@ func isSystemKey(key []byte) bool { return keyspace.GetTable(key).IsSystem() }
 
 // newCopyset returns the copyset of descriptor, without ranges.
 func newCopyset(descriptor *protocol.Descriptor) *copyset {
-	template := &protocol.Descriptor{StartKey: keyspace.TableAccount.StartKey(), Replicas: slices.Clone(descriptor.Replicas)}
+	template := &protocol.Descriptor{StartKey: keyspace.TableAccount.GetStartKey(), Replicas: slices.Clone(descriptor.Replicas)}
 	if isSystemKey(descriptor.StartKey) {
-		template.StartKey = keyspace.TablePlacement.StartKey()
+		template.StartKey = keyspace.TablePlacement.GetStartKey()
 	}
 	for index := range template.Replicas {
 		template.Replicas[index].ID = 0
@@ -98,7 +98,7 @@ func openDirectory(rows *storage.Range, boundaryHash uint64) *directory {
 
 // isComplete reports whether the descriptors cover the whole key space.
 func (d *directory) isComplete() bool {
-	return d.boundaryHash == hashBytes(keyspace.TablePlacement.StartKey())^hashBytes(keyspace.TableJournal.GetEndKey())
+	return d.boundaryHash == hashBytes(keyspace.TablePlacement.GetStartKey())^hashBytes(keyspace.TableJournal.GetEndKey())
 }
 
 // scanDescriptors visits the descriptors that end after key, in key order, until visit returns false.

@@ -19,7 +19,7 @@ func drawHistory(random *rand.Rand) (history, final []*protocol.Descriptor) {
 	drawReplicas := func() []protocol.Replica {
 		return []protocol.Replica{{Location: makeNode(random.IntN(4), "a").GetLocation(), ID: 1}}
 	}
-	final = []*protocol.Descriptor{{ID: 1, StartKey: keyspace.TablePlacement.StartKey(), EndKey: keyspace.TableJournal.GetEndKey(), Replicas: drawReplicas()}}
+	final = []*protocol.Descriptor{{ID: 1, StartKey: keyspace.TablePlacement.GetStartKey(), EndKey: keyspace.TableJournal.GetEndKey(), Replicas: drawReplicas()}}
 	history = slices.Clone(final)
 	for range 60 {
 		key := []byte{byte(keyspace.TableAccount), byte(random.IntN(256))}
@@ -49,7 +49,7 @@ func TestDirectoryConvergesUnderReorderedAndRepeatedReports(t *testing.T) {
 			if index%50 == 0 {
 				m.reopenMachine()
 			}
-			coveredKey, hasGap := keyspace.TablePlacement.StartKey(), false
+			coveredKey, hasGap := keyspace.TablePlacement.GetStartKey(), false
 			m.machine.directory.scanDescriptors(nil, func(entry *protocol.Descriptor) bool {
 				require.LessOrEqual(t, coveredKey, entry.StartKey)
 				hasGap, coveredKey = hasGap || !bytes.Equal(coveredKey, entry.StartKey), entry.EndKey

@@ -73,7 +73,7 @@ func openModel(t testing.TB, fileSystem vfs.FS, directory string, timing protoco
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	m := &model{t: t, world: simworld.New(1), engine: engine, moveCounts: make(map[moveReason]int), nextRangeID: 1 << 20}
-	m.rows = engine.OpenRange(keyspace.TablePlacement.StartKey(), keyspace.TablePlacement.GetEndKey())
+	m.rows = engine.OpenRange(keyspace.TablePlacement.GetStartKey(), keyspace.TablePlacement.GetEndKey())
 	m.machine = openStateMachine(&environment{loop: m.world.NewProcess("leader"), logger: logger, timing: timing, settings: Settings{}.applyDefaults()}, m, nil)
 	m.machine.leader = newLeader(m.machine)
 	return m
@@ -152,7 +152,7 @@ func (m *model) reopenMachine() {
 	state := m.machine.Save()
 	m.flushRows()
 	m.rows.Close()
-	m.rows = m.engine.OpenRange(keyspace.TablePlacement.StartKey(), keyspace.TablePlacement.GetEndKey())
+	m.rows = m.engine.OpenRange(keyspace.TablePlacement.GetStartKey(), keyspace.TablePlacement.GetEndKey())
 	m.machine = openStateMachine(m.machine.environment, m, state)
 	m.machine.leader = newLeader(m.machine)
 }

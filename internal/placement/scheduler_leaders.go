@@ -115,7 +115,7 @@ func (s *scheduler) drainLeaders(store *storeState) {
 // loop it would delay.
 func (s *scheduler) separateSystemLeaders(store *storeState) {
 	findTable := func(table keyspace.Table) int {
-		return slices.IndexFunc(store.report.Leaders, func(led leaderReport) bool { return slices.Equal(led.StartKey, table.StartKey()) })
+		return slices.IndexFunc(store.report.Leaders, func(led leaderReport) bool { return slices.Equal(led.StartKey, table.GetStartKey()) })
 	}
 	if store.isHeld || findTable(keyspace.TableOracle) < 0 || findTable(keyspace.TablePlacement) < 0 {
 		return

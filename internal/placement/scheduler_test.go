@@ -109,8 +109,8 @@ func TestSingleNodeGrowsToFullReplication(t *testing.T) {
 		m.runUntilIdle()
 	}
 	m.requireHealthy(3)
-	require.Len(t, m.machine.directory.findRange(keyspace.TableOracle.StartKey()).Replicas, systemVoterCount)
-	require.Len(t, m.machine.directory.findRange(keyspace.TableJournal.StartKey()).Replicas, dataVoterCount)
+	require.Len(t, m.machine.directory.findRange(keyspace.TableOracle.GetStartKey()).Replicas, systemVoterCount)
+	require.Len(t, m.machine.directory.findRange(keyspace.TableJournal.GetStartKey()).Replicas, dataVoterCount)
 }
 
 func TestDeadVoterStaysWithoutReplacement(t *testing.T) {
@@ -175,7 +175,7 @@ func TestRestartedNodeRegainsLeadersUnlessHeld(t *testing.T) {
 
 func TestNewTailsFillStoresEvenlyWithoutCopies(t *testing.T) {
 	m := newModel(t, makeNodes(30, 3), 1)
-	tail := m.machine.directory.findRange(keyspace.TableEvidence.StartKey())
+	tail := m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey())
 	for range 600 {
 		tail = m.recordSplit(tail, 2)
 		m.machine.leader.newTails = []newTail{{descriptor: tail, leader: tail.Replicas[0].Store}}
@@ -199,7 +199,7 @@ func TestLaggingReplicaBlocksStoppingAnother(t *testing.T) {
 	require.Zero(t, findBlockers("node-2").Blockers.RangeCount)
 	require.Contains(t, findBlockers("node-9").Error, `"node-9" is not registered`)
 
-	journal := m.machine.directory.findRange(keyspace.TableJournal.StartKey())
+	journal := m.machine.directory.findRange(keyspace.TableJournal.GetStartKey())
 	m.executeRead(request{Action: actionReport, Node: &m.nodes[0].Node, Report: &report{Degraded: []degradedRanges{
 		{Copyset: newCopyset(journal).id, UnhealthyStores: []protocol.StoreID{3}, RangeCount: 1, SampleKey: journal.StartKey},
 	}}})

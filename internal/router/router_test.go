@@ -158,7 +158,7 @@ func TestMissesShareOneDirectoryLookup(t *testing.T) {
 	require.Equal(t, 1, lookupCount)
 	require.Zero(t, cluster.nodes[0].locateCount)
 
-	cluster.sendOperation(protocol.KindRead, time.Second, keyspace.TableOracle.StartKey())
+	cluster.sendOperation(protocol.KindRead, time.Second, keyspace.TableOracle.GetStartKey())
 	cluster.requireIdle(t)
 	require.Equal(t, 1, lookupCount, "the directory was asked about a system table")
 }

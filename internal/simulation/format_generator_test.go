@@ -144,7 +144,7 @@ func TestCurrentStorageFormat(t *testing.T) {
 	g.postTransfers(200)
 	for _, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableEvidence} {
 		g.runAdmin(func(admin placement.Client) error {
-			found, err := admin.SendAdmin(protocol.AdminRequest{Action: protocol.ActionFindSizeSplitKey, Key: table.StartKey()})
+			found, err := admin.SendAdmin(protocol.AdminRequest{Action: protocol.ActionFindSizeSplitKey, Key: table.GetStartKey()})
 			if err == nil {
 				_, err = admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: found.SplitKey})
 			}

@@ -61,7 +61,7 @@ func (r *run) checkConvergence() error {
 		}
 	})
 	slices.SortFunc(leaders, func(left, right *protocol.Descriptor) int { return bytes.Compare(left.StartKey, right.StartKey) })
-	endKey := keyspace.TablePlacement.StartKey()
+	endKey := keyspace.TablePlacement.GetStartKey()
 	for _, descriptor := range append(leaders, &protocol.Descriptor{StartKey: keyspace.TableJournal.GetEndKey()}) {
 		stores := holders[descriptor.ID]
 		isComplete := len(stores) >= minVoterCount && len(stores) == len(descriptor.Replicas) && !slices.ContainsFunc(descriptor.Replicas, func(member protocol.Replica) bool {

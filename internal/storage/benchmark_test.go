@@ -52,7 +52,7 @@ const (
 
 func newTransferLoad(engine *Engine) *transferLoad {
 	openTable := func(table keyspace.Table, rangeCount, step int) []*Range {
-		ranges := []*Range{engine.OpenRange(table.StartKey(), table.GetEndKey())}
+		ranges := []*Range{engine.OpenRange(table.GetStartKey(), table.GetEndKey())}
 		for index := 1; index < rangeCount; index++ {
 			ranges = append(ranges, ranges[index-1].Split([]byte{byte(table), byte(index * step)}))
 		}

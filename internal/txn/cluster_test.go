@@ -179,11 +179,11 @@ func (s *testSender) GetOwner() protocol.OwnerID    { return s.owner }
 type testOracle struct{ sender *testSender }
 
 func (o testOracle) IsUnavailable() bool {
-	return o.sender.IsUnavailable(keyspace.TableOracle.StartKey())
+	return o.sender.IsUnavailable(keyspace.TableOracle.GetStartKey())
 }
 
 func (o testOracle) GetTimestamp(deadline time.Duration, waiter oracle.Waiter) {
-	o.sender.exchangeMessage(message{sender: o.sender, key: keyspace.TableOracle.StartKey()}, deadline, func(respond func(func())) {
+	o.sender.exchangeMessage(message{sender: o.sender, key: keyspace.TableOracle.GetStartKey()}, deadline, func(respond func(func())) {
 		o.sender.cluster.lastTimestamp++
 		timestamp := o.sender.cluster.lastTimestamp
 		respond(func() { waiter.HandleTimestamp(timestamp, nil) })

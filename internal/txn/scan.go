@@ -46,7 +46,7 @@ func scanPage[T any](c *Client, kind mvcc.ScanKind, scan Scan, deadline time.Dur
 		return
 	}
 	if len(scan.StartKey) == 0 {
-		scan.StartKey = kind.GetTable().StartKey()
+		scan.StartKey = kind.GetTable().GetStartKey()
 	}
 	if len(scan.EndKey) == 0 {
 		scan.EndKey = kind.GetTable().GetEndKey()

@@ -77,7 +77,7 @@ func NewStore(t testing.TB, cacheBytes int64) *Store {
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	store := &Store{GetTime: func() time.Duration { return 0 }, t: t, engine: engine, cache: mvcc.NewCache(cacheBytes)}
 	for _, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableEvidence, keyspace.TableRequest, keyspace.TableJournal} {
-		store.hosts = append(store.hosts, store.openHost(table.StartKey(), table.GetEndKey(), engine.OpenRange(table.StartKey(), table.GetEndKey()), nil))
+		store.hosts = append(store.hosts, store.openHost(table.GetStartKey(), table.GetEndKey(), engine.OpenRange(table.GetStartKey(), table.GetEndKey()), nil))
 	}
 	return store
 }
