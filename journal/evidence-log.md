@@ -62,6 +62,22 @@ A Pebble database would cost 5 µs or more for each of four rows per record (*co
 for the signature. Files partitioned by key hash keep each key's events in order without sorting, and a
 partition with too many keys is partitioned again. Everything except signatures costs 6 to 20% of them.
 
+## Verifier speed with batch signatures
+
+With 16 records per signature, the checks cost 5.8 µs per record instead of 72, and the rest of the
+verifier became visible: its CPU time was 1.67 times theirs. The runs below have 1 or 2 million records on
+a loaded machine, so only the CPU ratio is comparable.
+
+| Change | CPU ratio |
+|---|---|
+| None | 1.67 |
+| Workers group the events by partition, which the serial stage did; 128 partitions replayed by 16 workers that reuse their maps. Not measured separately. | 1.46 to 1.58 |
+| A 96 MiB ballast. The live heap is a few MiB, and collections took 4 s of 37. | 1.43 to 1.49 |
+
+The ballast raises peak memory at 1 million records from about 90 to 160-260 MiB. What remains beside the
+signatures is parsing (0.8 µs), the replay (0.8 µs) and the log's own hashes. At a batch size of 64 the
+ratio would exceed 1.5 (*computed*), although verification is then faster.
+
 ## Mistakes
 
 - A resumed export reuses the full bundles that it finds. When an export met a forked log, parallel
