@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -17,7 +16,7 @@ const (
 	cachedRowCapacity = 23
 )
 
-// accountHash identifies an account within one open state machine. It is a truncated SHA-256, as
+// accountHash identifies an account within one lineage of rows. It is a truncated SHA-256, as
 // request digests are, so a slot has a fixed size whatever the length of the account ID.
 type accountHash [2]uint64
 
@@ -57,9 +56,8 @@ type cacheShard struct {
 // set-associative table that grows on demand up to a byte budget. The slots of idle or closed
 // ranges are evicted by later writes. It is safe for concurrent use.
 type Cache struct {
-	shards        [cacheShardCount]cacheShard
-	maxSetCount   int
-	lastMachineID atomic.Uint64
+	shards      [cacheShardCount]cacheShard
+	maxSetCount int
 	// closedLockTimes passes the creation times of locks from the machine that was closed last to
 	// those that a split opens in its place. Only Open and Close, which run on the loop, use it.
 	closedLockTimes map[lockIdentity]time.Duration

@@ -24,7 +24,7 @@ type Machine struct {
 	span  *protocol.Descriptor
 	table keyspace.Table
 	cache *Cache
-	// id separates this machine's cache slots from those of earlier machines of the same keys.
+	// id separates this machine's cache slots from those of rows that a snapshot has replaced.
 	id uint64
 
 	// The next four fields form the Save state.
@@ -65,7 +65,7 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 	span := host.GetDescriptor()
 	m := &Machine{
 		host: host, rows: host.GetRows(), span: span, table: keyspace.GetTable(span.StartKey),
-		cache: c, id: c.lastMachineID.Add(1),
+		cache: c, id: host.GetRows().GetLineage(),
 	}
 	if len(state) > 0 {
 		reader := codec.NewReader(state)
@@ -224,5 +224,8 @@ func (m *Machine) Close() {
 	m.cache.closedLockTimes = make(map[lockIdentity]time.Duration, m.index.count)
 	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
 		m.cache.closedLockTimes[held.getIdentity()] = held.createdAt
+		if locked := held.account; locked != nil && locked.isPresent() {
+			m.cache.putSlot(locked.hash, locked.row, locked.head) // Both sides of a split keep the slots.
+		}
 	}
 }

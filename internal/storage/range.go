@@ -11,6 +11,7 @@ type Range struct {
 	engine           *Engine
 	startKey, endKey []byte
 	columns          [columnCount]layers
+	lineage          uint64
 	filterState
 	// flush owns the frozen buffers, if any.
 	flush *Flush
@@ -22,12 +23,17 @@ type Range struct {
 
 // OpenRange returns the rows in [startKey, endKey), with an empty buffer. It does no I/O.
 func (e *Engine) OpenRange(startKey, endKey []byte) *Range {
-	index := 2 * e.openedRangeCount.Add(1) % iteratorSlotCount
+	number := e.openedRangeCount.Add(1)
+	index := 2 * number % iteratorSlotCount
 	return &Range{
-		engine: e, startKey: bytes.Clone(startKey), endKey: bytes.Clone(endKey),
+		engine: e, lineage: number, startKey: bytes.Clone(startKey), endKey: bytes.Clone(endKey),
 		getSlot: &e.iteratorSlots[index], scanSlot: &e.iteratorSlots[index+1],
 	}
 }
+
+// GetLineage returns a number that is new for each OpenRange and that both sides of a split keep.
+// Within one lineage, a row changes only through Set and Delete.
+func (r *Range) GetLineage() uint64 { return r.lineage }
 
 // Get returns the value of key, which is valid until the next call on r. It is fast for absent keys.
 func (r *Range) Get(column Column, key []byte) (value []byte, found bool) {
@@ -136,7 +142,7 @@ func (r *Range) GetBufferedBytes() int {
 // Split shrinks r to end at key, and returns the rest, with its buffered rows, as a new Range.
 func (r *Range) Split(key []byte) *Range {
 	right := r.engine.OpenRange(key, r.endKey)
-	r.endKey = right.startKey
+	r.endKey, right.lineage = right.startKey, r.lineage
 	for index := range r.columns {
 		left := &r.columns[index]
 		left.active, right.columns[index].active = left.active.splitAt(key)
