@@ -25,7 +25,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		MemTableSize:       64 << 10,
 		MaxOpenFiles:       10_000,
 
-		L0CompactionThreshold:       32,
+		L0CompactionThreshold:       16,
 		L0StopWritesThreshold:       1000,
 		LBaseMaxBytes:               512 << 20,
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
