@@ -13,13 +13,15 @@ import (
 // The cost of a round is the size of its entries, plus readCostBytes for each read.
 const (
 	readCostBytes = 200
+	// maxRoundBytes bounds the entries of a round, because a flush makes the loop wait for all rounds.
+	maxRoundBytes = 64 << 10
 	// Rounds share a job until it has jobCostBytes. Less than maxInlineCostBytes runs on the loop,
 	// because waking a thread would take longer than the work.
 	jobCostBytes       = 8 << 10
 	maxInlineCostBytes = 2 << 10
 	// No request waits for a follower, so it batches followerRoundBytes, for at most followerRoundDelay.
 	// Most locks are then created and removed within one round, while they are in the CPU cache.
-	followerRoundBytes = 128 << 10
+	followerRoundBytes = maxRoundBytes
 	followerRoundDelay = 10 * time.Millisecond
 )
 

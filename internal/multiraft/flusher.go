@@ -21,6 +21,9 @@ type flusher struct {
 	bufferedBytes     int
 	unflushedLogBytes int
 	lastTick          int
+	// earlyBytes advances the next flush at random. Replicas apply the same entries, and would
+	// otherwise all flush and compact at once, leaving no fast quorum.
+	earlyBytes int
 	// blocked replicas have entries to apply once the buffers have room.
 	blocked replicaList
 	// generations lists, oldest first, how far each flush took each log. Entries are dropped from
@@ -53,9 +56,13 @@ func (r *replica) saveMetadata() replicaMetadata {
 
 func (s *Store) isBufferFull() bool { return s.flusher.bufferedBytes >= 2*s.options.BufferBytes }
 
-// isApplyBehind reports whether r should accept no more entries until storage has caught up.
+// isApplyBehind reports whether r should accept no more entries until it has applied some.
 func (s *Store) isApplyBehind(r *replica) bool {
-	return len(r.committed) > 0 && s.isBufferFull() && s.flusher.unflushedLogBytes >= 4*s.options.BufferBytes
+	if len(r.committed) == 0 {
+		return false
+	}
+	return measureEntries(r.log.entries[r.applied.index-r.log.base.index:]) >= s.options.BufferBytes ||
+		s.isBufferFull() && s.flusher.unflushedLogBytes >= 4*s.options.BufferBytes
 }
 
 // enqueueStorageJob runs work outside the loop after a flush, and then done on the loop.
@@ -66,7 +73,7 @@ func (s *Store) enqueueStorageJob(work func() error, done func()) {
 
 func (s *Store) startStorageJob() {
 	f := &s.flusher
-	isFlushDue := len(s.dirty.items) > 0 && (f.bufferedBytes >= s.options.BufferBytes ||
+	isFlushDue := len(s.dirty.items) > 0 && (f.bufferedBytes >= s.options.BufferBytes-f.earlyBytes ||
 		f.unflushedLogBytes >= 2*s.options.BufferBytes || s.tickCount-f.lastTick >= flushTickCount)
 	if f.isRunning || len(f.jobs) == 0 && !isFlushDue {
 		return
@@ -113,6 +120,7 @@ func (s *Store) beginFlush() (*storage.Flush, []flushedLog) {
 		}
 	}
 	f.bufferedBytes, f.unflushedLogBytes, f.lastTick = 0, 0, s.tickCount
+	f.earlyBytes = s.options.Loop.GetRandom().IntN(s.options.BufferBytes/3 + 1)
 	for _, r := range f.blocked.takeReplicas() {
 		s.executable.addReplica(r)
 	}

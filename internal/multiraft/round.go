@@ -52,7 +52,7 @@ type detachedRead struct {
 // beginRound moves entries up to the next control entry, and reads, into the round. It returns their cost.
 func (r *replica) beginRound() (costBytes int) {
 	lastIndex, count := r.applied.index, 0
-	for ; count < len(r.committed) && !isControl(r.committed[count]); count++ {
+	for ; count < len(r.committed) && !isControl(r.committed[count]) && costBytes < maxRoundBytes; count++ {
 		write := committedWrite{entry: r.committed[count]}
 		if write.outcomes = r.takeOutcomes(write.entry.GetIndex()); r.isOwnEntry(write.entry) {
 			write.requests = r.proposals[0]
