@@ -30,6 +30,8 @@ const (
 	messageChecksumRequest
 	// messageOutcomes has a length-prefixed log index and one byte per operation.
 	messageOutcomes
+	// messageMisdirected tells a leader that a gateway has sent requests to a follower.
+	messageMisdirected
 )
 
 type envelope struct {

@@ -121,6 +121,8 @@ func (s *Store) handleMessage(peer *liveness.Peer, header envelope, body []byte)
 		} else {
 			r.sendMessage(m, messageNotLeader, nil)
 		}
+	case messageMisdirected:
+		r.handleMisdirected(m)
 	case messageNotLeader:
 		r.forgetLeader(m)
 	case messageSnapshotReply:

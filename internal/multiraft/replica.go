@@ -38,6 +38,7 @@ type replica struct {
 	checksumReport []byte
 
 	leadership
+	reachability
 	requestQueues
 	execution
 	round

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalden/kalden/internal/codec"
 	"github.com/kalden/kalden/internal/protocol"
+	"github.com/kalden/kalden/internal/transport"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	maxProposalCount  = 2
 	maxReadBatchCount = 2
 	maxEntryBytes     = 1 << 20
+	// maxEntryOperationCount bounds the time to apply an entry whose rows are not cached.
+	maxEntryOperationCount = 2048
 	// maxQueuedBytes bounds the requests that wait for a round, over all ranges but the system ones.
 	maxQueuedBytes = 64 << 20
 	// leaderWaitTickCount is how long requests wait for an election, or for the end of a transfer.
@@ -100,6 +103,9 @@ func (s *Store) acceptRequest(request *clientRequest) bool {
 		} else {
 			r.queuedReads = append(r.queuedReads, request)
 		}
+		if !transport.IsNode(request.peer) {
+			r.gatewayTick, r.misdirectedCount = s.tickCount, 0
+		}
 		s.queuedBytes += len(request.Operations)
 		s.pending.addReplica(r)
 	}
@@ -156,6 +162,7 @@ func (r *replica) dispatchRequests() {
 	case status.Lead != uint64(r.leaderID):
 		// The next Ready reports the change, and makes the replica pending again.
 	case r.leaderID != 0 && !r.isLeader():
+		r.reportMisdirectedRequests()
 		r.checkLeader()
 		r.redirectQueued()
 	}
@@ -171,7 +178,8 @@ func (r *replica) proposeWrites() {
 	for len(r.queuedWrites) > 0 && len(r.proposals) < maxProposalCount {
 		data := codec.AppendUvarint(append(r.store.entryBuffer[:0], entryWrite), r.descriptor.Epoch)
 		headerLength, count := len(data), 0
-		for ; count < len(r.queuedWrites) && len(data) < maxEntryBytes; count++ {
+		for operationCount := 0; count < len(r.queuedWrites) && len(data) < maxEntryBytes && operationCount < maxEntryOperationCount; count++ {
+			operationCount += r.queuedWrites[count].operationCount
 			data = append(data, r.queuedWrites[count].Operations...)
 		}
 		r.store.entryBuffer = data // The library copies the data of a proposal.

@@ -109,6 +109,15 @@ func TestLeadershipLeavesFailedStore(t *testing.T) {
 		"stalled disk": func(_ *testCluster, node *testNode) {
 			node.process.DrawJobDelay = func() time.Duration { return time.Hour }
 		},
+		"cut off from gateways": func(c *testCluster, node *testNode) {
+			defaultRoute := c.world.Route
+			c.world.Route = func(from, to string, frame []byte) []time.Duration {
+				if from == c.client.GetName() && to == node.address {
+					return nil
+				}
+				return defaultRoute(from, to, frame)
+			}
+		},
 		"receives nothing": func(c *testCluster, node *testNode) {
 			defaultRoute := c.world.Route
 			c.world.Route = func(from, to string, frame []byte) []time.Duration {
