@@ -42,8 +42,11 @@ func startUnaryCall[Q, R proto.Message](ctx context.Context, call func(context.C
 	go func() { done(call(ctx, request)) }()
 }
 
-func (e *environment) Send(_ int, message proto.Message, onResponse responseCallback) {
-	done := func(response proto.Message, err error) { e.Post(func() { onResponse(response, err) }) }
+func (e *environment) Send(_ int, message proto.Message, onResponse func(proto.Message, error, time.Duration)) {
+	done := func(response proto.Message, err error) {
+		endTime := e.Now()
+		e.Post(func() { onResponse(response, err, endTime) })
+	}
 	switch request := message.(type) {
 	case *kaldenv1.TransferRequest:
 		e.postTransfer(request, done)

@@ -24,7 +24,8 @@ type Environment interface {
 	After(delay time.Duration, callback func())
 	// Send makes the API call whose request type is that of request, through any gateway, as the
 	// identity Options.Callers[callerIndex]. It calls done once, with the response or a gRPC status.
-	Send(callerIndex int, request proto.Message, done func(response proto.Message, err error))
+	// endTime is Now at their arrival: a later time would hide violations of the real-time order.
+	Send(callerIndex int, request proto.Message, done func(response proto.Message, err error, endTime time.Duration))
 }
 
 // recorder makes API calls and appends them to the history. Its methods require mutex, and call
@@ -40,8 +41,8 @@ type recorder struct {
 func sendRequest[R proto.Message](r *recorder, callerIndex int, request proto.Message, done func(Call, R)) {
 	r.pendingCount++
 	start := r.environment.Now()
-	r.environment.Send(callerIndex, request, func(message proto.Message, err error) {
-		call := Call{Span: Span{Start: start, End: r.environment.Now()}, Code: status.Code(err)}
+	r.environment.Send(callerIndex, request, func(message proto.Message, err error, endTime time.Duration) {
+		call := Call{Span: Span{Start: start, End: endTime}, Code: status.Code(err)}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		var response R

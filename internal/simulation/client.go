@@ -35,7 +35,7 @@ func (c client) Now() time.Duration { return c.World.Now() }
 func (c client) After(delay time.Duration, callback func()) { c.World.After(delay, callback) }
 
 // Send also checks that a gateway which keeps running answers once, and by the deadline.
-func (c client) Send(callerIndex int, request proto.Message, done responseCallback) {
+func (c client) Send(callerIndex int, request proto.Message, done func(proto.Message, error, time.Duration)) {
 	target := c.Gateways[c.random.IntN(len(c.Gateways))]
 	for !target.Process.IsAlive() && c.random.IntN(8) > 0 {
 		target = c.Gateways[c.random.IntN(len(c.Gateways))]
@@ -49,7 +49,7 @@ func (c client) Send(callerIndex int, request proto.Message, done responseCallba
 	finishCall := func(response proto.Message, err error) {
 		if !isFinished {
 			isFinished = true
-			done(response, err)
+			done(response, err, c.Now())
 		}
 	}
 	process.Post(func() {
