@@ -210,6 +210,18 @@ func TestResolverSettlesLocksOfCrashedGateway(t *testing.T) {
 	g.requireBalances(99, transferCount/2+1, 0)
 }
 
+// The simulation's check that no lock remains, and the lock metrics, rely on this count.
+func TestResolverReportsLockCount(t *testing.T) {
+	c, _ := newFundedCluster(t)
+	paused := c.newGateway()
+	c.holdMessages(func(sent message) bool { return sent.sender == paused.testSender && sent.isPrimaryCommit() })
+	paused.startCall(newTransfer("held", "a", "b", 1))
+	c.world.RunFor(3 * resolverTickInterval)
+	require.Equal(t, 4, c.resolver.GetLockStatus().Count)
+	c.world.RunFor(2 * lockAgeLimit)
+	require.Zero(t, c.resolver.GetLockStatus().Count)
+}
+
 func TestResolverRollsBackOldLocksOfLiveOwner(t *testing.T) {
 	c, g := newFundedCluster(t)
 	paused := c.newGateway()
