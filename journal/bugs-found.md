@@ -129,3 +129,11 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Root cause:** local clusters drew ports up to 32767, and that machine's ephemeral range starts at
   16384. An outgoing connection can take the port of a node while it is down.
 - **Fix:** ports come from 10000 to 16383.
+
+## Every gateway scanned the sealer's backlog
+
+- **Found:** with 600 nodes and 12 gateways, the tail's leader sent 116 MiB/s for 33,000 records/s.
+- **Root cause:** a round of a backlog took longer than the takeover delay. Each standby then read a
+  whole round too, lost the race, and began again; their reads delayed the tail's writes.
+- **Fix:** a round requests no page after 375 ms, and a standby takes over with its first page.
+  `TestStandbyTakesOverWithItsFirstPage`.

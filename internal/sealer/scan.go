@@ -15,6 +15,9 @@ const (
 	concurrentScanBacklog = 400 * time.Millisecond
 	// Intervals that together yield fewer records, about one page, are too short.
 	minConcurrentRecordCount = 4096
+	// A round requests no page after maxScanDuration, before scaling. A round that took longer than
+	// takeoverDelay would make every standby scan the same records, and slow each other down.
+	maxScanDuration = takeoverDelay / 2
 )
 
 // tailScan is the result of scanning an interval of one evidence tail.
@@ -54,6 +57,11 @@ func (s *Sealer) scanTails(task *eventloop.Task, head *Head, query txn.EvidenceQ
 
 // scanTail closes one tail, and hashes its records that committed after the head's timestamp.
 func (s *Sealer) scanTail(task *eventloop.Task, head *Head, query txn.EvidenceQuery) (total tailScan) {
+	endTime := s.options.Loop.Now()
+	// A standby takes over with the first page, because others may be trying the same.
+	if head.SealerID == s.sealerID {
+		endTime += s.options.Timing.Apply(maxScanDuration)
+	}
 	for {
 		intervals := divideQuery(query, total.pageSpan)
 		scans := s.scanConcurrently(task, len(intervals), func(pageTask *eventloop.Task, index int) tailScan {
@@ -74,8 +82,8 @@ func (s *Sealer) scanTail(task *eventloop.Task, head *Head, query txn.EvidenceQu
 				total.pageSpan = 0
 			}
 		}
-		isFull := total.bound > head.Timestamp && len(total.records)*head.TailCount >= s.options.MaxRoundSize
-		if isFull || total.bound >= query.MaxTimestamp {
+		isFull := len(total.records)*head.TailCount >= s.options.MaxRoundSize || s.options.Loop.Now() >= endTime
+		if isFull && total.bound > head.Timestamp || total.bound >= query.MaxTimestamp {
 			return total
 		}
 		query.MinTimestamp = total.bound + 1
