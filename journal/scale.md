@@ -44,3 +44,40 @@ so slower failure detection; that was not done. `dev` raises the timer slack wit
 
 With 10,000 ranges `dev` was not ready after 90 s: a node reported 32 descriptors at a time, a limit
 meant for 1,000 nodes. Placement now tells each node its share of 2,000, and it takes 7 s.
+
+After the fixes, 500/s still timed out on 16 of the cores while compilers ran there: the few busy
+processes get the same share of a saturated machine as each idle one. On all 32 cores, with timer
+slack, the run through all faults had no error. The client's silence timeout needed no change.
+
+## Thousands of active ranges
+
+With 3,000 active ranges, three nodes carry 8,400 transfers/s. The event loop has 58% of a node's
+profile: stepping Raft messages 20%, `Ready` 15%, ticks 6%. Applying has 15% and the garbage collector
+14%; much of it is cache misses (`findMember`, a scan of three pointers, has 4%). No part is large
+enough to give the factor of three that 25,000/s needs. That takes several loops per node, or fewer
+entries per transfer; neither was built.
+
+## Latency on separate machines
+
+[docs/deployment.md](../docs/deployment.md) describes the machines. With a 2.6 ms round trip p50 was
+35 to 100 ms. Two guesses, switched while the same 24 nodes carried 100,000/s, for 8 s each:
+
+| Change | p50, p99 (ms) | CPU of the median node |
+|---|---|---|
+| None (BBR, the kernel's default there) | 56, 110 | 158% |
+| CUBIC, in case pacing delays bursts | 56, 110 | 155% |
+| CUBIC, and at least 1 ms between a loop's batches, for fewer packets | 68, 110 | 128% |
+| The same with 2 ms | 91, 162 | 120% |
+| The same with 4 ms | 110, 162 | 98% |
+
+Clusters of 3, 6 and 12 nodes agreed, so neither is in the product. The latency is the number of
+hops: a millisecond in each loop adds 12 ms.
+
+## One tail got worse with more gateways
+
+With one tail, 6 nodes and 3 gateways served 160,000/s, 12 and 5 reached 96,000/s, and 24 and 6 only
+60,000/s. The first guess was the tunnel's cost per packet. On 600 nodes the tail's leader then sent
+116 MiB/s for 33,000 records/s, three times too much: once a sealing round took over a second, every
+standby gateway scanned the same backlog. Rounds now end after 375 ms, and a standby takes over with
+its first page. Restarting the gateways with that change raised the rate of account openings from
+36,000 to 68,000/s, and the leader sent 33 MiB/s.
