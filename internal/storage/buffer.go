@@ -114,6 +114,9 @@ func (b *buffer) splitAt(key []byte) (left, right *buffer) {
 	if b == nil {
 		return nil, nil
 	}
+	if b.isOrdered() {
+		return b.splitOrderedAt(key)
+	}
 	prefix := keyspace.GetKeyPrefix(key)
 	for _, moved := range b.items {
 		side := &right

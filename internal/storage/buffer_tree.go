@@ -48,6 +48,36 @@ func (b *buffer) buildTree(sorted []item) {
 	}
 }
 
+// splitOrderedAt is splitAt for a complete tree, whose order it keeps: sorting both sides again
+// would stall the range at its next write.
+func (b *buffer) splitOrderedAt(key []byte) (left, right *buffer) {
+	position, index, _ := b.searchKey(key)
+	if position == len(b.separators)-1 && index == len(b.getLeaf(position)) {
+		return b, nil // As when the evidence tail splits ahead of its keys.
+	}
+	for earlier := range position {
+		index += len(b.getLeaf(earlier))
+	}
+	newSide := func(sorted []item) *buffer {
+		if len(sorted) == 0 {
+			return nil
+		}
+		side := &buffer{chunks: slices.Clip(b.chunks), items: slices.Clone(sorted), byteCount: b.byteCount / len(b.items) * len(sorted)}
+		side.buildTree(sorted)
+		return side
+	}
+	items := b.listOrderedItems()
+	return newSide(items[:index]), newSide(items[index:])
+}
+
+func (b *buffer) listOrderedItems() []item {
+	items := make([]item, 0, len(b.items))
+	for position := range b.separators {
+		items = append(items, b.getLeaf(position)...)
+	}
+	return items
+}
+
 // newOrderedView returns a buffer of the present rows in [startKey, endKey) that needs no sorting.
 func (b *buffer) newOrderedView(startKey, endKey []byte) *buffer {
 	if b == nil {

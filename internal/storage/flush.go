@@ -39,11 +39,7 @@ func (f frozenBuffer) listItems() []item {
 	if !f.hasTree {
 		return f.sortItems()
 	}
-	items := make([]item, 0, len(f.items))
-	for position := range f.separators {
-		items = append(items, f.getLeaf(position)...)
-	}
-	return items
+	return f.listOrderedItems()
 }
 
 // BeginFlush freezes the buffers of ranges in O(len(ranges)). Frozen rows stay readable, and new

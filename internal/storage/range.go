@@ -145,8 +145,14 @@ func (r *Range) Split(key []byte) *Range {
 	r.endKey, right.lineage = right.startKey, r.lineage
 	for index := range r.columns {
 		left := &r.columns[index]
-		left.active, right.columns[index].active = left.active.splitAt(key)
-		right.columns[index].frozen = left.frozen.newView()
+		side := &right.columns[index]
+		side.scanCredit = left.scanCredit
+		left.active, side.active = left.active.splitAt(key)
+		if left.frozen != nil && left.frozen.isOrdered() {
+			side.frozen = left.frozen.newOrderedView(key, right.endKey)
+		} else {
+			side.frozen = left.frozen.newView()
+		}
 	}
 	if r.flush != nil {
 		r.flush.addRange(right)
