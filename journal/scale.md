@@ -81,3 +81,16 @@ With one tail, 6 nodes and 3 gateways served 160,000/s, 12 and 5 reached 96,000/
 standby gateway scanned the same backlog. Rounds now end after 375 ms, and a standby takes over with
 its first page. Restarting the gateways with that change raised the rate of account openings from
 36,000 to 68,000/s, and the leader sent 33 MiB/s.
+
+The clusters of 12 and 24 nodes with one tail were not measured again, so it is not confirmed that the
+same cause slowed them.
+
+## Open
+
+- One 25,000/s run on 582 nodes began with 90 s of high latency and refusals, although four steps at
+  that rate had been clean. The scheduler balances operations, not the speed of machines.
+- After 18 nodes were destroyed, one of 109 ranges took 33 s longer to repair than the others.
+- A gateway's admission window is 200 ms of its throughput. With a p50 near 100 ms, little is left to
+  absorb a neighbour's clients, which is the likely reason for the refusals after a gateway was killed.
+- `kalden audit` did not finish within 40 s on 1,000 nodes with a rack down; it was computing the
+  checksums of the ranges.
