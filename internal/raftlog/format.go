@@ -78,6 +78,15 @@ func decodeBatch(data []byte, salt uint64, offset int) (payload []byte, endsSegm
 	return data[batchHeaderBytes:end], data[20] != 0, true
 }
 
+// isTruncated reports whether data ends in the page at offset, or inside the batch that starts there.
+func isTruncated(data []byte, salt uint64, offset int) bool {
+	if len(data)-offset < pageBytes {
+		return true
+	}
+	data = data[offset:]
+	return binary.BigEndian.Uint64(data) == salt && batchHeaderBytes+int64(binary.BigEndian.Uint32(data[16:])) > int64(len(data))
+}
+
 // containsBatchHeader reports whether a page at or after offset starts with salt. The salt is
 // random and never leaves the file, so neither a payload nor recycled data contains it.
 func containsBatchHeader(data []byte, salt uint64, offset int) bool {

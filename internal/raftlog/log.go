@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// ErrCorrupt reports damage before the last batch, or a missing segment.
+// ErrCorrupt reports damage before the last batch, or a missing or truncated segment.
 var ErrCorrupt = errors.New("raft log is corrupt")
 
 const (
@@ -79,9 +79,9 @@ func (l *Log) Append(parts ...[]byte) error {
 		if next, err = l.ensureNextSegment(l.createEmptySegment); err != nil {
 			return err
 		}
-	} else if end > l.current.fileBytes {
-		// Growing in steps spares most syncs the update of the file's metadata.
-		writeBytes += roundUpToPage(int(min(l.offset, maxGrowthBytes, l.options.SegmentBytes-end)))
+	}
+	if err := l.reserveSpace(end); err != nil {
+		return l.recordFailure(err)
 	}
 
 	output := l.buffer.getPages(writeBytes)
@@ -105,6 +105,17 @@ func (l *Log) Append(parts ...[]byte) error {
 		return l.recordFailure(previous.file.Close())
 	}
 	return nil
+}
+
+// reserveSpace makes the file durably extend one page beyond end before a batch is written up to end.
+// No crash can then leave a file that ends at or inside a batch, so recovery can detect a truncation.
+func (l *Log) reserveSpace(end int64) error {
+	if end+pageBytes <= l.current.fileBytes {
+		return nil
+	}
+	// Growing in steps spares most batches this second sync.
+	stepBytes := roundUpToPage(int(max(0, min(l.offset, maxGrowthBytes, l.options.SegmentBytes-end))))
+	return l.current.writeAndSync(make([]byte, pageBytes+stepBytes), end)
 }
 
 // recordFailure keeps err if it is the first failure, and returns the first failure.

@@ -156,12 +156,31 @@ func TestDamageBeforeLastBatchIsCorruption(t *testing.T) {
 			fileSystem, batches := createLog(t, batchCount, 0)
 			overwriteFile(t, fileSystem, getSegmentPath(uint64(1+index/7)), int64(1+index%7)*pageBytes+offset, []byte("damaged"))
 			_, replayed, err := openLog(fileSystem)
-			if index < batchCount-1 {
+			// No crash leaves a length that exceeds the file, so that is corruption in the last batch too.
+			if isLengthExcessive := offset >= 10 && offset <= 18; index < batchCount-1 || isLengthExcessive {
 				require.ErrorIs(t, err, ErrCorrupt, "index=%d offset=%d", index, offset)
 			} else {
 				require.NoError(t, err)
 				require.Equal(t, batches[:index], replayed)
 			}
+		}
+	}
+}
+
+func TestTruncationLosesNoBatchUnnoticed(t *testing.T) {
+	for size := 0; size < testSegmentBytes; size += 512 {
+		fileSystem, batches := createLog(t, 2, 0)
+		log, _, err := openLog(fileSystem)
+		require.NoError(t, err)
+		batches = append(batches, bytes.Repeat([]byte{1}, 2*pageBytes))
+		require.NoError(t, log.Append(batches[2]))
+		data, _, err := log.readSegment(1)
+		require.NoError(t, errors.Join(err, log.Close(), fileSystem.Remove(getSegmentPath(1))))
+		overwriteFile(t, fileSystem, getSegmentPath(1), 0, data[:min(size, len(data))])
+		if _, replayed, err := openLog(fileSystem); err != nil {
+			require.ErrorIs(t, err, ErrCorrupt)
+		} else {
+			require.Len(t, replayed, len(batches), "size=%d", size)
 		}
 	}
 }
@@ -208,7 +227,7 @@ func TestPrepareRecyclesAndRemovesSegments(t *testing.T) {
 	fileSystem, _ := createLog(t, 0, 0)
 	info, err := fileSystem.Stat(getSegmentPath(1))
 	require.NoError(t, err)
-	require.EqualValues(t, pageBytes, info.Size())
+	require.EqualValues(t, 2*pageBytes, info.Size())
 
 	fileSystem, batches := createLog(t, 74, 11)
 	names, err := fileSystem.List(testDirectory)

@@ -147,6 +147,9 @@ func (l *Log) replaySegments(last uint64, replay func(batch []byte) error) error
 			var payload []byte
 			var ok bool
 			if payload, endsSegment, ok = decodeBatch(data, salt, offset); !ok {
+				if isTruncated(data, salt, offset) {
+					return fmt.Errorf("%w: segment=%d is truncated to size=%d at the batch at offset=%d", ErrCorrupt, number, len(data), offset)
+				}
 				// A batch is written only after its predecessor is durable.
 				if last > number+1 || containsBatchHeader(data, salt, offset+pageBytes) {
 					return newDamageError(number, offset)

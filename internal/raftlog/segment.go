@@ -99,7 +99,7 @@ func (l *Log) createSegment(sourceName string, number uint64, minBytes int64) (_
 			return nil, err
 		}
 	}
-	header := zeros.getPages(pageBytes)
+	header := zeros.getPages(2 * pageBytes) // The second page is that of reserveSpace.
 	encodeSegmentHeader(header, number, created.salt)
 	if err := created.writeAndSync(header, 0); err != nil {
 		return nil, err
