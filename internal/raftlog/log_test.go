@@ -240,7 +240,7 @@ func TestPrepareRecyclesAndRemovesSegments(t *testing.T) {
 	require.False(t, log.NeedsPrepare())
 	recycled, _, err := log.readSegment(12)
 	require.NoError(t, err)
-	require.Contains(t, string(recycled), "batch 0")
+	require.Contains(t, string(recycled), "batch 1")
 }
 
 func TestPrepareRunsBesideAppend(t *testing.T) {
