@@ -137,3 +137,16 @@ luck. Each needs a narrow window, so faults now aim at it.
   whole round too, lost the race, and began again; their reads delayed the tail's writes.
 - **Fix:** a round requests no page after 375 ms, and a standby takes over with its first page.
   `TestStandbyTakesOverWithItsFirstPage`.
+
+## A truncated log segment lost a committed entry
+
+- **Found:** simulation seed 718 at `84727ec`, the only failure of seeds 0 to 9,999, as a message storm.
+  Two replicas had committed different entries at one index, so the follower rejected every append.
+- **Wrong guess:** a livelock of probes without entries. A trace showed the rejections at the follower's own commit index.
+- **Root cause:** `corrupt_disk` cut ten synced batches off the last segment, which recovery took for a torn
+  write. The only peer that had seen their sync counter was partitioned, so the store voted with a lagging replica.
+- **Fix:** the file durably extends a page beyond a batch before the batch is written, so a file that ends
+  earlier is corrupt. That costs one more sync per segment or growth step. Seed 718 injects the same damage and
+  now retires the store. `TestTruncationLosesNoBatchUnnoticed`.
+- **Not fixed:** a flipped bit in the last batch still looks like a torn write, and is noticed only by a peer.
+  Waiting for all peers after a torn write would keep a cluster down after a power loss that one node does not survive.
