@@ -106,6 +106,9 @@ func (s *Store) checkSnapshot(metadata replicaMetadata) snapshotStatus {
 }
 
 func (s *Store) installSnapshot(in *incomingSnapshot, reply func(snapshotStatus)) {
+	if r := s.replicas[in.metadata.descriptor.ID]; r != nil {
+		r.joinExecution() // A running round may take the replica past the snapshot.
+	}
 	if status := s.checkSnapshot(in.metadata); status != snapshotContinue {
 		s.abortIncomingSnapshot(in)
 		reply(status)
