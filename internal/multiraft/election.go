@@ -140,6 +140,11 @@ func (r *replica) startElection() {
 		// A learner cannot campaign, but must still find the leader or learn of its removal.
 		for _, m := range r.members {
 			r.sendMessage(m, messageCheckLeader, nil)
+			// A voter that has not applied this replica's demotion still needs its vote, which a
+			// longer log refuses forever. A voter that has applied as much declines the snapshot.
+			if r.campaignCount >= missingCampaignCount && m.Role != protocol.RoleLearner && m.isUp() {
+				r.requestSnapshot(m)
+			}
 		}
 	case r.store.isLogSynced(r.log): // Otherwise a vote is still being written: let it finish.
 		_ = r.raft.Campaign() // Step fails only for a nil message or a dropped proposal.
