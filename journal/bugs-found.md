@@ -150,3 +150,19 @@ luck. Each needs a narrow window, so faults now aim at it.
   now retires the store. `TestTruncationLosesNoBatchUnnoticed`.
 - **Not fixed:** a flipped bit in the last batch still looks like a torn write, and is noticed only by a peer.
   Waiting for all peers after a torn write would keep a cluster down after a power loss that one node does not survive.
+
+## A snapshot replaced newer rows, and an intact store retired
+
+- **Found:** seed 2832 with `-faults corrupt_disk,slow_disk,isolation` at `3b4b668`: `log starts after index 138, but rows end at index 119`.
+- **Root cause:** the snapshot's index was compared with the applied index while a round was still
+  running. That round passed the snapshot, and the flush before the installation compacted the log.
+- **Fix:** the installation waits for the round before it compares. The seed passes; there is no dedicated test.
+
+## A range never elected a leader after a move
+
+- **Found:** seed 19128 at `3b4b668`, the only failure of seeds 0 to 19,999. No answer was wrong.
+- **Root cause:** the leader's disk was erased after it had committed the end of a joint configuration.
+  Only the demoted replica had applied that. As a learner it could not campaign, and with the longest
+  log it refused the votes that the other two still needed under their older configurations.
+- **Fix:** a learner that finds no leader offers its snapshot to the voters. The seed reaches the same state
+  and now elects a leader; there is no dedicated test.
