@@ -72,3 +72,5 @@ flushes, and skewed traffic, were not measured.
 The cost grows with the store. One run of the chosen design with 12 million transfers took 19.4 µs
 of CPU per transfer (8.0 µs in the foreground), 233 compacted bytes, and 42 µs per cold scan. The
 options were compared only at the smaller size; a higher level 0 threshold may win at this one.
+
+The buffer's index and the level 0 threshold were changed later: see `node-speed.md`.
