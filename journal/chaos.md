@@ -55,12 +55,52 @@ with `memory_mib` 1500; the cause was not found. Twelve machines carry 25,000/s,
 - "Capacity" as the highest rate with a p99 of 50 ms was 4,644/s on a noisy machine that completes over
   25,000/s, so three times that was no overload. It is now the highest goodput.
 
+## The check after the speed work
+
+A model that wrote none of the system repeated the checks, and reviewed the newest code and the changed tests.
+
+| Ten minutes at 25,000/s on 16 vCPUs: seed | Commit | Nodes, storage | Faults | Million transfers | Result |
+|---|---|---|---|---|---|
+| 201 | `191da13` | 5, disk | 121 | 15.1 | Passed |
+| 202 | `2605370` | 3, tmpfs | 114 | 14.7 | Passed |
+| 203 | `9adb25a` | 3, disk | 116 | 15.0 | Passed |
+| 204 | `d509c9b` | 5, tmpfs | 128 | 15.2 | Passed |
+| 205 | `10c4feb` | 5, disk | 117 | 14.8 | Passed |
+| 206 | `10c4feb` | 3, tmpfs | 123 | 15.2 | Passed |
+
+The run with power loss on twelve machines passed at `84727ec` and at `3b4b668`. Reading the code found no
+wrong answer, and neither did real processes. The simulation found three [bugs](bugs-found.md), of which
+one lost a committed entry:
+
+| Commit | Seeds 0 to 9,999 | 10,000 to 19,999 | 0 to 2,999 with `corrupt_disk,slow_disk,isolation` |
+|---|---|---|---|
+| `84727ec` | 718 failed | not run | not run |
+| `3b4b668` | Passed | 19128 failed | 2832 failed |
+| `b8d1bb0` | Passed | Passed | Passed |
+
+Each new set of seeds found a bug, so more are likely to remain. No run under load on real processes includes the last two fixes.
+
+Two test changes had weakened a check:
+
+- On the event loop, a call's end time included its wait in the queue, so fewer pairs of calls were ordered
+  in real time. It is now taken on arrival. Seed 201 ran before that.
+- `getLockCount` reads the state machines, which is as exact as before, but no test then required the resolver's
+  count to be above zero. The simulation's check for remaining locks uses it. `TestResolverReportsLockCount` covers it.
+
+`TestChecksumSurvivesLostReport` fails without the repeated request, so its loss of 150 ms suffices.
+
+Earlier figures, up to `fb71f6a`: six runs at 12,500/s passed (783 faults, 43.3 million transfers), and
+the worst stalls on separate machines were 160 ms for a killed tail leader and 298 ms for the merchant's.
+
 ## Open
 
-- Under three times its capacity, one 8-vCPU machine that also runs the load generator keeps 53% of its goodput.
+- Under three times its capacity, one 8-vCPU machine that also runs the load generator keeps 77% of its goodput
+  (53% earlier), and suspected a live peer 7 times in ten minutes.
   Separate machines kept 84% of their transfers at 2.25 times, for 45 s.
 - The leader balancer made 56 moves in ten minutes of steady load on nine nodes.
 - p99 does not stay below 50 ms during repair. A watchdog on the event loop showed batches of 25 to 60 ms
   while a new replica caught up, and on a shared disk syncs of 200 ms at all nodes together.
-- A leader that gateways cannot reach, but its peers can, stays the leader. Forwarding through a follower would
+- A leader that only some gateways cannot reach stays the leader. Forwarding through a follower would
   not suffice, because the leader would take the gateway for dead and resolve its locks.
+- On separate machines, one restart took 7.8 s, and one series of pauses fell
+  below 25,000/s for most of its second half. Neither cause is known.
