@@ -39,6 +39,26 @@ recovered counter, and exchanges no Raft message with it, until that peer has an
 is then still proof, and a range cannot form a quorum without one of its own members vouching. No
 traffic to placement is needed.
 
+That left a larger hole than it closed. After the timeout a store joined whoever had answered, so an old
+disk and one lagging replica, cut off from the rest or merely from their other peers, elected a leader
+that overwrote the third replica. `TestOldDiskDoesNotVoteWithLaggingReplica` (24 nodes) showed 395 and
+422 violations of the promises in its two cases. The two rules are now combined.
+
+| Rule after the timeout | Verdict |
+|---|---|
+| Wait for all peers | Sound, but one dead node would keep all its peers from restarting. |
+| Wait for a majority of the peers | A store's peers are all in the two other racks, so a lost rack leaves about half. |
+| Wait for a majority of placement's hosts | A restart with a dead peer would fail transfers while placement is down. |
+| Wait for a majority of the oracle's hosts | Chosen. No call succeeds without them anyway. |
+
+Full heartbeats to five hosts would cost each of them 10,000 frames a second in both directions at 1,000
+nodes. A store sends one unanswered report a second instead. The oracle's descriptor travels with the
+reports, because finding it through placement would deadlock a whole-cluster restart.
+
+With three nodes nothing can be gained. A store that restarts, reaches one peer and cannot reach the other
+sees the same messages in two cases: the cluster lost power and one node did not survive, or the reachable
+peer stopped first, the other two went on, and the disk is an old copy. It must join in the first case.
+
 Persisting a witnessed counter is itself a log write. If that raised the writer's counter, two idle
 stores would sync forever, so only batches with Raft records raise it.
 

@@ -138,18 +138,24 @@ func (m *Monitor) ReadHeader(address string, reader *codec.Reader) *Peer {
 	if !isAnswer {
 		return nil
 	}
-	if !m.hasAnswered[peer.Store] {
-		if incoming.witnessedCounter > m.options.Counter {
-			m.options.OnRollback(fmt.Errorf("peer %s has seen sync counter %d, but the disk holds %d",
-				address, incoming.witnessedCounter, m.options.Counter))
-		}
-		m.hasAnswered[peer.Store] = true
-	}
+	m.recordAnswer(address, peer.Store, incoming.witnessedCounter)
 	m.options.Witnesses.raiseCounter(peer.Store, incoming.counter)
 	if m.setUp(peer, incoming.isReceiving); !peer.isUp {
 		return nil
 	}
 	return peer
+}
+
+// recordAnswer checks the first answer of store to this incarnation.
+func (m *Monitor) recordAnswer(address string, store protocol.StoreID, witnessedCounter uint64) {
+	if m.hasAnswered[store] {
+		return
+	}
+	if witnessedCounter > m.options.Counter {
+		m.options.OnRollback(fmt.Errorf("peer %s has seen sync counter %d, but the disk holds %d",
+			address, witnessedCounter, m.options.Counter))
+	}
+	m.hasAnswered[store] = true
 }
 
 // HandleDisconnect marks the peer at address as down.

@@ -177,6 +177,7 @@ func (s *Store) Start() {
 		OnChange:      s.handlePeerChange,
 		OnRollback:    s.retireStore,
 	})
+	s.witnessGroup = liveness.NewWitnessGroup(s.monitor, s.options.Seeds, s.options.Network.Send)
 	for _, metadata := range s.recovered {
 		s.openReplica(metadata, s.engine.OpenRange(metadata.descriptor.StartKey, metadata.descriptor.EndKey))
 	}

@@ -35,6 +35,10 @@ type Options struct {
 	OpenStateMachine OpenStateMachine
 	// GetCachedRoute, if set, returns a hint for a key that the store does not hold.
 	GetCachedRoute func(key []byte) (protocol.Route, bool)
+	// WitnessKey names the range whose hosts form the liveness.WitnessGroup, and Seeds the nodes that are
+	// asked for its descriptor. Without a WitnessKey, only the peers of a store are its witnesses.
+	WitnessKey []byte
+	Seeds      []string
 	// IsDeterministic is passed to storage.Options.
 	IsDeterministic bool
 
@@ -59,6 +63,8 @@ type Store struct {
 	engine  *storage.Engine
 	monitor *liveness.Monitor
 	owners  *liveness.Owners
+
+	witnessGroup *liveness.WitnessGroup
 
 	replicas   map[protocol.RangeID]*replica
 	byStartKey btree.Map[string, *replica]
@@ -122,7 +128,7 @@ func (l *replicaList) takeReplicas() []*replica {
 	return items
 }
 
-// HandleFrame handles a protocol.FrameRequest or protocol.FramePeer.
+// HandleFrame handles a protocol.FrameRequest, protocol.FramePeer or protocol.FrameWitness.
 func (s *Store) HandleFrame(peer string, frame []byte) {
 	reader := codec.NewReader(frame[1:])
 	switch {
@@ -130,6 +136,8 @@ func (s *Store) HandleFrame(peer string, frame []byte) {
 		s.handleRequestFrame(peer, &reader)
 	case frame[0] == protocol.FramePeer && transport.IsNode(peer):
 		s.handlePeerFrame(peer, &reader)
+	case frame[0] == protocol.FrameWitness && transport.IsNode(peer):
+		s.witnessGroup.HandleFrame(peer, &reader)
 	default:
 		reader.Fail()
 	}
@@ -182,6 +190,7 @@ func (s *Store) handleTick() {
 	s.isDiskStalled = isStalled
 	s.owners.Tick()
 	s.monitor.Tick()
+	s.tickWitnessGroup()
 	s.joinIfConfirmed()
 	for _, r := range s.ticking.takeReplicas() {
 		if r.isRunning() {
@@ -192,10 +201,28 @@ func (s *Store) handleTick() {
 	s.triggerStep()
 }
 
+func (s *Store) tickWitnessGroup() {
+	if s.options.WitnessKey == nil {
+		return
+	}
+	if r := s.findReplica(s.options.WitnessKey); r != nil {
+		s.witnessGroup.ObserveDescriptor(r.descriptor)
+	}
+	s.witnessGroup.Tick(!s.hasJoined)
+	if !s.hasJoined && s.tickCount == 2*joinTickCount {
+		s.options.Logger.Warn("store has not joined: neither all its peers nor a majority of the oracle's hosts have answered")
+	}
+}
+
 // joinIfConfirmed lets the replicas take part in Raft once no peer can still report that the disk
-// went back. After the timeout, a peer that has not answered stays excluded until it does.
+// went back. After the timeout, the answers of a quorum of the witness group suffice, and a peer
+// that has not answered stays excluded until it does.
 func (s *Store) joinIfConfirmed() {
-	if s.hasJoined || !s.monitor.HaveAllAnswered() && s.tickCount < joinTickCount {
+	if s.hasJoined {
+		return
+	}
+	isQuorumSufficient := s.tickCount >= joinTickCount && (s.options.WitnessKey == nil || s.witnessGroup.HasQuorumAnswered())
+	if !isQuorumSufficient && !s.monitor.HaveAllAnswered() {
 		return
 	}
 	s.hasJoined = true

@@ -85,6 +85,8 @@ func Open(options Options) (*Node, error) {
 		LogBytes:               int(options.MemoryBytes / logDivisor),
 		SnapshotBytesPerSecond: snapshotBytesPerSecond,
 		GetCachedRoute:         n.router.GetRoute,
+		// No call succeeds without a majority of the oracle's hosts, so waiting for them fails no further call.
+		WitnessKey: keyspace.TableOracle.GetStartKey(), Seeds: options.Seeds,
 		OpenStateMachine: func(host multiraft.Host, state []byte) multiraft.StateMachine {
 			switch keyspace.GetTable(host.GetDescriptor().StartKey) {
 			case keyspace.TablePlacement:

@@ -11,6 +11,8 @@ const (
 	FrameResponse byte = 2
 	// FramePeer carries traffic between stores. Package multiraft defines its contents.
 	FramePeer byte = 3
+	// FrameWitness carries a sync counter between stores. Package liveness defines its contents.
+	FrameWitness byte = 4
 )
 
 // Kind tells a node how to execute the operations of a request.

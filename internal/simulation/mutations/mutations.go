@@ -27,7 +27,7 @@ var mutations = []mutation{
 	},
 	{
 		"old_disk_votes", "internal/liveness", "old_disk",
-		"if incoming.witnessedCounter > m.options.Counter {",
+		"if witnessedCounter > m.options.Counter {",
 		"if false {",
 	},
 	{
