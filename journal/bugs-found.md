@@ -166,3 +166,11 @@ luck. Each needs a narrow window, so faults now aim at it.
   log it refused the votes that the other two still needed under their older configurations.
 - **Fix:** a learner that finds no leader offers its snapshot to the voters. The seed reaches the same state
   and now elects a leader; there is no dedicated test.
+
+## A deposed leader kept a dead successor
+
+- **Found:** seed 20270 at `fc1ef11`, the only failure of seeds 20,000 to 27,999. No answer was wrong.
+- **Root cause:** a paused leader got its successor's append and then its disconnect in one batch. The role that the
+  replica caches changes only at the next `Ready`, so it handled the disconnect as a follower's. It never forgot the
+  dead leader, and refused every pre-vote.
+- **Fix:** the handler asks the library for the role. `TestDeposedLeaderForgetsSuccessorThatFailsInTheSameBatch`.

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kalden/kalden/internal/liveness"
@@ -188,7 +189,7 @@ func (r *replica) handlePeerChange(peer *liveness.Peer) {
 	for _, m := range r.members {
 		switch {
 		case m.peer != peer:
-		case r.isLeader():
+		case r.raft.BasicStatus().RaftState == raft.StateLeader: // leaderID is stale until the next Ready.
 			r.handleFollowerChange(m)
 		case !m.isUp():
 			r.forgetLeader(m)

@@ -39,3 +39,25 @@ func TestVoterThatSkippedSplitIsCreatedWithoutLeader(t *testing.T) {
 	c.startNode(c.nodes[2])
 	c.requireKeys(keys)
 }
+
+// The paused leader receives its successor's first append and its disconnect in one batch.
+func TestDeposedLeaderForgetsSuccessorThatFailsInTheSameBatch(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	keys, deposed, successor := c.writeKeys(1), c.nodes[0], c.nodes[1]
+	c.world.RunFor(time.Second)
+	getStatus := func() (status protocol.RangeStatus) {
+		successor.store.VisitRanges(func(visited protocol.RangeStatus) { status = visited })
+		return status
+	}
+	firstTerm := getStatus().Term
+	request := protocol.AdminRequest{Action: protocol.ActionTransferLeader, Key: keys[0], Targets: []protocol.Location{successor.getLocation()}}
+	protocol.SendAdmin(c.router, c.client.Now()+10*time.Millisecond, request, func(protocol.AdminResponse, error) {})
+	require.True(t, c.world.RunUntil(time.Second, func() bool { return getStatus().Term > firstTerm }))
+	deposed.process.SetPaused(true)
+	require.True(t, c.world.RunUntil(time.Second, func() bool { return getStatus().IsLeader }))
+	c.world.RunFor(10 * time.Millisecond)
+	c.crashNode(successor, true)
+	c.world.RunFor(10 * time.Millisecond)
+	deposed.process.SetPaused(false)
+	c.requireKeys(append(keys, c.writeKeys(1)...))
+}
