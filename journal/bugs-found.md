@@ -156,7 +156,9 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Found:** seed 2832 with `-faults corrupt_disk,slow_disk,isolation` at `3b4b668`: `log starts after index 138, but rows end at index 119`.
 - **Root cause:** the snapshot's index was compared with the applied index while a round was still
   running. That round passed the snapshot, and the flush before the installation compacted the log.
-- **Fix:** the installation waits for the round before it compares. The seed passes; there is no dedicated test.
+- **Fix:** the installation waits for the round before it compares. `TestSnapshotDoesNotReplaceRowsOfRunningRound`
+  gets the same error without the fix. It also needs an unsynced log batch: otherwise the replica reopens before the
+  compaction, and applies the entries again.
 
 ## A range never elected a leader after a move
 
@@ -164,8 +166,8 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Root cause:** the leader's disk was erased after it had committed the end of a joint configuration.
   Only the demoted replica had applied that. As a learner it could not campaign, and with the longest
   log it refused the votes that the other two still needed under their older configurations.
-- **Fix:** a learner that finds no leader offers its snapshot to the voters. The seed reaches the same state
-  and now elects a leader; there is no dedicated test.
+- **Fix:** a learner that finds no leader offers its snapshot to the voters. `TestDemotedReplicaUnblocksElection`
+  times out without the fix.
 
 ## A deposed leader kept a dead successor
 
