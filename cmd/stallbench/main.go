@@ -33,6 +33,7 @@ func main() {
 	flags := command.Flags()
 	flags.StringVar(&options.Binary, "binary", "./kalden", "the kalden executable")
 	flags.Float64Var(&options.Rate, "rate", 25_000, "transfers per second of the mixed workload")
+	flags.IntVar(&options.LoadPercent, "load-percent", 0, "search for the highest sustained rate, and use this share of it instead of --rate")
 	flags.IntVar(&options.AccountCount, "accounts", 100_000, "number of funded accounts")
 	flags.IntVar(&options.TrialCount, "trials", 10, "trials of each scenario")
 	flags.DurationVar(&options.SoakTime, "soak-time", 10*time.Minute, "length of the scenarios steady and overload")
@@ -40,6 +41,7 @@ func main() {
 	flags.IntVar(&options.NodeCPUCount, "node-cpus", 0, "GOMAXPROCS of each node (0: fit the machine)")
 	flags.IntVar(&options.GatewayCPUCount, "gateway-cpus", 0, "GOMAXPROCS of each gateway (0: fit the machine)")
 	flags.Float64Var(&options.TimeoutScale, "timeout-scale", 1, "factor on all failure-detection intervals")
+	flags.StringVar(&options.LogDirectory, "log-directory", "", "write each cluster's logs, merged with the client's latencies, to this directory")
 	isJSON := flags.Bool("json", false, "print one line of JSON per scenario, with every trial")
 	command.RunE = func(command *cobra.Command, patterns []string) error {
 		scenarios, err := selectScenarios(patterns)

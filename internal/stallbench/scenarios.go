@@ -39,13 +39,13 @@ func ListScenarios() []Scenario {
 	smallRanges := devcluster.Options{NodeCount: 5, Placement: config.Placement{MaxRangeMiB: 16}}
 	recovery, split := Metrics{metricRecovery: recoveryLimit}, Metrics{metricStall: 100, metricErrors: 0}
 	return []Scenario{
-		{Name: "oracle-killed", cluster: five, runTrial: failLeader(selectOracle, kill), targets: Metrics{metricStall: 150}},
-		{Name: "oracle-silent", cluster: five, runTrial: failLeader(selectOracle, pause), targets: Metrics{metricStall: 500}},
-		{Name: "tail-killed", cluster: five, runTrial: failLeader(selectTail, kill), targets: Metrics{metricStall: 150}},
-		{Name: "tail-silent", cluster: five, runTrial: failLeader(selectTail, pause), targets: Metrics{metricStall: 500}},
+		{Name: "oracle-killed", cluster: five, runTrial: failLeader(selectOracle, kill), targets: Metrics{metricStall: 150, metricRecovery: recoveryLimit}},
+		{Name: "oracle-silent", cluster: five, runTrial: failLeader(selectOracle, pause), targets: Metrics{metricStall: 500, metricRecovery: recoveryLimit}},
+		{Name: "tail-killed", cluster: five, runTrial: failLeader(selectTail, kill), targets: Metrics{metricStall: 150, metricRecovery: recoveryLimit}},
+		{Name: "tail-silent", cluster: five, runTrial: failLeader(selectTail, pause), targets: Metrics{metricStall: 500, metricRecovery: recoveryLimit}},
 		{Name: "tail-disk-stalled", cluster: five, prepare: mountDisks, runTrial: failLeader(selectTail, freeze), targets: Metrics{metricStall: 1500}},
-		{Name: "merchant-killed", cluster: five, runTrial: failLeader(selectMerchant, kill), targets: Metrics{metricMerchantStall: 150}},
-		{Name: "merchant-silent", cluster: five, runTrial: failLeader(selectMerchant, pause), targets: Metrics{metricMerchantStall: 500}},
+		{Name: "merchant-killed", cluster: five, runTrial: failLeader(selectMerchant, kill), targets: Metrics{metricMerchantStall: 150, metricRecovery: recoveryLimit}},
+		{Name: "merchant-silent", cluster: five, runTrial: failLeader(selectMerchant, pause), targets: Metrics{metricMerchantStall: 500, metricRecovery: recoveryLimit}},
 		{Name: "merchant-disk-stalled", cluster: five, prepare: mountDisks, runTrial: failLeader(selectMerchant, freeze), targets: Metrics{metricMerchantStall: 1500}},
 		{Name: "gateway-killed", cluster: five, runTrial: failGateway(kill), targets: Metrics{metricMerchantStall: 100, metricMaxReadLatency: 300}},
 		{Name: "gateway-silent", cluster: five, runTrial: failGateway(pause), targets: Metrics{metricMerchantStall: 100, metricMaxReadLatency: 1000}},

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -36,10 +37,14 @@ type Options struct {
 	Binary string
 	devcluster.Resources
 	// Rate is the transfers per second.
-	Rate                     float64
+	Rate float64
+	// LoadPercent, if set, replaces Rate by this share of the highest rate that the cluster sustains.
+	LoadPercent              int
 	AccountCount, TrialCount int
 	// SoakTime is the length of the scenarios without a fault, which have one trial.
 	SoakTime time.Duration
+	// LogDirectory, if set, receives one file per cluster with the logs of all processes and the client's timeline.
+	LogDirectory string
 }
 
 // session is one cluster under load.
@@ -67,6 +72,9 @@ type trial struct {
 func (s *Scenario) Run(ctx context.Context, options Options) (*Report, error) {
 	if options.TrialCount < 1 {
 		return nil, fmt.Errorf("trials=%d must be positive", options.TrialCount)
+	}
+	if options.LoadPercent < 0 || options.LoadPercent > 100 {
+		return nil, fmt.Errorf("load-percent=%d must be from 0 to 100", options.LoadPercent)
 	}
 	report := &Report{Scenario: s.Name, NodeCount: s.cluster.NodeCount}
 	clusterCount, trialCount := 1, options.TrialCount
@@ -112,6 +120,9 @@ func (s *Scenario) runOnCluster(ctx context.Context, options Options, directory 
 	}
 	defer current.client.Close()
 	benchmark, err := current.prepareBenchmark(s.hasOtherMerchantClient)
+	if err == nil && options.LoadPercent > 0 {
+		err = chooseShareOfCapacity(current, benchmark)
+	}
 	if err == nil && s.prepare != nil {
 		err = s.prepare(current, benchmark)
 	}
@@ -119,6 +130,9 @@ func (s *Scenario) runOnCluster(ctx context.Context, options Options, directory 
 		return err
 	}
 	trials, err := current.runTrials(benchmark, s.runTrial, trialCount)
+	if err == nil && options.LogDirectory != "" {
+		err = current.writeLog(filepath.Join(options.LogDirectory, fmt.Sprintf("%s-%d.log", s.Name, len(report.Trials)+1)), trials)
+	}
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,15 @@ const (
 	capacityStep   = 1.25
 )
 
+// chooseShareOfCapacity sets the rate to Options.LoadPercent of the highest one with a p99 of 50 ms.
+func chooseShareOfCapacity(s *session, benchmark *workload.Benchmark) error {
+	report, err := benchmark.Search(s.ctx, workload.Load{Warmup: 2 * time.Second, Duration: 2 * capacityTime})
+	if err == nil {
+		s.options.Rate = math.Round(report.Rate * float64(s.options.LoadPercent) / 100)
+	}
+	return err
+}
+
 // chooseOverload raises the rate until calls are refused. The capacity is the highest goodput up to
 // then, whatever the latency: three times the rate with a p99 of 50 ms may be no overload at all.
 func chooseOverload(s *session, benchmark *workload.Benchmark) error {
@@ -60,7 +69,7 @@ func (s *session) countLogEvents() (Metrics, error) {
 		if err != nil {
 			return nil, err
 		}
-		for name, text := range map[string]string{metricSuspicions: "is_up=false", "election_count": "elected leader", "split_count": `"split range"`} {
+		for name, text := range map[string]string{metricSuspicions: "is_up=false", "election_count": "elected leader", "split_count": `"split range"`, "move_count": "moved range"} {
 			counts[name] += bytes.Count(content, []byte(text))
 		}
 	}
