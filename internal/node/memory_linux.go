@@ -14,7 +14,9 @@ const minHugePageHeapBytes = 512 << 20
 // addresses that later allocations reuse.
 func adviseHugePages(heapBytes int64) {
 	if heapBytes >= minHugePageHeapBytes {
-		_ = unix.Madvise(make([]byte, heapBytes), unix.MADV_HUGEPAGE) // Only advice.
+		for _, block := range allocateUntouched(heapBytes) {
+			_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // Only advice.
+		}
 		runtime.GC()
 	}
 }

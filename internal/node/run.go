@@ -34,9 +34,9 @@ const (
 // so there is only one recovery path, and the process is expected to exit.
 func Run(ctx context.Context, settings *config.Node) error {
 	memoryBytes := settings.GetMemoryBytes()
+	defer runtime.KeepAlive(allocateUntouched(memoryBytes / ballastDivisor))
 	adviseHugePages(memoryBytes)
 	debug.SetGCPercent(gcPercent)
-	defer runtime.KeepAlive(make([]byte, memoryBytes/ballastDivisor))
 	debug.SetMemoryLimit(max(memoryBytes-memoryBytes/blockCacheDivisor, minHeapLimitBytes))
 
 	tlsConfig, err := settings.LoadClusterTLS()
