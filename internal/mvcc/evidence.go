@@ -17,8 +17,7 @@ func (m *Machine) prewriteEvidence(key []byte, reader *codec.Reader) Status {
 	if start <= m.closedBound {
 		return StatusRejected
 	}
-	// A prewrite normally precedes every commit with a higher start timestamp, and skips the lookup.
-	if start <= m.highestEvidence {
+	if m.recentEvidence.mayContain(start) {
 		if _, isCommitted := m.rows.Get(storage.ColumnData, key); isCommitted {
 			return StatusOK
 		}
@@ -29,6 +28,7 @@ func (m *Machine) prewriteEvidence(key []byte, reader *codec.Reader) Status {
 
 func (m *Machine) commitEvidence(held *lock, commit uint64) {
 	m.highestEvidence = max(m.highestEvidence, held.StartTimestamp)
+	m.recentEvidence.addTimestamp(held.StartTimestamp)
 	m.valueBuffer = append(codec.AppendUvarint(m.valueBuffer[:0], commit-held.StartTimestamp), held.value...)
 	m.rows.Set(storage.ColumnData, held.key, m.valueBuffer)
 }

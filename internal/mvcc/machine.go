@@ -39,7 +39,8 @@ type Machine struct {
 	// highestUncommitted is an upper bound of the timestamps of the refusals and cancellations.
 	highestUncommitted uint64
 
-	uncommitted uncommittedIndex
+	uncommitted    uncommittedIndex
+	recentEvidence timestampFilter
 
 	locks lockList
 	index lockIndex
@@ -74,7 +75,7 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 		}
 		m.lastArrival, m.closedBound, m.highestEvidence = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 		m.highestUncommitted = reader.ReadUvarint()
-		m.uncommitted.floor = m.highestUncommitted
+		m.uncommitted.floor, m.recentEvidence.floor = m.highestUncommitted, m.highestEvidence
 		hasLocks := reader.ReadBool()
 		assertRowDecoded(reader.Finish(), span.StartKey)
 		if hasLocks {
@@ -91,6 +92,7 @@ func (m *Machine) Save() []byte {
 		// Maps do not shrink, and the range may now stay idle.
 		m.index, m.accounts = lockIndex{}, nil
 		m.owners, m.readyReads, m.valueBuffer = nil, nil, nil
+		m.recentEvidence = timestampFilter{floor: m.highestEvidence}
 	}
 	state := codec.AppendUvarint([]byte{formatVersion}, m.lastArrival)
 	state = codec.AppendUvarint(codec.AppendUvarint(state, m.closedBound), m.highestEvidence)
