@@ -26,7 +26,7 @@ var layers = [][]string{
 	// These judge the database from outside, so they share no code with it.
 	{"internal/audit", "internal/checker", "internal/workload", "examples"},
 
-	{"internal/codec", "internal/eventloop", "internal/keyspace", "internal/wait"},
+	{"internal/codec", "internal/eventloop", "internal/keyspace", "internal/prefetch", "internal/wait"},
 	{"internal/protocol"},
 	{"internal/liveness", "internal/transport"},
 	{"internal/raftlog", "internal/storage"},

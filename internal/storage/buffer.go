@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/kalden/kalden/internal/keyspace"
@@ -11,16 +12,34 @@ import (
 
 const (
 	minChunkBytes = 256
-	maxChunkBytes = 256 << 10
+	offsetBits    = 18
+	maxChunkBytes = 1 << offsetBits
+	maxChunkCount = 1 << (32 - offsetBits)
 	// indexBytesPerRow covers an item and its share of one index.
 	indexBytesPerRow = 40
 )
 
-// item locates a record, and holds the first bytes of its key so that most comparisons do not
-// read the record.
+// item locates a record, and holds the first 12 bytes of its key, padded with zeros, so that most
+// comparisons do not read the record.
 type item struct {
-	prefix        uint64
-	chunk, offset uint32
+	prefix     uint64
+	prefixTail uint32
+	// location is the chunk's index above offsetBits of offset. Only a record at offset 0 can
+	// end beyond maxChunkBytes.
+	location uint32
+}
+
+// newSearchItem returns an item with the prefix of key and no location.
+func newSearchItem(key []byte) item {
+	return item{prefix: keyspace.GetKeyPrefix(key), prefixTail: uint32(keyspace.GetKeyPrefix(key[min(len(key), 8):]) >> 32)}
+}
+
+// comparePrefix returns the order of the keys of two items, or 0 if their prefixes do not decide it.
+func (i item) comparePrefix(other item) int {
+	if i.prefix != other.prefix {
+		return cmp.Compare(i.prefix, other.prefix)
+	}
+	return cmp.Compare(i.prefixTail, other.prefixTail)
 }
 
 // buffer maps keys to values or tombstones. A write only appends a record and an item. The two
@@ -47,7 +66,10 @@ func (b *buffer) appendRecord(key, value []byte, isTombstone bool) item {
 		valueCode = 0
 	}
 	if maxBytes := 2*binary.MaxVarintLen32 + len(key) + len(value); maxBytes > b.freeBytes {
-		b.freeBytes = max(maxBytes, min(max(b.byteCount/4, minChunkBytes), maxChunkBytes))
+		if len(b.chunks) == maxChunkCount {
+			panic(fmt.Sprintf("buffer with byteCount=%d has chunkCount=%d", b.byteCount, maxChunkCount))
+		}
+		b.freeBytes = max(maxBytes, min(max(b.byteCount/4, minChunkBytes*len(b.chunks), minChunkBytes), maxChunkBytes))
 		b.chunks = append(b.chunks, make([]byte, b.freeBytes))
 	}
 	chunk := b.chunks[len(b.chunks)-1]
@@ -56,12 +78,18 @@ func (b *buffer) appendRecord(key, value []byte, isTombstone bool) item {
 	record = append(append(record, key...), value...)
 	b.freeBytes -= len(record)
 	b.byteCount += len(record) + indexBytesPerRow
-	return item{prefix: keyspace.GetKeyPrefix(key), chunk: uint32(len(b.chunks) - 1), offset: uint32(offset)}
+	added := newSearchItem(key)
+	added.location = uint32((len(b.chunks)-1)<<offsetBits | offset)
+	return added
+}
+
+func (b *buffer) getRecordBytes(location item) []byte {
+	return b.chunks[location.location>>offsetBits][location.location%maxChunkBytes:]
 }
 
 // readRecord returns a nil value for a tombstone, and only for a tombstone.
 func (b *buffer) readRecord(location item) (key, value []byte) {
-	record := b.chunks[location.chunk][location.offset:]
+	record := b.getRecordBytes(location)
 	keyLength, size := binary.Uvarint(record)
 	record = record[size:]
 	valueCode, size := binary.Uvarint(record)
@@ -77,28 +105,16 @@ func (b *buffer) compareKey(location item, key []byte) int {
 	return bytes.Compare(storedKey, key)
 }
 
-func (b *buffer) putRow(key, value []byte, isTombstone bool) {
-	b.items = append(b.items, b.appendRecord(key, value, isTombstone))
+// compareItem returns the order of the key of stored and key, whose search item is probe.
+func (b *buffer) compareItem(stored, probe item, key []byte) int {
+	if order := stored.comparePrefix(probe); order != 0 {
+		return order
+	}
+	return b.compareKey(stored, key)
 }
 
-// sortItems returns the latest item of each key, in key order. It does not use the indexes, so it
-// can run beside the reads of a buffer that is no longer written.
-func (b *buffer) sortItems() []item {
-	compareKeys := func(first, second item) int {
-		if first.prefix != second.prefix {
-			return cmp.Compare(first.prefix, second.prefix)
-		}
-		key, _ := b.readRecord(second)
-		return b.compareKey(first, key)
-	}
-	sorted := slices.Clone(b.items)
-	slices.SortFunc(sorted, func(first, second item) int {
-		if first.prefix != second.prefix {
-			return cmp.Compare(first.prefix, second.prefix)
-		}
-		return cmp.Or(compareKeys(first, second), cmp.Compare(second.chunk, first.chunk), cmp.Compare(second.offset, first.offset))
-	})
-	return slices.CompactFunc(sorted, func(first, second item) bool { return compareKeys(first, second) == 0 })
+func (b *buffer) putRow(key, value []byte, isTombstone bool) {
+	b.items = append(b.items, b.appendRecord(key, value, isTombstone))
 }
 
 // newView returns, in constant time, a buffer of the present rows with indexes of its own.
@@ -117,10 +133,10 @@ func (b *buffer) splitAt(key []byte) (left, right *buffer) {
 	if b.isOrdered() {
 		return b.splitOrderedAt(key)
 	}
-	prefix := keyspace.GetKeyPrefix(key)
+	probe := newSearchItem(key)
 	for _, moved := range b.items {
 		side := &right
-		if moved.prefix < prefix || moved.prefix == prefix && b.compareKey(moved, key) < 0 {
+		if b.compareItem(moved, probe, key) < 0 {
 			side = &left
 		}
 		if *side == nil {

@@ -1,10 +1,6 @@
 package storage
 
-import (
-	"slices"
-
-	"github.com/kalden/kalden/internal/keyspace"
-)
+import "slices"
 
 const maxLeafItems = 128
 
@@ -103,12 +99,11 @@ func (b *buffer) getLeaf(position int) []item { return b.leaves[b.separators[pos
 // searchKey returns the position of the only leaf that can hold key, and the index in it of the
 // first item at or after key. The buffer must not be empty.
 func (b *buffer) searchKey(key []byte) (position, index int, found bool) {
-	prefix := keyspace.GetKeyPrefix(key)
+	probe := newSearchItem(key)
 	low, high := 1, len(b.separators)
 	for low < high {
 		middle := int(uint(low+high) >> 1)
-		if candidate := b.separators[middle].item; candidate.prefix < prefix ||
-			candidate.prefix == prefix && b.compareKey(candidate, key) <= 0 {
+		if b.compareItem(b.separators[middle].item, probe, key) <= 0 {
 			low = middle + 1
 		} else {
 			high = middle
@@ -119,17 +114,12 @@ func (b *buffer) searchKey(key []byte) (position, index int, found bool) {
 	low, high = 0, len(leaf)
 	for low < high {
 		middle := int(uint(low+high) >> 1)
-		isBefore := leaf[middle].prefix < prefix
-		if leaf[middle].prefix == prefix {
-			order := b.compareKey(leaf[middle], key)
-			if order == 0 {
-				return position, middle, true
-			}
-			isBefore = order < 0
-		}
-		if isBefore {
+		switch order := b.compareItem(leaf[middle], probe, key); {
+		case order == 0:
+			return position, middle, true
+		case order < 0:
 			low = middle + 1
-		} else {
+		default:
 			high = middle
 		}
 	}

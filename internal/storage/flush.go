@@ -137,7 +137,9 @@ func writeGroup(writer *tableWriter, group []frozenBuffer, metadata []MetadataWr
 	var pebbleKey []byte
 	hasSought := false
 	for _, frozen := range group {
-		for _, location := range frozen.listItems() {
+		items := frozen.listItems()
+		for index, location := range items {
+			frozen.prefetchRecord(items[min(index+prefetchDistance, len(items)-1)])
 			key, value := frozen.readRecord(location)
 			pebbleKey = appendPebbleKey(pebbleKey[:0], frozen.column, key)
 			if value == nil {

@@ -1,0 +1,17 @@
+// Package prefetch asks the CPU to load memory that is about to be used, so that the cache misses
+// of a batch overlap. It has no visible effect, and does nothing outside amd64.
+package prefetch
+
+import "unsafe"
+
+// ForRead loads the first byteCount bytes of data, which may be shorter.
+func ForRead(data []byte, byteCount uintptr) {
+	loadShared(unsafe.Pointer(unsafe.SliceData(data)), byteCount)
+}
+
+// ForWrite loads all of *value. value may be nil, or in use by another goroutine.
+func ForWrite[T any](value *T) {
+	if value != nil {
+		loadExclusive(unsafe.Pointer(value), unsafe.Sizeof(*value))
+	}
+}

@@ -1,0 +1,29 @@
+#include "textflag.h"
+
+// func loadShared(address unsafe.Pointer, byteCount uintptr)
+TEXT ·loadShared(SB), NOSPLIT, $0-16
+	MOVQ address+0(FP), AX
+	MOVQ byteCount+8(FP), BX
+	ADDQ AX, BX
+	ANDQ $-64, AX
+
+loop:
+	PREFETCHT0 (AX)
+	ADDQ $64, AX
+	CMPQ AX, BX
+	JB   loop
+	RET
+
+// func loadExclusive(address unsafe.Pointer, byteCount uintptr)
+TEXT ·loadExclusive(SB), NOSPLIT, $0-16
+	MOVQ address+0(FP), AX
+	MOVQ byteCount+8(FP), BX
+	ADDQ AX, BX
+	ANDQ $-64, AX
+
+loop:
+	BYTE $0x0F; BYTE $0x0D; BYTE $0x08 // PREFETCHW (AX), which the assembler lacks
+	ADDQ $64, AX
+	CMPQ AX, BX
+	JB   loop
+	RET

@@ -1,0 +1,9 @@
+//go:build !amd64
+
+package prefetch
+
+import "unsafe"
+
+func loadShared(unsafe.Pointer, uintptr) {}
+
+func loadExclusive(unsafe.Pointer, uintptr) {}
