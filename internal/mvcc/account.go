@@ -26,13 +26,14 @@ type recentEntry struct {
 
 // account is the state of an account that has locks or that the current operation uses.
 type account struct {
-	hash accountHash
-	key  []byte
+	indexLink[account]
+	block   *arenaBlock[account]
+	cacheID accountHash
 	// row is empty if the account does not exist. profile aliases it.
 	row []byte
 	profile
-	head              head
-	isCached, isInMap bool
+	head                head
+	isCached, isIndexed bool
 
 	// balance includes the unnumbered entries. debitSum and creditSum are the magnitudes of the Add
 	// locks. Invariant: minimum <= balance-debitSum and balance+creditSum <= math.MaxInt64.
@@ -52,18 +53,20 @@ type account struct {
 	inlineEntries [1]recentEntry
 }
 
-var accountPool = sync.Pool{New: func() any { return new(account) }}
+var accountBlocks = sync.Pool{New: func() any { return new(arenaBlock[account]) }}
 
 // acquireAccount returns the account of key, which may not exist. Pass it to releaseAccount.
 func (m *Machine) acquireAccount(key []byte) *account {
-	hash := computeAccountHash(m.id, key)
-	if locked := m.accounts[hash]; locked != nil {
+	hash := hashKey(key)
+	if locked := m.accounts.findObject(hash, key); locked != nil {
 		return locked
 	}
-	loaded, _ := accountPool.Get().(*account)
+	loaded, block := m.accountArena.allocateObject(&accountBlocks)
+	*loaded = account{}
+	loaded.object, loaded.block, loaded.cacheID = loaded, block, computeAccountHash(m.id, key)
 	loaded.hash, loaded.key = hash, append(loaded.inlineKey[:0], key...)
 	loaded.row, loaded.entries = loaded.inlineRow[:0], loaded.inlineEntries[:0]
-	if slot, found := m.cache.getSlot(hash); found {
+	if slot, found := m.cache.getSlot(loaded.cacheID); found {
 		loaded.setRow(slot.row[:slot.rowSize])
 		loaded.head, loaded.isCached = slot.head, true
 	} else if row, exists := m.rows.Get(storage.ColumnData, key); exists {
@@ -79,19 +82,16 @@ func (m *Machine) releaseAccount(released *account) {
 	switch {
 	case released == nil:
 	case released.locks.oldest == nil:
-		if released.isInMap {
-			delete(m.accounts, released.hash)
+		if released.isIndexed {
+			m.accounts.removeLink(&released.indexLink)
 		}
 		if released.isPresent() && !released.isCached {
-			m.cache.putSlot(released.hash, released.row, released.head)
+			m.cache.putSlot(released.cacheID, released.row, released.head)
 		}
-		*released = account{}
-		accountPool.Put(released)
-	case !released.isInMap:
-		if m.accounts == nil {
-			m.accounts = make(map[accountHash]*account)
-		}
-		m.accounts[released.hash], released.isInMap = released, true
+		m.accountArena.releaseObject(&accountBlocks, released.block)
+	case !released.isIndexed:
+		m.accounts.addLink(&released.indexLink)
+		released.isIndexed = true
 	}
 }
 

@@ -46,12 +46,11 @@ type lockContent struct {
 }
 
 type lock struct {
-	indexKey     uint64
-	nextInBucket *lock
+	indexLink[lock]
+	block *arenaBlock[lock]
 	// inlineBytes backs key and value when they fit, which saves two cache misses.
 	inlineBytes [48]byte
 	lockContent
-	key []byte
 	// value is the fingerprint of a primary, the guard of a Put, or the evidence.
 	value []byte
 	// valueBuffer backs a larger value, and is recycled with the lock.
@@ -77,7 +76,7 @@ type ownerLocks struct {
 	count int
 }
 
-var lockPool = sync.Pool{New: func() any { return new(lock) }}
+var lockBlocks = sync.Pool{New: func() any { return new(arenaBlock[lock]) }}
 
 func (l *lockList) pushLock(added *lock, listScope scope) {
 	added.links[listScope].older = l.newest
@@ -104,7 +103,7 @@ func (l *lockList) removeLock(removed *lock, listScope scope) {
 }
 
 func (m *Machine) findSecondaryLock(key []byte, startTimestamp uint64) *lock {
-	return m.index.findLock(startTimestamp, key)
+	return m.index.findObject(startTimestamp, key)
 }
 
 // createLock adds a lock with the next arrival number. lockedAccount is nil outside the account table.
@@ -115,7 +114,10 @@ func (m *Machine) createLock(content lockContent, key, value []byte, lockedAccou
 }
 
 func (m *Machine) insertLock(content lockContent, key, value []byte, lockedAccount *account) *lock {
-	added, _ := lockPool.Get().(*lock)
+	added, block := m.lockArena.allocateObject(&lockBlocks)
+	valueBuffer := added.valueBuffer[:0]
+	*added = lock{}
+	added.object, added.block, added.valueBuffer = added, block, valueBuffer
 	added.lockContent, added.account, added.createdAt = content, lockedAccount, m.host.GetTime()
 	added.key = append(added.inlineBytes[:0], key...)
 	if len(key)+len(value) <= len(added.inlineBytes) {
@@ -126,10 +128,10 @@ func (m *Machine) insertLock(content lockContent, key, value []byte, lockedAccou
 	}
 	m.locks.pushLock(added, scopeRange)
 	m.countLocks(content.Owner, 1)
-	if added.indexKey = content.StartTimestamp; content.kind == lockPrimary {
-		added.indexKey = getPrimaryIndexKey(key)
+	if added.hash = content.StartTimestamp; content.kind == lockPrimary {
+		added.hash = hashKey(key)
 	}
-	m.index.addLock(added)
+	m.index.addLink(&added.indexLink)
 	if lockedAccount != nil {
 		lockedAccount.attachLock(added)
 	}
@@ -146,12 +148,11 @@ func (m *Machine) removeLock(removed *lock) {
 	}
 	m.locks.removeLock(removed, scopeRange)
 	m.countLocks(removed.Owner, -1)
-	m.index.removeLock(removed)
+	m.index.removeLink(&removed.indexLink)
 	if removed.account != nil {
 		removed.account.detachLock(removed)
 	}
-	*removed = lock{valueBuffer: removed.valueBuffer[:0]}
-	lockPool.Put(removed)
+	m.lockArena.releaseObject(&lockBlocks, removed.block)
 }
 
 func (m *Machine) countLocks(owner protocol.OwnerID, change int) {

@@ -43,10 +43,13 @@ type Machine struct {
 	recentEvidence timestampFilter
 
 	locks lockList
-	index lockIndex
+	index hashIndex[lock]
 	// accounts holds the accounts that have locks.
-	accounts map[accountHash]*account
+	accounts hashIndex[account]
 	owners   []ownerLocks
+
+	lockArena    arena[lock]
+	accountArena arena[account]
 
 	electedAt     time.Duration
 	deferredCount int
@@ -90,7 +93,7 @@ func (m *Machine) Save() []byte {
 	m.saveLocks()
 	if m.index.count == 0 {
 		// Maps do not shrink, and the range may now stay idle.
-		m.index, m.accounts = lockIndex{}, nil
+		m.index, m.accounts = hashIndex[lock]{}, hashIndex[account]{}
 		m.owners, m.readyReads, m.valueBuffer = nil, nil, nil
 		m.recentEvidence = timestampFilter{floor: m.highestEvidence}
 	}
@@ -227,7 +230,7 @@ func (m *Machine) Close() {
 	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
 		m.cache.closedLockTimes[held.getIdentity()] = held.createdAt
 		if locked := held.account; locked != nil && locked.isPresent() {
-			m.cache.putSlot(locked.hash, locked.row, locked.head) // Both sides of a split keep the slots.
+			m.cache.putSlot(locked.cacheID, locked.row, locked.head) // Both sides of a split keep the slots.
 		}
 	}
 }

@@ -84,7 +84,7 @@ func (m *Machine) loadLocks() {
 				Attempt: readAttempt(&reader), kind: lockKind(reader.ReadUint8()), arrival: reader.ReadUvarint(),
 				amount: reader.ReadVarint(), priority: reader.ReadUvarint(), numberingBound: reader.ReadUvarint(),
 			}
-			locks = append(locks, lock{lockContent: content, key: key, value: bytes.Clone(reader.ReadRest())})
+			locks = append(locks, lock{lockContent: content, indexLink: indexLink[lock]{key: key}, value: bytes.Clone(reader.ReadRest())})
 		}
 		assertRowDecoded(reader.Finish(), key)
 		return true

@@ -11,7 +11,7 @@ import (
 // primary lock therefore never regains it.
 
 func (m *Machine) findPrimaryLock(key []byte) *lock {
-	return m.index.findLock(getPrimaryIndexKey(key), key)
+	return m.index.findObject(hashKey(key), key)
 }
 
 // loadRequest returns the stored row, which is valid until the next use of m.rows.

@@ -142,7 +142,7 @@ func (s *scanner) visitAccountRow(key, row []byte) bool {
 // addUnnumberedEntries ignores the limits: these entries have no row at which a scan could resume.
 // Once numbered, they sort before the resume key.
 func (s *scanner) addUnnumberedEntries(accountKey []byte) {
-	locked := s.machine.accounts[computeAccountHash(s.machine.id, accountKey)]
+	locked := s.machine.accounts.findObject(hashKey(accountKey), accountKey)
 	if locked == nil {
 		return
 	}
