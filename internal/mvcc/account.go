@@ -28,7 +28,7 @@ type recentEntry struct {
 type account struct {
 	indexLink[account]
 	block   *arenaBlock[account]
-	cacheID accountHash
+	cacheID cacheID
 	// row is empty if the account does not exist. profile aliases it.
 	row []byte
 	profile
@@ -63,7 +63,7 @@ func (m *Machine) acquireAccount(key []byte) *account {
 	}
 	loaded, block := m.accountArena.allocateObject(&accountBlocks)
 	*loaded = account{}
-	loaded.object, loaded.block, loaded.cacheID = loaded, block, computeAccountHash(m.id, key)
+	loaded.object, loaded.block, loaded.cacheID = loaded, block, m.cache.computeID(m.id, key)
 	loaded.hash, loaded.key = hash, append(loaded.inlineKey[:0], key...)
 	loaded.row, loaded.entries = loaded.inlineRow[:0], loaded.inlineEntries[:0]
 	if slot, found := m.cache.getSlot(loaded.cacheID); found {
@@ -72,6 +72,7 @@ func (m *Machine) acquireAccount(key []byte) *account {
 	} else if row, exists := m.rows.Get(storage.ColumnData, key); exists {
 		loaded.setRow(row)
 		loaded.head = m.loadHead(key, maxTimestamp)
+		m.recordCacheMiss()
 	}
 	loaded.balance = loaded.head.balance
 	return loaded

@@ -51,11 +51,12 @@ type Machine struct {
 	lockArena    arena[lock]
 	accountArena arena[account]
 
-	electedAt     time.Duration
-	deferredCount int
-	detachedScan  func() []byte
-	readyReads    []*deferredRead
-	load          loadSampler
+	cacheMissCount int
+	electedAt      time.Duration
+	deferredCount  int
+	detachedScan   func() []byte
+	readyReads     []*deferredRead
+	load           loadSampler
 
 	// isKnownToSucceed is set while ApplyOutcome applies an operation that gave StatusOK.
 	isKnownToSucceed bool

@@ -36,6 +36,7 @@ const (
 
 const (
 	stagingDirectoryName = "staging"
+	backgroundScanCount  = 2
 	// deterministicCompactionInterval is the number of writes between synchronous compactions.
 	deterministicCompactionInterval = 16
 )
@@ -66,6 +67,8 @@ type Engine struct {
 	writeCount       int
 
 	filters filterRegistry
+	// scanSlots is the semaphore of ScanInBackground.
+	scanSlots chan struct{}
 
 	// compactionEnded wakes the goroutine that invalidates iterators. Pebble reports the event
 	// under a mutex that closing an iterator also takes.
@@ -90,7 +93,9 @@ func Open(options Options) (*Engine, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	engine := &Engine{options: options, compactionEnded: make(chan struct{}, 1), closing: make(chan struct{})}
+	engine := &Engine{
+		options: options, scanSlots: make(chan struct{}, backgroundScanCount), compactionEnded: make(chan struct{}, 1), closing: make(chan struct{}),
+	}
 	pebbleOptions := engine.newPebbleOptions()
 	database, err := pebble.Open(options.Directory, pebbleOptions)
 	if err != nil {

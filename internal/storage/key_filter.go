@@ -66,8 +66,6 @@ type filterRegistry struct {
 	mutex         sync.Mutex
 	ranges        []*Range
 	reservedBytes int64
-	// scanMutex lets one build run at a time.
-	scanMutex sync.Mutex
 }
 
 // isAbsent reports whether the filter proves that ColumnData lacks key.
@@ -106,7 +104,7 @@ func (r *Range) recordMiss() {
 	if r.missCount++; r.missCount < minMissCount || r.missCount&(r.missCount-1) != 0 {
 		return
 	}
-	storedBytes := int64(r.engine.EstimateBytes(r.startKey, r.endKey)) + int64(r.GetBufferedBytes())
+	storedBytes := r.EstimateBytes()
 	// A filter takes 2 bytes per key, and no row takes less than 16.
 	if (r.filter != nil || int64(r.missCount)*storedBytesPerMiss >= storedBytes) && r.reserveFilter(storedBytes/8+8*minFilterWords) {
 		r.startFilterBuild()
@@ -129,26 +127,14 @@ func (r *Range) reserveFilter(byteCount int64) bool {
 }
 
 func (r *Range) startFilterBuild() {
-	engine, build, rows := r.engine, &filterBuild{}, r.NewSnapshot()
+	build := &filterBuild{}
 	r.build, r.missCount = build, 0
-	scan := func() {
-		engine.filters.scanMutex.Lock()
-		defer engine.filters.scanMutex.Unlock()
-		defer rows.Close()
-		var hashes []uint64
-		rows.Scan(func(key, _ []byte) bool {
-			hashes = append(hashes, xxhash.Sum64(key))
-			return true
-		})
+	var hashes []uint64
+	r.ScanInBackground(func(key, _ []byte) { hashes = append(hashes, xxhash.Sum64(key)) }, func() {
 		built := &keyFilter{words: make([]uint64, max(2*len(hashes)/maxKeysPerWord, minFilterWords))}
 		built.addHashes(hashes)
 		build.result.Store(built)
-	}
-	if engine.options.IsDeterministic {
-		scan()
-	} else {
-		engine.background.Go(scan)
-	}
+	})
 }
 
 // dropUnusedFilters frees the filters that no lookup has used since the last call. No call on any

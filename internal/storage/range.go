@@ -139,6 +139,11 @@ func (r *Range) GetBufferedBytes() int {
 	return total
 }
 
+// EstimateBytes estimates the size of the rows, flushed and buffered.
+func (r *Range) EstimateBytes() int64 {
+	return int64(r.engine.EstimateBytes(r.startKey, r.endKey)) + int64(r.GetBufferedBytes())
+}
+
 // Split shrinks r to end at key, and returns the rest, with its buffered rows, as a new Range.
 func (r *Range) Split(key []byte) *Range {
 	right := r.engine.OpenRange(key, r.endKey)

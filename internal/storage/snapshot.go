@@ -45,6 +45,26 @@ func (s *Snapshot) Scan(visit func(key, value []byte) bool) {
 	}
 }
 
+// ScanInBackground calls visit for each present row of ColumnData, and then finish, on any goroutine.
+func (r *Range) ScanInBackground(visit func(key, value []byte), finish func()) {
+	engine, rows := r.engine, r.NewSnapshot()
+	scan := func() {
+		engine.scanSlots <- struct{}{}
+		rows.Scan(func(key, value []byte) bool {
+			visit(key, value)
+			return true
+		})
+		rows.Close()
+		finish()
+		<-engine.scanSlots
+	}
+	if engine.options.IsDeterministic {
+		scan()
+	} else {
+		engine.background.Go(scan)
+	}
+}
+
 func (r *Range) newSnapshot(startKey, endKey []byte, newView func(*buffer) *buffer) *Snapshot {
 	snapshot := &Snapshot{engine: r.engine, iterator: r.engine.newIterator(), startKey: startKey, endKey: endKey}
 	for index, source := range r.columns {
