@@ -93,12 +93,14 @@ func (r *replica) runRound() {
 }
 
 func (r *replica) applyWrite(write committedWrite) {
-	operations := codec.NewReader(write.entry.GetData()[1:])
+	entry := codec.NewReader(write.entry.GetData()[1:])
 	// A split can precede the entry in the log, after which its keys may belong to another range.
-	isCurrent := operations.ReadUvarint() == r.descriptor.Epoch
+	isCurrent := entry.ReadUvarint() == r.descriptor.Epoch
+	operations := newOperationReader(entry.ReadRest(), r.machine)
+	defer operations.release()
 	if write.requests == nil {
 		if isCurrent {
-			r.applyAsFollower(&operations, write.outcomes)
+			r.applyAsFollower(operations, write.outcomes)
 		}
 		return
 	}
@@ -109,7 +111,7 @@ func (r *replica) applyWrite(write committedWrite) {
 		var results []byte
 		if isCurrent {
 			results = r.collectResults(request, func(_ int, results []byte) []byte {
-				extended := r.machine.Apply(operations.ReadBytes(), results)
+				extended := r.machine.Apply(operations.readOperation(), results)
 				if usesOutcomes {
 					outcomes = append(outcomes, extended[len(results)])
 				}
@@ -123,14 +125,14 @@ func (r *replica) applyWrite(write committedWrite) {
 	}
 }
 
-func (r *replica) applyAsFollower(operations *codec.Reader, outcomes []byte) {
+func (r *replica) applyAsFollower(operations *operationReader, outcomes []byte) {
 	follower, _ := r.machine.(OutcomeFollower)
 	result := make([]byte, 0, 64)
-	for index := 0; operations.Len() > 0; index++ {
+	for index := 0; operations.hasOperation(); index++ {
 		if index < len(outcomes) {
-			follower.ApplyOutcome(operations.ReadBytes(), outcomes[index])
+			follower.ApplyOutcome(operations.readOperation(), outcomes[index])
 		} else {
-			result = r.machine.Apply(operations.ReadBytes(), result[:0])
+			result = r.machine.Apply(operations.readOperation(), result[:0])
 		}
 		r.executedCount++
 	}

@@ -43,6 +43,12 @@ type StateMachine interface {
 	Close()
 }
 
+// Prefetcher is a StateMachine that is shown operations shortly before it applies them.
+type Prefetcher interface {
+	// Prefetch must have no visible effect.
+	Prefetch(operations [][]byte)
+}
+
 // OutcomeFollower is a StateMachine that applies an operation more cheaply if it knows the outcome
 // on the leader. Followers get outcomes only as a hint, and otherwise call Apply.
 type OutcomeFollower interface {

@@ -10,8 +10,12 @@ func ForRead(data []byte, byteCount uintptr) {
 }
 
 // ForWrite loads all of *value. value may be nil, or in use by another goroutine.
-func ForWrite[T any](value *T) {
-	if value != nil {
-		loadExclusive(unsafe.Pointer(value), unsafe.Sizeof(*value))
+func ForWrite[T any](value *T) { ForWriteAs[T](value) }
+
+// ForWriteAs is ForWrite of the T whose first field is *field.
+func ForWriteAs[T, Field any](field *Field) {
+	if field != nil {
+		var whole *T
+		loadExclusive(unsafe.Pointer(field), unsafe.Sizeof(*whole))
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/kalden/kalden/internal/prefetch"
 )
 
 const (
@@ -85,6 +87,14 @@ func (r *Range) isAbsent(key []byte) bool {
 	}
 	word, mask := r.filter.locate(xxhash.Sum64(key))
 	return *word&mask != mask
+}
+
+// PrefetchFilter prepares a Get of key in ColumnData.
+func (r *Range) PrefetchFilter(key []byte) {
+	if r.filter != nil {
+		word, _ := r.filter.locate(xxhash.Sum64(key))
+		prefetch.ForWrite(word)
+	}
 }
 
 func (r *Range) addToFilter(key []byte) {
