@@ -49,6 +49,7 @@ func (c client) Send(callerIndex int, request proto.Message, done func(proto.Mes
 	finishCall := func(response proto.Message, err error) {
 		if !isFinished {
 			isFinished = true
+			c.backup.observeResponse(callers[callerIndex], response)
 			done(response, err, c.Now())
 		}
 	}

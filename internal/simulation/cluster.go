@@ -61,6 +61,11 @@ type Node struct {
 	disk   *disk
 	// poweredOffFiles is the disk after a power loss, until the process has been killed.
 	poweredOffFiles *vfs.MemFS
+	// pursuedState is the state for whose completion the operator waits, or empty.
+	pursuedState                  placement.NodeState
+	isDraining, isDecommissioning bool
+	// isRemoved is set once the decommissioning is complete. The node then never starts again.
+	isRemoved bool
 }
 
 // Gateway is one gateway, across restarts. Core and Process are those of the latest incarnation.
@@ -108,6 +113,9 @@ func (c *Cluster) addNode() *Node {
 
 // startNode opens the node in the first callback of a new process, where it can crash like any other.
 func (c *Cluster) startNode(n *Node) {
+	if n.isRemoved {
+		return
+	}
 	process := c.World.NewProcess(n.Address)
 	if n.Process != nil {
 		process.ClockOffset = n.Process.ClockOffset

@@ -41,6 +41,9 @@ var faultTypes = []faultType{
 	{"leader_transfer", (*run).transferLeader},
 	{"replica_move", (*run).moveReplicas},
 	{"new_node", (*run).joinNode},
+	{"drain", (*run).drainNode},
+	{"decommission", (*run).decommissionNode},
+	{"backup", (*run).startBackup},
 }
 
 func (r *run) startFaults() {

@@ -159,7 +159,9 @@ func (r *run) fillDisk(target *Node) bool {
 // canLoseDisk keeps the run within the fault model: no range may still depend on a store that was
 // lost before.
 func (r *run) canLoseDisk(target *Node) bool {
-	isRepaired := len(r.lostStores) == 0 || !slices.ContainsFunc(r.Nodes, func(n *Node) bool { return n.opened == nil || slices.Contains(r.lostStores, n.Store) })
+	isRepaired := len(r.lostStores) == 0 || !slices.ContainsFunc(r.Nodes, func(n *Node) bool {
+		return !n.isRemoved && (n.opened == nil || slices.Contains(r.lostStores, n.Store))
+	})
 	r.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
 		for _, member := range status.Descriptor.Replicas {
 			isRepaired = isRepaired && !slices.Contains(r.lostStores, member.Store)

@@ -10,8 +10,6 @@ import (
 	"github.com/kalden/kalden/internal/protocol"
 )
 
-const maxNodeCount = 7
-
 // runOperator runs body as an operator's command on a gateway. Such commands may fail or be
 // abandoned halfway, which is part of the fault.
 func (r *run) runOperator(timeout time.Duration, body func(g *Gateway, admin placement.Client)) {
@@ -70,7 +68,7 @@ func (r *run) transferLeader(target *Node) bool {
 func (r *run) moveReplicas(target *Node) bool {
 	var locations []protocol.Location
 	for _, index := range r.random.Perm(len(r.Nodes)) {
-		if n := r.Nodes[index]; n.opened != nil && !slices.Contains(r.lostStores, n.Store) {
+		if n := r.Nodes[index]; n.opened != nil && !n.isDecommissioning && !slices.Contains(r.lostStores, n.Store) {
 			locations = append(locations, n.GetLocation())
 		}
 	}
@@ -84,12 +82,4 @@ func (r *run) moveReplicas(target *Node) bool {
 			request.Generation = response.Status.Descriptor.Generation
 		}
 	})
-}
-
-func (r *run) joinNode(*Node) bool {
-	if len(r.Nodes) >= min(maxNodeCount, r.scenario.Cluster.NodeCount+2) {
-		return false
-	}
-	r.startNode(r.addNode())
-	return true
 }

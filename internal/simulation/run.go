@@ -15,8 +15,10 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/checker"
+	"github.com/kalden/kalden/internal/mvcc"
 	"github.com/kalden/kalden/internal/protocol"
 	"github.com/kalden/kalden/internal/simworld"
+	"github.com/kalden/kalden/internal/txn"
 )
 
 const (
@@ -51,6 +53,7 @@ type run struct {
 	random   *rand.Rand
 	network  *network
 	traffic  *checker.Traffic
+	backup   requestBackup
 	counts   map[string]int
 	failure  error
 
@@ -84,6 +87,7 @@ type Options struct {
 func newRun(world *simworld.World, scenario Scenario, logOutput io.Writer) (r *run, err error) {
 	r = &run{
 		scenario: scenario, random: world.GetRandom(), counts: map[string]int{},
+		backup:        requestBackup{reported: map[txn.Digest]mvcc.RequestState{}},
 		pauseEndTimes: map[*simworld.Process]time.Duration{}, expectedStores: map[*Node]protocol.StoreID{},
 	}
 	r.network = &network{
@@ -172,7 +176,7 @@ func (r *run) runStages() (*checker.History, error) {
 	if history == nil {
 		return nil, err
 	}
-	return history, errors.Join(err, r.waitForRepair())
+	return history, errors.Join(err, r.checkBackup(), r.waitForRepair())
 }
 
 // checkHistory returns no history if the read-out fails.

@@ -121,6 +121,11 @@ var mutations = []mutation{
 		"query.MinTimestamp = head.Timestamp + 1",
 	},
 	{
+		"backup_index_survives_restart", "internal/mvcc", "backup,node_kill",
+		"m.uncommitted.floor = m.highestUncommitted",
+		"",
+	},
+	{
 		"no_lock_resolution", "internal/txn", "gateway_crash",
 		"if err != nil || orphan.Key == nil {",
 		"if err != nil || orphan.Key == nil || commitTimestamp != 0 {",
