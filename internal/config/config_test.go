@@ -41,6 +41,8 @@ func TestLoadNodeNamesTheBadField(t *testing.T) {
 		{`"version": 1`, `"version": 2, "added_later": 1`, "version=2 is not supported"},
 		{`"90s"`, `"90s",`, "line 3: invalid character"},
 		{`"rack"`, `"rak"`, `unknown field "rak"`},
+		{`"rack": "a"`, `"rack": "a", "rack": "b"`, `line 2: field "rack" occurs twice`},
+		{`"90s"`, `"90s", "Replace_After": "1s"`, `line 3: field "Replace_After" occurs twice`},
 		{`"node-1"`, `"../node"`, `name="../node"`},
 		{`"10.0.0.1:7400"`, `"0.0.0.0:7400"`, `address="0.0.0.0:7400"`},
 		{`"10.0.0.2:7400"`, `"10.0.0.2"`, `seeds[0]="10.0.0.2"`},

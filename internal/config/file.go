@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/google/renameio/v2"
 )
@@ -23,8 +24,8 @@ const (
 	DirectoryMode os.FileMode = 0o700
 )
 
-// ReadJSON decodes the file at path into value. It refuses unknown fields, and a "version" field
-// other than FormatVersion.
+// ReadJSON decodes the file at path into value. It refuses unknown and duplicate fields, and a
+// "version" field other than FormatVersion.
 func ReadJSON(path string, value any) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -36,7 +37,7 @@ func ReadJSON(path string, value any) error {
 	}{Version: FormatVersion}
 	if err := json.Unmarshal(content, &header); err != nil {
 		if syntaxErr, isSyntax := errors.AsType[*json.SyntaxError](err); isSyntax {
-			return fmt.Errorf("parse %s: line %d: %w", path, 1+bytes.Count(content[:syntaxErr.Offset], []byte("\n")), err)
+			return fmt.Errorf("parse %s: line %d: %w", path, countLines(content[:syntaxErr.Offset]), err)
 		}
 		return fmt.Errorf("parse %s: %w", path, err)
 	}
@@ -44,11 +45,44 @@ func ReadJSON(path string, value any) error {
 		return fmt.Errorf("parse %s: version=%d is not supported; this binary reads version %d", path, header.Version, FormatVersion)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(content))
+	if err := checkDuplicateFields(decoder); err != nil {
+		return fmt.Errorf("parse %s: line %d: %w", path, countLines(content[:decoder.InputOffset()]), err)
+	}
+	decoder = json.NewDecoder(bytes.NewReader(content))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {
 		return fmt.Errorf("parse %s: %w", path, err)
 	}
 	return nil
+}
+
+func countLines(content []byte) int { return 1 + bytes.Count(content, []byte("\n")) }
+
+// checkDuplicateFields consumes one value. It ignores letter case, as encoding/json does, which
+// would silently use the last of two fields.
+func checkDuplicateFields(decoder *json.Decoder) error {
+	opening, err := decoder.Token()
+	if _, isComposite := opening.(json.Delim); err != nil || !isComposite {
+		return err
+	}
+	for isSeen := map[string]bool{}; decoder.More(); {
+		if opening == json.Delim('{') {
+			token, err := decoder.Token()
+			if err != nil {
+				return err
+			}
+			name, _ := token.(string)
+			if isSeen[strings.ToLower(name)] {
+				return fmt.Errorf("field %q occurs twice in one object", name)
+			}
+			isSeen[strings.ToLower(name)] = true
+		}
+		if err := checkDuplicateFields(decoder); err != nil {
+			return err
+		}
+	}
+	_, err = decoder.Token()
+	return err
 }
 
 // WriteJSON atomically replaces the file at path with the indented encoding of value.
