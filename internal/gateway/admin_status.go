@@ -16,6 +16,7 @@ import (
 const (
 	leaderProbeTimeout = 800 * time.Millisecond
 	summaryTimeout     = 1500 * time.Millisecond
+	maxProbeAge        = 100 * time.Millisecond
 )
 
 // GetStatus returns the health of the cluster.
@@ -26,25 +27,17 @@ func (s *adminService) GetStatus(ctx context.Context, _ *kaldenv1.GetStatusReque
 // collectStatus asks the oracle, placement and tail ranges for their leaders directly, so that it
 // reports them also while placement is down.
 func (s *adminService) collectStatus(client placement.Client) *kaldenv1.ClusterStatus {
-	// The probes follow the summary, whose wait for a new leader would make them stale.
-	summary, err := client.WithTimeout(summaryTimeout).GetSummary()
-	tables := []keyspace.Table{keyspace.TableOracle, keyspace.TablePlacement, keyspace.TableEvidence}
-	probes := make([]protocol.RangeStatus, len(tables))
-	var timestamp, backupTimestamp uint64
-	var isBackupAttached bool
-	runConcurrently(client.WithTimeout(leaderProbeTimeout), len(tables)+1, func(client placement.Client, index int) {
-		if index == len(tables) {
-			// The status reports an unavailable range through the counts, not as an error.
-			backupTimestamp, isBackupAttached, _ = s.core.Sealer.ReadBackupTimestamp(client.Task, client.Deadline)
-			return
+	probed := s.probeStatus(client)
+	summary, err := (*placement.Summary)(nil), protocol.ErrDeadlineExceeded
+	if probed.placement.IsLeader {
+		startTime := s.loop.Now()
+		summary, err = client.WithTimeout(summaryTimeout).GetSummary()
+		// The summary's wait for a new leader makes the probes stale.
+		if s.loop.Now()-startTime > client.Timing.Apply(maxProbeAge) {
+			probed = s.probeStatus(client)
 		}
-		key := tables[index].GetStartKey()
-		if tables[index] == keyspace.TableEvidence {
-			timestamp = s.getCurrentTimestamp(client)
-			key = keyspace.AppendEvidenceKey(nil, 0, timestamp)
-		}
-		probes[index] = s.probeRange(client, key)
-	})
+	}
+	probes, timestamp := []protocol.RangeStatus{probed.oracle, probed.placement, probed.tail}, probed.timestamp
 	answered := slices.DeleteFunc(slices.Clone(probes), func(probe protocol.RangeStatus) bool { return !probe.IsLeader })
 	if err == nil {
 		s.lastSummary = *summary
@@ -57,11 +50,11 @@ func (s *adminService) collectStatus(client placement.Client) *kaldenv1.ClusterS
 	if head.Timestamp > 0 && timestamp > head.Timestamp {
 		sealingLag = time.Duration(timestamp - head.Timestamp)
 	}
-	if isBackupAttached && timestamp > backupTimestamp {
-		backupLag = time.Duration(timestamp - backupTimestamp)
+	if probed.isBackupAttached && timestamp > probed.backupTimestamp {
+		backupLag = time.Duration(timestamp - probed.backupTimestamp)
 	}
 	return &kaldenv1.ClusterStatus{
-		Oracle: s.buildRangeLeader(probes[0]), Placement: s.buildRangeLeader(probes[1]), EvidenceTail: s.buildRangeLeader(probes[2]),
+		Oracle: s.buildRangeLeader(probed.oracle), Placement: s.buildRangeLeader(probed.placement), EvidenceTail: s.buildRangeLeader(probed.tail),
 		NodeCount:                 uint32(summary.NodeCount),
 		LiveNodeCount:             uint32(summary.LiveNodeCount),
 		RangeCount:                uint32(summary.RangeCount),
@@ -76,6 +69,34 @@ func (s *adminService) collectStatus(client placement.Client) *kaldenv1.ClusterS
 		SealingLagMs:              convertToMilliseconds(sealingLag),
 		BackupLagMs:               convertToMilliseconds(backupLag),
 	}
+}
+
+// statusProbes is the part of the status that does not come from placement's summary.
+type statusProbes struct {
+	oracle, placement, tail    protocol.RangeStatus
+	timestamp, backupTimestamp uint64
+	isBackupAttached           bool
+}
+
+func (s *adminService) probeStatus(client placement.Client) (probed statusProbes) {
+	probes := []func(placement.Client){
+		func(client placement.Client) {
+			probed.oracle = s.probeRange(client, keyspace.TableOracle.GetStartKey())
+		},
+		func(client placement.Client) {
+			probed.placement = s.probeRange(client, keyspace.TablePlacement.GetStartKey())
+		},
+		func(client placement.Client) {
+			probed.timestamp = s.getCurrentTimestamp(client)
+			probed.tail = s.probeRange(client, keyspace.AppendEvidenceKey(nil, 0, probed.timestamp))
+		},
+		func(client placement.Client) {
+			// The status reports an unavailable range through the counts, not as an error.
+			probed.backupTimestamp, probed.isBackupAttached, _ = s.core.Sealer.ReadBackupTimestamp(client.Task, client.Deadline)
+		},
+	}
+	runConcurrently(client.WithTimeout(leaderProbeTimeout), len(probes), func(client placement.Client, index int) { probes[index](client) })
+	return probed
 }
 
 // convertToMilliseconds saturates at 49 days.
