@@ -32,3 +32,27 @@ argument is that no code on the transfer path changed.
   cannot be torn, so a power loss cannot make a store refuse to start.
 - The rolling restart began as a shell script that polled each node's `/readyz`, because placement counts a stopped node as
   live for 0.8 s. That needed curl and every monitoring address. The start time in the node report replaced both.
+
+# An audit with a rack down
+
+**Problem.** `kalden audit` did not finish within 40 s on 1,000 nodes with a rack down. It was computing checksums.
+
+**Causes.** Killing a rack of a 6-node cluster with 1,004 ranges changed nothing (6.9 s and 6.1 s), so replicas did not wait
+for dead members, which was the first guess. Three things added up:
+
+- Ranges were hashed one after the other, at about 6 ms each on loopback.
+- Each *silent* node that the gateway's cache named as a leader cost 300 ms, in turn, and again on each gateway. A killed
+  process closes its connections and costs nothing; a destroyed machine does not.
+- For 3% of the ranges, a follower's checksum reached the leader before the leader had applied the entry. It was dropped
+  and asked for at the next tick, up to 50 ms later.
+
+**Changes.** A page has up to 256 ranges, hashed in up to eight rounds with one range per node, so a node's load is as before.
+The gateway starts heartbeats to the nodes of the next 256 ranges, and so waits for all silent ones at once. The leader asks
+again as soon as it has its own checksum. Refreshing the routes from placement was tried first, and did not help: it knows
+the leaders of busy ranges only.
+
+| 30 simulated nodes, 304 ranges, a silent rack | Simulated time for all checksums |
+|---|---|
+| One range at a time | 3.39 s |
+| Pages | 0.92 s |
+| Pages and heartbeats ahead | 0.56 s |

@@ -92,5 +92,3 @@ same cause slowed them.
 - After 18 nodes were destroyed, one of 109 ranges took 33 s longer to repair than the others.
 - A gateway's admission window is 200 ms of its throughput. With a p50 near 100 ms, little is left to
   absorb a neighbour's clients, which is the likely reason for the refusals after a gateway was killed.
-- `kalden audit` did not finish within 40 s on 1,000 nodes with a rack down; it was computing the
-  checksums of the ranges.

@@ -97,26 +97,15 @@ func (a *auditor) recordPage(ctx context.Context, rowCount int) error {
 	return nil
 }
 
-// compareReplicas checks one range at a time, in key order.
+// compareReplicas checks the ranges in key order.
 func (a *auditor) compareReplicas(ctx context.Context, report *Report) error {
 	for request := (&kaldenv1.ComputeChecksumsRequest{}); ; {
 		response, err := a.computeChecksums(ctx, request)
 		if err != nil {
-			return fmt.Errorf("compute the checksums of the range of key %x: %w", request.PageToken, err)
+			return fmt.Errorf("compute the checksums of the ranges from key %x: %w", request.PageToken, err)
 		}
-		report.RangeCount++
-		var first *kaldenv1.ReplicaChecksum
-		for _, replica := range response.Replicas {
-			report.ReplicaCount++
-			switch {
-			case replica.Checksum == "":
-				report.UncheckedReplicaCount++
-			case first == nil:
-				first = replica
-			case replica.Checksum != first.Checksum:
-				report.addProblem("range %d has checksum %s on %s but %s on %s",
-					response.RangeId, first.Checksum, first.Address, replica.Checksum, replica.Address)
-			}
+		for _, checksums := range response.Ranges {
+			report.addRange(checksums)
 		}
 		if request.PageToken = response.NextPageToken; len(request.PageToken) == 0 {
 			return nil
@@ -124,7 +113,23 @@ func (a *auditor) compareReplicas(ctx context.Context, report *Report) error {
 	}
 }
 
-// computeChecksums allows for hashing a whole range, which can exceed the default deadline.
+func (r *Report) addRange(checksums *kaldenv1.RangeChecksums) {
+	r.RangeCount++
+	var first *kaldenv1.ReplicaChecksum
+	for _, replica := range checksums.Replicas {
+		r.ReplicaCount++
+		switch {
+		case replica.Checksum == "":
+			r.UncheckedReplicaCount++
+		case first == nil:
+			first = replica
+		case replica.Checksum != first.Checksum:
+			r.addProblem("range %d has checksum %s on %s but %s on %s", checksums.RangeId, first.Checksum, first.Address, replica.Checksum, replica.Address)
+		}
+	}
+}
+
+// computeChecksums allows for hashing whole ranges, which can exceed the default deadline.
 func (a *auditor) computeChecksums(ctx context.Context, request *kaldenv1.ComputeChecksumsRequest) (*kaldenv1.ComputeChecksumsResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()

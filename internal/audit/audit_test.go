@@ -44,7 +44,7 @@ func (c *fakeCluster) ScanEntries(_ context.Context, request *kaldenv1.AuditScan
 }
 
 func (c *fakeCluster) ComputeChecksums(context.Context, *kaldenv1.ComputeChecksumsRequest, ...grpc.CallOption) (*kaldenv1.ComputeChecksumsResponse, error) {
-	return &kaldenv1.ComputeChecksumsResponse{RangeId: 7, Replicas: c.replicas}, nil
+	return &kaldenv1.ComputeChecksumsResponse{Ranges: []*kaldenv1.RangeChecksums{{RangeId: 7, Replicas: c.replicas}}}, nil
 }
 
 // newFakeCluster returns a consistent ledger in which "funding" pays "alice" 5 and then 7.

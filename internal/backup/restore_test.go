@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -85,7 +84,7 @@ func TestRestoredClusterContinuesALedgerFromTheFuture(t *testing.T) {
 	checkpoint, err := cluster.Evidence.GetCheckpoint(t.Context(), &kaldenv1.GetCheckpointRequest{Wait: true})
 	require.NoError(t, err)
 	report, err := audit.Run(t.Context(), audit.Options{
-		Client: withoutChecksums{cluster.Evidence}, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: 1_000_000,
+		Client: cluster.Evidence, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: 1_000_000,
 	})
 	require.NoError(t, err)
 	require.Empty(t, report.Problems)
@@ -93,14 +92,6 @@ func TestRestoredClusterContinuesALedgerFromTheFuture(t *testing.T) {
 	status, err := cluster.Admin.GetStatus(t.Context(), &kaldenv1.GetStatusRequest{})
 	require.NoError(t, err)
 	require.Greater(t, status.RangeCount, uint32(100))
-}
-
-// withoutChecksums omits an audit's comparison of replicas, which takes a heartbeat interval per
-// range. The tests of cmd/kalden run it on a restored cluster.
-type withoutChecksums struct{ kaldenv1.EvidenceClient }
-
-func (withoutChecksums) ComputeChecksums(context.Context, *kaldenv1.ComputeChecksumsRequest, ...grpc.CallOption) (*kaldenv1.ComputeChecksumsResponse, error) {
-	return &kaldenv1.ComputeChecksumsResponse{}, nil
 }
 
 func TestDamageToAnyFileIsRefused(t *testing.T) {

@@ -10,12 +10,14 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/eventloop"
 	"github.com/kalden/kalden/internal/keyspace"
-	"github.com/kalden/kalden/internal/protocol"
 	"github.com/kalden/kalden/internal/txn"
 )
 
 // maxAuditTokenSize exceeds the length of every key. An audit page token is the key to continue from.
 const maxAuditTokenSize = 128
+
+// auditRangeCount is the most ranges in a page of checksums, and how far ahead a scan probes nodes.
+const auditRangeCount = 256
 
 func validateAuditToken(token []byte, firstTable, lastTable keyspace.Table) error {
 	if len(token) > 0 && (len(token) > maxAuditTokenSize || keyspace.GetTable(token) < firstTable || keyspace.GetTable(token) > lastTable) {
@@ -34,11 +36,12 @@ func scanAccountTable[T any](ctx context.Context, s *evidenceService, request *k
 	if err := validateAuditToken(request.PageToken, keyspace.TableAccount, keyspace.TableAccount); err != nil {
 		return nil, nil, err
 	}
-	query := txn.Scan{Timestamp: request.Timestamp}
+	query := txn.Scan{Timestamp: request.Timestamp, StartKey: keyspace.TableAccount.GetStartKey()}
 	if len(request.PageToken) > 0 {
 		query.StartKey = request.PageToken
 	}
 	page, err := runEvidenceTask(ctx, s.server, func(task *eventloop.Task, deadline time.Duration) (txn.Page[T], error) {
+		s.core.Router.ProbeNodes(query.StartKey, auditRangeCount)
 		return eventloop.Await(task, func(done func(txn.Page[T], error)) { scan(s.core.Transactions, query, deadline, done) })
 	})
 	if page.Next != nil {
@@ -73,34 +76,6 @@ func (s *evidenceService) ScanEntries(ctx context.Context, request *kaldenv1.Aud
 			AccountId: entry.AccountID, SequenceNumber: entry.SequenceNumber, TransferId: entry.StartTimestamp,
 			CommitTimestamp: entry.CommitTimestamp, Amount: entry.Amount, Balance: entry.Balance,
 		})
-	}
-	return response, nil
-}
-
-func (s *evidenceService) ComputeChecksums(ctx context.Context, request *kaldenv1.ComputeChecksumsRequest) (*kaldenv1.ComputeChecksumsResponse, error) {
-	if err := validateAuditToken(request.PageToken, keyspace.TablePlacement, keyspace.TableJournal); err != nil {
-		return nil, err
-	}
-	command := protocol.AdminRequest{Action: protocol.ActionChecksum, Key: request.PageToken}
-	if len(command.Key) == 0 {
-		command.Key = keyspace.TablePlacement.GetStartKey()
-	}
-	result, err := callLoop(ctx, s.server, func(deadline time.Duration, done func(protocol.AdminResponse, error)) {
-		protocol.SendAdmin(s.core.Router, deadline, command, done)
-	})
-	if err != nil {
-		return nil, err
-	}
-	if !result.IsDone {
-		return nil, status.Errorf(codes.Unavailable, "the replicas of the range of key %x did not all report a checksum", command.Key)
-	}
-	descriptor := result.Status.Descriptor
-	response := &kaldenv1.ComputeChecksumsResponse{RangeId: uint64(descriptor.ID)}
-	for _, replica := range descriptor.Replicas {
-		response.Replicas = append(response.Replicas, &kaldenv1.ReplicaChecksum{Address: replica.Address, Checksum: result.Checksums[replica.Store]})
-	}
-	if keyspace.GetTable(descriptor.EndKey) <= keyspace.TableJournal {
-		response.NextPageToken = descriptor.EndKey
 	}
 	return response, nil
 }

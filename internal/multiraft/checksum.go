@@ -58,6 +58,7 @@ func (r *replica) applyChecksum(isOwnEntry bool) {
 			r.sendMessage(leader, messageChecksum, report)
 		} else {
 			r.handleChecksum(r.store.id, report)
+			r.requestChecksums() // A report that arrived before the leader applied the entry was dropped.
 		}
 	})
 }

@@ -1229,19 +1229,71 @@ func (x *ReplicaChecksum) GetChecksum() string {
 	return ""
 }
 
+type RangeChecksums struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Replicas      []*ReplicaChecksum     `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeChecksums) Reset() {
+	*x = RangeChecksums{}
+	mi := &file_kalden_v1_evidence_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeChecksums) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeChecksums) ProtoMessage() {}
+
+func (x *RangeChecksums) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_evidence_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeChecksums.ProtoReflect.Descriptor instead.
+func (*RangeChecksums) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RangeChecksums) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *RangeChecksums) GetReplicas() []*ReplicaChecksum {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
 type ComputeChecksumsResponse struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	RangeId  uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
-	Replicas []*ReplicaChecksum     `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Consecutive ranges, in key order.
+	Ranges []*RangeChecksums `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// Empty after the last range.
-	NextPageToken []byte `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ComputeChecksumsResponse) Reset() {
 	*x = ComputeChecksumsResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[20]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1305,7 @@ func (x *ComputeChecksumsResponse) String() string {
 func (*ComputeChecksumsResponse) ProtoMessage() {}
 
 func (x *ComputeChecksumsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[20]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,19 +1318,12 @@ func (x *ComputeChecksumsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumsResponse.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{20}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *ComputeChecksumsResponse) GetRangeId() uint64 {
+func (x *ComputeChecksumsResponse) GetRanges() []*RangeChecksums {
 	if x != nil {
-		return x.RangeId
-	}
-	return 0
-}
-
-func (x *ComputeChecksumsResponse) GetReplicas() []*ReplicaChecksum {
-	if x != nil {
-		return x.Replicas
+		return x.Ranges
 	}
 	return nil
 }
@@ -1394,11 +1439,13 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"page_token\x18\x01 \x01(\fR\tpageToken\"G\n" +
 	"\x0fReplicaChecksum\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\tR\bchecksum\"\x95\x01\n" +
-	"\x18ComputeChecksumsResponse\x12\x19\n" +
+	"\bchecksum\x18\x02 \x01(\tR\bchecksum\"c\n" +
+	"\x0eRangeChecksums\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x126\n" +
-	"\breplicas\x18\x02 \x03(\v2\x1a.kalden.v1.ReplicaChecksumR\breplicas\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\fR\rnextPageToken2\x85\b\n" +
+	"\breplicas\x18\x02 \x03(\v2\x1a.kalden.v1.ReplicaChecksumR\breplicas\"u\n" +
+	"\x18ComputeChecksumsResponse\x121\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x19.kalden.v1.RangeChecksumsR\x06ranges\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken2\x85\b\n" +
 	"\bEvidence\x12e\n" +
 	"\rGetCheckpoint\x12\x1f.kalden.v1.GetCheckpointRequest\x1a\x1b.kalden.v1.SignedCheckpoint\"\x16\x82\xd3\xe4\x93\x02\x10\x12\x0e/v1/checkpoint\x12}\n" +
 	"\x13GetConsistencyProof\x12%.kalden.v1.GetConsistencyProofRequest\x1a\x1b.kalden.v1.ConsistencyProof\"\"\x82\xd3\xe4\x93\x02\x1c\x12\x1a/v1/checkpoint/consistency\x12s\n" +
@@ -1423,7 +1470,7 @@ func file_kalden_v1_evidence_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_evidence_proto_rawDescData
 }
 
-var file_kalden_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_kalden_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_kalden_v1_evidence_proto_goTypes = []any{
 	(*GetCheckpointRequest)(nil),       // 0: kalden.v1.GetCheckpointRequest
 	(*SignedCheckpoint)(nil),           // 1: kalden.v1.SignedCheckpoint
@@ -1445,41 +1492,43 @@ var file_kalden_v1_evidence_proto_goTypes = []any{
 	(*ScanEntriesResponse)(nil),        // 17: kalden.v1.ScanEntriesResponse
 	(*ComputeChecksumsRequest)(nil),    // 18: kalden.v1.ComputeChecksumsRequest
 	(*ReplicaChecksum)(nil),            // 19: kalden.v1.ReplicaChecksum
-	(*ComputeChecksumsResponse)(nil),   // 20: kalden.v1.ComputeChecksumsResponse
-	(*Posting)(nil),                    // 21: kalden.v1.Posting
-	(*OpenAccountRequest)(nil),         // 22: kalden.v1.OpenAccountRequest
+	(*RangeChecksums)(nil),             // 20: kalden.v1.RangeChecksums
+	(*ComputeChecksumsResponse)(nil),   // 21: kalden.v1.ComputeChecksumsResponse
+	(*Posting)(nil),                    // 22: kalden.v1.Posting
+	(*OpenAccountRequest)(nil),         // 23: kalden.v1.OpenAccountRequest
 }
 var file_kalden_v1_evidence_proto_depIdxs = []int32{
-	21, // 0: kalden.v1.SealedRecord.postings:type_name -> kalden.v1.Posting
-	22, // 1: kalden.v1.SealedRecord.account:type_name -> kalden.v1.OpenAccountRequest
+	22, // 0: kalden.v1.SealedRecord.postings:type_name -> kalden.v1.Posting
+	23, // 1: kalden.v1.SealedRecord.account:type_name -> kalden.v1.OpenAccountRequest
 	7,  // 2: kalden.v1.ListSealedRecordsResponse.records:type_name -> kalden.v1.SealedRecord
 	1,  // 3: kalden.v1.ListSealedRecordsResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
 	14, // 4: kalden.v1.ScanAccountsResponse.accounts:type_name -> kalden.v1.AuditAccount
 	16, // 5: kalden.v1.ScanEntriesResponse.entries:type_name -> kalden.v1.AuditEntry
-	19, // 6: kalden.v1.ComputeChecksumsResponse.replicas:type_name -> kalden.v1.ReplicaChecksum
-	0,  // 7: kalden.v1.Evidence.GetCheckpoint:input_type -> kalden.v1.GetCheckpointRequest
-	2,  // 8: kalden.v1.Evidence.GetConsistencyProof:input_type -> kalden.v1.GetConsistencyProofRequest
-	4,  // 9: kalden.v1.Evidence.GetReceipt:input_type -> kalden.v1.GetReceiptRequest
-	6,  // 10: kalden.v1.Evidence.ListSealedRecords:input_type -> kalden.v1.ListSealedRecordsRequest
-	9,  // 11: kalden.v1.Evidence.GetSigningKey:input_type -> kalden.v1.GetSigningKeyRequest
-	11, // 12: kalden.v1.Evidence.RevokeSigningKey:input_type -> kalden.v1.RevokeSigningKeyRequest
-	13, // 13: kalden.v1.Evidence.ScanAccounts:input_type -> kalden.v1.AuditScanRequest
-	13, // 14: kalden.v1.Evidence.ScanEntries:input_type -> kalden.v1.AuditScanRequest
-	18, // 15: kalden.v1.Evidence.ComputeChecksums:input_type -> kalden.v1.ComputeChecksumsRequest
-	1,  // 16: kalden.v1.Evidence.GetCheckpoint:output_type -> kalden.v1.SignedCheckpoint
-	3,  // 17: kalden.v1.Evidence.GetConsistencyProof:output_type -> kalden.v1.ConsistencyProof
-	5,  // 18: kalden.v1.Evidence.GetReceipt:output_type -> kalden.v1.TransferReceipt
-	8,  // 19: kalden.v1.Evidence.ListSealedRecords:output_type -> kalden.v1.ListSealedRecordsResponse
-	10, // 20: kalden.v1.Evidence.GetSigningKey:output_type -> kalden.v1.SigningKey
-	12, // 21: kalden.v1.Evidence.RevokeSigningKey:output_type -> kalden.v1.RevokeSigningKeyResponse
-	15, // 22: kalden.v1.Evidence.ScanAccounts:output_type -> kalden.v1.ScanAccountsResponse
-	17, // 23: kalden.v1.Evidence.ScanEntries:output_type -> kalden.v1.ScanEntriesResponse
-	20, // 24: kalden.v1.Evidence.ComputeChecksums:output_type -> kalden.v1.ComputeChecksumsResponse
-	16, // [16:25] is the sub-list for method output_type
-	7,  // [7:16] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	19, // 6: kalden.v1.RangeChecksums.replicas:type_name -> kalden.v1.ReplicaChecksum
+	20, // 7: kalden.v1.ComputeChecksumsResponse.ranges:type_name -> kalden.v1.RangeChecksums
+	0,  // 8: kalden.v1.Evidence.GetCheckpoint:input_type -> kalden.v1.GetCheckpointRequest
+	2,  // 9: kalden.v1.Evidence.GetConsistencyProof:input_type -> kalden.v1.GetConsistencyProofRequest
+	4,  // 10: kalden.v1.Evidence.GetReceipt:input_type -> kalden.v1.GetReceiptRequest
+	6,  // 11: kalden.v1.Evidence.ListSealedRecords:input_type -> kalden.v1.ListSealedRecordsRequest
+	9,  // 12: kalden.v1.Evidence.GetSigningKey:input_type -> kalden.v1.GetSigningKeyRequest
+	11, // 13: kalden.v1.Evidence.RevokeSigningKey:input_type -> kalden.v1.RevokeSigningKeyRequest
+	13, // 14: kalden.v1.Evidence.ScanAccounts:input_type -> kalden.v1.AuditScanRequest
+	13, // 15: kalden.v1.Evidence.ScanEntries:input_type -> kalden.v1.AuditScanRequest
+	18, // 16: kalden.v1.Evidence.ComputeChecksums:input_type -> kalden.v1.ComputeChecksumsRequest
+	1,  // 17: kalden.v1.Evidence.GetCheckpoint:output_type -> kalden.v1.SignedCheckpoint
+	3,  // 18: kalden.v1.Evidence.GetConsistencyProof:output_type -> kalden.v1.ConsistencyProof
+	5,  // 19: kalden.v1.Evidence.GetReceipt:output_type -> kalden.v1.TransferReceipt
+	8,  // 20: kalden.v1.Evidence.ListSealedRecords:output_type -> kalden.v1.ListSealedRecordsResponse
+	10, // 21: kalden.v1.Evidence.GetSigningKey:output_type -> kalden.v1.SigningKey
+	12, // 22: kalden.v1.Evidence.RevokeSigningKey:output_type -> kalden.v1.RevokeSigningKeyResponse
+	15, // 23: kalden.v1.Evidence.ScanAccounts:output_type -> kalden.v1.ScanAccountsResponse
+	17, // 24: kalden.v1.Evidence.ScanEntries:output_type -> kalden.v1.ScanEntriesResponse
+	21, // 25: kalden.v1.Evidence.ComputeChecksums:output_type -> kalden.v1.ComputeChecksumsResponse
+	17, // [17:26] is the sub-list for method output_type
+	8,  // [8:17] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_evidence_proto_init() }
@@ -1494,7 +1543,7 @@ func file_kalden_v1_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_evidence_proto_rawDesc), len(file_kalden_v1_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

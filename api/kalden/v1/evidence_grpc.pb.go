@@ -52,7 +52,7 @@ type EvidenceClient interface {
 	ScanAccounts(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanAccountsResponse, error)
 	// Reads one page of all entries at a snapshot, grouped by account, newest first.
 	ScanEntries(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanEntriesResponse, error)
-	// Has every live replica of one range hash its data at the same log index.
+	// Has the live replicas of each range of one page hash their data at the same log index.
 	ComputeChecksums(ctx context.Context, in *ComputeChecksumsRequest, opts ...grpc.CallOption) (*ComputeChecksumsResponse, error)
 }
 
@@ -176,7 +176,7 @@ type EvidenceServer interface {
 	ScanAccounts(context.Context, *AuditScanRequest) (*ScanAccountsResponse, error)
 	// Reads one page of all entries at a snapshot, grouped by account, newest first.
 	ScanEntries(context.Context, *AuditScanRequest) (*ScanEntriesResponse, error)
-	// Has every live replica of one range hash its data at the same log index.
+	// Has the live replicas of each range of one page hash their data at the same log index.
 	ComputeChecksums(context.Context, *ComputeChecksumsRequest) (*ComputeChecksumsResponse, error)
 	mustEmbedUnimplementedEvidenceServer()
 }

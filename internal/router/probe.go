@@ -1,0 +1,16 @@
+package router
+
+// ProbeNodes starts heartbeats to the nodes of up to rangeCount consecutive cached ranges from key on.
+// A caller that visits those ranges in turn then waits for all silent nodes at once, not for each.
+func (r *Router) ProbeNodes(key []byte, rangeCount int) {
+	for range rangeCount {
+		entry := r.cache.findRange(key)
+		if entry == nil {
+			return
+		}
+		for _, target := range entry.replicaNodes {
+			r.markUsed(target)
+		}
+		key = entry.route.Descriptor.EndKey
+	}
+}
