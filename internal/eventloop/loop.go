@@ -27,6 +27,9 @@ type Loop interface {
 	Defer(callback func())
 	// Go runs work outside the loop and then done on the loop. Calls are not ordered.
 	Go(work, done func())
+	// RunParallel calls runTask for each index below taskCount, in any order and on up to threadCount
+	// threads, and returns when all calls have returned. runTask must not use the loop.
+	RunParallel(taskCount, threadCount int, runTask func(index int))
 	// GetTasks returns the coroutines of this loop.
 	GetTasks() *TaskSet
 }

@@ -49,33 +49,56 @@ type testNode struct {
 	failureCause error
 }
 
+type clusterOptions struct{ nodeCount, rangeCount, bufferBytes int }
+
 type testCluster struct {
+	clusterOptions
 	t      testing.TB
 	world  *simworld.World
 	nodes  []*testNode
 	client *simworld.Process
 	router *router.Router
+	// parallelCallCount counts the calls of RunParallel on all nodes.
+	parallelCallCount int
 }
 
 // startCluster starts nodeCount stores, of which the first three hold the only range.
 func startCluster(t testing.TB, seed uint64, nodeCount int) *testCluster {
-	c := &testCluster{t: t, world: simworld.New(seed)}
-	descriptor := &protocol.Descriptor{
-		ID: 1, StartKey: keyspace.TableRequest.GetStartKey(), EndKey: keyspace.TableRequest.GetEndKey(),
-		Epoch: 1, Generation: 1, NextReplicaID: 4,
+	return startClusterWithOptions(t, seed, clusterOptions{nodeCount: nodeCount, rangeCount: 1, bufferBytes: 16 << 10})
+}
+
+// newDescriptors divides the keys of newKey evenly. The ranges take turns in their first voter.
+func newDescriptors(rangeCount int, nodes []*testNode) (descriptors []*protocol.Descriptor) {
+	startKey := keyspace.TableRequest.GetStartKey()
+	for index := range rangeCount {
+		descriptor := &protocol.Descriptor{
+			ID: protocol.RangeID(index + 1), StartKey: startKey, EndKey: keyspace.TableRequest.GetEndKey(),
+			Epoch: 1, Generation: 1, NextReplicaID: 4,
+		}
+		if index+1 < rangeCount {
+			descriptor.EndKey = fmt.Appendf(keyspace.TableRequest.GetStartKey(), "%04x", (index+1)<<16/rangeCount)
+		}
+		for offset := range 3 {
+			nodeIndex := (index + offset) % 3
+			location := protocol.Location{Store: protocol.StoreID(nodeIndex + 1), Address: nodes[nodeIndex].address}
+			descriptor.Replicas = append(descriptor.Replicas, protocol.Replica{Location: location, ID: protocol.ReplicaID(offset + 1)})
+		}
+		descriptors, startKey = append(descriptors, descriptor), descriptor.EndKey
 	}
+	return descriptors
+}
+
+func startClusterWithOptions(t testing.TB, seed uint64, options clusterOptions) *testCluster {
+	c := &testCluster{clusterOptions: options, t: t, world: simworld.New(seed)}
 	var seeds []string
-	for index := range nodeCount {
+	for index := range options.nodeCount {
 		node := &testNode{address: fmt.Sprintf("node-%d", index), fs: vfs.NewCrashableMem()}
 		c.nodes, seeds = append(c.nodes, node), append(seeds, node.address)
-		if index < 3 {
-			location := protocol.Location{Store: protocol.StoreID(index + 1), Address: node.address}
-			descriptor.Replicas = append(descriptor.Replicas, protocol.Replica{Location: location, ID: protocol.ReplicaID(index + 1)})
-		}
 	}
+	descriptors := newDescriptors(options.rangeCount, c.nodes)
 	for index, node := range c.nodes {
 		if index < 3 {
-			manifest := multiraft.Manifest{Store: protocol.StoreID(index + 1), Descriptors: []*protocol.Descriptor{descriptor}}
+			manifest := multiraft.Manifest{Store: protocol.StoreID(index + 1), Descriptors: descriptors}
 			require.NoError(t, multiraft.WriteManifest(node.fs, "/data", manifest))
 		}
 		c.startNode(node)
@@ -108,10 +131,10 @@ func (c *testCluster) startNode(node *testNode) {
 		c.startNode(node)
 	}
 	store, err := multiraft.Open(multiraft.Options{
-		Loop: node.process, Network: node.process, FS: node.fs, Directory: "/data", Logger: logger,
+		Loop: concurrentLoop{node.process, &c.parallelCallCount}, Network: node.process, FS: node.fs, Directory: "/data", Logger: logger,
 		Fail: node.process.Fail, IsDeterministic: true,
 		OpenStateMachine: func(host multiraft.Host, _ []byte) multiraft.StateMachine { return keySet{host} },
-		CacheBytes:       1 << 20, BufferBytes: 16 << 10, LogBytes: 32 << 10, SnapshotBytesPerSecond: 8 << 20,
+		CacheBytes:       1 << 20, BufferBytes: c.bufferBytes, LogBytes: 2 * c.bufferBytes, SnapshotBytesPerSecond: 8 << 20,
 	})
 	require.NoError(c.t, err)
 	node.store, node.process.Handler = store, store

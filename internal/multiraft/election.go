@@ -130,8 +130,8 @@ func (r *replica) scheduleCampaign(delay time.Duration) {
 // ensureCampaignTimer keeps the invariant that a replica without a leader will campaign. It finds
 // no timer when another voter has raised the term, and that voter is likely to win first.
 func (r *replica) ensureCampaignTimer() {
-	if r.leaderID == 0 && !r.hasCampaignTimer && r.store.hasJoined {
-		r.postponeCampaign()
+	if r.leaderID == 0 && !r.hasCampaignTimer && r.store.hasJoined && !r.isSuspended {
+		r.runOnLoop(r.postponeCampaign)
 	}
 }
 

@@ -87,7 +87,6 @@ func (r *replica) enqueueEntries(message *raftpb.Message) {
 		r.store.executable.addReplica(r)
 	} else {
 		r.store.delayed.addReplica(r)
-		r.store.triggerDelayedRounds()
 	}
 }
 

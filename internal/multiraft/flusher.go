@@ -73,7 +73,7 @@ func (s *Store) enqueueStorageJob(work func() error, done func()) {
 
 func (s *Store) startStorageJob() {
 	f := &s.flusher
-	isFlushDue := len(s.dirty.items) > 0 && (f.bufferedBytes >= s.options.BufferBytes-f.earlyBytes ||
+	isFlushDue := s.dirty.hasReplicas() && (f.bufferedBytes >= s.options.BufferBytes-f.earlyBytes ||
 		f.unflushedLogBytes >= 2*s.options.BufferBytes || s.tickCount-f.lastTick >= flushTickCount)
 	if f.isRunning || len(f.jobs) == 0 && !isFlushDue {
 		return

@@ -107,7 +107,9 @@ func (r *replica) handleTick() {
 		return
 	}
 	r.eagerTickCount = max(r.eagerTickCount-1, 0)
-	r.tickAdmin()
+	if r.hasAdminWork() {
+		r.runOnLoop(r.tickAdmin)
+	}
 	r.yieldIfDiskLags()
 	status := r.raft.BasicStatus()
 	lastIndex := r.log.getLastIndex()
@@ -120,7 +122,7 @@ func (r *replica) handleTick() {
 			isIdle = isIdle && m.hasAnsweredHeartbeat
 			needsHeartbeat = needsHeartbeat || progress.Match == m.matchAtTick
 			if m.missingTick != 0 && r.store.tickCount >= m.missingTick+missingTickCount {
-				r.requestSnapshot(m)
+				r.runOnLoop(func() { r.requestSnapshot(m) })
 			}
 		}
 		r.updateLag(m, progress.Match)

@@ -68,7 +68,7 @@ type Statistics struct {
 // GetStatistics returns the current statistics.
 func (s *Store) GetStatistics() Statistics {
 	statistics := s.statistics
-	statistics.BufferedBytes, statistics.QueuedBytes = s.flusher.bufferedBytes, s.queuedBytes
+	statistics.BufferedBytes, statistics.QueuedBytes = s.flusher.bufferedBytes, int(s.queuedBytes.Load())
 	return statistics
 }
 

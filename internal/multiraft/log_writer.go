@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/cpu"
 
 	"github.com/kalden/kalden/internal/codec"
 	"github.com/kalden/kalden/internal/liveness"
@@ -23,7 +24,7 @@ type logWriter struct {
 	log       *raftlog.Log
 	witnesses *liveness.Witnesses
 	// open collects records while writing is on its way to the disk.
-	open, writing logBatch
+	open, writing *logBatch
 	isWriting     bool
 	isPreparing   bool
 	startTick     int
@@ -39,12 +40,28 @@ type logWriter struct {
 
 type logBatch struct {
 	sequence uint64
-	records  []byte
-	// responses and callbacks are released by the sync.
-	responses []heldResponses
+	parts    [shardCount]logBatchPart
+	// callbacks run after the sync.
 	callbacks []func()
 	// truncateSegment, if not zero, releases the segments below it after the sync.
 	truncateSegment uint64
+}
+
+// logBatchPart is the part of a batch that one shard writes.
+type logBatchPart struct {
+	records []byte
+	// responses are released by the sync.
+	responses []heldResponses
+	// uncountedBytes is the size of the entries that flusher.unflushedLogBytes does not include yet.
+	uncountedBytes int
+	_              cpu.CacheLinePad
+}
+
+func (b *logBatch) getPart(log *rangeLog) *logBatchPart { return &b.parts[getShardIndex(log.rangeID)] }
+
+func (b *logBatch) holdResponses(held heldResponses) {
+	part := b.getPart(held.replica.log)
+	part.responses = append(part.responses, held)
 }
 
 type heldResponses struct {
@@ -60,9 +77,9 @@ func (s *Store) findUnsyncedBatch(log *rangeLog) *logBatch {
 	case s.isLogSynced(log):
 		return nil
 	case log.lastBatch == w.open.sequence:
-		return &w.open
+		return w.open
 	default:
-		return &w.writing
+		return w.writing
 	}
 }
 
@@ -77,13 +94,13 @@ func (s *Store) appendToLog(r *replica, message *raftpb.Message) {
 	if mustSync {
 		log.appendEntries(entries)
 		s.addRecord(log, entries)
-		s.flusher.unflushedLogBytes += measureEntries(entries)
+		s.logWriter.open.getPart(log).uncountedBytes += measureEntries(entries)
 	}
 	held := heldResponses{r, message.GetResponses()}
 	if batch := s.findUnsyncedBatch(log); batch == nil {
 		held.deliverMessages()
 	} else if len(held.messages) > 0 {
-		batch.responses = append(batch.responses, held)
+		batch.holdResponses(held)
 	}
 }
 
@@ -96,36 +113,47 @@ func (h heldResponses) deliverMessages() {
 }
 
 func (s *Store) addRecord(log *rangeLog, entries []*raftpb.Entry) {
-	batch := &s.logWriter.open
-	batch.records = log.appendRecord(batch.records, entries)
-	log.lastBatch = batch.sequence
+	part := s.logWriter.open.getPart(log)
+	part.records = log.appendRecord(part.records, entries)
+	log.lastBatch = s.logWriter.open.sequence
 }
 
 func (s *Store) startLogWrite() {
-	w := &s.logWriter
+	w, recordBytes := &s.logWriter, 0
+	for index := range w.open.parts {
+		part := &w.open.parts[index]
+		recordBytes += len(part.records)
+		s.flusher.unflushedLogBytes += part.uncountedBytes
+		part.uncountedBytes = 0
+	}
 	isWitnessDue := s.hasJoined && w.witnesses.HasChanges() && s.tickCount-w.startTick >= witnessTickCount
-	if w.isWriting || len(w.open.records) == 0 && w.open.truncateSegment == 0 && !isWitnessDue {
+	if w.isWriting || recordBytes == 0 && w.open.truncateSegment == 0 && !isWitnessDue {
 		return
 	}
 	w.isWriting, w.startTick = true, s.tickCount
 	w.open, w.writing = w.writing, w.open
 	w.open.sequence = w.writing.sequence + 1
-	counter, records, truncateSegment := w.counter, w.writing.records, w.writing.truncateSegment
-	if len(records) > 0 {
+	counter, truncateSegment := w.counter, w.writing.truncateSegment
+	if recordBytes > 0 {
 		counter++
 	}
 	header := codec.AppendUvarint(codec.AppendUint64(make([]byte, 0, 64), s.id), counter)
 	header = w.witnesses.AppendChanges(codec.AppendUvarint(header, s.flusher.sequence))
+	payload := append(make([][]byte, 0, 1+shardCount), header)
+	for index := range w.writing.parts {
+		payload = append(payload, w.writing.parts[index].records)
+	}
 	var segment uint64
 	var needsPrepare bool
 	s.options.Loop.Go(func() {
-		s.checkIO("append to log", w.log.Append(header, records))
+		s.checkIO("append to log", w.log.Append(payload...))
 		if truncateSegment != 0 {
 			w.log.Truncate(truncateSegment)
 		}
 		segment, needsPrepare = w.log.GetSegment(), w.log.NeedsPrepare()
 	}, func() {
 		w.counter, w.segment = counter, segment
+		s.statistics.LogWrittenBytes += uint64(recordBytes)
 		s.finishLogWrite()
 		if needsPrepare && !w.isPreparing {
 			w.isPreparing = true
@@ -135,19 +163,19 @@ func (s *Store) startLogWrite() {
 }
 
 func (s *Store) finishLogWrite() {
-	w, batch := &s.logWriter, &s.logWriter.writing
+	w, batch := &s.logWriter, s.logWriter.writing
 	w.isWriting, w.syncedSequence, s.isDiskStalled = false, batch.sequence, false
 	s.monitor.SetCounter(w.counter)
 	s.statistics.LogSyncCount++
-	s.statistics.LogWrittenBytes += uint64(len(batch.records))
-	for _, held := range batch.responses {
-		held.deliverMessages()
+	for index := range batch.parts {
+		part, h := &batch.parts[index], &s.shards[index]
+		h.synced = append(h.synced, part.responses...)
+		part.records, part.responses = part.records[:0], clearSlice(part.responses)
 	}
 	for _, callback := range batch.callbacks {
 		callback()
 	}
-	clear(batch.responses)
-	*batch = logBatch{records: batch.records[:0], responses: batch.responses[:0]}
+	batch.sequence, batch.callbacks, batch.truncateSegment = 0, nil, 0
 	s.triggerStep()
 }
 

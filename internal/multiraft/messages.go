@@ -8,7 +8,7 @@ import (
 )
 
 // messageKind is the type of a message between two replicas. A protocol.FramePeer holds a liveness
-// header and then messages, each an envelope followed by the body that its kind defines.
+// header and then messages, each an envelope followed by a length-prefixed body.
 type messageKind byte
 
 const (
@@ -21,14 +21,14 @@ const (
 	// messageCheckLeader asks a presumed leader to send a heartbeat or messageNotLeader.
 	messageCheckLeader
 	messageNotLeader
-	// messageSnapshot and messageSnapshotReply have a length-prefixed snapshotPart or snapshotReply.
+	// messageSnapshot and messageSnapshotReply have a snapshotPart or snapshotReply.
 	messageSnapshot
 	messageSnapshotReply
-	// messageChecksum has a length-prefixed log index and digest.
+	// messageChecksum has a log index and digest.
 	messageChecksum
 	// messageChecksumRequest asks for the latest messageChecksum again.
 	messageChecksumRequest
-	// messageOutcomes has a length-prefixed log index and one byte per operation.
+	// messageOutcomes has a log index and one byte per operation.
 	messageOutcomes
 	// messageMisdirected tells a leader that a gateway has sent requests to a follower.
 	messageMisdirected

@@ -45,18 +45,21 @@ func Open(options Options) (*Store, error) {
 
 func recoverStore(options Options) (_ *Store, err error) {
 	s := &Store{
-		options:     options,
-		owners:      liveness.NewOwners(),
-		replicas:    make(map[protocol.RangeID]*replica),
-		logs:        make(map[protocol.RangeID]*rangeLog),
-		tombstones:  make(map[protocol.RangeID]protocol.ReplicaID),
-		outboxByKey: make(map[outboxKey]*outbox),
-		logWriter:   logWriter{witnesses: liveness.NewWitnesses(), open: logBatch{sequence: 1}},
+		options:      options,
+		owners:       liveness.NewOwners(),
+		replicas:     make(map[protocol.RangeID]*replica),
+		logs:         make(map[protocol.RangeID]*rangeLog),
+		tombstones:   make(map[protocol.RangeID]protocol.ReplicaID),
+		frameIndexes: make(map[destination]int),
+		logWriter:    logWriter{witnesses: liveness.NewWitnesses(), open: &logBatch{sequence: 1}, writing: &logBatch{}},
 	}
 	for index, list := range []*replicaList{
 		&s.pending, &s.executable, &s.delayed, &s.ticking, &s.dirty, &s.busy, &s.changed, &s.active, &s.flusher.blocked,
 	} {
 		list.bit = 1 << index
+	}
+	for index := range s.shards {
+		s.shards[index] = shard{index: index, outboxes: outboxSet{byDestination: make(map[destination]*outbox)}}
 	}
 	s.triggerStep = eventloop.NewTrigger(options.Loop, s.runStep)
 	s.triggerDelayedRounds = eventloop.NewDelayedTrigger(options.Loop, followerRoundDelay, s.startDelayedRounds)
@@ -173,7 +176,7 @@ func (s *Store) replayLog(directory dataDirectory, stored storeMetadata) (err er
 func (s *Store) Start() {
 	s.monitor = liveness.NewMonitor(liveness.Options{
 		Loop: s.options.Loop, Store: s.id, Counter: s.logWriter.counter, Witnesses: s.logWriter.witnesses,
-		SendHeartbeat: func(peer *liveness.Peer) { s.getOutbox(peer.Address, peer) },
+		SendHeartbeat: func(peer *liveness.Peer) { s.getPeerOutbox(0, peer) },
 		OnChange:      s.handlePeerChange,
 		OnRollback:    s.retireStore,
 	})

@@ -7,78 +7,131 @@ import (
 )
 
 const (
-	// maxFrameBytes is the size at which an outbox is sent before the end of the step. It is below
-	// maxRetainedOutboxBytes, so that a follower's backlog does not regrow the buffer in every step.
-	maxFrameBytes          = 256 << 10
-	maxRetainedOutboxBytes = 1 << 20
+	// maxFrameBytes is the size from which an outbox, and a frame, accepts no more messages.
+	maxFrameBytes = 256 << 10
+	// maxRetainedOutboxBytes bounds the buffers that a shard keeps for the next step.
+	maxRetainedOutboxBytes = 4 << 20
 )
 
-// outbox collects the body of the next frame to one destination.
-type outbox struct {
+type destination struct {
 	address string
 	// peer is set for a FramePeer, and nil for a FrameResponse.
 	peer *liveness.Peer
+}
+
+// outbox collects the messages of one shard to one destination.
+type outbox struct {
+	destination
 	body []byte
+	// next is the following part of the same frame.
+	next *outbox
+}
+
+// outboxSet holds the outboxes of a shard, of which the first usedCount are in use.
+type outboxSet struct {
+	boxes         []*outbox
+	usedCount     int
+	byDestination map[destination]*outbox
+}
+
+// outgoingFrame is a linked list of outboxes with one destination.
+type outgoingFrame struct {
+	first, last *outbox
+	byteCount   int
 }
 
 // getOutbox returns the outbox to append to. A frame is sent even if nothing is appended.
-func (s *Store) getOutbox(address string, peer *liveness.Peer) *outbox {
-	key := outboxKey{address, peer}
-	box := s.outboxByKey[key]
-	if box == nil {
-		if len(s.outboxes) == s.outboxCount {
-			s.outboxes = append(s.outboxes, &outbox{})
-		}
-		box = s.outboxes[s.outboxCount]
-		box.address, box.peer = address, peer
-		s.outboxByKey[key] = box
-		s.outboxCount++
+func (s *Store) getOutbox(rangeID protocol.RangeID, to destination) *outbox {
+	set := &s.getShard(rangeID).outboxes
+	box := set.byDestination[to]
+	if box != nil && len(box.body) < maxFrameBytes {
+		return box
+	}
+	if set.usedCount == len(set.boxes) {
+		set.boxes = append(set.boxes, &outbox{})
+	}
+	box = set.boxes[set.usedCount]
+	box.destination, set.byDestination[to] = to, box
+	if set.usedCount++; !s.isInShards {
 		s.triggerStep()
-	} else if len(box.body) > maxFrameBytes {
-		s.sendOutbox(box)
 	}
 	return box
 }
 
-type outboxKey struct {
-	address string
-	peer    *liveness.Peer
+func (s *Store) getPeerOutbox(rangeID protocol.RangeID, peer *liveness.Peer) *outbox {
+	return s.getOutbox(rangeID, destination{peer.Address, peer})
 }
 
 // sendMessage sends a message of any kind but messageRaft.
 func (s *Store) sendMessage(peer *liveness.Peer, header envelope, body []byte) {
-	box := s.getOutbox(peer.Address, peer)
+	box := s.getPeerOutbox(header.rangeID, peer)
 	box.body = codec.AppendBytes(header.appendTo(box.body), body)
 }
 
-func (s *Store) sendResponse(address string, response *protocol.Response) {
-	if address != "" {
-		box := s.getOutbox(address, nil)
+func (s *Store) sendResponse(request *clientRequest, response *protocol.Response) {
+	if request.peer != "" {
+		box := s.getOutbox(request.RangeID, destination{address: request.peer})
 		box.body = response.AppendTo(box.body)
 	}
 }
 
+// sendOutboxes concatenates the outboxes of all shards by destination.
 func (s *Store) sendOutboxes() {
-	for _, box := range s.outboxes[:s.outboxCount] {
-		s.sendOutbox(box)
+	for index := range s.shards {
+		set := &s.shards[index].outboxes
+		for _, box := range set.boxes[:set.usedCount] {
+			frameIndex, found := s.frameIndexes[box.destination]
+			if !found || s.frames[frameIndex].byteCount >= maxFrameBytes {
+				s.frameIndexes[box.destination] = len(s.frames)
+				s.frames = append(s.frames, outgoingFrame{box, box, len(box.body)})
+				continue
+			}
+			frame := &s.frames[frameIndex]
+			frame.last.next, frame.last, frame.byteCount = box, box, frame.byteCount+len(box.body)
+		}
 	}
-	s.outboxCount = 0
-	clear(s.outboxByKey)
+	if len(s.frames) == 0 {
+		return
+	}
+	for _, frame := range s.frames {
+		s.sendFrame(frame)
+	}
+	s.frames = clearSlice(s.frames)
+	clear(s.frameIndexes)
+	for index := range s.shards {
+		s.shards[index].outboxes.resetOutboxes()
+	}
 }
 
-// sendOutbox drops the frame while the disk is stalled. Peers and gateways then see the store as
+// sendFrame drops the frame while the disk is stalled. Peers and gateways then see the store as
 // silent, and replace it as they would a dead one.
-func (s *Store) sendOutbox(box *outbox) {
-	if !s.isDiskStalled {
-		frame := make([]byte, 0, 1+liveness.HeaderSize+len(box.body))
-		if box.peer == nil {
-			frame = append(frame, protocol.FrameResponse)
-		} else {
-			frame = s.monitor.AppendHeader(append(frame, protocol.FramePeer), box.peer)
+func (s *Store) sendFrame(frame outgoingFrame) {
+	if s.isDiskStalled {
+		return
+	}
+	data, to := make([]byte, 0, 1+liveness.HeaderSize+frame.byteCount), frame.first.destination
+	if to.peer == nil {
+		data = append(data, protocol.FrameResponse)
+	} else {
+		data = s.monitor.AppendHeader(append(data, protocol.FramePeer), to.peer)
+	}
+	for box := frame.first; box != nil; box = box.next {
+		data = append(data, box.body...)
+	}
+	s.options.Network.Send(to.address, data)
+}
+
+func (o *outboxSet) resetOutboxes() {
+	if o.usedCount == 0 {
+		return
+	}
+	retainedBytes := 0
+	for _, box := range o.boxes[:o.usedCount] {
+		*box = outbox{body: box.body[:0]}
+		if retainedBytes += cap(box.body); retainedBytes > maxRetainedOutboxBytes {
+			box.body = nil
 		}
-		s.options.Network.Send(box.address, append(frame, box.body...))
 	}
-	if box.body = box.body[:0]; cap(box.body) > maxRetainedOutboxBytes {
-		box.body = nil
-	}
+	o.usedCount = 0
+	clear(o.byDestination)
 }

@@ -20,17 +20,78 @@ type earlyMessage struct {
 	message *raftpb.Message
 }
 
+// peerMessage is a message that waits in the inbox of a shard.
+type peerMessage struct {
+	peer   *liveness.Peer
+	header envelope
+	body   []byte
+}
+
 func (s *Store) handlePeerFrame(address string, reader *codec.Reader) {
 	peer := s.monitor.ReadHeader(address, reader)
 	for peer != nil && s.hasJoined && reader.Len() > 0 {
-		header := readEnvelope(reader)
-		if header.kind == messageRaft {
-			if message := readRaftMessage(reader, header); reader.Err() == nil {
-				s.handleRaftMessage(peer, header, message)
-			}
-		} else if body := reader.ReadBytes(); reader.Err() == nil {
-			s.handleMessage(peer, header, body)
+		if message := (peerMessage{peer, readEnvelope(reader), reader.ReadBytes()}); reader.Err() == nil {
+			h := s.getShard(message.header.rangeID)
+			h.inbox = append(h.inbox, message)
 		}
+	}
+}
+
+// dropMessages discards the queued messages of a peer that has changed state. They could name a
+// leader that is down, or come from an earlier store at the same address.
+func (s *Store) dropMessages(peer *liveness.Peer) {
+	for index := range s.shards {
+		h := &s.shards[index]
+		h.inbox = slices.DeleteFunc(h.inbox, func(message peerMessage) bool { return message.peer == peer })
+	}
+}
+
+// receiveMessage handles the replication between known members in the shard, and passes all other
+// messages to the loop.
+func (s *Store) receiveMessage(h *shard, received peerMessage) {
+	peer, header, body := received.peer, received.header, received.body
+	var message *raftpb.Message
+	if header.kind == messageRaft {
+		reader := codec.NewReader(body)
+		if message = readRaftMessage(&reader, header); reader.Err() != nil {
+			s.options.Logger.Warn("dropped Raft message", "peer", peer.Address, "range_id", header.rangeID, "error", reader.Err())
+			return
+		}
+	}
+	r := s.replicas[header.rangeID]
+	var m *member
+	if r != nil && !r.isSuspended && header.to == r.id {
+		m = r.findMember(header.from)
+	}
+	switch isKnown := m != nil && m.Store == peer.Store; {
+	case isKnown && header.kind == messageOutcomes:
+		r.handleOutcomes(body)
+	case isKnown && isReplication(message):
+		r.stepMemberMessage(m, message)
+	default:
+		s.passToLoop(h, r, received, message)
+	}
+}
+
+func isReplication(message *raftpb.Message) bool {
+	messageType := message.GetType()
+	return messageType == raftpb.MsgApp || messageType == raftpb.MsgAppResp ||
+		messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgHeartbeatResp
+}
+
+// passToLoop takes the recipient, which may be nil, and the decoded body of a messageRaft.
+func (s *Store) passToLoop(h *shard, r *replica, received peerMessage, message *raftpb.Message) {
+	handle := func() {
+		if message != nil {
+			s.handleRaftMessage(received.peer, received.header, message)
+		} else {
+			s.handleMessage(received.peer, received.header, received.body)
+		}
+	}
+	if r != nil {
+		r.runOnLoop(handle)
+	} else {
+		h.loopCallbacks = append(h.loopCallbacks, loopCallback{run: handle})
 	}
 }
 
@@ -78,14 +139,18 @@ func (s *Store) handleRaftMessage(peer *liveness.Peer, header envelope, message 
 		}
 		return
 	}
+	r.stepMemberMessage(m, message)
+}
+
+func (r *replica) stepMemberMessage(m *member, message *raftpb.Message) {
 	r.observeMessage(m, message)
-	if len(message.GetEntries()) > 0 && !r.isSystem() && s.isApplyBehind(r) {
+	if len(message.GetEntries()) > 0 && r.store.isApplyBehind(r) && !r.isSystem() {
 		return // The leader sends the entries again; accepting them would take unbounded memory.
 	}
 	// The library can win an election on the others' votes before its own term is durable. After a
 	// crash it could then lead that term again, and write different entries at the same positions.
-	if batch := s.findUnsyncedBatch(r.log); batch != nil && message.GetType() == raftpb.MsgVoteResp {
-		batch.responses = append(batch.responses, heldResponses{r, []*raftpb.Message{message}})
+	if batch := r.store.findUnsyncedBatch(r.log); batch != nil && message.GetType() == raftpb.MsgVoteResp {
+		batch.holdResponses(heldResponses{r, []*raftpb.Message{message}})
 		return
 	}
 	r.stepRaft(message)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kalden/kalden/internal/codec"
 	"github.com/kalden/kalden/internal/keyspace"
 	"github.com/kalden/kalden/internal/liveness"
 	"github.com/kalden/kalden/internal/protocol"
@@ -20,6 +21,7 @@ import (
 // the storage job that replaces or deletes it has finished.
 type replica struct {
 	store      *Store
+	shard      *shard
 	id         protocol.ReplicaID
 	descriptor *protocol.Descriptor
 	// members are the other replicas, including senders that descriptor does not list yet.
@@ -31,7 +33,9 @@ type replica struct {
 	machine StateMachine
 	applied position
 
-	listBits       uint16
+	listBits uint16
+	// isSuspended is set while a callback of runOnLoop waits.
+	isSuspended    bool
 	bufferedBytes  int
 	operationCount uint64
 	// checksumReport is the body of the latest messageChecksum.
@@ -65,7 +69,7 @@ func isRemoved(descriptor *protocol.Descriptor, replicaID protocol.ReplicaID) bo
 // reserveReplica registers a stopped replica without rows.
 func (s *Store) reserveReplica(descriptor *protocol.Descriptor) *replica {
 	self, _ := descriptor.FindStore(s.id)
-	r := &replica{store: s, id: self.ID, descriptor: descriptor}
+	r := &replica{store: s, shard: s.getShard(descriptor.ID), id: self.ID, descriptor: descriptor}
 	s.replicas[descriptor.ID] = r
 	s.byStartKey.Set(string(descriptor.StartKey), r)
 	return r
@@ -144,12 +148,26 @@ func (r *replica) sendMessage(m *member, kind messageKind, body []byte) {
 	}
 }
 
-// handleReady routes the output of the raft library to the network, the log and the apply queue.
-func (r *replica) handleReady() {
+// pollReady handles the output of the raft library, on the loop if the leader or term has changed.
+func (r *replica) pollReady() {
 	if !r.raft.HasReady() {
 		return
 	}
 	ready := r.raft.Ready()
+	if ready.SoftState == nil && (ready.HardState == nil || ready.GetTerm() == r.log.term) {
+		r.handleReady(&ready)
+		return
+	}
+	changed := ready
+	r.runOnLoop(func() {
+		if r.isRunning() {
+			r.handleReady(&changed)
+		}
+	})
+}
+
+// handleReady routes the output of the raft library to the network, the log and the apply queue.
+func (r *replica) handleReady(ready *raft.Ready) {
 	previousTerm := r.log.term
 	for _, message := range ready.Messages {
 		switch message.GetType() {
@@ -183,7 +201,7 @@ func (r *replica) routeRaftMessage(message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgSnap:
-		r.requestSnapshot(m)
+		r.runOnLoop(func() { r.requestSnapshot(m) })
 		return
 	case raftpb.MsgApp:
 		if r.canOmitAppend(m, message) {
@@ -192,12 +210,13 @@ func (r *replica) routeRaftMessage(message *raftpb.Message) {
 		r.limitProbe(m, message)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		if !message.GetReject() {
-			r.postponeCampaign()
+			r.runOnLoop(r.postponeCampaign)
 		}
 	}
 	if m.isUp() {
-		box := r.store.getOutbox(m.Address, m.peer)
-		box.body = appendRaftMessage(r.newEnvelope(m, messageRaft).appendTo(box.body), message)
+		box := r.store.getPeerOutbox(r.descriptor.ID, m.peer)
+		body, offset := codec.BeginBytes(r.newEnvelope(m, messageRaft).appendTo(box.body))
+		box.body = codec.EndBytes(appendRaftMessage(body, message), offset)
 	}
 }
 

@@ -69,7 +69,7 @@ type requestQueues struct {
 func (s *Store) handleRequestFrame(peer string, reader *codec.Reader) {
 	s.owners.Observe(protocol.OwnerID(reader.ReadUint64()), peer)
 	if reader.Len() == 0 {
-		s.getOutbox(peer, nil)
+		s.getOutbox(0, destination{address: peer})
 	}
 	for reader.Len() > 0 {
 		request := &clientRequest{Request: protocol.ReadRequest(reader), peer: peer, arrivalTick: s.tickCount}
@@ -95,8 +95,8 @@ func (s *Store) acceptRequest(request *clientRequest) bool {
 	switch r := s.replicas[request.RangeID]; {
 	case r == nil || !r.isRunning() || !s.hasJoined || r.descriptor.Epoch != request.Epoch:
 		s.redirectRequest(request, r)
-	case s.queuedBytes > maxQueuedBytes && !r.isSystem():
-		s.sendResponse(request.peer, &protocol.Response{RequestID: request.ID, Status: protocol.StatusOverloaded})
+	case s.queuedBytes.Load() > maxQueuedBytes && !r.isSystem():
+		s.sendResponse(request, &protocol.Response{RequestID: request.ID, Status: protocol.StatusOverloaded})
 	default:
 		if request.Kind == protocol.KindWrite {
 			r.queuedWrites = append(r.queuedWrites, request)
@@ -106,7 +106,7 @@ func (s *Store) acceptRequest(request *clientRequest) bool {
 		if !transport.IsNode(request.peer) {
 			r.gatewayTick, r.misdirectedCount = s.tickCount, 0
 		}
-		s.queuedBytes += len(request.Operations)
+		s.queuedBytes.Add(int64(len(request.Operations)))
 		s.pending.addReplica(r)
 	}
 	return true
@@ -130,7 +130,7 @@ func (s *Store) locateKey(request *clientRequest) {
 			response.Routes = append(response.Routes, r.getRoute())
 		}
 	}
-	s.sendResponse(request.peer, &response)
+	s.sendResponse(request, &response)
 }
 
 // redirectRequest answers request with the route of r, if there is one. If the range has split since the
@@ -144,7 +144,7 @@ func (s *Store) redirectRequest(request *clientRequest, r *replica) {
 		}
 		r, _ = s.byStartKey.Get(string(r.descriptor.EndKey))
 	}
-	s.sendResponse(request.peer, &response)
+	s.sendResponse(request, &response)
 }
 
 // dispatchRequests starts rounds for the queued requests, or passes them on to the leader.
@@ -172,21 +172,21 @@ func (r *replica) proposeWrites() {
 	for _, operation := range r.ownWrites {
 		request := protocol.Request{Epoch: r.descriptor.Epoch, Operations: codec.AppendBytes(nil, operation)}
 		r.queuedWrites = append(r.queuedWrites, &clientRequest{Request: request, operationCount: 1})
-		r.store.queuedBytes += len(request.Operations)
+		r.store.queuedBytes.Add(int64(len(request.Operations)))
 	}
 	r.ownWrites = nil
 	for len(r.queuedWrites) > 0 && len(r.proposals) < maxProposalCount {
-		data := codec.AppendUvarint(append(r.store.entryBuffer[:0], entryWrite), r.descriptor.Epoch)
+		data := codec.AppendUvarint(append(r.shard.entryBuffer[:0], entryWrite), r.descriptor.Epoch)
 		headerLength, count := len(data), 0
 		for operationCount := 0; count < len(r.queuedWrites) && len(data) < maxEntryBytes && operationCount < maxEntryOperationCount; count++ {
 			operationCount += r.queuedWrites[count].operationCount
 			data = append(data, r.queuedWrites[count].Operations...)
 		}
-		r.store.entryBuffer = data // The library copies the data of a proposal.
+		r.shard.entryBuffer = data // The library copies the data of a proposal.
 		if r.raft.Propose(data) != nil {
 			return
 		}
-		r.store.queuedBytes -= len(data) - headerLength
+		r.store.queuedBytes.Add(int64(headerLength - len(data)))
 		r.proposals = append(r.proposals, slices.Clone(r.queuedWrites[:count]))
 		r.queuedWrites = slices.Delete(r.queuedWrites, 0, count)
 	}
@@ -215,7 +215,7 @@ func (r *replica) takeQueue(queue *[]*clientRequest) []*clientRequest {
 	requests := *queue
 	*queue = nil
 	for _, request := range requests {
-		r.store.queuedBytes -= len(request.Operations)
+		r.store.queuedBytes.Add(-int64(len(request.Operations)))
 	}
 	return requests
 }
@@ -258,7 +258,12 @@ func (r *replica) redirectReads() {
 }
 
 func (r *replica) redirectAll(requests []*clientRequest) {
-	for _, request := range requests {
-		r.store.redirectRequest(request, r)
+	if len(requests) == 0 {
+		return
 	}
+	r.runOnLoop(func() {
+		for _, request := range requests {
+			r.store.redirectRequest(request, r)
+		}
+	})
 }

@@ -201,7 +201,7 @@ func (r *replica) sendAnswers() {
 			r.store.redirectRequest(a.request, r)
 			continue
 		}
-		r.store.sendResponse(a.request.peer, &protocol.Response{
+		r.store.sendResponse(a.request, &protocol.Response{
 			RequestID: a.request.ID, Status: protocol.StatusOK, FirstIndex: a.index, Results: a.results,
 		})
 	}
@@ -244,5 +244,5 @@ func (r *replica) DetachRead(ticket ReadTicket, compute func() []byte) {
 func (s *Store) startDetachedRead(read detachedRead) {
 	request := read.ticket.request
 	response := &protocol.Response{RequestID: request.ID, Status: protocol.StatusOK, FirstIndex: read.ticket.index}
-	s.options.Loop.Go(func() { response.Results = codec.AppendBytes(nil, read.compute()) }, func() { s.sendResponse(request.peer, response) })
+	s.options.Loop.Go(func() { response.Results = codec.AppendBytes(nil, read.compute()) }, func() { s.sendResponse(request, response) })
 }

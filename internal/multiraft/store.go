@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,8 +56,8 @@ type Options struct {
 
 // Store holds the replicas of one data directory. All methods run on the loop.
 //
-// Events only change state in memory and put replicas on work lists. Once per loop batch, runStep
-// turns the lists into one frame per destination, one log write and one round of execution.
+// Events only change state in memory, queue messages and put replicas on work lists. Once per loop
+// batch, runStep turns them into one frame per destination, one log write and one round of execution.
 type Store struct {
 	options Options
 	id      protocol.StoreID
@@ -82,9 +83,12 @@ type Store struct {
 	// The remaining lists back VisitBusyLeaders, TakeChangedRanges and TakeActiveRanges.
 	busy, changed, active replicaList
 
-	outboxes    []*outbox
-	outboxCount int
-	outboxByKey map[outboxKey]*outbox
+	shards [shardCount]shard
+	// activeShards and isInShards belong to runShards, frames and frameIndexes to sendOutboxes.
+	activeShards [shardCount]*shard
+	isInShards   bool
+	frames       []outgoingFrame
+	frameIndexes map[destination]int
 
 	jobs      []*executionJob
 	logWriter logWriter
@@ -93,39 +97,14 @@ type Store struct {
 
 	// recovered holds the stored replicas between Open and Start.
 	recovered            []replicaMetadata
-	entryBuffer          []byte
 	statistics           Statistics
 	triggerDelayedRounds func()
 	triggerStep          func()
 	now                  time.Duration
 	tickCount            int
-	queuedBytes          int
+	queuedBytes          atomic.Int64
 	hasJoined            bool
 	isDiskStalled        bool
-}
-
-// replicaList is an ordered set of replicas.
-type replicaList struct {
-	bit          uint16
-	items, spare []*replica
-}
-
-func (l *replicaList) addReplica(r *replica) {
-	if r.listBits&l.bit == 0 {
-		r.listBits |= l.bit
-		l.items = append(l.items, r)
-	}
-}
-
-// takeReplicas empties the list. The result is valid until the next call.
-func (l *replicaList) takeReplicas() []*replica {
-	items := l.items
-	clear(l.spare)
-	l.items, l.spare = l.spare[:0], items
-	for _, r := range items {
-		r.listBits &^= l.bit
-	}
-	return items
 }
 
 // HandleFrame handles a protocol.FrameRequest, protocol.FramePeer or protocol.FrameWitness.
@@ -161,23 +140,42 @@ func (s *Store) runStep() {
 	s.executeReplicas()
 	s.processPending()
 	s.startStorageJob()
-	if len(s.executable.items) > 0 {
+	if s.executable.hasReplicas() {
 		s.options.Loop.Post(s.triggerStep)
 	}
 }
 
 func (s *Store) processPending() {
-	for len(s.pending.items) > 0 {
-		for _, r := range s.pending.takeReplicas() {
-			if r.isRunning() {
-				r.dispatchRequests()
-				r.handleReady()
-				r.ensureCampaignTimer()
-			}
+	for s.runShards((*Store).countShardEvents, (*Store).processShard) {
+		if s.delayed.hasReplicas() {
+			s.triggerDelayedRounds()
 		}
 	}
 	s.startLogWrite()
 	s.sendOutboxes()
+}
+
+func (s *Store) countShardEvents(h *shard) int {
+	return len(h.synced) + len(h.inbox) + s.pending.countInShard(h)
+}
+
+func (s *Store) processShard(h *shard) {
+	for _, held := range h.synced {
+		held.deliverMessages()
+	}
+	for _, message := range h.inbox {
+		s.receiveMessage(h, message)
+	}
+	h.synced, h.inbox = clearSlice(h.synced), clearSlice(h.inbox)
+	for s.pending.countInShard(h) > 0 {
+		for _, r := range s.pending.takePart(h.index) {
+			if r.isRunning() && !r.isSuspended {
+				r.dispatchRequests()
+				r.pollReady()
+				r.ensureCampaignTimer()
+			}
+		}
+	}
 }
 
 func (s *Store) handleTick() {
@@ -192,13 +190,17 @@ func (s *Store) handleTick() {
 	s.monitor.Tick()
 	s.tickWitnessGroup()
 	s.joinIfConfirmed()
-	for _, r := range s.ticking.takeReplicas() {
+	s.runShards(func(s *Store, h *shard) int { return s.ticking.countInShard(h) }, (*Store).tickShard)
+	s.tickSnapshots()
+	s.triggerStep()
+}
+
+func (s *Store) tickShard(h *shard) {
+	for _, r := range s.ticking.takePart(h.index) {
 		if r.isRunning() {
 			r.handleTick()
 		}
 	}
-	s.tickSnapshots()
-	s.triggerStep()
 }
 
 func (s *Store) tickWitnessGroup() {
@@ -238,6 +240,7 @@ func (s *Store) handlePeerChange(peer *liveness.Peer) {
 		return
 	}
 	s.options.Logger.Info("peer changed state", "peer", peer.Address, "is_up", peer.IsUp())
+	s.dropMessages(peer)
 	for _, r := range s.byStartKey.Values() {
 		if r.isRunning() {
 			r.handlePeerChange(peer)

@@ -135,6 +135,13 @@ func (p *Process) Go(work, done func()) {
 	})
 }
 
+// RunParallel implements eventloop.Loop, with the tasks in a random order.
+func (p *Process) RunParallel(taskCount, _ int, runTask func(index int)) {
+	for _, index := range p.random.Perm(taskCount) {
+		runTask(index)
+	}
+}
+
 // Send implements transport.Network. A frame that reaches no live process causes a disconnect.
 func (p *Process) Send(peer string, frame []byte) {
 	if p.isSilenced {

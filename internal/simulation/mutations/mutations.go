@@ -22,8 +22,8 @@ var mutations = []mutation{
 	},
 	{
 		"ignore_log_error", "internal/multiraft", "io_error,node_kill",
-		`s.checkIO("append to log", w.log.Append(header, records))`,
-		"_ = w.log.Append(header, records)",
+		`s.checkIO("append to log", w.log.Append(payload...))`,
+		"_ = w.log.Append(payload...)",
 	},
 	{
 		"old_disk_votes", "internal/liveness", "old_disk",
