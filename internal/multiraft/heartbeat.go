@@ -28,10 +28,16 @@ const maxHealthyLag = 256
 // maxProbeBytes is the size of the entries that an append may carry to a follower under probing.
 const maxProbeBytes = 4 << 10
 
+// announceDelayTickCount is how long a leader with nothing to replicate waits for another request,
+// whose messages carry the commit index, before it sends heartbeats for that purpose.
+const announceDelayTickCount = 5
+
 // heartbeatState decides when a leader stops ticking.
 type heartbeatState struct {
 	// announcedIndex is the commit index that the latest heartbeats carried to every live member.
 	announcedIndex uint64
+	// announceTick is the store tick before which no heartbeats are sent only to announce a commit.
+	announceTick int
 	// eagerTickCount counts down the ticks during which commit notifications are not omitted.
 	eagerTickCount int
 	// diskLagTickCount rises at each tick at which the local disk holds up the range, and falls at others.
@@ -64,6 +70,7 @@ func (r *replica) startTicking() {
 
 func (r *replica) sendHeartbeats() {
 	r.stepLocal(raftpb.MsgBeat)
+	r.announceTick = 0
 	r.startTicking()
 }
 
@@ -115,7 +122,8 @@ func (r *replica) handleTick() {
 	lastIndex := r.log.getLastIndex()
 	isWaiting := status.LeadTransferee != 0 || len(r.readBatches) > 0
 	isSettled := !isWaiting && r.applied.index == lastIndex && len(r.proposals) == 0 && !r.hasAdminWork()
-	isIdle, needsHeartbeat := r.announcedIndex == lastIndex, isWaiting || !r.descriptor.HasQuorum(r.isUp)
+	hasQuorum := r.descriptor.HasQuorum(r.isUp)
+	isIdle, needsHeartbeat := r.announcedIndex == lastIndex, isWaiting || !hasQuorum
 	r.visitProgress(func(m *member, progress tracker.Progress) {
 		if m.isUp() {
 			isSettled = isSettled && progress.Match == lastIndex
@@ -133,6 +141,9 @@ func (r *replica) handleTick() {
 	}
 	r.startTicking()
 	if isSettled {
+		if hasQuorum && r.store.tickCount < r.announceTick && r.eagerTickCount == 0 {
+			return
+		}
 		r.announcedIndex = lastIndex
 	}
 	if needsHeartbeat || isSettled {

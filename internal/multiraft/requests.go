@@ -155,6 +155,7 @@ func (r *replica) dispatchRequests() {
 	r.startTicking()
 	switch status := r.raft.BasicStatus(); {
 	case status.RaftState == raft.StateLeader && r.isLeader() && status.GetTerm() == r.log.term:
+		r.announceTick = r.store.tickCount + announceDelayTickCount
 		if status.LeadTransferee == 0 {
 			r.proposeWrites()
 		}
