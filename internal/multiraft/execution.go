@@ -25,11 +25,18 @@ const (
 	followerRoundDelay = 10 * time.Millisecond
 )
 
+// maxEarlyAppliedCount is the number of queued writes that are reported to the library as applied,
+// while the replica is in the CPU cache. The library uses that index only to find unapplied
+// membership changes, and to limit the entries that it hands out.
+const maxEarlyAppliedCount = 32
+
 // execution is the work that waits for a replica's next round.
 type execution struct {
 	committed []*raftpb.Entry
 	// applyResponses are stepped once committed has been applied.
 	applyResponses []*raftpb.Message
+	// delayedBytes is the size of the entries for which a follower has not scheduled a round.
+	delayedBytes int
 	// outcomes are the leader's, for entries whose round has not begun.
 	outcomes []entryOutcomes
 	// confirmedAdmin holds admin requests, which run on the loop after the current round.
@@ -81,9 +88,15 @@ func (s *Store) joinAll() {
 
 func (r *replica) enqueueEntries(message *raftpb.Message) {
 	r.committed = append(r.committed, message.GetEntries()...)
-	r.applyResponses = append(r.applyResponses, message.GetResponses()...)
-	if r.isSystem() || measureEntries(r.committed) >= followerRoundBytes || r.isOwnEntry(r.committed[len(r.committed)-1]) ||
-		slices.ContainsFunc(message.GetEntries(), isControl) {
+	r.delayedBytes += measureEntries(message.GetEntries())
+	hasControl := slices.ContainsFunc(message.GetEntries(), isControl)
+	if r.applyResponses = append(r.applyResponses, message.GetResponses()...); len(r.applyResponses) == 1 &&
+		!hasControl && len(r.committed) <= maxEarlyAppliedCount {
+		r.stepRaft(r.applyResponses[0])
+		r.applyResponses = clearSlice(r.applyResponses)
+	}
+	if hasControl || r.isSystem() || r.delayedBytes >= followerRoundBytes || r.isOwnEntry(r.committed[len(r.committed)-1]) {
+		r.delayedBytes = 0
 		r.store.executable.addReplica(r)
 	} else {
 		r.store.delayed.addReplica(r)
@@ -92,6 +105,7 @@ func (r *replica) enqueueEntries(message *raftpb.Message) {
 
 func (s *Store) startDelayedRounds() {
 	for _, r := range s.delayed.takeReplicas() {
+		r.delayedBytes = 0
 		s.executable.addReplica(r)
 	}
 	s.triggerStep()

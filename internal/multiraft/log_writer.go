@@ -50,7 +50,8 @@ type logBatch struct {
 // logBatchPart is the part of a batch that one shard writes.
 type logBatchPart struct {
 	records []byte
-	// responses are released by the sync.
+	// responses and outboxes are released by the sync.
+	outboxes  outboxSet
 	responses []heldResponses
 	// uncountedBytes is the size of the entries that flusher.unflushedLogBytes does not include yet.
 	uncountedBytes int
@@ -59,9 +60,27 @@ type logBatchPart struct {
 
 func (b *logBatch) getPart(log *rangeLog) *logBatchPart { return &b.parts[getShardIndex(log.rangeID)] }
 
+// holdResponses keeps responses until the batch is durable. A follower's are handled now, while the
+// replica is in the CPU cache: its acknowledgements wait in encoded form, and the library may take
+// its entries for stable. That only lets it apply committed entries which the log may yet lose.
 func (b *logBatch) holdResponses(held heldResponses) {
-	part := b.getPart(held.replica.log)
-	part.responses = append(part.responses, held)
+	r, part := held.replica, b.getPart(held.replica.log)
+	held.messages = slices.DeleteFunc(held.messages, func(message *raftpb.Message) bool {
+		switch {
+		case r.leaderID == 0 || r.isLeader():
+			return false
+		case message.GetType() == raftpb.MsgStorageAppendResp:
+			r.stepRaft(message)
+		case message.GetType() == raftpb.MsgAppResp && message.GetTo() != uint64(r.id):
+			r.encodeRaftMessage(&part.outboxes, r.findMember(protocol.ReplicaID(message.GetTo())), message)
+		default:
+			return false
+		}
+		return true
+	})
+	if len(held.messages) > 0 {
+		part.responses = append(part.responses, held)
+	}
 }
 
 type heldResponses struct {
@@ -99,7 +118,7 @@ func (s *Store) appendToLog(r *replica, message *raftpb.Message) {
 	held := heldResponses{r, message.GetResponses()}
 	if batch := s.findUnsyncedBatch(log); batch == nil {
 		held.deliverMessages()
-	} else if len(held.messages) > 0 {
+	} else {
 		batch.holdResponses(held)
 	}
 }
@@ -170,6 +189,7 @@ func (s *Store) finishLogWrite() {
 	for index := range batch.parts {
 		part, h := &batch.parts[index], &s.shards[index]
 		h.synced = append(h.synced, part.responses...)
+		part.outboxes.moveMessages(&h.outboxes)
 		part.records, part.responses = part.records[:0], clearSlice(part.responses)
 	}
 	for _, callback := range batch.callbacks {

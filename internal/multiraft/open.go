@@ -59,7 +59,7 @@ func recoverStore(options Options) (_ *Store, err error) {
 		list.bit = 1 << index
 	}
 	for index := range s.shards {
-		s.shards[index] = shard{index: index, outboxes: outboxSet{byDestination: make(map[destination]*outbox)}}
+		s.shards[index].index = index
 	}
 	s.triggerStep = eventloop.NewTrigger(options.Loop, s.runStep)
 	s.triggerDelayedRounds = eventloop.NewDelayedTrigger(options.Loop, followerRoundDelay, s.startDelayedRounds)
@@ -176,7 +176,7 @@ func (s *Store) replayLog(directory dataDirectory, stored storeMetadata) (err er
 func (s *Store) Start() {
 	s.monitor = liveness.NewMonitor(liveness.Options{
 		Loop: s.options.Loop, Store: s.id, Counter: s.logWriter.counter, Witnesses: s.logWriter.witnesses,
-		SendHeartbeat: func(peer *liveness.Peer) { s.getPeerOutbox(0, peer) },
+		SendHeartbeat: func(peer *liveness.Peer) { s.getOutbox(0, getDestination(peer)) },
 		OnChange:      s.handlePeerChange,
 		OnRollback:    s.retireStore,
 	})

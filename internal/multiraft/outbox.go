@@ -42,29 +42,45 @@ type outgoingFrame struct {
 
 // getOutbox returns the outbox to append to. A frame is sent even if nothing is appended.
 func (s *Store) getOutbox(rangeID protocol.RangeID, to destination) *outbox {
-	set := &s.getShard(rangeID).outboxes
-	box := set.byDestination[to]
+	if !s.isInShards {
+		s.triggerStep()
+	}
+	return s.getShard(rangeID).outboxes.getOutbox(to)
+}
+
+func (o *outboxSet) getOutbox(to destination) *outbox {
+	box := o.byDestination[to]
 	if box != nil && len(box.body) < maxFrameBytes {
 		return box
 	}
-	if set.usedCount == len(set.boxes) {
-		set.boxes = append(set.boxes, &outbox{})
+	if o.byDestination == nil {
+		o.byDestination = make(map[destination]*outbox)
 	}
-	box = set.boxes[set.usedCount]
-	box.destination, set.byDestination[to] = to, box
-	if set.usedCount++; !s.isInShards {
-		s.triggerStep()
+	if o.usedCount == len(o.boxes) {
+		o.boxes = append(o.boxes, &outbox{})
 	}
+	box = o.boxes[o.usedCount]
+	box.destination, o.byDestination[to] = to, box
+	o.usedCount++
 	return box
 }
 
-func (s *Store) getPeerOutbox(rangeID protocol.RangeID, peer *liveness.Peer) *outbox {
-	return s.getOutbox(rangeID, destination{peer.Address, peer})
+// moveMessages appends the messages for peers that are up to target, and empties the set.
+func (o *outboxSet) moveMessages(target *outboxSet) {
+	for _, box := range o.boxes[:o.usedCount] {
+		if box.peer.IsUp() {
+			targetBox := target.getOutbox(box.destination)
+			targetBox.body = append(targetBox.body, box.body...)
+		}
+	}
+	o.resetOutboxes()
 }
+
+func getDestination(peer *liveness.Peer) destination { return destination{peer.Address, peer} }
 
 // sendMessage sends a message of any kind but messageRaft.
 func (s *Store) sendMessage(peer *liveness.Peer, header envelope, body []byte) {
-	box := s.getPeerOutbox(header.rangeID, peer)
+	box := s.getOutbox(header.rangeID, getDestination(peer))
 	box.body = codec.AppendBytes(header.appendTo(box.body), body)
 }
 

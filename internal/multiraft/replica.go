@@ -213,8 +213,12 @@ func (r *replica) routeRaftMessage(message *raftpb.Message) {
 			r.runOnLoop(r.postponeCampaign)
 		}
 	}
-	if m.isUp() {
-		box := r.store.getPeerOutbox(r.descriptor.ID, m.peer)
+	r.encodeRaftMessage(&r.shard.outboxes, m, message)
+}
+
+func (r *replica) encodeRaftMessage(outboxes *outboxSet, m *member, message *raftpb.Message) {
+	if m != nil && m.isUp() {
+		box := outboxes.getOutbox(getDestination(m.peer))
 		body, offset := codec.BeginBytes(r.newEnvelope(m, messageRaft).appendTo(box.body))
 		box.body = codec.EndBytes(appendRaftMessage(body, message), offset)
 	}
