@@ -23,6 +23,9 @@ const (
 	// Most locks are then created and removed within one round, while they are in the CPU cache.
 	followerRoundBytes = maxRoundBytes
 	followerRoundDelay = 10 * time.Millisecond
+	// From maxDelayedRoundCount waiting followers on, the shards take turns. That multiplies the delay
+	// by up to shardCount, so that a round has several entries even if each range gets few.
+	maxDelayedRoundCount = 100
 )
 
 // maxEarlyAppliedCount is the number of queued writes that are reported to the library as applied,
@@ -104,9 +107,16 @@ func (r *replica) enqueueEntries(message *raftpb.Message) {
 }
 
 func (s *Store) startDelayedRounds() {
-	for _, r := range s.delayed.takeReplicas() {
-		r.delayedBytes = 0
-		s.executable.addReplica(r)
+	for visitedCount, roundCount := 0, 0; visitedCount < shardCount && roundCount < maxDelayedRoundCount; visitedCount++ {
+		s.delayedShardIndex = (s.delayedShardIndex + 1) % shardCount
+		for _, r := range s.delayed.takePart(s.delayedShardIndex) {
+			r.delayedBytes = 0
+			s.executable.addReplica(r)
+			roundCount++
+		}
+	}
+	if s.delayed.hasReplicas() {
+		s.triggerDelayedRounds()
 	}
 	s.triggerStep()
 }

@@ -61,8 +61,9 @@ func (s *Store) isApplyBehind(r *replica) bool {
 	if len(r.committed) == 0 {
 		return false
 	}
-	return measureEntries(r.log.entries[r.applied.index-r.log.base.index:]) >= s.options.BufferBytes ||
-		s.isBufferFull() && s.flusher.unflushedLogBytes >= 4*s.options.BufferBytes
+	limit := s.options.BufferBytes
+	return r.log.entryBytes >= limit && measureEntries(r.log.entries[r.applied.index-r.log.base.index:]) >= limit ||
+		s.isBufferFull() && s.flusher.unflushedLogBytes >= 4*limit
 }
 
 // enqueueStorageJob runs work outside the loop after a flush, and then done on the loop.

@@ -79,7 +79,8 @@ type Store struct {
 	// to apply or reads to run; ticking ones get handleTick; dirty ones have unflushed state.
 	pending, executable, ticking, dirty replicaList
 	// delayed replicas are followers that gather entries for a larger round.
-	delayed replicaList
+	delayed           replicaList
+	delayedShardIndex int
 	// The remaining lists back VisitBusyLeaders, TakeChangedRanges and TakeActiveRanges.
 	busy, changed, active replicaList
 
