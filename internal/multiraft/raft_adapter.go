@@ -85,6 +85,8 @@ func (s raftStorage) Term(index uint64) (uint64, error) {
 		return l.base.term, nil
 	case index > l.getLastIndex():
 		return 0, raft.ErrUnavailable
+	case index >= l.lastTerm.index: // Reading the entry would miss the CPU cache three times.
+		return l.lastTerm.term, nil
 	default:
 		return l.entries[index-l.base.index-1].GetTerm(), nil
 	}

@@ -33,6 +33,8 @@ type rangeLog struct {
 	base       position
 	entries    []*raftpb.Entry
 	entryBytes int
+	// lastTerm is a position from which all entries have the same term.
+	lastTerm position
 
 	// needsReset makes the next record discard the entries of earlier records.
 	needsReset bool
@@ -68,11 +70,18 @@ func (l *rangeLog) appendEntries(entries []*raftpb.Entry) {
 		l.entryBytes -= measureEntries(l.entries[keptCount:])
 		l.entries = slices.Clip(l.entries[:keptCount])
 	}
+	for _, entry := range entries {
+		if entry.GetTerm() != l.lastTerm.term || entry.GetIndex() < l.lastTerm.index {
+			l.lastTerm = position{entry.GetIndex(), entry.GetTerm()}
+		}
+	}
 	l.entries = append(l.entries, entries...)
 	l.entryBytes += measureEntries(entries)
 }
 
-func (l *rangeLog) resetTo(base position) { l.base, l.entries, l.entryBytes = base, nil, 0 }
+func (l *rangeLog) resetTo(base position) {
+	l.base, l.entries, l.entryBytes, l.lastTerm = base, nil, 0, position{}
+}
 
 // compactTo drops the entries up to index.
 func (l *rangeLog) compactTo(index uint64) {

@@ -20,13 +20,17 @@ import (
 // The spans of a store's replicas never overlap. A stopped replica keeps its span reserved until
 // the storage job that replaces or deletes it has finished.
 type replica struct {
-	store      *Store
-	shard      *shard
-	id         protocol.ReplicaID
-	descriptor *protocol.Descriptor
+	store *Store
+	shard *shard
+	id    protocol.ReplicaID
+	// rangeID and isSystemTable repeat the descriptor, which is rarely in the CPU cache.
+	rangeID       protocol.RangeID
+	isSystemTable bool
+	descriptor    *protocol.Descriptor
 	// members are the other replicas, including senders that descriptor does not list yet.
-	members []*member
-	log     *rangeLog
+	members     []*member
+	memberArray [4]*member
+	log         *rangeLog
 	// raft is nil once the replica is stopped.
 	raft    *raft.RawNode
 	rows    *storage.Range
@@ -70,6 +74,8 @@ func isRemoved(descriptor *protocol.Descriptor, replicaID protocol.ReplicaID) bo
 func (s *Store) reserveReplica(descriptor *protocol.Descriptor) *replica {
 	self, _ := descriptor.FindStore(s.id)
 	r := &replica{store: s, shard: s.getShard(descriptor.ID), id: self.ID, descriptor: descriptor}
+	r.rangeID, r.isSystemTable = descriptor.ID, keyspace.GetTable(descriptor.StartKey).IsSystem()
+	r.members = r.memberArray[:0]
 	s.replicas[descriptor.ID] = r
 	s.byStartKey.Set(string(descriptor.StartKey), r)
 	return r
@@ -91,7 +97,7 @@ func (s *Store) openReplica(metadata replicaMetadata, rows *storage.Range) *repl
 
 func (r *replica) isRunning() bool { return r.raft != nil }
 
-func (r *replica) isSystem() bool { return keyspace.GetTable(r.descriptor.StartKey).IsSystem() }
+func (r *replica) isSystem() bool { return r.isSystemTable }
 
 func (r *replica) setDescriptor(descriptor *protocol.Descriptor) {
 	r.descriptor = descriptor
@@ -139,7 +145,7 @@ func (r *replica) isUp(listed protocol.Replica) bool {
 }
 
 func (r *replica) newEnvelope(m *member, kind messageKind) envelope {
-	return envelope{kind: kind, rangeID: r.descriptor.ID, from: r.id, to: m.ID}
+	return envelope{kind: kind, rangeID: r.rangeID, from: r.id, to: m.ID}
 }
 
 func (r *replica) sendMessage(m *member, kind messageKind, body []byte) {
