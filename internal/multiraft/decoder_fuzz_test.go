@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bytes"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,7 +39,7 @@ func FuzzRaftMessage(f *testing.F) {
 	})
 }
 
-// FuzzLogBatch requires an error, or logs whose entries are consecutive.
+// FuzzLogBatch requires an error, or logs whose size matches their entries.
 func FuzzLogBatch(f *testing.F) {
 	log := &rangeLog{rangeID: 7, replicaID: 1, term: 3, vote: 2, commit: 5}
 	header := append(codec.AppendUint64(nil, uint64(1)), 4, 0, 1, 0, 0, 0, 0, 0, 0, 0, 2, 9)
@@ -50,10 +51,9 @@ func FuzzLogBatch(f *testing.F) {
 			return
 		}
 		for _, replayed := range s.logs {
-			require.Equal(t, measureEntries(replayed.entries), replayed.entryBytes)
-			for offset, entry := range replayed.entries {
-				require.Equal(t, replayed.base.index+uint64(offset)+1, entry.GetIndex())
-			}
+			entries := replayed.getEntries(replayed.base.index+1, replayed.getLastIndex()+1, math.MaxUint64)
+			require.Len(t, entries, len(replayed.entries))
+			require.Equal(t, measureEntries(entries), replayed.entryBytes)
 		}
 	})
 }

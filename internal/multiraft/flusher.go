@@ -62,7 +62,7 @@ func (s *Store) isApplyBehind(r *replica) bool {
 		return false
 	}
 	limit := s.options.BufferBytes
-	return r.log.entryBytes >= limit && measureEntries(r.log.entries[r.applied.index-r.log.base.index:]) >= limit ||
+	return r.log.entryBytes >= limit && r.log.measureAfter(r.applied.index) >= limit ||
 		s.isBufferFull() && s.flusher.unflushedLogBytes >= 4*limit
 }
 

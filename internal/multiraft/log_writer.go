@@ -3,6 +3,7 @@ package multiraft
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -210,7 +211,7 @@ func (s *Store) truncateLog() {
 		log := s.logs[rangeID]
 		var entries []*raftpb.Entry
 		if durableIndex := max(log.flushedIndex, log.base.index); durableIndex < log.markIndex {
-			entries = log.entries[durableIndex-log.base.index:]
+			entries = log.getEntries(durableIndex+1, log.getLastIndex()+1, math.MaxUint64)
 		}
 		s.addRecord(log, entries)
 		log.markIndex = log.getLastIndex()

@@ -107,13 +107,8 @@ func readEntries(reader *codec.Reader) []*raftpb.Entry {
 	}
 	firstIndex, entries := reader.ReadUvarint(), make([]*raftpb.Entry, count)
 	for offset := range entries {
-		e := &struct {
-			raftpb.Entry
-			entryType   raftpb.EntryType
-			term, index uint64
-		}{entryType: raftpb.EntryType(reader.ReadUint8()), term: reader.ReadUvarint(), index: firstIndex + uint64(offset)}
-		e.Type, e.Term, e.Index, e.Data = &e.entryType, &e.term, &e.index, reader.ReadBytes()
-		entries[offset] = &e.Entry
+		stored := storedEntry{entryType: raftpb.EntryType(reader.ReadUint8()), term: reader.ReadUvarint(), data: reader.ReadBytes()}
+		entries[offset] = stored.newEntry(firstIndex + uint64(offset))
 	}
 	return entries
 }

@@ -67,14 +67,7 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 	if low <= l.base.index {
 		return nil, raft.ErrCompacted
 	}
-	entries := l.entries[low-l.base.index-1 : high-l.base.index-1]
-	count, byteCount := 0, uint64(0)
-	for ; count < len(entries); count++ {
-		if byteCount += uint64(len(entries[count].GetData())); byteCount > maxBytes && count > 0 {
-			break
-		}
-	}
-	return entries[:count:count], nil
+	return l.getEntries(low, high, maxBytes), nil
 }
 
 func (s raftStorage) Term(index uint64) (uint64, error) {
@@ -85,10 +78,8 @@ func (s raftStorage) Term(index uint64) (uint64, error) {
 		return l.base.term, nil
 	case index > l.getLastIndex():
 		return 0, raft.ErrUnavailable
-	case index >= l.lastTerm.index: // Reading the entry would miss the CPU cache three times.
-		return l.lastTerm.term, nil
 	default:
-		return l.entries[index-l.base.index-1].GetTerm(), nil
+		return l.getTerm(index), nil
 	}
 }
 

@@ -20,6 +20,25 @@ type position struct{ index, term uint64 }
 // initialPosition is the applied position of a range created at bootstrap or by a split.
 var initialPosition = position{index: 1, term: 1}
 
+// storedEntry is a retained entry. A store has about a million, and as raftpb.Entry each would be up
+// to four objects for the garbage collector to mark.
+type storedEntry struct {
+	data      []byte
+	term      uint64
+	entryType raftpb.EntryType
+}
+
+// newEntry makes one allocation for the entry and its pointer fields.
+func (s storedEntry) newEntry(index uint64) *raftpb.Entry {
+	e := &struct {
+		raftpb.Entry
+		entryType   raftpb.EntryType
+		term, index uint64
+	}{entryType: s.entryType, term: s.term, index: index}
+	e.Type, e.Term, e.Index, e.Data = &e.entryType, &e.term, &e.index, s.data
+	return &e.Entry
+}
+
 // rangeLog is the Raft state of one replica: its hard state and retained entries, all in memory.
 //
 // It can outlive its replica. After a crash, the log of a range whose split was not yet flushed
@@ -31,10 +50,8 @@ type rangeLog struct {
 	term, vote, commit uint64
 	// base is the position before entries[0]. Its term is unknown, and zero, until reconcileWithRows.
 	base       position
-	entries    []*raftpb.Entry
+	entries    []storedEntry
 	entryBytes int
-	// lastTerm is a position from which all entries have the same term.
-	lastTerm position
 
 	// needsReset makes the next record discard the entries of earlier records.
 	needsReset bool
@@ -49,6 +66,29 @@ type rangeLog struct {
 
 func (l *rangeLog) getLastIndex() uint64 { return l.base.index + uint64(len(l.entries)) }
 
+// getTerm takes the index of a retained entry.
+func (l *rangeLog) getTerm(index uint64) uint64 { return l.entries[index-l.base.index-1].term }
+
+// getEntries returns the entries from low up to but excluding high: one, and more up to maxBytes.
+func (l *rangeLog) getEntries(low, high, maxBytes uint64) []*raftpb.Entry {
+	entries, byteCount := make([]*raftpb.Entry, 0, min(high-low, 64)), uint64(0)
+	for _, stored := range l.entries[low-l.base.index-1 : high-l.base.index-1] {
+		if byteCount += uint64(len(stored.data)); byteCount > maxBytes && len(entries) > 0 {
+			break
+		}
+		entries = append(entries, stored.newEntry(low+uint64(len(entries))))
+	}
+	return entries
+}
+
+// measureAfter is measureEntries for the retained entries that follow index.
+func (l *rangeLog) measureAfter(index uint64) (byteCount int) {
+	for _, stored := range l.entries[index-l.base.index:] {
+		byteCount += len(stored.data) + entryOverheadBytes
+	}
+	return byteCount
+}
+
 func measureEntries(entries []*raftpb.Entry) (byteCount int) {
 	for _, entry := range entries {
 		byteCount += len(entry.GetData()) + entryOverheadBytes
@@ -56,8 +96,7 @@ func measureEntries(entries []*raftpb.Entry) (byteCount int) {
 	return byteCount
 }
 
-// appendEntries replaces the entries from the index of entries[0] on. The raft library can still
-// hold slices of l.entries, so their elements are never overwritten.
+// appendEntries replaces the entries from the index of entries[0] on.
 func (l *rangeLog) appendEntries(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
@@ -66,32 +105,24 @@ func (l *rangeLog) appendEntries(entries []*raftpb.Entry) {
 	case previousIndex < l.base.index || previousIndex > l.getLastIndex():
 		l.resetTo(position{index: previousIndex}) // Only in replay, whose first segments are gone.
 	case previousIndex < l.getLastIndex():
-		keptCount := previousIndex - l.base.index
-		l.entryBytes -= measureEntries(l.entries[keptCount:])
-		l.entries = slices.Clip(l.entries[:keptCount])
+		l.entryBytes -= l.measureAfter(previousIndex)
+		l.entries = slices.Delete(l.entries, int(previousIndex-l.base.index), len(l.entries))
 	}
 	for _, entry := range entries {
-		if entry.GetTerm() != l.lastTerm.term || entry.GetIndex() < l.lastTerm.index {
-			l.lastTerm = position{entry.GetIndex(), entry.GetTerm()}
-		}
+		l.entries = append(l.entries, storedEntry{entry.GetData(), entry.GetTerm(), entry.GetType()})
 	}
-	l.entries = append(l.entries, entries...)
 	l.entryBytes += measureEntries(entries)
 }
 
-func (l *rangeLog) resetTo(base position) {
-	l.base, l.entries, l.entryBytes, l.lastTerm = base, nil, 0, position{}
-}
+func (l *rangeLog) resetTo(base position) { l.base, l.entries, l.entryBytes = base, nil, 0 }
 
 // compactTo drops the entries up to index.
 func (l *rangeLog) compactTo(index uint64) {
 	if index <= l.base.index {
 		return
 	}
-	droppedCount := index - l.base.index
-	l.entryBytes -= measureEntries(l.entries[:droppedCount])
-	l.base = position{index, l.entries[droppedCount-1].GetTerm()}
-	l.entries = append([]*raftpb.Entry(nil), l.entries[droppedCount:]...)
+	l.entryBytes = l.measureAfter(index)
+	l.base, l.entries = position{index, l.getTerm(index)}, append([]storedEntry(nil), l.entries[index-l.base.index:]...)
 }
 
 // reconcileWithRows makes the log consistent with rows that hold the committed state at applied. A log
@@ -102,7 +133,7 @@ func (l *rangeLog) reconcileWithRows(applied position) error {
 		return fmt.Errorf("range %d: log starts after index %d, but rows end at index %d", l.rangeID, l.base.index, applied.index)
 	case l.base.index == applied.index:
 		l.base = applied
-	case l.getLastIndex() < applied.index || l.entries[applied.index-l.base.index-1].GetTerm() != applied.term:
+	case l.getLastIndex() < applied.index || l.getTerm(applied.index) != applied.term:
 		l.resetTo(applied)
 		l.needsReset = true
 	case l.base.term == 0:
