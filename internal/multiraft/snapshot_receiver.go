@@ -19,10 +19,10 @@ type incomingSnapshot struct {
 	id        uint64
 	metadata  replicaMetadata
 	ingestion *storage.Ingestion
-	// sequence is that of the last part that was accepted, and isBusy is set until it is staged.
-	sequence     uint64
-	isBusy       bool
-	progressTick int
+	// The parts after stagedSequence, up to acceptedSequence, are in the pacer or being installed.
+	acceptedSequence, stagedSequence uint64
+	hasLastPart                      bool
+	progressTick                     int
 }
 
 func (s *Store) handleSnapshotPart(peer *liveness.Peer, header envelope, body []byte) {
@@ -41,20 +41,22 @@ func (s *Store) handleSnapshotPart(peer *liveness.Peer, header envelope, body []
 		return
 	}
 	switch in := s.snapshots.incoming[index]; {
-	case in.isBusy:
-	case sequence == in.sequence:
+	case sequence == in.stagedSequence:
 		reply(snapshotContinue)
-	case sequence == in.sequence+1 && reader.Len() > 0:
-		in.sequence, in.isBusy = sequence, true
+	case sequence == in.acceptedSequence+1 && sequence <= in.stagedSequence+snapshotWindow && !in.hasLastPart && reader.Len() > 0:
 		chunk, isLast := reader.ReadFixed(reader.Len()-1), reader.ReadBool()
-		s.options.Loop.Go(func() { s.checkIO("stage snapshot", in.ingestion.AddChunk(chunk)) }, func() {
+		in.acceptedSequence, in.hasLastPart = sequence, isLast
+		s.enqueueSnapshotJob(snapshotJob{pauseFactor: urgentPauseFactor, work: func() int {
+			s.checkIO("stage snapshot", in.ingestion.AddChunk(chunk))
+			return 0
+		}, done: func() {
 			if isLast {
 				s.installSnapshot(in, reply)
 			} else {
-				in.isBusy, in.progressTick = false, s.tickCount
+				in.stagedSequence, in.progressTick = sequence, s.tickCount
 				reply(snapshotContinue)
 			}
-		})
+		}})
 	}
 }
 
@@ -159,7 +161,7 @@ func (s *Store) abortIncomingSnapshot(in *incomingSnapshot) {
 
 func (s *Store) expireIncomingSnapshots(idleTickCount int) {
 	for _, in := range slices.Clone(s.snapshots.incoming) {
-		if !in.isBusy && s.tickCount-in.progressTick >= idleTickCount {
+		if in.stagedSequence == in.acceptedSequence && s.tickCount-in.progressTick >= idleTickCount {
 			s.abortIncomingSnapshot(in)
 		}
 	}

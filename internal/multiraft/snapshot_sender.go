@@ -2,19 +2,18 @@ package multiraft
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kalden/kalden/internal/codec"
+	"github.com/kalden/kalden/internal/protocol"
 	"github.com/kalden/kalden/internal/storage"
 )
 
-// A snapshot is a sequence of parts, each sent after the reply to the one before. A part starts
-// with the transfer ID and its sequence number. Part 0 continues with the replicaMetadata, and each
-// later part with a chunk of rows and a byte that marks the last. A reply holds the transfer ID,
-// the sequence number and a snapshotStatus.
+// A snapshot is a sequence of parts. A part starts with the transfer ID and its sequence number. Part 0
+// continues with the replicaMetadata, and each later part with a chunk of rows and a byte that marks
+// the last. A reply holds the transfer ID, the highest staged sequence number and a snapshotStatus.
 type snapshotStatus byte
 
 const (
@@ -26,7 +25,9 @@ const (
 const (
 	snapshotChunkBytes       = 256 << 10
 	maxOutgoingSnapshotCount = 4
-	// A part without a reply is sent again after snapshotResendTickCount. Both sides abandon a
+	// snapshotWindow is the number of parts that may await a reply, once part 0 has had one.
+	snapshotWindow = 4
+	// Parts without a reply are sent again after snapshotResendTickCount. Both sides abandon a
 	// transfer that has not advanced for snapshotTimeoutTickCount.
 	snapshotResendTickCount  = 6
 	snapshotTimeoutTickCount = 200
@@ -36,8 +37,7 @@ const (
 type snapshotTransfers struct {
 	queued, outgoing []*outgoingSnapshot
 	incoming         []*incomingSnapshot
-	// nextSendTime is the earliest time at which the rate limit allows another chunk.
-	nextSendTime time.Duration
+	pacer            snapshotPacer
 }
 
 type outgoingSnapshot struct {
@@ -46,10 +46,12 @@ type outgoingSnapshot struct {
 	// The remaining fields are set when the transfer starts.
 	id, index uint64
 	rows      *storage.Snapshot
-	sequence  uint64
-	// part awaits its reply. It is nil while the next one is read or waits for the rate limit.
-	part         []byte
-	progressTick int
+	// unanswered holds the parts that have been sent, from number answeredCount on.
+	unanswered    [][]byte
+	answeredCount uint64
+	progressTick  int
+	// A job of the pacer owns rows while isReading is set.
+	isReading, hasReadAll, hasEnded bool
 }
 
 // isNeeded is false once the term has ended or the member has been removed.
@@ -87,40 +89,72 @@ func beginSnapshotMessage(transferID, sequence uint64) []byte {
 	return codec.AppendUvarint(codec.AppendUint64(nil, transferID), sequence)
 }
 
+func (o *outgoingSnapshot) getSentCount() uint64 { return o.answeredCount + uint64(len(o.unanswered)) }
+
 func (o *outgoingSnapshot) sendPart(part []byte) {
-	o.part, o.progressTick = part, o.replica.store.tickCount
+	if len(o.unanswered) == 0 {
+		o.progressTick = o.replica.store.tickCount
+	}
+	o.unanswered = append(o.unanswered, part)
 	o.replica.sendMessage(o.member, messageSnapshot, part)
 }
 
 func (s *Store) handleSnapshotReply(m *member, body []byte) {
 	reader, o := codec.NewReader(body), m.snapshot
-	if o == nil || o.part == nil || reader.ReadUint64() != o.id || reader.ReadUvarint() != o.sequence {
+	if o == nil || o.rows == nil || reader.ReadUint64() != o.id {
 		return
 	}
-	if status := snapshotStatus(reader.ReadUint8()); status != snapshotContinue {
+	switch sequence, status := reader.ReadUvarint(), snapshotStatus(reader.ReadUint8()); {
+	case status != snapshotContinue:
 		s.endSnapshot(o, status == snapshotInstalled)
 		s.startSnapshots()
-		return
+	case sequence >= o.answeredCount && sequence < o.getSentCount():
+		o.unanswered = slices.Delete(o.unanswered, 0, int(sequence+1-o.answeredCount))
+		o.answeredCount, o.progressTick = sequence+1, s.tickCount
+		s.readNextPart(o)
 	}
-	o.part = nil
-	o.sequence++
-	var part []byte
-	s.options.Loop.Go(func() {
-		chunk, isLast, err := o.rows.AppendChunk(beginSnapshotMessage(o.id, o.sequence), min(snapshotChunkBytes, s.options.BufferBytes/4))
-		s.checkIO("read snapshot", err)
-		part = codec.AppendBool(chunk, isLast)
-	}, func() {
-		t, now := &s.snapshots, s.options.Loop.Now()
-		sendTime := max(t.nextSendTime, now)
-		t.nextSendTime = sendTime + time.Duration(len(part))*time.Second/time.Duration(s.options.SnapshotBytesPerSecond)
-		s.options.Loop.After(sendTime-now, func() { o.sendPart(part) })
-	})
 }
 
-// endSnapshot ends a transfer that is not reading its rows, and tells the library the outcome. If
-// the member still needs a snapshot, the library or the member asks for another.
+func (s *Store) readNextPart(o *outgoingSnapshot) {
+	if o.isReading || o.hasReadAll || len(o.unanswered) >= snapshotWindow {
+		return
+	}
+	o.isReading = true
+	part, isLast := beginSnapshotMessage(o.id, o.getSentCount()), false
+	job := snapshotJob{pauseFactor: urgentPauseFactor, work: func() int {
+		var err error
+		part, isLast, err = o.rows.AppendChunk(part, min(snapshotChunkBytes, s.options.BufferBytes/4))
+		s.checkIO("read snapshot", err)
+		return len(part)
+	}, done: func() {
+		if o.isReading, o.hasReadAll = false, isLast; o.hasEnded {
+			o.rows.Close()
+			return
+		}
+		o.sendPart(codec.AppendBool(part, isLast))
+		s.readNextPart(o)
+	}}
+	if o.replica.hasAllCopies() {
+		job.pauseFactor = routinePauseFactor
+	}
+	s.enqueueSnapshotJob(job)
+}
+
+// hasAllCopies reports whether a leader's range has several voters, and all are healthy.
+func (r *replica) hasAllCopies() bool {
+	isVoter := func(m *member) bool { return m.Role != protocol.RoleLearner }
+	return r.isLeader() && slices.ContainsFunc(r.members, isVoter) &&
+		!slices.ContainsFunc(r.members, func(m *member) bool { return isVoter(m) && !m.isHealthy() })
+}
+
+func (m *member) isHealthy() bool { return m.isUp() && !m.needsSnapshot() && !m.isLagging }
+
+// endSnapshot ends a transfer, and tells the library the outcome. If the member still needs a
+// snapshot, the library or the member asks for another.
 func (s *Store) endSnapshot(o *outgoingSnapshot, isInstalled bool) {
-	o.rows.Close()
+	if o.hasEnded = true; !o.isReading {
+		o.rows.Close()
+	}
 	s.snapshots.outgoing = slices.DeleteFunc(s.snapshots.outgoing, func(other *outgoingSnapshot) bool { return other == o })
 	if !o.isNeeded() {
 		return
@@ -143,11 +177,12 @@ func (s *Store) endSnapshot(o *outgoingSnapshot, isInstalled bool) {
 func (s *Store) tickSnapshots() {
 	for _, o := range slices.Clone(s.snapshots.outgoing) {
 		switch idleTickCount := s.tickCount - o.progressTick; {
-		case o.part == nil:
-		case !o.isNeeded() || !o.member.isUp() || idleTickCount >= snapshotTimeoutTickCount:
+		case !o.isNeeded() || !o.member.isUp() || len(o.unanswered) > 0 && idleTickCount >= snapshotTimeoutTickCount:
 			s.endSnapshot(o, false)
 		case idleTickCount > 0 && idleTickCount%snapshotResendTickCount == 0:
-			o.replica.sendMessage(o.member, messageSnapshot, o.part)
+			for _, part := range o.unanswered {
+				o.replica.sendMessage(o.member, messageSnapshot, part)
+			}
 		}
 	}
 	s.startSnapshots()
