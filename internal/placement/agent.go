@@ -53,6 +53,7 @@ type Agent struct {
 
 	startTime                  uint64
 	tickCount                  int
+	tickEndTime, loopDelay     time.Duration
 	availableBytes, totalBytes uint64
 	feedback                   reportFeedback
 	lastReportErr              error
@@ -83,6 +84,7 @@ func (a *Agent) Start(store LocalStore) {
 }
 
 func (a *Agent) handleTick() {
+	a.measureLoopDelay()
 	a.ranges.applyChanges(a.store, a.loop.Now(), a.timing)
 	isScanDue := a.tickCount%scanPeriod == 0
 	if isScanDue || a.store.GetReplicaCount() < a.ranges.all.Len() {
@@ -98,6 +100,7 @@ func (a *Agent) handleTick() {
 		a.startSplit()
 		a.sendReport()
 	}
+	a.tickEndTime = a.loop.Now()
 }
 
 // GetDiskUsage returns the latest measurement, or zeros before the first.
@@ -128,7 +131,7 @@ func (a *Agent) sendReport() {
 	}
 	a.isReporting = true
 	nodeReport := a.ranges.buildReport(a.feedback.IsSampleRequested)
-	nodeReport.StartTime, nodeReport.Locks = a.startTime, a.options.GetLockStatus()
+	nodeReport.StartTime, nodeReport.LoopDelay, nodeReport.Locks = a.startTime, a.loopDelay, a.options.GetLockStatus()
 	nodeReport.AvailableBytes, nodeReport.TotalBytes = a.availableBytes, a.totalBytes
 	nodeReport.NewTails, a.newTails = a.newTails, nil
 	operation := request{Action: actionReport, Node: &a.node, Report: nodeReport}

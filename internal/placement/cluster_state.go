@@ -29,11 +29,13 @@ type clusterState struct {
 type storeState struct {
 	registration
 	// report is zero unless the store is live.
-	report   report
-	downtime time.Duration
-	isLive   bool
-	isStable bool
-	isHeld   bool
+	report           report
+	downtime, uptime time.Duration
+	isLive           bool
+	isStable         bool
+	isHeld           bool
+	// isAvoided is set while the store is overloaded, and for some time afterwards.
+	isOverloaded, isAvoided bool
 	// sampledRunCount counts the consecutive scheduler runs in which the store had too many leaders.
 	sampledRunCount int
 	copysets        []*copysetState

@@ -233,3 +233,19 @@ func TestHotRangeSplitsOnceBetweenTwoHotAccounts(t *testing.T) {
 	require.False(t, c.describeRange(merchantKey).Descriptor.ContainsKey(keyspace.AppendAccountKey(nil, neighbourID)))
 	require.Len(t, c.listDescriptors(), rangeCount+1, "a single account cannot be divided")
 }
+
+func TestTailLeavesNodeWhoseTimersRunLate(t *testing.T) {
+	c := startCluster(t, 3, placement.Settings{})
+	slow := c.findLeader(c.getTailKey())
+	c.waitUntil("the tail has another leader", func() bool {
+		c.postTransfers(5)
+		for range 10 {
+			slow.process.SetPaused(true)
+			c.world.RunFor(40 * time.Millisecond)
+			slow.process.SetPaused(false)
+			c.world.RunFor(5 * time.Millisecond)
+		}
+		return c.findLeader(c.getTailKey()) != slow
+	})
+	c.requireConsistentData()
+}

@@ -36,6 +36,7 @@ func (l *leader) runScheduler() {
 
 // planStep runs the scheduler once and marks its moves as running.
 func (l *leader) planStep() []*move {
+	l.detectOverload()
 	state := l.getClusterState()
 	result := planMoves(state)
 	l.newTails, l.meanLoad = nil, result.meanLoad
@@ -74,7 +75,7 @@ func (l *leader) finishMove(planned *move) {
 		return
 	}
 	duration := 2 * reportInterval
-	if planned.reason == reasonLoad || planned.reason == reasonNewTail {
+	if planned.reason == reasonLoad || planned.reason == reasonOverload || planned.reason == reasonNewTail {
 		duration = loadHoldDuration
 	}
 	l.holdLeaders(planned.oldLeader, l.loop.Now()+l.timing.Apply(duration))

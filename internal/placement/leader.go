@@ -21,6 +21,10 @@ type observation struct {
 	liveSince      time.Duration
 	// sampledRunCount counts the consecutive scheduler runs that asked the store for a sample.
 	sampledRunCount int
+	// delayedRunCount counts the consecutive scheduler runs in which its loop delay was too high.
+	delayedRunCount int
+	// avoidDeadline, on the scale of leader.clock, is when a store that was overloaded may take leaders again.
+	avoidDeadline time.Duration
 }
 
 // leader is the memory of one term of the placement leader. None of it is replicated.
@@ -170,7 +174,9 @@ func (l *leader) addStore(state *clusterState, entry registration) {
 	case l.isLive(entry.Store) && !entry.IsSuperseded:
 		store.isLive, store.downtime, store.report = true, 0, *observed.report
 		store.sampledRunCount = observed.sampledRunCount
-		store.isStable = l.clock-observed.liveSince >= l.timing.Apply(stableUptime)
+		store.uptime = l.clock - observed.liveSince
+		store.isStable = store.uptime >= l.timing.Apply(stableUptime)
+		store.isOverloaded, store.isAvoided = observed.delayedRunCount >= imbalanceRunCount, l.clock < observed.avoidDeadline
 	case observed != nil:
 		store.downtime -= observed.lastReportTime
 	case !entry.IsSuperseded && l.clock < l.timing.Apply(silenceTimeout):

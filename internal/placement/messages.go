@@ -72,7 +72,9 @@ type report struct {
 	StartTime   uint64 `json:"start_time,omitempty"`
 	LeaderCount int    `json:"leader_count,omitempty"`
 	// Load is the operations per second of the ranges that the node leads.
-	Load           float64         `json:"load,omitempty"`
+	Load float64 `json:"load,omitempty"`
+	// LoopDelay is the average lateness of the node's timers.
+	LoopDelay      time.Duration   `json:"loop_delay,omitempty"`
 	Locks          mvcc.LockStatus `json:"locks,omitzero"`
 	AvailableBytes uint64          `json:"available_bytes,omitempty"`
 	TotalBytes     uint64          `json:"total_bytes,omitempty"`

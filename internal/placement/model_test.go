@@ -42,6 +42,7 @@ type modelNode struct {
 	Node
 	isDown         bool
 	availableBytes uint64
+	loopDelay      time.Duration
 	// leaders are the ranges that the node leads, if the test models leadership.
 	leaders []leaderReport
 }
@@ -176,7 +177,7 @@ func (m *model) runStep() bool {
 	m.flushIfFull()
 	for _, node := range m.nodes {
 		if !node.isDown {
-			nodeReport := &report{LeaderCount: len(node.leaders), Leaders: slices.Clone(node.leaders), AvailableBytes: node.availableBytes, TotalBytes: modelDiskBytes}
+			nodeReport := &report{LeaderCount: len(node.leaders), Leaders: slices.Clone(node.leaders), AvailableBytes: node.availableBytes, TotalBytes: modelDiskBytes, LoopDelay: node.loopDelay}
 			for _, led := range node.leaders {
 				nodeReport.Load += led.Load
 			}

@@ -33,6 +33,7 @@ const (
 	reasonDrain      moveReason = "drain"
 	reasonLeaders    moveReason = "leader balance"
 	reasonLoad       moveReason = "load balance"
+	reasonOverload   moveReason = "overload"
 )
 
 // move changes the voters of one range, its leader, or the first and then the second.
@@ -63,6 +64,8 @@ type storePlan struct {
 	sendCount    int
 	// leaderWeight is the load of the store plus a constant for each leader.
 	leaderWeight float64
+	// tailLoad is the part of the load that is on evidence ranges.
+	tailLoad float64
 }
 
 // schedule is the output of the scheduler.
@@ -121,7 +124,7 @@ func (s *storeState) getFreeFraction() float64 {
 }
 
 func (s *scheduler) classifyStores() {
-	memberCounts, hasLiveStore := make(map[string]int), make(map[string]bool)
+	memberCounts, rackUptimes := make(map[string]int), make(map[string]time.Duration)
 	var meanFreeFraction float64
 	liveCount := countFunc(s.stores, isStoreLive)
 	for _, store := range s.stores {
@@ -129,14 +132,15 @@ func (s *scheduler) classifyStores() {
 			memberCounts[store.Rack]++
 		}
 		if store.isLive {
-			hasLiveStore[store.Rack] = true
+			rackUptimes[store.Rack] = max(rackUptimes[store.Rack], store.uptime)
 			meanFreeFraction += store.getFreeFraction() / float64(liveCount)
 		}
 	}
 	rackIndexes := make(map[string]int)
 	for _, store := range s.stores {
 		replaceAfter := s.settings.ReplaceAfter
-		if memberCounts[store.Rack] > 1 && !hasLiveStore[store.Rack] {
+		// The nodes of a rack return one by one, so the others get ReplaceAfter from the first.
+		if memberCounts[store.Rack] > 1 && rackUptimes[store.Rack] < replaceAfter {
 			replaceAfter = s.settings.ReplaceRackAfter
 		}
 		store.needsReplacement = store.IsSuperseded || store.State == StateDecommissioning || !store.isLive && store.downtime >= replaceAfter

@@ -110,9 +110,10 @@ func (s *scheduler) balancePair(donor, receiver *storeState) {
 	}
 	if bestSource != nil {
 		s.moveRange(reasonBalance, bestSource, bestVoters, func(descriptor *protocol.Descriptor) bool {
-			// Load balancing would move a hot range back from a busier store.
+			// Load balancing would move a hot range back from a busier store. A tail is cheaper to
+			// copy once it has stopped growing.
 			leader, load := s.findHotLeader(bestSource, descriptor)
-			return leader == nil || receiver.report.Load+load <= leader.report.Load
+			return leader == nil || receiver.report.Load+load <= leader.report.Load && !isEvidenceKey(descriptor.StartKey)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kalden/kalden/internal/keyspace"
@@ -31,13 +32,25 @@ func (s *scheduler) computeLeaderWeights() {
 	s.idleLeaderWeight = min(maxIdleLeaderWeight, maxIdleStoreWeight*float64(liveCount)/float64(max(1, leaderCount)))
 	for _, store := range s.stores {
 		store.leaderWeight = store.report.Load + s.idleLeaderWeight*float64(store.report.LeaderCount)
+		for _, led := range store.report.Leaders {
+			if isEvidenceKey(led.StartKey) {
+				store.tailLoad += led.Load
+			}
+		}
 	}
 }
+
+func isEvidenceKey(key []byte) bool {
+	return len(key) > 0 && keyspace.GetTable(key) == keyspace.TableEvidence
+}
+
+func (s *storeState) canTakeLeader() bool { return s.isStable && !s.isAvoided }
 
 // findLightestLeader returns the store, other than excluded, that should take a leader, or nil.
 func findLightestLeader(stores []*storeState, excluded protocol.StoreID) (best *storeState) {
 	for _, store := range stores {
-		if store.Store != excluded && store.isLive && store.State == StateActive && (best == nil || store.leaderWeight < best.leaderWeight) {
+		if store.Store != excluded && store.isLive && store.State == StateActive &&
+			(best == nil || cmp.Or(compareBool(store.isAvoided, best.isAvoided), cmp.Compare(store.leaderWeight, best.leaderWeight)) < 0) {
 			best = store
 		}
 	}
@@ -45,9 +58,11 @@ func findLightestLeader(stores []*storeState, excluded protocol.StoreID) (best *
 }
 
 // improvesBalance reports whether moving a leader with load from one store to another is worthwhile.
+// A tail keeps leaders from coming but makes none leave, because it moves on at its next split.
 func (s *scheduler) improvesBalance(from, to *storeState, load float64) bool {
-	margin := max(minLeaderMargin, leaderMarginFraction*from.leaderWeight)
-	return to != nil && to.isStable && from.leaderWeight-to.leaderWeight > load+s.idleLeaderWeight+margin
+	lastingWeight := from.leaderWeight - from.tailLoad
+	margin := max(minLeaderMargin, leaderMarginFraction*lastingWeight)
+	return to != nil && to.canTakeLeader() && lastingWeight-to.leaderWeight > load+s.idleLeaderWeight+margin
 }
 
 // isHot reports whether the load of a range justifies copying it. Ranges that are small against the
@@ -72,6 +87,8 @@ func (s *scheduler) planLeaders(canMoveReplicas bool) {
 		case store.State != StateActive:
 			s.sampledStores = append(s.sampledStores, store.Store)
 			s.drainLeaders(store)
+		case store.isOverloaded:
+			s.relieveOverload(store)
 		case store.isStable:
 			s.separateSystemLeaders(store)
 			if s.hasTooManyLeaders(store) {
@@ -124,7 +141,7 @@ func (s *scheduler) separateSystemLeaders(store *storeState) {
 	if set == nil {
 		return
 	}
-	if target := findLightestLeader(set.listVoters(), store.Store); target != nil && target.isStable {
+	if target := findLightestLeader(set.listVoters(), store.Store); target != nil && target.canTakeLeader() {
 		s.moveLeader(&move{reason: reasonLeaders, descriptor: descriptor}, store, target, 0)
 	}
 }
@@ -136,9 +153,8 @@ func (s *scheduler) balanceLeaders(store *storeState, canMoveReplicas bool) {
 		return
 	}
 	for _, led := range store.report.Leaders {
-		// Every transfer needs the oracle and the tail, so the other leaders make way for them. The
-		// tail moves when it next splits.
-		if len(led.StartKey) == 0 || isSystemKey(led.StartKey) || keyspace.GetTable(led.StartKey) == keyspace.TableEvidence && led.Load > 0 {
+		// Every transfer needs the oracle and the tail, so they move only off an overloaded store.
+		if len(led.StartKey) == 0 || isSystemKey(led.StartKey) || isEvidenceKey(led.StartKey) && led.Load > 0 {
 			continue
 		}
 		descriptor, set := s.findLedRange(led)
@@ -163,7 +179,7 @@ func (s *scheduler) balanceLeaders(store *storeState, canMoveReplicas bool) {
 // findRelocation returns the lightest store that can take the replica of member, and the new voters.
 func (s *scheduler) findRelocation(set *copysetState, member *storeState) (best *storeState, locations []protocol.Location) {
 	for _, store := range s.stores {
-		if store.Rack != member.Rack || store.isHeld || slices.Contains(set.stores, store) || best != nil && store.leaderWeight >= best.leaderWeight {
+		if store.Rack != member.Rack || store.isHeld || store.isAvoided || slices.Contains(set.stores, store) || best != nil && store.leaderWeight >= best.leaderWeight {
 			continue
 		}
 		voters := append(removeStore(set.stores, member), store)

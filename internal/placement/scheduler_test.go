@@ -207,3 +207,74 @@ func TestLaggingReplicaBlocksStoppingAnother(t *testing.T) {
 	require.Zero(t, findBlockers("node-3").Blockers.RangeCount)
 	require.Equal(t, 1, m.getSummary().UnderReplicatedRangeCount)
 }
+
+func TestNodesOfReturningRackGetTheirOwnTimeout(t *testing.T) {
+	m := newModel(t, makeNodes(9, 3), 1)
+	m.nodes[0].isDown, m.nodes[3].isDown, m.nodes[6].isDown = true, true, true
+	m.runFor(20 * time.Minute)
+	m.nodes[0].isDown = false
+	m.runFor(4 * time.Minute)
+	require.Zero(t, m.copyCount)
+	m.nodes[3].isDown = false
+	m.runFor(3 * time.Minute)
+	require.Positive(t, m.moveCounts[reasonRepair], "the third node has been down for 7 minutes of its rack's uptime")
+}
+
+// setLoads sets the load of every leader, and returns the index of the node that leads tail.
+func (m *model) setLoads(tail *protocol.Descriptor) (tailIndex int) {
+	loads := map[keyspace.Table]float64{keyspace.TableAccount: 15_000, keyspace.TableRequest: 7_000}
+	for nodeIndex, node := range m.nodes {
+		for index, led := range node.leaders {
+			if node.leaders[index].Load = loads[keyspace.GetTable(led.StartKey)]; led.ID == tail.ID {
+				node.leaders[index].Load, tailIndex = 50_000, nodeIndex
+			}
+		}
+		slices.SortStableFunc(node.leaders, func(a, b leaderReport) int { return int(b.Load - a.Load) })
+	}
+	return tailIndex
+}
+
+func TestRotatingTailMovesNoOtherRange(t *testing.T) {
+	m := newModel(t, makeNodes(9, 3), 1)
+	tail := m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey())
+	const splitCount = 15
+	for index := range 2 * splitCount {
+		if index == splitCount {
+			clear(m.moveCounts)
+		}
+		leader := m.nodes[m.setLoads(tail)]
+		m.runSteps(5 * imbalanceRunCount)
+		tail = m.recordSplit(tail, 2)
+		leader.leaders = append(leader.leaders, leaderReport{ID: tail.ID, StartKey: tail.StartKey})
+		m.machine.leader.newTails = []newTail{{descriptor: tail, leader: leader.Store}}
+		m.runSteps(2)
+		tail = m.machine.directory.findRange(tail.StartKey)
+	}
+	require.Equal(t, map[moveReason]int{reasonNewTail: splitCount}, m.moveCounts)
+}
+
+func TestOverloadedStoreLosesTailAndTakesNoLeaders(t *testing.T) {
+	m := newModel(t, makeNodes(9, 3), 1)
+	tail := m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey())
+	slow := m.nodes[m.setLoads(tail)]
+	for _, node := range m.nodes {
+		node.loopDelay = m.machine.timing.Apply(4 * minOverloadDelay)
+	}
+	m.runUntilIdle()
+	require.Zero(t, m.moveCounts[reasonOverload], "no store is better than another")
+
+	slow.loopDelay *= 2 * overloadDelayFactor
+	m.runSteps(imbalanceRunCount - 1)
+	require.Zero(t, m.moveCounts[reasonOverload], "a burst moves nothing")
+	m.runSteps(2)
+	require.NotSame(t, slow, m.nodes[m.setLoads(tail)])
+	m.runUntilIdle()
+	hasLoad := func(led leaderReport) bool { return led.Load > 0 }
+	require.False(t, slices.ContainsFunc(slow.leaders, hasLoad))
+
+	slow.loopDelay = 0
+	m.runFor(m.machine.timing.Apply(overloadAvoidDuration - time.Minute))
+	require.False(t, slices.ContainsFunc(slow.leaders, hasLoad))
+	m.runFor(m.machine.timing.Apply(2 * time.Minute))
+	require.True(t, slices.ContainsFunc(slow.leaders, hasLoad))
+}

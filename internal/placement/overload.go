@@ -1,0 +1,63 @@
+package placement
+
+import (
+	"slices"
+	"time"
+)
+
+// A node measures how late its timers run, which reveals both a saturated event loop and a slow or
+// busy machine. Operation counts reveal neither. Intervals are before protocol.Timing is applied.
+const (
+	// A store is overloaded once its delay has exceeded minOverloadDelay, and overloadDelayFactor
+	// times the median of all stores, for imbalanceRunCount scheduler runs.
+	minOverloadDelay    = 5 * time.Millisecond
+	overloadDelayFactor = 3
+	// maxDelaySample keeps a single pause from dominating the average.
+	maxDelaySample = 10 * minOverloadDelay
+	// overloadAvoidDuration is how long such a store takes no leaders. Its delay falls once they have
+	// left, and balancing would otherwise return them.
+	overloadAvoidDuration = 10 * time.Minute
+)
+
+// measureLoopDelay adds the lateness of the current tick to the moving average.
+func (a *Agent) measureLoopDelay() {
+	if a.tickCount > 1 { // The first tick is posted, so the second is the first with a full interval.
+		sample := min(max(a.loop.Now()-a.tickEndTime-a.timing.Apply(reportInterval), 0), a.timing.Apply(maxDelaySample))
+		a.loopDelay += (sample - a.loopDelay) / (loadTimeConstant / reportInterval)
+	}
+}
+
+// detectOverload updates the observations once per scheduler run.
+func (l *leader) detectOverload() {
+	var delays []time.Duration
+	for store, observed := range l.observations {
+		if l.isLive(store) {
+			delays = append(delays, observed.report.LoopDelay)
+		}
+	}
+	if len(delays) == 0 {
+		return
+	}
+	slices.Sort(delays)
+	limit := max(l.timing.Apply(minOverloadDelay), overloadDelayFactor*delays[(len(delays)-1)/2])
+	for store, observed := range l.observations {
+		if !l.isLive(store) || observed.report.LoopDelay <= limit {
+			observed.delayedRunCount = 0
+		} else if observed.delayedRunCount++; observed.delayedRunCount >= imbalanceRunCount {
+			observed.avoidDeadline = l.clock + l.timing.Apply(overloadAvoidDuration)
+		}
+	}
+}
+
+// relieveOverload moves one leader off store: that of a system range, or else the hottest.
+func (s *scheduler) relieveOverload(store *storeState) {
+	for _, led := range store.report.Leaders {
+		descriptor, set := s.findLedRange(led)
+		if store.isHeld || set == nil || !set.isSettled || led.Load == 0 {
+			continue
+		}
+		if target := findLightestLeader(set.stores, store.Store); target != nil && target.canTakeLeader() && !target.isHeld {
+			s.moveLeader(&move{reason: reasonOverload, descriptor: descriptor}, store, target, led.Load)
+		}
+	}
+}
