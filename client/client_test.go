@@ -156,6 +156,31 @@ func TestRetriesDoNotAmplifyOverload(t *testing.T) {
 	require.EqualValues(t, transferCount+maxTokenCount/retryTokenCount, gateway.itemCount.Load())
 }
 
+func TestRetriesDuringOutageAreLimitedAndResumeAfterIt(t *testing.T) {
+	const transferCount, burstCount = 30_000, maxTokenCount / retryTokenCount
+	var isAvailable atomic.Bool
+	gateway := (&mockGateway{answerTransfer: func(transfer *kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error) {
+		if isAvailable.Load() {
+			return commitTransfer(transfer)
+		}
+		return answerWith(kaldenv1.Outcome_NOT_ATTEMPTED, kaldenv1.Reason_UNAVAILABLE)(transfer)
+	}}).startServer(t)
+	c := connectClient(t, Options{Timeout: 10 * time.Minute}, gateway)
+	var committedCount atomic.Int64
+	for _, transfer := range buildTransfers(transferCount) {
+		c.PostTransferAsync(transfer, func(result *kaldenv1.TransferResult) {
+			if result.Outcome == kaldenv1.Outcome_COMMITTED {
+				committedCount.Add(1)
+			}
+		})
+	}
+	waitUntil(t, func() bool { return gateway.itemCount.Load() > transferCount+burstCount+50*outageRetriesPerTick })
+	// A slow machine skips ticks, which only lowers the count.
+	require.LessOrEqual(t, gateway.itemCount.Load(), transferCount+burstCount+int64(c.getTime()/tickInterval)*outageRetriesPerTick)
+	isAvailable.Store(true)
+	waitUntil(t, func() bool { return committedCount.Load() == transferCount })
+}
+
 func TestLimitsAndClose(t *testing.T) {
 	gateway := (&mockGateway{answerTransfer: ignoreTransfer}).startServer(t)
 	c := connectClient(t, Options{MaxPendingCalls: 1}, gateway)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -46,18 +47,17 @@ type itemResult[Result any] struct {
 
 // call is one transfer or read. It has one owner at a time: a stream, or the dispatcher.
 type call[Request, Result any] struct {
-	request  Request
-	callback func(Result)
-	size     int
-	deadline time.Duration
-	// retryTime is the earliest time of the next attempt.
-	retryTime    time.Duration
+	request      Request
+	callback     func(Result)
+	size         int
+	deadline     time.Duration
 	attemptCount int
 	// lastGatewayIndex is valid if attemptCount is positive.
 	lastGatewayIndex int
 	// The latest failure is lastErr if that is set, otherwise lastResult.
 	lastErr    error
 	lastResult Result
+	lastStatus attemptStatus
 	// isAmbiguous is set once any attempt may have had an effect.
 	isAmbiguous bool
 	// isAbandoned is set by a blocking caller whose context has ended.
@@ -76,16 +76,18 @@ type dispatcher[Request, Result any] struct {
 	streams      []*stream[Request, Result]
 	callNumber   atomic.Uint64
 	pendingCount atomic.Int64
-	budget       retryBudget
+	// budget limits the retries after attemptOverloaded, and outageBudget delays those after attemptUnavailable.
+	budget, outageBudget retryBudget
 
 	mutex sync.Mutex
-	// delayed calls wait for their retryTime or for an open stream.
+	// backoff holds calls by the time of their next attempt. delayed calls wait for an open stream.
+	backoff  map[time.Duration][]*call[Request, Result]
 	delayed  []*call[Request, Result]
 	isClosed bool
 }
 
 func startDispatcher[Request, Result any](ctx context.Context, c *Client, protocol streamProtocol[Request, Result]) *dispatcher[Request, Result] {
-	d := &dispatcher[Request, Result]{client: c, protocol: protocol}
+	d := &dispatcher[Request, Result]{client: c, protocol: protocol, backoff: map[time.Duration][]*call[Request, Result]{}}
 	d.callNumber.Store(uint64(rand.Uint32()))
 	for range c.options.StreamsPerGateway {
 		for gatewayIndex := range c.connections {
@@ -198,20 +200,18 @@ func (d *dispatcher[Request, Result]) handleResult(c *call[Request, Result], res
 		d.finishCall(c, result)
 		return true
 	}
-	c.lastResult, c.lastErr = result, nil
+	c.lastResult, c.lastStatus, c.lastErr = result, attempt, nil
 	c.isAmbiguous = c.isAmbiguous || attempt == attemptAmbiguous
-	c.retryTime = d.client.getTime() + getRetryDelay(c.attemptCount)
-	canRetry := c.retryTime+tickInterval < c.deadline && d.client.options.canAttemptAgain(c.attemptCount)
 	// An ambiguous call is retried regardless of the budget: its caller has no answer to act on.
-	if canRetry && (attempt != attemptOverloaded || c.isAmbiguous || d.budget.acquireRetry()) {
-		d.delayCalls(c)
+	if d.client.options.canAttemptAgain(c.attemptCount) && (attempt != attemptOverloaded || c.isAmbiguous || d.budget.acquireRetry()) {
+		d.scheduleRetry(c, getRetryDelay(c.attemptCount))
 	} else {
 		d.failCall(c)
 	}
 	return false
 }
 
-// dispatchDelayed sends the delayed calls that are due, and fails those that cannot be sent any more.
+// dispatchDelayed sends the delayed calls, and fails those that cannot be sent any more.
 func (d *dispatcher[Request, Result]) dispatchDelayed() {
 	d.mutex.Lock()
 	calls := d.delayed
@@ -230,7 +230,7 @@ func (d *dispatcher[Request, Result]) dispatchDelayed() {
 			d.failCall(c)
 			return true
 		}
-		return now >= c.retryTime && connectionErr == nil && d.assignStream(c)
+		return connectionErr == nil && d.assignStream(c)
 	})...)
 }
 
@@ -276,6 +276,7 @@ func (d *dispatcher[Request, Result]) runTimers(ctx context.Context) {
 		for _, s := range d.streams {
 			s.expireCalls()
 		}
+		d.releaseRetries()
 		d.dispatchDelayed()
 	}
 }
@@ -299,7 +300,7 @@ func (d *dispatcher[Request, Result]) failRemainingCalls() {
 	calls := d.delayed
 	d.delayed, d.isClosed = nil, true
 	d.mutex.Unlock()
-	for _, c := range calls {
+	for _, c := range append(calls, d.takeBackoffCalls(math.MaxInt64)...) {
 		c.lastErr = errClosed
 		d.failCall(c)
 	}

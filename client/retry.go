@@ -14,7 +14,7 @@ type attemptStatus uint8
 const (
 	// attemptFinal results are returned to the caller.
 	attemptFinal attemptStatus = iota
-	// attemptUnavailable attempts had no effect, and are retried.
+	// attemptUnavailable attempts had no effect, and are retried as fast as the outage budget allows.
 	attemptUnavailable
 	// attemptOverloaded attempts had no effect, and are retried within the retryBudget.
 	attemptOverloaded
@@ -40,9 +40,10 @@ const (
 
 // getRetryDelay returns the exponential backoff, with jitter, after attemptCount attempts.
 func getRetryDelay(attemptCount int) time.Duration {
-	delay := min(minRetryDelay<<min(max(attemptCount-1, 0), 16), maxRetryDelay)
-	return delay/2 + rand.N(delay/2)
+	return addJitter(min(minRetryDelay<<min(max(attemptCount-1, 0), 16), maxRetryDelay))
 }
+
+func addJitter(delay time.Duration) time.Duration { return delay/2 + rand.N(delay/2) }
 
 // canAttemptAgain reports whether MaxAttempts allows another attempt after attemptCount.
 func (o *Options) canAttemptAgain(attemptCount int) bool {

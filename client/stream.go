@@ -214,6 +214,7 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 			}
 		}
 		d.budget.addTokens(finalCount)
+		d.outageBudget.addTokens(finalCount * outageTokensPerFinal)
 		clear(calls)
 		clear(results)
 	}
