@@ -16,7 +16,10 @@ import (
 // Admission settings; journal/admission-control.md derives them. A simple transfer or read costs 1.
 // Durations are counted in ticks, which follow the cluster's timeout scale.
 const (
-	admissionTickInterval = 50 * time.Millisecond
+	// A tick lasts as long as an item takes while nothing waits, within these limits. The upper one
+	// keeps latency at capacity below the timeout of a transaction's attempt.
+	minTickInterval = 50 * time.Millisecond
+	maxTickInterval = 100 * time.Millisecond
 	// The window is the work that the cluster completes in windowTickCount ticks, measured over
 	// historyTickCount ticks. By Little's law, latency at capacity is then windowTickCount ticks.
 	windowTickCount  = 4
@@ -28,8 +31,8 @@ const (
 	// as long as other items complete within responsiveTickCount ticks.
 	stallTickCount      = 8
 	responsiveTickCount = 2
-	// The queue is overloaded once it has not been empty for overloadTickCount ticks, and until it
-	// has refused nothing for recoveryTickCount ticks.
+	// The queue is overloaded once it has not been empty for overloadTickCount ticks and a job has
+	// meanwhile waited too long, and until it has refused nothing for recoveryTickCount ticks.
 	overloadTickCount = 40
 	recoveryTickCount = 20
 	// A job may wait long enough to outlast a failover, but only briefly under overload.
@@ -75,7 +78,9 @@ type job struct {
 // its backlog here instead of in the cluster. A job that has begun is refused only at its deadline.
 type admissionQueue struct {
 	loop          eventloop.Loop
+	timing        protocol.Timing
 	tickInterval  time.Duration
+	baseline      latencyBaseline
 	scheduleStart func()
 	jobs          []*job
 	// queuedCost counts all queued items, and waitingCost those of jobs that have not begun.
@@ -99,15 +104,15 @@ type admissionQueue struct {
 	// isStarting is set during job.start. An item that ends within it measures no capacity.
 	isStarting bool
 
-	lastEmptyTick   int
-	overloadEndTick int
+	lastEmptyTick, lastRefusalTick int
+	overloadEndTick                int
 }
 
 func newAdmissionQueue(loop eventloop.Loop, timing protocol.Timing) *admissionQueue {
-	q := &admissionQueue{loop: loop, tickInterval: timing.Apply(admissionTickInterval)}
+	q := &admissionQueue{loop: loop, timing: timing, tickInterval: timing.Apply(minTickInterval)}
 	q.active, q.served, q.timely = newSlidingSum(stallTickCount), newSlidingSum(historyTickCount), newSlidingSum(windowTickCount)
 	q.scheduleStart = eventloop.NewTrigger(loop, q.startJobs)
-	eventloop.Repeat(loop, q.tickInterval, q.advanceTick)
+	loop.After(q.tickInterval, q.advanceTick)
 	return q
 }
 
@@ -217,6 +222,7 @@ func (q *admissionQueue) releaseCost(cost, startTick int) {
 	}
 	if !q.isStarting {
 		q.served.addValue(q.tick, cost)
+		q.baseline.addLatency(time.Duration(min(tickCount, stallTickCount)) * q.tickInterval)
 		if tickCount < windowTickCount {
 			q.timely.addValue(q.tick, cost)
 		}
@@ -240,8 +246,18 @@ func (q *admissionQueue) refuseJob(refused *job) {
 	}
 	refused.queued = nil
 	q.endWaiting(refused)
-	if q.isOverloaded() {
+	if q.lastRefusalTick = q.tick; q.isOverloaded() {
 		q.overloadEndTick = q.tick + recoveryTickCount
+	}
+}
+
+// adaptTickInterval widens the window on a cluster that is slow without being overloaded. Latency
+// that the window itself causes must not count, or the window would grow under overload.
+func (q *admissionQueue) adaptTickInterval() {
+	if len(q.jobs) > 0 || q.isOverloaded() {
+		q.baseline.discardPeriod()
+	} else if q.tick%historyTickCount == 0 {
+		q.tickInterval = min(max(q.baseline.endPeriod(), q.timing.Apply(minTickInterval)), q.timing.Apply(maxTickInterval))
 	}
 }
 
@@ -252,9 +268,11 @@ func (q *admissionQueue) advanceTick() {
 	q.served.beginTick(q.tick)
 	q.timely.beginTick(q.tick)
 	q.active.beginTick(q.tick)
-	if q.tick-q.lastEmptyTick > overloadTickCount {
+	if q.tick-q.lastEmptyTick > overloadTickCount && q.lastRefusalTick > q.lastEmptyTick {
 		q.overloadEndTick = q.tick + recoveryTickCount
 	}
+	q.adaptTickInterval()
+	q.loop.After(q.tickInterval, q.advanceTick)
 
 	now := q.loop.Now()
 	q.jobs = slices.DeleteFunc(q.jobs, func(waiting *job) bool {

@@ -18,6 +18,7 @@ type admissionModel struct {
 	loop     *simworld.Process
 	queue    *admissionQueue
 	capacity int
+	latency  time.Duration
 	// busyUntil is when the cluster will have served every started item.
 	busyUntil time.Duration
 	// Every stuckInterval-th item gets no answer before its deadline.
@@ -40,7 +41,7 @@ func newAdmissionModel(t *testing.T, capacity int) *admissionModel {
 	world := simworld.New(1)
 	t.Cleanup(world.Close)
 	loop := world.NewProcess("gateway")
-	return &admissionModel{world: world, loop: loop, queue: newAdmissionQueue(loop, protocol.Timing{}), capacity: capacity}
+	return &admissionModel{world: world, loop: loop, queue: newAdmissionQueue(loop, protocol.Timing{}), capacity: capacity, latency: modelLatency}
 }
 
 func (m *admissionModel) submitItems(itemCount int) {
@@ -69,12 +70,12 @@ func (m *admissionModel) startItem(started *item, done func()) {
 	}
 	if m.isBatching {
 		if m.nextBatch = append(m.nextBatch, done); len(m.nextBatch) == 1 {
-			m.loop.After(max(m.busyUntil-now, modelLatency), func() { m.serveBatch(now) })
+			m.loop.After(max(m.busyUntil-now, m.latency), func() { m.serveBatch(now) })
 		}
 		return
 	}
 	m.busyUntil = max(m.busyUntil, now) + time.Second/time.Duration(m.capacity)
-	serviceTime := m.busyUntil - now + modelLatency
+	serviceTime := m.busyUntil - now + m.latency
 	m.maxServiceTime = max(m.maxServiceTime, serviceTime)
 	m.loop.After(serviceTime, done)
 }
@@ -154,6 +155,35 @@ func TestAdmissionHoldsBurstDuringFailover(t *testing.T) {
 	m.requireDrained(t)
 	t.Logf("maxLatency=%s maxHeldCost=%d", slices.Max(m.latencies), m.maxHeldCost)
 	require.Len(t, m.latencies, 300_000)
+}
+
+func TestAdmissionDrainsBacklogWithoutRefusals(t *testing.T) {
+	m := newAdmissionModel(t, 28_000)
+	m.offerLoad(25_000, time.Second)
+	m.busyUntil = m.loop.Now() + 600*time.Millisecond
+	m.offerLoad(25_000, 8*time.Second)
+	m.requireDrained(t)
+	require.Empty(t, m.refusalDelays)
+}
+
+// The load doubles as it does when the other gateway fails, while the cluster also becomes slower.
+func TestAdmissionWindowFollowsLatencyOfSlowNetwork(t *testing.T) {
+	m := newAdmissionModel(t, 40_000)
+	m.latency = 100 * time.Millisecond
+	m.offerLoad(12_000, 5*time.Second)
+	m.latency = 220 * time.Millisecond
+	m.offerLoad(24_000, 10*time.Second)
+	require.Empty(t, m.refusalDelays)
+
+	m.latency, m.capacity = 100*time.Millisecond, 10_000
+	m.offerLoad(30_000, 10*time.Second)
+	m.resetResults()
+	m.maxServiceTime = 0
+	m.offerLoad(30_000, 20*time.Second)
+	t.Logf("goodput=%d maxServiceTime=%s", len(m.latencies)/20, m.maxServiceTime)
+	require.Greater(t, len(m.latencies), 20*m.capacity*95/100)
+	require.Less(t, m.maxServiceTime, 600*time.Millisecond)
+	m.requireDrained(t)
 }
 
 func TestAdmissionIgnoresStalledItems(t *testing.T) {
