@@ -16,21 +16,19 @@ import (
 // Admission settings; journal/admission-control.md derives them. A simple transfer or read costs 1.
 // Durations are counted in ticks, which follow the cluster's timeout scale.
 const (
-	// A tick lasts as long as an item takes while nothing waits, within these limits. The upper one
-	// keeps latency at capacity below the timeout of a transaction's attempt.
-	minTickInterval = 50 * time.Millisecond
-	maxTickInterval = 100 * time.Millisecond
+	admissionTickInterval = 50 * time.Millisecond
 	// The window is the work that the cluster completes in windowTickCount ticks, measured over
 	// historyTickCount ticks. By Little's law, latency at capacity is then windowTickCount ticks.
-	windowTickCount  = 4
+	// That must exceed the latency of a degraded cluster, and stay below the timeout of an attempt.
+	windowTickCount  = 6
 	historyTickCount = 20
 	minWindowCost    = 512
 	// Beyond maxWindowCost in flight, the cluster's throughput falls (journal/gateway-speed.md).
 	maxWindowCost = 8192
 	// An item that has run for stallTickCount ticks is stalled. It stops counting against the window
 	// as long as other items complete within responsiveTickCount ticks.
-	stallTickCount      = 8
-	responsiveTickCount = 2
+	stallTickCount      = 10
+	responsiveTickCount = 3
 	// The queue is overloaded once it has not been empty for overloadTickCount ticks and a job has
 	// meanwhile waited too long, and until it has refused nothing for recoveryTickCount ticks.
 	overloadTickCount = 40
@@ -39,7 +37,7 @@ const (
 	maxWaitTickCount           = 15
 	maxOverloadedWaitTickCount = 2
 	// Under overload, jobs are refused on arrival while more than this fraction of the window waits.
-	overloadedQueueDivisor = 4
+	overloadedQueueDivisor = 6
 	// turnCost is how much of one job starts before the next job gets a turn.
 	turnCost = 512
 	// maxQueuedCost and maxInFlightCost bound memory.
@@ -78,9 +76,7 @@ type job struct {
 // its backlog here instead of in the cluster. A job that has begun is refused only at its deadline.
 type admissionQueue struct {
 	loop          eventloop.Loop
-	timing        protocol.Timing
 	tickInterval  time.Duration
-	baseline      latencyBaseline
 	scheduleStart func()
 	jobs          []*job
 	// queuedCost counts all queued items, and waitingCost those of jobs that have not begun.
@@ -109,10 +105,10 @@ type admissionQueue struct {
 }
 
 func newAdmissionQueue(loop eventloop.Loop, timing protocol.Timing) *admissionQueue {
-	q := &admissionQueue{loop: loop, timing: timing, tickInterval: timing.Apply(minTickInterval)}
+	q := &admissionQueue{loop: loop, tickInterval: timing.Apply(admissionTickInterval)}
 	q.active, q.served, q.timely = newSlidingSum(stallTickCount), newSlidingSum(historyTickCount), newSlidingSum(windowTickCount)
 	q.scheduleStart = eventloop.NewTrigger(loop, q.startJobs)
-	loop.After(q.tickInterval, q.advanceTick)
+	eventloop.Repeat(loop, q.tickInterval, q.advanceTick)
 	return q
 }
 
@@ -222,7 +218,6 @@ func (q *admissionQueue) releaseCost(cost, startTick int) {
 	}
 	if !q.isStarting {
 		q.served.addValue(q.tick, cost)
-		q.baseline.addLatency(time.Duration(min(tickCount, stallTickCount)) * q.tickInterval)
 		if tickCount < windowTickCount {
 			q.timely.addValue(q.tick, cost)
 		}
@@ -251,16 +246,6 @@ func (q *admissionQueue) refuseJob(refused *job) {
 	}
 }
 
-// adaptTickInterval widens the window on a cluster that is slow without being overloaded. Latency
-// that the window itself causes must not count, or the window would grow under overload.
-func (q *admissionQueue) adaptTickInterval() {
-	if len(q.jobs) > 0 || q.isOverloaded() {
-		q.baseline.discardPeriod()
-	} else if q.tick%historyTickCount == 0 {
-		q.tickInterval = min(max(q.baseline.endPeriod(), q.timing.Apply(minTickInterval)), q.timing.Apply(maxTickInterval))
-	}
-}
-
 func (q *admissionQueue) advanceTick() {
 	q.timelyCostByTick[q.tick%historyTickCount] = q.timely.total
 	q.peakCost = slices.Max(q.timelyCostByTick[:])
@@ -271,8 +256,6 @@ func (q *admissionQueue) advanceTick() {
 	if q.tick-q.lastEmptyTick > overloadTickCount && q.lastRefusalTick > q.lastEmptyTick {
 		q.overloadEndTick = q.tick + recoveryTickCount
 	}
-	q.adaptTickInterval()
-	q.loop.After(q.tickInterval, q.advanceTick)
 
 	now := q.loop.Now()
 	q.jobs = slices.DeleteFunc(q.jobs, func(waiting *job) bool {

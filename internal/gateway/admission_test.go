@@ -167,9 +167,9 @@ func TestAdmissionDrainsBacklogWithoutRefusals(t *testing.T) {
 }
 
 // The load doubles as it does when the other gateway fails, while the cluster also becomes slower.
-func TestAdmissionWindowFollowsLatencyOfSlowNetwork(t *testing.T) {
+func TestAdmissionKeepsThroughputOfDegradedCluster(t *testing.T) {
 	m := newAdmissionModel(t, 40_000)
-	m.latency = 100 * time.Millisecond
+	m.latency = 50 * time.Millisecond
 	m.offerLoad(12_000, 5*time.Second)
 	m.latency = 220 * time.Millisecond
 	m.offerLoad(24_000, 10*time.Second)

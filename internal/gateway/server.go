@@ -122,7 +122,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 
 // adaptBatchInterval spaces the loop's batches while many calls are in flight.
 func (s *server) adaptBatchInterval(loop *eventloop.Runner) {
-	eventloop.Repeat(loop, minTickInterval, func() {
+	eventloop.Repeat(loop, admissionTickInterval, func() {
 		if s.writes.active.total+s.reads.active.total >= busyCost {
 			loop.SetMinBatchInterval(busyBatchInterval)
 		} else {
