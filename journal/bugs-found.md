@@ -176,3 +176,13 @@ luck. Each needs a narrow window, so faults now aim at it.
   replica caches changes only at the next `Ready`, so it handled the disconnect as a follower's. It never forgot the
   dead leader, and refused every pre-vote.
 - **Fix:** the handler asks the library for the role. `TestDeposedLeaderForgetsSuccessorThatFailsInTheSameBatch`.
+
+## The last seed could not rejoin with an empty disk
+
+- **Found:** seed 930981 with `-faults drain,decommission,backup,new_node,power_loss,partition,empty_disk,old_disk,split,replica_move`,
+  in the first 3,600 seeds with decommissioning. No answer was wrong.
+- **Root cause:** two of the three seeds were decommissioned, and the third lost its disk. It knew no live node, so it never
+  registered, and its ranges stayed at two replicas. Nothing kept an operator from decommissioning the last seed either,
+  after which no gateway could have started.
+- **Fix:** a node also asks the senders of witness reports for routes; the oracle's hosts send them to every seed.
+  Decommissioning is refused unless a seed remains. `TestLastSeedRejoinsWithEmptyDisk`.

@@ -91,3 +91,14 @@ func TestNodeCommandsRefuseWhatWouldStopRanges(t *testing.T) {
 	require.Positive(t, status["unavailable_range_count"])
 	require.Empty(t, getObject(status, "placement")["leader"])
 }
+
+func TestLastSeedCannotBeDecommissioned(t *testing.T) {
+	cluster := startAdminCluster(t, 3)
+	for range 3 {
+		_, err := cluster.AddNode()
+		require.NoError(t, err)
+	}
+	waitUntil(t, "the new nodes are live", func() bool { return runKaldenJSON(t, "status")["live_node_count"] == 6.0 })
+	requireKaldenFailure(t, "node of seeds=", "node", "decommission", "node-1", "node-2", "node-3")
+	runKalden(t, "node", "decommission", "--dry-run", "node-1", "node-2", "node-4")
+}

@@ -104,12 +104,13 @@ func (s *adminService) changeNodes(ctx context.Context, request *kaldenv1.Change
 // count as stopped, since their operator may stop them at any time.
 func (s *adminService) checkNodeChange(client placement.Client, nodes []placement.NodeStatus, isNamed map[string]bool, state placement.NodeState) (*kaldenv1.ChangeNodesResponse, error) {
 	var stoppedNames []string
-	remainingCount := 0
+	remainingCount, hasSeed := 0, false
 	for _, node := range nodes {
 		if isNamed[node.Name] || node.State == placement.StateDraining {
 			stoppedNames = append(stoppedNames, node.Name)
 		} else if node.IsLive && node.State == placement.StateActive {
 			remainingCount++
+			hasSeed = hasSeed || slices.Contains(s.settings.Seeds, node.Address)
 		}
 	}
 	blockers, err := client.FindBlockers(stoppedNames)
@@ -130,6 +131,8 @@ func (s *adminService) checkNodeChange(client placement.Client, nodes []placemen
 			blockers.RangeCount, rangeIDs[:min(len(rangeIDs), maxNamedBlockerCount)], stoppedNames)
 	case state == placement.StateDecommissioning && remainingCount < minRemainingNodeCount:
 		response.Refusal = fmt.Sprintf("%d live, active nodes would remain, expected at least %d: add a node first", remainingCount, minRemainingNodeCount)
+	case state == placement.StateDecommissioning && !hasSeed:
+		response.Refusal = fmt.Sprintf("no live, active node of seeds=%v would remain, so no process could start: first change the seeds of every process", s.settings.Seeds)
 	}
 	return response, nil
 }

@@ -123,6 +123,9 @@ func Open(options Options) (*Node, error) {
 
 // HandleFrame implements transport.Handler.
 func (n *Node) HandleFrame(peer string, frame []byte) {
+	if frame[0] == protocol.FrameWitness && transport.IsNode(peer) {
+		n.router.AddNode(peer) // The last seed, with an empty disk, knows no other node.
+	}
 	if frame[0] == protocol.FrameResponse && transport.IsNode(peer) {
 		n.router.HandleFrame(peer, frame)
 	} else {

@@ -14,3 +14,6 @@ func (r *Router) ProbeNodes(key []byte, rangeCount int) {
 		key = entry.route.Descriptor.EndKey
 	}
 }
+
+// AddNode makes address one of the nodes that are asked for routes, like a seed.
+func (r *Router) AddNode(address string) { r.getNode(address) }

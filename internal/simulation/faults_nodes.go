@@ -64,10 +64,12 @@ func (r *run) drainNode(target *Node) bool {
 	return true
 }
 
-// decommissionNode stops target for good as soon as placement reports that it has no replicas.
+// decommissionNode stops target for good as soon as placement reports that it has no replicas. Like
+// the gateway, it keeps three nodes and one seed.
 func (r *run) decommissionNode(target *Node) bool {
 	remaining := slices.DeleteFunc(slices.Clone(r.Nodes), func(n *Node) bool { return n.isDecommissioning || n == target })
-	if target.isDecommissioning || target.isDraining || len(remaining) < minVoterCount {
+	hasSeed := slices.ContainsFunc(remaining, func(n *Node) bool { return slices.Contains(r.seeds, n.Address) })
+	if target.isDecommissioning || target.isDraining || len(remaining) < minVoterCount || !hasSeed {
 		return false
 	}
 	target.isDecommissioning = true
