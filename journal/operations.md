@@ -56,3 +56,9 @@ the leaders of busy ranges only.
 | One range at a time | 3.39 s |
 | Pages | 0.92 s |
 | Pages and heartbeats ahead | 0.56 s |
+
+# Replacing a CA
+
+Certificates are reloaded while a process runs, so reloading the trusted CAs looked like the natural step. It was not built.
+After a leak, the connections that the old CA admitted must end too, and a rolling restart does both without a failed
+transfer. The price is two rolling restarts per rotation.

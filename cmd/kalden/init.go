@@ -15,7 +15,7 @@ import (
 func init() {
 	initCommand := newInitCommand()
 	initCommand.AddCommand(newInitAddCommand())
-	rootCommand.AddCommand(initCommand, newGroupCommand("certificate", "Maintain TLS certificates", newCertificateRenewCommand()))
+	rootCommand.AddCommand(initCommand)
 }
 
 // addDirectoryFlag adds the required --directory flag of the commands that work on a cluster's files.
@@ -141,22 +141,4 @@ func (s memberSummary) printText(output io.Writer) {
 func printMembers(command *cobra.Command, layout provision.Layout, topology provision.Topology) error {
 	summary := summarizeMembers(layout, topology)
 	return printResult(command, summary, summary.printText)
-}
-
-func newCertificateRenewCommand() *cobra.Command {
-	command := &cobra.Command{Use: "renew [NAME...]", Short: "Issue new TLS certificates to the named processes, or to all"}
-	layout := addDirectoryFlag(command)
-	command.RunE = func(command *cobra.Command, names []string) error {
-		return layout.Update(func(directory *provision.Directory) error {
-			directories, err := directory.RenewCertificates(names)
-			if err != nil {
-				return err
-			}
-			return printResult(command, map[string]any{"directories": directories}, func(output io.Writer) {
-				fmt.Fprintln(output, "Copy the .pem files of these directories to their servers; no restart is needed:")
-				fmt.Fprintln(output, strings.Join(directories, "\n"))
-			})
-		})
-	}
-	return addJSONFlag(command)
 }

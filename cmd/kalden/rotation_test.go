@@ -50,6 +50,24 @@ func waitForCredential(t *testing.T, clusterFile string, isAccepted bool) {
 	}
 }
 
+// renewCertificates calls renew, and waits until every process presents another certificate.
+func renewCertificates(t *testing.T, local *devcluster.Cluster, renew func()) {
+	t.Helper()
+	getSerialNumber := func(process *devcluster.Process) string {
+		connection := dialProcess(t, local, process)
+		defer connection.Close()
+		return connection.ConnectionState().PeerCertificates[0].SerialNumber.String()
+	}
+	oldSerialNumbers := map[*devcluster.Process]string{}
+	for _, process := range local.ListProcesses() {
+		oldSerialNumbers[process] = getSerialNumber(process)
+	}
+	renew()
+	for process, oldSerialNumber := range oldSerialNumbers {
+		waitUntil(t, process.Name+" has reloaded its certificate", func() bool { return getSerialNumber(process) != oldSerialNumber })
+	}
+}
+
 func TestRotationUnderLoadFailsNoTransfer(t *testing.T) {
 	local := startAdminClusterWith(t, devcluster.Options{})
 	directory := filepath.Dir(local.GetClusterFile())
@@ -75,20 +93,72 @@ func TestRotationUnderLoadFailsNoTransfer(t *testing.T) {
 	waitForCredential(t, oldFile, false)
 	require.Equal(t, deposit["transfer_id"], postDeposit(newFile)["transfer_id"])
 
-	getSerialNumber := func(process *devcluster.Process) string {
-		connection := dialProcess(t, local, process)
-		defer connection.Close()
-		return connection.ConnectionState().PeerCertificates[0].SerialNumber.String()
-	}
-	oldSerialNumbers := map[*devcluster.Process]string{}
-	for _, process := range local.ListProcesses() {
-		oldSerialNumbers[process] = getSerialNumber(process)
-	}
-	runKalden(t, "certificate", "renew", "--directory", directory)
-	for process, oldSerialNumber := range oldSerialNumbers {
-		waitUntil(t, process.Name+" has reloaded its certificate", func() bool { return getSerialNumber(process) != oldSerialNumber })
-	}
+	renewCertificates(t, local, func() { runKalden(t, "certificate", "renew", "--directory", directory) })
 	// New connections of all three kinds now have a renewed certificate at the end that kept running.
 	runKalden(t, "rolling-restart", "--command", createRestartProgram(t, local), "node-1", "gateway-1")
 	finishNewLoad()
+}
+
+func TestCARotationUnderLoadFailsNoTransfer(t *testing.T) {
+	local := startAdminClusterWith(t, devcluster.Options{})
+	directory, restartProgram := filepath.Dir(local.GetClusterFile()), createRestartProgram(t, local)
+	rotateBoth := func(step string) {
+		for _, authority := range []string{"cluster", "api"} {
+			runKalden(t, "certificate", "rotate-ca", authority, step, "--directory", directory)
+		}
+	}
+	createCredential := func(name string) string {
+		runKalden(t, "credential", "create", name, "--directory", directory, "--identity", "payments", "--roles", "post,read", "--certificate")
+		clusterFile := provision.Layout(directory).GetClusterFile(name)
+		waitForCredential(t, clusterFile, true)
+		return clusterFile
+	}
+	oldFile := createCredential("payments-1")
+	gateway, err := config.LoadGateway(getConfigFile(local.Gateways[0]))
+	require.NoError(t, err)
+	oldGatewayPair, err := tls.LoadX509KeyPair(gateway.ClusterTLS.CertificateFile, gateway.ClusterTLS.KeyFile)
+	require.NoError(t, err)
+	finishFirstLoad := startLoad(t, oldFile, "first")
+
+	requireKaldenFailure(t, "its first step is trust", "certificate", "rotate-ca", "api", "reissue", "--directory", directory)
+	rotateBoth("trust")
+	requireKaldenFailure(t, "trust and reissue come first", "certificate", "rotate-ca", "api", "drop", "--directory", directory)
+	runKalden(t, "rolling-restart", "--command", restartProgram)
+	finishSecondLoad := startLoad(t, oldFile, "second") // The client restarts too.
+	finishFirstLoad()
+
+	renewCertificates(t, local, func() { rotateBoth("reissue") })
+	// A node that is added during the rotation, and one that restarts, connect to the running ones.
+	_, err = local.AddNode()
+	require.NoError(t, err)
+	waitUntil(t, "the new node is live", func() bool { return runKaldenJSON(t, "status")["live_node_count"] == 4.0 })
+	runKalden(t, "rolling-restart", "--command", restartProgram, "node-1", "gateway-1")
+	finishThirdLoad := startLoad(t, createCredential("payments-2"), "third")
+	finishSecondLoad()
+	requireKaldenFailure(t, "credentials=payments-1 have", "certificate", "rotate-ca", "api", "drop", "--directory", directory)
+	runKalden(t, "credential", "revoke", "payments-1", "--directory", directory)
+
+	rotateBoth("drop")
+	runKalden(t, "rolling-restart", "--command", restartProgram)
+	finishThirdLoad()
+
+	oldClient, err := config.LoadCluster(oldFile)
+	require.NoError(t, err)
+	oldClientPair, err := tls.LoadX509KeyPair(oldClient.CertificateFile, oldClient.KeyFile)
+	require.NoError(t, err)
+	for _, process := range local.ListProcesses() {
+		pair, caFile := &oldGatewayPair, gateway.ClusterTLS.CAFile
+		if process.DataDirectory == "" {
+			pair, caFile = &oldClientPair, gateway.APITLS.CAFile
+		}
+		settings := &tls.Config{GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return pair, nil }}
+		settings.RootCAs, err = config.LoadCertificatePool(caFile)
+		require.NoError(t, err)
+		connection, err := tls.Dial("tcp", process.Address, settings)
+		require.NoError(t, err)
+		// In TLS 1.3 a client learns on its first read that its certificate was refused.
+		_, err = connection.Read(make([]byte, 1))
+		require.ErrorContains(t, err, "unknown certificate authority", process.Name)
+		_ = connection.Close()
+	}
 }

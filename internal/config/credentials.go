@@ -45,6 +45,8 @@ type Credential struct {
 	CertificateSHA256 string `json:"certificate_sha256,omitempty"`
 	// CertificateExpiry is the end of the certificate's validity, for monitoring.
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
+	// IssuerSHA256 is the digest of the certificate's CA, which a rotation must not drop yet.
+	IssuerSHA256 string `json:"issuer_sha256,omitempty"`
 }
 
 // HasRole reports whether the credential has role.

@@ -30,9 +30,10 @@ type keyPair struct {
 	key         any
 }
 
-func createAuthority(name string) (*keyPair, error) {
+// createAuthority gives each CA another subject, because two are trusted during a rotation.
+func createAuthority(authority Authority) (*keyPair, error) {
 	return signCertificate(nil, authorityValidity, &x509.Certificate{
-		Subject:  pkix.Name{CommonName: name},
+		Subject:  pkix.Name{CommonName: fmt.Sprintf("Kalden %s CA %.8s", authority, rand.Text())},
 		KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	})
 }

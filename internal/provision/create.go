@@ -115,16 +115,17 @@ func (d *Directory) createOperatorFiles() (err error) {
 	if err := os.Mkdir(filepath.Join(string(d.Layout), operatorDirectory), config.DirectoryMode); err != nil {
 		return err
 	}
-	if d.clusterAuthority, err = createAuthority("Kalden cluster CA"); err != nil {
-		return err
-	}
-	if d.apiAuthority, err = createAuthority("Kalden API CA"); err != nil {
-		return err
+	d.authorities = map[Authority]*keyPair{}
+	for _, authority := range []Authority{ClusterAuthority, APIAuthority} {
+		if d.authorities[authority], err = createAuthority(authority); err == nil {
+			err = d.authorities[authority].writeSecret(d.getAuthorityFile(authority, signingSuffix))
+		}
+		if err != nil {
+			return err
+		}
 	}
 	checkpointSigner := evidence.CertifyKey(d.rootKey, evidence.GenerateKey(), evidence.PurposeCheckpoints, "checkpoints")
 	return errors.Join(
-		d.clusterAuthority.writeSecret(d.getOperatorFile(clusterAuthorityFile)),
-		d.apiAuthority.writeSecret(d.getOperatorFile(apiAuthorityFile)),
 		config.WriteFile(d.GetRootKeyFile(), evidence.EncodePrivateKey(d.rootKey), config.SecretMode),
 		config.WriteFile(d.getOperatorFile(evidenceKeyFile), evidence.EncodePublicKey(evidence.GetPublicKey(d.rootKey)), config.PublicMode),
 		config.WriteFile(d.getOperatorFile(checkpointKeyFile), evidence.EncodeSigner(checkpointSigner), config.SecretMode),

@@ -48,18 +48,18 @@ func (d *Directory) CreateCredential(name, identity string, roles []config.Role,
 		cluster.Gateways = append(cluster.Gateways, config.ClusterGateway{Name: gateway.Name, URL: "https://" + gateway.Address})
 	}
 	if useCertificate {
-		pair, err := issueCertificate(d.apiAuthority, filepath.Join(directory, apiKeyPairFile), clientUnit, identity, nil, x509.ExtKeyUsageClientAuth)
+		pair, err := issueCertificate(d.authorities[APIAuthority], filepath.Join(directory, apiKeyPairFile), clientUnit, identity, nil, x509.ExtKeyUsageClientAuth)
 		if err != nil {
 			return err
 		}
 		credential.TokenSHA256, credential.CertificateSHA256 = "", config.GetDigest(pair.certificate.Raw)
-		credential.CertificateExpiry = pair.certificate.NotAfter
+		credential.CertificateExpiry, credential.IssuerSHA256 = pair.certificate.NotAfter, config.GetDigest(d.authorities[APIAuthority].certificate.Raw)
 		cluster.CertificateFile, cluster.KeyFile = apiKeyPairFile, apiKeyPairFile
 	} else {
 		cluster.Token = token
 	}
 	err = errors.Join(
-		d.apiAuthority.writeCertificate(filepath.Join(directory, apiCAFile)),
+		d.writeTrusted(APIAuthority, directory),
 		d.copyOperatorFile(evidenceKeyFile, directory, config.PublicMode),
 		config.WriteJSON(d.GetClusterFile(name), cluster, config.SecretMode),
 	)

@@ -24,11 +24,9 @@ const (
 
 // Files that only the operator directory has.
 const (
-	topologyFile         = "topology.json"
-	clusterAuthorityFile = "cluster-ca.pem"
-	apiAuthorityFile     = "api-ca.pem"
-	rootKeyFile          = "evidence-root.key"
-	lockFile             = "lock"
+	topologyFile = "topology.json"
+	rootKeyFile  = "evidence-root.key"
+	lockFile     = "lock"
 )
 
 // Files of processes and clients. A .pem file holds a certificate and its private key.
@@ -36,8 +34,8 @@ const (
 	configFile         = "config.json"
 	clusterFile        = "cluster.json"
 	dataDirectory      = "data"
-	clusterCAFile      = "cluster-ca.crt"
-	apiCAFile          = "api-ca.crt"
+	clusterCAFile      = string(ClusterAuthority) + trustedSuffix
+	apiCAFile          = string(APIAuthority) + trustedSuffix
 	clusterKeyPairFile = "cluster.pem"
 	apiKeyPairFile     = "api.pem"
 	credentialsFile    = "credentials.json"
@@ -92,9 +90,10 @@ func (l Layout) ReadTopology() (topology Topology, err error) {
 // Directory is a cluster's directory that is open for changes.
 type Directory struct {
 	Layout
-	topology                       Topology
-	clusterAuthority, apiAuthority *keyPair
-	rootKey                        ed25519.PrivateKey
+	topology Topology
+	// authorities holds the CAs that sign.
+	authorities map[Authority]*keyPair
+	rootKey     ed25519.PrivateKey
 }
 
 // Update calls change with the cluster's directory, which no other process changes meanwhile.
@@ -107,11 +106,11 @@ func (l Layout) Update(change func(*Directory) error) error {
 		return fmt.Errorf("another command is changing directory=%q: %w", l, err)
 	}
 	defer lock.Close()
-	directory := &Directory{Layout: l}
+	directory := &Directory{Layout: l, authorities: map[Authority]*keyPair{}}
 	var problems [4]error
 	directory.topology, problems[0] = l.ReadTopology()
-	directory.clusterAuthority, problems[1] = loadKeyPair(l.getOperatorFile(clusterAuthorityFile))
-	directory.apiAuthority, problems[2] = loadKeyPair(l.getOperatorFile(apiAuthorityFile))
+	directory.authorities[ClusterAuthority], problems[1] = loadKeyPair(directory.getAuthorityFile(ClusterAuthority, signingSuffix))
+	directory.authorities[APIAuthority], problems[2] = loadKeyPair(directory.getAuthorityFile(APIAuthority, signingSuffix))
 	directory.rootKey, problems[3] = evidence.ReadPrivateKey(l.GetRootKeyFile())
 	if err := errors.Join(problems[:]...); err != nil {
 		return err

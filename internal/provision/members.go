@@ -95,7 +95,7 @@ func (d *Directory) createNode(member Member) error {
 		return err
 	}
 	return errors.Join(
-		d.clusterAuthority.writeCertificate(filepath.Join(d.GetNodeDirectory(member.Name), clusterCAFile)),
+		d.writeTrusted(ClusterAuthority, d.GetNodeDirectory(member.Name)),
 		d.issueNodeCertificate(member),
 		d.writeNodeConfig(member),
 	)
@@ -108,8 +108,8 @@ func (d *Directory) createGateway(member Member) error {
 	}
 	signer := evidence.CertifyKey(d.rootKey, evidence.GenerateKey(), evidence.PurposeRecords, member.Name)
 	return errors.Join(
-		d.clusterAuthority.writeCertificate(filepath.Join(directory, clusterCAFile)),
-		d.apiAuthority.writeCertificate(filepath.Join(directory, apiCAFile)),
+		d.writeTrusted(ClusterAuthority, directory),
+		d.writeTrusted(APIAuthority, directory),
 		d.issueGatewayCertificates(member),
 		config.WriteFile(filepath.Join(directory, signingKeyFile), evidence.EncodeSigner(signer), config.SecretMode),
 		d.copyOperatorFile(checkpointKeyFile, directory, config.SecretMode),
@@ -128,18 +128,25 @@ func (d *Directory) writeGatewayConfig(member Member) error {
 }
 
 func (d *Directory) issueNodeCertificate(member Member) error {
-	_, err := issueCertificate(d.clusterAuthority, filepath.Join(d.GetNodeDirectory(member.Name), clusterKeyPairFile),
+	_, err := issueCertificate(d.authorities[ClusterAuthority], filepath.Join(d.GetNodeDirectory(member.Name), clusterKeyPairFile),
 		transport.NodeUnit, member.Address, member.listHosts(), x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
 	return err
 }
 
-func (d *Directory) issueGatewayCertificates(member Member) error {
-	directory := d.GetGatewayDirectory(member.Name)
-	_, clusterErr := issueCertificate(d.clusterAuthority, filepath.Join(directory, clusterKeyPairFile),
+func (d *Directory) issueGatewayCertificate(member Member) error {
+	_, err := issueCertificate(d.authorities[ClusterAuthority], filepath.Join(d.GetGatewayDirectory(member.Name), clusterKeyPairFile),
 		transport.GatewayUnit, member.Name, nil, x509.ExtKeyUsageClientAuth)
-	_, apiErr := issueCertificate(d.apiAuthority, filepath.Join(directory, apiKeyPairFile),
+	return err
+}
+
+func (d *Directory) issueAPICertificate(member Member) error {
+	_, err := issueCertificate(d.authorities[APIAuthority], filepath.Join(d.GetGatewayDirectory(member.Name), apiKeyPairFile),
 		transport.GatewayUnit, member.Name, member.listHosts(), x509.ExtKeyUsageServerAuth)
-	return errors.Join(clusterErr, apiErr)
+	return err
+}
+
+func (d *Directory) issueGatewayCertificates(member Member) error {
+	return errors.Join(d.issueGatewayCertificate(member), d.issueAPICertificate(member))
 }
 
 // listHosts returns the subject alternative names of a member whose address has been validated.
