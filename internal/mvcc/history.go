@@ -21,7 +21,7 @@ func (m *Machine) scanEntries(accountKey []byte, low, high uint64, isDescending 
 	m.keyBuffer = keys
 	scan := m.rows.ScanReverse
 	if isDescending {
-		scan = m.rows.Scan
+		scan = m.rows.ScanPrepended
 	}
 	scan(storage.ColumnData, keys[:startSize], keys[startSize:], func(key, row []byte) bool {
 		reader := codec.NewReader(row)

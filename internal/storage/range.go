@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"slices"
 )
 
 // Range is the rows of one range: a write-back buffer over Pebble. It is not safe for concurrent
@@ -94,12 +95,38 @@ func (r *Range) putRow(column Column, key, value []byte, isTombstone bool) {
 // until visit returns false. An empty endKey means the end of the span. The arguments are valid
 // during the call, and visit must not use r.
 func (r *Range) Scan(column Column, startKey, endKey []byte, visit func(key, value []byte) bool) {
-	r.scanRows(column, startKey, endKey, false, visit)
+	r.scanRows(column, startKey, endKey, scanForward, visit)
 }
+
+// ScanPrepended is Scan of keys that are written in descending order. It reads Pebble only if the
+// buffers, which hold the lowest of them, do not satisfy visit.
+func (r *Range) ScanPrepended(column Column, startKey, endKey []byte, visit func(key, value []byte) bool) {
+	var lastKey []byte
+	needsMore := true
+	r.scanRows(column, startKey, endKey, scanBuffers, func(key, value []byte) bool {
+		lastKey, needsMore = key, visit(key, value)
+		return needsMore
+	})
+	if needsMore {
+		if lastKey != nil {
+			startKey = append(slices.Clip(lastKey), 0)
+		}
+		r.Scan(column, startKey, endKey, visit)
+	}
+}
+
+type scanMode uint8
+
+const (
+	scanForward scanMode = iota
+	scanBackward
+	// scanBuffers is scanForward without Pebble.
+	scanBuffers
+)
 
 // ScanReverse is Scan in descending order.
 func (r *Range) ScanReverse(column Column, startKey, endKey []byte, visit func(key, value []byte) bool) {
-	r.scanRows(column, startKey, endKey, true, visit)
+	r.scanRows(column, startKey, endKey, scanBackward, visit)
 }
 
 func (r *Range) clipBounds(startKey, endKey []byte) (clippedStart, clippedEnd []byte) {
@@ -112,7 +139,7 @@ func (r *Range) clipBounds(startKey, endKey []byte) (clippedStart, clippedEnd []
 	return startKey, endKey
 }
 
-func (r *Range) scanRows(column Column, startKey, endKey []byte, isReverse bool, visit func(key, value []byte) bool) {
+func (r *Range) scanRows(column Column, startKey, endKey []byte, mode scanMode, visit func(key, value []byte) bool) {
 	startKey, endKey = r.clipBounds(startKey, endKey)
 	if bytes.Compare(startKey, endKey) >= 0 {
 		return
@@ -120,9 +147,12 @@ func (r *Range) scanRows(column Column, startKey, endKey []byte, isReverse bool,
 	r.encodedKeys = appendPebbleKey(appendPebbleKey(r.encodedKeys[:0], column, startKey), column, endKey)
 	lower, upper := r.encodedKeys[:1+len(startKey)], r.encodedKeys[1+len(startKey):]
 	r.columns[column-ColumnData].scanCredit = maxScanCredit
-	iterator := r.scanSlot.acquireIterator(r.engine)
-	err := r.columns[column-ColumnData].scanRows(iterator.Iterator, lower, upper, isReverse, visit)
-	r.scanSlot.releaseIterator(iterator)
+	var iterator acquiredIterator
+	if mode != scanBuffers {
+		iterator = r.scanSlot.acquireIterator(r.engine)
+		defer r.scanSlot.releaseIterator(iterator)
+	}
+	err := r.columns[column-ColumnData].scanRows(iterator.Iterator, lower, upper, mode == scanBackward, visit)
 	if err != nil {
 		r.engine.reportFailure(fmt.Errorf("scan column=%d startKey=%x endKey=%x: %w", column, lower[1:], upper[1:], err))
 	}

@@ -18,17 +18,17 @@ type layers struct {
 }
 
 // scanRows merges the layers with iterator over [lower, upper), which are Pebble keys of one
-// column. It passes keys without the column to visit.
+// column. It passes keys without the column to visit. iterator may be nil.
 func (l layers) scanRows(iterator *pebble.Iterator, lower, upper []byte, isReverse bool, visit func(key, value []byte) bool) error {
-	iterator.SetBounds(lower, upper)
 	startKey, endKey := lower[1:], upper[1:]
 	seekKey, direction := startKey, 1
 	var hasStoredRow bool
 	if isReverse {
 		seekKey, direction = endKey, -1
-		hasStoredRow = iterator.Last()
-	} else {
-		hasStoredRow = iterator.First()
+	}
+	if iterator != nil {
+		iterator.SetBounds(lower, upper)
+		hasStoredRow = isReverse && iterator.Last() || !isReverse && iterator.First()
 	}
 	// The cursors are in ascending order of precedence.
 	cursors := [...]cursor{l.frozen.seekCursor(seekKey, isReverse), l.active.seekCursor(seekKey, isReverse)}
@@ -39,8 +39,8 @@ func (l layers) scanRows(iterator *pebble.Iterator, lower, upper []byte, isRever
 		sources := 0
 		if hasStoredRow {
 			key, sources = iterator.Key()[1:], storedSource
-		} else if err := iterator.Error(); err != nil {
-			return err
+		} else if iterator != nil && iterator.Error() != nil {
+			return iterator.Error()
 		}
 		for index := range cursors {
 			if !cursors[index].isValid() {
