@@ -2,6 +2,9 @@ package node
 
 import (
 	"runtime"
+	"runtime/metrics"
+	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -9,14 +12,39 @@ import (
 // minHugePageHeapBytes keeps small nodes, of which a machine may run hundreds, on small pages.
 const minHugePageHeapBytes = 512 << 20
 
-// adviseHugePages asks for transparent huge pages for the first heapBytes of the Go heap, which the
-// runtime does not do itself. The allocation is never touched: it only makes the runtime map the
-// addresses that later allocations reuse.
+// adviseHugePages asks for transparent huge pages for the next heapBytes of the Go heap, which the
+// runtime does not do itself. The allocation only makes the runtime map the addresses that later
+// allocations reuse.
 func adviseHugePages(heapBytes int64) {
-	if heapBytes >= minHugePageHeapBytes {
-		for _, block := range allocateUntouched(heapBytes) {
-			_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // Only advice.
+	if heapBytes < minHugePageHeapBytes {
+		return
+	}
+	var addresses []uintptr
+	for _, block := range allocateUntouched(heapBytes) {
+		_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // Only advice.
+		addresses = append(addresses, uintptr(unsafe.Pointer(&block[0])))
+	}
+	slices.Sort(addresses)
+	runtime.GC()
+	go populateHeap(addresses, readHeapGoal())
+}
+
+func readHeapGoal() uint64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
+}
+
+// populateHeap faults in the blocks at addresses ahead of the heap's growth beyond initialGoal. The
+// first touch of a huge page takes up to 10 ms on a virtual machine, which would stall the loop.
+func populateHeap(addresses []uintptr, initialGoal uint64) {
+	for index := 0; index < len(addresses); {
+		collected := make(chan struct{})
+		runtime.AddCleanup(new([16]*byte), func(done chan struct{}) { close(done) }, collected)
+		<-collected
+		goal := readHeapGoal()
+		for ; index < len(addresses) && uint64(index)*reservationBytes < (max(goal, initialGoal)-initialGoal)*5/4+goal/4; index++ {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, addresses[index], reservationBytes, unix.MADV_POPULATE_WRITE) // Only advice.
 		}
-		runtime.GC()
 	}
 }
