@@ -26,11 +26,11 @@ const (
 	blockCacheDivisor   = 5
 	accountCacheDivisor = 8
 	logDivisor          = 10
-	bufferDivisor       = 48
+	bufferDivisor       = 24
 )
 
 const (
-	maxBufferBytes         = 128 << 20
+	maxBufferBytes         = 256 << 20
 	snapshotBytesPerSecond = 64 << 20
 )
 

@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/kalden/kalden/internal/keyspace"
 )
 
 // targetFileBytes is the size at which flushes, snapshots and compactions start a new sstable.
@@ -25,9 +27,10 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		MemTableSize:       64 << 10,
 		MaxOpenFiles:       10_000,
 
-		L0CompactionThreshold:       16,
+		L0CompactionThreshold:       32,
 		L0StopWritesThreshold:       1000,
-		LBaseMaxBytes:               512 << 20,
+		L0CompactionFileThreshold:   2000,
+		LBaseMaxBytes:               1 << 30,
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
 		DisableAutomaticCompactions: isDeterministic,
 		DisableTableStats:           isDeterministic,
@@ -53,6 +56,13 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.FileCacheShards = 4
+	// An sstable that spanned two tables would keep new evidence out of the last level.
+	options.Experimental.SpanPolicyFunc = func(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+		if len(startKey) > 1 && Column(startKey[0]) == ColumnData {
+			endKey = appendPebbleKey(nil, ColumnData, keyspace.GetTable(startKey[1:]).GetEndKey())
+		}
+		return policy, endKey, nil
+	}
 	// Columnar blocks are 3% smaller and cost 13% more CPU, so they suit only a store that is short
 	// of disk space (journal/storage-engine.md).
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
