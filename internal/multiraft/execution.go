@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,17 +14,16 @@ const (
 	readCostBytes = 200
 	// maxRoundBytes bounds the entries of a round, because a flush makes the loop wait for all rounds.
 	maxRoundBytes = 64 << 10
-	// Rounds share a job until it has jobCostBytes. Less than maxInlineCostBytes runs on the loop,
-	// because waking a thread would take longer than the work.
-	jobCostBytes       = 8 << 10
-	maxInlineCostBytes = 2 << 10
+	// sparseRoundCostBytes is added to each round on a store with many replicas, for its cache misses.
+	sparseRoundCostBytes = 400
 	// No request waits for a follower, so it batches followerRoundBytes, for at most followerRoundDelay.
 	// Most locks are then created and removed within one round, while they are in the CPU cache.
 	followerRoundBytes = maxRoundBytes
 	followerRoundDelay = 10 * time.Millisecond
-	// From maxDelayedRoundCount waiting followers on, the shards take turns. That multiplies the delay
-	// by up to shardCount, so that a round has several entries even if each range gets few.
-	maxDelayedRoundCount = 100
+	// After that delay a shard starts minDelayedRoundCount rounds, or the oldest 1/maxDelayFactor of
+	// those that wait. With many ranges, a round then has several entries even if each range gets few.
+	minDelayedRoundCount = 8
+	maxDelayFactor       = 16
 )
 
 // maxEarlyAppliedCount is the number of queued writes that are reported to the library as applied,
@@ -50,45 +48,6 @@ type execution struct {
 	pendingVisit func(StateMachine)
 }
 
-// executionJob runs the rounds of some replicas outside the loop, which meanwhile goes on with Raft
-// traffic and other ranges. Code on the loop that needs a state machine calls joinExecution first.
-type executionJob struct {
-	once     sync.Once
-	replicas []*replica
-}
-
-func (j *executionJob) executeReplicas() {
-	j.once.Do(func() {
-		for _, r := range j.replicas {
-			r.runRound()
-		}
-	})
-}
-
-// collectResults waits for the job, or runs it if it has not started, and collects its results.
-func (j *executionJob) collectResults() {
-	j.executeReplicas()
-	for _, r := range j.replicas {
-		if r.job == j {
-			r.job = nil
-			r.finishRound()
-		}
-	}
-}
-
-// joinExecution returns the replica's state machine and rows to the loop.
-func (r *replica) joinExecution() {
-	if r.job != nil {
-		r.job.collectResults()
-	}
-}
-
-func (s *Store) joinAll() {
-	for _, job := range s.jobs {
-		job.collectResults()
-	}
-}
-
 func (r *replica) enqueueEntries(message *raftpb.Message) {
 	r.committed = append(r.committed, message.GetEntries()...)
 	r.delayedBytes += measureEntries(message.GetEntries())
@@ -107,12 +66,11 @@ func (r *replica) enqueueEntries(message *raftpb.Message) {
 }
 
 func (s *Store) startDelayedRounds() {
-	for visitedCount, roundCount := 0, 0; visitedCount < shardCount && roundCount < maxDelayedRoundCount; visitedCount++ {
-		s.delayedShardIndex = (s.delayedShardIndex + 1) % shardCount
-		for _, r := range s.delayed.takePart(s.delayedShardIndex) {
+	for index := range s.shards {
+		h := &s.shards[index]
+		for _, r := range s.delayed.takeOldest(h, max(minDelayedRoundCount, s.delayed.countInShard(h)/maxDelayFactor)) {
 			r.delayedBytes = 0
 			s.executable.addReplica(r)
-			roundCount++
 		}
 	}
 	if s.delayed.hasReplicas() {
@@ -121,44 +79,36 @@ func (s *Store) startDelayedRounds() {
 	s.triggerStep()
 }
 
-// executeReplicas starts a round for each replica that has work and no job.
-func (s *Store) executeReplicas() {
-	// All loop work comes first, because it must not join a job that is still being assembled.
-	replicas := slices.DeleteFunc(s.executable.takeReplicas(), func(r *replica) bool { return r.job != nil || !r.runLoopWork() })
-	job, costBytes := &executionJob{}, 0
-	for _, r := range replicas {
-		if !r.isRunning() {
-			continue
-		}
-		if len(r.committed) > 0 && !r.isSystem() && s.isBufferFull() {
+// beginRounds begins a round for each replica of a shard that has work and no job.
+func (s *Store) beginRounds(h *shard) {
+	for _, r := range s.executable.takePart(h) {
+		switch {
+		case r.job != nil || !r.isRunning():
+		case r.isSuspended || r.isSystem() || len(r.confirmedAdmin) > 0 || len(r.committed) > 0 && isControl(r.committed[0]):
+			s.executableOnLoop.addReplica(r)
+		case len(r.committed) > 0 && s.isBufferFull():
 			s.flusher.blocked.addReplica(r)
-			continue
+		case s.hasManyReplicas():
+			h.addRound(r, r.beginRound()+sparseRoundCostBytes)
+		default:
+			h.addRound(r, r.beginRound())
 		}
-		roundBytes := r.beginRound()
-		if r.isSystem() {
-			r.runRound()
-			r.finishRound()
-			continue
-		}
-		r.job, job.replicas = job, append(job.replicas, r)
-		if costBytes += roundBytes; costBytes >= jobCostBytes {
-			s.startJob(job)
-			job, costBytes = &executionJob{}, 0
-		}
-	}
-	if costBytes > maxInlineCostBytes {
-		s.startJob(job)
-	} else {
-		job.collectResults()
 	}
 }
 
-func (s *Store) startJob(job *executionJob) {
-	s.jobs = append(s.jobs, job)
-	s.options.Loop.Go(job.executeReplicas, func() {
-		job.collectResults()
-		s.jobs = slices.DeleteFunc(s.jobs, func(other *executionJob) bool { return other == job })
-	})
+// executeOnLoop runs admin requests, control entries and the rounds of system ranges.
+func (s *Store) executeOnLoop() {
+	for _, r := range s.executableOnLoop.takeReplicas() {
+		switch {
+		case r.job != nil || !r.runLoopWork():
+		case r.isSystem():
+			r.beginRound()
+			r.runRound()
+			r.finishRound()
+		default:
+			s.executable.addReplica(r)
+		}
+	}
 }
 
 // runLoopWork runs the admin requests and control entries that precede the next round, and reports

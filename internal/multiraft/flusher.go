@@ -43,7 +43,7 @@ type flushedLog struct {
 
 func (r *replica) markDirty() {
 	byteCount := r.rows.GetBufferedBytes()
-	r.store.flusher.bufferedBytes += byteCount - r.bufferedBytes
+	r.shard.bufferedBytes += byteCount - r.bufferedBytes
 	r.bufferedBytes = byteCount
 	r.store.dirty.addReplica(r)
 }

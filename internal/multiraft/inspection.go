@@ -47,7 +47,11 @@ func (r *replica) updateBusyState() {
 	visit := r.pendingVisit
 	if r.pendingVisit = nil; r.isServing && r.machine.IsBusy() {
 		if r.store.busy.addReplica(r); visit != nil {
-			visit(r.machine)
+			r.runOnLoop(func() {
+				if r.isServing {
+					visit(r.machine)
+				}
+			})
 		}
 	}
 }

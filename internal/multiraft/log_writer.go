@@ -54,9 +54,7 @@ type logBatchPart struct {
 	// responses and outboxes are released by the sync.
 	outboxes  outboxSet
 	responses []heldResponses
-	// uncountedBytes is the size of the entries that flusher.unflushedLogBytes does not include yet.
-	uncountedBytes int
-	_              cpu.CacheLinePad
+	_         cpu.CacheLinePad
 }
 
 func (b *logBatch) getPart(log *rangeLog) *logBatchPart { return &b.parts[getShardIndex(log.rangeID)] }
@@ -114,7 +112,7 @@ func (s *Store) appendToLog(r *replica, message *raftpb.Message) {
 	if mustSync {
 		log.appendEntries(entries)
 		s.addRecord(log, entries)
-		s.logWriter.open.getPart(log).uncountedBytes += measureEntries(entries)
+		r.shard.logBytes += measureEntries(entries)
 	}
 	held := heldResponses{r, message.GetResponses()}
 	if batch := s.findUnsyncedBatch(log); batch == nil {
@@ -141,10 +139,7 @@ func (s *Store) addRecord(log *rangeLog, entries []*raftpb.Entry) {
 func (s *Store) startLogWrite() {
 	w, recordBytes := &s.logWriter, 0
 	for index := range w.open.parts {
-		part := &w.open.parts[index]
-		recordBytes += len(part.records)
-		s.flusher.unflushedLogBytes += part.uncountedBytes
-		part.uncountedBytes = 0
+		recordBytes += len(w.open.parts[index].records)
 	}
 	isWitnessDue := s.hasJoined && w.witnesses.HasChanges() && s.tickCount-w.startTick >= witnessTickCount
 	if w.isWriting || recordBytes == 0 && w.open.truncateSegment == 0 && !isWitnessDue {

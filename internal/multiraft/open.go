@@ -55,13 +55,14 @@ func recoverStore(options Options) (_ *Store, err error) {
 	}
 	for index, list := range []*replicaList{
 		&s.pending, &s.executable, &s.delayed, &s.ticking, &s.dirty, &s.busy, &s.changed, &s.active, &s.flusher.blocked,
+		&s.executableOnLoop,
 	} {
 		list.bit = 1 << index
 	}
 	for index := range s.shards {
 		s.shards[index].index = index
 	}
-	s.triggerStep = eventloop.NewTrigger(options.Loop, s.runStep)
+	s.deferStep = eventloop.NewTrigger(options.Loop, s.runStep)
 	s.triggerDelayedRounds = eventloop.NewDelayedTrigger(options.Loop, followerRoundDelay, s.startDelayedRounds)
 	directory := dataDirectory{options.FS, options.Directory}
 	if err := directory.createDirectory(); err != nil {

@@ -42,9 +42,7 @@ type outgoingFrame struct {
 
 // getOutbox returns the outbox to append to. A frame is sent even if nothing is appended.
 func (s *Store) getOutbox(rangeID protocol.RangeID, to destination) *outbox {
-	if !s.isInShards {
-		s.triggerStep()
-	}
+	s.triggerStep()
 	return s.getShard(rangeID).outboxes.getOutbox(to)
 }
 

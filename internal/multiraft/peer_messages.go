@@ -91,7 +91,7 @@ func (s *Store) passToLoop(h *shard, r *replica, received peerMessage, message *
 	if r != nil {
 		r.runOnLoop(handle)
 	} else {
-		h.loopCallbacks = append(h.loopCallbacks, loopCallback{run: handle})
+		h.runOnLoop(handle)
 	}
 }
 

@@ -92,24 +92,39 @@ func (s *Store) acceptRequest(request *clientRequest) bool {
 	if operations.Err() != nil || request.Kind < protocol.KindWrite || request.Kind > protocol.KindAdmin {
 		return false
 	}
-	switch r := s.replicas[request.RangeID]; {
-	case r == nil || !r.isRunning() || !s.hasJoined || r.descriptor.Epoch != request.Epoch:
-		s.redirectRequest(request, r)
-	case s.queuedBytes.Load() > maxQueuedBytes && !r.isSystem():
-		s.sendResponse(request, &protocol.Response{RequestID: request.ID, Status: protocol.StatusOverloaded})
-	default:
-		if request.Kind == protocol.KindWrite {
-			r.queuedWrites = append(r.queuedWrites, request)
-		} else {
-			r.queuedReads = append(r.queuedReads, request)
+	if s.queuedBytes.Load() > maxQueuedBytes {
+		if r := s.replicas[request.RangeID]; s.canQueueRequest(r, request) && !r.isSystem() {
+			s.sendResponse(request, &protocol.Response{RequestID: request.ID, Status: protocol.StatusOverloaded})
+			return true
 		}
-		if !transport.IsNode(request.peer) {
-			r.gatewayTick, r.misdirectedCount = s.tickCount, 0
-		}
-		s.queuedBytes.Add(int64(len(request.Operations)))
-		s.pending.addReplica(r)
 	}
+	h := s.getShard(request.RangeID)
+	h.requests = append(h.requests, request)
+	s.queuedBytes.Add(int64(len(request.Operations)))
 	return true
+}
+
+func (s *Store) canQueueRequest(r *replica, request *clientRequest) bool {
+	return r != nil && r.isRunning() && s.hasJoined && r.descriptor.Epoch == request.Epoch
+}
+
+// queueRequest passes an accepted request to its replica, or redirects it.
+func (s *Store) queueRequest(h *shard, request *clientRequest) {
+	r := s.replicas[request.RangeID]
+	if !s.canQueueRequest(r, request) {
+		s.queuedBytes.Add(-int64(len(request.Operations)))
+		h.runOnLoop(func() { s.redirectRequest(request, s.replicas[request.RangeID]) })
+		return
+	}
+	if request.Kind == protocol.KindWrite {
+		r.queuedWrites = append(r.queuedWrites, request)
+	} else {
+		r.queuedReads = append(r.queuedReads, request)
+	}
+	if !transport.IsNode(request.peer) {
+		r.gatewayTick, r.misdirectedCount = s.tickCount, 0
+	}
+	s.pending.addReplica(r)
 }
 
 // locateKey answers with the route of the key. If the store does not hold it, a cached route and a

@@ -164,13 +164,13 @@ func (r *replica) collectResults(request *clientRequest, appendResult func(index
 	return results
 }
 
-// finishRound publishes the results of the round on the loop.
+// finishRound publishes the results of the round, in its shard or on the loop.
 func (r *replica) finishRound() {
 	s := r.store
 	r.sendAnswers()
 	r.sendOutcomes()
 	for _, read := range r.detachedReads {
-		s.startDetachedRead(read)
+		r.runOnLoop(func() { s.startDetachedRead(read) })
 	}
 	r.detachedReads = nil
 	if len(r.writes) > 0 {
@@ -198,7 +198,7 @@ func clearSlice[T any](values []T) []T { return slices.Delete(values, 0, len(val
 func (r *replica) sendAnswers() {
 	for _, a := range r.answers {
 		if a.results == nil {
-			r.store.redirectRequest(a.request, r)
+			r.redirectAll([]*clientRequest{a.request})
 			continue
 		}
 		r.store.sendResponse(a.request, &protocol.Response{

@@ -8,9 +8,11 @@ import (
 
 const (
 	shardCount = 16
-	// eventsPerThread is the number of messages or replicas that outweighs waking a thread. A store
-	// with few ranges, or with little load, has fewer in a step, and its shards run on the loop.
-	eventsPerThread = 48
+	// With fewer than minParallelReplicaCount replicas, entries grow with the load instead of their
+	// number, the replicas stay in the CPU cache, and the shards run on the loop.
+	minParallelReplicaCount = 200
+	// eventsPerThread is the number of messages or replicas for which a step uses another thread.
+	eventsPerThread = 16
 )
 
 // shard holds the input and output of the replicas whose range IDs are equal modulo shardCount.
@@ -20,14 +22,19 @@ const (
 // Everything else, including the use of the loop, goes through replica.runOnLoop.
 type shard struct {
 	index int
-	// inbox holds the messages of peers, and synced the responses that a log write has released.
-	inbox  []peerMessage
-	synced []heldResponses
+	// inbox holds the messages of peers, requests those of clients, and synced the responses
+	// that a log write has released.
+	inbox    []peerMessage
+	requests []*clientRequest
+	synced   []heldResponses
 
-	outboxes      outboxSet
-	loopCallbacks []loopCallback
-	entryBuffer   []byte
-	_             cpu.CacheLinePad
+	jobs shardJobs
+	// bufferedBytes and logBytes have yet to be added to the counts of the flusher.
+	bufferedBytes, logBytes int
+	outboxes                outboxSet
+	loopCallbacks           []loopCallback
+	entryBuffer             []byte
+	_                       cpu.CacheLinePad
 }
 
 type loopCallback struct {
@@ -40,25 +47,32 @@ func getShardIndex(rangeID protocol.RangeID) int { return int(rangeID % shardCou
 
 func (s *Store) getShard(rangeID protocol.RangeID) *shard { return &s.shards[getShardIndex(rangeID)] }
 
-// runShards calls run for each shard for which countEvents is positive, and then runs their loop
-// callbacks. The result does not depend on the order of the shards. It reports whether any ran.
+// runShards calls run for at least the shards that have events, and then runs their loop callbacks.
+// The result does not depend on the order of the shards. It reports whether there were events.
 func (s *Store) runShards(countEvents func(*Store, *shard) int, run func(*Store, *shard)) bool {
-	active, eventCount := s.activeShards[:0], 0
+	var eventCounts [shardCount]int
+	eventCount := 0
 	for index := range s.shards {
-		if count := countEvents(s, &s.shards[index]); count > 0 {
-			active, eventCount = append(active, &s.shards[index]), eventCount+count
-		}
+		eventCounts[index] = countEvents(s, &s.shards[index])
+		eventCount += eventCounts[index]
+	}
+	if eventCount == 0 {
+		return false
 	}
 	s.isInShards = true
-	if threadCount := eventCount / eventsPerThread; threadCount > 1 {
-		s.options.Loop.RunParallel(len(active), threadCount, func(index int) { run(s, s.activeShards[index]) })
+	if threadCount := eventCount / eventsPerThread; threadCount > 1 && s.hasManyReplicas() {
+		s.options.Loop.RunParallel(shardCount, threadCount, func(index int) { run(s, &s.shards[index]) })
 	} else {
-		for _, h := range active {
-			run(s, h)
+		for index, count := range eventCounts {
+			if count > 0 {
+				run(s, &s.shards[index])
+			}
 		}
 	}
 	s.isInShards = false
-	for _, h := range active {
+	for index := range s.shards {
+		h := &s.shards[index]
+		s.countShardBytes(h)
 		for _, callback := range h.loopCallbacks {
 			if r := callback.replica; r != nil {
 				r.isSuspended = false
@@ -68,7 +82,15 @@ func (s *Store) runShards(countEvents func(*Store, *shard) int, run func(*Store,
 		}
 		h.loopCallbacks = clearSlice(h.loopCallbacks)
 	}
-	return eventCount > 0
+	return true
+}
+
+func (s *Store) hasManyReplicas() bool { return len(s.replicas) >= minParallelReplicaCount }
+
+func (s *Store) countShardBytes(h *shard) {
+	s.flusher.bufferedBytes += h.bufferedBytes
+	s.flusher.unflushedLogBytes += h.logBytes
+	h.bufferedBytes, h.logBytes = 0, 0
 }
 
 // runOnLoop runs callback at once or, if called in a shard, when all shards have finished. Until
@@ -82,53 +104,7 @@ func (r *replica) runOnLoop(callback func()) {
 	r.shard.loopCallbacks = append(r.shard.loopCallbacks, loopCallback{r, callback})
 }
 
-// replicaList is an ordered set of replicas, with one part for each shard.
-type replicaList struct {
-	bit   uint16
-	taken []*replica
-	parts [shardCount]struct {
-		_            cpu.CacheLinePad
-		items, spare []*replica
-	}
-}
-
-func (l *replicaList) addReplica(r *replica) {
-	if r.listBits&l.bit == 0 {
-		r.listBits |= l.bit
-		part := &l.parts[r.shard.index]
-		part.items = append(part.items, r)
-	}
-}
-
-func (l *replicaList) countInShard(h *shard) int { return len(l.parts[h.index].items) }
-
-func (l *replicaList) hasReplicas() bool {
-	for index := range l.parts {
-		if len(l.parts[index].items) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// takePart empties the part of one shard. The result is valid until the next call.
-func (l *replicaList) takePart(shardIndex int) []*replica {
-	part := &l.parts[shardIndex]
-	items := part.items
-	part.items, part.spare = clearSlice(part.spare), items
-	for _, r := range items {
-		r.listBits &^= l.bit
-	}
-	return items
-}
-
-// takeReplicas empties the list. The result is valid until the next call.
-func (l *replicaList) takeReplicas() []*replica {
-	l.taken = clearSlice(l.taken)
-	for index := range l.parts {
-		if len(l.parts[index].items) > 0 {
-			l.taken = append(l.taken, l.takePart(index)...)
-		}
-	}
-	return l.taken
+// runOnLoop runs callback when all shards have finished. Call it in the shard.
+func (h *shard) runOnLoop(callback func()) {
+	h.loopCallbacks = append(h.loopCallbacks, loopCallback{run: callback})
 }

@@ -78,20 +78,19 @@ type Store struct {
 	// pending replicas may have requests to dispatch or a Raft Ready; executable ones have entries
 	// to apply or reads to run; ticking ones get handleTick; dirty ones have unflushed state.
 	pending, executable, ticking, dirty replicaList
+	// executableOnLoop holds the executable replicas whose next work cannot run in a job.
+	executableOnLoop replicaList
 	// delayed replicas are followers that gather entries for a larger round.
-	delayed           replicaList
-	delayedShardIndex int
+	delayed replicaList
 	// The remaining lists back VisitBusyLeaders, TakeChangedRanges and TakeActiveRanges.
 	busy, changed, active replicaList
 
 	shards [shardCount]shard
-	// activeShards and isInShards belong to runShards, frames and frameIndexes to sendOutboxes.
-	activeShards [shardCount]*shard
+	// isInShards is set by runShards. frames and frameIndexes belong to sendOutboxes.
 	isInShards   bool
 	frames       []outgoingFrame
 	frameIndexes map[destination]int
 
-	jobs      []*executionJob
 	logWriter logWriter
 	flusher   flusher
 	snapshots snapshotTransfers
@@ -100,7 +99,7 @@ type Store struct {
 	recovered            []replicaMetadata
 	statistics           Statistics
 	triggerDelayedRounds func()
-	triggerStep          func()
+	deferStep            func()
 	now                  time.Duration
 	tickCount            int
 	queuedBytes          atomic.Int64
@@ -133,15 +132,23 @@ func (s *Store) HandleDisconnect(peer string) {
 	s.monitor.HandleDisconnect(peer)
 }
 
+// triggerStep schedules runStep. In a shard, the caller of runShards completes the step.
+func (s *Store) triggerStep() {
+	if !s.isInShards {
+		s.deferStep()
+	}
+}
+
 // runStep sends replication traffic before it executes, so that both overlap. It starts one
 // bounded round per replica and then yields, so that a long catch-up cannot delay heartbeats.
 func (s *Store) runStep() {
 	s.now = s.options.Loop.Now()
 	s.processPending()
-	s.executeReplicas()
+	s.startJobs()
+	s.executeOnLoop()
 	s.processPending()
 	s.startStorageJob()
-	if s.executable.hasReplicas() {
+	if s.hasUnstartedJobs() || s.executableOnLoop.hasReplicas() {
 		s.options.Loop.Post(s.triggerStep)
 	}
 }
@@ -157,7 +164,8 @@ func (s *Store) processPending() {
 }
 
 func (s *Store) countShardEvents(h *shard) int {
-	return len(h.synced) + len(h.inbox) + s.pending.countInShard(h)
+	return len(h.synced) + len(h.inbox) + len(h.requests) + len(h.jobs.finished) +
+		s.pending.countInShard(h) + s.executable.countInShard(h)
 }
 
 func (s *Store) processShard(h *shard) {
@@ -167,15 +175,23 @@ func (s *Store) processShard(h *shard) {
 	for _, message := range h.inbox {
 		s.receiveMessage(h, message)
 	}
+	for _, request := range h.requests {
+		s.queueRequest(h, request)
+	}
+	for _, job := range h.jobs.finished {
+		job.collectResults()
+	}
 	h.synced, h.inbox = clearSlice(h.synced), clearSlice(h.inbox)
-	for s.pending.countInShard(h) > 0 {
-		for _, r := range s.pending.takePart(h.index) {
+	h.requests, h.jobs.finished = clearSlice(h.requests), clearSlice(h.jobs.finished)
+	for s.pending.countInShard(h)+s.executable.countInShard(h) > 0 {
+		for _, r := range s.pending.takePart(h) {
 			if r.isRunning() && !r.isSuspended {
 				r.dispatchRequests()
 				r.pollReady()
 				r.ensureCampaignTimer()
 			}
 		}
+		s.beginRounds(h)
 	}
 }
 
@@ -197,7 +213,7 @@ func (s *Store) handleTick() {
 }
 
 func (s *Store) tickShard(h *shard) {
-	for _, r := range s.ticking.takePart(h.index) {
+	for _, r := range s.ticking.takePart(h) {
 		if r.isRunning() {
 			r.handleTick()
 		}

@@ -47,8 +47,8 @@ var mutations = []mutation{
 	},
 	{
 		"no_epoch_check_on_arrival", "internal/multiraft", "split",
-		" || r.descriptor.Epoch != request.Epoch:",
-		":",
+		" && r.descriptor.Epoch == request.Epoch",
+		"",
 	},
 	{
 		"no_epoch_check_at_apply", "internal/multiraft", "split",
