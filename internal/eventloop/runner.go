@@ -13,6 +13,7 @@ type Runner struct {
 	startTime time.Time
 	random    *rand.Rand
 	tasks     TaskSet
+	parallel  parallelState
 	deferred  []func()
 	wakeup    chan struct{}
 	// minBatchInterval belongs to the loop.
