@@ -74,3 +74,17 @@ A committed transfer pays one comparison.
 The backup kept up with 40,000 transfers/s. At 25,000/s its process used 28 µs of CPU per record and 51 MB;
 in a profile of the export, most of the time was file creation. Higher rates, a remote S3 server, and the cost to
 the transfer path of reading each record once more were not measured.
+
+## Two writers on S3
+
+A second writer could replace the checkpoint by an older one, whose partial tiles the first had removed.
+
+| Option | Verdict |
+|---|---|
+| Conditional writes of the checkpoint and the manifest only | Safe for one ledger. Two clusters that share a new location would mix their tiles before either has a checkpoint. |
+| A lock that expires | Keeps those apart, with a clear error. A paused holder can still finish a write. |
+| Both | Chosen. The lock is taken over when it has not changed for 10 s, so no two clocks are compared. |
+
+Conditional writes alone still let a paused writer read its successor's checkpoint and replace it by an older one of the same
+tree size. An export now compares timestamps too. A paused writer of *another* ledger can still overwrite the tiles that it
+had begun to write; `backup verify` reports that.

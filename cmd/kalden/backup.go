@@ -39,20 +39,13 @@ func addStoreFlags(command *cobra.Command) func(location string) (tiles.Store, e
 	}
 }
 
-// runAsOnlyWriter calls write with the store at location, which it locks if it is a directory.
+// runAsOnlyWriter calls write with the store at location, which it locks.
 func runAsOnlyWriter(openStore func(string) (tiles.Store, error), location string, write func(tiles.Store) error) error {
 	store, err := openStore(location)
 	if err != nil {
 		return err
 	}
-	if directory, isLocal := store.(tiles.Directory); isLocal {
-		lock, err := directory.AcquireLock()
-		if err != nil {
-			return err
-		}
-		defer lock.Close()
-	}
-	return write(store)
+	return backup.RunAsOnlyWriter(store, write)
 }
 
 func newBackupRunCommand() *cobra.Command {

@@ -4,9 +4,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"net/url"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,8 +22,8 @@ import (
 	"github.com/kalden/kalden/internal/backup"
 )
 
-// TestBackupAndRestoreWithS3 needs the server that .ci/check-backup-s3 starts.
-func TestBackupAndRestoreWithS3(t *testing.T) {
+// createBucket needs the server that .ci/check-backup-s3 starts.
+func createBucket(t *testing.T, bucket string) backup.S3Options {
 	options := backup.S3Options{
 		Endpoint: os.Getenv("KALDEN_TEST_S3_ENDPOINT"), Region: "us-east-1",
 		AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"),
@@ -31,9 +34,13 @@ func TestBackupAndRestoreWithS3(t *testing.T) {
 	admin, err := minio.New(endpoint.Host, &minio.Options{Creds: credentials.NewStaticV4(options.AccessKeyID, options.SecretAccessKey, ""), Region: options.Region})
 	require.NoError(t, err)
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		assert.NoError(t, admin.MakeBucket(context.Background(), "ledger", minio.MakeBucketOptions{}))
+		assert.NoError(t, admin.MakeBucket(context.Background(), bucket, minio.MakeBucketOptions{}))
 	}, 2*time.Minute, 200*time.Millisecond)
+	return options
+}
 
+func TestBackupAndRestoreWithS3(t *testing.T) {
+	options := createBucket(t, "ledger")
 	store, err := backup.OpenStore(t.Context(), "s3://ledger/store-test", options)
 	require.NoError(t, err)
 	for _, path := range []string{"tile/000.p/1", "tile/000.p/12", "tile/000"} {
@@ -59,4 +66,53 @@ func TestBackupAndRestoreWithS3(t *testing.T) {
 	}
 
 	checkBackupAndRestore(t, "s3://ledger/backups/bank", "--s3-endpoint="+options.Endpoint)
+}
+
+func TestWritersExcludeEachOtherWithS3(t *testing.T) {
+	store, err := backup.OpenStore(t.Context(), "s3://locks", createBucket(t, "locks"))
+	require.NoError(t, err)
+
+	// Of the writers that start together, one gets the lock, and holds it until all others are refused.
+	const writerCount = 8
+	var writers sync.WaitGroup
+	var holderCount, refusedCount atomic.Int64
+	for range writerCount {
+		writers.Go(func() {
+			err := backup.RunAsOnlyWriter(store, func(tiles.Store) error {
+				holderCount.Add(1)
+				assert.Eventually(t, func() bool { return holderCount.Load()+refusedCount.Load() == writerCount }, time.Minute, 10*time.Millisecond)
+				return nil
+			})
+			if err != nil {
+				assert.ErrorIs(t, err, backup.ErrLocked)
+				refusedCount.Add(1)
+			}
+		})
+	}
+	writers.Wait()
+	require.EqualValues(t, 1, holderCount.Load())
+	released, err := store.ReadFile("lock")
+	require.NoError(t, err)
+	require.Empty(t, released)
+
+	// The writes through store are those of a successor, while the holder is paused.
+	require.NoError(t, backup.RunAsOnlyWriter(store, func(locked tiles.Store) error {
+		for _, path := range []string{"checkpoint", "manifest"} {
+			for _, newer := range []string{"created", "replaced"} {
+				_, _ = locked.ReadFile(path)
+				require.NoError(t, store.WriteFile(path, []byte(newer)))
+				require.ErrorContains(t, locked.WriteFile(path, []byte("stale")), "has changed since it was read")
+				content, err := store.ReadFile(path)
+				require.NoError(t, err)
+				require.Equal(t, newer, string(content))
+			}
+		}
+		require.NoError(t, store.WriteFile("lock", []byte("successor 1")))
+		waitUntil(t, "the holder has noticed its successor", func() bool { return errors.Is(locked.WriteFile("tile/000", nil), backup.ErrLocked) })
+		require.ErrorIs(t, locked.RemoveAll("checkpoint"), backup.ErrLocked)
+		return nil
+	}))
+	kept, err := store.ReadFile("lock")
+	require.NoError(t, err)
+	require.Equal(t, "successor 1", string(kept))
 }

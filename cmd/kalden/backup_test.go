@@ -130,6 +130,7 @@ func checkBackupAndRestore(t *testing.T, location ...string) {
 	ledger.postRequests()
 	startBackup(t, location)()
 	killBackup := startBackup(t, location)
+	requireKaldenFailure(t, "writing", append([]string{"backup", "run", "--once"}, location...)...)
 	ledger.postRequests()
 	checkpoint, err := ledger.cluster.Evidence.GetCheckpoint(t.Context(), &kaldenv1.GetCheckpointRequest{Wait: true})
 	require.NoError(t, err)

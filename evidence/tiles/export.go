@@ -108,6 +108,9 @@ func (e *export) loadPrevious() error {
 	if e.previous.TreeSize > e.checkpoint.TreeSize {
 		return fmt.Errorf("the directory holds %d records, but the new checkpoint only %d", e.previous.TreeSize, e.checkpoint.TreeSize)
 	}
+	if e.previous.Timestamp > e.checkpoint.Timestamp {
+		return fmt.Errorf("the directory's checkpoint has timestamp=%d, but the new one only %d", e.previous.Timestamp, e.checkpoint.Timestamp)
+	}
 	for _, tile := range slices.Backward(listPartialTiles(e.previous.TreeSize)) {
 		hashes, err := ReadHashes(e.store, tile)
 		if err != nil {

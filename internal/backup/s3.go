@@ -21,6 +21,8 @@ import (
 // s3CallTimeout limits one call of the store, with the library's retries.
 const s3CallTimeout = 30 * time.Second
 
+var errChanged = errors.New("the file has changed since it was read")
+
 // S3Options selects and authenticates an S3-compatible server. Nothing is looked up elsewhere: no
 // default endpoint, no configuration file and no metadata service.
 type S3Options struct {
@@ -75,28 +77,52 @@ func (s *s3Store) callWithKey(operation, filePath string, call func(ctx context.
 	if err == nil {
 		return nil
 	}
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey:
 		err = fs.ErrNotExist
+	case minio.PreconditionFailed:
+		err = errChanged
 	}
 	return fmt.Errorf("%s %s/%s: %w", operation, s, filePath, err)
 }
 
-func (s *s3Store) ReadFile(filePath string) (content []byte, err error) {
-	err = s.callWithKey("read", filePath, func(ctx context.Context, key string) error {
-		object, err := s.client.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
-		if err != nil {
-			return err
-		}
-		defer object.Close()
-		content, err = io.ReadAll(io.LimitReader(object, tiles.MaxFileSize+1))
-		return err
-	})
+func (s *s3Store) ReadFile(filePath string) ([]byte, error) {
+	content, _, err := s.readObject(filePath)
 	return content, err
 }
 
+func (s *s3Store) readObject(filePath string) (content []byte, etag string, err error) {
+	err = s.callWithKey("read", filePath, func(ctx context.Context, key string) error {
+		body, info, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		etag = info.ETag
+		content, err = io.ReadAll(io.LimitReader(body, tiles.MaxFileSize+1))
+		return err
+	})
+	return content, etag, err
+}
+
 func (s *s3Store) WriteFile(filePath string, content []byte) error {
+	return s.writeObject(filePath, content, minio.PutObjectOptions{})
+}
+
+// replaceObject fails with errChanged unless filePath has expectedETag or, if that is empty, is absent.
+func (s *s3Store) replaceObject(filePath string, content []byte, expectedETag string) error {
+	var options minio.PutObjectOptions
+	if expectedETag == "" {
+		options.SetMatchETagExcept("*")
+	} else {
+		options.SetMatchETag(expectedETag)
+	}
+	return s.writeObject(filePath, content, options)
+}
+
+func (s *s3Store) writeObject(filePath string, content []byte, options minio.PutObjectOptions) error {
+	options.DisableMultipart, options.SendContentMd5 = true, true
 	return s.callWithKey("write", filePath, func(ctx context.Context, key string) error {
-		options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
 		_, err := s.client.PutObject(ctx, s.bucket, key, bytes.NewReader(content), int64(len(content)), options)
 		return err
 	})

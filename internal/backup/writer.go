@@ -18,7 +18,7 @@ import (
 // targetSegmentSize is the number of requests at which a segment ends, at about 1 MB.
 const targetSegmentSize = 1 << 14
 
-// Writer extends a backup. Store must have no other Writer.
+// Writer extends a backup. Store must have no other Writer; see RunAsOnlyWriter.
 type Writer struct {
 	Store   tiles.Store
 	Service kaldenv1.BackupClient
@@ -117,9 +117,9 @@ func (w *Writer) copyRequests(ctx context.Context, next *manifest, maxTimestamp 
 	return nil
 }
 
-// Run starts a round every interval until ctx ends or the backup has been restored. It logs a failed
-// round and continues. It attaches the backup only after a first round, which may take long, and
-// only if shouldAttach is set.
+// Run starts a round every interval until ctx ends, the backup has been restored or its lock is lost.
+// It logs a failed round and continues. It attaches the backup only after a first round, which may
+// take long, and only if shouldAttach is set.
 func (w *Writer) Run(ctx context.Context, interval time.Duration, shouldAttach bool, logger *slog.Logger) error {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
@@ -130,7 +130,7 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, shouldAttach b
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case errors.Is(err, ErrRestored):
+		case errors.Is(err, ErrRestored), errors.Is(err, ErrLocked):
 			return err
 		case err != nil:
 			logger.Error("backup round failed", "error", err)

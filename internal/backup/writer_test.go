@@ -1,11 +1,16 @@
 package backup_test
 
 import (
+	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/backup"
 )
 
@@ -62,4 +67,30 @@ func TestS3LocationNeedsAnEndpointAndCredentials(t *testing.T) {
 		_, err := backup.OpenStore(t.Context(), location, backup.S3Options{})
 		require.ErrorContains(t, err, "neither a directory nor")
 	}
+}
+
+func TestServerWithoutConditionalWritesIsRefused(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet {
+			response.WriteHeader(http.StatusNotFound)
+		}
+	}))
+	defer server.Close()
+	store, err := backup.OpenStore(t.Context(), "s3://bucket", backup.S3Options{Endpoint: server.URL, Region: "us-east-1", AccessKeyID: "id", SecretAccessKey: "secret"})
+	require.NoError(t, err)
+	require.ErrorContains(t, backup.RunAsOnlyWriter(store, func(tiles.Store) error { return nil }), "the server ignores If-Match")
+}
+
+// A writer is paused after it has read the manifest, and another stores a later checkpoint of the same tree.
+func TestCheckpointIsNotReplacedByAnOlderOne(t *testing.T) {
+	cluster := newMockCluster(3)
+	store := cluster.writeBackup(t)
+	older := cluster.signCheckpoint()
+	cluster.addCancellation("later")
+	require.NoError(t, cluster.runRound(t.Context(), store))
+	_, err := tiles.Export(t.Context(), store, tiles.ExportOptions{
+		RootKey: evidence.GetPublicKey(cluster.rootKey), SignedCheckpoint: older,
+		FetchLeaves: func(context.Context, uint64, int) ([][]byte, error) { return cluster.leaves, nil },
+	})
+	require.ErrorContains(t, err, "but the new one only")
 }

@@ -1,0 +1,197 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kalden/kalden/evidence/tiles"
+)
+
+// lockPath exists only in an S3 store. It holds the ID of the writer and a random value that each
+// renewal changes, or nothing after a release.
+const lockPath = "lock"
+
+// Durations on the local monotonic clock. A lock that does not change for lockTimeout is taken over.
+const (
+	lockRenewalInterval = time.Second
+	lockTimeout         = 10 * time.Second
+	// lockValidity is how long after the start of a renewal its holder starts writes.
+	lockValidity = lockTimeout / 2
+)
+
+// ErrLocked reports that another process writes to a backup.
+var ErrLocked = errors.New("another process is writing to this backup")
+
+// RunAsOnlyWriter locks store, a result of OpenStore, and calls write with the store to use meanwhile.
+func RunAsOnlyWriter(store tiles.Store, write func(tiles.Store) error) error {
+	if directory, isLocal := store.(tiles.Directory); isLocal {
+		lock, err := directory.AcquireLock()
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		return write(store)
+	}
+	locked := &lockedS3Store{s3Store: store.(*s3Store), holderID: rand.Text(), readETags: map[string]string{}}
+	if err := locked.acquireLock(); err != nil {
+		return fmt.Errorf("lock %s: %w", store, err)
+	}
+	var renewal sync.WaitGroup
+	ctx, stopRenewal := context.WithCancel(locked.ctx)
+	renewal.Go(func() { locked.keepLock(ctx) })
+	defer func() {
+		stopRenewal()
+		renewal.Wait()
+		locked.releaseLock()
+	}()
+	return write(locked)
+}
+
+// lockedS3Store is an s3Store with one writer.
+//
+// A lock that expires cannot stop a write that a paused holder has begun. Such a write of a tile or a
+// segment is harmless, because its name determines its content. The two files that change are replaced
+// only if they are still as the writer read them.
+type lockedS3Store struct {
+	*s3Store
+	holderID string
+
+	mutex       sync.Mutex
+	renewalTime time.Time
+	renewalErr  error
+	// readETags holds the ETags of the checkpoint and the manifest. That of an absent file is empty.
+	readETags map[string]string
+}
+
+func (s *lockedS3Store) acquireLock() error {
+	holderID, etag, err := s.readLock()
+	for startTime := time.Now(); err == nil && holderID != "" && time.Since(startTime) < lockTimeout; {
+		select {
+		case <-time.After(lockRenewalInterval / 4):
+		case <-s.ctx.Done():
+		}
+		previousETag := etag
+		if holderID, etag, err = s.readLock(); err == nil && holderID != "" && etag != previousETag {
+			err = ErrLocked
+		}
+	}
+	if err == nil {
+		err = s.writeLock(etag)
+	}
+	if errors.Is(err, errChanged) {
+		err = ErrLocked
+	}
+	if err != nil {
+		return err
+	}
+	// Neither an absent file nor this ETag can match now.
+	for _, etag := range []string{"", strings.Repeat("0", 32)} {
+		if err := s.writeLock(etag); err == nil {
+			return errors.New("the server ignores If-Match or If-None-Match in a write, so it cannot keep two writers apart")
+		} else if !errors.Is(err, errChanged) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *lockedS3Store) readLock() (holderID, etag string, err error) {
+	content, etag, err := s.readObject(lockPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	holderID, _, _ = strings.Cut(string(content), " ")
+	return holderID, etag, err
+}
+
+func (s *lockedS3Store) writeLock(expectedETag string) error {
+	startTime := time.Now()
+	err := s.replaceObject(lockPath, []byte(s.holderID+" "+rand.Text()), expectedETag)
+	if err == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.renewalTime = startTime
+	}
+	return err
+}
+
+// keepLock reads the lock before each renewal, because a write that failed may have been applied.
+func (s *lockedS3Store) keepLock(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(lockRenewalInterval):
+		case <-ctx.Done():
+			return
+		}
+		holderID, etag, err := s.readLock()
+		if err == nil && holderID != s.holderID {
+			err = ErrLocked
+		}
+		if err == nil {
+			err = s.writeLock(etag)
+		}
+		s.mutex.Lock()
+		s.renewalErr = err
+		s.mutex.Unlock()
+		if errors.Is(err, ErrLocked) {
+			return
+		}
+	}
+}
+
+// releaseLock works after the store's context has ended. If it fails, the next writer waits for lockTimeout.
+func (s *lockedS3Store) releaseLock() {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), lockValidity)
+	defer cancel()
+	s.s3Store = &s3Store{ctx: ctx, client: s.client, bucket: s.bucket, prefix: s.prefix}
+	if holderID, etag, err := s.readLock(); err == nil && holderID == s.holderID {
+		_ = s.replaceObject(lockPath, nil, etag)
+	}
+}
+
+func (s *lockedS3Store) checkLock() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if age := time.Since(s.renewalTime); age > lockValidity || errors.Is(s.renewalErr, ErrLocked) {
+		return errors.Join(fmt.Errorf("the lock of %s was last renewed %s ago", s, age.Round(time.Millisecond)), s.renewalErr)
+	}
+	return nil
+}
+
+func isReplacedFile(path string) bool { return path == tiles.CheckpointPath || path == manifestPath }
+
+func (s *lockedS3Store) ReadFile(path string) ([]byte, error) {
+	content, etag, err := s.readObject(path)
+	if isReplacedFile(path) && (err == nil || errors.Is(err, fs.ErrNotExist)) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.readETags[path] = etag
+	}
+	return content, err
+}
+
+func (s *lockedS3Store) WriteFile(path string, content []byte) error {
+	if err := s.checkLock(); err != nil {
+		return err
+	}
+	if !isReplacedFile(path) {
+		return s.s3Store.WriteFile(path, content)
+	}
+	s.mutex.Lock()
+	etag := s.readETags[path]
+	s.mutex.Unlock()
+	return s.replaceObject(path, content, etag)
+}
+
+func (s *lockedS3Store) RemoveAll(path string) error {
+	if err := s.checkLock(); err != nil {
+		return err
+	}
+	return s.s3Store.RemoveAll(path)
+}
