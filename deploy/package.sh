@@ -15,7 +15,8 @@ export SOURCE_DATE_EPOCH CGO_ENABLED=0
 
 GOOS=linux go build -buildvcs=true -trimpath -ldflags=-w -o "$prefix/bin/kalden" ./cmd/kalden
 # The module version, such as v1.2.0 or v1.2.1-0.TIME-COMMIT. In Debian's order "~" marks a prerelease.
-version=$(go version -m "$prefix/bin/kalden" | awk '$1 == "mod" { print substr($3, 2) }')
+# Go records no version in a linked worktree.
+version=$(go version -m "$prefix/bin/kalden" | awk '$1 == "mod" { print $3 == "(devel)" ? "0.0.0-devel" : substr($3, 2) }')
 debian_version=$(tr - '~' <<<"$version")
 
 host_binary=$staging_directory/kalden
