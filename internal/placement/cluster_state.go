@@ -36,9 +36,9 @@ type storeState struct {
 	isHeld           bool
 	// isAvoided is set while the store is overloaded, and for some time afterwards.
 	isOverloaded, isAvoided bool
-	// sampledRunCount counts the consecutive scheduler runs in which the store had too many leaders.
-	sampledRunCount int
-	copysets        []*copysetState
+	// imbalancedRunCount is that of the observation.
+	imbalancedRunCount int
+	copysets           []*copysetState
 	// dataReplicaCount excludes replicas of system ranges.
 	dataReplicaCount int
 

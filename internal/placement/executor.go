@@ -41,10 +41,13 @@ func (l *leader) planStep() []*move {
 	result := planMoves(state)
 	l.newTails, l.meanLoad = nil, result.meanLoad
 	for _, observed := range l.observations {
-		observed.sampledRunCount = 0
+		observed.isSampleRequested, observed.imbalancedRunCount = false, 0
 	}
 	for _, store := range result.sampledStores {
-		l.observations[store].sampledRunCount = state.storesByID[store].sampledRunCount + 1
+		l.observations[store].isSampleRequested = true
+	}
+	for _, store := range result.imbalancedStores {
+		l.observations[store].imbalancedRunCount = state.storesByID[store].imbalancedRunCount + 1
 	}
 	for _, planned := range result.moves {
 		l.runningMoves.Set(planned.descriptor.ID, planned)

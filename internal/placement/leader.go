@@ -17,10 +17,11 @@ const descriptorCheckLimit = 2000
 type observation struct {
 	report *report
 	// lastReportTime and liveSince are on the scale of leader.clock.
-	lastReportTime time.Duration
-	liveSince      time.Duration
-	// sampledRunCount counts the consecutive scheduler runs that asked the store for a sample.
-	sampledRunCount int
+	lastReportTime    time.Duration
+	liveSince         time.Duration
+	isSampleRequested bool
+	// imbalancedRunCount counts the consecutive scheduler runs in which a leader could have left for balance.
+	imbalancedRunCount int
 	// delayedRunCount counts the consecutive scheduler runs in which its loop delay was too high.
 	delayedRunCount int
 	// avoidDeadline, on the scale of leader.clock, is when a store that was overloaded may take leaders again.
@@ -75,7 +76,7 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 		}
 	}
 
-	feedback := &reportFeedback{IsSampleRequested: observed.sampledRunCount > 0, MeanLoad: l.meanLoad}
+	feedback := &reportFeedback{IsSampleRequested: observed.isSampleRequested, MeanLoad: l.meanLoad}
 	feedback.DescriptorLimit = descriptorCheckLimit / max(l.registry.byName.Len(), len(l.observations))
 	if !l.registry.isRegistered(node) {
 		feedback.IsRegistrationRequired = true
@@ -173,7 +174,7 @@ func (l *leader) addStore(state *clusterState, entry registration) {
 	switch {
 	case l.isLive(entry.Store) && !entry.IsSuperseded:
 		store.isLive, store.downtime, store.report = true, 0, *observed.report
-		store.sampledRunCount = observed.sampledRunCount
+		store.imbalancedRunCount = observed.imbalancedRunCount
 		store.uptime = l.clock - observed.liveSince
 		store.isStable = store.uptime >= l.timing.Apply(stableUptime)
 		store.isOverloaded, store.isAvoided = observed.delayedRunCount >= imbalanceRunCount, l.clock < observed.avoidDeadline

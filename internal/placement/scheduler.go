@@ -73,7 +73,9 @@ type schedule struct {
 	moves []*move
 	// sampledStores have too many leaders, and are asked to also report some that are not hot.
 	sampledStores []protocol.StoreID
-	meanLoad      float64
+	// imbalancedStores have a leader whose move would improve the balance.
+	imbalancedStores []protocol.StoreID
+	meanLoad         float64
 }
 
 // scheduler holds the state of one run. Its replica counts and copysets are those that the cluster

@@ -19,8 +19,8 @@ const (
 	leaderMarginFraction = 0.25
 )
 
-// imbalanceRunCount is the number of scheduler runs for which a store must have too many leaders
-// before one moves, so that a burst of load moves none.
+// imbalanceRunCount is the number of scheduler runs for which moving a leader must have been
+// worthwhile, so that a burst of load or a short outage moves none.
 const imbalanceRunCount = 40
 
 func (s *scheduler) computeLeaderWeights() {
@@ -149,9 +149,7 @@ func (s *scheduler) separateSystemLeaders(store *storeState) {
 // balanceLeaders moves at most one leader of store. If no other member is light enough to take a
 // hot range, the store's replica moves to the lightest store of its rack, with the leadership.
 func (s *scheduler) balanceLeaders(store *storeState, canMoveReplicas bool) {
-	if store.isHeld || store.sampledRunCount < imbalanceRunCount {
-		return
-	}
+	isImbalanced := false
 	for _, led := range store.report.Leaders {
 		// Every transfer needs the oracle and the tail, so they move only off an overloaded store.
 		if len(led.StartKey) == 0 || isSystemKey(led.StartKey) || isEvidenceKey(led.StartKey) && led.Load > 0 {
@@ -169,10 +167,19 @@ func (s *scheduler) balanceLeaders(store *storeState, canMoveReplicas bool) {
 		if !s.improvesBalance(store, target, led.Load) && s.isHot(led) && canMoveReplicas && set.isMovable() && s.replicaMoveCount < maxBalancingCount {
 			target, planned.voters = s.findRelocation(set, store)
 		}
-		if s.improvesBalance(store, target, led.Load) && !target.isHeld {
-			s.moveLeader(planned, store, target, led.Load)
-			return
+		if !s.improvesBalance(store, target, led.Load) {
+			continue
 		}
+		if isImbalanced = true; store.isHeld || store.imbalancedRunCount < imbalanceRunCount {
+			break
+		}
+		if !target.isHeld {
+			s.moveLeader(planned, store, target, led.Load)
+			break
+		}
+	}
+	if isImbalanced {
+		s.imbalancedStores = append(s.imbalancedStores, store.Store)
 	}
 }
 

@@ -278,3 +278,25 @@ func TestOverloadedStoreLosesTailAndTakesNoLeaders(t *testing.T) {
 	m.runFor(m.machine.timing.Apply(2 * time.Minute))
 	require.True(t, slices.ContainsFunc(slow.leaders, hasLoad))
 }
+
+// The store is always the heaviest, but only during the dip is it worthwhile to move its other leader.
+func TestShortDipInLoadMovesNoLeader(t *testing.T) {
+	m := newModel(t, makeNodes(3, 3), 1)
+	setLoads := func(node *modelNode, loads ...float64) {
+		for index, led := range node.leaders {
+			if table := keyspace.GetTable(led.StartKey); len(loads) > 0 && (table == keyspace.TableAccount || table == keyspace.TableRequest) {
+				node.leaders[index].Load, loads = loads[0], loads[1:]
+			}
+		}
+	}
+	setLoads(m.nodes[0], 10_000, 10_000)
+	setLoads(m.nodes[1], 12_000)
+	setLoads(m.nodes[2], 12_000)
+	m.runUntilIdle()
+	clear(m.moveCounts)
+	setLoads(m.nodes[1], 1_000)
+	m.runSteps(imbalanceRunCount - 1)
+	require.Zero(t, m.moveCounts[reasonLoad])
+	m.runSteps(5)
+	require.Equal(t, 1, m.moveCounts[reasonLoad])
+}
