@@ -30,8 +30,9 @@ type leadership struct {
 	campaignToken    uint64
 	hasCampaignTimer bool
 	campaignCount    int
-	// leaderCheckTick is the store tick at which messageCheckLeader was last sent.
-	leaderCheckTick int
+	// leaderCheckTick is the store tick at which messageCheckLeader was last sent, and applyLagTick
+	// that of messageApplyLag.
+	leaderCheckTick, applyLagTick int
 	heartbeatState
 }
 
@@ -80,9 +81,13 @@ func (r *replica) forgetLeader(m *member) {
 	r.restartCampaign(m.ID)
 }
 
-// restartCampaign schedules a campaign after those of the live voters that precede this replica.
+// restartCampaign schedules a campaign after those of the live voters that precede this replica,
+// and after all of them if it is behind with applying.
 func (r *replica) restartCampaign(excludedID protocol.ReplicaID) {
 	rank := r.getRank(func(listed protocol.Replica) bool { return listed.ID != excludedID && r.isUp(listed) })
+	if r.hasApplyLag(r.log.commit) {
+		rank += len(r.descriptor.Replicas)
+	}
 	r.campaignCount = 1
 	r.scheduleCampaign(time.Duration(rank) * failoverStagger)
 }

@@ -7,3 +7,28 @@ func (s *Store) OfferSnapshot(rangeID protocol.RangeID, replicaID protocol.Repli
 	r := s.replicas[rangeID]
 	r.requestSnapshot(r.findMember(replicaID))
 }
+
+// SuspendApplying makes the replica of rangeID act as if a round were running, until resume is called.
+func (s *Store) SuspendApplying(rangeID protocol.RangeID) (resume func()) {
+	r := s.replicas[rangeID]
+	r.joinExecution()
+	r.job = &executionJob{}
+	return func() {
+		r.job = nil
+		s.executable.addReplica(r)
+		s.triggerStep()
+	}
+}
+
+// FlushBeforeReopening keeps the log of rangeID unsynced, and makes a flush due once its replica has stopped.
+func (s *Store) FlushBeforeReopening(rangeID protocol.RangeID) {
+	s.addRecord(s.logs[rangeID], nil)
+	if s.triggerStep(); !s.replicas[rangeID].isRunning() && s.flusher.isRunning {
+		s.flusher.lastTick = -flushTickCount
+	}
+}
+
+// GetAppliedIndex returns the applied index of the replica of rangeID.
+func (s *Store) GetAppliedIndex(rangeID protocol.RangeID) uint64 {
+	return s.replicas[rangeID].applied.index
+}

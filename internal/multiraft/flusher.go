@@ -10,11 +10,11 @@ import (
 const flushTickCount = 600
 
 // flusher writes the buffers of all dirty replicas to storage, and runs the jobs that replace or
-// delete a span. One job runs at a time and begins with a flush, so the stored replicas are always
-// a state that the store once had, in which no spans overlap.
+// delete a span. Jobs run one at a time after a flush, which includes the replicas only if they are due
+// or one has split. The stored spans are thus always those that the store once had, and never overlap.
 type flusher struct {
-	jobs      []storageJob
-	isRunning bool
+	jobs                         []storageJob
+	isRunning, hasUnflushedSplit bool
 	// sequence counts the durable flushes of the store.
 	sequence uint64
 	// bufferedBytes and unflushedLogBytes have accumulated since the last flush began, at lastTick.
@@ -79,8 +79,8 @@ func (s *Store) startStorageJob() {
 	if f.isRunning || len(f.jobs) == 0 && !isFlushDue {
 		return
 	}
-	jobs := f.jobs
-	flush, generation := s.beginFlush()
+	jobs, hasReplicas := f.jobs, isFlushDue || f.hasUnflushedSplit
+	flush, generation := s.beginFlush(hasReplicas)
 	f.jobs, f.isRunning = nil, true
 	s.options.Loop.Go(func() {
 		s.checkIO("flush rows", flush.Write())
@@ -92,35 +92,40 @@ func (s *Store) startStorageJob() {
 		flush.Finish()
 		f.isRunning = false
 		f.sequence++
-		s.statistics.FlushCount++
 		for _, flushed := range generation {
 			flushed.log.flushedIndex = flushed.index
 		}
-		f.generations = append(f.generations, generation)
 		for _, job := range jobs {
 			job.done()
 		}
-		s.compactLogs()
-		s.truncateLog()
+		if hasReplicas {
+			s.statistics.FlushCount++
+			f.generations = append(f.generations, generation)
+			s.compactLogs()
+			s.truncateLog()
+		}
 		s.triggerStep()
 	})
 }
 
-func (s *Store) beginFlush() (*storage.Flush, []flushedLog) {
+func (s *Store) beginFlush(hasReplicas bool) (*storage.Flush, []flushedLog) {
 	s.joinAll()
 	f := &s.flusher
 	writes := []storage.MetadataWrite{storeMetadata{s.id, f.sequence + 1, s.logWriter.counter}.newWrite()}
+	if !hasReplicas {
+		return s.engine.BeginFlush(nil, writes), nil
+	}
 	var ranges []*storage.Range
 	var generation []flushedLog
 	for _, r := range s.dirty.takeReplicas() {
-		if s.replicas[r.descriptor.ID] == r {
+		if s.replicas[r.descriptor.ID] == r && !r.isOverwritten {
 			writes = append(writes, r.saveMetadata().newWrite())
 			ranges = append(ranges, r.rows)
 			generation = append(generation, flushedLog{r.log, r.applied.index})
 			r.bufferedBytes = 0
 		}
 	}
-	f.bufferedBytes, f.unflushedLogBytes, f.lastTick = 0, 0, s.tickCount
+	f.bufferedBytes, f.unflushedLogBytes, f.lastTick, f.hasUnflushedSplit = 0, 0, s.tickCount, false
 	f.earlyBytes = s.options.Loop.GetRandom().IntN(s.options.BufferBytes/3 + 1)
 	for _, r := range f.blocked.takeReplicas() {
 		s.executable.addReplica(r)

@@ -52,6 +52,7 @@ type followerState struct {
 	hasAnsweredHeartbeat bool
 	// isLagging is set from maxHealthyLag until the member is within maxCaughtUpLag.
 	isLagging bool
+	applyLag  applyLagReport
 	// missingTick is the store tick, plus one, at which the member reported that it does not exist.
 	missingTick int
 	// snapshot is the queued or running transfer to the member.
@@ -127,13 +128,13 @@ func (r *replica) handleTick() {
 	r.visitProgress(func(m *member, progress tracker.Progress) {
 		if m.isUp() {
 			isSettled = isSettled && progress.Match == lastIndex
-			isIdle = isIdle && m.hasAnsweredHeartbeat
+			isIdle = isIdle && m.hasAnsweredHeartbeat && !m.isLagging
 			needsHeartbeat = needsHeartbeat || progress.Match == m.matchAtTick
 			if m.missingTick != 0 && r.store.tickCount >= m.missingTick+missingTickCount {
 				r.runOnLoop(func() { r.requestSnapshot(m) })
 			}
 		}
-		r.updateLag(m, progress.Match)
+		r.updateLag(m, r.getUsableIndex(m, progress.Match))
 		m.matchAtTick, m.wasSentEntries, m.hasAnsweredHeartbeat = progress.Match, false, false
 	})
 	if isSettled && isIdle {

@@ -97,7 +97,7 @@ func (r *replica) getRoute() protocol.Route {
 func (r *replica) getStatus() protocol.RangeStatus {
 	status := protocol.RangeStatus{Route: r.getRoute(), IsLeader: r.isLeader(), OperationCount: r.operationCount}
 	for _, m := range r.members {
-		if status.IsLeader && (!m.isUp() || m.needsSnapshot() || m.isLagging) {
+		if status.IsLeader && !m.isHealthy() {
 			status.UnhealthyReplicas = append(status.UnhealthyReplicas, m.ID)
 		}
 	}

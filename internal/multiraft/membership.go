@@ -22,7 +22,7 @@ func (r *replica) isCaughtUp(replicaID protocol.ReplicaID) bool {
 	r.visitProgress(func(m *member, progress tracker.Progress) {
 		if m.ID == replicaID {
 			isCaughtUp = m.isUp() && !m.needsSnapshot() && progress.State == tracker.StateReplicate &&
-				progress.Match+maxCaughtUpLag >= r.applied.index
+				r.getUsableIndex(m, progress.Match)+maxCaughtUpLag >= r.applied.index
 		}
 	})
 	return isCaughtUp
@@ -158,7 +158,7 @@ func (r *replica) applyMembershipChange(data []byte, previous position) {
 		return // Another change was applied after this one was proposed.
 	}
 	if isRemoved(next, r.id) {
-		// The flush that precedes the deletion must not record this entry as applied.
+		// A flush that precedes the deletion must not record this entry as applied.
 		r.applied = previous
 		r.destroyReplica()
 		return

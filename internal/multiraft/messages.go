@@ -32,6 +32,8 @@ const (
 	messageOutcomes
 	// messageMisdirected tells a leader that a gateway has sent requests to a follower.
 	messageMisdirected
+	// messageApplyLag has the length-prefixed applied index of a follower that is behind with applying.
+	messageApplyLag
 )
 
 type envelope struct {

@@ -144,6 +144,7 @@ func (s *Store) handleRaftMessage(peer *liveness.Peer, header envelope, message 
 
 func (r *replica) stepMemberMessage(m *member, message *raftpb.Message) {
 	r.observeMessage(m, message)
+	r.reportApplyLag(m, message)
 	if len(message.GetEntries()) > 0 && r.store.isApplyBehind(r) && !r.isSystem() {
 		return // The leader sends the entries again; accepting them would take unbounded memory.
 	}
@@ -188,6 +189,8 @@ func (s *Store) handleMessage(peer *liveness.Peer, header envelope, body []byte)
 		}
 	case messageMisdirected:
 		r.handleMisdirected(m)
+	case messageApplyLag:
+		r.handleApplyLag(m, body)
 	case messageNotLeader:
 		r.forgetLeader(m)
 	case messageSnapshotReply:

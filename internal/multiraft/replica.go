@@ -38,6 +38,8 @@ type replica struct {
 	applied position
 
 	listBits uint16
+	// isOverwritten is set on a stopped replica once a snapshot has replaced its stored rows.
+	isOverwritten bool
 	// isSuspended is set while a callback of runOnLoop waits.
 	isSuspended    bool
 	bufferedBytes  int

@@ -141,6 +141,7 @@ func (s *Store) installSnapshot(in *incomingSnapshot, reply func(snapshotStatus)
 		// The snapshot skips a split. The other side arrives in a snapshot of its own, if at all.
 		return s.engine.DeleteSpan(descriptor.EndKey, oldEndKey, nil)
 	}, func() {
+		old.isOverwritten = true
 		// The new replica takes the entries in its log to be durable.
 		if batch := s.findUnsyncedBatch(getRangeLog(s.logs, descriptor.ID, old.id)); batch != nil {
 			batch.callbacks = append(batch.callbacks, reopen)

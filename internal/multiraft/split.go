@@ -85,6 +85,7 @@ func (r *replica) applySplit(data []byte) {
 
 	child := s.openReplica(replicaMetadata{descriptor: right, applied: initialPosition, state: state}, rightRows)
 	child.markDirty()
+	s.flusher.hasUnflushedSplit = true
 	r.redirectReads()
 	r.redirectQueued()
 	if r.isServing {
