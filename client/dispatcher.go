@@ -64,6 +64,8 @@ type call[Request, Result any] struct {
 	isAbandoned atomic.Bool
 }
 
+func (c *call[Request, Result]) getDeadline() time.Duration { return c.deadline }
+
 // getTimeoutMilliseconds returns the timeout_ms of an attempt that is sent at now.
 func (c *call[Request, Result]) getTimeoutMilliseconds(now time.Duration) uint32 {
 	return uint32(min(max((c.deadline-now).Milliseconds(), 1), 1<<31))

@@ -44,7 +44,7 @@ type stream[Request, Result any] struct {
 	mutex       sync.Mutex
 	unsent      []*call[Request, Result]
 	inFlight    inFlightTable[call[Request, Result]]
-	// minDeadline is a lower bound of the deadlines in unsent and inFlight.
+	// minDeadline is a lower bound of the deadlines in unsent.
 	minDeadline time.Duration
 }
 
@@ -167,18 +167,18 @@ func (s *stream[Request, Result]) sendCalls(ctx context.Context, cancel context.
 func (s *stream[Request, Result]) takeBatch(batch []*call[Request, Result]) (_ []*call[Request, Result], firstID uint64, shouldLinger bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	byteCount := 0
+	byteCount, minDeadline := 0, time.Duration(math.MaxInt64)
 	for _, c := range s.unsent {
 		if len(batch) == maxBatchItemCount || byteCount >= maxBatchBytes {
 			break
 		}
 		c.attemptCount++
 		c.lastGatewayIndex = s.gatewayIndex
-		byteCount += c.size
+		byteCount, minDeadline = byteCount+c.size, min(minDeadline, c.deadline)
 		batch = append(batch, c)
 	}
 	if len(batch) > 0 {
-		firstID = s.inFlight.addMessage(slices.Clone(batch))
+		firstID = s.inFlight.addMessage(slices.Clone(batch), minDeadline)
 	}
 	clear(s.unsent[:len(batch)])
 	if len(batch) == len(s.unsent) {
@@ -225,7 +225,7 @@ func (s *stream[Request, Result]) returnCalls(cause error, isDrained bool) {
 	s.mutex.Lock()
 	s.isOpen.Store(false)
 	calls := s.unsent
-	for _, c := range s.inFlight.listCalls() {
+	for _, c := range s.inFlight.removeExpiredCalls(math.MaxInt64, (*call[Request, Result]).getDeadline) {
 		c.isAmbiguous = c.isAmbiguous || !isDrained
 		calls = append(calls, c)
 	}
@@ -254,24 +254,21 @@ func (s *stream[Request, Result]) removeExpiredCalls(now time.Duration) (expired
 	defer s.encodeMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	expired = s.inFlight.removeExpiredCalls(now, (*call[Request, Result]).getDeadline)
+	for _, c := range expired {
+		c.isAmbiguous = true
+	}
 	if now < s.minDeadline {
-		return nil
+		return expired
 	}
 	s.minDeadline = math.MaxInt64
-	collectIfExpired := func(c *call[Request, Result]) bool {
+	s.unsent = slices.DeleteFunc(s.unsent, func(c *call[Request, Result]) bool {
 		if now < c.deadline {
 			s.minDeadline = min(s.minDeadline, c.deadline)
 			return false
 		}
 		expired = append(expired, c)
 		return true
-	}
-	s.unsent = slices.DeleteFunc(s.unsent, collectIfExpired)
-	for id, c := range s.inFlight.listCalls() {
-		if collectIfExpired(c) {
-			c.isAmbiguous = true
-			s.inFlight.removeCall(id)
-		}
-	}
+	})
 	return expired
 }
