@@ -268,6 +268,7 @@ func (r *replica) redirectReads() {
 		r.redirectAll(batch.requests)
 	}
 	r.sendAnswers()
+	r.pruneDeferred()
 	r.redirectAll(r.deferred)
 	r.redirectAll(r.confirmedAdmin)
 	r.readBatches, r.deferred, r.confirmedAdmin, r.ownWrites = nil, nil, nil, nil

@@ -24,8 +24,10 @@ type round struct {
 	answers        []answer
 	unsentOutcomes []entryOutcomes
 	detachedReads  []detachedRead
-	// deferred holds the requests with operations that are started and not yet answered.
-	deferred []*clientRequest
+	// deferred holds the requests with operations that are started and not yet answered. Of the
+	// last unprunedAnswerCount answers, it may also hold the requests.
+	deferred            []*clientRequest
+	unprunedAnswerCount int
 }
 
 type committedWrite struct {
@@ -205,8 +207,16 @@ func (r *replica) sendAnswers() {
 			RequestID: a.request.ID, Status: protocol.StatusOK, FirstIndex: a.index, Results: a.results,
 		})
 	}
+	// Tens of thousands of reads can wait for a lock that is in doubt, and they expire one by one.
+	if r.unprunedAnswerCount += len(r.answers); 4*r.unprunedAnswerCount >= len(r.deferred) {
+		r.pruneDeferred()
+	}
 	r.answers = clearSlice(r.answers)
+}
+
+func (r *replica) pruneDeferred() {
 	r.deferred = slices.DeleteFunc(r.deferred, func(request *clientRequest) bool { return request.deferredCount == 0 })
+	r.unprunedAnswerCount = 0
 }
 
 // GetTime implements Host.
