@@ -17,6 +17,8 @@ import (
 
 const (
 	defaultTimeout = 5 * time.Second
+	// maxTimeout caps a caller's deadline, so that sums of durations cannot overflow.
+	maxTimeout = 24 * time.Hour
 	// maxRequestBytes limits an HTTP body or a gRPC message. It leaves 3,300 bytes for each item of
 	// a full batch.
 	maxRequestBytes = 32 << 20
@@ -60,7 +62,7 @@ func (s *server) executeUnary(ctx context.Context, request proto.Message, method
 
 	timeout := defaultTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = time.Until(deadline)
+		timeout = min(time.Until(deadline), maxTimeout)
 	}
 	ctx, cancel := context.WithTimeout(ctx, subtractMargin(timeout))
 	defer cancel()
