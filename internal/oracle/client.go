@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -137,7 +138,7 @@ func (b *batch) AppendTo(buffer []byte) []byte {
 
 // Complete implements protocol.Operation.
 func (b *batch) Complete(result []byte, err error) {
-	first, err := decodeAllocation(result, err)
+	first, err := decodeAllocation(result, err, len(b.callers))
 	for index, member := range b.callers {
 		switch {
 		case member.waiter == nil:
@@ -157,13 +158,14 @@ func (b *batch) Complete(result []byte, err error) {
 	}
 }
 
-func decodeAllocation(result []byte, sendErr error) (first uint64, err error) {
+// decodeAllocation rejects count timestamps that include zero, which means none, or exceed an int64.
+func decodeAllocation(result []byte, sendErr error, count int) (first uint64, err error) {
 	if sendErr != nil {
 		return 0, fmt.Errorf("get timestamp from the oracle: %w", sendErr)
 	}
 	reader := codec.NewReader(result)
 	resultType, first := reader.ReadUint8(), reader.ReadUint64()
-	if resultType != resultOK || reader.Finish() != nil {
+	if resultType != resultOK || reader.Finish() != nil || first == 0 || first-1 > math.MaxInt64-uint64(count) {
 		return 0, fmt.Errorf("get timestamp from the oracle: result=%x: %w", result, codec.ErrMalformed)
 	}
 	return first, nil
