@@ -50,6 +50,7 @@ type clientRequest struct {
 // readBatch holds the reads and admin requests that one quorum round confirms.
 type readBatch struct {
 	requests []*clientRequest
+	// sequence is zero for a provisional read.
 	sequence uint64
 	// index must be applied before the batch runs. It is zero until the batch is confirmed.
 	index uint64
@@ -89,7 +90,7 @@ func (s *Store) acceptRequest(request *clientRequest) bool {
 	for ; operations.Len() > 0; request.operationCount++ {
 		operations.ReadBytes()
 	}
-	if operations.Err() != nil || request.Kind < protocol.KindWrite || request.Kind > protocol.KindAdmin {
+	if operations.Err() != nil || request.Kind < protocol.KindWrite || request.Kind > protocol.KindConfirm {
 		return false
 	}
 	if s.queuedBytes.Load() > maxQueuedBytes {
@@ -114,6 +115,11 @@ func (s *Store) queueRequest(h *shard, request *clientRequest) {
 	if !s.canQueueRequest(r, request) {
 		s.queuedBytes.Add(-int64(len(request.Operations)))
 		h.runOnLoop(func() { s.redirectRequest(request, s.replicas[request.RangeID]) })
+		return
+	}
+	if request.Kind.HasClaim() {
+		s.queuedBytes.Add(-int64(len(request.Operations)))
+		r.acceptClaim(request)
 		return
 	}
 	if request.Kind == protocol.KindWrite {
@@ -210,7 +216,7 @@ func (r *replica) proposeWrites() {
 
 // requestReadIndex asks a quorum to confirm leadership for reads that have already arrived.
 func (r *replica) requestReadIndex() {
-	if !r.isServing || len(r.queuedReads) == 0 || len(r.readBatches) >= maxReadBatchCount {
+	if !r.isServing || len(r.queuedReads) == 0 || r.countQuorumRounds() >= maxReadBatchCount {
 		return
 	}
 	r.readSequence++

@@ -105,6 +105,10 @@ func FuzzGatewayFrame(f *testing.F) {
 	locate := protocol.Request{Kind: protocol.KindLocate, Operations: []byte{3}}
 	read := protocol.Request{Kind: protocol.KindRead, RangeID: 2, Epoch: 1, Operations: []byte{2, 1, 1, 0}}
 	f.Add(protocol.FrameRequest, read.AppendTo(locate.AppendTo(make([]byte, 8))))
+	read.Claim = protocol.Claim{Leader: 1, Term: 1, Generation: 1}
+	for _, read.Kind = range []protocol.Kind{protocol.KindProvisionalRead, protocol.KindConfirm} {
+		f.Add(protocol.FrameRequest, read.AppendTo(make([]byte, 8)))
+	}
 	f.Add(protocol.FrameResponse, make([]byte, 20))
 	f.Add(protocol.FramePeer, make([]byte, 60))
 	f.Fuzz(func(t *testing.T, frameType byte, body []byte) {
@@ -115,6 +119,9 @@ func FuzzGatewayFrame(f *testing.F) {
 // FuzzGatewayOperation reaches every state machine, and the admin commands, with a well-formed frame.
 func FuzzGatewayOperation(f *testing.F) {
 	for _, request := range recordRequests(f) {
+		if request.Kind.HasClaim() {
+			request.Kind = protocol.KindRead // The operation runs only under a true claim.
+		}
 		f.Add(uint8(request.RangeID), uint8(request.Kind), getFirstOperation(request))
 	}
 	for _, request := range []protocol.AdminRequest{

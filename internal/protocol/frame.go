@@ -29,7 +29,21 @@ const (
 	// KindLocate asks any node for routes. Operations is one key, without a length prefix, and
 	// RangeID is unused. The response is a StatusRedirect, with other routes if the node lacks the key.
 	KindLocate
+	// KindProvisionalRead is KindRead without the leader's quorum check. The sender may use the
+	// results only after a quorum has confirmed the Claim, in answer to requests sent no earlier.
+	KindProvisionalRead
+	// KindConfirm asks a voter whether it is in the term of the Claim. It has no operations.
+	KindConfirm
 )
+
+// HasClaim reports whether requests of the kind carry a Claim.
+func (k Kind) HasClaim() bool { return k == KindProvisionalRead || k == KindConfirm }
+
+// Claim states that Leader leads a range in Term, with the descriptor of Generation.
+type Claim struct {
+	Leader           ReplicaID
+	Term, Generation uint64
+}
 
 // Request is a batch of operations for one range.
 type Request struct {
@@ -38,6 +52,7 @@ type Request struct {
 	RangeID RangeID
 	Epoch   uint64
 	Kind    Kind
+	Claim   Claim
 	// Operations is a sequence of codec.AppendBytes values.
 	Operations []byte
 }
@@ -52,18 +67,25 @@ func (r *Request) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint64(buffer, r.ID)
 	buffer = codec.AppendUvarint(buffer, r.RangeID)
 	buffer = codec.AppendUvarint(buffer, r.Epoch)
-	return codec.AppendBytes(append(buffer, byte(r.Kind)), r.Operations)
+	if buffer = append(buffer, byte(r.Kind)); r.Kind.HasClaim() {
+		buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, r.Claim.Leader), r.Claim.Term), r.Claim.Generation)
+	}
+	return codec.AppendBytes(buffer, r.Operations)
 }
 
 // ReadRequest decodes the output of AppendTo.
 func ReadRequest(reader *codec.Reader) Request {
-	return Request{
-		ID:         reader.ReadUint64(),
-		RangeID:    RangeID(reader.ReadUvarint()),
-		Epoch:      reader.ReadUvarint(),
-		Kind:       Kind(reader.ReadUint8()),
-		Operations: reader.ReadBytes(),
+	request := Request{
+		ID:      reader.ReadUint64(),
+		RangeID: RangeID(reader.ReadUvarint()),
+		Epoch:   reader.ReadUvarint(),
+		Kind:    Kind(reader.ReadUint8()),
 	}
+	if request.Kind.HasClaim() {
+		request.Claim = Claim{Leader: ReplicaID(reader.ReadUvarint()), Term: reader.ReadUvarint(), Generation: reader.ReadUvarint()}
+	}
+	request.Operations = reader.ReadBytes()
+	return request
 }
 
 // Status is the outcome of a request.
@@ -78,6 +100,10 @@ const (
 	StatusRedirect
 	// StatusOverloaded asks the sender to retry after a delay. Nothing was applied.
 	StatusOverloaded
+	// StatusConfirmed answers KindConfirm. Results is the voter's ReplicaID as a uvarint.
+	StatusConfirmed
+	// StatusUnconfirmed answers a request whose Claim the node cannot support. Nothing was executed.
+	StatusUnconfirmed
 )
 
 // Response answers a request, or part of one.
@@ -88,7 +114,7 @@ type Response struct {
 	// the one at FirstIndex. An empty value marks an operation that a later response will answer.
 	FirstIndex int
 	Results    []byte
-	// Routes accompanies StatusRedirect: what the node knows of the range and of its splits.
+	// Routes accompanies StatusRedirect and StatusUnconfirmed: what the node knows of the range and of its splits.
 	Routes []Route
 }
 

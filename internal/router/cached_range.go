@@ -47,6 +47,8 @@ type cachedRange struct {
 	overloadedUntil    time.Duration
 	retryTime          time.Duration
 	nextLeaderPollTime time.Duration
+	// Until nextProvisionalTime, the leader confirms its reads itself.
+	nextProvisionalTime time.Duration
 
 	// Operations were outstanding and none was answered in [firstUnansweredTime, lastUnansweredTime].
 	isUnanswered                            bool

@@ -35,7 +35,9 @@ type fakeNode struct {
 	process *simworld.Process
 	// intercept returns true if it has handled request.
 	intercept func(request protocol.Request) bool
-	// requests records all requests but KindLocate.
+	// confirmation, if set, replaces the node's answer to KindConfirm. A zero Status sends none.
+	confirmation *protocol.Response
+	// requests records all requests but KindLocate and KindConfirm.
 	requests                                []protocol.Request
 	frameCount, heartbeatCount, locateCount int
 }
@@ -130,6 +132,10 @@ func (n *fakeNode) HandleFrame(_ string, frame []byte) {
 			n.redirectRequest(request, func(descriptor *protocol.Descriptor) bool { return descriptor.ContainsKey(request.Operations) })
 			continue
 		}
+		if request.Kind == protocol.KindConfirm {
+			n.confirmClaim(request)
+			continue
+		}
 		n.requests = append(n.requests, request)
 		if n.intercept == nil || !n.intercept(request) {
 			n.executeRequest(request)
@@ -137,11 +143,35 @@ func (n *fakeNode) HandleFrame(_ string, frame []byte) {
 	}
 }
 
+func (n *fakeNode) confirmClaim(request protocol.Request) {
+	response, route := protocol.Response{Status: protocol.StatusUnconfirmed}, n.cluster.routes[request.RangeID-1]
+	for _, replica := range route.Descriptor.Replicas {
+		if replica.Address == n.process.GetName() && route.Term == request.Claim.Term {
+			response = makeConfirmation(replica.ID)
+		}
+	}
+	if n.confirmation != nil {
+		response = *n.confirmation
+	}
+	if response.RequestID = request.ID; response.Status != 0 {
+		n.sendResponses(response)
+	}
+}
+
+func makeConfirmation(replicaID protocol.ReplicaID) protocol.Response {
+	return protocol.Response{Status: protocol.StatusConfirmed, Results: codec.AppendUvarint(nil, replicaID)}
+}
+
 func (n *fakeNode) executeRequest(request protocol.Request) {
 	route := n.cluster.routes[request.RangeID-1]
 	leader, _ := route.Descriptor.FindReplica(route.Leader)
 	if leader.Address != n.process.GetName() || route.Descriptor.Epoch != request.Epoch {
 		n.redirectRequest(request, func(descriptor *protocol.Descriptor) bool { return descriptor.ID == request.RangeID })
+		return
+	}
+	claim := protocol.Claim{Leader: route.Leader, Term: route.Term, Generation: route.Descriptor.Generation}
+	if request.Kind == protocol.KindProvisionalRead && request.Claim != claim {
+		n.sendResponses(protocol.Response{RequestID: request.ID, Status: protocol.StatusUnconfirmed, Routes: []protocol.Route{route}})
 		return
 	}
 	var results []byte

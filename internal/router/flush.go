@@ -183,6 +183,11 @@ func recycleOperations(operations []pendingOperation) []pendingOperation {
 func (r *Router) appendRequest(target *node, encoded protocol.Request) uint64 {
 	r.lastRequestID++
 	encoded.ID = r.lastRequestID
+	r.appendToFrame(target, &encoded)
+	return encoded.ID
+}
+
+func (r *Router) appendToFrame(target *node, encoded *protocol.Request) {
 	if len(target.frame) >= maxFrameBytes {
 		r.sendFrame(target)
 	}
@@ -193,5 +198,4 @@ func (r *Router) appendRequest(target *node, encoded protocol.Request) uint64 {
 		r.scheduleFlush()
 	}
 	target.frame = encoded.AppendTo(target.frame)
-	return encoded.ID
 }

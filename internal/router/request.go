@@ -37,7 +37,8 @@ type request struct {
 	// isAcknowledged is set once the latest transmission, or an earlier one since, got StatusOK.
 	isAcknowledged bool
 	// targetIndex is the index in target.requests.
-	targetIndex int
+	targetIndex  int
+	confirmation confirmation
 }
 
 // transmission is one protocol.Request on the wire.
@@ -45,6 +46,8 @@ type transmission struct {
 	request *request
 	// operationIndexes maps positions on the wire to request.operations. nil is the identity.
 	operationIndexes []int
+	// isProvisional means that request.confirmation applies.
+	isProvisional bool
 }
 
 // startRequest sends a prefix of operations that fits maxRequestBytes, and returns the rest.
@@ -86,7 +89,7 @@ func (r *Router) resendRequest(batch *request, now time.Duration) {
 			operationIndexes = append(operationIndexes, index)
 		}
 	}
-	r.transmitRequest(transmission{batch, operationIndexes}, encoded, now)
+	r.transmitRequest(transmission{request: batch, operationIndexes: operationIndexes}, encoded, now)
 }
 
 func appendOperation(buffer []byte, operation protocol.Operation) []byte {
@@ -97,12 +100,18 @@ func appendOperation(buffer []byte, operation protocol.Operation) []byte {
 func (r *Router) transmitRequest(sent transmission, encoded []byte, now time.Duration) {
 	batch := sent.request
 	descriptor := batch.entry.route.Descriptor
-	id := r.appendRequest(batch.target, protocol.Request{
-		RangeID: descriptor.ID, Epoch: descriptor.Epoch, Kind: batch.kind, Operations: encoded,
-	})
+	message := protocol.Request{RangeID: descriptor.ID, Epoch: descriptor.Epoch, Kind: batch.kind, Operations: encoded}
+	if len(batch.ids) == 0 {
+		if message.Claim, sent.isProvisional = r.beginConfirmation(batch, now); sent.isProvisional {
+			message.Kind = protocol.KindProvisionalRead
+		}
+	}
+	if message.ID = r.appendRequest(batch.target, message); sent.isProvisional {
+		r.askVoters(batch, message)
+	}
 	r.encodeBuffer = encoded
-	r.transmissions[id] = sent
-	batch.ids = append(batch.ids, id)
+	r.transmissions[message.ID] = sent
+	batch.ids = append(batch.ids, message.ID)
 	batch.sendTime, batch.isAcknowledged = now, false
 }
 
@@ -130,8 +139,9 @@ func (r *Router) finishRequest(batch *request) {
 	requests[batch.targetIndex], last.targetIndex = last, batch.targetIndex
 	requests[len(requests)-1] = nil
 	batch.target.requests = requests[:len(requests)-1]
+	batch.confirmation = confirmation{heldResponses: resetSlice(batch.confirmation.heldResponses)}
 	if len(r.freeRequests) < maxFreeRequests {
-		*batch = request{operations: recycleOperations(batch.operations), ids: batch.ids[:0]}
+		*batch = request{operations: recycleOperations(batch.operations), ids: batch.ids[:0], confirmation: batch.confirmation}
 		r.freeRequests = append(r.freeRequests, batch)
 	}
 }
@@ -145,13 +155,16 @@ func (r *Router) HandleFrame(peer string, frame []byte) {
 		return
 	}
 	r.recordResponse(source)
+	now := r.loop.Now()
 	for reader.Len() > 0 {
 		response := protocol.ReadResponse(&reader)
 		if reader.Err() != nil {
 			return
 		}
 		r.AddRoutes(response.Routes)
-		if sent, isInFlight := r.transmissions[response.RequestID]; isInFlight && sent.request.target == source {
+		if sent, isInFlight := r.transmissions[response.RequestID]; sent.isProvisional {
+			r.handleProvisionalResponse(sent, source, &response, now)
+		} else if isInFlight && sent.request.target == source {
 			r.handleResponse(sent, &response)
 		}
 	}

@@ -80,6 +80,8 @@ func (r *Router) sweepRequest(batch *request, now time.Duration) {
 		r.finishRequest(batch)
 	case isResendDue:
 		r.resendRequest(batch, now)
+	case r.isConfirmationLate(batch, now):
+		r.fallBackToLeader(batch, now)
 	case !batch.isAcknowledged:
 		entry.recordUnanswered(now, r.timing.Apply(unavailableAfter))
 		unansweredDuration := min(age, entry.getUnansweredDuration())

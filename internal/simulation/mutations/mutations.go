@@ -41,6 +41,21 @@ var mutations = []mutation{
 		"if !r.isSystem() { r.readBatches[len(r.readBatches)-1].index = r.applied.index; r.store.executable.addReplica(r); return }\nr.raft.ReadIndex(binary",
 	},
 	{
+		"provisional_timestamp_needs_no_quorum", "internal/router", "half_open_connections",
+		"len(state.heldResponses) > 0 && state.isQuorum(state.confirmed) {",
+		"len(state.heldResponses) > 0 && (state.descriptor.StartKey[0] == 2 || state.isQuorum(state.confirmed)) {",
+	},
+	{
+		"provisional_read_needs_no_quorum", "internal/router", "half_open_connections",
+		"len(state.heldResponses) > 0 && state.isQuorum(state.confirmed) {",
+		"len(state.heldResponses) > 0 && (state.descriptor.StartKey[0] != 2 || state.isQuorum(state.confirmed)) {",
+	},
+	{
+		"any_voter_confirms", "internal/multiraft", "half_open_connections",
+		"case r.canConfirm(request.Claim):",
+		"case true:",
+	},
+	{
 		"oracle_ignores_limit", "internal/oracle", "clock_jump,node_kill",
 		"m.leader = &leaderState{lastTimestamp: m.limit}",
 		"m.leader = &leaderState{}",
