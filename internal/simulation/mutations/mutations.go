@@ -67,8 +67,8 @@ var mutations = []mutation{
 	},
 	{
 		"no_epoch_check_at_apply", "internal/multiraft", "split",
-		"isCurrent := operations.ReadUvarint() == r.descriptor.Epoch",
-		"isCurrent := operations.ReadUvarint() > 0",
+		"isCurrent := entry.ReadUvarint() == r.descriptor.Epoch",
+		"isCurrent := entry.ReadUvarint() > 0",
 	},
 	{
 		"no_rollback_mark", "internal/mvcc", "gateway_stall",
@@ -137,8 +137,8 @@ var mutations = []mutation{
 	},
 	{
 		"backup_index_survives_restart", "internal/mvcc", "backup,node_kill",
-		"m.uncommitted.floor = m.highestUncommitted",
-		"",
+		"m.uncommitted.floor, m.recentEvidence.floor = m.highestUncommitted,",
+		"m.recentEvidence.floor =",
 	},
 	{
 		"no_lock_resolution", "internal/txn", "gateway_crash",
