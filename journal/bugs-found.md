@@ -157,8 +157,8 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Root cause:** the snapshot's index was compared with the applied index while a round was still
   running. That round passed the snapshot, and the flush before the installation compacted the log.
 - **Fix:** the installation waits for the round before it compares. `TestSnapshotDoesNotReplaceRowsOfRunningRound`
-  gets the same error without the fix. It also needs an unsynced log batch: otherwise the replica reopens before the
-  compaction, and applies the entries again.
+  requires that the applied index never goes back. Its first version got the same error, which also needs an unsynced log
+  batch, by exact timing; it passed without the fix as soon as snapshots were pipelined.
 
 ## A range never elected a leader after a move
 
@@ -186,3 +186,11 @@ luck. Each needs a narrow window, so faults now aim at it.
   after which no gateway could have started.
 - **Fix:** a node also asks the senders of witness reports for routes; the oracle's hosts send them to every seed.
   Decommissioning is refused unless a seed remains. `TestLastSeedRejoinsWithEmptyDisk`.
+
+## A declined snapshot acknowledged entries that were not durable
+
+- **Found:** seeds 1930021 and 1930895 of 1,500 at `2408381`, with `slow_disk` and `power_loss` among 14 faults: `tocommit(9) is out of range`.
+- **Root cause:** since `68a487c` a follower applies committed entries before its own log is synced. It declined a snapshot whose
+  index it had applied, and the leader takes that reply for an acknowledgement. After a power loss the follower lacked the
+  entry, and panicked at the next heartbeat. The entry itself was durable on a majority.
+- **Fix:** the reply waits for the log batch. `TestSnapshotIsDeclinedOnlyOnceItsIndexIsDurable`.

@@ -6,6 +6,7 @@ import "github.com/kalden/kalden/internal/protocol"
 func (s *Store) OfferSnapshot(rangeID protocol.RangeID, replicaID protocol.ReplicaID) {
 	r := s.replicas[rangeID]
 	r.requestSnapshot(r.findMember(replicaID))
+	s.triggerStep()
 }
 
 // SuspendApplying makes the replica of rangeID act as if a round were running, until resume is called.

@@ -11,44 +11,60 @@ import (
 	"github.com/kalden/kalden/internal/transport"
 )
 
-// A slow follower receives a snapshot and the entries on both sides of its index. For some offsets,
-// the last part is staged while the round that applies those entries is running.
+// A slow follower is offered snapshots while it also receives the entries on both sides of their
+// indexes. Some last parts are staged while a round that passes the snapshot is running.
+// Rows that go back are fatal once the log has been compacted up to the round's entries.
 func TestSnapshotDoesNotReplaceRowsOfRunningRound(t *testing.T) {
-	const jobDelay = 30 * time.Millisecond
-	for offset := time.Duration(0); offset < 2*jobDelay; offset += jobDelay / 6 {
-		c := startCluster(t, 1, 3)
+	for seed := range uint64(20) {
+		c := startCluster(t, seed, 3)
 		leader, follower := c.nodes[0], c.nodes[2]
-		var keys [][]byte
-		// Keys descend, so the snapshot begins with its largest row and has two parts with rows.
-		writeKey := func(paddingBytes int) {
-			key := append(append(keyspace.TableRequest.GetStartKey(), byte(100-len(keys))), make([]byte, paddingBytes)...)
-			require.NoError(t, c.executeOperation(protocol.KindWrite, key))
-			keys = append(keys, key)
+		keys := c.writeKeys(1)
+		follower.process.DrawJobDelay = func() time.Duration {
+			return c.world.DrawDuration(0, 60*time.Millisecond) >> c.world.GetRandom().IntN(4)
 		}
-		writeKey(0)
+		var highestIndex uint64
+		hasGoneBack := func() bool {
+			highestIndex = max(highestIndex, follower.store.GetAppliedIndex(1))
+			return follower.store.GetAppliedIndex(1) < highestIndex
+		}
+		// One row keeps the snapshots short, and its size takes the rounds off the loop.
+		key := append(keyspace.TableRequest.GetStartKey(), make([]byte, 3<<10)...)
+		for range 100 {
+			c.sendOperation(protocol.KindWrite, key, time.Second, func([]byte, error) {})
+			require.False(t, c.world.RunUntil(c.world.DrawDuration(time.Millisecond, 30*time.Millisecond), hasGoneBack), "seed=%d", seed)
+			leader.store.OfferSnapshot(1, 3)
+		}
 		c.world.RunFor(time.Second)
-		follower.process.DrawJobDelay = func() time.Duration { return jobDelay }
-		// The first write occupies the follower's log, so that the next two share a batch and a round.
-		writeKey(0)
-		c.world.RunFor(offset)
-		writeKey(5 << 10)
-		leader.store.OfferSnapshot(1, 3)
-		installTime := c.world.Now() + 4*jobDelay
-		// This entry exceeds LogBytes, so the flush that follows its round compacts the log.
-		writeKey(40 << 10)
-		writeKey(0) // Its append tells the follower that the previous entry is committed.
-		// Two more batches leave the log unsynced, so that the replica is still stopped after that flush.
-		c.world.RunFor(installTime - jobDelay/2 - c.world.Now())
-		for range 2 {
-			writeKey(0)
-			c.world.RunFor(jobDelay / 10)
-		}
-		c.world.RunFor(2 * time.Second)
 
-		require.NoError(t, follower.failureCause, "offset=%s", offset)
+		require.NoError(t, follower.failureCause, "seed=%d", seed)
 		c.requireKeys(keys)
 		require.Equal(t, 3, c.requireEqualReplicas())
 	}
+}
+
+// The leader takes the reply that a snapshot is not needed for an acknowledgement of its index, which
+// a follower can have applied before its log is synced.
+func TestSnapshotIsDeclinedOnlyOnceItsIndexIsDurable(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	leader, follower := c.nodes[0], c.nodes[2]
+	keys := c.writeKeys(1)
+	c.world.RunFor(time.Second)
+	follower.process.DrawJobDelay = func() time.Duration { return time.Minute }
+	keys = append(keys, c.writeKeys(1)...)
+	// The offer is lost, and repeated after the next append has told the follower of the commit.
+	follower.process.Handler = frameFilter{follower.store, func(string) bool { return true }}
+	leader.store.OfferSnapshot(1, 3)
+	c.world.RunFor(time.Millisecond)
+	follower.process.Handler = follower.store
+	keys = append(keys, c.writeKeys(1)...)
+	c.world.RunFor(500 * time.Millisecond)
+
+	c.crashNode(follower, true)
+	c.startNode(follower)
+	c.world.RunFor(time.Second)
+	require.NoError(t, follower.failureCause)
+	c.requireKeys(keys)
+	require.Equal(t, 3, c.requireEqualReplicas())
 }
 
 // frameFilter drops the frames for which isDropped returns true on their arrival.

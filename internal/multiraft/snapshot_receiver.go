@@ -29,7 +29,16 @@ func (s *Store) handleSnapshotPart(peer *liveness.Peer, header envelope, body []
 	reader := codec.NewReader(body)
 	transferID, sequence := reader.ReadUint64(), reader.ReadUvarint()
 	reply := func(status snapshotStatus) {
-		s.sendMessage(peer, header.newReply(messageSnapshotReply), append(beginSnapshotMessage(transferID, sequence), byte(status)))
+		send := func() {
+			s.sendMessage(peer, header.newReply(messageSnapshotReply), append(beginSnapshotMessage(transferID, sequence), byte(status)))
+		}
+		// snapshotInstalled acknowledges the snapshot's index, which a follower can apply before it is durable.
+		if log := s.logs[header.rangeID]; status == snapshotInstalled && !s.isLogSynced(log) {
+			batch := s.findUnsyncedBatch(log)
+			batch.callbacks = append(batch.callbacks, send)
+		} else {
+			send()
+		}
 	}
 	index := slices.IndexFunc(s.snapshots.incoming, func(in *incomingSnapshot) bool { return in.id == transferID })
 	if index < 0 {
