@@ -156,6 +156,21 @@ func TestRetriesDoNotAmplifyOverload(t *testing.T) {
 	require.EqualValues(t, transferCount+maxTokenCount/retryTokenCount, gateway.itemCount.Load())
 }
 
+func TestLastingOverloadIsRefusedInClientOrSentToAnotherGateway(t *testing.T) {
+	const batchSize = 10_000
+	overloaded := (&mockGateway{answerTransfer: answerWith(kaldenv1.Outcome_NOT_ATTEMPTED, kaldenv1.Reason_OVERLOADED)}).startServer(t)
+	c := connectClient(t, Options{MaxAttempts: 1}, overloaded)
+	requireOutcomes(t, c, batchSize, kaldenv1.Outcome_NOT_ATTEMPTED)
+	require.Positive(t, c.transfers.streams[0].throttle.debt.Load())
+	c.transfers.streams[0].throttle.addDebt(1000 * maxDebt)
+	require.Equal(t, kaldenv1.Reason_OVERLOADED, c.PostTransfer(t.Context(), buildTransfers(1)[0]).Reason)
+	require.EqualValues(t, batchSize, overloaded.itemCount.Load())
+
+	c = connectClient(t, Options{MaxAttempts: 1}, overloaded, (&mockGateway{answerTransfer: commitTransfer}).startServer(t))
+	c.transfers.streams[0].throttle.addDebt(1000 * maxDebt)
+	requireOutcomes(t, c, batchSize, kaldenv1.Outcome_COMMITTED)
+}
+
 func TestRetriesDuringOutageAreLimitedAndResumeAfterIt(t *testing.T) {
 	const transferCount, burstCount = 30_000, maxTokenCount / retryTokenCount
 	var isAvailable atomic.Bool

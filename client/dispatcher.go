@@ -170,6 +170,12 @@ func (d *dispatcher[Request, Result]) assignStream(c *call[Request, Result]) boo
 		avoidedGatewayIndex = c.lastGatewayIndex
 	}
 	s := d.selectStream(avoidedGatewayIndex)
+	if s != nil && c.attemptCount == 0 && s.throttle.isActive() {
+		if s = d.selectStream(s.gatewayIndex); s != nil && s.throttle.isActive() {
+			c.deadline, c.lastErr = 0, errThrottled
+			return false
+		}
+	}
 	return s != nil && s.enqueueCall(c)
 }
 
@@ -195,12 +201,12 @@ func (d *dispatcher[Request, Result]) failCall(c *call[Request, Result]) {
 	d.finishCall(c, d.protocol.buildFailure(c))
 }
 
-// handleResult finishes or retries c, and reports whether the result was final.
-func (d *dispatcher[Request, Result]) handleResult(c *call[Request, Result], result Result) bool {
+// handleResult finishes or retries c, and returns the status of result.
+func (d *dispatcher[Request, Result]) handleResult(c *call[Request, Result], result Result) attemptStatus {
 	attempt := d.protocol.classifyResult(result)
 	if attempt == attemptFinal {
 		d.finishCall(c, result)
-		return true
+		return attempt
 	}
 	c.lastResult, c.lastStatus, c.lastErr = result, attempt, nil
 	c.isAmbiguous = c.isAmbiguous || attempt == attemptAmbiguous
@@ -210,7 +216,7 @@ func (d *dispatcher[Request, Result]) handleResult(c *call[Request, Result], res
 	} else {
 		d.failCall(c)
 	}
-	return false
+	return attempt
 }
 
 // dispatchDelayed sends the delayed calls, and fails those that cannot be sent any more.
@@ -276,6 +282,7 @@ func (d *dispatcher[Request, Result]) runTimers(ctx context.Context) {
 		}
 		d.detectSilence()
 		for _, s := range d.streams {
+			s.throttle.addDebt(-tickRepayment)
 			s.expireCalls()
 		}
 		d.releaseRetries()

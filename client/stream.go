@@ -37,6 +37,7 @@ type stream[Request, Result any] struct {
 	openErr atomic.Pointer[error]
 	// silentTickCount counts the ticks for which the receiver has been waiting for a message.
 	silentTickCount atomic.Int64
+	throttle        throttle
 
 	// encodeMutex is held while requests are being encoded. No such call may finish meanwhile,
 	// because its caller could then modify the request. It is acquired before mutex.
@@ -206,13 +207,15 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 			calls = append(calls, s.inFlight.removeCall(item.id))
 		}
 		s.mutex.Unlock()
-		finalCount := 0
+		var counts [attemptAmbiguous + 1]int
 		for index, c := range calls {
 			// A call is missing if its deadline has passed.
-			if c != nil && d.handleResult(c, results[index].result) {
-				finalCount++
+			if c != nil {
+				counts[d.handleResult(c, results[index].result)]++
 			}
 		}
+		finalCount := counts[attemptFinal]
+		s.throttle.addDebt(counts[attemptOverloaded]*refusalDebt - finalCount)
 		d.budget.addTokens(finalCount)
 		d.outageBudget.addTokens(finalCount * outageTokensPerFinal)
 		clear(calls)
