@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -156,19 +157,28 @@ func TestRetriesDoNotAmplifyOverload(t *testing.T) {
 	require.EqualValues(t, transferCount+maxTokenCount/retryTokenCount, gateway.itemCount.Load())
 }
 
-func TestLastingOverloadIsRefusedInClientOrSentToAnotherGateway(t *testing.T) {
-	const batchSize = 10_000
-	overloaded := (&mockGateway{answerTransfer: answerWith(kaldenv1.Outcome_NOT_ATTEMPTED, kaldenv1.Reason_OVERLOADED)}).startServer(t)
-	c := connectClient(t, Options{MaxAttempts: 1}, overloaded)
-	requireOutcomes(t, c, batchSize, kaldenv1.Outcome_NOT_ATTEMPTED)
-	require.Positive(t, c.transfers.streams[0].throttle.debt.Load())
-	c.transfers.streams[0].throttle.addDebt(1000 * maxDebt)
-	require.Equal(t, kaldenv1.Reason_OVERLOADED, c.PostTransfer(t.Context(), buildTransfers(1)[0]).Reason)
-	require.EqualValues(t, batchSize, overloaded.itemCount.Load())
+func TestLastingOverloadIsRefusedInClientUntilGatewayRecovers(t *testing.T) {
+	const batchSize, batchCount = 10_000, 20
+	var hasRecovered atomic.Bool
+	gateway := (&mockGateway{answerTransfer: func(transfer *kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error) {
+		if hasRecovered.Load() {
+			return commitTransfer(transfer)
+		}
+		return answerWith(kaldenv1.Outcome_NOT_ATTEMPTED, kaldenv1.Reason_OVERLOADED)(transfer)
+	}}).startServer(t)
+	c := connectClient(t, Options{MaxAttempts: 1}, gateway)
+	for range batchCount {
+		requireOutcomes(t, c, batchSize, kaldenv1.Outcome_NOT_ATTEMPTED)
+	}
+	// A slow machine skips ticks, which only lowers the count.
+	admittedCount := activeDebt/refusalDebt + 2*batchSize + int64(c.getTime()/tickInterval)*tickCredit/callCredit
+	require.LessOrEqual(t, gateway.itemCount.Load(), admittedCount)
 
-	c = connectClient(t, Options{MaxAttempts: 1}, overloaded, (&mockGateway{answerTransfer: commitTransfer}).startServer(t))
-	c.transfers.streams[0].throttle.addDebt(1000 * maxDebt)
-	requireOutcomes(t, c, batchSize, kaldenv1.Outcome_COMMITTED)
+	hasRecovered.Store(true)
+	waitUntil(t, func() bool {
+		results := c.PostTransfers(t.Context(), buildTransfers(batchSize))
+		return !slices.ContainsFunc(results, func(result *kaldenv1.TransferResult) bool { return result.Outcome != kaldenv1.Outcome_COMMITTED })
+	})
 }
 
 func TestRetriesDuringOutageAreLimitedAndResumeAfterIt(t *testing.T) {

@@ -170,8 +170,8 @@ func (d *dispatcher[Request, Result]) assignStream(c *call[Request, Result]) boo
 		avoidedGatewayIndex = c.lastGatewayIndex
 	}
 	s := d.selectStream(avoidedGatewayIndex)
-	if s != nil && c.attemptCount == 0 && s.throttle.isActive() {
-		if s = d.selectStream(s.gatewayIndex); s != nil && s.throttle.isActive() {
+	if s != nil && c.attemptCount == 0 && !s.throttle.admitCall() {
+		if s = d.selectStream(s.gatewayIndex); s != nil && !s.throttle.admitCall() {
 			c.deadline, c.lastErr = 0, errThrottled
 			return false
 		}
@@ -282,7 +282,7 @@ func (d *dispatcher[Request, Result]) runTimers(ctx context.Context) {
 		}
 		d.detectSilence()
 		for _, s := range d.streams {
-			s.throttle.addDebt(-tickRepayment)
+			s.throttle.handleTick()
 			s.expireCalls()
 		}
 		d.releaseRetries()

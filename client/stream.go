@@ -215,7 +215,7 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 			}
 		}
 		finalCount := counts[attemptFinal]
-		s.throttle.addDebt(counts[attemptOverloaded]*refusalDebt - finalCount)
+		s.throttle.recordResults(finalCount, counts[attemptOverloaded])
 		d.budget.addTokens(finalCount)
 		d.outageBudget.addTokens(finalCount * outageTokensPerFinal)
 		clear(calls)

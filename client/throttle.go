@@ -8,27 +8,39 @@ import (
 )
 
 const (
-	// An overload refusal adds refusalDebt, a final result repays 1, and a tick repays tickRepayment.
-	refusalDebt   = 2
-	tickRepayment = 100
-	// maxDebt tolerates a burst of 100,000 refusals.
-	maxDebt = 100_000 * refusalDebt
+	// An overload refusal adds refusalDebt, and a final result repays 1. The throttle is active above
+	// activeDebt, which tolerates a burst of 100,000 refusals.
+	refusalDebt = 2
+	activeDebt  = 100_000 * refusalDebt
+	maxDebt     = activeDebt * 5 / 4
+	// A call then costs callCredit, so two final results admit three calls, and a tick admits ten.
+	callCredit, finalCredit, tickCredit = 2, 3, 10 * callCredit
+	maxCredit                           = 8192 * callCredit
 )
 
 var errThrottled = status.Error(codes.ResourceExhausted, "the gateways are overloaded, so the client did not send the call; retry after a delay")
 
-// throttle keeps new calls from a stream whose gateway refuses more than a third of them. Sending a
-// call and decoding its refusal takes CPU time from the calls that the gateway can serve.
-type throttle struct{ debt atomic.Int64 }
+// throttle limits the new calls of a stream whose gateway keeps refusing more than a third of them.
+// Sending a call and decoding its refusal takes CPU time from the calls that the gateway can serve.
+type throttle struct{ debt, credit atomic.Int64 }
 
-func (t *throttle) isActive() bool { return t.debt.Load() > maxDebt }
+func (t *throttle) recordResults(finalCount, refusalCount int) {
+	addWithinLimit(&t.debt, refusalCount*refusalDebt-finalCount, maxDebt)
+	addWithinLimit(&t.credit, finalCount*finalCredit, maxCredit)
+}
 
-// addDebt accepts a negative amount. The debt stays non-negative.
-func (t *throttle) addDebt(amount int) {
+func (t *throttle) handleTick() { addWithinLimit(&t.credit, tickCredit, maxCredit) }
+
+func (t *throttle) admitCall() bool {
+	return t.debt.Load() <= activeDebt || addWithinLimit(&t.credit, -callCredit, maxCredit)
+}
+
+// addWithinLimit keeps counter between zero and limit, and reports whether it has changed.
+func addWithinLimit(counter *atomic.Int64, amount int, limit int64) bool {
 	for {
-		debt := t.debt.Load()
-		if next := max(debt+int64(amount), 0); next == debt || t.debt.CompareAndSwap(debt, next) {
-			return
+		previous := counter.Load()
+		if next := min(max(previous+int64(amount), 0), limit); next == previous || counter.CompareAndSwap(previous, next) {
+			return next != previous
 		}
 	}
 }
