@@ -222,6 +222,18 @@ func TestLockAgeSurvivesSplit(t *testing.T) {
 	require.EqualValues(t, 40, f.GetMachine(accountKey).GetLockStatus(40).OldestAge)
 }
 
+// A scan of the lock column would panic on the malformed row.
+func TestSplitReadsOnlyTheRowsOfHeldLocks(t *testing.T) {
+	f := newFundedFixture(t, 100)
+	f.prewriteAdd(mvcc.StatusOK, 10, 1)
+	f.commitAdd(11, 12, 5)
+	f.Flush()
+	f.GetHost(accountKey).GetRows().Set(storage.ColumnLock, getEntryKey(1), []byte{1})
+	require.Equal(t, accountKey, f.Split(accountKey))
+	f.resolveLock(accountKey, 10, 13)
+	f.requireBalance(106, f.startAccountRead(20))
+}
+
 func TestLossOfLeadershipDropsWaitingReads(t *testing.T) {
 	f := newFundedFixture(t, 100)
 	f.prewriteAdd(mvcc.StatusOK, 10, 1)

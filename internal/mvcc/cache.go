@@ -7,7 +7,6 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/kalden/kalden/internal/keyspace"
 	"github.com/kalden/kalden/internal/prefetch"
@@ -71,10 +70,8 @@ type Cache struct {
 	maxSlotCount int
 	salt         uint64
 	// epoch counts the calls of beginEpoch.
-	epoch atomic.Uint32
-	// closedLockTimes passes the creation times of locks from the machine that was closed last to
-	// those that a split opens in its place. Only Open and Close, which run on the loop, use it.
-	closedLockTimes map[lockIdentity]time.Duration
+	epoch  atomic.Uint32
+	closed closedLocks
 }
 
 // NewCache returns a cache that uses at most budgetBytes. An account takes 64 bytes, and misses

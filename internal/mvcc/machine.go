@@ -227,9 +227,8 @@ func (m *Machine) IsBusy() bool { return m.index.count > 0 }
 // Close implements multiraft.StateMachine.
 func (m *Machine) Close() {
 	m.SetLeader(false)
-	m.cache.closedLockTimes = make(map[lockIdentity]time.Duration, m.index.count)
+	m.cache.closed = m.listClosedLocks()
 	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
-		m.cache.closedLockTimes[held.getIdentity()] = held.createdAt
 		if locked := held.account; locked != nil && locked.isPresent() {
 			m.cache.putSlot(locked.cacheID, locked.row, locked.head) // Both sides of a split keep the slots.
 		}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kalden/kalden/internal/codec"
 	"github.com/kalden/kalden/internal/keyspace"
@@ -60,6 +62,47 @@ func (m *Machine) saveUnnumberedEntries(saved *account) {
 	}
 }
 
+// closedLocks passes from the machine that was closed last to the two sides of its split, which
+// have its lineage. Only the loop uses it.
+type closedLocks struct {
+	lineage       uint64
+	creationTimes map[lockIdentity]time.Duration
+	// rowKeys are the keys in storage.ColumnLock. The entries of one account are in ascending order.
+	rowKeys [][]byte
+}
+
+func (m *Machine) listClosedLocks() closedLocks {
+	closed := closedLocks{lineage: m.id, creationTimes: make(map[lockIdentity]time.Duration, m.index.count)}
+	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
+		closed.creationTimes[held.getIdentity()] = held.createdAt
+		closed.rowKeys = append(closed.rowKeys, bytes.Clone(m.buildLockKey(held)))
+		if held.account != nil && held.account.locks.oldest == held {
+			for _, entry := range held.account.getUnnumbered() {
+				closed.rowKeys = append(closed.rowKeys, bytes.Clone(m.buildTaggedKey(held.key, tagUnnumbered, entry.CommitTimestamp)))
+			}
+		}
+	}
+	return closed
+}
+
+// scanLockRows reads only the known keys after a split. A scan also steps over the tombstones of all
+// locks that were ever flushed, which blocked the loop for 400 ms (journal/healing-under-load.md).
+func (m *Machine) scanLockRows(visit func(key, row []byte) bool) {
+	if m.cache.closed.lineage != m.id {
+		m.rows.Scan(storage.ColumnLock, m.span.StartKey, m.span.EndKey, visit)
+		return
+	}
+	for _, key := range m.cache.closed.rowKeys {
+		if m.span.ContainsKey(key) {
+			row, found := m.rows.Get(storage.ColumnLock, key)
+			if !found {
+				panic(fmt.Sprintf("range %d: lock row with key=%x was not saved before the split", m.span.ID, key))
+			}
+			visit(key, row)
+		}
+	}
+}
+
 // loadLocks rebuilds the memory structures from the rows of saveLocks.
 func (m *Machine) loadLocks() {
 	type storedEntry struct {
@@ -68,7 +111,7 @@ func (m *Machine) loadLocks() {
 	}
 	var locks []lock
 	var entries []storedEntry
-	m.rows.Scan(storage.ColumnLock, m.span.StartKey, m.span.EndKey, func(key, row []byte) bool {
+	m.scanLockRows(func(key, row []byte) bool {
 		key = bytes.Clone(key)
 		reader := codec.NewReader(row)
 		var suffix []byte
@@ -99,7 +142,7 @@ func (m *Machine) loadLocks() {
 		loaded := m.insertLock(stored.lockContent, stored.key, stored.value, lockedAccount)
 		loaded.isSaved, loaded.isStored = true, true
 		// A range that splits more often than the age limit would otherwise never have an old lock.
-		if createdAt, wasOpen := m.cache.closedLockTimes[loaded.getIdentity()]; wasOpen {
+		if createdAt, wasOpen := m.cache.closed.creationTimes[loaded.getIdentity()]; wasOpen {
 			loaded.createdAt = createdAt
 		}
 		m.releaseAccount(lockedAccount)

@@ -133,7 +133,10 @@ func (s *Store) Read(key, operation []byte, done func(result []byte)) {
 func (s *Store) Reopen(key []byte) {
 	index := s.findIndex(key)
 	old := s.hosts[index]
-	s.hosts[index] = s.openHost(old.descriptor.StartKey, old.descriptor.EndKey, old.rows, old.closeMachine())
+	startKey, endKey, state := old.descriptor.StartKey, old.descriptor.EndKey, old.closeMachine()
+	// Closing another machine makes this one scan for its locks, as after a restart.
+	s.openHost(startKey, endKey, s.engine.OpenRange(startKey, endKey), nil).closeMachine()
+	s.hosts[index] = s.openHost(startKey, endKey, old.rows, state)
 }
 
 // Split splits at the valid split key nearest to key, and returns that key, or nil if there is none.
