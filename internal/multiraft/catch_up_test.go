@@ -2,6 +2,7 @@ package multiraft_test
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -17,7 +18,8 @@ func TestReturningFollowerIsSentItsBacklogOnce(t *testing.T) {
 	requireSuccess := func(_ []byte, err error) { require.NoError(t, err) }
 	c.world.RunFor(time.Second)
 	c.crashNode(follower, true)
-	marker := bytes.Repeat([]byte("backlog"), 1000)
+	marker := make([]byte, 7000) // Random, so that compression leaves it unchanged.
+	_, _ = rand.NewChaCha8([32]byte{}).Read(marker)
 	c.sendOperation(protocol.KindWrite, append(c.newKey(), marker...), time.Second, requireSuccess)
 	c.world.RunFor(time.Second)
 

@@ -29,7 +29,7 @@ const (
 
 // The first byte of a normal Raft entry gives its type.
 const (
-	// entryWrite is followed by the epoch and by length-prefixed operations.
+	// entryWrite is followed by the epoch and by an S2 block of length-prefixed operations.
 	entryWrite byte = iota + 1
 	// entrySplit is followed by the two new descriptors.
 	entrySplit
@@ -198,17 +198,16 @@ func (r *replica) proposeWrites() {
 	}
 	r.ownWrites = nil
 	for len(r.queuedWrites) > 0 && len(r.proposals) < maxProposalCount {
-		data := codec.AppendUvarint(append(r.shard.entryBuffer[:0], entryWrite), r.descriptor.Epoch)
-		headerLength, count := len(data), 0
-		for operationCount := 0; count < len(r.queuedWrites) && len(data) < maxEntryBytes && operationCount < maxEntryOperationCount; count++ {
+		operations, count := r.shard.operationBuffer[:0], 0
+		for operationCount := 0; count < len(r.queuedWrites) && len(operations) < maxEntryBytes && operationCount < maxEntryOperationCount; count++ {
 			operationCount += r.queuedWrites[count].operationCount
-			data = append(data, r.queuedWrites[count].Operations...)
+			operations = append(operations, r.queuedWrites[count].Operations...)
 		}
-		r.shard.entryBuffer = data // The library copies the data of a proposal.
-		if r.raft.Propose(data) != nil {
+		r.shard.operationBuffer, r.shard.entryBuffer = operations, appendWriteEntry(r.shard.entryBuffer[:0], r.descriptor.Epoch, operations)
+		if r.raft.Propose(r.shard.entryBuffer) != nil { // The library copies the data of a proposal.
 			return
 		}
-		r.store.queuedBytes.Add(int64(headerLength - len(data)))
+		r.store.queuedBytes.Add(-int64(len(operations)))
 		r.proposals = append(r.proposals, slices.Clone(r.queuedWrites[:count]))
 		r.queuedWrites = slices.Delete(r.queuedWrites, 0, count)
 	}

@@ -62,7 +62,7 @@ func (r *replica) beginRound() (costBytes int) {
 			r.store.pending.addReplica(r)
 		}
 		r.writes, lastIndex = append(r.writes, write), write.entry.GetIndex()
-		costBytes += len(write.entry.GetData())
+		costBytes += measureOperations(write.entry)
 	}
 	if r.committed = slices.Delete(r.committed, 0, count); len(r.committed) == 0 {
 		r.responses, r.applyResponses = r.applyResponses, r.responses
@@ -95,10 +95,10 @@ func (r *replica) runRound() {
 }
 
 func (r *replica) applyWrite(write committedWrite) {
-	entry := codec.NewReader(write.entry.GetData()[1:])
+	epoch, block := cutWriteEntry(write.entry)
 	// A split can precede the entry in the log, after which its keys may belong to another range.
-	isCurrent := entry.ReadUvarint() == r.descriptor.Epoch
-	operations := newOperationReader(entry.ReadRest(), r.machine)
+	isCurrent := epoch == r.descriptor.Epoch
+	operations := newOperationReader(block, r.machine)
 	defer operations.release()
 	if write.requests == nil {
 		if isCurrent {

@@ -33,6 +33,7 @@ type shard struct {
 	bufferedBytes, logBytes int
 	outboxes                outboxSet
 	loopCallbacks           []loopCallback
+	operationBuffer         []byte
 	entryBuffer             []byte
 	_                       cpu.CacheLinePad
 }

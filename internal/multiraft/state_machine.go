@@ -14,7 +14,7 @@ import (
 // Apply and Read may run outside the loop, concurrently with those of other ranges, so they must
 // not use the loop or unsynchronized shared state. The same holds for IsBusy. The other methods run on
 // the loop, and so does everything in a system table. No two methods of one state machine run at once.
-// Operations alias network buffers: a state machine copies what it keeps.
+// Operations alias reused buffers: a state machine copies what it keeps.
 //
 // A split or a snapshot closes the state machine and opens a new one from the saved rows.
 type StateMachine interface {

@@ -27,7 +27,8 @@ func (b *buffer) sortItems() []item {
 	}
 	keptCount, prefetchedCount := 0, 0
 	for start, end := 0, 0; start < len(sorted); start = end {
-		for end++; end < len(sorted) && sorted[end].comparePrefix(sorted[start]) == 0; end++ {
+		for end < len(sorted) && sorted[end].comparePrefix(sorted[start]) == 0 {
+			end++
 		}
 		run := sorted[start:end]
 		if len(run) > 1 {
