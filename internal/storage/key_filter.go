@@ -136,6 +136,14 @@ func (r *Range) reserveFilter(byteCount int64) bool {
 	return true
 }
 
+// inheritFilter copies the filter of the range that r was split from, which covers its keys.
+func (r *Range) inheritFilter(parent *Range) {
+	if parent.filter != nil && r.reserveFilter(8*int64(len(parent.filter.words))) {
+		r.filter = &keyFilter{words: slices.Clone(parent.filter.words), keyCount: parent.filter.keyCount}
+		r.unaddedHashes, r.isUsed = slices.Clone(parent.unaddedHashes), true
+	}
+}
+
 func (r *Range) startFilterBuild() {
 	build := &filterBuild{}
 	r.build, r.missCount = build, 0

@@ -34,3 +34,20 @@ func TestKeyFilterNeverHidesARow(t *testing.T) {
 		require.NoError(t, engine.Close())
 	}
 }
+
+func TestSplitKeepsTheKeyFilterOnBothSides(t *testing.T) {
+	engine := openEngine(t, vfs.NewMem(), true)
+	left := engine.OpenRange([]byte("a"), []byte("b"))
+	getKey := func(index int) []byte { return fmt.Appendf(nil, "a%04d", index) }
+	for index := range 2000 {
+		left.Get(ColumnData, getKey(index))
+		left.Set(ColumnData, getKey(index), []byte("value"))
+	}
+	right := left.Split(getKey(1000))
+	require.NotNil(t, right.filter)
+	for index := range 2000 {
+		_, found := []*Range{left, right}[index/1000].Get(ColumnData, getKey(index))
+		require.True(t, found, "index=%d", index)
+	}
+	require.NoError(t, engine.Close())
+}

@@ -189,6 +189,7 @@ func (r *Range) Split(key []byte) *Range {
 			side.frozen = left.frozen.newView()
 		}
 	}
+	right.inheritFilter(r)
 	if r.flush != nil {
 		r.flush.addRange(right)
 	}
