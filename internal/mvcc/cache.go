@@ -161,10 +161,11 @@ func (c *Cache) storeSlot(id cacheID, row []byte, newest head, snapshotEpoch uin
 	shard := &c.shards[shardIndex]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if 2*shard.usedCount >= len(shard.slots) && len(shard.slots) < c.maxSlotCount {
-		c.resizeShard(shardIndex, min(2*len(shard.slots)+4, c.maxSlotCount))
-	}
 	slot, epoch := shard.findSlot(id), uint16(c.epoch.Load())
+	if len(shard.slots) < c.maxSlotCount && (2*shard.usedCount >= len(shard.slots) || slot.rowSize != 0 && slot.id != id) {
+		c.resizeShard(shardIndex, min(2*len(shard.slots)+4, c.maxSlotCount))
+		slot = shard.findSlot(id)
+	}
 	if snapshotEpoch != 0 {
 		if epoch = snapshotEpoch - 1; shard.evictedEpoch > epoch || slot.rowSize != 0 && (slot.id == id || slot.epoch > epoch) {
 			return

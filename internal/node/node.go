@@ -24,7 +24,7 @@ import (
 // flight and the garbage collector.
 const (
 	blockCacheDivisor   = 5
-	accountCacheDivisor = 8
+	accountCacheDivisor = 4
 	logDivisor          = 10
 	bufferDivisor       = 24
 )
