@@ -52,7 +52,7 @@ func FuzzLogBatch(f *testing.F) {
 		}
 		for _, replayed := range s.logs {
 			entries := replayed.getEntries(replayed.base.index+1, replayed.getLastIndex()+1, math.MaxUint64)
-			require.Len(t, entries, len(replayed.entries))
+			require.Len(t, entries, len(replayed.entries.items))
 			require.Equal(t, measureEntries(entries), replayed.entryBytes)
 		}
 	})

@@ -109,8 +109,7 @@ func readEntries(reader *codec.Reader) []*raftpb.Entry {
 	}
 	firstIndex, entries := reader.ReadUvarint(), make([]*raftpb.Entry, count)
 	for offset := range entries {
-		stored := storedEntry{entryType: raftpb.EntryType(reader.ReadUint8()), term: reader.ReadUvarint(), data: reader.ReadBytes()}
-		entries[offset] = stored.newEntry(firstIndex + uint64(offset))
+		entries[offset] = newEntry(raftpb.EntryType(reader.ReadUint8()), position{firstIndex + uint64(offset), reader.ReadUvarint()}, reader.ReadBytes())
 	}
 	return entries
 }

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"fmt"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,7 +10,8 @@ import (
 	"github.com/kalden/kalden/internal/protocol"
 )
 
-// entryOverheadBytes approximates the memory of a log entry apart from its data.
+// entryOverheadBytes approximates the memory of a raftpb.Entry apart from its data. Retained entries
+// take less, but count the same.
 const entryOverheadBytes = 200
 
 // position identifies a log entry.
@@ -19,25 +19,6 @@ type position struct{ index, term uint64 }
 
 // initialPosition is the applied position of a range created at bootstrap or by a split.
 var initialPosition = position{index: 1, term: 1}
-
-// storedEntry is a retained entry. A store has about a million, and as raftpb.Entry each would be up
-// to four objects for the garbage collector to mark.
-type storedEntry struct {
-	data      []byte
-	term      uint64
-	entryType raftpb.EntryType
-}
-
-// newEntry makes one allocation for the entry and its pointer fields.
-func (s storedEntry) newEntry(index uint64) *raftpb.Entry {
-	e := &struct {
-		raftpb.Entry
-		entryType   raftpb.EntryType
-		term, index uint64
-	}{entryType: s.entryType, term: s.term, index: index}
-	e.Type, e.Term, e.Index, e.Data = &e.entryType, &e.term, &e.index, s.data
-	return &e.Entry
-}
 
 // rangeLog is the Raft state of one replica: its hard state and retained entries, all in memory.
 //
@@ -48,9 +29,9 @@ type rangeLog struct {
 	replicaID protocol.ReplicaID
 
 	term, vote, commit uint64
-	// base is the position before entries[0]. Its term is unknown, and zero, until reconcileWithRows.
+	// base is the position before the first entry. Its term is unknown, and zero, until reconcileWithRows.
 	base       position
-	entries    []storedEntry
+	entries    entryList
 	entryBytes int
 
 	// needsReset makes the next record discard the entries of earlier records.
@@ -64,27 +45,27 @@ type rangeLog struct {
 	markIndex uint64
 }
 
-func (l *rangeLog) getLastIndex() uint64 { return l.base.index + uint64(len(l.entries)) }
+func (l *rangeLog) getLastIndex() uint64 { return l.base.index + uint64(len(l.entries.items)) }
 
 // getTerm takes the index of a retained entry.
-func (l *rangeLog) getTerm(index uint64) uint64 { return l.entries[index-l.base.index-1].term }
+func (l *rangeLog) getTerm(index uint64) uint64 { return l.entries.items[index-l.base.index-1].term }
 
 // getEntries returns the entries from low up to but excluding high: one, and more up to maxBytes.
 func (l *rangeLog) getEntries(low, high, maxBytes uint64) []*raftpb.Entry {
 	entries, byteCount := make([]*raftpb.Entry, 0, min(high-low, 64)), uint64(0)
-	for _, stored := range l.entries[low-l.base.index-1 : high-l.base.index-1] {
-		if byteCount += uint64(len(stored.data)); byteCount > maxBytes && len(entries) > 0 {
+	for index := low; index < high; index++ {
+		if byteCount += uint64(l.entries.items[index-l.base.index-1].length); byteCount > maxBytes && len(entries) > 0 {
 			break
 		}
-		entries = append(entries, stored.newEntry(low+uint64(len(entries))))
+		entries = append(entries, l.entries.getEntry(index-l.base.index-1, index))
 	}
 	return entries
 }
 
 // measureAfter is measureEntries for the retained entries that follow index.
 func (l *rangeLog) measureAfter(index uint64) (byteCount int) {
-	for _, stored := range l.entries[index-l.base.index:] {
-		byteCount += len(stored.data) + entryOverheadBytes
+	for _, item := range l.entries.items[index-l.base.index:] {
+		byteCount += int(item.length) + entryOverheadBytes
 	}
 	return byteCount
 }
@@ -106,15 +87,15 @@ func (l *rangeLog) appendEntries(entries []*raftpb.Entry) {
 		l.resetTo(position{index: previousIndex}) // Only in replay, whose first segments are gone.
 	case previousIndex < l.getLastIndex():
 		l.entryBytes -= l.measureAfter(previousIndex)
-		l.entries = slices.Delete(l.entries, int(previousIndex-l.base.index), len(l.entries))
+		l.entries.items = l.entries.items[:previousIndex-l.base.index]
 	}
 	for _, entry := range entries {
-		l.entries = append(l.entries, storedEntry{entry.GetData(), entry.GetTerm(), entry.GetType()})
+		l.entries.appendEntry(entry)
 	}
 	l.entryBytes += measureEntries(entries)
 }
 
-func (l *rangeLog) resetTo(base position) { l.base, l.entries, l.entryBytes = base, nil, 0 }
+func (l *rangeLog) resetTo(base position) { l.base, l.entries, l.entryBytes = base, entryList{}, 0 }
 
 // compactTo drops the entries up to index.
 func (l *rangeLog) compactTo(index uint64) {
@@ -122,7 +103,9 @@ func (l *rangeLog) compactTo(index uint64) {
 		return
 	}
 	l.entryBytes = l.measureAfter(index)
-	l.base, l.entries = position{index, l.getTerm(index)}, append([]storedEntry(nil), l.entries[index-l.base.index:]...)
+	base := position{index, l.getTerm(index)}
+	l.entries.dropFirst(index - l.base.index)
+	l.base = base
 }
 
 // reconcileWithRows makes the log consistent with rows that hold the committed state at applied. A log
