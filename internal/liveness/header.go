@@ -6,7 +6,18 @@ import (
 )
 
 // HeaderSize is the length of the header that starts every frame between two stores.
-const HeaderSize = 6*8 + 2
+const HeaderSize = 6*8 + 3
+
+// pace is the rate of heartbeats that a store asks of a peer.
+type pace byte
+
+const (
+	paceIdle pace = iota
+	// paceFollowing asks for the full rate because the recipient is active. Unlike paceActive, it
+	// does not make the recipient expect that rate, or neither store could return to paceIdle.
+	paceFollowing
+	paceActive
+)
 
 type header struct {
 	store       protocol.StoreID
@@ -22,6 +33,7 @@ type header struct {
 	isReceiving bool
 	// isWatching asks the recipient for heartbeats.
 	isWatching bool
+	pace       pace
 }
 
 func (h *header) appendTo(buffer []byte) []byte {
@@ -30,7 +42,7 @@ func (h *header) appendTo(buffer []byte) []byte {
 	} {
 		buffer = codec.AppendUint64(buffer, value)
 	}
-	return codec.AppendBool(codec.AppendBool(buffer, h.isReceiving), h.isWatching)
+	return append(codec.AppendBool(codec.AppendBool(buffer, h.isReceiving), h.isWatching), byte(h.pace))
 }
 
 func readHeader(reader *codec.Reader) header {
@@ -43,5 +55,6 @@ func readHeader(reader *codec.Reader) header {
 		witnessedCounter:  reader.ReadUint64(),
 		isReceiving:       reader.ReadBool(),
 		isWatching:        reader.ReadBool(),
+		pace:              pace(reader.ReadUint8()),
 	}
 }

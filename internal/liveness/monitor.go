@@ -37,6 +37,14 @@ func (p *Peer) GetWallTime(now time.Duration) time.Time {
 
 func (p *Peer) isReceiving() bool { return p.silentTickCount < protocol.SilentHeartbeatLimit }
 
+// getPace returns the pace that the peer asks for. The request of a silent peer lapses.
+func (p *Peer) getPace() pace {
+	if !p.isReceiving() {
+		return paceIdle
+	}
+	return p.last.pace
+}
+
 // Options configures a Monitor.
 type Options struct {
 	Loop  eventloop.Loop
@@ -65,6 +73,9 @@ type Monitor struct {
 	peers       []*Peer
 	// hasAnswered holds the stores that have answered this incarnation.
 	hasAnswered map[protocol.StoreID]bool
+	isActive    bool
+	// idleTick is the latest tick that counted for the peers at paceIdle.
+	idleTick int
 }
 
 // NewMonitor returns a Monitor with no peers.
@@ -80,6 +91,34 @@ func NewMonitor(options Options) *Monitor {
 
 // SetCounter records that the log batch with counter is durable.
 func (m *Monitor) SetCounter(counter uint64) { m.counter = counter }
+
+// SetActive selects whether failures of and by this store must be detected at the full rate of
+// heartbeats. Two stores of which neither is active exchange protocol.IdleHeartbeatFactor times fewer.
+func (m *Monitor) SetActive(isActive bool) {
+	if isActive && !m.isActive {
+		for _, peer := range m.peers {
+			m.options.SendHeartbeat(peer)
+		}
+	}
+	m.isActive = isActive
+}
+
+// IsIdle reports whether Tick is needed only once in protocol.IdleHeartbeatFactor intervals.
+func (m *Monitor) IsIdle() bool {
+	return !m.isActive && !slices.ContainsFunc(m.peers, func(peer *Peer) bool { return peer.getPace() != paceIdle })
+}
+
+// getPace returns the pace that this store asks of peer.
+func (m *Monitor) getPace(peer *Peer) pace {
+	switch {
+	case m.isActive:
+		return paceActive
+	case peer.getPace() == paceActive:
+		return paceFollowing
+	default:
+		return paceIdle
+	}
+}
 
 // Watch exchanges heartbeats with address until a matching call to Unwatch.
 func (m *Monitor) Watch(address string) *Peer {
@@ -110,6 +149,7 @@ func (m *Monitor) AppendHeader(buffer []byte, peer *Peer) []byte {
 		witnessedCounter:  m.options.Witnesses.counters[peer.Store],
 		isReceiving:       peer.isReceiving(),
 		isWatching:        peer.watchCount > 0,
+		pace:              m.getPace(peer),
 	}
 	if m.hasAnswered[peer.Store] {
 		outgoing.counter = m.counter
@@ -130,7 +170,7 @@ func (m *Monitor) ReadHeader(address string, reader *codec.Reader) *Peer {
 		m.setUp(peer, false)
 	}
 	isAnswer := incoming.echoedIncarnation == m.incarnation
-	if hasRestarted || !isAnswer || !peer.isReceiving() {
+	if hasRestarted || !isAnswer || !peer.isReceiving() || incoming.pace > peer.last.pace {
 		m.options.SendHeartbeat(peer)
 	}
 	peer.Store, peer.last, peer.silentTickCount = incoming.store, incoming, 0
@@ -166,19 +206,29 @@ func (m *Monitor) HandleDisconnect(address string) {
 	}
 }
 
-// Tick must be called every heartbeat interval.
-func (m *Monitor) Tick() {
+// Tick must be called every heartbeat interval, of which tick is the number, unless IsIdle.
+func (m *Monitor) Tick(tick int) {
+	isIdleTick := tick-m.idleTick >= protocol.IdleHeartbeatFactor
+	if isIdleTick {
+		m.idleTick = tick
+	}
 	for _, peer := range m.peers {
-		if peer.silentTickCount++; !peer.isReceiving() {
-			m.setUp(peer, false)
+		isCounted := isIdleTick || m.getPace(peer) != paceIdle
+		if isCounted {
+			if peer.silentTickCount++; !peer.isReceiving() {
+				m.setUp(peer, false)
+			}
 		}
-		if !peer.hasSent && (peer.watchCount > 0 || peer.last.isWatching && peer.isReceiving()) {
-			m.options.SendHeartbeat(peer)
+		if isCounted || peer.getPace() != paceIdle {
+			if !peer.hasSent && (peer.watchCount > 0 || peer.last.isWatching && peer.isReceiving()) {
+				m.options.SendHeartbeat(peer)
+			}
+			peer.hasSent = false
 		}
 	}
 	m.peers = slices.DeleteFunc(m.peers, func(peer *Peer) bool {
 		isUnused := peer.watchCount == 0 && !peer.isReceiving()
-		if peer.hasSent = false; isUnused {
+		if isUnused {
 			delete(m.byAddress, peer.Address)
 		}
 		return isUnused

@@ -27,7 +27,8 @@ type WitnessGroup struct {
 	descriptor *protocol.Descriptor
 	// answeredStores holds the store that last answered this incarnation from each address.
 	answeredStores map[string]protocol.StoreID
-	tickCount      int
+	// reportTick is the tick of the latest report, or zero.
+	reportTick int
 }
 
 // witnessMessage is the body of a protocol.FrameWitness.
@@ -91,12 +92,12 @@ func (g *WitnessGroup) HasQuorumAnswered() bool {
 	})
 }
 
-// Tick must be called every heartbeat interval. isJoining is set during the restart handshake.
-func (g *WitnessGroup) Tick(isJoining bool) {
-	g.tickCount++
-	if g.tickCount%reportTickCount != 1 && (!isJoining || g.tickCount%joiningReportTickCount != 1) {
+// Tick must be called with Monitor.Tick. isJoining is set during the restart handshake.
+func (g *WitnessGroup) Tick(tick int, isJoining bool) {
+	if age := tick - g.reportTick; g.reportTick != 0 && age < reportTickCount && (!isJoining || age < joiningReportTickCount) {
 		return
 	}
+	g.reportTick = tick
 	m := g.monitor
 	for _, address := range g.listRecipients(isJoining) {
 		report := witnessMessage{

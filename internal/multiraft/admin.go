@@ -46,6 +46,9 @@ func (r *replica) runAdminOperation(ticket ReadTicket, operation []byte) error {
 	if err := json.Unmarshal(operation, &request); err != nil {
 		return fmt.Errorf("decode admin request: %w", err)
 	}
+	if request.Action != protocol.ActionDescribe {
+		r.store.markActive()
+	}
 	var response protocol.AdminResponse
 	var err error
 	switch request.Action {

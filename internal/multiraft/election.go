@@ -40,6 +40,7 @@ func (r *replica) isLeader() bool { return r.leaderID == r.id }
 
 // setLeader is called whenever the leader, the Raft role or the term has changed.
 func (r *replica) setLeader(leaderID protocol.ReplicaID) {
+	r.store.markActive()
 	previousID := r.leaderID
 	r.leaderID = leaderID
 	if previousID == r.id {

@@ -38,6 +38,8 @@ type heartbeatState struct {
 	announcedIndex uint64
 	// announceTick is the store tick before which no heartbeats are sent only to announce a commit.
 	announceTick int
+	// wasUnsettled is set if work was in progress at the previous tick.
+	wasUnsettled bool
 	// eagerTickCount counts down the ticks during which commit notifications are not omitted.
 	eagerTickCount int
 	// diskLagTickCount rises at each tick at which the local disk holds up the range, and falls at others.
@@ -137,6 +139,10 @@ func (r *replica) handleTick() {
 		r.updateLag(m, r.getUsableIndex(m, progress.Match))
 		m.matchAtTick, m.wasSentEntries, m.hasAnsweredHeartbeat = progress.Match, false, false
 	})
+	if !isSettled && r.wasUnsettled {
+		r.store.hasUnsettledLeader.Store(true)
+	}
+	r.wasUnsettled = !isSettled
 	if isSettled && isIdle {
 		return
 	}

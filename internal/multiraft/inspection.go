@@ -32,6 +32,9 @@ func (s *Store) TakeActiveRanges() []protocol.RangeStatus {
 	return getStatuses(s.active.takeReplicas())
 }
 
+// SetBusyHandler makes the store call handler after each step at whose end it has busy leaders.
+func (s *Store) SetBusyHandler(handler func()) { s.onBusyLeader = handler }
+
 // VisitBusyLeaders calls visit for each range that this store leads and whose state machine is busy.
 // A range that is executing is visited when its round ends, unless a later call replaces visit.
 func (s *Store) VisitBusyLeaders(visit func(StateMachine)) {

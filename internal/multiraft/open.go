@@ -62,6 +62,7 @@ func recoverStore(options Options) (_ *Store, err error) {
 	for index := range s.shards {
 		s.shards[index].index = index
 	}
+	s.onBusyLeader = func() {}
 	s.deferStep = eventloop.NewTrigger(options.Loop, s.runStep)
 	s.triggerDelayedRounds = eventloop.NewDelayedTrigger(options.Loop, followerRoundDelay, s.startDelayedRounds)
 	directory := dataDirectory{options.FS, options.Directory}
@@ -187,7 +188,8 @@ func (s *Store) Start() {
 	}
 	s.recovered = nil
 	s.joinIfConfirmed()
-	eventloop.Repeat(s.options.Loop, s.options.Timing.GetHeartbeatInterval(), s.handleTick)
+	s.markActive()
+	s.scheduleTick()
 	s.triggerStep()
 }
 

@@ -29,6 +29,7 @@ type peerMessage struct {
 
 func (s *Store) handlePeerFrame(address string, reader *codec.Reader) {
 	peer := s.monitor.ReadHeader(address, reader)
+	s.resumeTicks()
 	for peer != nil && s.hasJoined && reader.Len() > 0 {
 		if message := (peerMessage{peer, readEnvelope(reader), reader.ReadBytes()}); reader.Err() == nil {
 			h := s.getShard(message.header.rangeID)
@@ -82,6 +83,7 @@ func isReplication(message *raftpb.Message) bool {
 // passToLoop takes the recipient, which may be nil, and the decoded body of a messageRaft.
 func (s *Store) passToLoop(h *shard, r *replica, received peerMessage, message *raftpb.Message) {
 	handle := func() {
+		s.markActive()
 		if message != nil {
 			s.handleRaftMessage(received.peer, received.header, message)
 		} else {

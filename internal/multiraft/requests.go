@@ -82,6 +82,7 @@ func (s *Store) handleRequestFrame(peer string, reader *codec.Reader) {
 
 // acceptRequest queues or answers request. It returns false if request is malformed.
 func (s *Store) acceptRequest(request *clientRequest) bool {
+	s.countRequest(request.Kind)
 	if request.Kind == protocol.KindLocate {
 		s.locateKey(request)
 		return true
@@ -157,6 +158,7 @@ func (s *Store) locateKey(request *clientRequest) {
 // redirectRequest answers request with the route of r, if there is one. If the range has split since the
 // request was routed, the ranges to its right follow.
 func (s *Store) redirectRequest(request *clientRequest, r *replica) {
+	s.markActive()
 	response := protocol.Response{RequestID: request.ID, Status: protocol.StatusRedirect}
 	for r != nil && r.log != nil && len(response.Routes) < maxRedirectRouteCount {
 		response.Routes = append(response.Routes, r.getRoute())

@@ -91,6 +91,7 @@ type Store struct {
 	frames       []outgoingFrame
 	frameIndexes map[destination]int
 
+	ticker    ticker
 	logWriter logWriter
 	flusher   flusher
 	snapshots snapshotTransfers
@@ -103,12 +104,16 @@ type Store struct {
 	now                  time.Duration
 	tickCount            int
 	queuedBytes          atomic.Int64
-	hasJoined            bool
-	isDiskStalled        bool
+	// hasUnsettledLeader is set by each leader that has work in progress at two ticks in a row.
+	hasUnsettledLeader atomic.Bool
+	onBusyLeader       func()
+	hasJoined          bool
+	isDiskStalled      bool
 }
 
 // HandleFrame handles a protocol.FrameRequest, protocol.FramePeer or protocol.FrameWitness.
 func (s *Store) HandleFrame(peer string, frame []byte) {
+	s.countSkippedTicks()
 	reader := codec.NewReader(frame[1:])
 	switch {
 	case frame[0] == protocol.FrameRequest:
@@ -148,6 +153,10 @@ func (s *Store) runStep() {
 	s.executeOnLoop()
 	s.processPending()
 	s.startStorageJob()
+	if s.busy.hasReplicas() {
+		s.markActive()
+		s.onBusyLeader()
+	}
 	if s.hasUnstartedJobs() || s.executableOnLoop.hasReplicas() {
 		s.options.Loop.Post(s.triggerStep)
 	}
@@ -204,11 +213,14 @@ func (s *Store) handleTick() {
 	}
 	s.isDiskStalled = isStalled
 	s.owners.Tick()
-	s.monitor.Tick()
+	s.monitor.Tick(s.tickCount)
 	s.tickWitnessGroup()
 	s.joinIfConfirmed()
 	s.runShards(func(s *Store, h *shard) int { return s.ticking.countInShard(h) }, (*Store).tickShard)
 	s.tickSnapshots()
+	if t := &s.snapshots; s.hasUnsettledLeader.Swap(false) || !s.hasJoined || len(t.queued)+len(t.outgoing)+len(t.incoming) > 0 {
+		s.markActive()
+	}
 	s.triggerStep()
 }
 
@@ -227,7 +239,7 @@ func (s *Store) tickWitnessGroup() {
 	if r := s.findReplica(s.options.WitnessKey); r != nil {
 		s.witnessGroup.ObserveDescriptor(r.descriptor)
 	}
-	s.witnessGroup.Tick(!s.hasJoined)
+	s.witnessGroup.Tick(s.tickCount, !s.hasJoined)
 	if !s.hasJoined && s.tickCount == 2*joinTickCount {
 		s.options.Logger.Warn("store has not joined: neither all its peers nor a majority of the oracle's hosts have answered")
 	}
@@ -252,6 +264,7 @@ func (s *Store) joinIfConfirmed() {
 }
 
 func (s *Store) handlePeerChange(peer *liveness.Peer) {
+	s.markActive()
 	if !s.hasJoined {
 		s.joinIfConfirmed()
 		return

@@ -19,6 +19,7 @@ type LocalStore interface {
 	GetID() protocol.StoreID
 	GetReplicaCount() int
 	IsHealthy() bool
+	IsIdle() bool
 	VisitRanges(visit func(protocol.RangeStatus))
 	TakeChangedRanges() []protocol.RangeStatus
 	TakeActiveRanges() []protocol.RangeStatus
@@ -60,6 +61,8 @@ type Agent struct {
 	newTails                   []*protocol.Descriptor
 	isReporting, isSplitting   bool
 	isMeasuringDisk            bool
+	// isIdle selects the interval until the next tick.
+	isIdle bool
 }
 
 // NewAgent returns an agent that is idle until Start.
@@ -80,14 +83,14 @@ func (a *Agent) Start(store LocalStore) {
 	a.store, a.startTime = store, uint64(a.loop.GetWallTime().UnixNano())
 	a.node = Node{Name: a.options.Name, Rack: a.options.Rack, Address: a.options.Address, Store: store.GetID()}
 	a.loop.Post(a.handleTick)
-	eventloop.Repeat(a.loop, a.timing.Apply(reportInterval), a.handleTick)
 }
 
 func (a *Agent) handleTick() {
 	a.measureLoopDelay()
+	a.isIdle = a.store.IsIdle() && a.ranges.changed.Len() == 0 && a.ranges.unchecked.Len() < minDescriptorLimit && !a.feedback.IsSampleRequested
 	a.ranges.applyChanges(a.store, a.loop.Now(), a.timing)
 	isScanDue := a.tickCount%scanPeriod == 0
-	if isScanDue || a.store.GetReplicaCount() < a.ranges.all.Len() {
+	if isScanDue && !a.isIdle || a.store.GetReplicaCount() < a.ranges.all.Len() {
 		a.ranges.scanReplicas(a.store)
 	}
 	if isScanDue {
@@ -101,6 +104,7 @@ func (a *Agent) handleTick() {
 		a.sendReport()
 	}
 	a.tickEndTime = a.loop.Now()
+	a.loop.After(a.timing.Apply(getReportInterval(a.isIdle)), a.handleTick)
 }
 
 // GetDiskUsage returns the latest measurement, or zeros before the first.
@@ -133,6 +137,7 @@ func (a *Agent) sendReport() {
 	nodeReport := a.ranges.buildReport(a.feedback.IsSampleRequested)
 	nodeReport.StartTime, nodeReport.LoopDelay, nodeReport.Locks = a.startTime, a.loopDelay, a.options.GetLockStatus()
 	nodeReport.AvailableBytes, nodeReport.TotalBytes = a.availableBytes, a.totalBytes
+	nodeReport.IsIdle = a.isIdle
 	nodeReport.NewTails, a.newTails = a.newTails, nil
 	operation := request{Action: actionReport, Node: &a.node, Report: nodeReport}
 	descriptors := a.ranges.listUnconfirmed(max(a.feedback.DescriptorLimit, minDescriptorLimit))

@@ -231,8 +231,12 @@ func (c *cluster) requireConsistentData() {
 	c.t.Helper()
 	require.EqualValues(c.t, c.committedCount, runCall(c, ledger.NewGetAccountCall(&kaldenv1.GetAccountRequest{Id: merchantID})).Balance)
 	for _, descriptor := range c.listDescriptors() {
-		result := callAdmin(c, func(client placement.Client) (protocol.AdminResponse, error) {
-			return client.SendAdmin(protocol.AdminRequest{Action: protocol.ActionChecksum, Key: descriptor.StartKey})
+		var result protocol.AdminResponse
+		c.waitUntil("the checksums are complete", func() bool { // A leader that is handing over declines.
+			result = callAdmin(c, func(client placement.Client) (protocol.AdminResponse, error) {
+				return client.SendAdmin(protocol.AdminRequest{Action: protocol.ActionChecksum, Key: descriptor.StartKey})
+			})
+			return result.IsDone
 		})
 		leader, _ := result.Status.Descriptor.FindReplica(result.Status.Leader)
 		require.NotEmpty(c.t, result.Checksums[leader.Store])

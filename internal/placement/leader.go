@@ -53,12 +53,12 @@ func (l *leader) isCurrent() bool { return l.leader == l }
 
 func (l *leader) isLive(store protocol.StoreID) bool {
 	observed := l.observations[store]
-	return observed != nil && l.clock-observed.lastReportTime < l.timing.Apply(silenceTimeout)
+	return observed != nil && l.clock-observed.lastReportTime < l.timing.Apply(silentReportLimit*getReportInterval(observed.report.IsIdle))
 }
 
 func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors []byte) (*reportFeedback, error) {
 	now := l.host.GetTime()
-	l.clock += min(now-l.lastArrivalTime, l.timing.Apply(reportInterval))
+	l.clock += min(now-l.lastArrivalTime, l.timing.Apply(getReportInterval(nodeReport.IsIdle)))
 	l.lastArrivalTime = now
 	// Two processes with one name would otherwise supersede each other's store in turn.
 	if holder, found := l.registry.byName.Get(node.Name); found && holder.Store != node.Store && holder.Address != node.Address &&

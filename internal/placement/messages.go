@@ -69,8 +69,10 @@ type response struct {
 // report is the periodic message of a node. Its size does not depend on the node's range count.
 type report struct {
 	// StartTime is the node's wall clock when it started, in nanoseconds. It reveals a restart.
-	StartTime   uint64 `json:"start_time,omitempty"`
-	LeaderCount int    `json:"leader_count,omitempty"`
+	StartTime uint64 `json:"start_time,omitempty"`
+	// IsIdle announces that the next report follows after idleReportInterval.
+	IsIdle      bool `json:"is_idle,omitempty"`
+	LeaderCount int  `json:"leader_count,omitempty"`
 	// Load is the operations per second of the ranges that the node leads.
 	Load float64 `json:"load,omitempty"`
 	// LoopDelay is the average lateness of the node's timers.

@@ -21,8 +21,8 @@ const (
 
 // measureLoopDelay adds the lateness of the current tick to the moving average.
 func (a *Agent) measureLoopDelay() {
-	if a.tickCount > 1 { // The first tick is posted, so the second is the first with a full interval.
-		sample := min(max(a.loop.Now()-a.tickEndTime-a.timing.Apply(reportInterval), 0), a.timing.Apply(maxDelaySample))
+	if a.tickCount > 0 {
+		sample := min(max(a.loop.Now()-a.tickEndTime-a.timing.Apply(getReportInterval(a.isIdle)), 0), a.timing.Apply(maxDelaySample))
 		a.loopDelay += (sample - a.loopDelay) / (loadTimeConstant / reportInterval)
 	}
 }

@@ -52,9 +52,12 @@ const (
 const (
 	reportInterval = 200 * time.Millisecond
 	// silenceTimeout is the time without a report after which a node is down.
-	silenceTimeout = 4 * reportInterval
-	requestTimeout = 2 * time.Second
-	pollInterval   = 20 * time.Millisecond
+	silenceTimeout    = silentReportLimit * reportInterval
+	silentReportLimit = 4
+	// idleReportInterval is below silenceTimeout, for which a new leader waits for the first reports.
+	idleReportInterval = 3 * reportInterval
+	requestTimeout     = 2 * time.Second
+	pollInterval       = 20 * time.Millisecond
 )
 
 // getSystemVoterCount returns the size of the placement and oracle groups. A fourth voter would
@@ -77,4 +80,11 @@ type Node struct {
 // GetLocation returns the store and address of the node.
 func (n Node) GetLocation() protocol.Location {
 	return protocol.Location{Store: n.Store, Address: n.Address}
+}
+
+func getReportInterval(isIdle bool) time.Duration {
+	if isIdle {
+		return idleReportInterval
+	}
+	return reportInterval
 }

@@ -14,6 +14,9 @@ type Timing struct {
 // that was itself paused from suspecting its peers.
 const SilentHeartbeatLimit = 6
 
+// IdleHeartbeatFactor multiplies the heartbeat interval of two stores while neither is active.
+const IdleHeartbeatFactor = 20
+
 // Apply returns duration multiplied by the scale.
 func (t Timing) Apply(duration time.Duration) time.Duration {
 	if t.Scale == 0 {

@@ -108,8 +108,14 @@ func (r *Router) HandleDisconnect(peer string) {
 	r.markDown(target)
 }
 
-// checkNodes runs once per heartbeat interval while any node is active.
+// checkNodes runs once per heartbeat interval while any node is active. A transaction that holds locks
+// always has work in the router, so heartbeats outlast the work only by as long as it lasted.
 func (r *Router) checkNodes() {
+	if len(r.blockedRanges)+len(r.misses) > 0 || slices.ContainsFunc(r.activeNodes, func(target *node) bool { return target.hasSent || len(target.requests) > 0 }) {
+		r.busyCount = min(r.busyCount+1, idleHeartbeatLimit)
+	} else {
+		r.busyCount = max(r.busyCount-1, 0)
+	}
 	r.activeNodes = slices.DeleteFunc(r.activeNodes, func(target *node) bool {
 		r.checkNode(target)
 		return !target.isActive
@@ -131,7 +137,7 @@ func (r *Router) checkNode(target *node) {
 	if len(target.requests) > 0 {
 		target.idleCount = 0
 	}
-	if target.idleCount > idleHeartbeatLimit || r.isBackground && target.idleCount > 0 {
+	if target.idleCount > idleHeartbeatLimit || r.busyCount == 0 || r.isBackground && target.idleCount > 0 {
 		target.isActive, target.frame = false, nil
 	} else if !target.hasSent || !target.hasReceived {
 		r.sendHeartbeat(target)

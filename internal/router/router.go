@@ -69,6 +69,9 @@ type Router struct {
 	// activeNodes exchange heartbeats. framedNodes have an unsent frame.
 	activeNodes, framedNodes []*node
 
+	// busyCount rises with each heartbeat interval in which the router had work, and falls with others.
+	busyCount int
+
 	lastRequestID uint64
 	transmissions map[uint64]transmission
 	freeRequests  []*request

@@ -181,13 +181,25 @@ func TestRangeWithoutRouteDoesNotBlockItsNeighbor(t *testing.T) {
 	cluster.requireSuccess(t, time.Second, cluster.sendOperation(protocol.KindWrite, testTimeout, makeKey(200)))
 }
 
-func TestUsedNodeReceivesHeartbeats(t *testing.T) {
+// A transaction holds locks on the first node while it waits for the second.
+func TestUsedNodeReceivesHeartbeatsWhileRouterHasWork(t *testing.T) {
+	cluster := newFakeCluster(t, 1, 3)
+	cluster.splitRange(makeKey(128))
+	cluster.electLeader(1, 1)
+	cluster.router.AddRoutes(cluster.routes)
+	cluster.nodes[1].intercept = func(protocol.Request) bool { return true }
+	cluster.requireSuccess(t, time.Millisecond, cluster.sendWrites(1)...)
+	cluster.sendOperation(protocol.KindWrite, 2*time.Second, makeKey(200))
+	cluster.world.RunFor(time.Second)
+	require.GreaterOrEqual(t, cluster.nodes[0].heartbeatCount, 9)
+	cluster.requireIdle(t)
+}
+
+func TestSingleOperationCausesNoHeartbeats(t *testing.T) {
 	cluster := newCachedCluster(t)
 	cluster.requireSuccess(t, time.Millisecond, cluster.sendWrites(1)...)
-	cluster.world.RunFor(time.Second)
-	require.InDelta(t, 19, cluster.nodes[0].heartbeatCount, 1)
-	require.Zero(t, cluster.nodes[1].heartbeatCount)
 	cluster.requireIdle(t)
+	require.Zero(t, cluster.nodes[0].heartbeatCount)
 }
 
 func FuzzHandleFrame(f *testing.F) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/eventloop"
 	"github.com/kalden/kalden/internal/keyspace"
 	"github.com/kalden/kalden/internal/multiraft"
 	"github.com/kalden/kalden/internal/mvcc"
@@ -78,6 +79,13 @@ func (c *cluster) holdMessages(matches func(message) bool) (release func()) {
 		return previous(sent)
 	}
 	return func() { isHeld = false }
+}
+
+// SetBusyHandler polls, because the store of this cluster has no steps.
+func (c *cluster) SetBusyHandler(handler func()) {
+	eventloop.Repeat(c.senders[0].process, 5*time.Millisecond, func() {
+		c.VisitBusyLeaders(func(multiraft.StateMachine) { handler() })
+	})
 }
 
 func (c *cluster) IsOwnerAlive(owner protocol.OwnerID) bool {

@@ -26,6 +26,7 @@ const maxOrphansPerTick = 8192
 // Store is the part of *multiraft.Store that the resolver uses.
 type Store interface {
 	VisitBusyLeaders(visit func(multiraft.StateMachine))
+	SetBusyHandler(handler func())
 	IsOwnerAlive(owner protocol.OwnerID) bool
 }
 
@@ -38,6 +39,8 @@ type Resolver struct {
 	// status and orphanCount accumulate over the current tick.
 	status, previousStatus mvcc.LockStatus
 	orphanCount            int
+	// scheduleTick is called only while there are locks.
+	scheduleTick func()
 }
 
 // StartResolver starts resolving locks whose owner is down or that have passed the age limit.
@@ -49,7 +52,8 @@ func StartResolver(loop eventloop.Loop, sender protocol.Sender, store Store, tim
 		RetryInterval: timing.Apply(resolutionTimeout),
 		ReadTimeout:   timing.Apply(deferredReadTimeout),
 	}}
-	eventloop.Repeat(loop, timing.Apply(resolverTickInterval), resolver.handleTick)
+	resolver.scheduleTick = eventloop.NewDelayedTrigger(loop, timing.Apply(resolverTickInterval), resolver.handleTick)
+	store.SetBusyHandler(resolver.scheduleTick)
 	return resolver
 }
 
@@ -59,6 +63,9 @@ func (r *Resolver) GetLockStatus() mvcc.LockStatus { return r.previousStatus }
 func (r *Resolver) handleTick() {
 	r.previousStatus, r.status, r.orphanCount = r.status, mvcc.LockStatus{}, 0
 	r.store.VisitBusyLeaders(r.resolveOrphans)
+	if r.previousStatus.Count > 0 {
+		r.scheduleTick()
+	}
 }
 
 // resolveOrphans checks the primary of each orphan lock; the sender batches the operations. A
@@ -68,6 +75,7 @@ func (r *Resolver) resolveOrphans(stateMachine multiraft.StateMachine) {
 	if !ok {
 		return
 	}
+	r.scheduleTick()
 	now := r.loop.Now()
 	r.status.Merge(machine.GetLockStatus(now))
 	orphans := machine.CollectOrphans(nil, maxOrphansPerTick-r.orphanCount, now, &r.policy)
