@@ -35,6 +35,7 @@ func ListScenarios() []Scenario {
 	nine := devcluster.Options{NodeCount: 9, Placement: config.Placement{ReplaceAfter: replaceAfter}}
 	// Only a larger cluster has a majority of placement whose loss leaves the other ranges available.
 	sparse := devcluster.Options{NodeCount: 15, RangesPerTable: 3}
+	manyRanges := devcluster.Options{NodeCount: 3, RangesPerTable: 1500}
 	spareGateway := devcluster.Options{NodeCount: 5, GatewayCount: 3}
 	smallRanges := devcluster.Options{NodeCount: 5, Placement: config.Placement{MaxRangeMiB: 16}}
 	recovery, split := Metrics{metricRecovery: recoveryLimit}, Metrics{metricStall: 100, metricErrors: 0}
@@ -47,6 +48,7 @@ func ListScenarios() []Scenario {
 		{Name: "merchant-killed", cluster: five, runTrial: failLeader(selectMerchant, kill), targets: Metrics{metricMerchantStall: 150, metricRecovery: recoveryLimit}},
 		{Name: "merchant-silent", cluster: five, runTrial: failLeader(selectMerchant, pause), targets: Metrics{metricMerchantStall: 500, metricRecovery: recoveryLimit}},
 		{Name: "merchant-disk-stalled", cluster: five, prepare: mountDisks, runTrial: failLeader(selectMerchant, freeze), targets: Metrics{metricMerchantStall: 1500}},
+		{Name: "many-ranges-killed", cluster: manyRanges, runTrial: failLeader(selectTail, kill), targets: Metrics{metricStall: 150, metricRecovery: recoveryLimit}},
 		{Name: "gateway-killed", cluster: five, runTrial: failGateway(kill), targets: Metrics{metricMerchantStall: 100, metricMaxReadLatency: 300}},
 		{Name: "gateway-silent", cluster: five, runTrial: failGateway(pause), targets: Metrics{metricMerchantStall: 100, metricMaxReadLatency: 1000}},
 		{
