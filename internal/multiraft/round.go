@@ -99,6 +99,7 @@ func (r *replica) applyWrite(write committedWrite) {
 	if write.requests == nil {
 		if isCurrent {
 			r.applyAsFollower(&operations, write.outcomes)
+			r.countExtraRows()
 		}
 		return
 	}
@@ -118,9 +119,17 @@ func (r *replica) applyWrite(write committedWrite) {
 		}
 		r.answers = append(r.answers, answer{request: request, results: results})
 	}
-	if len(outcomes) >= minOutcomeCount {
+	if extraRowCount := r.countExtraRows(); usesOutcomes && len(outcomes)+extraRowCount >= minOutcomeCount {
 		r.unsentOutcomes = append(r.unsentOutcomes, entryOutcomes{write.entry.GetIndex(), outcomes})
 	}
+}
+
+func (r *replica) countExtraRows() (rowCount int) {
+	if counter, ok := r.machine.(RowCounter); ok {
+		rowCount = counter.TakeExtraRowCount()
+	}
+	r.executedCount += rowCount
+	return rowCount
 }
 
 func (r *replica) applyAsFollower(operations *codec.Reader, outcomes []byte) {

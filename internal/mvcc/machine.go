@@ -43,6 +43,8 @@ type Machine struct {
 
 	locks lockList
 	index lockIndex
+	// memberIndex holds the request locks of group members by start timestamp.
+	memberIndex lockIndex
 	// accounts holds the accounts that have locks.
 	accounts map[accountHash]*account
 	owners   []ownerLocks
@@ -52,11 +54,12 @@ type Machine struct {
 	detachedScan  func() []byte
 	readyReads    []*deferredRead
 	load          loadSampler
+	extraRowCount int
 
 	// isKnownToSucceed is set while ApplyOutcome applies an operation that gave StatusOK.
 	isKnownToSucceed bool
 
-	keyBuffer, valueBuffer, ignoredResult []byte
+	keyBuffer, valueBuffer, ignoredResult, itemResult []byte
 }
 
 // Open is a multiraft.OpenStateMachine for the account, evidence, request and journal tables. It
@@ -65,7 +68,7 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 	span := host.GetDescriptor()
 	m := &Machine{
 		host: host, rows: host.GetRows(), span: span, table: keyspace.GetTable(span.StartKey),
-		cache: c, id: host.GetRows().GetLineage(),
+		cache: c, id: host.GetRows().GetLineage(), memberIndex: lockIndex{slot: 1},
 	}
 	if len(state) > 0 {
 		reader := codec.NewReader(state)
@@ -89,7 +92,7 @@ func (m *Machine) Save() []byte {
 	m.saveLocks()
 	if m.index.count == 0 {
 		// Maps do not shrink, and the range may now stay idle.
-		m.index, m.accounts = lockIndex{}, nil
+		m.index, m.memberIndex, m.accounts = lockIndex{}, lockIndex{slot: 1}, nil
 		m.owners, m.readyReads, m.valueBuffer = nil, nil, nil
 	}
 	state := codec.AppendUvarint([]byte{formatVersion}, m.lastArrival)
@@ -99,7 +102,11 @@ func (m *Machine) Save() []byte {
 
 // readHeader decodes the code and the key of an operation. The code is 0 if the key is invalid.
 func (m *Machine) readHeader(reader *codec.Reader) (code, []byte) {
-	operationCode, key := code(reader.ReadUint8()), reader.ReadBytes()
+	operationCode := code(reader.ReadUint8())
+	if operationCode == codePrewriteGroup || operationCode == codeCommitMembers {
+		return operationCode, nil
+	}
+	key := reader.ReadBytes()
 	if !m.span.ContainsKey(key) || !m.isValidKey(operationCode, key) {
 		return 0, nil
 	}
@@ -108,7 +115,9 @@ func (m *Machine) readHeader(reader *codec.Reader) (code, []byte) {
 
 func (m *Machine) isValidKey(operationCode code, key []byte) bool {
 	switch operationCode {
-	case codePrewriteRequest, codeCommitRequest, codeRefuseRequest, codeCheckRequest, codeCancelRequest, codeReadRequest:
+	case codePrewriteRequest, codeCommitRequest, codeCheckRequest, codeReadRequest:
+		return m.table == keyspace.TableRequest && (len(key) == requestKeySize || len(key) == groupKeySize)
+	case codeRefuseRequest, codeCancelRequest:
 		return m.table == keyspace.TableRequest && len(key) == requestKeySize
 	case codePrewriteAdd, codePrewritePut, codeReadAccount:
 		return m.isAccountKey(key, 0)
@@ -151,11 +160,15 @@ func (m *Machine) Apply(operation, result []byte) []byte {
 	case codeCancelRequest:
 		result = m.cancelRequest(key, &reader, result)
 	case codePrewriteAdd:
-		result = appendStatus(result, m.prewriteAdd(key, &reader))
+		result = appendStatus(result, m.prewriteAdd(key, readAttempt(&reader), &reader))
 	case codePrewritePut:
 		result = appendStatus(result, m.prewritePut(key, &reader))
 	case codePrewriteEvidence:
-		result = appendStatus(result, m.prewriteEvidence(key, &reader))
+		result = appendStatus(result, m.prewriteEvidence(key, readAttempt(&reader), &reader))
+	case codePrewriteGroup:
+		result = m.prewriteGroup(&reader, result)
+	case codeCommitMembers:
+		result = m.commitMembers(&reader, result)
 	case codeResolveLock:
 		result = appendStatus(result, m.resolveLock(key, &reader))
 	case codeCloseRange:
@@ -190,17 +203,27 @@ func (m *Machine) resolveLock(key []byte, reader *codec.Reader) Status {
 		return StatusMalformed
 	}
 	held := m.findSecondaryLock(key, start)
+	if m.table == keyspace.TableRequest {
+		held = m.memberIndex.findLock(start, key)
+	}
+	if held != nil {
+		m.resolveHeldLock(held, commit)
+	}
+	return StatusOK
+}
+
+func (m *Machine) resolveHeldLock(held *lock, commit uint64) {
 	switch {
-	case held == nil:
+	case held.kind == lockPrimary:
+		m.resolveMemberRequest(held, commit)
 	case held.account != nil:
 		m.resolveAccountLock(held, commit)
 	default:
-		if commit > start {
+		if commit > held.StartTimestamp {
 			m.commitEvidence(held, commit)
 		}
 		m.removeLock(held)
 	}
-	return StatusOK
 }
 
 // SetLeader implements multiraft.StateMachine.

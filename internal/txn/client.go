@@ -17,6 +17,7 @@ const retryDelay = 10 * time.Millisecond
 // Oracle issues unique timestamps in real-time order. *oracle.Client implements it.
 type Oracle interface {
 	GetTimestamp(deadline time.Duration, waiter oracle.Waiter)
+	GetTimestamps(count int, deadline time.Duration, waiter oracle.Waiter)
 	IsUnavailable() bool
 }
 
@@ -36,6 +37,8 @@ type Options struct {
 	// CanSign, if set, is asked on the loop before each attempt. While it returns false the
 	// transaction waits, for about half a second, and then ends with ErrCannotSign.
 	CanSign func(startTimestamp uint64) bool
+	// FindRangeID, if set, enables groups. It returns the range that probably has key, or 0.
+	FindRangeID func(key []byte) uint64
 }
 
 // Client runs transactions and reads.
@@ -45,6 +48,8 @@ type Client struct {
 	highestTimestamp uint64
 	unsigned         []*attempt
 	triggerSigning   func()
+	ungrouped        []*attempt
+	triggerGrouping  func()
 }
 
 // NewClient returns a Client.
@@ -52,6 +57,7 @@ func NewClient(options Options) *Client {
 	options.TailCount = max(options.TailCount, 1)
 	client := &Client{options: options}
 	client.triggerSigning = eventloop.NewTrigger(options.Loop, client.startSigning)
+	client.triggerGrouping = eventloop.NewTrigger(options.Loop, client.startGroups)
 	return client
 }
 

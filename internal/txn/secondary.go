@@ -41,6 +41,10 @@ func (s *secondary) sendPrewrite() {
 		return
 	}
 	s.state = secondaryPrewriting
+	if a.group != nil {
+		a.group.enqueuePrewrite(batchItem{a, s})
+		return
+	}
 	a.getOptions().Sender.Send(protocol.KindWrite, a.deadline, s)
 }
 
