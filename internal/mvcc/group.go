@@ -58,6 +58,38 @@ func BeginPrewriteGroup(buffer []byte, group *Attempt) []byte {
 	return group.appendTo(append(buffer, byte(codePrewriteGroup)))
 }
 
+// BeginPrewriteBatch is BeginPrewriteGroup for attempts with primaries of their own. The digest of
+// the primary follows each account and evidence item.
+func BeginPrewriteBatch(buffer []byte, first *Attempt) []byte {
+	return first.appendTo(append(buffer, byte(codePrewriteBatch)))
+}
+
+// BeginCommitBatch encodes the header of the write that commits all secondary locks that some attempts
+// have in one range. It yields what AppendCommitMembers yields.
+func BeginCommitBatch(buffer []byte) []byte { return append(buffer, byte(codeCommitBatch)) }
+
+// AppendCommitItem appends an attempt to a commit batch, as differences from the previous one.
+func AppendCommitItem(buffer []byte, startDifference, commitDifference uint64) []byte {
+	return binary.AppendVarint(binary.AppendVarint(buffer, int64(startDifference)), int64(commitDifference))
+}
+
+func (m *Machine) commitBatch(reader *codec.Reader, result []byte) []byte {
+	var start, commit uint64
+	lockCount := 0
+	for reader.Len() > 0 {
+		start, commit = start+uint64(reader.ReadVarint()), commit+uint64(reader.ReadVarint())
+		if reader.Err() != nil || commit <= start || commit > maxTimestamp || m.table == keyspace.TableRequest {
+			return appendStatus(result, StatusMalformed)
+		}
+		for held := m.index.findAnyLock(start); held != nil; held = m.index.findAnyLock(start) {
+			m.resolveHeldLock(held, commit)
+			lockCount++
+		}
+	}
+	m.extraRowCount += max(lockCount-1, 0)
+	return codec.AppendUvarint(appendStatus(result, StatusOK), lockCount)
+}
+
 func beginItem(buffer []byte, itemCode code, key []byte, offset uint64) []byte {
 	return codec.AppendUvarint(beginOperation(buffer, itemCode, key), offset)
 }
@@ -85,9 +117,12 @@ func AppendCommitMembers(buffer []byte, groupStart, groupCommit uint64, bitmap [
 	return append(codec.AppendUvarint(buffer, groupCommit-groupStart), bitmap...)
 }
 
-func (m *Machine) prewriteGroup(reader *codec.Reader, result []byte) []byte {
+func (m *Machine) prewriteGroup(sharesPrimary bool, reader *codec.Reader, result []byte) []byte {
 	member := readAttempt(reader)
-	member.GroupStart = member.StartTimestamp
+	base := member.StartTimestamp
+	if sharesPrimary {
+		member.GroupStart = base
+	}
 	if reader.Err() != nil {
 		return appendStatus(result, StatusMalformed)
 	}
@@ -95,8 +130,15 @@ func (m *Machine) prewriteGroup(reader *codec.Reader, result []byte) []byte {
 	result = appendStatus(result, StatusOK)
 	for index := 0; reader.Len() > 0; index++ {
 		itemCode, key := code(reader.ReadUint8()), reader.ReadBytes()
-		member.StartTimestamp = readLaterTimestamp(reader, member.GroupStart)
+		member.StartTimestamp = readLaterTimestamp(reader, base)
 		arguments, itemResult := codec.NewReader(reader.ReadBytes()), m.itemResult[:0]
+		switch {
+		case sharesPrimary:
+		case itemCode == codePrewriteRequest && len(key) == requestKeySize:
+			member.Primary = Digest(key[1:])
+		default:
+			copy(member.Primary[:], reader.ReadFixed(keyspace.DigestSize))
+		}
 		if reader.Err() != nil {
 			return appendStatus(result[:statusIndex], StatusMalformed)
 		}

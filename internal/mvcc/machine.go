@@ -103,7 +103,7 @@ func (m *Machine) Save() []byte {
 // readHeader decodes the code and the key of an operation. The code is 0 if the key is invalid.
 func (m *Machine) readHeader(reader *codec.Reader) (code, []byte) {
 	operationCode := code(reader.ReadUint8())
-	if operationCode == codePrewriteGroup || operationCode == codeCommitMembers {
+	if codePrewriteGroup <= operationCode && operationCode <= codeCommitBatch {
 		return operationCode, nil
 	}
 	key := reader.ReadBytes()
@@ -165,8 +165,10 @@ func (m *Machine) Apply(operation, result []byte) []byte {
 		result = appendStatus(result, m.prewritePut(key, &reader))
 	case codePrewriteEvidence:
 		result = appendStatus(result, m.prewriteEvidence(key, readAttempt(&reader), &reader))
-	case codePrewriteGroup:
-		result = m.prewriteGroup(&reader, result)
+	case codePrewriteGroup, codePrewriteBatch:
+		result = m.prewriteGroup(operationCode == codePrewriteGroup, &reader, result)
+	case codeCommitBatch:
+		result = m.commitBatch(&reader, result)
 	case codeCommitMembers:
 		result = m.commitMembers(&reader, result)
 	case codeResolveLock:

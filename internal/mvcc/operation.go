@@ -32,9 +32,11 @@ const (
 	codeReadJournal
 	codeScan
 	codeReadLoad
-	// The next two have no key.
+	// The next four have no key.
 	codePrewriteGroup
 	codeCommitMembers
+	codePrewriteBatch
+	codeCommitBatch
 )
 
 // maxTimestamp bounds the timestamps of writes. Entry keys then sort after their account's locks.

@@ -230,7 +230,7 @@ func (a *attempt) abortAttempt(cause error) {
 		a.cause = cause
 	}
 	a.resolveSecondaries(0)
-	if a.group != nil && !wasAborted {
+	if sharesPrimary && a.group != nil && !wasAborted {
 		a.group.finishStep()
 	}
 }
@@ -251,7 +251,7 @@ func (a *attempt) finishPrewrite() {
 		a.finishAbort()
 	case int(a.nextIndex) < len(a.secondaries):
 		a.prewriteNextAccounts()
-	case a.group != nil:
+	case sharesPrimary && a.group != nil:
 		a.group.readyCount++
 		a.group.finishStep()
 	default:

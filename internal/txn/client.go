@@ -50,6 +50,8 @@ type Client struct {
 	triggerSigning   func()
 	ungrouped        []*attempt
 	triggerGrouping  func()
+	unsentCommits    []*commitBatch
+	triggerCommits   func()
 }
 
 // NewClient returns a Client.
@@ -58,6 +60,7 @@ func NewClient(options Options) *Client {
 	client := &Client{options: options}
 	client.triggerSigning = eventloop.NewTrigger(options.Loop, client.startSigning)
 	client.triggerGrouping = eventloop.NewTrigger(options.Loop, client.startGroups)
+	client.triggerCommits = eventloop.NewTrigger(options.Loop, client.sendCommitBatches)
 	return client
 }
 

@@ -9,6 +9,10 @@ import (
 	"github.com/kalden/kalden/internal/protocol"
 )
 
+// sharesPrimary is off to measure the per-range operations alone: each member then keeps its own
+// primary and commits by itself. With it, peak takes 7% less CPU than with neither (journal/shared-primary.md).
+const sharesPrimary = false
+
 const (
 	// minGroupSize is the fewest members for which a primary row of its own is worth writing.
 	minGroupSize = 2
@@ -94,9 +98,11 @@ func (c *Client) startGroup(members []*attempt) {
 		member.group = g
 		member.sendPrewrites()
 	}
-	c.options.Sender.Send(protocol.KindWrite, g.deadline, g)
+	if sharesPrimary {
+		c.options.Sender.Send(protocol.KindWrite, g.deadline, g)
+		c.options.Loop.After(c.options.Timing.Apply(stragglerTimeout), g.dropStragglers)
+	}
 	g.sendBatches()
-	c.options.Loop.After(c.options.Timing.Apply(stragglerTimeout), g.dropStragglers)
 }
 
 func (g *group) getOffset(member *attempt) uint64 {
@@ -113,6 +119,9 @@ func (i batchItem) getKey() []byte {
 // enqueuePrewrite adds item to the unsent batch of its range.
 func (g *group) enqueuePrewrite(item batchItem) {
 	rangeID := g.client.options.FindRangeID(item.getKey())
+	if item.row != nil {
+		item.row.rangeID = rangeID
+	}
 	if rangeID != 0 {
 		for _, batch := range g.batches[g.sentCount:] {
 			if batch.rangeID == rangeID {
@@ -301,7 +310,11 @@ func (b *rangeBatch) AppendTo(buffer []byte) []byte {
 	if b.bitmap != nil {
 		return mvcc.AppendCommitMembers(buffer, g.identity.StartTimestamp, g.commitTimestamp, b.bitmap)
 	}
-	buffer = mvcc.BeginPrewriteGroup(buffer, &g.identity)
+	if sharesPrimary {
+		buffer = mvcc.BeginPrewriteGroup(buffer, &g.identity)
+	} else {
+		buffer = mvcc.BeginPrewriteBatch(buffer, &g.identity)
+	}
 	for _, item := range b.items {
 		switch member, row := item.member, item.row; {
 		case row == nil:
@@ -310,6 +323,9 @@ func (b *rangeBatch) AppendTo(buffer []byte) []byte {
 			buffer = mvcc.AppendAddItem(buffer, row.key, g.getOffset(member), row.add.Amount, row.add.Guard)
 		default:
 			buffer = mvcc.AppendEvidenceItem(buffer, row.key, g.getOffset(member), member.evidence)
+		}
+		if !sharesPrimary && item.row != nil {
+			buffer = append(buffer, item.member.identity.Primary[:]...)
 		}
 	}
 	return buffer

@@ -7,6 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func skipWithoutSharedPrimary(t *testing.T) {
+	if !sharesPrimary {
+		t.Skip("sharesPrimary=false")
+	}
+}
+
 func newGroupingGateway(c *cluster) *gateway {
 	c.groupingDelay = 2 * time.Millisecond
 	defer func() { c.groupingDelay = 0 }()
@@ -19,6 +25,7 @@ func (m message) isMemberCommit() bool {
 }
 
 func TestGroupDropsRefusedAndReplayedMembers(t *testing.T) {
+	skipWithoutSharedPrimary(t)
 	c, g := newFundedCluster(t)
 	grouping := newGroupingGateway(c)
 	first, second := grouping.startCall(newTransfer("1", "a", "b", 10)), grouping.startCall(newTransfer("2", "a", "b", 20))
@@ -31,6 +38,7 @@ func TestGroupDropsRefusedAndReplayedMembers(t *testing.T) {
 }
 
 func TestAcknowledgedMemberIsFinalWhileItsRequestRowIsLocked(t *testing.T) {
+	skipWithoutSharedPrimary(t)
 	c, g := newFundedCluster(t)
 	grouping := newGroupingGateway(c)
 	c.holdMessages(message.isMemberCommit)
@@ -45,6 +53,7 @@ func TestAcknowledgedMemberIsFinalWhileItsRequestRowIsLocked(t *testing.T) {
 }
 
 func TestUnresponsiveAccountDelaysOtherMembersUntilStragglerTimeout(t *testing.T) {
+	skipWithoutSharedPrimary(t)
 	c, _ := newFundedCluster(t)
 	grouping := newGroupingGateway(c)
 	grouping.options.FindRangeID = func([]byte) uint64 { return 0 }
