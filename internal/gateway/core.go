@@ -62,15 +62,13 @@ func NewCore(options CoreOptions) *Core {
 	core.Oracle = oracle.NewClient(loop, core.Router)
 	batchSize := cmp.Or(options.SignatureBatchSize, defaultSignatureBatchSize)
 	var sender protocol.Sender = core.Router
-	findRangeID := core.Router.FindRangeID
 	if options.WrapSender != nil {
-		sender, findRangeID = options.WrapSender(sender), nil // The stall benchmark knows no groups.
+		sender = options.WrapSender(sender)
 	}
 	core.Transactions = txn.NewClient(txn.Options{
 		Loop: loop, Sender: sender, Oracle: core.Oracle, Timing: timing, TailCount: options.TailCount,
 		SignRecords:        func(records [][]byte) [][]byte { return options.RecordSigner.SignBatches(records, batchSize) },
 		SignatureBatchSize: batchSize,
-		FindRangeID:        findRangeID,
 		CanSign:            func(startTimestamp uint64) bool { return core.Sealer.CanSign(startTimestamp) },
 	})
 	core.Sealer = sealer.Start(sealer.Options{

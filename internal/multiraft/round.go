@@ -99,7 +99,6 @@ func (r *replica) applyWrite(write committedWrite) {
 	if write.requests == nil {
 		if isCurrent {
 			r.applyAsFollower(&operations, write.outcomes)
-			r.countExtraRows()
 		}
 		return
 	}
@@ -119,17 +118,9 @@ func (r *replica) applyWrite(write committedWrite) {
 		}
 		r.answers = append(r.answers, answer{request: request, results: results})
 	}
-	if extraRowCount := r.countExtraRows(); usesOutcomes && len(outcomes)+extraRowCount >= minOutcomeCount {
+	if len(outcomes) >= minOutcomeCount {
 		r.unsentOutcomes = append(r.unsentOutcomes, entryOutcomes{write.entry.GetIndex(), outcomes})
 	}
-}
-
-func (r *replica) countExtraRows() (rowCount int) {
-	if counter, ok := r.machine.(RowCounter); ok {
-		rowCount = counter.TakeExtraRowCount()
-	}
-	r.executedCount += rowCount
-	return rowCount
 }
 
 func (r *replica) applyAsFollower(operations *codec.Reader, outcomes []byte) {

@@ -52,13 +52,6 @@ type OutcomeFollower interface {
 	ApplyOutcome(operation []byte, outcome byte)
 }
 
-// RowCounter is a StateMachine with operations that change several rows. Load and size estimates
-// count each row as an operation.
-type RowCounter interface {
-	// TakeExtraRowCount returns the number of rows beyond one per operation since its last call.
-	TakeExtraRowCount() int
-}
-
 // Host is what a store provides to the state machine of one range. Every StateMachine method may
 // use it, but only those of a system table may call GetMedianWallTime and Propose.
 type Host interface {

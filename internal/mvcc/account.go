@@ -135,8 +135,8 @@ func (a *account) detachLock(removed *lock) {
 	}
 }
 
-func (m *Machine) prewriteAdd(key []byte, attempt Attempt, reader *codec.Reader) Status {
-	content := lockContent{Attempt: attempt, kind: lockAdd, amount: reader.ReadVarint(), priority: reader.ReadUvarint()}
+func (m *Machine) prewriteAdd(key []byte, reader *codec.Reader) Status {
+	content := lockContent{Attempt: readAttempt(reader), kind: lockAdd, amount: reader.ReadVarint(), priority: reader.ReadUvarint()}
 	guard := reader.ReadRest()
 	if reader.Err() != nil {
 		return StatusMalformed

@@ -5,8 +5,8 @@ import (
 	"github.com/kalden/kalden/internal/storage"
 )
 
-func (m *Machine) prewriteEvidence(key []byte, attempt Attempt, reader *codec.Reader) Status {
-	value := reader.ReadRest()
+func (m *Machine) prewriteEvidence(key []byte, reader *codec.Reader) Status {
+	attempt, value := readAttempt(reader), reader.ReadRest()
 	start := attempt.StartTimestamp
 	if reader.Err() != nil || start != GetEvidenceTimestamp(key) {
 		return StatusMalformed

@@ -46,8 +46,8 @@ type lockContent struct {
 }
 
 type lock struct {
-	// indexLinks has one element for Machine.index and one for Machine.memberIndex.
-	indexLinks [2]indexLink
+	indexKey     uint64
+	nextInBucket *lock
 	// inlineBytes backs key and value when they fit, which saves two cache misses.
 	inlineBytes [48]byte
 	lockContent
@@ -126,12 +126,8 @@ func (m *Machine) insertLock(content lockContent, key, value []byte, lockedAccou
 	}
 	m.locks.pushLock(added, scopeRange)
 	m.countLocks(content.Owner, 1)
-	if added.indexLinks[0].key = content.StartTimestamp; content.kind == lockPrimary {
-		added.indexLinks[0].key = getPrimaryIndexKey(key)
-	}
-	if added.isMemberRequest() {
-		added.indexLinks[1].key = content.StartTimestamp
-		m.memberIndex.addLock(added)
+	if added.indexKey = content.StartTimestamp; content.kind == lockPrimary {
+		added.indexKey = getPrimaryIndexKey(key)
 	}
 	m.index.addLock(added)
 	if lockedAccount != nil {
@@ -151,9 +147,6 @@ func (m *Machine) removeLock(removed *lock) {
 	m.locks.removeLock(removed, scopeRange)
 	m.countLocks(removed.Owner, -1)
 	m.index.removeLock(removed)
-	if removed.isMemberRequest() {
-		m.memberIndex.removeLock(removed)
-	}
 	if removed.account != nil {
 		removed.account.detachLock(removed)
 	}

@@ -6,18 +6,11 @@ const minBucketCount = 8
 
 var digestSeed = maphash.MakeSeed()
 
-// lockIndex is a chained hash table of locks by index key. A secondary lock's key is its start
+// lockIndex is a chained hash table of locks by lock.indexKey. A secondary lock's key is its start
 // timestamp, unmixed: a batch has consecutive timestamps, so its buckets share cache lines.
 type lockIndex struct {
 	buckets []*lock
 	count   int
-	// slot selects the element of lock.indexLinks.
-	slot int
-}
-
-type indexLink struct {
-	key  uint64
-	next *lock
 }
 
 func getPrimaryIndexKey(key []byte) uint64 { return maphash.Bytes(digestSeed, key) }
@@ -32,8 +25,8 @@ func (i *lockIndex) findLock(indexKey uint64, key []byte) *lock {
 		return nil
 	}
 	held := *i.getBucket(indexKey)
-	for held != nil && (held.indexLinks[i.slot].key != indexKey || string(held.key) != string(key)) {
-		held = held.indexLinks[i.slot].next
+	for held != nil && (held.indexKey != indexKey || string(held.key) != string(key)) {
+		held = held.nextInBucket
 	}
 	return held
 }
@@ -44,7 +37,7 @@ func (i *lockIndex) addLock(added *lock) {
 		i.buckets = make([]*lock, max(2*len(oldBuckets), minBucketCount))
 		for _, moved := range oldBuckets {
 			for moved != nil {
-				next := moved.indexLinks[i.slot].next
+				next := moved.nextInBucket
 				i.linkLock(moved)
 				moved = next
 			}
@@ -54,27 +47,15 @@ func (i *lockIndex) addLock(added *lock) {
 }
 
 func (i *lockIndex) linkLock(added *lock) {
-	bucket := i.getBucket(added.indexLinks[i.slot].key)
-	added.indexLinks[i.slot].next, *bucket = *bucket, added
+	bucket := i.getBucket(added.indexKey)
+	added.nextInBucket, *bucket = *bucket, added
 }
 
 func (i *lockIndex) removeLock(removed *lock) {
-	reference := i.getBucket(removed.indexLinks[i.slot].key)
+	reference := i.getBucket(removed.indexKey)
 	for *reference != removed {
-		reference = &(*reference).indexLinks[i.slot].next
+		reference = &(*reference).nextInBucket
 	}
-	*reference = removed.indexLinks[i.slot].next
+	*reference = removed.nextInBucket
 	i.count--
-}
-
-// findAnyLock returns a lock with indexKey, or nil.
-func (i *lockIndex) findAnyLock(indexKey uint64) *lock {
-	if i.count == 0 {
-		return nil
-	}
-	held := *i.getBucket(indexKey)
-	for held != nil && held.indexLinks[i.slot].key != indexKey {
-		held = held.indexLinks[i.slot].next
-	}
-	return held
 }

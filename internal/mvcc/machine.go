@@ -43,8 +43,6 @@ type Machine struct {
 
 	locks lockList
 	index lockIndex
-	// memberIndex holds the request locks of group members by start timestamp.
-	memberIndex lockIndex
 	// accounts holds the accounts that have locks.
 	accounts map[accountHash]*account
 	owners   []ownerLocks
@@ -54,12 +52,11 @@ type Machine struct {
 	detachedScan  func() []byte
 	readyReads    []*deferredRead
 	load          loadSampler
-	extraRowCount int
 
 	// isKnownToSucceed is set while ApplyOutcome applies an operation that gave StatusOK.
 	isKnownToSucceed bool
 
-	keyBuffer, valueBuffer, ignoredResult, itemResult []byte
+	keyBuffer, valueBuffer, ignoredResult []byte
 }
 
 // Open is a multiraft.OpenStateMachine for the account, evidence, request and journal tables. It
@@ -68,7 +65,7 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 	span := host.GetDescriptor()
 	m := &Machine{
 		host: host, rows: host.GetRows(), span: span, table: keyspace.GetTable(span.StartKey),
-		cache: c, id: host.GetRows().GetLineage(), memberIndex: lockIndex{slot: 1},
+		cache: c, id: host.GetRows().GetLineage(),
 	}
 	if len(state) > 0 {
 		reader := codec.NewReader(state)
@@ -92,7 +89,7 @@ func (m *Machine) Save() []byte {
 	m.saveLocks()
 	if m.index.count == 0 {
 		// Maps do not shrink, and the range may now stay idle.
-		m.index, m.memberIndex, m.accounts = lockIndex{}, lockIndex{slot: 1}, nil
+		m.index, m.accounts = lockIndex{}, nil
 		m.owners, m.readyReads, m.valueBuffer = nil, nil, nil
 	}
 	state := codec.AppendUvarint([]byte{formatVersion}, m.lastArrival)
@@ -102,11 +99,7 @@ func (m *Machine) Save() []byte {
 
 // readHeader decodes the code and the key of an operation. The code is 0 if the key is invalid.
 func (m *Machine) readHeader(reader *codec.Reader) (code, []byte) {
-	operationCode := code(reader.ReadUint8())
-	if codePrewriteGroup <= operationCode && operationCode <= codeCommitBatch {
-		return operationCode, nil
-	}
-	key := reader.ReadBytes()
+	operationCode, key := code(reader.ReadUint8()), reader.ReadBytes()
 	if !m.span.ContainsKey(key) || !m.isValidKey(operationCode, key) {
 		return 0, nil
 	}
@@ -115,9 +108,7 @@ func (m *Machine) readHeader(reader *codec.Reader) (code, []byte) {
 
 func (m *Machine) isValidKey(operationCode code, key []byte) bool {
 	switch operationCode {
-	case codePrewriteRequest, codeCommitRequest, codeCheckRequest, codeReadRequest:
-		return m.table == keyspace.TableRequest && (len(key) == requestKeySize || len(key) == groupKeySize)
-	case codeRefuseRequest, codeCancelRequest:
+	case codePrewriteRequest, codeCommitRequest, codeRefuseRequest, codeCheckRequest, codeCancelRequest, codeReadRequest:
 		return m.table == keyspace.TableRequest && len(key) == requestKeySize
 	case codePrewriteAdd, codePrewritePut, codeReadAccount:
 		return m.isAccountKey(key, 0)
@@ -160,17 +151,11 @@ func (m *Machine) Apply(operation, result []byte) []byte {
 	case codeCancelRequest:
 		result = m.cancelRequest(key, &reader, result)
 	case codePrewriteAdd:
-		result = appendStatus(result, m.prewriteAdd(key, readAttempt(&reader), &reader))
+		result = appendStatus(result, m.prewriteAdd(key, &reader))
 	case codePrewritePut:
 		result = appendStatus(result, m.prewritePut(key, &reader))
 	case codePrewriteEvidence:
-		result = appendStatus(result, m.prewriteEvidence(key, readAttempt(&reader), &reader))
-	case codePrewriteGroup, codePrewriteBatch:
-		result = m.prewriteGroup(operationCode == codePrewriteGroup, &reader, result)
-	case codeCommitBatch:
-		result = m.commitBatch(&reader, result)
-	case codeCommitMembers:
-		result = m.commitMembers(&reader, result)
+		result = appendStatus(result, m.prewriteEvidence(key, &reader))
 	case codeResolveLock:
 		result = appendStatus(result, m.resolveLock(key, &reader))
 	case codeCloseRange:
@@ -205,27 +190,17 @@ func (m *Machine) resolveLock(key []byte, reader *codec.Reader) Status {
 		return StatusMalformed
 	}
 	held := m.findSecondaryLock(key, start)
-	if m.table == keyspace.TableRequest {
-		held = m.memberIndex.findLock(start, key)
-	}
-	if held != nil {
-		m.resolveHeldLock(held, commit)
-	}
-	return StatusOK
-}
-
-func (m *Machine) resolveHeldLock(held *lock, commit uint64) {
 	switch {
-	case held.kind == lockPrimary:
-		m.resolveMemberRequest(held, commit)
+	case held == nil:
 	case held.account != nil:
 		m.resolveAccountLock(held, commit)
 	default:
-		if commit > held.StartTimestamp {
+		if commit > start {
 			m.commitEvidence(held, commit)
 		}
 		m.removeLock(held)
 	}
+	return StatusOK
 }
 
 // SetLeader implements multiraft.StateMachine.

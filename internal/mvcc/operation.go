@@ -32,11 +32,6 @@ const (
 	codeReadJournal
 	codeScan
 	codeReadLoad
-	// The next four have no key.
-	codePrewriteGroup
-	codeCommitMembers
-	codePrewriteBatch
-	codeCommitBatch
 )
 
 // maxTimestamp bounds the timestamps of writes. Entry keys then sort after their account's locks.
@@ -65,10 +60,6 @@ const (
 	StatusNotFound
 	// StatusExpired means that a read stopped waiting for a lock and should be repeated.
 	StatusExpired
-	// StatusPartial means that some items of a group prewrite failed.
-	StatusPartial
-	// StatusOutsideRange means that the key of an item belongs to another range.
-	StatusOutsideRange
 )
 
 // CutStatus splits a non-empty result into its status and its payload.
@@ -79,8 +70,6 @@ type Attempt struct {
 	StartTimestamp uint64
 	Primary        Digest
 	Owner          protocol.OwnerID
-	// GroupStart is the start timestamp of the group that decides the attempt, or 0.
-	GroupStart uint64
 }
 
 func (a *Attempt) appendTo(buffer []byte) []byte {

@@ -51,7 +51,7 @@ func (m *Machine) CollectOrphans(orphans []Orphan, maxCount int, now time.Durati
 		if len(orphans) < maxCount && now >= held.retryAt && (isOld || slices.Contains(deadOwners, held.Owner)) {
 			held.retryAt = now + policy.RetryInterval
 			orphan := Orphan{Attempt: held.Attempt}
-			if held.kind != lockPrimary || held.isMemberRequest() {
+			if held.kind != lockPrimary {
 				orphan.Key = bytes.Clone(held.key)
 			}
 			orphans = append(orphans, orphan)

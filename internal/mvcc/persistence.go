@@ -19,9 +19,6 @@ const (
 	taggedSize    = 1 + timestampSize
 )
 
-// groupFlag in the kind byte of a lock row means that Attempt.GroupStart follows.
-const groupFlag = 0x80
-
 func (m *Machine) buildTaggedKey(accountKey []byte, tag byte, timestamp uint64) []byte {
 	m.keyBuffer = codec.AppendUint64(append(append(m.keyBuffer[:0], accountKey...), tag), timestamp)
 	return m.keyBuffer
@@ -40,12 +37,7 @@ func (m *Machine) saveLocks() {
 	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
 		if !held.isSaved {
 			held.isSaved, held.isStored = true, true
-			row := append(held.appendTo(m.valueBuffer[:0]), byte(held.kind))
-			if held.GroupStart != 0 {
-				row[len(row)-1] |= groupFlag
-				row = codec.AppendUint64(row, held.GroupStart)
-			}
-			row = codec.AppendUvarint(row, held.arrival)
+			row := codec.AppendUvarint(append(held.appendTo(m.valueBuffer[:0]), byte(held.kind)), held.arrival)
 			row = codec.AppendUvarint(binary.AppendVarint(row, held.amount), held.priority)
 			m.valueBuffer = append(codec.AppendUvarint(row, held.numberingBound), held.value...)
 			m.rows.Set(storage.ColumnLock, m.buildLockKey(held), m.valueBuffer)
@@ -88,12 +80,8 @@ func (m *Machine) loadLocks() {
 				CommitTimestamp: binary.BigEndian.Uint64(suffix[1:]), StartTimestamp: reader.ReadUint64(), Amount: reader.ReadVarint(),
 			}})
 		} else {
-			attempt, kind := readAttempt(&reader), reader.ReadUint8()
-			if kind&groupFlag != 0 {
-				attempt.GroupStart = reader.ReadUint64()
-			}
 			content := lockContent{
-				Attempt: attempt, kind: lockKind(kind &^ groupFlag), arrival: reader.ReadUvarint(),
+				Attempt: readAttempt(&reader), kind: lockKind(reader.ReadUint8()), arrival: reader.ReadUvarint(),
 				amount: reader.ReadVarint(), priority: reader.ReadUvarint(), numberingBound: reader.ReadUvarint(),
 			}
 			locks = append(locks, lock{lockContent: content, key: key, value: bytes.Clone(reader.ReadRest())})

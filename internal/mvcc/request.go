@@ -43,13 +43,6 @@ func (m *Machine) prewriteRequest(key []byte, reader *codec.Reader, result []byt
 	if reader.Err() != nil {
 		return appendStatus(result, StatusMalformed)
 	}
-	if len(key) == groupKeySize {
-		attempt.GroupStart = attempt.StartTimestamp
-	}
-	return m.lockRequest(key, attempt, fingerprint, result)
-}
-
-func (m *Machine) lockRequest(key []byte, attempt Attempt, fingerprint, result []byte) []byte {
 	if held := m.findPrimaryLock(key); held != nil {
 		if held.StartTimestamp == attempt.StartTimestamp {
 			return appendStatus(result, StatusOK)
@@ -118,9 +111,6 @@ func (m *Machine) cancelRequest(key []byte, reader *codec.Reader, result []byte)
 	}
 	stored := m.loadRequest(key)
 	if !stored.State.IsFinal() {
-		if held := m.findPrimaryLock(key); held != nil && held.isMemberRequest() {
-			return appendLocked(result, held) // The group may have committed.
-		}
 		if timestamp <= m.closedBound {
 			return appendStatus(result, StatusRejected)
 		}
@@ -142,7 +132,7 @@ func (m *Machine) readRequest(key []byte, reader *codec.Reader, result []byte, w
 		if shouldWait && wait.blockOn(held) {
 			return result
 		}
-		return appendLocked(result, held)
+		return appendStatus(result, StatusLocked)
 	}
 	if stored := m.loadRequest(key); stored.State.IsFinal() {
 		return appendFinal(result, &stored)

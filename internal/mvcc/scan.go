@@ -103,7 +103,7 @@ func (s *scanner) visitRow(key, row []byte) bool {
 	case keyspace.TableRequest:
 		request, err := DecodeRequest(row)
 		assertRowDecoded(err, key)
-		if len(key) == requestKeySize && request.State.IsFinal() && (s.Kind == ScanRequests || request.State != RequestCommitted) {
+		if request.State.IsFinal() && (s.Kind == ScanRequests || request.State != RequestCommitted) {
 			s.addRow(request.Timestamp, key, row)
 		}
 	default:

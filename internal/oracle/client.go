@@ -50,15 +50,13 @@ type Client struct {
 type caller struct {
 	waiter   Waiter
 	deadline time.Duration
-	count    int
 }
 
 // batch is the protocol.Operation that allocates one timestamp for each of its callers. No caller
 // is added after Send, so every execution, retries included, starts after all callers asked.
 type batch struct {
-	client         *Client
-	callers        []caller
-	timestampCount int
+	client  *Client
+	callers []caller
 }
 
 // NewClient returns a Client that reaches the oracle through sender.
@@ -73,12 +71,7 @@ func NewClient(loop eventloop.Loop, sender protocol.Sender) *Client {
 // timestamp delivered in any process before this call. If there is none by deadline, on the scale
 // of Loop.Now, the error wraps protocol.ErrDeadlineExceeded.
 func (c *Client) GetTimestamp(deadline time.Duration, waiter Waiter) {
-	c.GetTimestamps(1, deadline, waiter)
-}
-
-// GetTimestamps is GetTimestamp for the first of count consecutive timestamps, at most 65,536.
-func (c *Client) GetTimestamps(count int, deadline time.Duration, waiter Waiter) {
-	c.unsent = append(c.unsent, caller{waiter, deadline, count})
+	c.unsent = append(c.unsent, caller{waiter, deadline})
 	c.scheduleFlush()
 }
 
@@ -88,10 +81,7 @@ func (c *Client) IsUnavailable() bool { return c.sender.IsUnavailable(oracleKey)
 func (c *Client) sendBatches() {
 	for len(c.unsent) > 0 && len(c.inFlight) < maxBatchesInFlight {
 		next := c.allocateBatch()
-		count := 0
-		for next.timestampCount = 0; count < len(c.unsent) && next.timestampCount+c.unsent[count].count <= maxBatchSize; count++ {
-			next.timestampCount += c.unsent[count].count
-		}
+		count := min(len(c.unsent), maxBatchSize)
 		next.callers = append(next.callers, c.unsent[:count]...)
 		c.unsent = slices.Delete(c.unsent, 0, count)
 		c.inFlight = append(c.inFlight, next)
@@ -142,21 +132,20 @@ func (*batch) GetKey() []byte { return oracleKey }
 
 // AppendTo implements protocol.Operation.
 func (b *batch) AppendTo(buffer []byte) []byte {
-	return codec.AppendUvarint(append(buffer, operationAllocate), b.timestampCount)
+	return codec.AppendUvarint(append(buffer, operationAllocate), len(b.callers))
 }
 
 // Complete implements protocol.Operation.
 func (b *batch) Complete(result []byte, err error) {
 	first, err := decodeAllocation(result, err)
-	for _, member := range b.callers {
+	for index, member := range b.callers {
 		switch {
 		case member.waiter == nil:
 		case err != nil:
 			member.waiter.HandleTimestamp(0, err)
 		default:
-			member.waiter.HandleTimestamp(first, nil)
+			member.waiter.HandleTimestamp(first+uint64(index), nil)
 		}
-		first += uint64(member.count)
 	}
 	clear(b.callers)
 	b.callers = b.callers[:0]

@@ -146,14 +146,6 @@ func (r *Router) IsUnavailable(key []byte) bool {
 	return true
 }
 
-// FindRangeID returns the ID of the cached range that contains key, or 0.
-func (r *Router) FindRangeID(key []byte) uint64 {
-	if entry := r.cache.findRange(key); entry != nil {
-		return uint64(entry.route.Descriptor.ID)
-	}
-	return 0
-}
-
 // GetRoute returns the cached route of the range that contains key. Its Leader is the replica that
 // receives operations, which can be newer than Term because a result does not carry a term.
 func (r *Router) GetRoute(key []byte) (protocol.Route, bool) {

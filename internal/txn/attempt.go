@@ -35,8 +35,6 @@ const (
 type attempt struct {
 	transaction *Transaction
 	identity    mvcc.Attempt
-	// group is nil unless the attempt is or was a member.
-	group *group
 	// commitTimestamp is the proposed commit timestamp until the primary has answered, and then the
 	// verdict for the secondaries: zero rolls them back.
 	commitTimestamp uint64
@@ -149,21 +147,8 @@ func (a *attempt) startPrewrites(startTimestamp uint64) {
 	}
 	a.phase, a.deadline = phasePrewriting, min(transaction.Deadline, options.Loop.Now()+timeout)
 	a.pendingCount, a.nextIndex = 2, 1
-	if client := transaction.client; a.canJoinGroup() {
-		client.ungrouped = append(client.ungrouped, a)
-		client.triggerGrouping()
-		return
-	}
-	a.sendPrewrites()
-}
-
-func (a *attempt) sendPrewrites() {
-	a.transaction.client.enqueueSigning(a) // First, so that its trigger precedes the sender's flush.
-	if a.group != nil {
-		a.group.enqueuePrewrite(batchItem{member: a})
-	} else {
-		a.getOptions().Sender.Send(protocol.KindWrite, a.deadline, a)
-	}
+	transaction.client.enqueueSigning(a) // First, so that its trigger precedes the sender's flush.
+	options.Sender.Send(protocol.KindWrite, a.deadline, a)
 	if !a.isOrdered() {
 		a.prewriteNextAccounts()
 	}
@@ -224,15 +209,11 @@ func (a *attempt) Complete(result []byte, err error) {
 // abortAttempt ends the attempt's right to commit and releases its secondaries. Those whose prewrite is
 // unanswered release themselves. cause may be nil.
 func (a *attempt) abortAttempt(cause error) {
-	wasAborted := a.isAborted
 	a.isAborted = true
 	if a.cause == nil {
 		a.cause = cause
 	}
 	a.resolveSecondaries(0)
-	if sharesPrimary && a.group != nil && !wasAborted {
-		a.group.finishStep()
-	}
 }
 
 func (a *attempt) resolveSecondaries(commitTimestamp uint64) {
@@ -251,9 +232,6 @@ func (a *attempt) finishPrewrite() {
 		a.finishAbort()
 	case int(a.nextIndex) < len(a.secondaries):
 		a.prewriteNextAccounts()
-	case sharesPrimary && a.group != nil:
-		a.group.readyCount++
-		a.group.finishStep()
 	default:
 		a.phase = phaseCommitting
 		a.getOptions().Oracle.GetTimestamp(a.deadline, a)
@@ -264,9 +242,6 @@ func (a *attempt) finishAbort() {
 	transaction := a.transaction
 	switch {
 	case transaction.isFinished:
-		if a.primaryStatus == mvcc.StatusOK { // A member whose group was rolled back after OutcomeUnknown.
-			a.releasePrimary()
-		}
 	case a.cause != nil && !errors.Is(a.cause, protocol.ErrDeadlineExceeded):
 		a.releasePrimary()
 		transaction.finishUnattempted(a.cause)

@@ -34,10 +34,6 @@ func (c *immediateCluster) GetTimestamp(_ time.Duration, waiter oracle.Waiter) {
 	c.waiters = append(c.waiters, waiter)
 }
 
-func (c *immediateCluster) GetTimestamps(_ int, deadline time.Duration, waiter oracle.Waiter) {
-	c.GetTimestamp(deadline, waiter)
-}
-
 func (c *immediateCluster) Send(_ protocol.Kind, deadline time.Duration, operation protocol.Operation) {
 	c.SendLazily(deadline, operation)
 }

@@ -17,7 +17,6 @@ const retryDelay = 10 * time.Millisecond
 // Oracle issues unique timestamps in real-time order. *oracle.Client implements it.
 type Oracle interface {
 	GetTimestamp(deadline time.Duration, waiter oracle.Waiter)
-	GetTimestamps(count int, deadline time.Duration, waiter oracle.Waiter)
 	IsUnavailable() bool
 }
 
@@ -37,8 +36,6 @@ type Options struct {
 	// CanSign, if set, is asked on the loop before each attempt. While it returns false the
 	// transaction waits, for about half a second, and then ends with ErrCannotSign.
 	CanSign func(startTimestamp uint64) bool
-	// FindRangeID, if set, enables groups. It returns the range that probably has key, or 0.
-	FindRangeID func(key []byte) uint64
 }
 
 // Client runs transactions and reads.
@@ -48,10 +45,6 @@ type Client struct {
 	highestTimestamp uint64
 	unsigned         []*attempt
 	triggerSigning   func()
-	ungrouped        []*attempt
-	triggerGrouping  func()
-	unsentCommits    []*commitBatch
-	triggerCommits   func()
 }
 
 // NewClient returns a Client.
@@ -59,8 +52,6 @@ func NewClient(options Options) *Client {
 	options.TailCount = max(options.TailCount, 1)
 	client := &Client{options: options}
 	client.triggerSigning = eventloop.NewTrigger(options.Loop, client.startSigning)
-	client.triggerGrouping = eventloop.NewTrigger(options.Loop, client.startGroups)
-	client.triggerCommits = eventloop.NewTrigger(options.Loop, client.sendCommitBatches)
 	return client
 }
 

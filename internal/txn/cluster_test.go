@@ -2,16 +2,13 @@ package txn
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"math"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kalden/kalden/internal/eventloop"
 	"github.com/kalden/kalden/internal/keyspace"
 	"github.com/kalden/kalden/internal/multiraft"
 	"github.com/kalden/kalden/internal/mvcc"
@@ -52,8 +49,6 @@ type cluster struct {
 	resolver      *Resolver
 	lastTimestamp uint64
 	tailCount     int
-	// groupingDelay, if set, makes new gateways group the attempts that start within it.
-	groupingDelay time.Duration
 }
 
 func newCluster(t *testing.T, seed uint64, tailCount int) *cluster {
@@ -188,13 +183,9 @@ func (o testOracle) IsUnavailable() bool {
 }
 
 func (o testOracle) GetTimestamp(deadline time.Duration, waiter oracle.Waiter) {
-	o.GetTimestamps(1, deadline, waiter)
-}
-
-func (o testOracle) GetTimestamps(count int, deadline time.Duration, waiter oracle.Waiter) {
 	o.sender.exchangeMessage(message{sender: o.sender, key: keyspace.TableOracle.GetStartKey()}, deadline, func(respond func(func())) {
-		timestamp := o.sender.cluster.lastTimestamp + 1
-		o.sender.cluster.lastTimestamp += uint64(count)
+		o.sender.cluster.lastTimestamp++
+		timestamp := o.sender.cluster.lastTimestamp
 		respond(func() { waiter.HandleTimestamp(timestamp, nil) })
 	}, func() { waiter.HandleTimestamp(0, protocol.ErrDeadlineExceeded) })
 }
@@ -207,18 +198,9 @@ type gateway struct {
 
 func (c *cluster) newGateway() *gateway {
 	sender := c.newSender()
-	client := NewClient(Options{Loop: sender.process, Sender: sender, Oracle: testOracle{sender}, TailCount: c.tailCount})
-	if c.groupingDelay > 0 {
-		// One ID per table is a route cache that has missed every split.
-		client.options.FindRangeID = func(key []byte) uint64 { return uint64(key[0]) }
-		client.triggerGrouping = eventloop.NewDelayedTrigger(sender.process, c.groupingDelay, func() {
-			slices.SortFunc(client.ungrouped, func(first, second *attempt) int {
-				return cmp.Compare(first.identity.StartTimestamp, second.identity.StartTimestamp)
-			})
-			client.startGroups()
-		})
-	}
-	return &gateway{testSender: sender, Client: client}
+	return &gateway{testSender: sender, Client: NewClient(Options{
+		Loop: sender.process, Sender: sender, Oracle: testOracle{sender}, TailCount: c.tailCount,
+	})}
 }
 
 func (g *gateway) getDeadline() time.Duration { return g.process.Now() + callTimeout }

@@ -36,11 +36,11 @@ type execution struct {
 }
 
 func TestRandomExecutionsMatchModel(t *testing.T) {
-	outcomeCounts, memberCounts := map[Outcome]int{}, map[bool]int{}
+	outcomeCounts := map[Outcome]int{}
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			e := &execution{cluster: newCluster(t, seed, 1+int(seed%2)), callBounds: map[*testCall][2]uint64{}}
-			e.random, e.groupingDelay = e.world.GetRandom(), time.Duration(seed%7)*3*time.Millisecond
+			e.random = e.world.GetRandom()
 			e.gateways = []*gateway{e.newGateway(), e.newGateway(), e.newGateway()}
 			for _, accountID := range accountIDs[1:4] {
 				e.startCall(e.gateways[0], newOpening(accountID, 0))
@@ -54,14 +54,10 @@ func TestRandomExecutionsMatchModel(t *testing.T) {
 			e.verifyHistory()
 			for _, finished := range e.calls {
 				outcomeCounts[finished.result.Outcome]++
-				if finished.first.group != nil {
-					memberCounts[finished.first.isAborted]++
-				}
 			}
 		})
 	}
 	t.Logf("calls by outcome (0 is a crashed gateway): %v", outcomeCounts)
-	t.Logf("group members by whether they aborted: %v", memberCounts)
 }
 
 // enableFaults loses, duplicates and delays messages, each with probability.

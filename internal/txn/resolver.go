@@ -1,10 +1,10 @@
 package txn
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/kalden/kalden/internal/eventloop"
+	"github.com/kalden/kalden/internal/keyspace"
 	"github.com/kalden/kalden/internal/multiraft"
 	"github.com/kalden/kalden/internal/mvcc"
 	"github.com/kalden/kalden/internal/protocol"
@@ -77,29 +77,23 @@ func (r *Resolver) resolveOrphans(stateMachine multiraft.StateMachine) {
 			if err != nil || orphan.Key == nil {
 				return
 			}
-			sendResolveLock(r.sender, r.loop.Now()+r.policy.RetryInterval, orphan.Key, orphan.StartTimestamp, commitTimestamp)
+			r.sender.Send(protocol.KindWrite, r.loop.Now()+r.policy.RetryInterval, &protocol.EncodedOperation{
+				Key:     orphan.Key,
+				Payload: mvcc.AppendResolveLock(newOperationBuffer(orphan.Key), orphan.Key, orphan.StartTimestamp, commitTimestamp),
+				Done:    func([]byte, error) {},
+			})
 		})
 	}
-}
-
-func sendResolveLock(sender protocol.Sender, deadline time.Duration, key []byte, startTimestamp, commitTimestamp uint64) {
-	sender.Send(protocol.KindWrite, deadline, &protocol.EncodedOperation{
-		Key: key, Payload: mvcc.AppendResolveLock(newOperationBuffer(key), key, startTimestamp, commitTimestamp), Done: func([]byte, error) {},
-	})
 }
 
 // checkPrimary rolls an attempt back unless it has committed. It yields the commit timestamp, or
 // zero if the attempt can never commit.
 func checkPrimary(sender protocol.Sender, deadline time.Duration, checked *mvcc.Attempt, done func(commitTimestamp uint64, err error)) {
-	key, start, groupStart := checked.AppendPrimaryKey(nil), checked.StartTimestamp, checked.GroupStart
+	key, start := keyspace.AppendRequestKey(nil, checked.Primary), checked.StartTimestamp
 	sender.Send(protocol.KindWrite, deadline, &protocol.EncodedOperation{
-		Key: key, Payload: mvcc.AppendCheckRequest(newOperationBuffer(key), key, cmp.Or(groupStart, start)),
+		Key: key, Payload: mvcc.AppendCheckRequest(newOperationBuffer(key), key, start),
 		Done: func(result []byte, err error) {
 			request, err := decodeRequest(decodeReply(result, err))
-			if groupStart != 0 {
-				done(request.GetMemberCommit(start), err)
-				return
-			}
 			done(getCommitTimestamp(&request, start), err)
 		},
 	})

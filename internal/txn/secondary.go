@@ -29,8 +29,6 @@ type secondary struct {
 	// add is nil for the evidence row and for a Put.
 	add   *Add
 	state secondaryState
-	// rangeID is the range to which a group sent the prewrite, or 0.
-	rangeID uint64
 }
 
 func (s *secondary) isDebit() bool { return s.add != nil && s.add.Amount < 0 }
@@ -43,10 +41,6 @@ func (s *secondary) sendPrewrite() {
 		return
 	}
 	s.state = secondaryPrewriting
-	if a.group != nil {
-		a.group.enqueuePrewrite(batchItem{a, s})
-		return
-	}
 	a.getOptions().Sender.Send(protocol.KindWrite, a.deadline, s)
 }
 
@@ -56,9 +50,7 @@ func (s *secondary) resolveLock() {
 		return
 	}
 	s.state = secondaryResolving
-	if a := s.attempt; a.commitTimestamp != 0 && s.rangeID != 0 {
-		a.transaction.client.enqueueCommit(s)
-	} else if a.commitTimestamp != 0 {
+	if a := s.attempt; a.commitTimestamp != 0 {
 		a.getOptions().Sender.SendLazily(a.getCleanupDeadline(), s)
 	} else {
 		a.getOptions().Sender.Send(protocol.KindWrite, a.getCleanupDeadline(), s)

@@ -70,9 +70,4 @@ func prewriteEvidence(attempts []*attempt, records [][]byte) {
 		signed.evidence = records[index]
 		signed.secondaries[0].sendPrewrite()
 	}
-	for _, signed := range attempts {
-		if signed.group != nil {
-			signed.group.sendBatches()
-		}
-	}
 }

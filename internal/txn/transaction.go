@@ -130,10 +130,6 @@ func decodeResult(answer reply) (Result, error) {
 func (c *Client) LookUpRequest(digest Digest, deadline time.Duration, done func(Result, error)) {
 	key := keyspace.AppendRequestKey(make([]byte, 0, 1+len(digest)), digest)
 	c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadRequest(newOperationBuffer(key), key, false), func(answer reply) {
-		if answer.status == mvcc.StatusLocked && len(answer.payload) > 0 {
-			c.lookUpMember(answer.payload, deadline, done)
-			return
-		}
 		done(decodeResult(answer))
 	})
 }
@@ -147,16 +143,6 @@ func (c *Client) CancelRequest(digest Digest, deadline time.Duration, done func(
 		}
 		key := keyspace.AppendRequestKey(nil, digest)
 		c.sendOperation(protocol.KindWrite, deadline, key, mvcc.AppendCancelRequest(nil, key, timestamp), func(answer reply) {
-			if answer.status == mvcc.StatusLocked { // Only its group can decide a member.
-				c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadRequest(nil, key, true), func(answer reply) {
-					if answer.err != nil {
-						done(Result{}, answer.err)
-						return
-					}
-					c.CancelRequest(digest, deadline, done)
-				})
-				return
-			}
 			if answer.status == mvcc.StatusRejected { // A backup has scanned past timestamp.
 				c.CancelRequest(digest, deadline, done)
 				return
