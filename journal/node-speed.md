@@ -53,8 +53,6 @@ Three ranges per table instead of six had a lower p99 in one noisy pair of runs 
 
 ## Not built
 
-- **Several transfers under one primary.** Each request row would still need a lock and a commit, so we expect it
-  to save only timestamps. That is reasoning, not a measurement.
 - **Followers that apply the leader's writes to accounts too.** It would save up to two thirds of the apply cost,
   but a new leader would start with no cached account.
 - **Several event loops per node, or one entry for several ranges,** which thousands of active ranges need.
