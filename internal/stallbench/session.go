@@ -41,6 +41,8 @@ type Options struct {
 	// LoadPercent, if set, replaces Rate by this share of the highest rate that the cluster sustains.
 	LoadPercent              int
 	AccountCount, TrialCount int
+	// PreloadTime is how long the load runs before the warm-up, so that the ledger grows.
+	PreloadTime time.Duration
 	// SoakTime is the length of the scenarios without a fault, which have one trial.
 	SoakTime time.Duration
 	// LogDirectory, if set, receives one file per cluster with the logs of all processes and the client's timeline.
@@ -169,7 +171,7 @@ func (s *session) runTrials(benchmark *workload.Benchmark, runTrial func(*sessio
 	trialErrors := make(chan error, 1)
 	runAll := func() (err error) {
 		defer isFinished.Store(true)
-		for wait.Sleep(s.ctx, warmupTime); len(trials) < trialCount && err == nil; {
+		for wait.Sleep(s.ctx, s.options.PreloadTime+warmupTime); len(trials) < trialCount && err == nil; {
 			// The random part moves the fault relative to the heartbeats.
 			wait.Sleep(s.ctx, 500*time.Millisecond+rand.N(200*time.Millisecond))
 			var finished trial
@@ -194,7 +196,7 @@ func (s *session) runTrials(benchmark *workload.Benchmark, runTrial func(*sessio
 func (s *session) measureTrial(finished trial) Metrics {
 	metrics := s.recorder.measureWindow(finished.faulted)
 	maps.Copy(metrics, finished.metrics)
-	warmupEnd := int(warmupTime.Milliseconds())
+	warmupEnd := int((s.options.PreloadTime + warmupTime).Milliseconds())
 	metrics["baseline_late_permille"] = s.recorder.getLatePermille(window{warmupEnd / 2, warmupEnd})
 	metrics["late_permille"] = s.recorder.getLatePermille(window{finished.faulted.start + recoveryLimit, finished.faulted.end})
 	if finished.returned.end > 0 {
