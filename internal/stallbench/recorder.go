@@ -16,6 +16,7 @@ const percentileWindow = 500
 type slot struct {
 	// These describe the calls that were scheduled in the slot.
 	transferCount, lateCount, errorCount int
+	answeredReadCount                    int
 	maxLatency, maxReadLatency           time.Duration
 	minTransferID                        uint64
 	// These describe the new transfers that were acknowledged in the slot.
@@ -52,6 +53,9 @@ func (r *recorder) addResult(result workload.Result) {
 	}
 	if result.Transfer == nil {
 		scheduled.maxReadLatency = max(scheduled.maxReadLatency, latency)
+		if !result.IsMiss {
+			scheduled.answeredReadCount++
+		}
 		return
 	}
 	scheduled.transferCount++
@@ -104,6 +108,7 @@ func (r *recorder) measureWindow(period window) Metrics {
 			lastMerchantCommit = offset
 		}
 		total.commitCount, total.errorCount = total.commitCount+current.commitCount, total.errorCount+current.errorCount
+		total.answeredReadCount += current.answeredReadCount
 		total.maxLatency, total.maxReadLatency = max(total.maxLatency, current.maxLatency), max(total.maxReadLatency, current.maxReadLatency)
 		recent.transferCount, recent.lateCount = recent.transferCount+current.transferCount, recent.lateCount+current.lateCount
 		if (offset+1)%percentileWindow == 0 {
@@ -117,5 +122,6 @@ func (r *recorder) measureWindow(period window) Metrics {
 		metricStall: stall, metricMerchantStall: merchantStall, metricRecovery: recovery, metricErrors: total.errorCount,
 		metricMaxLatency: int(total.maxLatency.Milliseconds()), metricMaxReadLatency: int(total.maxReadLatency.Milliseconds()),
 		metricCommitRate: total.commitCount * 1000 / max(1, period.end-period.start),
+		metricReadRate:   total.answeredReadCount * 1000 / max(1, period.end-period.start),
 	}
 }

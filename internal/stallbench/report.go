@@ -16,6 +16,7 @@ const (
 	metricRecovery       = "p99_recovery_ms"
 	metricErrors         = "error_count"
 	metricCommitRate     = "commits_per_second"
+	metricReadRate       = "reads_per_second"
 	metricRepair         = "repair_ms"
 	metricResolution     = "lock_resolution_ms"
 	metricSuspicions     = "suspected_peer_count"

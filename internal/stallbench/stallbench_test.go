@@ -34,7 +34,7 @@ func TestRecorderMeasuresStall(t *testing.T) {
 	}
 	require.Equal(t, Metrics{
 		metricStall: 301, metricMerchantStall: 310, metricMaxLatency: 305, metricMaxReadLatency: 0,
-		metricRecovery: 500, metricErrors: 0, metricCommitRate: 1000,
+		metricRecovery: 500, metricErrors: 0, metricCommitRate: 1000, metricReadRate: 0,
 	}, r.measureWindow(window{500, 2000}))
 	require.Equal(t, 255, r.getLatePermille(window{0, 1000}))
 	require.NoError(t, r.checkTimestampOrder())

@@ -27,18 +27,21 @@ func chooseShareOfCapacity(s *session, benchmark *workload.Benchmark) error {
 	return err
 }
 
-// chooseOverload raises the rate until calls are refused. The capacity is the highest goodput up to
-// then, whatever the latency: three times the rate with a p99 of 50 ms may be no overload at all.
+// chooseOverload raises the rate until calls are refused at two rates in a row, as one stall can
+// cause refusals. The capacity is the highest goodput of transfers up to the first of them, whatever
+// the latency: three times the rate with a p99 of 50 ms may be no overload at all.
 func chooseOverload(s *session, benchmark *workload.Benchmark) error {
+	hasRefused := false
 	for rate := s.options.Rate / 2; ; rate *= capacityStep {
 		report, err := benchmark.Run(s.ctx, workload.Load{Rate: rate, Warmup: 2 * time.Second, Duration: capacityTime})
 		if err != nil {
 			return err
 		}
-		if s.capacity = max(s.capacity, report.TransfersPerSecond); report.ErrorCount > 0 {
+		if hasRefused && report.ErrorCount > 0 {
 			s.options.Rate = math.Round(overloadFactor * s.capacity)
 			return nil
 		}
+		s.capacity, hasRefused = max(s.capacity, report.TransfersPerSecond), report.ErrorCount > 0
 	}
 }
 
