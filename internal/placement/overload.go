@@ -10,10 +10,10 @@ import (
 const (
 	// A store is overloaded once its delay has exceeded minOverloadDelay, and overloadDelayFactor
 	// times the median of all stores, for imbalanceRunCount scheduler runs.
-	minOverloadDelay    = 5 * time.Millisecond
+	minOverloadDelay    = 2 * time.Millisecond
 	overloadDelayFactor = 3
 	// maxDelaySample keeps a single pause from dominating the average.
-	maxDelaySample = 10 * minOverloadDelay
+	maxDelaySample = 5 * minOverloadDelay
 	// overloadAvoidDuration is how long such a store takes no leaders. Its delay falls once they have
 	// left, and balancing would otherwise return them.
 	overloadAvoidDuration = 10 * time.Minute
@@ -56,7 +56,12 @@ func (s *scheduler) relieveOverload(store *storeState) {
 		if store.isHeld || set == nil || !set.isSettled || led.Load == 0 {
 			continue
 		}
-		if target := findLightestLeader(set.stores, store.Store); target != nil && target.canTakeLeader() && !target.isHeld {
+		target := findLightestLeader(set.stores, store.Store)
+		if target == nil || !target.isStable || target.isOverloaded || target.isHeld {
+			continue
+		}
+		// If the load overloads one store after another, the last must not be left with all of it.
+		if !target.isAvoided || target.leaderWeight+led.Load < store.leaderWeight {
 			s.moveLeader(&move{reason: reasonOverload, descriptor: descriptor}, store, target, led.Load)
 		}
 	}

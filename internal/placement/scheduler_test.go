@@ -300,3 +300,19 @@ func TestShortDipInLoadMovesNoLeader(t *testing.T) {
 	m.runSteps(5)
 	require.Equal(t, 1, m.moveCounts[reasonLoad])
 }
+
+func TestLastOverloadedStoreReturnsLeaders(t *testing.T) {
+	m := newModel(t, makeNodes(3, 3), 1)
+	m.setLoads(m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey()))
+	var totalLoad int
+	for _, node := range m.nodes {
+		node.loopDelay = m.machine.timing.Apply(2 * minOverloadDelay)
+		m.runUntilIdle()
+		node.loopDelay = 0
+	}
+	for _, store := range m.machine.leader.getClusterState().stores {
+		totalLoad += int(store.report.Load)
+	}
+	_, highestLoad := m.getExtremes(func(store *storeState) int { return int(store.report.Load) })
+	require.Less(t, highestLoad, totalLoad/2)
+}
