@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// lazyDelay is the longest time that a lazy write waits for another write, before scaling.
+	// lazyDelay is the longest time that a lazy write waits for another write or a read, before scaling.
 	lazyDelay = 2 * time.Millisecond
 	// unavailableAfter is the time without an answer after which a range is reported as
 	// unavailable, before scaling. The report lapses as long after the last unanswered attempt.
@@ -216,6 +216,10 @@ func (r *Router) enqueueOperation(kind protocol.Kind, pending pendingOperation) 
 	queue.operations = append(queue.operations, pending)
 	queue.isReleased = true
 	r.markDirty(entry)
+	// A read may have to wait for a lock that a lazy write removes.
+	if writes := entry.getQueue(protocol.KindWrite); kind == protocol.KindRead && len(writes.operations) > 0 {
+		writes.isReleased = true
+	}
 }
 
 func (r *Router) enqueueAll(kind protocol.Kind, operations []pendingOperation) {

@@ -40,14 +40,19 @@ func TestLargeBatchIsDivided(t *testing.T) {
 	}
 }
 
-func TestLazyWriteJoinsNextWriteOrLeavesAlone(t *testing.T) {
+func TestLazyWriteJoinsNextOperationOrLeavesAlone(t *testing.T) {
 	cluster := newCachedCluster(t)
 	lazy := &testOperation{key: makeKey(1)}
 	cluster.router.SendLazily(testTimeout, lazy)
-	cluster.requireSuccess(t, time.Millisecond, cluster.sendOperation(protocol.KindRead, testTimeout, makeKey(2)))
+	cluster.world.RunFor(lazyDelay / 2)
 	require.False(t, lazy.isComplete)
 	cluster.requireSuccess(t, time.Millisecond, cluster.sendOperation(protocol.KindWrite, testTimeout, makeKey(3)), lazy)
-	require.Equal(t, [][]byte{makeKey(1), makeKey(3)}, splitOperations(cluster.nodes[0].requests[1]))
+	require.Equal(t, [][]byte{makeKey(1), makeKey(3)}, splitOperations(cluster.nodes[0].requests[0]))
+
+	cluster.requireIdle(t)
+	lazy = &testOperation{key: makeKey(2)}
+	cluster.router.SendLazily(cluster.gateway.Now()+testTimeout, lazy)
+	cluster.requireSuccess(t, lazyDelay/2, cluster.sendOperation(protocol.KindRead, testTimeout, makeKey(2)), lazy)
 
 	cluster.requireIdle(t)
 	lazy = &testOperation{key: makeKey(4)}
