@@ -9,6 +9,7 @@ import (
 	"github.com/kalden/kalden/internal/codec"
 	"github.com/kalden/kalden/internal/eventloop"
 	"github.com/kalden/kalden/internal/keyspace"
+	"github.com/kalden/kalden/internal/prefetch"
 	"github.com/kalden/kalden/internal/protocol"
 )
 
@@ -140,6 +141,7 @@ func (b *batch) AppendTo(buffer []byte) []byte {
 func (b *batch) Complete(result []byte, err error) {
 	first, err := decodeAllocation(result, err, len(b.callers))
 	for index, member := range b.callers {
+		prefetch.ForBatch(b.callers, index, func(next *caller) any { return next.waiter })
 		switch {
 		case member.waiter == nil:
 		case err != nil:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/codec"
+	"github.com/kalden/kalden/internal/prefetch"
 	"github.com/kalden/kalden/internal/protocol"
 )
 
@@ -60,8 +61,10 @@ func (r *Router) startRequest(
 	target.requests = append(target.requests, batch)
 
 	encoded := r.encodeBuffer[:0]
-	for ; len(operations) > 0 && len(encoded) < maxRequestBytes; operations = operations[1:] {
-		pending := operations[0]
+	index := 0
+	for ; index < len(operations) && len(encoded) < maxRequestBytes; index++ {
+		prefetch.ForBatch(operations, index, getOperation)
+		pending := operations[index]
 		if pending.deadline <= now {
 			r.expired = append(r.expired, pending.operation)
 			continue
@@ -76,7 +79,7 @@ func (r *Router) startRequest(
 	} else {
 		r.transmitRequest(transmission{request: batch}, encoded, now)
 	}
-	return operations
+	return operations[index:]
 }
 
 // resendRequest sends the unanswered operations of batch to the same node again.
@@ -215,6 +218,8 @@ func (r *Router) recordAnswer(batch *request) {
 	}
 }
 
+func getOperation(pending *pendingOperation) any { return pending.operation }
+
 func completeOperations(sent transmission, response *protocol.Response) {
 	batch := sent.request
 	operationCount := len(batch.operations)
@@ -227,6 +232,7 @@ func completeOperations(sent transmission, response *protocol.Response) {
 		if sent.operationIndexes != nil {
 			index = sent.operationIndexes[position]
 		}
+		prefetch.ForBatch(batch.operations, index, getOperation)
 		result, operation := results.ReadBytes(), batch.operations[index].operation
 		if len(result) > 0 && operation != nil {
 			batch.operations[index].operation = nil

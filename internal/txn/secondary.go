@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/mvcc"
+	"github.com/kalden/kalden/internal/prefetch"
 	"github.com/kalden/kalden/internal/protocol"
 )
 
@@ -40,7 +41,9 @@ func (s *secondary) sendPrewrite() {
 		a.finishPrewrite()
 		return
 	}
-	s.state = secondaryPrewriting
+	if s.state = secondaryPrewriting; s.add != nil {
+		prefetch.ForString(s.add.Guard) // AppendTo follows at the end of the loop's batch.
+	}
 	a.getOptions().Sender.Send(protocol.KindWrite, a.deadline, s)
 }
 
