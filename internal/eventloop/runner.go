@@ -5,17 +5,27 @@ import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// Runner is the Loop of a real process.
+// Runner is the Loop of a real process. One batch reads the watched sockets, and runs the posted
+// callbacks, the due timers and then the deferred callbacks.
 type Runner struct {
 	startTime time.Time
 	random    *rand.Rand
 	tasks     TaskSet
 	parallel  parallelState
-	deferred  []func()
-	wakeup    chan struct{}
+	// running holds the posted callbacks of the current batch.
+	running, deferred []func()
+	wakeup            chan struct{}
+	timers            timerQueue
+	// alarm ends a wait at alarmTime, which is zero once it has fired.
+	alarm     *time.Timer
+	alarmTime time.Duration
+	// poller is nil where the system has none.
+	poller     *poller
+	batchCount atomic.Uint64
 	// minBatchInterval belongs to the loop.
 	minBatchInterval time.Duration
 	// idleWorkers hands a job of Go to a goroutine whose stack has already grown.
@@ -34,6 +44,7 @@ func NewRunner() *Runner {
 		startTime:   time.Now(),
 		random:      rand.New(rand.NewChaCha8(seed)),
 		wakeup:      make(chan struct{}, 1),
+		alarm:       time.NewTimer(never),
 		idleWorkers: make(chan func()),
 		stopped:     make(chan struct{}),
 	}
@@ -43,32 +54,62 @@ func NewRunner() *Runner {
 func (r *Runner) Run(ctx context.Context) {
 	defer close(r.stopped)
 	defer r.tasks.Stop()
-	var batch []func()
-	var batchTime time.Duration
-	for {
+	r.poller = openPoller(r.signalWakeup)
+	defer r.poller.closePoller()
+	for ctx.Err() == nil {
+		batchTime := r.Now()
+		r.runBatch()
 		if r.minBatchInterval > 0 {
 			time.Sleep(batchTime + r.minBatchInterval - r.Now())
-			batchTime = r.Now()
 		}
-		r.mutex.Lock()
-		batch, r.posted = r.posted, batch[:0]
-		r.mutex.Unlock()
-		for _, callback := range batch {
-			callback()
-		}
-		clear(batch)
-		for index := 0; index < len(r.deferred); index++ {
-			r.deferred[index]()
-		}
-		clear(r.deferred)
-		r.deferred = r.deferred[:0]
-		select {
-		case <-r.wakeup:
-		case <-ctx.Done():
-			return
-		}
+		r.waitForWork(ctx)
 	}
 }
+
+func (r *Runner) runBatch() {
+	r.batchCount.Add(1)
+	r.poller.runCallbacks()
+	r.mutex.Lock()
+	r.running, r.posted = r.posted, r.running[:0]
+	select {
+	case <-r.wakeup:
+	default:
+	}
+	r.mutex.Unlock()
+	for _, callback := range r.running {
+		callback()
+	}
+	clear(r.running)
+	r.timers.runDueTimers(r.Now())
+	for index := 0; index < len(r.deferred); index++ {
+		r.deferred[index]()
+	}
+	clear(r.deferred)
+	r.deferred = r.deferred[:0]
+}
+
+// waitForWork blocks until the next batch may have work, or until ctx is done.
+func (r *Runner) waitForWork(ctx context.Context) {
+	dueTime, now := r.timers.getNextDueTime(), r.Now()
+	if r.poller.findReadable() || len(r.wakeup) > 0 || dueTime < now {
+		return
+	}
+	if dueTime != r.alarmTime {
+		r.alarmTime = dueTime
+		r.alarm.Reset(dueTime - now)
+	}
+	r.poller.requestWakeup()
+	select {
+	case <-r.wakeup:
+	case <-r.alarm.C:
+		r.alarmTime = 0
+	case <-ctx.Done():
+	}
+	r.poller.findReadable()
+}
+
+// GetBatchCount returns the number of batches that have begun. Any goroutine may call it.
+func (r *Runner) GetBatchCount() uint64 { return r.batchCount.Load() }
 
 // SetMinBatchInterval sets the least time between the starts of two batches of callbacks, which
 // trades latency for fewer and larger messages. Call it on the loop.
@@ -93,16 +134,21 @@ func (r *Runner) Post(callback func()) {
 	isFirst := len(r.posted) == 1
 	r.mutex.Unlock()
 	if isFirst {
-		select {
-		case r.wakeup <- struct{}{}:
-		default:
-		}
+		r.signalWakeup()
+	}
+}
+
+func (r *Runner) signalWakeup() {
+	select {
+	case r.wakeup <- struct{}{}:
+	default:
 	}
 }
 
 // After implements Loop.
 func (r *Runner) After(delay time.Duration, callback func()) {
-	time.AfterFunc(delay, func() { r.Post(callback) })
+	now := r.Now()
+	r.timers.addTimer(now+min(max(delay, 0), never-now), callback)
 }
 
 // Defer implements Loop.

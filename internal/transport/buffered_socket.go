@@ -1,8 +1,9 @@
 package transport
 
 import (
-	"bufio"
-	"errors"
+	"bytes"
+	"cmp"
+	"io"
 	"net"
 	"sync"
 )
@@ -13,25 +14,29 @@ const (
 	minReadBufferSize = 2 << 10
 	maxReadBufferSize = 256 << 10
 	shrinkAfterReads  = 32
-	// maxWriteSize is the most that one system call sends. Beyond it, the call's cost is negligible.
+	// maxWriteSize is the output at which a batch makes a system call. Beyond it, the call's cost is negligible.
 	maxWriteSize = 256 << 10
 )
 
-var socketWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, maxWriteSize) }}
+// outputBuffers spare an idle connection its own.
+var outputBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // bufferedSocket lies beneath crypto/tls, which would otherwise make a system call per record.
 type bufferedSocket struct {
 	net.Conn
+	// stream carries the data. It is Conn, unless the loop has taken the socket over.
+	stream io.ReadWriter
 
 	// crypto/tls serializes Read calls.
 	readBuffer, unread []byte
 	nextReadSize       int
 	smallReadCount     int
 
-	// writeMutex is needed because crypto/tls also writes alerts from the reading goroutine.
-	writeMutex sync.Mutex
-	// writer is set during coalesceWrites.
-	writer *bufio.Writer
+	// From isBuffering on, Write only appends to output. The reading side of crypto/tls writes too,
+	// and must not wait for a slow peer.
+	isBuffering bool
+	outputMutex sync.Mutex
+	output      *bytes.Buffer
 }
 
 // Read implements net.Conn.
@@ -51,8 +56,10 @@ func (s *bufferedSocket) fillReadBuffer() error {
 	if size != len(s.readBuffer) {
 		s.readBuffer, s.unread = make([]byte, size), nil
 	}
-	count, err := s.Conn.Read(s.readBuffer)
-	s.unread = s.readBuffer[:count]
+	count, err := s.stream.Read(s.readBuffer)
+	if s.unread = s.readBuffer[:count]; count == 0 {
+		return err
+	}
 	s.smallReadCount++
 	switch {
 	case count == size:
@@ -67,28 +74,40 @@ func (s *bufferedSocket) fillReadBuffer() error {
 
 // Write implements net.Conn.
 func (s *bufferedSocket) Write(data []byte) (int, error) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if s.writer != nil {
-		return s.writer.Write(data)
+	if !s.isBuffering {
+		return s.stream.Write(data)
 	}
-	return s.Conn.Write(data)
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if s.output == nil {
+		s.output, _ = outputBuffers.Get().(*bytes.Buffer)
+	}
+	return s.output.Write(data)
 }
 
-// coalesceWrites calls write, and sends its output with one system call per maxWriteSize bytes.
-func (s *bufferedSocket) coalesceWrites(write func() error) error {
-	writer, _ := socketWriters.Get().(*bufio.Writer)
-	writer.Reset(s.Conn)
-	defer socketWriters.Put(writer)
-	defer writer.Reset(nil)
-	s.writeMutex.Lock()
-	s.writer = writer
-	s.writeMutex.Unlock()
+// flushOutput passes the output to write if it has at least minSize bytes, and keeps what write does
+// not accept. Calls must not overlap.
+func (s *bufferedSocket) flushOutput(minSize int, write func([]byte) (int, error)) error {
+	s.outputMutex.Lock()
+	output := s.output
+	if output == nil || output.Len() < minSize {
+		s.outputMutex.Unlock()
+		return nil
+	}
+	s.output = nil
+	s.outputMutex.Unlock()
 
-	err := write()
-
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	s.writer = nil
-	return errors.Join(err, writer.Flush())
+	count, err := write(output.Bytes())
+	if output.Next(count); output.Len() == 0 {
+		output.Reset()
+		outputBuffers.Put(output)
+		return err
+	}
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if s.output != nil {
+		output.Write(s.output.Bytes())
+	}
+	s.output = output
+	return cmp.Or(err, io.ErrShortWrite)
 }

@@ -1,11 +1,8 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -24,10 +21,7 @@ const (
 	idleTimeout = time.Minute
 )
 
-// recordWriters merge small frames into full TLS records. An idle connection holds none.
-var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, maxRecordPayload) }}
-
-// connection is one authenticated TCP connection, with a reading and a writing goroutine.
+// connection is one authenticated TCP connection.
 type connection struct {
 	socket  *bufferedSocket
 	secured *tls.Conn
@@ -40,13 +34,18 @@ type connection struct {
 	close      context.CancelFunc
 	wakeup     chan struct{}
 	hasTraffic atomic.Bool
+	// polled is nil unless the loop reads the socket.
+	polled *polledSocket
+	reader frameReader
+	// writeMutex is held from the choice of the next frames until they are written.
+	writeMutex sync.Mutex
 }
 
 // openConnection authenticates socket, or logs the failure, closes socket and returns nil.
 // dialedAddress is empty for an accepted socket.
 func (n *TLSNetwork) openConnection(socket net.Conn, dialedAddress string) *connection {
 	link := &connection{
-		socket:     &bufferedSocket{Conn: socket},
+		socket:     &bufferedSocket{Conn: socket, stream: socket},
 		isOutbound: dialedAddress != "",
 		wakeup:     make(chan struct{}, 1),
 	}
@@ -56,6 +55,9 @@ func (n *TLSNetwork) openConnection(socket net.Conn, dialedAddress string) *conn
 	if err == nil {
 		err = n.performHandshake(link, dialedAddress)
 	}
+	if err == nil && n.watcher != nil {
+		err = link.detachSocket()
+	}
 	if err != nil {
 		link.close()
 		if n.ctx.Err() == nil {
@@ -63,7 +65,7 @@ func (n *TLSNetwork) openConnection(socket net.Conn, dialedAddress string) *conn
 		}
 		return nil
 	}
-	link.openTime = time.Now()
+	link.openTime, link.socket.isBuffering = time.Now(), true
 	return link
 }
 
@@ -74,71 +76,11 @@ func (c *connection) wakeWriter() {
 	}
 }
 
-// readFrames posts the frames of link to the handler until link fails.
-func (n *TLSNetwork) readFrames(peerName string, link *connection) {
-	header := make([]byte, frameHeaderSize)
-	for {
-		if _, err := io.ReadFull(link.secured, header); err != nil {
-			return
-		}
-		size := int(binary.BigEndian.Uint32(header))
-		if err := checkFrameSize(size); err != nil {
-			n.logWarning("closing a connection after an invalid frame", peerName, err)
-			return
-		}
-		frame := make([]byte, size)
-		if _, err := io.ReadFull(link.secured, frame); err != nil {
-			return
-		}
-		link.hasTraffic.Store(true)
-		weight := int64(size + frameOverhead)
-		if n.unhandledBytes.Acquire(link.ctx, weight) != nil {
-			return
-		}
-		n.options.Loop.Post(func() {
-			n.unhandledBytes.Release(weight)
-			n.handler.HandleFrame(peerName, frame)
-		})
+// detachSocket takes the socket from the runtime's poller, for the loop to read.
+func (c *connection) detachSocket() (err error) {
+	if c.polled, err = newPolledSocket(c.socket.Conn); c.polled != nil {
+		c.socket.stream = c.polled
+		context.AfterFunc(c.ctx, c.polled.closeSocket)
 	}
-}
-
-// writeFrames sends the queue of remote whenever link is its current connection. It closes link
-// when a write fails or link is idle.
-func (n *TLSNetwork) writeFrames(remote *peer, link *connection) {
-	defer link.close()
-	idleTicker := time.NewTicker(n.idleTimeout)
-	defer idleTicker.Stop()
-	var frames [][]byte
-	for {
-		select {
-		case <-link.ctx.Done():
-			return
-		case <-idleTicker.C:
-			if !link.hasTraffic.Swap(false) {
-				return
-			}
-		case <-link.wakeup:
-			frames = n.takeQueue(remote, link, frames[:0])
-			if len(frames) > 0 && link.writeBatch(frames) != nil {
-				return
-			}
-			clear(frames)
-		}
-	}
-}
-
-func (c *connection) writeBatch(frames [][]byte) error {
-	c.hasTraffic.Store(true)
-	records, _ := recordWriters.Get().(*bufio.Writer)
-	records.Reset(c.secured)
-	defer recordWriters.Put(records)
-	defer records.Reset(nil)
-	return c.socket.coalesceWrites(func() error {
-		// A bufio.Writer keeps its first error, and Flush returns it.
-		for _, frame := range frames {
-			_, _ = records.Write(binary.BigEndian.AppendUint32(records.AvailableBuffer(), uint32(len(frame))))
-			_, _ = records.Write(frame)
-		}
-		return records.Flush()
-	})
+	return err
 }

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -172,14 +171,8 @@ func (l *recordingListener) Accept() (net.Conn, error) {
 	return socket, err
 }
 
-// countingSocket counts Write calls and discards their data.
-type countingSocket struct {
-	net.Conn
-
-	writeCount atomic.Int64
-}
-
-func (s *countingSocket) Write(data []byte) (int, error) {
-	s.writeCount.Add(1)
-	return len(data), nil
+func (e *endpoint) getConnection(peerName string) *connection {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.peers[peerName].current
 }

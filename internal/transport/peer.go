@@ -60,18 +60,6 @@ func (n *TLSNetwork) enqueueLocked(remote *peer, frame []byte) {
 	}
 }
 
-// takeQueue returns the frames that link must send, and leaves spare as the peer's empty queue.
-func (n *TLSNetwork) takeQueue(remote *peer, link *connection, spare [][]byte) [][]byte {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if remote.current != link {
-		return spare
-	}
-	frames := remote.queue
-	remote.queue, remote.queuedBytes = spare, 0
-	return frames
-}
-
 // serveOutbound dials remote after delay and serves the connection until it closes.
 func (n *TLSNetwork) serveOutbound(remote *peer, delay time.Duration) {
 	wait.Sleep(n.ctx, delay)
@@ -137,7 +125,11 @@ func (n *TLSNetwork) attachLocked(remote *peer, link *connection) {
 
 func (n *TLSNetwork) serveConnection(remote *peer, link *connection) {
 	n.goroutines.Go(func() { n.writeFrames(remote, link) })
-	n.readFrames(remote.name, link)
+	if link.polled != nil {
+		n.pollFrames(remote.name, link)
+	} else {
+		n.postFrames(remote.name, link)
+	}
 	link.close()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

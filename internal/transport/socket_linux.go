@@ -15,15 +15,21 @@ func setUnacknowledgedTimeout(socket net.Conn, timeout time.Duration) error {
 	if !isTCP {
 		return nil
 	}
-	rawSocket, err := tcpSocket.SyscallConn()
-	var optionErr error
-	if err == nil {
-		err = rawSocket.Control(func(descriptor uintptr) {
-			optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
-		})
-	}
-	if err = errors.Join(err, optionErr); err != nil {
+	err := controlSocket(tcpSocket, func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+	if err != nil {
 		return fmt.Errorf("set TCP_USER_TIMEOUT=%s: %w", timeout, err)
 	}
 	return nil
+}
+
+func controlSocket(socket *net.TCPConn, control func(descriptor int) error) error {
+	rawSocket, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var controlErr error
+	err = rawSocket.Control(func(descriptor uintptr) { controlErr = control(int(descriptor)) })
+	return errors.Join(err, controlErr)
 }

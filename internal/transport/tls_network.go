@@ -25,7 +25,7 @@ const MaxFrameSize = 64 << 20
 const (
 	// maxQueuedBytes is the size of a peer's send queue at which further frames are dropped.
 	maxQueuedBytes = 32 << 20
-	// maxUnhandledBytes bounds the received frames that wait for the loop. At the bound, reading
+	// maxUnhandledBytes bounds the frames that reading goroutines have posted to the loop. At the bound, reading
 	// stops and TCP flow control slows the senders.
 	maxUnhandledBytes = 2 * MaxFrameSize
 	// frameOverhead is the memory that a queued frame uses in addition to its bytes.
@@ -57,6 +57,8 @@ type TLSNetwork struct {
 	unhandledBytes *semaphore.Weighted
 	warnings       rate.Sometimes
 	goroutines     sync.WaitGroup
+	// watcher is the loop, if that can read sockets itself.
+	watcher socketWatcher
 
 	// mutex guards the fields below and those of every peer. ctx and handler are set once, by Run,
 	// before any goroutine starts.
@@ -68,12 +70,17 @@ type TLSNetwork struct {
 	earlySends   []func()
 	gatewayCount uint64
 	isStopped    bool
+	// directWriteCount counts the direct writes of the loop's batch with the number directWriteBatch.
+	directWriteCount int
+	directWriteBatch uint64
 }
 
 // New returns a network that sends and receives nothing until Run is called.
 func New(options Options) *TLSNetwork {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	watcher, _ := options.Loop.(socketWatcher)
 	return &TLSNetwork{
+		watcher:        watcher,
 		options:        options,
 		tlsConfig:      newTLSConfig(options.TLS),
 		idleTimeout:    options.Timing.Apply(idleTimeout),
@@ -136,6 +143,10 @@ func (n *TLSNetwork) Send(peerName string, frame []byte) {
 		n.logWarning("dropped an outgoing frame", peerName, err)
 		return
 	}
+	if link := n.beginDirectWrite(peerName, len(frame)); link != nil {
+		link.finishDirectWrite(frame)
+		return
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.handler == nil {
@@ -155,9 +166,11 @@ func (n *TLSNetwork) sendLocked(peerName string, frame []byte) {
 	}
 }
 
+var errFrameSize = errors.New("invalid frame")
+
 func checkFrameSize(size int) error {
 	if size < 1 || size > MaxFrameSize {
-		return fmt.Errorf("frame size=%d is outside [1, %d]", size, MaxFrameSize)
+		return fmt.Errorf("%w: frame size=%d is outside [1, %d]", errFrameSize, size, MaxFrameSize)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -71,13 +72,13 @@ func TestSimultaneousDialReportsNoDisconnect(t *testing.T) {
 }
 
 func TestClosedConnectionIsReportedAndRedialed(t *testing.T) {
-	issuer, listener := newAuthority(t), newRecordingListener(t)
-	node, gateway := issuer.newNode(t, listener).startNetwork(t), issuer.newGateway(t).startNetwork(t)
+	issuer := newAuthority(t)
+	node, gateway := issuer.newNode(t, listenLoopback(t)).startNetwork(t), issuer.newGateway(t).startNetwork(t)
 	for range 3 {
 		gateway.Send(node.name, []byte("request"))
 		received := receiveValue(t, node.events)
 		require.Equal(t, "request", string(received.frame))
-		require.NoError(t, receiveValue(t, listener.sockets).Close())
+		node.getConnection(received.peer).close()
 		require.Equal(t, event{peer: received.peer}, receiveValue(t, node.events))
 		require.Equal(t, event{peer: node.name}, receiveValue(t, gateway.events))
 	}
@@ -169,8 +170,10 @@ func TestInvalidStreamIsClosed(t *testing.T) {
 }
 
 func TestBlockedLoopBoundsReceivedAndQueuedBytes(t *testing.T) {
-	issuer := newAuthority(t)
-	node, gateway := issuer.newNode(t, listenLoopback(t)).startNetwork(t), issuer.newGateway(t).startNetwork(t)
+	runWithEachReader(t, testBlockedLoop)
+}
+
+func testBlockedLoop(t *testing.T, node, gateway *endpoint) {
 	// Holding all but 2 MiB of the budget stands for earlier frames, and keeps the test small.
 	require.True(t, node.unhandledBytes.TryAcquire(maxUnhandledBytes-2<<20))
 	unblock := make(chan struct{})
@@ -191,16 +194,77 @@ func TestBlockedLoopBoundsReceivedAndQueuedBytes(t *testing.T) {
 	require.Less(t, receivedCount, 3*maxQueuedBytes/len(frame))
 }
 
-func TestRecordsOfOneBatchShareOneWrite(t *testing.T) {
-	counter := &countingSocket{}
-	socket := &bufferedSocket{Conn: counter}
-	require.NoError(t, socket.coalesceWrites(func() (err error) {
-		for range maxWriteSize / maxRecordPayload {
-			_, err = socket.Write(make([]byte, maxRecordPayload))
+// runWithEachReader runs test with sockets that the loop reads, and with sockets that goroutines read.
+func runWithEachReader(t *testing.T, test func(t *testing.T, node, gateway *endpoint)) {
+	for _, reader := range []string{"loop", "goroutine"} {
+		t.Run(reader, func(t *testing.T) {
+			issuer := newAuthority(t)
+			node, gateway := issuer.newNode(t, listenLoopback(t)), issuer.newGateway(t)
+			if reader == "goroutine" {
+				node.watcher, gateway.watcher = nil, nil
+			}
+			test(t, node.startNetwork(t), gateway.startNetwork(t))
+		})
+	}
+}
+
+func TestSendDoesNotBlockOnFullSocketAndKeepsTheOrder(t *testing.T) {
+	runWithEachReader(t, func(t *testing.T, node, gateway *endpoint) {
+		gateway.Send(node.name, []byte("open"))
+		receiveValue(t, node.events)
+		unblock, sent := make(chan struct{}), make(chan bool)
+		node.options.Loop.Post(func() { <-unblock })
+		// Each frame has a batch of its own, so it is written directly until the kernel's buffers are full.
+		const frameCount, frameSize = 2000, maxDirectWriteSize - 1
+		buildFrame := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, frameSize) }
+		for index := range frameCount {
+			gateway.options.Loop.Post(func() {
+				gateway.Send(node.name, buildFrame(index))
+				sent <- true
+			})
+			receiveValue(t, sent)
 		}
-		return err
+		close(unblock)
+		for index := range frameCount {
+			require.True(t, bytes.Equal(buildFrame(index), receiveValue(t, node.events).frame), "index=%d", index)
+		}
+	})
+}
+
+func TestStoppingEndsBlockedWrite(t *testing.T) {
+	runWithEachReader(t, func(t *testing.T, node, gateway *endpoint) {
+		gateway.Send(node.name, []byte("open"))
+		name := receiveValue(t, node.events).peer
+		require.True(t, node.unhandledBytes.TryAcquire(maxUnhandledBytes-1<<10))
+		unblock := make(chan struct{})
+		node.options.Loop.Post(func() { <-unblock })
+		for range 24 {
+			gateway.Send(node.name, make([]byte, 1<<20))
+		}
+		time.Sleep(100 * time.Millisecond)
+		gateway.stop()
+		node.unhandledBytes.Release(maxUnhandledBytes - 1<<10)
+		close(unblock)
+		for received := receiveValue(t, node.events); received.frame != nil; received = receiveValue(t, node.events) {
+			require.Equal(t, name, received.peer)
+		}
+	})
+}
+
+func TestRecordsOfOneBatchShareOneWrite(t *testing.T) {
+	issuer := newAuthority(t)
+	node, gateway := issuer.newNode(t, listenLoopback(t)).startNetwork(t), issuer.newGateway(t).startNetwork(t)
+	gateway.Send(node.name, []byte("open"))
+	receiveValue(t, node.events)
+	link, writeCount := gateway.getConnection(node.name), 0
+	link.writeMutex.Lock()
+	defer link.writeMutex.Unlock()
+	frames := slices.Repeat([][]byte{make([]byte, maxRecordPayload)}, maxWriteSize/maxRecordPayload-1)
+	require.NoError(t, link.writeBatch(frames, func(data []byte) (int, error) {
+		writeCount++
+		return len(data), nil
 	}))
-	require.Equal(t, int64(1), counter.writeCount.Load())
+	require.Equal(t, 1, writeCount)
 }
 
 // BenchmarkSend measures one-way frames over loopback TLS, in bursts of 100.
