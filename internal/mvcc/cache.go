@@ -15,7 +15,7 @@ import (
 const (
 	shardBits = 8
 	// An account is in one of the probeCount slots from its position on.
-	probeCount     = 32
+	probeCount     = 128
 	cacheSlotBytes = 64
 	// cachedRowCapacity is the size of the largest account row that fits in a slot.
 	cachedRowCapacity = 21

@@ -25,7 +25,7 @@ import (
 const (
 	blockCacheDivisor   = 5
 	accountCacheDivisor = 4
-	logDivisor          = 10
+	logDivisor          = 16
 	bufferDivisor       = 24
 )
 

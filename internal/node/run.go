@@ -37,7 +37,8 @@ func Run(ctx context.Context, settings *config.Node) error {
 	defer runtime.KeepAlive(allocateUntouched(memoryBytes / ballastDivisor))
 	adviseHugePages(memoryBytes)
 	debug.SetGCPercent(gcPercent)
-	debug.SetMemoryLimit(max(memoryBytes-memoryBytes/blockCacheDivisor, minHeapLimitBytes))
+	// The limit counts the ballast, which is not resident. That leaves room for the binary.
+	debug.SetMemoryLimit(max(memoryBytes-getOffHeapBytes(memoryBytes), minHeapLimitBytes))
 
 	tlsConfig, err := settings.LoadClusterTLS()
 	if err != nil {
