@@ -1,0 +1,46 @@
+# The cost of an idle node
+
+## Problem
+
+At `timeout_scale` 1 an idle node used 6.1% of a core with 12 replicas and 6.7% with 10,000; the target
+is 1%. [scale.md](scale.md) found the cause: 65 timer ticks and 165 frames a second, each of which wakes
+several threads. It concluded that fewer would mean slower failure detection. That holds only if the rate
+is fixed: fast detection matters while somebody waits.
+
+## Design
+
+- **Two rates per pair of stores.** The frame header has a pace. A pair is fast if either store is
+  active, and 20 times slower otherwise. Activity is not transitive, so one busy range does not wake a
+  whole cluster.
+- **Three paces, not two.** With one flag, a store that goes slow must be sure that its peer has heard of
+  it, or a lost frame causes an election. So a store that only follows an active peer says so, and the
+  peer stays fast until that stops. Echoing the same flag would keep both fast forever.
+- **The tick count follows the clock** while ticks are skipped, so timeouts in ticks keep their length.
+- **What counts as activity.** "Any request" fails, because sealers and placement reports never stop:
+  about 15 requests a second on three nodes. A lock does identify a client, and a rate of 40 requests a
+  second covers reads. A sender's search for a leader covers a leader that went silent while idle.
+- **No timer without work.** The resolver ticks only while there are locks. A router's heartbeats used
+  to last 2 s after any request, so the sealer's one round a second kept them going forever. They now
+  outlast the router's work only by as long as that work lasted.
+- **Placement reports** are 600 ms apart instead of 200 ms, and announce that. A longer interval would
+  exceed the 800 ms for which a new placement leader waits for them. An idle agent does not scan its replicas.
+
+## Results
+
+Three nodes and two gateways of `kalden dev`, in percent of a core per node, from the scheduler's
+statistics over 15 s. The machine ran builds and tests meanwhile, which makes each wake-up dearer.
+
+| Version | CPU | Context switches/s |
+|---|---|---|
+| Before | 8.0-8.6 | 1,310-1,390 |
+| The design above, but every admin request, and any unfinished work at a tick, counts as activity | 3.4-4.1 | 530-630 |
+| The same with 10,000 replicas | 3.7-4.1 | 520-590 |
+| Without those two | 2.2-2.7 | 390-460 |
+| The same with `GOMAXPROCS` 1 | 1.5-1.8 | 260-320 |
+
+The parts of the design were not measured one by one. The first version was active most of the time:
+the splitter's size checks are admin requests, and a tick that met a sealer's write in flight started 40
+more ticks, each of which could meet the next.
+
+In the simulation, a silent leader stalls a write for at most 400 ms under load and 500 ms after an idle
+period (`TestSilentLeaderIsReplaced`).
