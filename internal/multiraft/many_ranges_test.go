@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/liveness"
 	"github.com/kalden/kalden/internal/protocol"
 	"github.com/kalden/kalden/internal/simworld"
 )
@@ -67,4 +68,23 @@ func BenchmarkSparseRanges(b *testing.B) {
 	b.ReportAllocs()
 	b.ResetTimer()
 	c.sendWrites(b.N, 150)
+}
+
+// An entry is an append and a response per follower. Its commit index travels with the next entry.
+func TestSparseEntriesCauseNoHeartbeats(t *testing.T) {
+	const writeCount, framesPerWrite = 50, 4
+	c := startCluster(t, 1, 3)
+	c.writeKeys(1)
+	frameCount, route := 0, c.world.Route
+	c.world.Route = func(from, to string, frame []byte) []time.Duration {
+		if frame[0] == protocol.FramePeer && len(frame) > 1+liveness.HeaderSize {
+			frameCount++
+		}
+		return route(from, to, frame)
+	}
+	for range writeCount {
+		c.world.RunFor(100 * time.Millisecond)
+		c.writeKeys(1)
+	}
+	require.Less(t, frameCount, writeCount*(framesPerWrite+1))
 }

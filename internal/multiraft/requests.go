@@ -82,7 +82,7 @@ func (s *Store) handleRequestFrame(peer string, reader *codec.Reader) {
 
 // acceptRequest queues or answers request. It returns false if request is malformed.
 func (s *Store) acceptRequest(request *clientRequest) bool {
-	s.countRequest(request.Kind)
+	s.countRequest(request)
 	if request.Kind == protocol.KindLocate {
 		s.locateKey(request)
 		return true

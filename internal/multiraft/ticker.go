@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/protocol"
+	"github.com/kalden/kalden/internal/transport"
 )
 
 const (
 	// activeTickCount is how long a store stays active after a call of markActive.
 	activeTickCount = 40
-	// minActiveRequestCount requests within protocol.IdleHeartbeatFactor ticks make a store active.
-	// The background tasks of a small cluster send fewer.
+	// minActiveRequestCount requests from gateways within protocol.IdleHeartbeatFactor ticks make a
+	// store active. The background tasks of a few gateways send fewer.
 	minActiveRequestCount = 40
 )
 
@@ -42,13 +43,17 @@ func (s *Store) markActive() {
 
 // countRequest also treats a search for a leader as activity: a sender starts one when the leader
 // does not answer, and the followers must then notice quickly whether it has failed.
-func (s *Store) countRequest(kind protocol.Kind) {
+func (s *Store) countRequest(request *clientRequest) {
 	t := &s.ticker
 	if s.tickCount-t.requestStartTick >= protocol.IdleHeartbeatFactor {
 		t.requestCount, t.requestStartTick = 0, s.tickCount
 	}
-	if t.requestCount++; t.requestCount == minActiveRequestCount || kind == protocol.KindLocate {
+	if request.Kind == protocol.KindLocate {
 		s.markActive()
+	} else if !transport.IsNode(request.peer) {
+		if t.requestCount++; t.requestCount == minActiveRequestCount {
+			s.markActive()
+		}
 	}
 }
 
