@@ -56,14 +56,18 @@ func (l *entryList) getEntry(itemIndex, logIndex uint64) *raftpb.Entry {
 	return newEntry(item.entryType, position{logIndex, item.term}, slices.Clip(data[:item.length]))
 }
 
-// dropFirst removes count entries from the start, and frees their memory.
+// dropFirst removes count entries from the start, in time proportional to count.
 func (l *entryList) dropFirst(count uint64) {
 	if count == uint64(len(l.items)) {
 		*l = entryList{}
 		return
 	}
-	l.items = slices.Clone(l.items[count:])
-	l.chunks, l.firstChunk = slices.Clone(l.chunks[l.items[0].chunk-l.firstChunk:]), l.items[0].chunk
+	if l.items = l.items[count:]; count >= uint64(len(l.items)) {
+		l.items = slices.Clone(l.items)
+	}
+	chunkCount := l.items[0].chunk - l.firstChunk
+	clear(l.chunks[:chunkCount])
+	l.chunks, l.firstChunk = l.chunks[chunkCount:], l.items[0].chunk
 }
 
 // newEntry makes one allocation for the entry and its pointer fields.

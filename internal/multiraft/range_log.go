@@ -63,8 +63,12 @@ func (l *rangeLog) getEntries(low, high, maxBytes uint64) []*raftpb.Entry {
 }
 
 // measureAfter is measureEntries for the retained entries that follow index.
-func (l *rangeLog) measureAfter(index uint64) (byteCount int) {
-	for _, item := range l.entries.items[index-l.base.index:] {
+func (l *rangeLog) measureAfter(index uint64) int {
+	return measureItems(l.entries.items[index-l.base.index:])
+}
+
+func measureItems(items []entryItem) (byteCount int) {
+	for _, item := range items {
 		byteCount += int(item.length) + entryOverheadBytes
 	}
 	return byteCount
@@ -102,7 +106,7 @@ func (l *rangeLog) compactTo(index uint64) {
 	if index <= l.base.index {
 		return
 	}
-	l.entryBytes = l.measureAfter(index)
+	l.entryBytes -= measureItems(l.entries.items[:index-l.base.index])
 	base := position{index, l.getTerm(index)}
 	l.entries.dropFirst(index - l.base.index)
 	l.base = base
