@@ -34,11 +34,12 @@ const (
 // so there is only one recovery path, and the process is expected to exit.
 func Run(ctx context.Context, settings *config.Node) error {
 	memoryBytes := settings.GetMemoryBytes()
-	defer runtime.KeepAlive(allocateUntouched(memoryBytes / ballastDivisor))
-	adviseHugePages(memoryBytes)
-	debug.SetGCPercent(gcPercent)
 	// The limit counts the ballast, which is not resident. That leaves room for the binary.
-	debug.SetMemoryLimit(max(memoryBytes-getOffHeapBytes(memoryBytes), minHeapLimitBytes))
+	heapBytes, ballastBytes := memoryBytes-getOffHeapBytes(memoryBytes), memoryBytes/ballastDivisor
+	defer runtime.KeepAlive(allocateUntouched(ballastBytes))
+	adviseHugePages(heapBytes - 2*ballastBytes)
+	debug.SetGCPercent(gcPercent)
+	debug.SetMemoryLimit(max(heapBytes, minHeapLimitBytes))
 
 	tlsConfig, err := settings.LoadClusterTLS()
 	if err != nil {
