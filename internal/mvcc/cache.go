@@ -163,7 +163,8 @@ func (c *Cache) storeSlot(id cacheID, row []byte, newest head, snapshotEpoch uin
 	defer shard.mutex.Unlock()
 	slot, epoch := shard.findSlot(id), uint16(c.epoch.Load())
 	if len(shard.slots) < c.maxSlotCount && (2*shard.usedCount >= len(shard.slots) || slot.rowSize != 0 && slot.id != id) {
-		c.resizeShard(shardIndex, min(2*len(shard.slots)+4, c.maxSlotCount))
+		// Shards start at different sizes, so that they do not all double at once.
+		c.resizeShard(shardIndex, min(max(2*len(shard.slots), 16+int(shardIndex)/16), c.maxSlotCount))
 		slot = shard.findSlot(id)
 	}
 	if snapshotEpoch != 0 {
