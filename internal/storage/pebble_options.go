@@ -56,6 +56,8 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.FileCacheShards = 4
+	// A second compaction starts only when one falls behind, because bursts raise the latency.
+	options.Experimental.L0CompactionConcurrency, options.Experimental.CompactionDebtConcurrency = 20, 8<<30
 	// An sstable that spanned two tables would keep new evidence out of the last level.
 	options.Experimental.SpanPolicyFunc = func(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
 		if len(startKey) > 1 && Column(startKey[0]) == ColumnData {
