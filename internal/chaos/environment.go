@@ -32,6 +32,11 @@ type measurement struct {
 	timeline  *workload.Timeline
 }
 
+// After is called from the goroutines of the load, which may not use the loop's timers.
+func (e *environment) After(delay time.Duration, callback func()) {
+	time.AfterFunc(delay, func() { e.Post(callback) })
+}
+
 type responseCallback = func(proto.Message, error)
 
 func adaptCallback[R proto.Message](done responseCallback) func(R, error) {

@@ -16,7 +16,7 @@ import (
 )
 
 // Environment connects the traffic to a cluster. No method may block or call its callback before
-// it returns. Callbacks may run concurrently.
+// it returns. Methods are called on the goroutines that call Traffic, and callbacks may run concurrently.
 type Environment interface {
 	// Now reads one monotonic clock.
 	Now() time.Duration
