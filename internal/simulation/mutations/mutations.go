@@ -67,8 +67,8 @@ var mutations = []mutation{
 	},
 	{
 		"no_epoch_check_at_apply", "internal/multiraft", "split",
-		"isCurrent := entry.ReadUvarint() == r.descriptor.Epoch",
-		"isCurrent := entry.ReadUvarint() > 0",
+		"isCurrent := epoch == r.descriptor.Epoch",
+		"isCurrent := epoch > 0",
 	},
 	{
 		"no_rollback_mark", "internal/mvcc", "gateway_stall",
