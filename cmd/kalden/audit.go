@@ -21,6 +21,8 @@ func newAuditCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	rowsPerSecond := command.Flags().Int("rate", 200_000, "rows to read per second, at most")
+	// The default disturbs transfers least. Raise it, with --rate, on many nodes: journal/scale.md has the gain.
+	concurrency := command.Flags().Int("concurrency", 1, "pages to read at one time, up to 256")
 	return addKeyFlag(addNoWaitFlag(newClientCommand(command, func(command *cobra.Command, _ []string, cluster *client.Client) error {
 		rootKey, err := readRootKey(command)
 		if err != nil {
@@ -33,7 +35,7 @@ func newAuditCommand() *cobra.Command {
 		bar := newProgressBar(-1, "auditing rows")
 		report, err := audit.Run(command.Context(), audit.Options{
 			Client: cluster.Evidence, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: *rowsPerSecond,
-			ReportProgress: func(rowCount int) { _ = bar.Add(rowCount) },
+			Concurrency: *concurrency, ReportProgress: func(rowCount int) { _ = bar.Add(rowCount) },
 		})
 		_ = bar.Finish()
 		if err != nil {

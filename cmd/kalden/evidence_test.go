@@ -15,6 +15,7 @@ import (
 	"github.com/kalden/kalden/internal/config"
 	"github.com/kalden/kalden/internal/devcluster"
 	"github.com/kalden/kalden/internal/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/keyspace"
 )
 
 func writeTemporaryFile(t *testing.T, content string) string {
@@ -66,6 +67,10 @@ func TestEvidenceCommands(t *testing.T) {
 	require.Equal(t, true, report["consistent"])
 	require.EqualValues(t, 4, report["entry_count"])
 	require.EqualValues(t, 3*report["range_count"].(float64), report["replica_count"])
+	for _, concurrency := range []string{"3", "256"} {
+		require.Subset(t, runKaldenJSON(t, "audit", "--no-wait", "--concurrency", concurrency),
+			map[string]any{"consistent": true, "record_count": 10.0, "account_count": 2.0, "entry_count": 4.0})
+	}
 
 	checkEvidenceService(t, devclustertest.OpenClient(t, cluster).Evidence)
 }
@@ -91,4 +96,8 @@ func checkEvidenceService(t *testing.T, service kaldenv1.EvidenceClient) {
 	requireInvalid(service.RevokeSigningKey(t.Context(), &kaldenv1.RevokeSigningKeyRequest{Revocation: []byte{2}}))
 	requireInvalid(service.ScanEntries(t.Context(), &kaldenv1.AuditScanRequest{Timestamp: 1<<63 - 1}))
 	requireInvalid(service.ScanEntries(t.Context(), &kaldenv1.AuditScanRequest{Timestamp: 1, PageToken: []byte{9}}))
+	requireInvalid(service.ScanEntries(t.Context(), &kaldenv1.AuditScanRequest{Timestamp: 1, SegmentCount: 257}))
+	requireInvalid(service.ScanEntries(t.Context(), &kaldenv1.AuditScanRequest{Timestamp: 1, SegmentIndex: 1}))
+	tokenOfSecondSegment := append(keyspace.TableAccount.GetStartKey(), 128)
+	requireInvalid(service.ScanEntries(t.Context(), &kaldenv1.AuditScanRequest{Timestamp: 1, SegmentCount: 2, PageToken: tokenOfSecondSegment}))
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,6 +19,9 @@ import (
 // maxProblemCount limits the length of Report.Problems.
 const maxProblemCount = 100
 
+// maxConcurrency is the API's limit of segment_count.
+const maxConcurrency = 256
+
 // Options configures Run.
 type Options struct {
 	Client kaldenv1.EvidenceClient
@@ -27,7 +31,9 @@ type Options struct {
 	SignedCheckpoint []byte
 	// RowsPerSecond limits the load on the cluster. It must be positive.
 	RowsPerSecond int
-	// ReportProgress, if not nil, receives the number of rows in each page read.
+	// Concurrency is the number of pages that are read at one time, up to 256. Zero means 1.
+	Concurrency int
+	// ReportProgress, if not nil, receives the number of rows in each page read. Calls do not overlap.
 	ReportProgress func(rowCount int)
 }
 
@@ -58,6 +64,8 @@ type auditor struct {
 	Options
 	checkpoint evidence.Checkpoint
 	limiter    *rate.Limiter
+	// visitMutex is held while a page is visited.
+	visitMutex sync.Mutex
 }
 
 // Run audits the cluster. An error means that the audit could not finish; inconsistencies are in the report.
@@ -65,6 +73,10 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if options.RowsPerSecond <= 0 {
 		return nil, fmt.Errorf("rows_per_second=%d must be positive", options.RowsPerSecond)
 	}
+	if options.Concurrency < 0 || options.Concurrency > maxConcurrency {
+		return nil, fmt.Errorf("concurrency=%d must be from 1 to %d", options.Concurrency, maxConcurrency)
+	}
+	options.Concurrency = max(1, options.Concurrency)
 	checkpoint, err := evidence.OpenCheckpoint(options.SignedCheckpoint, options.RootKey)
 	if err != nil {
 		return nil, err
@@ -84,11 +96,14 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 // pacingRowCount is the burst size of the limiter.
 const pacingRowCount = 1024
 
-// recordPage reports progress and waits until the rate limit allows the next page.
-func (a *auditor) recordPage(ctx context.Context, rowCount int) error {
+// visitPage calls visitRows under visitMutex, reports progress, and waits until the rate limit allows the next page.
+func (a *auditor) visitPage(ctx context.Context, rowCount int, visitRows func()) error {
+	a.visitMutex.Lock()
+	visitRows()
 	if a.ReportProgress != nil {
 		a.ReportProgress(rowCount)
 	}
+	a.visitMutex.Unlock()
 	for ; rowCount > 0; rowCount -= pacingRowCount {
 		if err := a.limiter.WaitN(ctx, min(rowCount, pacingRowCount)); err != nil {
 			return err

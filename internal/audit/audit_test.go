@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -22,11 +24,14 @@ type fakeCluster struct {
 	replicas []*kaldenv1.ReplicaChecksum
 }
 
-func getPage[T any](rows []T, token []byte) (page []T, nextToken []byte) {
-	if index := len(token); index+1 < len(rows) {
+// getPage assigns accounts to segments by the first byte of their ID.
+func getPage[T any](rows []T, getAccountID func(T) string, request *kaldenv1.AuditScanRequest) (page []T, nextToken []byte) {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row T) bool { return uint32(getAccountID(row)[0])%request.SegmentCount != request.SegmentIndex })
+	index := len(request.PageToken)
+	if index+1 < len(rows) {
 		nextToken = make([]byte, index+1)
 	}
-	return rows[len(token):][:1], nextToken
+	return rows[index:min(index+1, len(rows))], nextToken
 }
 
 func (c *fakeCluster) ListSealedRecords(_ context.Context, request *kaldenv1.ListSealedRecordsRequest, _ ...grpc.CallOption) (*kaldenv1.ListSealedRecordsResponse, error) {
@@ -34,12 +39,12 @@ func (c *fakeCluster) ListSealedRecords(_ context.Context, request *kaldenv1.Lis
 }
 
 func (c *fakeCluster) ScanAccounts(_ context.Context, request *kaldenv1.AuditScanRequest, _ ...grpc.CallOption) (*kaldenv1.ScanAccountsResponse, error) {
-	page, nextToken := getPage(c.accounts, request.PageToken)
+	page, nextToken := getPage(c.accounts, (*kaldenv1.AuditAccount).GetId, request)
 	return &kaldenv1.ScanAccountsResponse{Accounts: page, NextPageToken: nextToken}, nil
 }
 
 func (c *fakeCluster) ScanEntries(_ context.Context, request *kaldenv1.AuditScanRequest, _ ...grpc.CallOption) (*kaldenv1.ScanEntriesResponse, error) {
-	page, nextToken := getPage(c.entries, request.PageToken)
+	page, nextToken := getPage(c.entries, (*kaldenv1.AuditEntry).GetAccountId, request)
 	return &kaldenv1.ScanEntriesResponse{Entries: page, NextPageToken: nextToken}, nil
 }
 
@@ -107,9 +112,36 @@ func TestEachInconsistencyIsNamed(t *testing.T) {
 	} {
 		cluster, options := newFakeCluster()
 		damage(cluster)
+		for _, options.Concurrency = range []int{1, 3} {
+			report, err := Run(t.Context(), options)
+			require.NoError(t, err)
+			require.False(t, report.IsConsistent)
+			require.Contains(t, strings.Join(report.Problems, "\n"), problem)
+		}
+	}
+}
+
+// barrierCluster answers a scan of accounts only once every segment has been requested.
+type barrierCluster struct {
+	*fakeCluster
+	arrivals sync.WaitGroup
+}
+
+func (c *barrierCluster) ScanAccounts(ctx context.Context, request *kaldenv1.AuditScanRequest, _ ...grpc.CallOption) (*kaldenv1.ScanAccountsResponse, error) {
+	c.arrivals.Done()
+	c.arrivals.Wait()
+	return c.fakeCluster.ScanAccounts(ctx, request)
+}
+
+func TestSegmentsAreReadConcurrently(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, options := newFakeCluster()
+		barrier := &barrierCluster{fakeCluster: cluster}
+		options.Client, options.Concurrency = barrier, 3
+		barrier.arrivals.Add(options.Concurrency)
 		report, err := Run(t.Context(), options)
 		require.NoError(t, err)
-		require.False(t, report.IsConsistent)
-		require.Contains(t, strings.Join(report.Problems, "\n"), problem)
-	}
+		require.Empty(t, report.Problems)
+		require.EqualValues(t, 2, report.AccountCount)
+	})
 }

@@ -84,7 +84,7 @@ func TestRestoredClusterContinuesALedgerFromTheFuture(t *testing.T) {
 	checkpoint, err := cluster.Evidence.GetCheckpoint(t.Context(), &kaldenv1.GetCheckpointRequest{Wait: true})
 	require.NoError(t, err)
 	report, err := audit.Run(t.Context(), audit.Options{
-		Client: cluster.Evidence, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: 1_000_000,
+		Client: cluster.Evidence, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: 1_000_000, Concurrency: 7,
 	})
 	require.NoError(t, err)
 	require.Empty(t, report.Problems)

@@ -50,7 +50,7 @@ func (s *backupService) ScanUncommittedRequests(
 	if request.MaxTimestamp == 0 {
 		return nil, status.Error(codes.InvalidArgument, "max_timestamp=0: a bound is required")
 	}
-	if err := validateAuditToken(request.PageToken, keyspace.TableRequest, keyspace.TableRequest); err != nil {
+	if err := validateAuditToken(request.PageToken, keyspace.TableRequest.GetStartKey(), keyspace.TableRequest.GetEndKey()); err != nil {
 		return nil, err
 	}
 	scan := txn.Scan{StartKey: request.PageToken, MinTimestamp: request.MinTimestamp, Timestamp: request.MaxTimestamp}

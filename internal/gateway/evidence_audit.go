@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -19,26 +20,51 @@ const maxAuditTokenSize = 128
 // auditRangeCount is the most ranges in a page of checksums, and how far ahead a scan probes nodes.
 const auditRangeCount = 256
 
-func validateAuditToken(token []byte, firstTable, lastTable keyspace.Table) error {
-	if len(token) > 0 && (len(token) > maxAuditTokenSize || keyspace.GetTable(token) < firstTable || keyspace.GetTable(token) > lastTable) {
+// maxAuditSegmentCount is the number of values of the first hash byte of an account key, by which segments are divided.
+const maxAuditSegmentCount = 256
+
+// validateAuditToken accepts an empty token, or a key in [startKey, endKey).
+func validateAuditToken(token, startKey, endKey []byte) error {
+	if len(token) > 0 && (len(token) > maxAuditTokenSize || bytes.Compare(token, startKey) < 0 || bytes.Compare(token, endKey) >= 0) {
 		return status.Errorf(codes.InvalidArgument, "page_token=%.32x was not returned by this call", token)
 	}
 	return nil
+}
+
+// getSegmentStartKey returns the end of the account table for index equal to count.
+func getSegmentStartKey(index, count uint32) []byte {
+	if index == count {
+		return keyspace.TableAccount.GetEndKey()
+	}
+	return append(keyspace.TableAccount.GetStartKey(), byte(index*maxAuditSegmentCount/count))
+}
+
+// newSegmentScan returns the scan of what remains of the requested segment.
+func newSegmentScan(request *kaldenv1.AuditScanRequest) (txn.Scan, error) {
+	index, count := request.SegmentIndex, max(1, request.SegmentCount)
+	switch {
+	case request.Timestamp == 0:
+		return txn.Scan{}, status.Error(codes.InvalidArgument, "timestamp=0: a snapshot is required")
+	case count > maxAuditSegmentCount:
+		return txn.Scan{}, status.Errorf(codes.InvalidArgument, "segment_count=%d exceeds %d", count, maxAuditSegmentCount)
+	case index >= count:
+		return txn.Scan{}, status.Errorf(codes.InvalidArgument, "segment_index=%d must be below segment_count=%d", index, count)
+	}
+	query := txn.Scan{Timestamp: request.Timestamp, StartKey: getSegmentStartKey(index, count), EndKey: getSegmentStartKey(index+1, count)}
+	err := validateAuditToken(request.PageToken, query.StartKey, query.EndKey)
+	if len(request.PageToken) > 0 {
+		query.StartKey = request.PageToken
+	}
+	return query, err
 }
 
 // scanAccountTable reads one page with scan, a method of txn.Client, and returns the next page token.
 func scanAccountTable[T any](ctx context.Context, s *evidenceService, request *kaldenv1.AuditScanRequest,
 	scan func(*txn.Client, txn.Scan, time.Duration, func(txn.Page[T], error)),
 ) (items []T, nextPageToken []byte, err error) {
-	if request.Timestamp == 0 {
-		return nil, nil, status.Error(codes.InvalidArgument, "timestamp=0: a snapshot is required")
-	}
-	if err := validateAuditToken(request.PageToken, keyspace.TableAccount, keyspace.TableAccount); err != nil {
+	query, err := newSegmentScan(request)
+	if err != nil {
 		return nil, nil, err
-	}
-	query := txn.Scan{Timestamp: request.Timestamp, StartKey: keyspace.TableAccount.GetStartKey()}
-	if len(request.PageToken) > 0 {
-		query.StartKey = request.PageToken
 	}
 	page, err := runEvidenceTask(ctx, s.server, func(task *eventloop.Task, deadline time.Duration) (txn.Page[T], error) {
 		s.core.Router.ProbeNodes(query.StartKey, auditRangeCount)

@@ -19,7 +19,7 @@ import (
 const maxChecksumRoundCount = 8
 
 func (s *evidenceService) ComputeChecksums(ctx context.Context, request *kaldenv1.ComputeChecksumsRequest) (*kaldenv1.ComputeChecksumsResponse, error) {
-	if err := validateAuditToken(request.PageToken, keyspace.TablePlacement, keyspace.TableJournal); err != nil {
+	if err := validateAuditToken(request.PageToken, keyspace.TablePlacement.GetStartKey(), keyspace.TableJournal.GetEndKey()); err != nil {
 		return nil, err
 	}
 	startKey := request.PageToken

@@ -807,8 +807,12 @@ func (x *RevokeSigningKeyResponse) GetCommitTimestamp() uint64 {
 type AuditScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The snapshot. Required.
-	Timestamp     uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	PageToken     []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Timestamp uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	PageToken []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Divides the accounts into this many disjoint segments, up to 256, which can be read concurrently. 0 means 1.
+	SegmentCount uint32 `protobuf:"varint,3,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	// The segment to read, from 0.
+	SegmentIndex  uint32 `protobuf:"varint,4,opt,name=segment_index,json=segmentIndex,proto3" json:"segment_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,6 +859,20 @@ func (x *AuditScanRequest) GetPageToken() []byte {
 		return x.PageToken
 	}
 	return nil
+}
+
+func (x *AuditScanRequest) GetSegmentCount() uint32 {
+	if x != nil {
+		return x.SegmentCount
+	}
+	return 0
+}
+
+func (x *AuditScanRequest) GetSegmentIndex() uint32 {
+	if x != nil {
+		return x.SegmentIndex
+	}
+	return 0
 }
 
 type AuditAccount struct {
@@ -1405,11 +1423,13 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
 	"transferId\x12)\n" +
-	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"O\n" +
+	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"\x99\x01\n" +
 	"\x10AuditScanRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken\"\xc3\x01\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken\x12#\n" +
+	"\rsegment_count\x18\x03 \x01(\rR\fsegmentCount\x12#\n" +
+	"\rsegment_index\x18\x04 \x01(\rR\fsegmentIndex\"\xc3\x01\n" +
 	"\fAuditAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12%\n" +

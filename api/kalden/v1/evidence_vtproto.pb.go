@@ -734,6 +734,16 @@ func (m *AuditScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SegmentIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SegmentIndex))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.SegmentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SegmentCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.PageToken) > 0 {
 		i -= len(m.PageToken)
 		copy(dAtA[i:], m.PageToken)
@@ -1460,6 +1470,12 @@ func (m *AuditScanRequest) SizeVT() (n int) {
 	l = len(m.PageToken)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SegmentCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SegmentCount))
+	}
+	if m.SegmentIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SegmentIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3391,6 +3407,44 @@ func (m *AuditScanRequest) UnmarshalVT(dAtA []byte) error {
 				m.PageToken = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SegmentCount", wireType)
+			}
+			m.SegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SegmentCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SegmentIndex", wireType)
+			}
+			m.SegmentIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SegmentIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
