@@ -72,7 +72,7 @@ func (s *session) countLogEvents() (Metrics, error) {
 		if err != nil {
 			return nil, err
 		}
-		for name, text := range map[string]string{metricSuspicions: "is_up=false", "election_count": "elected leader", "split_count": `"split range"`, "move_count": "moved range"} {
+		for name, text := range map[string]string{metricSuspicions: "is_up=false", "election_count": "elected leader", "split_count": "new_range_id=", "move_count": "moved range"} {
 			counts[name] += bytes.Count(content, []byte(text))
 		}
 	}
