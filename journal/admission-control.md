@@ -86,3 +86,34 @@ Each row is a fresh cluster, measured for 6 s after a 3 s warm-up:
 - When more than about a quarter of the transfers are stuck, the others queue until the router marks the range
   unavailable and transfers that touch it are refused at once.
 - There is no fairness between clients, and gateways share capacity in proportion to what each already has.
+
+## A wider window, and refusals in the client
+
+On separate machines p50 was 50 to 100 ms, and 162,277 calls failed in one run of ten pauses. A repeat showed p99
+rising to 150 to 250 ms, while the tail's leader ran on a host with 35% steal time. The window is a latency target:
+once latency exceeds it for any reason, the window shrinks to its minimum although less load does not help. That is
+the likely cause; the failure itself was not reproduced with the old binary.
+
+| Model: 24,000/s, capacity 40,000/s, latency rises from 50 to 220 ms | Refused |
+|---|---|
+| Window of four times the latency seen while nothing waits, from 200 to 400 ms (`3b921d1`, removed by `5f51a08`) | 147,480 of 240,000 |
+| Fixed 400 ms | none, but a small call waits over 500 ms behind a full batch |
+| **Fixed 300 ms**; an item is stalled after 500 ms | none |
+
+The adaptive window learns nothing while calls wait, which is exactly when it is needed. Overload now also requires
+that some call has waited 750 ms, so a backlog that drains slowly causes no refusal. With both, the same ten pauses,
+twenty kills, and a destroyed node followed by a killed gateway at a p50 of 100 ms had no failed call.
+
+At three times capacity on 8 vCPUs, the load generator took 15% of the machine and receiving calls another 4%, mostly
+for calls that were refused. Against a run at 1.1 times capacity, goodput was 84%; against the capacity of the empty
+store, 73%. The Go client now sends a gateway that keeps refusing three calls per two final results.
+
+| Transfers/s in six alternating pairs of 15 s | | | | | | |
+|---|---|---|---|---|---|---|
+| Without | 55,983 | 56,280 | 51,492 | 75,775 | 68,774 | 64,977 |
+| With | 57,066 | 56,322 | 57,704 | 83,187 | 70,322 | 77,476 |
+
+The first version (`a442189`, replaced by `7906b81`) stopped a stream until its refusals were repaid. Refusals arrive
+late and in bursts, so the cluster was idle for seconds, and goodput fell by a third or more.
+
+Writes and reads get equal windows, so under overload `mixed` keeps 97% of its transfers but only 60% of its reads.

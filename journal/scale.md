@@ -85,10 +85,9 @@ its first page. Restarting the gateways with that change raised the rate of acco
 The clusters of 12 and 24 nodes with one tail were not measured again, so it is not confirmed that the
 same cause slowed them.
 
-## Open
+## Later
 
-- One 25,000/s run on 582 nodes began with 90 s of high latency and refusals, although four steps at
-  that rate had been clean. The scheduler balances operations, not the speed of machines.
-- After 18 nodes were destroyed, one of 109 ranges took 33 s longer to repair than the others.
-- A gateway's admission window is 200 ms of its throughput. With a p50 near 100 ms, little is left to
-  absorb a neighbour's clients, which is the likely reason for the refusals after a gateway was killed.
+Three findings on 582 nodes led to changes that were not measured at that size again. One run began with 90 s of
+high latency and refusals, and one range took 33 s longer to repair than the others: see
+[healing-under-load.md](healing-under-load.md). Calls were refused after a gateway was killed: see
+[admission-control.md](admission-control.md#a-wider-window-and-refusals-in-the-client).

@@ -1,0 +1,85 @@
+# Healing under load
+
+## Problem
+
+During repair and balancing 1 to 45% of transfers took over 50 ms, and on 8 vCPUs over 100,000 calls
+failed. Overload caused elections, calls ended after their deadline, and the scheduler was never still.
+
+`stallbench --log-directory` merges all logs with the client's latency per 100 ms. Most causes below were
+found by reading which line precedes a spike. Machines A and C are those of [docs/failures.md](../docs/failures.md).
+Apply, flushes and reads became cheaper at the same time, so only figures with a named variant are a change's own gain.
+
+## The largest wrong guess
+
+The repair target was not missed because of repair. On a quiet machine of 32 vCPUs whose memory had been
+touched once, `3a963cc` already met it, as does `9a03283`. Three alternating runs, one trial each:
+
+| Slowest transfer, ms | `3a963cc` | `9a03283` |
+|---|---|---|
+| `node-destroyed` | 64, 28, 30 | 27, 17, 64 |
+| `nodes-added` | 70, 54, 62 | 39, 28, 46 |
+| Return of the rack in `rack-cut-off` | 48, 56, 43 | 34, 40, 37 |
+
+Under 0.1% were late in all of them. The earlier figures came from a machine shared with compilers, and from
+virtual machines on which the first touch of memory takes 4 to 6 s per GiB. Nine nodes at 25,000/s keep about
+ten vCPUs busy, so on A there is nothing left for repair.
+
+## Causes
+
+| Symptom | Cause | Fix | Effect |
+|---|---|---|---|
+| A node took 7.8 s to restart | Reserving the heap for huge pages was one allocation, and Go clears all of it if its first page was used before. A test program hit that in half of its starts. | Blocks of 4 MiB | 20 restarts on C took 0.3 to 2.2 s |
+| Live peers were suspected under overload | Nearly every suspicion came just before a split's log line. Reopening the state machine scanned the tombstones of all locks ever flushed: 34 to 180 ms on each replica at 120,000/s, and about 400 ms on A. | `Close` passes the keys of the held locks to `Open` | 18 suspicions in 450 s became none in 420 s |
+| Ranges moved when a rack returned | Its first node made the rack count as live, and the others were then past `replace_after` | They get `replace_after` from that moment | No copy in the model |
+| 56 moves in ten steady minutes | Each new tail pushed its node's other leaders away, and the old tail's node took them | The tail's load repels leaders but evicts none | Model, 15 splits: 225 other moves became none |
+| Leaders moved during a short outage | The 8 s filter counted while a node was heavy, which some always are | It counts while a particular move is worthwhile | Model only |
+| Calls ended up to 1.1 s after their deadline | Three costs that grow with the waiting calls, below | | 5,016 ms and 5,088 ms at worst in three trials on A |
+| A new leader answered late | A follower that had stored its backlog counted as caught up before it had applied it | Followers report that lag | Shown by tests; not measured |
+
+The costs during an outage, on A:
+
+- The client sent each call about 25 times and visited every waiting one each tick. With a retry budget and
+  buckets by time, three trials of `oracle-down` left 2,498 unknown outcomes; two had left 55,855.
+- Expiring calls visited all that were in flight, under the stream's lock: 7% of the machine.
+- Each read that expired on a node scanned all other waiting reads, on the loop: 10% of the machine.
+
+The 21,333 failed calls after placement returned did not recur in six trials. Three nodes restart there, so
+the cleared heap is the likely cause.
+
+## Snapshots
+
+A sender waited for each chunk's reply, so a full range needed 1,000 round trips. At 30 ms each, that would
+explain the one repair that came 33 s late on 582 nodes; it was not repeated there. Four chunks are now in
+flight. A store runs one chunk job at a time, and pauses in proportion to its duration.
+
+PACING
+
+Installing or deleting a replica used to flush all others. That is needed only after a split. `nodes-added` on A at
+20,000/s, nine runs of each variant on three machines, as median and worst:
+
+| Variant | Above 50 ms | Slowest transfer, ms |
+|---|---|---|
+| `9a03283` | 4.4%, 11.5% | 222, 248 |
+| Without the pauses | 4.1%, 14.2% | 218, 376 |
+| With the whole flush | 3.2%, 16.7% | 235, 524 |
+
+Neither change moves the median with these small ranges; only the worst runs differ. A new leader's cold caches
+were another guess: a profile of the 200 ms after five failovers shows nothing but ordinary work.
+
+A rebuild is still proportional to the data, at about 40 MB/s on A: 28 s after two minutes at 25,000/s, against
+32 s before. Sending sstables instead of rows would remove most of its CPU time, and was not built.
+
+## Slow machines
+
+Operation counts cannot show that a machine is slow, so nodes report how late their timers run. On C a healthy
+node had 0.2 to 0.4 ms, one with 26% steal time 0.6 to 1.2 ms, and the worst 3.2 ms for a few seconds. 24 busy loops
+beside a node gave 1.5 ms. The first limit, 5 ms, was a guess and is now 2 ms. The rule has moved a tail only in
+simulated tests, and does not catch moderate steal time.
+
+The first version let no recently overloaded node take a leader. If the load itself overloads one node after
+another, the last then keeps everything; it may now return leaders to a node with less load.
+
+## Not explained
+
+One of ten kills of the merchant's leader on C was followed, 3 s later, by 605 ms without a transfer of the merchant.
+The range had two replicas up, no peer was suspected, and other ranges went on. A slow sync would fit.
