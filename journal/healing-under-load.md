@@ -50,9 +50,16 @@ the cleared heap is the likely cause.
 
 A sender waited for each chunk's reply, so a full range needed 1,000 round trips. At 30 ms each, that would
 explain the one repair that came 33 s late on 582 nodes; it was not repeated there. Four chunks are now in
-flight. A store runs one chunk job at a time, and pauses in proportion to its duration.
+flight. A store runs one chunk job at a time.
 
-PACING
+The guess was that snapshots take too much CPU time from transfers. From `3b5c182` to `9a03283` a store paused after
+each chunk: as long as the chunk had taken, or seven times as long if the range had all its copies. That lost, and was
+removed. `empty-disk` on A after 55 s of load, six alternating pairs, as median and worst:
+
+| | Rebuilt after | Above 50 ms | Slowest transfer, ms |
+|---|---|---|---|
+| With the pauses | 14.8, 18.4 s | 5.6%, 43% | 375, 637 |
+| **Without** | 11.5, 14.0 s | 4.5%, 44% | 161, 523 |
 
 Installing or deleting a replica used to flush all others. That is needed only after a split. `nodes-added` on A at
 20,000/s, nine runs of each variant on three machines, as median and worst:
@@ -66,8 +73,8 @@ Installing or deleting a replica used to flush all others. That is needed only a
 Neither change moves the median with these small ranges; only the worst runs differ. A new leader's cold caches
 were another guess: a profile of the 200 ms after five failovers shows nothing but ordinary work.
 
-A rebuild is still proportional to the data, at about 40 MB/s on A: 28 s after two minutes at 25,000/s, against
-32 s before. Sending sstables instead of rows would remove most of its CPU time, and was not built.
+A rebuild still takes about a fifth of the time in which 25,000 transfers/s wrote the data, against a quarter
+at `fc1ef11` (one run). Sending sstables instead of rows would remove most of its CPU time, and was not built.
 
 ## Slow machines
 

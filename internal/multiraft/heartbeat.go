@@ -65,6 +65,8 @@ type followerState struct {
 
 func (f *followerState) needsSnapshot() bool { return f.snapshot != nil || f.missingTick != 0 }
 
+func (m *member) isHealthy() bool { return m.isUp() && !m.needsSnapshot() && !m.isLagging }
+
 // startTicking makes the store tick the replica until it is idle again.
 func (r *replica) startTicking() {
 	r.announcedIndex = 0

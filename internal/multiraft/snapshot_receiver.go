@@ -19,7 +19,7 @@ type incomingSnapshot struct {
 	id        uint64
 	metadata  replicaMetadata
 	ingestion *storage.Ingestion
-	// The parts after stagedSequence, up to acceptedSequence, are in the pacer or being installed.
+	// The parts after stagedSequence, up to acceptedSequence, are being staged or installed.
 	acceptedSequence, stagedSequence uint64
 	hasLastPart                      bool
 	progressTick                     int
@@ -55,7 +55,7 @@ func (s *Store) handleSnapshotPart(peer *liveness.Peer, header envelope, body []
 	case sequence == in.acceptedSequence+1 && sequence <= in.stagedSequence+snapshotWindow && !in.hasLastPart && reader.Len() > 0:
 		chunk, isLast := reader.ReadFixed(reader.Len()-1), reader.ReadBool()
 		in.acceptedSequence, in.hasLastPart = sequence, isLast
-		s.enqueueSnapshotJob(snapshotJob{pauseFactor: urgentPauseFactor, work: func() int {
+		s.enqueueSnapshotJob(snapshotJob{work: func() int {
 			s.checkIO("stage snapshot", in.ingestion.AddChunk(chunk))
 			return 0
 		}, done: func() {

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kalden/kalden/internal/codec"
-	"github.com/kalden/kalden/internal/protocol"
 	"github.com/kalden/kalden/internal/storage"
 )
 
@@ -37,7 +36,7 @@ const (
 type snapshotTransfers struct {
 	queued, outgoing []*outgoingSnapshot
 	incoming         []*incomingSnapshot
-	pacer            snapshotPacer
+	jobQueue         snapshotJobQueue
 }
 
 type outgoingSnapshot struct {
@@ -50,7 +49,7 @@ type outgoingSnapshot struct {
 	unanswered    [][]byte
 	answeredCount uint64
 	progressTick  int
-	// A job of the pacer owns rows while isReading is set.
+	// A snapshotJob owns rows while isReading is set.
 	isReading, hasReadAll, hasEnded bool
 }
 
@@ -121,7 +120,7 @@ func (s *Store) readNextPart(o *outgoingSnapshot) {
 	}
 	o.isReading = true
 	part, isLast := beginSnapshotMessage(o.id, o.getSentCount()), false
-	job := snapshotJob{pauseFactor: urgentPauseFactor, work: func() int {
+	s.enqueueSnapshotJob(snapshotJob{work: func() int {
 		var err error
 		part, isLast, err = o.rows.AppendChunk(part, min(snapshotChunkBytes, s.options.BufferBytes/4))
 		s.checkIO("read snapshot", err)
@@ -133,21 +132,8 @@ func (s *Store) readNextPart(o *outgoingSnapshot) {
 		}
 		o.sendPart(codec.AppendBool(part, isLast))
 		s.readNextPart(o)
-	}}
-	if o.replica.hasAllCopies() {
-		job.pauseFactor = routinePauseFactor
-	}
-	s.enqueueSnapshotJob(job)
+	}})
 }
-
-// hasAllCopies reports whether a leader's range has several voters, and all are healthy.
-func (r *replica) hasAllCopies() bool {
-	isVoter := func(m *member) bool { return m.Role != protocol.RoleLearner }
-	return r.isLeader() && slices.ContainsFunc(r.members, isVoter) &&
-		!slices.ContainsFunc(r.members, func(m *member) bool { return isVoter(m) && !m.isHealthy() })
-}
-
-func (m *member) isHealthy() bool { return m.isUp() && !m.needsSnapshot() && !m.isLagging }
 
 // endSnapshot ends a transfer, and tells the library the outcome. If the member still needs a
 // snapshot, the library or the member asks for another.

@@ -45,16 +45,13 @@ func TestSnapshotResendsLostParts(t *testing.T) {
 	})
 }
 
-func TestSnapshotPausesLongerWhileRangeHasAllCopies(t *testing.T) {
-	const jobDuration = 4 * time.Millisecond
-	slowDownSender := func(c *testCluster) {
-		c.nodes[0].process.DrawJobDelay = func() time.Duration { return jobDuration / 2 }
-	}
-	require.Greater(t, measureReplacement(t, slowDownSender), 7*snapshotPartCount*jobDuration)
-	repairDuration := measureReplacement(t, func(c *testCluster) {
-		slowDownSender(c)
-		c.crashNode(c.nodes[2], true)
+func TestSnapshotKeepsRateLimit(t *testing.T) {
+	const chunkDuration = time.Second * (4 << 10) / (8 << 20)
+	duration := measureReplacement(t, func(c *testCluster) {
+		c.world.Route = func(_, _ string, _ []byte) []time.Duration { return []time.Duration{time.Microsecond} }
+		for _, node := range c.nodes {
+			node.process.DrawJobDelay = func() time.Duration { return time.Microsecond }
+		}
 	})
-	require.Greater(t, repairDuration, 3*snapshotPartCount*jobDuration/2)
-	require.Less(t, repairDuration, 4*snapshotPartCount*jobDuration)
+	require.Greater(t, duration, (snapshotPartCount-1)*chunkDuration)
 }
