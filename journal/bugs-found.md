@@ -194,3 +194,18 @@ luck. Each needs a narrow window, so faults now aim at it.
   index it had applied, and the leader takes that reply for an acknowledgement. After a power loss the follower lacked the
   entry, and panicked at the next heartbeat. The entry itself was durable on a majority.
 - **Fix:** the reply waits for the log batch. `TestSnapshotIsDeclinedOnlyOnceItsIndexIsDurable`.
+
+## `kalden chaos` panicked in the event loop's timers
+
+- **Found:** a run built with `-race`, which reported the race within seconds and panicked after 26 s. Nodes and gateways were not affected.
+- **Root cause:** `7fbdbad` replaced the runtime's timers by a heap that only the loop may use. The load generators had always
+  called `After` from their own goroutines, against the contract of `Loop`.
+- **Fix:** they use a runtime timer that posts to the loop. `TestEveryTimerOfConcurrentCallersFires`.
+
+## Two regression tests passed without their fixes
+
+- **Found:** by removing each fix of this page that concerns replication, with `go test -overlay`, and running its test.
+- **Root cause:** `TestReturningFollowerIsSentItsBacklogOnce` caused probes with reads, which send no Raft heartbeats since
+  gateways confirm them. `TestFollowerCampaignsWhileEntriesAreQueued` depended on the timing and on the size of its entries.
+- **Fix:** the first also sends admin requests. The second suspends the follower, and asserts that it campaigns while a flush
+  is ahead of the library. Both fail again without their fixes.

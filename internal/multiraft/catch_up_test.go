@@ -34,6 +34,9 @@ func TestReturningFollowerIsSentItsBacklogOnce(t *testing.T) {
 	c.startNode(follower)
 	for range 1000 {
 		c.sendOperation(protocol.KindRead, c.newKey(), time.Second, requireSuccess)
+		// The leader confirms an admin request with heartbeats, whose responses each cause a probe.
+		describe := protocol.AdminRequest{Action: protocol.ActionDescribe, Key: c.newKey()}
+		protocol.SendAdmin(c.router, c.client.Now()+time.Second, describe, func(_ protocol.AdminResponse, err error) { require.NoError(t, err) })
 		c.world.RunFor(time.Millisecond)
 	}
 	require.Equal(t, 1, copyCount)
@@ -75,28 +78,31 @@ func TestFollowerIsUnhealthyUntilItHasCaughtUp(t *testing.T) {
 	require.Empty(t, c.runAdmin(describe).Status.UnhealthyReplicas)
 }
 
-// A slow follower gets many writes at once, with splits between them. It flushes and
-// compacts the first while the rest are queued, and then loses its leader.
+// A slow follower has a split and many writes queued. It flushes and compacts the first of them,
+// and then loses its leader.
 func TestFollowerCampaignsWhileEntriesAreQueued(t *testing.T) {
-	c := startCluster(t, 1, 3)
-	keys := c.writeKeys(1)
-	follower := c.nodes[2].process
-	defaultDelay := follower.DrawJobDelay
-	follower.DrawJobDelay = func() time.Duration { return 200 * time.Millisecond }
+	c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 3, rangeCount: 1, bufferBytes: 16 << 10, logBytes: 1})
+	keys, follower := c.writeKeys(1), c.nodes[2]
+	c.world.RunFor(time.Second)
+	resume := follower.store.SuspendApplying(1)
+	c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: append(keyspace.TableRequest.GetStartKey(), 1)})
 	for index := range byte(15) {
-		key := append(append(keyspace.TableRequest.GetStartKey(), 0, index), make([]byte, 20<<10)...)
-		c.sendOperation(protocol.KindWrite, key, time.Second, func(_ []byte, err error) { require.NoError(t, err) })
-		c.world.RunFor(3 * time.Millisecond)
-		c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: append(keyspace.TableRequest.GetStartKey(), 20-index)})
+		// Each entry fills a round by itself.
+		keys = append(keys, append(append(keyspace.TableRequest.GetStartKey(), 0, index), make([]byte, 70<<10)...))
+		require.NoError(t, c.executeOperation(protocol.KindWrite, keys[len(keys)-1]))
 	}
-	c.world.RunFor(1200 * time.Millisecond)
+	c.world.RunFor(time.Second)
+	defaultDelay := follower.process.DrawJobDelay
+	follower.process.DrawJobDelay = func() time.Duration { return 100 * time.Millisecond }
+	resume()
+	isFlushAhead := func() bool { return follower.store.IsFlushAheadOfRaft(1) }
+	require.True(t, c.world.RunUntil(time.Second, isFlushAhead))
 	for _, node := range c.nodes[:2] {
 		c.crashNode(node, true)
 	}
-	// A replica campaigns only between log writes, which equal delays would never leave room for.
-	follower.DrawJobDelay = func() time.Duration { return c.world.DrawDuration(0, 100*time.Millisecond) }
-	c.world.RunFor(time.Second)
-	follower.DrawJobDelay = defaultDelay
+	c.world.RunFor(500 * time.Millisecond)
+	require.True(t, isFlushAhead(), "the campaigns must precede the last queued entry")
+	follower.process.DrawJobDelay = defaultDelay
 	c.startNode(c.nodes[0])
 	c.requireKeys(keys)
 }

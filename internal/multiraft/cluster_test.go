@@ -1,6 +1,7 @@
 package multiraft_test
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -49,7 +50,8 @@ type testNode struct {
 	failureCause error
 }
 
-type clusterOptions struct{ nodeCount, rangeCount, bufferBytes int }
+// clusterOptions.logBytes defaults to twice bufferBytes.
+type clusterOptions struct{ nodeCount, rangeCount, bufferBytes, logBytes int }
 
 type testCluster struct {
 	clusterOptions
@@ -134,7 +136,7 @@ func (c *testCluster) startNode(node *testNode) {
 		Loop: concurrentLoop{node.process, &c.parallelCallCount}, Network: node.process, FS: node.fs, Directory: "/data", Logger: logger,
 		Fail: node.process.Fail, IsDeterministic: true,
 		OpenStateMachine: func(host multiraft.Host, _ []byte) multiraft.StateMachine { return keySet{host} },
-		CacheBytes:       1 << 20, BufferBytes: c.bufferBytes, LogBytes: 2 * c.bufferBytes, SnapshotBytesPerSecond: 8 << 20,
+		CacheBytes:       1 << 20, BufferBytes: c.bufferBytes, LogBytes: cmp.Or(c.logBytes, 2*c.bufferBytes), SnapshotBytesPerSecond: 8 << 20,
 	})
 	require.NoError(c.t, err)
 	node.store, node.process.Handler = store, store

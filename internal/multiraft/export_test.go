@@ -33,3 +33,9 @@ func (s *Store) FlushBeforeReopening(rangeID protocol.RangeID) {
 func (s *Store) GetAppliedIndex(rangeID protocol.RangeID) uint64 {
 	return s.replicas[rangeID].applied.index
 }
+
+// IsFlushAheadOfRaft reports whether storage holds entries of rangeID that the raft library has not been told are applied.
+func (s *Store) IsFlushAheadOfRaft(rangeID protocol.RangeID) bool {
+	r := s.replicas[rangeID]
+	return r.log.flushedIndex > r.raft.BasicStatus().Applied
+}

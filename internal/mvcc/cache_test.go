@@ -40,7 +40,7 @@ func TestCacheStaysWithinBudgetAndEvictsIdleRanges(t *testing.T) {
 		group.Go(func() { fill(lineage + 2) })
 	}
 	group.Wait()
-	require.Less(t, countHits(1), accountCount/20) // Random replacement leaves e^-3.8 of them.
+	require.Less(t, countHits(1), accountCount*35/1000) // Within one epoch the replacement is random, and leaves 3%.
 	usedBytes := 0
 	for index := range cache.shards {
 		usedBytes += len(cache.shards[index].slots) * cacheSlotBytes

@@ -196,7 +196,8 @@ func TestUsedNodeReceivesHeartbeatsWhileRouterHasWork(t *testing.T) {
 	cluster.requireSuccess(t, time.Millisecond, cluster.sendWrites(1)...)
 	cluster.sendOperation(protocol.KindWrite, 2*time.Second, makeKey(200))
 	cluster.world.RunFor(time.Second)
-	require.GreaterOrEqual(t, cluster.nodes[0].heartbeatCount, 9)
+	// A search for the silent leader replaces the heartbeat of its interval.
+	require.InDelta(t, 19, cluster.nodes[0].heartbeatCount+cluster.nodes[0].locateCount, 1)
 	cluster.requireIdle(t)
 }
 
@@ -205,6 +206,17 @@ func TestSingleOperationCausesNoHeartbeats(t *testing.T) {
 	cluster.requireSuccess(t, time.Millisecond, cluster.sendWrites(1)...)
 	cluster.requireIdle(t)
 	require.Zero(t, cluster.nodes[0].heartbeatCount)
+}
+
+func TestUnusedNodeReceivesNoHeartbeats(t *testing.T) {
+	cluster := newCachedCluster(t)
+	for range 20 {
+		cluster.requireSuccess(t, time.Millisecond, cluster.sendWrites(1)...)
+		cluster.world.RunFor(50 * time.Millisecond)
+	}
+	cluster.requireIdle(t)
+	require.Positive(t, cluster.nodes[0].heartbeatCount)
+	require.Zero(t, cluster.nodes[1].heartbeatCount)
 }
 
 func FuzzHandleFrame(f *testing.F) {
