@@ -59,8 +59,8 @@ func (r *Runner) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		batchTime := r.Now()
 		r.runBatch()
-		if r.minBatchInterval > 0 {
-			time.Sleep(batchTime + r.minBatchInterval - r.Now())
+		if delay := batchTime + r.minBatchInterval - r.Now(); delay > 0 {
+			sleepThread(delay)
 		}
 		r.waitForWork(ctx)
 	}

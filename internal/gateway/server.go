@@ -42,10 +42,11 @@ const (
 	// second. The ballast, whose pages are never touched, makes it run once per 128 MiB allocated.
 	ballastBytes = 64 << 20
 	gcPercent    = 200
-	// With busyCost in flight, the loop runs a batch at most every busyBatchInterval. Fewer frames
-	// then reach the nodes (journal/gateway-speed.md).
-	busyCost          = 1024
-	busyBatchInterval = time.Millisecond
+	// From busyCost in flight on, the loop's batches are intervalPerCost times that cost apart, up to
+	// maxBatchInterval. Fewer frames then reach the nodes (journal/latency.md).
+	busyCost         = 1024
+	intervalPerCost  = 250 * time.Nanosecond
+	maxBatchInterval = time.Millisecond
 )
 
 // server is the state that the handlers share.
@@ -123,8 +124,8 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 // adaptBatchInterval spaces the loop's batches while many calls are in flight.
 func (s *server) adaptBatchInterval(loop *eventloop.Runner) {
 	eventloop.Repeat(loop, admissionTickInterval, func() {
-		if s.writes.active.total+s.reads.active.total >= busyCost {
-			loop.SetMinBatchInterval(busyBatchInterval)
+		if cost := s.writes.active.total + s.reads.active.total; cost >= busyCost {
+			loop.SetMinBatchInterval(min(time.Duration(cost)*intervalPerCost, maxBatchInterval))
 		} else {
 			loop.SetMinBatchInterval(0)
 		}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package eventloop
+
+import "time"
+
+func sleepThread(delay time.Duration) { time.Sleep(delay) }
