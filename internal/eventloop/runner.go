@@ -26,6 +26,7 @@ type Runner struct {
 	// poller is nil where the system has none.
 	poller     *poller
 	batchCount atomic.Uint64
+	spin       spinPolicy
 	// minBatchInterval belongs to the loop.
 	minBatchInterval time.Duration
 	// idleWorkers hands a job of Go to a goroutine whose stack has already grown.
@@ -56,13 +57,17 @@ func (r *Runner) Run(ctx context.Context) {
 	defer r.tasks.Stop()
 	r.poller = openPoller(r.signalWakeup)
 	defer r.poller.closePoller()
-	for ctx.Err() == nil {
-		batchTime := r.Now()
+	r.spin = newSpinPolicy()
+	for batchTime := r.Now(); ctx.Err() == nil; {
 		r.runBatch()
 		if delay := batchTime + r.minBatchInterval - r.Now(); delay > 0 {
 			sleepThread(delay)
 		}
-		r.waitForWork(ctx)
+		waitTime := r.Now()
+		r.waitForWork(ctx, waitTime)
+		nextBatchTime := r.Now()
+		r.spin.recordCycle(waitTime-batchTime, nextBatchTime-waitTime)
+		batchTime = nextBatchTime
 	}
 }
 
@@ -89,10 +94,15 @@ func (r *Runner) runBatch() {
 }
 
 // waitForWork blocks until the next batch may have work, or until ctx is done.
-func (r *Runner) waitForWork(ctx context.Context) {
-	dueTime, now := r.timers.getNextDueTime(), r.Now()
-	if r.poller.findReadable() || len(r.wakeup) > 0 || dueTime < now {
-		return
+func (r *Runner) waitForWork(ctx context.Context, startTime time.Duration) {
+	dueTime, now := r.timers.getNextDueTime(), startTime
+	for isSpinning := true; isSpinning; now = r.Now() {
+		if isSpinning = r.spin.shouldSpin(now - startTime); isSpinning {
+			yieldThread()
+		}
+		if r.poller.findReadable() || len(r.wakeup) > 0 || dueTime < now {
+			return
+		}
 	}
 	if dueTime != r.alarmTime {
 		r.alarmTime = dueTime
@@ -167,6 +177,9 @@ func (r *Runner) startJob(job func()) {
 	case r.idleWorkers <- job:
 	default:
 		go r.runWorker(job)
+	}
+	if r.spin.shouldSpin(0) {
+		ExpediteGoroutine()
 	}
 }
 

@@ -5,3 +5,5 @@ package eventloop
 import "time"
 
 func sleepThread(delay time.Duration) { time.Sleep(delay) }
+
+func yieldThread() {}

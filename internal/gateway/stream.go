@@ -144,6 +144,7 @@ func (t *itemStream) receiveJobs(ctx context.Context) error {
 	loop := t.server.loop
 	scheduleHandover := eventloop.NewTrigger(loop, func() {
 		t.handOverItems(t.finishedOnLoop)
+		eventloop.ExpediteGoroutine()
 		clear(t.finishedOnLoop)
 		t.finishedOnLoop = t.finishedOnLoop[:0]
 	})
