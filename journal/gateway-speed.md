@@ -46,6 +46,8 @@ context switch; record by CPU instead.
 
 ## Latency
 
+[latency.md](latency.md) continues this, and replaces the fixed batch interval.
+
 The target of p50 <= 3 ms for `mixed` at 25,000/s is missed: it is about 10 ms, and 7 ms with the data in memory. A
 transfer on an idle cluster takes 3.3 ms, of which two syncs explain 0.4. A lookup, which is three round trips on
 loopback, takes 0.7 ms. The rest is wake-ups, at each goroutine hand-off in every process.
