@@ -209,3 +209,6 @@ luck. Each needs a narrow window, so faults now aim at it.
   gateways confirm them. `TestFollowerCampaignsWhileEntriesAreQueued` depended on the timing and on the size of its entries.
 - **Fix:** the first also sends admin requests. The second suspends the follower, and asserts that it campaigns while a flush
   is ahead of the library. Both fail again without their fixes.
+- **Also untested:** the leader's checks of a claim's term and generation, a voter's check that the leader's store is up, the
+  cache's check for an evicted newer slot, and the floor of the evidence filter after a restart. Each could be removed without a failure in
+  its package. `TestOnlyATrueClaimIsSupported`, `TestSnapshotDoesNotRestoreAnEvictedAccount`, `TestCommittedEvidenceIsNeverOverwritten`.

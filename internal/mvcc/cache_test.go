@@ -73,6 +73,33 @@ func TestSnapshotNeverStoresAnOutdatedAccount(t *testing.T) {
 	}
 }
 
+// The slots that an account can use may hold older epochs although its own slot was evicted.
+func TestSnapshotDoesNotRestoreAnEvictedAccount(t *testing.T) {
+	const slotCount, changedCount = 1 << 17, 1 << 13
+	cache := NewCache(slotCount * cacheSlotBytes)
+	putAccounts := func(lineage uint64, count int) {
+		for index := range count {
+			cache.putSlot(getTestID(cache, lineage, index), []byte{1}, head{balance: 2})
+		}
+	}
+	putAccounts(9, 2*slotCount)
+	epoch := cache.beginEpoch()
+	putAccounts(1, changedCount)
+	cache.beginEpoch()
+	putAccounts(2, slotCount-changedCount)
+	evictedCount := 0
+	for index := range changedCount {
+		id := getTestID(cache, 1, index)
+		cache.storeSlot(id, []byte{1}, head{balance: 1}, epoch)
+		if slot, found := cache.getSlot(id); found {
+			require.EqualValues(t, 2, slot.head.balance, "index=%d", index)
+		} else {
+			evictedCount++
+		}
+	}
+	require.Positive(t, evictedCount)
+}
+
 func TestPreloadStoresNewestEntryOfEachAccountInAFullCache(t *testing.T) {
 	cache := NewCache(1 << 20)
 	for index := range 100_000 {

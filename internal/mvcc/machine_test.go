@@ -92,11 +92,16 @@ func TestCommittedEvidenceIsNeverOverwritten(t *testing.T) {
 	f := newFixture(t)
 	f.prewriteEvidence(mvcc.StatusOK, 10, "original")
 	f.resolveLock(getEvidenceKey(10), 10, 11)
-	f.Reopen(getEvidenceKey(10))
-	expected := f.Dump(storage.ColumnData, storage.ColumnLock)
 	f.prewriteEvidence(mvcc.StatusOK, 10, "replacement")
-	f.resolveLock(getEvidenceKey(10), 10, 12)
-	require.Equal(t, expected, f.Dump(storage.ColumnData, storage.ColumnLock))
+	require.False(t, f.GetMachine(getEvidenceKey(10)).IsBusy(), "committed evidence must not be locked again")
+	expected := f.Dump(storage.ColumnData, storage.ColumnLock)
+	// Each of these empties the filter of recent commits.
+	for _, resetFilter := range []func(){f.Flush, func() { f.Reopen(getEvidenceKey(10)) }} {
+		resetFilter()
+		f.prewriteEvidence(mvcc.StatusOK, 10, "replacement")
+		f.resolveLock(getEvidenceKey(10), 10, 12)
+		require.Equal(t, expected, f.Dump(storage.ColumnData, storage.ColumnLock))
+	}
 }
 
 func TestJournalAppendIsIdempotentAndSurvivesSplit(t *testing.T) {
