@@ -44,7 +44,7 @@ func RunAsOnlyWriter(store tiles.Store, write func(tiles.Store) error) error {
 	}
 	var renewal sync.WaitGroup
 	ctx, stopRenewal := context.WithCancel(locked.ctx)
-	renewal.Go(func() { locked.keepLock(ctx) })
+	renewal.Go(func() { locked.runLockRenewal(ctx) })
 	defer func() {
 		stopRenewal()
 		renewal.Wait()
@@ -121,8 +121,8 @@ func (s *lockedS3Store) writeLock(expectedETag string) error {
 	return err
 }
 
-// keepLock reads the lock before each renewal, because a write that failed may have been applied.
-func (s *lockedS3Store) keepLock(ctx context.Context) {
+// runLockRenewal reads the lock before each renewal, because a write that failed may have been applied.
+func (s *lockedS3Store) runLockRenewal(ctx context.Context) {
 	for {
 		select {
 		case <-time.After(lockRenewalInterval):

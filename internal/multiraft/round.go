@@ -99,7 +99,7 @@ func (r *replica) applyWrite(write committedWrite) {
 	// A split can precede the entry in the log, after which its keys may belong to another range.
 	isCurrent := epoch == r.descriptor.Epoch
 	operations := newOperationReader(block, r.machine)
-	defer operations.release()
+	defer operations.releaseReader()
 	if write.requests == nil {
 		if isCurrent {
 			r.applyAsFollower(operations, write.outcomes)

@@ -56,7 +56,7 @@ func newOperationReader(block []byte, machine StateMachine) *operationReader {
 	return reader
 }
 
-func (o *operationReader) release() {
+func (o *operationReader) releaseReader() {
 	*o = operationReader{decoded: o.decoded}
 	operationReaders.Put(o)
 }

@@ -61,8 +61,8 @@ type Node struct {
 	disk   *disk
 	// poweredOffFiles is the disk after a power loss, until the process has been killed.
 	poweredOffFiles *vfs.MemFS
-	// pursuedState is the state for whose completion the operator waits, or empty.
-	pursuedState                  placement.NodeState
+	// requestedState is the state for whose completion the operator waits, or empty.
+	requestedState                placement.NodeState
 	isDraining, isDecommissioning bool
 	// isRemoved is set once the decommissioning is complete. The node then never starts again.
 	isRemoved bool

@@ -22,10 +22,10 @@ func (r *run) joinNode(*Node) bool {
 	return true
 }
 
-// pursueState sets the state of target in placement, and calls done once isReached holds for its
+// requestState sets the state of target in placement, and calls done once isReached holds for its
 // status. It retries through every fault, and the run fails if it never ends.
-func (r *run) pursueState(target *Node, state placement.NodeState, isReached func(placement.NodeStatus) bool, done func()) {
-	target.pursuedState = state
+func (r *run) requestState(target *Node, state placement.NodeState, isReached func(placement.NodeStatus) bool, done func()) {
+	target.requestedState = state
 	isFinished := false
 	var attempt func()
 	attempt = func() {
@@ -40,7 +40,7 @@ func (r *run) pursueState(target *Node, state placement.NodeState, isReached fun
 			case nodes[index].State != state:
 				_ = admin.SetNodeState(nodes[index], state)
 			case isReached(nodes[index]):
-				isFinished, target.pursuedState = true, ""
+				isFinished, target.requestedState = true, ""
 				r.World.After(0, done)
 			}
 		})
@@ -54,12 +54,12 @@ func (r *run) drainNode(target *Node) bool {
 		return false
 	}
 	target.isDraining = true
-	r.pursueState(target, placement.StateDraining, func(status placement.NodeStatus) bool { return status.LeaderCount == 0 }, func() {
+	r.requestState(target, placement.StateDraining, func(status placement.NodeStatus) bool { return status.LeaderCount == 0 }, func() {
 		r.counts["node_drained"]++
 		if r.isInjecting {
 			r.killNode(target)
 		}
-		r.pursueState(target, placement.StateActive, func(placement.NodeStatus) bool { return true }, func() { target.isDraining = false })
+		r.requestState(target, placement.StateActive, func(placement.NodeStatus) bool { return true }, func() { target.isDraining = false })
 	})
 	return true
 }
@@ -73,7 +73,7 @@ func (r *run) decommissionNode(target *Node) bool {
 		return false
 	}
 	target.isDecommissioning = true
-	r.pursueState(target, placement.StateDecommissioning, func(status placement.NodeStatus) bool { return status.ReplicaCount == 0 }, func() {
+	r.requestState(target, placement.StateDecommissioning, func(status placement.NodeStatus) bool { return status.ReplicaCount == 0 }, func() {
 		r.logger.Info("removing decommissioned node", "process", target.Name)
 		r.counts["node_decommissioned"]++
 		target.isRemoved = true
@@ -87,8 +87,8 @@ func (r *run) decommissionNode(target *Node) bool {
 // checkNodeStates requires that every drain and decommissioning has ended.
 func (r *run) checkNodeStates() error {
 	for _, n := range r.Nodes {
-		if n.pursuedState != "" {
-			return fmt.Errorf("%s has not completed state=%s", n.Name, n.pursuedState)
+		if n.requestedState != "" {
+			return fmt.Errorf("%s has not completed state=%s", n.Name, n.requestedState)
 		}
 	}
 	return nil
