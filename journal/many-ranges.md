@@ -1,0 +1,67 @@
+# Thousands of active ranges on one node
+
+## Problem
+
+With 3,000 active ranges per node, three nodes carried 8,400 transfers/s; the bank's peak is 25,000.
+Nearly every operation is then a Raft entry of its own, about 145,000 a second at the target, and the
+event loop needed about 22 µs for each. The profile was flat: the raft library allocates about 50 objects
+per entry and replica, and each visit to a replica misses the CPU cache several times.
+
+## Options
+
+| Option | Decision |
+|---|---|
+| Our own Raft, or a follower path beside the library | Probably five times cheaper, but it gives up the library's tests. Not built. |
+| Delay secondary commits by 50 ms, so that they share the next entry | A calculated quarter fewer entries, and reads would wait for those locks. Not built. |
+| Several event loops | Splits, snapshots, flushes and placement would all need locks, and the simulation one more source of order. Not built. |
+| Fork and join over replicas, with the loop routing messages and merging results | The loop would still take one cache miss per message and round: a calculated 4 µs per entry, of a budget of 7. Not built. |
+| Fork and join over **shards** that own their lists, outboxes and log records | Chosen. The loop only splits frames by range ID and concatenates buffers. |
+
+Rare events leave a shard through `runOnLoop`, so elections, splits and snapshots are unchanged. Small
+stores run the same code sequentially, so the simulation covers it. Leaders apply entries in jobs and not in
+the shard, where one read from disk would hold up the whole step.
+
+## Each change
+
+`BenchmarkSparseRanges` runs three stores on one thread, so it shows work and not parallelism. Its figure is
+the user CPU time of `-benchtime 1500x` with set-up, as the mean of two runs on a busy 32-vCPU machine.
+
+| Commit | Change | Gain |
+|---|---|---|
+| `fc2caad` | Parallel shards | 14,000/s carried on 16 vCPUs, at p50 148 ms; before, 8,000/s at 266 ms. Benchmark 45.6 s. |
+| `c0dd961` | No heartbeats to announce a commit for 250 ms | 42.1 s |
+| `68a487c` | A follower is visited once per entry, not three times | 40.2 s |
+| `c16a5c1` | Followers gather about eight entries per round | 37.9 s |
+| `9f7ad3d` | Fewer pointers to follow | 37.2 s, within the noise |
+| `2e672b3` | Retained entries are values | 35.7 s; 0.7 instead of 3 million objects in the heap |
+| `697fd53` | Requests and rounds in the shards | The loop's own work fell from 3.4 to 2.2 s in 10 s, though at 18,000/s before and 12,000/s after. Latency alone: lost in the noise. |
+| `2016ac8` | Helper threads poll for 250 µs | Below |
+| `990f7ea` | No pointer per retained entry | 0.4 million objects; the worst second's p99 at 12,000/s fell from about 180 to 70 ms, in single runs |
+| `0f0ad52` | Log compaction copies nothing | Not measured alone; a stack sampler had found the loop there for 15 to 30 ms |
+
+On a machine that ran nothing else (32 vCPUs, 100,000 accounts, `peak` at 25,000/s), the first six changes
+gave p50 34 to 36 ms and p99 90 to 93 ms. With the default ranges at 150,000/s, nodes used 75.2, 75.2 and 76.9 µs
+per transfer, against 74.3 and 74.7 before them (and 87.1 in a run that the host disturbed).
+
+Polling is a real trade-off. Three alternating runs of 8 s each on that machine, with the first nine changes:
+
+| Threads; polling | p50 (ms) | p99 (ms) | CPU of the nodes per transfer (µs) |
+|---|---|---|---|
+| **8; 250 µs** | 16, 18, 23 | 32, 42, 46 | 702-722 |
+| 8; 5 µs | 24, 26, 32 | 45, 47, 71 | 450-489 |
+| 4; 250 µs | 25, 25, 32 | 49, 50, 68 | 506-509 |
+| 4; 5 µs | 30, 36, 45 | 53, 59, 77 | 405-416 |
+
+It costs two cores per node at this rate, and nothing on a store with fewer than 200 replicas or with
+small steps. Only the first row met 50 ms in every run.
+
+## Wrong guesses and a bug
+
+- "Once the loop has spare time, p99 will follow." It had peaks of 100 to 150 ms every 1.5 s: the garbage
+  collector marked two million objects of retained log entries.
+- "Eight threads give a factor of eight." Without polling they gave three. A step lasts a few hundred
+  microseconds, and the Go runtime wakes threads one after the other.
+- More gateways did not help: three gave the same latency as two.
+- Letting a follower apply entries before its log is synced broke an unstated assumption: a follower declined a
+  snapshot, which the leader takes as an acknowledgement, on the strength of its applied index. The
+  simulation found it after the change had passed 1,000 seeds ([bugs-found.md](bugs-found.md)).
