@@ -18,7 +18,7 @@ is fixed: fast detection matters while somebody waits.
 - **The tick count follows the clock** while ticks are skipped, so timeouts in ticks keep their length.
 - **What counts as activity.** "Any request" fails, because sealers and placement reports never stop:
   about 15 requests a second on three nodes. A lock does identify a client, and a rate of 40 requests a
-  second covers reads. A sender's search for a leader covers a leader that went silent while idle.
+  second from gateways covers reads. A sender's search for a leader covers a leader that went silent while idle.
 - **No timer without work.** The resolver ticks only while there are locks. A router's heartbeats used
   to last 2 s after any request, so the sealer's one round a second kept them going forever. They now
   outlast the router's work only by as long as that work lasted.
@@ -42,5 +42,23 @@ The parts of the design were not measured one by one. The first version was acti
 the splitter's size checks are admin requests, and a tick that met a sealer's write in flight started 40
 more ticks, each of which could meet the next.
 
-In the simulation, a silent leader stalls a write for at most 400 ms under load and 500 ms after an idle
+Counting the requests of nodes was a third mistake: with 15 nodes, their reports kept the placement leader
+active, at 10.7% instead of 4.3%. One thread while idle was not adopted: its gain disappeared once the loop
+read its own sockets, and a compaction would have delayed the first request.
+
+The final version, which includes that change to the loop, against `fc1ef11`, in three alternating runs of 8 s
+on a 32-vCPU machine that ran only these three clusters. Each cell has the median node of each run.
+
+| Cluster | Before | After |
+|---|---|---|
+| 3 nodes, 12 replicas each | 4.2, 4.7, 5.1 | 0.9, 1.1, 1.3 |
+| 3 nodes, 10,000 replicas each | 4.4, 4.9, 5.5 | 1.1, 1.2, 1.8 |
+| 15 nodes | 3.9, 4.3, 5.4 | 0.8, 0.9, 1.0 |
+
+So **1% is narrowly missed** on three nodes, each of which also serves the sealers' ten requests a second, three
+log writes and the placement group. The least loaded of 15 nodes used 0.4 to 0.6%. A cluster with 10,000
+ranges is also not idle while placement evens out the leaders of a staggered start, two per second.
+
+Under load, `stallbench` measured stalls of at most 337 ms for a silent oracle or merchant leader (three trials
+each at 10,000/s), as before. In the simulation, a silent leader stalls a write for at most 400 ms under load and 500 ms after an idle
 period (`TestSilentLeaderIsReplaced`).

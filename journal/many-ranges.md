@@ -34,7 +34,7 @@ the user CPU time of `-benchtime 1500x` with set-up, as the mean of two runs on 
 | `c16a5c1` | Followers gather about eight entries per round | 37.9 s |
 | `9f7ad3d` | Fewer pointers to follow | 37.2 s, within the noise |
 | `2e672b3` | Retained entries are values | 35.7 s; 0.7 instead of 3 million objects in the heap |
-| `697fd53` | Requests and rounds in the shards | The loop's own work fell from 3.4 to 2.2 s in 10 s, though at 18,000/s before and 12,000/s after. Latency alone: lost in the noise. |
+| `697fd53` | Requests and rounds in the shards | Takes about half of the loop's serial work off it, by the profile. Its effect on latency alone was lost in the noise. |
 | `2016ac8` | Helper threads poll for 250 µs | Below |
 | `990f7ea` | No pointer per retained entry | 0.4 million objects; the worst second's p99 at 12,000/s fell from about 180 to 70 ms, in single runs |
 | `0f0ad52` | Log compaction copies nothing | Not measured alone; a stack sampler had found the loop there for 15 to 30 ms |
@@ -54,6 +54,22 @@ Polling is a real trade-off. Three alternating runs of 8 s each on that machine,
 
 It costs two cores per node at this rate, and nothing on a store with fewer than 200 replicas or with
 small steps. Only the first row met 50 ms in every run.
+
+`mixed` in the first configuration had p99 27, 37 and 56 ms.
+
+## Result
+
+The final version, with one million accounts and three runs of 40 s on another machine of that type, carried
+25,000/s without errors, but **missed the latency target**: p50 26, 35 and 36 ms, p99 57, 72 and 73 ms. The
+nodes used 560 to 570 µs per transfer.
+
+The cause of the difference from the table above is not established. Besides the larger ledger and the
+machine, the loop had meanwhile begun to read and write its sockets itself, which is serial work: writing took
+1.4 of the loop's 9.6 s in a profile at 12,000/s. The lower CPU time suggests that the helpers now
+often stop polling between steps. Writing large steps' frames off the loop is the next thing to try.
+
+With 3,000 ranges at 6,000 transfers/s, killing a node stalled all transfers for 58 and 137 ms in two trials, and the
+slowest took 278 ms (`stallbench many-ranges-killed`), so its 1,000 elections were left on the loop.
 
 ## Wrong guesses and a bug
 
