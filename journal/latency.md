@@ -87,9 +87,12 @@ from the timer, and was not measured.
 | None | 20, 23, 17 | 56, 45, 33 | 67, 69, 67 |
 | 0.25 µs per call in flight, at most 1 ms (chosen) | 21, 24, 19 | 40, 50, 73 | 67, 68, 67 |
 
-I first removed the delay. With the CPUs full (shared, 130,000/s) that cost throughput: p50 173, 163 ms and CPU 91, 90,
-against 54, 49 ms and 81, 81 with the fixed delay. The adaptive one approaches the fixed one as calls queue up. At 0.5 µs per
-call and with no threshold it changed nothing at the bank's peak, so the threshold of 1,024 stays.
+The fixed delay loses. The other two are nearly equal on three nodes: the adaptive one saves the gateways 1 µs, also with
+the CPUs full (shared, 150,000/s: 17.6, 18.5, 16.8 against 20.4, 18.8, 19.2; the totals were equal or, in one overloaded run,
+lower). It stays, because it also bounds the frames per second to each node of a large cluster, which was not measured.
+At 0.5 µs per call and with no threshold it changed nothing at the bank's peak.
+
+The 12% in that commit's message is wrong. I had compared binaries that also differed in the nodes' code.
 
 ## Tried and dropped
 
