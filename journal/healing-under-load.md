@@ -22,14 +22,14 @@ touched once, `3a963cc` already met it, as does `9a03283`. Three alternating run
 
 Under 0.1% were late in all of them. The earlier figures came from a machine shared with compilers, and from
 virtual machines on which the first touch of memory takes 4 to 6 s per GiB. Nine nodes at 25,000/s keep about
-ten vCPUs busy, so on A there is nothing left for repair.
+ten vCPUs busy, so on A there is little left for repair.
 
 ## Causes
 
 | Symptom | Cause | Fix | Effect |
 |---|---|---|---|
 | A node took 7.8 s to restart | Reserving the heap for huge pages was one allocation, and Go clears all of it if its first page was used before. A test program hit that in half of its starts. | Blocks of 4 MiB | 20 restarts on C took 0.3 to 2.2 s |
-| Live peers were suspected under overload | Nearly every suspicion came just before a split's log line. Reopening the state machine scanned the tombstones of all locks ever flushed: 34 to 180 ms on each replica at 120,000/s, and about 400 ms on A. | `Close` passes the keys of the held locks to `Open` | 18 suspicions in 450 s became none in 420 s |
+| Live peers were suspected under overload | Most suspicions came within half a second of a split. Reopening the state machine scanned the tombstones of all locks ever flushed: 34 to 180 ms on each replica at 120,000/s, and about 400 ms on A. | `Close` passes the keys of the held locks to `Open` | 18 suspicions in 450 s became none in 420 s |
 | Ranges moved when a rack returned | Its first node made the rack count as live, and the others were then past `replace_after` | They get `replace_after` from that moment | No copy in the model |
 | 56 moves in ten steady minutes | Each new tail pushed its node's other leaders away, and the old tail's node took them | The tail's load repels leaders but evicts none | Model, 15 splits: 225 other moves became none |
 | Leaders moved during a short outage | The 8 s filter counted while a node was heavy, which some always are | It counts while a particular move is worthwhile | Model only |
@@ -85,6 +85,13 @@ simulated tests, and does not catch moderate steal time.
 
 The first version let no recently overloaded node take a leader. If the load itself overloads one node after
 another, the last then keeps everything; it may now return leaders to a node with less load.
+
+## A killed process closes its sockets last
+
+At 70% of capacity a kill stalled transfers for up to 149 ms, nearly all of it before any peer saw the connection
+close. The likely reason is that the kernel frees a process's memory first, and that with cgo Pebble's block cache is in
+small pages. Seven kills each, one run on a busy machine: peers noticed after 39 to 100 ms with cgo, and after 19 to
+39 ms without it. The release is built without cgo, so the stall benchmark should be too.
 
 ## Not explained
 
