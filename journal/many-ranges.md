@@ -66,7 +66,8 @@ nodes used 560 to 570 µs per transfer.
 The cause of the difference from the table above is not established. Besides the larger ledger and the
 machine, the loop had meanwhile begun to read and write its sockets itself, which is serial work: writing took
 1.4 of the loop's 9.6 s in a profile at 12,000/s. The lower CPU time suggests that the helpers now
-often stop polling between steps. Writing large steps' frames off the loop is the next thing to try.
+often stop polling between steps. A test without the nodes' direct writes was inconclusive: at 17,000/s on 16 shared
+vCPUs, p50 was 12.1, 21.9 and 12.7 ms against 12.5, 23.0 and 15.3, and p99 47, 57 and 34 ms against 42, 58 and 61.
 
 With 3,000 ranges at 6,000 transfers/s, killing a node stalled all transfers for 58 and 137 ms in two trials, and the
 slowest took 278 ms (`stallbench many-ranges-killed`), so its 1,000 elections were left on the loop.
