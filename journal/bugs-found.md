@@ -176,6 +176,7 @@ luck. Each needs a narrow window, so faults now aim at it.
   replica caches changes only at the next `Ready`, so it handled the disconnect as a follower's. It never forgot the
   dead leader, and refused every pre-vote.
 - **Fix:** the handler asks the library for the role. `TestDeposedLeaderForgetsSuccessorThatFailsInTheSameBatch`.
+  Since messages wait in the shards, the disconnect discards that append first, and the test fails without that step instead.
 
 ## The last seed could not rejoin with an empty disk
 
@@ -204,7 +205,7 @@ luck. Each needs a narrow window, so faults now aim at it.
 
 ## Two regression tests passed without their fixes
 
-- **Found:** by removing each fix of this page that concerns replication, with `go test -overlay`, and running its test.
+- **Found:** by removing 14 safeguards of `internal/multiraft`, one at a time with `go test -overlay`, and running the test of each.
 - **Root cause:** `TestReturningFollowerIsSentItsBacklogOnce` caused probes with reads, which send no Raft heartbeats since
   gateways confirm them. `TestFollowerCampaignsWhileEntriesAreQueued` depended on the timing and on the size of its entries.
 - **Fix:** the first also sends admin requests. The second suspends the follower, and asserts that it campaigns while a flush
