@@ -42,9 +42,11 @@ type account struct {
 	locks               lockList
 	reservation         *lock
 
-	// entries is a suffix of the committed entries, in commit order. The first numberedCount are
-	// numbered. unsavedCount counts the unnumbered entries without isStored.
+	// entries and then backlog are a suffix of the committed entries, in commit order. The first
+	// numberedCount are numbered. unsavedCount counts the unnumbered entries without isStored.
+	// backlog is nil if it would be empty.
 	entries                     []recentEntry
+	backlog                     *backlog
 	numberedCount, unsavedCount int
 
 	// These back key, row and entries when they fit, which saves three cache misses.
@@ -105,7 +107,10 @@ func (a *account) setRow(row []byte) {
 	assertRowDecoded(reader.Err(), a.key)
 }
 
-func (a *account) getUnnumbered() []recentEntry { return a.entries[a.numberedCount:] }
+func (a *account) getUnnumbered() []recentEntry {
+	a.drainBacklog(math.MaxUint64)
+	return a.entries[a.numberedCount:]
+}
 
 // countEntriesUpTo returns the number of elements of a.entries that committed at or before timestamp.
 func (a *account) countEntriesUpTo(timestamp uint64) int {
@@ -239,7 +244,9 @@ func (a *account) addEntry(entry Entry) {
 	if entry.CommitTimestamp <= a.head.commitTimestamp || index > 0 && a.entries[index-1].CommitTimestamp == entry.CommitTimestamp {
 		return
 	}
-	a.entries = slices.Insert(a.entries, index, recentEntry{Entry: entry})
+	if !a.insertEntry(index, recentEntry{Entry: entry}) {
+		return
+	}
 	a.balance += entry.Amount
 	a.unsavedCount++
 	a.locks.newest.raiseNumberingBound(entry.CommitTimestamp)
@@ -264,6 +271,7 @@ func (m *Machine) removeAccountLock(removed *lock) {
 
 // numberEntries writes the rows of the unnumbered entries that committed at or before bound.
 func (m *Machine) numberEntries(target *account, bound uint64) {
+	target.drainBacklog(bound)
 	for ; target.numberedCount < len(target.entries); target.numberedCount++ {
 		entry := &target.entries[target.numberedCount]
 		if entry.CommitTimestamp > bound {

@@ -122,7 +122,7 @@ func (f *fixture) requireBalance(expected int64, read *pendingRead) {
 func (f *fixture) readEntries(first, last uint64) (entries []mvcc.Entry, resumeTimestamp uint64) {
 	f.t.Helper()
 	key := getEntryKey(first)
-	payload := f.requireAnswer(mvcc.StatusOK, f.startRead(key, mvcc.AppendReadEntries(nil, key, last, 100)))
+	payload := f.requireAnswer(mvcc.StatusOK, f.startRead(key, mvcc.AppendReadEntries(nil, key, last, mvcc.MaxEntryLimit)))
 	entries, resumeTimestamp, err := mvcc.DecodeEntries(nil, payload)
 	require.NoError(f.t, err)
 	return entries, resumeTimestamp

@@ -58,6 +58,7 @@ func (w *lockWait) blockOnAccount(target *account, timestamp, ignoredStart uint6
 
 // findHead returns the state of the account at timestamp if its entries in memory determine it.
 func (a *account) findHead(timestamp uint64) (head, bool) {
+	a.drainBacklog(timestamp)
 	count := a.countEntriesUpTo(timestamp)
 	if timestamp < a.head.commitTimestamp {
 		if count == 0 {
@@ -67,6 +68,9 @@ func (a *account) findHead(timestamp uint64) (head, bool) {
 	}
 	// Recent timestamps are the common case, so subtract the newer entries from the total.
 	state := head{sequenceNumber: a.head.sequenceNumber + uint64(count-a.numberedCount), balance: a.balance}
+	if a.backlog != nil {
+		state.balance -= a.backlog.amountSum
+	}
 	for index := count; index < len(a.entries); index++ {
 		state.balance -= a.entries[index].Amount
 	}
@@ -102,6 +106,7 @@ func (a *account) visitUnnumbered(low, high uint64, isDescending bool, visit fun
 	if low > high {
 		return true
 	}
+	a.drainBacklog(high)
 	entries := a.entries[a.countEntriesUpTo(low-1):a.countEntriesUpTo(high)]
 	if isDescending {
 		state, _ := a.findHead(high)
