@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/big"
+	"math/bits"
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -18,8 +19,8 @@ import (
 // recordPageSize keeps each read of the log short for the range that serves it.
 const recordPageSize = 1024
 
-// pagesPerReader bounds the pages of the log, per concurrent reader, whose hashes wait to be appended in order.
-const pagesPerReader = 8
+// segmentsPerReader is the most segments of the log for each concurrent reader, so that all finish at about the same time.
+const segmentsPerReader = 8
 
 // visitFacts reads the log, the accounts and the entries of the snapshot. It adds counts, and the
 // problems that one source shows by itself, to report.
@@ -36,20 +37,30 @@ func (a *auditor) visitFacts(ctx context.Context, report *Report, visit func(fac
 	return nil
 }
 
+// scanLog divides the log into perfect subtrees and a remainder. Neighbouring records are in one
+// range, so only readers that are far apart use different nodes.
 func (a *auditor) scanLog(ctx context.Context, report *Report, visit func(fact, int)) error {
-	var tree evidence.Tree
-	for tree.Size < a.checkpoint.TreeSize {
-		pageHashes := make([][]tlog.Hash, pagesPerReader*a.Concurrency)
-		err := a.runConcurrently(ctx, len(pageHashes), func(ctx context.Context, index int) (err error) {
-			startIndex := tree.Size + uint64(index)*recordPageSize
-			pageHashes[index], err = a.scanRecords(ctx, startIndex, min(startIndex+recordPageSize, a.checkpoint.TreeSize), report, visit)
-			return err
-		})
-		if err != nil {
-			return err
+	segmentSize := uint64(1) << bits.Len64(a.checkpoint.TreeSize/uint64(segmentsPerReader*a.Concurrency))
+	segments := make([]evidence.Tree, (a.checkpoint.TreeSize+segmentSize-1)/segmentSize)
+	// With this stride, concurrent readers start evenly spaced.
+	stride := (len(segments) + a.Concurrency - 1) / a.Concurrency
+	err := a.runConcurrently(ctx, stride*a.Concurrency, func(ctx context.Context, number int) error {
+		index := number%a.Concurrency*stride + number/a.Concurrency
+		if index >= len(segments) {
+			return nil
 		}
-		for _, hash := range slices.Concat(pageHashes...) {
-			tree.AppendSubtree(0, hash, nil)
+		startIndex := uint64(index) * segmentSize
+		return a.scanRecords(ctx, startIndex, min(startIndex+segmentSize, a.checkpoint.TreeSize), &segments[index], report, visit)
+	})
+	if err != nil {
+		return err
+	}
+	var tree evidence.Tree
+	for _, segment := range segments {
+		for _, hash := range segment.Subtrees {
+			height := bits.Len64(segment.Size) - 1
+			tree.AppendSubtree(height, hash, nil)
+			segment.Size -= 1 << height
 		}
 	}
 	report.RecordCount = tree.Size
@@ -59,18 +70,20 @@ func (a *auditor) scanLog(ctx context.Context, report *Report, visit func(fact, 
 	return nil
 }
 
-// scanRecords visits the records in [startIndex, endIndex) and returns their hashes.
-func (a *auditor) scanRecords(ctx context.Context, startIndex, endIndex uint64, report *Report, visit func(fact, int)) (hashes []tlog.Hash, err error) {
-	for index := startIndex; index < endIndex; index = startIndex + uint64(len(hashes)) {
-		page, err := a.Client.ListSealedRecords(ctx, &kaldenv1.ListSealedRecordsRequest{StartIndex: index, PageSize: uint32(endIndex - index), LeavesOnly: true})
+// scanRecords visits the records in [startIndex, endIndex) and appends them to tree, which must be empty.
+func (a *auditor) scanRecords(ctx context.Context, startIndex, endIndex uint64, tree *evidence.Tree, report *Report, visit func(fact, int)) error {
+	for index := startIndex; index < endIndex; index = startIndex + tree.Size {
+		page, err := a.Client.ListSealedRecords(ctx, &kaldenv1.ListSealedRecordsRequest{
+			StartIndex: index, PageSize: uint32(min(endIndex-index, recordPageSize)), LeavesOnly: true,
+		})
 		if err != nil {
-			return nil, fmt.Errorf("read the log at index %d: %w", index, err)
+			return fmt.Errorf("read the log at index %d: %w", index, err)
 		}
 		if len(page.Records) == 0 {
-			return nil, fmt.Errorf("the log has no record at index %d, below tree_size=%d", index, a.checkpoint.TreeSize)
+			return fmt.Errorf("the log has no record at index %d, below tree_size=%d", index, a.checkpoint.TreeSize)
 		}
 		for _, record := range page.Records {
-			hashes = append(hashes, tlog.RecordHash(record.Leaf))
+			tree.AppendSubtree(0, tlog.RecordHash(record.Leaf), nil)
 		}
 		if err := a.visitPage(ctx, len(page.Records), func() {
 			for offset, record := range page.Records {
@@ -79,10 +92,10 @@ func (a *auditor) scanRecords(ctx context.Context, startIndex, endIndex uint64, 
 				}
 			}
 		}); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return hashes, nil
+	return nil
 }
 
 func visitLeaf(data []byte, visit func(fact, int)) error {
