@@ -203,7 +203,9 @@ func (s *scheduler) planNewTail(tail newTail) {
 	} else {
 		planned.voters = getLocations(voters)
 	}
-	if newLeader := findLightestLeader(voters, tail.leader); newLeader != nil {
+	// Tails fill together, and a store that is held may have received one whose load has not begun.
+	unheld := slices.DeleteFunc(slices.Clone(voters), func(store *storeState) bool { return store.isHeld || store.isAvoided })
+	if newLeader := cmp.Or(findLightestLeader(unheld, tail.leader), findLightestLeader(voters, tail.leader)); newLeader != nil {
 		planned.newLeader = newLeader.GetLocation()
 		s.addMove(planned)
 	}

@@ -19,6 +19,9 @@ const (
 	leaderMarginFraction = 0.25
 )
 
+// tailSurplusFactor is between the load of one tail and that of two, which are equally busy.
+const tailSurplusFactor = 1.5
+
 // imbalanceRunCount is the number of scheduler runs for which moving a leader must have been
 // worthwhile, so that a burst of load or a short outage moves none.
 const imbalanceRunCount = 40
@@ -91,7 +94,7 @@ func (s *scheduler) planLeaders(canMoveReplicas bool) {
 			s.relieveOverload(store)
 		case store.isStable:
 			s.separateSystemLeaders(store)
-			if s.hasTooManyLeaders(store) {
+			if !s.spreadTails(store) && s.hasTooManyLeaders(store) {
 				s.sampledStores = append(s.sampledStores, store.Store)
 				s.balanceLeaders(store, canMoveReplicas)
 			}
@@ -146,12 +149,38 @@ func (s *scheduler) separateSystemLeaders(store *storeState) {
 	}
 }
 
+// spreadTails reports whether store leads at least two busy tails more than another voter of one of
+// them, and moves that tail once this has lasted.
+func (s *scheduler) spreadTails(store *storeState) bool {
+	for _, led := range store.report.Leaders {
+		if !isEvidenceKey(led.StartKey) || led.Load < s.settings.SplitOperationRate || store.tailLoad <= tailSurplusFactor*led.Load {
+			continue
+		}
+		descriptor, set := s.findLedRange(led)
+		if set == nil || !set.isSettled {
+			continue
+		}
+		target := findLightestLeader(slices.DeleteFunc(slices.Clone(set.stores), func(other *storeState) bool {
+			return !other.canTakeLeader() || store.tailLoad-other.tailLoad <= tailSurplusFactor*led.Load
+		}), store.Store)
+		if target == nil {
+			continue
+		}
+		s.imbalancedStores = append(s.imbalancedStores, store.Store)
+		if !store.isHeld && !target.isHeld && store.imbalancedRunCount >= imbalanceRunCount {
+			s.moveLeader(&move{reason: reasonLoad, descriptor: descriptor}, store, target, led.Load)
+		}
+		return true
+	}
+	return false
+}
+
 // balanceLeaders moves at most one leader of store. If no other member is light enough to take a
 // hot range, the store's replica moves to the lightest store of its rack, with the leadership.
 func (s *scheduler) balanceLeaders(store *storeState, canMoveReplicas bool) {
 	isImbalanced := false
 	for _, led := range store.report.Leaders {
-		// Every transfer needs the oracle and the tail, so they move only off an overloaded store.
+		// Every transfer needs the oracle and the tail, so their load alone does not move them.
 		if len(led.StartKey) == 0 || isSystemKey(led.StartKey) || isEvidenceKey(led.StartKey) && led.Load > 0 {
 			continue
 		}

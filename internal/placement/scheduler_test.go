@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/keyspace"
@@ -251,6 +252,50 @@ func TestRotatingTailMovesNoOtherRange(t *testing.T) {
 		tail = m.machine.directory.findRange(tail.StartKey)
 	}
 	require.Equal(t, map[moveReason]int{reasonNewTail: splitCount}, m.moveCounts)
+}
+
+// newTailsModel returns three nodes, of which the first leads tailCount equally busy tails.
+func newTailsModel(t *testing.T, tailCount int) *model {
+	m := openModel(t, vfs.NewMem(), "/rows", protocol.Timing{Scale: 30})
+	m.bootstrapCluster(makeNodes(3, 3), BootstrapOptions{TailCount: tailCount}, 1)
+	var tails []leaderReport
+	for _, node := range m.nodes {
+		node.leaders = slices.DeleteFunc(node.leaders, func(led leaderReport) bool {
+			if led.Load = 50_000; isEvidenceKey(led.StartKey) {
+				tails = append(tails, led)
+			}
+			return isEvidenceKey(led.StartKey)
+		})
+	}
+	m.nodes[0].leaders = append(tails, m.nodes[0].leaders...)
+	return m
+}
+
+func TestTailsOfOneStoreAreSpread(t *testing.T) {
+	m := newTailsModel(t, 6)
+	m.runSteps(imbalanceRunCount - 1)
+	require.Zero(t, m.moveCounts[reasonLoad], "a burst moves nothing")
+	m.runUntilIdle()
+	for _, node := range m.nodes {
+		require.Equal(t, 2, countFunc(node.leaders, func(led leaderReport) bool { return isEvidenceKey(led.StartKey) }))
+	}
+	require.Equal(t, 4, m.moveCounts[reasonLoad])
+}
+
+func TestTailsThatSplitTogetherGetDifferentLeaders(t *testing.T) {
+	m := newTailsModel(t, 2)
+	m.nodes[2].leaders[0].Load = 1000
+	newLeaders := map[int]bool{}
+	for _, led := range slices.Clone(m.nodes[0].leaders[:2]) {
+		tail := m.recordSplit(m.machine.directory.findRange(led.StartKey), 2)
+		m.nodes[0].leaders = append(m.nodes[0].leaders, leaderReport{ID: tail.ID, StartKey: tail.StartKey})
+		m.machine.leader.newTails = []newTail{{descriptor: tail, leader: m.nodes[0].Store}}
+		m.runSteps(2)
+		newLeaders[slices.IndexFunc(m.nodes, func(node *modelNode) bool {
+			return slices.ContainsFunc(node.leaders, func(led leaderReport) bool { return led.ID == tail.ID })
+		})] = true
+	}
+	require.Equal(t, map[int]bool{1: true, 2: true}, newLeaders)
 }
 
 func TestOverloadedStoreLosesTailAndTakesNoLeaders(t *testing.T) {
