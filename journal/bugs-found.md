@@ -213,3 +213,9 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Also untested:** the leader's checks of a claim's term and generation, a voter's check that the leader's store is up, the
   cache's check for an evicted newer slot, and the floor of the evidence filter after a restart. Each could be removed without a failure in
   its package. `TestOnlyATrueClaimIsSupported`, `TestSnapshotDoesNotRestoreAnEvictedAccount`, `TestCommittedEvidenceIsNeverOverwritten`.
+
+## Late commits on a hot account took quadratic time
+
+- **Found:** by `peak` at 1,000,000/s on 24 machines. One node did not answer for 20 s after the load had ended.
+- **Root cause:** each commit was inserted into a sorted slice of the account's unnumbered entries ([scale.md](scale.md#the-merchant-stopped-24-nodes)).
+- **Fix:** later entries wait in a B-tree. `TestLateCommitShiftsBoundedEntryCount`, `TestCommitsFarOutOfOrder`.

@@ -91,3 +91,69 @@ Three findings on 582 nodes led to changes that were not measured at that size a
 high latency and refusals, and one range took 33 s longer to repair than the others: see
 [healing-under-load.md](healing-under-load.md). Calls were refused after a gateway was killed: see
 [admission-control.md](admission-control.md#a-wider-window-and-refusals-in-the-client).
+
+# The second measurement on separate machines
+
+[docs/deployment.md](../docs/deployment.md) has the results. The scale-out used `6fe1b32`, the bank's cluster `cfedefc`, and
+the last run on 24 nodes `e2b65ec`. The figures below are single runs.
+
+## The merchant stopped 24 nodes
+
+12 nodes reached 594,000/s, and 24 only 663,000/s with half-idle machines. At 1,000,000/s throughput fell to 500,000/s and
+1.4 million locks piled up. One node then answered nothing for 20 s after the load had ended, and used one to two cores.
+
+It had the most operations, so it probably led the merchant, which gets 12% of all transfers. No profile covers those 20 s.
+`addEntry` inserted each commit into a sorted slice. The number of
+entries that a late commit shifts is the rate times the delay, and the delay grows with the queue, so overload fed itself. At
+800,000/s the function already had 1.1 s of a 10 s profile, on the range's only thread.
+
+| Option | Decision |
+|---|---|
+| Buffer late entries and merge them in batches | The latest commit releases the oldest lock, which forces a merge at once. Not built. |
+| A gap buffer | Fast for one gateway's batch, still quadratic in random order. Not built. |
+| Move the later entries to a B-tree, until they are numbered or read | Chosen. Nothing commits below such an entry, so only a flush brings one back early. |
+
+| `BenchmarkCommitsInRandomOrder`, µs per commit, on a busy machine | 300 locks | 3,000 | 30,000 | 300,000 |
+|---|---|---|---|---|
+| Slice | 0.8 | 2.0 | 11 | 255 |
+| B-tree beyond 128 shifted entries | 1.2 | 2.1 | 2.2 | 3.6 |
+
+Afterwards 24 nodes carried 907,000/s, and no lock was left a second after the load. That is not this change's gain alone: the
+machines were others, the next fix was in, and the first run had the merchant on one of its slowest machines.
+
+## Tails shared a leader
+
+In one run of three nodes, one led 11 of 18 ranges and sent 104 MiB/s, the median node 17; that run reached 157,000/s, and a
+better balanced one 193,000/s. Leader balancing skipped active tails, which is right for one tail only. Three tails that split
+together also all went to the same node, because a new tail has no load for 2 s. The scheduler now spreads them. Its tests show the
+spread; the gain in throughput was not measured.
+
+## The audit did not get faster with the cluster
+
+It read one page at a time. Rows are records, accounts and entries.
+
+| Cluster | Readers | Rows per second |
+|---|---|---|
+| 12 nodes on 16 vCPUs, 2 million accounts | 1 | 156,000 |
+| The same | 16: segments of the account table, neighbouring pages of the log | 614,000 |
+| 144 nodes on separate machines | 48, the same way | 310,000 |
+| 600 nodes on separate machines | 64, in distant parts of the log | 405,000 |
+
+Neighbouring pages are in one range, hence the last change; its own gain was not measured, and neither was what limits 600 nodes.
+One reader stays the default, because its effect on transfers is the one that has been measured.
+
+## Wrong guesses
+
+- "The sealer needs more pages in flight." While accounts were opened on 600 nodes it sealed 20,000 to 40,000 records/s. The gateways were
+  restarted with 24 concurrent pages instead of 8, and with intervals that read on until they are complete. It then sealed 105,000/s on
+  average, but the old code had reached 75,000/s just before, once it had left the active tail. The change was not kept.
+- "Five vCPUs are enough for the bank's machines." The host showed the median machine 81% busy, and p50 rose from about 100 ms on
+  8 vCPUs to 160 ms, although the code was faster. The echo from the gateways' machines took 20 ms.
+- The test script stopped the nodes of one round before its generators had verified, so that round was repeated.
+
+## Still open
+
+- A gateway with 600 peers sends about one packet per operation, which a tunnel cannot carry quickly. Batching needs fewer peers or a delay.
+- A rack's return cost 31,745 transfers. The scheduler had moved 42 leaders off overloaded nodes, yet gave a new tail to a node that
+  had slowed the tail a minute earlier. It had been killed and restarted in between.
+- With many tails the sealer is the first limit: one gateway receives and hashes every record while it serves transfers.
