@@ -6,8 +6,14 @@ During repair and balancing 1 to 45% of transfers took over 50 ms, and on 8 vCPU
 failed. Overload caused elections, calls ended after their deadline, and the scheduler was never still.
 
 `stallbench --log-directory` merges all logs with the client's latency per 100 ms. Most causes below were
-found by reading which line precedes a spike. Machines A and C are those of [docs/failures.md](../docs/failures.md).
+found by reading which line precedes a spike. [docs/failures.md](../docs/failures.md) has the current figures.
 Apply, flushes and reads became cheaper at the same time, so only figures with a named variant are a change's own gain.
+
+All machines are AMD EPYC virtual machines:
+
+- **A:** the whole cluster and the client on 8 vCPUs, data on tmpfs, `--memory-mib 1500`.
+- **C:** nine nodes (4 vCPUs and a disk each) in three racks, two gateways (8 vCPUs each) and a client, with
+  round trips of 2 ms or more.
 
 ## The largest wrong guess
 
@@ -22,7 +28,8 @@ touched once, `3a963cc` already met it, as does `9a03283`. Three alternating run
 
 Under 0.1% were late in all of them. The earlier figures came from a machine shared with compilers, and from
 virtual machines on which the first touch of memory takes 4 to 6 s per GiB. Nine nodes at 25,000/s keep about
-ten vCPUs busy, so on A there is little left for repair.
+ten vCPUs busy, so on A there is little left for repair: in the worst of three trials, 20% of transfers took over 50 ms in
+`node-destroyed`, 4.7% in `rack-cut-off` and 9.9% in `nodes-added`.
 
 ## Causes
 
@@ -92,6 +99,16 @@ At 70% of capacity a kill stalled transfers for up to 149 ms, nearly all of it b
 close. The likely reason is that the kernel frees a process's memory first, and that with cgo Pebble's block cache is in
 small pages. Seven kills each, one run on a busy machine: peers noticed after 39 to 100 ms with cgo, and after 19 to
 39 ms without it. The release is built without cgo, so the stall benchmark should be too.
+
+## Separate machines
+
+The longest gap of a `kalden bench` run at 25,000/s on C with ten faults, returns included. The builds used cgo.
+
+| Leader of | Killed (ms) | Silent (ms) |
+|---|---|---|
+| The oracle | 91 (`84727ec`) | 343 (`84727ec`) |
+| The tail | 88 (`52be43d`) | 443 (`84727ec`) |
+| The merchant's range | **605** (`52be43d`) | 323 (`52be43d`) |
 
 ## Not explained
 
