@@ -51,8 +51,50 @@ Three ranges per table instead of six had a lower p99 in one noisy pair of runs 
   10 ms per huge page.
 - Short runs hid the two worst stalls, which both came from splits.
 
+## From 115,000 to 215,000 transfers/s
+
+A profile after a minute at 100,000/s gave, of the nodes' 89 µs: applying 35, compactions 22 and flushes 10. Applying was
+nearly all cache misses, about 80 lines per transfer and replica, because a range's rounds move between cores.
+
+Each row is against the commit before it: three alternating runs of 6 s on 32 vCPUs, with 500,000 accounts. Such runs end
+before compactions begin. The first run of the first five rows was on a busy host.
+
+| Commit | Change | Load | Nodes' CPU before, µs | After | Verdict |
+|---|---|---|---|---|---|
+| `0d00299` | Recent evidence commits in a bit set, instead of a lookup | `peak`, 150,000/s | 91, 89, 92 | 87, 91, 91 | Noise; it removed Pebble seeks from the tail's thread |
+| `dcb2485` | Radix sort, and 12 key bytes per item | the same | 87, 91, 91 | 89, 89, 89 | About 2% |
+| `b522acb` | Locks and accounts at consecutive addresses | the same | 89, 89, 89 | 85, 83, 82 | 6% |
+| `a37839c` | Linear probing in the account cache, and preloading | the same | 85, 83, 82 | 80, 75, 76 | 8% |
+| `510b1db` | Prefetch for 32 operations | the same | 80, 75, 76 | 73, 72, 73 | 5% |
+| `16bcc31` | Newest entries from the buffer alone | `mixed`, 80,000/s | 132, 131, 133 | 127, 128, 129 | 3% |
+| `b17499c` | Fault in the heap ahead of its growth | the same | 127, 128, 129 | 131, 129, 129 | None here, where the host had already backed the memory |
+| `e83218f` | S2-compressed entries | `peak`, 200,000/s | 59, 55, 56 | 54, 54, 56 | See below |
+
+- **Compression is a trade-off.** The disk wrote 4.4 instead of 6.5 GB in every run, but p99 was 36, 41, 40 against 32, 31, 26 ms.
+  It stays, because at 230,000/s the uncompressed logs took the disk to 700 MB/s before the large compactions began, and because it
+  also shrinks the tail's traffic and the retained log. Two minutes without it were not measured.
+- **`147ff6f`: twice the flush size and twice the depth of level 0.** Compactions wrote 1.0 GB for 10 million transfers, against
+  2.7 GB for 7.5 million (one run each). Statements seek in more sublevels, and a restart replays more.
+- **`c2eb5dc`: the heap limit.** With 10 million accounts the live heap reached it, because without cgo Pebble's cache is on the Go heap
+  and was subtracted as well. The collector took 15% of the CPU time and 100,000/s was refused in bursts. Afterwards it took 1% (one run each).
+- `97b01d2`, `e33b144`, `b427ef7` and `cc34385` each answer a stall seen in one profile. Their own gains were not measured.
+
+The gateways' changes are in `latency.md`. In total, with 200,000/s offered for 6 s to three gateways and 200,000 accounts, alternating:
+`baseline` committed 14,058, 9,545 and 34,000/s, because it collapses under that overload; `e2b65ec` committed everything, at a p99 of
+75, 41 and 36 ms and 72, 73 and 71 µs.
+
+### More wrong guesses
+
+- Prefetching had been dropped as useless. The totals of noisy runs had hidden it, and pooled objects left it too many lines to load.
+- We expected recompacted evidence to be the compactions' main cost. It was a tenth; the random rows were the rest.
+- A few accounts that evicted each other from a half-empty cache looked harmless. Each miss is a scan, and a scanned range keeps its
+  buffer sorted, so every replica paid 3% for them.
+- `peak` at 240,000/s collapsed for 40 s in one run of `feff226`, and we suspected the disk. It did not recur after late commits on a hot account
+  stopped taking quadratic time (`scale.md`), but that cause is not confirmed.
+
 ## Not built
 
-- **Followers that apply the leader's writes to accounts too.** It would save up to two thirds of the apply cost,
-  but a new leader would start with no cached account.
-- **Several event loops per node, or one entry for several ranges,** which thousands of active ranges need.
+- **Followers that apply the leader's writes to accounts too.** Their applying is now about 12 µs of 88, and they would still have to
+  decode the writes and keep the locks. Only the request key's outcome is taken from the leader (`0a41107`).
+- **Size-tiered compaction,** which Pebble lacks. Compactions are 27% of the nodes' time with 10 million accounts.
+- **Evidence in append-only files.** Most evidence already enters the last level directly; `storage-engine.md` compares value separation.
