@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -33,6 +34,18 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
+// seedsPerPoolReset bounds the memory of TestSeeds. Pebble's pooled iterators keep pointers to closed
+// engines, and so to whole finished runs, for as long as other seeds reuse the pool.
+const seedsPerPoolReset = 100
+
+// resetPools empties every sync.Pool, which takes two collections during which no seed runs.
+func resetPools(running *sync.RWMutex) {
+	running.Lock()
+	defer running.Unlock()
+	runtime.GC()
+	runtime.GC()
+}
+
 func runSeed(seed uint64) (simulation.Result, error) {
 	var options simulation.Options
 	if *printsLog {
@@ -53,13 +66,19 @@ func TestSeeds(t *testing.T) {
 	var (
 		workers                 sync.WaitGroup
 		mutex                   sync.Mutex
+		running                 sync.RWMutex
 		nextIndex, failureCount atomic.Int64
 		counts                  = map[string]int{}
 	)
 	for range flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int) {
 		workers.Go(func() {
 			for index := uint64(nextIndex.Add(1) - 1); index < *seedCount && failureCount.Load() < *failureLimit; index = uint64(nextIndex.Add(1) - 1) {
+				if (index+1)%seedsPerPoolReset == 0 {
+					resetPools(&running)
+				}
+				running.RLock()
 				result, err := runSeed(*firstSeed + index)
+				running.RUnlock()
 				if err != nil {
 					failureCount.Add(1)
 					t.Error(err)
