@@ -219,3 +219,14 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Found:** by `peak` at 1,000,000/s on 24 machines. One node did not answer for 20 s after the load had ended.
 - **Root cause:** each commit was inserted into a sorted slice of the account's unnumbered entries ([scale.md](scale.md#the-merchant-stopped-24-nodes)).
 - **Fix:** later entries wait in a B-tree. `TestLateCommitShiftsBoundedEntryCount`, `TestCommitsFarOutOfOrder`.
+
+## Long batches of seeds ran out of memory
+
+- **Found:** four batches of 2,500 seeds at `e2b65ec`, on machines with 32 GB. The kernel killed one after 5 minutes; the
+  others had filled their memory and were stopped. No seed had failed, and the same seeds pass in batches of 250.
+- **Root cause:** finished runs stayed reachable from a `sync.Pool`: the live heap grew by about 10 MB per seed, and fell to 1 MB
+  after two collections with no seed running. `GOGC` is 600 in these tests. A search from every pooled object found one path, from Pebble's
+  `iterAlloc` through a stale level of its merging heap to the logger, the engine and the simulated disk.
+  A node has one open engine, so this needs a process that opens thousands.
+- **Wrong guess:** the pooled blocks of locks and accounts in `internal/mvcc`. The heap grew as fast without those pools.
+- **Fix:** `TestSeeds` empties the pools every 100 seeds. 2,000 seeds, 16 at a time, then peak at 15 GB. No test asserts that bound.
