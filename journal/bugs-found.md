@@ -208,7 +208,7 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Found:** by removing 14 safeguards of `internal/multiraft`, one at a time with `go test -overlay`, and running the test of each.
 - **Root cause:** `TestReturningFollowerIsSentItsBacklogOnce` caused probes with reads, which send no Raft heartbeats since
   gateways confirm them. `TestFollowerCampaignsWhileEntriesAreQueued` depended on the timing and on the size of its entries.
-- **Fix:** the first also sends admin requests. The second suspends the follower, and asserts that it campaigns while a flush
+- **Fix:** the first also sends admin requests. The second suspends the follower, and leaves it without a leader while a flush
   is ahead of the library. Both fail again without their fixes.
 - **Also untested:** the leader's checks of a claim's term and generation, a voter's check that the leader's store is up, the
   cache's check for an evicted newer slot, and the floor of the evidence filter after a restart. Each could be removed without a failure in
@@ -230,3 +230,10 @@ luck. Each needs a narrow window, so faults now aim at it.
   A node has one open engine, so this needs a process that opens thousands.
 - **Wrong guess:** the pooled blocks of locks and accounts in `internal/mvcc`. The heap grew as fast without those pools.
 - **Fix:** `TestSeeds` empties the pools every 100 seeds. 2,000 seeds, 16 at a time, then peak at 15 GB. No test asserts that bound.
+
+## A direct write dropped frames on a full socket
+
+- **Found:** `TestSendDoesNotBlockOnFullSocketAndKeepsTheOrder` failed 12 of 40 runs on two cores, and passed on 16.
+- **Root cause:** until the connection's writer ran, the loop kept writing directly. Once 256 KiB were unsent, each further
+  frame was discarded. The protocols tolerate loss, so it cost time but no answer.
+- **Fix:** frames are queued while the socket has unsent output.

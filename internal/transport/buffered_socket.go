@@ -85,6 +85,12 @@ func (s *bufferedSocket) Write(data []byte) (int, error) {
 	return s.output.Write(data)
 }
 
+func (s *bufferedSocket) hasOutput() bool {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	return s.output != nil
+}
+
 // flushOutput passes the output to write if it has at least minSize bytes, and keeps what write does
 // not accept. Calls must not overlap.
 func (s *bufferedSocket) flushOutput(minSize int, write func([]byte) (int, error)) error {

@@ -27,6 +27,10 @@ func (n *TLSNetwork) beginDirectWrite(peerName string, frameSize int) *connectio
 	if frameSize > maxDirectWriteSize || remote == nil || remote.current == nil || remote.current.polled == nil || len(remote.queue) > 0 {
 		return nil
 	}
+	// writeBatch gives up on a frame once maxWriteSize bytes wait for a full socket.
+	if remote.current.socket.hasOutput() {
+		return nil
+	}
 	if batch := n.watcher.GetBatchCount(); batch != n.directWriteBatch {
 		n.directWriteBatch, n.directWriteCount = batch, 0
 	}
