@@ -40,9 +40,6 @@ type execution struct {
 	delayedBytes int
 	// outcomes are the leader's, for entries whose round has not begun.
 	outcomes []entryOutcomes
-	// awaitStartTime is when the replica first lacked the writes of the leader, or zero.
-	awaitStartTime   time.Duration
-	isAwaitingWrites bool
 	// confirmedAdmin holds admin requests, which run on the loop after the current round.
 	confirmedAdmin []*clientRequest
 	// job owns the replica's round, machine and rows while it is not nil.

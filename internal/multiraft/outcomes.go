@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kalden/kalden/internal/codec"
 )
@@ -36,21 +35,6 @@ func (r *replica) handleOutcomes(body []byte) {
 	if received.index > r.applied.index && len(r.outcomes) < maxOutcomeEntryCount {
 		r.outcomes = append(r.outcomes, received)
 	}
-}
-
-// mustAwaitWrites reports whether the writes of the entry at index are probably still on their way.
-func (r *replica) mustAwaitWrites(index uint64) bool {
-	if _, isShipper := r.machine.(WriteShipper); !isShipper || r.isLeader() || r.leaderID == 0 {
-		return false
-	}
-	if count := len(r.outcomes); count > 0 && r.outcomes[count-1].index >= index {
-		r.awaitStartTime = 0
-		return false
-	}
-	if r.awaitStartTime == 0 {
-		r.awaitStartTime = r.store.now
-	}
-	return r.store.now-r.awaitStartTime < 200*time.Millisecond
 }
 
 // takeOutcomes returns the outcomes of the entry at index, or nil, and drops those of earlier entries.

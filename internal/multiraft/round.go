@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/s2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kalden/kalden/internal/codec"
@@ -57,9 +56,6 @@ func (r *replica) beginRound() (costBytes int) {
 	lastIndex, count := r.applied.index, 0
 	for ; count < len(r.committed) && !isControl(r.committed[count]) && costBytes < maxRoundBytes; count++ {
 		write := committedWrite{entry: r.committed[count]}
-		if r.isAwaitingWrites = r.mustAwaitWrites(write.entry.GetIndex()); r.isAwaitingWrites {
-			break
-		}
 		if write.outcomes = r.takeOutcomes(write.entry.GetIndex()); r.isOwnEntry(write.entry) {
 			write.requests = r.proposals[0]
 			r.proposals = slices.Delete(r.proposals, 0, 1)
@@ -102,37 +98,32 @@ func (r *replica) applyWrite(write committedWrite) {
 	epoch, block := cutWriteEntry(write.entry)
 	// A split can precede the entry in the log, after which its keys may belong to another range.
 	isCurrent := epoch == r.descriptor.Epoch
-	shipper, isShipper := r.machine.(WriteShipper)
-	if isShipper && write.requests == nil && write.outcomes != nil {
-		writes, err := s2.Decode(nil, write.outcomes)
-		if err != nil {
-			panic(err)
-		}
-		shipper.CopyWrites(writes)
-		return
-	}
 	operations := newOperationReader(block, r.machine)
 	defer operations.releaseReader()
 	if write.requests == nil {
 		if isCurrent {
-			r.applyAsFollower(operations, nil)
+			r.applyAsFollower(operations, write.outcomes)
 		}
 		return
 	}
-	if isShipper {
-		shipper.BeginRecording()
-	}
+	var outcomes []byte
+	follower, usesOutcomes := r.machine.(OutcomeFollower)
+	usesOutcomes = usesOutcomes && follower.UsesOutcomes()
 	for _, request := range write.requests {
 		var results []byte
 		if isCurrent {
 			results = r.collectResults(request, func(_ int, results []byte) []byte {
-				return r.machine.Apply(operations.readOperation(), results)
+				extended := r.machine.Apply(operations.readOperation(), results)
+				if usesOutcomes {
+					outcomes = append(outcomes, extended[len(results)])
+				}
+				return extended
 			})
 		}
 		r.answers = append(r.answers, answer{request: request, results: results})
 	}
-	if isShipper {
-		r.unsentOutcomes = append(r.unsentOutcomes, entryOutcomes{write.entry.GetIndex(), s2.Encode(nil, shipper.EndRecording())})
+	if len(outcomes) >= minOutcomeCount {
+		r.unsentOutcomes = append(r.unsentOutcomes, entryOutcomes{write.entry.GetIndex(), outcomes})
 	}
 }
 
@@ -194,10 +185,7 @@ func (r *replica) finishRound() {
 	}
 	r.operationCount, r.executedCount = r.operationCount+uint64(r.executedCount), 0
 	r.writes, r.reads, r.responses = clearSlice(r.writes), clearSlice(r.reads), clearSlice(r.responses)
-	if r.isAwaitingWrites {
-		r.isAwaitingWrites = false
-		s.delayed.addReplica(r)
-	} else if len(r.committed)+len(r.applyResponses)+len(r.confirmedAdmin) > 0 || r.hasReadsDueAt(r.applied.index) {
+	if len(r.committed)+len(r.applyResponses)+len(r.confirmedAdmin) > 0 || r.hasReadsDueAt(r.applied.index) {
 		s.executable.addReplica(r)
 	}
 	r.updateBusyState()

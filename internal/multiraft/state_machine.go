@@ -49,15 +49,6 @@ type Prefetcher interface {
 	Prefetch(operations [][]byte)
 }
 
-// WriteShipper is a StateMachine whose followers copy the leader's writes instead of calling Apply.
-type WriteShipper interface {
-	// BeginRecording and EndRecording enclose the Apply calls of an entry.
-	BeginRecording()
-	EndRecording() (writes []byte)
-	// CopyWrites has the effect of those calls. It keeps writes.
-	CopyWrites(writes []byte)
-}
-
 // OutcomeFollower is a StateMachine that applies an operation more cheaply if it knows the outcome
 // on the leader. Followers get outcomes only as a hint, and otherwise call Apply.
 type OutcomeFollower interface {

@@ -226,15 +226,9 @@ func (m *Machine) resolveAccountLock(held *lock, commit uint64) {
 		opened := profile{openTimestamp: commit, minimum: held.amount, guard: held.value}
 		m.valueBuffer = opened.appendTo(m.valueBuffer[:0])
 		target.setRow(m.valueBuffer)
-		m.setDataRow(target.key, target.row)
+		m.rows.Set(storage.ColumnData, target.key, target.row)
 	case held.kind == lockAdd:
-		entry, unsavedCount := Entry{StartTimestamp: held.StartTimestamp, CommitTimestamp: commit, Amount: held.amount}, target.unsavedCount
-		if target.addEntry(entry); m.isRecording && target.unsavedCount > unsavedCount && target.locks.oldest != target.locks.newest {
-			m.shipUnnumbered(target.key, entry)
-			if target.locks.newest != held {
-				m.shipLock(target.locks.newest)
-			}
-		}
+		target.addEntry(Entry{StartTimestamp: held.StartTimestamp, CommitTimestamp: commit, Amount: held.amount})
 	}
 	m.removeAccountLock(held)
 	m.releaseAccount(target)
@@ -269,7 +263,6 @@ func (l *lock) raiseNumberingBound(bound uint64) {
 func (m *Machine) removeAccountLock(removed *lock) {
 	if older := removed.links[scopeAccount].older; older != nil {
 		older.raiseNumberingBound(removed.numberingBound)
-		m.shipLock(older)
 	} else {
 		m.numberEntries(removed.account, removed.numberingBound)
 	}
@@ -285,9 +278,6 @@ func (m *Machine) numberEntries(target *account, bound uint64) {
 			break
 		}
 		target.head, target.isCached = target.head.numberEntry(&entry.Entry), false
-		if m.isRecording && (len(target.entries) > 1 || target.locks.oldest != target.locks.newest || entry.StartTimestamp != target.locks.oldest.StartTimestamp) {
-			m.shipWrite(shippedLockDeletion, m.buildTaggedKey(target.key, tagUnnumbered, entry.CommitTimestamp), nil)
-		}
 		if entry.isStored {
 			m.rows.Delete(storage.ColumnLock, m.buildTaggedKey(target.key, tagUnnumbered, entry.CommitTimestamp))
 		} else {
@@ -295,7 +285,7 @@ func (m *Machine) numberEntries(target *account, bound uint64) {
 		}
 		m.keyBuffer = keyspace.AppendDescending(append(m.keyBuffer[:0], target.key...), entry.CommitTimestamp)
 		m.valueBuffer = entry.appendRow(m.valueBuffer[:0])
-		m.setDataRow(m.keyBuffer, m.valueBuffer)
+		m.rows.Set(storage.ColumnData, m.keyBuffer, m.valueBuffer)
 	}
 	if droppedCount := target.numberedCount - retainedEntryCount; droppedCount >= max(retainedEntryCount, len(target.entries)/2) {
 		target.entries = slices.Delete(target.entries, 0, droppedCount)

@@ -30,7 +30,7 @@ func (m *Machine) commitEvidence(held *lock, commit uint64) {
 	m.highestEvidence = max(m.highestEvidence, held.StartTimestamp)
 	m.recentEvidence.addTimestamp(held.StartTimestamp)
 	m.valueBuffer = append(codec.AppendUvarint(m.valueBuffer[:0], commit-held.StartTimestamp), held.value...)
-	m.setDataRow(held.key, m.valueBuffer)
+	m.rows.Set(storage.ColumnData, held.key, m.valueBuffer)
 }
 
 func (m *Machine) closeRange(reader *codec.Reader) Status {

@@ -38,10 +38,10 @@ func (m *Machine) appendJournal(key []byte, reader *codec.Reader, result []byte)
 	updated := JournalHead{Version: stored.Version + 1, ItemCount: stored.ItemCount, Value: value}
 	for _, item := range items {
 		m.keyBuffer = keyspace.AppendDescending(append(m.keyBuffer[:0], key...), updated.ItemCount)
-		m.setDataRow(m.keyBuffer, item)
+		m.rows.Set(storage.ColumnData, m.keyBuffer, item)
 		updated.ItemCount++
 	}
 	m.valueBuffer = updated.appendRow(m.valueBuffer[:0], writeID)
-	m.setDataRow(key, m.valueBuffer)
+	m.rows.Set(storage.ColumnData, key, m.valueBuffer)
 	return append(appendStatus(result, StatusOK), m.valueBuffer...)
 }

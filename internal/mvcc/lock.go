@@ -110,7 +110,7 @@ func (m *Machine) findSecondaryLock(key []byte, startTimestamp uint64) *lock {
 func (m *Machine) createLock(content lockContent, key, value []byte, lockedAccount *account) {
 	m.lastArrival++
 	content.arrival = m.lastArrival
-	m.shipLock(m.insertLock(content, key, value, lockedAccount))
+	m.insertLock(content, key, value, lockedAccount)
 }
 
 func (m *Machine) insertLock(content lockContent, key, value []byte, lockedAccount *account) *lock {
@@ -140,9 +140,6 @@ func (m *Machine) insertLock(content lockContent, key, value []byte, lockedAccou
 
 // removeLock unlinks and recycles a lock.
 func (m *Machine) removeLock(removed *lock) {
-	if m.isRecording {
-		m.shipWrite(shippedLockDeletion, m.buildLockKey(removed), nil)
-	}
 	if removed.isStored {
 		m.rows.Delete(storage.ColumnLock, m.buildLockKey(removed))
 	}

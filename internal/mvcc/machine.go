@@ -61,11 +61,6 @@ type Machine struct {
 	// isKnownToSucceed is set while ApplyOutcome applies an operation that gave StatusOK.
 	isKnownToSucceed bool
 
-	isRecording             bool
-	shipped, copiedCounters []byte
-	// copiedRows is not nil while the machine copies the writes of the leader, and holds no lock.
-	copiedRows map[string]copiedRow
-
 	keyBuffer, valueBuffer, ignoredResult []byte
 }
 
@@ -77,12 +72,7 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 		host: host, rows: host.GetRows(), span: span, table: keyspace.GetTable(span.StartKey),
 		cache: c, id: host.GetRows().GetLineage(),
 	}
-	m.loadState(state, &c.closed)
-	return m
-}
-
-func (m *Machine) loadState(state []byte, closed *closedLocks) {
-	if span := m.span; len(state) > 0 {
+	if len(state) > 0 {
 		reader := codec.NewReader(state)
 		if version := reader.ReadUint8(); version != formatVersion {
 			panic(fmt.Sprintf("range %d has row format version %d; this binary reads version %d", span.ID, version, formatVersion))
@@ -93,16 +83,14 @@ func (m *Machine) loadState(state []byte, closed *closedLocks) {
 		hasLocks := reader.ReadBool()
 		assertRowDecoded(reader.Finish(), span.StartKey)
 		if hasLocks {
-			m.loadLocks(closed)
+			m.loadLocks()
 		}
 	}
+	return m
 }
 
 // Save implements multiraft.StateMachine.
 func (m *Machine) Save() []byte {
-	if m.copiedRows != nil {
-		return m.saveCopiedRows()
-	}
 	m.saveLocks()
 	if m.index.count == 0 {
 		// Maps do not shrink, and the range may now stay idle.
@@ -110,13 +98,9 @@ func (m *Machine) Save() []byte {
 		m.owners, m.readyReads, m.valueBuffer = nil, nil, nil
 		m.recentEvidence = timestampFilter{floor: m.highestEvidence}
 	}
-	return codec.AppendBool(m.encodeCounters(), m.index.count > 0)
-}
-
-func (m *Machine) encodeCounters() []byte {
 	state := codec.AppendUvarint([]byte{formatVersion}, m.lastArrival)
 	state = codec.AppendUvarint(codec.AppendUvarint(state, m.closedBound), m.highestEvidence)
-	return codec.AppendUvarint(state, m.highestUncommitted)
+	return codec.AppendBool(codec.AppendUvarint(state, m.highestUncommitted), m.index.count > 0)
 }
 
 // readHeader decodes the code and the key of an operation. The code is 0 if the key is invalid.
@@ -158,7 +142,6 @@ func appendStatus(result []byte, status Status) []byte { return append(result, b
 
 // Apply implements multiraft.StateMachine.
 func (m *Machine) Apply(operation, result []byte) []byte {
-	m.stopCopying()
 	reader := codec.NewReader(operation)
 	operationCode, key := m.readHeader(&reader)
 	m.load.observeKey(key)
@@ -229,7 +212,6 @@ func (m *Machine) resolveLock(key []byte, reader *codec.Reader) Status {
 // SetLeader implements multiraft.StateMachine.
 func (m *Machine) SetLeader(isLeader bool) {
 	if isLeader {
-		m.stopCopying()
 		m.electedAt = m.host.GetTime()
 		return
 	}
@@ -244,10 +226,6 @@ func (m *Machine) IsBusy() bool { return m.index.count > 0 }
 
 // Close implements multiraft.StateMachine.
 func (m *Machine) Close() {
-	if m.copiedRows != nil {
-		m.cache.closed = m.listCopiedRows()
-		return
-	}
 	m.SetLeader(false)
 	m.cache.closed = m.listClosedLocks()
 	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {

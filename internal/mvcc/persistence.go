@@ -33,20 +33,16 @@ func (m *Machine) buildLockKey(held *lock) []byte {
 	return m.buildTaggedKey(held.key, tagLock, held.StartTimestamp)
 }
 
-func (m *Machine) encodeLock(held *lock) []byte {
-	row := codec.AppendUvarint(append(held.appendTo(m.valueBuffer[:0]), byte(held.kind)), held.arrival)
-	row = codec.AppendUvarint(binary.AppendVarint(row, held.amount), held.priority)
-	m.valueBuffer = append(codec.AppendUvarint(row, held.numberingBound), held.value...)
-	return m.valueBuffer
-}
-
 // saveLocks writes the locks and unnumbered entries that changed since the last call. Their rows
 // are deleted as soon as they are removed from memory.
 func (m *Machine) saveLocks() {
 	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
 		if !held.isSaved {
 			held.isSaved, held.isStored = true, true
-			m.rows.Set(storage.ColumnLock, m.buildLockKey(held), m.encodeLock(held))
+			row := codec.AppendUvarint(append(held.appendTo(m.valueBuffer[:0]), byte(held.kind)), held.arrival)
+			row = codec.AppendUvarint(binary.AppendVarint(row, held.amount), held.priority)
+			m.valueBuffer = append(codec.AppendUvarint(row, held.numberingBound), held.value...)
+			m.rows.Set(storage.ColumnLock, m.buildLockKey(held), m.valueBuffer)
 		}
 		if held.account != nil && held.account.locks.oldest == held {
 			m.saveUnnumberedEntries(held.account)
@@ -91,12 +87,12 @@ func (m *Machine) listClosedLocks() closedLocks {
 
 // scanLockRows reads only the known keys after a split. A scan also steps over the tombstones of all
 // locks that were ever flushed, which blocked the loop for 400 ms (journal/healing-under-load.md).
-func (m *Machine) scanLockRows(closed *closedLocks, visit func(key, row []byte) bool) {
-	if closed.lineage != m.id {
+func (m *Machine) scanLockRows(visit func(key, row []byte) bool) {
+	if m.cache.closed.lineage != m.id {
 		m.rows.Scan(storage.ColumnLock, m.span.StartKey, m.span.EndKey, visit)
 		return
 	}
-	for _, key := range closed.rowKeys {
+	for _, key := range m.cache.closed.rowKeys {
 		if m.span.ContainsKey(key) {
 			row, found := m.rows.Get(storage.ColumnLock, key)
 			if !found {
@@ -108,14 +104,14 @@ func (m *Machine) scanLockRows(closed *closedLocks, visit func(key, row []byte) 
 }
 
 // loadLocks rebuilds the memory structures from the rows of saveLocks.
-func (m *Machine) loadLocks(closed *closedLocks) {
+func (m *Machine) loadLocks() {
 	type storedEntry struct {
 		accountKey []byte
 		entry      Entry
 	}
 	var locks []lock
 	var entries []storedEntry
-	m.scanLockRows(closed, func(key, row []byte) bool {
+	m.scanLockRows(func(key, row []byte) bool {
 		key = bytes.Clone(key)
 		reader := codec.NewReader(row)
 		var suffix []byte
@@ -146,7 +142,7 @@ func (m *Machine) loadLocks(closed *closedLocks) {
 		loaded := m.insertLock(stored.lockContent, stored.key, stored.value, lockedAccount)
 		loaded.isSaved, loaded.isStored = true, true
 		// A range that splits more often than the age limit would otherwise never have an old lock.
-		if createdAt, wasOpen := closed.creationTimes[loaded.getIdentity()]; wasOpen {
+		if createdAt, wasOpen := m.cache.closed.creationTimes[loaded.getIdentity()]; wasOpen {
 			loaded.createdAt = createdAt
 		}
 		m.releaseAccount(lockedAccount)

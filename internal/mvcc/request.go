@@ -27,7 +27,7 @@ func (m *Machine) loadRequest(key []byte) Request {
 
 func (m *Machine) storeRequest(key []byte, request *Request) {
 	m.valueBuffer = request.appendTo(m.valueBuffer[:0])
-	m.setDataRow(key, m.valueBuffer)
+	m.rows.Set(storage.ColumnData, key, m.valueBuffer)
 	if request.State > RequestCommitted {
 		m.recordUncommitted(key, request.Timestamp)
 	}

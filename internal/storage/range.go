@@ -36,9 +36,6 @@ func (e *Engine) OpenRange(startKey, endKey []byte) *Range {
 // Within one lineage, a row changes only through Set and Delete.
 func (r *Range) GetLineage() uint64 { return r.lineage }
 
-// RenewLineage gives the range a new lineage.
-func (r *Range) RenewLineage() { r.lineage = r.engine.openedRangeCount.Add(1) }
-
 // Get returns the value of key, which is valid until the next call on r. It is fast for absent keys.
 func (r *Range) Get(column Column, key []byte) (value []byte, found bool) {
 	if column == ColumnData && r.isAbsent(key) {
