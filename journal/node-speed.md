@@ -92,9 +92,24 @@ The gateways' changes are in `latency.md`. In total, with 200,000/s offered for 
 - `peak` at 240,000/s collapsed for 40 s in one run of `feff226`, and we suspected the disk. It did not recur after late commits on a hot account
   stopped taking quadratic time (`scale.md`), but that cause is not confirmed.
 
+## Followers that copy the leader's writes
+
+`9585c21`, removed by `b658540`. The leader ships each entry's rows and lock changes, compressed. A follower copies them without
+evaluating, and rebuilds its locks from their rows when it must lead or the writes do not arrive. It passed 150 simulation seeds, which
+compare the replicas' checksums.
+
+`peak` at 150,000/s for 6 s, alternating, on a host so busy that the vCPUs waited for up to 18% of the time:
+
+| | Committed per second | Nodes' CPU, µs |
+|---|---|---|
+| Every replica evaluates | 150,050; 138,386; 150,090 | 54, 70, 65 |
+| Followers copy | 89,526; 115,938; 110,951 | 80, 75, 76 |
+
+Copying lost every pair, although the host makes the margin uncertain. It was not profiled. The likely causes are that every row and lock
+crosses the network a second time, and that the leader's thread encodes and compresses them. A new leader would also start with no cached
+account. Every replica still evaluates, and takes only the request key's outcome from the leader (`0a41107`).
+
 ## Not built
 
-- **Followers that apply the leader's writes to accounts too.** Their applying is now about 12 µs of 88, and they would still have to
-  decode the writes and keep the locks. Only the request key's outcome is taken from the leader (`0a41107`).
 - **Size-tiered compaction,** which Pebble lacks. Compactions are 27% of the nodes' time with 10 million accounts.
 - **Evidence in append-only files.** Most evidence already enters the last level directly; `storage-engine.md` compares value separation.
