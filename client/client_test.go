@@ -144,7 +144,8 @@ func TestReconnectsToRestartedGateway(t *testing.T) {
 	gateway.server.Stop()
 	waitUntil(t, func() bool { return !c.transfers.streams[0].isOpen.Load() })
 	results := make(chan *kaldenv1.TransferResult, 1)
-	c.transfers.submitCall(buildTransfers(1)[0], 50*time.Millisecond, func(result *kaldenv1.TransferResult) { results <- result })
+	_, err := c.transfers.submitCall(buildTransfers(1)[0], 50*time.Millisecond, func(result *kaldenv1.TransferResult) { results <- result })
+	require.NoError(t, err)
 	require.Equal(t, kaldenv1.Outcome_NOT_ATTEMPTED, (<-results).Outcome)
 	gateway.startServer(t)
 	requireOutcomes(t, c, 1, kaldenv1.Outcome_COMMITTED)
@@ -193,11 +194,11 @@ func TestRetriesDuringOutageAreLimitedAndResumeAfterIt(t *testing.T) {
 	c := connectClient(t, Options{Timeout: 10 * time.Minute}, gateway)
 	var committedCount atomic.Int64
 	for _, transfer := range buildTransfers(transferCount) {
-		c.PostTransferAsync(transfer, func(result *kaldenv1.TransferResult) {
+		require.NoError(t, c.PostTransferAsync(transfer, func(result *kaldenv1.TransferResult) {
 			if result.Outcome == kaldenv1.Outcome_COMMITTED {
 				committedCount.Add(1)
 			}
-		})
+		}))
 	}
 	waitUntil(t, func() bool { return gateway.itemCount.Load() > transferCount+burstCount+50*outageRetriesPerTick })
 	// A slow machine skips ticks, which only lowers the count.
@@ -213,7 +214,7 @@ func TestLimitsAndClose(t *testing.T) {
 	require.Equal(t, kaldenv1.Outcome_INVALID, oversized.Outcome)
 
 	results := make(chan *kaldenv1.TransferResult, 1)
-	c.PostTransferAsync(buildTransfers(1)[0], func(result *kaldenv1.TransferResult) { results <- result })
+	require.NoError(t, c.PostTransferAsync(buildTransfers(1)[0], func(result *kaldenv1.TransferResult) { results <- result }))
 	waitUntil(t, func() bool { return gateway.itemCount.Load() == 1 })
 	require.Equal(t, kaldenv1.Reason_OVERLOADED, c.PostTransfer(t.Context(), buildTransfers(1)[0]).Reason)
 
@@ -222,6 +223,32 @@ func TestLimitsAndClose(t *testing.T) {
 	requireOutcomes(t, c, 1, kaldenv1.Outcome_NOT_ATTEMPTED)
 	_, err := c.Ledger.OpenAccount(t.Context(), &kaldenv1.OpenAccountRequest{})
 	require.Equal(t, codes.Canceled, status.Code(err))
+	require.Equal(t, codes.Canceled, status.Code(c.PostTransferAsync(buildTransfers(1)[0], nil)))
+}
+
+func TestRefusedCallsTakeNoMemory(t *testing.T) {
+	const maxPendingCalls, refusalCount = 10, 10_000
+	c := connectClient(t, Options{MaxPendingCalls: maxPendingCalls}, (&mockGateway{answerTransfer: ignoreTransfer}).startServer(t))
+	transfer, read := buildTransfers(1)[0], &kaldenv1.GetAccountRequest{Id: "alice"}
+	var callbackCount atomic.Int64
+	onTransfer := func(*kaldenv1.TransferResult) { callbackCount.Add(1) }
+	onRead := func(*kaldenv1.Account, error) { callbackCount.Add(1) }
+	for range maxPendingCalls {
+		require.NoError(t, c.PostTransferAsync(transfer, onTransfer))
+		require.NoError(t, c.GetAccountAsync(read, onRead))
+	}
+	var transferErr, readErr error
+	require.Zero(t, testing.AllocsPerRun(refusalCount, func() {
+		transferErr, readErr = c.PostTransferAsync(transfer, onTransfer), c.GetAccountAsync(read, onRead)
+	}))
+	for _, err := range []error{transferErr, readErr} {
+		require.Equal(t, codes.ResourceExhausted, status.Code(err))
+		require.ErrorContains(t, err, "MaxPendingCalls=10")
+	}
+	_, err := c.Ledger.GetAccount(t.Context(), read)
+	require.Equal(t, codes.ResourceExhausted, status.Code(err))
+	require.NoError(t, c.Close())
+	require.EqualValues(t, 2*maxPendingCalls, callbackCount.Load())
 }
 
 func TestOptions(t *testing.T) {
@@ -256,7 +283,9 @@ func BenchmarkPostTransferAsync(b *testing.B) {
 			pending.Wait()
 		}
 		pending.Add(1)
-		c.PostTransferAsync(transfers[index], callback)
+		if err := c.PostTransferAsync(transfers[index], callback); err != nil {
+			b.Fatal(err)
+		}
 	}
 	pending.Wait()
 }

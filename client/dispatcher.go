@@ -78,6 +78,8 @@ type dispatcher[Request, Result any] struct {
 	streams      []*stream[Request, Result]
 	callNumber   atomic.Uint64
 	pendingCount atomic.Int64
+	// pendingLimitErr refuses a call while pendingCount is MaxPendingCalls.
+	pendingLimitErr error
 	// budget limits the retries after attemptOverloaded, and outageBudget delays those after attemptUnavailable.
 	budget, outageBudget retryBudget
 
@@ -90,6 +92,7 @@ type dispatcher[Request, Result any] struct {
 
 func startDispatcher[Request, Result any](ctx context.Context, c *Client, protocol streamProtocol[Request, Result]) *dispatcher[Request, Result] {
 	d := &dispatcher[Request, Result]{client: c, protocol: protocol, backoff: map[time.Duration][]*call[Request, Result]{}}
+	d.pendingLimitErr = status.Errorf(codes.ResourceExhausted, "the client has MaxPendingCalls=%d unfinished calls", c.options.MaxPendingCalls)
 	d.callNumber.Store(uint64(rand.Uint32()))
 	for range c.options.StreamsPerGateway {
 		for gatewayIndex := range c.connections {
@@ -103,26 +106,53 @@ func startDispatcher[Request, Result any](ctx context.Context, c *Client, protoc
 	return d
 }
 
-// submitCall starts a call. It neither blocks nor runs the callback.
-func (d *dispatcher[Request, Result]) submitCall(request Request, timeout time.Duration, callback func(Result)) *call[Request, Result] {
+// admitCall counts a new call as pending and returns its stream, which is nil if none is open. The
+// caller must then pass the call to startCall. A refusal allocates and retains nothing: refusals that
+// waited for a goroutine of the client would have no bound.
+func (d *dispatcher[Request, Result]) admitCall() (*stream[Request, Result], error) {
+	s := d.selectStream(-1)
+	if s != nil && !s.throttle.admitCall() {
+		if s = d.selectStream(s.gatewayIndex); s != nil && !s.throttle.admitCall() {
+			return nil, errThrottled
+		}
+	}
+	if s == nil && d.hasClosed() {
+		return nil, errClosed
+	}
+	if !addWithinLimit(&d.pendingCount, 1, int64(d.client.options.MaxPendingCalls)) {
+		return nil, d.pendingLimitErr
+	}
+	return s, nil
+}
+
+// startCall starts a call for which admitCall has returned s. It neither blocks nor runs the callback.
+func (d *dispatcher[Request, Result]) startCall(s *stream[Request, Result], request Request, timeout time.Duration, callback func(Result)) *call[Request, Result] {
 	c := &call[Request, Result]{request: request, callback: callback, size: d.protocol.getSize(request), deadline: d.client.getTime() + timeout}
-	maxPendingCalls := d.client.options.MaxPendingCalls
-	switch pendingCount := d.pendingCount.Add(1); {
-	case c.size > maxItemBytes:
+	if c.size > maxItemBytes {
 		c.deadline, c.lastErr = 0, status.Errorf(codes.InvalidArgument, "the request has %d bytes; the limit is %d", c.size, maxItemBytes)
-	case pendingCount > int64(maxPendingCalls):
-		c.deadline, c.lastErr = 0, status.Errorf(codes.ResourceExhausted, "the client has MaxPendingCalls=%d unfinished calls", maxPendingCalls)
-	case d.assignStream(c):
+	} else if s != nil && s.enqueueCall(c) {
 		return c
 	}
 	d.delayCalls(c)
 	return c
 }
 
+// submitCall is admitCall and startCall. After an error, callback is not called.
+func (d *dispatcher[Request, Result]) submitCall(request Request, timeout time.Duration, callback func(Result)) (*call[Request, Result], error) {
+	s, err := d.admitCall()
+	if err != nil {
+		return nil, err
+	}
+	return d.startCall(s, request, timeout, callback), nil
+}
+
 // awaitCall is the blocking form of submitCall. It returns false if ctx ends first; the call is then not retried.
 func (d *dispatcher[Request, Result]) awaitCall(ctx context.Context, request Request) (result Result, isFinished bool) {
 	results := make(chan Result, 1)
-	c := d.submitCall(request, d.client.getTimeout(ctx), func(result Result) { results <- result })
+	c, err := d.submitCall(request, d.client.getTimeout(ctx), func(result Result) { results <- result })
+	if err != nil {
+		return d.protocol.buildFailure(&call[Request, Result]{request: request, lastErr: err}), true
+	}
 	select {
 	case result = <-results:
 		return result, true
@@ -170,12 +200,6 @@ func (d *dispatcher[Request, Result]) assignStream(c *call[Request, Result]) boo
 		avoidedGatewayIndex = c.lastGatewayIndex
 	}
 	s := d.selectStream(avoidedGatewayIndex)
-	if s != nil && c.attemptCount == 0 && !s.throttle.admitCall() {
-		if s = d.selectStream(s.gatewayIndex); s != nil && !s.throttle.admitCall() {
-			c.deadline, c.lastErr = 0, errThrottled
-			return false
-		}
-	}
 	return s != nil && s.enqueueCall(c)
 }
 

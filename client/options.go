@@ -35,7 +35,7 @@ type Options struct {
 	// MaxAttempts limits how often one call is sent. By default only the deadline does.
 	MaxAttempts int
 	// MaxPendingCalls limits the unfinished transfers, and separately the unfinished reads. Further
-	// calls fail as overloaded. The default is 262,144.
+	// calls are refused as overloaded, and take no memory. The default is 262,144.
 	MaxPendingCalls int
 	// StreamsPerGateway is the number of transfer streams, and of read streams, to each gateway.
 	// The default is 1.

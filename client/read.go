@@ -11,35 +11,40 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
-// GetAccountAsync is Ledger.GetAccount with the callback rules of PostTransferAsync.
-func (c *Client) GetAccountAsync(request *kaldenv1.GetAccountRequest, callback func(*kaldenv1.Account, error)) {
-	submitRead(c, newReadItem(request), (*kaldenv1.ReadItemResult).GetAccount, callback)
+// GetAccountAsync is Ledger.GetAccount with the error and callback rules of PostTransferAsync.
+func (c *Client) GetAccountAsync(request *kaldenv1.GetAccountRequest, callback func(*kaldenv1.Account, error)) error {
+	return submitRead(c, request, (*kaldenv1.ReadItemResult).GetAccount, callback)
 }
 
-// ReadBalancesAsync is Ledger.ReadBalances with the callback rules of PostTransferAsync.
-func (c *Client) ReadBalancesAsync(request *kaldenv1.ReadBalancesRequest, callback func(*kaldenv1.ReadBalancesResponse, error)) {
-	submitRead(c, newReadItem(request), (*kaldenv1.ReadItemResult).GetBalances, callback)
+// ReadBalancesAsync is Ledger.ReadBalances with the error and callback rules of PostTransferAsync.
+func (c *Client) ReadBalancesAsync(request *kaldenv1.ReadBalancesRequest, callback func(*kaldenv1.ReadBalancesResponse, error)) error {
+	return submitRead(c, request, (*kaldenv1.ReadItemResult).GetBalances, callback)
 }
 
-// ListEntriesAsync is Ledger.ListEntries with the callback rules of PostTransferAsync.
-func (c *Client) ListEntriesAsync(request *kaldenv1.ListEntriesRequest, callback func(*kaldenv1.ListEntriesResponse, error)) {
-	submitRead(c, newReadItem(request), (*kaldenv1.ReadItemResult).GetEntries, callback)
+// ListEntriesAsync is Ledger.ListEntries with the error and callback rules of PostTransferAsync.
+func (c *Client) ListEntriesAsync(request *kaldenv1.ListEntriesRequest, callback func(*kaldenv1.ListEntriesResponse, error)) error {
+	return submitRead(c, request, (*kaldenv1.ReadItemResult).GetEntries, callback)
 }
 
-// GetRequestAsync is Ledger.GetRequest with the callback rules of PostTransferAsync.
-func (c *Client) GetRequestAsync(request *kaldenv1.GetRequestRequest, callback func(*kaldenv1.TransferResult, error)) {
-	submitRead(c, newReadItem(request), (*kaldenv1.ReadItemResult).GetRequest, callback)
+// GetRequestAsync is Ledger.GetRequest with the error and callback rules of PostTransferAsync.
+func (c *Client) GetRequestAsync(request *kaldenv1.GetRequestRequest, callback func(*kaldenv1.TransferResult, error)) error {
+	return submitRead(c, request, (*kaldenv1.ReadItemResult).GetRequest, callback)
 }
 
-// GetEvidenceAsync is Ledger.GetEvidence with the callback rules of PostTransferAsync.
-func (c *Client) GetEvidenceAsync(request *kaldenv1.GetEvidenceRequest, callback func(*kaldenv1.TransferEvidence, error)) {
-	submitRead(c, newReadItem(request), (*kaldenv1.ReadItemResult).GetEvidence, callback)
+// GetEvidenceAsync is Ledger.GetEvidence with the error and callback rules of PostTransferAsync.
+func (c *Client) GetEvidenceAsync(request *kaldenv1.GetEvidenceRequest, callback func(*kaldenv1.TransferEvidence, error)) error {
+	return submitRead(c, request, (*kaldenv1.ReadItemResult).GetEvidence, callback)
 }
 
-func submitRead[Response any](c *Client, item *kaldenv1.ReadItem, getResponse func(*kaldenv1.ReadItemResult) Response, callback func(Response, error)) {
-	c.reads.submitCall(item, c.options.Timeout, func(result *kaldenv1.ReadItemResult) {
+func submitRead[Response any](c *Client, request any, getResponse func(*kaldenv1.ReadItemResult) Response, callback func(Response, error)) error {
+	s, err := c.reads.admitCall()
+	if err != nil {
+		return err
+	}
+	c.reads.startCall(s, newReadItem(request), c.options.Timeout, func(result *kaldenv1.ReadItemResult) {
 		callback(getResponse(result), convertItemError(result.GetError()))
 	})
+	return nil
 }
 
 // newReadItem returns the stream item for request, or nil if StreamReads cannot carry its type.

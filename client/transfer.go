@@ -17,7 +17,7 @@ import (
 // money, and UNKNOWN otherwise.
 func (c *Client) PostTransfer(ctx context.Context, transfer *kaldenv1.TransferRequest) *kaldenv1.TransferResult {
 	if ctx.Err() != nil {
-		return buildTransferFailure(transfer, getContextError(ctx), false)
+		return NewNotAttemptedResult(transfer, getContextError(ctx))
 	}
 	// The call can outlive ctx, and the caller may then modify transfer.
 	result, isFinished := c.transfers.awaitCall(ctx, proto.CloneOf(transfer))
@@ -27,11 +27,15 @@ func (c *Client) PostTransfer(ctx context.Context, transfer *kaldenv1.TransferRe
 	return result
 }
 
-// PostTransferAsync is PostTransfer without blocking, bounded by Options.Timeout. It calls callback
+// PostTransferAsync is PostTransfer without blocking, bounded by Options.Timeout.
+//
+// An error means that the transfer was not attempted and that callback will not be called. Its code
+// is RESOURCE_EXHAUSTED under overload, or CANCELLED after Close. Otherwise callback is called
 // exactly once, on a goroutine of the client. Callbacks run concurrently and must not block. The
 // caller must not modify transfer before the callback runs.
-func (c *Client) PostTransferAsync(transfer *kaldenv1.TransferRequest, callback func(*kaldenv1.TransferResult)) {
-	c.transfers.submitCall(transfer, c.options.Timeout, callback)
+func (c *Client) PostTransferAsync(transfer *kaldenv1.TransferRequest, callback func(*kaldenv1.TransferResult)) error {
+	_, err := c.transfers.submitCall(transfer, c.options.Timeout, callback)
+	return err
 }
 
 // PostTransfers is PostTransfer for many independent transfers. Results are in request order.
@@ -41,9 +45,14 @@ func (c *Client) PostTransfers(ctx context.Context, transfers []*kaldenv1.Transf
 	var calls []*transferCall
 	if timeout := c.getTimeout(ctx); ctx.Err() == nil {
 		for index, transfer := range transfers {
-			calls = append(calls, c.transfers.submitCall(proto.CloneOf(transfer), timeout, func(result *kaldenv1.TransferResult) {
+			started, err := c.transfers.submitCall(proto.CloneOf(transfer), timeout, func(result *kaldenv1.TransferResult) {
 				finished <- itemResult[*kaldenv1.TransferResult]{id: uint64(index), result: result}
-			}))
+			})
+			if err != nil {
+				results[index] = NewNotAttemptedResult(transfer, err)
+			} else {
+				calls = append(calls, started)
+			}
 		}
 	}
 	for remainingCount := len(calls); remainingCount > 0 && (ctx.Err() == nil || len(finished) > 0); {
@@ -66,6 +75,11 @@ func (c *Client) PostTransfers(ctx context.Context, transfers []*kaldenv1.Transf
 }
 
 func getContextError(ctx context.Context) error { return status.FromContextError(ctx.Err()).Err() }
+
+// NewNotAttemptedResult converts an error of PostTransferAsync to the result that PostTransfer would return.
+func NewNotAttemptedResult(transfer *kaldenv1.TransferRequest, cause error) *kaldenv1.TransferResult {
+	return buildTransferFailure(transfer, cause, false)
+}
 
 func buildTransferFailure(transfer *kaldenv1.TransferRequest, cause error, isAmbiguous bool) *kaldenv1.TransferResult {
 	result := &kaldenv1.TransferResult{

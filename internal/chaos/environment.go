@@ -39,8 +39,11 @@ func (e *environment) After(delay time.Duration, callback func()) {
 
 type responseCallback = func(proto.Message, error)
 
-func adaptCallback[R proto.Message](done responseCallback) func(R, error) {
-	return func(response R, err error) { done(response, err) }
+func startAsyncRead[Q, R proto.Message](call func(Q, func(R, error)) error, request Q, done responseCallback) {
+	if err := call(request, func(response R, err error) { done(response, err) }); err != nil {
+		var response R
+		done(response, err)
+	}
 }
 
 func startUnaryCall[Q, R proto.Message](ctx context.Context, call func(context.Context, Q, ...grpc.CallOption) (R, error), request Q, done responseCallback) {
@@ -56,15 +59,15 @@ func (e *environment) Send(_ int, message proto.Message, onResponse func(proto.M
 	case *kaldenv1.TransferRequest:
 		e.postTransfer(request, done)
 	case *kaldenv1.GetAccountRequest:
-		e.client.GetAccountAsync(request, adaptCallback[*kaldenv1.Account](done))
+		startAsyncRead(e.client.GetAccountAsync, request, done)
 	case *kaldenv1.ReadBalancesRequest:
-		e.client.ReadBalancesAsync(request, adaptCallback[*kaldenv1.ReadBalancesResponse](done))
+		startAsyncRead(e.client.ReadBalancesAsync, request, done)
 	case *kaldenv1.ListEntriesRequest:
-		e.client.ListEntriesAsync(request, adaptCallback[*kaldenv1.ListEntriesResponse](done))
+		startAsyncRead(e.client.ListEntriesAsync, request, done)
 	case *kaldenv1.GetRequestRequest:
-		e.client.GetRequestAsync(request, adaptCallback[*kaldenv1.TransferResult](done))
+		startAsyncRead(e.client.GetRequestAsync, request, done)
 	case *kaldenv1.GetEvidenceRequest:
-		e.client.GetEvidenceAsync(request, adaptCallback[*kaldenv1.TransferEvidence](done))
+		startAsyncRead(e.client.GetEvidenceAsync, request, done)
 	case *kaldenv1.OpenAccountRequest:
 		startUnaryCall(e.ctx, e.client.Ledger.OpenAccount, request, done)
 	case *kaldenv1.CancelRequestRequest:
@@ -82,7 +85,7 @@ func (e *environment) Send(_ int, message proto.Message, onResponse func(proto.M
 
 func (e *environment) postTransfer(request *kaldenv1.TransferRequest, done responseCallback) {
 	current, sendTime := e.measurement.Load(), time.Now()
-	e.client.PostTransferAsync(request, func(result *kaldenv1.TransferResult) {
+	onResult := func(result *kaldenv1.TransferResult) {
 		if current != nil {
 			current.timeline.AddResult(workload.Result{
 				Scheduled: sendTime.Sub(current.startTime), Completed: time.Since(current.startTime), Transfer: result,
@@ -90,7 +93,10 @@ func (e *environment) postTransfer(request *kaldenv1.TransferRequest, done respo
 			})
 		}
 		done(result, nil)
-	})
+	}
+	if err := e.client.PostTransferAsync(request, onResult); err != nil {
+		onResult(client.NewNotAttemptedResult(request, err))
+	}
 }
 
 // isTransient excludes the invalid requests that the traffic sends on purpose.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/client"
 )
 
 const (
@@ -22,10 +23,10 @@ const (
 
 // asyncClient is the part of client.Client that generates load.
 type asyncClient interface {
-	PostTransferAsync(*kaldenv1.TransferRequest, func(*kaldenv1.TransferResult))
-	ReadBalancesAsync(*kaldenv1.ReadBalancesRequest, func(*kaldenv1.ReadBalancesResponse, error))
-	GetRequestAsync(*kaldenv1.GetRequestRequest, func(*kaldenv1.TransferResult, error))
-	ListEntriesAsync(*kaldenv1.ListEntriesRequest, func(*kaldenv1.ListEntriesResponse, error))
+	PostTransferAsync(*kaldenv1.TransferRequest, func(*kaldenv1.TransferResult)) error
+	ReadBalancesAsync(*kaldenv1.ReadBalancesRequest, func(*kaldenv1.ReadBalancesResponse, error)) error
+	GetRequestAsync(*kaldenv1.GetRequestRequest, func(*kaldenv1.TransferResult, error)) error
+	ListEntriesAsync(*kaldenv1.ListEntriesRequest, func(*kaldenv1.ListEntriesResponse, error)) error
 }
 
 // generator draws and sends one scheduler's share of a run. One goroutine calls the send methods;
@@ -36,6 +37,10 @@ type generator struct {
 	zipf   *rand.Zipf
 	// inFlight counts the calls without a result.
 	inFlight sync.WaitGroup
+	// A call that the client refuses is a miss, and is offered again as the next call. A refusal does
+	// not depend on the request, and drawing a new one would take CPU time from a local cluster.
+	refusedTransfer *transferCall
+	refusedRead     *readCall
 
 	mutex      sync.Mutex
 	statistics statistics
@@ -94,10 +99,14 @@ type transferCall struct {
 	request   kaldenv1.TransferRequest
 	posting   kaldenv1.Posting
 	postings  [1]*kaldenv1.Posting
+	callback  func(*kaldenv1.TransferResult)
+	// refusal is set once the client has refused the call.
+	refusal *kaldenv1.TransferResult
 }
 
-func (g *generator) sendTransfer(scheduled time.Duration) {
-	call := &transferCall{generator: g, transfer: g.drawTransfer(), kind: KindTransfer, scheduled: scheduled}
+func (g *generator) drawTransferCall() *transferCall {
+	call := &transferCall{generator: g, transfer: g.drawTransfer(), kind: KindTransfer}
+	call.callback = call.handleResult
 	switch choice := g.random.Float64(); {
 	case choice < g.mix.refusalShare:
 		call.kind, call.amount = KindRefusal, refusedAmount
@@ -111,8 +120,22 @@ func (g *generator) sendTransfer(scheduled time.Duration) {
 	posting.Amount, posting.Currency = call.amount, currency
 	call.postings[0] = posting
 	call.request.RequestKey, call.request.Postings = call.getRequestKey(), call.postings[:]
+	return call
+}
+
+func (g *generator) sendTransfer(scheduled time.Duration) {
+	call := g.refusedTransfer
+	if call == nil {
+		call = g.drawTransferCall()
+	}
+	call.scheduled, g.refusedTransfer = scheduled, nil
 	g.inFlight.Add(1)
-	g.client.PostTransferAsync(&call.request, call.handleResult)
+	if err := g.client.PostTransferAsync(&call.request, call.callback); err != nil {
+		if g.refusedTransfer = call; call.refusal == nil {
+			call.refusal = client.NewNotAttemptedResult(&call.request, err)
+		}
+		call.handleResult(call.refusal)
+	}
 }
 
 func (c *transferCall) handleResult(result *kaldenv1.TransferResult) {
@@ -133,39 +156,62 @@ func (c *transferCall) handleResult(result *kaldenv1.TransferResult) {
 	}, committed)
 }
 
+// readCall is a drawn read.
+type readCall struct {
+	result Result
+	// subject is the account ID or the request key.
+	subject string
+	submit  func() error
+}
+
 func (g *generator) sendRead(scheduled time.Duration) {
+	call := g.refusedRead
+	if call == nil {
+		call = g.drawReadCall()
+	}
+	call.result.Scheduled, g.refusedRead = scheduled, nil
 	g.inFlight.Add(1)
+	if err := call.submit(); err != nil {
+		g.refusedRead = call
+		g.finishRead(call, nil, false, err)
+	}
+}
+
+func (g *generator) drawReadCall() *readCall {
 	choice := g.random.Float64()
 	if choice < lookupShare {
 		if committed, exists := g.drawCommitted(); exists {
-			g.sendLookup(scheduled, committed)
-			return
+			call := &readCall{result: Result{Kind: KindLookup}, subject: committed.getRequestKey()}
+			return prepareRead(g, call, asyncClient.GetRequestAsync, &kaldenv1.GetRequestRequest{RequestKey: call.subject}, committed.matchesResult)
 		}
 	}
-	result := Result{Kind: KindBalance, Scheduled: scheduled, IsMerchant: g.random.Float64() < g.mix.merchantShare}
-	accountID := g.accounts.merchantID
-	if !result.IsMerchant {
-		accountID = g.accounts.getID(int(g.drawCustomer()))
+	call := &readCall{result: Result{Kind: KindBalance, IsMerchant: g.random.Float64() < g.mix.merchantShare}, subject: g.accounts.merchantID}
+	if !call.result.IsMerchant {
+		call.subject = g.accounts.getID(int(g.drawCustomer()))
 	}
 	if choice >= 1-statementShare {
-		result.Kind = KindStatement
-		request := &kaldenv1.ListEntriesRequest{Id: accountID, PageSize: statementPageSize, Descending: true}
-		g.client.ListEntriesAsync(request, func(response *kaldenv1.ListEntriesResponse, err error) {
-			g.finishRead(result, accountID, response, err == nil && isStatementConsistent(response.Entries), err)
+		call.result.Kind = KindStatement
+		request := &kaldenv1.ListEntriesRequest{Id: call.subject, PageSize: statementPageSize, Descending: true}
+		return prepareRead(g, call, asyncClient.ListEntriesAsync, request, func(response *kaldenv1.ListEntriesResponse) bool {
+			return isStatementConsistent(response.Entries)
 		})
-		return
 	}
-	g.client.ReadBalancesAsync(&kaldenv1.ReadBalancesRequest{AccountIds: []string{accountID}}, func(response *kaldenv1.ReadBalancesResponse, err error) {
+	request := &kaldenv1.ReadBalancesRequest{AccountIds: []string{call.subject}}
+	return prepareRead(g, call, asyncClient.ReadBalancesAsync, request, func(response *kaldenv1.ReadBalancesResponse) bool {
 		// Every account is funded far above what a run can spend.
-		g.finishRead(result, accountID, response, err == nil && len(response.Balances) == 1 && response.Balances[0].Balance > 0, err)
+		return len(response.Balances) == 1 && response.Balances[0].Balance > 0
 	})
 }
 
-func (g *generator) sendLookup(scheduled time.Duration, committed transfer) {
-	requestKey := committed.getRequestKey()
-	g.client.GetRequestAsync(&kaldenv1.GetRequestRequest{RequestKey: requestKey}, func(response *kaldenv1.TransferResult, err error) {
-		g.finishRead(Result{Kind: KindLookup, Scheduled: scheduled}, requestKey, response, err == nil && committed.matchesResult(response), err)
-	})
+// prepareRead sets call.submit to send request with method, and returns call.
+func prepareRead[Request, Response any](g *generator, call *readCall,
+	method func(asyncClient, Request, func(Response, error)) error, request Request, isCorrect func(Response) bool,
+) *readCall {
+	callback := func(response Response, err error) {
+		g.finishRead(call, response, err == nil && isCorrect(response), err)
+	}
+	call.submit = func() error { return method(g.client, request, callback) }
+	return call
 }
 
 // isStatementConsistent checks a descending statement page of a funded account.
@@ -179,10 +225,11 @@ func isStatementConsistent(entries []*kaldenv1.Entry) bool {
 	return len(entries) > 0
 }
 
-func (g *generator) finishRead(result Result, subject string, response any, isCorrect bool, err error) {
+func (g *generator) finishRead(call *readCall, response any, isCorrect bool, err error) {
+	result := call.result
 	result.IsMiss, result.Err = err != nil, err
 	if !isCorrect && !isTransient(err) {
-		g.history.addViolation("%s read of %q returned {%v} with error %v", result.Kind, subject, response, err)
+		g.history.addViolation("%s read of %q returned {%v} with error %v", result.Kind, call.subject, response, err)
 	}
 	g.finishCall(result, nil)
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -31,24 +33,28 @@ func (l *fakeLedger) getResult(requestKey string) *kaldenv1.TransferResult {
 	return &kaldenv1.TransferResult{Outcome: kaldenv1.Outcome_COMMITTED, TransferId: timestamp, CommitTimestamp: timestamp + 1, Replayed: exists}
 }
 
-func (l *fakeLedger) PostTransferAsync(request *kaldenv1.TransferRequest, callback func(*kaldenv1.TransferResult)) {
+func (l *fakeLedger) PostTransferAsync(request *kaldenv1.TransferRequest, callback func(*kaldenv1.TransferResult)) error {
 	result := &kaldenv1.TransferResult{Outcome: kaldenv1.Outcome_REFUSED, Reason: kaldenv1.Reason_INSUFFICIENT_FUNDS}
 	if request.Postings[0].Amount <= fundingAmount {
 		result = l.getResult(request.RequestKey)
 	}
 	time.AfterFunc(l.hook(result), func() { callback(result) })
+	return nil
 }
 
-func (l *fakeLedger) GetRequestAsync(request *kaldenv1.GetRequestRequest, callback func(*kaldenv1.TransferResult, error)) {
+func (l *fakeLedger) GetRequestAsync(request *kaldenv1.GetRequestRequest, callback func(*kaldenv1.TransferResult, error)) error {
 	callback(l.getResult(request.RequestKey), nil)
+	return nil
 }
 
-func (*fakeLedger) ReadBalancesAsync(_ *kaldenv1.ReadBalancesRequest, callback func(*kaldenv1.ReadBalancesResponse, error)) {
+func (*fakeLedger) ReadBalancesAsync(_ *kaldenv1.ReadBalancesRequest, callback func(*kaldenv1.ReadBalancesResponse, error)) error {
 	callback(&kaldenv1.ReadBalancesResponse{Balances: []*kaldenv1.Balance{{Balance: fundingAmount}}}, nil)
+	return nil
 }
 
-func (*fakeLedger) ListEntriesAsync(_ *kaldenv1.ListEntriesRequest, callback func(*kaldenv1.ListEntriesResponse, error)) {
+func (*fakeLedger) ListEntriesAsync(_ *kaldenv1.ListEntriesRequest, callback func(*kaldenv1.ListEntriesResponse, error)) error {
 	callback(&kaldenv1.ListEntriesResponse{Entries: []*kaldenv1.Entry{{SequenceNumber: 1}}}, nil)
+	return nil
 }
 
 func newRun(cluster asyncClient, workload string, accountCount int, load Load) *run {
@@ -147,6 +153,42 @@ func TestFastRefusalsForOverloadAreMisses(t *testing.T) {
 	require.Len(t, recorded.unsettled, 10)
 }
 
+// refusingLedger refuses two of three transfers, and two of three balance reads, in the client.
+type refusingLedger struct {
+	*fakeLedger
+	transferCount, readCount int
+}
+
+var errRefused = status.Error(codes.ResourceExhausted, "refused")
+
+func (l *refusingLedger) PostTransferAsync(request *kaldenv1.TransferRequest, callback func(*kaldenv1.TransferResult)) error {
+	if l.transferCount++; l.transferCount%3 != 0 {
+		return errRefused
+	}
+	return l.fakeLedger.PostTransferAsync(request, callback)
+}
+
+func (l *refusingLedger) ReadBalancesAsync(request *kaldenv1.ReadBalancesRequest, callback func(*kaldenv1.ReadBalancesResponse, error)) error {
+	if l.readCount++; l.readCount%3 != 0 {
+		return errRefused
+	}
+	return l.fakeLedger.ReadBalancesAsync(request, callback)
+}
+
+func TestEachRefusalInClientIsOneMiss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := &refusingLedger{fakeLedger: &fakeLedger{timestamps: map[string]uint64{}, hook: func(*kaldenv1.TransferResult) time.Duration { return 0 }}}
+		r := newRun(ledger, "mixed", 1000, Load{Rate: 3000, Duration: time.Second})
+		report, err := r.executeLoad(t.Context(), false, func(string, int64, int64) {})
+		require.NoError(t, err)
+		require.Empty(t, r.history.violations)
+		require.Equal(t, 3000, ledger.transferCount)
+		require.EqualValues(t, 1000, report.TransfersPerSecond)
+		require.EqualValues(t, 2000+ledger.readCount-ledger.readCount/3, report.ErrorCount)
+		require.EqualValues(t, 9000, report.TransfersPerSecond+report.ReadsPerSecond+float64(report.ErrorCount))
+	})
+}
+
 func TestWrongAnswersAreViolations(t *testing.T) {
 	for expected, corrupt := range map[string]func(*kaldenv1.TransferResult){
 		"retry of":          func(result *kaldenv1.TransferResult) { result.Replayed = false },
@@ -207,8 +249,9 @@ type instantLedger struct {
 	result *kaldenv1.TransferResult
 }
 
-func (l instantLedger) PostTransferAsync(_ *kaldenv1.TransferRequest, callback func(*kaldenv1.TransferResult)) {
+func (l instantLedger) PostTransferAsync(_ *kaldenv1.TransferRequest, callback func(*kaldenv1.TransferResult)) error {
 	callback(l.result)
+	return nil
 }
 
 // BenchmarkGenerator measures the cost of one `peak` transfer in the generator alone.
