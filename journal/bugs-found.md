@@ -237,3 +237,13 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Root cause:** until the connection's writer ran, the loop kept writing directly. Once 256 KiB were unsent, each further
   frame was discarded. The protocols tolerate loss, so it cost time but no answer.
 - **Fix:** frames are queued while the socket has unsent output.
+
+## A refused backup writer reported a timeout
+
+- **Found:** `TestWritersExcludeEachOtherWithS3` failed once in CI. Only one writer held the lock, but another ended after 30 s with a
+  timeout instead of `ErrLocked`.
+- **Root cause:** SeaweedFS serializes the writes of one object. Its log shows the waiting writes retrying together at growing intervals,
+  about one finishing each time, so the last of eight took over 30 s. The holder's own writes of the lock could join that queue.
+- **Fix:** after any failed write of the lock, the writer reads who holds it. The holder checks conditional writes on a file of its own,
+  and repeats a renewal after 5 s. `TestWriterWhoseLockWriteFailsIsRefusedWithS3`; the failing test is unchanged.
+- **Wrong first fix:** a timeout of 5 s for the first write too. A server that has just started needs about 13 s for it.

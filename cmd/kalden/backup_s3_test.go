@@ -6,6 +6,9 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"os"
 	"sync"
@@ -115,4 +118,25 @@ func TestWritersExcludeEachOtherWithS3(t *testing.T) {
 	kept, err := store.ReadFile("lock")
 	require.NoError(t, err)
 	require.Equal(t, "successor 1", string(kept))
+}
+
+func TestWriterWhoseLockWriteFailsIsRefusedWithS3(t *testing.T) {
+	options := createBucket(t, "contended")
+	direct, err := backup.OpenStore(t.Context(), "s3://contended", options)
+	require.NoError(t, err)
+	endpoint, err := url.Parse(options.Endpoint)
+	require.NoError(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodPut {
+			httputil.NewSingleHostReverseProxy(endpoint).ServeHTTP(response, request)
+			return
+		}
+		assert.NoError(t, direct.WriteFile("lock", []byte("competitor 1")))
+		response.WriteHeader(http.StatusConflict)
+	}))
+	defer proxy.Close()
+	options.Endpoint = proxy.URL
+	proxied, err := backup.OpenStore(t.Context(), "s3://contended", options)
+	require.NoError(t, err)
+	require.ErrorIs(t, backup.RunAsOnlyWriter(proxied, func(tiles.Store) error { return nil }), backup.ErrLocked)
 }

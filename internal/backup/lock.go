@@ -17,6 +17,9 @@ import (
 // renewal changes, or nothing after a release.
 const lockPath = "lock"
 
+// lockProbePath exists while the holder of the lock checks the server's conditional writes.
+const lockProbePath = "lock-probe"
+
 // Durations on the local monotonic clock. A lock that does not change for lockTimeout is taken over.
 const (
 	lockRenewalInterval = time.Second
@@ -50,6 +53,9 @@ func RunAsOnlyWriter(store tiles.Store, write func(tiles.Store) error) error {
 		renewal.Wait()
 		locked.releaseLock()
 	}()
+	if err := locked.checkConditionalWrites(); err != nil {
+		return fmt.Errorf("lock %s: %w", store, err)
+	}
 	return write(locked)
 }
 
@@ -81,24 +87,34 @@ func (s *lockedS3Store) acquireLock() error {
 			err = ErrLocked
 		}
 	}
-	if err == nil {
-		err = s.writeLock(etag)
-	}
-	if errors.Is(err, errChanged) {
-		err = ErrLocked
-	}
 	if err != nil {
+		return err
+	}
+	if err := s.writeLock(etag, s3CallTimeout); err != nil {
+		// Of concurrent writes, the losers may also time out or get status 409, so the lock shows who has won.
+		holderID, currentETag, readErr := s.readLock()
+		if errors.Is(err, errChanged) || readErr == nil && currentETag != etag && holderID != s.holderID {
+			return ErrLocked
+		}
+		return err
+	}
+	return nil
+}
+
+// checkConditionalWrites uses its own file, because writes of the lock may queue behind those of refused writers.
+func (s *lockedS3Store) checkConditionalWrites() error {
+	if err := s.s3Store.WriteFile(lockProbePath, []byte(s.holderID)); err != nil {
 		return err
 	}
 	// Neither an absent file nor this ETag can match now.
 	for _, etag := range []string{"", strings.Repeat("0", 32)} {
-		if err := s.writeLock(etag); err == nil {
+		if err := s.replaceObject(lockProbePath, []byte(s.holderID), etag); err == nil {
 			return errors.New("the server ignores If-Match or If-None-Match in a write, so it cannot keep two writers apart")
 		} else if !errors.Is(err, errChanged) {
 			return err
 		}
 	}
-	return nil
+	return s.s3Store.RemoveAll(lockProbePath)
 }
 
 func (s *lockedS3Store) readLock() (holderID, etag string, err error) {
@@ -110,9 +126,11 @@ func (s *lockedS3Store) readLock() (holderID, etag string, err error) {
 	return holderID, etag, err
 }
 
-func (s *lockedS3Store) writeLock(expectedETag string) error {
+func (s *lockedS3Store) writeLock(expectedETag string, timeout time.Duration) error {
 	startTime := time.Now()
-	err := s.replaceObject(lockPath, []byte(s.holderID+" "+rand.Text()), expectedETag)
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	defer cancel()
+	err := s.withContext(ctx).replaceObject(lockPath, []byte(s.holderID+" "+rand.Text()), expectedETag)
 	if err == nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -134,7 +152,7 @@ func (s *lockedS3Store) runLockRenewal(ctx context.Context) {
 			err = ErrLocked
 		}
 		if err == nil {
-			err = s.writeLock(etag)
+			err = s.writeLock(etag, lockValidity) // A later success would permit no write.
 		}
 		s.mutex.Lock()
 		s.renewalErr = err
@@ -149,7 +167,7 @@ func (s *lockedS3Store) runLockRenewal(ctx context.Context) {
 func (s *lockedS3Store) releaseLock() {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), lockValidity)
 	defer cancel()
-	s.s3Store = &s3Store{ctx: ctx, client: s.client, bucket: s.bucket, prefix: s.prefix}
+	s.s3Store = s.withContext(ctx)
 	if holderID, etag, err := s.readLock(); err == nil && holderID == s.holderID {
 		_ = s.replaceObject(lockPath, nil, etag)
 	}

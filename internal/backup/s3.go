@@ -69,6 +69,10 @@ type s3Store struct {
 
 func (s *s3Store) String() string { return "s3://" + path.Join(s.bucket, s.prefix) }
 
+func (s *s3Store) withContext(ctx context.Context) *s3Store {
+	return &s3Store{ctx: ctx, client: s.client, bucket: s.bucket, prefix: s.prefix}
+}
+
 // callWithKey runs call with the object key of filePath and a timeout.
 func (s *s3Store) callWithKey(operation, filePath string, call func(ctx context.Context, key string) error) error {
 	ctx, cancel := context.WithTimeout(s.ctx, s3CallTimeout)
