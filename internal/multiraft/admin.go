@@ -80,7 +80,7 @@ func (r *replica) runAdminOperation(ticket ReadTicket, operation []byte) error {
 func (r *replica) answerAdmin(ticket ReadTicket, response protocol.AdminResponse) {
 	r.joinExecution()
 	response.Status = r.getStatus()
-	response.Status.SizeBytes = r.store.engine.EstimateBytes(r.descriptor.StartKey, r.descriptor.EndKey) + uint64(r.rows.GetBufferedBytes())
+	response.Status.SizeBytes = r.estimateBytes()
 	r.CompleteRead(ticket, protocol.EncodeJSON(response))
 }
 

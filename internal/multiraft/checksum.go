@@ -46,7 +46,7 @@ func (r *replica) applyChecksum(isOwnEntry bool) {
 		hash.Write(chunk)
 		for isLast := false; !isLast; {
 			var err error
-			chunk, isLast, err = rows.AppendChunk(chunk[:0], snapshotChunkBytes)
+			chunk, isLast, err = rows.AppendChunk(chunk[:0], maxSnapshotChunkBytes)
 			r.store.checkIO("hash rows", err)
 			hash.Write(chunk)
 		}

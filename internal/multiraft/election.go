@@ -26,6 +26,8 @@ type leadership struct {
 	leaderID protocol.ReplicaID
 	// isServing is set on a leader that has applied an entry of its own term.
 	isServing bool
+	// electionBaseIndex was the base index of the log when the replica last became the leader.
+	electionBaseIndex uint64
 	// campaignToken identifies the only campaign timer that is still valid.
 	campaignToken    uint64
 	hasCampaignTimer bool
@@ -50,6 +52,7 @@ func (r *replica) setLeader(leaderID protocol.ReplicaID) {
 		r.hasCampaignTimer, r.campaignCount = false, 0
 	}
 	if r.isLeader() {
+		r.electionBaseIndex = r.log.base.index
 		r.store.statistics.ElectionCount++
 		r.store.options.Logger.Info("elected leader", "range_id", r.descriptor.ID, "term", r.log.term)
 		r.startTicking()

@@ -39,3 +39,6 @@ func (s *Store) IsFlushAheadOfRaft(rangeID protocol.RangeID) bool {
 	r := s.replicas[rangeID]
 	return r.log.flushedIndex > r.raft.BasicStatus().Applied
 }
+
+// GetFlushSequence returns the number of flushes, including those that only precede storage jobs.
+func (s *Store) GetFlushSequence() uint64 { return s.flusher.sequence }

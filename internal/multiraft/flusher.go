@@ -1,16 +1,12 @@
 package multiraft
 
-import (
-	"go.etcd.io/raft/v3/tracker"
-
-	"github.com/kalden/kalden/internal/storage"
-)
+import "github.com/kalden/kalden/internal/storage"
 
 // flushTickCount bounds how long applied changes stay unflushed, and with it the replay at restart.
 const flushTickCount = 600
 
 // flusher writes the buffers of all dirty replicas to storage, and runs the jobs that replace or
-// delete a span. Jobs run one at a time after a flush, which includes the replicas only if they are due
+// delete a span. Jobs run together after a flush, which includes the replicas only if they are due
 // or one has split. The stored spans are thus always those that the store once had, and never overlap.
 type flusher struct {
 	jobs                         []storageJob
@@ -26,14 +22,14 @@ type flusher struct {
 	earlyBytes int
 	// blocked replicas have entries to apply once the buffers have room.
 	blocked replicaList
-	// generations lists, oldest first, how far each flush took each log. Entries are dropped from
-	// memory in that order.
-	generations [][]flushedLog
 }
 
+// storageJob writes metadata atomically with ingestion or, if that is nil, with spans.
 type storageJob struct {
-	work func() error
-	done func()
+	ingestion *storage.Ingestion
+	spans     []storage.Span
+	metadata  []storage.MetadataWrite
+	done      func()
 }
 
 type flushedLog struct {
@@ -66,10 +62,27 @@ func (s *Store) isApplyBehind(r *replica) bool {
 		s.isBufferFull() && s.flusher.unflushedLogBytes >= 4*limit
 }
 
-// enqueueStorageJob runs work outside the loop after a flush, and then done on the loop.
-func (s *Store) enqueueStorageJob(work func() error, done func()) {
-	s.flusher.jobs = append(s.flusher.jobs, storageJob{work, done})
+// enqueueStorageJob writes job outside the loop after a flush, and then calls job.done on the loop.
+func (s *Store) enqueueStorageJob(job storageJob) {
+	s.flusher.jobs = append(s.flusher.jobs, job)
 	s.triggerStep()
+}
+
+// writeStorageJobs runs outside the loop. The spans of jobs are disjoint, because each is reserved
+// by a stopped replica.
+func (s *Store) writeStorageJobs(jobs []storageJob) {
+	var spans []storage.Span
+	var metadata []storage.MetadataWrite
+	for _, job := range jobs {
+		if spans = append(spans, job.spans...); job.ingestion != nil {
+			s.checkIO("install snapshot", job.ingestion.Commit(job.metadata))
+		} else {
+			metadata = append(metadata, job.metadata...)
+		}
+	}
+	if len(spans) > 0 {
+		s.checkIO("replace spans", s.engine.ReplaceSpans(spans, metadata))
+	}
 }
 
 func (s *Store) startStorageJob() {
@@ -80,19 +93,17 @@ func (s *Store) startStorageJob() {
 		return
 	}
 	jobs, hasReplicas := f.jobs, isFlushDue || f.hasUnflushedSplit
-	flush, generation := s.beginFlush(hasReplicas)
+	flush, flushedLogs := s.beginFlush(hasReplicas)
 	f.jobs, f.isRunning = nil, true
 	s.options.Loop.Go(func() {
 		s.checkIO("flush rows", flush.Write())
-		for _, job := range jobs {
-			s.checkIO("replace span", job.work())
-		}
+		s.writeStorageJobs(jobs)
 	}, func() {
 		s.joinAll()
 		flush.Finish()
 		f.isRunning = false
 		f.sequence++
-		for _, flushed := range generation {
+		for _, flushed := range flushedLogs {
 			flushed.log.flushedIndex = flushed.index
 		}
 		for _, job := range jobs {
@@ -100,7 +111,6 @@ func (s *Store) startStorageJob() {
 		}
 		if hasReplicas {
 			s.statistics.FlushCount++
-			f.generations = append(f.generations, generation)
 			s.compactLogs()
 			s.truncateLog()
 		}
@@ -116,12 +126,12 @@ func (s *Store) beginFlush(hasReplicas bool) (*storage.Flush, []flushedLog) {
 		return s.engine.BeginFlush(nil, writes), nil
 	}
 	var ranges []*storage.Range
-	var generation []flushedLog
+	var flushedLogs []flushedLog
 	for _, r := range s.dirty.takeReplicas() {
 		if s.replicas[r.descriptor.ID] == r && !r.isOverwritten {
 			writes = append(writes, r.saveMetadata().newWrite())
 			ranges = append(ranges, r.rows)
-			generation = append(generation, flushedLog{r.log, r.applied.index})
+			flushedLogs = append(flushedLogs, flushedLog{r.log, r.applied.index})
 			r.bufferedBytes = 0
 		}
 	}
@@ -130,56 +140,5 @@ func (s *Store) beginFlush(hasReplicas bool) (*storage.Flush, []flushedLog) {
 	for _, r := range f.blocked.takeReplicas() {
 		s.executable.addReplica(r)
 	}
-	return s.engine.BeginFlush(ranges, writes), generation
-}
-
-// compactLogs drops the oldest flushed entries from memory until the logs fit LogBytes. Entries
-// that a live follower or a snapshot in transit still needs are kept up to twice that size.
-func (s *Store) compactLogs() {
-	f, byteCount := &s.flusher, 0
-	for _, log := range s.logs {
-		byteCount += log.entryBytes
-	}
-	var retained []flushedLog
-	for byteCount > s.options.LogBytes && len(f.generations) > 0 {
-		for _, flushed := range f.generations[0] {
-			log, index := flushed.log, flushed.index
-			if s.logs[log.rangeID] != log {
-				continue
-			}
-			if r := s.replicas[log.rangeID]; r != nil && r.isRunning() {
-				// The library learns of applied entries only when none are queued, and reads all
-				// later ones before a campaign.
-				index = min(index, r.raft.BasicStatus().Applied)
-				if r.isLeader() && byteCount < 2*s.options.LogBytes {
-					index = min(index, r.getLowestNeededIndex())
-				}
-			}
-			if index < flushed.index {
-				retained = append(retained, flushed)
-			}
-			byteCount -= log.entryBytes
-			log.compactTo(index)
-			byteCount += log.entryBytes
-		}
-		f.generations[0] = nil
-		f.generations = f.generations[1:]
-	}
-	if len(retained) > 0 {
-		f.generations = append(f.generations, retained)
-	}
-}
-
-// getLowestNeededIndex returns the index after which some live member still needs the entries.
-func (r *replica) getLowestNeededIndex() uint64 {
-	lowest := r.applied.index
-	r.visitProgress(func(m *member, progress tracker.Progress) {
-		switch {
-		case m.snapshot != nil && m.snapshot.rows != nil:
-			lowest = min(lowest, m.snapshot.index)
-		case m.isUp() && progress.Match >= r.log.base.index:
-			lowest = min(lowest, progress.Match)
-		}
-	})
-	return lowest
+	return s.engine.BeginFlush(ranges, writes), flushedLogs
 }

@@ -60,6 +60,58 @@ func TestConcurrentShardsKeepWritesThroughFailover(t *testing.T) {
 	require.Positive(t, c.parallelCallCount)
 }
 
+func (c *testCluster) countSnapshots() (count uint64) {
+	for _, node := range c.nodes {
+		count += node.store.GetStatistics().SnapshotCount
+	}
+	return count
+}
+
+// waitUntilHealthy returns the simulated time after which no leader has an unhealthy member.
+func (c *testCluster) waitUntilHealthy() time.Duration {
+	startTime := c.world.Now()
+	for healthyCount := 0; healthyCount < c.rangeCount; {
+		require.Less(c.t, c.world.Now()-startTime, time.Minute)
+		c.world.RunFor(200 * time.Millisecond)
+		healthyCount = 0
+		for _, node := range c.nodes {
+			node.store.VisitRanges(func(status protocol.RangeStatus) {
+				if status.IsLeader && len(status.UnhealthyReplicas) == 0 {
+					healthyCount++
+				}
+			})
+		}
+	}
+	return c.world.Now() - startTime
+}
+
+// The entries of the outage fit logBytes, and span several flushes that each exceed what is left of it.
+func TestShortOutageNeedsNoSnapshot(t *testing.T) {
+	c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 3, rangeCount: 30, bufferBytes: 256 << 10, logBytes: 256 << 10})
+	c.sendWrites(1000, 10)
+	c.crashNode(c.nodes[0], true)
+	c.sendWrites(300, 10)
+	c.startNode(c.nodes[0])
+	c.waitUntilHealthy()
+	require.Equal(t, 3*c.rangeCount, c.requireEqualReplicas())
+	require.Zero(t, c.countSnapshots())
+}
+
+func TestSmallSnapshotsShareRoundTripsAndSyncs(t *testing.T) {
+	const rangeCount, roundTrip = 300, 40 * time.Millisecond
+	c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 3, rangeCount: rangeCount, bufferBytes: 256 << 10, logBytes: 1})
+	c.world.RunFor(time.Second)
+	c.crashNode(c.nodes[0], true)
+	c.sendWrites(100, 100)
+	c.world.Route = func(_, _ string, _ []byte) []time.Duration { return []time.Duration{roundTrip / 2} }
+	c.startNode(c.nodes[0])
+	firstSequence := c.nodes[0].store.GetFlushSequence()
+	require.Less(t, c.waitUntilHealthy(), 30*roundTrip)
+	require.EqualValues(t, rangeCount, c.countSnapshots())
+	require.Less(t, c.nodes[0].store.GetFlushSequence()-firstSequence, uint64(rangeCount/10))
+	require.Equal(t, 3*rangeCount, c.requireEqualReplicas())
+}
+
 // BenchmarkSparseRanges sends 150,000 writes per simulated second to 3,000 ranges, so that nearly
 // each is an entry of its own. An operation is 150 writes on all three stores.
 func BenchmarkSparseRanges(b *testing.B) {

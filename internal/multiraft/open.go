@@ -155,7 +155,6 @@ func (s *Store) replayLog(directory dataDirectory, stored storeMetadata) (err er
 		return fmt.Errorf("%w: log ends at sync counter %d, but rows were flushed at %d", errInconsistent, w.counter, stored.counter)
 	}
 	maps.DeleteFunc(s.logs, func(rangeID protocol.RangeID, log *rangeLog) bool { return log.replicaID <= s.tombstones[rangeID] })
-	var generation []flushedLog
 	for _, metadata := range s.recovered {
 		self, _ := metadata.descriptor.FindStore(s.id)
 		log := getRangeLog(s.logs, metadata.descriptor.ID, self.ID)
@@ -163,9 +162,7 @@ func (s *Store) replayLog(directory dataDirectory, stored storeMetadata) (err er
 			return fmt.Errorf("%w: %w", errInconsistent, err)
 		}
 		log.flushedIndex = metadata.applied.index
-		generation = append(generation, flushedLog{log, log.flushedIndex})
 	}
-	s.flusher.generations = append(s.flusher.generations, generation)
 	w.segment = w.log.GetSegment()
 	w.markSegment = w.segment
 	for _, log := range s.logs {

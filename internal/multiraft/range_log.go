@@ -10,9 +10,12 @@ import (
 	"github.com/kalden/kalden/internal/protocol"
 )
 
-// entryOverheadBytes approximates the memory of a raftpb.Entry apart from its data. Retained entries
-// take less, but count the same.
-const entryOverheadBytes = 200
+const (
+	// entryOverheadBytes is added to the size of an entry for the fixed cost of replicating, applying or replaying it.
+	entryOverheadBytes = 200
+	// itemMemoryBytes is the memory of a retained entry apart from its data, with spare capacity.
+	itemMemoryBytes = 40
+)
 
 // position identifies a log entry.
 type position struct{ index, term uint64 }
@@ -60,6 +63,20 @@ func (l *rangeLog) getEntries(low, high, maxBytes uint64) []*raftpb.Entry {
 		entries = append(entries, l.entries.getEntry(index-l.base.index-1, index))
 	}
 	return entries
+}
+
+// getMemoryBytes returns the memory of the retained entries.
+func (l *rangeLog) getMemoryBytes() int {
+	return l.entryBytes - len(l.entries.items)*(entryOverheadBytes-itemMemoryBytes)
+}
+
+// findBaseIndex returns the lowest index after which the entries take at most maxBytes of memory.
+func (l *rangeLog) findBaseIndex(maxBytes int) uint64 {
+	count := 0
+	for byteCount := l.getMemoryBytes(); byteCount > maxBytes; count++ {
+		byteCount -= int(l.entries.items[count].length) + itemMemoryBytes
+	}
+	return l.base.index + uint64(count)
 }
 
 // measureAfter is measureEntries for the retained entries that follow index.

@@ -101,6 +101,11 @@ func (r *replica) isRunning() bool { return r.raft != nil }
 
 func (r *replica) isSystem() bool { return r.isSystemTable }
 
+// estimateBytes returns the size of the rows. It requires joinExecution.
+func (r *replica) estimateBytes() uint64 {
+	return r.store.engine.EstimateBytes(r.descriptor.StartKey, r.descriptor.EndKey) + uint64(r.rows.GetBufferedBytes())
+}
+
 func (r *replica) setDescriptor(descriptor *protocol.Descriptor) {
 	r.descriptor = descriptor
 	r.members = slices.DeleteFunc(r.members, func(m *member) bool {
@@ -260,10 +265,13 @@ func (r *replica) destroyReplica() {
 	s.options.Logger.Info("deleting removed replica", "range_id", descriptor.ID, "replica_id", r.id)
 	r.stopRaft()
 	s.tombstones[descriptor.ID] = max(s.tombstones[descriptor.ID], r.id)
-	writes := newTombstoneWrites(descriptor.ID, s.tombstones[descriptor.ID])
-	s.enqueueStorageJob(func() error { return s.engine.DeleteSpan(descriptor.StartKey, descriptor.EndKey, writes) }, func() {
-		r.releaseRows()
-		delete(s.logs, descriptor.ID)
+	s.enqueueStorageJob(storageJob{
+		spans:    []storage.Span{{StartKey: descriptor.StartKey, EndKey: descriptor.EndKey}},
+		metadata: newTombstoneWrites(descriptor.ID, s.tombstones[descriptor.ID]),
+		done: func() {
+			r.releaseRows()
+			delete(s.logs, descriptor.ID)
+		},
 	})
 }
 

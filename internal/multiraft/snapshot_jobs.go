@@ -1,6 +1,9 @@
 package multiraft
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // snapshotJobQueue runs the jobs that read or stage chunks, in order and one at a time, so that
 // snapshots use at most one core.
@@ -22,15 +25,22 @@ func (s *Store) enqueueSnapshotJob(job snapshotJob) {
 	}
 }
 
+// startSnapshotJob runs the queued jobs until they have read one chunk's worth of rows.
 func (s *Store) startSnapshotJob() {
 	q, loop := &s.snapshots.jobQueue, s.options.Loop
 	if q.isActive = len(q.jobs) > 0; !q.isActive {
 		return
 	}
-	job, startTime, byteCount := q.jobs[0], loop.Now(), 0
-	q.jobs[0], q.jobs = snapshotJob{}, q.jobs[1:]
-	loop.Go(func() { byteCount = job.work() }, func() {
-		job.done()
+	jobs, startTime, jobCount, byteCount := q.jobs, loop.Now(), 0, 0
+	loop.Go(func() {
+		for ; jobCount < len(jobs) && byteCount < s.getChunkBytes(); jobCount++ {
+			byteCount += jobs[jobCount].work()
+		}
+	}, func() {
+		for _, job := range jobs[:jobCount] {
+			job.done()
+		}
+		q.jobs = slices.Delete(q.jobs, 0, jobCount)
 		nextTime := startTime + time.Duration(byteCount)*time.Second/time.Duration(s.options.SnapshotBytesPerSecond)
 		loop.After(max(nextTime-loop.Now(), 0), s.startSnapshotJob)
 	})

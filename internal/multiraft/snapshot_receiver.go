@@ -9,15 +9,23 @@ import (
 	"github.com/kalden/kalden/internal/storage"
 )
 
-const maxIncomingSnapshotCount = 8
+const (
+	maxIncomingWeight = 2 * maxOutgoingWeight
+	// A snapshot of up to maxHeldChunkCount chunks stays in memory, and shares its sstables and syncs
+	// with the others that are installed at the same time.
+	maxHeldChunkCount = 4
+)
 
 // incomingSnapshot is a snapshot that is being staged.
 //
 // A snapshot holds committed state, so it is valid whatever the sender's term. Installing it is a
 // restart of one replica from newer rows: the raft library never sees it.
 type incomingSnapshot struct {
-	id        uint64
-	metadata  replicaMetadata
+	id       uint64
+	metadata replicaMetadata
+	weight   int
+	// chunks holds the rows until ingestion is set.
+	chunks    [][]byte
 	ingestion *storage.Ingestion
 	// The parts after stagedSequence, up to acceptedSequence, are being staged or installed.
 	acceptedSequence, stagedSequence uint64
@@ -55,22 +63,39 @@ func (s *Store) handleSnapshotPart(peer *liveness.Peer, header envelope, body []
 	case sequence == in.acceptedSequence+1 && sequence <= in.stagedSequence+snapshotWindow && !in.hasLastPart && reader.Len() > 0:
 		chunk, isLast := reader.ReadFixed(reader.Len()-1), reader.ReadBool()
 		in.acceptedSequence, in.hasLastPart = sequence, isLast
-		s.enqueueSnapshotJob(snapshotJob{work: func() int {
-			s.checkIO("stage snapshot", in.ingestion.AddChunk(chunk))
-			return 0
-		}, done: func() {
+		s.stageChunk(in, chunk, func() {
 			if isLast {
 				s.installSnapshot(in, reply)
 			} else {
 				in.stagedSequence, in.progressTick = sequence, s.tickCount
 				reply(snapshotContinue)
 			}
-		}})
+		})
 	}
 }
 
+// stageChunk keeps chunk in memory if the snapshot is as small as its weight implies, allowing for
+// compression, and otherwise writes it to files.
+func (s *Store) stageChunk(in *incomingSnapshot, chunk []byte, done func()) {
+	if in.chunks = append(in.chunks, chunk); in.ingestion == nil {
+		if len(in.chunks) <= min(in.weight+1, maxHeldChunkCount) {
+			done()
+			return
+		}
+		in.ingestion = s.engine.NewIngestion(in.metadata.descriptor.StartKey, in.metadata.descriptor.EndKey)
+	}
+	chunks := in.chunks
+	in.chunks = nil
+	s.enqueueSnapshotJob(snapshotJob{work: func() int {
+		for _, chunk := range chunks {
+			s.checkIO("stage snapshot", in.ingestion.AddChunk(chunk))
+		}
+		return 0
+	}, done: done})
+}
+
 func (s *Store) handleSnapshotOffer(transferID uint64, header envelope, reader *codec.Reader) snapshotStatus {
-	metadata := readReplicaMetadata(reader)
+	weight, metadata := max(int(reader.ReadUint8()), 1), readReplicaMetadata(reader)
 	self, isMember := metadata.descriptor.FindStore(s.id)
 	if reader.Finish() != nil || !isMember || self.ID != header.to {
 		return snapshotRejected
@@ -78,15 +103,16 @@ func (s *Store) handleSnapshotOffer(transferID uint64, header envelope, reader *
 	if status := s.checkSnapshot(metadata); status != snapshotContinue {
 		return status
 	}
-	if len(s.snapshots.incoming) >= maxIncomingSnapshotCount {
+	incomingWeight := 0
+	for _, in := range s.snapshots.incoming {
+		incomingWeight += in.weight
+	}
+	if incomingWeight >= maxIncomingWeight {
 		// A sender does not announce that it has given up, so a transfer that stands still yields.
 		s.expireIncomingSnapshots(3 * snapshotResendTickCount)
 		return snapshotRejected
 	}
-	s.snapshots.incoming = append(s.snapshots.incoming, &incomingSnapshot{
-		id: transferID, metadata: metadata, progressTick: s.tickCount,
-		ingestion: s.engine.NewIngestion(metadata.descriptor.StartKey, metadata.descriptor.EndKey),
-	})
+	s.snapshots.incoming = append(s.snapshots.incoming, &incomingSnapshot{id: transferID, metadata: metadata, weight: weight, progressTick: s.tickCount})
 	return snapshotContinue
 }
 
@@ -142,14 +168,15 @@ func (s *Store) installSnapshot(in *incomingSnapshot, reply func(snapshotStatus)
 		s.forgetIncomingSnapshot(in)
 		reply(snapshotInstalled)
 	}
-	s.enqueueStorageJob(func() error {
-		err := in.ingestion.Commit([]storage.MetadataWrite{in.metadata.newWrite()})
-		if err != nil || bytes.Equal(oldEndKey, descriptor.EndKey) {
-			return err
-		}
+	job := storageJob{ingestion: in.ingestion, metadata: []storage.MetadataWrite{in.metadata.newWrite()}}
+	if in.ingestion == nil {
+		job.spans = []storage.Span{{StartKey: descriptor.StartKey, EndKey: descriptor.EndKey, Chunks: in.chunks}}
+	}
+	if !bytes.Equal(oldEndKey, descriptor.EndKey) {
 		// The snapshot skips a split. The other side arrives in a snapshot of its own, if at all.
-		return s.engine.DeleteSpan(descriptor.EndKey, oldEndKey, nil)
-	}, func() {
+		job.spans = append(job.spans, storage.Span{StartKey: descriptor.EndKey, EndKey: oldEndKey})
+	}
+	job.done = func() {
 		old.isOverwritten = true
 		// The new replica takes the entries in its log to be durable.
 		if batch := s.findUnsyncedBatch(getRangeLog(s.logs, descriptor.ID, old.id)); batch != nil {
@@ -157,7 +184,8 @@ func (s *Store) installSnapshot(in *incomingSnapshot, reply func(snapshotStatus)
 		} else {
 			reopen()
 		}
-	})
+	}
+	s.enqueueStorageJob(job)
 }
 
 func (s *Store) forgetIncomingSnapshot(in *incomingSnapshot) {
@@ -165,8 +193,9 @@ func (s *Store) forgetIncomingSnapshot(in *incomingSnapshot) {
 }
 
 func (s *Store) abortIncomingSnapshot(in *incomingSnapshot) {
-	s.forgetIncomingSnapshot(in)
-	s.options.Loop.Go(in.ingestion.Abort, func() {})
+	if s.forgetIncomingSnapshot(in); in.ingestion != nil {
+		s.options.Loop.Go(in.ingestion.Abort, func() {})
+	}
 }
 
 func (s *Store) expireIncomingSnapshots(idleTickCount int) {

@@ -11,8 +11,8 @@ import (
 )
 
 // A snapshot is a sequence of parts. A part starts with the transfer ID and its sequence number. Part 0
-// continues with the replicaMetadata, and each later part with a chunk of rows and a byte that marks
-// the last. A reply holds the transfer ID, the highest staged sequence number and a snapshotStatus.
+// continues with the weight and the replicaMetadata, and each later part with a chunk of rows and a byte
+// that marks the last. A reply holds the transfer ID, the highest staged sequence number and a snapshotStatus.
 type snapshotStatus byte
 
 const (
@@ -22,8 +22,11 @@ const (
 )
 
 const (
-	snapshotChunkBytes       = 256 << 10
-	maxOutgoingSnapshotCount = 4
+	maxSnapshotChunkBytes = 256 << 10
+	// The weight of a snapshot is its estimated size in half chunks, from 1 to maxSnapshotWeight. A store
+	// thus sends four large snapshots at a time, or 128 small ones.
+	maxSnapshotWeight = 32
+	maxOutgoingWeight = 4 * maxSnapshotWeight
 	// snapshotWindow is the number of parts that may await a reply, once part 0 has had one.
 	snapshotWindow = 4
 	// Parts without a reply are sent again after snapshotResendTickCount. Both sides abandon a
@@ -44,6 +47,7 @@ type outgoingSnapshot struct {
 	member  *member
 	// The remaining fields are set when the transfer starts.
 	id, index uint64
+	weight    int
 	rows      *storage.Snapshot
 	// unanswered holds the parts that have been sent, from number answeredCount on.
 	unanswered    [][]byte
@@ -67,19 +71,27 @@ func (r *replica) requestSnapshot(m *member) {
 	}
 }
 
+func (s *Store) getChunkBytes() int { return min(maxSnapshotChunkBytes, s.options.BufferBytes/4) }
+
 func (s *Store) startSnapshots() {
-	t := &s.snapshots
+	t, weight := &s.snapshots, 0
+	for _, o := range t.outgoing {
+		weight += o.weight
+	}
 	t.queued = slices.DeleteFunc(t.queued, func(o *outgoingSnapshot) bool {
-		if !o.isNeeded() {
+		switch {
+		case weight >= maxOutgoingWeight:
+			return false
+		case !o.isNeeded():
 			return true
-		}
-		if len(t.outgoing) >= maxOutgoingSnapshotCount || !o.member.isUp() || o.member.snapshotEndTick == s.tickCount {
+		case !o.member.isUp() || o.member.snapshotEndTick == s.tickCount:
 			return false
 		}
 		metadata := o.replica.saveMetadata()
 		o.id, o.index, o.rows = s.options.Loop.GetRandom().Uint64(), metadata.applied.index, o.replica.rows.NewSnapshot()
-		t.outgoing = append(t.outgoing, o)
-		o.sendPart(metadata.appendTo(beginSnapshotMessage(o.id, 0)))
+		o.weight = min(int(2*o.replica.estimateBytes())/s.getChunkBytes()+1, maxSnapshotWeight)
+		t.outgoing, weight = append(t.outgoing, o), weight+o.weight
+		o.sendPart(metadata.appendTo(append(beginSnapshotMessage(o.id, 0), byte(o.weight))))
 		return true
 	})
 }
@@ -122,7 +134,7 @@ func (s *Store) readNextPart(o *outgoingSnapshot) {
 	part, isLast := beginSnapshotMessage(o.id, o.getSentCount()), false
 	s.enqueueSnapshotJob(snapshotJob{work: func() int {
 		var err error
-		part, isLast, err = o.rows.AppendChunk(part, min(snapshotChunkBytes, s.options.BufferBytes/4))
+		part, isLast, err = o.rows.AppendChunk(part, s.getChunkBytes())
 		s.checkIO("read snapshot", err)
 		return len(part)
 	}, done: func() {

@@ -54,7 +54,7 @@ type Options struct {
 	Fail func(error)
 }
 
-// Engine is the Pebble database of a store. Flush.Write, Ingestion.Commit and DeleteSpan block,
+// Engine is the Pebble database of a store. Flush.Write, Ingestion.Commit and ReplaceSpans block,
 // are durable when they return, and are never called concurrently with each other.
 type Engine struct {
 	options       Options

@@ -134,6 +134,32 @@ func TestSnapshotOfSeveralFilesReplacesSpan(t *testing.T) {
 	require.NoError(t, errors.Join(source.Close(), target.Close()))
 }
 
+func TestReplaceSpansKeepsRowsBetweenSpans(t *testing.T) {
+	source, target := openEngine(t, vfs.NewMem(), false), openEngine(t, vfs.NewMem(), false)
+	expected, sourceRows := rowModel{}, rowModel{}
+	var spans []Span
+	for _, prefix := range []byte{3, 2, 1} {
+		stale := target.OpenRange([]byte{prefix}, []byte{prefix + 1})
+		fillRange(stale, expected, 50, "stale")
+		flushRanges(t, target, nil, stale)
+		if prefix == 2 {
+			continue
+		}
+		rows, span := source.OpenRange(stale.startKey, stale.endKey), Span{StartKey: stale.startKey, EndKey: stale.endKey}
+		fillRange(rows, sourceRows, 20, "new")
+		for snapshot, isLast := rows.NewSnapshot(), false; !isLast; {
+			chunk, isLastChunk, err := snapshot.AppendChunk(nil, 100)
+			require.NoError(t, err)
+			span.Chunks, isLast = append(span.Chunks, chunk), isLastChunk
+		}
+		expected.replaceSpan(sourceRows, span.StartKey, span.EndKey)
+		spans = append(spans, span)
+	}
+	require.NoError(t, target.ReplaceSpans(spans, nil))
+	require.Equal(t, expected, readAllRows(t, target))
+	require.NoError(t, errors.Join(source.Close(), target.Close()))
+}
+
 func TestIngestionRejectsInvalidChunks(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	engine := openEngine(t, fileSystem, true)
@@ -153,6 +179,7 @@ func TestIngestionRejectsInvalidChunks(t *testing.T) {
 		ingestion := engine.NewIngestion([]byte("b"), []byte("x"))
 		require.Error(t, ingestion.AddChunk([]byte(chunk)), name)
 		require.Error(t, ingestion.Commit(nil), name)
+		require.Error(t, engine.ReplaceSpans([]Span{{StartKey: []byte("b"), EndKey: []byte("x"), Chunks: [][]byte{[]byte(chunk)}}}, nil), name)
 		require.Empty(t, listFiles(t, fileSystem, "store/rows/staging", ""), name)
 	}
 	require.Empty(t, readAllRows(t, engine))
@@ -253,7 +280,7 @@ func TestFailedSyncIsReportedAndIsNotCorruption(t *testing.T) {
 	rows := engine.OpenRange([]byte{1}, []byte{2})
 	fillRange(rows, rowModel{}, 10, "value")
 	isFailing.Store(true)
-	for _, err := range []error{engine.BeginFlush([]*Range{rows}, nil).Write(), engine.DeleteSpan([]byte{2}, []byte{3}, nil)} {
+	for _, err := range []error{engine.BeginFlush([]*Range{rows}, nil).Write(), engine.ReplaceSpans([]Span{{StartKey: []byte{2}, EndKey: []byte{3}}}, nil)} {
 		require.ErrorIs(t, err, errorfs.ErrInjected)
 		require.NotErrorIs(t, err, ErrCorrupt)
 	}

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-
-	"github.com/kalden/kalden/internal/codec"
 )
 
 var errIngestionEnded = errors.New("ingestion was committed or aborted")
@@ -15,21 +13,18 @@ var errIngestionEnded = errors.New("ingestion was committed or aborted")
 // Each sstable carries a range deletion for its share of the span. Pebble gives all keys of an
 // ingested sstable one sequence number, so the deletion hides only the older rows.
 type Ingestion struct {
-	writer           tableWriter
-	startKey, endKey []byte
-	hasVersion       bool
+	chunkReader
+	writer tableWriter
 	// The current sstable holds column from fileStartKey.
 	column       Column
 	fileStartKey []byte
-	// lastKey is the Pebble key of the latest row.
-	lastKey []byte
-	failure error
+	failure      error
 }
 
 // NewIngestion starts staging a replacement for [startKey, endKey). It does no I/O.
 func (e *Engine) NewIngestion(startKey, endKey []byte) *Ingestion {
 	ingestion := &Ingestion{
-		writer: tableWriter{engine: e}, startKey: bytes.Clone(startKey), endKey: bytes.Clone(endKey), column: ColumnData,
+		writer: tableWriter{engine: e}, chunkReader: chunkReader{startKey: bytes.Clone(startKey), endKey: bytes.Clone(endKey)}, column: ColumnData,
 	}
 	ingestion.fileStartKey = ingestion.startKey
 	e.resources.Store(ingestion, func() {
@@ -39,16 +34,11 @@ func (e *Engine) NewIngestion(startKey, endKey []byte) *Ingestion {
 	return ingestion
 }
 
-// DeleteSpan atomically deletes [startKey, endKey) from all columns and writes metadata.
-func (e *Engine) DeleteSpan(startKey, endKey []byte, metadata []MetadataWrite) error {
-	return e.NewIngestion(startKey, endKey).Commit(metadata)
-}
-
 // AddChunk stages the output of Snapshot.AppendChunk. Chunks must be added in order. After an
 // error, Commit fails.
 func (i *Ingestion) AddChunk(chunk []byte) error {
 	if i.failure == nil {
-		i.failure = i.addRows(codec.NewReader(chunk))
+		i.failure = i.readChunk(chunk, i.addRow)
 	}
 	if i.failure != nil {
 		return fmt.Errorf("stage snapshot startKey=%x endKey=%x: %w", i.startKey, i.endKey, i.failure)
@@ -56,44 +46,21 @@ func (i *Ingestion) AddChunk(chunk []byte) error {
 	return nil
 }
 
-func (i *Ingestion) addRows(reader codec.Reader) error {
-	if !i.hasVersion && reader.Len() > 0 {
-		if version := reader.ReadUint8(); version != snapshotVersion {
-			return fmt.Errorf("unsupported version=%d, expected %d", version, snapshotVersion)
-		}
-		i.hasVersion = true
+func (i *Ingestion) addRow(column Column, pebbleKey, value []byte) error {
+	if err := i.advanceToColumn(column); err != nil {
+		return err
 	}
-	for reader.Len() > 0 {
-		column, key, value := Column(reader.ReadUint8()), reader.ReadBytes(), reader.ReadBytes()
-		if err := reader.Err(); err != nil {
-			return err
-		}
-		if column < i.column || column >= columnMetadata || bytes.Compare(key, i.startKey) < 0 || bytes.Compare(key, i.endKey) >= 0 ||
-			column == i.column && i.lastKey != nil && bytes.Compare(key, i.lastKey[1:]) <= 0 {
-			return fmt.Errorf("%w: column=%d key=%x is out of order or outside the span", codec.ErrMalformed, column, key)
-		}
-		if err := i.advanceToColumn(column); err != nil {
-			return err
-		}
-		if i.writer.isFileFull() {
-			if err := i.finishFile(key); err != nil {
-				return err
-			}
-		}
-		i.lastKey = appendPebbleKey(i.lastKey[:0], column, key)
-		if err := i.writer.addRow(i.lastKey, value); err != nil {
+	if i.writer.isFileFull() {
+		if err := i.finishFile(pebbleKey[1:]); err != nil {
 			return err
 		}
 	}
-	return nil
+	return i.writer.addRow(pebbleKey, value)
 }
 
 // finishFile ends the current sstable, whose share of the span ends at endKey.
 func (i *Ingestion) finishFile(endKey []byte) error {
-	if err := i.writer.ensureFile(); err != nil {
-		return err
-	}
-	if err := i.writer.file.DeleteRange(appendPebbleKey(nil, i.column, i.fileStartKey), appendPebbleKey(nil, i.column, endKey)); err != nil {
+	if err := i.writer.deleteRange(i.column, i.fileStartKey, endKey); err != nil {
 		return err
 	}
 	i.fileStartKey = bytes.Clone(endKey)

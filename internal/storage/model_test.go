@@ -258,7 +258,7 @@ func (m *modelTest) runStep() {
 		m.advanceSnapshot(source)
 	case choice < 199:
 		m.replaceSpan(source.startKey, source.endKey, nil, func(metadata []MetadataWrite) error {
-			return m.engine.DeleteSpan(source.startKey, source.endKey, metadata)
+			return m.engine.ReplaceSpans([]Span{{StartKey: source.startKey, EndKey: source.endKey}}, metadata)
 		})
 	default:
 		m.crashAndReopen()

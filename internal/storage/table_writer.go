@@ -50,6 +50,14 @@ func (w *tableWriter) addRow(pebbleKey, value []byte) error {
 	return w.file.Set(pebbleKey, value)
 }
 
+// deleteRange hides the rows of [startKey, endKey) in column that precede the ingestion.
+func (w *tableWriter) deleteRange(column Column, startKey, endKey []byte) error {
+	if err := w.ensureFile(); err != nil {
+		return err
+	}
+	return w.file.DeleteRange(appendPebbleKey(nil, column, startKey), appendPebbleKey(nil, column, endKey))
+}
+
 func (w *tableWriter) isFileFull() bool { return w.fileBytes >= targetFileBytes }
 
 // finishFile syncs and closes the current sstable, if any.

@@ -1,0 +1,67 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+)
+
+// Span is the new content of [StartKey, EndKey): the outputs of Snapshot.AppendChunk, or none.
+type Span struct {
+	StartKey, EndKey []byte
+	Chunks           [][]byte
+}
+
+// ReplaceSpans atomically replaces disjoint spans in all columns, and writes metadata. All spans share
+// one sstable per column, so the number of syncs does not depend on their number. The rules of
+// Ingestion.Commit apply.
+func (e *Engine) ReplaceSpans(spans []Span, metadata []MetadataWrite) error {
+	var writers [columnCount + 1]tableWriter
+	for index := range writers {
+		writers[index].engine = e
+	}
+	if err := e.ingestSpans(&writers, spans, metadata); err != nil {
+		for index := range writers {
+			writers[index].removeFiles()
+		}
+		return fmt.Errorf("replace spanCount=%d: %w", len(spans), err)
+	}
+	return nil
+}
+
+// ingestSpans takes a writer for each column, and then one for the metadata.
+func (e *Engine) ingestSpans(writers *[columnCount + 1]tableWriter, spans []Span, metadata []MetadataWrite) error {
+	for _, span := range slices.SortedFunc(slices.Values(spans), func(a, b Span) int { return bytes.Compare(a.StartKey, b.StartKey) }) {
+		if err := writeSpan(writers[:columnCount], span); err != nil {
+			return fmt.Errorf("startKey=%x endKey=%x: %w", span.StartKey, span.EndKey, err)
+		}
+	}
+	if err := writers[columnCount].addMetadata(metadata); err != nil {
+		return err
+	}
+	var paths []string
+	for index := range writers {
+		if err := writers[index].finishFile(); err != nil {
+			return err
+		}
+		paths = append(paths, writers[index].paths...)
+	}
+	return e.ingestFiles(paths)
+}
+
+func writeSpan(writers []tableWriter, span Span) error {
+	for index := range writers {
+		if err := writers[index].deleteRange(ColumnData+Column(index), span.StartKey, span.EndKey); err != nil {
+			return err
+		}
+	}
+	reader := chunkReader{startKey: span.StartKey, endKey: span.EndKey}
+	for _, chunk := range span.Chunks {
+		if err := reader.readChunk(chunk, func(column Column, pebbleKey, value []byte) error {
+			return writers[column-ColumnData].addRow(pebbleKey, value)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
