@@ -78,6 +78,7 @@ type admissionQueue struct {
 	loop          eventloop.Loop
 	tickInterval  time.Duration
 	scheduleStart func()
+	share         *capacityShare
 	jobs          []*job
 	// queuedCost counts all queued items, and waitingCost those of jobs that have not begun.
 	queuedCost  int
@@ -104,8 +105,8 @@ type admissionQueue struct {
 	overloadEndTick                int
 }
 
-func newAdmissionQueue(loop eventloop.Loop, timing protocol.Timing) *admissionQueue {
-	q := &admissionQueue{loop: loop, tickInterval: timing.Apply(admissionTickInterval)}
+func newAdmissionQueue(loop eventloop.Loop, timing protocol.Timing, share *capacityShare) *admissionQueue {
+	q := &admissionQueue{loop: loop, share: share, tickInterval: timing.Apply(admissionTickInterval)}
 	q.active, q.served, q.timely = newSlidingSum(stallTickCount), newSlidingSum(historyTickCount), newSlidingSum(windowTickCount)
 	q.scheduleStart = eventloop.NewTrigger(loop, q.startJobs)
 	eventloop.Repeat(loop, q.tickInterval, q.advanceTick)
@@ -142,7 +143,7 @@ func (q *admissionQueue) canStartItem() bool {
 	if q.tick < q.responsiveEndTick {
 		countedCost = q.active.total
 	}
-	return q.inFlightCost < maxInFlightCost && (q.active.total < minWindowCost || countedCost < q.getWindowCost())
+	return q.inFlightCost < maxInFlightCost && (q.active.total < minWindowCost || countedCost < q.share.limitWindowCost(q, q.getWindowCost()))
 }
 
 func (q *admissionQueue) isOverloaded() bool { return q.tick < q.overloadEndTick }
@@ -195,6 +196,7 @@ func (q *admissionQueue) startNextItem(owner *job, now time.Duration) {
 	owner.usedCost += next.cost
 	q.queuedCost -= next.cost
 	q.inFlightCost += next.cost
+	q.share.recordStart(q, next.cost)
 	startTick := q.tick
 	q.active.addValue(startTick, next.cost)
 	q.isStarting = true

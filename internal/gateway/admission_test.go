@@ -14,11 +14,13 @@ import (
 // admissionModel drives an admissionQueue, in simulated time, against a cluster that serves
 // capacity items per second in arrival order, with a fixed latency on top.
 type admissionModel struct {
-	world    *simworld.World
-	loop     *simworld.Process
-	queue    *admissionQueue
-	capacity int
-	latency  time.Duration
+	world *simworld.World
+	loop  *simworld.Process
+	queue *admissionQueue
+	// reads drives the other queue. cluster is the model whose fields describe the cluster that serves queue.
+	reads, cluster *admissionModel
+	capacity       int
+	latency        time.Duration
 	// busyUntil is when the cluster will have served every started item.
 	busyUntil time.Duration
 	// Every stuckInterval-th item gets no answer before its deadline.
@@ -41,12 +43,15 @@ func newAdmissionModel(t *testing.T, capacity int) *admissionModel {
 	world := simworld.New(1)
 	t.Cleanup(world.Close)
 	loop := world.NewProcess("gateway")
-	return &admissionModel{world: world, loop: loop, queue: newAdmissionQueue(loop, protocol.Timing{}), capacity: capacity, latency: modelLatency}
+	m := &admissionModel{world: world, loop: loop, capacity: capacity, latency: modelLatency}
+	m.cluster, m.reads = m, &admissionModel{world: world, loop: loop, cluster: m}
+	m.queue, m.reads.queue = newAdmissionQueues(loop, protocol.Timing{})
+	return m
 }
 
 func (m *admissionModel) submitItems(itemCount int) {
 	arrivalTime := m.loop.Now()
-	submitted := &job{arrivalTime: arrivalTime, start: m.startItem, finish: func(finished *item, refusal error) {
+	submitted := &job{arrivalTime: arrivalTime, start: m.cluster.startItem, finish: func(finished *item, refusal error) {
 		if now := m.loop.Now(); refusal != nil {
 			m.refusalDelays = append(m.refusalDelays, now-arrivalTime)
 		} else if now < finished.deadline {
@@ -94,9 +99,14 @@ func (m *admissionModel) serveBatch(firstStartTime time.Duration) {
 }
 
 func (m *admissionModel) offerLoad(rate int, duration time.Duration) {
+	m.offerMixedLoad(rate, 0, duration)
+}
+
+func (m *admissionModel) offerMixedLoad(writeRate, readRate int, duration time.Duration) {
 	const messagesPerSecond = 200
 	for range duration * messagesPerSecond / time.Second {
-		m.submitItems(rate / messagesPerSecond)
+		m.submitItems(writeRate / messagesPerSecond)
+		m.reads.submitItems(readRate / messagesPerSecond)
 		m.world.RunFor(time.Second / messagesPerSecond)
 	}
 }
@@ -128,6 +138,36 @@ func TestAdmissionAtThreeTimesCapacity(t *testing.T) {
 		require.Empty(t, m.refusalDelays)
 		require.Less(t, slices.Max(m.latencies), 50*time.Millisecond)
 		m.requireDrained(t)
+	}
+}
+
+func TestAdmissionSharesCapacityBetweenWritesAndReads(t *testing.T) {
+	for name, test := range map[string]struct {
+		capacity, writeRate, readRate       int
+		areReadsStuck                       bool
+		expectedWriteRate, expectedReadRate int
+	}{
+		"both at three times capacity": {capacity: 90_000, writeRate: 90_000, readRate: 180_000, expectedWriteRate: 30_000, expectedReadRate: 60_000},
+		"both on a slow cluster":       {capacity: 9_000, writeRate: 9_000, readRate: 18_000, expectedWriteRate: 3_000, expectedReadRate: 6_000},
+		"too many reads":               {capacity: 90_000, writeRate: 20_000, readRate: 250_000, expectedWriteRate: 20_000, expectedReadRate: 70_000},
+		"too many writes":              {capacity: 90_000, writeRate: 250_000, readRate: 20_000, expectedWriteRate: 70_000, expectedReadRate: 20_000},
+		"reads get no answer":          {capacity: 90_000, writeRate: 60_000, readRate: 20_000, areReadsStuck: true, expectedWriteRate: 60_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newAdmissionModel(t, test.capacity)
+			if test.areReadsStuck {
+				m.reads.cluster, m.reads.stuckInterval = m.reads, 1
+			}
+			m.offerMixedLoad(test.writeRate, test.readRate, 5*time.Second)
+			m.resetResults()
+			m.reads.resetResults()
+			m.offerMixedLoad(test.writeRate, test.readRate, 4*time.Second)
+			t.Logf("writeGoodput=%d readGoodput=%d", len(m.latencies)/4, len(m.reads.latencies)/4)
+			require.GreaterOrEqual(t, len(m.latencies)/4, test.expectedWriteRate*90/100)
+			require.GreaterOrEqual(t, len(m.reads.latencies)/4, test.expectedReadRate*90/100)
+			m.requireDrained(t)
+			m.reads.requireDrained(t)
+		})
 	}
 }
 

@@ -93,14 +93,13 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 		metrics:       newMetrics(monitoring.NewRegistry(map[string]*tls.Config{"cluster": clusterTLS, "api": apiTLS})),
 		requestBudget: semaphore.NewWeighted(requestBudgetBytes),
 		loop:          loop,
-		writes:        newAdmissionQueue(loop, timing),
-		reads:         newAdmissionQueue(loop, timing),
 		core: NewCore(CoreOptions{
 			Loop: loop, Network: network, Timing: timing, Seeds: settings.Seeds, Logger: slog.Default(),
 			TailCount: settings.EvidenceTailCount, RecordSigner: recordSigner, CheckpointSigner: checkpointSigner,
 			SignatureBatchSize: settings.SignatureBatchSize,
 		}),
 	}
+	s.writes, s.reads = newAdmissionQueues(loop, timing)
 	s.adaptBatchInterval(loop)
 	s.metrics.sampleQueue("writes", s.writes)
 	s.metrics.sampleQueue("reads", s.reads)
