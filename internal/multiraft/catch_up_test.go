@@ -106,3 +106,34 @@ func TestFollowerCampaignsWhileEntriesAreQueued(t *testing.T) {
 	c.startNode(c.nodes[0])
 	c.requireKeys(keys)
 }
+
+// A follower has a backlog in one range, while writes to another cause flushes.
+func TestLogTruncationDoesNotRewriteCommittedBacklog(t *testing.T) {
+	c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 3, rangeCount: 2, bufferBytes: 16 << 10})
+	var keys [][]byte
+	writeToRange := func(prefix byte, count int) {
+		for range count {
+			key := c.newKey()
+			key[1], keys = prefix, append(keys, key)
+			require.NoError(t, c.executeOperation(protocol.KindWrite, key))
+		}
+		c.world.RunFor(time.Second)
+	}
+	follower, reference := c.nodes[2], c.nodes[1]
+	countSegments := func() int {
+		names, err := follower.fs.List("/data/store/log")
+		require.NoError(t, err)
+		return len(names)
+	}
+	writeToRange('0', 1)
+	resume := follower.store.SuspendApplying(1)
+	writeToRange('0', 60)
+	writeToRange('f', 1000)
+	require.LessOrEqual(t, follower.store.GetStatistics().LogWrittenBytes, reference.store.GetStatistics().LogWrittenBytes)
+
+	retainedCount := countSegments()
+	resume()
+	writeToRange('f', 300)
+	require.Less(t, countSegments(), retainedCount/2)
+	c.requireKeys(keys)
+}

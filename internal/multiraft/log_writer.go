@@ -197,15 +197,21 @@ func (s *Store) finishLogWrite() {
 
 // truncateLog releases the segments from before the previous call, after a flush. It first writes
 // again what they alone may hold: every hard state, and the unflushed entries of a stuck range.
+// It waits for committed entries to be flushed, because a backlog of them takes too long to encode.
 func (s *Store) truncateLog() {
 	w := &s.logWriter
 	if w.segment <= w.markSegment {
 		return
 	}
+	for _, r := range s.replicas {
+		if r.isRunning() && r.log.getDurableIndex() < min(r.log.commit, r.log.markIndex) {
+			return
+		}
+	}
 	for _, rangeID := range slices.Sorted(maps.Keys(s.logs)) {
 		log := s.logs[rangeID]
 		var entries []*raftpb.Entry
-		if durableIndex := max(log.flushedIndex, log.base.index); durableIndex < log.markIndex {
+		if durableIndex := log.getDurableIndex(); durableIndex < log.markIndex {
 			entries = log.getEntries(durableIndex+1, log.getLastIndex()+1, math.MaxUint64)
 		}
 		s.addRecord(log, entries)

@@ -50,6 +50,9 @@ type rangeLog struct {
 
 func (l *rangeLog) getLastIndex() uint64 { return l.base.index + uint64(len(l.entries.items)) }
 
+// getDurableIndex returns the index up to which a restart needs no entries.
+func (l *rangeLog) getDurableIndex() uint64 { return max(l.flushedIndex, l.base.index) }
+
 // getTerm takes the index of a retained entry.
 func (l *rangeLog) getTerm(index uint64) uint64 { return l.entries.items[index-l.base.index-1].term }
 
