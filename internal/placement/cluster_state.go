@@ -34,7 +34,7 @@ type storeState struct {
 	isLive           bool
 	isStable         bool
 	isHeld           bool
-	// isAvoided is set while the store is overloaded, and for some time afterwards.
+	// isAvoided is set while the loop delay of the store is too high, and for some time after an overload.
 	isOverloaded, isAvoided bool
 	// imbalancedRunCount is that of the observation.
 	imbalancedRunCount int

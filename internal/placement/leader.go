@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -65,10 +66,12 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 		(l.isLive(holder.Store) || l.clock < l.timing.Apply(silenceTimeout)) {
 		return nil, fmt.Errorf("node name %q belongs to the node at %s, which may be live", node.Name, holder.Address)
 	}
+	observed := cmp.Or(l.observations[node.Store], &observation{})
 	if !l.isLive(node.Store) {
-		l.observations[node.Store] = &observation{liveSince: l.clock}
+		// A restart does not make a machine faster, and a severe overload interrupts the reports.
+		*observed = observation{liveSince: l.clock, avoidDeadline: observed.avoidDeadline}
+		l.observations[node.Store] = observed
 	}
-	observed := l.observations[node.Store]
 	observed.report, observed.lastReportTime = nodeReport, l.clock
 	for _, descriptor := range nodeReport.NewTails {
 		if descriptor != nil && len(descriptor.StartKey) > 0 {
@@ -177,7 +180,8 @@ func (l *leader) addStore(state *clusterState, entry registration) {
 		store.imbalancedRunCount = observed.imbalancedRunCount
 		store.uptime = l.clock - observed.liveSince
 		store.isStable = store.uptime >= l.timing.Apply(stableUptime)
-		store.isOverloaded, store.isAvoided = observed.delayedRunCount >= imbalanceRunCount, l.clock < observed.avoidDeadline
+		store.isOverloaded = observed.delayedRunCount >= imbalanceRunCount
+		store.isAvoided = observed.delayedRunCount > 0 || l.clock < observed.avoidDeadline
 	case observed != nil:
 		store.downtime -= observed.lastReportTime
 	case !entry.IsSuperseded && l.clock < l.timing.Apply(silenceTimeout):

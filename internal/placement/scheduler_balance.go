@@ -203,12 +203,24 @@ func (s *scheduler) planNewTail(tail newTail) {
 	} else {
 		planned.voters = getLocations(voters)
 	}
-	// Tails fill together, and a store that is held may have received one whose load has not begun.
-	unheld := slices.DeleteFunc(slices.Clone(voters), func(store *storeState) bool { return store.isHeld || store.isAvoided })
-	if newLeader := cmp.Or(findLightestLeader(unheld, tail.leader), findLightestLeader(voters, tail.leader)); newLeader != nil {
+	if newLeader := findTailLeader(voters, tail.leader); newLeader != nil {
 		planned.newLeader = newLeader.GetLocation()
+	}
+	if planned.newLeader.Store != 0 || len(planned.voters) > 0 {
 		s.addMove(planned)
 	}
+}
+
+// findTailLeader returns the voter that should take a new tail from oldLeader, or nil if it should stay.
+// Every transfer waits for the tail, so it does not leave a healthy store for a slow or restarted one.
+func findTailLeader(voters []*storeState, oldLeader protocol.StoreID) *storeState {
+	healthy := slices.DeleteFunc(slices.Clone(voters), func(store *storeState) bool { return !store.canTakeLeader() })
+	if len(healthy) == 0 {
+		return findLightestLeader(voters, oldLeader)
+	}
+	// Tails fill together, and a store that is held may have received one whose load has not begun.
+	unheld := slices.DeleteFunc(slices.Clone(healthy), func(store *storeState) bool { return store.isHeld })
+	return cmp.Or(findLightestLeader(unheld, oldLeader), findLightestLeader(healthy, oldLeader))
 }
 
 // findTailCandidate returns the emptiest store with too few copysets in a rack that voters lack.

@@ -285,17 +285,7 @@ func TestTailsOfOneStoreAreSpread(t *testing.T) {
 func TestTailsThatSplitTogetherGetDifferentLeaders(t *testing.T) {
 	m := newTailsModel(t, 2)
 	m.nodes[2].leaders[0].Load = 1000
-	newLeaders := map[int]bool{}
-	for _, led := range slices.Clone(m.nodes[0].leaders[:2]) {
-		tail := m.recordSplit(m.machine.directory.findRange(led.StartKey), 2)
-		m.nodes[0].leaders = append(m.nodes[0].leaders, leaderReport{ID: tail.ID, StartKey: tail.StartKey})
-		m.machine.leader.newTails = []newTail{{descriptor: tail, leader: m.nodes[0].Store}}
-		m.runSteps(2)
-		newLeaders[slices.IndexFunc(m.nodes, func(node *modelNode) bool {
-			return slices.ContainsFunc(node.leaders, func(led leaderReport) bool { return led.ID == tail.ID })
-		})] = true
-	}
-	require.Equal(t, map[int]bool{1: true, 2: true}, newLeaders)
+	require.ElementsMatch(t, []int{1, 2}, []int{m.splitTail(0), m.splitTail(1)})
 }
 
 func TestOverloadedStoreLosesTailAndTakesNoLeaders(t *testing.T) {
@@ -322,6 +312,48 @@ func TestOverloadedStoreLosesTailAndTakesNoLeaders(t *testing.T) {
 	require.False(t, slices.ContainsFunc(slow.leaders, hasLoad))
 	m.runFor(m.machine.timing.Apply(2 * time.Minute))
 	require.True(t, slices.ContainsFunc(slow.leaders, hasLoad))
+}
+
+// splitTail splits one tail of newTailsModel, and returns the index of the node that gets the new one.
+func (m *model) splitTail(tailIndex int) int {
+	tail := m.recordSplit(m.machine.directory.findRange(m.nodes[0].leaders[tailIndex].StartKey), 2)
+	m.nodes[0].leaders = append(m.nodes[0].leaders, leaderReport{ID: tail.ID, StartKey: tail.StartKey})
+	m.machine.leader.newTails = []newTail{{descriptor: tail, leader: m.nodes[0].Store}}
+	m.runSteps(2)
+	return slices.IndexFunc(m.nodes, func(node *modelNode) bool {
+		return slices.ContainsFunc(node.leaders, func(led leaderReport) bool { return led.ID == tail.ID })
+	})
+}
+
+// The third node is down, so the second is the only other candidate.
+func TestNewTailLeavesOnlyForHealthyStore(t *testing.T) {
+	setDelay := func(m *model, delay time.Duration, stepCount int) {
+		m.nodes[1].loopDelay = m.machine.timing.Apply(delay)
+		m.runSteps(stepCount)
+	}
+	restart := func(m *model, uptime time.Duration) {
+		m.nodes[1].isDown = true
+		m.runSteps(2 * silentReportLimit)
+		m.nodes[1].isDown = false
+		setDelay(m, 0, int(uptime/reportInterval))
+	}
+	for name, test := range map[string]struct {
+		prepare       func(*model)
+		expectedIndex int
+	}{
+		"healthy":           {func(m *model) { restart(m, 2*stableUptime) }, 1},
+		"late timers":       {func(m *model) { setDelay(m, 2*minOverloadDelay, 2) }, 0},
+		"recent restart":    {func(m *model) { restart(m, stableUptime/3) }, 0},
+		"previous overload": {func(m *model) { setDelay(m, 2*minOverloadDelay, imbalanceRunCount); restart(m, 2*stableUptime) }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newTailsModel(t, 1)
+			m.nodes[2].isDown = true
+			m.runSteps(2 * silentReportLimit)
+			test.prepare(m)
+			require.Equal(t, test.expectedIndex, m.splitTail(0))
+		})
+	}
 }
 
 // The store is always the heaviest, but only during the dip is it worthwhile to move its other leader.
