@@ -10,17 +10,17 @@ import (
 const (
 	// An overload refusal adds refusalDebt, and a final result repays 1. The throttle is active above
 	// activeDebt, which tolerates a burst of 100,000 refusals.
-	refusalDebt = 2
+	refusalDebt = 4
 	activeDebt  = 100_000 * refusalDebt
 	maxDebt     = activeDebt * 5 / 4
-	// A call then costs callCredit, so two final results admit three calls, and a tick admits ten.
-	callCredit, finalCredit, tickCredit = 2, 3, 10 * callCredit
+	// A call then costs callCredit, so four final results admit five calls, and a tick admits ten.
+	callCredit, finalCredit, tickCredit = 4, 5, 10 * callCredit
 	maxCredit                           = 8192 * callCredit
 )
 
 var errThrottled = status.Error(codes.ResourceExhausted, "the gateways are overloaded, so the client did not send the call; retry after a delay")
 
-// throttle limits the new calls of a stream whose gateway keeps refusing more than a third of them.
+// throttle limits the new calls of a stream whose gateway keeps refusing more than a fifth of them.
 // Sending a call and decoding its refusal takes CPU time from the calls that the gateway can serve.
 type throttle struct{ debt, credit atomic.Int64 }
 
