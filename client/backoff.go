@@ -9,14 +9,47 @@ const (
 	outageTokensPerFinal = retryTokenCount / 2
 )
 
+// callSchedule groups calls by a time, so that a tick does not visit the calls that are not due.
+type callSchedule[Call any] map[time.Duration][]*Call
+
+func (s callSchedule[Call]) addCall(dueTime time.Duration, c *Call) {
+	s[dueTime] = append(s[dueTime], c)
+}
+
+// takeDueCalls removes and returns the calls whose time is not after limit.
+func (s callSchedule[Call]) takeDueCalls(limit time.Duration) (due []*Call) {
+	for dueTime, calls := range s {
+		if dueTime <= limit {
+			due = append(due, calls...)
+			delete(s, dueTime)
+		}
+	}
+	return due
+}
+
+// takeCallsWhile removes and returns one call for each time that canTake returns true. It visits the
+// groups in random order, so that calls for an unavailable range do not always precede the others.
+func (s callSchedule[Call]) takeCallsWhile(canTake func() bool) (taken []*Call) {
+	for dueTime, calls := range s {
+		for index, c := range calls {
+			if !canTake() {
+				s[dueTime] = calls[index:]
+				return taken
+			}
+			taken, calls[index] = append(taken, c), nil
+		}
+		delete(s, dueTime)
+	}
+	return taken
+}
+
 // scheduleRetry holds c for delay, or fails it if its deadline leaves no time for another attempt.
 func (d *dispatcher[Request, Result]) scheduleRetry(c *call[Request, Result], delay time.Duration) {
 	retryTime := d.client.getTime() + delay
 	d.mutex.Lock()
 	canRetry := retryTime+tickInterval < c.deadline && !d.isClosed
 	if canRetry {
-		retryTime = retryTime.Truncate(time.Millisecond)
-		d.backoff[retryTime] = append(d.backoff[retryTime], c)
+		d.backoff.addCall(retryTime.Truncate(time.Millisecond), c)
 	}
 	d.mutex.Unlock()
 	if !canRetry {
@@ -24,30 +57,23 @@ func (d *dispatcher[Request, Result]) scheduleRetry(c *call[Request, Result], de
 	}
 }
 
-// takeBackoffCalls removes and returns the calls whose retry time is not after limit.
-func (d *dispatcher[Request, Result]) takeBackoffCalls(limit time.Duration) (due []*call[Request, Result]) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for retryTime, calls := range d.backoff {
-		if retryTime <= limit {
-			due = append(due, calls...)
-			delete(d.backoff, retryTime)
-		}
-	}
-	return due
-}
-
-// releaseRetries runs once per tick. A call for which the outage budget has no token waits again.
+// releaseRetries runs once per tick. Its work is proportional to the calls that are due or expire.
 func (d *dispatcher[Request, Result]) releaseRetries() {
 	d.outageBudget.addTokens(outageRetriesPerTick * retryTokenCount)
-	due := d.takeBackoffCalls(d.client.getTime())
+	now := d.client.getTime()
+	d.mutex.Lock()
+	due := d.backoff.takeDueCalls(now)
+	d.mutex.Unlock()
 	released := due[:0]
 	for _, c := range due {
-		if c.isAmbiguous || c.lastStatus != attemptUnavailable || c.isAbandoned.Load() || d.outageBudget.acquireRetry() {
+		if c.isAmbiguous || c.lastStatus != attemptUnavailable || c.isAbandoned.Load() {
 			released = append(released, c)
 		} else {
-			d.scheduleRetry(c, addJitter(maxRetryDelay))
+			d.awaitingBudget.addCall(c.deadline.Truncate(tickInterval), c)
 		}
 	}
-	d.delayCalls(released...)
+	for _, c := range d.awaitingBudget.takeDueCalls(now) {
+		d.failCall(c)
+	}
+	d.delayCalls(append(released, d.awaitingBudget.takeCallsWhile(d.outageBudget.acquireRetry)...)...)
 }

@@ -20,6 +20,8 @@ const (
 	maxItemBytes = 1 << 20
 	// runLength consecutive calls go to one stream, so that batches do not thin out as gateways are added.
 	runLength = 64
+	// maxDeadlineMargin limits subtractMargin.
+	maxDeadlineMargin = 100 * time.Millisecond
 )
 
 var (
@@ -82,16 +84,19 @@ type dispatcher[Request, Result any] struct {
 	pendingLimitErr error
 	// budget limits the retries after attemptOverloaded, and outageBudget delays those after attemptUnavailable.
 	budget, outageBudget retryBudget
+	// awaitingBudget holds, by deadline, the due retries that outageBudget delays. It belongs to runTimers.
+	awaitingBudget callSchedule[call[Request, Result]]
 
 	mutex sync.Mutex
 	// backoff holds calls by the time of their next attempt. delayed calls wait for an open stream.
-	backoff  map[time.Duration][]*call[Request, Result]
+	backoff  callSchedule[call[Request, Result]]
 	delayed  []*call[Request, Result]
 	isClosed bool
 }
 
 func startDispatcher[Request, Result any](ctx context.Context, c *Client, protocol streamProtocol[Request, Result]) *dispatcher[Request, Result] {
-	d := &dispatcher[Request, Result]{client: c, protocol: protocol, backoff: map[time.Duration][]*call[Request, Result]{}}
+	d := &dispatcher[Request, Result]{client: c, protocol: protocol}
+	d.backoff, d.awaitingBudget = callSchedule[call[Request, Result]]{}, callSchedule[call[Request, Result]]{}
 	d.pendingLimitErr = status.Errorf(codes.ResourceExhausted, "the client has MaxPendingCalls=%d unfinished calls", c.options.MaxPendingCalls)
 	d.callNumber.Store(uint64(rand.Uint32()))
 	for range c.options.StreamsPerGateway {
@@ -127,7 +132,7 @@ func (d *dispatcher[Request, Result]) admitCall() (*stream[Request, Result], err
 
 // startCall starts a call for which admitCall has returned s. It neither blocks nor runs the callback.
 func (d *dispatcher[Request, Result]) startCall(s *stream[Request, Result], request Request, timeout time.Duration, callback func(Result)) *call[Request, Result] {
-	c := &call[Request, Result]{request: request, callback: callback, size: d.protocol.getSize(request), deadline: d.client.getTime() + timeout}
+	c := &call[Request, Result]{request: request, callback: callback, size: d.protocol.getSize(request), deadline: d.client.getTime() + subtractMargin(timeout)}
 	if c.size > maxItemBytes {
 		c.deadline, c.lastErr = 0, status.Errorf(codes.InvalidArgument, "the request has %d bytes; the limit is %d", c.size, maxItemBytes)
 	} else if s != nil && s.enqueueCall(c) {
@@ -162,15 +167,18 @@ func (d *dispatcher[Request, Result]) awaitCall(ctx context.Context, request Req
 	}
 }
 
-// getTimeout returns the timeout of a call under ctx. It ends slightly before ctx does, so that the
-// caller gets the call's own result.
+// getTimeout returns the timeout of a call under ctx.
 func (c *Client) getTimeout(ctx context.Context) time.Duration {
-	deadline, hasDeadline := ctx.Deadline()
-	if !hasDeadline {
-		return c.options.Timeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return time.Until(deadline)
 	}
-	timeout := time.Until(deadline)
-	return timeout - min(timeout/8, 2*tickInterval)
+	return c.options.Timeout
+}
+
+// subtractMargin shortens a timeout, so that the call's own result reaches the caller within it even
+// if a tick is late.
+func subtractMargin(timeout time.Duration) time.Duration {
+	return timeout - min(timeout/8, max(timeout/50, 2*tickInterval), maxDeadlineMargin)
 }
 
 // selectStream returns an open stream, to another gateway than avoidedGatewayIndex if there is one, or nil.
@@ -330,10 +338,10 @@ func (d *dispatcher[Request, Result]) detectSilence() {
 // failRemainingCalls fails the remaining calls. The dispatcher's goroutines have returned.
 func (d *dispatcher[Request, Result]) failRemainingCalls() {
 	d.mutex.Lock()
-	calls := d.delayed
+	calls := slices.Concat(d.delayed, d.backoff.takeDueCalls(math.MaxInt64), d.awaitingBudget.takeDueCalls(math.MaxInt64))
 	d.delayed, d.isClosed = nil, true
 	d.mutex.Unlock()
-	for _, c := range append(calls, d.takeBackoffCalls(math.MaxInt64)...) {
+	for _, c := range calls {
 		c.lastErr = errClosed
 		d.failCall(c)
 	}

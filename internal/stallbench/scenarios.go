@@ -23,8 +23,8 @@ type Scenario struct {
 const (
 	// replaceAfter is short, so that a trial does not wait five minutes for a repair to start.
 	replaceAfter = config.Duration(3 * time.Second)
-	// deadlineLimit is the client's deadline and the precision of its timers, in milliseconds.
-	deadlineLimit = 5100
+	// deadlineLimit is the client's deadline, in milliseconds.
+	deadlineLimit = 5000
 	// recoveryLimit is the time after a fault from which p99 must meet its target, in milliseconds.
 	recoveryLimit = 2000
 )
@@ -39,6 +39,7 @@ func ListScenarios() []Scenario {
 	spareGateway := devcluster.Options{NodeCount: 5, GatewayCount: 3}
 	smallRanges := devcluster.Options{NodeCount: 5, Placement: config.Placement{MaxRangeMiB: 16}}
 	recovery, split := Metrics{metricRecovery: recoveryLimit}, Metrics{metricStall: 100, metricErrors: 0}
+	deadline := Metrics{metricMaxLatency: deadlineLimit, metricMaxReadLatency: deadlineLimit}
 	return []Scenario{
 		{Name: "oracle-killed", cluster: five, runTrial: failLeader(selectOracle, kill), targets: Metrics{metricStall: 150, metricRecovery: recoveryLimit}},
 		{Name: "oracle-silent", cluster: five, runTrial: failLeader(selectOracle, pause), targets: Metrics{metricStall: 500, metricRecovery: recoveryLimit}},
@@ -66,8 +67,8 @@ func ListScenarios() []Scenario {
 		{Name: "nodes-added", cluster: devcluster.Options{NodeCount: 6, RangesPerTable: 12}, needsNewCluster: true, runTrial: addNodes, targets: recovery},
 		{Name: "empty-disk", cluster: three, needsNewCluster: true, runTrial: replaceDisk(false)},
 		{Name: "old-disk", cluster: three, needsNewCluster: true, runTrial: replaceDisk(true)},
-		{Name: "majority-lost", cluster: devcluster.Options{NodeCount: 9}, runTrial: stopMajority("request"), targets: Metrics{metricMaxLatency: deadlineLimit}},
-		{Name: "oracle-down", cluster: five, runTrial: stopMajority("oracle"), targets: Metrics{metricMaxLatency: deadlineLimit}},
+		{Name: "majority-lost", cluster: devcluster.Options{NodeCount: 9}, runTrial: stopMajority("request"), targets: deadline},
+		{Name: "oracle-down", cluster: five, runTrial: stopMajority("oracle"), targets: deadline},
 		{Name: "placement-down", cluster: sparse, runTrial: stopMajority("placement"), targets: Metrics{metricErrors: 0}},
 		{Name: "steady", cluster: three, isSoak: true, runTrial: observeSoak, targets: Metrics{metricSuspicions: 0, metricErrors: 0}},
 		{Name: "overload", cluster: three, isSoak: true, prepare: chooseOverload, runTrial: observeSoak, targets: Metrics{metricSuspicions: 0, metricGoodputLoss: 20}},
