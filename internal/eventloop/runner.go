@@ -100,6 +100,7 @@ func (r *Runner) waitForWork(ctx context.Context, startTime time.Duration) {
 		if isSpinning = r.spin.shouldSpin(now - startTime); isSpinning {
 			yieldThread()
 		}
+		yieldLoop()
 		if r.poller.findReadable() || len(r.wakeup) > 0 || dueTime < now {
 			return
 		}
@@ -166,7 +167,9 @@ func (r *Runner) Defer(callback func()) { r.deferred = append(r.deferred, callba
 
 // Go implements Loop.
 func (r *Runner) Go(work, done func()) {
+	runnable.beginWait()
 	r.startJob(func() {
+		runnable.endWait()
 		work()
 		r.Post(done)
 	})

@@ -54,6 +54,9 @@ func sortByPrefix(items, scratch []item) {
 		slices.SortStableFunc(items, item.comparePrefix)
 		return
 	}
+	if len(items) >= yieldSortCount {
+		yieldToJobs()
+	}
 	var difference, tailDifference uint64
 	for _, other := range items {
 		difference |= other.prefix ^ items[0].prefix

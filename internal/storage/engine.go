@@ -93,6 +93,7 @@ func Open(options Options) (*Engine, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	options.FS = yieldingFS{options.FS}
 	engine := &Engine{
 		options: options, scanSlots: make(chan struct{}, backgroundScanCount), compactionEnded: make(chan struct{}, 1), closing: make(chan struct{}),
 	}

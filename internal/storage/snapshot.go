@@ -82,7 +82,7 @@ func (s *Snapshot) scanRows(column Column, startKey []byte, visit func(key, valu
 	err := pebble.ErrClosed
 	if s.iterator != nil {
 		lower, upper := appendPebbleKey(nil, column, startKey), appendPebbleKey(nil, column, s.endKey)
-		err = s.columns[column-ColumnData].scanRows(s.iterator, lower, upper, false, visit)
+		err = s.columns[column-ColumnData].scanRows(s.iterator, lower, upper, false, newYieldingVisitor(visit))
 	}
 	if err != nil {
 		return fmt.Errorf("read snapshot column=%d startKey=%x: %w", column, startKey, classifyError(err))
