@@ -167,12 +167,11 @@ func (r *Runner) Defer(callback func()) { r.deferred = append(r.deferred, callba
 
 // Go implements Loop.
 func (r *Runner) Go(work, done func()) {
-	runnable.beginWait()
-	r.startJob(func() {
-		runnable.endWait()
+	unstartedJobs.addJob(func() {
 		work()
 		r.Post(done)
 	})
+	r.startJob(runOldestJob)
 }
 
 func (r *Runner) startJob(job func()) {

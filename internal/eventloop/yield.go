@@ -2,6 +2,8 @@ package eventloop
 
 import (
 	"runtime"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -15,39 +17,60 @@ const (
 	yieldDuration = 20 * time.Microsecond
 )
 
-// processorQueue tracks the jobs and loops that are runnable but have no processor.
-type processorQueue struct {
-	waitingCount atomic.Int64
-	// progressTime is when the queue last became non-empty or shrank, since processStartTime.
-	progressTime atomic.Int64
+// waitStart holds the time at which a goroutine began to wait for a processor, or zero.
+type waitStart struct{ atomic.Int64 }
+
+// jobQueue holds the jobs that have not started. Each is paired with a worker, which runs the oldest
+// job, because the runtime can leave one worker waiting while it runs later ones.
+type jobQueue struct {
+	mutex      sync.Mutex
+	jobs       []queuedJob
+	oldestTime waitStart
+}
+
+type queuedJob struct {
+	run       func()
+	queueTime int64
 }
 
 // All Runners of a process share its processors.
 var (
-	runnable         processorQueue
+	unstartedJobs    jobQueue
+	loopYieldTime    waitStart
 	processStartTime = time.Now()
 )
 
-func (q *processorQueue) beginWait() {
-	if q.waitingCount.Load() == 0 {
-		q.progressTime.Store(int64(time.Since(processStartTime)))
+func getProcessTime() int64 { return int64(time.Since(processStartTime)) + 1 }
+
+func (w *waitStart) isOverdue() bool {
+	startTime := w.Load()
+	return startTime != 0 && getProcessTime()-startTime > int64(maxStartDelay)
+}
+
+func (q *jobQueue) addJob(run func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.jobs = append(q.jobs, queuedJob{run, getProcessTime()})
+	q.oldestTime.Store(q.jobs[0].queueTime)
+}
+
+func runOldestJob() {
+	q := &unstartedJobs
+	q.mutex.Lock()
+	run := q.jobs[0].run
+	if q.jobs = slices.Delete(q.jobs, 0, 1); len(q.jobs) > 0 {
+		q.oldestTime.Store(q.jobs[0].queueTime)
+	} else {
+		q.oldestTime.Store(0)
 	}
-	q.waitingCount.Add(1)
-}
-
-func (q *processorQueue) endWait() {
-	q.progressTime.Store(int64(time.Since(processStartTime)))
-	q.waitingCount.Add(-1)
-}
-
-func (q *processorQueue) isStalled() bool {
-	return q.waitingCount.Load() > 0 && time.Since(processStartTime)-time.Duration(q.progressTime.Load()) > maxStartDelay
+	q.mutex.Unlock()
+	run()
 }
 
 // YieldToJobs gives up the caller's processor if a job of Runner.Go or a loop is waiting for one. Work
 // that takes milliseconds of CPU time, and that no request waits for, calls it about every 0.1 ms.
 func YieldToJobs() {
-	if runnable.isStalled() {
+	if unstartedJobs.oldestTime.isOverdue() || loopYieldTime.isOverdue() {
 		// runtime.Gosched would resume the caller before it takes a goroutine from another processor.
 		time.Sleep(yieldDuration)
 	}
@@ -55,9 +78,9 @@ func YieldToJobs() {
 
 // yieldLoop runs the jobs that no other processor has taken from the queue of the loop's processor.
 func yieldLoop() {
-	if runnable.isStalled() {
-		runnable.beginWait()
+	if unstartedJobs.oldestTime.isOverdue() {
+		loopYieldTime.Store(getProcessTime())
 		runtime.Gosched()
-		runnable.endWait()
+		loopYieldTime.Store(0)
 	}
 }

@@ -48,5 +48,5 @@ func TestYieldToJobsStartsWaitingJob(t *testing.T) {
 		YieldToJobs()
 	}
 	require.LessOrEqual(t, stepCount, maxStepCount)
-	require.Zero(t, runnable.waitingCount.Load())
+	require.Zero(t, unstartedJobs.oldestTime.Load())
 }
