@@ -51,7 +51,10 @@ type testNode struct {
 }
 
 // clusterOptions.logBytes defaults to twice bufferBytes.
-type clusterOptions struct{ nodeCount, rangeCount, bufferBytes, logBytes int }
+type clusterOptions struct {
+	nodeCount, rangeCount, bufferBytes, logBytes int
+	hasWaitingReads                              bool
+}
 
 type testCluster struct {
 	clusterOptions
@@ -135,8 +138,13 @@ func (c *testCluster) startNode(node *testNode) {
 	store, err := multiraft.Open(multiraft.Options{
 		Loop: concurrentLoop{node.process, &c.parallelCallCount}, Network: node.process, FS: node.fs, Directory: "/data", Logger: logger,
 		Fail: node.process.Fail, IsDeterministic: true,
-		OpenStateMachine: func(host multiraft.Host, _ []byte) multiraft.StateMachine { return keySet{host} },
-		CacheBytes:       1 << 20, BufferBytes: c.bufferBytes, LogBytes: cmp.Or(c.logBytes, 2*c.bufferBytes), SnapshotBytesPerSecond: 8 << 20,
+		OpenStateMachine: func(host multiraft.Host, _ []byte) multiraft.StateMachine {
+			if c.hasWaitingReads {
+				return waitingKeySet{keySet{host}, map[string]multiraft.ReadTicket{}}
+			}
+			return keySet{host}
+		},
+		CacheBytes: 1 << 20, BufferBytes: c.bufferBytes, LogBytes: cmp.Or(c.logBytes, 2*c.bufferBytes), SnapshotBytesPerSecond: 8 << 20,
 	})
 	require.NoError(c.t, err)
 	node.store, node.process.Handler = store, store

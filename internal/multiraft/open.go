@@ -65,6 +65,7 @@ func recoverStore(options Options) (_ *Store, err error) {
 	s.onBusyLeader = func() {}
 	s.deferStep = eventloop.NewTrigger(options.Loop, s.runStep)
 	s.triggerDelayedRounds = eventloop.NewDelayedTrigger(options.Loop, followerRoundDelay, s.startDelayedRounds)
+	s.triggerWriteRelease = eventloop.NewDelayedTrigger(options.Loop, options.Timing.Apply(lazyReleaseInterval), s.releaseDueWrites)
 	directory := dataDirectory{options.FS, options.Directory}
 	if err := directory.createDirectory(); err != nil {
 		return nil, err

@@ -27,6 +27,13 @@ func (l *replicaList) addReplica(r *replica) {
 
 func (l *replicaList) countInShard(h *shard) int { return len(l.parts[h.index].items) }
 
+func (l *replicaList) countReplicas() (count int) {
+	for index := range l.parts {
+		count += len(l.parts[index].items)
+	}
+	return count
+}
+
 func (l *replicaList) hasReplicas() bool {
 	for index := range l.parts {
 		if len(l.parts[index].items) > 0 {

@@ -45,6 +45,8 @@ type clientRequest struct {
 	// deferredCount is the number of operations that were started and are not yet answered.
 	deferredCount int
 	arrivalTick   int
+	// isHeld is set while the request is a heldWrite.
+	isHeld bool
 }
 
 // readBatch holds the reads and admin requests that one quorum round confirms.
@@ -65,6 +67,8 @@ type requestQueues struct {
 	readSequence uint64
 	// ownWrites holds the operations of Host.Propose until the next dispatch.
 	ownWrites [][]byte
+	// hasWaitingReads is set if the last round left a read waiting, possibly for a lazy write.
+	hasWaitingReads bool
 }
 
 func (s *Store) handleRequestFrame(peer string, reader *codec.Reader) {
@@ -91,7 +95,7 @@ func (s *Store) acceptRequest(request *clientRequest) bool {
 	for ; operations.Len() > 0; request.operationCount++ {
 		operations.ReadBytes()
 	}
-	if operations.Err() != nil || request.Kind < protocol.KindWrite || request.Kind > protocol.KindConfirm {
+	if operations.Err() != nil || request.Kind < protocol.KindWrite || request.Kind > protocol.KindLazyWrite {
 		return false
 	}
 	if s.queuedBytes.Load() > maxQueuedBytes {
@@ -123,8 +127,8 @@ func (s *Store) queueRequest(h *shard, request *clientRequest) {
 		r.acceptClaim(request)
 		return
 	}
-	if request.Kind == protocol.KindWrite {
-		r.queuedWrites = append(r.queuedWrites, request)
+	if request.Kind == protocol.KindWrite || request.Kind == protocol.KindLazyWrite {
+		r.queueWrite(request)
 	} else {
 		r.queuedReads = append(r.queuedReads, request)
 	}
@@ -172,7 +176,7 @@ func (s *Store) redirectRequest(request *clientRequest, r *replica) {
 
 // dispatchRequests starts rounds for the queued requests, or passes them on to the leader.
 func (r *replica) dispatchRequests() {
-	if len(r.queuedWrites)+len(r.queuedReads)+len(r.ownWrites) == 0 {
+	if len(r.queuedReads) == 0 && !r.hasWritesToDispatch() {
 		return
 	}
 	r.startTicking()

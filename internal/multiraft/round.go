@@ -170,6 +170,9 @@ func (r *replica) collectResults(request *clientRequest, appendResult func(index
 func (r *replica) finishRound() {
 	s := r.store
 	r.sendAnswers()
+	if r.hasWaitingReads = len(r.deferred) > 0; r.hasWaitingReads {
+		r.releaseWrites()
+	}
 	r.sendOutcomes()
 	for _, read := range r.detachedReads {
 		r.runOnLoop(func() { s.startDetachedRead(read) })

@@ -28,6 +28,9 @@ type shard struct {
 	requests []*clientRequest
 	synced   []heldResponses
 
+	// heldWrites is in the order of release times.
+	heldWrites []heldWrite
+
 	jobs shardJobs
 	// bufferedBytes and logBytes have yet to be added to the counts of the flusher.
 	bufferedBytes, logBytes int

@@ -100,10 +100,13 @@ type Store struct {
 	recovered            []replicaMetadata
 	statistics           Statistics
 	triggerDelayedRounds func()
+	triggerWriteRelease  func()
 	deferStep            func()
 	now                  time.Duration
 	tickCount            int
 	queuedBytes          atomic.Int64
+	// activeLeaderCount is the number of replicas that the last tick visited.
+	activeLeaderCount int
 	// hasUnsettledLeader is set by each leader that has work in progress at two ticks in a row.
 	hasUnsettledLeader atomic.Bool
 	onBusyLeader       func()
@@ -168,6 +171,7 @@ func (s *Store) processPending() {
 			s.triggerDelayedRounds()
 		}
 	}
+	s.scheduleWriteRelease()
 	s.startLogWrite()
 	s.sendOutboxes()
 }
@@ -216,6 +220,7 @@ func (s *Store) handleTick() {
 	s.monitor.Tick(s.tickCount)
 	s.tickWitnessGroup()
 	s.joinIfConfirmed()
+	s.activeLeaderCount = s.ticking.countReplicas()
 	s.runShards(func(s *Store, h *shard) int { return s.ticking.countInShard(h) }, (*Store).tickShard)
 	s.tickSnapshots()
 	if t := &s.snapshots; s.hasUnsettledLeader.Swap(false) || !s.hasJoined || len(t.queued)+len(t.outgoing)+len(t.incoming) > 0 {

@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/kalden/kalden/internal/codec"
+import (
+	"time"
+
+	"github.com/kalden/kalden/internal/codec"
+)
 
 // The first byte of a frame gives its type.
 const (
@@ -34,7 +38,13 @@ const (
 	KindProvisionalRead
 	// KindConfirm asks a voter whether it is in the term of the Claim. It has no operations.
 	KindConfirm
+	// KindLazyWrite is KindWrite for operations that no caller waits for. The leader may hold them
+	// until the next write to the range, until a read has to wait, or for MaxLazyDelay.
+	KindLazyWrite
 )
+
+// MaxLazyDelay is the longest time that a leader holds a KindLazyWrite, before scaling.
+const MaxLazyDelay = 50 * time.Millisecond
 
 // HasClaim reports whether requests of the kind carry a Claim.
 func (k Kind) HasClaim() bool { return k == KindProvisionalRead || k == KindConfirm }

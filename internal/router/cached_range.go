@@ -18,6 +18,8 @@ type operationQueue struct {
 	operations []pendingOperation
 	// isReleased is false while the queue holds only lazy writes that may wait longer.
 	isReleased bool
+	// isLazy is set while the queue holds only lazy writes that have waited for lazyDelay.
+	isLazy bool
 }
 
 // cachedRange is the route of one range at one epoch, and the state of the traffic to it.

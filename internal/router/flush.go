@@ -45,7 +45,8 @@ func (r *Router) releaseQueues(entry *cachedRange) {
 
 func (r *Router) releaseLazyWrites() {
 	for _, entry := range r.lazyRanges {
-		entry.isLazy = false
+		writes := entry.getQueue(protocol.KindWrite)
+		entry.isLazy, writes.isLazy = false, !writes.isReleased && len(writes.operations) > 0 && entry.hasLiveLeader()
 		r.releaseQueues(entry)
 	}
 	r.lazyRanges = resetSlice(r.lazyRanges)
@@ -94,7 +95,7 @@ func (r *Router) flushRange(entry *cachedRange, now time.Duration) {
 		for unsent := queue.operations; len(unsent) > 0; {
 			unsent = r.startRequest(entry, entry.leader, getQueueKind(index), unsent, now)
 		}
-		queue.operations, queue.isReleased = recycleOperations(queue.operations), false
+		*queue = operationQueue{operations: recycleOperations(queue.operations)}
 	}
 }
 

@@ -34,7 +34,8 @@ type request struct {
 	unansweredCount int
 	// earliestDeadline is a lower bound on the deadlines of the unanswered operations.
 	earliestDeadline time.Duration
-	sendTime         time.Duration
+	// sendTime is that of the latest transmission, plus the time for which the leader may hold it.
+	sendTime time.Duration
 	// isAcknowledged is set once the latest transmission, or an earlier one since, got StatusOK.
 	isAcknowledged bool
 	// targetIndex is the index in target.requests.
@@ -107,6 +108,8 @@ func (r *Router) transmitRequest(sent transmission, encoded []byte, now time.Dur
 	if len(batch.ids) == 0 {
 		if message.Claim, sent.isProvisional = r.beginConfirmation(batch, now); sent.isProvisional {
 			message.Kind = protocol.KindProvisionalRead
+		} else if batch.entry.getQueue(batch.kind).isLazy {
+			message.Kind = protocol.KindLazyWrite
 		}
 	}
 	if message.ID = r.appendRequest(batch.target, message); sent.isProvisional {
@@ -115,7 +118,9 @@ func (r *Router) transmitRequest(sent transmission, encoded []byte, now time.Dur
 	r.encodeBuffer = encoded
 	r.transmissions[message.ID] = sent
 	batch.ids = append(batch.ids, message.ID)
-	batch.sendTime, batch.isAcknowledged = now, false
+	if batch.sendTime, batch.isAcknowledged = now, false; message.Kind == protocol.KindLazyWrite {
+		batch.sendTime += r.timing.Apply(protocol.MaxLazyDelay)
+	}
 }
 
 func (r *Router) allocateRequest() *request {

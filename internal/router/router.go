@@ -214,7 +214,7 @@ func (r *Router) enqueueOperation(kind protocol.Kind, pending pendingOperation) 
 	}
 	queue := entry.getQueue(kind)
 	queue.operations = append(queue.operations, pending)
-	queue.isReleased = true
+	queue.isReleased, queue.isLazy = true, false
 	r.markDirty(entry)
 	// A read may have to wait for a lock that a lazy write removes.
 	if writes := entry.getQueue(protocol.KindWrite); kind == protocol.KindRead && len(writes.operations) > 0 {

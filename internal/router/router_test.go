@@ -58,6 +58,9 @@ func TestLazyWriteJoinsNextOperationOrLeavesAlone(t *testing.T) {
 	lazy = &testOperation{key: makeKey(4)}
 	cluster.router.SendLazily(cluster.gateway.Now()+testTimeout, lazy)
 	cluster.requireSuccess(t, lazyDelay+time.Millisecond, lazy)
+	for index, request := range cluster.nodes[0].requests {
+		require.Equal(t, index == len(cluster.nodes[0].requests)-1, request.Kind == protocol.KindLazyWrite, "index=%d", index)
+	}
 }
 
 func TestDeferredResultOfFirstTransmissionCompletesAfterResend(t *testing.T) {
