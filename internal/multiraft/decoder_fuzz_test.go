@@ -28,13 +28,13 @@ func FuzzRaftMessage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reader := codec.NewReader(data)
 		header := readEnvelope(&reader)
-		message := readRaftMessage(&reader, header)
+		message := new(decodedMessage).readFrom(&reader, header)
 		if reader.Err() != nil {
 			return
 		}
 		reader = codec.NewReader(appendRaftMessage(header.appendTo(nil), message))
 		require.Equal(t, header, readEnvelope(&reader))
-		require.True(t, proto.Equal(message, readRaftMessage(&reader, header)))
+		require.True(t, proto.Equal(message, new(decodedMessage).readFrom(&reader, header)))
 		require.NoError(t, reader.Finish())
 	})
 }

@@ -34,6 +34,8 @@ const maxEarlyAppliedCount = 32
 // execution is the work that waits for a replica's next round.
 type execution struct {
 	committed []*raftpb.Entry
+	// enqueuedIndex is the last index that was added to committed.
+	enqueuedIndex uint64
 	// applyResponses are stepped once committed has been applied.
 	applyResponses []*raftpb.Message
 	// delayedBytes is the size of the entries for which a follower has not scheduled a round.
@@ -50,11 +52,12 @@ type execution struct {
 
 func (r *replica) enqueueEntries(message *raftpb.Message) {
 	r.committed = append(r.committed, message.GetEntries()...)
+	r.enqueuedIndex = r.committed[len(r.committed)-1].GetIndex()
 	r.delayedBytes += measureEntries(message.GetEntries())
 	hasControl := slices.ContainsFunc(message.GetEntries(), isControl)
 	if r.applyResponses = append(r.applyResponses, message.GetResponses()...); len(r.applyResponses) == 1 &&
 		!hasControl && len(r.committed) <= maxEarlyAppliedCount {
-		r.stepRaft(r.applyResponses[0])
+		r.stepStorageResponse(r.applyResponses[0])
 		r.applyResponses = clearSlice(r.applyResponses)
 	}
 	if hasControl || r.isSystem() || r.delayedBytes >= followerRoundBytes || r.isOwnEntry(r.committed[len(r.committed)-1]) {

@@ -40,10 +40,6 @@ func (r *replica) releaseWrites() {
 	}
 }
 
-func (r *replica) hasWritesToDispatch() bool {
-	return len(r.ownWrites) > 0 || len(r.queuedWrites) > 0 && (!r.queuedWrites[0].isHeld || !r.isLeader())
-}
-
 func (s *Store) scheduleWriteRelease() {
 	for index := range s.shards {
 		if len(s.shards[index].heldWrites) > 0 {

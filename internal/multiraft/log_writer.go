@@ -69,7 +69,7 @@ func (b *logBatch) holdResponses(held heldResponses) {
 		case r.leaderID == 0 || r.isLeader():
 			return false
 		case message.GetType() == raftpb.MsgStorageAppendResp:
-			r.stepRaft(message)
+			_ = r.raft.Step(message) // handleReady schedules what this makes applicable.
 		case message.GetType() == raftpb.MsgAppResp && message.GetTo() != uint64(r.id):
 			r.encodeRaftMessage(&part.outboxes, r.findMember(protocol.ReplicaID(message.GetTo())), message)
 		default:

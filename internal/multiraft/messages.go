@@ -70,19 +70,20 @@ func appendRaftMessage(buffer []byte, message *raftpb.Message) []byte {
 	return appendEntries(codec.AppendBytes(buffer, message.GetContext()), message.GetEntries())
 }
 
-// readRaftMessage decodes a message with one allocation for it and all its pointer fields.
-func readRaftMessage(reader *codec.Reader, header envelope) *raftpb.Message {
-	m := &struct {
-		raftpb.Message
-		messageType                                        raftpb.MessageType
-		reject                                             bool
-		from, to, term, logTerm, index, commit, rejectHint uint64
-	}{
-		from: uint64(header.from), to: uint64(header.to),
-		messageType: raftpb.MessageType(reader.ReadUint8()), reject: reader.ReadBool(),
-		term: reader.ReadUvarint(), logTerm: reader.ReadUvarint(), index: reader.ReadUvarint(),
-		commit: reader.ReadUvarint(), rejectHint: reader.ReadUvarint(),
-	}
+// decodedMessage is a Raft message together with the targets of its pointer fields.
+type decodedMessage struct {
+	raftpb.Message
+	messageType                                        raftpb.MessageType
+	reject                                             bool
+	from, to, term, logTerm, index, commit, rejectHint uint64
+}
+
+// readFrom overwrites m with the output of appendRaftMessage.
+func (m *decodedMessage) readFrom(reader *codec.Reader, header envelope) *raftpb.Message {
+	m.from, m.to = uint64(header.from), uint64(header.to)
+	m.messageType, m.reject = raftpb.MessageType(reader.ReadUint8()), reader.ReadBool()
+	m.term, m.logTerm, m.index = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	m.commit, m.rejectHint = reader.ReadUvarint(), reader.ReadUvarint()
 	m.Type, m.Reject, m.From, m.To, m.Term = &m.messageType, &m.reject, &m.from, &m.to, &m.term
 	m.LogTerm, m.Index, m.Commit, m.RejectHint = &m.logTerm, &m.index, &m.commit, &m.rejectHint
 	m.Context, m.Entries = reader.ReadBytes(), readEntries(reader)

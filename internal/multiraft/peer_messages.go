@@ -54,7 +54,7 @@ func (s *Store) receiveMessage(h *shard, received peerMessage) {
 	var message *raftpb.Message
 	if header.kind == messageRaft {
 		reader := codec.NewReader(body)
-		if message = readRaftMessage(&reader, header); reader.Err() != nil {
+		if message = h.message.readFrom(&reader, header); reader.Err() != nil {
 			s.options.Logger.Warn("dropped Raft message", "peer", peer.Address, "range_id", header.rangeID, "error", reader.Err())
 			return
 		}
@@ -68,9 +68,11 @@ func (s *Store) receiveMessage(h *shard, received peerMessage) {
 	case isKnown && header.kind == messageOutcomes:
 		r.handleOutcomes(body)
 	case isKnown && isReplication(message):
+		// Of these messages the library keeps the slices, and the pointer From for its response.
+		message.From = (*uint64)(&m.ID)
 		r.stepMemberMessage(m, message)
 	default:
-		s.passToLoop(h, r, received, message)
+		s.passToLoop(h, r, received)
 	}
 }
 
@@ -80,12 +82,13 @@ func isReplication(message *raftpb.Message) bool {
 		messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgHeartbeatResp
 }
 
-// passToLoop takes the recipient, which may be nil, and the decoded body of a messageRaft.
-func (s *Store) passToLoop(h *shard, r *replica, received peerMessage, message *raftpb.Message) {
+// passToLoop takes the recipient, which may be nil.
+func (s *Store) passToLoop(h *shard, r *replica, received peerMessage) {
 	handle := func() {
 		s.markActive()
-		if message != nil {
-			s.handleRaftMessage(received.peer, received.header, message)
+		if received.header.kind == messageRaft {
+			reader := codec.NewReader(received.body)
+			s.handleRaftMessage(received.peer, received.header, new(decodedMessage).readFrom(&reader, received.header))
 		} else {
 			s.handleMessage(received.peer, received.header, received.body)
 		}

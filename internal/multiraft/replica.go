@@ -192,6 +192,9 @@ func (r *replica) handleReady(ready *raft.Ready) {
 			r.routeRaftMessage(message)
 		}
 	}
+	if r.enqueuedIndex < r.log.commit {
+		r.store.pending.addReplica(r) // A follower's committed entries may just have become stable.
+	}
 	if ready.SoftState != nil {
 		r.setLeader(protocol.ReplicaID(ready.Lead))
 	} else if r.log.term != previousTerm {

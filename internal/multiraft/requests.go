@@ -135,7 +135,17 @@ func (s *Store) queueRequest(h *shard, request *clientRequest) {
 	if !transport.IsNode(request.peer) {
 		r.gatewayTick, r.misdirectedCount = s.tickCount, 0
 	}
-	s.pending.addReplica(r)
+	r.scheduleDispatch()
+}
+
+func (r *replica) hasRequestsToDispatch() bool {
+	return len(r.queuedReads)+len(r.ownWrites) > 0 || len(r.queuedWrites) > 0 && (!r.queuedWrites[0].isHeld || !r.isLeader())
+}
+
+func (r *replica) scheduleDispatch() {
+	if r.hasRequestsToDispatch() {
+		r.store.pending.addReplica(r)
+	}
 }
 
 // locateKey answers with the route of the key. If the store does not hold it, a cached route and a
@@ -176,7 +186,7 @@ func (s *Store) redirectRequest(request *clientRequest, r *replica) {
 
 // dispatchRequests starts rounds for the queued requests, or passes them on to the leader.
 func (r *replica) dispatchRequests() {
-	if len(r.queuedReads) == 0 && !r.hasWritesToDispatch() {
+	if !r.hasRequestsToDispatch() {
 		return
 	}
 	r.startTicking()

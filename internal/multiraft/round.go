@@ -59,7 +59,7 @@ func (r *replica) beginRound() (costBytes int) {
 		if write.outcomes = r.takeOutcomes(write.entry.GetIndex()); r.isOwnEntry(write.entry) {
 			write.requests = r.proposals[0]
 			r.proposals = slices.Delete(r.proposals, 0, 1)
-			r.store.pending.addReplica(r)
+			r.scheduleDispatch()
 		}
 		r.writes, lastIndex = append(r.writes, write), write.entry.GetIndex()
 		costBytes += measureOperations(write.entry)
@@ -193,7 +193,7 @@ func (r *replica) finishRound() {
 	}
 	r.updateBusyState()
 	s.active.addReplica(r)
-	s.pending.addReplica(r)
+	r.scheduleDispatch()
 	s.triggerStep()
 }
 

@@ -36,9 +36,11 @@ type shard struct {
 	bufferedBytes, logBytes int
 	outboxes                outboxSet
 	loopCallbacks           []loopCallback
-	operationBuffer         []byte
-	entryBuffer             []byte
-	_                       cpu.CacheLinePad
+	// message is reused for each replication message.
+	message         decodedMessage
+	operationBuffer []byte
+	entryBuffer     []byte
+	_               cpu.CacheLinePad
 }
 
 type loopCallback struct {
