@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kalden/kalden/internal/prefetch"
 )
 
 // Data of less than maxCopiedBytes is copied into a chunk, which has twice the capacity of the one
@@ -47,6 +49,13 @@ func (l *entryList) appendEntry(entry *raftpb.Entry) {
 		term: entry.GetTerm(), entryType: entry.GetType(),
 		chunk: l.firstChunk + uint32(chunkIndex), offset: uint32(len(l.chunks[chunkIndex]) - len(data)), length: uint32(len(data)),
 	})
+}
+
+func (l *entryList) prefetchTail() {
+	if len(l.items) > 0 {
+		prefetch.ForWrite(&l.items[len(l.items)-1])
+		prefetch.ForWrite(&l.chunks[len(l.chunks)-1])
+	}
 }
 
 // getEntry returns items[itemIndex] as the entry at logIndex.

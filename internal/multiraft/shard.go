@@ -38,6 +38,7 @@ type shard struct {
 	loopCallbacks           []loopCallback
 	// message is reused for each replication message.
 	message         decodedMessage
+	prefetched      []*replica
 	operationBuffer []byte
 	entryBuffer     []byte
 	_               cpu.CacheLinePad

@@ -182,6 +182,9 @@ func (s *Store) countShardEvents(h *shard) int {
 }
 
 func (s *Store) processShard(h *shard) {
+	if s.hasManyReplicas() {
+		s.prefetchReplicas(h)
+	}
 	for _, held := range h.synced {
 		held.deliverMessages()
 	}
