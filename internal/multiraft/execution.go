@@ -60,7 +60,9 @@ func (r *replica) enqueueEntries(message *raftpb.Message) {
 		r.stepStorageResponse(r.applyResponses[0])
 		r.applyResponses = clearSlice(r.applyResponses)
 	}
-	if hasControl || r.isSystem() || r.delayedBytes >= followerRoundBytes || r.isOwnEntry(r.committed[len(r.committed)-1]) {
+	// A longer queue would soon count as lag.
+	isRoundFull := r.delayedBytes >= followerRoundBytes || len(r.committed) >= maxCaughtUpLag
+	if hasControl || r.isSystem() || isRoundFull || r.isOwnEntry(r.committed[len(r.committed)-1]) {
 		r.delayedBytes = 0
 		r.store.executable.addReplica(r)
 	} else {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/keyspace"
 	"github.com/kalden/kalden/internal/liveness"
 	"github.com/kalden/kalden/internal/protocol"
 	"github.com/kalden/kalden/internal/simworld"
@@ -139,4 +140,18 @@ func TestSparseEntriesCauseNoHeartbeats(t *testing.T) {
 		c.writeKeys(1)
 	}
 	require.Less(t, frameCount, writeCount*(framesPerWrite+1))
+}
+
+// Beyond 32 unapplied entries a follower counts as lagging, and a returning one would stay unhealthy.
+func TestFollowerOfHotRangeDoesNotWaitBehindSparseRanges(t *testing.T) {
+	c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 3, rangeCount: 3000, bufferBytes: 64 << 20})
+	c.sendWrites(20, 300)
+	for range 300 {
+		c.sendOperation(protocol.KindWrite, keyspace.TableRequest.GetStartKey(), time.Second, func([]byte, error) {})
+		for range 40 {
+			c.sendOperation(protocol.KindWrite, c.newKey(), time.Second, func([]byte, error) {})
+		}
+		c.world.RunFor(time.Millisecond)
+		require.LessOrEqual(t, c.nodes[0].store.GetAppliedIndex(1), c.nodes[1].store.GetAppliedIndex(1)+32)
+	}
 }
