@@ -13,12 +13,13 @@ import (
 const (
 	readCostBytes = 200
 	// maxRoundBytes bounds the entries of a round, because a flush makes the loop wait for all rounds.
-	maxRoundBytes = 64 << 10
+	// It exceeds what the evidence tail receives during one round and one batch of the loop.
+	maxRoundBytes = 256 << 10
 	// sparseRoundCostBytes is added to each round on a store with many replicas, for its cache misses.
 	sparseRoundCostBytes = 400
 	// No request waits for a follower, so it batches followerRoundBytes, for at most followerRoundDelay.
 	// Most locks are then created and removed within one round, while they are in the CPU cache.
-	followerRoundBytes = maxRoundBytes
+	followerRoundBytes = 64 << 10
 	followerRoundDelay = 10 * time.Millisecond
 	// After that delay a shard starts minDelayedRoundCount rounds, or the oldest 1/maxDelayFactor of
 	// those that wait. With many ranges, a round then has several entries even if each range gets few.

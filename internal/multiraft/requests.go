@@ -16,7 +16,10 @@ const (
 	// arrive meanwhile share the next round, so batches grow with the load, with no fixed delay.
 	maxProposalCount  = 2
 	maxReadBatchCount = 2
-	maxEntryBytes     = 1 << 20
+	// An entry of fullEntryBytes gains nothing from waiting, and may be one of maxFullProposalCount.
+	fullEntryBytes       = 32 << 10
+	maxFullProposalCount = 16
+	maxEntryBytes        = 1 << 20
 	// maxEntryOperationCount bounds the time to apply an entry whose rows are not cached.
 	maxEntryOperationCount = 2048
 	// maxQueuedBytes bounds the requests that wait for a round, over all ranges but the system ones.
@@ -213,7 +216,7 @@ func (r *replica) proposeWrites() {
 		r.store.queuedBytes.Add(int64(len(request.Operations)))
 	}
 	r.ownWrites = nil
-	for len(r.queuedWrites) > 0 && len(r.proposals) < maxProposalCount {
+	for len(r.queuedWrites) > 0 && r.canPropose() {
 		operations, count := r.shard.operationBuffer[:0], 0
 		for operationCount := 0; count < len(r.queuedWrites) && len(operations) < maxEntryBytes && operationCount < maxEntryOperationCount; count++ {
 			operationCount += r.queuedWrites[count].operationCount
@@ -227,6 +230,19 @@ func (r *replica) proposeWrites() {
 		r.proposals = append(r.proposals, slices.Clone(r.queuedWrites[:count]))
 		r.queuedWrites = slices.Delete(r.queuedWrites, 0, count)
 	}
+}
+
+func (r *replica) canPropose() bool {
+	if len(r.proposals) < maxProposalCount {
+		return true
+	}
+	byteCount := 0
+	for index := 0; len(r.proposals) < maxFullProposalCount && index < len(r.queuedWrites); index++ {
+		if byteCount += len(r.queuedWrites[index].Operations); byteCount >= fullEntryBytes {
+			return true
+		}
+	}
+	return false
 }
 
 // requestReadIndex asks a quorum to confirm leadership for reads that have already arrived.
