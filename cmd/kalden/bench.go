@@ -69,6 +69,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&settings.options.SharedMerchant, "shared-merchant", "", "`ID` of a merchant account that several benchmarks use at once")
 	local := devcluster.Options{NodeCount: devcluster.DefaultNodeCount, GatewayCount: max(coreCount/10, 1)}
 	localFlags := newLocalClusterFlags(&local)
+	localFlags.BoolVar(&local.ShouldPinLoops, "pin-loops", true, "give each event loop its own CPU, if there are four CPUs per process")
 	flags.AddFlagSet(localFlags)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {

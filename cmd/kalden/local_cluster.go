@@ -42,8 +42,12 @@ func printProcessExit(_ *devcluster.Process, cause error) { fmt.Fprintln(os.Stde
 
 func describeLocalCluster(cluster *devcluster.Cluster) string {
 	resources := cluster.Resources
-	return fmt.Sprintf("%d nodes (%d MiB and %d CPUs each), %d gateways (%d CPUs each), timeout scale %g",
+	description := fmt.Sprintf("%d nodes (%d MiB and %d CPUs each), %d gateways (%d CPUs each), timeout scale %g",
 		len(cluster.Nodes), resources.MemoryMiB, resources.NodeCPUCount, len(cluster.Gateways), resources.GatewayCPUCount, resources.TimeoutScale)
+	if cluster.PinnedLoopCount > 0 {
+		description += ", event loops pinned"
+	}
+	return description
 }
 
 // runWithTemporaryCluster calls run with a new local cluster, and then stops and deletes it. If run

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +20,7 @@ var nodeCommand = newProcessCommand("node", "Run a node, or administer the nodes
 	if err != nil {
 		return err
 	}
-	applyProcessSettings(&settings.Process)
+	logProcessStart(&settings.Process)
 	return node.Run(ctx, settings)
 })
 
@@ -31,7 +30,7 @@ func init() {
 		if err != nil {
 			return err
 		}
-		applyProcessSettings(&settings.Process)
+		logProcessStart(&settings.Process)
 		return gateway.Run(ctx, settings)
 	}))
 }
@@ -64,10 +63,7 @@ func newProcessCommand(name, summary string, run func(ctx context.Context, confi
 	return command
 }
 
-func applyProcessSettings(settings *config.Process) {
+func logProcessStart(settings *config.Process) {
 	slog.SetDefault(slog.With("process", settings.Name))
 	slog.Info("process starts", "version", monitoring.GetVersion())
-	if settings.CPUCount > 0 {
-		runtime.GOMAXPROCS(settings.CPUCount)
-	}
 }

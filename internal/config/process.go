@@ -26,6 +26,9 @@ type Process struct {
 	TimeoutScale float64 `json:"timeout_scale"`
 	// CPUCount sets GOMAXPROCS. Zero means all cores.
 	CPUCount int `json:"cpu_count"`
+	// CPUAffinity cuts the median latency by about a third (journal/cpu-affinity.md). It is nil by default,
+	// because a process cannot know which CPUs others use. Set it where the process has 8 CPUs to itself.
+	CPUAffinity *CPUAffinity `json:"cpu_affinity,omitempty"`
 	// ClusterTLS authenticates the process to nodes, and nodes to it.
 	ClusterTLS TLSFiles `json:"cluster_tls"`
 }
@@ -138,7 +141,7 @@ func (p *Process) validateFields() error {
 	problems := []error{
 		ValidateName("name", p.Name), validateListenAddress("listen_address", p.ListenAddress),
 		validateMinimum("timeout_scale", p.TimeoutScale, 0), validateMinimum("cpu_count", p.CPUCount, 0),
-		validateMinimum("len(seeds)", len(p.Seeds), 1), p.ClusterTLS.validateFields("cluster_tls"),
+		validateMinimum("len(seeds)", len(p.Seeds), 1), p.ClusterTLS.validateFields("cluster_tls"), p.CPUAffinity.validateFields(),
 	}
 	for index, seed := range p.Seeds {
 		problems = append(problems, ValidateAddress(fmt.Sprintf("seeds[%d]", index), seed))

@@ -43,6 +43,9 @@ type Options struct {
 	Placement config.Placement
 	// EvidenceTailCount and RangesPerTable are fixed when the cluster is created.
 	EvidenceTailCount, RangesPerTable int
+	// ShouldPinLoops gives each initial process of a new cluster a CPU for its event loop, if the machine has
+	// enough, and keeps the caller's threads off those CPUs. Set it only for a cluster that has the machine to itself.
+	ShouldPinLoops bool
 	// OnExit, if set, is called from any goroutine when a process ends other than by Kill or Stop.
 	OnExit func(process *Process, cause error)
 }
@@ -53,6 +56,8 @@ type Cluster struct {
 	Nodes, Gateways []*Process
 	// Resources are the settings in use.
 	Resources Resources
+	// PinnedLoopCount is the number of processes whose event loop has its own CPU.
+	PinnedLoopCount int
 
 	options Options
 	layout  provision.Layout
@@ -130,6 +135,11 @@ func (c *Cluster) prepareDirectory(ctx context.Context) (isNew bool, err error) 
 	nodes, gateways, err := c.planMembers(c.options.NodeCount, c.options.GatewayCount)
 	if err != nil {
 		return false, err
+	}
+	if isNew && c.options.ShouldPinLoops {
+		if err := c.pinLoops(nodes, gateways); err != nil {
+			return false, err
+		}
 	}
 	settings := provision.Settings{
 		MemoryMiB: c.Resources.MemoryMiB, NodeCPUCount: c.Resources.NodeCPUCount, GatewayCPUCount: c.Resources.GatewayCPUCount,

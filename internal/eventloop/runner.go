@@ -4,6 +4,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,13 +52,23 @@ func NewRunner() *Runner {
 	}
 }
 
+// PinToCPU reserves loopCPU for the loop, and restricts all other threads of the process to workerCPUs.
+// The goroutine that will call Run calls it, before any task is spawned.
+func (r *Runner) PinToCPU(loopCPU int, workerCPUs []int) error {
+	r.spin.isPinned = true
+	if err := RestrictThreads(workerCPUs); err != nil {
+		return err
+	}
+	return pinGoroutine(loopCPU)
+}
+
 // Run executes callbacks until ctx is done. It does not wait for work started by Go.
 func (r *Runner) Run(ctx context.Context) {
 	defer close(r.stopped)
 	defer r.tasks.Stop()
 	r.poller = openPoller(r.signalWakeup)
 	defer r.poller.closePoller()
-	r.spin = newSpinPolicy()
+	r.spin.isAllowed = runtime.GOMAXPROCS(0) >= minSpinProcessorCount
 	for batchTime := r.Now(); ctx.Err() == nil; {
 		r.runBatch()
 		if delay := batchTime + r.minBatchInterval - r.Now(); delay > 0 {
@@ -97,10 +108,13 @@ func (r *Runner) runBatch() {
 func (r *Runner) waitForWork(ctx context.Context, startTime time.Duration) {
 	dueTime, now := r.timers.getNextDueTime(), startTime
 	for isSpinning := true; isSpinning; now = r.Now() {
-		if isSpinning = r.spin.shouldSpin(now - startTime); isSpinning {
-			yieldThread()
+		// No thread waits for the CPU of a pinned loop, and its goroutine takes two wake-ups to yield.
+		if isSpinning = r.spin.shouldSpin(now - startTime); !r.spin.isPinned {
+			if isSpinning {
+				yieldThread()
+			}
+			yieldLoop()
 		}
-		yieldLoop()
 		if r.poller.findReadable() || len(r.wakeup) > 0 || dueTime < now {
 			return
 		}

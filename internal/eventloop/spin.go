@@ -1,9 +1,6 @@
 package eventloop
 
-import (
-	"runtime"
-	"time"
-)
+import "time"
 
 const (
 	// A wait of at most maxSpinDuration raises the score by 1, up to maxSpinScore, and a longer one
@@ -22,17 +19,15 @@ const (
 // spinPolicy decides whether the loop polls for work before it blocks. Waking a thread takes about
 // as long as a small batch does (journal/latency.md).
 type spinPolicy struct {
-	isAllowed         bool
+	isAllowed bool
+	// isPinned means that no other thread can use the time that the loop does not spin.
+	isPinned          bool
 	score             int
 	meanBatchDuration time.Duration
 }
 
-func newSpinPolicy() spinPolicy {
-	return spinPolicy{isAllowed: runtime.GOMAXPROCS(0) >= minSpinProcessorCount}
-}
-
 func (p *spinPolicy) shouldSpin(waitDuration time.Duration) bool {
-	return p.isAllowed && p.score >= minSpinScore && p.meanBatchDuration <= maxSpinBatchDuration && waitDuration < maxSpinDuration
+	return p.isAllowed && p.score >= minSpinScore && (p.isPinned || p.meanBatchDuration <= maxSpinBatchDuration) && waitDuration < maxSpinDuration
 }
 
 func (p *spinPolicy) recordCycle(batchDuration, waitDuration time.Duration) {

@@ -72,7 +72,8 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	apiTLS, apiErr := settings.LoadAPITLS()
 	clientCredentials, credentialsErr := config.OpenCredentials(settings.CredentialsFile)
 	recordSigner, checkpointSigner, signersErr := settings.ReadSigners()
-	if err := errors.Join(clusterErr, apiErr, credentialsErr, signersErr); err != nil {
+	loop, loopErr := settings.NewLoop()
+	if err := errors.Join(loopErr, clusterErr, apiErr, credentialsErr, signersErr); err != nil {
 		return err
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
@@ -83,7 +84,6 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	debug.SetGCPercent(gcPercent)
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 
-	loop := eventloop.NewRunner()
 	timing := settings.GetTiming()
 	network := transport.New(transport.Options{Loop: loop, Timing: timing, TLS: clusterTLS, Name: settings.Name})
 	s := &server{
@@ -108,15 +108,12 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	// The loop and the network outlive ctx, until the API has drained.
 	coreCtx, stopCore := context.WithCancel(context.WithoutCancel(ctx))
 	group, apiCtx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		loop.Run(coreCtx)
-		return nil
-	})
 	group.Go(func() error { return network.Run(coreCtx, s.core) })
 	group.Go(func() error {
 		defer stopCore()
 		return s.serveAPI(apiCtx, listener, apiTLS)
 	})
+	loop.Run(coreCtx)
 	return group.Wait()
 }
 

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kalden/kalden/internal/config"
-	"github.com/kalden/kalden/internal/eventloop"
 	"github.com/kalden/kalden/internal/multiraft"
 	"github.com/kalden/kalden/internal/transport"
 )
@@ -33,6 +32,10 @@ const (
 // Run runs a node until ctx is done. It does not close the store: stopping is the same as a crash,
 // so there is only one recovery path, and the process is expected to exit.
 func Run(ctx context.Context, settings *config.Node) error {
+	loop, err := settings.NewLoop()
+	if err != nil {
+		return err
+	}
 	memoryBytes := settings.GetMemoryBytes()
 	// The limit counts the ballast, which is not resident. That leaves room for the binary.
 	heapBytes, ballastBytes := memoryBytes-getOffHeapBytes(memoryBytes), memoryBytes/ballastDivisor
@@ -45,7 +48,6 @@ func Run(ctx context.Context, settings *config.Node) error {
 	if err != nil {
 		return err
 	}
-	loop := eventloop.NewRunner()
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen_address: %w", err)

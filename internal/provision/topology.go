@@ -27,6 +27,8 @@ type Member struct {
 	MonitoringAddress string `json:"monitoring_address,omitempty"`
 	// Hosts are further names in a gateway's server certificate, such as that of a load balancer.
 	Hosts []string `json:"hosts,omitempty"`
+	// CPUAffinity is copied into the process's configuration file.
+	CPUAffinity *config.CPUAffinity `json:"cpu_affinity,omitempty"`
 }
 
 // Settings are copied into the configuration file of each process. A zero field selects its default.
@@ -93,7 +95,7 @@ func (t *Topology) newProcessConfig(member Member, cpuCount int) config.Process 
 	}
 	return config.Process{
 		Version: config.FormatVersion, Name: member.Name, ListenAddress: cmp.Or(member.ListenAddress, member.Address),
-		Seeds: seeds, TimeoutScale: cmp.Or(t.Settings.TimeoutScale, 1), CPUCount: cpuCount,
+		Seeds: seeds, TimeoutScale: cmp.Or(t.Settings.TimeoutScale, 1), CPUCount: cpuCount, CPUAffinity: member.CPUAffinity,
 		ClusterTLS: config.TLSFiles{CAFile: clusterCAFile, CertificateFile: clusterKeyPairFile, KeyFile: clusterKeyPairFile},
 	}
 }
