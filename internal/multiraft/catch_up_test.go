@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/keyspace"
+	"github.com/kalden/kalden/internal/multiraft"
 	"github.com/kalden/kalden/internal/protocol"
 )
 
@@ -88,7 +89,7 @@ func TestFollowerCampaignsWhileEntriesAreQueued(t *testing.T) {
 	c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: append(keyspace.TableRequest.GetStartKey(), 1)})
 	for index := range byte(15) {
 		// Each entry fills a round by itself.
-		keys = append(keys, append(append(keyspace.TableRequest.GetStartKey(), 0, index), make([]byte, 70<<10)...))
+		keys = append(keys, append(append(keyspace.TableRequest.GetStartKey(), 0, index), make([]byte, multiraft.MaxRoundBytes)...))
 		require.NoError(t, c.executeOperation(protocol.KindWrite, keys[len(keys)-1]))
 	}
 	c.world.RunFor(time.Second)

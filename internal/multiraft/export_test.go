@@ -2,6 +2,9 @@ package multiraft
 
 import "github.com/kalden/kalden/internal/protocol"
 
+// MaxRoundBytes is the size of an entry that fills a round.
+const MaxRoundBytes = maxRoundBytes
+
 // OfferSnapshot makes the leader of rangeID send a snapshot to replicaID, which may not need one.
 func (s *Store) OfferSnapshot(rangeID protocol.RangeID, replicaID protocol.ReplicaID) {
 	r := s.replicas[rangeID]
