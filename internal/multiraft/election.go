@@ -17,6 +17,8 @@ const (
 	startupStagger     = 150 * time.Millisecond
 	minCampaignBackoff = 20 * time.Millisecond
 	maxBackoffShift    = 6
+	// transferRetryInterval is how often the target of a transfer tries to campaign.
+	transferRetryInterval = 2 * time.Millisecond
 )
 
 // leadership is a replica's election state. The raft library's own election timer is never used: a
@@ -162,6 +164,19 @@ func (r *replica) startElection() {
 	}
 	r.postponeCampaign()
 	r.campaignCount++
+}
+
+// acceptTransfer steps a MsgTimeoutNow until the replica campaigns or the leader has abandoned the
+// transfer at endTick. The library drops that message while a membership change is not applied, and
+// the leader, which accepts no writes meanwhile, does not repeat it.
+func (r *replica) acceptTransfer(message *raftpb.Message, endTick int) {
+	r.stepRaft(message)
+	r.store.options.Loop.After(r.store.options.Timing.Apply(transferRetryInterval), func() {
+		if r.isRunning() && r.raft.BasicStatus().GetTerm() == message.GetTerm() && r.store.tickCount < endTick {
+			r.acceptTransfer(message, endTick)
+			r.store.triggerStep()
+		}
+	})
 }
 
 // checkLeader asks the leader to confirm its role, at most once per tick. An idle follower has no

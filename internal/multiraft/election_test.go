@@ -61,3 +61,23 @@ func TestDeposedLeaderForgetsSuccessorThatFailsInTheSameBatch(t *testing.T) {
 	deposed.process.SetPaused(false)
 	c.requireKeys(append(keys, c.writeKeys(1)...))
 }
+
+// The leader accepts no writes during a transfer, and abandons one only after 500 ms.
+func TestTransferContinuesOnceTargetHasAppliedMembershipChange(t *testing.T) {
+	c := startCluster(t, 1, 4)
+	keys, target := c.writeKeys(1), c.nodes[1]
+	resume := target.store.SuspendApplying(1)
+	voters := []protocol.Location{c.nodes[0].getLocation(), target.getLocation(), c.nodes[2].getLocation(), c.nodes[3].getLocation()}
+	c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSetReplicas, Key: keys[0], Targets: voters})
+	transfer := protocol.AdminRequest{Action: protocol.ActionTransferLeader, Key: keys[0], Targets: voters[1:2]}
+	protocol.SendAdmin(c.router, c.client.Now()+time.Second, transfer, func(_ protocol.AdminResponse, err error) { require.NoError(t, err) })
+	c.world.RunFor(10 * time.Millisecond)
+	require.True(t, c.nodes[0].getStatus().IsLeader)
+
+	target.process.Post(resume)
+	startTime := c.world.Now()
+	keys = append(keys, c.writeKeys(1)...)
+	require.Less(t, c.world.Now()-startTime, 30*time.Millisecond)
+	require.True(t, target.getStatus().IsLeader)
+	c.requireKeys(keys)
+}

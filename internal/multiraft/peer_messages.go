@@ -144,6 +144,10 @@ func (s *Store) handleRaftMessage(peer *liveness.Peer, header envelope, message 
 		}
 		return
 	}
+	if message.GetType() == raftpb.MsgTimeoutNow {
+		r.acceptTransfer(message, s.tickCount+quorumCheckTickCount)
+		return
+	}
 	r.stepMemberMessage(m, message)
 }
 
