@@ -36,6 +36,8 @@ type storeState struct {
 	isHeld           bool
 	// isAvoided is set while the loop delay of the store is too high, and for some time after an overload.
 	isOverloaded, isAvoided bool
+	// loopDelay is that of the report, and at least minSignificantDelay.
+	loopDelay time.Duration
 	// imbalancedRunCount is that of the observation.
 	imbalancedRunCount int
 	copysets           []*copysetState

@@ -180,6 +180,7 @@ func (l *leader) addStore(state *clusterState, entry registration) {
 		store.imbalancedRunCount = observed.imbalancedRunCount
 		store.uptime = l.clock - observed.liveSince
 		store.isStable = store.uptime >= l.timing.Apply(stableUptime)
+		store.loopDelay = max(observed.report.LoopDelay, l.timing.Apply(minSignificantDelay))
 		store.isOverloaded = observed.delayedRunCount >= imbalanceRunCount
 		store.isAvoided = observed.delayedRunCount > 0 || l.clock < observed.avoidDeadline
 	case observed != nil:

@@ -12,6 +12,10 @@ const (
 	// times the median of all stores, for imbalanceRunCount scheduler runs.
 	minOverloadDelay    = 2 * time.Millisecond
 	overloadDelayFactor = 3
+	// A new tail avoids a store whose delay is tailDelayFactor times that of another voter. Delays
+	// below minSignificantDelay, which healthy machines have, count as equal.
+	tailDelayFactor     = 2
+	minSignificantDelay = minOverloadDelay / 4
 	// maxDelaySample keeps a single pause from dominating the average.
 	maxDelaySample = 5 * minOverloadDelay
 	// overloadAvoidDuration is how long such a store takes no leaders. Its delay falls once they have

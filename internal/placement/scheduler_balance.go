@@ -218,6 +218,8 @@ func findTailLeader(voters []*storeState, oldLeader protocol.StoreID) *storeStat
 	if len(healthy) == 0 {
 		return findLightestLeader(voters, oldLeader)
 	}
+	fastest := slices.MinFunc(healthy, func(a, b *storeState) int { return cmp.Compare(a.loopDelay, b.loopDelay) })
+	healthy = slices.DeleteFunc(healthy, func(store *storeState) bool { return store.loopDelay > tailDelayFactor*fastest.loopDelay })
 	// Tails fill together, and a store that is held may have received one whose load has not begun.
 	unheld := slices.DeleteFunc(slices.Clone(healthy), func(store *storeState) bool { return store.isHeld })
 	return cmp.Or(findLightestLeader(unheld, oldLeader), findLightestLeader(healthy, oldLeader))

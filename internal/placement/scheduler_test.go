@@ -341,10 +341,12 @@ func TestNewTailLeavesOnlyForHealthyStore(t *testing.T) {
 		prepare       func(*model)
 		expectedIndex int
 	}{
-		"healthy":           {func(m *model) { restart(m, 2*stableUptime) }, 1},
-		"late timers":       {func(m *model) { setDelay(m, 2*minOverloadDelay, 2) }, 0},
-		"recent restart":    {func(m *model) { restart(m, stableUptime/3) }, 0},
-		"previous overload": {func(m *model) { setDelay(m, 2*minOverloadDelay, imbalanceRunCount); restart(m, 2*stableUptime) }, 0},
+		"healthy":                      {func(m *model) { restart(m, 2*stableUptime) }, 1},
+		"late timers":                  {func(m *model) { setDelay(m, 2*minOverloadDelay, 2) }, 0},
+		"slightly late timers":         {func(m *model) { setDelay(m, minSignificantDelay, 2) }, 1},
+		"later timers than the leader": {func(m *model) { setDelay(m, minOverloadDelay, 2) }, 0},
+		"recent restart":               {func(m *model) { restart(m, stableUptime/3) }, 0},
+		"previous overload":            {func(m *model) { setDelay(m, 2*minOverloadDelay, imbalanceRunCount); restart(m, 2*stableUptime) }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newTailsModel(t, 1)
