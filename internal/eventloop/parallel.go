@@ -52,6 +52,8 @@ func (r *Runner) runHelper(threadIndex int) {
 		if call := r.parallel.latestCall.Load(); call != previous && threadIndex < call.threadCount {
 			call.runTasks(threadIndex)
 			previous, idleTime = call, r.Now()
+		} else {
+			yieldThread() // The kernel often queues a woken thread behind a polling one, though other CPUs are idle.
 		}
 	}
 	r.parallel.hasHelper[threadIndex].Store(false)
