@@ -9,18 +9,21 @@ import (
 type Metrics map[string]int
 
 const (
-	metricStall          = "stall_ms"
-	metricMerchantStall  = "merchant_stall_ms"
-	metricMaxLatency     = "max_latency_ms"
-	metricMaxReadLatency = "max_read_latency_ms"
-	metricRecovery       = "p99_recovery_ms"
-	metricErrors         = "error_count"
-	metricCommitRate     = "commits_per_second"
-	metricReadRate       = "reads_per_second"
-	metricRepair         = "repair_ms"
-	metricResolution     = "lock_resolution_ms"
-	metricSuspicions     = "suspected_peer_count"
-	metricGoodputLoss    = "goodput_loss_percent"
+	metricStall           = "stall_ms"
+	metricMerchantStall   = "merchant_stall_ms"
+	metricMaxLatency      = "max_latency_ms"
+	metricMaxReadLatency  = "max_read_latency_ms"
+	metricRecovery        = "p99_recovery_ms"
+	metricErrors          = "error_count"
+	metricCommitRate      = "commits_per_second"
+	metricReadRate        = "reads_per_second"
+	metricRepair          = "repair_ms"
+	metricResolution      = "lock_resolution_ms"
+	metricSuspicions      = "suspected_peer_count"
+	metricGoodputLoss     = "goodput_loss_percent"
+	metricReadGoodputLoss = "read_goodput_loss_percent"
+	// finalPrefix marks the metrics of the end of a soak.
+	finalPrefix = "final_"
 	// returnPrefix marks the metrics of the period after a fault has been undone.
 	returnPrefix = "return_"
 )

@@ -15,6 +15,8 @@ type Scenario struct {
 	// prepare, if set, runs before the load starts.
 	prepare  func(*session, *workload.Benchmark) error
 	runTrial func(*session) (trial, error)
+	// finishTrial, if set, adds metrics to the only trial of a soak after the load has stopped.
+	finishTrial func(*session, *workload.Benchmark, trial) error
 	// targets holds the highest acceptable values.
 	targets                                         Metrics
 	needsNewCluster, isSoak, hasOtherMerchantClient bool
@@ -27,6 +29,8 @@ const (
 	deadlineLimit = 5000
 	// recoveryLimit is the time after a fault from which p99 must meet its target, in milliseconds.
 	recoveryLimit = 2000
+	// goodputLossLimit is in percent of the capacity.
+	goodputLossLimit = 20
 )
 
 // ListScenarios returns all scenarios.
@@ -71,6 +75,13 @@ func ListScenarios() []Scenario {
 		{Name: "oracle-down", cluster: five, runTrial: stopMajority("oracle"), targets: deadline},
 		{Name: "placement-down", cluster: sparse, runTrial: stopMajority("placement"), targets: Metrics{metricErrors: 0}},
 		{Name: "steady", cluster: three, isSoak: true, runTrial: observeSoak, targets: Metrics{metricSuspicions: 0, metricErrors: 0}},
-		{Name: "overload", cluster: three, isSoak: true, prepare: chooseOverload, runTrial: observeSoak, targets: Metrics{metricSuspicions: 0, metricGoodputLoss: 20}},
+		{
+			Name: "overload", cluster: three, isSoak: true, prepare: chooseOverload, runTrial: observeSoak, finishTrial: compareGoodput,
+			targets: Metrics{
+				metricSuspicions: 0, metricMaxLatency: deadlineLimit, metricMaxReadLatency: deadlineLimit,
+				metricGoodputLoss: goodputLossLimit, finalPrefix + metricGoodputLoss: goodputLossLimit,
+				metricReadGoodputLoss: goodputLossLimit, finalPrefix + metricReadGoodputLoss: goodputLossLimit,
+			},
+		},
 	}
 }

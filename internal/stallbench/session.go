@@ -132,6 +132,9 @@ func (s *Scenario) runOnCluster(ctx context.Context, options Options, directory 
 		return err
 	}
 	trials, err := current.runTrials(benchmark, s.runTrial, trialCount)
+	if err == nil && s.finishTrial != nil {
+		err = s.finishTrial(current, benchmark, trials[0])
+	}
 	if err == nil && options.LogDirectory != "" {
 		err = current.writeLog(filepath.Join(options.LogDirectory, fmt.Sprintf("%s-%d.log", s.Name, len(report.Trials)+1)), trials)
 	}
@@ -204,10 +207,6 @@ func (s *session) measureTrial(finished trial) Metrics {
 		for _, name := range []string{metricStall, metricMaxLatency, metricErrors, metricRecovery} {
 			metrics[returnPrefix+name] = returned[name]
 		}
-	}
-	if s.capacity > 0 {
-		// The workload's retries and refusals count towards the capacity, but not as commits.
-		metrics["capacity"], metrics[metricGoodputLoss] = int(s.capacity), 100-int(100*float64(metrics[metricCommitRate])/s.capacity)
 	}
 	return metrics
 }

@@ -43,6 +43,12 @@ func TestRecorderMeasuresStall(t *testing.T) {
 	require.ErrorContains(t, r.checkTimestampOrder(), "transfer_id=100 was sent at 1500 ms")
 }
 
+func TestGoodputLossOfTransfersAndReads(t *testing.T) {
+	metrics := Metrics{}
+	addGoodputLoss(metrics, finalPrefix, Metrics{metricCommitRate: 900, metricReadRate: 940}, 1000)
+	require.Equal(t, Metrics{"final_capacity": 1000, "final_goodput_loss_percent": 10, "final_read_goodput_loss_percent": 53}, metrics)
+}
+
 func TestScenarioVerifiesLedger(t *testing.T) {
 	scenarios := ListScenarios()
 	scenario := scenarios[slices.IndexFunc(scenarios, func(scenario Scenario) bool { return scenario.Name == "empty-disk" })]

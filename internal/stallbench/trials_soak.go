@@ -2,6 +2,7 @@ package stallbench
 
 import (
 	"bytes"
+	"context"
 	"math"
 	"os"
 	"time"
@@ -16,6 +17,8 @@ const (
 	overloadFactor = 3
 	capacityTime   = 5 * time.Second
 	capacityStep   = 1.25
+	// finalGoodputTime is the end of a soak, in milliseconds, that is compared with the capacity after it.
+	finalGoodputTime = 60_000
 )
 
 // chooseShareOfCapacity sets the rate to Options.LoadPercent of the highest one with a p99 of 50 ms.
@@ -27,22 +30,42 @@ func chooseShareOfCapacity(s *session, benchmark *workload.Benchmark) error {
 	return err
 }
 
-// chooseOverload raises the rate until calls are refused at two rates in a row, as one stall can
-// cause refusals. The capacity is the highest goodput of transfers up to the first of them, whatever
-// the latency: three times the rate with a p99 of 50 ms may be no overload at all.
-func chooseOverload(s *session, benchmark *workload.Benchmark) error {
+// measureCapacity raises the rate from firstRate until calls are refused at two rates in a row, as
+// one stall can cause refusals. The capacity is the highest goodput of transfers up to the first of
+// them, whatever the latency: three times the rate with a p99 of 50 ms may be no overload at all.
+func measureCapacity(ctx context.Context, benchmark *workload.Benchmark, firstRate float64) (capacity float64, err error) {
 	hasRefused := false
-	for rate := s.options.Rate / 2; ; rate *= capacityStep {
-		report, err := benchmark.Run(s.ctx, workload.Load{Rate: rate, Warmup: 2 * time.Second, Duration: capacityTime})
-		if err != nil {
-			return err
+	for rate := firstRate; ; rate *= capacityStep {
+		report, err := benchmark.Run(ctx, workload.Load{Rate: rate, Warmup: 2 * time.Second, Duration: capacityTime})
+		if err != nil || (hasRefused && report.ErrorCount > 0) {
+			return capacity, err
 		}
-		if hasRefused && report.ErrorCount > 0 {
-			s.options.Rate = math.Round(overloadFactor * s.capacity)
-			return nil
-		}
-		s.capacity, hasRefused = max(s.capacity, report.TransfersPerSecond), report.ErrorCount > 0
+		capacity, hasRefused = max(capacity, report.TransfersPerSecond), report.ErrorCount > 0
 	}
+}
+
+func chooseOverload(s *session, benchmark *workload.Benchmark) (err error) {
+	s.capacity, err = measureCapacity(s.ctx, benchmark, s.options.Rate/2)
+	s.options.Rate = math.Round(overloadFactor * s.capacity)
+	return err
+}
+
+// compareGoodput compares all of soak with the capacity before it, and its end with the capacity
+// after it. Capacity falls as the ledger grows, and only the second comparison excludes that.
+func compareGoodput(s *session, benchmark *workload.Benchmark, soak trial) error {
+	last := s.recorder.measureWindow(window{max(soak.faulted.start, soak.faulted.end-finalGoodputTime), soak.faulted.end})
+	finalCapacity, err := measureCapacity(s.ctx, benchmark, max(float64(last[metricCommitRate])/capacityStep, 1))
+	addGoodputLoss(soak.metrics, "", s.recorder.measureWindow(soak.faulted), s.capacity)
+	addGoodputLoss(soak.metrics, finalPrefix, last, finalCapacity)
+	return err
+}
+
+func addGoodputLoss(metrics Metrics, prefix string, measured Metrics, capacity float64) {
+	getLossPercent := func(rate int, capacity float64) int { return 100 - int(100*float64(rate)/max(capacity, 1)) }
+	metrics[prefix+"capacity"] = int(capacity)
+	// The workload's retries and refusals count towards the capacity, but not as commits.
+	metrics[prefix+metricGoodputLoss] = getLossPercent(measured[metricCommitRate], capacity)
+	metrics[prefix+metricReadGoodputLoss] = getLossPercent(measured[metricReadRate], workload.MixedReadsPerTransfer*capacity)
 }
 
 // observeSoak injects nothing. An election is needless if it follows from a suspected peer; splits
@@ -59,8 +82,10 @@ func observeSoak(s *session) (result trial, err error) {
 	for name, count := range before {
 		result.metrics[name] -= count
 	}
-	if result.metrics["node_peak_rss_mib"], err = getPeakMemory(s.cluster.Nodes); err == nil {
-		result.metrics["gateway_peak_rss_mib"], err = getPeakMemory(s.cluster.Gateways)
+	for role, pids := range map[string][]int{"node": listPIDs(s.cluster.Nodes), "gateway": listPIDs(s.cluster.Gateways), "client": {os.Getpid()}} {
+		if result.metrics[role+"_peak_rss_mib"], err = getPeakMemory(pids); err != nil {
+			break
+		}
 	}
 	return result, err
 }
@@ -79,10 +104,17 @@ func (s *session) countLogEvents() (Metrics, error) {
 	return counts, nil
 }
 
-// getPeakMemory returns the highest resident set size that one of processes has had, in MiB.
-func getPeakMemory(processes []*devcluster.Process) (peakMiB int, err error) {
+func listPIDs(processes []*devcluster.Process) (pids []int) {
 	for _, process := range processes {
-		entry, err := procfs.NewProc(process.GetPID())
+		pids = append(pids, process.GetPID())
+	}
+	return pids
+}
+
+// getPeakMemory returns the highest resident set size that one of pids has had, in MiB.
+func getPeakMemory(pids []int) (peakMiB int, err error) {
+	for _, pid := range pids {
+		entry, err := procfs.NewProc(pid)
 		if err != nil {
 			return 0, err
 		}

@@ -24,8 +24,11 @@ type mix struct {
 	readsPerTransfer                  int
 }
 
+// MixedReadsPerTransfer is the number of reads that the workload mixed adds to each transfer.
+const MixedReadsPerTransfer = 2
+
 var mixes = map[string]mix{
-	"mixed":   {isZipf: true, merchantShare: 0.12, merchantDebitShare: 0.1, retryShare: 0.01, refusalShare: 0.01, readsPerTransfer: 2},
+	"mixed":   {isZipf: true, merchantShare: 0.12, merchantDebitShare: 0.1, retryShare: 0.01, refusalShare: 0.01, readsPerTransfer: MixedReadsPerTransfer},
 	"peak":    {merchantShare: 0.12},
 	"uniform": {},
 	"hot":     {merchantShare: 1, merchantDebitShare: 0.5},
