@@ -21,8 +21,10 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/kalden/kalden/api"
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/config"
 	"github.com/kalden/kalden/internal/console"
+	"github.com/kalden/kalden/internal/ledger"
 )
 
 const (
@@ -71,7 +73,7 @@ func (s *server) newHTTPHandler(services []service) (http.Handler, error) {
 
 	mux := http.NewServeMux()
 	// A browser that holds a client certificate for the console also presents it for other sites' forms.
-	mux.Handle("/v1/", http.NewCrossOriginProtection().Handler(h.requireCredential(anyRole, h.bufferBody(calls))))
+	mux.Handle("/v1/", http.NewCrossOriginProtection().Handler(h.requireCredential(anyRole, h.bufferBody(h.refuseBatches(calls)))))
 	mux.Handle("GET "+console.Path, console.NewHandler())
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
 	mux.HandleFunc("GET /openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
@@ -148,6 +150,23 @@ func (h *httpAPI) bufferBody(next http.Handler) http.Handler {
 				return
 			}
 		}
+	})
+}
+
+// refuseBatches refuses a batch of transfers as a whole while writes are refused. Decoding its items
+// and encoding their results would cost about a fifth of the CPU time of executing them.
+func (h *httpAPI) refuseBatches(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodPost || request.URL.Path != "/v1/transfers:batch" || !h.writes.isRefusing.Load() {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		body, _ := io.ReadAll(request.Body) // bufferBody has put it in memory.
+		for range min(bytes.Count(body, []byte(`"postings"`)), ledger.MaxBatchSize) {
+			h.metrics.recordTransfer(kaldenv1.Outcome_NOT_ATTEMPTED, 0)
+		}
+		h.metrics.recordCall(kaldenv1.Ledger_BatchPostTransfers_FullMethodName, codes.ResourceExhausted, 0)
+		h.writeError(writer, request, errOverloaded)
 	})
 }
 
