@@ -101,6 +101,10 @@ func (r *replica) restartCampaign(excludedID protocol.ReplicaID) {
 // scheduleFirstCampaign gives an existing leader, and then the first voter, time to make contact.
 func (r *replica) scheduleFirstCampaign(delay time.Duration) {
 	rank := r.getRank(func(protocol.Replica) bool { return true })
+	// Before a campaign the library reads all unapplied entries, which for thousands of replicas blocks the loop.
+	if r.store.hasManyReplicas() && r.hasApplyLag(r.log.commit) {
+		rank += len(r.descriptor.Replicas)
+	}
 	r.scheduleCampaign(delay + time.Duration(rank)*startupStagger)
 }
 

@@ -94,6 +94,8 @@ func (s *Store) beginRounds(h *shard) {
 			s.executableOnLoop.addReplica(r)
 		case len(r.committed) > 0 && s.isBufferFull():
 			s.flusher.blocked.addReplica(r)
+		case !r.isLeader() && len(h.jobs.unstarted)+len(h.jobs.running) >= maxFollowerJobCount:
+			s.delayed.addReplica(r)
 		case s.hasManyReplicas():
 			h.addRound(r, r.beginRound()+sparseRoundCostBytes)
 		default:

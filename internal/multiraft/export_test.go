@@ -43,5 +43,21 @@ func (s *Store) IsFlushAheadOfRaft(rangeID protocol.RangeID) bool {
 	return r.log.flushedIndex > r.raft.BasicStatus().Applied
 }
 
+// CountRunningJobs returns the number of execution jobs that have been started and have not finished.
+func (s *Store) CountRunningJobs() (count int) {
+	for index := range s.shards {
+		count += len(s.shards[index].jobs.running)
+	}
+	return count
+}
+
+// CountCampaigns returns the number of campaigns of the replicas since they last knew a leader.
+func (s *Store) CountCampaigns() (count int) {
+	for _, r := range s.replicas {
+		count += r.campaignCount
+	}
+	return count
+}
+
 // GetFlushSequence returns the number of flushes, including those that only precede storage jobs.
 func (s *Store) GetFlushSequence() uint64 { return s.flusher.sequence }

@@ -12,6 +12,10 @@ const (
 	maxInlineCostBytes = 2 << 10
 )
 
+// maxFollowerJobCount is the number of jobs in a shard from which a follower's round waits. After a
+// restart all replicas have a backlog, and the loop would wait for a processor behind thousands of jobs.
+const maxFollowerJobCount = 8
+
 // executionJob runs the rounds of some replicas of one shard outside the loop, which meanwhile goes on
 // with Raft traffic and other ranges. Code that needs a state machine calls joinExecution first.
 type executionJob struct {

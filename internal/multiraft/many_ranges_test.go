@@ -155,3 +155,27 @@ func TestFollowerOfHotRangeDoesNotWaitBehindSparseRanges(t *testing.T) {
 		require.LessOrEqual(t, c.nodes[0].store.GetAppliedIndex(1), c.nodes[1].store.GetAppliedIndex(1)+32)
 	}
 }
+
+func TestRestartWithBacklogBoundsJobsAndDelaysCampaigns(t *testing.T) {
+	const maxJobCount = 16 * 8
+	c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 3, rangeCount: 400, bufferBytes: 64 << 20})
+	c.world.RunFor(time.Second)
+	// The size of an entry makes a few rounds fill a job.
+	for range 60 {
+		for range c.rangeCount {
+			c.sendOperation(protocol.KindWrite, append(c.newKey(), make([]byte, 100)...), time.Second, func([]byte, error) {})
+		}
+		c.world.RunFor(10 * time.Millisecond)
+	}
+	node := c.nodes[0]
+	c.crashNode(node, true)
+	c.world.RunFor(time.Second)
+	c.startNode(node)
+	node.process.DrawJobDelay = func() time.Duration { return 50 * time.Millisecond }
+	c.world.RunUntil(time.Second, func() bool {
+		require.LessOrEqual(t, node.store.CountRunningJobs(), maxJobCount)
+		require.Less(t, node.store.CountCampaigns(), c.rangeCount/6)
+		return false
+	})
+	c.waitUntilHealthy()
+}
