@@ -21,6 +21,9 @@ const (
 	transferRetryInterval = 2 * time.Millisecond
 )
 
+// slowStoreRank covers two ticks, by which the followers of a silent leader can differ in noticing it.
+const slowStoreRank = 10
+
 // leadership is a replica's election state. The raft library's own election timer is never used: a
 // replica campaigns exactly while it knows no leader, and forgets a leader whose store is down.
 type leadership struct {
@@ -87,12 +90,18 @@ func (r *replica) forgetLeader(m *member) {
 	r.restartCampaign(m.ID)
 }
 
+// SetSlow selects whether the store's replicas campaign after the other voters when a leader fails.
+func (s *Store) SetSlow(isSlow bool) { s.isSlow = isSlow }
+
 // restartCampaign schedules a campaign after those of the live voters that precede this replica,
-// and after all of them if it is behind with applying.
+// and after all of them if it is behind with applying or its store is slow.
 func (r *replica) restartCampaign(excludedID protocol.ReplicaID) {
 	rank := r.getRank(func(listed protocol.Replica) bool { return listed.ID != excludedID && r.isUp(listed) })
 	if r.hasApplyLag(r.log.commit) {
 		rank += len(r.descriptor.Replicas)
+	}
+	if r.store.isSlow {
+		rank += slowStoreRank
 	}
 	r.campaignCount = 1
 	r.scheduleCampaign(time.Duration(rank) * failoverStagger)

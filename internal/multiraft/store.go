@@ -112,6 +112,7 @@ type Store struct {
 	onBusyLeader       func()
 	hasJoined          bool
 	isDiskStalled      bool
+	isSlow             bool
 }
 
 // HandleFrame handles a protocol.FrameRequest, protocol.FramePeer or protocol.FrameWitness.

@@ -20,6 +20,7 @@ type LocalStore interface {
 	GetReplicaCount() int
 	IsHealthy() bool
 	IsIdle() bool
+	SetSlow(isSlow bool)
 	VisitRanges(visit func(protocol.RangeStatus))
 	TakeChangedRanges() []protocol.RangeStatus
 	TakeActiveRanges() []protocol.RangeStatus
@@ -137,7 +138,7 @@ func (a *Agent) sendReport() {
 	nodeReport := a.ranges.buildReport(a.feedback.IsSampleRequested)
 	nodeReport.StartTime, nodeReport.LoopDelay, nodeReport.Locks = a.startTime, a.loopDelay, a.options.GetLockStatus()
 	nodeReport.AvailableBytes, nodeReport.TotalBytes = a.availableBytes, a.totalBytes
-	nodeReport.IsIdle = a.isIdle
+	nodeReport.IsIdle, nodeReport.AvoidDuration = a.isIdle, a.feedback.AvoidDuration
 	nodeReport.NewTails, a.newTails = a.newTails, nil
 	operation := request{Action: actionReport, Node: &a.node, Report: nodeReport}
 	descriptors := a.ranges.listUnconfirmed(max(a.feedback.DescriptorLimit, minDescriptorLimit))
@@ -157,6 +158,7 @@ func (a *Agent) sendReport() {
 
 func (a *Agent) handleFeedback(feedback reportFeedback, reported []*protocol.Descriptor) {
 	a.feedback = feedback
+	a.store.SetSlow(feedback.AvoidDuration > 0)
 	a.ranges.confirmReported(reported, feedback.Confirmed)
 	for _, descriptor := range feedback.Newer {
 		a.store.ObserveDescriptor(descriptor)

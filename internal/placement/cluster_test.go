@@ -234,7 +234,7 @@ func TestHotRangeSplitsOnceBetweenTwoHotAccounts(t *testing.T) {
 	require.Len(t, c.listDescriptors(), rangeCount+1, "a single account cannot be divided")
 }
 
-func TestTailLeavesNodeWhoseTimersRunLate(t *testing.T) {
+func TestTailLeavesAndAvoidsNodeWhoseTimersRunLate(t *testing.T) {
 	c := startCluster(t, 3, placement.Settings{})
 	slow := c.findLeader(c.getTailKey())
 	c.waitUntil("the tail has another leader", func() bool {
@@ -248,4 +248,14 @@ func TestTailLeavesNodeWhoseTimersRunLate(t *testing.T) {
 		return c.findLeader(c.getTailKey()) != slow
 	})
 	c.requireConsistentData()
+
+	// The slow node is the first voter. Placement's leader is killed first, and its successor must know of the overload.
+	require.Same(t, slow, c.findNode(c.describeRange(c.getTailKey()).Descriptor.Replicas[0].Address))
+	for _, key := range [][]byte{placementKey, c.getTailKey()} {
+		c.world.RunFor(2 * time.Second)
+		killed := c.findLeader(key)
+		c.stopNodes(killed)
+		require.NotSame(t, slow, c.findLeader(c.getTailKey()))
+		c.startNode(killed)
+	}
 }

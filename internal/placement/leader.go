@@ -66,7 +66,7 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 		(l.isLive(holder.Store) || l.clock < l.timing.Apply(silenceTimeout)) {
 		return nil, fmt.Errorf("node name %q belongs to the node at %s, which may be live", node.Name, holder.Address)
 	}
-	observed := cmp.Or(l.observations[node.Store], &observation{})
+	observed := cmp.Or(l.observations[node.Store], &observation{avoidDeadline: l.clock + nodeReport.AvoidDuration})
 	if !l.isLive(node.Store) {
 		// A restart does not make a machine faster, and a severe overload interrupts the reports.
 		*observed = observation{liveSince: l.clock, avoidDeadline: observed.avoidDeadline}
@@ -79,7 +79,7 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 		}
 	}
 
-	feedback := &reportFeedback{IsSampleRequested: observed.isSampleRequested, MeanLoad: l.meanLoad}
+	feedback := &reportFeedback{IsSampleRequested: observed.isSampleRequested, MeanLoad: l.meanLoad, AvoidDuration: max(observed.avoidDeadline-l.clock, 0)}
 	feedback.DescriptorLimit = descriptorCheckLimit / max(l.registry.byName.Len(), len(l.observations))
 	if !l.registry.isRegistered(node) {
 		feedback.IsRegistrationRequired = true

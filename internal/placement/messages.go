@@ -76,7 +76,9 @@ type report struct {
 	// Load is the operations per second of the ranges that the node leads.
 	Load float64 `json:"load,omitempty"`
 	// LoopDelay is the average lateness of the node's timers.
-	LoopDelay      time.Duration   `json:"loop_delay,omitempty"`
+	LoopDelay time.Duration `json:"loop_delay,omitempty"`
+	// AvoidDuration passes that of the latest feedback on to a new leader.
+	AvoidDuration  time.Duration   `json:"avoid_duration,omitempty"`
 	Locks          mvcc.LockStatus `json:"locks,omitzero"`
 	AvailableBytes uint64          `json:"available_bytes,omitempty"`
 	TotalBytes     uint64          `json:"total_bytes,omitempty"`
@@ -110,6 +112,8 @@ type reportFeedback struct {
 	Revision               uint64  `json:"revision,omitempty"`
 	IsSampleRequested      bool    `json:"is_sample_requested,omitempty"`
 	MeanLoad               float64 `json:"mean_load,omitempty"`
+	// AvoidDuration is the rest of overloadAvoidDuration.
+	AvoidDuration time.Duration `json:"avoid_duration,omitempty"`
 	// DescriptorLimit is the node's share of the descriptors that the leader checks per interval.
 	DescriptorLimit int `json:"descriptor_limit,omitempty"`
 	// Confirmed lists the reported descriptors for which the directory has that one or a newer one.

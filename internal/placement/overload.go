@@ -53,20 +53,26 @@ func (l *leader) detectOverload() {
 	}
 }
 
-// relieveOverload moves one leader off store: that of a system range, or else the hottest.
+// relieveOverload moves one leader off store: that of a system range, or else the hottest. If the
+// store's load is too low to be the cause, it moves every leader for which there is a target.
 func (s *scheduler) relieveOverload(store *storeState) {
+	if store.isHeld {
+		return
+	}
 	for _, led := range store.report.Leaders {
 		descriptor, set := s.findLedRange(led)
-		if store.isHeld || set == nil || !set.isSettled || led.Load == 0 {
+		if set == nil || !set.isSettled || led.Load == 0 {
 			continue
 		}
-		target := findLightestLeader(set.stores, store.Store)
-		if target == nil || !target.isStable || target.isOverloaded || target.isHeld {
-			continue
-		}
+		target := findLightestLeader(slices.DeleteFunc(slices.Clone(set.stores), func(other *storeState) bool {
+			return !other.isStable || other.isOverloaded || other.isHeld
+		}), store.Store)
 		// If the load overloads one store after another, the last must not be left with all of it.
-		if !target.isAvoided || target.leaderWeight+led.Load < store.leaderWeight {
-			s.moveLeader(&move{reason: reasonOverload, descriptor: descriptor}, store, target, led.Load)
+		if target == nil || target.isAvoided && target.leaderWeight+led.Load >= store.leaderWeight {
+			continue
+		}
+		if s.moveLeader(&move{reason: reasonOverload, descriptor: descriptor}, store, target, led.Load); store.report.Load > s.meanLoad {
+			return
 		}
 	}
 }

@@ -314,6 +314,24 @@ func TestOverloadedStoreLosesTailAndTakesNoLeaders(t *testing.T) {
 	require.True(t, slices.ContainsFunc(slow.leaders, hasLoad))
 }
 
+func TestOverloadedStoreLosesSeveralLeadersAtOnceOnlyIfItsLoadIsLow(t *testing.T) {
+	for slowLoad, expectedCount := range map[float64]int{500: 2, 1100: 1} {
+		m := newModel(t, makeNodes(3, 3), 1)
+		for _, node := range m.nodes {
+			load := 1000.0
+			if node == m.nodes[0] {
+				load = slowLoad
+			}
+			for index := range node.leaders {
+				node.leaders[index].Load = load / float64(len(node.leaders))
+			}
+		}
+		m.nodes[0].loopDelay = m.machine.timing.Apply(2 * minOverloadDelay)
+		m.runSteps(imbalanceRunCount + 2)
+		require.Equal(t, expectedCount, m.moveCounts[reasonOverload], "slowLoad=%v", slowLoad)
+	}
+}
+
 // splitTail splits one tail of newTailsModel, and returns the index of the node that gets the new one.
 func (m *model) splitTail(tailIndex int) int {
 	tail := m.recordSplit(m.machine.directory.findRange(m.nodes[0].leaders[tailIndex].StartKey), 2)
