@@ -138,3 +138,22 @@ func TestLogTruncationDoesNotRewriteCommittedBacklog(t *testing.T) {
 	require.Less(t, countSegments(), retainedCount/2)
 	c.requireKeys(keys)
 }
+
+// Each flush follows more entries than logBytes, but the follower lacks only those of one range.
+func TestLaggingRangeKeepsEntriesBesideBusyRanges(t *testing.T) {
+	c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 4, rangeCount: 2, bufferBytes: 256 << 10, logBytes: 32 << 10})
+	laggingKey, busyKey := keyspace.TableRequest.GetStartKey(), append(keyspace.TableRequest.GetStartKey(), 'f')
+	c.replaceThirdNode(busyKey)
+	c.runAdmin(protocol.AdminRequest{Action: protocol.ActionTransferLeader, Key: busyKey, Targets: []protocol.Location{c.nodes[0].getLocation()}})
+	c.crashNode(c.nodes[2], true)
+	previousCount := c.nodes[0].store.GetStatistics().SnapshotCount
+	for index := range 5000 {
+		require.NoError(t, c.executeOperation(protocol.KindWrite, busyKey))
+		if index%15 == 0 {
+			require.NoError(t, c.executeOperation(protocol.KindWrite, laggingKey))
+		}
+	}
+	c.startNode(c.nodes[2])
+	c.waitUntilHealthy()
+	require.Equal(t, previousCount, c.nodes[0].store.GetStatistics().SnapshotCount)
+}

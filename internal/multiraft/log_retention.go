@@ -1,14 +1,27 @@
 package multiraft
 
-import "go.etcd.io/raft/v3/tracker"
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3/tracker"
+)
 
 // equalShareDivisor gives the part of LogBytes that all logs share equally, so that a range with
 // few writes keeps its latest entries beside ranges with many.
 const equalShareDivisor = 8
 
+// logDemand is a member's need for the entries after index, of which byteCount exceed the log's share.
+type logDemand struct {
+	log       *rangeLog
+	index     uint64
+	byteCount int
+	isUp      bool
+}
+
 // compactLogs drops flushed entries from memory until the logs fit LogBytes. Every log keeps the same
-// fraction of its newest entries, so under steady load all cover the same period. Entries that a
-// member or a snapshot in transit still needs are kept up to twice that size.
+// fraction of its newest entries, so under steady load all cover the same period. As much again is kept
+// for members that need older entries.
 func (s *Store) compactLogs() {
 	totalBytes := 0
 	for _, log := range s.logs {
@@ -19,33 +32,56 @@ func (s *Store) compactLogs() {
 	}
 	equalBytes := s.options.LogBytes / equalShareDivisor
 	fraction := float64(s.options.LogBytes-equalBytes) / float64(totalBytes)
+	baseIndexes := make(map[*rangeLog]uint64, len(s.logs))
+	var demands []logDemand
 	for _, log := range s.logs {
-		allowedBytes := int(fraction*float64(log.getMemoryBytes())) + equalBytes/len(s.logs)
-		index := log.findBaseIndex(allowedBytes)
+		index := min(log.findBaseIndex(int(fraction*float64(log.getMemoryBytes()))+equalBytes/len(s.logs)), log.flushedIndex)
 		if r := s.replicas[log.rangeID]; r != nil && r.isRunning() && index > log.base.index {
-			if r.isLeader() {
-				if neededIndex := r.getLowestNeededIndex(); neededIndex < index {
-					index = max(neededIndex, log.findBaseIndex(2*allowedBytes))
-				}
-			}
 			// The library learns of applied entries only when none are queued, and reads all
 			// later ones before a campaign.
-			index = min(index, r.raft.BasicStatus().Applied)
+			if index = min(index, r.raft.BasicStatus().Applied); r.isLeader() {
+				demands = r.appendDemands(demands, index)
+			}
 		}
-		log.compactTo(min(index, log.flushedIndex))
+		baseIndexes[log] = index
+	}
+	// A demand that is met in part saves no snapshot, so the cheapest are met in full.
+	slices.SortFunc(demands, compareDemands)
+	remainingBytes := s.options.LogBytes
+	for _, demand := range demands {
+		if demand.byteCount <= remainingBytes {
+			remainingBytes -= demand.byteCount
+			baseIndexes[demand.log] = min(baseIndexes[demand.log], demand.index)
+		}
+	}
+	for log, index := range baseIndexes {
+		log.compactTo(index)
 	}
 }
 
-// getLowestNeededIndex returns the index after which some member, which may be down, needs the entries.
-// A member that has not answered in this term is assumed to need all that the log held at the election.
-func (r *replica) getLowestNeededIndex() uint64 {
-	lowest := r.applied.index
+// compareDemands puts live members first.
+func compareDemands(a, b logDemand) int {
+	switch {
+	case a.isUp == b.isUp:
+		return cmp.Or(cmp.Compare(a.byteCount, b.byteCount), cmp.Compare(a.log.rangeID, b.log.rangeID))
+	case a.isUp:
+		return -1
+	default:
+		return 1
+	}
+}
+
+// appendDemands appends those of the members that need retained entries up to baseIndex. A member that
+// has not answered in this term is assumed to need all that the log held at the election.
+func (r *replica) appendDemands(demands []logDemand, baseIndex uint64) []logDemand {
 	r.visitProgress(func(m *member, progress tracker.Progress) {
+		index := max(progress.Match, r.electionBaseIndex)
 		if m.snapshot != nil && m.snapshot.rows != nil {
-			lowest = min(lowest, m.snapshot.index)
-		} else if index := max(progress.Match, r.electionBaseIndex); index >= r.log.base.index {
-			lowest = min(lowest, index)
+			index = m.snapshot.index
+		}
+		if index >= r.log.base.index && index < baseIndex {
+			demands = append(demands, logDemand{r.log, index, r.log.measureMemory(index, baseIndex), m.isUp()})
 		}
 	})
-	return lowest
+	return demands
 }

@@ -73,6 +73,12 @@ func (l *rangeLog) getMemoryBytes() int {
 	return l.entryBytes - len(l.entries.items)*(entryOverheadBytes-itemMemoryBytes)
 }
 
+// measureMemory returns the memory of the retained entries after previousIndex, up to lastIndex.
+func (l *rangeLog) measureMemory(previousIndex, lastIndex uint64) int {
+	items := l.entries.items[previousIndex-l.base.index : lastIndex-l.base.index]
+	return measureItems(items) - len(items)*(entryOverheadBytes-itemMemoryBytes)
+}
+
 // findBaseIndex returns the lowest index after which the entries take at most maxBytes of memory.
 func (l *rangeLog) findBaseIndex(maxBytes int) uint64 {
 	count := 0
