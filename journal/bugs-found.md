@@ -247,3 +247,10 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Fix:** after any failed write of the lock, the writer reads who holds it. The holder checks conditional writes on a file of its own,
   and repeats a renewal after 5 s. `TestWriterWhoseLockWriteFailsIsRefusedWithS3`; the failing test is unchanged.
 - **Wrong first fix:** a timeout of 5 s for the first write too. A server that has just started needs about 13 s for it.
+
+## Two stalls while replicas moved or caught up
+
+- **Found:** by profiling failovers at high load, and by reading the code of leader transfers. Both cost time but no answer.
+- **Root causes:** a transfer's target dropped the request to campaign, and log truncation encoded a follower's whole backlog on the loop.
+  [failover-under-load.md](failover-under-load.md) has the details.
+- **Tests:** `TestTransferContinuesOnceTargetHasAppliedMembershipChange` and `TestLogTruncationDoesNotRewriteCommittedBacklog`.
