@@ -117,3 +117,4 @@ The first version (`a442189`, replaced by `7906b81`) stopped a stream until its 
 late and in bursts, so the cluster was idle for seconds, and goodput fell by a third or more.
 
 Writes and reads get equal windows, so under overload `mixed` keeps 97% of its transfers but only 60% of its reads.
+[overload.md](overload.md) removes that, and tightens the client's throttle.

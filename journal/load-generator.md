@@ -17,6 +17,9 @@
 | Several processes | Shared accounts; separate accounts | Separate, by namespace, because a process can predict only its own balances. `--shared-merchant` keeps the one hot account common and checks its statement instead. |
 | Search | Bisect with full runs; short probes and a full confirmation | Probes. A probe stops once 1% of its planned transfers are late, since it cannot recover. |
 
+A call that the client refuses is a miss, and is offered again in the next slot instead of a newly drawn one
+([overload.md](overload.md#the-clients-memory)).
+
 Only the chosen options were built; the others were rejected by the reasoning above.
 
 ## Measurements
