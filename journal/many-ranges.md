@@ -57,9 +57,9 @@ small steps. Only the first row met 50 ms in every run.
 
 `mixed` in the first configuration had p99 27, 37 and 56 ms.
 
-## Result
+## First result
 
-The final version, with one million accounts and three runs of 40 s on another machine of that type, carried
+That version, with one million accounts and three runs of 40 s on another machine of that type, carried
 25,000/s without errors, but **missed the latency target**: p50 26, 35 and 36 ms, p99 57, 72 and 73 ms. The
 nodes used 560 to 570 µs per transfer.
 
@@ -82,3 +82,63 @@ slowest took 278 ms (`stallbench many-ranges-killed`), so its 1,000 elections we
 - Letting a follower apply entries before its log is synced broke an unstated assumption: a follower declined a
   snapshot, which the leader takes as an acknowledgement, on the strength of its applied index. The
   simulation found it after the change had passed 1,000 seeds ([bugs-found.md](bugs-found.md)).
+
+## A node that was down for 3 s needed thousands of snapshots
+
+In `stallbench many-ranges-killed` at 12,000/s, one of two trials needed 2,605 snapshots, which took 32 s; at 25,000/s it
+had taken up to 90 s. There were three causes.
+
+- Retained entries were counted with 200 bytes of overhead, a figure from before they lost their pointers. They take 40.
+- Compaction dropped everything that one flush had covered, and that was more than the whole budget. Each flush thus emptied
+  all logs, and a follower that was down had no claim on them. An outage needed snapshots whenever it included a flush.
+- Four snapshots ran at a time, and each cost two round trips, three sstables and an ingestion of its own, all synced.
+
+| Commit | Change | Gain |
+|---|---|---|
+| `9c004f1` | Each log keeps the same fraction of its newest entries | No snapshot in any later trial with 4 GiB |
+| `9c004f1` | Up to 128 small snapshots at a time, installed by one ingestion | With the log cut to 43 KB, 2,990 snapshots took 4 s |
+| `4b9142a` | The entries that followers need have a budget of their own | The first rule, twice a log's share, met most demands only in part, which saves nothing. Shown by a test, not timed. |
+| `da3987d` | A follower starts a round at 16 entries | The trials' wait for healthy replicas fell from up to 38 s to at most 4 s. The followers of a hot range had queued for 160 ms behind the sparse ones, so they stayed above the limit for lag. |
+| `dbdcd8c` | At most eight jobs per shard for followers; replicas with a backlog campaign later after a restart | The loop of a restarted node had been blocked for 200 to 400 ms at a time, and its peers counted it as down again. With the job limit, three trials logged the minimum of 12 changes of peer state, against 21. The later campaigns were not timed alone. |
+
+A range whose writes during one snapshot exceed the budget still needs the next snapshot, indefinitely: with the 43 KB log,
+one range received a snapshot every 3 to 7 s until the run was stopped. On a host that was overloaded before the fault, the
+restarted node still went down and up several times.
+
+## Two minutes at the bank's peak
+
+The guess was that something begins after 25 s, because p99 had been 50 ms over 25 s and 670 ms over 120 s. Nothing was found,
+and the 670 ms did not recur. With every callback over 6 ms logged, the only periodic costs were 7 to 17 ms at each end of a flush, about every 10 s, and
+about 6 ms per placement tick. Log writes stayed at 0.4 to 0.5 ms through segment reclamation. Latency followed the load on
+the host instead: the nodes ran close to saturation, and polling threads competed with working ones.
+
+Shard time is the profile's `processShard` per transfer, on 16 shared vCPUs at 12,000 to 14,000/s. Its noise is about 10%.
+
+| Commit | Change | Gain |
+|---|---|---|
+| `86de1d6` | The leader holds a secondary commit for up to 50 ms. A waiting read releases it, which answers the objection in the first table. | Shard time 296 to 244 µs, in single runs |
+| `5676948` | The library is polled only after input; decoded messages are reused | `BenchmarkSparseRanges` allocates 9% fewer bytes. Its shard time fell by 14%, and the rest of that run by 5%. |
+| `58aa079` | A shard prefetches the replicas that have events | Shard time 30.9 and 29.4 s to 25.3 and 27.0 s, in alternating profiles that both had the deferred acknowledgements below |
+| `d954739` | Polling helpers call `sched_yield` | Below |
+
+Whole runs differ too much to compare settings, so a temporary build switched among them every 1.3 s within one run of 78 s,
+at 25,000/s on a quiet 32-vCPU machine.
+
+| Threads; polling | p50, p99 (ms) |
+|---|---|
+| 8; 250 µs, without held commits and prefetching | 31.7, 59.6 |
+| 8; 250 µs | 24.2, 47.5; it followed the row above, and may include some of its backlog |
+| **8; 250 µs, yielding** | 18.4, 39.3 |
+| 5; 250 µs, yielding | 20.9, 45.5 |
+| 4; 1 ms, yielding | 19.2, 51.6 |
+| 8; 1 ms, yielding, one thread per 8 events | 17.6, 44.5 |
+
+With the chosen row and one million accounts, one run of 120 s had **p50 17.9 ms and p99 39.4 ms**, and p99 of 34 to 46 ms in
+every 5 s. The nodes used 573 µs per transfer, polling included, and at most 2.7 GiB each.
+
+| Tried or considered | Result |
+|---|---|
+| Step a leader's own acknowledgement, and the last follower's, only with its next event | Two fewer visits per entry, but shard time was 30.9 and 29.4 s against 32.5 and 28.8. Dropped. |
+| Limit the gateways' polls for a new leader, which every range sends once latency exceeds 100 ms | They are 1% of an overloaded node's time, and goodput did not change beyond the noise. Dropped. |
+| Send entries to the second follower in batches | An estimated fifth of the shard time, but entries would have two copies for longer. Not built. |
+| Replace the raft library | It causes over half of the shard time and most allocations. Rejected again: consensus should be a maintained library's. |

@@ -20,7 +20,7 @@ then overwrites its state.
   crash its log waits for the split to be applied again, or for a snapshot.
 - **The log is read only at startup.** Retained entries are in memory, so a follower that is far behind
   needs a snapshot, where reading old segments would have served. At 25,000 transfers/s and 4 GiB that is
-  after about half a minute (calculated).
+  after about half a minute (calculated). With thousands of ranges it was [far sooner](many-ranges.md) at first.
 - **Commit notifications are omitted** while entries flow, because the next append carries the index. A
   round is 4 messages instead of 8. Splits and membership changes still notify at once.
 - **Epochs are checked per entry, not per key,** so this layer needs no knowledge of operations.
