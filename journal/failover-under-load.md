@@ -60,6 +60,9 @@ the first two pairs. The new commit also has other changes to nodes and the clie
 | Worst `return_p99_recovery_ms` | 2,000, 500, 1,500 | 0, 0, 0 |
 | Worst stall of the merchant, ms | 36, 34, 33 | 22, 42, 40 |
 
+On 16 shared vCPUs, `--load-percent 70` then chose 34,693/s, with tests running on the other cores. In ten trials each of `tail-killed`, `merchant-killed` and
+`oracle-killed`, the worst stall was 95 ms and the worst `p99_recovery_ms` 500. At 53,733/s, ten trials each of the first two gave 94 ms and 500.
+
 The trial in which 83% of transfers were late did not recur with either commit, so its cause is not confirmed.
 
 ## A leader transfer could stall for 500 ms
@@ -69,7 +72,11 @@ request, and accepts no writes until it gives up after ten ticks. Moving a leade
 a new replica with cold caches applies slowly. A simulated test stalled for 483 ms; the target now retries every 2 ms.
 
 This was found by searching the code for a timeout of 500 ms, and fits the 553 ms of `nodes-added`. That trial has no log, and five new ones without
-the fix had no such stall. It does not explain the [605 ms](healing-under-load.md#not-explained) after a kill, which had no membership change.
+the fix had no such stall. It does not explain the [605 ms](healing-under-load.md#not-explained) after a kill, where no membership change was due.
+
+Twelve trials of `nodes-added` with the fix had no transfer above 179 ms, but **five missed the p99 target**. Nine nodes shared 16 vCPUs of a machine
+with a load average above 30. In the worst, 42% of transfers were late before any node was added, and the loops of all processes ran late together.
+A measurement on a quiet machine has to decide.
 
 ## The rack that returned
 
