@@ -32,7 +32,7 @@ No design has all of: never block, a callback on the client's goroutine for ever
 The generator keeps nothing per refused call, but drawing one (a Zipf sample, a key and several allocations) took CPU time from
 the cluster. It now offers the refused call again. With both changes, at 280,000/s offered, the client went from 27.8 to
 15.7 µs per served transfer, and goodput from 71,592 transfers and 84,055 reads/s to 77,638 and 89,722 (one run each; the two
-were not measured separately).
+were not measured separately). At 600,000/s its highest sample was 1.3 GiB, before the throttle began, and it then fell to 0.6.
 
 ## Reads and writes
 
@@ -113,3 +113,25 @@ unary gRPC, one run each, and not kept:
 
 With a gateway on CPUs of its own and slow nodes, unary gRPC kept 96% or more, though 4% of the calls timed out. Single HTTP requests
 did not (19% and 44%), but there the caller was saturated too.
+
+## Ten minutes
+
+`taskset -c 8-15 ./stallbench --json --memory-mib 1500 overload`, with one node's data moved to tmpfs for lack of disk space. The three
+replicas together grow by about 700 bytes per transfer. No run suspected a peer or had an unknown outcome, and all were verified.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Capacity before; after (/s) | 75,003; 53,741 | 51,134, under 13 to 18% steal time; 46,555 | 78,843; 44,956 |
+| Transfers; reads (/s) | 59,336; 119,548 | 50,226; 100,667 | 52,420; 105,186 |
+| Both, of the capacity before | **79%** | 98% | **66%** |
+| Last minute, of the capacity after: transfers; reads | 82%; 84% | 105%; 105% | 86%; 87% |
+| Slowest transfer; read (ms) | 4,300; 2,084 | 1,164; 1,389 | 1,258; 1,351 |
+| Peak MiB of a node; a gateway; the client | 1,629; 532; 639 | 1,360; 486; 732 | 1,430; 516; 667 |
+| Elections; splits; moves | 45; 25; 18 | 30; 14; 13 | 40; 24; 15 |
+
+Against the best 5 s on a new ledger, the target of 80% is missed in the two runs whose capacity was measured undisturbed. Most of the
+loss is not caused by overload: with 30 to 40 million transfers in the ledger, the capacity itself is 57 to 72% of what it was. The scenario
+therefore reports both comparisons. The elections beyond one per split and move were repeated first elections of new ranges, where I
+could attribute them. The cause of run 1's slowest calls, all in its last seconds, was not found.
+
+The sealer does not keep up. It sealed about 42,000 records/s, so its lag grew steadily, to 143 s in run 2 and 135 s in run 3.
