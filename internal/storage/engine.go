@@ -157,6 +157,15 @@ func (e *Engine) waitForFileDeletions() {
 	}
 }
 
+// runInBackground runs work before Close returns. A deterministic engine runs it at once.
+func (e *Engine) runInBackground(work func()) {
+	if e.options.IsDeterministic {
+		work()
+	} else {
+		e.background.Go(work)
+	}
+}
+
 // releaseResource releases a Snapshot or Ingestion, unless that has happened.
 func (e *Engine) releaseResource(resource any) {
 	if release, isOpen := e.resources.LoadAndDelete(resource); isOpen {

@@ -48,7 +48,7 @@ func (s *Snapshot) Scan(visit func(key, value []byte) bool) {
 // ScanInBackground calls visit for each present row of ColumnData, and then finish, on any goroutine.
 func (r *Range) ScanInBackground(visit func(key, value []byte), finish func()) {
 	engine, rows := r.engine, r.NewSnapshot()
-	scan := func() {
+	engine.runInBackground(func() {
 		engine.scanSlots <- struct{}{}
 		rows.Scan(func(key, value []byte) bool {
 			visit(key, value)
@@ -57,12 +57,7 @@ func (r *Range) ScanInBackground(visit func(key, value []byte), finish func()) {
 		rows.Close()
 		finish()
 		<-engine.scanSlots
-	}
-	if engine.options.IsDeterministic {
-		scan()
-	} else {
-		engine.background.Go(scan)
-	}
+	})
 }
 
 func (r *Range) newSnapshot(startKey, endKey []byte, newView func(*buffer) *buffer) *Snapshot {
@@ -141,5 +136,6 @@ func (s *Snapshot) FindMedianKey() ([]byte, error) {
 	return median, err
 }
 
-// Close releases the view.
-func (s *Snapshot) Close() { s.engine.releaseResource(s) }
+// Close releases the view in the background. Releasing the last reference to compacted sstables
+// evicts their blocks from the cache, which can take 200 ms.
+func (s *Snapshot) Close() { s.engine.runInBackground(func() { s.engine.releaseResource(s) }) }
