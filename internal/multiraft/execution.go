@@ -61,8 +61,8 @@ func (r *replica) enqueueEntries(message *raftpb.Message) {
 		r.stepStorageResponse(r.applyResponses[0])
 		r.applyResponses = clearSlice(r.applyResponses)
 	}
-	// A longer queue would soon count as lag.
-	isRoundFull := r.delayedBytes >= followerRoundBytes || len(r.committed) >= maxCaughtUpLag
+	// During the longer delay of a store with many replicas, a hot range would otherwise count as lagging.
+	isRoundFull := r.delayedBytes >= followerRoundBytes || len(r.committed) >= maxCaughtUpLag && r.store.hasManyReplicas()
 	if hasControl || r.isSystem() || isRoundFull || r.isOwnEntry(r.committed[len(r.committed)-1]) {
 		r.delayedBytes = 0
 		r.store.executable.addReplica(r)
