@@ -142,3 +142,14 @@ every 5 s. The nodes used 573 µs per transfer, polling included, and at most 2.
 | Limit the gateways' polls for a new leader, which every range sends once latency exceeds 100 ms | They are 1% of an overloaded node's time, and goodput did not change beyond the noise. Dropped. |
 | Send entries to the second follower in batches | An estimated fifth of the shard time, but entries would have two copies for longer. Not built. |
 | Replace the raft library | It causes over half of the shard time and most allocations. Rejected again: consensus should be a maintained library's. |
+
+## After these changes
+
+All of these ran on 16 vCPUs of a shared machine.
+
+- Ten trials of `many-ranges-killed` at 12,000/s needed no snapshot. Stalls were 30 to 168 ms with a median of 81, so the worst
+  missed the target of 150 ms; `p99_recovery_ms` was at most 2,500. Ten more, while the host was so busy that 96% of transfers
+  took over 50 ms before the first fault, had a median of 158 and at most 354 ms. It was not run at 25,000/s.
+- With the default ranges at 100,000/s, six alternating runs could not resolve a difference. Before, p50 was 13 to 23 ms at 69 to 77 µs of
+  node CPU per transfer, with refusals in one run. After, it was 9 to 13 ms at 74 to 79 µs in four runs, and two runs fell behind, one with
+  refusals. The round at 16 entries was the only change to that path's batching, and was then limited to stores with many replicas.
