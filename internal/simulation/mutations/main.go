@@ -1,6 +1,7 @@
 // Command mutations proves that the simulation can fail. It compiles each deliberate bug into the
 // simulation's test binary through a build overlay, so the bugs never exist in the source, and
-// requires a seed that fails with the bug and passes without it. Run it in the repository root.
+// requires a seed that fails with the bug and passes without it. It then runs seeds with
+// lowThresholds, which must pass. Run it in the repository root.
 package main
 
 import (
@@ -30,6 +31,8 @@ var (
 	firstSeed   = flag.Int("first-seed", 0, "first seed to try")
 	seedCount   = flag.Int("seed-count", 300, "number of seeds after which a mutation has survived")
 	namePattern = flag.String("run", "", "regular expression that selects mutations by name")
+
+	lowThresholdSeedCount = flag.Int("low-threshold-seed-count", 14, "number of seeds that must pass with low thresholds")
 
 	failurePattern = regexp.MustCompile(`seed (\d+) failed: (?:history has \d+ violations:\s*)?(.*)`)
 )
@@ -70,7 +73,7 @@ func checkMutations(ctx context.Context) (err error) {
 			return nil
 		})
 	}
-	return errors.Join(group.Wait(), errors.Join(failures...))
+	return errors.Join(group.Wait(), errors.Join(failures...), checkLowThresholds(ctx, filepath.Join(directory, "low_thresholds")))
 }
 
 // findSource returns the file that holds the original text.
@@ -91,21 +94,10 @@ func (m mutation) findSource() (path, source string, err error) {
 }
 
 func (m mutation) requireDetection(ctx context.Context, binary, baseline string) error {
-	path, source, err := m.findSource()
-	if err != nil {
+	if err := buildSimulation(ctx, binary, m); err != nil {
 		return err
 	}
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: binary + ".go"}})
-	if err := errors.Join(err,
-		os.WriteFile(binary+".go", []byte(strings.Replace(source, m.original, m.replacement, 1)), 0o600),
-		os.WriteFile(binary+".json", overlay, 0o600),
-	); err != nil {
-		return err
-	}
-	if err := buildSimulation(ctx, binary, "-overlay", binary+".json"); err != nil {
-		return err
-	}
-	output, err := m.runSeeds(ctx, binary, strconv.Itoa(*firstSeed), *seedCount)
+	output, err := runSeeds(ctx, binary, m.faults, strconv.Itoa(*firstSeed), *seedCount, seedParallelism)
 	failure := failurePattern.FindStringSubmatch(output)
 	switch {
 	case err == nil:
@@ -113,25 +105,44 @@ func (m mutation) requireDetection(ctx context.Context, binary, baseline string)
 	case failure == nil:
 		return fmt.Errorf("the simulation ended without a failed seed: %w\n%s", err, output)
 	}
-	if output, err := m.runSeeds(ctx, baseline, failure[1], 1); err != nil {
+	if output, err := runSeeds(ctx, baseline, m.faults, failure[1], 1, seedParallelism); err != nil {
 		return fmt.Errorf("seed %s also fails without the mutation: %w\n%s", failure[1], err, output)
 	}
 	fmt.Printf("%-34s seed %3s: %.*s\n", m.name, failure[1], maxReasonLength, failure[2])
 	return os.Remove(binary)
 }
 
-func buildSimulation(ctx context.Context, binary string, flags ...string) error {
-	arguments := append(append([]string{"test", "-c", "-vet=off", "-ldflags=-s -w", "-o", binary}, flags...), "./internal/simulation")
-	if output, err := exec.CommandContext(ctx, "go", arguments...).CombinedOutput(); err != nil {
+// buildSimulation writes the test binary with changes, each of which must be in a different file.
+func buildSimulation(ctx context.Context, binary string, changes ...mutation) error {
+	replacedPaths := map[string]string{}
+	for index, m := range changes {
+		path, source, err := m.findSource()
+		if err != nil {
+			return err
+		}
+		if replacedPaths[path] != "" {
+			return fmt.Errorf("path=%s has more than one replacement", path)
+		}
+		replacedPaths[path] = fmt.Sprintf("%s.%d.go", binary, index)
+		if err := os.WriteFile(replacedPaths[path], []byte(strings.Replace(source, m.original, m.replacement, 1)), 0o600); err != nil {
+			return err
+		}
+	}
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replacedPaths})
+	if err := errors.Join(err, os.WriteFile(binary+".json", overlay, 0o600)); err != nil {
+		return err
+	}
+	command := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", binary+".json", "-o", binary, "./internal/simulation")
+	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("build: %w\n%s", err, output)
 	}
 	return nil
 }
 
-func (m mutation) runSeeds(ctx context.Context, binary, first string, count int) (string, error) {
+func runSeeds(ctx context.Context, binary, faults, first string, count, parallelism int) (string, error) {
 	command := exec.CommandContext(ctx, binary, "-test.run=^TestSeeds$", "-test.timeout=10m", "-failure-limit=1",
-		"-faults="+m.faults, "-first-seed="+first, "-seed-count="+strconv.Itoa(count))
-	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(seedParallelism))
+		"-faults="+faults, "-first-seed="+first, "-seed-count="+strconv.Itoa(count))
+	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(parallelism))
 	output, err := command.CombinedOutput()
 	return string(output), err
 }
