@@ -254,3 +254,12 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Root causes:** a transfer's target dropped the request to campaign, and log truncation encoded a follower's whole backlog on the loop.
   [failover-under-load.md](failover-under-load.md) has the details.
 - **Tests:** `TestTransferContinuesOnceTargetHasAppliedMembershipChange` and `TestLogTruncationDoesNotRewriteCommittedBacklog`.
+
+## A follower's own delay counted as lag
+
+- **Found:** by `stallbench empty-disk` at `4af2c1a`. Ten rebuilds took 4 to 100 s instead of 5, and in two clusters a follower was
+  unhealthy for 30 s before any fault. It cost time and redundancy, but no answer.
+- **Root cause:** at 3,300 entries/s, more than 32 arrive during a follower's delay of 10 ms. It then reported lag, and so was neither
+  promoted nor handed the leadership. `a1c4157` had limited the round at 16 entries to stores with many replicas.
+- **Missed by:** the simulation, whose ranges get far fewer entries, and a review of that commit.
+- **Fix:** every follower starts a round at 16 entries. `TestFollowerOfManySmallEntriesStaysCaughtUp`.

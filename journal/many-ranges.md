@@ -153,3 +153,4 @@ All of these ran on 16 vCPUs of a shared machine.
 - With the default ranges at 100,000/s, six alternating runs could not resolve a difference. Before, p50 was 13 to 23 ms at 69 to 77 µs of
   node CPU per transfer, with refusals in one run. After, it was 9 to 13 ms at 74 to 79 µs in four runs, and two runs fell behind, one with
   refusals. The round at 16 entries was the only change to that path's batching, and was then limited to stores with many replicas.
+  That limit was a [bug](bugs-found.md#a-followers-own-delay-counted-as-lag), and was removed.

@@ -157,3 +157,20 @@ func TestLaggingRangeKeepsEntriesBesideBusyRanges(t *testing.T) {
 	c.waitUntilHealthy()
 	require.Equal(t, previousCount, c.nodes[0].store.GetStatistics().SnapshotCount)
 }
+
+// At 4,000 entries per second, more than 32 arrive while a follower delays its round.
+func TestFollowerOfManySmallEntriesStaysCaughtUp(t *testing.T) {
+	c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 3, rangeCount: 1, bufferBytes: 64 << 20})
+	c.writeKeys(1)
+	c.world.Route = func(_, _ string, _ []byte) []time.Duration { return []time.Duration{20 * time.Microsecond} }
+	for _, node := range c.nodes {
+		node.process.DrawJobDelay = func() time.Duration { return 20 * time.Microsecond }
+	}
+	leader, follower := c.nodes[0].store, c.nodes[1].store
+	for range 1000 {
+		c.sendOperation(protocol.KindWrite, c.newKey(), time.Second, func([]byte, error) {})
+		c.world.RunFor(250 * time.Microsecond)
+		require.LessOrEqual(t, leader.GetAppliedIndex(1), follower.GetAppliedIndex(1)+32)
+	}
+	require.Greater(t, leader.GetAppliedIndex(1), uint64(900))
+}

@@ -61,8 +61,8 @@ func (r *replica) enqueueEntries(message *raftpb.Message) {
 		r.stepStorageResponse(r.applyResponses[0])
 		r.applyResponses = clearSlice(r.applyResponses)
 	}
-	// During the longer delay of a store with many replicas, a hot range would otherwise count as lagging.
-	isRoundFull := r.delayedBytes >= followerRoundBytes || len(r.committed) >= maxCaughtUpLag && r.store.hasManyReplicas()
+	// A hot range can receive more than maxApplyLag entries during the delay, and would then count as lagging.
+	isRoundFull := r.delayedBytes >= followerRoundBytes || len(r.committed) >= maxCaughtUpLag
 	if hasControl || r.isSystem() || isRoundFull || r.isOwnEntry(r.committed[len(r.committed)-1]) {
 		r.delayedBytes = 0
 		r.store.executable.addReplica(r)
