@@ -263,3 +263,12 @@ luck. Each needs a narrow window, so faults now aim at it.
   promoted nor handed the leadership. `a1c4157` had limited the round at 16 entries to stores with many replicas.
 - **Missed by:** the simulation, whose ranges get far fewer entries, and a review of that commit.
 - **Fix:** every follower starts a round at 16 entries. `TestFollowerOfManySmallEntriesStaysCaughtUp`.
+
+## A checksum waited for a tick
+
+- **Found:** `TestChecksumsCoverEveryRangeWithoutWaitingForSilentRack` took 2.0 s of simulated time, against its limit of 1.5 s.
+  It had failed since `5676948`, which a bisection found.
+- **Root cause:** that commit stopped polling the raft library after every round. The proposal of a checksum had relied on
+  that poll, so it left up to 50 ms late. It slowed audits, but cost no answer.
+- **Wrong guess:** that leader transfers waited too. They send heartbeats, which cause a poll.
+- **Fix:** the proposal schedules a poll. The test is unchanged, and takes 0.6 s.

@@ -30,6 +30,7 @@ func (r *replica) startChecksum(ticket ReadTicket) {
 		r.checksum = &checksumRound{startTick: r.store.tickCount, digests: make(map[protocol.StoreID]string)}
 		r.eagerTickCount = 2
 		r.startTicking()
+		r.store.pending.addReplica(r)
 	}
 	r.checksum.tickets = append(r.checksum.tickets, ticket)
 }
