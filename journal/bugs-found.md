@@ -272,3 +272,12 @@ luck. Each needs a narrow window, so faults now aim at it.
   that poll, so it left up to 50 ms late. It slowed audits, but cost no answer.
 - **Wrong guess:** that leader transfers waited too. They send heartbeats, which cause a poll.
 - **Fix:** the proposal schedules a poll. The test is unchanged, and takes 0.6 s.
+
+## An election waited after the snapshot that it needed
+
+- **Found:** seed 62076 at `b21e294` violated `progress`: the evidence tail had no leader 5.7 s after the faults had ended. It cost time but no answer.
+- **Root cause:** one voter had lost its disk, and another had missed the split that created the tail. The third campaigned in vain
+  until its snapshot had created that voter, and then waited for another 1.7 s of backoff.
+- **Fix:** an installed snapshot restarts the sender's campaign. The seed runs identically up to that point, and then has a leader
+  after 14 ms. `TestElectionFollowsSnapshotWithoutBackoff`.
+- **Not examined:** the snapshot of the left side, which had to come first, took 3.3 s on that seed's reordering network.

@@ -40,6 +40,21 @@ func TestVoterThatSkippedSplitIsCreatedWithoutLeader(t *testing.T) {
 	c.requireKeys(keys)
 }
 
+// The right side's election has failed several times when a snapshot creates the voter that it needs.
+func TestElectionFollowsSnapshotWithoutBackoff(t *testing.T) {
+	c := startCluster(t, 2, 3)
+	c.writeKeys(1)
+	c.crashNode(c.nodes[2], true)
+	c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: append(keyspace.TableRequest.GetStartKey(), '8')})
+	keys := c.writeKeys(1000)
+	c.crashNode(c.nodes[0], true)
+	c.startNode(c.nodes[2])
+	require.True(t, c.world.RunUntil(10*time.Second, func() bool { return c.nodes[2].store.GetReplicaCount() == 2 }))
+	c.world.RunFor(50 * time.Millisecond)
+	c.nodes[1].store.VisitRanges(func(status protocol.RangeStatus) { require.True(t, status.IsLeader, "range_id=%d", status.Descriptor.ID) })
+	c.requireKeys(keys)
+}
+
 // The paused leader receives its successor's first append and its disconnect in one batch.
 func TestDeposedLeaderForgetsSuccessorThatFailsInTheSameBatch(t *testing.T) {
 	c := startCluster(t, 3, 3)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kalden/kalden/internal/codec"
+	"github.com/kalden/kalden/internal/protocol"
 	"github.com/kalden/kalden/internal/storage"
 )
 
@@ -166,6 +167,8 @@ func (s *Store) endSnapshot(o *outgoingSnapshot, isInstalled bool) {
 			Type: raftpb.MsgAppResp.Enum(), From: new(uint64(m.ID)), Term: new(r.log.term), Index: new(o.index),
 		})
 		s.statistics.SnapshotCount++
+	} else if isInstalled && r.leaderID == 0 && r.getRole() != protocol.RoleLearner {
+		r.restartCampaign(m.ID) // The member can now vote, and the backoff may have grown to seconds.
 	}
 	r.raft.ReportSnapshot(uint64(m.ID), raft.SnapshotFailure) // No effect if the response sufficed.
 	r.startTicking()
