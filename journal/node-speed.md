@@ -92,6 +92,37 @@ The gateways' changes are in `latency.md`. In total, with 200,000/s offered for 
 - `peak` at 240,000/s collapsed for 40 s in one run of `feff226`, and we suspected the disk. It did not recur after late commits on a hot account
   stopped taking quadratic time (`scale.md`), but that cause is not confirmed.
 
+## The evidence tail was the slowest prewrite
+
+At 240,000/s its prewrite had a p99 of 48 ms, and the others 22 ms. With two entries in flight, each grew to about 200 KB.
+
+- **Wrong first step:** more entries in flight alone made it worse (97 to 115 ms). A round applied at most 64 KiB or one entry, and the tail
+  got about 450 rounds a second, so it had kept up only because its entries were large.
+- **`9ea9b7f`** allows 16 entries of 32 KiB in flight, and 256 KiB per round. Against the commit before it, alternating, at 240,000/s for 10 s:
+  p99 79, 57, 77 against 394, 201, 145 ms, and p50 33, 23, 26 against 80, 26, 27 ms. `mixed` at 25,000/s did not change.
+
+[Pinning the loops](cpu-affinity.md) followed. In total, at 150,000/s for 6 s, alternating: `baseline` committed 107,101, 97,505 and
+105,971/s with timeouts, at 147, 154 and 146 µs; `8aac5ac` committed everything, at a p99 of 44, 41 and 49 ms and 100, 99 and 98 µs.
+
+## The disk is the next limit
+
+Runs at 250,000/s held a p99 of about 40 ms for up to 105 s. Then log writes took 25 to 140 ms, and p99 over the two minutes was 131 ms to 5 s
+in four runs, two of them with failed calls. A fifth run had 43 ms.
+
+| Guess | Test | Result |
+|---|---|---|
+| Deleting sstables blocks the disk, which is mounted with `discard` | `TargetByteDeletionRate` of 64 MiB/s | The same stalls |
+| The page cache | `O_DIRECT` for the log | The same stalls |
+| Bursts of flushes and compactions | Limits of 110 and 60 MB/s per node | This was the fifth run. But the disk's rate per 10 s was the same as without, so we credit the host, and dropped it. |
+| The disk is throttled | `dd` for 20 s | 2 GiB/s for 5 s, then 480 MiB/s |
+
+We had taken the limit for 1 GB/s, from short tests. Two minutes at 250,000/s write 70 GiB, which is about all that the disk allows.
+The logs are nearly half of that, and are mostly digests, signatures and Merkle paths, which do not compress.
+
+With 10 million accounts and 5 GiB per node, compactions also read from the disk. 180,000 and 175,000/s had a p99 of 86 and 244 ms (the
+second with the first two options above). Those runs also showed the loop blocked for up to 200 ms while it closed a snapshot,
+which `511c7d6` moved to the background; its own gain was not measured. Still left: the search for a split key scans the range twice.
+
 ## Followers that copy the leader's writes
 
 `9585c21`, removed by `b658540`. The leader ships each entry's rows and lock changes, compressed. A follower copies them without
