@@ -51,7 +51,9 @@ func TestElectionFollowsSnapshotWithoutBackoff(t *testing.T) {
 	c.startNode(c.nodes[2])
 	require.True(t, c.world.RunUntil(10*time.Second, func() bool { return c.nodes[2].store.GetReplicaCount() == 2 }))
 	c.world.RunFor(50 * time.Millisecond)
-	c.nodes[1].store.VisitRanges(func(status protocol.RangeStatus) { require.True(t, status.IsLeader, "range_id=%d", status.Descriptor.ID) })
+	c.nodes[1].store.VisitRanges(func(status protocol.RangeStatus) {
+		require.True(t, status.IsLeader, "range_id=%d", status.Descriptor.ID)
+	})
 	c.requireKeys(keys)
 }
 
