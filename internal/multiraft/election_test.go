@@ -27,9 +27,9 @@ func TestCandidateLeadsOnlyAfterItsTermIsDurable(t *testing.T) {
 	c.requireKeys(c.writeKeys(1))
 }
 
-// The lagging node gets the left side as a snapshot, so only a snapshot can give it the right side,
-// whose election needs its vote.
-func TestVoterThatSkippedSplitIsCreatedWithoutLeader(t *testing.T) {
+// startClusterWithSkippedSplit leaves node 2 to get the left side of a split as a snapshot. Only a snapshot
+// can then give it the right side, whose election needs its vote.
+func startClusterWithSkippedSplit(t *testing.T) (*testCluster, [][]byte) {
 	c := startCluster(t, 2, 3)
 	c.writeKeys(1)
 	c.crashNode(c.nodes[2], true)
@@ -37,18 +37,17 @@ func TestVoterThatSkippedSplitIsCreatedWithoutLeader(t *testing.T) {
 	keys := c.writeKeys(1000)
 	c.crashNode(c.nodes[0], true)
 	c.startNode(c.nodes[2])
+	return c, keys
+}
+
+func TestVoterThatSkippedSplitIsCreatedWithoutLeader(t *testing.T) {
+	c, keys := startClusterWithSkippedSplit(t)
 	c.requireKeys(keys)
 }
 
 // The right side's election has failed several times when a snapshot creates the voter that it needs.
 func TestElectionFollowsSnapshotWithoutBackoff(t *testing.T) {
-	c := startCluster(t, 2, 3)
-	c.writeKeys(1)
-	c.crashNode(c.nodes[2], true)
-	c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: append(keyspace.TableRequest.GetStartKey(), '8')})
-	keys := c.writeKeys(1000)
-	c.crashNode(c.nodes[0], true)
-	c.startNode(c.nodes[2])
+	c, keys := startClusterWithSkippedSplit(t)
 	require.True(t, c.world.RunUntil(10*time.Second, func() bool { return c.nodes[2].store.GetReplicaCount() == 2 }))
 	c.world.RunFor(50 * time.Millisecond)
 	c.nodes[1].store.VisitRanges(func(status protocol.RangeStatus) {
