@@ -101,6 +101,9 @@ At 240,000/s its prewrite had a p99 of 48 ms, and the others 22 ms. With two ent
 - **`9ea9b7f`** allows 16 entries of 32 KiB in flight, and 256 KiB per round. Against the commit before it, alternating, at 240,000/s for 10 s:
   p99 79, 57, 77 against 394, 201, 145 ms, and p50 33, 23, 26 against 80, 26, 27 ms. `mixed` at 25,000/s did not change.
 
+`TestFollowerCampaignsWhileEntriesAreQueued` then failed its precondition, because its entries no longer filled a round. They now
+follow the limit, and the test still fails without its fix.
+
 [Pinning the loops](cpu-affinity.md) followed. In total, at 150,000/s for 6 s, alternating: `baseline` committed 107,101, 97,505 and
 105,971/s with timeouts, at 147, 154 and 146 µs; `8aac5ac` committed everything, at a p99 of 44, 41 and 49 ms and 100, 99 and 98 µs.
 
