@@ -30,4 +30,4 @@ vtprotobuf, through `kaldenv1.Codec`. It does not check UTF-8, which turns out t
 and never echoes invalid bytes, which a standard client could not decode.
 
 Validation, netting and both SHA-256 hashes run before the event loop, in 1.2 µs and one allocation per
-transfer (`go test ./internal/ledger -bench NewTransferCall`).
+transfer (`go test ./internal/domain/ledger -bench NewTransferCall`).

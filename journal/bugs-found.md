@@ -205,7 +205,7 @@ luck. Each needs a narrow window, so faults now aim at it.
 
 ## Two regression tests passed without their fixes
 
-- **Found:** by removing 14 safeguards of `internal/multiraft`, one at a time with `go test -overlay`, and running the test of each.
+- **Found:** by removing 14 safeguards of `internal/replication/multiraft`, one at a time with `go test -overlay`, and running the test of each.
 - **Root cause:** `TestReturningFollowerIsSentItsBacklogOnce` caused probes with reads, which send no Raft heartbeats since
   gateways confirm them. `TestFollowerCampaignsWhileEntriesAreQueued` depended on the timing and on the size of its entries.
 - **Fix:** the first also sends admin requests. The second suspends the follower, and leaves it without a leader while a flush
@@ -228,7 +228,7 @@ luck. Each needs a narrow window, so faults now aim at it.
   after two collections with no seed running. `GOGC` is 600 in these tests. A search from every pooled object found one path, from Pebble's
   `iterAlloc` through a stale level of its merging heap to the logger, the engine and the simulated disk.
   A node has one open engine, so this needs a process that opens thousands.
-- **Wrong guess:** the pooled blocks of locks and accounts in `internal/mvcc`. The heap grew as fast without those pools.
+- **Wrong guess:** the pooled blocks of locks and accounts in `internal/kv/mvcc`. The heap grew as fast without those pools.
 - **Fix:** `TestSeeds` empties the pools every 100 seeds. 2,000 seeds, 16 at a time, then peak at 15 GB. No test asserts that bound.
 
 ## A direct write dropped frames on a full socket

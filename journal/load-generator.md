@@ -27,7 +27,7 @@ Only the chosen options were built; the others were rejected by the reasoning ab
 32 vCPUs (AMD EPYC) that other work was using at the same time, so the figures are upper bounds.
 
 - The generator alone costs 0.56 µs and 3 allocations per `peak` transfer on a million accounts
-  (`go test ./internal/workload -run '^$' -bench Generator`). It has not yet been run against a cluster at 500,000/s.
+  (`go test ./internal/testing/workload -run '^$' -bench Generator`). It has not yet been run against a cluster at 500,000/s.
 - The whole `bench` process costs far more at a low rate, because batches are small: 22-25 µs per transfer at 25,000/s
   over four gateways, 40% of it in the kernel.
 - **Wrong guess:** that this is mostly idle Go schedulers spinning on 32 cores. Three alternating runs of 75,000

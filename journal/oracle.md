@@ -29,7 +29,7 @@ closed-loop callers of the benchmark all share one batch.
 
 ## Measurements
 
-    go test ./internal/oracle -run '^$' -bench Cluster -benchtime 10x
+    go test ./internal/kv/oracle -run '^$' -bench Cluster -benchtime 10x
 
 Five node processes and eight client processes, each with `GOMAXPROCS=2`, over loopback TLS on one
 32-vCPU AMD EPYC machine that other work shared (load average about 20). Each client has 512

@@ -18,9 +18,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kalden/kalden/client"
-	"github.com/kalden/kalden/internal/config"
-	"github.com/kalden/kalden/internal/devcluster"
-	"github.com/kalden/kalden/internal/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/server/config"
 )
 
 // apiCall is one call in the form of each interface. Executing it fills response.

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kalden/kalden/client"
-	"github.com/kalden/kalden/internal/audit"
+	"github.com/kalden/kalden/internal/operations/audit"
 )
 
 func init() { rootCommand.AddCommand(newAuditCommand()) }

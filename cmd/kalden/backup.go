@@ -15,7 +15,7 @@ import (
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
-	"github.com/kalden/kalden/internal/backup"
+	"github.com/kalden/kalden/internal/operations/backup"
 )
 
 const backupLocationHelp = "LOCATION is a directory or s3://BUCKET/PREFIX. S3 needs --s3-endpoint, and AWS_ACCESS_KEY_ID and\n" +

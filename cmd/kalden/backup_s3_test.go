@@ -22,7 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/evidence/tiles"
-	"github.com/kalden/kalden/internal/backup"
+	"github.com/kalden/kalden/internal/operations/backup"
 )
 
 // createBucket needs the server that .ci/check-backup-s3 starts.

@@ -16,9 +16,9 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
-	"github.com/kalden/kalden/internal/config"
-	"github.com/kalden/kalden/internal/devcluster"
-	"github.com/kalden/kalden/internal/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/server/config"
 )
 
 func TestBackupAndRestoreWithADirectory(t *testing.T) { checkBackupAndRestore(t, t.TempDir()) }

@@ -17,9 +17,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kalden/kalden/client"
-	"github.com/kalden/kalden/internal/config"
-	"github.com/kalden/kalden/internal/devcluster"
-	"github.com/kalden/kalden/internal/workload"
+	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/testing/workload"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kalden/kalden/internal/provision"
+	"github.com/kalden/kalden/internal/operations/provision"
 )
 
 func init() {

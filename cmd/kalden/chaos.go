@@ -13,11 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kalden/kalden/internal/chaos"
-	"github.com/kalden/kalden/internal/checker"
-	"github.com/kalden/kalden/internal/config"
-	"github.com/kalden/kalden/internal/devcluster"
-	"github.com/kalden/kalden/internal/provision"
+	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/operations/provision"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/testing/chaos"
+	"github.com/kalden/kalden/internal/testing/checker"
 )
 
 func init() { rootCommand.AddCommand(newChaosCommand()) }

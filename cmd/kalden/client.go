@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kalden/kalden/client"
-	"github.com/kalden/kalden/internal/config"
+	"github.com/kalden/kalden/internal/server/config"
 )
 
 const clusterVariable = "KALDEN_CLUSTER"

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kalden/kalden/internal/devcluster"
-	"github.com/kalden/kalden/internal/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
 )
 
 // waitTimeout only ends a test that would otherwise hang.

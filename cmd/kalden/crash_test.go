@@ -10,9 +10,9 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/internal/devcluster"
-	"github.com/kalden/kalden/internal/devcluster/devclustertest"
-	"github.com/kalden/kalden/internal/workload"
+	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/testing/workload"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kalden/kalden/internal/config"
-	"github.com/kalden/kalden/internal/provision"
+	"github.com/kalden/kalden/internal/operations/provision"
+	"github.com/kalden/kalden/internal/server/config"
 )
 
 const credentialCopyHint = "Copy credentials.json from each gateway's directory to its server; gateways load it within a second."

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kalden/kalden/internal/console"
-	"github.com/kalden/kalden/internal/devcluster"
+	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/server/console"
 )
 
 func init() { rootCommand.AddCommand(newDevCommand()) }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kalden/kalden/internal/config"
+	"github.com/kalden/kalden/internal/server/config"
 )
 
 func isProcessAlive(pid int) bool { return syscall.Kill(pid, 0) == nil }

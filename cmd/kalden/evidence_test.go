@@ -12,10 +12,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/internal/config"
-	"github.com/kalden/kalden/internal/devcluster"
-	"github.com/kalden/kalden/internal/devcluster/devclustertest"
-	"github.com/kalden/kalden/internal/keyspace"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/server/config"
 )
 
 func writeTemporaryFile(t *testing.T, content string) string {

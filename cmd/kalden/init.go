@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kalden/kalden/internal/config"
-	"github.com/kalden/kalden/internal/provision"
+	"github.com/kalden/kalden/internal/operations/provision"
+	"github.com/kalden/kalden/internal/server/config"
 )
 
 func init() {

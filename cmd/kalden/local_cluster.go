@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/kalden/kalden/internal/devcluster"
+	"github.com/kalden/kalden/internal/operations/devcluster"
 )
 
 // newLocalClusterFlags returns the flags that shape a local cluster. Their defaults are those in options.

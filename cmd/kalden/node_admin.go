@@ -14,7 +14,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
-	"github.com/kalden/kalden/internal/wait"
+	"github.com/kalden/kalden/internal/base/wait"
 )
 
 const nodePollInterval = 100 * time.Millisecond

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kalden/kalden/internal/config"
-	"github.com/kalden/kalden/internal/gateway"
-	"github.com/kalden/kalden/internal/monitoring"
-	"github.com/kalden/kalden/internal/node"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway"
+	"github.com/kalden/kalden/internal/server/monitoring"
+	"github.com/kalden/kalden/internal/server/node"
 )
 
 // nodeCommand is `kalden node`. Its subcommands administer the nodes of a running cluster.

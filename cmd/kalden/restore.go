@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/internal/backup"
+	"github.com/kalden/kalden/internal/operations/backup"
 )
 
 // minRestoreMemoryMiB leaves room for the verifier.

@@ -14,9 +14,9 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
-	"github.com/kalden/kalden/internal/config"
-	"github.com/kalden/kalden/internal/monitoring"
-	"github.com/kalden/kalden/internal/wait"
+	"github.com/kalden/kalden/internal/base/wait"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/monitoring"
 )
 
 // restartCheckTimeout bounds one check of a condition that a rolling restart waits for.

@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kalden/kalden/client"
-	"github.com/kalden/kalden/internal/devcluster"
-	"github.com/kalden/kalden/internal/workload"
+	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/testing/workload"
 )
 
 // startLoad runs mixed traffic with the credential of clusterFile. finishLoad ends it, requires

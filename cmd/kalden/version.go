@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kalden/kalden/internal/config"
-	"github.com/kalden/kalden/internal/monitoring"
-	"github.com/kalden/kalden/internal/multiraft"
-	"github.com/kalden/kalden/internal/transport"
+	"github.com/kalden/kalden/internal/network/transport"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/monitoring"
 )
 
 func init() {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kalden/kalden/internal/config"
-	"github.com/kalden/kalden/internal/transport"
+	"github.com/kalden/kalden/internal/network/transport"
+	"github.com/kalden/kalden/internal/server/config"
 )
 
 // describeFiles maps each path under directory to its modification time and content digest.

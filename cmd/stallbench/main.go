@@ -18,7 +18,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kalden/kalden/internal/stallbench"
+	"github.com/kalden/kalden/internal/testing/stallbench"
 )
 
 // gcPercent spends memory to keep the load generator's collections rare.

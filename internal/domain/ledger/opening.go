@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+type openingCall struct {
+	writeCall
+	body evidence.Opening
+	put  txn.Put
+}
+
+// NewPut returns the write that creates the account of opening.
+func NewPut(opening *evidence.Opening) txn.Put {
+	put := txn.Put{AccountID: opening.AccountID, Guard: opening.Currency}
+	if opening.AllowNegative {
+		put.Minimum = math.MinInt64
+	}
+	return put
+}
+
+// NewOpenAccountCall prepares an account opening by the client identity caller. The request row
+// is derived from the account ID alone, so a repetition by any caller gets the original response.
+func NewOpenAccountCall(caller string, request *kaldenv1.OpenAccountRequest) Call[*kaldenv1.Account] {
+	err := ValidateAccountID("id", request.GetId())
+	if err == nil {
+		err = validateCurrency(request.Currency)
+	}
+	if err != nil {
+		return &rejectedCall[*kaldenv1.Account]{err: err}
+	}
+	call := &openingCall{body: evidence.Opening{AccountID: request.Id, Currency: request.Currency, AllowNegative: request.AllowNegative}}
+	call.put = NewPut(&call.body)
+	call.transaction.Put = &call.put
+	call.prepareTransaction(call, caller, evidence.ComputeOpeningDigest(request.Id), ComputeOpeningFingerprint(&call.body))
+	return call
+}
+
+// AppendEvidence implements txn.Handler.
+func (c *openingCall) AppendEvidence(buffer []byte, startTimestamp uint64) []byte {
+	header := c.newHeader(startTimestamp)
+	return evidence.AppendOpening(buffer, &header, &c.body)
+}
+
+// GetResult implements Call.
+func (c *openingCall) GetResult() (*kaldenv1.Account, error) {
+	body := &c.body
+	switch c.result.Outcome {
+	case txn.OutcomeCommitted:
+		return &kaldenv1.Account{Id: body.AccountID, Currency: body.Currency, AllowNegative: body.AllowNegative, Timestamp: c.result.Timestamp}, nil
+	case txn.OutcomeKeyReused, txn.OutcomeRefused:
+		return nil, status.Errorf(codes.AlreadyExists, "account id=%q exists with settings other than currency=%q and allow_negative=%t",
+			body.AccountID, body.Currency, body.AllowNegative)
+	case txn.OutcomeNotAttempted, txn.OutcomeUnknown:
+		return nil, convertError(fmt.Errorf("open account id=%q (repeating the request is safe): %w", body.AccountID, c.result.Err))
+	default:
+		return nil, status.Errorf(codes.Internal, "opening of account id=%q has unexpected outcome=%d", body.AccountID, c.result.Outcome)
+	}
+}

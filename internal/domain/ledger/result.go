@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// NewNotAttemptedResult returns the result of a transfer that was turned away before it started.
+func NewNotAttemptedResult(requestKey string, reason kaldenv1.Reason, message string) *kaldenv1.TransferResult {
+	return newRejection(requestKey, kaldenv1.Outcome_NOT_ATTEMPTED, reason, message)
+}
+
+// newRejection takes a requestKey that has not passed validation. Invalid UTF-8 in it would make
+// the whole response, with the other results of its batch, undecodable.
+func newRejection(requestKey string, outcome kaldenv1.Outcome, reason kaldenv1.Reason, message string) *kaldenv1.TransferResult {
+	return &kaldenv1.TransferResult{RequestKey: strings.ToValidUTF8(requestKey, "?"), Outcome: outcome, Reason: reason, Message: message}
+}
+
+// convertResult derives a final result only from stored fields, so that a replay, a lookup and a
+// cancellation all repeat the original reason and message.
+func convertResult(requestKey string, source *txn.Result) *kaldenv1.TransferResult {
+	result := &kaldenv1.TransferResult{RequestKey: requestKey}
+	switch source.Outcome {
+	case txn.OutcomeCommitted:
+		result.Outcome, result.TransferId, result.CommitTimestamp = kaldenv1.Outcome_COMMITTED, source.StartTimestamp, source.Timestamp
+	case txn.OutcomeRefused:
+		result.Outcome = kaldenv1.Outcome_REFUSED
+		result.Reason, result.Message = describeRefusal(source.Reason, source.AccountID)
+	case txn.OutcomeCancelled:
+		result.Outcome, result.Message = kaldenv1.Outcome_CANCELLED, "the request key was cancelled and can never commit"
+	case txn.OutcomeKeyReused:
+		result.Outcome, result.Reason = kaldenv1.Outcome_INVALID, kaldenv1.Reason_REQUEST_KEY_REUSED
+		result.Message = fmt.Sprintf("request_key=%q has a final outcome for a different request body", requestKey)
+	case txn.OutcomeNotAttempted:
+		result.Outcome, result.Reason = kaldenv1.Outcome_NOT_ATTEMPTED, classifyFailure(source.Err)
+		result.Message = fmt.Sprintf("%v; retry with the same request key", source.Err)
+	case txn.OutcomeUnknown:
+		result.Outcome, result.Reason = kaldenv1.Outcome_UNKNOWN, classifyFailure(source.Err)
+		result.Message = fmt.Sprintf("%v; the transfer may have committed: retry with the same request key, look it up or cancel it", source.Err)
+	case txn.OutcomePending:
+		result.Outcome = kaldenv1.Outcome_PENDING
+	case txn.OutcomeNotFound:
+		result.Outcome = kaldenv1.Outcome_NOT_FOUND
+	default:
+		panic(fmt.Sprintf("request_key=%q has undefined outcome=%d", requestKey, source.Outcome))
+	}
+	return result
+}
+
+func describeRefusal(reason txn.Reason, accountID string) (kaldenv1.Reason, string) {
+	account := `account "` + accountID + `"`
+	switch reason {
+	case txn.ReasonAccountNotFound:
+		return kaldenv1.Reason_ACCOUNT_NOT_FOUND, account + " does not exist"
+	case txn.ReasonGuardMismatch:
+		return kaldenv1.Reason_CURRENCY_MISMATCH, "the currency of a posting differs from the currency of " + account
+	case txn.ReasonBelowMinimum:
+		return kaldenv1.Reason_INSUFFICIENT_FUNDS, account + " has insufficient funds"
+	case txn.ReasonOverflow:
+		return kaldenv1.Reason_BALANCE_OVERFLOW, "the balance or the net amount of " + account + " would overflow 64 bits"
+	default:
+		// A newer gateway can store a reason that this one does not define.
+		return kaldenv1.Reason_REASON_UNSPECIFIED, fmt.Sprintf("%s caused a refusal with stored reason=%d", account, reason)
+	}
+}
+
+func classifyFailure(err error) kaldenv1.Reason {
+	if errors.Is(err, protocol.ErrDeadlineExceeded) {
+		return kaldenv1.Reason_DEADLINE_EXCEEDED
+	}
+	return kaldenv1.Reason_UNAVAILABLE
+}

@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+const (
+	pageTokenVersion      = 1
+	pageTokenChecksumSize = 11
+	// pageTokenLength is the length in base64 of the version, three timestamps and the checksum.
+	pageTokenLength = (1 + 3*8 + pageTokenChecksumSize) / 3 * 4
+)
+
+// NewListEntriesCall prepares the read of one page of a statement.
+func NewListEntriesCall(request *kaldenv1.ListEntriesRequest) Call[*kaldenv1.ListEntriesResponse] {
+	query, err := newStatementQuery(request)
+	if err != nil {
+		return &rejectedCall[*kaldenv1.ListEntriesResponse]{err: err}
+	}
+	return &queryCall[txn.StatementPage, *kaldenv1.ListEntriesResponse]{
+		query: func(client *txn.Client, deadline time.Duration, done func(txn.StatementPage, error)) {
+			client.ReadStatement(query, deadline, done)
+		},
+		convert: func(page txn.StatementPage, err error) (*kaldenv1.ListEntriesResponse, error) {
+			switch {
+			case errors.Is(err, txn.ErrNotFound):
+				return nil, newAccountNotFoundError(request.Id, query.Timestamp)
+			case errors.Is(err, txn.ErrFutureTimestamp):
+				return nil, newPageTokenError(request)
+			case err != nil:
+				return nil, convertError(err)
+			}
+			return convertStatementPage(request, page), nil
+		},
+	}
+}
+
+func newStatementQuery(request *kaldenv1.ListEntriesRequest) (query txn.StatementQuery, err error) {
+	if err := ValidateAccountID("id", request.GetId()); err != nil {
+		return query, err
+	}
+	if request.PageSize < 0 || request.PageSize > MaxPageSize {
+		return query, newFieldError("page_size=%d must be 1 to %d, or 0 for %d", request.PageSize, MaxPageSize, defaultPageSize)
+	}
+	if request.MaxTimestamp != 0 && request.MinTimestamp > request.MaxTimestamp {
+		return query, newFieldError("min_timestamp=%d must not exceed max_timestamp=%d", request.MinTimestamp, request.MaxTimestamp)
+	}
+	query = txn.StatementQuery{
+		AccountID:    request.Id,
+		MinTimestamp: request.MinTimestamp,
+		MaxTimestamp: request.MaxTimestamp,
+		IsDescending: request.Descending,
+		Limit:        cmp.Or(int(request.PageSize), defaultPageSize),
+	}
+	if request.PageToken != "" && !decodePageToken(request, &query) {
+		return query, newPageTokenError(request)
+	}
+	return query, nil
+}
+
+func convertStatementPage(request *kaldenv1.ListEntriesRequest, page txn.StatementPage) *kaldenv1.ListEntriesResponse {
+	response := &kaldenv1.ListEntriesResponse{Entries: newMessages[kaldenv1.Entry](len(page.Entries)), Timestamp: page.Timestamp}
+	for index, entry := range response.Entries {
+		source := &page.Entries[index]
+		entry.SequenceNumber, entry.TransferId, entry.CommitTimestamp = source.SequenceNumber, source.StartTimestamp, source.CommitTimestamp
+		entry.Amount, entry.Balance = source.Amount, source.Balance
+	}
+	if page.Next != nil {
+		response.NextPageToken = encodePageToken(request, page.Next)
+	}
+	return response
+}
+
+// encodePageToken encodes the snapshot and the remaining bounds of next, with a checksum that
+// also covers the account, direction and bounds of request. Any gateway can decode the token. The
+// checksum needs no secret: a token selects only entries that its holder could request without it.
+func encodePageToken(request *kaldenv1.ListEntriesRequest, next *txn.StatementQuery) string {
+	token := append(make([]byte, 0, 128), pageTokenVersion)
+	token = codec.AppendUint64(codec.AppendUint64(codec.AppendUint64(token, next.Timestamp), next.MinTimestamp), next.MaxTimestamp)
+	input := codec.AppendUint64(codec.AppendUint64(token, request.MinTimestamp), request.MaxTimestamp)
+	checksum := sha256.Sum256(append(codec.AppendBool(input, request.Descending), request.Id...))
+	return base64.RawURLEncoding.EncodeToString(append(token, checksum[:pageTokenChecksumSize]...))
+}
+
+// decodePageToken sets the snapshot and the bounds of query from request's token, and reports
+// whether encodePageToken yields exactly that token for request.
+func decodePageToken(request *kaldenv1.ListEntriesRequest, query *txn.StatementQuery) bool {
+	if len(request.PageToken) != pageTokenLength {
+		return false
+	}
+	token, err := base64.RawURLEncoding.DecodeString(request.PageToken)
+	reader := codec.NewReader(token)
+	reader.ReadUint8()
+	query.Timestamp, query.MinTimestamp, query.MaxTimestamp = reader.ReadUint64(), reader.ReadUint64(), reader.ReadUint64()
+	return err == nil && query.Timestamp != 0 && encodePageToken(request, query) == request.PageToken
+}
+
+func newPageTokenError(request *kaldenv1.ListEntriesRequest) error {
+	return newFieldError("page_token=%s was not issued for id=%q, descending=%t, min_timestamp=%d and max_timestamp=%d",
+		quoteValue(request.PageToken), request.Id, request.Descending, request.MinTimestamp, request.MaxTimestamp)
+}

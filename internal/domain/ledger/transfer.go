@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"slices"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+type transferCall struct {
+	writeCall
+	requestKey string
+	body       evidence.Transfer
+	// The buffers make a transfer with one posting a single allocation.
+	postingBuffer [1]evidence.Posting
+	addBuffer     [2]txn.Add
+}
+
+// NewTransferCall prepares a transfer by the client identity caller. Its GetResult never returns
+// an error: the outcome reports every failure.
+func NewTransferCall(caller string, request *kaldenv1.TransferRequest) Call[*kaldenv1.TransferResult] {
+	call, err := prepareTransfer(caller, request)
+	if err != nil {
+		return &rejectedCall[*kaldenv1.TransferResult]{
+			response: newRejection(request.GetRequestKey(), kaldenv1.Outcome_INVALID, kaldenv1.Reason_INVALID_FIELD, err.Error()),
+		}
+	}
+	return call
+}
+
+func prepareTransfer(caller string, request *kaldenv1.TransferRequest) (*transferCall, error) {
+	if err := validateTransfer(request); err != nil {
+		return nil, err
+	}
+	call := &transferCall{requestKey: request.RequestKey}
+	postings := slices.Grow(call.postingBuffer[:0], len(request.Postings))
+	for _, posting := range request.Postings {
+		postings = append(postings, evidence.Posting{
+			DebitAccountID:  posting.DebitAccountId,
+			CreditAccountID: posting.CreditAccountId,
+			Amount:          posting.Amount,
+			Currency:        posting.Currency,
+		})
+	}
+	call.transaction.Adds = netPostings(call.addBuffer[:], postings)
+	call.body = evidence.Transfer{Postings: postings, ValueDate: request.ValueDate, Reference: request.Reference}
+	call.prepareTransaction(call, caller, evidence.ComputeRequestDigest(caller, request.RequestKey), ComputeTransferFingerprint(&call.body))
+	return call, nil
+}
+
+// AppendEvidence implements txn.Handler.
+func (c *transferCall) AppendEvidence(buffer []byte, startTimestamp uint64) []byte {
+	header := c.newHeader(startTimestamp)
+	return evidence.AppendTransfer(buffer, &header, &c.body)
+}
+
+// GetResult implements Call.
+func (c *transferCall) GetResult() (*kaldenv1.TransferResult, error) {
+	result := convertResult(c.requestKey, &c.result)
+	result.Replayed = c.result.IsReplayed && c.result.Outcome != txn.OutcomeKeyReused
+	return result, nil
+}

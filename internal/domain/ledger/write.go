@@ -1,0 +1,43 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+// writeCall is the part of a call that executes a transaction with an evidence record. The struct
+// that embeds it adds AppendEvidence and sets itself as the transaction's Handler.
+type writeCall struct {
+	transaction txn.Transaction
+	fingerprint Fingerprint
+	header      evidence.Header
+	done        func()
+	result      txn.Result
+}
+
+func (c *writeCall) prepareTransaction(handler txn.Handler, caller string, digest txn.Digest, fingerprint Fingerprint) {
+	c.header = evidence.Header{RequestDigest: digest, Caller: caller}
+	c.fingerprint = fingerprint
+	c.transaction.Digest, c.transaction.Fingerprint, c.transaction.Handler = digest, c.fingerprint[:], handler
+}
+
+// Start implements Call.
+func (c *writeCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
+	c.header.KeyID, c.transaction.Deadline, c.done = ledger.keyID, deadline, done
+	ledger.transactions.Execute(&c.transaction)
+}
+
+// Finish implements txn.Handler.
+func (c *writeCall) Finish(result txn.Result) {
+	c.result = result
+	c.done()
+}
+
+// newHeader returns a copy of the header, because attempts can be encoded concurrently.
+func (c *writeCall) newHeader(startTimestamp uint64) evidence.Header {
+	header := c.header
+	header.TransferID = startTimestamp
+	return header
+}

@@ -1,0 +1,97 @@
+package sealer
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+const (
+	// journalID is the journal of the sealed log. Item i describes full bundle i.
+	journalID = 0
+	// journalFormat is the version of the head and of the items.
+	journalFormat = 1
+)
+
+// Head is the replicated state of the log. It is immutable once shared.
+type Head struct {
+	Format int `json:"format"`
+	// RootKey and TailCount are fixed by the first gateway. A gateway that differs signs nothing.
+	RootKey   []byte `json:"root_key"`
+	TailCount int    `json:"tail_count"`
+	// SealerID identifies the gateway incarnation that wrote the head, and will write the next.
+	SealerID uint64 `json:"sealer_id"`
+	// IsIdle reports that the last round found no record, so the next follows after idleInterval.
+	IsIdle bool `json:"is_idle"`
+
+	SignedCheckpoint []byte        `json:"signed_checkpoint"`
+	Tree             evidence.Tree `json:"tree"`
+	// Timestamp is the bound: the tree holds exactly the records with a commit timestamp up to it.
+	Timestamp uint64 `json:"timestamp"`
+	// RescanTimestamp is at most the start timestamp of every record that is not in the tree.
+	RescanTimestamp uint64 `json:"rescan_timestamp"`
+	// PartialBundle holds the transfer IDs of the leaves after the last full bundle.
+	PartialBundle []uint64 `json:"partial_bundle"`
+	// RevokedKeys lists the checkpoint keys whose revocation is in the tree.
+	RevokedKeys []evidence.KeyID `json:"revoked_keys"`
+
+	// version is that of the journal. It is zero, like every field, before the first append.
+	version uint64
+}
+
+func decodeHead(stored txn.JournalHead) (*Head, error) {
+	head := &Head{version: stored.Version}
+	if err := json.Unmarshal(stored.Value, head); err != nil {
+		return nil, fmt.Errorf("decode head of the sealed log: %w", err)
+	}
+	if head.Format != journalFormat {
+		return nil, fmt.Errorf("sealed log has format=%d, but this binary supports %d", head.Format, journalFormat)
+	}
+	return head, nil
+}
+
+// bundle is the journal item of evidence.BundleSize leaves. The leaves and the hashes below
+// evidence.BundleHeight are recomputed from the evidence rows.
+type bundle struct {
+	lastCommitTimestamp uint64
+	// hashes[i] is the root of the subtree of height evidence.BundleHeight+i that ends with the bundle.
+	hashes      []tlog.Hash
+	transferIDs []uint64
+}
+
+func (b *bundle) encodeBundle() []byte {
+	encoded := codec.AppendUint64(append(make([]byte, 0, 1024), journalFormat), b.lastCommitTimestamp)
+	encoded = codec.AppendUvarint(encoded, len(b.hashes))
+	for _, hash := range b.hashes {
+		encoded = append(encoded, hash[:]...)
+	}
+	previousID := b.lastCommitTimestamp
+	for _, transferID := range b.transferIDs {
+		encoded, previousID = binary.AppendVarint(encoded, int64(transferID-previousID)), transferID
+	}
+	return encoded
+}
+
+func decodeBundle(encoded []byte) (bundle, error) {
+	reader := codec.NewReader(encoded)
+	if format := reader.ReadUint8(); format != journalFormat {
+		return bundle{}, fmt.Errorf("bundle has format=%d, but this binary supports %d", format, journalFormat)
+	}
+	decoded := bundle{lastCommitTimestamp: reader.ReadUint64(), hashes: make([]tlog.Hash, reader.ReadCount())}
+	for index := range decoded.hashes {
+		copy(decoded.hashes[index][:], reader.ReadFixed(tlog.HashSize))
+	}
+	decoded.transferIDs = make([]uint64, evidence.BundleSize)
+	previousID := decoded.lastCommitTimestamp
+	for index := range decoded.transferIDs {
+		previousID += uint64(reader.ReadVarint())
+		decoded.transferIDs[index] = previousID
+	}
+	return decoded, reader.Finish()
+}

@@ -1,0 +1,145 @@
+package sealer
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+// revocationPollInterval is how often a gateway checks that its signing key is not revoked.
+const revocationPollInterval = time.Second
+
+// ErrInvalidArgument reports a request that the log can never satisfy.
+var ErrInvalidArgument = errors.New("invalid argument")
+
+// CanSign reports whether the gateway may sign a record with the transfer ID startTimestamp.
+//
+// It may once its certificate has committed, and for evidence.RevocationDelay past a timestamp at
+// which its key was not revoked. A revocation commits above that timestamp, so the record passes
+// verification however long the gateway is paused or cut off.
+func (s *Sealer) CanSign(startTimestamp uint64) bool { return startTimestamp <= s.maxSignableTimestamp }
+
+// IsReady reports whether the gateway's certificate has committed and no revocation has been seen.
+func (s *Sealer) IsReady() bool { return s.maxSignableTimestamp > 0 }
+
+// maintainKeys records the gateway's certificates, then extends its permission to sign until its
+// key is revoked.
+func (s *Sealer) maintainKeys(task *eventloop.Task) {
+	for _, signer := range []*evidence.Signer{s.options.CheckpointSigner, s.options.RecordSigner} {
+		certificate := signer.GetCertificate()
+		s.retryUntilSuccess(task, "record a key certificate", func() error {
+			_, err := s.commitKeyChange(task, certificate, certificate.Name, s.getDeadline())
+			return err
+		})
+	}
+	keyID := s.options.RecordSigner.GetKeyID()
+	for {
+		var revocation txn.Result
+		timestamp, err := s.getTimestamp(task, s.getDeadline())
+		if err == nil {
+			revocation, err = s.lookUpKeyChange(task, evidence.ActionRevoke, keyID, s.getDeadline())
+		}
+		switch {
+		case err != nil:
+			s.options.Logger.Warn("cannot check for a revocation", "key_id", keyID, "error", err)
+		case revocation.Outcome == txn.OutcomeNotFound:
+			s.maxSignableTimestamp = timestamp + evidence.RevocationDelay
+		case revocation.Outcome == txn.OutcomeCommitted:
+			s.maxSignableTimestamp = 0
+			s.options.Logger.Error("signing key is revoked: restart the gateway with a new one", "key_id", keyID)
+			return
+		}
+		task.Sleep(s.options.Timing.Apply(revocationPollInterval))
+	}
+}
+
+// RevokeKey commits revocation, or finds that it has committed before. It refuses a key of this
+// gateway, which must be replaced first, so that the last usable key cannot be revoked by mistake.
+func (s *Sealer) RevokeKey(task *eventloop.Task, revocation *evidence.KeyChange, caller string, deadline time.Duration) (txn.Result, error) {
+	keyID := revocation.GetKeyID()
+	certificate, err := s.ReadCertificate(task, keyID, deadline)
+	if err != nil {
+		return txn.Result{}, err
+	}
+	if err := revocation.CheckIssuer(certificate.RootKey); err != nil {
+		return txn.Result{}, fmt.Errorf("%w: revocation of %w", ErrInvalidArgument, err)
+	}
+	if revocation.Action != evidence.ActionRevoke || revocation.Purpose != certificate.Purpose {
+		return txn.Result{}, fmt.Errorf("%w: revocation has action=%s purpose=%s, expected action=revoke purpose=%s",
+			ErrInvalidArgument, revocation.Action, revocation.Purpose, certificate.Purpose)
+	}
+	if keyID == s.options.RecordSigner.GetKeyID() || keyID == s.options.CheckpointSigner.GetKeyID() {
+		return txn.Result{}, fmt.Errorf("%w: key %s is in use by gateway %q: rotate the key and restart that gateway, or stop it, first",
+			ErrInvalidArgument, keyID, s.options.RecordSigner.GetCertificate().Name)
+	}
+	return s.commitKeyChange(task, revocation, caller, deadline)
+}
+
+// ReadCertificate returns the committed certificate of keyID, or txn.ErrNotFound.
+func (s *Sealer) ReadCertificate(task *eventloop.Task, keyID evidence.KeyID, deadline time.Duration) (*evidence.KeyChange, error) {
+	if certificate := s.certificates[keyID]; certificate != nil {
+		return certificate, nil
+	}
+	result, err := s.lookUpKeyChange(task, evidence.ActionCertify, keyID, deadline)
+	if err != nil {
+		return nil, err
+	}
+	if result.Outcome != txn.OutcomeCommitted {
+		return nil, fmt.Errorf("key_id=%s: %w", keyID, txn.ErrNotFound)
+	}
+	_, record, err := s.readRecord(task, result.StartTimestamp, deadline)
+	if err != nil {
+		return nil, err
+	}
+	s.certificates[keyID] = record.KeyChange
+	return record.KeyChange, nil
+}
+
+func (s *Sealer) lookUpKeyChange(task *eventloop.Task, action evidence.KeyAction, keyID evidence.KeyID, deadline time.Duration) (txn.Result, error) {
+	return eventloop.Await(task, func(done func(txn.Result, error)) {
+		s.options.Transactions.LookUpRequest(evidence.ComputeKeyChangeDigest(action, keyID), deadline, done)
+	})
+}
+
+// keyTransaction is the txn.Handler of a key change.
+type keyTransaction struct {
+	txn.Transaction
+	change *evidence.KeyChange
+	caller string
+	done   func(txn.Result, error)
+}
+
+func (t *keyTransaction) AppendEvidence(buffer []byte, startTimestamp uint64) []byte {
+	return t.change.AppendStored(buffer, startTimestamp, t.caller)
+}
+
+func (t *keyTransaction) Finish(result txn.Result) {
+	err := result.Err
+	if err == nil && result.Outcome != txn.OutcomeCommitted {
+		err = fmt.Errorf("%w: the log already has a different change with action=%s for key %s",
+			ErrInvalidArgument, t.change.Action, t.change.GetKeyID())
+	}
+	t.done(result, err)
+}
+
+// ComputeKeyChangeFingerprint returns the fingerprint in the request row of change.
+func ComputeKeyChangeFingerprint(change *evidence.KeyChange) []byte {
+	fingerprint := sha256.Sum256(change.AppendBody(nil))
+	return fingerprint[:]
+}
+
+func (s *Sealer) commitKeyChange(task *eventloop.Task, change *evidence.KeyChange, caller string, deadline time.Duration) (txn.Result, error) {
+	return eventloop.Await(task, func(done func(txn.Result, error)) {
+		transaction := &keyTransaction{change: change, caller: caller, done: done}
+		transaction.Transaction = txn.Transaction{
+			Digest: evidence.ComputeKeyChangeDigest(change.Action, change.GetKeyID()), Fingerprint: ComputeKeyChangeFingerprint(change),
+			Deadline: deadline, Handler: transaction, IsPresigned: true,
+		}
+		s.options.Transactions.Execute(&transaction.Transaction)
+	})
+}

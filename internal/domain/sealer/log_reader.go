@@ -1,0 +1,143 @@
+package sealer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+// logReader reads the tree of one head, for one call. It implements tlog.HashReader.
+type logReader struct {
+	transactions *txn.Client
+	task         *eventloop.Task
+	deadline     time.Duration
+	head         *Head
+	// bundles holds the loaded full bundles, and the transfer IDs of the partial one that follows them.
+	bundles map[uint64]bundle
+	// leafHashes caches the hashes of each bundle that a proof descends into.
+	leafHashes map[uint64][]tlog.Hash
+}
+
+// newLogReader reads the head again unless the gateway's copy has minimumSize leaves.
+func (s *Sealer) newLogReader(task *eventloop.Task, minimumSize uint64, deadline time.Duration) (*logReader, error) {
+	if s.head.version == 0 || s.head.Tree.Size < minimumSize {
+		if _, err := s.WaitForHead(task, 0, deadline); err != nil {
+			return nil, err
+		}
+	}
+	return &logReader{
+		transactions: s.options.Transactions, task: task, deadline: deadline, head: s.head, leafHashes: map[uint64][]tlog.Hash{},
+		bundles: map[uint64]bundle{s.head.Tree.Size / evidence.BundleSize: {transferIDs: s.head.PartialBundle}},
+	}, nil
+}
+
+// loadBundles reads, in one round trip, those of the bundles that the reader does not have yet.
+func (r *logReader) loadBundles(bundleIndexes ...uint64) error {
+	missing := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(bundleIndexes))), func(index uint64) bool {
+		_, isLoaded := r.bundles[index]
+		return isLoaded
+	})
+	if len(missing) == 0 {
+		return nil
+	}
+	items, err := eventloop.Await(r.task, func(done func([][]byte, error)) {
+		r.transactions.ReadJournalItems(journalID, missing, r.deadline, done)
+	})
+	for position := 0; err == nil && position < len(items); position++ {
+		r.bundles[missing[position]], err = decodeBundle(items[position])
+	}
+	if err != nil {
+		return fmt.Errorf("read bundles %d: %w", missing, err)
+	}
+	return nil
+}
+
+func (r *logReader) readLeaves(transferIDs []uint64) ([][]byte, error) {
+	rows, err := eventloop.Await(r.task, func(done func([]txn.Evidence, error)) {
+		r.transactions.ReadEvidenceBatch(transferIDs, r.deadline, done)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read %d sealed records: %w", len(transferIDs), err)
+	}
+	leaves := make([][]byte, len(rows))
+	for index, row := range rows {
+		leaves[index] = evidence.AppendLeaf(make([]byte, 0, 8+len(row.Value)), row.CommitTimestamp, row.Value)
+	}
+	return leaves, nil
+}
+
+// findLeafIndex locates a sealed row by a search over the bundles, which are in commit order.
+func (r *logReader) findLeafIndex(row txn.Evidence) (uint64, error) {
+	// The row is in one of the bundles from bundleIndex to lastIndex, inclusively.
+	bundleIndex, lastIndex := uint64(0), r.head.Tree.Size/evidence.BundleSize
+	for bundleIndex < lastIndex {
+		probes := make([]uint64, searchProbeCount)
+		for position := range probes {
+			probes[position] = bundleIndex + (lastIndex-bundleIndex)*uint64(position+1)/(searchProbeCount+1)
+		}
+		if err := r.loadBundles(probes...); err != nil {
+			return 0, err
+		}
+		for _, probe := range probes {
+			if r.bundles[probe].lastCommitTimestamp >= row.CommitTimestamp {
+				lastIndex = probe
+				break
+			}
+			bundleIndex = probe + 1
+		}
+	}
+	offset := slices.Index(r.bundles[bundleIndex].transferIDs, row.StartTimestamp)
+	if offset < 0 {
+		return 0, fmt.Errorf("transfer_id=%d with commit_timestamp=%d is missing from bundle %d", row.StartTimestamp, row.CommitTimestamp, bundleIndex)
+	}
+	return bundleIndex*evidence.BundleSize + uint64(offset), nil
+}
+
+// ReadHashes implements tlog.HashReader.
+func (r *logReader) ReadHashes(storedIndexes []int64) ([]tlog.Hash, error) {
+	bundleIndexes := make([]uint64, len(storedIndexes))
+	for position, storedIndex := range storedIndexes {
+		height, index := tlog.SplitStoredHashIndex(storedIndex)
+		bundleIndexes[position] = getLastBundleIndex(height, uint64(index))
+	}
+	if err := r.loadBundles(bundleIndexes...); err != nil {
+		return nil, err
+	}
+	hashes := make([]tlog.Hash, len(storedIndexes))
+	for position, storedIndex := range storedIndexes {
+		height, index := tlog.SplitStoredHashIndex(storedIndex)
+		var err error
+		if hashes[position], err = r.readHash(height, uint64(index)); err != nil {
+			return nil, err
+		}
+	}
+	return hashes, nil
+}
+
+// getLastBundleIndex returns the bundle in which perfect subtree number index among those of height ends.
+func getLastBundleIndex(height int, index uint64) uint64 {
+	return ((index+1)<<height - 1) / evidence.BundleSize
+}
+
+// readHash returns the root of such a subtree, whose last bundle must be loaded.
+func (r *logReader) readHash(height int, index uint64) (tlog.Hash, error) {
+	bundleIndex := getLastBundleIndex(height, index)
+	item := r.bundles[bundleIndex]
+	if height >= evidence.BundleHeight {
+		return item.hashes[height-evidence.BundleHeight], nil
+	}
+	if r.leafHashes[bundleIndex] == nil {
+		leaves, err := r.readLeaves(item.transferIDs)
+		if err != nil {
+			return tlog.Hash{}, err
+		}
+		r.leafHashes[bundleIndex] = evidence.HashLeaves(leaves)
+	}
+	return evidence.ComputeRoot(r.leafHashes[bundleIndex][(index<<height)%evidence.BundleSize:][:1<<height]), nil
+}

@@ -1,0 +1,36 @@
+package sealer
+
+import (
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// Rebuilder computes the journal of a sealed log from its records, for a restore. It signs nothing:
+// the journal's last head holds the backup's own checkpoint.
+type Rebuilder struct {
+	head             *Head
+	timestamp        uint64
+	signedCheckpoint []byte
+}
+
+// NewRebuilder starts the journal of the log that ends with signedCheckpoint, whose content is
+// checkpoint, for a cluster with tailCount evidence tails.
+func NewRebuilder(checkpoint evidence.Checkpoint, signedCheckpoint []byte, tailCount int) *Rebuilder {
+	return &Rebuilder{
+		head: &Head{RootKey: checkpoint.Certificate.RootKey, TailCount: tailCount}, timestamp: checkpoint.Timestamp, signedCheckpoint: signedCheckpoint,
+	}
+}
+
+// AddRecords returns the write that appends the next records of the log. The journal is valid only
+// after the write for the last record, and needs at least one write, which may have no records.
+func (r *Rebuilder) AddRecords(rows []txn.Evidence) txn.JournalAppend {
+	version := r.head.version
+	next, items, _ := extendHead(r.head, hashPendingRecords(rows, 0), r.timestamp)
+	next.SignedCheckpoint, next.version = r.signedCheckpoint, version+1
+	r.head = next
+	return txn.JournalAppend{JournalID: journalID, ExpectedVersion: version, HeadValue: protocol.EncodeJSON(next), Items: items}
+}
+
+// GetTree returns the tree of the records added so far.
+func (r *Rebuilder) GetTree() evidence.Tree { return r.head.Tree.Clone() }

@@ -1,0 +1,41 @@
+package sealer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+func FuzzDecodeBundle(f *testing.F) {
+	_, items, _ := extendHead(&Head{}, hashPendingRecords(newRows(2*evidence.BundleSize), 0), 1<<62)
+	f.Add(items[1])
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if decoded, err := decodeBundle(encoded); err == nil {
+			again, err := decodeBundle(decoded.encodeBundle())
+			require.NoError(t, err)
+			require.Equal(t, decoded, again)
+		}
+	})
+}
+
+// newRows returns rows of a typical size, whose commit order differs locally from their start order.
+func newRows(count int) []txn.Evidence {
+	rows := make([]txn.Evidence, count)
+	for index := range rows {
+		startTimestamp := uint64(1+index) * 2500
+		rows[index] = txn.Evidence{StartTimestamp: startTimestamp, CommitTimestamp: startTimestamp + 1 + uint64(index*7919%4001)*2500, Value: make([]byte, 150)}
+		rows[index].Value[0] = byte(evidence.SchemeEd25519)
+	}
+	return rows
+}
+
+func BenchmarkSealRecords(b *testing.B) {
+	rows := newRows(100_000)
+	for b.Loop() {
+		extendHead(&Head{}, hashPendingRecords(rows, 0), 1<<62)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(rows)), "ns/record")
+}

@@ -1,0 +1,246 @@
+// Package sealer appends committed evidence records to one Merkle log, signs its checkpoints, and
+// serves proofs from it. It also records key changes and decides whether the gateway may sign.
+//
+// Every gateway runs a Sealer. The one that wrote the journal head writes the next; the others
+// take over when the head stops advancing. That choice affects only efficiency: each head is
+// written by a compare-and-append on its predecessor, and a checkpoint is released only by reading
+// it from the head, so two checkpoints can never conflict.
+//
+// All methods must be called on the loop. docs/evidence.md describes the algorithm.
+package sealer
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// Intervals, before Options.Timing scales them.
+const (
+	busyInterval = 250 * time.Millisecond
+	idleInterval = time.Second
+	// boundAge is the minimum age of a bound. An attempt whose prewrite takes longer starts again.
+	boundAge = 900 * time.Millisecond
+	// A standby takes over once the head is overdue by takeoverDelay and a random part of takeoverJitter.
+	takeoverDelay  = 750 * time.Millisecond
+	takeoverJitter = 500 * time.Millisecond
+	// operationTimeout limits each operation of the background tasks.
+	operationTimeout = 4 * time.Second
+)
+
+// defaultMaxRoundSize keeps a round of a catch-up at about 6 MB, and shorter than takeoverDelay.
+const defaultMaxRoundSize = 1 << 17
+
+// Options configures a Sealer.
+type Options struct {
+	Loop         eventloop.Loop
+	Timing       protocol.Timing
+	Transactions *txn.Client
+	Logger       *slog.Logger
+	// RecordSigner is the key with which the gateway signs records, once CanSign allows it.
+	RecordSigner     *evidence.Signer
+	CheckpointSigner *evidence.Signer
+	// MaxRoundSize is the number of new records after which a round ends early. Zero selects the default.
+	MaxRoundSize int
+}
+
+// timestampSample is an oracle timestamp and the loop time at which it arrived.
+type timestampSample struct {
+	timestamp   uint64
+	arrivalTime time.Duration
+}
+
+// Sealer is one gateway's part in the sealed log.
+type Sealer struct {
+	options  Options
+	sealerID uint64
+	// head is the newest head seen, and headChangeTime the loop time at which it was first seen.
+	head           *Head
+	headChangeTime time.Duration
+	// headReadTime is the loop time at which the last read of the head started.
+	headReadTime time.Duration
+	// samples is ordered by time, and holds at most one sample that is older than boundAge.
+	samples []timestampSample
+	// carried holds, if carriedVersion is the head's version, every record that started at or
+	// before the head's timestamp and committed after it.
+	carried        []pendingRecord
+	carriedVersion uint64
+	// isCheckpointKeyRevoked is set by a round that reaches the revocation of CheckpointSigner.
+	isCheckpointKeyRevoked bool
+	// maxSignableTimestamp is the highest transfer ID that RecordSigner may sign.
+	maxSignableTimestamp uint64
+	certificates         map[evidence.KeyID]*evidence.KeyChange
+}
+
+// Start returns a Sealer whose background tasks run until the loop stops. It may be called before
+// the loop runs.
+func Start(options Options) *Sealer {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.MaxRoundSize = cmp.Or(options.MaxRoundSize, defaultMaxRoundSize)
+	s := &Sealer{
+		options: options, sealerID: options.Loop.GetRandom().Uint64(), head: &Head{},
+		certificates: map[evidence.KeyID]*evidence.KeyChange{},
+	}
+	options.Loop.Post(func() { eventloop.Spawn(options.Loop, s.runSealing) })
+	return s
+}
+
+// GetLastHead returns the newest head that the gateway has seen, without reading it again.
+func (s *Sealer) GetLastHead() *Head { return s.head }
+
+// IsActive reports whether this gateway wrote the newest head that it has seen.
+func (s *Sealer) IsActive() bool { return s.head.SealerID == s.sealerID }
+
+func (s *Sealer) getDeadline() time.Duration {
+	return s.options.Loop.Now() + s.options.Timing.Apply(operationTimeout)
+}
+
+func (s *Sealer) getInterval() time.Duration {
+	if s.head.IsIdle {
+		return s.options.Timing.Apply(idleInterval)
+	}
+	return s.options.Timing.Apply(busyInterval)
+}
+
+func (s *Sealer) runSealing(task *eventloop.Task) {
+	s.retryUntilSuccess(task, "open the sealed log", func() error { return s.openLog(task) })
+	eventloop.Spawn(s.options.Loop, s.maintainKeys)
+	jitter := time.Duration(s.options.Loop.GetRandom().Int64N(int64(takeoverJitter)))
+	for {
+		startTime := s.options.Loop.Now()
+		isBehind, err := s.runStep(task, s.options.Timing.Apply(takeoverDelay+jitter))
+		if err != nil && !errors.Is(err, txn.ErrJournalConflict) {
+			s.options.Logger.Warn("sealing round failed", "tree_size", s.head.Tree.Size, "error", err)
+		}
+		if !isBehind {
+			task.Sleep(max(0, startTime+s.getInterval()-s.options.Loop.Now()))
+		}
+	}
+}
+
+// retryUntilSuccess calls operation with an increasing delay until it returns nil.
+func (s *Sealer) retryUntilSuccess(task *eventloop.Task, description string, operation func() error) {
+	for delay := busyInterval / 8; ; delay = min(2*delay, idleInterval) {
+		err := operation()
+		if err == nil {
+			return
+		}
+		s.options.Logger.Warn("gateway cannot sign yet", "operation", description, "error", err)
+		task.Sleep(s.options.Timing.Apply(delay))
+	}
+}
+
+// openLog creates the log if it does not exist, and checks that the gateway's settings are its own.
+func (s *Sealer) openLog(task *eventloop.Task) error {
+	rootKey, tailCount := s.options.RecordSigner.GetCertificate().RootKey, s.options.Transactions.GetTailCount()
+	if err := s.options.CheckpointSigner.GetCertificate().CheckIssuer(rootKey); err != nil {
+		return err
+	}
+	head, err := s.ReadHead(task, s.getDeadline())
+	if err == nil && head.version == 0 {
+		err = s.appendHead(task, 0, &Head{
+			Format: journalFormat, RootKey: rootKey, TailCount: tailCount, SealerID: s.sealerID,
+			SignedCheckpoint: s.options.CheckpointSigner.SignCheckpoint(0, evidence.ComputeRoot(nil), 0),
+		}, nil)
+		if errors.Is(err, txn.ErrJournalConflict) {
+			_, err = s.ReadHead(task, s.getDeadline())
+		}
+	}
+	switch {
+	case err != nil:
+		return err
+	case !bytes.Equal(s.head.RootKey, rootKey):
+		return fmt.Errorf("the gateway's keys were issued by root key %s, but the log belongs to root key %s",
+			evidence.ComputeKeyID(rootKey), evidence.ComputeKeyID(s.head.RootKey))
+	case s.head.TailCount != tailCount:
+		return fmt.Errorf("evidence_tail_count=%d differs from the cluster's %d", tailCount, s.head.TailCount)
+	}
+	return nil
+}
+
+// runStep seals one round if this gateway is the active sealer or should take over. isBehind
+// reports that the round ended early.
+func (s *Sealer) runStep(task *eventloop.Task, overdueLimit time.Duration) (isBehind bool, err error) {
+	bound, err := s.chooseBound(task)
+	if err != nil {
+		return false, err
+	}
+	head, err := s.ReadHead(task, s.getDeadline())
+	if err != nil {
+		return false, err
+	}
+	isOverdue := s.options.Loop.Now()-s.headChangeTime > s.getInterval()+overdueLimit
+	isRevoked := s.isCheckpointKeyRevoked || slices.Contains(head.RevokedKeys, s.options.CheckpointSigner.GetKeyID())
+	if isRevoked || bound <= head.Timestamp || (!s.IsActive() && !isOverdue) {
+		return false, nil
+	}
+	return s.sealRound(task, head, bound)
+}
+
+// chooseBound returns the newest oracle timestamp that arrived at least boundAge ago, or zero.
+func (s *Sealer) chooseBound(task *eventloop.Task) (uint64, error) {
+	timestamp, err := s.getTimestamp(task, s.getDeadline())
+	if err != nil {
+		return 0, err
+	}
+	now := s.options.Loop.Now()
+	s.samples = append(s.samples, timestampSample{timestamp: timestamp, arrivalTime: now})
+	oldCount := slices.IndexFunc(s.samples, func(sample timestampSample) bool {
+		return now-sample.arrivalTime < s.options.Timing.Apply(boundAge)
+	})
+	if oldCount <= 0 {
+		return 0, nil
+	}
+	s.samples = s.samples[oldCount-1:]
+	return s.samples[0].timestamp, nil
+}
+
+func (s *Sealer) getTimestamp(task *eventloop.Task, deadline time.Duration) (uint64, error) {
+	return eventloop.Await(task, func(done func(uint64, error)) { s.options.Transactions.GetTimestamp(deadline, done) })
+}
+
+// ReadHead returns a head that is at least as new as every head returned by any gateway before.
+func (s *Sealer) ReadHead(task *eventloop.Task, deadline time.Duration) (*Head, error) {
+	s.headReadTime = s.options.Loop.Now()
+	stored, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) {
+		s.options.Transactions.ReadJournalHead(journalID, deadline, done)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read head of the sealed log: %w", err)
+	}
+	if stored.Version > s.head.version {
+		head, err := decodeHead(stored)
+		if err != nil {
+			return nil, err
+		}
+		s.observeHead(head)
+	}
+	return s.head, nil
+}
+
+func (s *Sealer) observeHead(head *Head) {
+	if head.version > s.head.version {
+		s.head, s.headChangeTime = head, s.options.Loop.Now()
+	}
+}
+
+func (s *Sealer) appendHead(task *eventloop.Task, expectedVersion uint64, head *Head, items [][]byte) error {
+	change := txn.JournalAppend{JournalID: journalID, ExpectedVersion: expectedVersion, HeadValue: protocol.EncodeJSON(head), Items: items}
+	if _, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) {
+		s.options.Transactions.AppendJournal(change, s.getDeadline(), done)
+	}); err != nil {
+		return fmt.Errorf("append checkpoint of size %d: %w", head.Tree.Size, err)
+	}
+	head.version = expectedVersion + 1
+	s.observeHead(head)
+	return nil
+}

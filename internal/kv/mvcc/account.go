@@ -1,0 +1,304 @@
+package mvcc
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// retainedEntryCount is the number of numbered entries that an account with locks keeps in memory,
+// so that a read that waited on a hot account finds its balance without a scan.
+const retainedEntryCount = 2048
+
+// recentEntry is a committed entry in memory. Its SequenceNumber and Balance are zero until it is
+// numbered.
+type recentEntry struct {
+	Entry
+	// isStored means that storage.ColumnLock has a row for the unnumbered entry.
+	isStored bool
+}
+
+// account is the state of an account that has locks or that the current operation uses.
+type account struct {
+	indexLink[account]
+	block   *arenaBlock[account]
+	cacheID cacheID
+	// row is empty if the account does not exist. profile aliases it.
+	row []byte
+	profile
+	head                head
+	isCached, isIndexed bool
+
+	// balance includes the unnumbered entries. debitSum and creditSum are the magnitudes of the Add
+	// locks. Invariant: minimum <= balance-debitSum and balance+creditSum <= math.MaxInt64.
+	balance             int64
+	debitSum, creditSum uint64
+	locks               lockList
+	reservation         *lock
+
+	// entries and then backlog are a suffix of the committed entries, in commit order. The first
+	// numberedCount are numbered. unsavedCount counts the unnumbered entries without isStored.
+	// backlog is nil if it would be empty.
+	entries                     []recentEntry
+	backlog                     *backlog
+	numberedCount, unsavedCount int
+
+	// These back key, row and entries when they fit, which saves three cache misses.
+	inlineKey     [40]byte
+	inlineRow     [cachedRowCapacity]byte
+	inlineEntries [1]recentEntry
+}
+
+var accountBlocks = sync.Pool{New: func() any { return new(arenaBlock[account]) }}
+
+// acquireAccount returns the account of key, which may not exist. Pass it to releaseAccount.
+func (m *Machine) acquireAccount(key []byte) *account {
+	hash := hashKey(key)
+	if locked := m.accounts.findObject(hash, key); locked != nil {
+		return locked
+	}
+	loaded, block := m.accountArena.allocateObject(&accountBlocks)
+	*loaded = account{}
+	loaded.object, loaded.block, loaded.cacheID = loaded, block, m.cache.computeID(m.id, key)
+	loaded.hash, loaded.key = hash, append(loaded.inlineKey[:0], key...)
+	loaded.row, loaded.entries = loaded.inlineRow[:0], loaded.inlineEntries[:0]
+	if slot, found := m.cache.getSlot(loaded.cacheID); found {
+		loaded.setRow(slot.row[:slot.rowSize])
+		loaded.head, loaded.isCached = slot.head, true
+	} else if row, exists := m.rows.Get(storage.ColumnData, key); exists {
+		loaded.setRow(row)
+		loaded.head = m.loadHead(key, maxTimestamp)
+		m.recordCacheMiss()
+	}
+	loaded.balance = loaded.head.balance
+	return loaded
+}
+
+// releaseAccount keeps an account that has locks in m.accounts, and moves any other to the cache.
+func (m *Machine) releaseAccount(released *account) {
+	switch {
+	case released == nil:
+	case released.locks.oldest == nil:
+		if released.isIndexed {
+			m.accounts.removeLink(&released.indexLink)
+		}
+		if released.isPresent() && !released.isCached {
+			m.cache.putSlot(released.cacheID, released.row, released.head)
+		}
+		m.accountArena.releaseObject(&accountBlocks, released.block)
+	case !released.isIndexed:
+		m.accounts.addLink(&released.indexLink)
+		released.isIndexed = true
+	}
+}
+
+func (a *account) isPresent() bool { return len(a.row) > 0 }
+
+func (a *account) setRow(row []byte) {
+	a.row = append(a.row[:0], row...)
+	reader := codec.NewReader(a.row)
+	a.profile = readProfile(&reader)
+	assertRowDecoded(reader.Err(), a.key)
+}
+
+func (a *account) getUnnumbered() []recentEntry {
+	a.drainBacklog(math.MaxUint64)
+	return a.entries[a.numberedCount:]
+}
+
+// countEntriesUpTo returns the number of elements of a.entries that committed at or before timestamp.
+func (a *account) countEntriesUpTo(timestamp uint64) int {
+	return sort.Search(len(a.entries), func(index int) bool { return a.entries[index].CommitTimestamp > timestamp })
+}
+
+func (a *account) attachLock(added *lock) {
+	a.locks.pushLock(added, scopeAccount)
+	switch {
+	case added.kind == lockReservation:
+		a.reservation = added
+	case added.kind == lockAdd && added.amount < 0:
+		a.debitSum += uint64(-added.amount)
+	case added.kind == lockAdd:
+		a.creditSum += uint64(added.amount)
+	}
+}
+
+func (a *account) detachLock(removed *lock) {
+	a.locks.removeLock(removed, scopeAccount)
+	switch {
+	case removed.kind == lockReservation:
+		a.reservation = nil
+	case removed.kind == lockAdd && removed.amount < 0:
+		a.debitSum -= uint64(-removed.amount)
+	case removed.kind == lockAdd:
+		a.creditSum -= uint64(removed.amount)
+	}
+}
+
+func (m *Machine) prewriteAdd(key []byte, reader *codec.Reader) Status {
+	content := lockContent{Attempt: readAttempt(reader), kind: lockAdd, amount: reader.ReadVarint(), priority: reader.ReadUvarint()}
+	guard := reader.ReadRest()
+	if reader.Err() != nil {
+		return StatusMalformed
+	}
+	own := m.findSecondaryLock(key, content.StartTimestamp)
+	if own != nil && own.kind != lockReservation {
+		return StatusOK
+	}
+	target := m.acquireAccount(key)
+	defer m.releaseAccount(target)
+	if !target.isPresent() || !bytes.Equal(guard, target.guard) {
+		return StatusRejected
+	}
+	if content.amount < 0 {
+		return m.admitDebit(target, content, own)
+	}
+	// The differences of two int64 values below are exact in uint64.
+	if uint64(content.amount) > uint64(math.MaxInt64-target.balance)-target.creditSum {
+		return StatusRejected
+	}
+	m.createLock(content, key, nil, target)
+	return StatusOK
+}
+
+// admitDebit locks target if the debit is covered whichever other locks commit, and leaves room for
+// a reservation that has precedence. own is the attempt's reservation, or nil.
+func (m *Machine) admitDebit(target *account, content lockContent, own *lock) Status {
+	magnitude, available := uint64(-content.amount), uint64(target.balance-target.minimum)
+	unlocked := available - target.debitSum
+	reservation := target.reservation
+	mustYield := reservation != nil && reservation != own && (content.priority == 0 || reservation.priority <= content.priority)
+	if mustYield {
+		unlocked -= min(unlocked, uint64(-reservation.amount))
+	}
+	switch {
+	case magnitude <= unlocked:
+		if own != nil {
+			m.removeAccountLock(own)
+		}
+		m.createLock(content, target.key, nil, target)
+		return StatusOK
+	case magnitude > available || content.priority == 0 || mustYield:
+		if own != nil {
+			m.removeAccountLock(own)
+		}
+		return StatusRejected
+	case own == nil:
+		if reservation != nil {
+			m.removeAccountLock(reservation)
+		}
+		content.kind = lockReservation
+		m.createLock(content, target.key, nil, target)
+	}
+	return StatusReserved
+}
+
+func (m *Machine) prewritePut(key []byte, reader *codec.Reader) Status {
+	content := lockContent{Attempt: readAttempt(reader), kind: lockPut, amount: reader.ReadVarint()}
+	guard := reader.ReadRest()
+	if reader.Err() != nil || content.amount > 0 {
+		return StatusMalformed
+	}
+	if m.findSecondaryLock(key, content.StartTimestamp) != nil {
+		return StatusOK
+	}
+	target := m.acquireAccount(key)
+	defer m.releaseAccount(target)
+	if target.isPresent() || target.locks.oldest != nil {
+		return StatusRejected
+	}
+	m.createLock(content, key, guard, target)
+	return StatusOK
+}
+
+// resolveAccountLock removes held, after committing it if commit is above its start timestamp.
+func (m *Machine) resolveAccountLock(held *lock, commit uint64) {
+	target := held.account
+	switch {
+	case commit == held.StartTimestamp:
+	case held.kind == lockPut:
+		opened := profile{openTimestamp: commit, minimum: held.amount, guard: held.value}
+		m.valueBuffer = opened.appendTo(m.valueBuffer[:0])
+		target.setRow(m.valueBuffer)
+		m.rows.Set(storage.ColumnData, target.key, target.row)
+	case held.kind == lockAdd:
+		target.addEntry(Entry{StartTimestamp: held.StartTimestamp, CommitTimestamp: commit, Amount: held.amount})
+	}
+	m.removeAccountLock(held)
+	m.releaseAccount(target)
+}
+
+// addEntry records a commit, unless a delayed copy of a prewrite has locked the account again after
+// the same commit. The entry waits for all present locks, since any of them may commit below it.
+func (a *account) addEntry(entry Entry) {
+	index := len(a.entries)
+	if index > 0 && a.entries[index-1].CommitTimestamp >= entry.CommitTimestamp {
+		index = a.countEntriesUpTo(entry.CommitTimestamp)
+	}
+	if entry.CommitTimestamp <= a.head.commitTimestamp || index > 0 && a.entries[index-1].CommitTimestamp == entry.CommitTimestamp {
+		return
+	}
+	if !a.insertEntry(index, recentEntry{Entry: entry}) {
+		return
+	}
+	a.balance += entry.Amount
+	a.unsavedCount++
+	a.locks.newest.raiseNumberingBound(entry.CommitTimestamp)
+}
+
+func (l *lock) raiseNumberingBound(bound uint64) {
+	if bound > l.numberingBound {
+		l.numberingBound, l.isSaved = bound, false
+	}
+}
+
+// removeAccountLock passes the entries that wait for removed to the next older lock, or numbers
+// them if there is none.
+func (m *Machine) removeAccountLock(removed *lock) {
+	if older := removed.links[scopeAccount].older; older != nil {
+		older.raiseNumberingBound(removed.numberingBound)
+	} else {
+		m.numberEntries(removed.account, removed.numberingBound)
+	}
+	m.removeLock(removed)
+}
+
+// numberEntries writes the rows of the unnumbered entries that committed at or before bound.
+func (m *Machine) numberEntries(target *account, bound uint64) {
+	target.drainBacklog(bound)
+	for ; target.numberedCount < len(target.entries); target.numberedCount++ {
+		entry := &target.entries[target.numberedCount]
+		if entry.CommitTimestamp > bound {
+			break
+		}
+		target.head, target.isCached = target.head.numberEntry(&entry.Entry), false
+		if entry.isStored {
+			m.rows.Delete(storage.ColumnLock, m.buildTaggedKey(target.key, tagUnnumbered, entry.CommitTimestamp))
+		} else {
+			target.unsavedCount--
+		}
+		m.keyBuffer = keyspace.AppendDescending(append(m.keyBuffer[:0], target.key...), entry.CommitTimestamp)
+		m.valueBuffer = entry.appendRow(m.valueBuffer[:0])
+		m.rows.Set(storage.ColumnData, m.keyBuffer, m.valueBuffer)
+	}
+	if droppedCount := target.numberedCount - retainedEntryCount; droppedCount >= max(retainedEntryCount, len(target.entries)/2) {
+		target.entries = slices.Delete(target.entries, 0, droppedCount)
+		target.numberedCount = retainedEntryCount
+	}
+}
+
+// numberEntry sets the sequence number and balance of the entry that follows h, and returns the new head.
+func (h head) numberEntry(entry *Entry) head {
+	entry.SequenceNumber, entry.Balance = h.sequenceNumber+1, h.balance+entry.Amount
+	return entry.getHead()
+}
+
+func (e *Entry) getHead() head {
+	return head{commitTimestamp: e.CommitTimestamp, sequenceNumber: e.SequenceNumber, balance: e.Balance}
+}

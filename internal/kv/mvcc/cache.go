@@ -1,0 +1,201 @@
+package mvcc
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/base/prefetch"
+)
+
+const (
+	shardBits = 8
+	// An account is in one of the probeCount slots from its position on.
+	probeCount     = 128
+	cacheSlotBytes = 64
+	// cachedRowCapacity is the size of the largest account row that fits in a slot.
+	cachedRowCapacity = 21
+)
+
+// cacheID identifies an account within one lineage of rows, in a fixed size whatever its key.
+type cacheID struct {
+	// position selects the shard and the slot. It is cheap to compute.
+	position uint32
+	// digest is a truncated SHA-256 with a secret salt.
+	digest [12]byte
+}
+
+func getCachePosition(lineage uint64, accountKey []byte) uint32 {
+	const multiplier = 0x9e3779b97f4a7c15
+	return uint32((keyspace.GetKeyPrefix(accountKey)>>24 + lineage*multiplier) * multiplier >> 32)
+}
+
+// head summarizes the newest numbered entry of an account. It is zero if there is none.
+type head struct {
+	commitTimestamp uint64
+	sequenceNumber  uint64
+	balance         int64
+}
+
+// cacheSlot has no pointers, so the garbage collector does not scan the cache. It is empty if
+// rowSize is zero, and never becomes empty again.
+type cacheSlot struct {
+	id   cacheID
+	head head
+	// epoch is the cache's epoch at the latest write.
+	epoch   uint16
+	rowSize uint8
+	row     [cachedRowCapacity]byte
+}
+
+type cacheShard struct {
+	mutex     sync.Mutex
+	slots     []cacheSlot
+	usedCount int
+	// evictedEpoch is the highest epoch among the slots that were evicted.
+	evictedEpoch uint16
+	_            [22]byte // Pads the shard to one cache line.
+}
+
+// Cache holds the rows and heads of recently used accounts for all ranges of a store, in a hash
+// table that grows on demand up to a byte budget. It is safe for concurrent use.
+type Cache struct {
+	shards [1 << shardBits]cacheShard
+	// tables repeats the slots of each shard for prefetchSlot, which takes no mutex.
+	tables       [1 << shardBits]atomic.Pointer[[]cacheSlot]
+	maxSlotCount int
+	salt         uint64
+	// epoch counts the calls of beginEpoch.
+	epoch  atomic.Uint32
+	closed closedLocks
+}
+
+// NewCache returns a cache that uses at most budgetBytes. An account takes 64 bytes, and misses
+// are rare while the cache is at most two thirds full.
+func NewCache(budgetBytes int64) *Cache {
+	var salt [8]byte
+	_, _ = rand.Read(salt[:]) // Documented never to fail. No slot's position depends on the salt.
+	return &Cache{maxSlotCount: int(budgetBytes / cacheSlotBytes >> shardBits), salt: binary.LittleEndian.Uint64(salt[:])}
+}
+
+func (c *Cache) computeID(lineage uint64, accountKey []byte) cacheID {
+	var buffer [96]byte
+	sum := sha256.Sum256(append(binary.LittleEndian.AppendUint64(buffer[:0], c.salt+lineage), accountKey...))
+	return cacheID{getCachePosition(lineage, accountKey), [12]byte(sum[:])}
+}
+
+func getShardIndex(position uint32) uint32 { return position >> (32 - shardBits) }
+
+func getFirstSlotIndex(slotCount int, position uint32) int {
+	return int(uint64(position<<shardBits) * uint64(slotCount) >> 32)
+}
+
+func (c *Cache) prefetchSlot(position uint32) {
+	shardIndex := getShardIndex(position)
+	prefetch.ForWrite(&c.shards[shardIndex].mutex)
+	if slots := c.tables[shardIndex].Load(); slots != nil {
+		index := getFirstSlotIndex(len(*slots), position)
+		prefetch.ForWrite(&(*slots)[index])
+		prefetch.ForWrite(&(*slots)[min(index+1, len(*slots)-1)])
+	}
+}
+
+// findSlot returns the slot that has id, else the first empty one, else one with the lowest epoch.
+// It returns nil if the shard has no slots.
+func (s *cacheShard) findSlot(id cacheID) (oldest *cacheSlot) {
+	index := getFirstSlotIndex(len(s.slots), id.position)
+	for range min(probeCount, len(s.slots)) {
+		slot := &s.slots[index]
+		if slot.rowSize == 0 || slot.id == id {
+			return slot
+		}
+		if oldest == nil || slot.epoch < oldest.epoch {
+			oldest = slot
+		}
+		if index++; index == len(s.slots) {
+			index = 0
+		}
+	}
+	return oldest
+}
+
+func (c *Cache) getSlot(id cacheID) (cacheSlot, bool) {
+	shard := &c.shards[getShardIndex(id.position)]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if slot := shard.findSlot(id); slot != nil && slot.rowSize != 0 && slot.id == id {
+		return *slot, true
+	}
+	return cacheSlot{}, false
+}
+
+// putSlot stores the current state of an account.
+func (c *Cache) putSlot(id cacheID, row []byte, newest head) {
+	c.storeSlot(id, row, newest, 0)
+}
+
+// beginEpoch returns the epoch for storeSlot of a snapshot that is taken now, or 0 if none is left.
+func (c *Cache) beginEpoch() uint16 {
+	for epoch := c.epoch.Load(); epoch < math.MaxUint16; epoch = c.epoch.Load() {
+		if c.epoch.CompareAndSwap(epoch, epoch+1) {
+			return uint16(epoch + 1)
+		}
+	}
+	return 0
+}
+
+// storeSlot is putSlot if snapshotEpoch is 0. Otherwise the state is that of a snapshot. If the
+// account has changed since, it has a slot, or is about to get one, or a slot of that epoch or a
+// later one has been evicted; the state is stored in no other case but the second.
+//
+// An account row never changes, so a row that is too large for a slot leaves no stale slot behind.
+func (c *Cache) storeSlot(id cacheID, row []byte, newest head, snapshotEpoch uint16) {
+	if len(row) > cachedRowCapacity || c.maxSlotCount <= 0 {
+		return
+	}
+	shardIndex := getShardIndex(id.position)
+	shard := &c.shards[shardIndex]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	slot, epoch := shard.findSlot(id), uint16(c.epoch.Load())
+	if len(shard.slots) < c.maxSlotCount && (2*shard.usedCount >= len(shard.slots) || slot.rowSize != 0 && slot.id != id) {
+		// Shards start at different sizes, so that they do not all double at once.
+		c.resizeShard(shardIndex, min(max(2*len(shard.slots), 16+int(shardIndex)/16), c.maxSlotCount))
+		slot = shard.findSlot(id)
+	}
+	if snapshotEpoch != 0 {
+		if epoch = snapshotEpoch - 1; shard.evictedEpoch > epoch || slot.rowSize != 0 && (slot.id == id || slot.epoch > epoch) {
+			return
+		}
+	}
+	shard.claimSlot(slot, id)
+	slot.head, slot.epoch, slot.rowSize = newest, epoch, uint8(copy(slot.row[:], row))
+}
+
+// claimSlot gives id the result of findSlot.
+func (s *cacheShard) claimSlot(slot *cacheSlot, id cacheID) {
+	if slot.rowSize == 0 {
+		s.usedCount++
+	} else if slot.id != id {
+		s.evictedEpoch = max(s.evictedEpoch, slot.epoch)
+	}
+	slot.id = id
+}
+
+func (c *Cache) resizeShard(shardIndex uint32, slotCount int) {
+	shard, slots := &c.shards[shardIndex], make([]cacheSlot, slotCount)
+	oldSlots := shard.slots
+	shard.slots, shard.usedCount = slots, 0
+	for index := range oldSlots {
+		if moved := &oldSlots[index]; moved.rowSize != 0 {
+			slot := shard.findSlot(moved.id)
+			shard.claimSlot(slot, moved.id)
+			*slot = *moved
+		}
+	}
+	c.tables[shardIndex].Store(&slots)
+}

@@ -1,0 +1,175 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// MaxEntryLimit is the highest limit of a read of entries.
+const MaxEntryLimit = 1 << 14
+
+// scanEntries visits the range's entry rows of an account that committed in [low, high].
+func (m *Machine) scanEntries(accountKey []byte, low, high uint64, isDescending bool, visit func(Entry) bool) {
+	keys := keyspace.AppendDescending(append(m.keyBuffer[:0], accountKey...), high)
+	startSize := len(keys)
+	keys = append(keyspace.AppendDescending(append(keys, accountKey...), low), 0)
+	m.keyBuffer = keys
+	scan := m.rows.ScanReverse
+	if isDescending {
+		scan = m.rows.ScanPrepended
+	}
+	scan(storage.ColumnData, keys[:startSize], keys[startSize:], func(key, row []byte) bool {
+		reader := codec.NewReader(row)
+		entry := readEntry(&reader, getDescending(key))
+		assertRowDecoded(reader.Finish(), key)
+		return visit(entry)
+	})
+}
+
+// loadHead returns the range's newest entry row of an account at timestamp, or the zero head.
+func (m *Machine) loadHead(accountKey []byte, timestamp uint64) (newest head) {
+	m.scanEntries(accountKey, 0, timestamp, true, func(entry Entry) bool {
+		newest = entry.getHead()
+		return false
+	})
+	return newest
+}
+
+// getHistorySplit returns the commit timestamp at which boundary divides the history of the
+// account, or 0 if it does not. Entries at or below that timestamp are after the boundary.
+func getHistorySplit(boundary, accountKey []byte) uint64 {
+	if len(boundary) != len(accountKey)+timestampSize || !bytes.HasPrefix(boundary, accountKey) {
+		return 0
+	}
+	return getDescending(boundary)
+}
+
+// blockOnAccount reports whether a read of target at timestamp must wait. Every lock commits
+// above the newest numbered entry, so a read at or below that entry never waits.
+func (w *lockWait) blockOnAccount(target *account, timestamp, ignoredStart uint64) bool {
+	return timestamp > target.head.commitTimestamp &&
+		w.blockOnList(target.locks, lockFilter{scope: scopeAccount, maxStart: timestamp, ignoredStart: ignoredStart})
+}
+
+// findHead returns the state of the account at timestamp if its entries in memory determine it.
+func (a *account) findHead(timestamp uint64) (head, bool) {
+	a.drainBacklog(timestamp)
+	count := a.countEntriesUpTo(timestamp)
+	if timestamp < a.head.commitTimestamp {
+		if count == 0 {
+			return head{}, false
+		}
+		return a.entries[count-1].getHead(), true
+	}
+	// Recent timestamps are the common case, so subtract the newer entries from the total.
+	state := head{sequenceNumber: a.head.sequenceNumber + uint64(count-a.numberedCount), balance: a.balance}
+	if a.backlog != nil {
+		state.balance -= a.backlog.amountSum
+	}
+	for index := count; index < len(a.entries); index++ {
+		state.balance -= a.entries[index].Amount
+	}
+	return state, true
+}
+
+func (m *Machine) readAccount(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
+	timestamp, ignoredStart := reader.ReadUint64(), reader.ReadUvarint()
+	if reader.Finish() != nil {
+		return appendStatus(result, StatusMalformed)
+	}
+	target := m.acquireAccount(key)
+	defer m.releaseAccount(target)
+	if wait.blockOnAccount(target, timestamp, ignoredStart) {
+		return result
+	}
+	if !target.isPresent() || target.openTimestamp > timestamp {
+		return appendStatus(result, StatusNotFound)
+	}
+	state, isInMemory := target.findHead(timestamp)
+	if !isInMemory {
+		state = m.loadHead(key, timestamp)
+	}
+	needsHistory := state.sequenceNumber == 0 && getHistorySplit(m.span.EndKey, key) != 0
+	result = binary.AppendVarint(codec.AppendBool(appendStatus(result, StatusOK), needsHistory), state.balance)
+	return append(codec.AppendUvarint(result, state.sequenceNumber), target.row...)
+}
+
+// visitUnnumbered visits the unnumbered entries that committed in [low, high], with the sequence
+// numbers and balances that they will get. No lock may still commit at or below high.
+func (a *account) visitUnnumbered(low, high uint64, isDescending bool, visit func(Entry) bool) bool {
+	low = max(low, a.head.commitTimestamp+1)
+	if low > high {
+		return true
+	}
+	a.drainBacklog(high)
+	entries := a.entries[a.countEntriesUpTo(low-1):a.countEntriesUpTo(high)]
+	if isDescending {
+		state, _ := a.findHead(high)
+		for _, entry := range slices.Backward(entries) {
+			entry.SequenceNumber, entry.Balance = state.sequenceNumber, state.balance
+			state.sequenceNumber, state.balance = state.sequenceNumber-1, state.balance-entry.Amount
+			if !visit(entry.Entry) {
+				return false
+			}
+		}
+		return true
+	}
+	state, _ := a.findHead(low - 1)
+	for _, entry := range entries {
+		state = state.numberEntry(&entry.Entry)
+		if !visit(entry.Entry) {
+			return false
+		}
+	}
+	return true
+}
+
+// readEntries relies on the rule for split keys: a range that holds an entry key of the account
+// but not its row holds only timestamps below the newest numbered entry, where nothing can commit.
+func (m *Machine) readEntries(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
+	accountKey, first := key[:len(key)-timestampSize], getDescending(key)
+	last, limit := reader.ReadUint64(), reader.ReadUvarint()
+	low, high, isDescending := min(first, last), max(first, last), first > last
+	if reader.Finish() != nil || limit == 0 || limit > MaxEntryLimit || high > maxTimestamp {
+		return appendStatus(result, StatusMalformed)
+	}
+	var target *account
+	if m.span.ContainsKey(accountKey) {
+		target = m.acquireAccount(accountKey)
+		defer m.releaseAccount(target)
+		if wait.blockOnAccount(target, high, 0) {
+			return result
+		}
+	}
+	result = appendStatus(result, StatusOK)
+	resumeOffset := len(result)
+	result = codec.AppendUint64(result, uint64(0))
+	visit := func(entry Entry) bool {
+		result = entry.appendRow(codec.AppendUint64(result, entry.CommitTimestamp))
+		limit--
+		return limit > 0
+	}
+	var resume uint64
+	if isDescending {
+		if target == nil || target.visitUnnumbered(low, high, true, visit) {
+			m.scanEntries(accountKey, low, high, true, visit)
+		}
+		resume = getHistorySplit(m.span.EndKey, accountKey)
+	} else {
+		m.scanEntries(accountKey, low, high, false, visit)
+		if target == nil {
+			resume = getHistorySplit(m.span.StartKey, accountKey) + 1
+		} else if limit > 0 {
+			target.visitUnnumbered(low, high, false, visit)
+		}
+	}
+	if limit > 0 && low <= resume && resume <= high {
+		binary.BigEndian.PutUint64(result[resumeOffset:], resume)
+	}
+	return result
+}

@@ -1,0 +1,168 @@
+package mvcc
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// lockKind is stored in lock rows.
+type lockKind uint8
+
+const (
+	lockPrimary lockKind = iota + 1
+	lockEvidence
+	lockPut
+	lockAdd
+	// lockReservation is a debit that is not admitted yet, and that later debits must leave room for.
+	lockReservation
+)
+
+// scope selects one of the two lists that a lock is on.
+type scope uint8
+
+const (
+	scopeRange scope = iota
+	scopeAccount
+)
+
+// lockList is a doubly linked list in arrival order.
+type lockList struct{ oldest, newest *lock }
+
+// lockContent is the replicated part of a lock.
+type lockContent struct {
+	Attempt
+	kind    lockKind
+	arrival uint64
+	// amount is the change of an Add or reservation, or the minimum of a Put.
+	amount   int64
+	priority uint64
+	// numberingBound is the highest commit timestamp among the account's entries that wait for this
+	// lock, and for the older ones, before they are numbered.
+	numberingBound uint64
+}
+
+type lock struct {
+	indexLink[lock]
+	block *arenaBlock[lock]
+	// inlineBytes backs key and value when they fit, which saves two cache misses.
+	inlineBytes [48]byte
+	lockContent
+	// value is the fingerprint of a primary, the guard of a Put, or the evidence.
+	value []byte
+	// valueBuffer backs a larger value, and is recycled with the lock.
+	valueBuffer []byte
+
+	links   [2]struct{ older, newer *lock }
+	account *account
+	reads   []*deferredRead
+	// isStored means that storage has a row for the lock, and isSaved that the row is current.
+	isStored, isSaved bool
+	// createdAt and retryAt are local times that only the resolver uses.
+	createdAt, retryAt time.Duration
+}
+
+// lockIdentity identifies a lock within a range and the ranges that split from it.
+type lockIdentity struct{ startTimestamp, arrival uint64 }
+
+func (l *lock) getIdentity() lockIdentity { return lockIdentity{l.StartTimestamp, l.arrival} }
+
+// ownerLocks counts the locks of one owner.
+type ownerLocks struct {
+	owner protocol.OwnerID
+	count int
+}
+
+var lockBlocks = sync.Pool{New: func() any { return new(arenaBlock[lock]) }}
+
+func (l *lockList) pushLock(added *lock, listScope scope) {
+	added.links[listScope].older = l.newest
+	if l.newest == nil {
+		l.oldest = added
+	} else {
+		l.newest.links[listScope].newer = added
+	}
+	l.newest = added
+}
+
+func (l *lockList) removeLock(removed *lock, listScope scope) {
+	links := removed.links[listScope]
+	if links.older == nil {
+		l.oldest = links.newer
+	} else {
+		links.older.links[listScope].newer = links.newer
+	}
+	if links.newer == nil {
+		l.newest = links.older
+	} else {
+		links.newer.links[listScope].older = links.older
+	}
+}
+
+func (m *Machine) findSecondaryLock(key []byte, startTimestamp uint64) *lock {
+	return m.index.findObject(startTimestamp, key)
+}
+
+// createLock adds a lock with the next arrival number. lockedAccount is nil outside the account table.
+func (m *Machine) createLock(content lockContent, key, value []byte, lockedAccount *account) {
+	m.lastArrival++
+	content.arrival = m.lastArrival
+	m.insertLock(content, key, value, lockedAccount)
+}
+
+func (m *Machine) insertLock(content lockContent, key, value []byte, lockedAccount *account) *lock {
+	added, block := m.lockArena.allocateObject(&lockBlocks)
+	valueBuffer := added.valueBuffer[:0]
+	*added = lock{}
+	added.object, added.block, added.valueBuffer = added, block, valueBuffer
+	added.lockContent, added.account, added.createdAt = content, lockedAccount, m.host.GetTime()
+	added.key = append(added.inlineBytes[:0], key...)
+	if len(key)+len(value) <= len(added.inlineBytes) {
+		added.value = append(added.key[len(key):], value...)
+	} else {
+		added.valueBuffer = append(added.valueBuffer, value...)
+		added.value = added.valueBuffer
+	}
+	m.locks.pushLock(added, scopeRange)
+	m.countLocks(content.Owner, 1)
+	if added.hash = content.StartTimestamp; content.kind == lockPrimary {
+		added.hash = hashKey(key)
+	}
+	m.index.addLink(&added.indexLink)
+	if lockedAccount != nil {
+		lockedAccount.attachLock(added)
+	}
+	return added
+}
+
+// removeLock unlinks and recycles a lock.
+func (m *Machine) removeLock(removed *lock) {
+	if removed.isStored {
+		m.rows.Delete(storage.ColumnLock, m.buildLockKey(removed))
+	}
+	for _, read := range removed.reads {
+		m.advanceRead(read, removed)
+	}
+	m.locks.removeLock(removed, scopeRange)
+	m.countLocks(removed.Owner, -1)
+	m.index.removeLink(&removed.indexLink)
+	if removed.account != nil {
+		removed.account.detachLock(removed)
+	}
+	m.lockArena.releaseObject(&lockBlocks, removed.block)
+}
+
+func (m *Machine) countLocks(owner protocol.OwnerID, change int) {
+	for index := range m.owners {
+		if counter := &m.owners[index]; counter.owner == owner {
+			if counter.count += change; counter.count == 0 {
+				m.owners = slices.Delete(m.owners, index, index+1)
+			}
+			return
+		}
+	}
+	m.owners = append(m.owners, ownerLocks{owner: owner, count: change})
+}

@@ -1,0 +1,100 @@
+package mvcc
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// OrphanPolicy decides which locks a range leader hands to the resolver. It affects latency only:
+// checking the primary of any lock is safe.
+type OrphanPolicy struct {
+	IsOwnerAlive func(owner protocol.OwnerID) bool
+	// ElectionGrace is the time that owners get to connect to a new leader.
+	ElectionGrace time.Duration
+	// AgeLimit is the age at which the lock of a live owner becomes an orphan.
+	AgeLimit time.Duration
+	// RetryInterval is the time after which a lock that is still present is returned again.
+	RetryInterval time.Duration
+	// ReadTimeout is the time after which a waiting read gets StatusExpired. It exceeds AgeLimit.
+	ReadTimeout time.Duration
+}
+
+// Orphan is a lock whose primary should be checked.
+type Orphan struct {
+	Attempt
+	// Key is nil for a primary lock, which the check itself removes.
+	Key []byte
+}
+
+// CollectOrphans appends the orphan locks of the range to orphans, oldest first, until it has
+// maxCount elements, and expires the reads that have waited too long. If all owners are alive and
+// no lock is old, its cost does not depend on the number of locks. Call it on the leader's loop.
+func (m *Machine) CollectOrphans(orphans []Orphan, maxCount int, now time.Duration, policy *OrphanPolicy) []Orphan {
+	var deadOwners []protocol.OwnerID
+	if now-m.electedAt >= policy.ElectionGrace {
+		for _, counter := range m.owners {
+			if !policy.IsOwnerAlive(counter.owner) {
+				deadOwners = append(deadOwners, counter.owner)
+			}
+		}
+	}
+	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
+		isOld := now-held.createdAt >= policy.AgeLimit
+		if isOld {
+			m.expireReads(held, now-policy.ReadTimeout)
+		} else if len(deadOwners) == 0 {
+			break
+		}
+		if len(orphans) < maxCount && now >= held.retryAt && (isOld || slices.Contains(deadOwners, held.Owner)) {
+			held.retryAt = now + policy.RetryInterval
+			orphan := Orphan{Attempt: held.Attempt}
+			if held.kind != lockPrimary {
+				orphan.Key = bytes.Clone(held.key)
+			}
+			orphans = append(orphans, orphan)
+		}
+	}
+	return orphans
+}
+
+// expireReads answers the reads that wait for held and arrived at or before cutoff.
+func (m *Machine) expireReads(held *lock, cutoff time.Duration) {
+	held.reads = slices.DeleteFunc(held.reads, func(read *deferredRead) bool {
+		if read.arrivedAt > cutoff {
+			return false
+		}
+		m.deferredCount--
+		m.host.CompleteRead(read.ticket, appendStatus(nil, StatusExpired))
+		return true
+	})
+}
+
+// LockStatus describes the locks of one or more ranges.
+type LockStatus struct {
+	Count int `json:"count"`
+	// The other fields describe the oldest lock. Its age restarts when its state machine is opened.
+	OldestAge     time.Duration `json:"oldest_age"`
+	OldestKey     []byte        `json:"oldest_key"`
+	OldestAttempt Attempt       `json:"oldest_attempt"`
+}
+
+// Merge adds the locks of other to s.
+func (s *LockStatus) Merge(other LockStatus) {
+	count := s.Count + other.Count
+	if s.Count == 0 || other.OldestAge > s.OldestAge {
+		*s = other
+	}
+	s.Count = count
+}
+
+// GetLockStatus describes the locks of the range.
+func (m *Machine) GetLockStatus(now time.Duration) LockStatus {
+	oldest := m.locks.oldest
+	if oldest == nil {
+		return LockStatus{}
+	}
+	return LockStatus{Count: m.index.count, OldestAge: now - oldest.createdAt, OldestKey: bytes.Clone(oldest.key), OldestAttempt: oldest.Attempt}
+}

@@ -1,0 +1,156 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// In storage.ColumnLock, an account key is followed by one of these tags and a timestamp. Both sort
+// before the suffix of every valid split key, so a split leaves these rows with the account row.
+const (
+	tagLock       = 1
+	tagUnnumbered = 2
+	taggedSize    = 1 + timestampSize
+)
+
+func (m *Machine) buildTaggedKey(accountKey []byte, tag byte, timestamp uint64) []byte {
+	m.keyBuffer = codec.AppendUint64(append(append(m.keyBuffer[:0], accountKey...), tag), timestamp)
+	return m.keyBuffer
+}
+
+func (m *Machine) buildLockKey(held *lock) []byte {
+	if held.account == nil {
+		return held.key
+	}
+	return m.buildTaggedKey(held.key, tagLock, held.StartTimestamp)
+}
+
+// saveLocks writes the locks and unnumbered entries that changed since the last call. Their rows
+// are deleted as soon as they are removed from memory.
+func (m *Machine) saveLocks() {
+	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
+		if !held.isSaved {
+			held.isSaved, held.isStored = true, true
+			row := codec.AppendUvarint(append(held.appendTo(m.valueBuffer[:0]), byte(held.kind)), held.arrival)
+			row = codec.AppendUvarint(binary.AppendVarint(row, held.amount), held.priority)
+			m.valueBuffer = append(codec.AppendUvarint(row, held.numberingBound), held.value...)
+			m.rows.Set(storage.ColumnLock, m.buildLockKey(held), m.valueBuffer)
+		}
+		if held.account != nil && held.account.locks.oldest == held {
+			m.saveUnnumberedEntries(held.account)
+		}
+	}
+}
+
+func (m *Machine) saveUnnumberedEntries(saved *account) {
+	entries := saved.getUnnumbered()
+	for index := len(entries) - 1; saved.unsavedCount > 0; index-- {
+		if entry := &entries[index]; !entry.isStored {
+			entry.isStored = true
+			saved.unsavedCount--
+			m.valueBuffer = binary.AppendVarint(codec.AppendUint64(m.valueBuffer[:0], entry.StartTimestamp), entry.Amount)
+			m.rows.Set(storage.ColumnLock, m.buildTaggedKey(saved.key, tagUnnumbered, entry.CommitTimestamp), m.valueBuffer)
+		}
+	}
+}
+
+// closedLocks passes from the machine that was closed last to the two sides of its split, which
+// have its lineage. Only the loop uses it.
+type closedLocks struct {
+	lineage       uint64
+	creationTimes map[lockIdentity]time.Duration
+	// rowKeys are the keys in storage.ColumnLock. The entries of one account are in ascending order.
+	rowKeys [][]byte
+}
+
+func (m *Machine) listClosedLocks() closedLocks {
+	closed := closedLocks{lineage: m.id, creationTimes: make(map[lockIdentity]time.Duration, m.index.count)}
+	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
+		closed.creationTimes[held.getIdentity()] = held.createdAt
+		closed.rowKeys = append(closed.rowKeys, bytes.Clone(m.buildLockKey(held)))
+		if held.account != nil && held.account.locks.oldest == held {
+			for _, entry := range held.account.getUnnumbered() {
+				closed.rowKeys = append(closed.rowKeys, bytes.Clone(m.buildTaggedKey(held.key, tagUnnumbered, entry.CommitTimestamp)))
+			}
+		}
+	}
+	return closed
+}
+
+// scanLockRows reads only the known keys after a split. A scan also steps over the tombstones of all
+// locks that were ever flushed, which blocked the loop for 400 ms (journal/healing-under-load.md).
+func (m *Machine) scanLockRows(visit func(key, row []byte) bool) {
+	if m.cache.closed.lineage != m.id {
+		m.rows.Scan(storage.ColumnLock, m.span.StartKey, m.span.EndKey, visit)
+		return
+	}
+	for _, key := range m.cache.closed.rowKeys {
+		if m.span.ContainsKey(key) {
+			row, found := m.rows.Get(storage.ColumnLock, key)
+			if !found {
+				panic(fmt.Sprintf("range %d: lock row with key=%x was not saved before the split", m.span.ID, key))
+			}
+			visit(key, row)
+		}
+	}
+}
+
+// loadLocks rebuilds the memory structures from the rows of saveLocks.
+func (m *Machine) loadLocks() {
+	type storedEntry struct {
+		accountKey []byte
+		entry      Entry
+	}
+	var locks []lock
+	var entries []storedEntry
+	m.scanLockRows(func(key, row []byte) bool {
+		key = bytes.Clone(key)
+		reader := codec.NewReader(row)
+		var suffix []byte
+		if m.table == keyspace.TableAccount {
+			key, suffix = key[:len(key)-taggedSize], key[len(key)-taggedSize:]
+		}
+		if suffix != nil && suffix[0] == tagUnnumbered {
+			entries = append(entries, storedEntry{key, Entry{
+				CommitTimestamp: binary.BigEndian.Uint64(suffix[1:]), StartTimestamp: reader.ReadUint64(), Amount: reader.ReadVarint(),
+			}})
+		} else {
+			content := lockContent{
+				Attempt: readAttempt(&reader), kind: lockKind(reader.ReadUint8()), arrival: reader.ReadUvarint(),
+				amount: reader.ReadVarint(), priority: reader.ReadUvarint(), numberingBound: reader.ReadUvarint(),
+			}
+			locks = append(locks, lock{lockContent: content, indexLink: indexLink[lock]{key: key}, value: bytes.Clone(reader.ReadRest())})
+		}
+		assertRowDecoded(reader.Finish(), key)
+		return true
+	})
+	slices.SortFunc(locks, func(first, second lock) int { return cmp.Compare(first.arrival, second.arrival) })
+	for index := range locks {
+		stored := &locks[index]
+		var lockedAccount *account
+		if m.table == keyspace.TableAccount {
+			lockedAccount = m.acquireAccount(stored.key)
+		}
+		loaded := m.insertLock(stored.lockContent, stored.key, stored.value, lockedAccount)
+		loaded.isSaved, loaded.isStored = true, true
+		// A range that splits more often than the age limit would otherwise never have an old lock.
+		if createdAt, wasOpen := m.cache.closed.creationTimes[loaded.getIdentity()]; wasOpen {
+			loaded.createdAt = createdAt
+		}
+		m.releaseAccount(lockedAccount)
+	}
+	// An account with unnumbered entries has a lock, so it is in m.accounts.
+	for _, stored := range entries {
+		lockedAccount := m.acquireAccount(stored.accountKey)
+		lockedAccount.entries = append(lockedAccount.entries, recentEntry{Entry: stored.entry, isStored: true})
+		lockedAccount.balance += stored.entry.Amount
+	}
+}

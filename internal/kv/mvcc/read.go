@@ -1,0 +1,136 @@
+package mvcc
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+)
+
+// maxDeferredReadCount bounds the memory of one range's waiting reads.
+const maxDeferredReadCount = 1 << 16
+
+// lockFilter selects the locks of one list that a read waits for. The zero value selects none.
+type lockFilter struct {
+	scope                            scope
+	minStart, maxStart, ignoredStart uint64
+}
+
+// findBlocker returns the first selected lock from candidate toward the older ones.
+func (f lockFilter) findBlocker(candidate *lock) *lock {
+	if f.maxStart == 0 {
+		return nil
+	}
+	for ; candidate != nil; candidate = candidate.links[f.scope].older {
+		if start := candidate.StartTimestamp; f.minStart <= start && start <= f.maxStart && start != f.ignoredStart {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// lockWait records the lock that a query must wait for. A query that has waited gets a nil
+// *lockWait, which never blocks.
+type lockWait struct {
+	blocker *lock
+	filter  lockFilter
+}
+
+// blockOn reports whether the query must wait for held, which may be nil.
+func (w *lockWait) blockOn(held *lock) bool {
+	if w != nil {
+		w.blocker = held
+	}
+	return w != nil && held != nil
+}
+
+// blockOnList reports whether the query must wait for locks of list.
+func (w *lockWait) blockOnList(list lockList, filter lockFilter) bool {
+	if w == nil {
+		return false
+	}
+	w.filter = filter
+	return w.blockOn(filter.findBlocker(list.newest))
+}
+
+// deferredRead is attached to the newest lock that it waits for, and moves only to older locks. It
+// therefore never waits for a lock that arrived after it.
+type deferredRead struct {
+	ticket    multiraft.ReadTicket
+	operation []byte
+	filter    lockFilter
+	arrivedAt time.Duration
+}
+
+// Read implements multiraft.StateMachine.
+func (m *Machine) Read(operation, result []byte, ticket multiraft.ReadTicket) []byte {
+	var wait lockWait
+	result = m.executeQuery(operation, result, &wait)
+	if wait.blocker == nil {
+		m.detachScan(ticket)
+		return result
+	}
+	if m.deferredCount >= maxDeferredReadCount {
+		return appendStatus(result, StatusExpired)
+	}
+	m.deferredCount++
+	wait.blocker.reads = append(wait.blocker.reads, &deferredRead{
+		ticket: ticket, operation: bytes.Clone(operation), filter: wait.filter, arrivedAt: m.host.GetTime(),
+	})
+	return result
+}
+
+func (m *Machine) executeQuery(operation, result []byte, wait *lockWait) []byte {
+	reader := codec.NewReader(operation)
+	operationCode, key := m.readHeader(&reader)
+	switch operationCode {
+	case codeReadRequest:
+		return m.readRequest(key, &reader, result, wait)
+	case codeReadAccount:
+		m.load.observeKey(key)
+		return m.readAccount(key, &reader, result, wait)
+	case codeReadEntries:
+		return m.readEntries(key, &reader, result, wait)
+	case codeReadEvidence:
+		return m.readEvidence(key, &reader, result, wait)
+	case codeReadJournal:
+		return m.readRow(key, &reader, result)
+	case codeReadLoad:
+		return m.readLoad(&reader, result)
+	case codeScan:
+		return m.scanRows(key, &reader, result, wait)
+	default:
+		return appendStatus(result, StatusMalformed)
+	}
+}
+
+// detachScan hands over the scan that the latest query left in m.detachedScan, if there is one.
+func (m *Machine) detachScan(ticket multiraft.ReadTicket) bool {
+	scan := m.detachedScan
+	if m.detachedScan = nil; scan != nil {
+		m.host.DetachRead(ticket, scan)
+	}
+	return scan != nil
+}
+
+// advanceRead moves read from a lock that is being removed to its next blocker.
+func (m *Machine) advanceRead(read *deferredRead, removed *lock) {
+	if blocker := read.filter.findBlocker(removed.links[read.filter.scope].older); blocker != nil {
+		blocker.reads = append(blocker.reads, read)
+	} else {
+		m.readyReads = append(m.readyReads, read)
+	}
+}
+
+// completeReadyReads answers the reads whose last blocker the current operation has removed.
+func (m *Machine) completeReadyReads() {
+	for _, read := range m.readyReads {
+		if m.valueBuffer = m.executeQuery(read.operation, m.valueBuffer[:0], nil); !m.detachScan(read.ticket) {
+			m.host.CompleteRead(read.ticket, m.valueBuffer)
+		}
+	}
+	m.deferredCount -= len(m.readyReads)
+	clear(m.readyReads)
+	m.readyReads = m.readyReads[:0]
+}

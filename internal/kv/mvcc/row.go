@@ -1,0 +1,180 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+)
+
+// Sizes of fixed-length keys and key parts.
+const (
+	timestampSize   = 8
+	requestKeySize  = 1 + keyspace.DigestSize
+	evidenceKeySize = 2 + timestampSize
+	journalKeySize  = 2
+)
+
+// assertRowDecoded panics if a row that this package wrote is malformed. Storage checksums and the
+// format version exclude every cause but a programming error.
+func assertRowDecoded(err error, key []byte) {
+	if err != nil {
+		panic(fmt.Sprintf("decode stored row: key=%x: %v", key, err))
+	}
+}
+
+// getDescending decodes the suffix that keyspace.AppendDescending wrote at the end of key.
+func getDescending(key []byte) uint64 { return ^binary.BigEndian.Uint64(key[len(key)-timestampSize:]) }
+
+func (r *Request) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint64(append(buffer, byte(r.State)), r.StartTimestamp)
+	if !r.State.IsFinal() {
+		return buffer
+	}
+	buffer = codec.AppendUvarint(buffer, r.Timestamp-r.StartTimestamp)
+	return append(codec.AppendBytes(buffer, r.Fingerprint), r.Reason...)
+}
+
+// DecodeRequest decodes a request row. The result aliases row.
+func DecodeRequest(row []byte) (Request, error) {
+	reader := codec.NewReader(row)
+	request := Request{State: RequestState(reader.ReadUint8()), StartTimestamp: readTimestamp(&reader)}
+	if request.State.IsFinal() {
+		request.Timestamp = readLaterTimestamp(&reader, request.StartTimestamp)
+		request.Fingerprint, request.Reason = reader.ReadBytes(), reader.ReadRest()
+	}
+	if request.State > RequestCancelled {
+		reader.Fail()
+	}
+	return request, reader.Finish()
+}
+
+// profile is the content of an account row.
+type profile struct {
+	openTimestamp uint64
+	minimum       int64
+	guard         []byte
+}
+
+// appendTo reverses the bits of minimum, so that both 0 and math.MinInt64 take one byte.
+func (p *profile) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUint64(buffer, p.openTimestamp), bits.Reverse64(uint64(p.minimum)))
+	return append(buffer, p.guard...)
+}
+
+func readProfile(reader *codec.Reader) profile {
+	return profile{
+		openTimestamp: reader.ReadUint64(),
+		minimum:       int64(bits.Reverse64(reader.ReadUvarint())),
+		guard:         reader.ReadRest(),
+	}
+}
+
+// Account is the result of a read of an account.
+type Account struct {
+	OpenTimestamp uint64
+	Minimum       int64
+	Guard         []byte
+	// NeedsHistory reports that the entry that holds Balance and EntryCount is in another range.
+	NeedsHistory bool
+	Balance      int64
+	EntryCount   uint64
+}
+
+// DecodeAccount decodes the payload of a read of an account. The result aliases payload.
+func DecodeAccount(payload []byte) (Account, error) {
+	reader := codec.NewReader(payload)
+	result := Account{NeedsHistory: reader.ReadBool(), Balance: reader.ReadVarint(), EntryCount: reader.ReadUvarint()}
+	row := readProfile(&reader)
+	result.OpenTimestamp, result.Minimum, result.Guard = row.openTimestamp, row.minimum, row.guard
+	return result, reader.Finish()
+}
+
+// appendRow appends the value of the entry's row. The key holds the commit timestamp.
+func (e *Entry) appendRow(buffer []byte) []byte {
+	buffer = binary.AppendVarint(codec.AppendUvarint(buffer, e.CommitTimestamp-e.StartTimestamp), e.Amount)
+	return binary.AppendVarint(codec.AppendUvarint(buffer, e.SequenceNumber), e.Balance)
+}
+
+func readEntry(reader *codec.Reader, commitTimestamp uint64) Entry {
+	return Entry{
+		CommitTimestamp: commitTimestamp,
+		StartTimestamp:  commitTimestamp - reader.ReadUvarint(),
+		Amount:          reader.ReadVarint(),
+		SequenceNumber:  reader.ReadUvarint(),
+		Balance:         reader.ReadVarint(),
+	}
+}
+
+// DecodeEntry decodes an entry row.
+func DecodeEntry(key, row []byte) (accountKey []byte, entry Entry, err error) {
+	accountKey, suffix, ok := keyspace.CutAccountKey(key)
+	if !ok || len(suffix) != timestampSize {
+		return nil, Entry{}, codec.ErrMalformed
+	}
+	reader := codec.NewReader(row)
+	entry = readEntry(&reader, getDescending(key))
+	return accountKey, entry, reader.Finish()
+}
+
+// DecodeEntries appends the entries in the payload of a read of entries. If the read stopped at the
+// boundary of its range, resumeTimestamp is the first commit timestamp beyond it; otherwise it is 0.
+func DecodeEntries(entries []Entry, payload []byte) (extended []Entry, resumeTimestamp uint64, err error) {
+	reader := codec.NewReader(payload)
+	resumeTimestamp = reader.ReadUint64()
+	for reader.Len() > 0 {
+		entries = append(entries, readEntry(&reader, reader.ReadUint64()))
+	}
+	return entries, resumeTimestamp, reader.Err()
+}
+
+// GetEvidenceTimestamp returns the lowest start timestamp whose evidence key is at or after key, in
+// the tail of key. A key shorter than an evidence key is padded with zeros.
+func GetEvidenceTimestamp(key []byte) uint64 {
+	var padded [evidenceKeySize]byte
+	copy(padded[:], key)
+	return binary.BigEndian.Uint64(padded[2:])
+}
+
+// DecodeEvidence decodes an evidence row. The result aliases row.
+func DecodeEvidence(key, row []byte) (Evidence, error) {
+	reader := codec.NewReader(row)
+	start := GetEvidenceTimestamp(key)
+	evidence := Evidence{StartTimestamp: start, CommitTimestamp: readLaterTimestamp(&reader, start), Value: reader.ReadRest()}
+	return evidence, reader.Err()
+}
+
+func (h *JournalHead) appendRow(buffer []byte, writeID uint64) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUint64(buffer, writeID), h.Version)
+	return append(codec.AppendUvarint(buffer, h.ItemCount), h.Value...)
+}
+
+// DecodeJournalHead decodes the head row of a journal. The result aliases row.
+func DecodeJournalHead(row []byte) (head JournalHead, writeID uint64, err error) {
+	reader := codec.NewReader(row)
+	writeID = reader.ReadUint64()
+	head = JournalHead{Version: reader.ReadUvarint(), ItemCount: reader.ReadUvarint(), Value: reader.ReadRest()}
+	return head, writeID, reader.Err()
+}
+
+// DecodeRows calls visit for each row in the payload of a scan, and returns the start key of the
+// remaining rows, which is empty at the end of the scan. All slices alias payload.
+func DecodeRows(payload []byte, visit func(key, row []byte) error) (resumeKey []byte, err error) {
+	reader := codec.NewReader(payload)
+	for {
+		key := reader.ReadBytes()
+		if len(key) == 0 {
+			resumeKey = reader.ReadRest()
+			return resumeKey, reader.Err()
+		}
+		row := reader.ReadBytes()
+		if err := reader.Err(); err != nil {
+			return nil, err
+		}
+		if err := visit(key, row); err != nil {
+			return nil, err
+		}
+	}
+}

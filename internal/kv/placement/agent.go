@@ -1,0 +1,174 @@
+package placement
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+)
+
+// scanPeriod is the number of report intervals between two scans of all local replicas.
+const scanPeriod = 25
+
+// LocalStore is the part of multiraft.Store that an Agent uses.
+type LocalStore interface {
+	GetID() protocol.StoreID
+	GetReplicaCount() int
+	IsHealthy() bool
+	IsIdle() bool
+	SetSlow(isSlow bool)
+	VisitRanges(visit func(protocol.RangeStatus))
+	TakeChangedRanges() []protocol.RangeStatus
+	TakeActiveRanges() []protocol.RangeStatus
+	ObserveDescriptor(descriptor *protocol.Descriptor)
+}
+
+// AgentOptions configures an Agent.
+type AgentOptions struct {
+	Loop     eventloop.Loop
+	Sender   protocol.Sender
+	Logger   *slog.Logger
+	Timing   protocol.Timing
+	Settings Settings
+
+	Name, Rack, Address string
+	// GetLockStatus describes the locks of the ranges that the node leads.
+	GetLockStatus func() mvcc.LockStatus
+	// GetDiskUsage runs outside the loop. If it is nil, the disk never counts as full.
+	GetDiskUsage func() (availableBytes, totalBytes uint64, err error)
+	// GetTimestamp asks the oracle, whose time tells the evidence tail from full evidence ranges.
+	GetTimestamp func(deadline time.Duration, done func(uint64, error))
+}
+
+// Agent is the placement logic of one node: it reports to the placement leader, splits the ranges
+// that the node leads, and hosts a replica of the placement group if the node has one.
+type Agent struct {
+	environment
+	options AgentOptions
+	node    Node
+	store   LocalStore
+	ranges  localRanges
+
+	startTime                  uint64
+	tickCount                  int
+	tickEndTime, loopDelay     time.Duration
+	availableBytes, totalBytes uint64
+	feedback                   reportFeedback
+	lastReportErr              error
+	newTails                   []*protocol.Descriptor
+	isReporting, isSplitting   bool
+	isMeasuringDisk            bool
+	// isIdle selects the interval until the next tick.
+	isIdle bool
+}
+
+// NewAgent returns an agent that is idle until Start.
+func NewAgent(options AgentOptions) *Agent {
+	return &Agent{options: options, environment: environment{
+		loop: options.Loop, sender: options.Sender, timing: options.Timing, settings: options.Settings.applyDefaults(),
+		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+	}}
+}
+
+// OpenStateMachine is the multiraft.OpenStateMachine of keyspace.TablePlacement.
+func (a *Agent) OpenStateMachine(host multiraft.Host, state []byte) multiraft.StateMachine {
+	return openStateMachine(&a.environment, host, state)
+}
+
+// Start begins to report on store.
+func (a *Agent) Start(store LocalStore) {
+	a.store, a.startTime = store, uint64(a.loop.GetWallTime().UnixNano())
+	a.node = Node{Name: a.options.Name, Rack: a.options.Rack, Address: a.options.Address, Store: store.GetID()}
+	a.loop.Post(a.handleTick)
+}
+
+func (a *Agent) handleTick() {
+	a.measureLoopDelay()
+	a.isIdle = a.store.IsIdle() && a.ranges.changed.Len() == 0 && a.ranges.unchecked.Len() < minDescriptorLimit && !a.feedback.IsSampleRequested
+	a.ranges.applyChanges(a.store, a.loop.Now(), a.timing)
+	isScanDue := a.tickCount%scanPeriod == 0
+	if isScanDue && !a.isIdle || a.store.GetReplicaCount() < a.ranges.all.Len() {
+		a.ranges.scanReplicas(a.store)
+	}
+	if isScanDue {
+		a.ranges.queueChecks()
+		a.measureDisk()
+	}
+	a.tickCount++
+	// A store with a stalled disk stays silent, and so counts as down.
+	if a.store.IsHealthy() {
+		a.startSplit()
+		a.sendReport()
+	}
+	a.tickEndTime = a.loop.Now()
+	a.loop.After(a.timing.Apply(getReportInterval(a.isIdle)), a.handleTick)
+}
+
+// GetDiskUsage returns the latest measurement, or zeros before the first.
+func (a *Agent) GetDiskUsage() (availableBytes, totalBytes uint64) {
+	return a.availableBytes, a.totalBytes
+}
+
+func (a *Agent) measureDisk() {
+	if a.options.GetDiskUsage == nil || a.isMeasuringDisk {
+		return
+	}
+	a.isMeasuringDisk = true
+	var availableBytes, totalBytes uint64
+	var err error
+	a.loop.Go(func() { availableBytes, totalBytes, err = a.options.GetDiskUsage() }, func() {
+		a.isMeasuringDisk = false
+		if err != nil {
+			a.logger.Warn("could not measure disk usage", "error", err)
+			return
+		}
+		a.availableBytes, a.totalBytes = availableBytes, totalBytes
+	})
+}
+
+func (a *Agent) sendReport() {
+	if a.isReporting {
+		return
+	}
+	a.isReporting = true
+	nodeReport := a.ranges.buildReport(a.feedback.IsSampleRequested)
+	nodeReport.StartTime, nodeReport.LoopDelay, nodeReport.Locks = a.startTime, a.loopDelay, a.options.GetLockStatus()
+	nodeReport.AvailableBytes, nodeReport.TotalBytes = a.availableBytes, a.totalBytes
+	nodeReport.IsIdle, nodeReport.AvoidDuration = a.isIdle, a.feedback.AvoidDuration
+	nodeReport.NewTails, a.newTails = a.newTails, nil
+	operation := request{Action: actionReport, Node: &a.node, Report: nodeReport}
+	descriptors := a.ranges.listUnconfirmed(max(a.feedback.DescriptorLimit, minDescriptorLimit))
+	for _, descriptor := range descriptors {
+		operation.Descriptors = descriptor.AppendTo(operation.Descriptors)
+	}
+	sendRequest(a.sender, protocol.KindRead, a.loop.Now()+a.timing.Apply(requestTimeout), operation, func(result response, err error) {
+		a.isReporting = false
+		if err == nil {
+			a.handleFeedback(*result.Feedback, descriptors)
+		} else if a.lastReportErr == nil {
+			a.logger.Warn("could not report to placement", "error", err)
+		}
+		a.lastReportErr = err
+	})
+}
+
+func (a *Agent) handleFeedback(feedback reportFeedback, reported []*protocol.Descriptor) {
+	a.feedback = feedback
+	a.store.SetSlow(feedback.AvoidDuration > 0)
+	a.ranges.confirmReported(reported, feedback.Confirmed)
+	for _, descriptor := range feedback.Newer {
+		a.store.ObserveDescriptor(descriptor)
+	}
+	if feedback.IsRegistrationRequired {
+		operation := request{Action: actionRegister, Node: &a.node, Revision: feedback.Revision}
+		sendRequest(a.sender, protocol.KindWrite, a.loop.Now()+a.timing.Apply(requestTimeout), operation, func(_ response, err error) {
+			if err != nil {
+				a.logger.Warn("could not register with placement", "error", err)
+			}
+		})
+	}
+}

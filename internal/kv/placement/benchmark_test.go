@@ -1,0 +1,136 @@
+package placement
+
+import (
+	"encoding/binary"
+	"flag"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+)
+
+var (
+	benchmarkNodeCount = flag.Int("nodes", 1000, "nodes of BenchmarkTenYearsOfData, each with 4,500 replicas")
+	weekCount          = flag.Int("weeks", 8, "server deaths that BenchmarkTenYearsOfData simulates")
+)
+
+// BenchmarkTenYearsOfData runs placement for 1,000 nodes and 1.5 million ranges. Each week a server
+// dies, is repaired and is replaced; idle time is skipped. A move takes one step of 6 s: a mean
+// range of 192 MiB, two at a time, at the snapshot rate limit of 64 MiB/s. Use -benchtime 1x.
+func BenchmarkTenYearsOfData(b *testing.B) {
+	const splitFactor = 1500 / targetCopysetCount
+	for b.Loop() {
+		heapBefore := measureHeap()
+		m := openModel(b, vfs.Default, b.TempDir(), protocol.Timing{Scale: 30})
+		m.bootstrapCluster(makeNodes(*benchmarkNodeCount, 3), BootstrapOptions{RangesPerTable: *benchmarkNodeCount * targetCopysetCount / 2}, splitFactor)
+		m.runUntilIdle()
+		b.ReportMetric(100*m.getDoubleFailureChance(), "initial-fatal-pairs-%")
+		m.copyCount = 0
+		var repairTimes []float64
+		for range *weekCount {
+			repairTimes = append(repairTimes, m.replaceRandomNode().Minutes())
+		}
+		m.requireHealthy(3)
+		b.Log("moves:", m.moveCounts)
+		slices.Sort(repairTimes)
+		b.ReportMetric(repairTimes[len(repairTimes)/2], "median-repair-min")
+		b.ReportMetric(repairTimes[len(repairTimes)-1], "max-repair-min")
+		b.ReportMetric(float64(m.copyCount)/float64(*weekCount), "copies/death")
+		b.ReportMetric(m.schedulerTime.Seconds()*1000/float64(m.stepCount), "ms/scheduler-run")
+		b.ReportMetric(100*m.getDoubleFailureChance(), "fatal-pairs-%")
+		lowest, highest := m.getExtremes(getDataReplicaCount)
+		b.ReportMetric(float64(lowest), "min-replicas")
+		b.ReportMetric(float64(highest), "max-replicas")
+		_, highest = m.getExtremes((*storeState).getCopysetCount)
+		b.ReportMetric(float64(highest), "max-copysets")
+		b.ReportMetric(float64(m.getSummary().RangeCount), "ranges")
+		b.ReportMetric(measureMicroseconds(100, func() { m.machine.leader.planStep() })/1000, "ms/idle-scheduler-run")
+		m.reportReadCosts(b)
+
+		m.flushRows()
+		b.ReportMetric(measureHeap()-heapBefore, "heap-MiB")
+		b.ReportMetric(float64(m.engine.EstimateBytes(keyspace.TablePlacement.GetStartKey(), keyspace.TablePlacement.GetEndKey()))/(1<<20), "disk-MiB")
+		b.ReportMetric(measureMicroseconds(3, m.reopenMachine)/1000, "ms/reopen")
+	}
+}
+
+// replaceRandomNode returns the time from the start of the repair until three copies exist again.
+func (m *model) replaceRandomNode() time.Duration {
+	live := slices.DeleteFunc(slices.Clone(m.nodes), func(node *modelNode) bool { return node.isDown })
+	dead := live[m.world.GetRandom().IntN(len(live))]
+	dead.isDown = true
+	m.runFor(m.machine.settings.ReplaceAfter)
+	startTime := m.world.Now()
+	for m.getSummary().UnderReplicatedRangeCount > 0 {
+		m.runSteps(5)
+	}
+	repairTime := m.world.Now() - startTime
+	m.runUntilIdle()
+	m.addNode(makeNode(len(m.nodes), dead.Rack))
+	m.runUntilIdle()
+	return repairTime
+}
+
+func (m *model) reportReadCosts(b *testing.B) {
+	measureRead := func(count int, makeRequest func() request) float64 {
+		var operations [][]byte
+		for range count {
+			operation := makeRequest()
+			operation.Version = formatVersion
+			operations = append(operations, protocol.EncodeJSON(operation))
+		}
+		return measureMicroseconds(count, func() {
+			require.NotContains(b, string(m.machine.Read(operations[0], nil, multiraft.ReadTicket{})), `"error"`)
+			operations = operations[1:]
+		})
+	}
+	b.ReportMetric(measureRead(100, func() request { return request{Action: actionGetSummary} }), "us/status")
+	b.ReportMetric(measureRead(5000, func() request {
+		key := binary.BigEndian.AppendUint64(keyspace.TableRequest.GetStartKey(), m.world.GetRandom().Uint64())
+		return request{Action: actionListRoutes, Key: key, Limit: lookupRouteCount}
+	}), "us/lookup")
+	hottest := slices.Repeat([]leaderReport{{ID: 1 << 62, StartKey: make([]byte, 17), Term: 10, Load: 100}}, hotRangeCount)
+	b.ReportMetric(measureRead(5000, func() request {
+		return request{Action: actionReport, Node: &m.nodes[len(m.nodes)-1].Node, Report: &report{LeaderCount: 1500, Load: 800, Leaders: hottest}}
+	}), "us/report")
+}
+
+func measureMicroseconds(count int, run func()) float64 {
+	startTime := time.Now()
+	for range count {
+		run()
+	}
+	return time.Since(startTime).Seconds() * 1e6 / float64(count)
+}
+
+// measureHeap returns the live Go heap in MiB.
+func measureHeap() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc) / (1 << 20)
+}
+
+// getDoubleFailureChance returns the fraction of pairs of live stores whose loss stops a range.
+func (m *model) getDoubleFailureChance() float64 {
+	state := m.machine.leader.getClusterState()
+	fatalPairs := make(map[[2]protocol.StoreID]bool)
+	for _, set := range state.copysets {
+		for index, first := range set.stores {
+			for _, second := range set.stores[:index] {
+				if !state.hasQuorum(set, first.Store, second.Store) {
+					fatalPairs[[2]protocol.StoreID{first.Store, second.Store}] = true
+				}
+			}
+		}
+	}
+	liveCount := float64(countFunc(state.stores, isStoreLive))
+	return float64(len(fatalPairs)) / (liveCount * (liveCount - 1) / 2)
+}

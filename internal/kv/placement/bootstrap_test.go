@@ -1,0 +1,69 @@
+package placement
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+func TestBootstrapCoversKeySpaceAndSpreadsLeaders(t *testing.T) {
+	for _, nodeCount := range []int{1, 2, 3, 4, 5, 9, 50, 1000} {
+		const tailCount = 3
+		manifests, err := PlanBootstrap(makeNodes(nodeCount, 3), BootstrapOptions{TailCount: tailCount}, rand.New(rand.NewPCG(1, 2)))
+		require.NoError(t, err)
+		var descriptors []*protocol.Descriptor
+		var leaderCounts []int
+		for _, manifest := range manifests {
+			peers, leaderCount := make(map[protocol.StoreID]bool), 0
+			for _, descriptor := range manifest.Descriptors {
+				for _, replica := range descriptor.Replicas {
+					peers[replica.Store] = true
+					require.Contains(t, manifests[replica.Store-1].Descriptors, descriptor)
+				}
+				if descriptor.Replicas[0].Store == manifest.Store {
+					descriptors, leaderCount = append(descriptors, descriptor), leaderCount+1
+				}
+			}
+			require.LessOrEqual(t, len(peers), 2*targetCopysetCount+2*systemVoterCount)
+			leaderCounts = append(leaderCounts, leaderCount)
+		}
+		require.LessOrEqual(t, slices.Max(leaderCounts)-slices.Min(leaderCounts), 2, "node count %d", nodeCount)
+
+		slices.SortFunc(descriptors, func(a, b *protocol.Descriptor) int { return bytes.Compare(a.StartKey, b.StartKey) })
+		coveredKey, rangeCounts := keyspace.TablePlacement.GetStartKey(), make(map[keyspace.Table]int)
+		for _, descriptor := range descriptors {
+			require.Equal(t, coveredKey, descriptor.StartKey)
+			coveredKey = descriptor.EndKey
+			rangeCounts[keyspace.GetTable(descriptor.StartKey)]++
+		}
+		require.Equal(t, keyspace.TableJournal.GetEndKey(), coveredKey)
+		require.Len(t, rangeCounts, 6)
+		require.Equal(t, tailCount, rangeCounts[keyspace.TableEvidence])
+		require.Len(t, descriptors[1].Replicas, getSystemVoterCount(nodeCount))
+		require.Equal(t, nodeCount == 1, descriptors[0].Replicas[0].Store == descriptors[1].Replicas[0].Store)
+	}
+}
+
+func TestBootstrapRejectsInvalidInput(t *testing.T) {
+	nodes := makeNodes(2, 2)
+	for expected, input := range map[string]struct {
+		nodes   []Node
+		options BootstrapOptions
+	}{
+		"at least one node":       {},
+		"have the name node-1":    {nodes: []Node{nodes[0], nodes[0]}},
+		`name="" address=""`:      {nodes: []Node{{}}},
+		"tail count 257":          {nodes, BootstrapOptions{TailCount: 257}},
+		"ranges per table -1":     {nodes, BootstrapOptions{RangesPerTable: -1}},
+		"ranges per table 100000": {nodes, BootstrapOptions{RangesPerTable: 100_000}},
+	} {
+		_, err := PlanBootstrap(input.nodes, input.options, rand.New(rand.NewPCG(1, 2)))
+		require.ErrorContains(t, err, expected)
+	}
+}

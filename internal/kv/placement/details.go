@@ -1,0 +1,83 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// maxDetailRangeCount limits each list of Details.
+const maxDetailRangeCount = 20
+
+// Details names some of what a Summary counts.
+type Details struct {
+	// No range is in both lists. Only Descriptor and UnhealthyReplicas are set.
+	UnavailableRanges     []protocol.RangeStatus `json:"unavailable_ranges"`
+	UnderReplicatedRanges []protocol.RangeStatus `json:"under_replicated_ranges"`
+	// HotAccountRanges are the busiest account ranges, in descending order of load.
+	HotAccountRanges []HotRange `json:"hot_account_ranges"`
+	// Locks describes the locks of OldestLockNode, which has the oldest one.
+	Locks          mvcc.LockStatus `json:"locks"`
+	OldestLockNode string          `json:"oldest_lock_node"`
+}
+
+// HotRange is a range and its operations per second.
+type HotRange struct {
+	ID       protocol.RangeID `json:"id"`
+	StartKey []byte           `json:"start_key"`
+	Load     float64          `json:"load"`
+}
+
+func (s *clusterState) collectDetails() *Details {
+	details := new(Details)
+	for _, store := range s.stores {
+		if locks := store.report.Locks; locks.Count > 0 && locks.OldestAge >= details.Locks.OldestAge {
+			details.Locks, details.OldestLockNode = locks, store.Name
+		}
+		for _, led := range store.report.Leaders {
+			if led.Load > 0 && keyspace.GetTable(led.StartKey) == keyspace.TableAccount {
+				details.HotAccountRanges = append(details.HotAccountRanges, HotRange{ID: led.ID, StartKey: led.StartKey, Load: led.Load})
+			}
+		}
+	}
+	slices.SortStableFunc(details.HotAccountRanges, func(a, b HotRange) int { return cmp.Compare(b.Load, a.Load) })
+	details.HotAccountRanges = details.HotAccountRanges[:min(len(details.HotAccountRanges), maxDetailRangeCount)]
+
+	nodeCount := countFunc(s.stores, (*storeState).isMember)
+	for _, set := range s.copysets {
+		list := &details.UnavailableRanges
+		if s.hasQuorum(set) {
+			if !set.lacksLiveVoters(nodeCount) {
+				continue
+			}
+			list = &details.UnderReplicatedRanges
+		}
+		if len(*list) < maxDetailRangeCount {
+			for _, descriptor := range s.directory.listRanges(set.id, maxDetailRangeCount-len(*list)) {
+				*list = append(*list, s.describeMembers(descriptor, nil))
+			}
+		}
+	}
+	s.visitDegraded(func(set *copysetState, degraded degradedRanges) {
+		if len(details.UnderReplicatedRanges) < maxDetailRangeCount && s.hasQuorum(set) && !set.lacksLiveVoters(nodeCount) {
+			if sample := s.directory.findRange(degraded.SampleKey); sample != nil {
+				details.UnderReplicatedRanges = append(details.UnderReplicatedRanges, s.describeMembers(sample, degraded.UnhealthyStores))
+			}
+		}
+	})
+	return details
+}
+
+// describeMembers marks the members of a range that are down or in unhealthyStores.
+func (s *clusterState) describeMembers(descriptor *protocol.Descriptor, unhealthyStores []protocol.StoreID) protocol.RangeStatus {
+	status := protocol.RangeStatus{Route: protocol.Route{Descriptor: descriptor}}
+	for _, member := range descriptor.Replicas {
+		if store := s.storesByID[member.Store]; store == nil || !store.isLive || slices.Contains(unhealthyStores, member.Store) {
+			status.UnhealthyReplicas = append(status.UnhealthyReplicas, member.ID)
+		}
+	}
+	return status
+}

@@ -1,0 +1,148 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// Intervals, before protocol.Timing is applied.
+const (
+	scheduleInterval = reportInterval
+	// moveTimeout bounds one membership change, which includes sending snapshots.
+	moveTimeout      = 10 * time.Minute
+	maxPollInterval  = 500 * time.Millisecond
+	failedMoveDelay  = time.Second
+	loadHoldDuration = 3 * loadTimeConstant
+)
+
+// errMoveObsolete ends a move that was planned from an outdated descriptor or report.
+var errMoveObsolete = errors.New("range has changed since the move was planned")
+
+// runScheduler plans and starts moves, once per interval for the rest of the term.
+func (l *leader) runScheduler() {
+	if !l.isCurrent() {
+		return
+	}
+	l.loop.After(l.timing.Apply(scheduleInterval), l.runScheduler)
+	for _, planned := range l.planStep() {
+		eventloop.Spawn(l.loop, func(task *eventloop.Task) { l.runMove(task, planned) })
+	}
+}
+
+// planStep runs the scheduler once and marks its moves as running.
+func (l *leader) planStep() []*move {
+	l.detectOverload()
+	state := l.getClusterState()
+	result := planMoves(state)
+	l.newTails, l.meanLoad = nil, result.meanLoad
+	for _, observed := range l.observations {
+		observed.isSampleRequested, observed.imbalancedRunCount = false, 0
+	}
+	for _, store := range result.sampledStores {
+		l.observations[store].isSampleRequested = true
+	}
+	for _, store := range result.imbalancedStores {
+		l.observations[store].imbalancedRunCount = state.storesByID[store].imbalancedRunCount + 1
+	}
+	for _, planned := range result.moves {
+		l.runningMoves.Set(planned.descriptor.ID, planned)
+	}
+	return result.moves
+}
+
+func (l *leader) runMove(task *eventloop.Task, planned *move) {
+	logger := l.logger.With("range_id", planned.descriptor.ID, "reason", planned.reason, "voters", planned.voters, "new_leader", planned.newLeader.Address)
+	descriptor, err := l.executeMove(task, planned)
+	if descriptor != nil {
+		// The next run must not see the descriptor from before the move.
+		err = errors.Join(err, l.newClient(task, requestTimeout).RecordRanges(descriptor))
+	}
+	if err == nil {
+		logger.Info("moved range")
+	} else if l.isCurrent() && !errors.Is(err, errMoveObsolete) {
+		logger.Warn("abandoned range move", "error", err)
+		task.Sleep(l.timing.Apply(failedMoveDelay))
+	}
+	l.finishMove(planned)
+}
+
+// finishMove suspends leader balancing on the stores of the move until their reports reflect it.
+func (l *leader) finishMove(planned *move) {
+	l.runningMoves.Delete(planned.descriptor.ID)
+	if planned.newLeader.Store == 0 {
+		return
+	}
+	duration := 2 * reportInterval
+	if planned.reason == reasonLoad || planned.reason == reasonOverload || planned.reason == reasonNewTail {
+		duration = loadHoldDuration
+	}
+	l.holdLeaders(planned.oldLeader, l.loop.Now()+l.timing.Apply(duration))
+	l.holdLeaders(planned.newLeader.Store, l.loop.Now()+l.timing.Apply(duration))
+}
+
+// executeMove returns the last descriptor that it saw, if that differs from the planned one.
+func (l *leader) executeMove(task *eventloop.Task, planned *move) (*protocol.Descriptor, error) {
+	key := planned.descriptor.StartKey
+	status, err := l.newClient(task, requestTimeout).DescribeRange(key)
+	if err != nil {
+		return nil, err
+	}
+	if status.Descriptor.Generation != planned.descriptor.Generation {
+		return status.Descriptor, errMoveObsolete
+	}
+	if len(planned.voters) == 0 {
+		if leader, _ := status.Descriptor.FindReplica(status.Leader); leader.Store != planned.oldLeader && planned.reason != reasonNewTail {
+			return nil, errMoveObsolete
+		}
+		return nil, l.transferLeader(task, planned, status)
+	}
+	if err = l.setVoters(task, planned, &status); err == nil && planned.newLeader.Store != 0 {
+		err = l.transferLeader(task, planned, status)
+	}
+	return status.Descriptor, err
+}
+
+// setVoters polls the range until it has the planned voters, and keeps status up to date. After an
+// error the range may have extra members, which the scheduler then removes or promotes.
+func (l *leader) setVoters(task *eventloop.Task, planned *move, status *protocol.RangeStatus) error {
+	deadline, delay := l.loop.Now()+l.timing.Apply(moveTimeout), pollInterval
+	for l.isCurrent() && l.loop.Now() < deadline {
+		for _, voter := range planned.voters {
+			member, isMember := status.Descriptor.FindStore(voter.Store)
+			if (!isMember || member.Role == protocol.RoleLearner) && !l.isLive(voter.Store) {
+				return fmt.Errorf("new voter %s is down", voter.Address)
+			}
+		}
+		result, err := l.newClient(task, requestTimeout).SendAdmin(protocol.AdminRequest{
+			Action: protocol.ActionSetReplicas, Key: planned.descriptor.StartKey, Targets: planned.voters, Generation: status.Descriptor.Generation,
+		})
+		if err != nil {
+			return err
+		}
+		if result.Status.Descriptor.Generation != status.Descriptor.Generation {
+			delay = pollInterval
+		}
+		if *status = result.Status; result.IsDone {
+			return nil
+		}
+		task.Sleep(l.timing.Apply(delay))
+		delay = min(delay*5/4, maxPollInterval)
+	}
+	return errors.New("membership change timed out or the placement leader changed")
+}
+
+func (l *leader) transferLeader(task *eventloop.Task, planned *move, status protocol.RangeStatus) error {
+	target, _ := status.Descriptor.FindStore(planned.newLeader.Store)
+	if slices.Contains(status.UnhealthyReplicas, target.ID) {
+		return fmt.Errorf("new leader %s is down or needs a snapshot", target.Address)
+	}
+	_, err := l.newClient(task, requestTimeout).CompleteAdmin(protocol.AdminRequest{
+		Action: protocol.ActionTransferLeader, Key: planned.descriptor.StartKey, Targets: []protocol.Location{planned.newLeader},
+	})
+	return err
+}

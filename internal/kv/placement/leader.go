@@ -1,0 +1,193 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// descriptorCheckLimit bounds the reported descriptors that the leader looks up per report
+// interval. After a restart of the whole cluster, every node asks about all its replicas.
+const descriptorCheckLimit = 2000
+
+// observation holds the reports that the leader has received from one store.
+type observation struct {
+	report *report
+	// lastReportTime and liveSince are on the scale of leader.clock.
+	lastReportTime    time.Duration
+	liveSince         time.Duration
+	isSampleRequested bool
+	// imbalancedRunCount counts the consecutive scheduler runs in which a leader could have left for balance.
+	imbalancedRunCount int
+	// delayedRunCount counts the consecutive scheduler runs in which its loop delay was too high.
+	delayedRunCount int
+	// avoidDeadline, on the scale of leader.clock, is when a store that was overloaded may take leaders again.
+	avoidDeadline time.Duration
+}
+
+// leader is the memory of one term of the placement leader. None of it is replicated.
+type leader struct {
+	*stateMachine
+	// clock measures silence. It starts at the election and advances only when a report arrives, by
+	// at most one report interval, so a leader that was paused or partitioned suspects no store.
+	clock           time.Duration
+	lastArrivalTime time.Duration
+	observations    map[protocol.StoreID]*observation
+	meanLoad        float64
+	newTails        []newTail
+	runningMoves    btree.Map[protocol.RangeID, *move]
+
+	checkCount      int
+	checkCountReset time.Duration
+}
+
+func newLeader(machine *stateMachine) *leader {
+	return &leader{stateMachine: machine, lastArrivalTime: machine.host.GetTime(), observations: make(map[protocol.StoreID]*observation)}
+}
+
+// isCurrent reports whether the term of l still lasts.
+func (l *leader) isCurrent() bool { return l.leader == l }
+
+func (l *leader) isLive(store protocol.StoreID) bool {
+	observed := l.observations[store]
+	return observed != nil && l.clock-observed.lastReportTime < l.timing.Apply(silentReportLimit*getReportInterval(observed.report.IsIdle))
+}
+
+func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors []byte) (*reportFeedback, error) {
+	now := l.host.GetTime()
+	l.clock += min(now-l.lastArrivalTime, l.timing.Apply(getReportInterval(nodeReport.IsIdle)))
+	l.lastArrivalTime = now
+	// Two processes with one name would otherwise supersede each other's store in turn.
+	if holder, found := l.registry.byName.Get(node.Name); found && holder.Store != node.Store && holder.Address != node.Address &&
+		(l.isLive(holder.Store) || l.clock < l.timing.Apply(silenceTimeout)) {
+		return nil, fmt.Errorf("node name %q belongs to the node at %s, which may be live", node.Name, holder.Address)
+	}
+	observed := cmp.Or(l.observations[node.Store], &observation{avoidDeadline: l.clock + nodeReport.AvoidDuration})
+	if !l.isLive(node.Store) {
+		// A restart does not make a machine faster, and a severe overload interrupts the reports.
+		*observed = observation{liveSince: l.clock, avoidDeadline: observed.avoidDeadline}
+		l.observations[node.Store] = observed
+	}
+	observed.report, observed.lastReportTime = nodeReport, l.clock
+	for _, descriptor := range nodeReport.NewTails {
+		if descriptor != nil && len(descriptor.StartKey) > 0 {
+			l.newTails = append(l.newTails, newTail{descriptor: descriptor, leader: node.Store})
+		}
+	}
+
+	feedback := &reportFeedback{IsSampleRequested: observed.isSampleRequested, MeanLoad: l.meanLoad, AvoidDuration: max(observed.avoidDeadline-l.clock, 0)}
+	feedback.DescriptorLimit = descriptorCheckLimit / max(l.registry.byName.Len(), len(l.observations))
+	if !l.registry.isRegistered(node) {
+		feedback.IsRegistrationRequired = true
+		_, feedback.Revision = l.registry.findConflicts(node)
+	}
+	return feedback, l.checkDescriptors(encodedDescriptors, feedback)
+}
+
+// checkDescriptors proposes the descriptors that are new to the directory and confirms the others.
+// A node repeats a descriptor until it is confirmed.
+func (l *leader) checkDescriptors(encoded []byte, feedback *reportFeedback) error {
+	if l.clock >= l.checkCountReset {
+		l.checkCount, l.checkCountReset = 0, l.clock+l.timing.Apply(reportInterval)
+	}
+	if l.checkCount >= descriptorCheckLimit {
+		return nil
+	}
+	descriptors, err := decodeDescriptors(encoded)
+	if err != nil {
+		return fmt.Errorf("descriptors: %w", err)
+	}
+	l.checkCount += len(descriptors)
+	var changes []byte
+	for _, descriptor := range descriptors {
+		overlaps, isNewest := l.directory.findOverlaps(descriptor)
+		if isNewest {
+			changes = descriptor.AppendTo(changes)
+			continue
+		}
+		feedback.Confirmed = append(feedback.Confirmed, descriptor.ID)
+		if entry := overlaps[0]; entry.ID == descriptor.ID && entry.Generation > descriptor.Generation {
+			feedback.Newer = append(feedback.Newer, entry)
+		}
+	}
+	if len(changes) > 0 {
+		l.proposeRanges(changes)
+	}
+	return nil
+}
+
+// getRoute adds the leader to descriptor if a member has reported the range as one of its hottest.
+func (l *leader) getRoute(descriptor *protocol.Descriptor) protocol.Route {
+	route := protocol.Route{Descriptor: descriptor}
+	for _, replica := range descriptor.Replicas {
+		if !l.isLive(replica.Store) {
+			continue
+		}
+		for _, led := range l.observations[replica.Store].report.Leaders {
+			if led.ID == descriptor.ID && led.Term > route.Term {
+				route.Leader, route.Term = replica.ID, led.Term
+			}
+		}
+	}
+	return route
+}
+
+// getClusterState returns a private snapshot, in time proportional to the stores and copysets.
+func (l *leader) getClusterState() *clusterState {
+	state := &clusterState{
+		settings:        l.settings,
+		directory:       l.directory,
+		runningMoves:    l.runningMoves.Values(),
+		newTails:        l.newTails,
+		isLivenessKnown: true,
+		storesByID:      make(map[protocol.StoreID]*storeState, l.registry.stores.Len()),
+		copysetsByID:    make(map[copysetID]*copysetState, l.directory.copysets.Len()),
+	}
+	registeredAddresses := make(map[string]bool, l.registry.byName.Len())
+	l.registry.byName.Scan(func(_ string, entry *registration) bool {
+		registeredAddresses[entry.Address] = true
+		l.addStore(state, *entry)
+		return true
+	})
+	l.directory.copysets.Scan(func(_ copysetID, set *copyset) bool {
+		for _, member := range set.template.Replicas {
+			if state.storesByID[member.Store] != nil {
+				continue
+			}
+			// A store that never reported has no name or rack.
+			entry := &registration{Node: Node{Store: member.Store, Address: member.Address}, IsSuperseded: registeredAddresses[member.Address]}
+			if superseded, found := l.registry.stores.Get(member.Store); found {
+				entry = superseded
+			}
+			l.addStore(state, *entry)
+		}
+		state.addCopyset(*set)
+		return true
+	})
+	return state
+}
+
+func (l *leader) addStore(state *clusterState, entry registration) {
+	store := &storeState{registration: entry, downtime: l.clock, isHeld: l.host.GetTime() < l.holdDeadlines[entry.Store]}
+	observed := l.observations[entry.Store]
+	switch {
+	case l.isLive(entry.Store) && !entry.IsSuperseded:
+		store.isLive, store.downtime, store.report = true, 0, *observed.report
+		store.imbalancedRunCount = observed.imbalancedRunCount
+		store.uptime = l.clock - observed.liveSince
+		store.isStable = store.uptime >= l.timing.Apply(stableUptime)
+		store.loopDelay = max(observed.report.LoopDelay, l.timing.Apply(minSignificantDelay))
+		store.isOverloaded = observed.delayedRunCount >= imbalanceRunCount
+		store.isAvoided = observed.delayedRunCount > 0 || l.clock < observed.avoidDeadline
+	case observed != nil:
+		store.downtime -= observed.lastReportTime
+	case !entry.IsSuperseded && l.clock < l.timing.Apply(silenceTimeout):
+		state.isLivenessKnown = false
+	}
+	state.stores = append(state.stores, store)
+	state.storesByID[entry.Store] = store
+}

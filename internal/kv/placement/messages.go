@@ -1,0 +1,184 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// formatVersion is the version of placement's operations and rows.
+const formatVersion = 1
+
+type action string
+
+// Write actions.
+const (
+	actionRegister     action = "register"
+	actionRecordRanges action = "record_ranges"
+	actionSetNodeState action = "set_node_state"
+	actionHoldLeaders  action = "hold_leaders"
+)
+
+// Read actions.
+const (
+	actionReport       action = "report"
+	actionListRoutes   action = "list_routes"
+	actionFindRange    action = "find_range"
+	actionGetSummary   action = "get_summary"
+	actionGetDetails   action = "get_details"
+	actionListNodes    action = "list_nodes"
+	actionFindBlockers action = "find_blockers"
+)
+
+// request is an operation of the placement group. Each action uses some of the fields.
+type request struct {
+	Version int    `json:"version"`
+	Action  action `json:"action"`
+
+	Node *Node `json:"node,omitempty"`
+	// Revision is that of the registry entry which the sender saw. A write under another revision
+	// has no effect, so a delayed copy cannot undo a later change.
+	Revision uint64             `json:"revision,omitempty"`
+	State    NodeState          `json:"state,omitempty"`
+	Names    []string           `json:"names,omitempty"`
+	Stores   []protocol.StoreID `json:"stores,omitempty"`
+	Key      []byte             `json:"key,omitempty"`
+	RangeID  protocol.RangeID   `json:"range_id,omitempty"`
+	Limit    int                `json:"limit,omitempty"`
+	Report   *report            `json:"report,omitempty"`
+	// Descriptors is a sequence of binary descriptors.
+	Descriptors []byte `json:"descriptors,omitempty"`
+}
+
+type response struct {
+	Error string `json:"error,omitempty"`
+	// IsRetryRequired is set by a new leader that cannot yet tell silence from failure.
+	IsRetryRequired bool `json:"is_retry_required,omitempty"`
+	// Routes is a sequence of binary routes.
+	Routes     []byte               `json:"routes,omitempty"`
+	Descriptor *protocol.Descriptor `json:"descriptor,omitempty"`
+	Feedback   *reportFeedback      `json:"feedback,omitempty"`
+	Summary    *Summary             `json:"summary,omitempty"`
+	Details    *Details             `json:"details,omitempty"`
+	Nodes      []NodeStatus         `json:"nodes,omitempty"`
+	Blockers   *Blockers            `json:"blockers,omitempty"`
+}
+
+// report is the periodic message of a node. Its size does not depend on the node's range count.
+type report struct {
+	// StartTime is the node's wall clock when it started, in nanoseconds. It reveals a restart.
+	StartTime uint64 `json:"start_time,omitempty"`
+	// IsIdle announces that the next report follows after idleReportInterval.
+	IsIdle      bool `json:"is_idle,omitempty"`
+	LeaderCount int  `json:"leader_count,omitempty"`
+	// Load is the operations per second of the ranges that the node leads.
+	Load float64 `json:"load,omitempty"`
+	// LoopDelay is the average lateness of the node's timers.
+	LoopDelay time.Duration `json:"loop_delay,omitempty"`
+	// AvoidDuration passes that of the latest feedback on to a new leader.
+	AvoidDuration  time.Duration   `json:"avoid_duration,omitempty"`
+	Locks          mvcc.LockStatus `json:"locks,omitzero"`
+	AvailableBytes uint64          `json:"available_bytes,omitempty"`
+	TotalBytes     uint64          `json:"total_bytes,omitempty"`
+	// Leaders holds the node's system ranges and hottest ranges, followed by a sample of its other
+	// leaders if reportFeedback.IsSampleRequested was set.
+	Leaders  []leaderReport   `json:"leaders,omitempty"`
+	Degraded []degradedRanges `json:"degraded,omitempty"`
+	// NewTails are evidence ranges that were just split off and do not hold keys yet.
+	NewTails []*protocol.Descriptor `json:"new_tails,omitempty"`
+}
+
+type leaderReport struct {
+	ID       protocol.RangeID `json:"id"`
+	StartKey []byte           `json:"start_key"`
+	Term     uint64           `json:"term"`
+	Load     float64          `json:"load,omitempty"`
+}
+
+// degradedRanges aggregates the ranges of one copyset that have the same unhealthy members.
+type degradedRanges struct {
+	Copyset         copysetID          `json:"copyset"`
+	UnhealthyStores []protocol.StoreID `json:"unhealthy_stores"`
+	RangeCount      int                `json:"range_count"`
+	// SampleKey is the start key of one of the ranges.
+	SampleKey []byte `json:"sample_key"`
+}
+
+type reportFeedback struct {
+	// IsRegistrationRequired asks the node to send actionRegister with Revision.
+	IsRegistrationRequired bool    `json:"is_registration_required,omitempty"`
+	Revision               uint64  `json:"revision,omitempty"`
+	IsSampleRequested      bool    `json:"is_sample_requested,omitempty"`
+	MeanLoad               float64 `json:"mean_load,omitempty"`
+	// AvoidDuration is the rest of overloadAvoidDuration.
+	AvoidDuration time.Duration `json:"avoid_duration,omitempty"`
+	// DescriptorLimit is the node's share of the descriptors that the leader checks per interval.
+	DescriptorLimit int `json:"descriptor_limit,omitempty"`
+	// Confirmed lists the reported descriptors for which the directory has that one or a newer one.
+	Confirmed []protocol.RangeID `json:"confirmed,omitempty"`
+	// Newer holds those newer descriptors.
+	Newer []*protocol.Descriptor `json:"newer,omitempty"`
+}
+
+// NodeState is what an operator has requested for a node.
+type NodeState string
+
+// Node states.
+const (
+	StateActive NodeState = "active"
+	// StateDraining nodes give up their leaders and keep their replicas.
+	StateDraining NodeState = "draining"
+	// StateDecommissioning nodes give up their leaders and their replicas.
+	StateDecommissioning NodeState = "decommissioning"
+)
+
+// NodeStatus describes a registered node.
+type NodeStatus struct {
+	Node
+	State NodeState `json:"state"`
+	// Revision increases when Store or State changes.
+	Revision uint64 `json:"revision"`
+	IsLive   bool   `json:"is_live"`
+	// Downtime is the time without a report, counted from the election of the placement leader.
+	Downtime       time.Duration `json:"downtime"`
+	StartTime      uint64        `json:"start_time"`
+	ReplicaCount   int           `json:"replica_count"`
+	CopysetCount   int           `json:"copyset_count"`
+	LeaderCount    int           `json:"leader_count"`
+	Load           float64       `json:"load"`
+	AvailableBytes uint64        `json:"available_bytes"`
+	TotalBytes     uint64        `json:"total_bytes"`
+}
+
+// Summary is the health of the cluster.
+type Summary struct {
+	// NodeCount excludes nodes whose decommissioning is complete.
+	NodeCount     int `json:"node_count"`
+	LiveNodeCount int `json:"live_node_count"`
+	RangeCount    int `json:"range_count"`
+	// UnavailableRangeCount counts ranges without a live quorum, plus one if part of the key space
+	// has not been reported.
+	UnavailableRangeCount     int           `json:"unavailable_range_count"`
+	UnderReplicatedRangeCount int           `json:"under_replicated_range_count"`
+	MovingRangeCount          int           `json:"moving_range_count"`
+	LockCount                 int           `json:"lock_count"`
+	OldestLockAge             time.Duration `json:"oldest_lock_age"`
+}
+
+// Blockers are the ranges that would have no quorum if some nodes stopped.
+type Blockers struct {
+	RangeCount int `json:"range_count"`
+	// Ranges lists up to 100 of them.
+	Ranges []*protocol.Descriptor `json:"ranges"`
+}
+
+func decodeDescriptors(encoded []byte) ([]*protocol.Descriptor, error) {
+	reader := codec.NewReader(encoded)
+	var descriptors []*protocol.Descriptor
+	for reader.Len() > 0 {
+		descriptors = append(descriptors, protocol.ReadDescriptor(&reader))
+	}
+	return descriptors, reader.Err()
+}

@@ -1,0 +1,276 @@
+package placement
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/replication/storage"
+	"github.com/kalden/kalden/internal/testing/simworld"
+)
+
+// model runs the real state machine, storage and scheduler against modelled nodes. In each step
+// every live node reports, the moves of the previous step finish, and the scheduler runs once.
+// It is also the multiraft.Host of the state machine.
+type model struct {
+	multiraft.Host
+	t       testing.TB
+	world   *simworld.World
+	engine  *storage.Engine
+	rows    *storage.Range
+	machine *stateMachine
+	nodes   []*modelNode
+	// moveCounts and copyCount count the finished moves and the replicas that they created.
+	moveCounts    map[moveReason]int
+	copyCount     int
+	schedulerTime time.Duration
+	stepCount     int
+	nextRangeID   protocol.RangeID
+}
+
+type modelNode struct {
+	Node
+	isDown         bool
+	availableBytes uint64
+	loopDelay      time.Duration
+	// leaders are the ranges that the node leads, if the test models leadership.
+	leaders []leaderReport
+}
+
+const modelDiskBytes = 1 << 40
+
+func (m *model) GetRows() *storage.Range { return m.rows }
+func (m *model) GetTime() time.Duration  { return m.world.Now() }
+func (m *model) Propose(operation []byte) {
+	require.JSONEq(m.t, "{}", string(m.machine.Apply(operation, nil)))
+}
+
+func makeNodes(nodeCount, rackCount int) (nodes []Node) {
+	for index := range nodeCount {
+		nodes = append(nodes, makeNode(index, string(rune('a'+index%rackCount))))
+	}
+	return nodes
+}
+
+func makeNode(index int, rack string) Node {
+	name := fmt.Sprint("node-", index+1)
+	return Node{Name: name, Rack: rack, Address: name + ":7400", Store: protocol.StoreID(index + 1)}
+}
+
+// openModel returns a model without nodes or ranges.
+func openModel(t testing.TB, fileSystem vfs.FS, directory string, timing protocol.Timing) *model {
+	logger := slog.New(slog.DiscardHandler)
+	engine, err := storage.Open(storage.Options{FS: fileSystem, Directory: directory, CacheBytes: 64 << 20, Logger: logger, Fail: func(err error) { panic(err) }})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, engine.Close()) })
+	m := &model{t: t, world: simworld.New(1), engine: engine, moveCounts: make(map[moveReason]int), nextRangeID: 1 << 20}
+	m.rows = engine.OpenRange(keyspace.TablePlacement.GetStartKey(), keyspace.TablePlacement.GetEndKey())
+	m.machine = openStateMachine(&environment{loop: m.world.NewProcess("leader"), logger: logger, timing: timing, settings: Settings{}.applyDefaults()}, m, nil)
+	m.machine.leader = newLeader(m.machine)
+	return m
+}
+
+// newModel returns a bootstrapped model in which each account and request range has split into
+// splitFactor ranges.
+func newModel(t testing.TB, nodes []Node, splitFactor int) *model {
+	m := openModel(t, vfs.NewMem(), "/rows", protocol.Timing{Scale: 30})
+	m.bootstrapCluster(nodes, BootstrapOptions{}, splitFactor)
+	return m
+}
+
+func (m *model) bootstrapCluster(nodes []Node, options BootstrapOptions, splitFactor int) {
+	manifests, err := PlanBootstrap(nodes, options, m.world.GetRandom())
+	require.NoError(m.t, err)
+	for index, manifest := range manifests {
+		node := m.addNode(nodes[index])
+		for _, descriptor := range manifest.Descriptors {
+			table := keyspace.GetTable(descriptor.StartKey)
+			switch {
+			case descriptor.Replicas[0].Store != manifest.Store:
+			case splitFactor > 1 && (table == keyspace.TableAccount || table == keyspace.TableRequest):
+				m.recordSplit(descriptor, splitFactor)
+			default:
+				m.machine.directory.recordDescriptor(descriptor)
+				node.leaders = append(node.leaders, leaderReport{ID: descriptor.ID, StartKey: descriptor.StartKey})
+			}
+		}
+		if splitFactor > 1 {
+			node.leaders = nil
+		}
+		m.flushIfFull()
+	}
+	m.runSteps(int(stableUptime/reportInterval) + 1)
+}
+
+// recordSplit records descriptor as count ranges, and returns the last.
+func (m *model) recordSplit(descriptor *protocol.Descriptor, count int) (last *protocol.Descriptor) {
+	for index, startKey := 1, descriptor.StartKey; index <= count; index++ {
+		part := *descriptor
+		part.StartKey, part.Generation = startKey, descriptor.Generation+1
+		if index > 1 {
+			m.nextRangeID++
+			part.ID = m.nextRangeID
+		}
+		if index < count {
+			part.EndKey = binary.BigEndian.AppendUint64(slices.Concat(descriptor.StartKey, []byte{0, 0})[:3], uint64(m.nextRangeID+1))
+		}
+		m.machine.directory.recordDescriptor(&part)
+		startKey, last = part.EndKey, &part
+	}
+	return last
+}
+
+func (m *model) addNode(node Node) *modelNode {
+	m.Propose(protocol.EncodeJSON(request{Version: formatVersion, Action: actionRegister, Node: &node}))
+	m.nodes = append(m.nodes, &modelNode{Node: node, availableBytes: modelDiskBytes / 2})
+	return m.nodes[len(m.nodes)-1]
+}
+
+func (m *model) flushIfFull() {
+	if m.rows.GetBufferedBytes() > 16<<20 {
+		m.flushRows()
+	}
+}
+
+func (m *model) flushRows() {
+	flush := m.engine.BeginFlush([]*storage.Range{m.rows}, nil)
+	require.NoError(m.t, flush.Write())
+	flush.Finish()
+}
+
+// reopenMachine restarts the state machine from its saved rows and elects it.
+func (m *model) reopenMachine() {
+	state := m.machine.Save()
+	m.flushRows()
+	m.rows.Close()
+	m.rows = m.engine.OpenRange(keyspace.TablePlacement.GetStartKey(), keyspace.TablePlacement.GetEndKey())
+	m.machine = openStateMachine(m.machine.environment, m, state)
+	m.machine.leader = newLeader(m.machine)
+}
+
+func (m *model) executeRead(operation request) (result response) {
+	operation.Version = formatVersion
+	require.NoError(m.t, json.Unmarshal(m.machine.Read(protocol.EncodeJSON(operation), nil, multiraft.ReadTicket{}), &result))
+	return result
+}
+
+func (m *model) getStepDuration() time.Duration { return m.machine.timing.Apply(reportInterval) }
+
+// runStep reports whether the scheduler started a move.
+func (m *model) runStep() bool {
+	leader := m.machine.leader
+	m.world.RunFor(m.getStepDuration())
+	for _, running := range leader.runningMoves.Values() {
+		m.applyMove(running)
+		leader.finishMove(running)
+	}
+	m.flushIfFull()
+	for _, node := range m.nodes {
+		if !node.isDown {
+			nodeReport := &report{LeaderCount: len(node.leaders), Leaders: slices.Clone(node.leaders), AvailableBytes: node.availableBytes, TotalBytes: modelDiskBytes, LoopDelay: node.loopDelay}
+			for _, led := range node.leaders {
+				nodeReport.Load += led.Load
+			}
+			if _, err := leader.handleReport(node.Node, nodeReport, nil); err != nil {
+				m.t.Fatal(err)
+			}
+		}
+	}
+	startTime := time.Now()
+	moves := leader.planStep()
+	m.schedulerTime, m.stepCount = m.schedulerTime+time.Since(startTime), m.stepCount+1
+	return len(moves) > 0
+}
+
+func (m *model) applyMove(running *move) {
+	m.moveCounts[running.reason]++
+	newLeader := running.newLeader.Store
+	if len(running.voters) > 0 {
+		next := *running.descriptor
+		next.Generation, next.Replicas = next.Generation+1, nil
+		for _, voter := range running.voters {
+			if _, isMember := running.descriptor.FindStore(voter.Store); !isMember {
+				m.copyCount++
+			}
+			next.Replicas = append(next.Replicas, protocol.Replica{Location: voter})
+		}
+		m.machine.directory.recordDescriptor(&next)
+	}
+	for _, member := range running.descriptor.Replicas {
+		node := m.nodes[member.Store-1]
+		index := slices.IndexFunc(node.leaders, func(led leaderReport) bool { return led.ID == running.descriptor.ID })
+		if index < 0 {
+			continue
+		}
+		if newLeader == 0 && !slices.Contains(running.voters, member.Location) {
+			newLeader = running.voters[0].Store
+		}
+		if led := node.leaders[index]; newLeader != 0 {
+			node.leaders = slices.Delete(node.leaders, index, index+1)
+			m.nodes[newLeader-1].leaders = append(m.nodes[newLeader-1].leaders, led)
+		}
+		return
+	}
+}
+
+func (m *model) runSteps(count int) {
+	for range count {
+		m.runStep()
+	}
+}
+
+func (m *model) runFor(duration time.Duration) { m.runSteps(int(duration / m.getStepDuration())) }
+
+// runUntilIdle steps until no move has started for longer than any timeout of a single node.
+func (m *model) runUntilIdle() {
+	const idleStepCount, maxStepCount = 100, 20_000
+	for stepCount, idleCount := 0, 0; idleCount < idleStepCount; stepCount++ {
+		if idleCount++; m.runStep() {
+			idleCount = 0
+		}
+		if stepCount == maxStepCount {
+			m.t.Fatalf("the scheduler is still moving ranges after %d steps: %v", stepCount, m.moveCounts)
+		}
+	}
+}
+
+func (m *model) getSummary() *Summary {
+	return m.executeRead(request{Action: actionGetSummary}).Summary
+}
+
+// getExtremes returns the lowest and highest value among the live stores.
+func (m *model) getExtremes(getValue func(*storeState) int) (lowest, highest int) {
+	var values []int
+	for _, store := range m.machine.leader.getClusterState().stores {
+		if store.isLive {
+			values = append(values, getValue(store))
+		}
+	}
+	return slices.Min(values), slices.Max(values)
+}
+
+func getDataReplicaCount(store *storeState) int { return store.dataReplicaCount }
+
+// requireHealthy checks that every range has all voters, on live stores in rackCount racks.
+func (m *model) requireHealthy(rackCount int) {
+	m.t.Helper()
+	summary := m.getSummary()
+	require.Zero(m.t, summary.UnavailableRangeCount+summary.UnderReplicatedRangeCount, "%+v", summary)
+	for _, set := range m.machine.leader.getClusterState().copysets {
+		racks := make(map[string]bool)
+		for _, store := range set.stores {
+			racks[store.Rack] = true
+		}
+		require.Len(m.t, racks, min(rackCount, len(set.stores)))
+	}
+}

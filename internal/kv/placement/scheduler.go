@@ -1,0 +1,286 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+const (
+	// maxRepairCount and maxBalancingCount limit the replica moves of the whole cluster.
+	maxRepairCount    = 256
+	maxBalancingCount = 32
+	// stableUptime is how long a store must have been live before balancing involves it.
+	stableUptime = 3 * time.Second
+
+	// A store is full below fullFraction of free space. It is nearly full below nearlyFullFraction,
+	// if it also has less than half the mean fraction, since otherwise no move would help.
+	fullFraction       = 0.01
+	nearlyFullFraction = 0.1
+)
+
+type moveReason string
+
+const (
+	reasonRepair     moveReason = "repair"
+	reasonRackSpread moveReason = "rack spread"
+	reasonDiskSpace  moveReason = "disk space"
+	reasonBalance    moveReason = "replica balance"
+	reasonCopysets   moveReason = "copyset limit"
+	reasonNewTail    moveReason = "new tail"
+	reasonDrain      moveReason = "drain"
+	reasonLeaders    moveReason = "leader balance"
+	reasonLoad       moveReason = "load balance"
+	reasonOverload   moveReason = "overload"
+)
+
+// move changes the voters of one range, its leader, or the first and then the second.
+type move struct {
+	reason     moveReason
+	descriptor *protocol.Descriptor
+	// voters is empty if the membership stays.
+	voters []protocol.Location
+	// oldLeader and newLeader are zero if the leader does not matter.
+	oldLeader protocol.StoreID
+	newLeader protocol.Location
+}
+
+type newTail struct {
+	descriptor *protocol.Descriptor
+	leader     protocol.StoreID
+}
+
+// storePlan holds what the scheduler derives for one store.
+type storePlan struct {
+	// needsReplacement is set if the replicas of the store have to be rebuilt elsewhere.
+	needsReplacement bool
+	isFull           bool
+	isNearlyFull     bool
+	// receiveCount and sendCount count the moves that add a replica to the store, and the moves of
+	// ranges that it holds.
+	receiveCount int
+	sendCount    int
+	// leaderWeight is the load of the store plus a constant for each leader.
+	leaderWeight float64
+	// tailLoad is the part of the load that is on evidence ranges.
+	tailLoad float64
+}
+
+// schedule is the output of the scheduler.
+type schedule struct {
+	moves []*move
+	// sampledStores have too many leaders, and are asked to also report some that are not hot.
+	sampledStores []protocol.StoreID
+	// imbalancedStores have a leader whose move would improve the balance.
+	imbalancedStores []protocol.StoreID
+	meanLoad         float64
+}
+
+// scheduler holds the state of one run. Its replica counts and copysets are those that the cluster
+// will have once all running and planned moves have finished.
+type scheduler struct {
+	*clusterState
+	schedule
+	// racks holds, for each rack, the stores that can receive replicas.
+	racks            [][]*storeState
+	remainingCount   int
+	isMoving         map[protocol.RangeID]bool
+	replicaMoveCount int
+	idleLeaderWeight float64
+}
+
+// planMoves returns the moves to start. It is a deterministic function of state, which it consumes.
+// It reads only those ranges from the directory that it considers moving.
+func planMoves(state *clusterState) schedule {
+	if !state.isLivenessKnown {
+		return schedule{}
+	}
+	s := &scheduler{clusterState: state, isMoving: make(map[protocol.RangeID]bool)}
+	s.classifyStores()
+	s.computeLeaderWeights()
+	for _, running := range state.runningMoves {
+		s.projectMove(running, cmp.Or(state.directory.findRange(running.descriptor.StartKey), running.descriptor))
+	}
+	s.markSurplusCopysets()
+	for _, tail := range state.newTails {
+		s.planNewTail(tail)
+	}
+	isRepairing := s.planRepairs()
+	if state.directory.isComplete() && !isRepairing {
+		s.planRackSpread()
+		s.planLowDiskMoves()
+		s.planReplicaBalance()
+		s.planCopysetLimit()
+	}
+	s.planLeaders(!isRepairing)
+	return s.schedule
+}
+
+func (s *storeState) getFreeFraction() float64 {
+	if s.report.TotalBytes == 0 {
+		return 1
+	}
+	return float64(s.report.AvailableBytes) / float64(s.report.TotalBytes)
+}
+
+func (s *scheduler) classifyStores() {
+	memberCounts, rackUptimes := make(map[string]int), make(map[string]time.Duration)
+	var meanFreeFraction float64
+	liveCount := countFunc(s.stores, isStoreLive)
+	for _, store := range s.stores {
+		if store.Rack != "" && !store.IsSuperseded && len(store.copysets) > 0 {
+			memberCounts[store.Rack]++
+		}
+		if store.isLive {
+			rackUptimes[store.Rack] = max(rackUptimes[store.Rack], store.uptime)
+			meanFreeFraction += store.getFreeFraction() / float64(liveCount)
+		}
+	}
+	rackIndexes := make(map[string]int)
+	for _, store := range s.stores {
+		replaceAfter := s.settings.ReplaceAfter
+		// The nodes of a rack return one by one, so the others get ReplaceAfter from the first.
+		if memberCounts[store.Rack] > 1 && rackUptimes[store.Rack] < replaceAfter {
+			replaceAfter = s.settings.ReplaceRackAfter
+		}
+		store.needsReplacement = store.IsSuperseded || store.State == StateDecommissioning || !store.isLive && store.downtime >= replaceAfter
+		if store.needsReplacement {
+			continue
+		}
+		s.remainingCount++
+		freeFraction := store.getFreeFraction()
+		store.isFull = freeFraction < fullFraction || store.report.TotalBytes > 0 && store.report.AvailableBytes < 2*s.settings.MaxRangeBytes
+		store.isNearlyFull = freeFraction < min(nearlyFullFraction, meanFreeFraction/2)
+		if store.canReceive() {
+			if _, found := rackIndexes[store.Rack]; !found {
+				rackIndexes[store.Rack], s.racks = len(s.racks), append(s.racks, nil)
+			}
+			s.racks[rackIndexes[store.Rack]] = append(s.racks[rackIndexes[store.Rack]], store)
+		}
+	}
+}
+
+// canReceive reports whether a repair may add a replica to the store.
+func (s *storeState) canReceive() bool {
+	return s.isLive && s.Name != "" && !s.needsReplacement && !s.isFull
+}
+
+// isPreferred reports whether a move that is not a repair may add a replica to the store.
+func (s *storeState) isPreferred() bool {
+	return s.canReceive() && s.State == StateActive && !s.isNearlyFull
+}
+
+func countRack(stores []*storeState, rack string) int {
+	return countFunc(stores, func(store *storeState) bool { return store.Rack == rack })
+}
+
+// countRackPairs returns the number of pairs of stores that share a rack.
+func countRackPairs(stores []*storeState) (count int) {
+	for index, store := range stores {
+		count += countRack(stores[:index], store.Rack)
+	}
+	return count
+}
+
+func removeStore(stores []*storeState, removed *storeState) []*storeState {
+	return slices.DeleteFunc(slices.Clone(stores), func(store *storeState) bool { return store == removed })
+}
+
+func containsAll(stores, subset []*storeState) bool {
+	return !slices.ContainsFunc(subset, func(store *storeState) bool { return !slices.Contains(stores, store) })
+}
+
+// findCopyset returns the copyset of data ranges that has exactly these voters, or nil.
+func findCopyset(voters []*storeState) *copysetState {
+	for _, set := range voters[len(voters)-1].copysets {
+		if set.holdsData() && len(set.stores) == len(voters) && containsAll(set.stores, voters) {
+			return set
+		}
+	}
+	return nil
+}
+
+// compareBool orders false before true.
+func compareBool(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+// hasCapacity reports whether the per-store limits allow another move from source to voters.
+func (s *scheduler) hasCapacity(source *copysetState, voters []*storeState) bool {
+	return !slices.ContainsFunc(source.stores, func(store *storeState) bool {
+		return store.isLive && store.sendCount >= 2*s.settings.MovesPerNode
+	}) && !slices.ContainsFunc(voters, func(store *storeState) bool {
+		return store.receiveCount >= s.settings.MovesPerNode && !slices.Contains(source.stores, store)
+	})
+}
+
+// moveRange plans to give voters to one range of source for which isEligible, if not nil, returns
+// true. It returns false if there is none or a per-store limit has been reached.
+func (s *scheduler) moveRange(reason moveReason, source *copysetState, voters []*storeState, isEligible func(*protocol.Descriptor) bool) bool {
+	if source.rangeCount <= 0 || !s.hasCapacity(source, voters) {
+		return false
+	}
+	for _, descriptor := range s.directory.listRanges(source.id, 2*s.settings.MovesPerNode+hotRangeCount) {
+		if !s.isMoving[descriptor.ID] && (isEligible == nil || isEligible(descriptor)) {
+			s.addMove(&move{reason: reason, descriptor: descriptor, voters: getLocations(voters)})
+			return true
+		}
+	}
+	return false
+}
+
+func getLocations(stores []*storeState) (locations []protocol.Location) {
+	for _, store := range stores {
+		locations = append(locations, store.GetLocation())
+	}
+	return locations
+}
+
+func (s *scheduler) addMove(planned *move) {
+	s.moves = append(s.moves, planned)
+	s.projectMove(planned, planned.descriptor)
+}
+
+// projectMove accounts for a move of the range whose descriptor is now current.
+func (s *scheduler) projectMove(planned *move, current *protocol.Descriptor) {
+	s.isMoving[planned.descriptor.ID] = true
+	for _, storeID := range []protocol.StoreID{planned.oldLeader, planned.newLeader.Store} {
+		if store := s.storesByID[storeID]; store != nil {
+			store.isHeld = true
+		}
+	}
+	if len(planned.voters) == 0 {
+		return
+	}
+	s.replicaMoveCount++
+	if source := s.copysetsByID[newCopyset(current).id]; source != nil {
+		source.addRanges(-1)
+		for _, store := range source.stores {
+			store.sendCount++
+		}
+	}
+	final := &protocol.Descriptor{StartKey: current.StartKey}
+	for _, voter := range planned.voters {
+		store := s.storesByID[voter.Store]
+		if store == nil {
+			return
+		}
+		if _, isMember := planned.descriptor.FindStore(voter.Store); !isMember {
+			store.receiveCount++
+		}
+		final.Replicas = append(final.Replicas, protocol.Replica{Location: voter})
+	}
+	set := newCopyset(final)
+	if s.copysetsByID[set.id] == nil {
+		s.addCopyset(*set)
+	}
+	s.copysetsByID[set.id].addRanges(1)
+}

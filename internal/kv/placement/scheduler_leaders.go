@@ -1,0 +1,227 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// Leader weights are in operations per second.
+const (
+	// An idle leader weighs maxIdleLeaderWeight, but less where that would make the mean store's
+	// idle leaders weigh more than maxIdleStoreWeight and hide its load.
+	maxIdleLeaderWeight = 100
+	maxIdleStoreWeight  = 1000
+	// A leader moves only if its old store stays heavier than its new store was by this margin.
+	minLeaderMargin      = 200
+	leaderMarginFraction = 0.25
+)
+
+// tailSurplusFactor is between the load of one tail and that of two, which are equally busy.
+const tailSurplusFactor = 1.5
+
+// imbalanceRunCount is the number of scheduler runs for which moving a leader must have been
+// worthwhile, so that a burst of load or a short outage moves none.
+const imbalanceRunCount = 40
+
+func (s *scheduler) computeLeaderWeights() {
+	liveCount, leaderCount := max(1, countFunc(s.stores, isStoreLive)), 0
+	for _, store := range s.stores {
+		leaderCount += store.report.LeaderCount
+		s.meanLoad += store.report.Load / float64(liveCount)
+	}
+	s.idleLeaderWeight = min(maxIdleLeaderWeight, maxIdleStoreWeight*float64(liveCount)/float64(max(1, leaderCount)))
+	for _, store := range s.stores {
+		store.leaderWeight = store.report.Load + s.idleLeaderWeight*float64(store.report.LeaderCount)
+		for _, led := range store.report.Leaders {
+			if isEvidenceKey(led.StartKey) {
+				store.tailLoad += led.Load
+			}
+		}
+	}
+}
+
+func isEvidenceKey(key []byte) bool {
+	return len(key) > 0 && keyspace.GetTable(key) == keyspace.TableEvidence
+}
+
+func (s *storeState) canTakeLeader() bool { return s.isStable && !s.isAvoided }
+
+// findLightestLeader returns the store, other than excluded, that should take a leader, or nil.
+func findLightestLeader(stores []*storeState, excluded protocol.StoreID) (best *storeState) {
+	for _, store := range stores {
+		if store.Store != excluded && store.isLive && store.State == StateActive &&
+			(best == nil || cmp.Or(compareBool(store.isAvoided, best.isAvoided), cmp.Compare(store.leaderWeight, best.leaderWeight)) < 0) {
+			best = store
+		}
+	}
+	return best
+}
+
+// improvesBalance reports whether moving a leader with load from one store to another is worthwhile.
+// A tail keeps leaders from coming but makes none leave, because it moves on at its next split.
+func (s *scheduler) improvesBalance(from, to *storeState, load float64) bool {
+	lastingWeight := from.leaderWeight - from.tailLoad
+	margin := max(minLeaderMargin, leaderMarginFraction*lastingWeight)
+	return to != nil && to.canTakeLeader() && lastingWeight-to.leaderWeight > load+s.idleLeaderWeight+margin
+}
+
+// isHot reports whether the load of a range justifies copying it. Ranges that are small against the
+// load of a store can be balanced by leader transfers alone.
+func (s *scheduler) isHot(led leaderReport) bool {
+	return led.Load >= max(s.settings.SplitOperationRate, s.meanLoad/2)
+}
+
+// hasTooManyLeaders reports whether store has a much higher leader weight than a store that could take one of its leaders.
+func (s *scheduler) hasTooManyLeaders(store *storeState) bool {
+	return store.report.Load > overloadFactor*s.meanLoad && slices.ContainsFunc(store.report.Leaders, s.isHot) ||
+		slices.ContainsFunc(store.copysets, func(set *copysetState) bool {
+			return set.holdsData() && s.improvesBalance(store, findLightestLeader(set.stores, store.Store), 0)
+		})
+}
+
+// planLeaders drains the leaders of stores that are not active and balances those of the others.
+func (s *scheduler) planLeaders(canMoveReplicas bool) {
+	for _, store := range s.stores {
+		switch {
+		case !store.isLive || store.Name == "":
+		case store.State != StateActive:
+			s.sampledStores = append(s.sampledStores, store.Store)
+			s.drainLeaders(store)
+		case store.isOverloaded:
+			s.relieveOverload(store)
+		case store.isStable:
+			s.separateSystemLeaders(store)
+			if !s.spreadTails(store) && s.hasTooManyLeaders(store) {
+				s.sampledStores = append(s.sampledStores, store.Store)
+				s.balanceLeaders(store, canMoveReplicas)
+			}
+		}
+	}
+}
+
+// findLedRange returns the descriptor and voters of a reported leader, or nil if it cannot move now.
+func (s *scheduler) findLedRange(led leaderReport) (*protocol.Descriptor, *copysetState) {
+	if s.isMoving[led.ID] {
+		return nil, nil
+	}
+	descriptor := s.directory.findRange(led.StartKey)
+	if descriptor == nil || descriptor.ID != led.ID {
+		return nil, nil
+	}
+	return descriptor, s.copysetsByID[newCopyset(descriptor).id]
+}
+
+func (s *scheduler) moveLeader(planned *move, from, to *storeState, load float64) {
+	planned.oldLeader, planned.newLeader = from.Store, to.GetLocation()
+	from.leaderWeight -= load + s.idleLeaderWeight
+	to.leaderWeight += load + s.idleLeaderWeight
+	s.addMove(planned)
+}
+
+func (s *scheduler) drainLeaders(store *storeState) {
+	for _, led := range store.report.Leaders {
+		if descriptor, set := s.findLedRange(led); set != nil {
+			if target := findLightestLeader(set.listVoters(), store.Store); target != nil {
+				s.moveLeader(&move{reason: reasonDrain, descriptor: descriptor}, store, target, led.Load)
+			}
+		}
+	}
+}
+
+// separateSystemLeaders moves the placement leader off the store of the oracle leader, whose event
+// loop it would delay.
+func (s *scheduler) separateSystemLeaders(store *storeState) {
+	findTable := func(table keyspace.Table) int {
+		return slices.IndexFunc(store.report.Leaders, func(led leaderReport) bool { return slices.Equal(led.StartKey, table.GetStartKey()) })
+	}
+	if store.isHeld || findTable(keyspace.TableOracle) < 0 || findTable(keyspace.TablePlacement) < 0 {
+		return
+	}
+	descriptor, set := s.findLedRange(store.report.Leaders[findTable(keyspace.TablePlacement)])
+	if set == nil {
+		return
+	}
+	if target := findLightestLeader(set.listVoters(), store.Store); target != nil && target.canTakeLeader() {
+		s.moveLeader(&move{reason: reasonLeaders, descriptor: descriptor}, store, target, 0)
+	}
+}
+
+// spreadTails reports whether store leads at least two busy tails more than another voter of one of
+// them, and moves that tail once this has lasted.
+func (s *scheduler) spreadTails(store *storeState) bool {
+	for _, led := range store.report.Leaders {
+		if !isEvidenceKey(led.StartKey) || led.Load < s.settings.SplitOperationRate || store.tailLoad <= tailSurplusFactor*led.Load {
+			continue
+		}
+		descriptor, set := s.findLedRange(led)
+		if set == nil || !set.isSettled {
+			continue
+		}
+		target := findLightestLeader(slices.DeleteFunc(slices.Clone(set.stores), func(other *storeState) bool {
+			return !other.canTakeLeader() || store.tailLoad-other.tailLoad <= tailSurplusFactor*led.Load
+		}), store.Store)
+		if target == nil {
+			continue
+		}
+		s.imbalancedStores = append(s.imbalancedStores, store.Store)
+		if !store.isHeld && !target.isHeld && store.imbalancedRunCount >= imbalanceRunCount {
+			s.moveLeader(&move{reason: reasonLoad, descriptor: descriptor}, store, target, led.Load)
+		}
+		return true
+	}
+	return false
+}
+
+// balanceLeaders moves at most one leader of store. If no other member is light enough to take a
+// hot range, the store's replica moves to the lightest store of its rack, with the leadership.
+func (s *scheduler) balanceLeaders(store *storeState, canMoveReplicas bool) {
+	isImbalanced := false
+	for _, led := range store.report.Leaders {
+		// Every transfer needs the oracle and the tail, so their load alone does not move them.
+		if len(led.StartKey) == 0 || isSystemKey(led.StartKey) || isEvidenceKey(led.StartKey) && led.Load > 0 {
+			continue
+		}
+		descriptor, set := s.findLedRange(led)
+		if set == nil || !set.isSettled {
+			continue
+		}
+		planned := &move{reason: reasonLeaders, descriptor: descriptor}
+		if led.Load > s.idleLeaderWeight {
+			planned.reason = reasonLoad
+		}
+		target := findLightestLeader(set.stores, store.Store)
+		if !s.improvesBalance(store, target, led.Load) && s.isHot(led) && canMoveReplicas && set.isMovable() && s.replicaMoveCount < maxBalancingCount {
+			target, planned.voters = s.findRelocation(set, store)
+		}
+		if !s.improvesBalance(store, target, led.Load) {
+			continue
+		}
+		if isImbalanced = true; store.isHeld || store.imbalancedRunCount < imbalanceRunCount {
+			break
+		}
+		if !target.isHeld {
+			s.moveLeader(planned, store, target, led.Load)
+			break
+		}
+	}
+	if isImbalanced {
+		s.imbalancedStores = append(s.imbalancedStores, store.Store)
+	}
+}
+
+// findRelocation returns the lightest store that can take the replica of member, and the new voters.
+func (s *scheduler) findRelocation(set *copysetState, member *storeState) (best *storeState, locations []protocol.Location) {
+	for _, store := range s.stores {
+		if store.Rack != member.Rack || store.isHeld || store.isAvoided || slices.Contains(set.stores, store) || best != nil && store.leaderWeight >= best.leaderWeight {
+			continue
+		}
+		voters := append(removeStore(set.stores, member), store)
+		if isDestination(set, voters) && isCopysetAllowed(voters) && s.hasCapacity(set, voters) {
+			best, locations = store, getLocations(voters)
+		}
+	}
+	return best, locations
+}

@@ -1,0 +1,90 @@
+// Package placement decides where replicas and leaders are, and tells routers where ranges are.
+//
+// One Raft group replicates the node registry and the range directory. The Agent of each node
+// reports to it and splits the node's own ranges. The leader of the group runs the scheduler.
+// Nothing here is needed for safety: the directory is a hint, and ranges validate every command.
+package placement
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// Settings configures placement. A zero field selects its default. All nodes of a cluster should
+// have the same settings, as the scheduler uses those of the node on which it runs.
+type Settings struct {
+	// ReplaceAfter is how long a node may be down before its replicas are rebuilt. Default: 5 minutes.
+	ReplaceAfter time.Duration
+	// ReplaceRackAfter replaces ReplaceAfter, if it is longer, while all nodes of a rack with
+	// several nodes are down. Default: 30 minutes.
+	ReplaceRackAfter time.Duration
+	// MaxRangeBytes is the size at which a range splits. Default: 256 MiB.
+	MaxRangeBytes uint64
+	// SplitOperationRate is the lowest rate, in operations per second, at which a range splits by
+	// load. Default: 2,500.
+	SplitOperationRate float64
+	// MovesPerNode limits the replicas that a node receives at one time. Default: 2.
+	MovesPerNode int
+}
+
+func (s Settings) applyDefaults() Settings {
+	s.ReplaceAfter = cmp.Or(s.ReplaceAfter, 5*time.Minute)
+	s.ReplaceRackAfter = max(s.ReplaceAfter, cmp.Or(s.ReplaceRackAfter, 30*time.Minute))
+	s.MaxRangeBytes = cmp.Or(s.MaxRangeBytes, 256<<20)
+	s.SplitOperationRate = cmp.Or(s.SplitOperationRate, 2500)
+	s.MovesPerNode = cmp.Or(s.MovesPerNode, 2)
+	return s
+}
+
+const (
+	dataVoterCount   = 3
+	systemVoterCount = 5
+
+	// A node acquires copysets until it has targetCopysetCount, which sets the parallelism of its
+	// repair. Above maxCopysetCount its smallest copyset is emptied.
+	targetCopysetCount = 4
+	maxCopysetCount    = 8
+)
+
+// Intervals, before protocol.Timing is applied.
+const (
+	reportInterval = 200 * time.Millisecond
+	// silenceTimeout is the time without a report after which a node is down.
+	silenceTimeout    = silentReportLimit * reportInterval
+	silentReportLimit = 4
+	// idleReportInterval is below silenceTimeout, for which a new leader waits for the first reports.
+	idleReportInterval = 3 * reportInterval
+	requestTimeout     = 2 * time.Second
+	pollInterval       = 20 * time.Millisecond
+)
+
+// getSystemVoterCount returns the size of the placement and oracle groups. A fourth voter would
+// enlarge the quorum without tolerating another failure.
+func getSystemVoterCount(nodeCount int) int {
+	if nodeCount >= systemVoterCount {
+		return systemVoterCount
+	}
+	return min(nodeCount, dataVoterCount)
+}
+
+// Node identifies a node and its current store.
+type Node struct {
+	Name    string           `json:"name"`
+	Rack    string           `json:"rack"`
+	Address string           `json:"address"`
+	Store   protocol.StoreID `json:"store"`
+}
+
+// GetLocation returns the store and address of the node.
+func (n Node) GetLocation() protocol.Location {
+	return protocol.Location{Store: n.Store, Address: n.Address}
+}
+
+func getReportInterval(isIdle bool) time.Duration {
+	if isIdle {
+		return idleReportInterval
+	}
+	return reportInterval
+}

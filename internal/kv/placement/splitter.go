@@ -1,0 +1,129 @@
+package placement
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+const (
+	// sizeCheckFraction is the part of the size limit by which a range may grow between two size
+	// checks, if an operation stores estimatedOperationBytes.
+	sizeCheckFraction       = 16
+	estimatedOperationBytes = 256
+	// A range splits by load after it has had overloadFactor times the mean load of a whole node
+	// for overloadTickCount ticks. Below that, moving leaders is enough and keeps batches large.
+	overloadFactor    = 1.5
+	overloadTickCount = 50
+	// tailLeadTime is how far ahead of its keys the tail splits. The scheduler moves the new,
+	// empty tail in that time.
+	tailLeadTime = 2 * time.Second
+	splitTimeout = 30 * time.Second
+)
+
+// startSplit examines one led range that may have to split, unless another is being examined. It
+// does not need the placement group.
+func (a *Agent) startSplit() {
+	var oversized, overloaded *localRange
+	checkThreshold := max(1, a.settings.MaxRangeBytes/sizeCheckFraction/estimatedOperationBytes)
+	if a.tickCount%scanPeriod == 0 {
+		checkThreshold = 1 // Operations can be far larger than the estimate.
+	}
+	leaders, _ := a.ranges.listActiveLeaders()
+	for _, local := range leaders {
+		table := keyspace.GetTable(local.status.Descriptor.StartKey)
+		if table.IsSystem() {
+			continue
+		}
+		if (!local.hasSizeCheck || local.uncheckedOperationCount >= checkThreshold) &&
+			(oversized == nil || local.uncheckedOperationCount > oversized.uncheckedOperationCount) {
+			oversized = local
+		}
+		// All appends to evidence and journals would go to one side of a split.
+		isDivisible := table == keyspace.TableAccount || table == keyspace.TableRequest
+		if !isDivisible || local.load < max(a.settings.SplitOperationRate, overloadFactor*a.feedback.MeanLoad) {
+			local.overloadedTickCount = 0
+		} else if local.overloadedTickCount++; local.overloadedTickCount >= overloadTickCount {
+			overloaded = local
+		}
+	}
+	switch {
+	case a.isSplitting:
+	case overloaded != nil:
+		overloaded.overloadedTickCount = 0
+		a.spawnSplit(overloaded.status.Descriptor, func(client Client, key []byte) error {
+			return a.splitInMiddle(client, key, protocol.ActionFindLoadSplitKey)
+		})
+	case oversized != nil:
+		oversized.hasSizeCheck, oversized.uncheckedOperationCount = true, 0
+		a.spawnSplit(oversized.status.Descriptor, a.splitBySize)
+	}
+}
+
+func (a *Agent) spawnSplit(descriptor *protocol.Descriptor, split func(client Client, key []byte) error) {
+	a.isSplitting = true
+	eventloop.Spawn(a.loop, func(task *eventloop.Task) {
+		if err := split(a.newClient(task, splitTimeout), descriptor.StartKey); err != nil {
+			a.logger.Warn("could not split range", "range_id", descriptor.ID, "error", err)
+		}
+		a.isSplitting = false
+	})
+}
+
+func (a *Agent) splitBySize(client Client, key []byte) error {
+	status, err := a.newClient(client.Task, requestTimeout).DescribeRange(key)
+	if err != nil || status.SizeBytes < a.settings.MaxRangeBytes {
+		return err
+	}
+	if keyspace.GetTable(key) != keyspace.TableEvidence {
+		return a.splitInMiddle(client, key, protocol.ActionFindSizeSplitKey)
+	}
+	timestamp, err := eventloop.Await(client.Task, func(done func(uint64, error)) { a.options.GetTimestamp(client.Deadline, done) })
+	if err != nil {
+		return err
+	}
+	splitKey := GetTailSplitKey(status.Descriptor, timestamp+uint64(a.timing.Apply(tailLeadTime)))
+	if splitKey == nil {
+		return nil // The range is about to stop growing.
+	}
+	if err = a.splitAt(client, splitKey, "tail"); err != nil {
+		return err
+	}
+	if status, err = client.DescribeRange(splitKey); err == nil {
+		a.newTails = append(a.newTails, status.Descriptor)
+	}
+	return err
+}
+
+// GetTailSplitKey returns the key of timestamp in the evidence range descriptor, or nil if the
+// range cannot split there.
+func GetTailSplitKey(descriptor *protocol.Descriptor, timestamp uint64) []byte {
+	var tailIndex byte
+	if len(descriptor.StartKey) > 1 {
+		tailIndex = descriptor.StartKey[1]
+	}
+	key := keyspace.AppendEvidenceKey(nil, tailIndex, timestamp)
+	if !descriptor.ContainsKey(key) || bytes.Equal(key, descriptor.StartKey) {
+		return nil
+	}
+	return key
+}
+
+func (a *Agent) splitInMiddle(client Client, key []byte, findAction protocol.AdminAction) error {
+	found, err := client.SendAdmin(protocol.AdminRequest{Action: findAction, Key: key})
+	if err != nil || found.SplitKey == nil {
+		return err
+	}
+	return a.splitAt(client, found.SplitKey, string(findAction))
+}
+
+func (a *Agent) splitAt(client Client, splitKey []byte, reason string) error {
+	status, err := client.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: splitKey})
+	if err == nil {
+		a.logger.Info("split range", "range_id", status.Descriptor.ID, "reason", reason)
+	}
+	return err
+}

@@ -1,0 +1,199 @@
+package placement
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+)
+
+const (
+	maxRouteCount        = 1000
+	operatorHoldDuration = 10 * time.Minute
+)
+
+// environment is what the placement components of one node share.
+type environment struct {
+	loop     eventloop.Loop
+	sender   protocol.Sender
+	logger   *slog.Logger
+	timing   protocol.Timing
+	settings Settings
+}
+
+// newClient returns a Client whose deadline is timeout, scaled by the timing, from now.
+func (e *environment) newClient(task *eventloop.Task, timeout time.Duration) Client {
+	return Client{Loop: e.loop, Task: task, Sender: e.sender, Timing: e.timing, Deadline: e.loop.Now() + e.timing.Apply(timeout)}
+}
+
+// stateMachine is one replica of the placement group. Apply writes its changes to the rows at once,
+// so Save and opening take no time in proportion to the number of ranges.
+type stateMachine struct {
+	*environment
+	host      multiraft.Host
+	registry  *registry
+	directory *directory
+	// holdDeadlines suspends leader balancing per store. It is a hint that is not saved.
+	holdDeadlines map[protocol.StoreID]time.Duration
+	// leader is nil unless this replica leads.
+	leader *leader
+}
+
+func openStateMachine(env *environment, host multiraft.Host, state []byte) *stateMachine {
+	var boundaryHash uint64
+	if len(state) > 0 {
+		reader := codec.NewReader(state)
+		if version := reader.ReadUint8(); version != formatVersion {
+			panic(fmt.Sprintf("placement state has version %d, expected %d", version, formatVersion))
+		}
+		boundaryHash = reader.ReadUint64()
+		assertRowDecoded(nil, reader.Finish())
+	}
+	return &stateMachine{
+		environment:   env,
+		host:          host,
+		registry:      openRegistry(host.GetRows()),
+		directory:     openDirectory(host.GetRows(), boundaryHash),
+		holdDeadlines: make(map[protocol.StoreID]time.Duration),
+	}
+}
+
+func executeOperation(operation, result []byte, execute func(request) (response, error)) []byte {
+	var decoded request
+	var answer response
+	err := json.Unmarshal(operation, &decoded)
+	if err == nil && decoded.Version != formatVersion {
+		err = fmt.Errorf("operation has version %d, expected %d", decoded.Version, formatVersion)
+	}
+	if err == nil {
+		answer, err = execute(decoded)
+	}
+	if err != nil {
+		answer = response{Error: err.Error()}
+	}
+	return append(result, protocol.EncodeJSON(answer)...)
+}
+
+// Apply implements multiraft.StateMachine.
+func (m *stateMachine) Apply(operation, result []byte) []byte {
+	return executeOperation(operation, result, func(write request) (response, error) { return response{}, m.applyWrite(write) })
+}
+
+func (m *stateMachine) applyWrite(write request) error {
+	switch {
+	case write.Action == actionRegister && write.Node != nil:
+		return m.registry.registerNode(*write.Node, write.Revision)
+	case write.Action == actionSetNodeState && write.Node != nil:
+		return m.registry.setState(write.Node.Name, write.State, write.Revision)
+	case write.Action == actionRecordRanges:
+		return m.recordRanges(write.Descriptors)
+	case write.Action == actionHoldLeaders:
+		for _, store := range write.Stores {
+			m.holdLeaders(store, m.host.GetTime()+operatorHoldDuration)
+		}
+		return nil
+	}
+	return fmt.Errorf("write action %q is unknown or lacks a field", write.Action)
+}
+
+func (m *stateMachine) recordRanges(encoded []byte) error {
+	descriptors, err := decodeDescriptors(encoded)
+	if err != nil {
+		return fmt.Errorf("descriptors: %w", err)
+	}
+	for _, descriptor := range descriptors {
+		if bytes.Compare(descriptor.StartKey, descriptor.EndKey) >= 0 {
+			return fmt.Errorf("range %d: start key %x is not below end key %x", descriptor.ID, descriptor.StartKey, descriptor.EndKey)
+		}
+		m.directory.recordDescriptor(descriptor)
+	}
+	return nil
+}
+
+// proposeRanges proposes a sequence of binary descriptors for the directory.
+func (m *stateMachine) proposeRanges(encoded []byte) {
+	m.host.Propose(protocol.EncodeJSON(request{Version: formatVersion, Action: actionRecordRanges, Descriptors: encoded}))
+}
+
+func (m *stateMachine) holdLeaders(store protocol.StoreID, deadline time.Duration) {
+	m.holdDeadlines[store] = max(m.holdDeadlines[store], deadline)
+}
+
+// Read implements multiraft.StateMachine.
+func (m *stateMachine) Read(operation, result []byte, _ multiraft.ReadTicket) []byte {
+	return executeOperation(operation, result, m.executeRead)
+}
+
+func (m *stateMachine) executeRead(read request) (response, error) {
+	switch read.Action {
+	case actionReport:
+		if read.Node == nil || read.Report == nil {
+			return response{}, errors.New("action report requires the fields node and report")
+		}
+		feedback, err := m.leader.handleReport(*read.Node, read.Report, read.Descriptors)
+		return response{Feedback: feedback}, err
+	case actionListRoutes:
+		return response{Routes: m.listRoutes(read.Key, min(read.Limit, maxRouteCount))}, nil
+	case actionFindRange:
+		return response{Descriptor: m.directory.findRangeByID(read.RangeID)}, nil
+	}
+	state := m.leader.getClusterState()
+	if !state.isLivenessKnown {
+		return response{IsRetryRequired: true}, nil
+	}
+	switch read.Action {
+	case actionGetSummary:
+		return response{Summary: state.buildSummary()}, nil
+	case actionGetDetails:
+		return response{Details: state.collectDetails()}, nil
+	case actionListNodes:
+		return response{Nodes: state.listNodes()}, nil
+	case actionFindBlockers:
+		blockers, err := state.findBlockers(read.Names)
+		return response{Blockers: blockers}, err
+	default:
+		return response{}, fmt.Errorf("read action %q is unknown", read.Action)
+	}
+}
+
+func (m *stateMachine) listRoutes(key []byte, limit int) (encoded []byte) {
+	m.directory.scanDescriptors(key, func(descriptor *protocol.Descriptor) bool {
+		encoded = m.leader.getRoute(descriptor).AppendTo(encoded)
+		limit--
+		return limit > 0
+	})
+	return encoded
+}
+
+// Save implements multiraft.StateMachine.
+func (m *stateMachine) Save() []byte {
+	return codec.AppendUint64([]byte{formatVersion}, m.directory.boundaryHash)
+}
+
+// SetLeader implements multiraft.StateMachine.
+func (m *stateMachine) SetLeader(isLeader bool) {
+	m.leader = nil
+	if isLeader {
+		m.leader = newLeader(m)
+		m.loop.After(m.timing.Apply(scheduleInterval), m.leader.runScheduler)
+	}
+}
+
+// IsBusy implements multiraft.StateMachine.
+func (m *stateMachine) IsBusy() bool { return false }
+
+// AlignSplitKey implements multiraft.StateMachine. The placement range never splits.
+func (m *stateMachine) AlignSplitKey([]byte) []byte { return nil }
+
+// GetLoadMedianKey implements multiraft.StateMachine.
+func (m *stateMachine) GetLoadMedianKey() []byte { return nil }
+
+// Close implements multiraft.StateMachine.
+func (m *stateMachine) Close() { m.leader = nil }

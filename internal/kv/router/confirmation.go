@@ -1,0 +1,142 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// Durations before scaling.
+const (
+	// confirmationTimeout is how long results wait for a quorum before the leader is asked to confirm itself.
+	confirmationTimeout = 30 * time.Millisecond
+	// provisionalReadBackoff is how long a range then gets only such reads.
+	provisionalReadBackoff = 100 * time.Millisecond
+)
+
+// confirmation collects the quorum of a provisional read. The leader's results count once a quorum
+// of its configuration has been in its term at some instant after the read was sent: no later leader
+// can have been elected before then. That takes one round trip, and the leader's own check a second.
+type confirmation struct {
+	descriptor *protocol.Descriptor
+	// confirmed and refused have one bit for each index of descriptor.Replicas.
+	confirmed, refused uint64
+	// heldResponses are the leader's, from heldTime until the quorum is complete.
+	heldResponses []protocol.Response
+	heldTime      time.Duration
+	hasFallenBack bool
+}
+
+// maxConfirmedReplicaCount is the number of bits in the sets of a confirmation.
+const maxConfirmedReplicaCount = 64
+
+func (c *confirmation) getBit(replicaID protocol.ReplicaID) uint64 {
+	for index := range c.descriptor.Replicas {
+		if c.descriptor.Replicas[index].ID == replicaID {
+			return 1 << index
+		}
+	}
+	return 0
+}
+
+func (c *confirmation) isQuorum(replicaBits uint64) bool {
+	return c.descriptor.HasQuorum(func(replica protocol.Replica) bool { return replicaBits&c.getBit(replica.ID) != 0 })
+}
+
+// beginConfirmation returns the claim under which the first transmission of batch is provisional, if
+// it can be. Placement's reads change its leader's memory, so they need a confirmed leader.
+func (r *Router) beginConfirmation(batch *request, now time.Duration) (claim protocol.Claim, isProvisional bool) {
+	entry := batch.entry
+	descriptor := entry.route.Descriptor
+	if batch.kind != protocol.KindRead || r.isBackground || now < entry.nextProvisionalTime ||
+		len(descriptor.Replicas) > maxConfirmedReplicaCount || keyspace.GetTable(descriptor.StartKey) == keyspace.TablePlacement {
+		return claim, false
+	}
+	if entry.findHintedLeader() != batch.target {
+		// A result shows who leads, but not in which term.
+		if entry.leader == batch.target {
+			entry.nextProvisionalTime = now + r.timing.Apply(provisionalReadBackoff)
+			r.sendLocate(batch.target, descriptor.StartKey)
+		}
+		return claim, false
+	}
+	state := &batch.confirmation
+	state.descriptor = descriptor
+	// A result from the leader is its own confirmation.
+	state.confirmed = state.getBit(entry.route.Leader)
+	for index, voter := range entry.replicaNodes {
+		if voter.isDown {
+			r.markUsed(voter)
+		}
+		if voter.isDown || voter == batch.target || descriptor.Replicas[index].Role == protocol.RoleLearner {
+			state.refused |= 1 << index &^ state.confirmed
+		}
+	}
+	return protocol.Claim{Leader: entry.route.Leader, Term: entry.route.Term, Generation: descriptor.Generation}, state.isQuorum(^state.refused)
+}
+
+// askVoters sends the claim of read to the other voters, under the ID of read.
+func (r *Router) askVoters(batch *request, read protocol.Request) {
+	read.Kind, read.Operations = protocol.KindConfirm, nil
+	for index, voter := range batch.entry.replicaNodes {
+		if (batch.confirmation.confirmed|batch.confirmation.refused)&(1<<index) == 0 {
+			r.appendToFrame(voter, &read)
+		}
+	}
+}
+
+// handleProvisionalResponse handles any response to a provisional transmission.
+func (r *Router) handleProvisionalResponse(sent transmission, source *node, response *protocol.Response, now time.Duration) {
+	batch := sent.request
+	state := &batch.confirmation
+	switch {
+	case response.Status == protocol.StatusConfirmed:
+		// The address does not identify the voter: a replaced store and its successor share one.
+		reader := codec.NewReader(response.Results)
+		state.confirmed |= state.getBit(protocol.ReplicaID(reader.ReadUvarint()))
+	case source != batch.target:
+		for index, replica := range state.descriptor.Replicas {
+			if replica.Address == source.address {
+				state.refused |= 1 << index
+			}
+		}
+		if !state.isQuorum(state.confirmed | ^state.refused) {
+			r.fallBackToLeader(batch, now)
+		}
+	case response.Status == protocol.StatusUnconfirmed && batch.entry.hasLiveLeader() && batch.entry.leader != source:
+		r.finishRequest(batch) // The response has named another leader.
+	case response.Status == protocol.StatusUnconfirmed:
+		r.fallBackToLeader(batch, now)
+	case response.Status == protocol.StatusOK:
+		if len(state.heldResponses) == 0 {
+			state.heldTime = now
+		}
+		state.heldResponses = append(state.heldResponses, *response)
+	default:
+		r.handleResponse(sent, response)
+		return
+	}
+	// handleResponse empties heldResponses when it frees batch.
+	for len(state.heldResponses) > 0 && state.isQuorum(state.confirmed) {
+		held := state.heldResponses[0]
+		state.heldResponses = slices.Delete(state.heldResponses, 0, 1)
+		r.handleResponse(sent, &held)
+	}
+}
+
+func (r *Router) isConfirmationLate(batch *request, now time.Duration) bool {
+	state := &batch.confirmation
+	return len(state.heldResponses) > 0 && !state.hasFallenBack && now-state.heldTime >= r.timing.Apply(confirmationTimeout)
+}
+
+// fallBackToLeader sends batch again as an ordinary read. The provisional one can still succeed.
+func (r *Router) fallBackToLeader(batch *request, now time.Duration) {
+	if !batch.confirmation.hasFallenBack {
+		batch.confirmation.hasFallenBack = true
+		batch.entry.nextProvisionalTime = now + r.timing.Apply(provisionalReadBackoff)
+		r.resendRequest(batch, now)
+	}
+}

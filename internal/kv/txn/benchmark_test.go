@@ -1,0 +1,90 @@
+package txn
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// immediateCluster is a Loop, a Sender and an Oracle that accepts everything, in batches.
+type immediateCluster struct {
+	eventloop.Loop
+	operations    []protocol.Operation
+	waiters       []oracle.Waiter
+	callbacks     []func()
+	buffer        []byte
+	lastTimestamp uint64
+}
+
+type immediateOracle struct{ *immediateCluster }
+
+func (immediateOracle) IsUnavailable() bool { return false }
+
+func (c *immediateCluster) Now() time.Duration         { return 0 }
+func (c *immediateCluster) Defer(callback func())      { c.callbacks = append(c.callbacks, callback) }
+func (c *immediateCluster) Go(work, done func())       { c.callbacks = append(c.callbacks, work, done) }
+func (c *immediateCluster) IsUnavailable([]byte) bool  { return false }
+func (c *immediateCluster) GetOwner() protocol.OwnerID { return 1 }
+
+func (c *immediateCluster) GetTimestamp(_ time.Duration, waiter oracle.Waiter) {
+	c.waiters = append(c.waiters, waiter)
+}
+
+func (c *immediateCluster) Send(_ protocol.Kind, deadline time.Duration, operation protocol.Operation) {
+	c.SendLazily(deadline, operation)
+}
+
+func (c *immediateCluster) SendLazily(_ time.Duration, operation protocol.Operation) {
+	c.buffer, c.operations = operation.AppendTo(c.buffer[:0]), append(c.operations, operation)
+}
+
+func drainQueue[T any](queue *[]T, handle func(T)) {
+	for index := 0; index < len(*queue); index++ {
+		handle((*queue)[index])
+	}
+	*queue = (*queue)[:0]
+}
+
+func (c *immediateCluster) runUntilIdle() {
+	result := []byte{byte(mvcc.StatusOK)}
+	for len(c.waiters) > 0 {
+		drainQueue(&c.waiters, func(waiter oracle.Waiter) {
+			c.lastTimestamp++
+			waiter.HandleTimestamp(c.lastTimestamp, nil)
+		})
+		drainQueue(&c.callbacks, func(callback func()) { callback() })
+		drainQueue(&c.operations, func(operation protocol.Operation) { operation.Complete(result, nil) })
+	}
+}
+
+type countingHandler struct{ committedCount int }
+
+func (h *countingHandler) AppendEvidence(buffer []byte, _ uint64) []byte { return append(buffer, 1) }
+
+func (h *countingHandler) Finish(result Result) {
+	if result.Outcome == OutcomeCommitted {
+		h.committedCount++
+	}
+}
+
+// BenchmarkCoordinator measures one transfer, with the encoding of its eight operations, in loop
+// batches of 256. It excludes signing, the router and the oracle client.
+func BenchmarkCoordinator(b *testing.B) {
+	fake, handler := &immediateCluster{}, &countingHandler{}
+	client := NewClient(Options{Loop: fake, Sender: fake, Oracle: immediateOracle{fake}})
+	adds := []Add{{"account-123456", testGuard, -5}, {"account-654321", testGuard, 5}}
+	b.ReportAllocs()
+	for index := range b.N {
+		client.Execute(&Transaction{Adds: adds, Deadline: time.Second, Handler: handler})
+		if index%256 == 255 || index == b.N-1 {
+			fake.runUntilIdle()
+		}
+	}
+	if handler.committedCount != b.N {
+		b.Fatalf("committedCount=%d, expected %d", handler.committedCount, b.N)
+	}
+}

@@ -1,0 +1,191 @@
+package txn
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// retryDelay is the pause before repeating an expired read or an attempt that could not be signed.
+const retryDelay = 10 * time.Millisecond
+
+// Oracle issues unique timestamps in real-time order. *oracle.Client implements it.
+type Oracle interface {
+	GetTimestamp(deadline time.Duration, waiter oracle.Waiter)
+	IsUnavailable() bool
+}
+
+// Options configures a Client.
+type Options struct {
+	Loop   eventloop.Loop
+	Sender protocol.Sender
+	Oracle Oracle
+	Timing protocol.Timing
+	// TailCount is the number of evidence tails, from 1 to 256. Zero means 1.
+	TailCount int
+	// SignRecords, if set, maps a batch of outputs of Handler.AppendEvidence to the values to store.
+	// It can run outside the loop, concurrently with itself.
+	SignRecords func(records [][]byte) [][]byte
+	// SignatureBatchSize is the number of records that SignRecords covers with one signature. Zero means 1.
+	SignatureBatchSize int
+	// CanSign, if set, is asked on the loop before each attempt. While it returns false the
+	// transaction waits, for about half a second, and then ends with ErrCannotSign.
+	CanSign func(startTimestamp uint64) bool
+}
+
+// Client runs transactions and reads.
+type Client struct {
+	options Options
+	// highestTimestamp is the highest timestamp that this client has had from the oracle.
+	highestTimestamp uint64
+	unsigned         []*attempt
+	triggerSigning   func()
+}
+
+// NewClient returns a Client.
+func NewClient(options Options) *Client {
+	options.TailCount = max(options.TailCount, 1)
+	client := &Client{options: options}
+	client.triggerSigning = eventloop.NewTrigger(options.Loop, client.startSigning)
+	return client
+}
+
+// GetTailCount returns the number of evidence tails.
+func (c *Client) GetTailCount() int { return c.options.TailCount }
+
+// GetTimestamp obtains a fresh timestamp.
+func (c *Client) GetTimestamp(deadline time.Duration, done func(uint64, error)) {
+	c.chooseSnapshot(0, deadline, done)
+}
+
+var errOracleUnavailable = fmt.Errorf("timestamp oracle: %w", ErrUnavailable)
+
+func (c *Client) chooseSnapshot(requested uint64, deadline time.Duration, done func(uint64, error)) {
+	new(snapshotChoice).chooseTimestamp(c, requested, deadline, oracle.WaiterFunc(done))
+}
+
+// snapshotChoice yields a fresh timestamp if requested is zero, and otherwise requested, provided
+// that the oracle has reached it. A frequent read embeds it, and call, to save allocations.
+type snapshotChoice struct {
+	client    *Client
+	requested uint64
+	next      oracle.Waiter
+}
+
+func (s *snapshotChoice) chooseTimestamp(client *Client, requested uint64, deadline time.Duration, next oracle.Waiter) {
+	*s = snapshotChoice{client: client, requested: requested, next: next}
+	switch {
+	case requested != 0 && requested <= client.highestTimestamp:
+		next.HandleTimestamp(requested, nil)
+	case client.options.Oracle.IsUnavailable():
+		next.HandleTimestamp(0, errOracleUnavailable)
+	default:
+		client.options.Oracle.GetTimestamp(deadline, s)
+	}
+}
+
+// HandleTimestamp implements oracle.Waiter.
+func (s *snapshotChoice) HandleTimestamp(fresh uint64, err error) {
+	s.client.highestTimestamp = max(s.client.highestTimestamp, fresh)
+	switch {
+	case err != nil || s.requested == 0:
+		s.next.HandleTimestamp(fresh, err)
+	case s.requested > fresh:
+		s.next.HandleTimestamp(0, fmt.Errorf("%w: timestamp=%d, current timestamp=%d", ErrFutureTimestamp, s.requested, fresh))
+	default:
+		s.next.HandleTimestamp(s.requested, nil)
+	}
+}
+
+// reply is a decoded result. If err is set, status is zero.
+type reply struct {
+	status  mvcc.Status
+	payload []byte
+	err     error
+}
+
+var errMalformedOperation = fmt.Errorf("range rejected an operation: %w", codec.ErrMalformed)
+
+func decodeReply(result []byte, err error) reply {
+	if err != nil {
+		return reply{err: err}
+	}
+	status, payload := mvcc.CutStatus(result)
+	if status == mvcc.StatusMalformed {
+		return reply{err: errMalformedOperation}
+	}
+	return reply{status: status, payload: payload}
+}
+
+// call is an operation outside the commit path.
+type call struct {
+	client       *Client
+	kind         protocol.Kind
+	deadline     time.Duration
+	key, payload []byte
+	handler      replyHandler
+}
+
+type replyHandler interface{ handleReply(answer reply) }
+
+type replyFunc func(answer reply)
+
+func (f replyFunc) handleReply(answer reply) { f(answer) }
+
+// sendOperation executes an operation, and repeats a read that has expired.
+func (c *Client) sendOperation(kind protocol.Kind, deadline time.Duration, key, payload []byte, done func(reply)) {
+	(&call{client: c, kind: kind, deadline: deadline, key: key, payload: payload, handler: replyFunc(done)}).startCall()
+}
+
+func (c *call) startCall() {
+	switch options := &c.client.options; {
+	case options.Sender.IsUnavailable(c.key):
+		c.handler.handleReply(reply{err: ErrUnavailable})
+	case options.Loop.Now() >= c.deadline:
+		c.handler.handleReply(reply{err: protocol.ErrDeadlineExceeded})
+	default:
+		options.Sender.Send(c.kind, c.deadline, c)
+	}
+}
+
+func (c *call) GetKey() []byte                { return c.key }
+func (c *call) AppendTo(buffer []byte) []byte { return append(buffer, c.payload...) }
+
+func (c *call) Complete(result []byte, err error) {
+	if decoded := decodeReply(result, err); decoded.status != mvcc.StatusExpired {
+		c.handler.handleReply(decoded)
+		return
+	}
+	c.client.options.Loop.After(retryDelay, c.startCall)
+}
+
+// newOperationBuffer returns a buffer in which an operation with key and small arguments fits.
+func newOperationBuffer(key []byte) []byte { return make([]byte, 0, len(key)+24) }
+
+// gatherResults calls start for each index in [0, count), and then done with all values or the first error.
+func gatherResults[T any](count int, start func(index int, done func(T, error)), done func([]T, error)) {
+	values, pendingCount := make([]T, count), count
+	if count == 0 {
+		done(values, nil)
+	}
+	for index := 0; index < count && pendingCount > 0; index++ {
+		start(index, func(value T, err error) {
+			switch {
+			case pendingCount == 0:
+			case err != nil:
+				pendingCount = 0
+				done(nil, err)
+			default:
+				values[index] = value
+				if pendingCount--; pendingCount == 0 {
+					done(values, nil)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,74 @@
+package txn
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+func (c *Client) appendEvidenceKey(buffer []byte, startTimestamp uint64) []byte {
+	return keyspace.AppendEvidenceKey(buffer, keyspace.GetTailIndex(startTimestamp, c.options.TailCount), startTimestamp)
+}
+
+// ReadEvidence reads the evidence row of a committed attempt, waiting for its lock if there is one.
+// It fails with ErrNotFound if the attempt has not committed.
+func (c *Client) ReadEvidence(startTimestamp uint64, deadline time.Duration, done func(Evidence, error)) {
+	key := c.appendEvidenceKey(nil, startTimestamp)
+	c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadEvidence(newOperationBuffer(key), key), func(answer reply) {
+		switch {
+		case answer.err != nil:
+			done(Evidence{}, answer.err)
+		case answer.status == mvcc.StatusNotFound:
+			done(Evidence{}, fmt.Errorf("evidence with start timestamp %d: %w", startTimestamp, ErrNotFound))
+		default:
+			done(mvcc.DecodeEvidence(key, answer.payload))
+		}
+	})
+}
+
+// ReadEvidenceBatch is ReadEvidence for several rows. It yields them in request order.
+func (c *Client) ReadEvidenceBatch(startTimestamps []uint64, deadline time.Duration, done func([]Evidence, error)) {
+	gatherResults(len(startTimestamps), func(index int, done func(Evidence, error)) {
+		c.ReadEvidence(startTimestamps[index], deadline, done)
+	}, done)
+}
+
+// ScanEvidence reads a page of at most about 1 MiB, after the locks within the query's bounds are
+// resolved. It fails with ErrFutureTimestamp if the oracle has not reached query.MaxTimestamp.
+func (c *Client) ScanEvidence(query EvidenceQuery, deadline time.Duration, done func(EvidencePage, error)) {
+	if query.MaxTimestamp == 0 || query.MinTimestamp > query.MaxTimestamp {
+		done(EvidencePage{}, nil)
+		return
+	}
+	c.chooseSnapshot(query.MaxTimestamp, deadline, func(_ uint64, err error) {
+		if err != nil {
+			done(EvidencePage{}, err)
+			return
+		}
+		c.scanEvidenceRange(query, deadline, done)
+	})
+}
+
+func (c *Client) scanEvidenceRange(query EvidenceQuery, deadline time.Duration, done func(EvidencePage, error)) {
+	scan := mvcc.Scan{
+		Kind:         mvcc.ScanEvidence,
+		StartKey:     keyspace.AppendEvidenceKey(nil, query.TailIndex, query.MinTimestamp),
+		EndKey:       keyspace.AppendEvidenceKey(nil, query.TailIndex, query.MaxTimestamp+1),
+		MinTimestamp: query.MinTimestamp, MaxTimestamp: query.MaxTimestamp,
+	}
+	if query.ShouldClose {
+		scan.Kind = mvcc.ScanClosedEvidence
+	}
+	c.sendScan(&scan, deadline, func(answer reply) {
+		records, resumeKey, err := decodeRows(answer, mvcc.DecodeEvidence)
+		page := EvidencePage{Records: records}
+		if len(resumeKey) > 0 {
+			query.MinTimestamp = mvcc.GetEvidenceTimestamp(resumeKey)
+			page.Next = &query
+		}
+		done(page, err)
+	})
+}

@@ -1,0 +1,32 @@
+package txn
+
+import "github.com/kalden/kalden/internal/base/prefetch"
+
+// With thousands of transactions in flight, each has left the CPU cache by the time of its next step.
+
+// PrefetchSelf implements prefetch.Target.
+func (a *attempt) PrefetchSelf() { prefetch.ForWrite(a) }
+
+// PrefetchReferences implements prefetch.Target.
+func (a *attempt) PrefetchReferences() {
+	prefetch.ForWrite(&a.transaction.Handler)
+	prefetch.ForWrite(&a.transaction.Fingerprint)
+	if a.phase == phaseStarting {
+		for index := range min(len(a.secondaries), len(a.inlineSecondaries)) {
+			prefetch.ForWrite(a.secondaries[index].add)
+		}
+	}
+}
+
+// PrefetchSelf implements prefetch.Target.
+func (s *secondary) PrefetchSelf() { prefetch.ForWrite(s) }
+
+// PrefetchReferences implements prefetch.Target.
+func (s *secondary) PrefetchReferences() {
+	prefetch.ForWrite(&s.attempt.identity)
+	prefetch.ForRead(s.key, 1)
+	if s.state == secondaryPrewriting {
+		prefetch.ForWrite(&s.attempt.pendingCount)
+		prefetch.ForWrite(s.add)
+	}
+}

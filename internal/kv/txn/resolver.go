@@ -1,0 +1,108 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+)
+
+// Unscaled intervals of the resolver. See journal/lock-resolution.md.
+const (
+	resolverTickInterval = 25 * time.Millisecond
+	electionGrace        = 250 * time.Millisecond
+	lockAgeLimit         = 2 * time.Second
+	resolutionTimeout    = time.Second
+	deferredReadTimeout  = 3 * time.Second
+)
+
+// maxOrphansPerTick bounds the work of one tick. Locks whose primary is unreachable are offered
+// once per resolutionTimeout, so they cannot use up every tick.
+const maxOrphansPerTick = 8192
+
+// Store is the part of *multiraft.Store that the resolver uses.
+type Store interface {
+	VisitBusyLeaders(visit func(multiraft.StateMachine))
+	SetBusyHandler(handler func())
+	IsOwnerAlive(owner protocol.OwnerID) bool
+}
+
+// Resolver removes the orphan locks of the ranges that one store leads.
+type Resolver struct {
+	loop   eventloop.Loop
+	sender protocol.Sender
+	store  Store
+	policy mvcc.OrphanPolicy
+	// status and orphanCount accumulate over the current tick.
+	status, previousStatus mvcc.LockStatus
+	orphanCount            int
+	// scheduleTick is called only while there are locks.
+	scheduleTick func()
+}
+
+// StartResolver starts resolving locks whose owner is down or that have passed the age limit.
+func StartResolver(loop eventloop.Loop, sender protocol.Sender, store Store, timing protocol.Timing) *Resolver {
+	resolver := &Resolver{loop: loop, sender: sender, store: store, policy: mvcc.OrphanPolicy{
+		IsOwnerAlive:  store.IsOwnerAlive,
+		ElectionGrace: timing.Apply(electionGrace),
+		AgeLimit:      timing.Apply(lockAgeLimit),
+		RetryInterval: timing.Apply(resolutionTimeout),
+		ReadTimeout:   timing.Apply(deferredReadTimeout),
+	}}
+	resolver.scheduleTick = eventloop.NewDelayedTrigger(loop, timing.Apply(resolverTickInterval), resolver.handleTick)
+	store.SetBusyHandler(resolver.scheduleTick)
+	return resolver
+}
+
+// GetLockStatus describes the locks of the ranges that the store leads, as of the previous tick.
+func (r *Resolver) GetLockStatus() mvcc.LockStatus { return r.previousStatus }
+
+func (r *Resolver) handleTick() {
+	r.previousStatus, r.status, r.orphanCount = r.status, mvcc.LockStatus{}, 0
+	r.store.VisitBusyLeaders(r.resolveOrphans)
+	if r.previousStatus.Count > 0 {
+		r.scheduleTick()
+	}
+}
+
+// resolveOrphans checks the primary of each orphan lock; the sender batches the operations. A
+// failed step needs no handling, because a lock that remains is collected again.
+func (r *Resolver) resolveOrphans(stateMachine multiraft.StateMachine) {
+	machine, ok := stateMachine.(*mvcc.Machine)
+	if !ok {
+		return
+	}
+	r.scheduleTick()
+	now := r.loop.Now()
+	r.status.Merge(machine.GetLockStatus(now))
+	orphans := machine.CollectOrphans(nil, maxOrphansPerTick-r.orphanCount, now, &r.policy)
+	r.orphanCount += len(orphans)
+	for _, orphan := range orphans {
+		checkPrimary(r.sender, now+r.policy.RetryInterval, &orphan.Attempt, func(commitTimestamp uint64, err error) {
+			if err != nil || orphan.Key == nil {
+				return
+			}
+			r.sender.Send(protocol.KindWrite, r.loop.Now()+r.policy.RetryInterval, &protocol.EncodedOperation{
+				Key:     orphan.Key,
+				Payload: mvcc.AppendResolveLock(newOperationBuffer(orphan.Key), orphan.Key, orphan.StartTimestamp, commitTimestamp),
+				Done:    func([]byte, error) {},
+			})
+		})
+	}
+}
+
+// checkPrimary rolls an attempt back unless it has committed. It yields the commit timestamp, or
+// zero if the attempt can never commit.
+func checkPrimary(sender protocol.Sender, deadline time.Duration, checked *mvcc.Attempt, done func(commitTimestamp uint64, err error)) {
+	key, start := keyspace.AppendRequestKey(nil, checked.Primary), checked.StartTimestamp
+	sender.Send(protocol.KindWrite, deadline, &protocol.EncodedOperation{
+		Key: key, Payload: mvcc.AppendCheckRequest(newOperationBuffer(key), key, start),
+		Done: func(result []byte, err error) {
+			request, err := decodeRequest(decodeReply(result, err))
+			done(getCommitTimestamp(&request, start), err)
+		},
+	})
+}

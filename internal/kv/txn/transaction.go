@@ -1,0 +1,153 @@
+package txn
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// Transaction is one call of Execute. Embed it in the Handler's struct to save an allocation. It
+// must not be copied, changed or reused after Execute. With neither Adds nor Put it commits only a
+// request row and an evidence row.
+type Transaction struct {
+	Digest Digest
+	// Fingerprint is stored with a commit or a refusal, and tells a retry from a reused key.
+	Fingerprint []byte
+	// Adds holds at most one Add per account, in any order, and none for the account of Put.
+	Adds     []Add
+	Put      *Put
+	Deadline time.Duration
+	Handler  Handler
+	// IsPresigned bypasses Options.CanSign and Options.SignRecords.
+	IsPresigned bool
+
+	isFinished bool
+	// hasTimedOut means that an attempt has exceeded its own deadline.
+	hasTimedOut    bool
+	signDelayCount uint8
+	// priority is the start timestamp of the first attempt that was rejected although the balances
+	// sufficed. Once it is set, debits may take reservations.
+	priority uint64
+	client   *Client
+	// first is the first attempt. The operations of an attempt can outlive it, so a retry allocates.
+	first attempt
+}
+
+// Execute runs transaction until it has a final outcome or until its deadline, and then calls
+// Handler.Finish.
+func (c *Client) Execute(transaction *Transaction) {
+	transaction.client = c
+	transaction.first.beginAttempt(transaction)
+}
+
+func (t *Transaction) retryAttempt() { new(attempt).beginAttempt(t) }
+
+func (t *Transaction) finishTransaction(result Result) {
+	t.isFinished = true
+	t.Handler.Finish(result)
+}
+
+func (t *Transaction) finishUnattempted(cause error) {
+	t.finishTransaction(Result{Outcome: OutcomeNotAttempted, Err: cause})
+}
+
+// finishWithRow reports the final request row that the attempt with startTimestamp has found.
+func (t *Transaction) finishWithRow(request *mvcc.Request, startTimestamp uint64) {
+	if request.State != mvcc.RequestCancelled && !bytes.Equal(request.Fingerprint, t.Fingerprint) {
+		t.finishTransaction(Result{Outcome: OutcomeKeyReused})
+		return
+	}
+	result := convertRequest(request)
+	result.IsReplayed = request.StartTimestamp != startTimestamp
+	t.finishTransaction(result)
+}
+
+// awaitPrimary waits, holding no lock, until another attempt has released the primary.
+func (t *Transaction) awaitPrimary(key []byte) {
+	t.client.sendOperation(protocol.KindRead, t.Deadline, key, mvcc.AppendReadRequest(nil, key, true), func(answer reply) {
+		switch request, err := decodeRequest(answer); {
+		case err != nil:
+			t.finishUnattempted(err)
+		case request.State.IsFinal():
+			t.finishWithRow(&request, 0)
+		default:
+			t.retryAttempt()
+		}
+	})
+}
+
+// decodeRequest returns the state of the request row that answer reports.
+func decodeRequest(answer reply) (mvcc.Request, error) {
+	switch answer.status {
+	case mvcc.StatusFinal:
+		return mvcc.DecodeRequest(answer.payload)
+	case mvcc.StatusLocked:
+		return mvcc.Request{State: mvcc.RequestPending}, nil
+	default:
+		return mvcc.Request{}, answer.err
+	}
+}
+
+// getCommitTimestamp returns the commit timestamp of the attempt with startTimestamp, or 0 if
+// request does not show that this attempt committed.
+func getCommitTimestamp(request *mvcc.Request, startTimestamp uint64) uint64 {
+	if request.State == mvcc.RequestCommitted && request.StartTimestamp == startTimestamp {
+		return request.Timestamp
+	}
+	return 0
+}
+
+func convertRequest(request *mvcc.Request) Result {
+	result := Result{Timestamp: request.Timestamp}
+	switch request.State {
+	case mvcc.RequestAbsent:
+		result.Outcome = OutcomeNotFound
+	case mvcc.RequestPending:
+		result.Outcome = OutcomePending
+	case mvcc.RequestCommitted:
+		result.Outcome, result.StartTimestamp = OutcomeCommitted, request.StartTimestamp
+	case mvcc.RequestRefused:
+		result.Outcome = OutcomeRefused
+		result.Reason, result.AccountID = decodeRefusal(request.Reason)
+	case mvcc.RequestCancelled:
+		result.Outcome = OutcomeCancelled
+	}
+	return result
+}
+
+func decodeResult(answer reply) (Result, error) {
+	request, err := decodeRequest(answer)
+	if err != nil {
+		return Result{}, err
+	}
+	return convertRequest(&request), nil
+}
+
+// LookUpRequest yields the final outcome of a request, OutcomePending or OutcomeNotFound.
+func (c *Client) LookUpRequest(digest Digest, deadline time.Duration, done func(Result, error)) {
+	key := keyspace.AppendRequestKey(make([]byte, 0, 1+len(digest)), digest)
+	c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadRequest(newOperationBuffer(key), key, false), func(answer reply) {
+		done(decodeResult(answer))
+	})
+}
+
+// CancelRequest yields the final outcome of a request: the existing one, else OutcomeCancelled.
+func (c *Client) CancelRequest(digest Digest, deadline time.Duration, done func(Result, error)) {
+	c.GetTimestamp(deadline, func(timestamp uint64, err error) {
+		if err != nil {
+			done(Result{}, err)
+			return
+		}
+		key := keyspace.AppendRequestKey(nil, digest)
+		c.sendOperation(protocol.KindWrite, deadline, key, mvcc.AppendCancelRequest(nil, key, timestamp), func(answer reply) {
+			if answer.status == mvcc.StatusRejected { // A backup has scanned past timestamp.
+				c.CancelRequest(digest, deadline, done)
+				return
+			}
+			done(decodeResult(answer))
+		})
+	})
+}

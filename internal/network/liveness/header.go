@@ -1,0 +1,60 @@
+package liveness
+
+import (
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// HeaderSize is the length of the header that starts every frame between two stores.
+const HeaderSize = 6*8 + 3
+
+// pace is the rate of heartbeats that a store asks of a peer.
+type pace byte
+
+const (
+	paceIdle pace = iota
+	// paceFollowing asks for the full rate because the recipient is active. Unlike paceActive, it
+	// does not make the recipient expect that rate, or neither store could return to paceIdle.
+	paceFollowing
+	paceActive
+)
+
+type header struct {
+	store       protocol.StoreID
+	incarnation uint64
+	// counter is the sender's sync counter.
+	counter  uint64
+	wallTime uint64
+	// echoedIncarnation is the recipient's incarnation as the sender last saw it, and
+	// witnessedCounter the highest sync counter that the sender has seen from that store.
+	echoedIncarnation uint64
+	witnessedCounter  uint64
+	// isReceiving is set if the sender has recently received a frame from the recipient.
+	isReceiving bool
+	// isWatching asks the recipient for heartbeats.
+	isWatching bool
+	pace       pace
+}
+
+func (h *header) appendTo(buffer []byte) []byte {
+	for _, value := range [...]uint64{
+		uint64(h.store), h.incarnation, h.counter, h.wallTime, h.echoedIncarnation, h.witnessedCounter,
+	} {
+		buffer = codec.AppendUint64(buffer, value)
+	}
+	return append(codec.AppendBool(codec.AppendBool(buffer, h.isReceiving), h.isWatching), byte(h.pace))
+}
+
+func readHeader(reader *codec.Reader) header {
+	return header{
+		store:             protocol.StoreID(reader.ReadUint64()),
+		incarnation:       reader.ReadUint64(),
+		counter:           reader.ReadUint64(),
+		wallTime:          reader.ReadUint64(),
+		echoedIncarnation: reader.ReadUint64(),
+		witnessedCounter:  reader.ReadUint64(),
+		isReceiving:       reader.ReadBool(),
+		isWatching:        reader.ReadBool(),
+		pace:              pace(reader.ReadUint8()),
+	}
+}

@@ -1,0 +1,51 @@
+package liveness
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// Witnesses holds the highest sync counter seen from each other store. The store persists it.
+type Witnesses struct {
+	counters map[protocol.StoreID]uint64
+	changed  []protocol.StoreID
+}
+
+// NewWitnesses returns an empty table.
+func NewWitnesses() *Witnesses { return &Witnesses{counters: make(map[protocol.StoreID]uint64)} }
+
+func (w *Witnesses) raiseCounter(store protocol.StoreID, counter uint64) {
+	if counter > w.counters[store] {
+		w.counters[store] = counter
+		if !slices.Contains(w.changed, store) {
+			w.changed = append(w.changed, store)
+		}
+	}
+}
+
+// HasChanges reports whether AppendChanges has counters to write.
+func (w *Witnesses) HasChanges() bool { return len(w.changed) > 0 }
+
+// MarkAllChanged makes the next AppendChanges write every counter.
+func (w *Witnesses) MarkAllChanged() { w.changed = slices.Sorted(maps.Keys(w.counters)) }
+
+// AppendChanges appends the counters that have risen since the last call.
+func (w *Witnesses) AppendChanges(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(buffer, len(w.changed))
+	for _, store := range w.changed {
+		buffer = codec.AppendUvarint(codec.AppendUint64(buffer, store), w.counters[store])
+	}
+	w.changed = w.changed[:0]
+	return buffer
+}
+
+// ReadChanges replays the output of AppendChanges.
+func (w *Witnesses) ReadChanges(reader *codec.Reader) {
+	for range reader.ReadCount() {
+		store := protocol.StoreID(reader.ReadUint64())
+		w.counters[store] = max(w.counters[store], reader.ReadUvarint())
+	}
+}

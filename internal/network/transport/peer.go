@@ -1,0 +1,147 @@
+package transport
+
+import (
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/wait"
+)
+
+const (
+	// redialInterval is the least time between two dials of one peer. It is not scaled.
+	redialInterval = 20 * time.Millisecond
+	// After maxQuickHandshakeFailures consecutive failed handshakes, which cost far more CPU than a
+	// refused connection and usually mean a wrong certificate, slowRedialInterval applies instead.
+	maxQuickHandshakeFailures = 3
+	slowRedialInterval        = 500 * time.Millisecond
+	// connectTimeout, before scaling, is below TCP's first SYN retransmission after 1 s.
+	connectTimeout = 500 * time.Millisecond
+	// simultaneousDialWindow, before scaling, is the time within which two connections in opposite
+	// directions count as a simultaneous dial and not as a replacement.
+	simultaneousDialWindow = time.Second
+)
+
+// peer is the state for one remote process. TLSNetwork.mutex guards it.
+type peer struct {
+	name        string
+	queue       [][]byte
+	queuedBytes int
+	// current is the connection that sends the queue, or nil. Any other connection to the peer only
+	// receives, until it fails or is closed for being idle.
+	current               *connection
+	isDialing             bool
+	nextDialTime          time.Time
+	handshakeFailureCount int
+}
+
+func (n *TLSNetwork) getPeerLocked(name string) *peer {
+	remote := n.peers[name]
+	if remote == nil {
+		remote = &peer{name: name}
+		n.peers[name] = remote
+	}
+	return remote
+}
+
+func (n *TLSNetwork) enqueueLocked(remote *peer, frame []byte) {
+	if remote.queuedBytes >= maxQueuedBytes {
+		return
+	}
+	remote.queue = append(remote.queue, frame)
+	remote.queuedBytes += len(frame) + frameOverhead
+	switch {
+	case remote.current != nil:
+		remote.current.wakeWriter()
+	case !remote.isDialing:
+		remote.isDialing = true
+		delay := time.Until(remote.nextDialTime)
+		n.goroutines.Go(func() { n.serveOutbound(remote, delay) })
+	}
+}
+
+// serveOutbound dials remote after delay and serves the connection until it closes.
+func (n *TLSNetwork) serveOutbound(remote *peer, delay time.Duration) {
+	wait.Sleep(n.ctx, delay)
+	startTime := time.Now()
+	dialer := net.Dialer{Timeout: n.options.Timing.Apply(connectTimeout)}
+	socket, dialErr := dialer.DialContext(n.ctx, "tcp", remote.name)
+	var link *connection
+	if dialErr == nil {
+		link = n.openConnection(socket, remote.name)
+	}
+
+	n.mutex.Lock()
+	remote.isDialing, remote.nextDialTime = false, startTime.Add(redialInterval)
+	if dialErr == nil && link == nil {
+		remote.handshakeFailureCount++
+	} else {
+		remote.handshakeFailureCount = 0
+	}
+	if remote.handshakeFailureCount >= maxQuickHandshakeFailures {
+		remote.nextDialTime = startTime.Add(slowRedialInterval)
+	}
+	if link != nil {
+		n.attachLocked(remote, link)
+	} else if remote.current == nil {
+		n.disconnectLocked(remote)
+	}
+	n.mutex.Unlock()
+	if link != nil {
+		n.serveConnection(remote, link)
+	}
+}
+
+// serveInbound authenticates an accepted socket and serves it until it closes.
+func (n *TLSNetwork) serveInbound(socket net.Conn) {
+	link := n.openConnection(socket, "")
+	if link == nil {
+		return
+	}
+	n.mutex.Lock()
+	name := link.identity
+	if !IsNode(name) {
+		n.gatewayCount++
+		name = fmt.Sprintf("%s#%d", name, n.gatewayCount)
+	}
+	remote := n.getPeerLocked(name)
+	n.attachLocked(remote, link)
+	n.mutex.Unlock()
+	n.serveConnection(remote, link)
+}
+
+// attachLocked makes link the current connection, because a peer that dials again has lost the
+// previous one. After a simultaneous dial, both sides keep the one dialed by the lower name.
+func (n *TLSNetwork) attachLocked(remote *peer, link *connection) {
+	previous := remote.current
+	if previous != nil && previous.isOutbound != link.isOutbound &&
+		previous.isOutbound == (n.options.Name < remote.name) &&
+		time.Since(previous.openTime) < n.options.Timing.Apply(simultaneousDialWindow) {
+		return
+	}
+	remote.current = link
+	link.wakeWriter()
+}
+
+func (n *TLSNetwork) serveConnection(remote *peer, link *connection) {
+	n.goroutines.Go(func() { n.writeFrames(remote, link) })
+	if link.polled != nil {
+		n.pollFrames(remote.name, link)
+	} else {
+		n.postFrames(remote.name, link)
+	}
+	link.close()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if remote.current == link {
+		n.disconnectLocked(remote)
+	}
+}
+
+func (n *TLSNetwork) disconnectLocked(remote *peer) {
+	remote.current, remote.queue, remote.queuedBytes = nil, nil, 0
+	if !IsNode(remote.name) {
+		delete(n.peers, remote.name)
+	}
+	n.options.Loop.Post(func() { n.handler.HandleDisconnect(remote.name) })
+}

@@ -1,0 +1,180 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/wait"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// MaxFrameSize is the largest frame, in bytes, that a TLSNetwork sends or accepts.
+const MaxFrameSize = 64 << 20
+
+const (
+	// maxQueuedBytes is the size of a peer's send queue at which further frames are dropped.
+	maxQueuedBytes = 32 << 20
+	// maxUnhandledBytes bounds the frames that reading goroutines have posted to the loop. At the bound, reading
+	// stops and TCP flow control slows the senders.
+	maxUnhandledBytes = 2 * MaxFrameSize
+	// frameOverhead is the memory that a queued frame uses in addition to its bytes.
+	frameOverhead = 64
+	// acceptRetryInterval follows a failed Accept, as when the process is out of file descriptors.
+	acceptRetryInterval = 50 * time.Millisecond
+)
+
+// Options configures a TLSNetwork.
+type Options struct {
+	Loop   eventloop.Loop
+	Timing protocol.Timing
+	// TLS supplies the process's certificate, for both roles, and the cluster CA in RootCAs.
+	TLS *tls.Config
+	// Listener accepts the connections of a node. It is nil for a gateway.
+	Listener net.Listener
+	// Name is the peer name of this process: for a node, its advertised address.
+	Name string
+	// Logger receives rate-limited warnings. nil means slog.Default.
+	Logger *slog.Logger
+}
+
+// TLSNetwork is the Network of a real process. It dials a node on the first Send, and uses one
+// connection per peer in both directions. It is safe for concurrent use.
+type TLSNetwork struct {
+	options        Options
+	tlsConfig      *tls.Config
+	idleTimeout    time.Duration
+	unhandledBytes *semaphore.Weighted
+	warnings       rate.Sometimes
+	goroutines     sync.WaitGroup
+	// watcher is the loop, if that can read sockets itself.
+	watcher socketWatcher
+
+	// mutex guards the fields below and those of every peer. ctx and handler are set once, by Run,
+	// before any goroutine starts.
+	mutex   sync.Mutex
+	ctx     context.Context // Send starts dials that must end with Run.
+	handler Handler
+	peers   map[string]*peer
+	// earlySends holds the Send calls made before Run.
+	earlySends   []func()
+	gatewayCount uint64
+	isStopped    bool
+	// directWriteCount counts the direct writes of the loop's batch with the number directWriteBatch.
+	directWriteCount int
+	directWriteBatch uint64
+}
+
+// New returns a network that sends and receives nothing until Run is called.
+func New(options Options) *TLSNetwork {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	watcher, _ := options.Loop.(socketWatcher)
+	return &TLSNetwork{
+		watcher:        watcher,
+		options:        options,
+		tlsConfig:      newTLSConfig(options.TLS),
+		idleTimeout:    options.Timing.Apply(idleTimeout),
+		unhandledBytes: semaphore.NewWeighted(maxUnhandledBytes),
+		warnings:       rate.Sometimes{First: 5, Interval: 5 * time.Second},
+		peers:          make(map[string]*peer),
+	}
+}
+
+// Run posts events to handler until ctx is done, and then closes the listener and all connections
+// and waits for its goroutines. It returns an error only if the listener was closed earlier.
+func (n *TLSNetwork) Run(ctx context.Context, handler Handler) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	n.mutex.Lock()
+	n.ctx, n.handler = ctx, handler
+	for _, send := range n.earlySends {
+		send()
+	}
+	n.earlySends = nil
+	n.mutex.Unlock()
+
+	if listener := n.options.Listener; listener != nil {
+		n.goroutines.Go(func() {
+			<-ctx.Done()
+			_ = listener.Close()
+		})
+		err = n.acceptConnections(listener)
+	} else {
+		<-ctx.Done()
+	}
+	cancel()
+	n.mutex.Lock()
+	n.isStopped = true
+	n.mutex.Unlock()
+	n.goroutines.Wait()
+	return err
+}
+
+func (n *TLSNetwork) acceptConnections(listener net.Listener) error {
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			n.goroutines.Go(func() { n.serveInbound(socket) })
+		case n.ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept connections: address=%s: %w", listener.Addr(), err)
+		default:
+			n.logWarning("cannot accept a connection", listener.Addr().String(), err)
+			wait.Sleep(n.ctx, acceptRetryInterval)
+		}
+	}
+}
+
+// Send implements Network. It drops frame if the peer's queue is full, or if the peer is a gateway
+// whose connection has closed.
+func (n *TLSNetwork) Send(peerName string, frame []byte) {
+	if err := checkFrameSize(len(frame)); err != nil {
+		n.logWarning("dropped an outgoing frame", peerName, err)
+		return
+	}
+	if link := n.beginDirectWrite(peerName, len(frame)); link != nil {
+		link.finishDirectWrite(frame)
+		return
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.handler == nil {
+		n.earlySends = append(n.earlySends, func() { n.sendLocked(peerName, frame) })
+		return
+	}
+	n.sendLocked(peerName, frame)
+}
+
+func (n *TLSNetwork) sendLocked(peerName string, frame []byte) {
+	switch {
+	case n.isStopped:
+	case peerName == n.options.Name:
+		n.options.Loop.Post(func() { n.handler.HandleFrame(peerName, frame) })
+	case IsNode(peerName) || n.peers[peerName] != nil:
+		n.enqueueLocked(n.getPeerLocked(peerName), frame)
+	}
+}
+
+var errFrameSize = errors.New("invalid frame")
+
+func checkFrameSize(size int) error {
+	if size < 1 || size > MaxFrameSize {
+		return fmt.Errorf("%w: frame size=%d is outside [1, %d]", errFrameSize, size, MaxFrameSize)
+	}
+	return nil
+}
+
+func (n *TLSNetwork) logWarning(message, peerName string, err error) {
+	n.warnings.Do(func() { n.options.Logger.Warn(message, "peer", peerName, "error", err) })
+}

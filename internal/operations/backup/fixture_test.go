@@ -1,0 +1,209 @@
+package backup_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/operations/provision"
+)
+
+func TestMain(m *testing.M) { devclustertest.RunTests(m) }
+
+const signatureBatchSize = 16
+
+// mockCluster is the Backup service of a ledger in memory, whose timestamps are in the year 2100.
+// It attaches to any backup that asks.
+type mockCluster struct {
+	kaldenv1.BackupClient
+	rootKey                        ed25519.PrivateKey
+	recordSigner, checkpointSigner *evidence.Signer
+	random                         *rand.Rand
+	accountCount                   int
+	leaves                         [][]byte
+	tree                           evidence.Tree
+	requests                       []*kaldenv1.UncommittedRequest
+	timestamp                      uint64
+	attachedID                     uint64
+	releasedCheckpoint             string
+}
+
+func getAccountID(index int) string { return fmt.Sprint("account-", index) }
+
+// newMockCluster opens accountCount accounts, which may all go negative.
+func newMockCluster(accountCount int) *mockCluster {
+	rootKey := evidence.DeriveKey("root")
+	c := &mockCluster{
+		rootKey: rootKey, accountCount: accountCount, random: rand.New(rand.NewPCG(1, 2)),
+		recordSigner:     evidence.CertifyKey(rootKey, evidence.DeriveKey("records"), evidence.PurposeRecords, "gateway-1"),
+		checkpointSigner: evidence.CertifyKey(rootKey, evidence.DeriveKey("checkpoints"), evidence.PurposeCheckpoints, "checkpoints"),
+		timestamp:        uint64(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()),
+	}
+	c.commitRecord(c.recordSigner.GetCertificate().AppendStored(nil, c.issueTimestamp(), "gateway-1"))
+	c.addRecords(accountCount, func(index int) []byte {
+		opening := &evidence.Opening{AccountID: getAccountID(index), Currency: "EUR", AllowNegative: true}
+		return evidence.AppendOpening(nil, c.newHeader(evidence.ComputeOpeningDigest(opening.AccountID)), opening)
+	})
+	return c
+}
+
+func (c *mockCluster) issueTimestamp() uint64 {
+	c.timestamp += 1001
+	return c.timestamp
+}
+
+func (c *mockCluster) newHeader(digest [evidence.DigestSize]byte) *evidence.Header {
+	return &evidence.Header{KeyID: c.recordSigner.GetKeyID(), TransferID: c.issueTimestamp(), RequestDigest: digest, Caller: provision.AdminCredential}
+}
+
+func (c *mockCluster) commitRecord(stored []byte) {
+	c.leaves = append(c.leaves, evidence.AppendLeaf(nil, c.issueTimestamp(), stored))
+	c.tree.AppendSubtree(0, evidence.HashLeaves(c.leaves[len(c.leaves)-1:])[0], nil)
+}
+
+// addRecords commits the records of each signature batch in a random order.
+func (c *mockCluster) addRecords(count int, encodeRecord func(index int) []byte) {
+	for startIndex := 0; startIndex < count; startIndex += signatureBatchSize {
+		records := make([][]byte, min(count-startIndex, signatureBatchSize))
+		for offset := range records {
+			records[offset] = encodeRecord(startIndex + offset)
+		}
+		signed := c.recordSigner.SignBatches(records, signatureBatchSize)
+		for _, offset := range c.random.Perm(len(signed)) {
+			c.commitRecord(signed[offset])
+		}
+	}
+}
+
+// addTransfers commits transfers of 1, of which every fourth credits account 0 and the others neither credit nor debit it.
+func (c *mockCluster) addTransfers(count int) {
+	firstKey := len(c.leaves)
+	c.addRecords(count, func(index int) []byte {
+		debitIndex := 1 + c.random.IntN(c.accountCount-1)
+		creditIndex := 1 + (debitIndex+c.random.IntN(c.accountCount-2))%(c.accountCount-1)
+		if index%4 == 0 {
+			creditIndex = 0
+		}
+		posting := evidence.Posting{DebitAccountID: getAccountID(debitIndex), CreditAccountID: getAccountID(creditIndex), Amount: 1, Currency: "EUR"}
+		digest := evidence.ComputeRequestDigest(provision.AdminCredential, fmt.Sprint("key-", firstKey+index))
+		return evidence.AppendTransfer(nil, c.newHeader(digest), &evidence.Transfer{Postings: []evidence.Posting{posting}})
+	})
+}
+
+func (c *mockCluster) addCancellation(requestKey string) {
+	digest, timestamp := evidence.ComputeRequestDigest(provision.AdminCredential, requestKey), c.issueTimestamp()
+	c.requests = append(c.requests, &kaldenv1.UncommittedRequest{RequestDigest: digest[:], Cancelled: true, Timestamp: timestamp, StartTimestamp: timestamp})
+}
+
+func (c *mockCluster) signCheckpoint() []byte {
+	return c.checkpointSigner.SignCheckpoint(c.tree.Size, c.tree.ComputeRoot(nil), c.timestamp)
+}
+
+func (c *mockCluster) PrepareBackup(_ context.Context, request *kaldenv1.PrepareBackupRequest, _ ...grpc.CallOption) (*kaldenv1.PrepareBackupResponse, error) {
+	if request.Attach {
+		c.attachedID = request.BackupId
+	}
+	return &kaldenv1.PrepareBackupResponse{Checkpoint: &kaldenv1.SignedCheckpoint{Checkpoint: string(c.signCheckpoint())}, AttachedBackupId: c.attachedID}, nil
+}
+
+func (c *mockCluster) ScanUncommittedRequests(
+	_ context.Context, scan *kaldenv1.ScanUncommittedRequestsRequest, _ ...grpc.CallOption,
+) (*kaldenv1.ScanUncommittedRequestsResponse, error) {
+	page := &kaldenv1.ScanUncommittedRequestsResponse{}
+	for _, request := range c.requests {
+		if scan.MinTimestamp <= request.Timestamp && request.Timestamp <= scan.MaxTimestamp {
+			page.Requests = append(page.Requests, request)
+		}
+	}
+	return page, nil
+}
+
+func (c *mockCluster) ConfirmBackup(_ context.Context, request *kaldenv1.ConfirmBackupRequest, _ ...grpc.CallOption) (*kaldenv1.ConfirmBackupResponse, error) {
+	c.releasedCheckpoint = request.Checkpoint
+	return &kaldenv1.ConfirmBackupResponse{}, nil
+}
+
+func (c *mockCluster) runRound(ctx context.Context, store tiles.Store) error {
+	writer := backup.Writer{
+		Store: store, Service: c, RootKey: evidence.GetPublicKey(c.rootKey),
+		FetchLeaves: func(_ context.Context, startIndex uint64, count int) ([][]byte, error) {
+			return c.leaves[startIndex:][:count], nil
+		},
+	}
+	_, err := writer.RunRound(ctx, backup.RoundOptions{ShouldAttach: true})
+	return err
+}
+
+// writeBackup returns a new, attached backup.
+func (c *mockCluster) writeBackup(t testing.TB) tiles.Directory {
+	store := tiles.Directory(t.TempDir())
+	for range 2 {
+		require.NoError(t, c.runRound(t.Context(), store))
+	}
+	return store
+}
+
+func (c *mockCluster) newVerifyOptions(store tiles.Store) backup.VerifyOptions {
+	return backup.VerifyOptions{Store: store, RootKey: evidence.GetPublicKey(c.rootKey), ReportProgress: func(string, int64, int64) {}}
+}
+
+// newRestoreOptions has addresses that nothing listens on or connects to.
+func (c *mockCluster) newRestoreOptions(t testing.TB, store tiles.Store) backup.RestoreOptions {
+	options := backup.RestoreOptions{
+		VerifyOptions: c.newVerifyOptions(store), RootPrivateKey: c.rootKey, MemoryBytes: 16 << 20,
+		Layout:   provision.Layout(filepath.Join(t.TempDir(), "cluster")),
+		Topology: provision.Topology{Gateways: []provision.Member{{Name: "gateway-1", Address: "127.0.0.1:7400"}}},
+	}
+	for index, rack := range []string{"a", "b", "c"} {
+		node := provision.Member{Name: fmt.Sprint("node-", index+1), Rack: rack, Address: fmt.Sprint("127.0.0.1:", 7401+index)}
+		options.Topology.Nodes = append(options.Topology.Nodes, node)
+	}
+	return options
+}
+
+var errInjected = errors.New("injected failure")
+
+// hookedStore calls beforeWrite before each change, which fails with its error.
+type hookedStore struct {
+	tiles.Store
+	beforeWrite func(path string) error
+}
+
+// newFailingStore returns a store in which every change after the first successCount fails.
+func newFailingStore(store tiles.Store, successCount int64) hookedStore {
+	var count atomic.Int64
+	return hookedStore{store, func(string) error {
+		if count.Add(1) > successCount {
+			return errInjected
+		}
+		return nil
+	}}
+}
+
+func (s hookedStore) WriteFile(path string, content []byte) error {
+	if err := s.beforeWrite(path); err != nil {
+		return err
+	}
+	return s.Store.WriteFile(path, content)
+}
+
+func (s hookedStore) RemoveAll(path string) error {
+	if err := s.beforeWrite(path); err != nil {
+		return err
+	}
+	return s.Store.RemoveAll(path)
+}

@@ -1,0 +1,94 @@
+package backup
+
+import (
+	"fmt"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+)
+
+// operation is an mvcc write and the status that it yields if the backup is consistent.
+type operation struct {
+	payload        []byte
+	expectedStatus mvcc.Status
+}
+
+// batch holds, by table, the writes that repeat a part of the ledger's history.
+type batch [keyspace.TableJournal + 1][]operation
+
+func (b *batch) addWrites(table keyspace.Table, payloads ...[]byte) {
+	for _, payload := range payloads {
+		b[table] = append(b[table], operation{payload, mvcc.StatusOK})
+	}
+}
+
+// addSecondary adds a prewrite of key and its commit.
+func (b *batch) addSecondary(leaf *evidence.Leaf, key, prewrite []byte) {
+	b.addWrites(keyspace.GetTable(key), prewrite, mvcc.AppendResolveLock(newPayloadBuffer(), key, leaf.TransferID, leaf.CommitTimestamp))
+}
+
+// newPayloadBuffer returns a buffer in which a typical operation without evidence fits.
+func newPayloadBuffer() []byte { return make([]byte, 0, 80) }
+
+// addRecord adds the transaction that committed the log entry data, and returns its evidence row.
+func (b *batch) addRecord(data []byte, tailCount int) (mvcc.Evidence, error) {
+	leaf, err := evidence.ParseLeaf(data)
+	if err != nil {
+		return mvcc.Evidence{}, err
+	}
+	attempt := &mvcc.Attempt{StartTimestamp: leaf.TransferID, Primary: leaf.RequestDigest}
+	fingerprint, err := b.addAccountWrites(&leaf, attempt)
+	if err != nil {
+		return mvcc.Evidence{}, err
+	}
+	key := keyspace.AppendRequestKey(nil, leaf.RequestDigest)
+	b.addWrites(keyspace.TableRequest, mvcc.AppendPrewriteRequest(newPayloadBuffer(), key, attempt, fingerprint),
+		mvcc.AppendCommitRequest(newPayloadBuffer(), key, leaf.TransferID, leaf.CommitTimestamp))
+
+	_, stored, err := evidence.CutLeaf(data)
+	key = keyspace.AppendEvidenceKey(nil, keyspace.GetTailIndex(leaf.TransferID, tailCount), leaf.TransferID)
+	b.addSecondary(&leaf, key, mvcc.AppendPrewriteEvidence(newPayloadBuffer(), key, attempt, stored))
+	return mvcc.Evidence{StartTimestamp: leaf.TransferID, CommitTimestamp: leaf.CommitTimestamp, Value: stored}, err
+}
+
+// addAccountWrites adds the record's effect on accounts, and returns the fingerprint of its request.
+func (b *batch) addAccountWrites(leaf *evidence.Leaf, attempt *mvcc.Attempt) ([]byte, error) {
+	switch leaf.Type {
+	case evidence.TypeKeyChange:
+		return sealer.ComputeKeyChangeFingerprint(leaf.KeyChange), nil
+	case evidence.TypeOpening:
+		put, fingerprint := ledger.NewPut(&leaf.Opening), ledger.ComputeOpeningFingerprint(&leaf.Opening)
+		key := keyspace.AppendAccountKey(nil, put.AccountID)
+		b.addSecondary(leaf, key, mvcc.AppendPrewritePut(newPayloadBuffer(), key, attempt, put.Minimum, put.Guard))
+		return fingerprint[:], nil
+	case evidence.TypeTransfer:
+		entries, err := leaf.Transfer.ComputeEntries(nil)
+		for _, entry := range entries {
+			key := keyspace.AppendAccountKey(nil, entry.AccountID)
+			b.addSecondary(leaf, key, mvcc.AppendPrewriteAdd(newPayloadBuffer(), key, attempt, entry.Amount, entry.Currency, 0))
+		}
+		fingerprint := ledger.ComputeTransferFingerprint(&leaf.Transfer)
+		return fingerprint[:], err
+	}
+	return nil, fmt.Errorf("a record of type=%s cannot be restored", leaf.Type)
+}
+
+// addUncommitted adds a refusal or a cancellation. Its prewrite fails if the request has another outcome.
+func (b *batch) addUncommitted(request *kaldenv1.UncommittedRequest, maxTimestamp uint64) error {
+	if len(request.RequestDigest) != keyspace.DigestSize || request.Timestamp > maxTimestamp {
+		return fmt.Errorf("request_digest=%x with timestamp=%d does not belong to a backup up to timestamp %d",
+			request.RequestDigest, request.Timestamp, maxTimestamp)
+	}
+	key := keyspace.AppendRequestKey(nil, mvcc.Digest(request.RequestDigest))
+	b.addWrites(keyspace.TableRequest, mvcc.AppendPrewriteRequest(nil, key, &mvcc.Attempt{StartTimestamp: request.StartTimestamp}, request.Fingerprint))
+	if request.Cancelled {
+		b[keyspace.TableRequest] = append(b[keyspace.TableRequest], operation{mvcc.AppendCancelRequest(nil, key, request.Timestamp), mvcc.StatusFinal})
+	} else {
+		b.addWrites(keyspace.TableRequest, mvcc.AppendRefuseRequest(nil, key, request.StartTimestamp, request.Timestamp, request.Reason))
+	}
+	return nil
+}

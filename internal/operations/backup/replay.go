@@ -1,0 +1,69 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+)
+
+const (
+	bundlesPerBatch   = 4
+	decodeWorkerCount = 4
+)
+
+// recordBatch is a run of records: their writes, except the journal's, and their evidence rows.
+type recordBatch struct {
+	writes batch
+	rows   []mvcc.Evidence
+}
+
+// replayLog applies the transactions of the log to target, in commit order, and rebuilds its journal.
+func (s *source) replayLog(ctx context.Context, target *staging, tailCount int) error {
+	journal := sealer.NewRebuilder(s.checkpoint, s.export.SignedCheckpoint, tailCount)
+	// The last batch may be empty, which gives even an empty log its head.
+	batchCount := tiles.CountBundles(s.checkpoint.TreeSize)/bundlesPerBatch + 1
+	err := tiles.RunPipeline(ctx, 0, batchCount, decodeWorkerCount,
+		func(batchIndex uint64) func() (*recordBatch, error) {
+			return func() (*recordBatch, error) { return s.readBatch(batchIndex, tailCount) }
+		},
+		func(records *recordBatch) error {
+			change := journal.AddRecords(records.rows)
+			key := keyspace.AppendJournalKey(nil, change.JournalID)
+			records.writes.addWrites(keyspace.TableJournal, mvcc.AppendJournalAppend(nil, key, 0, change.ExpectedVersion, change.HeadValue, change.Items))
+			s.ReportProgress("verifying and replaying", int64(journal.GetTree().Size), int64(s.checkpoint.TreeSize))
+			return target.applyBatch(&records.writes)
+		})
+	if err != nil {
+		return err
+	}
+	// This ties the records that were replayed to those that the verifier read.
+	if tree := journal.GetTree(); tree.ComputeRoot(nil) != s.checkpoint.RootHash {
+		return errors.New("the replayed records do not have the root hash of the checkpoint")
+	}
+	return nil
+}
+
+func (s *source) readBatch(batchIndex uint64, tailCount int) (*recordBatch, error) {
+	records := &recordBatch{}
+	endBundle := min((batchIndex+1)*bundlesPerBatch, tiles.CountBundles(s.checkpoint.TreeSize))
+	for bundleIndex := batchIndex * bundlesPerBatch; bundleIndex < endBundle; bundleIndex++ {
+		leaves, err := tiles.ReadLeaves(s.export, tiles.GetBundle(bundleIndex, s.checkpoint.TreeSize))
+		if err != nil {
+			return nil, err
+		}
+		for offset, leaf := range leaves {
+			row, err := records.writes.addRecord(leaf, tailCount)
+			if err != nil {
+				return nil, fmt.Errorf("record %d: %w", bundleIndex*evidence.BundleSize+uint64(offset), err)
+			}
+			records.rows = append(records.rows, row)
+		}
+	}
+	return records, nil
+}

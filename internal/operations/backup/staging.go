@@ -1,0 +1,165 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// Divisors of the memory of a restore. There are two write buffers, and the heap can double.
+const (
+	blockCacheDivisor   = 4
+	accountCacheDivisor = 8
+	bufferDivisor       = 16
+)
+
+// GetHeapLimit returns the part of RestoreOptions.MemoryBytes that is left for the Go heap.
+func GetHeapLimit(memoryBytes int64) int64 { return memoryBytes - memoryBytes/blockCacheDivisor }
+
+// staging holds the whole ledger in one storage engine, with one unreplicated range per table.
+// Its rows come from the same state machine as those of a running cluster.
+type staging struct {
+	engine      *storage.Engine
+	tables      []*stagedTable
+	bufferBytes int
+	// flush is written in the background, which then sends its result to flushErrors.
+	flush       *storage.Flush
+	flushErrors chan error
+	// states holds, after finishWrites, the saved state of each table.
+	states map[keyspace.Table][]byte
+}
+
+// stagedTable is the multiraft.Host of one table. The other methods of Host serve only reads and leaders.
+type stagedTable struct {
+	multiraft.Host
+	descriptor protocol.Descriptor
+	rows       *storage.Range
+	machine    multiraft.StateMachine
+}
+
+func (t *stagedTable) GetDescriptor() *protocol.Descriptor { return &t.descriptor }
+func (t *stagedTable) GetRows() *storage.Range             { return t.rows }
+func (t *stagedTable) GetTime() time.Duration              { return 0 }
+func (t *stagedTable) getTable() keyspace.Table            { return keyspace.GetTable(t.descriptor.StartKey) }
+
+func openStaging(directory string, memoryBytes int64, fail func(error)) (*staging, error) {
+	engine, err := storage.Open(storage.Options{FS: vfs.Default, Directory: directory, CacheBytes: memoryBytes / blockCacheDivisor, Fail: fail})
+	if err != nil {
+		return nil, err
+	}
+	s := &staging{engine: engine, bufferBytes: int(memoryBytes / bufferDivisor), flushErrors: make(chan error, 1)}
+	cache := mvcc.NewCache(memoryBytes / accountCacheDivisor)
+	for table := keyspace.TableAccount; table <= keyspace.TableJournal; table++ {
+		staged := &stagedTable{
+			descriptor: protocol.Descriptor{StartKey: table.GetStartKey(), EndKey: table.GetEndKey()}, rows: engine.OpenRange(table.GetStartKey(), table.GetEndKey()),
+		}
+		staged.machine = cache.Open(staged, nil)
+		s.tables = append(s.tables, staged)
+	}
+	return s, nil
+}
+
+// applyBatch applies the operations of all tables in parallel.
+func (s *staging) applyBatch(writes *batch) error {
+	var group errgroup.Group
+	for _, table := range s.tables {
+		group.Go(func() error {
+			var result []byte
+			for _, write := range writes[table.getTable()] {
+				result = table.machine.Apply(write.payload, result[:0])
+				if status, _ := mvcc.CutStatus(result); status != write.expectedStatus {
+					return fmt.Errorf("the backup contradicts itself: operation %.48x has status=%d, expected %d", write.payload, status, write.expectedStatus)
+				}
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	bufferedBytes := 0
+	for _, table := range s.tables {
+		bufferedBytes += table.rows.GetBufferedBytes()
+	}
+	if err != nil || bufferedBytes < s.bufferBytes {
+		return err
+	}
+	return s.startFlush()
+}
+
+func (s *staging) startFlush() error {
+	if err := s.waitForFlush(); err != nil {
+		return err
+	}
+	var ranges []*storage.Range
+	for _, table := range s.tables {
+		ranges = append(ranges, table.rows)
+	}
+	s.flush = s.engine.BeginFlush(ranges, nil)
+	go func() { s.flushErrors <- s.flush.Write() }()
+	return nil
+}
+
+func (s *staging) waitForFlush() error {
+	if s.flush == nil {
+		return nil
+	}
+	err := <-s.flushErrors
+	s.flush.Finish()
+	s.flush = nil
+	return err
+}
+
+// finishWrites makes timestamp the bound below which the new cluster adds nothing, and flushes all rows.
+func (s *staging) finishWrites(timestamp uint64) error {
+	var writes batch
+	writes.addWrites(keyspace.TableEvidence, mvcc.AppendCloseRange(nil, keyspace.TableEvidence.GetStartKey(), timestamp))
+	if err := s.applyBatch(&writes); err != nil {
+		return err
+	}
+	s.states = map[keyspace.Table][]byte{keyspace.TableOracle: oracle.EncodeState(timestamp)}
+	for _, table := range s.tables {
+		s.states[table.getTable()] = table.machine.Save()
+	}
+	if err := s.startFlush(); err != nil {
+		return err
+	}
+	return s.waitForFlush()
+}
+
+// listSplitKeys returns valid split keys about rangeBytes of uncompressed rows apart. Placement
+// would split a large range later, except one of old evidence.
+func (s *staging) listSplitKeys(rangeBytes int) (splitKeys [][]byte) {
+	for _, table := range s.tables {
+		var candidates [][]byte
+		byteCount := 0
+		table.rows.Scan(storage.ColumnData, nil, nil, func(key, row []byte) bool {
+			if byteCount += len(key) + len(row); byteCount > rangeBytes {
+				candidates, byteCount = append(candidates, bytes.Clone(key)), 0
+			}
+			return true
+		})
+		for _, candidate := range candidates {
+			if key := table.machine.AlignSplitKey(candidate); key != nil {
+				splitKeys = append(splitKeys, key)
+			}
+		}
+	}
+	return splitKeys
+}
+
+// readRange is a multiraft.ReadInitialRange. As after a split, each range has its table's state.
+func (s *staging) readRange(descriptor *protocol.Descriptor) (*storage.Snapshot, []byte) {
+	return s.engine.OpenRange(descriptor.StartKey, descriptor.EndKey).NewSnapshot(), s.states[keyspace.GetTable(descriptor.StartKey)]
+}
+
+func (s *staging) closeEngine() error { return errors.Join(s.waitForFlush(), s.engine.Close()) }

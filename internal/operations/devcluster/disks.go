@@ -1,0 +1,82 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/server/config"
+)
+
+// ListRack returns the nodes in rack.
+func (c *Cluster) ListRack(rack string) []*Process {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Process) bool { return node.Rack != rack })
+}
+
+func (p *Process) getSavedDirectory() string { return p.DataDirectory + ".saved" }
+
+// SaveData copies the data directory of a node that is not running. Tables are immutable, so they are linked.
+func (p *Process) SaveData() error {
+	return fs.WalkDir(os.DirFS(p.DataDirectory), ".", func(path string, entry fs.DirEntry, err error) error {
+		source, destination := filepath.Join(p.DataDirectory, path), filepath.Join(p.getSavedDirectory(), path)
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.Mkdir(destination, config.DirectoryMode)
+		case filepath.Ext(path) == ".sst":
+			return os.Link(source, destination)
+		}
+		return vfs.Copy(vfs.Default, source, destination)
+	})
+}
+
+// RestoreData replaces the data directory of a node that is not running by the copy of SaveData.
+func (p *Process) RestoreData() error {
+	return errors.Join(os.RemoveAll(p.DataDirectory), os.Rename(p.getSavedDirectory(), p.DataDirectory))
+}
+
+// RemoveRetiredStores deletes the files that a node has kept of its earlier stores.
+func (p *Process) RemoveRetiredStores() error {
+	paths, err := filepath.Glob(filepath.Join(p.DataDirectory, "retired-*"))
+	for _, path := range paths {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
+}
+
+// GetRepairedStores returns the store ID of each node by name. It fails unless every range
+// has a leader and at least three voters, all of which are healthy.
+func GetRepairedStores(ctx context.Context, cluster *client.Client) (map[string]uint64, error) {
+	// Nodes are listed first, so that the ranges show the effect of a store that has been replaced.
+	nodes, err := cluster.Admin.ListNodes(ctx, &kaldenv1.ListNodesRequest{})
+	if err != nil {
+		return nil, err
+	}
+	storeIDs := map[string]uint64{}
+	for _, node := range nodes.Nodes {
+		storeIDs[node.Name] = node.StoreId
+	}
+	for request := (&kaldenv1.ListRangesRequest{PageSize: 1000}); ; {
+		page, err := cluster.Admin.ListRanges(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, info := range page.Ranges {
+			if info.Leader == "" || len(info.Replicas) < 3 || len(info.UnhealthyReplicas) > 0 {
+				return nil, fmt.Errorf("range {%v} is not repaired", info)
+			}
+		}
+		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			return storeIDs, nil
+		}
+	}
+}

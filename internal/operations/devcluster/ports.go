@@ -1,0 +1,66 @@
+package devcluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/wait"
+)
+
+// Listening ports come from below the ephemeral ranges of Linux (from 32768, on some systems
+// 16384) and macOS (from 49152), so that an outgoing connection cannot take the port of a process
+// that is down.
+const (
+	firstPort = 10000
+	portCount = 16384 - firstPort
+)
+
+const reclaimTimeout = 3 * time.Second
+
+// portReservations keeps other local clusters off this one's ports. A reservation is a UDP socket
+// with the same port number: it does not block the TCP listener, and it ends with this process.
+type portReservations []io.Closer
+
+// reserveAddress fails if address is in use or reserved.
+func (r *portReservations) reserveAddress(address string) error {
+	reservation, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return fmt.Errorf("address=%s belongs to another running cluster: %w", address, err)
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		reservation.Close()
+		return fmt.Errorf("address=%s is in use: %w", address, err)
+	}
+	*r = append(*r, reservation)
+	return listener.Close()
+}
+
+// reclaimAddress is reserveAddress for a reopened cluster, whose killed processes may not have exited yet.
+func (r *portReservations) reclaimAddress(ctx context.Context, address string) error {
+	return wait.PollUntilSuccess(ctx, probeInterval, reclaimTimeout, func() error { return r.reserveAddress(address) })
+}
+
+// reserveFreeAddress returns a free loopback address.
+func (r *portReservations) reserveFreeAddress() (string, error) {
+	var err error
+	for range 1000 {
+		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+rand.IntN(portCount)))
+		if err = r.reserveAddress(address); err == nil {
+			return address, nil
+		}
+	}
+	return "", fmt.Errorf("find a free loopback port: %w", err)
+}
+
+func (r *portReservations) releaseAll() {
+	for _, reservation := range *r {
+		reservation.Close()
+	}
+	*r = nil
+}

@@ -1,0 +1,134 @@
+package provision
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/server/config"
+)
+
+// AdminCredential is the name and identity of the first credential, which has every role.
+const AdminCredential = "admin"
+
+// Create writes the files of a new cluster. The directory must have no file of another one.
+func (l Layout) Create(topology Topology) error {
+	return l.CreateWithContent(topology, Content{
+		RootKey: evidence.GenerateKey(),
+		WriteStore: func(dataDirectory string, manifest multiraft.Manifest) error {
+			return multiraft.WriteManifest(vfs.Default, dataDirectory, manifest)
+		},
+	})
+}
+
+// Content is what a new cluster starts with.
+type Content struct {
+	// RootKey is the evidence root key.
+	RootKey ed25519.PrivateKey
+	// SplitKeys are those of placement.BootstrapOptions.
+	SplitKeys [][]byte
+	// WriteStore initializes the data directory of one node. It is called concurrently.
+	WriteStore func(dataDirectory string, manifest multiraft.Manifest) error
+}
+
+// Validate returns the error for which Create would refuse the topology.
+func (t Topology) Validate() error {
+	_, err := planManifests(&t, nil)
+	return err
+}
+
+// CreateWithContent is Create for a cluster that continues an existing ledger.
+func (l Layout) CreateWithContent(topology Topology, content Content) error {
+	manifests, err := planManifests(&topology, content.SplitKeys)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(string(l), config.DirectoryMode); err != nil {
+		return err
+	}
+	for _, name := range []string{operatorDirectory, nodesDirectory, gatewaysDirectory, clientsDirectory, clusterFile} {
+		if _, err := os.Lstat(filepath.Join(string(l), name)); err == nil {
+			return fmt.Errorf("directory=%q already has %q; a new cluster never overwrites files", l, name)
+		}
+	}
+	directory := &Directory{Layout: l, topology: topology, rootKey: content.RootKey}
+	if err := directory.createOperatorFiles(); err != nil {
+		return err
+	}
+	err = forEachMember(topology.Nodes, func(index int, member Member) error {
+		if err := directory.createNode(member); err != nil {
+			return err
+		}
+		return content.WriteStore(GetDataDirectory(l.GetNodeDirectory(member.Name)), manifests[index])
+	})
+	if err != nil {
+		return err
+	}
+	if err := forEachMember(topology.Gateways, func(_ int, member Member) error { return directory.createGateway(member) }); err != nil {
+		return err
+	}
+	if err := directory.CreateCredential(AdminCredential, AdminCredential, config.AllRoles, false); err != nil {
+		return err
+	}
+	// The topology comes last: its presence means that the directory is complete.
+	return directory.writeTopology()
+}
+
+// planManifests validates topology, draws the store IDs and the initial ranges, and sets the default topology.Seeds.
+func planManifests(topology *Topology, splitKeys [][]byte) ([]multiraft.Manifest, error) {
+	topology.Version = config.FormatVersion
+	if err := topology.validateFields(); err != nil {
+		return nil, err
+	}
+	nodes := make([]placement.Node, len(topology.Nodes))
+	for index, member := range topology.Nodes {
+		nodes[index] = placement.Node{Name: member.Name, Rack: member.Rack, Address: member.Address, Store: protocol.StoreID(rand.Uint64())}
+	}
+	options := placement.BootstrapOptions{TailCount: topology.EvidenceTailCount, RangesPerTable: topology.RangesPerTable, SplitKeys: splitKeys}
+	manifests, err := placement.PlanBootstrap(nodes, options, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	if err != nil || len(topology.Seeds) > 0 {
+		return manifests, err
+	}
+	for index, manifest := range manifests {
+		if slices.ContainsFunc(manifest.Descriptors, func(descriptor *protocol.Descriptor) bool {
+			return keyspace.GetTable(descriptor.StartKey).IsSystem()
+		}) {
+			topology.Seeds = append(topology.Seeds, nodes[index].Address)
+		}
+	}
+	return manifests, nil
+}
+
+func (d *Directory) createOperatorFiles() (err error) {
+	// Mkdir fails for the second of two commands that run at the same time.
+	if err := os.Mkdir(filepath.Join(string(d.Layout), operatorDirectory), config.DirectoryMode); err != nil {
+		return err
+	}
+	d.authorities = map[Authority]*keyPair{}
+	for _, authority := range []Authority{ClusterAuthority, APIAuthority} {
+		if d.authorities[authority], err = createAuthority(authority); err == nil {
+			err = d.authorities[authority].writeSecret(d.getAuthorityFile(authority, signingSuffix))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	checkpointSigner := evidence.CertifyKey(d.rootKey, evidence.GenerateKey(), evidence.PurposeCheckpoints, "checkpoints")
+	return errors.Join(
+		config.WriteFile(d.GetRootKeyFile(), evidence.EncodePrivateKey(d.rootKey), config.SecretMode),
+		config.WriteFile(d.getOperatorFile(evidenceKeyFile), evidence.EncodePublicKey(evidence.GetPublicKey(d.rootKey)), config.PublicMode),
+		config.WriteFile(d.getOperatorFile(checkpointKeyFile), evidence.EncodeSigner(checkpointSigner), config.SecretMode),
+		config.WriteJSON(d.getOperatorFile(credentialsFile), config.CredentialsFile{Version: config.FormatVersion}, config.SecretMode),
+	)
+}

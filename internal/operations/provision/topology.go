@@ -1,0 +1,119 @@
+// Package provision creates and maintains the files of a cluster: one directory per process, to
+// copy to its server, one per client, and an operator directory with the keys that sign the rest.
+package provision
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/kalden/kalden/internal/server/config"
+)
+
+// DefaultMemoryMiB is the memory setting of a node unless Settings has another.
+const DefaultMemoryMiB = 4096
+
+// Member is a node or a gateway.
+type Member struct {
+	Name string `json:"name"`
+	// Rack is empty for a gateway.
+	Rack string `json:"rack,omitempty"`
+	// Address is the host:port at which the process is reached.
+	Address string `json:"address"`
+	// ListenAddress is the host:port that the process binds. Default: Address.
+	ListenAddress string `json:"listen_address,omitempty"`
+	// MonitoringAddress is the host:port of a node's metrics and health endpoints. Default: none.
+	MonitoringAddress string `json:"monitoring_address,omitempty"`
+	// Hosts are further names in a gateway's server certificate, such as that of a load balancer.
+	Hosts []string `json:"hosts,omitempty"`
+	// CPUAffinity is copied into the process's configuration file.
+	CPUAffinity *config.CPUAffinity `json:"cpu_affinity,omitempty"`
+}
+
+// Settings are copied into the configuration file of each process. A zero field selects its default.
+type Settings struct {
+	MemoryMiB       int64            `json:"memory_mib,omitempty"`
+	NodeCPUCount    int              `json:"node_cpu_count,omitempty"`
+	GatewayCPUCount int              `json:"gateway_cpu_count,omitempty"`
+	TimeoutScale    float64          `json:"timeout_scale,omitempty"`
+	Placement       config.Placement `json:"placement,omitzero"`
+}
+
+// Topology describes a cluster.
+type Topology struct {
+	Version  int      `json:"version"`
+	Nodes    []Member `json:"nodes"`
+	Gateways []Member `json:"gateways"`
+	// Seeds defaults to the addresses of the first hosts of placement and of the oracle.
+	Seeds []string `json:"seeds,omitempty"`
+	// EvidenceTailCount and RangesPerTable are those of placement.BootstrapOptions.
+	EvidenceTailCount int      `json:"evidence_tail_count,omitempty"`
+	RangesPerTable    int      `json:"ranges_per_table,omitempty"`
+	Settings          Settings `json:"settings,omitzero"`
+}
+
+func (t *Topology) validateFields() error {
+	if len(t.Nodes) == 0 || len(t.Gateways) == 0 {
+		return fmt.Errorf("nodes=%d gateways=%d: a cluster needs at least one of each", len(t.Nodes), len(t.Gateways))
+	}
+	var problems []error
+	isTaken := map[string]bool{}
+	check := func(member Member, problem error) {
+		problem = errors.Join(problem, config.ValidateAddress("address", member.Address))
+		for _, field := range []string{"name=" + member.Name, "address=" + member.Address} {
+			if isTaken[field] {
+				problem = errors.Join(problem, fmt.Errorf("%s belongs to another process", field))
+			}
+			isTaken[field] = true
+		}
+		if problem != nil {
+			problems = append(problems, fmt.Errorf("process %q: %w", member.Name, problem))
+		}
+	}
+	// Two spellings of one rack would count as two failure domains.
+	rackSpellings := map[string]string{}
+	for _, member := range t.Nodes {
+		problem, foldedRack := t.newNodeConfig(member).Validate(), strings.ToLower(member.Rack)
+		if spelling, isKnown := rackSpellings[foldedRack]; !isKnown {
+			rackSpellings[foldedRack] = member.Rack
+		} else if spelling != member.Rack {
+			problem = errors.Join(problem, fmt.Errorf("rack=%q differs from rack=%q only in letter case", member.Rack, spelling))
+		}
+		check(member, problem)
+	}
+	for _, member := range t.Gateways {
+		check(member, t.newGatewayConfig(member).Validate())
+	}
+	return cmp.Or(problems...)
+}
+
+func (t *Topology) newProcessConfig(member Member, cpuCount int) config.Process {
+	seeds := t.Seeds
+	if len(seeds) == 0 { // Before the bootstrap plan has chosen them.
+		seeds = []string{t.Nodes[0].Address}
+	}
+	return config.Process{
+		Version: config.FormatVersion, Name: member.Name, ListenAddress: cmp.Or(member.ListenAddress, member.Address),
+		Seeds: seeds, TimeoutScale: cmp.Or(t.Settings.TimeoutScale, 1), CPUCount: cpuCount, CPUAffinity: member.CPUAffinity,
+		ClusterTLS: config.TLSFiles{CAFile: clusterCAFile, CertificateFile: clusterKeyPairFile, KeyFile: clusterKeyPairFile},
+	}
+}
+
+func (t *Topology) newNodeConfig(member Member) *config.Node {
+	return &config.Node{
+		Process: t.newProcessConfig(member, t.Settings.NodeCPUCount),
+		Rack:    member.Rack, Address: member.Address, DataDirectory: dataDirectory, MonitoringAddress: member.MonitoringAddress,
+		MemoryMiB: cmp.Or(t.Settings.MemoryMiB, DefaultMemoryMiB), Placement: t.Settings.Placement,
+	}
+}
+
+func (t *Topology) newGatewayConfig(member Member) *config.Gateway {
+	return &config.Gateway{
+		Process:           t.newProcessConfig(member, t.Settings.GatewayCPUCount),
+		EvidenceTailCount: cmp.Or(t.EvidenceTailCount, 1),
+		APITLS:            config.TLSFiles{CAFile: apiCAFile, CertificateFile: apiKeyPairFile, KeyFile: apiKeyPairFile},
+		CredentialsFile:   credentialsFile,
+		SigningKeyFile:    signingKeyFile, CheckpointKeyFile: checkpointKeyFile, EvidenceKeyFile: evidenceKeyFile,
+	}
+}

@@ -1,0 +1,63 @@
+package multiraft
+
+import "github.com/kalden/kalden/internal/network/protocol"
+
+// MaxRoundBytes is the size of an entry that fills a round.
+const MaxRoundBytes = maxRoundBytes
+
+// OfferSnapshot makes the leader of rangeID send a snapshot to replicaID, which may not need one.
+func (s *Store) OfferSnapshot(rangeID protocol.RangeID, replicaID protocol.ReplicaID) {
+	r := s.replicas[rangeID]
+	r.requestSnapshot(r.findMember(replicaID))
+	s.triggerStep()
+}
+
+// SuspendApplying makes the replica of rangeID act as if a round were running, until resume is called.
+func (s *Store) SuspendApplying(rangeID protocol.RangeID) (resume func()) {
+	r := s.replicas[rangeID]
+	r.joinExecution()
+	r.job = &executionJob{}
+	return func() {
+		r.job = nil
+		s.executable.addReplica(r)
+		s.triggerStep()
+	}
+}
+
+// FlushBeforeReopening keeps the log of rangeID unsynced, and makes a flush due once its replica has stopped.
+func (s *Store) FlushBeforeReopening(rangeID protocol.RangeID) {
+	s.addRecord(s.logs[rangeID], nil)
+	if s.triggerStep(); !s.replicas[rangeID].isRunning() && s.flusher.isRunning {
+		s.flusher.lastTick = -flushTickCount
+	}
+}
+
+// GetAppliedIndex returns the applied index of the replica of rangeID.
+func (s *Store) GetAppliedIndex(rangeID protocol.RangeID) uint64 {
+	return s.replicas[rangeID].applied.index
+}
+
+// IsFlushAheadOfRaft reports whether storage holds entries of rangeID that the raft library has not been told are applied.
+func (s *Store) IsFlushAheadOfRaft(rangeID protocol.RangeID) bool {
+	r := s.replicas[rangeID]
+	return r.log.flushedIndex > r.raft.BasicStatus().Applied
+}
+
+// CountRunningJobs returns the number of execution jobs that have been started and have not finished.
+func (s *Store) CountRunningJobs() (count int) {
+	for index := range s.shards {
+		count += len(s.shards[index].jobs.running)
+	}
+	return count
+}
+
+// CountCampaigns returns the number of campaigns of the replicas since they last knew a leader.
+func (s *Store) CountCampaigns() (count int) {
+	for _, r := range s.replicas {
+		count += r.campaignCount
+	}
+	return count
+}
+
+// GetFlushSequence returns the number of flushes, including those that only precede storage jobs.
+func (s *Store) GetFlushSequence() uint64 { return s.flusher.sequence }

@@ -1,0 +1,235 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// missingTickCount is how long a voter may lack its replica before it is sent a snapshot. It is
+// usually about to apply the split that creates the replica.
+const missingTickCount = 3
+
+// missingCampaignCount is the same for a replica without a leader, in failed campaigns.
+const missingCampaignCount = 4
+
+// A leader yields after one log write of 300 ms, or a series of writes of more than about 150 ms.
+const (
+	slowWriteTickCount  = 2
+	maxDiskLagTickCount = 5
+)
+
+// maxHealthyLag is the number of applied entries that a healthy member may lack: under load, those of
+// about a second. If another voter stopped, the range would stall until the member had them.
+const maxHealthyLag = 256
+
+// maxProbeBytes is the size of the entries that an append may carry to a follower under probing.
+const maxProbeBytes = 4 << 10
+
+// announceDelayTickCount is how long a leader with nothing to replicate waits for another request,
+// whose messages carry the commit index, before it sends heartbeats for that purpose.
+const announceDelayTickCount = 5
+
+// heartbeatState decides when a leader stops ticking.
+type heartbeatState struct {
+	// announcedIndex is the commit index that the latest heartbeats carried to every live member.
+	announcedIndex uint64
+	// announceTick is the store tick before which no heartbeats are sent only to announce a commit.
+	announceTick int
+	// wasUnsettled is set if work was in progress at the previous tick.
+	wasUnsettled bool
+	// eagerTickCount counts down the ticks during which commit notifications are not omitted.
+	eagerTickCount int
+	// diskLagTickCount rises at each tick at which the local disk holds up the range, and falls at others.
+	diskLagTickCount int
+}
+
+// followerState is what a leader tracks about a member, besides the library's Progress.
+type followerState struct {
+	// matchAtTick is the member's match index at the previous tick.
+	matchAtTick          uint64
+	wasSentEntries       bool
+	hasAnsweredHeartbeat bool
+	// isLagging is set from maxHealthyLag until the member is within maxCaughtUpLag.
+	isLagging bool
+	applyLag  applyLagReport
+	// missingTick is the store tick, plus one, at which the member reported that it does not exist.
+	missingTick int
+	// snapshot is the queued or running transfer to the member.
+	snapshot *outgoingSnapshot
+	// snapshotEndTick limits transfers to one per tick while the member rejects them.
+	snapshotEndTick int
+}
+
+func (f *followerState) needsSnapshot() bool { return f.snapshot != nil || f.missingTick != 0 }
+
+func (m *member) isHealthy() bool { return m.isUp() && !m.needsSnapshot() && !m.isLagging }
+
+// startTicking makes the store tick the replica until it is idle again.
+func (r *replica) startTicking() {
+	r.announcedIndex = 0
+	r.store.ticking.addReplica(r)
+}
+
+func (r *replica) sendHeartbeats() {
+	r.stepLocal(raftpb.MsgBeat)
+	r.announceTick = 0
+	r.startTicking()
+}
+
+// canOmitAppend reports whether message only advances the commit index of a follower that was just
+// sent entries. The next append or heartbeat carries that index, which halves the messages of a
+// round. Loss is still detected, because an append passes once a tick has gone by without entries.
+func (r *replica) canOmitAppend(m *member, message *raftpb.Message) bool {
+	if len(message.GetEntries()) > 0 {
+		m.wasSentEntries = true
+		return false
+	}
+	return m.wasSentEntries && r.eagerTickCount == 0
+}
+
+// limitProbe removes the entries from a large append to a follower whose log position is not known
+// yet. The library repeats such a probe on every heartbeat response, and each batch of reads causes
+// one, so a returning follower would be sent its backlog hundreds of times per second.
+func (r *replica) limitProbe(m *member, message *raftpb.Message) {
+	if measureEntries(message.GetEntries()) > maxProbeBytes {
+		r.visitProgress(func(visited *member, progress tracker.Progress) {
+			if visited == m && progress.State == tracker.StateProbe {
+				message.Entries = nil
+			}
+		})
+	}
+}
+
+func (r *replica) visitProgress(visit func(*member, tracker.Progress)) {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if m := r.findMember(protocol.ReplicaID(id)); m != nil {
+			visit(m, progress)
+		}
+	})
+}
+
+// handleTick expires the requests of a replica without a leader, and drives a leader's heartbeats. A
+// leader sends none while all members advance, and stops once all live ones know all is committed.
+func (r *replica) handleTick() {
+	if !r.isLeader() {
+		r.expireQueued()
+		return
+	}
+	r.eagerTickCount = max(r.eagerTickCount-1, 0)
+	if r.hasAdminWork() {
+		r.runOnLoop(r.tickAdmin)
+	}
+	r.yieldIfDiskLags()
+	status := r.raft.BasicStatus()
+	lastIndex := r.log.getLastIndex()
+	isWaiting := status.LeadTransferee != 0 || len(r.readBatches) > 0
+	isSettled := !isWaiting && r.applied.index == lastIndex && len(r.proposals) == 0 && !r.hasAdminWork()
+	hasQuorum := r.descriptor.HasQuorum(r.isUp)
+	isIdle, needsHeartbeat := r.announcedIndex == lastIndex, isWaiting || !hasQuorum
+	r.visitProgress(func(m *member, progress tracker.Progress) {
+		if m.isUp() {
+			isSettled = isSettled && progress.Match == lastIndex
+			isIdle = isIdle && m.hasAnsweredHeartbeat && !m.isLagging
+			needsHeartbeat = needsHeartbeat || progress.Match == m.matchAtTick
+			if m.missingTick != 0 && r.store.tickCount >= m.missingTick+missingTickCount {
+				r.runOnLoop(func() { r.requestSnapshot(m) })
+			}
+		}
+		r.updateLag(m, r.getUsableIndex(m, progress.Match))
+		m.matchAtTick, m.wasSentEntries, m.hasAnsweredHeartbeat = progress.Match, false, false
+	})
+	if !isSettled && r.wasUnsettled {
+		r.store.hasUnsettledLeader.Store(true)
+	}
+	r.wasUnsettled = !isSettled
+	if isSettled && isIdle {
+		return
+	}
+	r.startTicking()
+	if isSettled {
+		if hasQuorum && r.store.tickCount < r.announceTick && r.eagerTickCount == 0 {
+			return
+		}
+		r.announcedIndex = lastIndex
+	}
+	if needsHeartbeat || isSettled {
+		r.raft.Tick()
+		r.store.pending.addReplica(r)
+	}
+}
+
+func (r *replica) updateLag(m *member, matchIndex uint64) {
+	limit := uint64(maxHealthyLag)
+	if m.isLagging {
+		limit = maxCaughtUpLag
+	}
+	if isLagging := matchIndex+limit < r.applied.index; isLagging != m.isLagging {
+		m.isLagging = isLagging
+		r.store.changed.addReplica(r)
+	}
+}
+
+// yieldIfDiskLags moves the leadership to a follower if the others keep committing entries that the
+// local disk is slow to write, because the leader can apply only what it has stored. If all disks
+// are equally slow, nothing commits ahead of the leader, and it stays.
+func (r *replica) yieldIfDiskLags() {
+	var status raft.Status
+	if w := &r.store.logWriter; w.isWriting && r.store.tickCount-w.startTick >= slowWriteTickCount {
+		status = r.raft.Status()
+	}
+	if status.Progress == nil || status.Progress[uint64(r.id)].Match >= status.GetCommit() || status.LeadTransferee != 0 {
+		r.diskLagTickCount = max(r.diskLagTickCount-1, 0)
+		return
+	}
+	if r.diskLagTickCount++; r.diskLagTickCount < maxDiskLagTickCount {
+		return
+	}
+	r.diskLagTickCount = 0
+	var targetID protocol.ReplicaID
+	r.visitProgress(func(m *member, progress tracker.Progress) {
+		if progress.Match >= status.GetCommit() && m.isUp() && m.Role == protocol.RoleVoter {
+			targetID = m.ID
+		}
+	})
+	if targetID != 0 {
+		r.store.options.Logger.Warn("disk is slow; transferring the leadership", "range_id", r.descriptor.ID)
+		r.transferLeader(targetID)
+	}
+}
+
+// handleFollowerChange reacts on the leader to a member's store going down or coming up.
+func (r *replica) handleFollowerChange(m *member) {
+	r.store.changed.addReplica(r)
+	if m.isUp() {
+		r.sendHeartbeats()
+		return
+	}
+	r.raft.ReportUnreachable(uint64(m.ID))
+	if !r.descriptor.HasQuorum(r.isUp) {
+		// The first check clears the members' activity, so the second one steps down.
+		r.stepLocal(raftpb.MsgCheckQuorum)
+		r.stepLocal(raftpb.MsgCheckQuorum)
+	}
+}
+
+// handleMissing reacts to a member's report that its store does not hold it.
+func (r *replica) handleMissing(m *member) {
+	if !r.isLeader() {
+		r.forgetLeader(m)
+		// No leader can be elected to create a missing voter if the election needs that voter.
+		if r.leaderID == 0 && r.campaignCount >= missingCampaignCount && m.Role != protocol.RoleLearner {
+			r.requestSnapshot(m)
+		}
+		return
+	}
+	if m.missingTick == 0 {
+		m.missingTick = r.store.tickCount + 1
+		r.store.changed.addReplica(r)
+	}
+	if r.startTicking(); m.Role == protocol.RoleLearner {
+		r.requestSnapshot(m)
+	}
+}

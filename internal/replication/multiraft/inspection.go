@@ -1,0 +1,108 @@
+package multiraft
+
+import "github.com/kalden/kalden/internal/network/protocol"
+
+// GetID returns the ID of the store.
+func (s *Store) GetID() protocol.StoreID { return s.id }
+
+// GetReplicaCount returns the number of replicas on the store.
+func (s *Store) GetReplicaCount() int { return len(s.replicas) }
+
+// IsHealthy reports whether the store has passed its restart handshake and its disk is not stalled.
+func (s *Store) IsHealthy() bool { return s.hasJoined && !s.isDiskStalled }
+
+// IsOwnerAlive reports whether owner is connected to this store and has sent a frame recently.
+func (s *Store) IsOwnerAlive(owner protocol.OwnerID) bool { return s.owners.IsAlive(owner) }
+
+// VisitRanges calls visit for every replica, in key order.
+func (s *Store) VisitRanges(visit func(protocol.RangeStatus)) {
+	for _, status := range getStatuses(s.byStartKey.Values()) {
+		visit(status)
+	}
+}
+
+// TakeChangedRanges returns the replicas whose descriptor, leader or unhealthy members have
+// changed since the last call.
+func (s *Store) TakeChangedRanges() []protocol.RangeStatus {
+	return getStatuses(s.changed.takeReplicas())
+}
+
+// TakeActiveRanges returns the replicas that have executed operations since the last call.
+func (s *Store) TakeActiveRanges() []protocol.RangeStatus {
+	return getStatuses(s.active.takeReplicas())
+}
+
+// SetBusyHandler makes the store call handler after each step at whose end it has busy leaders.
+func (s *Store) SetBusyHandler(handler func()) { s.onBusyLeader = handler }
+
+// VisitBusyLeaders calls visit for each range that this store leads and whose state machine is busy.
+// A range that is executing is visited when its round ends, unless a later call replaces visit.
+func (s *Store) VisitBusyLeaders(visit func(StateMachine)) {
+	s.now = s.options.Loop.Now()
+	for _, r := range s.busy.takeReplicas() {
+		if r.pendingVisit = visit; r.job == nil {
+			r.updateBusyState()
+		}
+	}
+}
+
+func (r *replica) updateBusyState() {
+	visit := r.pendingVisit
+	if r.pendingVisit = nil; r.isServing && r.machine.IsBusy() {
+		if r.store.busy.addReplica(r); visit != nil {
+			r.runOnLoop(func() {
+				if r.isServing {
+					visit(r.machine)
+				}
+			})
+		}
+	}
+}
+
+// ObserveDescriptor deletes the local replica of a range if descriptor shows that it was removed.
+func (s *Store) ObserveDescriptor(descriptor *protocol.Descriptor) {
+	if r := s.replicas[descriptor.ID]; r != nil && r.isRunning() && isRemoved(descriptor, r.id) {
+		r.destroyReplica()
+	}
+}
+
+// Statistics are counters since the store was opened, and current sizes.
+type Statistics struct {
+	LogSyncCount, LogWrittenBytes, FlushCount, ElectionCount, SnapshotCount uint64
+	BufferedBytes, QueuedBytes                                              int
+}
+
+// GetStatistics returns the current statistics.
+func (s *Store) GetStatistics() Statistics {
+	statistics := s.statistics
+	statistics.BufferedBytes, statistics.QueuedBytes = s.flusher.bufferedBytes, int(s.queuedBytes.Load())
+	return statistics
+}
+
+func getStatuses(replicas []*replica) []protocol.RangeStatus {
+	var statuses []protocol.RangeStatus
+	for _, r := range replicas {
+		if r.isRunning() {
+			statuses = append(statuses, r.getStatus())
+		}
+	}
+	return statuses
+}
+
+func (r *replica) getRoute() protocol.Route {
+	route := protocol.Route{Descriptor: r.descriptor, Term: r.log.term}
+	if _, isMember := r.descriptor.FindReplica(r.leaderID); isMember {
+		route.Leader = r.leaderID
+	}
+	return route
+}
+
+func (r *replica) getStatus() protocol.RangeStatus {
+	status := protocol.RangeStatus{Route: r.getRoute(), IsLeader: r.isLeader(), OperationCount: r.operationCount}
+	for _, m := range r.members {
+		if status.IsLeader && !m.isHealthy() {
+			status.UnhealthyReplicas = append(status.UnhealthyReplicas, m.ID)
+		}
+	}
+	return status
+}

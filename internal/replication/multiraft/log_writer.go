@@ -1,0 +1,241 @@
+package multiraft
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/cpu"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/liveness"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/raftlog"
+)
+
+// witnessTickCount is how long changed witness counters may wait for a batch to share.
+const witnessTickCount = 10
+
+// logWriter groups the records of all replicas into batches, of which one is written at a time.
+// A batch holds the store ID, the sync counter, the sequence number of the last durable flush,
+// changed witness counters, and records.
+type logWriter struct {
+	log       *raftlog.Log
+	witnesses *liveness.Witnesses
+	// open collects records while writing is on its way to the disk.
+	open, writing *logBatch
+	isWriting     bool
+	isPreparing   bool
+	startTick     int
+	// syncedSequence is the sequence number of the last durable batch, and segment its segment.
+	syncedSequence uint64
+	segment        uint64
+	// counter is the durable sync counter. Batches without records do not raise it, or two stores
+	// would keep witnessing each other.
+	counter uint64
+	// markSegment is the segment below which the next truncation releases the log.
+	markSegment uint64
+}
+
+type logBatch struct {
+	sequence uint64
+	parts    [shardCount]logBatchPart
+	// callbacks run after the sync.
+	callbacks []func()
+	// truncateSegment, if not zero, releases the segments below it after the sync.
+	truncateSegment uint64
+}
+
+// logBatchPart is the part of a batch that one shard writes.
+type logBatchPart struct {
+	records []byte
+	// responses and outboxes are released by the sync.
+	outboxes  outboxSet
+	responses []heldResponses
+	_         cpu.CacheLinePad
+}
+
+func (b *logBatch) getPart(log *rangeLog) *logBatchPart { return &b.parts[getShardIndex(log.rangeID)] }
+
+// holdResponses keeps responses until the batch is durable. A follower's are handled now, while the
+// replica is in the CPU cache: its acknowledgements wait in encoded form, and the library may take
+// its entries for stable. That only lets it apply committed entries which the log may yet lose.
+func (b *logBatch) holdResponses(held heldResponses) {
+	r, part := held.replica, b.getPart(held.replica.log)
+	held.messages = slices.DeleteFunc(held.messages, func(message *raftpb.Message) bool {
+		switch {
+		case r.leaderID == 0 || r.isLeader():
+			return false
+		case message.GetType() == raftpb.MsgStorageAppendResp:
+			_ = r.raft.Step(message) // handleReady schedules what this makes applicable.
+		case message.GetType() == raftpb.MsgAppResp && message.GetTo() != uint64(r.id):
+			r.encodeRaftMessage(&part.outboxes, r.findMember(protocol.ReplicaID(message.GetTo())), message)
+		default:
+			return false
+		}
+		return true
+	})
+	if len(held.messages) > 0 {
+		part.responses = append(part.responses, held)
+	}
+}
+
+type heldResponses struct {
+	replica  *replica
+	messages []*raftpb.Message
+}
+
+func (s *Store) isLogSynced(log *rangeLog) bool { return log.lastBatch <= s.logWriter.syncedSequence }
+
+// findUnsyncedBatch returns the batch that holds the latest record of log, or nil if it is durable.
+func (s *Store) findUnsyncedBatch(log *rangeLog) *logBatch {
+	switch w := &s.logWriter; {
+	case s.isLogSynced(log):
+		return nil
+	case log.lastBatch == w.open.sequence:
+		return w.open
+	default:
+		return w.writing
+	}
+}
+
+// appendToLog handles a MsgStorageAppend. A new commit index alone is not written.
+func (s *Store) appendToLog(r *replica, message *raftpb.Message) {
+	log, entries := r.log, message.GetEntries()
+	mustSync := len(entries) > 0
+	if message.Term != nil {
+		mustSync = mustSync || message.GetTerm() != log.term || message.GetVote() != log.vote
+		log.term, log.vote, log.commit = message.GetTerm(), message.GetVote(), message.GetCommit()
+	}
+	if mustSync {
+		log.appendEntries(entries)
+		s.addRecord(log, entries)
+		r.shard.logBytes += measureEntries(entries)
+	}
+	held := heldResponses{r, message.GetResponses()}
+	if batch := s.findUnsyncedBatch(log); batch == nil {
+		held.deliverMessages()
+	} else {
+		batch.holdResponses(held)
+	}
+}
+
+func (h heldResponses) deliverMessages() {
+	for _, message := range h.messages {
+		if h.replica.isRunning() {
+			h.replica.routeRaftMessage(message)
+		}
+	}
+}
+
+func (s *Store) addRecord(log *rangeLog, entries []*raftpb.Entry) {
+	part := s.logWriter.open.getPart(log)
+	part.records = log.appendRecord(part.records, entries)
+	log.lastBatch = s.logWriter.open.sequence
+}
+
+func (s *Store) startLogWrite() {
+	w, recordBytes := &s.logWriter, 0
+	for index := range w.open.parts {
+		recordBytes += len(w.open.parts[index].records)
+	}
+	isWitnessDue := s.hasJoined && w.witnesses.HasChanges() && s.tickCount-w.startTick >= witnessTickCount
+	if w.isWriting || recordBytes == 0 && w.open.truncateSegment == 0 && !isWitnessDue {
+		return
+	}
+	w.isWriting, w.startTick = true, s.tickCount
+	w.open, w.writing = w.writing, w.open
+	w.open.sequence = w.writing.sequence + 1
+	counter, truncateSegment := w.counter, w.writing.truncateSegment
+	if recordBytes > 0 {
+		counter++
+	}
+	header := codec.AppendUvarint(codec.AppendUint64(make([]byte, 0, 64), s.id), counter)
+	header = w.witnesses.AppendChanges(codec.AppendUvarint(header, s.flusher.sequence))
+	payload := append(make([][]byte, 0, 1+shardCount), header)
+	for index := range w.writing.parts {
+		payload = append(payload, w.writing.parts[index].records)
+	}
+	var segment uint64
+	var needsPrepare bool
+	s.options.Loop.Go(func() {
+		s.checkIO("append to log", w.log.Append(payload...))
+		if truncateSegment != 0 {
+			w.log.Truncate(truncateSegment)
+		}
+		segment, needsPrepare = w.log.GetSegment(), w.log.NeedsPrepare()
+	}, func() {
+		w.counter, w.segment = counter, segment
+		s.statistics.LogWrittenBytes += uint64(recordBytes)
+		s.finishLogWrite()
+		if needsPrepare && !w.isPreparing {
+			w.isPreparing = true
+			s.options.Loop.Go(func() { s.checkIO("prepare log segment", w.log.Prepare()) }, func() { w.isPreparing = false })
+		}
+	})
+}
+
+func (s *Store) finishLogWrite() {
+	w, batch := &s.logWriter, s.logWriter.writing
+	w.isWriting, w.syncedSequence, s.isDiskStalled = false, batch.sequence, false
+	s.monitor.SetCounter(w.counter)
+	s.statistics.LogSyncCount++
+	for index := range batch.parts {
+		part, h := &batch.parts[index], &s.shards[index]
+		h.synced = append(h.synced, part.responses...)
+		part.outboxes.moveMessages(&h.outboxes)
+		part.records, part.responses = part.records[:0], clearSlice(part.responses)
+	}
+	for _, callback := range batch.callbacks {
+		callback()
+	}
+	batch.sequence, batch.callbacks, batch.truncateSegment = 0, nil, 0
+	s.triggerStep()
+}
+
+// truncateLog releases the segments from before the previous call, after a flush. It first writes
+// again what they alone may hold: every hard state, and the unflushed entries of a stuck range.
+// It waits for committed entries to be flushed, because a backlog of them takes too long to encode.
+func (s *Store) truncateLog() {
+	w := &s.logWriter
+	if w.segment <= w.markSegment {
+		return
+	}
+	for _, r := range s.replicas {
+		if r.isRunning() && r.log.getDurableIndex() < min(r.log.commit, r.log.markIndex) {
+			return
+		}
+	}
+	for _, rangeID := range slices.Sorted(maps.Keys(s.logs)) {
+		log := s.logs[rangeID]
+		var entries []*raftpb.Entry
+		if durableIndex := log.getDurableIndex(); durableIndex < log.markIndex {
+			entries = log.getEntries(durableIndex+1, log.getLastIndex()+1, math.MaxUint64)
+		}
+		s.addRecord(log, entries)
+		log.markIndex = log.getLastIndex()
+	}
+	w.witnesses.MarkAllChanged()
+	w.open.truncateSegment, w.markSegment = w.markSegment, w.segment
+}
+
+// replayBatch applies one batch of the log at startup. stored is what the rows record of the store.
+func (s *Store) replayBatch(batch []byte, stored storeMetadata) error {
+	reader := codec.NewReader(batch)
+	storeID := protocol.StoreID(reader.ReadUint64())
+	s.logWriter.counter = reader.ReadUvarint()
+	if flushSequence := reader.ReadUvarint(); storeID != stored.id || flushSequence > stored.flushSequence {
+		return fmt.Errorf("%w: log belongs to store %d at flush %d, but rows to store %d at flush %d",
+			errInconsistent, storeID, flushSequence, stored.id, stored.flushSequence)
+	}
+	s.logWriter.witnesses.ReadChanges(&reader)
+	for reader.Len() > 0 {
+		replayRecord(&reader, s.logs)
+	}
+	if err := reader.Err(); err != nil {
+		return fmt.Errorf("%w: log batch: %w", errInconsistent, err)
+	}
+	return nil
+}

@@ -1,0 +1,175 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// maxCaughtUpLag is the number of applied entries that a member may lack and still be promoted or
+// made leader. Both hold up the range until the member has them.
+const maxCaughtUpLag = 16
+
+func (r *replica) isCaughtUp(replicaID protocol.ReplicaID) bool {
+	isCaughtUp := replicaID == r.id
+	r.visitProgress(func(m *member, progress tracker.Progress) {
+		if m.ID == replicaID {
+			isCaughtUp = m.isUp() && !m.needsSnapshot() && progress.State == tracker.StateReplicate &&
+				r.getUsableIndex(m, progress.Match)+maxCaughtUpLag >= r.applied.index
+		}
+	})
+	return isCaughtUp
+}
+
+func (r *replica) transferLeaderTo(targets []protocol.Location) (isDone bool, err error) {
+	if len(targets) != 1 {
+		return false, fmt.Errorf("targets has %d elements, expected 1", len(targets))
+	}
+	target, isMember := r.descriptor.FindStore(targets[0].Store)
+	if !isMember || target.Role == protocol.RoleLearner || target.Role == protocol.RoleOutgoing {
+		return false, fmt.Errorf("store %d at %s is not a voter of range %d", targets[0].Store, targets[0].Address, r.descriptor.ID)
+	}
+	if target.ID != r.id && r.isCaughtUp(target.ID) {
+		r.transferLeader(target.ID)
+	}
+	return target.ID == r.id, nil
+}
+
+func (r *replica) transferLeader(replicaID protocol.ReplicaID) {
+	if !r.isChanging {
+		r.raft.TransferLeader(uint64(replicaID))
+		// The target cannot campaign while it has not applied a committed membership change.
+		r.sendHeartbeats()
+	}
+}
+
+// setReplicas reports whether targets are exactly the members and all are voters. Otherwise it
+// proposes the next step. A voter is demoted before it is removed, so it is never deleted while
+// another replica, which has not yet learned of the change, still needs its vote.
+func (r *replica) setReplicas(targets []protocol.Location, generation uint64) (isDone bool, err error) {
+	if len(targets) == 0 {
+		return false, errors.New("targets is empty")
+	}
+	next := r.newNextDescriptor()
+	var roleChanges []*raftpb.ConfChangeSingle
+	surplusIndex, areLearnersReady := -1, true
+	for index := range next.Replicas {
+		member := &next.Replicas[index]
+		isTarget := slices.ContainsFunc(targets, func(target protocol.Location) bool { return target.Store == member.Store })
+		switch {
+		case isTarget && member.Role == protocol.RoleLearner:
+			member.Role, areLearnersReady = protocol.RoleIncoming, areLearnersReady && r.isCaughtUp(member.ID)
+			roleChanges = append(roleChanges, newChange(raftpb.ConfChangeAddNode, member.ID))
+		case !isTarget && member.Role == protocol.RoleLearner:
+			surplusIndex = index
+		case !isTarget:
+			member.Role = protocol.RoleOutgoing
+			roleChanges = append(roleChanges, newChange(raftpb.ConfChangeAddLearnerNode, member.ID))
+		}
+	}
+	absentIndex := slices.IndexFunc(targets, func(target protocol.Location) bool {
+		_, isMember := next.FindStore(target.Store)
+		return !isMember
+	})
+	switch {
+	case r.descriptor.IsJoint():
+	case absentIndex < 0 && surplusIndex < 0 && len(roleChanges) == 0:
+		return true, nil
+	case !r.canChange() || generation != r.descriptor.Generation:
+	case surplusIndex >= 0:
+		r.removeLearner(surplusIndex)
+	case absentIndex >= 0:
+		r.addLearner(targets[absentIndex])
+	case areLearnersReady && next.HasQuorum(r.isUp):
+		r.proposeMembership(next, raftpb.ConfChangeTransitionJointExplicit, roleChanges...)
+	}
+	return false, nil
+}
+
+func (r *replica) addLearner(location protocol.Location) {
+	next := r.newNextDescriptor()
+	learner := protocol.Replica{Location: location, ID: next.NextReplicaID, Role: protocol.RoleLearner}
+	next.Replicas = append(next.Replicas, learner)
+	next.NextReplicaID++
+	r.proposeMembership(next, raftpb.ConfChangeTransitionAuto, newChange(raftpb.ConfChangeAddLearnerNode, learner.ID))
+}
+
+func (r *replica) removeLearner(index int) {
+	next := r.newNextDescriptor()
+	change := newChange(raftpb.ConfChangeRemoveNode, next.Replicas[index].ID)
+	next.Replicas = slices.Delete(next.Replicas, index, index+1)
+	r.proposeMembership(next, raftpb.ConfChangeTransitionAuto, change)
+}
+
+// leaveJointConfiguration is called on every leader, so a joint configuration ends without the
+// caller that began it. An outgoing leader first hands over to a replica that stays.
+func (r *replica) leaveJointConfiguration() {
+	if !r.descriptor.IsJoint() || !r.canChange() {
+		return
+	}
+	next := r.newNextDescriptor()
+	for index := range next.Replicas {
+		switch member := &next.Replicas[index]; member.Role {
+		case protocol.RoleIncoming:
+			member.Role = protocol.RoleVoter
+		case protocol.RoleOutgoing:
+			member.Role = protocol.RoleLearner
+		}
+	}
+	if r.getRole() != protocol.RoleOutgoing {
+		r.proposeMembership(next, raftpb.ConfChangeTransitionAuto)
+	} else if index := slices.IndexFunc(next.Replicas, func(member protocol.Replica) bool {
+		return member.Role == protocol.RoleVoter && r.isCaughtUp(member.ID)
+	}); index >= 0 && r.raft.BasicStatus().LeadTransferee == 0 {
+		r.transferLeader(next.Replicas[index].ID)
+	}
+}
+
+func (r *replica) newNextDescriptor() *protocol.Descriptor {
+	next := *r.descriptor
+	next.Generation++
+	next.Replicas = slices.Clone(next.Replicas)
+	return &next
+}
+
+func newChange(changeType raftpb.ConfChangeType, replicaID protocol.ReplicaID) *raftpb.ConfChangeSingle {
+	return &raftpb.ConfChangeSingle{Type: &changeType, NodeId: new(uint64(replicaID))}
+}
+
+func (r *replica) proposeMembership(next *protocol.Descriptor, transition raftpb.ConfChangeTransition, changes ...*raftpb.ConfChangeSingle) {
+	r.beginChange(r.raft.ProposeConfChange(&raftpb.ConfChangeV2{Transition: &transition, Changes: changes, Context: next.AppendTo(nil)}))
+}
+
+func (r *replica) applyMembershipChange(data []byte, previous position) {
+	var change raftpb.ConfChangeV2
+	if err := proto.Unmarshal(data, &change); err != nil {
+		panic(fmt.Sprintf("range %d: decode membership change at index %d: %v", r.descriptor.ID, r.applied.index, err))
+	}
+	reader := codec.NewReader(change.GetContext())
+	next := protocol.ReadDescriptor(&reader)
+	if next.Generation != r.descriptor.Generation+1 {
+		return // Another change was applied after this one was proposed.
+	}
+	if isRemoved(next, r.id) {
+		// A flush that precedes the deletion must not record this entry as applied.
+		r.applied = previous
+		r.destroyReplica()
+		return
+	}
+	if leader := r.findMember(r.leaderID); leader != nil && isRemoved(next, leader.ID) {
+		r.forgetLeader(leader)
+	}
+	r.raft.ApplyConfChange(&change)
+	r.setDescriptor(next)
+	if r.isLeader() {
+		r.store.options.Logger.Info("changed replicas", "range_id", next.ID, "replicas", next.Replicas)
+		r.sendHeartbeats()
+	}
+}

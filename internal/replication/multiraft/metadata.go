@@ -1,0 +1,72 @@
+package multiraft
+
+import (
+	"bytes"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// FormatVersion is the storage format of a data directory. It covers the metadata below, the log
+// batches and the entries in them, and also increases with the format of the rows or the log files.
+const FormatVersion = 1
+
+// The first byte of a metadata key gives its type. A range ID follows in the last two.
+const (
+	metadataStore byte = iota + 1
+	metadataReplica
+	metadataTombstone
+)
+
+// storeMetadata is written with every flush. With the header of each log batch, it reveals rows
+// and a log that do not belong together.
+type storeMetadata struct {
+	id            protocol.StoreID
+	flushSequence uint64
+	counter       uint64
+}
+
+func (m storeMetadata) newWrite() storage.MetadataWrite {
+	value := codec.AppendUint64(codec.AppendUvarint(nil, FormatVersion), m.id)
+	value = codec.AppendUvarint(codec.AppendUvarint(value, m.flushSequence), m.counter)
+	return storage.MetadataWrite{Key: []byte{metadataStore}, Value: value}
+}
+
+// readStoreMetadata decodes what follows the format version.
+func readStoreMetadata(reader *codec.Reader) storeMetadata {
+	return storeMetadata{protocol.StoreID(reader.ReadUint64()), reader.ReadUvarint(), reader.ReadUvarint()}
+}
+
+// replicaMetadata is stored, and sent in snapshots, atomically with the rows that it describes.
+type replicaMetadata struct {
+	descriptor *protocol.Descriptor
+	applied    position
+	// state is the value of StateMachine.Save.
+	state []byte
+}
+
+func (m replicaMetadata) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(m.descriptor.AppendTo(buffer), m.applied.index)
+	return codec.AppendBytes(codec.AppendUvarint(buffer, m.applied.term), m.state)
+}
+
+func (m replicaMetadata) newWrite() storage.MetadataWrite {
+	return storage.MetadataWrite{Key: codec.AppendUint64([]byte{metadataReplica}, m.descriptor.ID), Value: m.appendTo(nil)}
+}
+
+func readReplicaMetadata(reader *codec.Reader) replicaMetadata {
+	return replicaMetadata{
+		descriptor: protocol.ReadDescriptor(reader),
+		applied:    position{reader.ReadUvarint(), reader.ReadUvarint()},
+		state:      bytes.Clone(reader.ReadBytes()),
+	}
+}
+
+// newTombstoneWrites replaces the metadata of a replica with a tombstone.
+func newTombstoneWrites(rangeID protocol.RangeID, replicaID protocol.ReplicaID) []storage.MetadataWrite {
+	return []storage.MetadataWrite{
+		{Key: codec.AppendUint64([]byte{metadataReplica}, rangeID)},
+		{Key: codec.AppendUint64([]byte{metadataTombstone}, rangeID), Value: codec.AppendUvarint(nil, replicaID)},
+	}
+}

@@ -1,0 +1,220 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/network/liveness"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/raftlog"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// errInconsistent marks files that are each readable but cannot all be the store's latest.
+var errInconsistent = errors.New("store is inconsistent")
+
+func isDamage(err error) bool {
+	return errors.Is(err, errInconsistent) || errors.Is(err, storage.ErrCorrupt) || errors.Is(err, raftlog.ErrCorrupt)
+}
+
+// Open recovers the store in options.Directory. An empty directory gets a new store, and so does
+// one whose store is damaged or retired; the old files are kept beside it. The replicas are opened
+// by Start.
+func Open(options Options) (*Store, error) {
+	directory := dataDirectory{options.FS, options.Directory}
+	if err := directory.checkFormat(); err != nil {
+		return nil, err
+	}
+	if directory.isRetired() {
+		if err := directory.moveStoreAside(options.Loop.GetRandom().Uint32()); err != nil {
+			return nil, err
+		}
+	}
+	s, err := recoverStore(options)
+	if isDamage(err) {
+		options.Logger.Error("retiring damaged store", "error", err)
+		if err = directory.moveStoreAside(options.Loop.GetRandom().Uint32()); err == nil {
+			s, err = recoverStore(options)
+		}
+	}
+	return s, err
+}
+
+func recoverStore(options Options) (_ *Store, err error) {
+	s := &Store{
+		options:      options,
+		owners:       liveness.NewOwners(),
+		replicas:     make(map[protocol.RangeID]*replica),
+		logs:         make(map[protocol.RangeID]*rangeLog),
+		tombstones:   make(map[protocol.RangeID]protocol.ReplicaID),
+		frameIndexes: make(map[destination]int),
+		logWriter:    logWriter{witnesses: liveness.NewWitnesses(), open: &logBatch{sequence: 1}, writing: &logBatch{}},
+	}
+	for index, list := range []*replicaList{
+		&s.pending, &s.executable, &s.delayed, &s.ticking, &s.dirty, &s.busy, &s.changed, &s.active, &s.flusher.blocked,
+		&s.executableOnLoop,
+	} {
+		list.bit = 1 << index
+	}
+	for index := range s.shards {
+		s.shards[index].index = index
+	}
+	s.onBusyLeader = func() {}
+	s.deferStep = eventloop.NewTrigger(options.Loop, s.runStep)
+	s.triggerDelayedRounds = eventloop.NewDelayedTrigger(options.Loop, followerRoundDelay, s.startDelayedRounds)
+	s.triggerWriteRelease = eventloop.NewDelayedTrigger(options.Loop, options.Timing.Apply(lazyReleaseInterval), s.releaseDueWrites)
+	directory := dataDirectory{options.FS, options.Directory}
+	if err := directory.createDirectory(); err != nil {
+		return nil, err
+	}
+	s.engine, err = storage.Open(storage.Options{
+		FS: options.FS, Directory: directory.getPath(storeName, rowsName), CacheBytes: options.CacheBytes,
+		Logger: options.Logger, IsDeterministic: options.IsDeterministic,
+		Fail: func(err error) { s.checkIO("access rows", err) },
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open rows: %w", err)
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, s.Close())
+		}
+	}()
+	stored, err := s.loadMetadata()
+	if err == nil && stored.id == 0 {
+		stored, err = s.initializeRows(directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.id, s.flusher.sequence = stored.id, stored.flushSequence
+	if err := directory.removeManifest(); err != nil {
+		return nil, err
+	}
+	return s, s.replayLog(directory, stored)
+}
+
+// loadMetadata fills s.recovered and s.tombstones. The result has no ID if the rows are empty.
+func (s *Store) loadMetadata() (stored storeMetadata, err error) {
+	err = s.engine.ScanMetadata(func(key, value []byte) error {
+		keyReader, reader := codec.NewReader(key[1:]), codec.NewReader(value)
+		switch key[0] {
+		case metadataStore:
+			if version := reader.ReadUvarint(); version != FormatVersion {
+				return fmt.Errorf("data directory %s has storage format %d, but this binary supports format %d",
+					s.options.Directory, version, FormatVersion)
+			}
+			stored = readStoreMetadata(&reader)
+		case metadataReplica:
+			s.recovered = append(s.recovered, readReplicaMetadata(&reader))
+		case metadataTombstone:
+			s.tombstones[protocol.RangeID(keyReader.ReadUint64())] = protocol.ReplicaID(reader.ReadUvarint())
+		}
+		if err := reader.Finish(); err != nil {
+			return fmt.Errorf("%w: metadata key %x: %w", errInconsistent, key, err)
+		}
+		return nil
+	})
+	return stored, err
+}
+
+// initializeRows creates the store from the manifest, or with a random ID if there is none.
+func (s *Store) initializeRows(directory dataDirectory) (storeMetadata, error) {
+	manifest, err := directory.readManifest()
+	if err != nil {
+		return storeMetadata{}, err
+	}
+	stored := storeMetadata{id: manifest.Store}
+	if stored.id == 0 {
+		stored.id = protocol.StoreID(s.options.Loop.GetRandom().Uint64() | 1)
+	}
+	writes := []storage.MetadataWrite{stored.newWrite()}
+	for _, descriptor := range manifest.Descriptors {
+		metadata := replicaMetadata{descriptor: descriptor, applied: initialPosition}
+		s.recovered, writes = append(s.recovered, metadata), append(writes, metadata.newWrite())
+	}
+	flush := s.engine.BeginFlush(nil, writes)
+	if err := flush.Write(); err != nil {
+		return storeMetadata{}, fmt.Errorf("initialize rows: %w", err)
+	}
+	flush.Finish()
+	return stored, nil
+}
+
+func (s *Store) replayLog(directory dataDirectory, stored storeMetadata) (err error) {
+	w := &s.logWriter
+	w.log, err = raftlog.Open(raftlog.Options{
+		FS: s.options.FS, Directory: directory.getPath(storeName, logName), SegmentBytes: int64(s.options.BufferBytes),
+	}, func(batch []byte) error { return s.replayBatch(batch, stored) })
+	if err != nil {
+		return fmt.Errorf("open log: %w", err)
+	}
+	if w.counter < stored.counter {
+		return fmt.Errorf("%w: log ends at sync counter %d, but rows were flushed at %d", errInconsistent, w.counter, stored.counter)
+	}
+	maps.DeleteFunc(s.logs, func(rangeID protocol.RangeID, log *rangeLog) bool { return log.replicaID <= s.tombstones[rangeID] })
+	for _, metadata := range s.recovered {
+		self, _ := metadata.descriptor.FindStore(s.id)
+		log := getRangeLog(s.logs, metadata.descriptor.ID, self.ID)
+		if err := log.reconcileWithRows(metadata.applied); err != nil {
+			return fmt.Errorf("%w: %w", errInconsistent, err)
+		}
+		log.flushedIndex = metadata.applied.index
+	}
+	w.segment = w.log.GetSegment()
+	w.markSegment = w.segment
+	for _, log := range s.logs {
+		log.markIndex = log.getLastIndex()
+	}
+	return nil
+}
+
+// Start opens the recovered replicas and their state machines, and begins the restart handshake.
+func (s *Store) Start() {
+	s.monitor = liveness.NewMonitor(liveness.Options{
+		Loop: s.options.Loop, Store: s.id, Counter: s.logWriter.counter, Witnesses: s.logWriter.witnesses,
+		SendHeartbeat: func(peer *liveness.Peer) { s.getOutbox(0, getDestination(peer)) },
+		OnChange:      s.handlePeerChange,
+		OnRollback:    s.retireStore,
+	})
+	s.witnessGroup = liveness.NewWitnessGroup(s.monitor, s.options.Seeds, s.options.Network.Send)
+	for _, metadata := range s.recovered {
+		s.openReplica(metadata, s.engine.OpenRange(metadata.descriptor.StartKey, metadata.descriptor.EndKey))
+	}
+	s.recovered = nil
+	s.joinIfConfirmed()
+	s.markActive()
+	s.scheduleTick()
+	s.triggerStep()
+}
+
+// Close releases the files without flushing. The loop and its jobs must have stopped.
+func (s *Store) Close() error {
+	err := s.engine.Close()
+	if s.logWriter.log != nil {
+		err = errors.Join(err, s.logWriter.log.Close())
+	}
+	return err
+}
+
+// checkIO stops the process if err is not nil. After a failed write or sync the state of the file
+// is unknown, so nothing more may be acknowledged. It is safe on any goroutine.
+func (s *Store) checkIO(operation string, err error) {
+	switch {
+	case isDamage(err):
+		s.retireStore(fmt.Errorf("%s: %w", operation, err))
+	case err != nil:
+		s.options.Fail(fmt.Errorf("%s: %w", operation, err))
+	}
+}
+
+// retireStore stops the process so that it restarts as a new store. It is safe on any goroutine.
+func (s *Store) retireStore(cause error) {
+	if err := (dataDirectory{s.options.FS, s.options.Directory}).markRetired(cause); err != nil {
+		s.options.Fail(errors.Join(cause, err))
+	}
+	s.options.Fail(fmt.Errorf("%w: %w", ErrStoreRetired, cause))
+}

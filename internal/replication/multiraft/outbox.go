@@ -1,0 +1,151 @@
+package multiraft
+
+import (
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/liveness"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+const (
+	// maxFrameBytes is the size from which an outbox, and a frame, accepts no more messages.
+	maxFrameBytes = 256 << 10
+	// maxRetainedOutboxBytes bounds the buffers that a shard keeps for the next step.
+	maxRetainedOutboxBytes = 4 << 20
+)
+
+type destination struct {
+	address string
+	// peer is set for a FramePeer, and nil for a FrameResponse.
+	peer *liveness.Peer
+}
+
+// outbox collects the messages of one shard to one destination.
+type outbox struct {
+	destination
+	body []byte
+	// next is the following part of the same frame.
+	next *outbox
+}
+
+// outboxSet holds the outboxes of a shard, of which the first usedCount are in use.
+type outboxSet struct {
+	boxes         []*outbox
+	usedCount     int
+	byDestination map[destination]*outbox
+}
+
+// outgoingFrame is a linked list of outboxes with one destination.
+type outgoingFrame struct {
+	first, last *outbox
+	byteCount   int
+}
+
+// getOutbox returns the outbox to append to. A frame is sent even if nothing is appended.
+func (s *Store) getOutbox(rangeID protocol.RangeID, to destination) *outbox {
+	s.triggerStep()
+	return s.getShard(rangeID).outboxes.getOutbox(to)
+}
+
+func (o *outboxSet) getOutbox(to destination) *outbox {
+	box := o.byDestination[to]
+	if box != nil && len(box.body) < maxFrameBytes {
+		return box
+	}
+	if o.byDestination == nil {
+		o.byDestination = make(map[destination]*outbox)
+	}
+	if o.usedCount == len(o.boxes) {
+		o.boxes = append(o.boxes, &outbox{})
+	}
+	box = o.boxes[o.usedCount]
+	box.destination, o.byDestination[to] = to, box
+	o.usedCount++
+	return box
+}
+
+// moveMessages appends the messages for peers that are up to target, and empties the set.
+func (o *outboxSet) moveMessages(target *outboxSet) {
+	for _, box := range o.boxes[:o.usedCount] {
+		if box.peer.IsUp() {
+			targetBox := target.getOutbox(box.destination)
+			targetBox.body = append(targetBox.body, box.body...)
+		}
+	}
+	o.resetOutboxes()
+}
+
+func getDestination(peer *liveness.Peer) destination { return destination{peer.Address, peer} }
+
+// sendMessage sends a message of any kind but messageRaft.
+func (s *Store) sendMessage(peer *liveness.Peer, header envelope, body []byte) {
+	box := s.getOutbox(header.rangeID, getDestination(peer))
+	box.body = codec.AppendBytes(header.appendTo(box.body), body)
+}
+
+func (s *Store) sendResponse(request *clientRequest, response *protocol.Response) {
+	if request.peer != "" {
+		box := s.getOutbox(request.RangeID, destination{address: request.peer})
+		box.body = response.AppendTo(box.body)
+	}
+}
+
+// sendOutboxes concatenates the outboxes of all shards by destination.
+func (s *Store) sendOutboxes() {
+	for index := range s.shards {
+		set := &s.shards[index].outboxes
+		for _, box := range set.boxes[:set.usedCount] {
+			frameIndex, found := s.frameIndexes[box.destination]
+			if !found || s.frames[frameIndex].byteCount >= maxFrameBytes {
+				s.frameIndexes[box.destination] = len(s.frames)
+				s.frames = append(s.frames, outgoingFrame{box, box, len(box.body)})
+				continue
+			}
+			frame := &s.frames[frameIndex]
+			frame.last.next, frame.last, frame.byteCount = box, box, frame.byteCount+len(box.body)
+		}
+	}
+	if len(s.frames) == 0 {
+		return
+	}
+	for _, frame := range s.frames {
+		s.sendFrame(frame)
+	}
+	s.frames = clearSlice(s.frames)
+	clear(s.frameIndexes)
+	for index := range s.shards {
+		s.shards[index].outboxes.resetOutboxes()
+	}
+}
+
+// sendFrame drops the frame while the disk is stalled. Peers and gateways then see the store as
+// silent, and replace it as they would a dead one.
+func (s *Store) sendFrame(frame outgoingFrame) {
+	if s.isDiskStalled {
+		return
+	}
+	data, to := make([]byte, 0, 1+liveness.HeaderSize+frame.byteCount), frame.first.destination
+	if to.peer == nil {
+		data = append(data, protocol.FrameResponse)
+	} else {
+		data = s.monitor.AppendHeader(append(data, protocol.FramePeer), to.peer)
+	}
+	for box := frame.first; box != nil; box = box.next {
+		data = append(data, box.body...)
+	}
+	s.options.Network.Send(to.address, data)
+}
+
+func (o *outboxSet) resetOutboxes() {
+	if o.usedCount == 0 {
+		return
+	}
+	retainedBytes := 0
+	for _, box := range o.boxes[:o.usedCount] {
+		*box = outbox{body: box.body[:0]}
+		if retainedBytes += cap(box.body); retainedBytes > maxRetainedOutboxBytes {
+			box.body = nil
+		}
+	}
+	o.usedCount = 0
+	clear(o.byDestination)
+}

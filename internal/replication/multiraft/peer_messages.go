@@ -1,0 +1,214 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/liveness"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// maxEarlyMessageCount bounds Store.earlyMessages.
+const maxEarlyMessageCount = 64
+
+// earlyMessage is a vote request that arrived before the split that creates its recipient.
+type earlyMessage struct {
+	peer    *liveness.Peer
+	header  envelope
+	message *raftpb.Message
+}
+
+// peerMessage is a message that waits in the inbox of a shard.
+type peerMessage struct {
+	peer   *liveness.Peer
+	header envelope
+	body   []byte
+}
+
+func (s *Store) handlePeerFrame(address string, reader *codec.Reader) {
+	peer := s.monitor.ReadHeader(address, reader)
+	s.resumeTicks()
+	for peer != nil && s.hasJoined && reader.Len() > 0 {
+		if message := (peerMessage{peer, readEnvelope(reader), reader.ReadBytes()}); reader.Err() == nil {
+			h := s.getShard(message.header.rangeID)
+			h.inbox = append(h.inbox, message)
+		}
+	}
+}
+
+// dropMessages discards the queued messages of a peer that has changed state. They could name a
+// leader that is down, or come from an earlier store at the same address.
+func (s *Store) dropMessages(peer *liveness.Peer) {
+	for index := range s.shards {
+		h := &s.shards[index]
+		h.inbox = slices.DeleteFunc(h.inbox, func(message peerMessage) bool { return message.peer == peer })
+	}
+}
+
+// receiveMessage handles the replication between known members in the shard, and passes all other
+// messages to the loop.
+func (s *Store) receiveMessage(h *shard, received peerMessage) {
+	peer, header, body := received.peer, received.header, received.body
+	var message *raftpb.Message
+	if header.kind == messageRaft {
+		reader := codec.NewReader(body)
+		if message = h.message.readFrom(&reader, header); reader.Err() != nil {
+			s.options.Logger.Warn("dropped Raft message", "peer", peer.Address, "range_id", header.rangeID, "error", reader.Err())
+			return
+		}
+	}
+	r := s.replicas[header.rangeID]
+	var m *member
+	if r != nil && !r.isSuspended && header.to == r.id {
+		m = r.findMember(header.from)
+	}
+	switch isKnown := m != nil && m.Store == peer.Store; {
+	case isKnown && header.kind == messageOutcomes:
+		r.handleOutcomes(body)
+	case isKnown && isReplication(message):
+		// Of these messages the library keeps the slices, and the pointer From for its response.
+		message.From = (*uint64)(&m.ID)
+		r.stepMemberMessage(m, message)
+	default:
+		s.passToLoop(h, r, received)
+	}
+}
+
+func isReplication(message *raftpb.Message) bool {
+	messageType := message.GetType()
+	return messageType == raftpb.MsgApp || messageType == raftpb.MsgAppResp ||
+		messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgHeartbeatResp
+}
+
+// passToLoop takes the recipient, which may be nil.
+func (s *Store) passToLoop(h *shard, r *replica, received peerMessage) {
+	handle := func() {
+		s.markActive()
+		if received.header.kind == messageRaft {
+			reader := codec.NewReader(received.body)
+			s.handleRaftMessage(received.peer, received.header, new(decodedMessage).readFrom(&reader, received.header))
+		} else {
+			s.handleMessage(received.peer, received.header, received.body)
+		}
+	}
+	if r != nil {
+		r.runOnLoop(handle)
+	} else {
+		h.runOnLoop(handle)
+	}
+}
+
+// findRecipient returns the running replica that header addresses and the member that sent it. If
+// there is none, it tells the sender why where that helps, and returns nil.
+func (s *Store) findRecipient(peer *liveness.Peer, header envelope) (*replica, *member) {
+	r := s.replicas[header.rangeID]
+	switch {
+	case r == nil:
+		if header.kind == messageRaft || header.kind == messageCheckLeader {
+			s.sendMessage(peer, header.newReply(messageMissing), nil)
+		}
+		return nil, nil
+	case !r.isRunning() || header.to < r.id:
+		return nil, nil
+	case header.to > r.id:
+		// A store holds one member of a range, so this one was removed before the other was added.
+		r.destroyReplica()
+		return nil, nil
+	}
+	m := r.findMember(header.from)
+	switch {
+	case m != nil:
+	case isRemoved(r.descriptor, header.from):
+		if header.kind != messageRemoved {
+			s.sendMessage(peer, header.newReply(messageRemoved), nil)
+		}
+		return nil, nil
+	default:
+		location := protocol.Location{Store: peer.Store, Address: peer.Address}
+		m = r.addMember(protocol.Replica{Location: location, ID: header.from, Role: protocol.RoleLearner})
+	}
+	if m.Store != peer.Store {
+		return nil, nil
+	}
+	return r, m
+}
+
+func (s *Store) handleRaftMessage(peer *liveness.Peer, header envelope, message *raftpb.Message) {
+	r, m := s.findRecipient(peer, header)
+	if r == nil {
+		if message.GetType() == raftpb.MsgPreVote && s.replicas[header.rangeID] == nil {
+			overflowCount := max(len(s.earlyMessages)+1-maxEarlyMessageCount, 0)
+			s.earlyMessages = append(s.earlyMessages[overflowCount:], earlyMessage{peer, header, message})
+		}
+		return
+	}
+	if message.GetType() == raftpb.MsgTimeoutNow {
+		r.acceptTransfer(message, s.tickCount+quorumCheckTickCount)
+		return
+	}
+	r.stepMemberMessage(m, message)
+}
+
+func (r *replica) stepMemberMessage(m *member, message *raftpb.Message) {
+	r.observeMessage(m, message)
+	r.reportApplyLag(m, message)
+	if len(message.GetEntries()) > 0 && r.store.isApplyBehind(r) && !r.isSystem() {
+		return // The leader sends the entries again; accepting them would take unbounded memory.
+	}
+	// The library can win an election on the others' votes before its own term is durable. After a
+	// crash it could then lead that term again, and write different entries at the same positions.
+	if batch := r.store.findUnsyncedBatch(r.log); batch != nil && message.GetType() == raftpb.MsgVoteResp {
+		batch.holdResponses(heldResponses{r, []*raftpb.Message{message}})
+		return
+	}
+	r.stepRaft(message)
+}
+
+// replayEarlyMessages delivers the messages that were waiting for rangeID.
+func (s *Store) replayEarlyMessages(rangeID protocol.RangeID) {
+	s.earlyMessages = slices.DeleteFunc(s.earlyMessages, func(early earlyMessage) bool {
+		if early.header.rangeID == rangeID && early.peer.IsUp() {
+			s.handleRaftMessage(early.peer, early.header, early.message)
+		}
+		return early.header.rangeID == rangeID
+	})
+}
+
+func (s *Store) handleMessage(peer *liveness.Peer, header envelope, body []byte) {
+	if header.kind == messageSnapshot {
+		s.handleSnapshotPart(peer, header, body)
+		return
+	}
+	r, m := s.findRecipient(peer, header)
+	if r == nil {
+		return
+	}
+	switch header.kind {
+	case messageMissing:
+		r.handleMissing(m)
+	case messageRemoved:
+		r.destroyReplica()
+	case messageCheckLeader:
+		if r.isLeader() {
+			r.sendHeartbeats()
+		} else {
+			r.sendMessage(m, messageNotLeader, nil)
+		}
+	case messageMisdirected:
+		r.handleMisdirected(m)
+	case messageApplyLag:
+		r.handleApplyLag(m, body)
+	case messageNotLeader:
+		r.forgetLeader(m)
+	case messageSnapshotReply:
+		s.handleSnapshotReply(m, body)
+	case messageOutcomes:
+		r.handleOutcomes(body)
+	case messageChecksumRequest:
+		r.sendMessage(m, messageChecksum, r.checksumReport)
+	case messageChecksum:
+		r.handleChecksum(m.Store, body)
+	}
+}

@@ -1,0 +1,190 @@
+package multiraft
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+const (
+	// entryOverheadBytes is added to the size of an entry for the fixed cost of replicating, applying or replaying it.
+	entryOverheadBytes = 200
+	// itemMemoryBytes is the memory of a retained entry apart from its data, with spare capacity.
+	itemMemoryBytes = 40
+)
+
+// position identifies a log entry.
+type position struct{ index, term uint64 }
+
+// initialPosition is the applied position of a range created at bootstrap or by a split.
+var initialPosition = position{index: 1, term: 1}
+
+// rangeLog is the Raft state of one replica: its hard state and retained entries, all in memory.
+//
+// It can outlive its replica. After a crash, the log of a range whose split was not yet flushed
+// waits until the split is applied again or a snapshot arrives, so its votes are never forgotten.
+type rangeLog struct {
+	rangeID   protocol.RangeID
+	replicaID protocol.ReplicaID
+
+	term, vote, commit uint64
+	// base is the position before the first entry. Its term is unknown, and zero, until reconcileWithRows.
+	base       position
+	entries    entryList
+	entryBytes int
+
+	// needsReset makes the next record discard the entries of earlier records.
+	needsReset bool
+	// lastBatch is the sequence number of the log batch that holds the latest record.
+	lastBatch uint64
+	// flushedIndex is the applied index that storage holds durably.
+	flushedIndex uint64
+	// markIndex was the last index when logWriter.markSegment was set. Later entries are not in
+	// earlier segments.
+	markIndex uint64
+}
+
+func (l *rangeLog) getLastIndex() uint64 { return l.base.index + uint64(len(l.entries.items)) }
+
+// getDurableIndex returns the index up to which a restart needs no entries.
+func (l *rangeLog) getDurableIndex() uint64 { return max(l.flushedIndex, l.base.index) }
+
+// getTerm takes the index of a retained entry.
+func (l *rangeLog) getTerm(index uint64) uint64 { return l.entries.items[index-l.base.index-1].term }
+
+// getEntries returns the entries from low up to but excluding high: one, and more up to maxBytes.
+func (l *rangeLog) getEntries(low, high, maxBytes uint64) []*raftpb.Entry {
+	entries, byteCount := make([]*raftpb.Entry, 0, min(high-low, 64)), uint64(0)
+	for index := low; index < high; index++ {
+		if byteCount += uint64(l.entries.items[index-l.base.index-1].length); byteCount > maxBytes && len(entries) > 0 {
+			break
+		}
+		entries = append(entries, l.entries.getEntry(index-l.base.index-1, index))
+	}
+	return entries
+}
+
+// getMemoryBytes returns the memory of the retained entries.
+func (l *rangeLog) getMemoryBytes() int {
+	return l.entryBytes - len(l.entries.items)*(entryOverheadBytes-itemMemoryBytes)
+}
+
+// measureMemory returns the memory of the retained entries after previousIndex, up to lastIndex.
+func (l *rangeLog) measureMemory(previousIndex, lastIndex uint64) int {
+	items := l.entries.items[previousIndex-l.base.index : lastIndex-l.base.index]
+	return measureItems(items) - len(items)*(entryOverheadBytes-itemMemoryBytes)
+}
+
+// findBaseIndex returns the lowest index after which the entries take at most maxBytes of memory.
+func (l *rangeLog) findBaseIndex(maxBytes int) uint64 {
+	count := 0
+	for byteCount := l.getMemoryBytes(); byteCount > maxBytes; count++ {
+		byteCount -= int(l.entries.items[count].length) + itemMemoryBytes
+	}
+	return l.base.index + uint64(count)
+}
+
+// measureAfter is measureEntries for the retained entries that follow index.
+func (l *rangeLog) measureAfter(index uint64) int {
+	return measureItems(l.entries.items[index-l.base.index:])
+}
+
+func measureItems(items []entryItem) (byteCount int) {
+	for _, item := range items {
+		byteCount += int(item.length) + entryOverheadBytes
+	}
+	return byteCount
+}
+
+func measureEntries(entries []*raftpb.Entry) (byteCount int) {
+	for _, entry := range entries {
+		byteCount += len(entry.GetData()) + entryOverheadBytes
+	}
+	return byteCount
+}
+
+// appendEntries replaces the entries from the index of entries[0] on.
+func (l *rangeLog) appendEntries(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	switch previousIndex := entries[0].GetIndex() - 1; {
+	case previousIndex < l.base.index || previousIndex > l.getLastIndex():
+		l.resetTo(position{index: previousIndex}) // Only in replay, whose first segments are gone.
+	case previousIndex < l.getLastIndex():
+		l.entryBytes -= l.measureAfter(previousIndex)
+		l.entries.items = l.entries.items[:previousIndex-l.base.index]
+	}
+	for _, entry := range entries {
+		l.entries.appendEntry(entry)
+	}
+	l.entryBytes += measureEntries(entries)
+}
+
+func (l *rangeLog) resetTo(base position) { l.base, l.entries, l.entryBytes = base, entryList{}, 0 }
+
+// compactTo drops the entries up to index.
+func (l *rangeLog) compactTo(index uint64) {
+	if index <= l.base.index {
+		return
+	}
+	l.entryBytes -= measureItems(l.entries.items[:index-l.base.index])
+	base := position{index, l.getTerm(index)}
+	l.entries.dropFirst(index - l.base.index)
+	l.base = base
+}
+
+// reconcileWithRows makes the log consistent with rows that hold the committed state at applied. A log
+// that does not contain that position is behind it or conflicts with it, and is discarded.
+func (l *rangeLog) reconcileWithRows(applied position) error {
+	switch {
+	case l.base.index > applied.index:
+		return fmt.Errorf("range %d: log starts after index %d, but rows end at index %d", l.rangeID, l.base.index, applied.index)
+	case l.base.index == applied.index:
+		l.base = applied
+	case l.getLastIndex() < applied.index || l.getTerm(applied.index) != applied.term:
+		l.resetTo(applied)
+		l.needsReset = true
+	case l.base.term == 0:
+		l.compactTo(l.base.index + 1)
+	}
+	l.commit = min(max(l.commit, applied.index), l.getLastIndex())
+	if l.term < applied.term {
+		l.term, l.vote = applied.term, raft.None
+	}
+	return nil
+}
+
+// appendRecord encodes the hard state and entries for the shared log.
+func (l *rangeLog) appendRecord(buffer []byte, entries []*raftpb.Entry) []byte {
+	for _, value := range [...]uint64{uint64(l.rangeID), uint64(l.replicaID), l.term, l.vote, l.commit} {
+		buffer = codec.AppendUvarint(buffer, value)
+	}
+	buffer = codec.AppendBool(buffer, l.needsReset)
+	l.needsReset = false
+	return appendEntries(buffer, entries)
+}
+
+// replayRecord applies one output of appendRecord to logs.
+func replayRecord(reader *codec.Reader, logs map[protocol.RangeID]*rangeLog) {
+	log := getRangeLog(logs, protocol.RangeID(reader.ReadUvarint()), protocol.ReplicaID(reader.ReadUvarint()))
+	log.term, log.vote, log.commit = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	if reader.ReadBool() {
+		log.resetTo(position{})
+	}
+	log.appendEntries(readEntries(reader))
+}
+
+// getRangeLog returns the log of a replica, replacing that of an earlier replica of its range.
+func getRangeLog(logs map[protocol.RangeID]*rangeLog, rangeID protocol.RangeID, replicaID protocol.ReplicaID) *rangeLog {
+	log := logs[rangeID]
+	if log == nil || log.replicaID != replicaID {
+		log = &rangeLog{rangeID: rangeID, replicaID: replicaID}
+		logs[rangeID] = log
+	}
+	return log
+}

@@ -1,0 +1,29 @@
+package multiraft_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+func TestOnlyFullEntriesExceedTwoInFlight(t *testing.T) {
+	for operationBytes, expectedEntryCount := range map[int]int{1000: 2, 33 << 10: 16} {
+		c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 3, rangeCount: 1, bufferBytes: 4 << 20})
+		c.writeKeys(1)
+		c.nodes[1].process.Silence()
+		c.nodes[2].process.Silence()
+		previousBytes := c.nodes[0].store.GetStatistics().LogWrittenBytes
+		for index := range 20 {
+			key := c.newKey()
+			for len(key) < operationBytes {
+				key = append(key, byte(c.world.GetRandom().Uint32()))
+			}
+			c.world.After(time.Duration(index)*3*time.Millisecond, func() { c.sendOperation(protocol.KindWrite, key, time.Second, func([]byte, error) {}) })
+		}
+		c.world.RunFor(150 * time.Millisecond)
+		require.Equal(t, expectedEntryCount, int(c.nodes[0].store.GetStatistics().LogWrittenBytes-previousBytes)/operationBytes)
+	}
+}

@@ -1,0 +1,207 @@
+package multiraft
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/liveness"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+const (
+	maxIncomingWeight = 2 * maxOutgoingWeight
+	// A snapshot of up to maxHeldChunkCount chunks stays in memory, and shares its sstables and syncs
+	// with the others that are installed at the same time.
+	maxHeldChunkCount = 4
+)
+
+// incomingSnapshot is a snapshot that is being staged.
+//
+// A snapshot holds committed state, so it is valid whatever the sender's term. Installing it is a
+// restart of one replica from newer rows: the raft library never sees it.
+type incomingSnapshot struct {
+	id       uint64
+	metadata replicaMetadata
+	weight   int
+	// chunks holds the rows until ingestion is set.
+	chunks    [][]byte
+	ingestion *storage.Ingestion
+	// The parts after stagedSequence, up to acceptedSequence, are being staged or installed.
+	acceptedSequence, stagedSequence uint64
+	hasLastPart                      bool
+	progressTick                     int
+}
+
+func (s *Store) handleSnapshotPart(peer *liveness.Peer, header envelope, body []byte) {
+	reader := codec.NewReader(body)
+	transferID, sequence := reader.ReadUint64(), reader.ReadUvarint()
+	reply := func(status snapshotStatus) {
+		send := func() {
+			s.sendMessage(peer, header.newReply(messageSnapshotReply), append(beginSnapshotMessage(transferID, sequence), byte(status)))
+		}
+		// snapshotInstalled acknowledges the snapshot's index, which a follower can apply before it is durable.
+		if log := s.logs[header.rangeID]; status == snapshotInstalled && !s.isLogSynced(log) {
+			batch := s.findUnsyncedBatch(log)
+			batch.callbacks = append(batch.callbacks, send)
+		} else {
+			send()
+		}
+	}
+	index := slices.IndexFunc(s.snapshots.incoming, func(in *incomingSnapshot) bool { return in.id == transferID })
+	if index < 0 {
+		status := snapshotRejected
+		if sequence == 0 {
+			status = s.handleSnapshotOffer(transferID, header, &reader)
+		}
+		reply(status)
+		return
+	}
+	switch in := s.snapshots.incoming[index]; {
+	case sequence == in.stagedSequence:
+		reply(snapshotContinue)
+	case sequence == in.acceptedSequence+1 && sequence <= in.stagedSequence+snapshotWindow && !in.hasLastPart && reader.Len() > 0:
+		chunk, isLast := reader.ReadFixed(reader.Len()-1), reader.ReadBool()
+		in.acceptedSequence, in.hasLastPart = sequence, isLast
+		s.stageChunk(in, chunk, func() {
+			if isLast {
+				s.installSnapshot(in, reply)
+			} else {
+				in.stagedSequence, in.progressTick = sequence, s.tickCount
+				reply(snapshotContinue)
+			}
+		})
+	}
+}
+
+// stageChunk keeps chunk in memory if the snapshot is as small as its weight implies, allowing for
+// compression, and otherwise writes it to files.
+func (s *Store) stageChunk(in *incomingSnapshot, chunk []byte, done func()) {
+	if in.chunks = append(in.chunks, chunk); in.ingestion == nil {
+		if len(in.chunks) <= min(in.weight+1, maxHeldChunkCount) {
+			done()
+			return
+		}
+		in.ingestion = s.engine.NewIngestion(in.metadata.descriptor.StartKey, in.metadata.descriptor.EndKey)
+	}
+	chunks := in.chunks
+	in.chunks = nil
+	s.enqueueSnapshotJob(snapshotJob{work: func() int {
+		for _, chunk := range chunks {
+			s.checkIO("stage snapshot", in.ingestion.AddChunk(chunk))
+		}
+		return 0
+	}, done: done})
+}
+
+func (s *Store) handleSnapshotOffer(transferID uint64, header envelope, reader *codec.Reader) snapshotStatus {
+	weight, metadata := max(int(reader.ReadUint8()), 1), readReplicaMetadata(reader)
+	self, isMember := metadata.descriptor.FindStore(s.id)
+	if reader.Finish() != nil || !isMember || self.ID != header.to {
+		return snapshotRejected
+	}
+	if status := s.checkSnapshot(metadata); status != snapshotContinue {
+		return status
+	}
+	incomingWeight := 0
+	for _, in := range s.snapshots.incoming {
+		incomingWeight += in.weight
+	}
+	if incomingWeight >= maxIncomingWeight {
+		// A sender does not announce that it has given up, so a transfer that stands still yields.
+		s.expireIncomingSnapshots(3 * snapshotResendTickCount)
+		return snapshotRejected
+	}
+	s.snapshots.incoming = append(s.snapshots.incoming, &incomingSnapshot{id: transferID, metadata: metadata, weight: weight, progressTick: s.tickCount})
+	return snapshotContinue
+}
+
+// checkSnapshot returns snapshotContinue if the snapshot with metadata could be installed now.
+func (s *Store) checkSnapshot(metadata replicaMetadata) snapshotStatus {
+	descriptor := metadata.descriptor
+	self, _ := descriptor.FindStore(s.id)
+	if other := s.findOverlapping(descriptor); other != nil {
+		// The other replica has yet to apply a split, or to learn of its removal.
+		if other.isRunning() {
+			other.checkLeader()
+		}
+		return snapshotRejected
+	}
+	switch r := s.replicas[descriptor.ID]; {
+	case self.ID <= s.tombstones[descriptor.ID]:
+		return snapshotRejected
+	case r == nil:
+		return snapshotContinue
+	case !r.isRunning() || r.id != self.ID:
+		s.ObserveDescriptor(descriptor)
+		return snapshotRejected
+	case r.applied.index >= metadata.applied.index:
+		return snapshotInstalled
+	default:
+		return snapshotContinue
+	}
+}
+
+func (s *Store) installSnapshot(in *incomingSnapshot, reply func(snapshotStatus)) {
+	if r := s.replicas[in.metadata.descriptor.ID]; r != nil {
+		r.joinExecution() // A running round may take the replica past the snapshot.
+	}
+	if status := s.checkSnapshot(in.metadata); status != snapshotContinue {
+		s.abortIncomingSnapshot(in)
+		reply(status)
+		return
+	}
+	descriptor := in.metadata.descriptor
+	old := s.replicas[descriptor.ID]
+	if old == nil {
+		old = s.reserveReplica(descriptor)
+	} else {
+		old.stopRaft()
+	}
+	oldEndKey := old.descriptor.EndKey
+	reopen := func() {
+		old.releaseRows()
+		r := s.openReplica(in.metadata, s.engine.OpenRange(descriptor.StartKey, descriptor.EndKey))
+		r.log.flushedIndex = r.applied.index
+		r.scheduleFirstCampaign(startupStagger)
+		s.options.Logger.Info("installed snapshot", "range_id", descriptor.ID, "index", r.applied.index)
+		s.forgetIncomingSnapshot(in)
+		reply(snapshotInstalled)
+	}
+	job := storageJob{ingestion: in.ingestion, metadata: []storage.MetadataWrite{in.metadata.newWrite()}}
+	if in.ingestion == nil {
+		job.spans = []storage.Span{{StartKey: descriptor.StartKey, EndKey: descriptor.EndKey, Chunks: in.chunks}}
+	}
+	if !bytes.Equal(oldEndKey, descriptor.EndKey) {
+		// The snapshot skips a split. The other side arrives in a snapshot of its own, if at all.
+		job.spans = append(job.spans, storage.Span{StartKey: descriptor.EndKey, EndKey: oldEndKey})
+	}
+	job.done = func() {
+		old.isOverwritten = true
+		// The new replica takes the entries in its log to be durable.
+		if batch := s.findUnsyncedBatch(getRangeLog(s.logs, descriptor.ID, old.id)); batch != nil {
+			batch.callbacks = append(batch.callbacks, reopen)
+		} else {
+			reopen()
+		}
+	}
+	s.enqueueStorageJob(job)
+}
+
+func (s *Store) forgetIncomingSnapshot(in *incomingSnapshot) {
+	s.snapshots.incoming = slices.DeleteFunc(s.snapshots.incoming, func(other *incomingSnapshot) bool { return other == in })
+}
+
+func (s *Store) abortIncomingSnapshot(in *incomingSnapshot) {
+	if s.forgetIncomingSnapshot(in); in.ingestion != nil {
+		s.options.Loop.Go(in.ingestion.Abort, func() {})
+	}
+}
+
+func (s *Store) expireIncomingSnapshots(idleTickCount int) {
+	for _, in := range slices.Clone(s.snapshots.incoming) {
+		if in.stagedSequence == in.acceptedSequence && s.tickCount-in.progressTick >= idleTickCount {
+			s.abortIncomingSnapshot(in)
+		}
+	}
+}

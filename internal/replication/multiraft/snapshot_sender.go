@@ -1,0 +1,191 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// A snapshot is a sequence of parts. A part starts with the transfer ID and its sequence number. Part 0
+// continues with the weight and the replicaMetadata, and each later part with a chunk of rows and a byte
+// that marks the last. A reply holds the transfer ID, the highest staged sequence number and a snapshotStatus.
+type snapshotStatus byte
+
+const (
+	snapshotContinue snapshotStatus = iota + 1
+	snapshotRejected
+	snapshotInstalled
+)
+
+const (
+	maxSnapshotChunkBytes = 256 << 10
+	// The weight of a snapshot is its estimated size in half chunks, from 1 to maxSnapshotWeight. A store
+	// thus sends four large snapshots at a time, or 128 small ones.
+	maxSnapshotWeight = 32
+	maxOutgoingWeight = 4 * maxSnapshotWeight
+	// snapshotWindow is the number of parts that may await a reply, once part 0 has had one.
+	snapshotWindow = 4
+	// Parts without a reply are sent again after snapshotResendTickCount. Both sides abandon a
+	// transfer that has not advanced for snapshotTimeoutTickCount.
+	snapshotResendTickCount  = 6
+	snapshotTimeoutTickCount = 200
+)
+
+// snapshotTransfers holds the snapshots that a store is sending and receiving.
+type snapshotTransfers struct {
+	queued, outgoing []*outgoingSnapshot
+	incoming         []*incomingSnapshot
+	jobQueue         snapshotJobQueue
+}
+
+type outgoingSnapshot struct {
+	replica *replica
+	member  *member
+	// The remaining fields are set when the transfer starts.
+	id, index uint64
+	weight    int
+	rows      *storage.Snapshot
+	// unanswered holds the parts that have been sent, from number answeredCount on.
+	unanswered    [][]byte
+	answeredCount uint64
+	progressTick  int
+	// A snapshotJob owns rows while isReading is set.
+	isReading, hasReadAll, hasEnded bool
+}
+
+// isNeeded is false once the term has ended or the member has been removed.
+func (o *outgoingSnapshot) isNeeded() bool {
+	return o.member.snapshot == o && o.replica.findMember(o.member.ID) == o.member
+}
+
+func (r *replica) requestSnapshot(m *member) {
+	if m.snapshot == nil && (r.isLeader() || r.leaderID == 0) {
+		m.snapshot = &outgoingSnapshot{replica: r, member: m}
+		r.store.snapshots.queued = append(r.store.snapshots.queued, m.snapshot)
+		r.store.changed.addReplica(r)
+		r.store.startSnapshots()
+	}
+}
+
+func (s *Store) getChunkBytes() int { return min(maxSnapshotChunkBytes, s.options.BufferBytes/4) }
+
+func (s *Store) startSnapshots() {
+	t, weight := &s.snapshots, 0
+	for _, o := range t.outgoing {
+		weight += o.weight
+	}
+	t.queued = slices.DeleteFunc(t.queued, func(o *outgoingSnapshot) bool {
+		switch {
+		case weight >= maxOutgoingWeight:
+			return false
+		case !o.isNeeded():
+			return true
+		case !o.member.isUp() || o.member.snapshotEndTick == s.tickCount:
+			return false
+		}
+		metadata := o.replica.saveMetadata()
+		o.id, o.index, o.rows = s.options.Loop.GetRandom().Uint64(), metadata.applied.index, o.replica.rows.NewSnapshot()
+		o.weight = min(int(2*o.replica.estimateBytes())/s.getChunkBytes()+1, maxSnapshotWeight)
+		t.outgoing, weight = append(t.outgoing, o), weight+o.weight
+		o.sendPart(metadata.appendTo(append(beginSnapshotMessage(o.id, 0), byte(o.weight))))
+		return true
+	})
+}
+
+func beginSnapshotMessage(transferID, sequence uint64) []byte {
+	return codec.AppendUvarint(codec.AppendUint64(nil, transferID), sequence)
+}
+
+func (o *outgoingSnapshot) getSentCount() uint64 { return o.answeredCount + uint64(len(o.unanswered)) }
+
+func (o *outgoingSnapshot) sendPart(part []byte) {
+	if len(o.unanswered) == 0 {
+		o.progressTick = o.replica.store.tickCount
+	}
+	o.unanswered = append(o.unanswered, part)
+	o.replica.sendMessage(o.member, messageSnapshot, part)
+}
+
+func (s *Store) handleSnapshotReply(m *member, body []byte) {
+	reader, o := codec.NewReader(body), m.snapshot
+	if o == nil || o.rows == nil || reader.ReadUint64() != o.id {
+		return
+	}
+	switch sequence, status := reader.ReadUvarint(), snapshotStatus(reader.ReadUint8()); {
+	case status != snapshotContinue:
+		s.endSnapshot(o, status == snapshotInstalled)
+		s.startSnapshots()
+	case sequence >= o.answeredCount && sequence < o.getSentCount():
+		o.unanswered = slices.Delete(o.unanswered, 0, int(sequence+1-o.answeredCount))
+		o.answeredCount, o.progressTick = sequence+1, s.tickCount
+		s.readNextPart(o)
+	}
+}
+
+func (s *Store) readNextPart(o *outgoingSnapshot) {
+	if o.isReading || o.hasReadAll || len(o.unanswered) >= snapshotWindow {
+		return
+	}
+	o.isReading = true
+	part, isLast := beginSnapshotMessage(o.id, o.getSentCount()), false
+	s.enqueueSnapshotJob(snapshotJob{work: func() int {
+		var err error
+		part, isLast, err = o.rows.AppendChunk(part, s.getChunkBytes())
+		s.checkIO("read snapshot", err)
+		return len(part)
+	}, done: func() {
+		if o.isReading, o.hasReadAll = false, isLast; o.hasEnded {
+			o.rows.Close()
+			return
+		}
+		o.sendPart(codec.AppendBool(part, isLast))
+		s.readNextPart(o)
+	}})
+}
+
+// endSnapshot ends a transfer, and tells the library the outcome. If the member still needs a
+// snapshot, the library or the member asks for another.
+func (s *Store) endSnapshot(o *outgoingSnapshot, isInstalled bool) {
+	if o.hasEnded = true; !o.isReading {
+		o.rows.Close()
+	}
+	s.snapshots.outgoing = slices.DeleteFunc(s.snapshots.outgoing, func(other *outgoingSnapshot) bool { return other == o })
+	if !o.isNeeded() {
+		return
+	}
+	r, m := o.replica, o.member
+	m.snapshot, m.missingTick, m.snapshotEndTick = nil, 0, s.tickCount
+	if isInstalled && r.isLeader() {
+		// The member durably holds the committed state at o.index, which is what an append
+		// response for that index asserts.
+		r.stepRaft(&raftpb.Message{
+			Type: raftpb.MsgAppResp.Enum(), From: new(uint64(m.ID)), Term: new(r.log.term), Index: new(o.index),
+		})
+		s.statistics.SnapshotCount++
+	} else if isInstalled && r.leaderID == 0 && r.getRole() != protocol.RoleLearner {
+		r.restartCampaign(m.ID) // The member can now vote, and the backoff may have grown to seconds.
+	}
+	r.raft.ReportSnapshot(uint64(m.ID), raft.SnapshotFailure) // No effect if the response sufficed.
+	r.startTicking()
+	s.changed.addReplica(r)
+}
+
+func (s *Store) tickSnapshots() {
+	for _, o := range slices.Clone(s.snapshots.outgoing) {
+		switch idleTickCount := s.tickCount - o.progressTick; {
+		case !o.isNeeded() || !o.member.isUp() || len(o.unanswered) > 0 && idleTickCount >= snapshotTimeoutTickCount:
+			s.endSnapshot(o, false)
+		case idleTickCount > 0 && idleTickCount%snapshotResendTickCount == 0:
+			for _, part := range o.unanswered {
+				o.replica.sendMessage(o.member, messageSnapshot, part)
+			}
+		}
+	}
+	s.startSnapshots()
+	s.expireIncomingSnapshots(snapshotTimeoutTickCount)
+}

@@ -1,0 +1,89 @@
+// Package multiraft runs the Raft groups of one store: elections, replication, reads, splits,
+// membership changes and snapshots. It knows nothing of what the operations mean.
+package multiraft
+
+import (
+	"time"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// StateMachine is the replicated state of one range.
+//
+// Apply and Read may run outside the loop, concurrently with those of other ranges, so they must
+// not use the loop or unsynchronized shared state. The same holds for IsBusy. The other methods run on
+// the loop, and so does everything in a system table. No two methods of one state machine run at once.
+// Operations alias reused buffers: a state machine copies what it keeps.
+//
+// A split or a snapshot closes the state machine and opens a new one from the saved rows.
+type StateMachine interface {
+	// Apply executes a committed write and appends a non-empty result. Its effect and result must
+	// depend only on the log, and a malformed operation must yield an error result.
+	Apply(operation, result []byte) []byte
+	// Read executes a query on the leader, whose leadership was confirmed after the query arrived.
+	// It appends a result, or appends nothing and later passes ticket to Host.CompleteRead.
+	Read(operation, result []byte, ticket ReadTicket) []byte
+	// Save writes all replicated state that is only in memory to the rows, and returns a small
+	// state value that belongs to the whole range. Both sides of a split inherit that value. After
+	// Save, rows and value must be the same on all replicas that applied the same log.
+	Save() (state []byte)
+	// SetLeader(true) is called once a new leader has applied all entries of earlier terms, before
+	// any Read. SetLeader(false) ends that term and invalidates all tickets.
+	SetLeader(isLeader bool)
+	// IsBusy reports whether Store.VisitBusyLeaders should visit the range. It is evaluated after
+	// SetLeader and after operations.
+	IsBusy() bool
+	// AlignSplitKey returns the valid split key nearest to key, or nil if there is none. A valid
+	// key must stay valid as later operations are applied.
+	AlignSplitKey(key []byte) []byte
+	// GetLoadMedianKey returns a key that divides recent operations evenly, or nil.
+	GetLoadMedianKey() []byte
+	// Close releases the state machine and invalidates all tickets, without a call to SetLeader.
+	Close()
+}
+
+// Prefetcher is a StateMachine that is shown operations shortly before it applies them.
+type Prefetcher interface {
+	// Prefetch must have no visible effect.
+	Prefetch(operations [][]byte)
+}
+
+// OutcomeFollower is a StateMachine that applies an operation more cheaply if it knows the outcome
+// on the leader. Followers get outcomes only as a hint, and otherwise call Apply.
+type OutcomeFollower interface {
+	// UsesOutcomes reports whether the leader should send them.
+	UsesOutcomes() bool
+	// ApplyOutcome has the effect of Apply, whose result is known to start with the byte outcome.
+	ApplyOutcome(operation []byte, outcome byte)
+}
+
+// Host is what a store provides to the state machine of one range. Every StateMachine method may
+// use it, but only those of a system table may call GetMedianWallTime and Propose.
+type Host interface {
+	// GetDescriptor returns the current descriptor. Its span is fixed until Close.
+	GetDescriptor() *protocol.Descriptor
+	// GetRows returns the rows of the range.
+	GetRows() *storage.Range
+	// GetTime returns Loop.Now as of the current step. Replicated state must not depend on it.
+	GetTime() time.Duration
+	// GetMedianWallTime returns the lower median of the clocks of the live voters.
+	GetMedianWallTime() time.Time
+	// Propose submits a write whose result nobody awaits. It is dropped if leadership is lost.
+	Propose(operation []byte)
+	// CompleteRead answers a deferred Read. It copies result, which must not be empty.
+	CompleteRead(ticket ReadTicket, result []byte)
+	// DetachRead answers a deferred Read with the result of compute, which runs beside the range's
+	// later operations and so may use only immutable data. Only Apply and Read may call it.
+	DetachRead(ticket ReadTicket, compute func() []byte)
+}
+
+// OpenStateMachine creates the state machine of a range. state is the value that Save returned,
+// and is empty for a range created at bootstrap. It runs on the loop.
+type OpenStateMachine func(host Host, state []byte) StateMachine
+
+// ReadTicket identifies one deferred read.
+type ReadTicket struct {
+	request *clientRequest
+	index   int
+}

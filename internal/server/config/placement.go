@@ -1,0 +1,50 @@
+package config
+
+import (
+	"errors"
+	"time"
+
+	"github.com/kalden/kalden/internal/kv/placement"
+)
+
+// Duration is a time.Duration that files spell as text, such as "5m".
+type Duration time.Duration
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	duration, err := time.ParseDuration(string(text))
+	*d = Duration(duration)
+	return err
+}
+
+// Placement is the file form of placement.Settings. A zero field selects its default.
+type Placement struct {
+	ReplaceAfter       Duration `json:"replace_after,omitempty"`
+	ReplaceRackAfter   Duration `json:"replace_rack_after,omitempty"`
+	MaxRangeMiB        uint64   `json:"max_range_mib,omitempty"`
+	SplitOperationRate float64  `json:"split_operation_rate,omitempty"`
+	MovesPerNode       int      `json:"moves_per_node,omitempty"`
+}
+
+// GetSettings converts the file form.
+func (p Placement) GetSettings() placement.Settings {
+	return placement.Settings{
+		ReplaceAfter:       time.Duration(p.ReplaceAfter),
+		ReplaceRackAfter:   time.Duration(p.ReplaceRackAfter),
+		MaxRangeBytes:      p.MaxRangeMiB << 20,
+		SplitOperationRate: p.SplitOperationRate,
+		MovesPerNode:       p.MovesPerNode,
+	}
+}
+
+func (p Placement) validateFields() error {
+	return errors.Join(
+		validateMinimum("placement.replace_after", time.Duration(p.ReplaceAfter), 0),
+		validateMinimum("placement.replace_rack_after", time.Duration(p.ReplaceRackAfter), 0),
+		validateMinimum("placement.split_operation_rate", p.SplitOperationRate, 0),
+		validateMinimum("placement.moves_per_node", p.MovesPerNode, 0),
+	)
+}

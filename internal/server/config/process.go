@@ -1,0 +1,193 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"strconv"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// MinMemoryMiB is the smallest memory_mib of a node.
+const MinMemoryMiB = 16
+
+// Process holds the settings that nodes and gateways have in common.
+type Process struct {
+	Version int    `json:"version"`
+	Name    string `json:"name"`
+	// ListenAddress is the host:port of the node protocol (node) or of the API (gateway).
+	ListenAddress string `json:"listen_address"`
+	// Seeds are the advertised addresses of the nodes that are asked for routes first.
+	Seeds []string `json:"seeds"`
+	// TimeoutScale multiplies all failure-detection intervals. Zero means 1.
+	TimeoutScale float64 `json:"timeout_scale"`
+	// CPUCount sets GOMAXPROCS. Zero means all cores.
+	CPUCount int `json:"cpu_count"`
+	// CPUAffinity cuts the median latency by about a third (journal/cpu-affinity.md). It is nil by default,
+	// because a process cannot know which CPUs others use. Set it where the process has 8 CPUs to itself.
+	CPUAffinity *CPUAffinity `json:"cpu_affinity,omitempty"`
+	// ClusterTLS authenticates the process to nodes, and nodes to it.
+	ClusterTLS TLSFiles `json:"cluster_tls"`
+}
+
+// Node is the configuration file of `kalden node`.
+type Node struct {
+	Process
+	Rack string `json:"rack"`
+	// Address is the host:port at which other processes reach the node.
+	Address       string `json:"address"`
+	DataDirectory string `json:"data_directory"`
+	// MemoryMiB sizes all caches and buffers.
+	MemoryMiB int64 `json:"memory_mib"`
+	// MonitoringAddress is the host:port of the metrics and health endpoints. Empty disables them.
+	MonitoringAddress string    `json:"monitoring_address,omitempty"`
+	Placement         Placement `json:"placement"`
+}
+
+// Gateway is the configuration file of `kalden gateway`.
+type Gateway struct {
+	Process
+	// EvidenceTailCount is the number of evidence tails. It is fixed when the cluster is created.
+	EvidenceTailCount int `json:"evidence_tail_count"`
+	// SignatureBatchSize is the most records under one signature. Zero selects the default. 1 signs
+	// each record, for consumers that cannot check a batch proof, at about 23 µs more CPU per
+	// transfer (journal/batch-signatures.md).
+	SignatureBatchSize int `json:"signature_batch_size,omitempty"`
+	// APITLS holds the server certificate of the API and the CA of client certificates.
+	APITLS          TLSFiles `json:"api_tls"`
+	CredentialsFile string   `json:"credentials_file"`
+	// SigningKeyFile signs evidence records, and CheckpointKeyFile signs checkpoints. Each holds a
+	// private key and its certificate by the evidence root key.
+	SigningKeyFile    string `json:"signing_key_file"`
+	CheckpointKeyFile string `json:"checkpoint_key_file"`
+	// EvidenceKeyFile is the public half of the evidence root key.
+	EvidenceKeyFile string `json:"evidence_key_file"`
+}
+
+// GetTiming returns the failure-detection intervals of the process.
+func (p *Process) GetTiming() protocol.Timing { return protocol.Timing{Scale: p.TimeoutScale} }
+
+// GetMemoryBytes returns MemoryMiB in bytes.
+func (n *Node) GetMemoryBytes() int64 { return n.MemoryMiB << 20 }
+
+// LoadNode reads and validates a node's configuration. Paths in the result are absolute.
+func LoadNode(path string) (*Node, error) {
+	node := &Node{}
+	if err := loadProcess(path, node, &node.Process, &node.DataDirectory); err != nil {
+		return nil, err
+	}
+	return node, nil
+}
+
+// LoadGateway reads and validates a gateway's configuration. Paths in the result are absolute.
+func LoadGateway(path string) (*Gateway, error) {
+	gateway := &Gateway{}
+	err := loadProcess(path, gateway, &gateway.Process,
+		&gateway.APITLS.CAFile, &gateway.APITLS.CertificateFile, &gateway.APITLS.KeyFile, &gateway.CredentialsFile,
+		&gateway.SigningKeyFile, &gateway.CheckpointKeyFile, &gateway.EvidenceKeyFile)
+	if err != nil {
+		return nil, err
+	}
+	return gateway, nil
+}
+
+func loadProcess(path string, file interface{ Validate() error }, process *Process, paths ...*string) error {
+	if err := ReadJSON(path, file); err != nil {
+		return err
+	}
+	if err := file.Validate(); err != nil {
+		return fmt.Errorf("validate %s: %w", path, err)
+	}
+	return resolvePaths(path, append(paths, &process.ClusterTLS.CAFile, &process.ClusterTLS.CertificateFile, &process.ClusterTLS.KeyFile)...)
+}
+
+// Validate returns an error for each field with an unusable value.
+func (n *Node) Validate() error {
+	problems := []error{
+		n.validateFields(), ValidateName("rack", n.Rack), ValidateAddress("address", n.Address),
+		validatePresent("data_directory", n.DataDirectory), validateMinimum("memory_mib", n.MemoryMiB, MinMemoryMiB),
+		n.Placement.validateFields(),
+	}
+	if n.MonitoringAddress != "" {
+		problems = append(problems, validateListenAddress("monitoring_address", n.MonitoringAddress))
+	}
+	return errors.Join(problems...)
+}
+
+// Validate returns an error for each field with an unusable value.
+func (g *Gateway) Validate() error {
+	return errors.Join(
+		g.validateFields(), g.APITLS.validateFields("api_tls"),
+		validateMinimum("evidence_tail_count", g.EvidenceTailCount, 1),
+		validateSignatureBatchSize(g.SignatureBatchSize),
+		validatePresent("credentials_file", g.CredentialsFile),
+		validatePresent("signing_key_file", g.SigningKeyFile),
+		validatePresent("checkpoint_key_file", g.CheckpointKeyFile),
+		validatePresent("evidence_key_file", g.EvidenceKeyFile),
+	)
+}
+
+func validateSignatureBatchSize(size int) error {
+	if size < 0 || size > evidence.MaxBatchSize {
+		return fmt.Errorf("signature_batch_size=%d must be from 0 to %d", size, evidence.MaxBatchSize)
+	}
+	return nil
+}
+
+func (p *Process) validateFields() error {
+	problems := []error{
+		ValidateName("name", p.Name), validateListenAddress("listen_address", p.ListenAddress),
+		validateMinimum("timeout_scale", p.TimeoutScale, 0), validateMinimum("cpu_count", p.CPUCount, 0),
+		validateMinimum("len(seeds)", len(p.Seeds), 1), p.ClusterTLS.validateFields("cluster_tls"), p.CPUAffinity.validateFields(),
+	}
+	for index, seed := range p.Seeds {
+		problems = append(problems, ValidateAddress(fmt.Sprintf("seeds[%d]", index), seed))
+	}
+	return errors.Join(problems...)
+}
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// ValidateName checks the name of a process, rack, identity or credential. Names are used as file names.
+func ValidateName(field, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s=%q must be 1 to 64 characters of [A-Za-z0-9._-], starting with a letter or digit", field, name)
+	}
+	return nil
+}
+
+// ValidateAddress checks a host:port that other processes connect to.
+func ValidateAddress(field, address string) error {
+	if host, _, err := net.SplitHostPort(address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return fmt.Errorf("%s=%q must name a host that other processes can reach", field, address)
+	}
+	return validateListenAddress(field, address)
+}
+
+func validateListenAddress(field, address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return fmt.Errorf("%s=%q must be host:port: %w", field, address, err)
+	}
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		return fmt.Errorf("%s=%q must have a port from 1 to 65535", field, address)
+	}
+	return nil
+}
+
+func validatePresent(field, value string) error {
+	if value == "" {
+		return fmt.Errorf("%s is required", field)
+	}
+	return nil
+}
+
+func validateMinimum[T int | ~int64 | float64](field string, value, minimum T) error {
+	if value < minimum {
+		return fmt.Errorf("%s=%v must be at least %v", field, value, minimum)
+	}
+	return nil
+}

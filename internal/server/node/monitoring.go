@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/server/monitoring"
+)
+
+const (
+	sampleInterval = time.Second
+	// maxSampleAge is the age of the latest sample from which the loop counts as blocked.
+	maxSampleAge = 5 * time.Second
+)
+
+// sample is the state of a node, copied on the loop for the HTTP handlers.
+type sample struct {
+	multiraft.Statistics
+	time                       time.Time
+	isHealthy                  bool
+	replicaCount               int
+	locks                      mvcc.LockStatus
+	availableBytes, totalBytes uint64
+}
+
+func (s *sample) isLive() bool { return time.Since(s.time) < maxSampleAge }
+
+func (s *sample) isReady() bool { return s.isLive() && s.isHealthy }
+
+func (n *Node) takeSample() *sample {
+	current := &sample{
+		Statistics: n.Store.GetStatistics(), time: time.Now(),
+		isHealthy: n.Store.IsHealthy(), replicaCount: n.Store.GetReplicaCount(), locks: n.resolver.GetLockStatus(),
+	}
+	current.availableBytes, current.totalBytes = n.agent.GetDiskUsage()
+	return current
+}
+
+// serveMonitoring serves /metrics, /healthz and /readyz, which reveal no ledger data.
+func serveMonitoring(ctx context.Context, address string, clusterTLS *tls.Config, loop eventloop.Loop, node *Node) error {
+	var latest atomic.Pointer[sample]
+	latest.Store(&sample{time: time.Now()})
+	loop.Post(func() { eventloop.Repeat(loop, sampleInterval, func() { latest.Store(node.takeSample()) }) })
+	registry := monitoring.NewRegistry(map[string]*tls.Config{"cluster": clusterTLS})
+	registerMetrics(promauto.With(registry), latest.Load)
+
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /healthz", newCheckHandler(func() bool { return latest.Load().isLive() }))
+	mux.Handle("GET /readyz", newCheckHandler(func() bool { return latest.Load().isReady() }))
+	server := &http.Server{Addr: address, Handler: mux, ReadHeaderTimeout: 5 * time.Second}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("monitoring_address: %w", err)
+	}
+	return nil
+}
+
+func newCheckHandler(check func() bool) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		if !check() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}
+}
+
+func registerMetrics(factory promauto.Factory, getSample func() *sample) {
+	addCounter := func(name, help string, getValue func(*sample) uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: "kalden_node_" + name, Help: help},
+			func() float64 { return float64(getValue(getSample())) })
+	}
+	addGauge := func(name, help string, getValue func(*sample) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "kalden_node_" + name, Help: help},
+			func() float64 { return getValue(getSample()) })
+	}
+	addCounter("log_syncs_total", "Batches written to the Raft log.", func(s *sample) uint64 { return s.LogSyncCount })
+	addCounter("log_bytes_total", "Bytes written to the Raft log.", func(s *sample) uint64 { return s.LogWrittenBytes })
+	addCounter("flushes_total", "Flushes of the write-back buffers.", func(s *sample) uint64 { return s.FlushCount })
+	addCounter("elections_total", "Elections won.", func(s *sample) uint64 { return s.ElectionCount })
+	addCounter("snapshots_total", "Snapshots sent and installed.", func(s *sample) uint64 { return s.SnapshotCount })
+	addGauge("buffered_bytes", "Bytes in the write-back buffers.", func(s *sample) float64 { return float64(s.BufferedBytes) })
+	addGauge("queued_bytes", "Bytes of requests that wait for a Raft round.", func(s *sample) float64 { return float64(s.QueuedBytes) })
+	addGauge("replicas", "Replicas on the store.", func(s *sample) float64 { return float64(s.replicaCount) })
+	addGauge("locks", "Locks in the ranges that the node leads.", func(s *sample) float64 { return float64(s.locks.Count) })
+	addGauge("oldest_lock_age_seconds", "Age of the oldest of those locks.", func(s *sample) float64 { return s.locks.OldestAge.Seconds() })
+	addGauge("ready", "1 if /readyz succeeds.", func(s *sample) float64 { return monitoring.ConvertBool(s.isReady()) })
+	addGauge("disk_available_bytes", "Free space of the data directory's file system.", func(s *sample) float64 { return float64(s.availableBytes) })
+	addGauge("disk_size_bytes", "Size of that file system.", func(s *sample) float64 { return float64(s.totalBytes) })
+}

@@ -1,0 +1,143 @@
+// Package node wires the components of a node process.
+package node
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/kv/router"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/transport"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+)
+
+// Divisors of Options.MemoryBytes. The rest is for up to four write-back buffers, requests in
+// flight and the garbage collector.
+const (
+	blockCacheDivisor   = 5
+	accountCacheDivisor = 4
+	logDivisor          = 16
+	bufferDivisor       = 24
+)
+
+const (
+	maxBufferBytes         = 256 << 20
+	snapshotBytesPerSecond = 64 << 20
+)
+
+// Options configures a Node.
+type Options struct {
+	Loop    eventloop.Loop
+	Network transport.Network
+	FS      vfs.FS
+	Logger  *slog.Logger
+	// Fail stops the process and does not return. It can be called from any goroutine. If the
+	// error is multiraft.ErrStoreRetired, the next Open starts with an empty store.
+	Fail func(error)
+
+	Name, Rack, Address string
+	// Seeds are the addresses of nodes that are asked for routes when no other node is known.
+	Seeds         []string
+	DataDirectory string
+	Timing        protocol.Timing
+	// MemoryBytes sizes all caches and buffers. Small values make flushes, log truncation and
+	// snapshots frequent.
+	MemoryBytes int64
+	Placement   placement.Settings
+	// GetDiskUsage is passed to placement.AgentOptions.
+	GetDiskUsage func() (availableBytes, totalBytes uint64, err error)
+	// IsDeterministic is set by the simulation.
+	IsDeterministic bool
+}
+
+// Node is the logic of a node process. It implements transport.Handler.
+type Node struct {
+	Store    *multiraft.Store
+	router   *router.Router
+	resolver *txn.Resolver
+	agent    *placement.Agent
+}
+
+// Open recovers the store and starts the node. Call it on the loop, or before the loop runs.
+func Open(options Options) (*Node, error) {
+	seeds := options.Seeds
+	if !slices.Contains(seeds, options.Address) {
+		seeds = append(slices.Clip(seeds), options.Address)
+	}
+	n := &Node{router: router.New(router.Options{
+		Loop: options.Loop, Network: options.Network, Timing: options.Timing, Seeds: seeds, IsBackground: true,
+	})}
+	accounts := mvcc.NewCache(options.MemoryBytes / accountCacheDivisor)
+	store, err := multiraft.Open(multiraft.Options{
+		Loop: options.Loop, Network: options.Network, FS: options.FS, Directory: options.DataDirectory,
+		Logger: options.Logger, Timing: options.Timing, Fail: options.Fail, IsDeterministic: options.IsDeterministic,
+		CacheBytes:             options.MemoryBytes / blockCacheDivisor,
+		BufferBytes:            int(min(options.MemoryBytes/bufferDivisor, maxBufferBytes)),
+		LogBytes:               int(options.MemoryBytes / logDivisor),
+		SnapshotBytesPerSecond: snapshotBytesPerSecond,
+		GetCachedRoute:         n.router.GetRoute,
+		// No call succeeds without a majority of the oracle's hosts, so waiting for them fails no further call.
+		WitnessKey: keyspace.TableOracle.GetStartKey(), Seeds: options.Seeds,
+		OpenStateMachine: func(host multiraft.Host, state []byte) multiraft.StateMachine {
+			switch keyspace.GetTable(host.GetDescriptor().StartKey) {
+			case keyspace.TablePlacement:
+				return n.agent.OpenStateMachine(host, state)
+			case keyspace.TableOracle:
+				return oracle.Open(host, state)
+			default:
+				return accounts.Open(host, state)
+			}
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.Store = store
+	n.router.SetDirectory(func(key []byte, deadline time.Duration, done func([]protocol.Route, error)) {
+		placement.LookupRoutes(n.router, deadline, key, done)
+	})
+	n.resolver = txn.StartResolver(options.Loop, n.router, store, options.Timing)
+	timestamps := oracle.NewClient(options.Loop, n.router)
+	n.agent = placement.NewAgent(placement.AgentOptions{
+		Loop: options.Loop, Sender: n.router, Logger: options.Logger, Timing: options.Timing, Settings: options.Placement,
+		Name: options.Name, Rack: options.Rack, Address: options.Address,
+		GetLockStatus: n.resolver.GetLockStatus,
+		GetDiskUsage:  options.GetDiskUsage,
+		GetTimestamp: func(deadline time.Duration, done func(uint64, error)) {
+			timestamps.GetTimestamp(deadline, oracle.WaiterFunc(done))
+		},
+	})
+	store.Start()
+	n.agent.Start(store)
+	return n, nil
+}
+
+// HandleFrame implements transport.Handler.
+func (n *Node) HandleFrame(peer string, frame []byte) {
+	if frame[0] == protocol.FrameWitness && transport.IsNode(peer) {
+		n.router.AddNode(peer) // The last seed, with an empty disk, knows no other node.
+	}
+	if frame[0] == protocol.FrameResponse && transport.IsNode(peer) {
+		n.router.HandleFrame(peer, frame)
+	} else {
+		n.Store.HandleFrame(peer, frame)
+	}
+}
+
+// HandleDisconnect implements transport.Handler.
+func (n *Node) HandleDisconnect(peer string) {
+	n.Store.HandleDisconnect(peer)
+	n.router.HandleDisconnect(peer)
+}
+
+// Close releases the files without flushing. The loop and its jobs must have stopped.
+func (n *Node) Close() error { return n.Store.Close() }

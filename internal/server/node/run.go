@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kalden/kalden/internal/network/transport"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/server/config"
+)
+
+const (
+	// The heap is mostly buffers without pointers, so a collection is cheap, while the first touch
+	// of a page is not. A ballast, which is never touched, spaces the collections of a small heap.
+	gcPercent      = 50
+	ballastDivisor = 16
+	// minHeapLimitBytes keeps the garbage collector from running continuously under a tiny setting.
+	// A placement replica has a connection from every node, and 1,000 of them take about 40 MiB.
+	minHeapLimitBytes = 160 << 20
+)
+
+// Run runs a node until ctx is done. It does not close the store: stopping is the same as a crash,
+// so there is only one recovery path, and the process is expected to exit.
+func Run(ctx context.Context, settings *config.Node) error {
+	loop, err := settings.NewLoop()
+	if err != nil {
+		return err
+	}
+	memoryBytes := settings.GetMemoryBytes()
+	// The limit counts the ballast, which is not resident. That leaves room for the binary.
+	heapBytes, ballastBytes := memoryBytes-getOffHeapBytes(memoryBytes), memoryBytes/ballastDivisor
+	defer runtime.KeepAlive(allocateUntouched(ballastBytes))
+	adviseHugePages(heapBytes - 2*ballastBytes)
+	debug.SetGCPercent(gcPercent)
+	debug.SetMemoryLimit(max(heapBytes, minHeapLimitBytes))
+
+	tlsConfig, err := settings.LoadClusterTLS()
+	if err != nil {
+		return err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen_address: %w", err)
+	}
+	network := transport.New(transport.Options{
+		Loop: loop, Timing: settings.GetTiming(), TLS: tlsConfig, Listener: listener, Name: settings.Address,
+	})
+	node, err := Open(Options{
+		Loop: loop, Network: network, FS: vfs.Default, Logger: slog.Default(), Fail: stopProcess,
+		Name: settings.Name, Rack: settings.Rack, Address: settings.Address, Seeds: settings.Seeds,
+		DataDirectory: settings.DataDirectory, Timing: settings.GetTiming(), MemoryBytes: memoryBytes,
+		Placement: settings.Placement.GetSettings(),
+		GetDiskUsage: func() (uint64, uint64, error) {
+			usage, err := vfs.Default.GetDiskUsage(settings.DataDirectory)
+			return usage.AvailBytes, usage.TotalBytes, err
+		},
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err), listener.Close())
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return network.Run(ctx, node) })
+	if settings.MonitoringAddress != "" {
+		group.Go(func() error { return serveMonitoring(ctx, settings.MonitoringAddress, tlsConfig, loop, node) })
+	}
+	go writeProfilesOnSignal(ctx, settings.DataDirectory)
+	loop.Run(ctx)
+	return group.Wait()
+}
+
+// stopProcess exits. A retired store restarts in place instead, to rejoin as a new one unattended.
+func stopProcess(cause error) {
+	slog.Error("node stops", "error", cause)
+	if errors.Is(cause, multiraft.ErrStoreRetired) {
+		executable, err := os.Executable()
+		if err == nil {
+			err = syscall.Exec(executable, os.Args, os.Environ())
+		}
+		slog.Error("restart as a new store", "error", err)
+	}
+	os.Exit(1)
+}

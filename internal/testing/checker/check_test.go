@@ -1,0 +1,257 @@
+package checker_test
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/testing/checker"
+	"github.com/kalden/kalden/internal/testing/simulation"
+)
+
+// encodeHistory returns a correct history, which the simulation records.
+var encodeHistory = sync.OnceValues(func() ([]byte, error) {
+	result, err := simulation.Run(0, simulation.Options{Faults: []string{"gateway_crash"}})
+	if err != nil {
+		return nil, err
+	}
+	var encoded bytes.Buffer
+	err = result.History.Write(&encoded)
+	return encoded.Bytes(), err
+})
+
+// forger alters a copy of the correct history.
+type forger struct {
+	*checker.History
+	t *testing.T
+}
+
+func newForger(t *testing.T) forger {
+	encoded, err := encodeHistory()
+	require.NoError(t, err)
+	history, err := checker.ReadHistory(bytes.NewReader(encoded))
+	require.NoError(t, err)
+	return forger{history, t}
+}
+
+// findLast returns the last row that matches.
+func findLast[T any](f forger, table *checker.Table[T], matches func(*T) bool) (found *T) {
+	for row := range table.IterateRows() {
+		if matches(row) {
+			found = row
+		}
+	}
+	require.NotNil(f.t, found, "the history has no suitable row")
+	return found
+}
+
+// findCommit returns the last transfer that committed without being a replay.
+func (f forger) findCommit() *checker.KeyCall {
+	return findLast(f, &f.KeyCalls, func(call *checker.KeyCall) bool {
+		return call.Method == checker.MethodPost && call.Outcome == kaldenv1.Outcome_COMMITTED && !call.IsReplayed
+	})
+}
+
+// findLookup returns a lookup of the read-out.
+func (f forger) findLookup(outcome kaldenv1.Outcome) *checker.KeyCall {
+	return findLast(f, &f.KeyCalls, func(call *checker.KeyCall) bool {
+		return call.Method == checker.MethodLookup && call.Outcome == outcome
+	})
+}
+
+// findSnapshot returns the read of all balances in the read-out.
+func (f forger) findSnapshot() *checker.SnapshotCall {
+	return findLast(f, &f.SnapshotCalls, func(call *checker.SnapshotCall) bool { return call.Code == codes.OK })
+}
+
+func (f forger) findPage() *checker.StatementCall {
+	return findLast(f, &f.StatementCalls, func(call *checker.StatementCall) bool { return call.EntryCount > 1 })
+}
+
+func (f forger) findEvidence() *checker.EvidenceCall {
+	return findLast(f, &f.EvidenceCalls, func(call *checker.EvidenceCall) bool { return call.Code == codes.OK })
+}
+
+func (f forger) findCheckpoint() *checker.CheckpointCall {
+	return findLast(f, &f.CheckpointCalls, func(call *checker.CheckpointCall) bool { return call.Code == codes.OK })
+}
+
+func (f forger) findLeaf(transferID uint64) int {
+	return slices.IndexFunc(f.Log, func(leaf checker.Leaf) bool { return leaf.TransferID == transferID })
+}
+
+func (f forger) changeCalls(key uint32, change func(*checker.KeyCall)) {
+	for call := range f.KeyCalls.IterateRows() {
+		if call.Key == key {
+			change(call)
+		}
+	}
+}
+
+// getLaterSpan follows every call of the history.
+func getLaterSpan() checker.Span { return checker.Span{Start: time.Hour, End: time.Hour + 1} }
+
+func TestCorrectHistoryPasses(t *testing.T) {
+	report := checker.Check(newForger(t).History)
+	require.NoError(t, report.Err())
+	for _, name := range []string{"transfer_committed", "transfer_refused", "transfer_invalid", "cancel", "snapshot", "statement_page", "evidence", "checkpoint"} {
+		require.Positive(t, report.Counts[name], name)
+	}
+}
+
+func TestForgedHistoriesFail(t *testing.T) {
+	for _, test := range []struct {
+		name, check, message string
+		forge                func(f forger)
+	}{
+		{"malformed response", checker.CheckResponses, "forged", func(f forger) { f.Malformed = []string{"forged"} }},
+		{"internal error", checker.CheckResponses, "unexpected status", func(f forger) { f.findSnapshot().Code = codes.Internal }},
+		{"cancellation that is not final", checker.CheckResponses, "cannot return", func(f forger) {
+			call := f.findLookup(kaldenv1.Outcome_COMMITTED)
+			call.Method, call.Result = checker.MethodCancel, checker.Result{Outcome: kaldenv1.Outcome_PENDING}
+		}},
+
+		{"overdraft", checker.CheckSerialOrder, "must be refused", func(f forger) {
+			for index := range f.Log {
+				f.Log[index].Settings.AllowNegative = false
+			}
+		}},
+		{"transfer before an opening", checker.CheckSerialOrder, "must be refused", func(f forger) {
+			f.Log = slices.DeleteFunc(f.Log, func(leaf checker.Leaf) bool { return leaf.Type == evidence.TypeOpening && leaf.Subject == 0 })
+		}},
+
+		{"log out of commit order", checker.CheckTimestamps, "preceding commit", func(f forger) { f.Log[20], f.Log[21] = f.Log[21], f.Log[20] }},
+		{"timestamp issued twice", checker.CheckTimestamps, "issued twice", func(f forger) { f.findSnapshot().Timestamp = f.Log[len(f.Log)-1].CommitTimestamp }},
+		{"stale but consistent read", checker.CheckTimestamps, "already held", func(f forger) {
+			findLast(f, &f.SnapshotCalls, func(call *checker.SnapshotCall) bool {
+				return call.Code == codes.OK && call.RequestedTimestamp == 0 && call.End < f.Progress.Start
+			}).Span = getLaterSpan()
+		}},
+		{"commit ordered before its call", checker.CheckTimestamps, "already held", func(f forger) {
+			f.changeCalls(0, func(call *checker.KeyCall) { call.Span = getLaterSpan() })
+		}},
+		{"accepted future read", checker.CheckTimestamps, "already held", func(f forger) {
+			call := findLast(f, &f.SnapshotCalls, func(call *checker.SnapshotCall) bool { return call.Code == codes.OK && call.End < f.Progress.Start })
+			call.Timestamp += uint64(time.Hour)
+			call.RequestedTimestamp = call.Timestamp
+		}},
+
+		{"key applied twice", checker.CheckAtMostOnce, "committed as", func(f forger) {
+			f.Log = append(f.Log, f.Log[f.findLeaf(f.findCommit().TransferID)])
+		}},
+		{"two original results", checker.CheckAtMostOnce, "replayed=false", func(f forger) { f.KeyCalls.Append(*f.findCommit()) }},
+		{"reused key accepted", checker.CheckAtMostOnce, "different body", func(f forger) {
+			call := *f.findCommit()
+			bodies := &f.Keys.GetRow(call.Key).Bodies
+			bodies[1-call.BodyIndex] = bodies[call.BodyIndex]
+			bodies[1-call.BodyIndex].Style ^= 1
+			call.BodyIndex, call.IsReplayed = 1-call.BodyIndex, true
+			f.KeyCalls.Append(call)
+		}},
+
+		{"acknowledged transfer lost", checker.CheckOutcomes, "its record in the log is <nil>", func(f forger) {
+			index := f.findLeaf(f.findCommit().TransferID)
+			f.Log = slices.Delete(f.Log, index, index+1)
+		}},
+		{"cancelled key committed", checker.CheckOutcomes, "its record in the log is &", func(f forger) {
+			f.changeCalls(0, func(call *checker.KeyCall) { call.Result = checker.Result{Outcome: kaldenv1.Outcome_CANCELLED} })
+		}},
+		{"final outcome changed", checker.CheckOutcomes, "changed", func(f forger) {
+			f.findLookup(kaldenv1.Outcome_REFUSED).Result = checker.Result{Outcome: kaldenv1.Outcome_CANCELLED}
+		}},
+		{"final outcome forgotten", checker.CheckOutcomes, "missed the final outcome", func(f forger) {
+			f.findLookup(kaldenv1.Outcome_REFUSED).Result = checker.Result{Outcome: kaldenv1.Outcome_NOT_FOUND}
+		}},
+		{"NOT_ATTEMPTED applied", checker.CheckOutcomes, "no call can have stored", func(f forger) {
+			f.changeCalls(0, func(call *checker.KeyCall) {
+				if call.Method == checker.MethodPost {
+					call.Result = checker.Result{Outcome: kaldenv1.Outcome_NOT_ATTEMPTED}
+				}
+			})
+		}},
+		{"INVALID applied", checker.CheckOutcomes, "is_valid=true", func(f forger) {
+			f.findCommit().Result = checker.Result{Outcome: kaldenv1.Outcome_INVALID, Reason: kaldenv1.Reason_INVALID_FIELD}
+		}},
+		{"key reported as reused by its own body", checker.CheckOutcomes, "no other body", func(f forger) {
+			call := *f.findCommit()
+			call.Result = checker.Result{Outcome: kaldenv1.Outcome_INVALID, Reason: kaldenv1.Reason_REQUEST_KEY_REUSED}
+			f.KeyCalls.Append(call)
+		}},
+
+		{"covered transfer refused", checker.CheckRefusals, "held at no timestamp", func(f forger) {
+			refusal := findLast(f, &f.KeyCalls, func(call *checker.KeyCall) bool { return call.Reason == kaldenv1.Reason_INSUFFICIENT_FUNDS })
+			for _, body := range f.Keys.GetRow(refusal.Key).Bodies {
+				for posting := range f.Postings.IterateRange(body.FirstPosting, uint32(body.PostingCount)) {
+					posting.Debit, posting.Credit = 0, refusal.Account
+				}
+			}
+		}},
+		{"existing account not found", checker.CheckRefusals, "held at no timestamp", func(f forger) {
+			key := findLast(f, &f.KeyCalls, func(call *checker.KeyCall) bool {
+				return call.Reason == kaldenv1.Reason_INSUFFICIENT_FUNDS && call.Account < 10
+			}).Key
+			f.changeCalls(key, func(call *checker.KeyCall) {
+				if call.Outcome == kaldenv1.Outcome_REFUSED {
+					call.Reason = kaldenv1.Reason_ACCOUNT_NOT_FOUND
+				}
+			})
+		}},
+
+		{"repeated opening rejected", checker.CheckOpenings, "disagrees", func(f forger) {
+			findLast(f, &f.OpeningCalls, func(call *checker.OpeningCall) bool { return call.Code == codes.OK }).Code = codes.AlreadyExists
+		}},
+
+		{"wrong balance", checker.CheckSnapshots, "expected", func(f forger) { f.Balances.GetRow(f.findSnapshot().FirstBalance).Balance++ }},
+		{"existing account missing", checker.CheckSnapshots, "all its accounts existed", func(f forger) { f.findSnapshot().Code = codes.NotFound }},
+		{"past timestamp rejected", checker.CheckSnapshots, "was rejected", func(f forger) {
+			call := f.findSnapshot()
+			call.Code, call.RequestedTimestamp = codes.InvalidArgument, f.Log[0].CommitTimestamp
+		}},
+
+		{"altered entry", checker.CheckStatements, "differs from the log", func(f forger) { f.findPage().Digest++ }},
+		{"omitted entry", checker.CheckStatements, "wrong length", func(f forger) { f.findPage().EntryCount-- }},
+		{"page from another snapshot", checker.CheckStatements, "first page", func(f forger) { f.findPage().FirstPageTimestamp = 1 }},
+
+		{"record changed between reads", checker.CheckEvidence, "differs from the sealed record", func(f forger) { f.findEvidence().LeafHashPrefix++ }},
+		{"record missing", checker.CheckEvidence, "missed a transfer", func(f forger) { f.findEvidence().Code = codes.NotFound }},
+		{"record differs from the request", checker.CheckEvidence, "every valid body", func(f forger) {
+			f.Log[f.findLeaf(f.findEvidence().TransferID)].Fingerprint++
+		}},
+		{"record without a request", checker.CheckEvidence, "matches no request", func(f forger) {
+			f.Log[f.findLeaf(f.findEvidence().TransferID)].Subject = f.Keys.Length
+		}},
+		{"invalid signature", checker.CheckEvidence, "signature", func(f forger) {
+			const signatureOffset = 8 + 1
+			f.SampledLeaves[f.findLeaf(f.findEvidence().TransferID)][signatureOffset+20] ^= 1
+		}},
+
+		{"conflicting checkpoint", checker.CheckCheckpoints, "is not the tree", func(f forger) { f.findCheckpoint().RootHash[0] ^= 1 }},
+		{"checkpoint went back", checker.CheckCheckpoints, "is older", func(f forger) {
+			f.CheckpointCalls.Append(checker.CheckpointCall{Call: checker.Call{Span: getLaterSpan()}, RootHash: evidence.ComputeRoot(nil)})
+		}},
+
+		{"unanswered read", checker.CheckProgress, "has no answer", func(f forger) {
+			call := f.findSnapshot()
+			call.Code, call.Start = codes.Unavailable, f.Progress.Start
+		}},
+		{"no commit after the faults", checker.CheckProgress, "no transfer committed", func(f forger) { f.Progress = getLaterSpan() }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := newForger(t)
+			test.forge(f)
+			report := checker.Check(f.History)
+			require.Error(t, report.Err())
+			require.True(t, slices.ContainsFunc(report.Violations, func(violation checker.Violation) bool {
+				return violation.Check == test.check && strings.Contains(violation.Message, test.message)
+			}), "expected check=%s with message=%q in: %v", test.check, test.message, report.Err())
+		})
+	}
+}

@@ -1,0 +1,139 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+const (
+	defaultCallTimeout = 5 * time.Second
+	// deadlineTolerance is how long after its deadline a call may end.
+	deadlineTolerance = 100 * time.Millisecond
+)
+
+var callers = []string{"payments", "cards"}
+
+type responseCallback = func(proto.Message, error)
+
+// client implements checker.Environment by calling the gateways' cores directly.
+type client struct{ *run }
+
+func (c client) Now() time.Duration { return c.World.Now() }
+
+func (c client) After(delay time.Duration, callback func()) { c.World.After(delay, callback) }
+
+// Send also checks that a gateway which keeps running answers once, and by the deadline.
+func (c client) Send(callerIndex int, request proto.Message, done func(proto.Message, error, time.Duration)) {
+	target := c.Gateways[c.random.IntN(len(c.Gateways))]
+	for !target.Process.IsAlive() && c.random.IntN(8) > 0 {
+		target = c.Gateways[c.random.IntN(len(c.Gateways))]
+	}
+	timeout := defaultCallTimeout
+	if c.isInjecting && c.drawChance(c.scenario.ShortTimeoutRate) {
+		timeout = c.World.DrawDuration(0, time.Second) >> c.random.IntN(8)
+	}
+	core, process, startTime := target.Core, target.Process, c.World.Now()
+	isAnswered, isFinished := false, false
+	finishCall := func(response proto.Message, err error) {
+		if !isFinished {
+			isFinished = true
+			c.backup.observeResponse(callers[callerIndex], response)
+			done(response, err, c.Now())
+		}
+	}
+	process.Post(func() {
+		startCall(&Gateway{Core: core, Process: process}, callers[callerIndex], request, process.Now()+timeout, func(response proto.Message, err error) {
+			if isAnswered {
+				c.reportFailure(fmt.Errorf("%T{%v} was answered twice", request, request))
+			}
+			isAnswered = true
+			c.World.After(time.Microsecond, func() { finishCall(response, err) })
+		})
+	})
+	if !process.IsAlive() {
+		timeout = 0
+	}
+	c.World.After(timeout+deadlineTolerance, func() {
+		if !isAnswered && process.IsAlive() && c.pauseEndTimes[process] < startTime {
+			c.reportFailure(fmt.Errorf("%s did not answer %T{%v} within timeout=%s", target.name, request, request, timeout))
+		}
+		finishCall(nil, status.Error(codes.DeadlineExceeded, "the gateway did not answer"))
+	})
+}
+
+func runCall[R proto.Message](target *Gateway, call ledger.Call[R], deadline time.Duration, done responseCallback) {
+	ledger.Run(target.Ledger, call, deadline, func(response R, err error) { done(response, err) })
+}
+
+func startCall(target *Gateway, caller string, message proto.Message, deadline time.Duration, done responseCallback) {
+	switch request := message.(type) {
+	case *kaldenv1.TransferRequest:
+		runCall(target, ledger.NewTransferCall(caller, request), deadline, done)
+	case *kaldenv1.OpenAccountRequest:
+		runCall(target, ledger.NewOpenAccountCall(caller, request), deadline, done)
+	case *kaldenv1.GetAccountRequest:
+		runCall(target, ledger.NewGetAccountCall(request), deadline, done)
+	case *kaldenv1.ReadBalancesRequest:
+		runCall(target, ledger.NewReadBalancesCall(request), deadline, done)
+	case *kaldenv1.ListEntriesRequest:
+		runCall(target, ledger.NewListEntriesCall(request), deadline, done)
+	case *kaldenv1.GetRequestRequest:
+		runCall(target, ledger.NewGetRequestCall(caller, request), deadline, done)
+	case *kaldenv1.CancelRequestRequest:
+		runCall(target, ledger.NewCancelRequestCall(caller, request), deadline, done)
+	case *kaldenv1.GetEvidenceRequest:
+		runCall(target, ledger.NewGetEvidenceCall(request), deadline, done)
+	default:
+		eventloop.Spawn(target.Process, func(task *eventloop.Task) {
+			response, err := callSealer(task, target, message, deadline)
+			switch {
+			case errors.Is(err, txn.ErrNotFound):
+				err = status.Error(codes.NotFound, err.Error())
+			case errors.Is(err, protocol.ErrDeadlineExceeded), errors.Is(err, txn.ErrUnavailable):
+				err = status.Error(codes.Unavailable, err.Error())
+			}
+			done(response, err)
+		})
+	}
+}
+
+// callSealer stands in for the Evidence service, whose handlers block on goroutines.
+func callSealer(task *eventloop.Task, target *Gateway, message proto.Message, deadline time.Duration) (proto.Message, error) {
+	switch request := message.(type) {
+	case *kaldenv1.GetCheckpointRequest:
+		var head *sealer.Head
+		var err error
+		if request.Wait {
+			head, err = target.Sealer.WaitForCurrentHead(task, deadline)
+		} else {
+			head, err = target.Sealer.WaitForHead(task, 0, deadline)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return &kaldenv1.SignedCheckpoint{Checkpoint: string(head.SignedCheckpoint), TreeSize: head.Tree.Size, Timestamp: head.Timestamp}, nil
+	case *kaldenv1.GetReceiptRequest:
+		receipt, err := target.Sealer.BuildReceipt(task, request.TransferId, deadline)
+		return &kaldenv1.TransferReceipt{Receipt: string(receipt)}, err
+	case *kaldenv1.ListSealedRecordsRequest:
+		page, err := target.Sealer.ReadLeaves(task, request.StartIndex, int(request.PageSize), deadline)
+		response := &kaldenv1.ListSealedRecordsResponse{}
+		for offset, leaf := range page.Leaves {
+			response.Records = append(response.Records, &kaldenv1.SealedRecord{Index: request.StartIndex + uint64(offset), Leaf: leaf})
+		}
+		return response, err
+	}
+	return nil, fmt.Errorf("request type %T is not supported", message)
+}

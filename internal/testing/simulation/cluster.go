@@ -1,0 +1,183 @@
+// Package simulation runs a whole cluster of production code on a simulated clock, network and
+// disk, injects faults, and checks the history of its clients. A run depends only on its seed.
+package simulation
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/transport"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/server/gateway"
+	"github.com/kalden/kalden/internal/server/node"
+	"github.com/kalden/kalden/internal/testing/simworld"
+)
+
+const (
+	dataDirectory = "/data"
+	rackCount     = 3
+)
+
+// ClusterOptions shapes a Cluster.
+type ClusterOptions struct {
+	NodeCount   int
+	Bootstrap   placement.BootstrapOptions
+	Placement   placement.Settings
+	MemoryBytes int64
+}
+
+// Cluster is the nodes and gateways of one world.
+type Cluster struct {
+	World    *simworld.World
+	Nodes    []*Node
+	Gateways []*Gateway
+	// RootKey certifies the signing keys.
+	RootKey ed25519.PrivateKey
+	// OnNodeFailure is called after a node has stopped itself. By default it panics.
+	OnNodeFailure func(failed *Node, cause error)
+
+	options          ClusterOptions
+	logger           *slog.Logger
+	seeds            []string
+	checkpointSigner *evidence.Signer
+}
+
+// Node is one server, across restarts.
+type Node struct {
+	placement.Node
+	// Process is the latest incarnation.
+	Process *simworld.Process
+
+	// opened is nil while the node is down or starting.
+	opened *node.Node
+	disk   *disk
+	// poweredOffFiles is the disk after a power loss, until the process has been killed.
+	poweredOffFiles *vfs.MemFS
+	// requestedState is the state for whose completion the operator waits, or empty.
+	requestedState                placement.NodeState
+	isDraining, isDecommissioning bool
+	// isRemoved is set once the decommissioning is complete. The node then never starts again.
+	isRemoved bool
+}
+
+// Gateway is one gateway, across restarts. Core and Process are those of the latest incarnation.
+type Gateway struct {
+	*gateway.Core
+	Process      *simworld.Process
+	RecordSigner *evidence.Signer
+
+	name string
+}
+
+// NewCluster bootstraps and starts the nodes. It does not advance the simulated time.
+func NewCluster(world *simworld.World, logger *slog.Logger, options ClusterOptions) (*Cluster, error) {
+	c := &Cluster{World: world, RootKey: evidence.DeriveKey("root"), options: options, logger: logger}
+	c.OnNodeFailure = func(failed *Node, cause error) { panic(fmt.Errorf("%s: %w", failed.Name, cause)) }
+	c.checkpointSigner = evidence.CertifyKey(c.RootKey, evidence.DeriveKey("checkpoints"), evidence.PurposeCheckpoints, "checkpoints")
+	var members []placement.Node
+	for index := range options.NodeCount {
+		added := c.addNode()
+		added.Store = protocol.StoreID(index + 1)
+		if members = append(members, added.Node); index < rackCount {
+			c.seeds = append(c.seeds, added.Address)
+		}
+	}
+	manifests, err := placement.PlanBootstrap(members, options.Bootstrap, world.GetRandom())
+	if err != nil {
+		return nil, err
+	}
+	for index, added := range c.Nodes {
+		if err := multiraft.WriteManifest(added.disk.files, dataDirectory, manifests[index]); err != nil {
+			return nil, err
+		}
+		c.startNode(added)
+	}
+	return c, nil
+}
+
+// addNode returns a stopped node with an empty disk.
+func (c *Cluster) addNode() *Node {
+	name := fmt.Sprintf("node-%d", len(c.Nodes)+1)
+	added := &Node{Node: placement.Node{Name: name, Rack: fmt.Sprintf("rack-%d", len(c.Nodes)%rackCount+1), Address: name + ":7400"}, disk: newDisk()}
+	c.Nodes = append(c.Nodes, added)
+	return added
+}
+
+// startNode opens the node in the first callback of a new process, where it can crash like any other.
+func (c *Cluster) startNode(n *Node) {
+	if n.isRemoved {
+		return
+	}
+	process := c.World.NewProcess(n.Address)
+	if n.Process != nil {
+		process.ClockOffset = n.Process.ClockOffset
+	}
+	n.Process = process
+	process.OnFail = func(cause error) { c.OnNodeFailure(n, cause) }
+	process.Post(func() {
+		opened, err := node.Open(node.Options{
+			Loop: process, Network: process, FS: n.disk.mountFiles(), Logger: c.logger.With("process", n.Name), Fail: process.Fail,
+			Name: n.Name, Rack: n.Rack, Address: n.Address, Seeds: c.seeds, DataDirectory: dataDirectory,
+			MemoryBytes: c.options.MemoryBytes, Placement: c.options.Placement, IsDeterministic: true,
+		})
+		if err != nil {
+			process.Fail(err)
+		}
+		n.opened, n.Store, process.Handler = opened, opened.Store.GetID(), opened
+	})
+}
+
+// killProcess stops the node. Its unsynced writes stay in the page cache.
+func (n *Node) killProcess(closesConnections bool) (err error) {
+	n.Process.Kill(closesConnections)
+	n.disk.unmountFiles()
+	if n.opened != nil {
+		err, n.opened = n.opened.Close(), nil
+	}
+	return err
+}
+
+// AddGateway starts a gateway with a new signing key. It does not advance the simulated time.
+func (c *Cluster) AddGateway() *Gateway {
+	name := fmt.Sprintf("gateway-%d", len(c.Gateways)+1)
+	added := &Gateway{name: name, RecordSigner: evidence.CertifyKey(c.RootKey, evidence.DeriveKey(name), evidence.PurposeRecords, name)}
+	c.Gateways = append(c.Gateways, added)
+	c.startGateway(added)
+	return added
+}
+
+func (c *Cluster) startGateway(g *Gateway) {
+	g.Process = c.World.NewProcess(transport.GatewayPrefix + g.name)
+	g.Core = gateway.NewCore(gateway.CoreOptions{
+		Loop: g.Process, Network: g.Process, Logger: c.logger.With("process", g.name), Seeds: c.seeds,
+		TailCount: c.options.Bootstrap.TailCount, RecordSigner: g.RecordSigner, CheckpointSigner: c.checkpointSigner,
+	})
+	g.Process.Handler = g.Core
+}
+
+// WaitUntilReady runs the world until every gateway accepts transfers.
+func (c *Cluster) WaitUntilReady(timeout time.Duration) error {
+	for _, g := range c.Gateways {
+		if !c.World.RunUntil(timeout, g.Sealer.IsReady) {
+			return fmt.Errorf("%s is not ready after timeout=%s", g.name, timeout)
+		}
+	}
+	return nil
+}
+
+// Close stops all processes.
+func (c *Cluster) Close() (err error) {
+	c.World.Close()
+	for _, n := range c.Nodes {
+		err = errors.Join(err, n.killProcess(false))
+	}
+	return err
+}

@@ -1,0 +1,85 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// runOperator runs body as an operator's command on a gateway. Such commands may fail or be
+// abandoned halfway, which is part of the fault.
+func (r *run) runOperator(timeout time.Duration, body func(g *Gateway, admin placement.Client)) {
+	g := *r.drawGateway()
+	g.Process.Post(func() {
+		eventloop.Spawn(g.Process, func(task *eventloop.Task) {
+			body(&g, placement.Client{Loop: g.Process, Task: task, Sender: g.Router, Deadline: g.Process.Now() + timeout})
+		})
+	})
+}
+
+// changeRange calls change with a range that target holds.
+func (r *run) changeRange(target *Node, change func(g *Gateway, admin placement.Client, descriptor *protocol.Descriptor)) bool {
+	var descriptors []*protocol.Descriptor
+	r.visitReplicas(func(n *Node, status protocol.RangeStatus) {
+		if n == target {
+			descriptors = append(descriptors, status.Descriptor)
+		}
+	})
+	if len(descriptors) == 0 {
+		return false
+	}
+	descriptor := drawElement(r.random, descriptors...)
+	r.runOperator(r.drawFaultDuration(), func(g *Gateway, admin placement.Client) { change(g, admin, descriptor) })
+	return true
+}
+
+// splitRange splits at the median row, which can be inside an account's history, at the median of
+// the load, or just ahead of the appends of a tail.
+func (r *run) splitRange(target *Node) bool {
+	action := drawElement(r.random, protocol.ActionFindSizeSplitKey, protocol.ActionFindLoadSplitKey)
+	leadTime := uint64(r.World.DrawDuration(0, 100*time.Millisecond))
+	return r.changeRange(target, func(g *Gateway, admin placement.Client, descriptor *protocol.Descriptor) {
+		found, _ := admin.SendAdmin(protocol.AdminRequest{Action: action, Key: descriptor.StartKey})
+		key := found.SplitKey
+		if keyspace.GetTable(descriptor.StartKey) == keyspace.TableEvidence && action == protocol.ActionFindLoadSplitKey {
+			timestamp, _ := eventloop.Await(admin.Task, func(done func(uint64, error)) { g.Transactions.GetTimestamp(admin.Deadline, done) })
+			key = placement.GetTailSplitKey(descriptor, timestamp+leadTime)
+		}
+		if key != nil {
+			// Writes that are proposed right after the split must be routed again when they apply.
+			r.startTransfers()
+			_, _ = admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: key})
+		}
+	})
+}
+
+func (r *run) transferLeader(target *Node) bool {
+	location := target.GetLocation()
+	return r.changeRange(target, func(_ *Gateway, admin placement.Client, descriptor *protocol.Descriptor) {
+		_, _ = admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionTransferLeader, Key: descriptor.StartKey, Targets: []protocol.Location{location}})
+	})
+}
+
+// moveReplicas competes with the scheduler, and ignores racks.
+func (r *run) moveReplicas(target *Node) bool {
+	var locations []protocol.Location
+	for _, index := range r.random.Perm(len(r.Nodes)) {
+		if n := r.Nodes[index]; n.opened != nil && !n.isDecommissioning && !slices.Contains(r.lostStores, n.Store) {
+			locations = append(locations, n.GetLocation())
+		}
+	}
+	return len(locations) > minVoterCount && r.changeRange(target, func(_ *Gateway, admin placement.Client, descriptor *protocol.Descriptor) {
+		request := protocol.AdminRequest{Action: protocol.ActionSetReplicas, Key: descriptor.StartKey, Targets: locations[:minVoterCount]}
+		for {
+			response, err := admin.SendAdmin(request)
+			if err != nil || response.IsDone || admin.WaitToPoll() != nil {
+				return
+			}
+			request.Generation = response.Status.Descriptor.Generation
+		}
+	})
+}

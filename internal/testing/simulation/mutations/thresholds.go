@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"strconv"
+)
+
+// lowThresholds make a simulated cluster use the code for hundreds of replicas and for large entries,
+// which it is too small to reach. Each turns the rest of its line into a comment.
+var lowThresholds = []mutation{
+	newThreshold("minParallelReplicaCount", 1),
+	newThreshold("minLazyLeaderCount", 0),
+	newThreshold("maxFollowerJobCount", 1),
+	newThreshold("fullEntryBytes      ", 32),
+	newThreshold("maxRoundBytes", 2<<10),
+}
+
+func newThreshold(constant string, value int) mutation {
+	return mutation{directory: "internal/replication/multiraft", original: constant + " = ", replacement: fmt.Sprintf("%s = %d // ", constant, value)}
+}
+
+func checkLowThresholds(ctx context.Context, binary string) error {
+	if err := buildSimulation(ctx, binary, lowThresholds...); err != nil {
+		return fmt.Errorf("low thresholds: %w", err)
+	}
+	if output, err := runSeeds(ctx, binary, "", strconv.Itoa(*firstSeed), *lowThresholdSeedCount, runtime.GOMAXPROCS(0)); err != nil {
+		return fmt.Errorf("low thresholds: %w\n%s", err, output)
+	}
+	fmt.Printf("seed_count=%d passed with low thresholds\n", *lowThresholdSeedCount)
+	return nil
+}

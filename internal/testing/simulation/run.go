@@ -1,0 +1,231 @@
+package simulation
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/checker"
+	"github.com/kalden/kalden/internal/testing/simworld"
+)
+
+const (
+	// warmUpDuration lets every peer witness, and persist, that the saved disk images are old.
+	warmUpDuration = 700 * time.Millisecond
+	// recoveryDuration is the time from the end of all faults until every call must succeed.
+	recoveryDuration   = 5 * time.Second
+	progressDuration   = 300 * time.Millisecond
+	progressSplitCount = 4
+	// callInterval is the mean time per transfer, and per read.
+	callInterval = 10 * time.Millisecond
+	// readDelayFactor times the network latency spreads the reads of a burst over its commits.
+	readDelayFactor = 20
+	// stageTimeout bounds each stage that waits for the cluster.
+	stageTimeout = 90 * time.Second
+)
+
+// Result describes one run.
+type Result struct {
+	Scenario Scenario
+	// History is nil if the run failed before the read-out.
+	History *checker.History
+	// Counts holds the counts of the checker's report, and those of the injected faults.
+	Counts     map[string]int
+	EventCount uint64
+}
+
+// run is the state of one seed.
+type run struct {
+	*Cluster
+	scenario Scenario
+	random   *rand.Rand
+	network  *network
+	traffic  *checker.Traffic
+	backup   requestBackup
+	counts   map[string]int
+	failure  error
+
+	isInjecting  bool
+	isReadingOut bool
+	faultEndTime time.Duration
+	// undoActions end the faults that are still active.
+	undoActions   []func()
+	pauseEndTimes map[*simworld.Process]time.Duration
+	// oldDisks holds an image of each initial node's disk from before the warm-up.
+	oldDisks []oldDisk
+	// lostStores holds the stores whose disks were erased, restored or corrupted.
+	lostStores []protocol.StoreID
+	// expectedStores holds, for each node whose disk is intact, the store that it must recover.
+	expectedStores map[*Node]protocol.StoreID
+}
+
+type oldDisk struct {
+	files *vfs.MemFS
+	store protocol.StoreID
+}
+
+// Options configures a Run. The zero value runs the seed's own scenario silently.
+type Options struct {
+	// LogOutput, if not nil, receives the faults and the logs of all processes.
+	LogOutput io.Writer
+	// Faults, if not empty, replaces Scenario.Faults.
+	Faults []string
+}
+
+func newRun(world *simworld.World, scenario Scenario, logOutput io.Writer) (r *run, err error) {
+	r = &run{
+		scenario: scenario, random: world.GetRandom(), counts: map[string]int{},
+		backup:        requestBackup{reported: map[txn.Digest]mvcc.RequestState{}},
+		pauseEndTimes: map[*simworld.Process]time.Duration{}, expectedStores: map[*Node]protocol.StoreID{},
+	}
+	r.network = &network{
+		world: world, latency: scenario.Latency, isHealed: true, cuts: map[link]cut{},
+		lossRate: scenario.LossRate, duplicationRate: scenario.DuplicationRate, delayRate: scenario.DelayRate,
+	}
+	world.Route, world.PreserveOrder = r.network.routeFrame, scenario.PreserveOrder
+	if r.Cluster, err = NewCluster(world, newLogger(world, logOutput), scenario.Cluster); err != nil {
+		return nil, err
+	}
+	r.OnNodeFailure = r.handleNodeFailure
+	return r, nil
+}
+
+// Run simulates seed, and returns an error if a promise is broken.
+func Run(seed uint64, options Options) (result Result, err error) {
+	world := simworld.New(seed)
+	result.Scenario = drawScenario(world.GetRandom())
+	for _, name := range options.Faults {
+		if !slices.ContainsFunc(faultTypes, func(fault faultType) bool { return fault.name == name }) {
+			return result, fmt.Errorf("fault=%q does not exist", name)
+		}
+		result.Scenario.Faults = options.Faults
+	}
+	r, err := newRun(world, result.Scenario, options.LogOutput)
+	if err != nil {
+		return result, err
+	}
+	result.Counts = r.counts
+	r.logger.Info("starting", "seed", seed, "scenario", fmt.Sprintf("%+v", r.scenario))
+	defer func() {
+		// After a panic the stores may hold mutexes, so they are not closed.
+		if value := recover(); value != nil {
+			err = fmt.Errorf("panic at time=%s: %v\n%s", world.Now(), value, debug.Stack())
+		}
+	}()
+	result.History, err = r.runStages()
+	result.EventCount = world.GetEventCount()
+	return result, errors.Join(cmp.Or(r.failure, err), r.Close())
+}
+
+func newLogger(world *simworld.World, output io.Writer) *slog.Logger {
+	if output == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Duration(slog.TimeKey, world.Now())
+		}
+		return attribute
+	}}))
+}
+
+func (r *run) prepareTraffic() error {
+	for range r.scenario.GatewayCount {
+		r.AddGateway()
+	}
+	r.traffic = checker.NewTraffic(client{r}, checker.Options{
+		Seed: r.random.Uint64(), AccountCount: r.scenario.AccountCount, Callers: callers,
+		RootKey: evidence.GetPublicKey(r.RootKey), ContentionRate: r.scenario.ContentionRate,
+	})
+	return r.waitForCallback("prepare", r.traffic.Prepare)
+}
+
+func (r *run) runStages() (*checker.History, error) {
+	if err := r.prepareTraffic(); err != nil {
+		return nil, err
+	}
+	for _, n := range r.Nodes {
+		r.oldDisks = append(r.oldDisks, oldDisk{n.disk.cloneSynced(), n.Store})
+	}
+	r.runLoad(warmUpDuration, 2*callInterval)
+	r.startFaults()
+	r.runLoad(r.scenario.FaultDuration, callInterval)
+	r.endFaults()
+	r.runLoad(recoveryDuration, 20*callInterval)
+	r.traffic.RequireProgress()
+	if slices.Contains(r.scenario.Faults, "split") {
+		// A split is normal operation, so it must fail no call.
+		for range progressSplitCount {
+			r.World.After(r.World.DrawDuration(0, progressDuration), func() { r.splitRange(r.drawNode()) })
+		}
+	}
+	r.runLoad(progressDuration, callInterval)
+	history, err := r.checkHistory()
+	if history == nil {
+		return nil, err
+	}
+	return history, errors.Join(err, r.checkBackup(), r.waitForRepair())
+}
+
+// checkHistory returns no history if the read-out fails.
+func (r *run) checkHistory() (history *checker.History, err error) {
+	r.World.RunFor(readDelayFactor * r.scenario.Latency)
+	r.isReadingOut = true
+	err = r.waitForCallback("read out", func(done func(error)) {
+		r.traffic.Finish(func(finished *checker.History, err error) {
+			history = finished
+			done(err)
+		})
+	})
+	if err != nil {
+		return nil, errors.Join(err, r.checkConvergence())
+	}
+	report := checker.Check(history)
+	for name, count := range report.Counts {
+		r.counts[name] += count
+	}
+	return history, report.Err()
+}
+
+// runLoad starts bursts of calls, the first of them at once.
+func (r *run) runLoad(duration, meanInterval time.Duration) {
+	for endTime := r.World.Now() + duration; r.World.Now() < endTime && r.failure == nil; {
+		burstSize := 1 + r.random.IntN(r.scenario.BurstSize)
+		for range burstSize {
+			r.World.After(r.World.DrawDuration(0, 4*r.scenario.Latency), r.traffic.StartTransfer)
+			r.World.After(r.World.DrawDuration(0, readDelayFactor*r.scenario.Latency), r.traffic.StartRead)
+		}
+		r.World.RunFor(min(r.World.DrawDuration(0, 2*meanInterval*time.Duration(burstSize)), endTime-r.World.Now()))
+	}
+}
+
+func (r *run) waitForCallback(stage string, start func(done func(error))) error {
+	isDone, err := false, fmt.Errorf("not finished after timeout=%s", stageTimeout)
+	start(func(result error) { isDone, err = true, result })
+	r.World.RunUntil(stageTimeout, func() bool { return isDone || r.failure != nil })
+	if err != nil {
+		return fmt.Errorf("%s: %w", stage, err)
+	}
+	return nil
+}
+
+// reportFailure ends the run at its first error.
+func (r *run) reportFailure(err error) {
+	if err != nil && r.failure == nil {
+		r.failure = fmt.Errorf("time=%s: %w", r.World.Now(), err)
+	}
+}
+
+func (r *run) drawChance(probability float64) bool { return r.random.Float64() < probability }

@@ -1,0 +1,127 @@
+package stallbench
+
+import (
+	"cmp"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/kalden/kalden/internal/testing/workload"
+)
+
+// percentileWindow is the period, in milliseconds, over which p99 is compared with workload.LatencyTarget.
+const percentileWindow = 500
+
+// slot holds one millisecond of a run.
+type slot struct {
+	// These describe the calls that were scheduled in the slot.
+	transferCount, lateCount, errorCount int
+	answeredReadCount                    int
+	maxLatency, maxReadLatency           time.Duration
+	minTransferID                        uint64
+	// These describe the new transfers that were acknowledged in the slot.
+	commitCount, merchantCommitCount int
+	maxCommitTimestamp               uint64
+}
+
+// recorder keeps the results of a run by millisecond.
+type recorder struct {
+	startTime time.Time
+	mutex     sync.Mutex
+	slots     []slot
+}
+
+// window is a period of a run, in milliseconds from its start.
+type window struct{ start, end int }
+
+func (r *recorder) getOffset() int { return int(time.Since(r.startTime).Milliseconds()) }
+
+func (r *recorder) getSlot(index int) *slot {
+	for len(r.slots) <= index {
+		r.slots = append(r.slots, slot{})
+	}
+	return &r.slots[index]
+}
+
+func (r *recorder) addResult(result workload.Result) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	completed := r.getSlot(int(result.Completed.Milliseconds()))
+	scheduled, latency := r.getSlot(int(result.Scheduled.Milliseconds())), result.Completed-result.Scheduled
+	if result.IsMiss {
+		scheduled.errorCount++
+	}
+	if result.Transfer == nil {
+		scheduled.maxReadLatency = max(scheduled.maxReadLatency, latency)
+		if !result.IsMiss {
+			scheduled.answeredReadCount++
+		}
+		return
+	}
+	scheduled.transferCount++
+	scheduled.maxLatency = max(scheduled.maxLatency, latency)
+	if result.IsMiss || latency > workload.LatencyTarget {
+		scheduled.lateCount++
+	}
+	if result.Kind != workload.KindTransfer || result.Transfer.CommitTimestamp == 0 {
+		return
+	}
+	scheduled.minTransferID = min(cmp.Or(scheduled.minTransferID, result.Transfer.TransferId), result.Transfer.TransferId)
+	completed.maxCommitTimestamp = max(completed.maxCommitTimestamp, result.Transfer.CommitTimestamp)
+	if completed.commitCount++; result.IsMerchant {
+		completed.merchantCommitCount++
+	}
+}
+
+// checkTimestampOrder requires each transfer's ID to exceed the commit timestamps that were
+// acknowledged before it was sent. Call it, and measureWindow, after the run.
+func (r *recorder) checkTimestampOrder() error {
+	var newestTimestamp uint64
+	for index, current := range r.slots {
+		if current.minTransferID != 0 && current.minTransferID <= newestTimestamp {
+			return fmt.Errorf("transfer_id=%d was sent at %d ms, after commit_timestamp=%d was acknowledged", current.minTransferID, index, newestTimestamp)
+		}
+		newestTimestamp = max(newestTimestamp, current.maxCommitTimestamp)
+	}
+	return nil
+}
+
+// getLatePermille returns the thousandths of the transfers of period that missed the latency target.
+func (r *recorder) getLatePermille(period window) int {
+	var transferCount, lateCount int
+	for index := period.start; index < period.end; index++ {
+		transferCount, lateCount = transferCount+r.getSlot(index).transferCount, lateCount+r.getSlot(index).lateCount
+	}
+	return lateCount * 1000 / max(1, transferCount)
+}
+
+func (r *recorder) measureWindow(period window) Metrics {
+	r.getSlot(period.end)
+	var total, recent slot
+	var stall, merchantStall, lastCommit, lastMerchantCommit, recovery int
+	for offset, current := range r.slots[period.start:period.end] {
+		stall, merchantStall = max(stall, offset-lastCommit), max(merchantStall, offset-lastMerchantCommit)
+		if current.commitCount > 0 {
+			lastCommit = offset
+		}
+		if current.merchantCommitCount > 0 {
+			lastMerchantCommit = offset
+		}
+		total.commitCount, total.errorCount = total.commitCount+current.commitCount, total.errorCount+current.errorCount
+		total.answeredReadCount += current.answeredReadCount
+		total.maxLatency, total.maxReadLatency = max(total.maxLatency, current.maxLatency), max(total.maxReadLatency, current.maxReadLatency)
+		recent.transferCount, recent.lateCount = recent.transferCount+current.transferCount, recent.lateCount+current.lateCount
+		if (offset+1)%percentileWindow == 0 {
+			if recent.lateCount*100 > recent.transferCount {
+				recovery = offset + 1
+			}
+			recent = slot{}
+		}
+	}
+	return Metrics{
+		metricStall: stall, metricMerchantStall: merchantStall, metricRecovery: recovery, metricErrors: total.errorCount,
+		metricMaxLatency: int(total.maxLatency.Milliseconds()), metricMaxReadLatency: int(total.maxReadLatency.Milliseconds()),
+		metricCommitRate: total.commitCount * 1000 / max(1, period.end-period.start),
+		metricReadRate:   total.answeredReadCount * 1000 / max(1, period.end-period.start),
+	}
+}

@@ -1,0 +1,157 @@
+package stallbench
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/wait"
+	"github.com/kalden/kalden/internal/operations/devcluster"
+)
+
+const (
+	// balancedTime without a move ends the trial of added nodes.
+	balancedTime = 5 * time.Second
+	addedCount   = 3
+)
+
+func splitTail(s *session) (result trial, err error) {
+	result.faulted, err = s.recordWindow(faultTime, func() error {
+		if _, err := s.client.Admin.SplitRange(s.ctx, &kaldenv1.SplitRangeRequest{Selector: selectTail(s)}); err != nil {
+			return err
+		}
+		_, err := s.client.Admin.TransferLeader(s.ctx, &kaldenv1.TransferLeaderRequest{Selector: selectTail(s)})
+		return err
+	})
+	return result, err
+}
+
+// waitForTailMove lasts until the appends go to another range on another leader.
+func waitForTailMove(s *session) (result trial, err error) {
+	first, _, err := s.findLeader(selectTail)
+	if err != nil {
+		return result, err
+	}
+	result.faulted, err = s.recordWindow(0, func() error {
+		defer wait.Sleep(s.ctx, time.Second)
+		return s.waitUntil(func() error {
+			current, _, err := s.findLeader(selectTail)
+			if err == nil && (current.RangeId == first.RangeId || current.Leader == first.Leader) {
+				err = fmt.Errorf("the tail is range %d on %s, and was range %d on %s", current.RangeId, current.Leader, first.RangeId, first.Leader)
+			}
+			return err
+		})
+	})
+	return result, err
+}
+
+// measureRepair measures from before action until every range has three healthy replicas again.
+func (s *session) measureRepair(action func() error) (result trial, err error) {
+	result.faulted, err = s.recordWindow(faultTime, func() error {
+		startTime := time.Now()
+		err := errors.Join(action(), s.waitForRepair())
+		result.metrics = Metrics{metricRepair: int(time.Since(startTime).Milliseconds())}
+		return err
+	})
+	return result, err
+}
+
+// destroyNode kills the tail's leader for good. After the repair, an empty node takes its address.
+func destroyNode(s *session) (trial, error) {
+	_, node, err := s.findLeader(selectTail)
+	if err != nil {
+		return trial{}, err
+	}
+	result, err := s.measureRepair(func() error {
+		node.Kill()
+		wait.Sleep(s.ctx, pollInterval)
+		return nil
+	})
+	if err != nil {
+		return result, err
+	}
+	result.returned, err = s.recordWindow(outageTime, func() error { return errors.Join(node.EraseData(), node.Start(), s.waitForRepair()) })
+	return result, err
+}
+
+// addNodes lasts until each new node has replicas and nothing moves any more.
+func addNodes(s *session) (result trial, err error) {
+	wait.Sleep(s.ctx, warmupTime)
+	result.faulted, err = s.recordWindow(0, func() error {
+		for range addedCount {
+			if _, err := s.cluster.AddNode(); err != nil {
+				return err
+			}
+		}
+		lastMoveTime := time.Now()
+		return s.waitUntil(func() error {
+			if err := s.checkBalanced(); err != nil {
+				lastMoveTime = time.Now()
+				return err
+			}
+			if quietTime := time.Since(lastMoveTime); quietTime < balancedTime {
+				return fmt.Errorf("a range moved %s ago", quietTime)
+			}
+			return nil
+		})
+	})
+	result.metrics = Metrics{"balancing_ms": result.faulted.end - result.faulted.start - int(balancedTime.Milliseconds())}
+	return result, err
+}
+
+func (s *session) checkBalanced() error {
+	status, statusErr := s.client.Admin.GetStatus(s.ctx, &kaldenv1.GetStatusRequest{})
+	listed, listErr := s.client.Admin.ListNodes(s.ctx, &kaldenv1.ListNodesRequest{})
+	if err := errors.Join(statusErr, listErr); err != nil {
+		return err
+	}
+	if status.MovingRangeCount > 0 || len(listed.Nodes) < len(s.cluster.Nodes) {
+		return fmt.Errorf("status is {%v}", status)
+	}
+	for _, node := range listed.Nodes {
+		if node.ReplicaCount == 0 {
+			return fmt.Errorf("node {%v} has no replica", node)
+		}
+	}
+	return nil
+}
+
+// replaceDisk restarts the tail's leader with an empty disk, or with a copy that is a few seconds
+// old, and requires that it is rebuilt as a new store.
+func replaceDisk(isOldCopy bool) func(*session) (trial, error) {
+	return func(s *session) (trial, error) {
+		_, node, err := s.findLeader(selectTail)
+		if err != nil {
+			return trial{}, err
+		}
+		change := node.EraseData
+		if isOldCopy {
+			node.Kill()
+			change, err = node.RestoreData, errors.Join(node.SaveData(), node.Start(), s.waitForRepair())
+			wait.Sleep(s.ctx, faultTime)
+		}
+		var previous map[string]uint64
+		listErr := s.waitUntil(func() (err error) {
+			previous, err = devcluster.GetRepairedStores(s.ctx, s.client)
+			return err
+		})
+		if err := errors.Join(err, listErr); err != nil {
+			return trial{}, err
+		}
+		result, err := s.measureRepair(func() error {
+			node.Kill()
+			if err := errors.Join(change(), node.Start()); err != nil {
+				return err
+			}
+			return s.waitUntil(func() error {
+				current, err := devcluster.GetRepairedStores(s.ctx, s.client)
+				if err == nil && current[node.Name] == previous[node.Name] {
+					err = fmt.Errorf("%s still has store_id=%d", node.Name, previous[node.Name])
+				}
+				return err
+			})
+		})
+		return result, errors.Join(err, node.RemoveRetiredStores())
+	}
+}

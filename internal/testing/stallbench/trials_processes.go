@@ -1,0 +1,196 @@
+package stallbench
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/testing/workload"
+)
+
+const (
+	// faultTime and returnTime are the least that a trial observes a fault, and its end.
+	faultTime  = 3 * time.Second
+	returnTime = 2 * time.Second
+	// outageTime exceeds the client's deadline.
+	outageTime     = 7 * time.Second
+	diskImageBytes = 16 << 30
+)
+
+// fault is a way in which a process fails and returns.
+type fault struct {
+	inject, undo func(*devcluster.Process) error
+}
+
+var (
+	kill = fault{undo: (*devcluster.Process).Start, inject: func(process *devcluster.Process) error {
+		process.Kill()
+		return nil
+	}}
+	pause = fault{inject: (*devcluster.Process).Pause, undo: (*devcluster.Process).Resume}
+	// freeze blocks all writes to a file system of mountDisks.
+	freeze = fault{
+		inject: func(node *devcluster.Process) error { return runCommand("fsfreeze", "--freeze", node.DataDirectory) },
+		undo:   func(node *devcluster.Process) error { return runCommand("fsfreeze", "--unfreeze", node.DataDirectory) },
+	}
+)
+
+func runCommand(name string, args ...string) error {
+	if output, err := exec.Command(name, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %q: %w: %s", name, args, err, output)
+	}
+	return nil
+}
+
+// mountDisks moves each node to a loop-mounted file system of its own. It needs root on Linux.
+func mountDisks(s *session, _ *workload.Benchmark) error {
+	for _, node := range s.cluster.Nodes {
+		node.Kill()
+		directory, image, previous := node.DataDirectory, node.DataDirectory+".image", node.DataDirectory+".previous"
+		err := errors.Join(os.Rename(directory, previous), os.Mkdir(directory, config.DirectoryMode),
+			runCommand("mkfs.ext4", "-q", "-E", "lazy_itable_init=0", image, fmt.Sprint(diskImageBytes>>10, "k")))
+		if err == nil {
+			err = runCommand("mount", "-o", "loop", image, directory)
+		}
+		if err != nil {
+			return err
+		}
+		s.cleanups = append(s.cleanups, func() error { return runCommand("umount", directory) })
+		if err := errors.Join(os.CopyFS(directory, os.DirFS(previous)), node.Start(), s.waitForRepair()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// failProcesses applies failure to targets at the same time, and undoes it after duration.
+func (s *session) failProcesses(failure fault, duration time.Duration, targets ...*devcluster.Process) (result trial, err error) {
+	applyToAll := func(action func(*devcluster.Process) error) (err error) {
+		results := make(chan error)
+		for _, target := range targets {
+			go func() { results <- action(target) }()
+		}
+		for range targets {
+			err = errors.Join(err, <-results)
+		}
+		return err
+	}
+	if result.faulted, err = s.recordWindow(duration, func() error { return applyToAll(failure.inject) }); err != nil {
+		return result, err
+	}
+	result.returned, err = s.recordWindow(returnTime, func() error { return errors.Join(applyToAll(failure.undo), s.waitForRepair()) })
+	return result, err
+}
+
+type rangeSelector func(*session) *kaldenv1.RangeSelector
+
+func selectOracle(*session) *kaldenv1.RangeSelector { return &kaldenv1.RangeSelector{Table: "oracle"} }
+
+func selectTail(*session) *kaldenv1.RangeSelector { return &kaldenv1.RangeSelector{Table: "evidence"} }
+
+func selectMerchant(s *session) *kaldenv1.RangeSelector {
+	return &kaldenv1.RangeSelector{AccountId: s.merchantID}
+}
+
+// findLeader waits until the selected range has a leader.
+func (s *session) findLeader(selector rangeSelector) (info *kaldenv1.RangeInfo, leader *devcluster.Process, err error) {
+	err = s.waitUntil(func() (err error) {
+		if info, err = s.client.Admin.GetRange(s.ctx, &kaldenv1.GetRangeRequest{Selector: selector(s)}); err != nil {
+			return err
+		}
+		if leader = s.cluster.FindProcess(info.Leader); leader == nil {
+			return fmt.Errorf("range {%v} has no leader", info)
+		}
+		return nil
+	})
+	return info, leader, err
+}
+
+func failLeader(selector rangeSelector, failure fault) func(*session) (trial, error) {
+	return func(s *session) (trial, error) {
+		_, leader, err := s.findLeader(selector)
+		if err != nil {
+			return trial{}, err
+		}
+		return s.failProcesses(failure, faultTime, leader)
+	}
+}
+
+func failGateway(failure fault) func(*session) (trial, error) {
+	return func(s *session) (trial, error) {
+		return s.failProcesses(failure, faultTime, s.cluster.Gateways[rand.IntN(len(s.cluster.Gateways))])
+	}
+}
+
+// cutOffRack silences the rack of the tail's leader, for longer than a single node may be down.
+func cutOffRack(s *session) (trial, error) {
+	_, leader, err := s.findLeader(selectTail)
+	if err != nil {
+		return trial{}, err
+	}
+	return s.failProcesses(pause, outageTime, s.cluster.ListRack(leader.Rack)...)
+}
+
+// stopMajority kills a majority of one range of table, chosen so that the fewest other ranges lose
+// theirs. Unless that range is the oracle, the oracle, the tail and the merchant keep theirs.
+func stopMajority(table string) func(*session) (trial, error) {
+	return func(s *session) (trial, error) {
+		page, listErr := s.client.Admin.ListRanges(s.ctx, &kaldenv1.ListRangesRequest{PageSize: 1000})
+		tail, _, tailErr := s.findLeader(selectTail)
+		merchant, _, merchantErr := s.findLeader(selectMerchant)
+		oracle, _, oracleErr := s.findLeader(selectOracle)
+		if err := errors.Join(listErr, tailErr, merchantErr, oracleErr); err != nil {
+			return trial{}, err
+		}
+		var chosen []string
+		lostCount := len(page.Ranges) + 1
+		for _, info := range page.Ranges {
+			for _, names := range listSubsets(info.Replicas, len(info.Replicas)/2+1) {
+				count := countLostRanges(page.Ranges, names)
+				isAllowed := table == "oracle" || countLostRanges([]*kaldenv1.RangeInfo{tail, merchant, oracle}, names) == 0
+				if info.Table == table && isAllowed && count < lostCount {
+					chosen, lostCount = names, count
+				}
+			}
+		}
+		if chosen == nil {
+			return trial{}, fmt.Errorf("every majority of table=%s is also one of the oracle, the tail or the merchant: %v", table, page.Ranges)
+		}
+		var targets []*devcluster.Process
+		for _, name := range chosen {
+			targets = append(targets, s.cluster.FindProcess(name))
+		}
+		result, err := s.failProcesses(kill, outageTime, targets...)
+		result.metrics = Metrics{"unavailable_range_count": lostCount}
+		return result, err
+	}
+}
+
+func listSubsets(names []string, size int) (subsets [][]string) {
+	if size == 0 {
+		return [][]string{nil}
+	}
+	for index, name := range names {
+		for _, rest := range listSubsets(names[index+1:], size-1) {
+			subsets = append(subsets, append(rest, name))
+		}
+	}
+	return subsets
+}
+
+func countLostRanges(ranges []*kaldenv1.RangeInfo, stoppedNames []string) (count int) {
+	for _, info := range ranges {
+		remaining := slices.DeleteFunc(slices.Clone(info.Replicas), func(name string) bool { return slices.Contains(stoppedNames, name) })
+		if len(remaining) <= len(info.Replicas)/2 {
+			count++
+		}
+	}
+	return count
+}
