@@ -13,7 +13,7 @@ limit cannot prevent it, because the requirements pull apart:
 
 ## Choice
 
-`internal/server/gateway/admission.go` keeps the backlog in a queue in front of the cluster, where it holds no locks
+`internal/server/gateway/admission` keeps the backlog in a queue in front of the cluster, where it holds no locks
 and a refusal is an exact `NOT_ATTEMPTED`. Writes and reads have a queue each.
 
 | Part | Rule |

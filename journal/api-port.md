@@ -11,7 +11,7 @@ connection has to be assigned to one of two servers.
 | Option | Verdict |
 |---|---|
 | By ALPN: a client that offers only `h2` is gRPC | Rejected. It misroutes JSON clients that speak only HTTP/2, and gRPC clients or proxies that also offer `http/1.1`. |
-| By the content type of the first request | Chosen (`internal/server/gateway/listener.go`). |
+| By the content type of the first request | Chosen (`internal/server/gateway/apiserver/listener.go`). |
 
 A gRPC client sends no request until it has the server's HTTP/2 settings. The listener therefore sends empty
 settings, reads up to the first request header, and replays the bytes to the chosen server. It removes the

@@ -19,7 +19,7 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/replication/multiraft"
-	"github.com/kalden/kalden/internal/server/gateway"
+	"github.com/kalden/kalden/internal/server/gateway/core"
 	"github.com/kalden/kalden/internal/server/node"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
@@ -40,7 +40,7 @@ type cluster struct {
 	seeds    []string
 	nodes    []*testNode
 	process  *simworld.Process
-	core     *gateway.Core
+	core     *core.Core
 
 	transferCount, committedCount int
 }
@@ -77,7 +77,7 @@ func startCluster(t *testing.T, nodeCount int, settings placement.Settings) *clu
 
 	rootKey := evidence.DeriveKey("root")
 	c.process = c.world.NewProcess(transport.GatewayPrefix + "gateway")
-	c.core = gateway.NewCore(gateway.CoreOptions{
+	c.core = core.New(core.Options{
 		Loop: c.process, Network: c.process, Logger: c.logger, Seeds: c.seeds,
 		RecordSigner:     evidence.CertifyKey(rootKey, evidence.DeriveKey("records"), evidence.PurposeRecords, "gateway"),
 		CheckpointSigner: evidence.CertifyKey(rootKey, evidence.DeriveKey("checkpoints"), evidence.PurposeCheckpoints, "checkpoints"),

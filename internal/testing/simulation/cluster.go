@@ -16,7 +16,7 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/replication/multiraft"
-	"github.com/kalden/kalden/internal/server/gateway"
+	"github.com/kalden/kalden/internal/server/gateway/core"
 	"github.com/kalden/kalden/internal/server/node"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
@@ -70,7 +70,7 @@ type Node struct {
 
 // Gateway is one gateway, across restarts. Core and Process are those of the latest incarnation.
 type Gateway struct {
-	*gateway.Core
+	*core.Core
 	Process      *simworld.Process
 	RecordSigner *evidence.Signer
 
@@ -156,7 +156,7 @@ func (c *Cluster) AddGateway() *Gateway {
 
 func (c *Cluster) startGateway(g *Gateway) {
 	g.Process = c.World.NewProcess(transport.GatewayPrefix + g.name)
-	g.Core = gateway.NewCore(gateway.CoreOptions{
+	g.Core = core.New(core.Options{
 		Loop: g.Process, Network: g.Process, Logger: c.logger.With("process", g.name), Seeds: c.seeds,
 		TailCount: c.options.Bootstrap.TailCount, RecordSigner: g.RecordSigner, CheckpointSigner: c.checkpointSigner,
 	})

@@ -13,14 +13,14 @@ import (
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/server/config"
-	"github.com/kalden/kalden/internal/server/gateway"
+	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
 // coordinator is a gateway without its API server, inside this process. A gateway process holds
 // only a few dozen transfers' locks at any instant, so a signal cannot catch it with thousands.
 type coordinator struct {
 	loop eventloop.Loop
-	core *gateway.Core
+	core *core.Core
 	gate commitGate
 	// disconnect closes all connections, as the death of a process does.
 	disconnect context.CancelFunc
@@ -41,7 +41,7 @@ func startCoordinator(ctx context.Context, process *devcluster.Process) (*coordi
 	loop := eventloop.NewRunner()
 	network := transport.New(transport.Options{Loop: loop, Timing: settings.GetTiming(), TLS: clusterTLS, Name: settings.Name})
 	c := &coordinator{loop: loop}
-	c.core = gateway.NewCore(gateway.CoreOptions{
+	c.core = core.New(core.Options{
 		Loop: loop, Network: network, Timing: settings.GetTiming(), Seeds: settings.Seeds, Logger: slog.New(slog.DiscardHandler),
 		TailCount: settings.EvidenceTailCount, RecordSigner: recordSigner, CheckpointSigner: checkpointSigner,
 		WrapSender: func(sender protocol.Sender) protocol.Sender {

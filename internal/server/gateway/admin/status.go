@@ -1,0 +1,144 @@
+package admin
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/gateway/core"
+)
+
+// Timeouts, before scaling. A new placement leader needs up to 0.8 s to learn which nodes are down.
+const (
+	leaderProbeTimeout = 800 * time.Millisecond
+	summaryTimeout     = 1500 * time.Millisecond
+	maxProbeAge        = 100 * time.Millisecond
+)
+
+// GetStatus returns the health of the cluster.
+func (s *Service) GetStatus(ctx context.Context, _ *kaldenv1.GetStatusRequest) (*kaldenv1.ClusterStatus, error) {
+	return runAdminTask(ctx, s, func(client placement.Client) (*kaldenv1.ClusterStatus, error) { return s.collectStatus(client), nil })
+}
+
+// collectStatus asks the oracle, placement and tail ranges for their leaders directly, so that it
+// reports them also while placement is down.
+func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus {
+	probed := s.probeStatus(client)
+	summary, err := (*placement.Summary)(nil), protocol.ErrDeadlineExceeded
+	if probed.placement.IsLeader {
+		startTime := s.core.Loop.Now()
+		summary, err = client.WithTimeout(summaryTimeout).GetSummary()
+		// The summary's wait for a new leader makes the probes stale.
+		if s.core.Loop.Now()-startTime > client.Timing.Apply(maxProbeAge) {
+			probed = s.probeStatus(client)
+		}
+	}
+	probes, timestamp := []protocol.RangeStatus{probed.oracle, probed.placement, probed.tail}, probed.timestamp
+	answered := slices.DeleteFunc(slices.Clone(probes), func(probe protocol.RangeStatus) bool { return !probe.IsLeader })
+	if err == nil {
+		s.lastSummary = *summary
+		s.loadNodeNames(client, answered...)
+	} else {
+		summary = s.estimateSummary(answered)
+	}
+	head := s.core.Sealer.GetLastHead()
+	var sealingLag, backupLag time.Duration
+	if head.Timestamp > 0 && timestamp > head.Timestamp {
+		sealingLag = time.Duration(timestamp - head.Timestamp)
+	}
+	if probed.isBackupAttached && timestamp > probed.backupTimestamp {
+		backupLag = time.Duration(timestamp - probed.backupTimestamp)
+	}
+	return &kaldenv1.ClusterStatus{
+		Oracle: s.buildRangeLeader(probed.oracle), Placement: s.buildRangeLeader(probed.placement), EvidenceTail: s.buildRangeLeader(probed.tail),
+		NodeCount:                 uint32(summary.NodeCount),
+		LiveNodeCount:             uint32(summary.LiveNodeCount),
+		RangeCount:                uint32(summary.RangeCount),
+		UnavailableRangeCount:     uint32(max(summary.UnavailableRangeCount, len(probes)-len(answered))),
+		UnderReplicatedRangeCount: uint32(summary.UnderReplicatedRangeCount),
+		MovingRangeCount:          uint32(summary.MovingRangeCount),
+		LockCount:                 uint32(summary.LockCount),
+		OldestLockAgeMs:           convertToMilliseconds(summary.OldestLockAge),
+		IsPartial:                 err != nil,
+		SealedRecordCount:         head.Tree.Size,
+		SealedTimestamp:           head.Timestamp,
+		SealingLagMs:              convertToMilliseconds(sealingLag),
+		BackupLagMs:               convertToMilliseconds(backupLag),
+	}
+}
+
+// statusProbes is the part of the status that does not come from placement's summary.
+type statusProbes struct {
+	oracle, placement, tail    protocol.RangeStatus
+	timestamp, backupTimestamp uint64
+	isBackupAttached           bool
+}
+
+func (s *Service) probeStatus(client placement.Client) (probed statusProbes) {
+	probes := []func(placement.Client){
+		func(client placement.Client) {
+			probed.oracle = s.probeRange(client, keyspace.TableOracle.GetStartKey())
+		},
+		func(client placement.Client) {
+			probed.placement = s.probeRange(client, keyspace.TablePlacement.GetStartKey())
+		},
+		func(client placement.Client) {
+			probed.timestamp = s.getCurrentTimestamp(client)
+			probed.tail = s.probeRange(client, keyspace.AppendEvidenceKey(nil, 0, probed.timestamp))
+		},
+		func(client placement.Client) {
+			// The status reports an unavailable range through the counts, not as an error.
+			probed.backupTimestamp, probed.isBackupAttached, _ = s.core.Sealer.ReadBackupTimestamp(client.Task, client.Deadline)
+		},
+	}
+	core.RunConcurrently(client.WithTimeout(leaderProbeTimeout), len(probes), func(client placement.Client, index int) { probes[index](client) })
+	return probed
+}
+
+// convertToMilliseconds saturates at 49 days.
+func convertToMilliseconds(duration time.Duration) uint32 {
+	return uint32(min(duration.Milliseconds(), math.MaxUint32))
+}
+
+// probeRange describes the range of key. If no leader answers, it returns the cached route, which
+// may have no descriptor.
+func (s *Service) probeRange(client placement.Client, key []byte) protocol.RangeStatus {
+	described, err := client.DescribeRange(key)
+	if err != nil {
+		route, _ := s.core.Router.GetRoute(key)
+		return protocol.RangeStatus{Route: route}
+	}
+	return described
+}
+
+// estimateSummary derives what it can from the ranges whose leaders answered, and from the router.
+func (s *Service) estimateSummary(answered []protocol.RangeStatus) *placement.Summary {
+	summary := &placement.Summary{NodeCount: s.lastSummary.NodeCount, RangeCount: s.lastSummary.RangeCount}
+	liveStores := make(map[protocol.StoreID]bool)
+	for _, described := range answered {
+		for _, replica := range described.Descriptor.Replicas {
+			if !slices.Contains(described.UnhealthyReplicas, replica.ID) {
+				liveStores[replica.Store] = true
+			}
+		}
+		summary.UnderReplicatedRangeCount += min(1, len(described.UnhealthyReplicas))
+	}
+	reachability := s.core.Router.MeasureReachability()
+	summary.LiveNodeCount = max(len(liveStores), reachability.LiveNodeCount)
+	summary.NodeCount, summary.RangeCount = max(summary.NodeCount, summary.LiveNodeCount), max(summary.RangeCount, reachability.RangeCount)
+	summary.UnavailableRangeCount = reachability.UnavailableRangeCount
+	summary.UnderReplicatedRangeCount = max(summary.UnderReplicatedRangeCount, reachability.DegradedRangeCount)
+	return summary
+}
+
+func (s *Service) buildRangeLeader(described protocol.RangeStatus) *kaldenv1.RangeLeader {
+	if described.Descriptor == nil {
+		return &kaldenv1.RangeLeader{}
+	}
+	return &kaldenv1.RangeLeader{RangeId: uint64(described.Descriptor.ID), Leader: s.getLeaderName(described)}
+}

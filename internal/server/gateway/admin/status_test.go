@@ -1,0 +1,43 @@
+package admin_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/server/gateway/admin"
+	"github.com/kalden/kalden/internal/testing/testcluster"
+)
+
+// All times are simulated.
+func TestStatusWaitsForPlacementOnlyWhileItCanAnswer(t *testing.T) {
+	cluster := testcluster.Start(t, 1)
+	target := cluster.Gateways[0]
+	collectStatus := func(timeout time.Duration) (status *kaldenv1.ClusterStatus) {
+		target.Process.Post(func() {
+			eventloop.Spawn(target.Process, func(task *eventloop.Task) {
+				client := placement.Client{Loop: target.Process, Task: task, Sender: target.Router, Deadline: target.Process.Now() + time.Minute}
+				status = admin.CollectStatus(target.Core, client)
+			})
+		})
+		require.True(t, cluster.World.RunUntil(timeout, func() bool { return status != nil }), "no status after timeout=%s", timeout)
+		return status
+	}
+	cluster.World.RunFor(time.Second) // The nodes register their names.
+	leaderName := collectStatus(time.Second).Placement.Leader
+	leaderIndex := int(leaderName[len(leaderName)-1] - '1')
+	cluster.Nodes[leaderIndex].SetPaused(true)
+	status := collectStatus(2 * time.Second)
+	require.False(t, status.IsPartial)
+	require.EqualValues(t, 2, status.LiveNodeCount)
+	require.NotContains(t, []string{"", leaderName}, status.Placement.Leader)
+
+	cluster.Nodes[(leaderIndex+1)%len(cluster.Nodes)].SetPaused(true)
+	status = collectStatus(time.Second)
+	require.True(t, status.IsPartial)
+	require.Empty(t, status.Placement.Leader)
+}

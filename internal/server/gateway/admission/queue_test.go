@@ -1,0 +1,279 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/simworld"
+)
+
+// admissionModel drives an Queue, in simulated time, against a cluster that serves
+// capacity items per second in arrival order, with a fixed latency on top.
+type admissionModel struct {
+	world *simworld.World
+	loop  *simworld.Process
+	queue *Queue[*item]
+	// reads drives the other queue. cluster is the model whose fields describe the cluster that serves queue.
+	reads, cluster *admissionModel
+	capacity       int
+	latency        time.Duration
+	// busyUntil is when the cluster will have served every started item.
+	busyUntil time.Duration
+	// Every stuckInterval-th item gets no answer before its deadline.
+	stuckInterval int
+	startedCount  int
+	// If isBatching is set, the cluster serves everything that has arrived as one batch, whose items
+	// all complete together. nextBatch holds their completions.
+	isBatching bool
+	nextBatch  []func()
+
+	latencies      []time.Duration
+	refusalDelays  []time.Duration
+	maxServiceTime time.Duration
+	maxHeldCost    int
+}
+
+const (
+	modelLatency   = 5 * time.Millisecond
+	defaultTimeout = 5 * time.Second
+)
+
+type item struct {
+	cost     int
+	deadline time.Duration
+}
+
+func (i *item) GetCost() int               { return i.cost }
+func (i *item) GetDeadline() time.Duration { return i.deadline }
+
+func newAdmissionModel(t *testing.T, capacity int) *admissionModel {
+	world := simworld.New(1)
+	t.Cleanup(world.Close)
+	loop := world.NewProcess("gateway")
+	m := &admissionModel{world: world, loop: loop, capacity: capacity, latency: modelLatency}
+	m.cluster, m.reads = m, &admissionModel{world: world, loop: loop, cluster: m}
+	m.queue, m.reads.queue = NewQueues[*item](loop, protocol.Timing{})
+	return m
+}
+
+func (m *admissionModel) submitItems(itemCount int) {
+	arrivalTime := m.loop.Now()
+	submitted := &Job[*item]{ArrivalTime: arrivalTime, Start: m.cluster.startItem, Finish: func(finished *item, refusal error) {
+		if now := m.loop.Now(); refusal != nil {
+			m.refusalDelays = append(m.refusalDelays, now-arrivalTime)
+		} else if now < finished.GetDeadline() {
+			m.latencies = append(m.latencies, now-arrivalTime)
+		}
+	}}
+	for range itemCount {
+		submitted.Items = append(submitted.Items, &item{cost: 1, deadline: arrivalTime + defaultTimeout})
+	}
+	m.loop.Post(func() {
+		m.queue.SubmitJob(submitted)
+		m.maxHeldCost = max(m.maxHeldCost, m.queue.queuedCost+m.queue.inFlightCost)
+	})
+}
+
+func (m *admissionModel) startItem(started *item, done func()) {
+	now := m.loop.Now()
+	if m.startedCount++; m.stuckInterval > 0 && m.startedCount%m.stuckInterval == 0 {
+		m.loop.After(started.GetDeadline()-now, done)
+		return
+	}
+	if m.isBatching {
+		if m.nextBatch = append(m.nextBatch, done); len(m.nextBatch) == 1 {
+			m.loop.After(max(m.busyUntil-now, m.latency), func() { m.serveBatch(now) })
+		}
+		return
+	}
+	m.busyUntil = max(m.busyUntil, now) + time.Second/time.Duration(m.capacity)
+	serviceTime := m.busyUntil - now + m.latency
+	m.maxServiceTime = max(m.maxServiceTime, serviceTime)
+	m.loop.After(serviceTime, done)
+}
+
+func (m *admissionModel) serveBatch(firstStartTime time.Duration) {
+	batch := m.nextBatch
+	m.nextBatch = nil
+	duration := time.Duration(len(batch)) * time.Second / time.Duration(m.capacity)
+	m.busyUntil = m.loop.Now() + duration
+	m.maxServiceTime = max(m.maxServiceTime, m.busyUntil-firstStartTime)
+	m.loop.After(duration, func() {
+		for _, done := range batch {
+			done()
+		}
+	})
+}
+
+func (m *admissionModel) offerLoad(rate int, duration time.Duration) {
+	m.offerMixedLoad(rate, 0, duration)
+}
+
+func (m *admissionModel) offerMixedLoad(writeRate, readRate int, duration time.Duration) {
+	const messagesPerSecond = 200
+	for range duration * messagesPerSecond / time.Second {
+		m.submitItems(writeRate / messagesPerSecond)
+		m.reads.submitItems(readRate / messagesPerSecond)
+		m.world.RunFor(time.Second / messagesPerSecond)
+	}
+}
+
+func (m *admissionModel) resetResults() { m.latencies, m.refusalDelays = nil, nil }
+
+func (m *admissionModel) requireDrained(t *testing.T) {
+	m.world.RunFor(defaultTimeout + time.Second)
+	require.Empty(t, m.queue.jobs)
+	require.Equal(t, []int{0, 0, 0, 0}, []int{m.queue.queuedCost, m.queue.waitingCost, m.queue.inFlightCost, m.queue.active.total})
+}
+
+func TestAdmissionAtThreeTimesCapacity(t *testing.T) {
+	for _, capacity := range []int{2_000, 40_000} {
+		m := newAdmissionModel(t, capacity)
+		m.offerLoad(3*capacity, 3*time.Second)
+		m.resetResults()
+		m.offerLoad(3*capacity, 4*time.Second)
+		t.Logf("capacity=%d goodput=%d maxLatency=%s maxRefusalDelay=%s maxServiceTime=%s maxHeldCost=%d",
+			capacity, len(m.latencies)/4, slices.Max(m.latencies), slices.Max(m.refusalDelays), m.maxServiceTime, m.maxHeldCost)
+		require.Greater(t, len(m.latencies), 4*capacity*95/100)
+		require.Less(t, slices.Max(m.latencies), 500*time.Millisecond)
+		require.Less(t, slices.Max(m.refusalDelays), 200*time.Millisecond)
+		require.Less(t, m.maxServiceTime, 400*time.Millisecond)
+
+		m.offerLoad(capacity/2, time.Second)
+		m.resetResults()
+		m.offerLoad(capacity/2, time.Second)
+		require.Empty(t, m.refusalDelays)
+		require.Less(t, slices.Max(m.latencies), 50*time.Millisecond)
+		m.requireDrained(t)
+	}
+}
+
+func TestAdmissionSharesCapacityBetweenWritesAndReads(t *testing.T) {
+	for name, test := range map[string]struct {
+		capacity, writeRate, readRate       int
+		areReadsStuck                       bool
+		expectedWriteRate, expectedReadRate int
+	}{
+		"both at three times capacity": {capacity: 90_000, writeRate: 90_000, readRate: 180_000, expectedWriteRate: 30_000, expectedReadRate: 60_000},
+		"both on a slow cluster":       {capacity: 9_000, writeRate: 9_000, readRate: 18_000, expectedWriteRate: 3_000, expectedReadRate: 6_000},
+		"too many reads":               {capacity: 90_000, writeRate: 20_000, readRate: 250_000, expectedWriteRate: 20_000, expectedReadRate: 70_000},
+		"too many writes":              {capacity: 90_000, writeRate: 250_000, readRate: 20_000, expectedWriteRate: 70_000, expectedReadRate: 20_000},
+		"reads get no answer":          {capacity: 90_000, writeRate: 60_000, readRate: 20_000, areReadsStuck: true, expectedWriteRate: 60_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newAdmissionModel(t, test.capacity)
+			if test.areReadsStuck {
+				m.reads.cluster, m.reads.stuckInterval = m.reads, 1
+			}
+			m.offerMixedLoad(test.writeRate, test.readRate, 5*time.Second)
+			m.resetResults()
+			m.reads.resetResults()
+			m.offerMixedLoad(test.writeRate, test.readRate, 4*time.Second)
+			t.Logf("writeGoodput=%d readGoodput=%d", len(m.latencies)/4, len(m.reads.latencies)/4)
+			require.GreaterOrEqual(t, len(m.latencies)/4, test.expectedWriteRate*90/100)
+			require.GreaterOrEqual(t, len(m.reads.latencies)/4, test.expectedReadRate*90/100)
+			m.requireDrained(t)
+			m.reads.requireDrained(t)
+		})
+	}
+}
+
+func TestAdmissionShrinksWindowWhenCompletionsAreBatched(t *testing.T) {
+	m := newAdmissionModel(t, 80_000)
+	m.isBatching = true
+	m.offerLoad(60_000, time.Second)
+	m.capacity = 20_000
+	m.offerLoad(60_000, 4*time.Second)
+	t.Logf("while adapting: maxServiceTime=%s", m.maxServiceTime)
+	m.resetResults()
+	m.maxServiceTime = 0
+	m.offerLoad(60_000, 4*time.Second)
+	t.Logf("goodput=%d maxServiceTime=%s", len(m.latencies)/4, m.maxServiceTime)
+	require.Greater(t, len(m.latencies), 4*m.capacity*90/100)
+	require.Less(t, m.maxServiceTime, 500*time.Millisecond)
+	m.requireDrained(t)
+}
+
+func TestAdmissionHoldsBurstDuringFailover(t *testing.T) {
+	m := newAdmissionModel(t, 150_000)
+	m.offerLoad(100_000, time.Second)
+	m.busyUntil = m.loop.Now() + 500*time.Millisecond
+	m.offerLoad(100_000, 2*time.Second)
+	m.requireDrained(t)
+	t.Logf("maxLatency=%s maxHeldCost=%d", slices.Max(m.latencies), m.maxHeldCost)
+	require.Len(t, m.latencies, 300_000)
+}
+
+func TestAdmissionDrainsBacklogWithoutRefusals(t *testing.T) {
+	m := newAdmissionModel(t, 28_000)
+	m.offerLoad(25_000, time.Second)
+	m.busyUntil = m.loop.Now() + 600*time.Millisecond
+	m.offerLoad(25_000, 8*time.Second)
+	m.requireDrained(t)
+	require.Empty(t, m.refusalDelays)
+}
+
+// The load doubles as it does when the other gateway fails, while the cluster also becomes slower.
+func TestAdmissionKeepsThroughputOfDegradedCluster(t *testing.T) {
+	m := newAdmissionModel(t, 40_000)
+	m.latency = 50 * time.Millisecond
+	m.offerLoad(12_000, 5*time.Second)
+	m.latency = 220 * time.Millisecond
+	m.offerLoad(24_000, 10*time.Second)
+	require.Empty(t, m.refusalDelays)
+
+	m.latency, m.capacity = 100*time.Millisecond, 10_000
+	m.offerLoad(30_000, 10*time.Second)
+	m.resetResults()
+	m.maxServiceTime = 0
+	m.offerLoad(30_000, 20*time.Second)
+	t.Logf("goodput=%d maxServiceTime=%s", len(m.latencies)/20, m.maxServiceTime)
+	require.Greater(t, len(m.latencies), 20*m.capacity*95/100)
+	require.Less(t, m.maxServiceTime, 600*time.Millisecond)
+	m.requireDrained(t)
+}
+
+func TestAdmissionIgnoresStalledItems(t *testing.T) {
+	m := newAdmissionModel(t, 100_000)
+	m.offerLoad(25_000, time.Second)
+	m.resetResults()
+	m.stuckInterval = 5
+	m.offerLoad(25_000, 6*time.Second)
+	m.requireDrained(t)
+	t.Logf("maxLatency=%s", slices.Max(m.latencies))
+	require.Empty(t, m.refusalDelays)
+	require.Less(t, slices.Max(m.latencies), 50*time.Millisecond)
+}
+
+func TestAdmissionFeedsFullBatchAndInterleavesOtherJobs(t *testing.T) {
+	m := newAdmissionModel(t, 3_000)
+	m.submitItems(10_000)
+	m.world.RunFor(time.Second)
+	isFinished := false
+	m.loop.Post(func() {
+		m.queue.SubmitJob(&Job[*item]{
+			Items: []*item{{cost: 1, deadline: m.loop.Now() + defaultTimeout}}, ArrivalTime: m.loop.Now(), Start: m.startItem,
+			Finish: func(_ *item, refusal error) { isFinished = refusal == nil },
+		})
+	})
+	m.world.RunFor(500 * time.Millisecond)
+	require.True(t, isFinished)
+	m.requireDrained(t)
+	require.Len(t, m.latencies, 10_000)
+	require.Less(t, m.maxServiceTime, 400*time.Millisecond)
+}
+
+func TestAdmissionBoundsWorkDuringOutage(t *testing.T) {
+	m := newAdmissionModel(t, 100_000)
+	m.stuckInterval = 1
+	m.submitItems(10_000)
+	m.offerLoad(300_000, time.Second)
+	m.requireDrained(t)
+	require.Less(t, m.maxHeldCost, MaxQueuedCost+10_000)
+	require.Len(t, m.refusalDelays, 310_000-m.startedCount)
+	require.LessOrEqual(t, slices.Max(m.refusalDelays), defaultTimeout)
+}

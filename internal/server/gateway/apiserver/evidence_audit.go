@@ -1,0 +1,119 @@
+package apiserver
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/server/gateway/core"
+)
+
+// maxAuditTokenSize exceeds the length of every key. An audit page token is the key to continue from.
+const maxAuditTokenSize = 128
+
+// maxAuditSegmentCount is the number of values of the first hash byte of an account key, by which segments are divided.
+const maxAuditSegmentCount = 256
+
+// validateAuditToken accepts an empty token, or a key in [startKey, endKey).
+func validateAuditToken(token, startKey, endKey []byte) error {
+	if len(token) > 0 && (len(token) > maxAuditTokenSize || bytes.Compare(token, startKey) < 0 || bytes.Compare(token, endKey) >= 0) {
+		return status.Errorf(codes.InvalidArgument, "page_token=%.32x was not returned by this call", token)
+	}
+	return nil
+}
+
+// getSegmentStartKey returns the end of the account table for index equal to count.
+func getSegmentStartKey(index, count uint32) []byte {
+	if index == count {
+		return keyspace.TableAccount.GetEndKey()
+	}
+	return append(keyspace.TableAccount.GetStartKey(), byte(index*maxAuditSegmentCount/count))
+}
+
+// newSegmentScan returns the scan of what remains of the requested segment.
+func newSegmentScan(request *kaldenv1.AuditScanRequest) (txn.Scan, error) {
+	index, count := request.SegmentIndex, max(1, request.SegmentCount)
+	switch {
+	case request.Timestamp == 0:
+		return txn.Scan{}, status.Error(codes.InvalidArgument, "timestamp=0: a snapshot is required")
+	case count > maxAuditSegmentCount:
+		return txn.Scan{}, status.Errorf(codes.InvalidArgument, "segment_count=%d exceeds %d", count, maxAuditSegmentCount)
+	case index >= count:
+		return txn.Scan{}, status.Errorf(codes.InvalidArgument, "segment_index=%d must be below segment_count=%d", index, count)
+	}
+	query := txn.Scan{Timestamp: request.Timestamp, StartKey: getSegmentStartKey(index, count), EndKey: getSegmentStartKey(index+1, count)}
+	err := validateAuditToken(request.PageToken, query.StartKey, query.EndKey)
+	if len(request.PageToken) > 0 {
+		query.StartKey = request.PageToken
+	}
+	return query, err
+}
+
+// scanAccountTable reads one page with scan, a method of txn.Client, and returns the next page token.
+func scanAccountTable[T any](ctx context.Context, s *evidenceService, request *kaldenv1.AuditScanRequest,
+	scan func(*txn.Client, txn.Scan, time.Duration, func(txn.Page[T], error)),
+) (items []T, nextPageToken []byte, err error) {
+	query, err := newSegmentScan(request)
+	if err != nil {
+		return nil, nil, err
+	}
+	page, err := runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (txn.Page[T], error) {
+		s.core.Router.ProbeNodes(query.StartKey, core.AuditRangeCount)
+		return eventloop.Await(task, func(done func(txn.Page[T], error)) { scan(s.core.Transactions, query, deadline, done) })
+	})
+	if page.Next != nil {
+		nextPageToken = page.Next.StartKey
+	}
+	return page.Items, nextPageToken, err
+}
+
+func (s *evidenceService) ScanAccounts(ctx context.Context, request *kaldenv1.AuditScanRequest) (*kaldenv1.ScanAccountsResponse, error) {
+	accounts, nextPageToken, err := scanAccountTable(ctx, s, request, (*txn.Client).ScanAccounts)
+	if err != nil {
+		return nil, err
+	}
+	response := &kaldenv1.ScanAccountsResponse{NextPageToken: nextPageToken}
+	for _, account := range accounts {
+		response.Accounts = append(response.Accounts, &kaldenv1.AuditAccount{
+			Id: account.ID, Currency: account.Guard, AllowNegative: account.Minimum < 0,
+			OpenTimestamp: account.OpenTimestamp, Balance: account.Balance, EntryCount: account.EntryCount,
+		})
+	}
+	return response, nil
+}
+
+func (s *evidenceService) ScanEntries(ctx context.Context, request *kaldenv1.AuditScanRequest) (*kaldenv1.ScanEntriesResponse, error) {
+	entries, nextPageToken, err := scanAccountTable(ctx, s, request, (*txn.Client).ScanEntries)
+	if err != nil {
+		return nil, err
+	}
+	response := &kaldenv1.ScanEntriesResponse{NextPageToken: nextPageToken}
+	for _, entry := range entries {
+		response.Entries = append(response.Entries, &kaldenv1.AuditEntry{
+			AccountId: entry.AccountID, SequenceNumber: entry.SequenceNumber, TransferId: entry.StartTimestamp,
+			CommitTimestamp: entry.CommitTimestamp, Amount: entry.Amount, Balance: entry.Balance,
+		})
+	}
+	return response, nil
+}
+
+func (s *evidenceService) ComputeChecksums(ctx context.Context, request *kaldenv1.ComputeChecksumsRequest) (*kaldenv1.ComputeChecksumsResponse, error) {
+	if err := validateAuditToken(request.PageToken, keyspace.TablePlacement.GetStartKey(), keyspace.TableJournal.GetEndKey()); err != nil {
+		return nil, err
+	}
+	startKey := request.PageToken
+	if len(startKey) == 0 {
+		startKey = keyspace.TablePlacement.GetStartKey()
+	}
+	return core.RunPlacementTask(ctx, s.core, func(client placement.Client) (*kaldenv1.ComputeChecksumsResponse, error) {
+		return s.core.ComputeChecksums(client, startKey)
+	})
+}

@@ -1,0 +1,178 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/authentication"
+	"github.com/kalden/kalden/internal/server/gateway/core"
+)
+
+const maxRecordPageSize = 4096
+
+type evidenceService struct {
+	kaldenv1.UnimplementedEvidenceServer
+	*Server
+}
+
+var evidenceRoles = map[string]config.Role{
+	kaldenv1.Evidence_GetCheckpoint_FullMethodName:       config.RoleRead,
+	kaldenv1.Evidence_GetConsistencyProof_FullMethodName: config.RoleRead,
+	kaldenv1.Evidence_GetReceipt_FullMethodName:          config.RoleRead,
+	kaldenv1.Evidence_GetSigningKey_FullMethodName:       config.RoleRead,
+	kaldenv1.Evidence_ListSealedRecords_FullMethodName:   config.RoleAudit,
+	kaldenv1.Evidence_ScanAccounts_FullMethodName:        config.RoleAudit,
+	kaldenv1.Evidence_ScanEntries_FullMethodName:         config.RoleAudit,
+	kaldenv1.Evidence_ComputeChecksums_FullMethodName:    config.RoleAudit,
+	kaldenv1.Evidence_RevokeSigningKey_FullMethodName:    config.RoleAdmin,
+}
+
+// runEvidenceTask is core.RunTask with the errors of packages sealer and txn mapped to status codes.
+func runEvidenceTask[T any](ctx context.Context, s *Server, body func(task *eventloop.Task, deadline time.Duration) (T, error)) (T, error) {
+	value, err := core.RunTask(ctx, s.core, body)
+	switch {
+	case errors.Is(err, sealer.ErrInvalidArgument), errors.Is(err, txn.ErrFutureTimestamp):
+		err = status.Error(codes.InvalidArgument, err.Error())
+	case errors.Is(err, txn.ErrNotFound):
+		err = status.Error(codes.NotFound, err.Error())
+	case errors.Is(err, txn.ErrUnavailable):
+		err = status.Error(codes.Unavailable, err.Error())
+	}
+	return value, err
+}
+
+func newSignedCheckpoint(release sealer.Release) *kaldenv1.SignedCheckpoint {
+	return &kaldenv1.SignedCheckpoint{Checkpoint: string(release.SignedCheckpoint), TreeSize: release.TreeSize, Timestamp: release.Timestamp}
+}
+
+func (s *evidenceService) GetCheckpoint(ctx context.Context, request *kaldenv1.GetCheckpointRequest) (*kaldenv1.SignedCheckpoint, error) {
+	release, err := runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (sealer.Release, error) {
+		if request.Wait {
+			return s.core.Sealer.WaitForCurrentRelease(task, deadline)
+		}
+		return s.core.Sealer.WaitForRelease(task, 0, deadline)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return newSignedCheckpoint(release), nil
+}
+
+func (s *evidenceService) GetConsistencyProof(ctx context.Context, request *kaldenv1.GetConsistencyProofRequest) (*kaldenv1.ConsistencyProof, error) {
+	proof, err := runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (tlog.TreeProof, error) {
+		return s.core.Sealer.ProveConsistency(task, request.OldTreeSize, request.NewTreeSize, deadline)
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &kaldenv1.ConsistencyProof{}
+	for _, hash := range proof {
+		response.Hashes = append(response.Hashes, hash[:])
+	}
+	return response, nil
+}
+
+func (s *evidenceService) GetReceipt(ctx context.Context, request *kaldenv1.GetReceiptRequest) (*kaldenv1.TransferReceipt, error) {
+	return runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.TransferReceipt, error) {
+		receipt, err := s.core.Sealer.BuildReceipt(task, request.TransferId, deadline)
+		return &kaldenv1.TransferReceipt{Receipt: string(receipt)}, err
+	})
+}
+
+func (s *evidenceService) ListSealedRecords(ctx context.Context, request *kaldenv1.ListSealedRecordsRequest) (*kaldenv1.ListSealedRecordsResponse, error) {
+	if request.PageSize > maxRecordPageSize {
+		return nil, status.Errorf(codes.InvalidArgument, "page_size=%d exceeds %d", request.PageSize, maxRecordPageSize)
+	}
+	type releasedPage struct {
+		sealer.LeafPage
+		release sealer.Release
+	}
+	page, err := runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (page releasedPage, err error) {
+		page.LeafPage, err = s.core.Sealer.ReadLeaves(task, request.StartIndex, cmp.Or(int(request.PageSize), evidence.BundleSize), deadline)
+		if err == nil {
+			page.release, err = s.core.Sealer.GetRelease(task, page.Head, deadline)
+		}
+		return page, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &kaldenv1.ListSealedRecordsResponse{NextIndex: request.StartIndex}
+	if page.release.TreeSize >= request.StartIndex+uint64(len(page.Leaves)) {
+		response.Checkpoint = newSignedCheckpoint(page.release)
+	}
+	for _, leaf := range page.Leaves {
+		record := &kaldenv1.SealedRecord{Index: response.NextIndex, Leaf: leaf}
+		if !request.LeavesOnly {
+			if err := decodeSealedRecord(record); err != nil {
+				return nil, status.Errorf(codes.DataLoss, "record %d: %v", record.Index, err)
+			}
+		}
+		response.Records, response.NextIndex = append(response.Records, record), response.NextIndex+1
+	}
+	return response, nil
+}
+
+// decodeSealedRecord sets the fields that record.Leaf holds.
+func decodeSealedRecord(record *kaldenv1.SealedRecord) error {
+	leaf, err := evidence.ParseLeaf(record.Leaf)
+	if err != nil {
+		return err
+	}
+	record.Type, record.TransferId, record.CommitTimestamp = leaf.Type.String(), leaf.TransferID, leaf.CommitTimestamp
+	record.KeyId, record.Caller, record.RequestDigest = leaf.KeyID.String(), leaf.Caller, leaf.RequestDigest[:]
+	record.ValueDate, record.Reference = leaf.Transfer.ValueDate, leaf.Transfer.Reference
+	for _, posting := range leaf.Transfer.Postings {
+		record.Postings = append(record.Postings, &kaldenv1.Posting{
+			DebitAccountId: posting.DebitAccountID, CreditAccountId: posting.CreditAccountID, Amount: posting.Amount, Currency: posting.Currency,
+		})
+	}
+	if leaf.Type == evidence.TypeOpening {
+		record.Account = &kaldenv1.OpenAccountRequest{Id: leaf.Opening.AccountID, Currency: leaf.Opening.Currency, AllowNegative: leaf.Opening.AllowNegative}
+	}
+	return nil
+}
+
+func (s *evidenceService) GetSigningKey(ctx context.Context, request *kaldenv1.GetSigningKeyRequest) (*kaldenv1.SigningKey, error) {
+	keyID, err := evidence.ParseKeyID(request.KeyId)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	certificate, err := runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (*evidence.KeyChange, error) {
+		return s.core.Sealer.ReadCertificate(task, keyID, deadline)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &kaldenv1.SigningKey{
+		KeyId: keyID.String(), Name: certificate.Name, Purpose: certificate.Purpose.String(),
+		PublicKey: string(evidence.EncodePublicKey(certificate.PublicKey)), Certificate: certificate.AppendBody(nil),
+	}, nil
+}
+
+func (s *evidenceService) RevokeSigningKey(ctx context.Context, request *kaldenv1.RevokeSigningKeyRequest) (*kaldenv1.RevokeSigningKeyResponse, error) {
+	revocation, err := evidence.ParseKeyChange(request.Revocation)
+	if err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "revocation: %v", err)
+	}
+	identity := authentication.GetCaller(ctx).Identity
+	result, err := runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (txn.Result, error) {
+		return s.core.Sealer.RevokeKey(task, revocation, identity, deadline)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &kaldenv1.RevokeSigningKeyResponse{KeyId: revocation.GetKeyID().String(), TransferId: result.StartTimestamp, CommitTimestamp: result.Timestamp}, nil
+}

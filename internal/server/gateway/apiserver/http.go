@@ -1,0 +1,230 @@
+package apiserver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/kalden/kalden/api"
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/console"
+	"github.com/kalden/kalden/internal/server/gateway/admission"
+	"github.com/kalden/kalden/internal/server/gateway/authentication"
+	"github.com/kalden/kalden/internal/server/gateway/core"
+)
+
+const (
+	// messageTimeout bounds reading one request and writing one response.
+	messageTimeout = 30 * time.Second
+	// bodyChunkBytes is the unit in which a body is charged to the request budget as it arrives.
+	bodyChunkBytes = 256 << 10
+	// maxDiscardedBytes is how much of an oversized body is read before the error is sent.
+	maxDiscardedBytes = 4 * maxRequestBytes
+)
+
+// httpAPI serves the HTTP/JSON mapping and the operational endpoints. It is also the connection
+// through which grpc-gateway calls the gRPC handlers in this process.
+type httpAPI struct {
+	*Server
+	marshaler runtime.Marshaler
+	// handlers maps a full method name to a function that decodes the request and calls the method.
+	handlers map[string]func(ctx context.Context, decode func(any) error) (any, error)
+}
+
+type httpRequestKey struct{}
+
+func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
+	h := &httpAPI{Server: s, marshaler: newJSONMarshaler(), handlers: map[string]func(context.Context, func(any) error) (any, error){}}
+	calls := runtime.NewServeMux(
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, h.marshaler),
+		runtime.WithDisablePathLengthFallback(),
+		runtime.WithForwardResponseOption(writeResponseHeader),
+		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, request *http.Request, err error) {
+			h.writeError(writer, request, err)
+		}),
+		runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, request *http.Request, httpStatus int) {
+			h.writeMessage(writer, httpStatus, status.Newf(codes.Unimplemented, "the API has no call %s %q", request.Method, request.URL.Path).Proto())
+		}),
+	)
+	for _, registered := range services {
+		for _, method := range registered.descriptor.Methods {
+			h.handlers["/"+registered.descriptor.ServiceName+"/"+method.MethodName] = func(ctx context.Context, decode func(any) error) (any, error) {
+				return method.Handler(registered.implementation, ctx, decode, s.interceptUnary)
+			}
+		}
+		if err := registered.registerHTTP(calls, h); err != nil {
+			return nil, fmt.Errorf("register the HTTP mapping of %s: %w", registered.descriptor.ServiceName, err)
+		}
+	}
+
+	mux := http.NewServeMux()
+	// A browser that holds a client certificate for the console also presents it for other sites' forms.
+	mux.Handle("/v1/", http.NewCrossOriginProtection().Handler(h.requireCredential(authentication.AnyRole, h.bufferBody(h.refuseBatches(s.writes.IsRefusing, calls)))))
+	mux.Handle("GET "+console.Path, console.NewHandler())
+	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
+	mux.HandleFunc("GET /openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		_, _ = writer.Write(api.OpenAPIDocument)
+	})
+	mux.HandleFunc("GET /healthz", h.newProbe(func() error { return nil }))
+	mux.HandleFunc("GET /readyz", h.newProbe(s.checkReadiness))
+	mux.Handle("GET /metrics", h.requireCredential(authentication.AnyRole, promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{})))
+	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace} {
+		mux.Handle("/debug/pprof/"+name, h.requireCredential(config.RoleAdmin, handler))
+	}
+	return mux, nil
+}
+
+// newProbe returns a handler that succeeds if the loop is responsive and check, which runs on it, passes.
+func (h *httpAPI) newProbe(check func() error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		ctx, cancel := context.WithTimeout(request.Context(), time.Second)
+		defer cancel()
+		if _, err := core.CallLoop(ctx, h.core, func(_ time.Duration, done func(struct{}, error)) { done(struct{}{}, check()) }); err != nil {
+			http.Error(writer, status.Convert(err).Message(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = io.WriteString(writer, "ok\n")
+	}
+}
+
+// requireCredential passes on the requests whose credential has role.
+func (h *httpAPI) requireCredential(role config.Role, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		ctx, err := authentication.AuthenticateCaller(request.Context(), h.credentials, request.Header.Values("Authorization"), getTLSState(request.Context()))
+		if err != nil {
+			h.metrics.authenticationFailureCount.Inc()
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+		} else {
+			err = authentication.CheckRole(authentication.GetCaller(ctx).Credential, role, request.URL.Path)
+		}
+		if err != nil {
+			h.writeError(writer, request, err)
+			return
+		}
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, httpRequestKey{}, request)))
+	})
+}
+
+// bufferBody reads the request body within the size limit and the request budget.
+func (h *httpAPI) bufferBody(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var body bytes.Buffer
+		var chargedBytes int64
+		defer func() { h.requestBudget.Release(chargedBytes) }()
+		for {
+			byteCount, err := io.CopyN(&body, request.Body, bodyChunkBytes)
+			switch {
+			case max(int64(body.Len()), request.ContentLength) > maxRequestBytes:
+				// Clients lose a response that arrives while they are still sending.
+				_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
+				err = status.Errorf(codes.InvalidArgument, "the request body exceeds the limit of %d bytes; send smaller batches", maxRequestBytes)
+			case err != nil && !errors.Is(err, io.EOF):
+				// An incomplete body is not an invalid one: the caller may send it again.
+				err = errIncompleteBody
+			case !h.requestBudget.TryAcquire(byteCount):
+				err = admission.ErrOverloaded
+			default:
+				chargedBytes += byteCount
+			}
+			if errors.Is(err, io.EOF) {
+				request.Body = io.NopCloser(&body)
+				next.ServeHTTP(writer, request)
+				return
+			} else if err != nil {
+				h.writeError(writer, request, err)
+				return
+			}
+		}
+	})
+}
+
+// refuseBatches refuses a batch of transfers as a whole while writes are refused. Decoding its items
+// and encoding their results would cost about a fifth of the CPU time of executing them.
+func (h *httpAPI) refuseBatches(isRefusing func() bool, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodPost || request.URL.Path != "/v1/transfers:batch" || !isRefusing() {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		body, _ := io.ReadAll(request.Body) // bufferBody has put it in memory.
+		for range min(bytes.Count(body, []byte(`"postings"`)), ledger.MaxBatchSize) {
+			h.metrics.recordTransfer(kaldenv1.Outcome_NOT_ATTEMPTED, 0)
+		}
+		h.metrics.recordCall(kaldenv1.Ledger_BatchPostTransfers_FullMethodName, codes.ResourceExhausted, 0)
+		h.writeError(writer, request, admission.ErrOverloaded)
+	})
+}
+
+// Invoke implements grpc.ClientConnInterface.
+func (h *httpAPI) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
+	if err := checkQuery(ctx, request.(proto.Message)); err != nil {
+		return err
+	}
+	result, err := h.handlers[method](ctx, func(decoded any) error {
+		moveFields(decoded.(proto.Message), request.(proto.Message))
+		return nil
+	})
+	if err == nil {
+		moveFields(response.(proto.Message), result.(proto.Message))
+	}
+	return err
+}
+
+// NewStream implements grpc.ClientConnInterface. No streaming call has an HTTP mapping.
+func (*httpAPI) NewStream(_ context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, status.Errorf(codes.Unimplemented, "%s is available only over gRPC", method)
+}
+
+// moveFields makes target a shallow copy of source.
+func moveFields(target, source proto.Message) {
+	fields := target.ProtoReflect()
+	source.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		fields.Set(field, value)
+		return true
+	})
+	fields.SetUnknown(source.ProtoReflect().GetUnknown())
+}
+
+// checkQuery refuses the query parameters that grpc-gateway ignores: unknown ones, those that the
+// path sets, and all those of a call with a body.
+func checkQuery(ctx context.Context, message proto.Message) error {
+	request := ctx.Value(httpRequestKey{}).(*http.Request)
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return status.Errorf(codes.InvalidArgument, "invalid query: %v", err)
+	}
+	pattern, _ := runtime.HTTPPathPattern(ctx)
+	fields := message.ProtoReflect().Descriptor().Fields()
+	for name := range query {
+		field := fields.ByTextName(name)
+		if field == nil {
+			field = fields.ByJSONName(name)
+		}
+		if field == nil || request.Method != http.MethodGet || strings.Contains(pattern, "{"+field.TextName()+"}") {
+			return status.Errorf(codes.InvalidArgument, "unknown query parameter %q", name)
+		}
+	}
+	return nil
+}
+
+func isTransferRequest(request *http.Request) bool {
+	return request.Method == http.MethodPost && request.URL.Path == "/v1/transfers"
+}

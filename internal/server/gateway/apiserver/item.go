@@ -1,0 +1,177 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/server/gateway/admission"
+	"github.com/kalden/kalden/internal/server/gateway/core"
+)
+
+// Reasons, beside those of package admission, why an item was not started.
+var (
+	errIncompleteBody = status.Error(codes.Unavailable, "the request body did not arrive completely")
+	errShuttingDown   = status.Error(codes.Unavailable, "the gateway is shutting down; retry on another gateway")
+)
+
+// The states of an item of a unary call. The handler and the loop race for the first transition.
+const (
+	itemQueued int32 = iota
+	itemStarted
+	itemFinished
+	itemAbandoned
+)
+
+// item is one ledger call on its way through admission control.
+type item struct {
+	// call is a ledger.Call. It is nil if the request was rejected before admission.
+	call interface {
+		Start(target *ledger.Ledger, deadline time.Duration, done func())
+	}
+	// err is why the call has not been started.
+	err      error
+	cost     int
+	deadline time.Duration
+	// requestKey is set for transfers.
+	requestKey string
+	state      atomic.Int32
+	// id and arrivalTime are set for the items of a stream.
+	id          uint64
+	arrivalTime time.Duration
+}
+
+// GetCost implements admission.Item.
+func (i *item) GetCost() int { return i.cost }
+
+// GetDeadline implements admission.Item.
+func (i *item) GetDeadline() time.Duration { return i.deadline }
+
+func (i *item) setTransfer(identity string, transfer *kaldenv1.TransferRequest) {
+	i.requestKey = transfer.GetRequestKey()
+	i.cost = min(max(len(transfer.GetPostings()), 1), ledger.MaxPostingCount)
+	if transfer == nil {
+		i.err = status.Error(codes.InvalidArgument, "transfer is required")
+	} else if i.err = checkTransferFields(transfer); i.err == nil {
+		i.call = ledger.NewTransferCall(identity, transfer)
+	}
+}
+
+// setRequest prepares any ledger call other than a transfer.
+func (i *item) setRequest(identity string, request any) {
+	i.cost = 1
+	switch request := request.(type) {
+	case *kaldenv1.OpenAccountRequest:
+		i.call = ledger.NewOpenAccountCall(identity, request)
+	case *kaldenv1.CancelRequestRequest:
+		i.call = ledger.NewCancelRequestCall(identity, request)
+	case *kaldenv1.GetAccountRequest:
+		i.call = ledger.NewGetAccountCall(request)
+	case *kaldenv1.ReadBalancesRequest:
+		i.call = ledger.NewReadBalancesCall(request)
+		i.cost += min(len(request.GetAccountIds()), ledger.MaxBatchSize) / 4
+	case *kaldenv1.ListEntriesRequest:
+		i.call = ledger.NewListEntriesCall(request)
+		i.cost += min(max(int(request.GetPageSize()), 0), ledger.MaxPageSize) / 16
+	case *kaldenv1.GetRequestRequest:
+		i.call = ledger.NewGetRequestCall(identity, request)
+	case *kaldenv1.GetEvidenceRequest:
+		i.call = ledger.NewGetEvidenceCall(request)
+	}
+}
+
+// startCall runs on the loop.
+func (i *item) startCall(target *ledger.Ledger, done func()) {
+	if i.call == nil {
+		done()
+		return
+	}
+	i.call.Start(target, i.deadline, done)
+}
+
+// setRefusal records why admission control did not start the item. Rejected input takes precedence.
+func (i *item) setRefusal(refusal error) {
+	if refusal != nil && i.err == nil {
+		i.err = refusal
+	}
+}
+
+// getResult returns the result of an item that the loop has finished.
+func getResult[Response any](finished *item) (response Response, err error) {
+	if finished.err != nil {
+		return response, finished.err
+	}
+	return finished.call.(ledger.Call[Response]).GetResult()
+}
+
+// takeResult returns the result of an item of a unary call, which need not have finished. An item
+// that is still queued will never start.
+func takeResult[Response any](taken *item) (response Response, err error) {
+	if taken.state.CompareAndSwap(itemQueued, itemAbandoned) {
+		return response, admission.ErrQueueDeadline
+	}
+	if taken.state.Load() == itemStarted {
+		return response, core.ErrUnfinished
+	}
+	return getResult[Response](taken)
+}
+
+// buildTransferFailure returns the result of a transfer that ended with err outside package ledger.
+func buildTransferFailure(requestKey string, err error) *kaldenv1.TransferResult {
+	result := ledger.NewNotAttemptedResult(requestKey, kaldenv1.Reason_UNAVAILABLE, status.Convert(err).Message())
+	switch code := status.Code(err); {
+	case code == codes.InvalidArgument:
+		result.Outcome, result.Reason = kaldenv1.Outcome_INVALID, kaldenv1.Reason_INVALID_FIELD
+	case code == codes.ResourceExhausted:
+		result.Reason = kaldenv1.Reason_OVERLOADED
+	case errors.Is(err, admission.ErrQueueDeadline):
+		result.Reason = kaldenv1.Reason_DEADLINE_EXCEEDED
+	case !errors.Is(err, errShuttingDown) && !errors.Is(err, errIncompleteBody):
+		result.Outcome, result.Reason = kaldenv1.Outcome_UNKNOWN, kaldenv1.Reason_DEADLINE_EXCEEDED
+	}
+	return result
+}
+
+// executeItems submits the items of a unary call, and waits until all have finished or ctx ends.
+// Their results must then be read with takeResult.
+func (s *Server) executeItems(ctx context.Context, queue *admission.Queue[*item], items []item) {
+	if len(items) == 0 {
+		return
+	}
+	remainingCount := len(items)
+	finished := make(chan struct{})
+	submitted := &admission.Job[*item]{
+		Items:       make([]*item, len(items)),
+		ArrivalTime: s.core.Loop.Now(),
+		Start: func(started *item, done func()) {
+			if started.state.CompareAndSwap(itemQueued, itemStarted) {
+				started.startCall(s.core.Ledger, done)
+			} else {
+				done()
+			}
+		},
+		Finish: func(ended *item, refusal error) {
+			ended.setRefusal(refusal)
+			ended.state.Store(itemFinished)
+			if remainingCount--; remainingCount == 0 {
+				close(finished)
+			}
+		},
+	}
+	deadline := s.core.GetLoopDeadline(ctx)
+	for index := range items {
+		items[index].deadline = deadline
+		submitted.Items[index] = &items[index]
+	}
+	s.core.Loop.Post(func() { queue.SubmitJob(submitted) })
+	select {
+	case <-finished:
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,89 @@
+package apiserver
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+// jsonExpansion estimates the size of a message in JSON from its size in protobuf.
+const jsonExpansion = 5
+
+// Marshal implements runtime.Marshaler. The responses with long lists bypass protojson, which
+// takes as long to encode a transfer's result as the gateway takes to coordinate the transfer.
+func (m *jsonMarshaler) Marshal(value any) ([]byte, error) {
+	switch value.(type) {
+	case *kaldenv1.BatchPostTransfersResponse, *kaldenv1.ListEntriesResponse, *kaldenv1.ReadBalancesResponse:
+		message := value.(proto.Message)
+		return appendJSONMessage(make([]byte, 0, jsonExpansion*proto.Size(message)), message.ProtoReflect()), nil
+	default:
+		return m.JSONPb.Marshal(value)
+	}
+}
+
+// appendJSONMessage gives the same JSON value as protojson, for messages that have only the kinds
+// of appendJSONValue, and no map, oneof or optional field.
+func appendJSONMessage(buffer []byte, message protoreflect.Message) []byte {
+	buffer = append(buffer, '{')
+	fields := message.Descriptor().Fields()
+	for fieldIndex := range fields.Len() {
+		field := fields.Get(fieldIndex)
+		buffer = append(appendJSONString(appendSeparator(buffer, fieldIndex), string(field.Name())), ':')
+		if !field.IsList() {
+			buffer = appendJSONValue(buffer, field, message.Get(field))
+			continue
+		}
+		buffer = append(buffer, '[')
+		list := message.Get(field).List()
+		for index := range list.Len() {
+			buffer = appendJSONValue(appendSeparator(buffer, index), field, list.Get(index))
+		}
+		buffer = append(buffer, ']')
+	}
+	return append(buffer, '}')
+}
+
+func appendSeparator(buffer []byte, index int) []byte {
+	if index == 0 {
+		return buffer
+	}
+	return append(buffer, ',')
+}
+
+func appendJSONValue(buffer []byte, field protoreflect.FieldDescriptor, value protoreflect.Value) []byte {
+	switch field.Kind() {
+	case protoreflect.StringKind:
+		return appendJSONString(buffer, value.String())
+	case protoreflect.BoolKind:
+		return strconv.AppendBool(buffer, value.Bool())
+	case protoreflect.Int64Kind:
+		return append(strconv.AppendInt(append(buffer, '"'), value.Int(), 10), '"')
+	case protoreflect.Uint64Kind:
+		return append(strconv.AppendUint(append(buffer, '"'), value.Uint(), 10), '"')
+	case protoreflect.EnumKind:
+		if named := field.Enum().Values().ByNumber(value.Enum()); named != nil {
+			return appendJSONString(buffer, string(named.Name()))
+		}
+		return strconv.AppendInt(buffer, int64(value.Enum()), 10)
+	case protoreflect.MessageKind:
+		return appendJSONMessage(buffer, value.Message())
+	default:
+		panic(fmt.Sprintf("field %s has kind=%s, which appendJSONValue does not encode", field.FullName(), field.Kind()))
+	}
+}
+
+func appendJSONString(buffer []byte, text string) []byte {
+	if strings.ContainsFunc(text, func(character rune) bool {
+		return character < ' ' || character > '~' || character == '"' || character == '\\'
+	}) {
+		quoted, _ := json.Marshal(text) // A string always has an encoding.
+		return append(buffer, quoted...)
+	}
+	return append(append(append(buffer, '"'), text...), '"')
+}

@@ -1,0 +1,127 @@
+package apiserver
+
+import (
+	"context"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/admission"
+	"github.com/kalden/kalden/internal/server/gateway/authentication"
+)
+
+// ledgerRoles omits the streams: each of their items needs the role of the equivalent unary call.
+var ledgerRoles = map[string]config.Role{
+	kaldenv1.Ledger_OpenAccount_FullMethodName:        config.RolePost,
+	kaldenv1.Ledger_BatchOpenAccounts_FullMethodName:  config.RolePost,
+	kaldenv1.Ledger_PostTransfer_FullMethodName:       config.RolePost,
+	kaldenv1.Ledger_BatchPostTransfers_FullMethodName: config.RolePost,
+	kaldenv1.Ledger_GetRequest_FullMethodName:         config.RolePost,
+	kaldenv1.Ledger_CancelRequest_FullMethodName:      config.RolePost,
+	kaldenv1.Ledger_GetAccount_FullMethodName:         config.RoleRead,
+	kaldenv1.Ledger_ReadBalances_FullMethodName:       config.RoleRead,
+	kaldenv1.Ledger_ListEntries_FullMethodName:        config.RoleRead,
+	kaldenv1.Ledger_GetEvidence_FullMethodName:        config.RoleRead,
+}
+
+// ledgerService implements kaldenv1.LedgerServer.
+type ledgerService struct {
+	kaldenv1.UnimplementedLedgerServer
+	*Server
+}
+
+func executeRequest[Response any](ctx context.Context, s *Server, queue *admission.Queue[*item], request any) (Response, error) {
+	items := make([]item, 1)
+	items[0].setRequest(authentication.GetCaller(ctx).Identity, request)
+	s.executeItems(ctx, queue, items)
+	return takeResult[Response](&items[0])
+}
+
+// ReadRequest implements admin.API.
+func (s *Server) ReadRequest(ctx context.Context, identity, requestKey string) (*kaldenv1.TransferResult, error) {
+	ctx = authentication.WithCaller(ctx, &authentication.Caller{Identity: identity})
+	return executeRequest[*kaldenv1.TransferResult](ctx, s, s.reads, &kaldenv1.GetRequestRequest{RequestKey: requestKey})
+}
+
+func (l *ledgerService) OpenAccount(ctx context.Context, request *kaldenv1.OpenAccountRequest) (*kaldenv1.Account, error) {
+	return executeRequest[*kaldenv1.Account](ctx, l.Server, l.writes, request)
+}
+
+func (l *ledgerService) CancelRequest(ctx context.Context, request *kaldenv1.CancelRequestRequest) (*kaldenv1.TransferResult, error) {
+	return executeRequest[*kaldenv1.TransferResult](ctx, l.Server, l.writes, request)
+}
+
+func (l *ledgerService) GetAccount(ctx context.Context, request *kaldenv1.GetAccountRequest) (*kaldenv1.Account, error) {
+	return executeRequest[*kaldenv1.Account](ctx, l.Server, l.reads, request)
+}
+
+func (l *ledgerService) ReadBalances(ctx context.Context, request *kaldenv1.ReadBalancesRequest) (*kaldenv1.ReadBalancesResponse, error) {
+	return executeRequest[*kaldenv1.ReadBalancesResponse](ctx, l.Server, l.reads, request)
+}
+
+func (l *ledgerService) ListEntries(ctx context.Context, request *kaldenv1.ListEntriesRequest) (*kaldenv1.ListEntriesResponse, error) {
+	return executeRequest[*kaldenv1.ListEntriesResponse](ctx, l.Server, l.reads, request)
+}
+
+func (l *ledgerService) GetRequest(ctx context.Context, request *kaldenv1.GetRequestRequest) (*kaldenv1.TransferResult, error) {
+	return executeRequest[*kaldenv1.TransferResult](ctx, l.Server, l.reads, request)
+}
+
+func (l *ledgerService) GetEvidence(ctx context.Context, request *kaldenv1.GetEvidenceRequest) (*kaldenv1.TransferEvidence, error) {
+	return executeRequest[*kaldenv1.TransferEvidence](ctx, l.Server, l.reads, request)
+}
+
+func (l *ledgerService) BatchOpenAccounts(ctx context.Context, request *kaldenv1.BatchOpenAccountsRequest) (*kaldenv1.BatchOpenAccountsResponse, error) {
+	if err := ledger.ValidateBatchSize("accounts", len(request.Accounts)); err != nil {
+		return nil, err
+	}
+	identity := authentication.GetCaller(ctx).Identity
+	items := make([]item, len(request.Accounts))
+	for index, account := range request.Accounts {
+		if items[index].err, items[index].cost = checkFields(account), 1; items[index].err == nil {
+			items[index].setRequest(identity, account)
+		}
+	}
+	l.executeItems(ctx, l.writes, items)
+	response := &kaldenv1.BatchOpenAccountsResponse{Results: make([]*kaldenv1.OpenAccountResult, len(items))}
+	for index := range items {
+		if account, err := takeResult[*kaldenv1.Account](&items[index]); err != nil {
+			response.Results[index] = &kaldenv1.OpenAccountResult{Error: ledger.NewError(err)}
+		} else {
+			response.Results[index] = &kaldenv1.OpenAccountResult{Account: account}
+		}
+	}
+	return response, nil
+}
+
+func (l *ledgerService) PostTransfer(ctx context.Context, request *kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error) {
+	return l.postTransfers(ctx, []*kaldenv1.TransferRequest{request})[0], nil
+}
+
+func (l *ledgerService) BatchPostTransfers(ctx context.Context, request *kaldenv1.BatchPostTransfersRequest) (*kaldenv1.BatchPostTransfersResponse, error) {
+	if err := ledger.ValidateBatchSize("transfers", len(request.Transfers)); err != nil {
+		return nil, err
+	}
+	return &kaldenv1.BatchPostTransfersResponse{Results: l.postTransfers(ctx, request.Transfers)}, nil
+}
+
+func (l *ledgerService) postTransfers(ctx context.Context, transfers []*kaldenv1.TransferRequest) []*kaldenv1.TransferResult {
+	startTime := l.core.Loop.Now()
+	identity := authentication.GetCaller(ctx).Identity
+	items := make([]item, len(transfers))
+	for index, transfer := range transfers {
+		items[index].setTransfer(identity, transfer)
+	}
+	l.executeItems(ctx, l.writes, items)
+	latency := l.core.Loop.Now() - startTime
+	results := make([]*kaldenv1.TransferResult, len(items))
+	for index := range items {
+		result, err := takeResult[*kaldenv1.TransferResult](&items[index])
+		if err != nil {
+			result = buildTransferFailure(items[index].requestKey, err)
+		}
+		l.metrics.recordTransfer(result.Outcome, latency)
+		results[index] = result
+	}
+	return results
+}

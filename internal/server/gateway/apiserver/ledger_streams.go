@@ -1,0 +1,167 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/authentication"
+	"github.com/kalden/kalden/internal/server/gateway/core"
+)
+
+func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.StreamTransfersRequest, kaldenv1.StreamTransfersResponse]) error {
+	stream := &itemStream{server: l.Server, queue: l.writes}
+	stream.receiveItems = func() ([]item, error) {
+		message, err := rpc.Recv()
+		if err != nil {
+			return nil, err
+		}
+		credential, err := l.checkStreamMessage(rpc.Context(), message, len(message.Items))
+		if err != nil {
+			return nil, err
+		}
+		if err := l.authorizeMethod(credential, kaldenv1.Ledger_PostTransfer_FullMethodName); err != nil {
+			return nil, err
+		}
+		now, refusal := l.core.Loop.Now(), stream.getRefusal()
+		items := make([]item, len(message.Items))
+		for index, received := range message.Items {
+			items[index].setStreamFields(received.ItemId, received.TimeoutMs, now)
+			if refusal != nil {
+				items[index].err, items[index].requestKey = refusal, received.Transfer.GetRequestKey()
+			} else {
+				items[index].setTransfer(credential.Identity, received.Transfer)
+			}
+		}
+		return items, nil
+	}
+	stream.sendItems = func(items []*item) error {
+		now := l.core.Loop.Now()
+		results := make([]kaldenv1.TransferItemResult, len(items))
+		message := &kaldenv1.StreamTransfersResponse{Results: make([]*kaldenv1.TransferItemResult, len(items))}
+		for index, finished := range items {
+			result, err := getResult[*kaldenv1.TransferResult](finished)
+			if err != nil {
+				result = buildTransferFailure(finished.requestKey, err)
+			}
+			l.metrics.recordTransfer(result.Outcome, now-finished.arrivalTime)
+			results[index].ItemId, results[index].Result = finished.id, result
+			message.Results[index] = &results[index]
+		}
+		return rpc.Send(message)
+	}
+	return stream.serveItems(rpc.Context())
+}
+
+func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.StreamReadsRequest, kaldenv1.StreamReadsResponse]) error {
+	stream := &itemStream{server: l.Server, queue: l.reads}
+	stream.receiveItems = func() ([]item, error) {
+		message, err := rpc.Recv()
+		if err != nil {
+			return nil, err
+		}
+		credential, err := l.checkStreamMessage(rpc.Context(), message, len(message.Items))
+		if err != nil {
+			return nil, err
+		}
+		now, refusal := l.core.Loop.Now(), stream.getRefusal()
+		items := make([]item, len(message.Items))
+		for index, received := range message.Items {
+			items[index].setStreamFields(received.ItemId, received.TimeoutMs, now)
+			request, err := l.checkReadItem(credential, received)
+			if items[index].err = cmp.Or(err, refusal); items[index].err == nil {
+				items[index].setRequest(credential.Identity, request)
+			}
+		}
+		return items, nil
+	}
+	stream.sendItems = func(items []*item) error {
+		now := l.core.Loop.Now()
+		results := make([]kaldenv1.ReadItemResult, len(items))
+		message := &kaldenv1.StreamReadsResponse{Results: make([]*kaldenv1.ReadItemResult, len(items))}
+		for index, finished := range items {
+			err := setReadResponse(&results[index], finished)
+			if err != nil {
+				results[index].Response = &kaldenv1.ReadItemResult_Error{Error: ledger.NewError(err)}
+			}
+			l.metrics.recordStreamRead(err, now-finished.arrivalTime)
+			results[index].ItemId = finished.id
+			message.Results[index] = &results[index]
+		}
+		return rpc.Send(message)
+	}
+	return stream.serveItems(rpc.Context())
+}
+
+// checkStreamMessage returns the stream's credential as it is now, so revocation and changed roles
+// apply to open streams.
+func (s *Server) checkStreamMessage(ctx context.Context, message proto.Message, itemCount int) (*config.Credential, error) {
+	if err := cmp.Or(ledger.ValidateBatchSize("items", itemCount), checkFields(message)); err != nil {
+		return nil, err
+	}
+	return authentication.GetCaller(ctx).FindCredential()
+}
+
+func (i *item) setStreamFields(id uint64, timeoutMilliseconds uint32, now time.Duration) {
+	timeout := cmp.Or(time.Duration(timeoutMilliseconds)*time.Millisecond, core.DefaultTimeout)
+	i.id, i.cost, i.arrivalTime, i.deadline = id, 1, now, now+core.SubtractMargin(core.SubtractMargin(timeout))
+}
+
+// checkReadItem returns the request in received if credential may execute it.
+func (s *Server) checkReadItem(credential *config.Credential, received *kaldenv1.ReadItem) (proto.Message, error) {
+	var request proto.Message
+	var method string
+	switch variant := received.Request.(type) {
+	case *kaldenv1.ReadItem_GetAccount:
+		request, method = variant.GetAccount, kaldenv1.Ledger_GetAccount_FullMethodName
+	case *kaldenv1.ReadItem_ReadBalances:
+		request, method = variant.ReadBalances, kaldenv1.Ledger_ReadBalances_FullMethodName
+	case *kaldenv1.ReadItem_ListEntries:
+		request, method = variant.ListEntries, kaldenv1.Ledger_ListEntries_FullMethodName
+	case *kaldenv1.ReadItem_GetRequest:
+		request, method = variant.GetRequest, kaldenv1.Ledger_GetRequest_FullMethodName
+	case *kaldenv1.ReadItem_GetEvidence:
+		request, method = variant.GetEvidence, kaldenv1.Ledger_GetEvidence_FullMethodName
+	default:
+		return nil, status.Error(codes.InvalidArgument, "request is required")
+	}
+	return request, cmp.Or(s.authorizeMethod(credential, method), checkFields(request))
+}
+
+func setReadResponse(result *kaldenv1.ReadItemResult, finished *item) error {
+	if finished.err != nil {
+		return finished.err
+	}
+	var err error
+	switch call := finished.call.(type) {
+	case ledger.Call[*kaldenv1.Account]:
+		response := &kaldenv1.ReadItemResult_Account{}
+		response.Account, err = call.GetResult()
+		result.Response = response
+	case ledger.Call[*kaldenv1.ReadBalancesResponse]:
+		response := &kaldenv1.ReadItemResult_Balances{}
+		response.Balances, err = call.GetResult()
+		result.Response = response
+	case ledger.Call[*kaldenv1.ListEntriesResponse]:
+		response := &kaldenv1.ReadItemResult_Entries{}
+		response.Entries, err = call.GetResult()
+		result.Response = response
+	case ledger.Call[*kaldenv1.TransferResult]:
+		response := &kaldenv1.ReadItemResult_Request{}
+		response.Request, err = call.GetResult()
+		result.Response = response
+	case ledger.Call[*kaldenv1.TransferEvidence]:
+		response := &kaldenv1.ReadItemResult_Evidence{}
+		response.Evidence, err = call.GetResult()
+		result.Response = response
+	}
+	return err
+}

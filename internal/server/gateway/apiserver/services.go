@@ -1,0 +1,65 @@
+package apiserver
+
+import (
+	"context"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/admin"
+	"github.com/kalden/kalden/internal/server/gateway/authentication"
+)
+
+// listServices returns every service of the API.
+func (s *Server) listServices() []service {
+	return []service{
+		newService(&kaldenv1.Ledger_ServiceDesc, &ledgerService{Server: s}, ledgerRoles, kaldenv1.NewLedgerClient, kaldenv1.RegisterLedgerHandlerClient),
+		newService(&kaldenv1.Evidence_ServiceDesc, &evidenceService{Server: s}, evidenceRoles, kaldenv1.NewEvidenceClient, kaldenv1.RegisterEvidenceHandlerClient),
+		newService(&kaldenv1.Backup_ServiceDesc, &backupService{Server: s}, backupRoles, kaldenv1.NewBackupClient, kaldenv1.RegisterBackupHandlerClient),
+		newService(&kaldenv1.Admin_ServiceDesc, s.admin, admin.Roles, kaldenv1.NewAdminClient, kaldenv1.RegisterAdminHandlerClient),
+	}
+}
+
+// service is a gRPC service with its HTTP mapping and the role that each method needs.
+type service struct {
+	descriptor     *grpc.ServiceDesc
+	implementation any
+	roles          map[string]config.Role
+	registerHTTP   func(*runtime.ServeMux, grpc.ClientConnInterface) error
+}
+
+func newService[Client any](
+	descriptor *grpc.ServiceDesc, implementation any, roles map[string]config.Role,
+	newClient func(grpc.ClientConnInterface) Client, register func(context.Context, *runtime.ServeMux, Client) error,
+) service {
+	return service{descriptor, implementation, roles, func(mux *runtime.ServeMux, connection grpc.ClientConnInterface) error {
+		return register(context.Background(), mux, newClient(connection))
+	}}
+}
+
+// authenticateGRPC is a tap.ServerInHandle.
+func (s *Server) authenticateGRPC(ctx context.Context, info *tap.Info) (context.Context, error) {
+	client, _ := peer.FromContext(ctx)
+	connection := client.AuthInfo.(credentials.TLSInfo).State
+	authenticated, err := authentication.AuthenticateCaller(ctx, s.credentials, info.Header.Get("authorization"), &connection)
+	if err != nil {
+		s.metrics.authenticationFailureCount.Inc()
+	}
+	return authenticated, err
+}
+
+// authorizeMethod checks that credential has the role of method. A method without a role is denied.
+func (s *Server) authorizeMethod(credential *config.Credential, method string) error {
+	role, isListed := s.roles[method]
+	if !isListed {
+		return status.Errorf(codes.PermissionDenied, "no role permits %s", method)
+	}
+	return authentication.CheckRole(credential, role, method)
+}

@@ -1,0 +1,29 @@
+package apiserver
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/server/config"
+)
+
+func TestEveryUnaryMethodHasARole(t *testing.T) {
+	for _, registered := range (&Server{}).listServices() {
+		for _, method := range registered.descriptor.Methods {
+			require.Contains(t, registered.roles, "/"+registered.descriptor.ServiceName+"/"+method.MethodName)
+		}
+		// A stream passes no interceptor, so its handler must authorize each item itself.
+		if registered.descriptor != &kaldenv1.Ledger_ServiceDesc {
+			require.Empty(t, registered.descriptor.Streams, registered.descriptor.ServiceName)
+		}
+	}
+}
+
+func TestMethodWithoutRoleIsDenied(t *testing.T) {
+	err := (&Server{roles: ledgerRoles}).authorizeMethod(&config.Credential{Roles: config.AllRoles}, "/kalden.v1.Ledger/Unlisted")
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
+}

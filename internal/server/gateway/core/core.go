@@ -1,0 +1,93 @@
+// Package core holds the deterministic logic of a gateway, and the calls by which handlers reach it.
+package core
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/kv/router"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/transport"
+)
+
+// defaultSignatureBatchSize balances signing time against proof bytes (journal/batch-signatures.md).
+const defaultSignatureBatchSize = 16
+
+// Options configures a Core.
+type Options struct {
+	Loop    eventloop.Loop
+	Network transport.Network
+	Logger  *slog.Logger
+	Timing  protocol.Timing
+	// Seeds are the addresses of nodes that are asked for routes when no other node is known.
+	Seeds []string
+	// TailCount is the number of evidence tails that the cluster was created with. Zero means 1.
+	TailCount int
+	// RecordSigner signs evidence records, and CheckpointSigner checkpoints.
+	RecordSigner, CheckpointSigner *evidence.Signer
+	// WrapSender, if set, intercepts the operations of transactions. The stall benchmark uses it to
+	// stop a coordinator in the middle of its commits.
+	WrapSender func(protocol.Sender) protocol.Sender
+	// SignatureBatchSize is the most records under one signature. Zero selects the default.
+	SignatureBatchSize int
+}
+
+// Core is the logic of a gateway without its API server. It is deterministic, so the simulation
+// runs it unchanged. Its parts may be used only on the loop. It implements transport.Handler.
+type Core struct {
+	Loop         eventloop.Loop
+	Timing       protocol.Timing
+	Router       *router.Router
+	Oracle       *oracle.Client
+	Transactions *txn.Client
+	Sealer       *sealer.Sealer
+	Ledger       *ledger.Ledger
+}
+
+// New starts the parts of a gateway. Call it on the loop, or before the loop runs.
+func New(options Options) *Core {
+	loop, timing := options.Loop, options.Timing
+	core := &Core{Loop: loop, Timing: timing}
+	core.Router = router.New(router.Options{
+		Loop: loop, Network: options.Network, Timing: timing, Seeds: options.Seeds,
+		Directory: func(key []byte, deadline time.Duration, done func([]protocol.Route, error)) {
+			placement.LookupRoutes(core.Router, deadline, key, done)
+		},
+	})
+	core.Oracle = oracle.NewClient(loop, core.Router)
+	batchSize := cmp.Or(options.SignatureBatchSize, defaultSignatureBatchSize)
+	var sender protocol.Sender = core.Router
+	if options.WrapSender != nil {
+		sender = options.WrapSender(sender)
+	}
+	core.Transactions = txn.NewClient(txn.Options{
+		Loop: loop, Sender: sender, Oracle: core.Oracle, Timing: timing, TailCount: options.TailCount,
+		SignRecords:        func(records [][]byte) [][]byte { return options.RecordSigner.SignBatches(records, batchSize) },
+		SignatureBatchSize: batchSize,
+		CanSign:            func(startTimestamp uint64) bool { return core.Sealer.CanSign(startTimestamp) },
+	})
+	core.Sealer = sealer.Start(sealer.Options{
+		Loop: loop, Timing: timing, Logger: options.Logger, Transactions: core.Transactions,
+		RecordSigner: options.RecordSigner, CheckpointSigner: options.CheckpointSigner,
+	})
+	core.Ledger = ledger.New(core.Transactions, options.RecordSigner.GetKeyID())
+	return core
+}
+
+// HandleFrame implements transport.Handler. Nodes send a gateway nothing but responses.
+func (c *Core) HandleFrame(peer string, frame []byte) {
+	if frame[0] == protocol.FrameResponse {
+		c.Router.HandleFrame(peer, frame)
+	}
+}
+
+// HandleDisconnect implements transport.Handler.
+func (c *Core) HandleDisconnect(peer string) { c.Router.HandleDisconnect(peer) }
