@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/durable"
 )
 
 func addRootKeyFlag(command *cobra.Command) *string {
@@ -40,7 +40,7 @@ func newRotateKeyCommand() *cobra.Command {
 			return fmt.Errorf("--root-key=%q: %w", *rootKeyPath, err)
 		}
 		signer := evidence.CertifyKey(rootKey, evidence.GenerateKey(), previous.Purpose, previous.Name)
-		if err := renameio.WriteFile(args[0], evidence.EncodeSigner(signer), 0o600); err != nil {
+		if err := durable.WriteFile(args[0], evidence.EncodeSigner(signer), 0o600); err != nil {
 			return fmt.Errorf("write key file: %w", err)
 		}
 		summary := struct {

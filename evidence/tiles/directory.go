@@ -4,16 +4,15 @@ package tiles
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/durable"
 )
 
 // CheckpointPath is the path of the checkpoint within an export.
@@ -105,30 +104,20 @@ func (d Directory) ReadFile(path string) ([]byte, error) {
 
 // WriteFile implements Store.
 func (d Directory) WriteFile(path string, content []byte) error {
-	parent := filepath.Dir(d.joinPath(path))
-	if err := os.MkdirAll(parent, 0o750); err != nil {
+	if err := os.MkdirAll(filepath.Dir(d.joinPath(path)), 0o750); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(d.joinPath(path), content, 0o640, renameio.WithTempDir(parent)); err != nil {
+	if err := durable.WriteFile(d.joinPath(path), content, 0o640); err != nil {
 		return err
 	}
-	// The rename, and each directory that was created, is durable only once its parent is synced.
-	for path != "." {
+	// Every ancestor is synced: a concurrent call or a killed export may have created it without syncing.
+	for path = filepath.Dir(path); path != "."; {
 		path = filepath.Dir(path)
-		if err := Directory(d.joinPath(path)).Sync(); err != nil {
+		if err := durable.SyncDirectory(d.joinPath(path)); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// Sync makes the names in the directory durable.
-func (d Directory) Sync() error {
-	directory, err := os.Open(string(d))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // RemoveAll implements Store.

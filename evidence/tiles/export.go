@@ -14,6 +14,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/durable"
 )
 
 const exportWorkerCount = 8
@@ -70,7 +71,7 @@ func Export(ctx context.Context, store Store, options ExportOptions) (ExportResu
 
 // AcquireLock creates the directory and excludes other exports until the result is closed.
 func (d Directory) AcquireLock() (*os.File, error) {
-	if err := os.MkdirAll(string(d), 0o750); err != nil {
+	if err := durable.MkdirAll(string(d), 0o750); err != nil {
 		return nil, err
 	}
 	file, err := os.Open(string(d))
@@ -203,23 +204,20 @@ func (e *export) copyBundle(ctx context.Context, bundle Tile) ([]tlog.Hash, erro
 	return hashes, e.store.WriteFile(bundle.GetLeafTile().GetPath(), EncodeHashes(hashes))
 }
 
-// removeSupersededTiles removes the partial tiles that only the previous checkpoint needed.
+// removeSupersededTiles removes the partial versions of the tiles that have become full. tlog-tiles requires
+// the partial tiles of every published checkpoint until then, when a reader can fall back to the full tile.
 func (e *export) removeSupersededTiles() error {
 	current := listPartialTiles(e.checkpoint.TreeSize)
 	for _, tile := range listPartialTiles(e.previous.TreeSize) {
-		if slices.Contains(current, tile) {
+		if slices.ContainsFunc(current, func(other Tile) bool { return other.Level == tile.Level && other.Index == tile.Index }) {
 			continue
 		}
 		paths := []string{tile.GetPath()}
 		if tile.Level == 0 {
 			paths = append(paths, GetBundle(tile.Index, e.previous.TreeSize).GetPath())
 		}
-		isStillPartial := slices.ContainsFunc(current, func(other Tile) bool { return other.Level == tile.Level && other.Index == tile.Index })
 		for _, path := range paths {
-			if !isStillPartial {
-				path = filepath.Dir(path)
-			}
-			if err := e.store.RemoveAll(path); err != nil {
+			if err := e.store.RemoveAll(filepath.Dir(path)); err != nil {
 				return err
 			}
 		}

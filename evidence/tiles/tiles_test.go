@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -45,18 +47,25 @@ func TestPathsFollowTheSpecification(t *testing.T) {
 	require.Equal(t, "tile/entries/x001/000.p/112", tiles.GetBundle(1000, 256112).GetPath())
 }
 
-func TestIncrementalExportEqualsFullExport(t *testing.T) {
+// The export holds exactly the files of all its checkpoints, except the partial tiles whose full tile exists.
+func TestIncrementalExportServesEveryCheckpoint(t *testing.T) {
 	directory := tiles.Directory(t.TempDir())
-	previousSize := 0
+	previousSize, expectedFiles := 0, map[string]string{}
 	for _, treeSize := range []int{0, 3, 3, 200, 256, 700, 65536, 65537, 66000} {
-		result, err := directory.Export(t.Context(), newOpaqueLog(treeSize).GetExportOptions())
+		log := newOpaqueLog(treeSize)
+		result, err := directory.Export(t.Context(), log.GetExportOptions())
 		require.NoError(t, err)
 		require.EqualValues(t, previousSize, result.PreviousTreeSize)
 		previousSize = treeSize
+
+		maps.Copy(expectedFiles, readFiles(t, tiles.Directory(log.Export(t))))
+		maps.DeleteFunc(expectedFiles, func(path, _ string) bool {
+			fullPath, _, isPartial := strings.Cut(path, ".p/")
+			return isPartial && expectedFiles[fullPath] != ""
+		})
+		require.Equal(t, expectedFiles, readFiles(t, directory), "treeSize=%d", treeSize)
 	}
-	files := readFiles(t, directory)
-	require.Equal(t, readFiles(t, tiles.Directory(newOpaqueLog(66000).Export(t))), files)
-	require.Contains(t, files, "tile/2/000.p/1")
+	require.Contains(t, expectedFiles, "tile/2/000.p/1")
 }
 
 func TestInterruptedExportResumes(t *testing.T) {
@@ -101,7 +110,9 @@ func TestExportRefusesALogThatDoesNotExtendIt(t *testing.T) {
 
 	_, err = directory.Export(t.Context(), newOpaqueLog(1000).GetExportOptions())
 	require.NoError(t, err)
-	require.Equal(t, readFiles(t, tiles.Directory(newOpaqueLog(1000).Export(t))), readFiles(t, directory))
+	expectedFiles := readFiles(t, tiles.Directory(newOpaqueLog(1000).Export(t)))
+	expectedFiles["tile/1/000.p/1"] = filesBefore["tile/1/000.p/1"]
+	require.Equal(t, expectedFiles, readFiles(t, directory))
 }
 
 func FuzzDecodeBundle(f *testing.F) {

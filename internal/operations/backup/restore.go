@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/base/durable"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/server/config"
@@ -88,7 +88,7 @@ func createWorkDirectory(directory string) error {
 	if _, err := os.Lstat(directory); !errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(err, fmt.Errorf("directory=%q exists; a restore only creates a new one", directory))
 	}
-	if err := os.MkdirAll(filepath.Dir(directory), config.DirectoryMode); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(directory), config.DirectoryMode); err != nil {
 		return err
 	}
 	err := os.Mkdir(directory+workSuffix, config.DirectoryMode)
@@ -202,13 +202,10 @@ func (r *restoration) publishCluster(directory string) error {
 	if err == nil && !r.AllowsFork {
 		err = r.fenceOldCluster(directory)
 	}
-	if err == nil {
-		err = os.Rename(string(r.cluster), directory)
-	}
 	if err != nil {
 		return err
 	}
-	return tiles.Directory(filepath.Dir(directory)).Sync()
+	return durable.Rename(string(r.cluster), directory)
 }
 
 // fenceOldCluster ensures that the old cluster releases no checkpoint after the restored one.
@@ -232,6 +229,6 @@ func syncDirectoryTree(root string) error {
 		if err != nil || !entry.IsDir() {
 			return err
 		}
-		return tiles.Directory(path).Sync()
+		return durable.SyncDirectory(path)
 	})
 }

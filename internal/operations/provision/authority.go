@@ -12,6 +12,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/kalden/kalden/internal/base/durable"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -89,7 +90,7 @@ func (p *keyPair) encodeCertificate() []byte {
 }
 
 func (p *keyPair) writeCertificate(path string) error {
-	return config.WriteFile(path, p.encodeCertificate(), config.PublicMode)
+	return durable.WriteFile(path, p.encodeCertificate(), config.PublicMode)
 }
 
 func (p *keyPair) writeSecret(path string) error {
@@ -98,5 +99,5 @@ func (p *keyPair) writeSecret(path string) error {
 		return fmt.Errorf("encode the key for %s: %w", path, err)
 	}
 	content := append(p.encodeCertificate(), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
-	return config.WriteFile(path, content, config.SecretMode)
+	return durable.WriteFile(path, content, config.SecretMode)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/durable"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -54,7 +55,7 @@ func (l Layout) CreateWithContent(topology Topology, content Content) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(string(l), config.DirectoryMode); err != nil {
+	if err := durable.MkdirAll(string(l), config.DirectoryMode); err != nil {
 		return err
 	}
 	for _, name := range []string{operatorDirectory, nodesDirectory, gatewaysDirectory, clientsDirectory, clusterFile} {
@@ -112,7 +113,7 @@ func planManifests(topology *Topology, splitKeys [][]byte) ([]multiraft.Manifest
 
 func (d *Directory) createOperatorFiles() (err error) {
 	// Mkdir fails for the second of two commands that run at the same time.
-	if err := os.Mkdir(filepath.Join(string(d.Layout), operatorDirectory), config.DirectoryMode); err != nil {
+	if err := durable.Mkdir(filepath.Join(string(d.Layout), operatorDirectory), config.DirectoryMode); err != nil {
 		return err
 	}
 	d.authorities = map[Authority]*keyPair{}
@@ -126,9 +127,9 @@ func (d *Directory) createOperatorFiles() (err error) {
 	}
 	checkpointSigner := evidence.CertifyKey(d.rootKey, evidence.GenerateKey(), evidence.PurposeCheckpoints, "checkpoints")
 	return errors.Join(
-		config.WriteFile(d.GetRootKeyFile(), evidence.EncodePrivateKey(d.rootKey), config.SecretMode),
-		config.WriteFile(d.getOperatorFile(evidenceKeyFile), evidence.EncodePublicKey(evidence.GetPublicKey(d.rootKey)), config.PublicMode),
-		config.WriteFile(d.getOperatorFile(checkpointKeyFile), evidence.EncodeSigner(checkpointSigner), config.SecretMode),
+		durable.WriteFile(d.GetRootKeyFile(), evidence.EncodePrivateKey(d.rootKey), config.SecretMode),
+		durable.WriteFile(d.getOperatorFile(evidenceKeyFile), evidence.EncodePublicKey(evidence.GetPublicKey(d.rootKey)), config.PublicMode),
+		durable.WriteFile(d.getOperatorFile(checkpointKeyFile), evidence.EncodeSigner(checkpointSigner), config.SecretMode),
 		config.WriteJSON(d.getOperatorFile(credentialsFile), config.CredentialsFile{Version: config.FormatVersion}, config.SecretMode),
 	)
 }

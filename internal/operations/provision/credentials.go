@@ -5,10 +5,10 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
+	"github.com/kalden/kalden/internal/base/durable"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -40,7 +40,7 @@ func (d *Directory) CreateCredential(name, identity string, roles []config.Role,
 	}
 
 	directory := filepath.Dir(d.GetClusterFile(name))
-	if err := os.MkdirAll(directory, config.DirectoryMode); err != nil {
+	if err := durable.MkdirAll(directory, config.DirectoryMode); err != nil {
 		return err
 	}
 	cluster := config.Cluster{Version: config.FormatVersion, CAFile: apiCAFile, EvidenceKeyFile: evidenceKeyFile}

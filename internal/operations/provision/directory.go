@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/durable"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -128,5 +129,5 @@ func (d *Directory) copyOperatorFile(name, directory string, mode fs.FileMode) e
 	if err != nil {
 		return err
 	}
-	return config.WriteFile(filepath.Join(directory, name), content, mode)
+	return durable.WriteFile(filepath.Join(directory, name), content, mode)
 }

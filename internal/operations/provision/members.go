@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/durable"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/server/config"
 )
@@ -91,7 +91,7 @@ func (d *Directory) RenewCertificates(names []string) (directories []string, err
 }
 
 func (d *Directory) createNode(member Member) error {
-	if err := os.MkdirAll(GetDataDirectory(d.GetNodeDirectory(member.Name)), config.DirectoryMode); err != nil {
+	if err := durable.MkdirAll(GetDataDirectory(d.GetNodeDirectory(member.Name)), config.DirectoryMode); err != nil {
 		return err
 	}
 	return errors.Join(
@@ -103,7 +103,7 @@ func (d *Directory) createNode(member Member) error {
 
 func (d *Directory) createGateway(member Member) error {
 	directory := d.GetGatewayDirectory(member.Name)
-	if err := os.MkdirAll(directory, config.DirectoryMode); err != nil {
+	if err := durable.MkdirAll(directory, config.DirectoryMode); err != nil {
 		return err
 	}
 	signer := evidence.CertifyKey(d.rootKey, evidence.GenerateKey(), evidence.PurposeRecords, member.Name)
@@ -111,7 +111,7 @@ func (d *Directory) createGateway(member Member) error {
 		d.writeTrusted(ClusterAuthority, directory),
 		d.writeTrusted(APIAuthority, directory),
 		d.issueGatewayCertificates(member),
-		config.WriteFile(filepath.Join(directory, signingKeyFile), evidence.EncodeSigner(signer), config.SecretMode),
+		durable.WriteFile(filepath.Join(directory, signingKeyFile), evidence.EncodeSigner(signer), config.SecretMode),
 		d.copyOperatorFile(checkpointKeyFile, directory, config.SecretMode),
 		d.copyOperatorFile(evidenceKeyFile, directory, config.PublicMode),
 		d.copyOperatorFile(credentialsFile, directory, config.SecretMode),

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/kalden/kalden/internal/base/durable"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -68,7 +69,7 @@ func (d *Directory) ReissueCertificates(authority Authority) (paths []string, er
 	if d.hasAuthorityFile(authority, nextSuffix) {
 		err = d.authorities[authority].writeCertificate(d.getAuthorityFile(authority, previousSuffix))
 		if err == nil {
-			err = os.Rename(d.getAuthorityFile(authority, nextSuffix), d.getAuthorityFile(authority, signingSuffix))
+			err = durable.Rename(d.getAuthorityFile(authority, nextSuffix), d.getAuthorityFile(authority, signingSuffix))
 		}
 		if err == nil {
 			d.authorities[authority], err = loadKeyPair(d.getAuthorityFile(authority, signingSuffix))
@@ -121,7 +122,7 @@ func (d *Directory) DropPreviousAuthority(authority Authority) ([]string, error)
 	if err != nil {
 		return nil, err
 	}
-	return paths, os.Remove(d.getAuthorityFile(authority, previousSuffix))
+	return paths, durable.Remove(d.getAuthorityFile(authority, previousSuffix))
 }
 
 // distributeTrusted makes every process and client that uses authority trust the CAs with suffixes.
@@ -177,7 +178,7 @@ func (d *Directory) writeAuthorities(authority Authority, directory string, suff
 		}
 		trusted.Write((&keyPair{certificate: certificate}).encodeCertificate())
 	}
-	return config.WriteFile(filepath.Join(directory, string(authority)+trustedSuffix), trusted.Bytes(), config.PublicMode)
+	return durable.WriteFile(filepath.Join(directory, string(authority)+trustedSuffix), trusted.Bytes(), config.PublicMode)
 }
 
 // processCertificate is the key pair file of a process.

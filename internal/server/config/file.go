@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
+	"github.com/kalden/kalden/internal/base/durable"
 )
 
 // FormatVersion is the version of every file that this package reads and writes.
@@ -85,18 +85,13 @@ func checkDuplicateFields(decoder *json.Decoder) error {
 	return err
 }
 
-// WriteJSON atomically replaces the file at path with the indented encoding of value.
+// WriteJSON atomically and durably replaces the file at path with the indented encoding of value.
 func WriteJSON(path string, value any, mode os.FileMode) error {
 	content, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return WriteFile(path, append(content, '\n'), mode)
-}
-
-// WriteFile atomically and durably replaces the file at path.
-func WriteFile(path string, content []byte, mode os.FileMode) error {
-	return renameio.WriteFile(path, content, mode, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(mode))
+	return durable.WriteFile(path, append(content, '\n'), mode)
 }
 
 // resolvePaths makes each non-empty path absolute, starting at the directory of filePath.

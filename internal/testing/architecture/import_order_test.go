@@ -20,7 +20,8 @@ const (
 // layers lists the components from the bottom up. A component is a directory with those of its
 // subdirectories that are not listed, and imports only components of lower layers.
 var layers = [][]string{
-	// The public packages are at the bottom, so they import nothing from internal/.
+	{"internal/base/durable"},
+	// The public packages come next, so they import nothing of the database.
 	{"api", "evidence"},
 	{"client"},
 	// These judge the database from outside, so they share no code with it.
