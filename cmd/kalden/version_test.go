@@ -42,7 +42,7 @@ func replaceFile(t *testing.T, path string, change func(content string) string) 
 }
 
 func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
-	require.Subset(t, runKaldenJSON(t, "version"), map[string]any{"storage_format": 1.0, "wire_version": 1.0, "configuration_version": 1.0})
+	require.Subset(t, runKaldenJSON(t, "version"), map[string]any{"storage_format": 1.0, "wire_version": 2.0, "configuration_version": 1.0})
 	local := startAdminCluster(t, 1)
 	node, gateway := local.Nodes[0], local.Gateways[0]
 	runKalden(t, "account", "open", "bank", "--currency", "EUR", "--allow-negative")
@@ -58,7 +58,7 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "kalden\x00\x01", string(received))
 		waitUntil(t, "the node has logged the refusal", func() bool {
-			return strings.Contains(node.ReadLogTail(100), "peer has wire version=2, newer than version=1 of this binary: upgrade this process")
+			return strings.Contains(node.ReadLogTail(100), "peer has wire version=3, newer than version=2 of this binary: upgrade this process")
 		})
 	})
 

@@ -20,7 +20,7 @@ const (
 )
 
 // WireVersion covers the framing and the contents of all frames.
-const WireVersion = 1
+const WireVersion = 2
 
 const (
 	// After the TLS handshake each side sends helloMagic and its wire version as 2 bytes.

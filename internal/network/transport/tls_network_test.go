@@ -146,7 +146,8 @@ func TestWrongCertificateIsRefused(t *testing.T) {
 func TestInvalidStreamIsClosed(t *testing.T) {
 	hello := binary.BigEndian.AppendUint16([]byte(helloMagic), WireVersion)
 	for expectedMessage, stream := range map[string][]byte{
-		"wire version=2, newer than version=1": binary.BigEndian.AppendUint16([]byte(helloMagic), WireVersion+1),
+		"wire version=3, newer than version=2": binary.BigEndian.AppendUint16([]byte(helloMagic), WireVersion+1),
+		"wire version=1, older than version=2": binary.BigEndian.AppendUint16([]byte(helloMagic), WireVersion-1),
 		"not the node protocol":                []byte("GET / HT"),
 		"frame size=0 ":                        binary.BigEndian.AppendUint32(bytes.Clone(hello), 0),
 		"frame size=67108865 ":                 binary.BigEndian.AppendUint32(bytes.Clone(hello), MaxFrameSize+1),
