@@ -42,14 +42,14 @@ type connection struct {
 }
 
 // openConnection authenticates socket, or logs the failure, closes socket and returns nil.
-// dialedAddress is empty for an accepted socket.
-func (n *TLSNetwork) openConnection(socket net.Conn, dialedAddress string) *connection {
+// dialedAddress is empty for an accepted socket. The connection closes when ctx ends.
+func (n *TLSNetwork) openConnection(ctx context.Context, socket net.Conn, dialedAddress string) *connection {
 	link := &connection{
 		socket:     &bufferedSocket{Conn: socket, stream: socket},
 		isOutbound: dialedAddress != "",
 		wakeup:     make(chan struct{}, 1),
 	}
-	link.ctx, link.close = context.WithCancel(n.ctx)
+	link.ctx, link.close = context.WithCancel(ctx)
 	context.AfterFunc(link.ctx, func() { _ = socket.Close() })
 	err := setUnacknowledgedTimeout(socket, n.options.Timing.Apply(unacknowledgedTimeout))
 	if err == nil {

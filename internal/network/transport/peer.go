@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/base/wait"
+	"github.com/kalden/kalden/internal/network/inbound"
 )
 
 const (
@@ -68,7 +69,7 @@ func (n *TLSNetwork) serveOutbound(remote *peer, delay time.Duration) {
 	socket, dialErr := dialer.DialContext(n.ctx, "tcp", remote.name)
 	var link *connection
 	if dialErr == nil {
-		link = n.openConnection(socket, remote.name)
+		link = n.openConnection(n.ctx, socket, remote.name)
 	}
 
 	n.mutex.Lock()
@@ -93,11 +94,13 @@ func (n *TLSNetwork) serveOutbound(remote *peer, delay time.Duration) {
 }
 
 // serveInbound authenticates an accepted socket and serves it until it closes.
-func (n *TLSNetwork) serveInbound(socket net.Conn) {
-	link := n.openConnection(socket, "")
+func (n *TLSNetwork) serveInbound(accepted *inbound.Connection) {
+	defer accepted.Close()
+	link := n.openConnection(accepted.Context, accepted.Conn, "")
 	if link == nil {
 		return
 	}
+	accepted.RecordUse(link.identity)
 	n.mutex.Lock()
 	name := link.identity
 	if !IsNode(name) {
@@ -124,6 +127,8 @@ func (n *TLSNetwork) attachLocked(remote *peer, link *connection) {
 }
 
 func (n *TLSNetwork) serveConnection(remote *peer, link *connection) {
+	// The next handshake checks the certificate that the peer has by then.
+	defer time.AfterFunc(time.Until(GetChainExpiry(link.secured.ConnectionState().VerifiedChains[0])), link.close).Stop()
 	n.goroutines.Go(func() { n.writeFrames(remote, link) })
 	if link.polled != nil {
 		n.pollFrames(remote.name, link)

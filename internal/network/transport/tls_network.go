@@ -16,6 +16,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/wait"
+	"github.com/kalden/kalden/internal/network/inbound"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -30,6 +31,8 @@ const (
 	maxUnhandledBytes = 2 * MaxFrameSize
 	// frameOverhead is the memory that a queued frame uses in addition to its bytes.
 	frameOverhead = 64
+	// maxInboundCount applies unless it exceeds half of the file descriptors. The rest are for files and dials.
+	maxInboundCount = 4096
 	// acceptRetryInterval follows a failed Accept, as when the process is out of file descriptors.
 	acceptRetryInterval = 50 * time.Millisecond
 )
@@ -54,6 +57,7 @@ type TLSNetwork struct {
 	options        Options
 	tlsConfig      *tls.Config
 	idleTimeout    time.Duration
+	inbound        *inbound.Limiter
 	unhandledBytes *semaphore.Weighted
 	warnings       rate.Sometimes
 	goroutines     sync.WaitGroup
@@ -84,6 +88,7 @@ func New(options Options) *TLSNetwork {
 		options:        options,
 		tlsConfig:      newTLSConfig(options.TLS),
 		idleTimeout:    options.Timing.Apply(idleTimeout),
+		inbound:        inbound.NewLimiter(min(maxInboundCount, inbound.GetDescriptorLimit()/2)),
 		unhandledBytes: semaphore.NewWeighted(maxUnhandledBytes),
 		warnings:       rate.Sometimes{First: 5, Interval: 5 * time.Second},
 		peers:          make(map[string]*peer),
@@ -124,7 +129,8 @@ func (n *TLSNetwork) acceptConnections(listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			n.goroutines.Go(func() { n.serveInbound(socket) })
+			accepted := n.inbound.AddConnection(n.ctx, socket)
+			n.goroutines.Go(func() { n.serveInbound(accepted) })
 		case n.ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):

@@ -71,21 +71,26 @@ func TestCredentialsFollowTheFile(t *testing.T) {
 			time.Sleep(reloadInterval)
 		}
 
+		requireResult := func(credential *Credential, err error) *Credential {
+			require.NoError(t, err)
+			return credential
+		}
+
 		writeCredentials(byToken, byCertificate)
 		credentials, err := OpenCredentials(path)
 		require.NoError(t, err)
-		require.Equal(t, &byToken, credentials.FindToken("token"))
-		require.Equal(t, &byCertificate, credentials.FindCertificate(certificate))
-		require.Nil(t, credentials.FindToken("other"))
-		require.Nil(t, credentials.FindToken(string(certificate.Raw)), "a certificate is public, so it must not work as a token")
+		require.Equal(t, &byToken, requireResult(credentials.FindToken("token")))
+		require.Equal(t, &byCertificate, requireResult(credentials.FindCertificate(certificate)))
+		require.Nil(t, requireResult(credentials.FindToken("other")))
+		require.Nil(t, requireResult(credentials.FindToken(string(certificate.Raw))), "a certificate is public, so it must not work as a token")
 
 		writeCredentials(byCertificate)
-		require.Nil(t, credentials.FindToken("token"))
+		require.Nil(t, requireResult(credentials.FindToken("token")))
 
 		byToken.Roles = []Role{"superuser"}
 		writeCredentials(byToken)
-		require.Nil(t, credentials.FindToken("token"))
-		require.NotNil(t, credentials.FindCertificate(certificate), "an invalid file must leave the previous one in use")
+		_, err = credentials.FindCertificate(certificate)
+		require.ErrorContains(t, err, `"superuser"`, "an invalid file must not leave a removed credential in use")
 		_, err = OpenCredentials(path)
 		require.ErrorContains(t, err, `"superuser"`)
 	})

@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -101,8 +100,8 @@ type credentialKey struct {
 
 type credentialIndex map[credentialKey]*Credential
 
-// Credentials authenticates clients against a credentials file, which it reads again within a
-// second of a change. It is safe for concurrent use.
+// Credentials authenticates clients against a credentials file, which it reads again after a
+// change. While it cannot, every method fails: the change may be a revocation. It is safe for concurrent use.
 type Credentials struct{ index *reloader[credentialIndex] }
 
 // OpenCredentials reads the credentials file at path.
@@ -134,16 +133,28 @@ func loadCredentialIndex(path string) (*credentialIndex, error) {
 }
 
 // ListCredentials returns the accepted credentials, in no particular order.
-func (c *Credentials) ListCredentials() iter.Seq[*Credential] {
-	return maps.Values(*c.index.getValue())
+func (c *Credentials) ListCredentials() ([]*Credential, error) {
+	index, err := c.index.getValue()
+	if err != nil {
+		return nil, err
+	}
+	return slices.Collect(maps.Values(*index)), nil
 }
 
 // FindToken returns the credential of a bearer token, or nil.
-func (c *Credentials) FindToken(token string) *Credential {
-	return (*c.index.getValue())[credentialKey{digest: sha256.Sum256([]byte(token))}]
+func (c *Credentials) FindToken(token string) (*Credential, error) {
+	return c.findCredential(credentialKey{digest: sha256.Sum256([]byte(token))})
 }
 
 // FindCertificate returns the credential of a client certificate that TLS has verified, or nil.
-func (c *Credentials) FindCertificate(certificate *x509.Certificate) *Credential {
-	return (*c.index.getValue())[credentialKey{isCertificate: true, digest: sha256.Sum256(certificate.Raw)}]
+func (c *Credentials) FindCertificate(certificate *x509.Certificate) (*Credential, error) {
+	return c.findCredential(credentialKey{isCertificate: true, digest: sha256.Sum256(certificate.Raw)})
+}
+
+func (c *Credentials) findCredential(key credentialKey) (*Credential, error) {
+	index, err := c.index.getValue()
+	if err != nil {
+		return nil, err
+	}
+	return (*index)[key], nil
 }

@@ -7,39 +7,63 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
-// reloadInterval is the shortest time between two checks of a reloader's files.
-const reloadInterval = time.Second
+// reloadInterval is the longest time for which a reloader returns a value after its files have changed.
+const reloadInterval = 100 * time.Millisecond
 
 // reloader caches a value that is parsed from files, and parses it again after they change. It is
-// safe for concurrent use. A change that does not parse is logged, and the previous value stays.
+// safe for concurrent use.
 type reloader[T any] struct {
-	paths []string
-	load  func() (*T, error)
-	value atomic.Pointer[T]
-	// nextCheck is an offset from created, so that it follows the monotonic clock.
-	created   time.Time
-	nextCheck atomic.Int64
+	paths  []string
+	load   func() (*T, error)
+	latest atomic.Pointer[reloadResult[T]]
 
+	// mutex is held during a check, and guards the fields below.
 	mutex     sync.Mutex
+	value     *T
 	fileInfos []os.FileInfo
+	errorLog  rate.Sometimes
+}
+
+type reloadResult[T any] struct {
+	value *T
+	err   error
+	// checkTime precedes the first access to the files, and has a monotonic reading.
+	checkTime time.Time
 }
 
 func newReloader[T any](load func() (*T, error), paths ...string) (*reloader[T], error) {
-	r := &reloader[T]{paths: paths, load: load, created: time.Now()}
-	return r, r.reloadFiles()
+	r := &reloader[T]{paths: paths, load: load, errorLog: rate.Sometimes{Interval: 10 * time.Second}}
+	return r, r.checkFiles().err
 }
 
-func (r *reloader[T]) getValue() *T {
-	if now := time.Since(r.created); int64(now) >= r.nextCheck.Load() && r.mutex.TryLock() {
-		defer r.mutex.Unlock()
-		r.nextCheck.Store(int64(now + reloadInterval))
-		if err := r.reloadFiles(); err != nil {
-			slog.Error("reload failed; the previous contents stay in use", "paths", r.paths, "error", err)
+// getValue returns the contents that the files had at most reloadInterval before the call. Every
+// caller waits for a check that is due, since the last one may be hours old. If the files could not
+// be loaded, it returns the error with the last value that could.
+func (r *reloader[T]) getValue() (*T, error) {
+	callTime, result := time.Now(), r.latest.Load()
+	if callTime.Sub(result.checkTime) < reloadInterval {
+		return result.value, result.err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if result = r.latest.Load(); callTime.Sub(result.checkTime) >= reloadInterval {
+		if result = r.checkFiles(); result.err != nil {
+			r.errorLog.Do(func() { slog.Error("reload failed", "paths", r.paths, "error", result.err) })
 		}
 	}
-	return r.value.Load()
+	return result.value, result.err
+}
+
+func (r *reloader[T]) checkFiles() *reloadResult[T] {
+	result := &reloadResult[T]{checkTime: time.Now()}
+	result.err = r.reloadFiles()
+	result.value = r.value
+	r.latest.Store(result)
+	return result
 }
 
 func (r *reloader[T]) reloadFiles() error {
@@ -57,8 +81,7 @@ func (r *reloader[T]) reloadFiles() error {
 	if err != nil {
 		return err
 	}
-	r.fileInfos = fileInfos
-	r.value.Store(value)
+	r.value, r.fileInfos = value, fileInfos
 	return nil
 }
 

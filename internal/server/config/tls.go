@@ -48,16 +48,21 @@ func (f TLSFiles) loadConfig(clientAuth tls.ClientAuthType, minVersion uint16) (
 	if err != nil {
 		return nil, fmt.Errorf("load certificate_file=%q key_file=%q: %w", f.CertificateFile, f.KeyFile, err)
 	}
+	// After a failed reload the previous certificate stays in use: it grants nobody access to this process.
+	getCertificate := func() *tls.Certificate {
+		pair, _ := certificate.getValue()
+		return pair
+	}
 	return &tls.Config{
 		MinVersion: minVersion,
 		RootCAs:    authorities,
 		ClientCAs:  authorities,
 		ClientAuth: clientAuth,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return certificate.getValue(), nil
+			return getCertificate(), nil
 		},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return certificate.getValue(), nil
+			return getCertificate(), nil
 		},
 	}, nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -15,12 +16,14 @@ import (
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/inbound"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/server/monitoring"
 )
 
 const (
-	sampleInterval = time.Second
+	maxMonitoringConnectionCount = 64
+	sampleInterval               = time.Second
 	// maxSampleAge is the age of the latest sample from which the loop counts as blocked.
 	maxSampleAge = 5 * time.Second
 )
@@ -60,9 +63,13 @@ func serveMonitoring(ctx context.Context, address string, clusterTLS *tls.Config
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.Handle("GET /healthz", newCheckHandler(func() bool { return latest.Load().isLive() }))
 	mux.Handle("GET /readyz", newCheckHandler(func() bool { return latest.Load().isReady() }))
-	server := &http.Server{Addr: address, Handler: mux, ReadHeaderTimeout: 5 * time.Second}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil {
+		return fmt.Errorf("monitoring_address: %w", err)
+	}
+	server := &http.Server{Handler: mux, ReadTimeout: 5 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(inbound.LimitListener(listener, maxMonitoringConnectionCount)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("monitoring_address: %w", err)
 	}
 	return nil

@@ -34,7 +34,8 @@ func (c StatusCollector) Collect(output chan<- prometheus.Metric) {
 	addGauge := func(name, help string, value float64) { addMetric(prometheus.GaugeValue, name, help, value) }
 
 	expiryByName := map[string]time.Time{} // An edited file may repeat a name.
-	for credential := range c.Credentials.ListCredentials() {
+	credentials, _ := c.Credentials.ListCredentials()
+	for _, credential := range credentials {
 		if !credential.CertificateExpiry.IsZero() {
 			expiryByName[credential.Name] = credential.CertificateExpiry
 		}

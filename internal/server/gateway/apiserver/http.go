@@ -84,7 +84,7 @@ func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
 		_, _ = writer.Write(api.OpenAPIDocument)
 	})
 	mux.HandleFunc("GET /healthz", h.newProbe(func() error { return nil }))
-	mux.HandleFunc("GET /readyz", h.newProbe(s.checkReadiness))
+	mux.HandleFunc("GET /readyz", h.requireCredentialsFile(h.newProbe(s.checkReadiness)))
 	mux.Handle("GET /metrics", h.requireCredential(authentication.AnyRole, promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{})))
 	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace} {
 		mux.Handle("/debug/pprof/"+name, h.requireCredential(config.RoleAdmin, handler))
@@ -105,12 +105,23 @@ func (h *httpAPI) newProbe(check func() error) http.HandlerFunc {
 	}
 }
 
+// requireCredentialsFile fails a probe while no client can be authenticated. It reads a file, so it
+// does not run on the loop.
+func (h *httpAPI) requireCredentialsFile(probe http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if _, err := h.credentials.ListCredentials(); err != nil {
+			http.Error(writer, status.Convert(authentication.ErrCredentialsUnavailable).Message(), http.StatusServiceUnavailable)
+			return
+		}
+		probe(writer, request)
+	}
+}
+
 // requireCredential passes on the requests whose credential has role.
 func (h *httpAPI) requireCredential(role config.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		ctx, err := authentication.AuthenticateCaller(request.Context(), h.credentials, request.Header.Values("Authorization"), getTLSState(request.Context()))
+		ctx, err := h.authenticateCaller(request.Context(), request.Header.Values("Authorization"))
 		if err != nil {
-			h.metrics.authenticationFailureCount.Inc()
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 		} else {
 			err = authentication.CheckRole(authentication.GetCaller(ctx).Credential, role, request.URL.Path)

@@ -12,6 +12,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/server/gateway/admission"
+	"github.com/kalden/kalden/internal/server/gateway/authentication"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
@@ -132,7 +133,7 @@ func buildTransferFailure(requestKey string, err error) *kaldenv1.TransferResult
 		result.Reason = kaldenv1.Reason_OVERLOADED
 	case errors.Is(err, admission.ErrQueueDeadline):
 		result.Reason = kaldenv1.Reason_DEADLINE_EXCEEDED
-	case !errors.Is(err, errShuttingDown) && !errors.Is(err, errIncompleteBody):
+	case !errors.Is(err, errShuttingDown) && !errors.Is(err, errIncompleteBody) && !errors.Is(err, authentication.ErrCredentialsUnavailable):
 		result.Outcome, result.Reason = kaldenv1.Outcome_UNKNOWN, kaldenv1.Reason_DEADLINE_EXCEEDED
 	}
 	return result

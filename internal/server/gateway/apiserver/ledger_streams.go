@@ -107,7 +107,9 @@ func (s *Server) checkStreamMessage(ctx context.Context, message proto.Message, 
 	if err := cmp.Or(ledger.ValidateBatchSize("items", itemCount), checkFields(message)); err != nil {
 		return nil, err
 	}
-	return authentication.GetCaller(ctx).FindCredential()
+	caller := authentication.GetCaller(ctx)
+	getConnection(ctx).socket.RecordUse(caller.Identity)
+	return caller.FindCredential()
 }
 
 func (i *item) setStreamFields(id uint64, timeoutMilliseconds uint32, now time.Duration) {

@@ -17,10 +17,14 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/credentials"
+
+	"github.com/kalden/kalden/internal/network/inbound"
 )
 
 const (
-	handshakeTimeout = 10 * time.Second
+	// maxConnectionCount applies unless it exceeds half of the file descriptors. The rest are for nodes and files.
+	maxConnectionCount = 10_000
+	handshakeTimeout   = 10 * time.Second
 	// idleTimeout closes a connection that sends no request.
 	idleTimeout = 2 * time.Minute
 	// maxPrefixBytes bounds what a client sends up to its first request header and the
@@ -35,6 +39,8 @@ const (
 // apiConnection is an established TLS connection whose first bytes can be read again.
 type apiConnection struct {
 	net.Conn
+	// socket is the connection beneath TLS.
+	socket   *inbound.Connection
 	prefix   []byte
 	tlsState tls.ConnectionState
 }
@@ -80,6 +86,7 @@ func (q *connectionQueue) Addr() net.Addr { return q.address }
 // splitConnections accepts TLS connections until listener is closed, and assigns each to gRPC or
 // to HTTP by its first request. gRPC's own server is several times faster than gRPC over net/http.
 func splitConnections(ctx context.Context, listener net.Listener, settings *tls.Config, grpcQueue, httpQueue *connectionQueue) {
+	listener = inbound.LimitListener(listener, min(maxConnectionCount, inbound.GetDescriptorLimit()/2))
 	settings = settings.Clone()
 	settings.NextProtos = []string{http2.NextProtoTLS, "http/1.1"}
 	for {
@@ -122,7 +129,7 @@ func establishConnection(secured *tls.Conn) (connection *apiConnection, isGRPC b
 		}
 		return nil, false, err
 	}
-	connection = &apiConnection{Conn: secured, tlsState: secured.ConnectionState()}
+	connection = &apiConnection{Conn: secured, socket: secured.NetConn().(*inbound.Connection), tlsState: secured.ConnectionState()}
 	if connection.tlsState.NegotiatedProtocol == http2.NextProtoTLS {
 		_ = secured.SetDeadline(time.Now().Add(idleTimeout))
 		connection.prefix, isGRPC, err = readFirstRequest(secured)
@@ -173,25 +180,25 @@ func readFirstRequest(connection io.ReadWriter) (prefix []byte, isGRPC bool, err
 	return received.Bytes(), isGRPC, nil
 }
 
-type tlsStateKey struct{}
-
-// storeTLSState is an http.Server's ConnContext.
-func storeTLSState(ctx context.Context, connection net.Conn) context.Context {
-	return context.WithValue(ctx, tlsStateKey{}, &connection.(*apiConnection).tlsState)
-}
-
-func getTLSState(ctx context.Context) *tls.ConnectionState {
-	return ctx.Value(tlsStateKey{}).(*tls.ConnectionState)
-}
-
 // establishedTLS gives the gRPC server the state of a handshake that has already taken place.
 type establishedTLS struct {
 	credentials.TransportCredentials
 }
 
 func (establishedTLS) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return connection, credentials.TLSInfo{
-		State:          connection.(*apiConnection).tlsState,
-		CommonAuthInfo: credentials.CommonAuthInfo{SecurityLevel: credentials.PrivacyAndIntegrity},
-	}, nil
+	return connection, connection.(*apiConnection), nil
+}
+
+// AuthType implements credentials.AuthInfo.
+func (*apiConnection) AuthType() string { return "tls" }
+
+type connectionKey struct{}
+
+// storeConnection is an http.Server's ConnContext.
+func storeConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+func getConnection(ctx context.Context) *apiConnection {
+	return ctx.Value(connectionKey{}).(*apiConnection)
 }

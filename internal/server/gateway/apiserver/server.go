@@ -159,7 +159,7 @@ func newHTTPServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler:           handler,
 		Protocols:         &protocols,
-		ConnContext:       storeTLSState,
+		ConnContext:       storeConnection,
 		ReadHeaderTimeout: handshakeTimeout,
 		ReadTimeout:       messageTimeout,
 		IdleTimeout:       idleTimeout,

@@ -6,7 +6,6 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
@@ -44,17 +43,6 @@ func newService[Client any](
 	}}
 }
 
-// authenticateGRPC is a tap.ServerInHandle.
-func (s *Server) authenticateGRPC(ctx context.Context, info *tap.Info) (context.Context, error) {
-	client, _ := peer.FromContext(ctx)
-	connection := client.AuthInfo.(credentials.TLSInfo).State
-	authenticated, err := authentication.AuthenticateCaller(ctx, s.credentials, info.Header.Get("authorization"), &connection)
-	if err != nil {
-		s.metrics.authenticationFailureCount.Inc()
-	}
-	return authenticated, err
-}
-
 // authorizeMethod checks that credential has the role of method. A method without a role is denied.
 func (s *Server) authorizeMethod(credential *config.Credential, method string) error {
 	role, isListed := s.roles[method]
@@ -62,4 +50,22 @@ func (s *Server) authorizeMethod(credential *config.Credential, method string) e
 		return status.Errorf(codes.PermissionDenied, "no role permits %s", method)
 	}
 	return authentication.CheckRole(credential, role, method)
+}
+
+// authenticateCaller returns ctx with the caller of a call on the connection of ctx.
+func (s *Server) authenticateCaller(ctx context.Context, authorization []string) (context.Context, error) {
+	connection := getConnection(ctx)
+	ctx, err := authentication.AuthenticateCaller(ctx, s.credentials, authorization, &connection.tlsState)
+	if err != nil {
+		s.metrics.authenticationFailureCount.Inc()
+		return ctx, err
+	}
+	connection.socket.RecordUse(authentication.GetCaller(ctx).Identity)
+	return ctx, nil
+}
+
+// authenticateGRPC is a tap.ServerInHandle.
+func (s *Server) authenticateGRPC(ctx context.Context, info *tap.Info) (context.Context, error) {
+	client, _ := peer.FromContext(ctx)
+	return s.authenticateCaller(storeConnection(ctx, client.AuthInfo.(*apiConnection)), info.Header.Get("authorization"))
 }

@@ -6,15 +6,21 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
 // AnyRole marks a method that every authenticated client may call.
 const AnyRole config.Role = "any"
+
+// ErrCredentialsUnavailable refuses every call while the credentials file cannot be loaded. Its code
+// makes a client try another gateway.
+var ErrCredentialsUnavailable = status.Error(codes.Unavailable, "the gateway cannot load its credentials_file, so it accepts no call; its log has the cause")
 
 // Caller is an authenticated client. It keeps what the client presented, so that a stream can check
 // it again.
@@ -26,6 +32,7 @@ type Caller struct {
 	credentials *config.Credentials
 	token       string
 	certificate *x509.Certificate
+	expiry      time.Time
 }
 
 type callerKey struct{}
@@ -50,7 +57,8 @@ func AuthenticateCaller(ctx context.Context, credentials *config.Credentials, au
 			return ctx, status.Error(codes.Unauthenticated, "the Authorization header must occur once, as: Bearer TOKEN")
 		}
 	case len(connection.VerifiedChains) > 0:
-		presented.certificate = connection.VerifiedChains[0][0]
+		chain := connection.VerifiedChains[0]
+		presented.certificate, presented.expiry = chain[0], transport.GetChainExpiry(chain)
 	default:
 		return ctx, status.Error(codes.Unauthenticated, "the call needs an Authorization header with a bearer token, or a client certificate")
 	}
@@ -62,18 +70,26 @@ func AuthenticateCaller(ctx context.Context, credentials *config.Credentials, au
 	return WithCaller(ctx, presented), nil
 }
 
-// FindCredential returns the current entry of the credentials file for what a client presented.
-func (c *Caller) FindCredential() (*config.Credential, error) {
-	if c.certificate != nil {
-		if credential := c.credentials.FindCertificate(c.certificate); credential != nil {
-			return credential, nil
-		}
-		return nil, status.Errorf(codes.Unauthenticated, "the client certificate of %q is unknown or revoked", c.certificate.Subject.CommonName)
+// FindCredential returns the current entry of the credentials file for what the client presented.
+func (c *Caller) FindCredential() (credential *config.Credential, err error) {
+	switch {
+	case c.certificate == nil:
+		credential, err = c.credentials.FindToken(c.token)
+	case time.Now().After(c.expiry):
+		return nil, status.Errorf(codes.Unauthenticated, "the client certificate of %q expired at %s", c.certificate.Subject.CommonName, c.expiry.UTC().Format(time.RFC3339))
+	default:
+		credential, err = c.credentials.FindCertificate(c.certificate)
 	}
-	if credential := c.credentials.FindToken(c.token); credential != nil {
+	switch {
+	case err != nil:
+		return nil, ErrCredentialsUnavailable
+	case credential != nil:
 		return credential, nil
+	case c.certificate != nil:
+		return nil, status.Errorf(codes.Unauthenticated, "the client certificate of %q is unknown or revoked", c.certificate.Subject.CommonName)
+	default:
+		return nil, status.Error(codes.Unauthenticated, "the bearer token is unknown or revoked")
 	}
-	return nil, status.Error(codes.Unauthenticated, "the bearer token is unknown or revoked")
 }
 
 // CheckRole returns a PermissionDenied error that names operation unless credential has role.
