@@ -17,6 +17,11 @@ const keyChangeDomain = "kalden key change v1\n"
 // its transfer ID exceeds the commit timestamp of its key's revocation by more than this.
 const RevocationDelay = uint64(time.Hour)
 
+// RevocationCommitDelay is the same bound for a record's commit timestamp, which the holder of the key
+// cannot choose. Gateways stay within RevocationDelay. The first release bounded only the transfer
+// ID, so its logs need another 24 hours, the longest timeout of a call.
+const RevocationCommitDelay = RevocationDelay + uint64(24*time.Hour)
+
 // KeyID is the first 8 bytes of the SHA-256 hash of a public key.
 type KeyID uint64
 

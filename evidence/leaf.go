@@ -1,8 +1,10 @@
 package evidence
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 )
@@ -42,6 +44,29 @@ func ParseLeaf(data []byte) (leaf Leaf, err error) {
 func (l *Leaf) CheckSignature(certificate *KeyChange, cache *SignatureCache) error {
 	if !l.Signed.verifyWithCache(certificate.PublicKey, cache) {
 		return fmt.Errorf("the signature by key %s is invalid", l.KeyID)
+	}
+	return nil
+}
+
+// CheckKeyChange returns an error unless rootKey signed the key change in the leaf, and the leaf's
+// header, which no signature covers, matches it.
+func (l *Leaf) CheckKeyChange(rootKey ed25519.PublicKey) error {
+	change := l.KeyChange
+	if l.KeyID != change.GetKeyID() || l.RequestDigest != ComputeKeyChangeDigest(change.Action, l.KeyID) {
+		return fmt.Errorf("its header does not match the change of key %s", change.GetKeyID())
+	}
+	return change.CheckIssuer(rootKey)
+}
+
+// CheckTimestamps returns an error unless the record committed after it started, and by checkpointTimestamp.
+func (l *Leaf) CheckTimestamps(checkpointTimestamp uint64) error {
+	switch {
+	case l.CommitTimestamp <= l.TransferID:
+		return fmt.Errorf("commit timestamp %d does not follow the transfer ID", l.CommitTimestamp)
+	case l.CommitTimestamp > checkpointTimestamp:
+		return fmt.Errorf("commit timestamp %d follows the checkpoint's timestamp %d", l.CommitTimestamp, checkpointTimestamp)
+	case l.CommitTimestamp > math.MaxInt64:
+		return fmt.Errorf("commit timestamp %d exceeds 2^63 - 1, and would be shown as a date before 1970", l.CommitTimestamp)
 	}
 	return nil
 }

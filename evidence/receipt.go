@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
@@ -60,9 +61,7 @@ func OpenReceipt(data []byte, rootKey ed25519.PublicKey) (*Receipt, error) {
 	if receipt.Checkpoint, err = OpenCheckpoint(encoded.Checkpoint, rootKey); err != nil {
 		return nil, err
 	}
-	if err = receipt.checkAuthor(rootKey); err == nil {
-		err = receipt.checkInclusion(leaf, encoded.Hashes)
-	}
+	err = cmp.Or(receipt.checkAuthor(rootKey), receipt.checkInclusion(leaf, encoded.Hashes), receipt.Leaf.CheckTimestamps(receipt.Checkpoint.Timestamp))
 	if err != nil {
 		return nil, fmt.Errorf("record %d (transfer %d): %w", receipt.Index, receipt.Leaf.TransferID, err)
 	}
@@ -71,7 +70,7 @@ func OpenReceipt(data []byte, rootKey ed25519.PublicKey) (*Receipt, error) {
 
 func (r *Receipt) checkAuthor(rootKey ed25519.PublicKey) error {
 	if r.Leaf.Type == TypeKeyChange {
-		return r.Leaf.KeyChange.CheckIssuer(rootKey)
+		return r.Leaf.CheckKeyChange(rootKey)
 	}
 	if r.Certificate == nil || r.Certificate.GetKeyID() != r.Leaf.KeyID {
 		return fmt.Errorf("the receipt has no certificate for key %s", r.Leaf.KeyID)

@@ -40,6 +40,21 @@ func encodeReceipt(t testing.TB, log *testlog.Log, index int, leaf []byte) []byt
 	return evidence.EncodeReceipt(leaf, log.RecordSigner.GetCertificate(), uint64(index), proof, log.SignCheckpoint())
 }
 
+func TestReceiptWithImpossibleTimesFails(t *testing.T) {
+	log := testlog.New()
+	stored := log.SignTransfer("rent", testlog.NewTransfer("funding", "bob", 5))
+	transferID := log.Timestamp
+	openReceipt := func(commitTimestamp, checkpointTimestamp uint64) error {
+		log.Leaves, log.Timestamp = [][]byte{evidence.AppendLeaf(nil, commitTimestamp, stored)}, checkpointTimestamp
+		_, err := evidence.OpenReceipt(encodeReceipt(t, log, 0, log.Leaves[0]), log.GetRootKey())
+		return err
+	}
+	require.NoError(t, openReceipt(transferID+1, transferID+1))
+	require.ErrorContains(t, openReceipt(transferID, transferID+1), "does not follow the transfer ID")
+	require.ErrorContains(t, openReceipt(transferID+2, transferID+1), "follows the checkpoint's timestamp")
+	require.ErrorContains(t, openReceipt(1<<63, 1<<63), "exceeds 2^63 - 1")
+}
+
 func TestTreeMatchesReference(t *testing.T) {
 	log := testlog.New()
 	log.FillTo(70)

@@ -88,18 +88,17 @@ func (v *verification) checkRecord(index uint64, leaf *evidence.Leaf, keys keySe
 }
 
 func (v *verification) checkAuthor(index uint64, leaf *evidence.Leaf, keys keySet, counts *Counts) error {
-	if change := leaf.KeyChange; change != nil {
-		if leaf.KeyID != change.GetKeyID() || leaf.RequestDigest != evidence.ComputeKeyChangeDigest(change.Action, leaf.KeyID) {
-			return fmt.Errorf("its header does not match the change of key %s", change.GetKeyID())
-		}
-		return change.CheckIssuer(v.RootKey)
+	if leaf.KeyChange != nil {
+		return leaf.CheckKeyChange(v.RootKey)
 	}
 	key := keys[leaf.KeyID]
 	if key.certificate == nil || key.certificateIndex > index || key.certificate.Purpose != evidence.PurposeRecords {
 		return fmt.Errorf("no earlier record certifies key %s for signing records", leaf.KeyID)
 	}
 	if key.revocation != nil && key.revocationIndex < index {
-		if leaf.TransferID > key.revocationTimestamp && leaf.TransferID-key.revocationTimestamp > evidence.RevocationDelay {
+		// The sums cannot overflow in a valid log, whose commit timestamps are below 2^63.
+		if leaf.TransferID > key.revocationTimestamp+evidence.RevocationDelay ||
+			leaf.CommitTimestamp > key.revocationTimestamp+evidence.RevocationCommitDelay {
 			return fmt.Errorf("it was signed by key %s, which record %d revoked", leaf.KeyID, key.revocationIndex)
 		}
 		counts.AfterRevocationCount++
@@ -108,12 +107,10 @@ func (v *verification) checkAuthor(index uint64, leaf *evidence.Leaf, keys keySe
 }
 
 func (v *verification) checkTimestamps(index uint64, leaf *evidence.Leaf) error {
-	switch {
-	case leaf.CommitTimestamp <= leaf.TransferID:
-		return fmt.Errorf("commit timestamp %d does not follow the transfer ID", leaf.CommitTimestamp)
-	case leaf.CommitTimestamp > v.checkpoint.Timestamp:
-		return fmt.Errorf("commit timestamp %d follows the checkpoint's timestamp %d", leaf.CommitTimestamp, v.checkpoint.Timestamp)
-	case v.earlier != nil && index >= v.earlier.TreeSize && leaf.CommitTimestamp <= v.earlier.Timestamp:
+	if err := leaf.CheckTimestamps(v.checkpoint.Timestamp); err != nil {
+		return err
+	}
+	if v.earlier != nil && index >= v.earlier.TreeSize && leaf.CommitTimestamp <= v.earlier.Timestamp {
 		return fmt.Errorf("it is backdated: the earlier checkpoint omits it, but covers commit timestamp %d", leaf.CommitTimestamp)
 	}
 	return nil

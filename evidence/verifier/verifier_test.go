@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -246,6 +247,22 @@ func TestRecordsSurviveRotationAndRevocation(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, report.AfterRevocationCount)
 	require.Len(t, report.Keys, 3)
+}
+
+// The holder of a revoked key chooses the transfer ID, but not the commit timestamp.
+func TestRecordOfARevokedKeyMustCommitSoon(t *testing.T) {
+	for delay, isValid := range map[time.Duration]bool{25 * time.Hour: true, 25*time.Hour + 1: false, 5 * 365 * 24 * time.Hour: false} {
+		log := newFilledLog(10)
+		log.AddKeyChange(evidence.RevokeKey(log.RootKey, log.RecordSigner.GetCertificate()))
+		commitTimestamp := log.Timestamp + uint64(delay)
+		log.Leaves = append(log.Leaves, evidence.AppendLeaf(nil, commitTimestamp, log.SignTransfer("late", testlog.NewTransfer("funding", "bob", 1))))
+		log.Timestamp = commitTimestamp
+		if _, err := verifyLog(t, log, Options{}); isValid {
+			require.NoError(t, err, "delay=%s", delay)
+		} else {
+			require.ErrorContains(t, err, "which record 10 revoked", "delay=%s", delay)
+		}
+	}
 }
 
 func TestOversizedPartitionsAreSplit(t *testing.T) {
