@@ -20,26 +20,27 @@ type applyLagReport struct {
 	expiryTick   int
 }
 
-func (r *replica) hasApplyLag(commitIndex uint64) bool {
-	return commitIndex > r.applied.index+maxApplyLag
+func (a *applier) hasApplyLag(commitIndex uint64) bool {
+	return commitIndex > a.replica.applied.index+maxApplyLag
 }
 
 // reportApplyLag runs before message is stepped, so the report precedes the acknowledgement.
-func (r *replica) reportApplyLag(m *member, message *raftpb.Message) {
-	if message.GetType() == raftpb.MsgApp && r.hasApplyLag(message.GetCommit()) && r.applyLagTick != r.store.tickCount {
-		r.applyLagTick = r.store.tickCount
+func (a *applier) reportApplyLag(m *member, message *raftpb.Message) {
+	r := a.replica
+	if message.GetType() == raftpb.MsgApp && a.hasApplyLag(message.GetCommit()) && a.applyLagTick != r.store.tickCount {
+		a.applyLagTick = r.store.tickCount
 		r.sendMessage(m, messageApplyLag, codec.AppendUvarint(nil, r.applied.index))
 	}
 }
 
-func (r *replica) handleApplyLag(m *member, body []byte) {
+func (rp *replicator) handleApplyLag(m *member, body []byte) {
 	reader := codec.NewReader(body)
-	m.applyLag = applyLagReport{reader.ReadUvarint(), r.store.tickCount + applyLagTickCount}
+	m.applyLag = applyLagReport{reader.ReadUvarint(), rp.replica.store.tickCount + applyLagTickCount}
 }
 
 // getUsableIndex returns matchIndex, or the applied index of m if that is known to lag.
-func (r *replica) getUsableIndex(m *member, matchIndex uint64) uint64 {
-	if r.store.tickCount < m.applyLag.expiryTick {
+func (rp *replicator) getUsableIndex(m *member, matchIndex uint64) uint64 {
+	if rp.replica.store.tickCount < m.applyLag.expiryTick {
 		return min(matchIndex, m.applyLag.appliedIndex)
 	}
 	return matchIndex

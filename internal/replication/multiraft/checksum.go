@@ -21,26 +21,35 @@ type checksumRound struct {
 	digests map[protocol.StoreID]string
 }
 
-func (r *replica) startChecksum(ticket ReadTicket) {
-	if r.checksum == nil {
+// checksummer compares the rows of a range's replicas.
+type checksummer struct {
+	replica *replica
+	// checksum is the leader's comparison, which all requests share that arrive while it runs.
+	checksum *checksumRound
+	// report is the body of the latest messageChecksum.
+	report []byte
+}
+
+func (c *checksummer) startChecksum(ticket ReadTicket) {
+	r := c.replica
+	if c.checksum == nil {
 		if r.raft.Propose([]byte{entryChecksum}) != nil {
 			r.answerAdmin(ticket, protocol.AdminResponse{})
 			return
 		}
-		r.checksum = &checksumRound{startTick: r.store.tickCount, digests: make(map[protocol.StoreID]string)}
-		r.eagerTickCount = 2
-		r.startTicking()
-		r.store.pending.addReplica(r)
+		c.checksum = &checksumRound{startTick: r.store.tickCount, digests: make(map[protocol.StoreID]string)}
+		r.replicator.announceCommits(2)
 	}
-	r.checksum.tickets = append(r.checksum.tickets, ticket)
+	c.checksum.tickets = append(c.checksum.tickets, ticket)
 }
 
 // applyChecksum hashes the replica outside the loop and reports the digest to the leader.
-func (r *replica) applyChecksum(isOwnEntry bool) {
-	if isOwnEntry && r.checksum != nil && r.checksum.index == 0 {
-		r.checksum.index = r.applied.index
+func (c *checksummer) applyChecksum(isOwnEntry bool) {
+	r := c.replica
+	if isOwnEntry && c.checksum != nil && c.checksum.index == 0 {
+		c.checksum.index = r.applied.index
 	}
-	chunk := r.saveMetadata().appendTo(nil)
+	chunk := r.applier.saveMetadata().appendTo(nil)
 	report, rows := codec.AppendUvarint(nil, r.applied.index), r.rows.NewSnapshot()
 	r.store.options.Loop.Go(func() {
 		hash := sha256.New()
@@ -54,46 +63,49 @@ func (r *replica) applyChecksum(isOwnEntry bool) {
 		report = hash.Sum(report)
 	}, func() {
 		rows.Close()
-		r.checksumReport = report
-		if leader := r.findMember(r.leaderID); leader != nil {
+		c.report = report
+		if leader := r.membership.findMember(r.election.leaderID); leader != nil {
 			r.sendMessage(leader, messageChecksum, report)
 		} else {
-			r.handleChecksum(r.store.id, report)
-			r.requestChecksums() // A report that arrived before the leader applied the entry was dropped.
+			c.handleChecksum(r.store.id, report)
+			c.requestChecksums() // A report that arrived before the leader applied the entry was dropped.
 		}
 	})
 }
 
-func (r *replica) handleChecksum(storeID protocol.StoreID, report []byte) {
+func (c *checksummer) handleChecksum(storeID protocol.StoreID, report []byte) {
 	reader := codec.NewReader(report)
-	if round := r.checksum; round != nil && round.index != 0 && round.index == reader.ReadUvarint() {
+	if round := c.checksum; round != nil && round.index != 0 && round.index == reader.ReadUvarint() {
 		round.digests[storeID] = hex.EncodeToString(reader.ReadRest())
-		r.finishChecksum()
+		c.finishChecksum()
 	}
 }
 
 // requestChecksums asks again for the reports that are missing, because messages can be lost.
-func (r *replica) requestChecksums() {
-	for _, m := range r.members {
-		if r.checksum != nil && r.checksum.digests[m.Store] == "" {
-			r.sendMessage(m, messageChecksumRequest, nil)
+func (c *checksummer) requestChecksums() {
+	for _, m := range c.replica.membership.members {
+		if c.checksum != nil && c.checksum.digests[m.Store] == "" {
+			c.replica.sendMessage(m, messageChecksumRequest, nil)
 		}
 	}
 }
 
 // finishChecksum answers once every healthy member has reported, or without IsDone at the timeout.
-func (r *replica) finishChecksum() {
-	round := r.checksum
+func (c *checksummer) finishChecksum() {
+	r := c.replica
+	round := c.checksum
 	if round == nil {
 		return
 	}
-	isDone := round.digests[r.store.id] != "" && !slices.ContainsFunc(r.members, func(m *member) bool {
+	isDone := round.digests[r.store.id] != "" && !slices.ContainsFunc(r.membership.members, func(m *member) bool {
 		return m.isUp() && !m.needsSnapshot() && round.digests[m.Store] == ""
 	})
 	if isDone || r.store.tickCount-round.startTick >= checksumTickCount {
-		r.checksum = nil
+		c.checksum = nil
 		for _, ticket := range round.tickets {
 			r.answerAdmin(ticket, protocol.AdminResponse{IsDone: isDone, Checksums: round.digests})
 		}
 	}
 }
+
+func (c *checksummer) abandonChecksum() { c.checksum = nil }

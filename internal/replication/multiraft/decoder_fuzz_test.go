@@ -46,7 +46,8 @@ func FuzzLogBatch(f *testing.F) {
 	f.Add(log.appendRecord(log.appendRecord(header, newSampleEntries(5)), newSampleEntries(6)))
 	f.Fuzz(func(t *testing.T, batch []byte) {
 		s := &Store{logs: map[protocol.RangeID]*rangeLog{}, logWriter: logWriter{witnesses: liveness.NewWitnesses()}}
-		if err := s.replayBatch(batch, storeMetadata{id: 1}); err != nil {
+		s.logWriter.store = s
+		if err := s.logWriter.replayBatch(batch, storeMetadata{id: 1}); err != nil {
 			require.ErrorIs(t, err, errInconsistent)
 			return
 		}

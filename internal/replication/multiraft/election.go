@@ -24,70 +24,85 @@ const (
 // slowStoreRank covers two ticks, by which the followers of a silent leader can differ in noticing it.
 const slowStoreRank = 10
 
-// leadership is a replica's election state. The raft library's own election timer is never used: a
+// election tracks the leader of a replica's range. The raft library's own election timer is never used: a
 // replica campaigns exactly while it knows no leader, and forgets a leader whose store is down.
-type leadership struct {
+type election struct {
+	replica *replica
 	// leaderID is zero while no leader is known.
 	leaderID protocol.ReplicaID
 	// isServing is set on a leader that has applied an entry of its own term.
 	isServing bool
-	// electionBaseIndex was the base index of the log when the replica last became the leader.
-	electionBaseIndex uint64
+	// logBaseIndex was the base index of the log when the replica last became the leader.
+	logBaseIndex uint64
 	// campaignToken identifies the only campaign timer that is still valid.
 	campaignToken    uint64
 	hasCampaignTimer bool
 	campaignCount    int
-	// leaderCheckTick is the store tick at which messageCheckLeader was last sent, and applyLagTick
-	// that of messageApplyLag.
-	leaderCheckTick, applyLagTick int
-	heartbeatState
+	// leaderCheckTick is the store tick at which messageCheckLeader was last sent.
+	leaderCheckTick int
 }
 
-func (r *replica) isLeader() bool { return r.leaderID == r.id }
+func (r *replica) isLeader() bool { return r.election.leaderID == r.id }
 
 // setLeader is called whenever the leader, the Raft role or the term has changed.
-func (r *replica) setLeader(leaderID protocol.ReplicaID) {
-	r.store.markActive()
-	previousID := r.leaderID
-	r.leaderID = leaderID
+func (e *election) setLeader(leaderID protocol.ReplicaID) {
+	r := e.replica
+	r.store.ticker.markActive()
+	previousID := e.leaderID
+	e.leaderID = leaderID
 	if previousID == r.id {
-		r.endTerm()
+		e.endTerm()
 	}
 	if leaderID != 0 {
-		r.hasCampaignTimer, r.campaignCount = false, 0
+		e.hasCampaignTimer, e.campaignCount = false, 0
 	}
 	if r.isLeader() {
-		r.electionBaseIndex = r.log.base.index
+		e.logBaseIndex = r.log.base.index
 		r.store.statistics.ElectionCount++
 		r.store.options.Logger.Info("elected leader", "range_id", r.descriptor.ID, "term", r.log.term)
-		r.startTicking()
+		r.replicator.startTicking()
 	}
 	r.store.changed.addReplica(r)
 	r.store.pending.addReplica(r)
 }
 
-// endTerm drops everything that is valid only while this replica leads.
-func (r *replica) endTerm() {
-	r.joinExecution()
-	if r.isServing {
-		r.isServing = false
-		r.machine.SetLeader(false)
-	}
-	r.redirectDispatched()
-	r.adminState = adminState{}
-	for _, m := range r.members {
-		m.followerState = followerState{}
+// startServing is called when the leader has applied an entry of its own term.
+func (e *election) startServing() {
+	if !e.isServing {
+		e.isServing = true
+		e.replica.machine.SetLeader(true)
 	}
 }
 
+// leaveElections ends the term of a replica that stops.
+func (e *election) leaveElections() {
+	e.leaderID = 0
+	e.endTerm()
+}
+
+// endTerm drops everything that is valid only while this replica leads.
+func (e *election) endTerm() {
+	r := e.replica
+	r.applier.joinExecution()
+	if e.isServing {
+		e.isServing = false
+		r.machine.SetLeader(false)
+	}
+	r.proposer.redirectProposals()
+	r.redirectReads()
+	r.resetAdmin()
+	r.replicator.resetFollowers()
+}
+
 // forgetLeader starts an election if m is the current leader.
-func (r *replica) forgetLeader(m *member) {
+func (e *election) forgetLeader(m *member) {
+	r := e.replica
 	if r.raft.BasicStatus().Lead != uint64(m.ID) {
 		return
 	}
 	_ = r.raft.ForgetLeader() // Step fails only for a nil message or a dropped proposal.
 	r.store.pending.addReplica(r)
-	r.restartCampaign(m.ID)
+	e.restartCampaign(m.ID)
 }
 
 // SetSlow selects whether the store's replicas campaign after the other voters when a leader fails.
@@ -95,31 +110,33 @@ func (s *Store) SetSlow(isSlow bool) { s.isSlow = isSlow }
 
 // restartCampaign schedules a campaign after those of the live voters that precede this replica,
 // and after all of them if it is behind with applying or its store is slow.
-func (r *replica) restartCampaign(excludedID protocol.ReplicaID) {
-	rank := r.getRank(func(listed protocol.Replica) bool { return listed.ID != excludedID && r.isUp(listed) })
-	if r.hasApplyLag(r.log.commit) {
+func (e *election) restartCampaign(excludedID protocol.ReplicaID) {
+	r := e.replica
+	rank := e.getRank(func(listed protocol.Replica) bool { return listed.ID != excludedID && r.membership.isUp(listed) })
+	if r.applier.hasApplyLag(r.log.commit) {
 		rank += len(r.descriptor.Replicas)
 	}
 	if r.store.isSlow {
 		rank += slowStoreRank
 	}
-	r.campaignCount = 1
-	r.scheduleCampaign(time.Duration(rank) * failoverStagger)
+	e.campaignCount = 1
+	e.scheduleCampaign(time.Duration(rank) * failoverStagger)
 }
 
 // scheduleFirstCampaign gives an existing leader, and then the first voter, time to make contact.
-func (r *replica) scheduleFirstCampaign(delay time.Duration) {
-	rank := r.getRank(func(protocol.Replica) bool { return true })
+func (e *election) scheduleFirstCampaign(delay time.Duration) {
+	r := e.replica
+	rank := e.getRank(func(protocol.Replica) bool { return true })
 	// Before a campaign the library reads all unapplied entries, which for thousands of replicas blocks the loop.
-	if r.store.hasManyReplicas() && r.hasApplyLag(r.log.commit) {
+	if r.store.hasManyReplicas() && r.applier.hasApplyLag(r.log.commit) {
 		rank += len(r.descriptor.Replicas)
 	}
-	r.scheduleCampaign(delay + time.Duration(rank)*startupStagger)
+	e.scheduleCampaign(delay + time.Duration(rank)*startupStagger)
 }
 
-func (r *replica) getRank(isCounted func(protocol.Replica) bool) (rank int) {
-	for _, listed := range r.descriptor.Replicas {
-		if listed.ID == r.id {
+func (e *election) getRank(isCounted func(protocol.Replica) bool) (rank int) {
+	for _, listed := range e.replica.descriptor.Replicas {
+		if listed.ID == e.replica.id {
 			break
 		}
 		if listed.Role != protocol.RoleLearner && isCounted(listed) {
@@ -130,79 +147,85 @@ func (r *replica) getRank(isCounted func(protocol.Replica) bool) (rank int) {
 }
 
 // postponeCampaign schedules the next campaign after a randomized, exponential backoff.
-func (r *replica) postponeCampaign() {
-	backoff := minCampaignBackoff << min(r.campaignCount, maxBackoffShift)
-	r.scheduleCampaign(backoff/2 + time.Duration(r.store.options.Loop.GetRandom().Int64N(int64(backoff))))
+func (e *election) postponeCampaign() {
+	backoff := minCampaignBackoff << min(e.campaignCount, maxBackoffShift)
+	e.scheduleCampaign(backoff/2 + time.Duration(e.replica.store.options.Loop.GetRandom().Int64N(int64(backoff))))
 }
 
-func (r *replica) scheduleCampaign(delay time.Duration) {
-	r.campaignToken++
-	r.hasCampaignTimer = true
-	token := r.campaignToken
+func (e *election) scheduleCampaign(delay time.Duration) {
+	r := e.replica
+	e.campaignToken++
+	e.hasCampaignTimer = true
+	token := e.campaignToken
 	r.store.options.Loop.After(r.store.options.Timing.Apply(delay), func() {
-		if token != r.campaignToken || !r.hasCampaignTimer || !r.isRunning() {
+		if token != e.campaignToken || !e.hasCampaignTimer || !r.isRunning() {
 			return
 		}
-		if r.hasCampaignTimer = false; r.raft.BasicStatus().Lead == 0 {
-			r.startElection()
+		if e.hasCampaignTimer = false; r.raft.BasicStatus().Lead == 0 {
+			e.startElection()
 		}
 		r.store.pending.addReplica(r)
-		r.store.triggerStep()
+		r.store.scheduler.triggerStep()
 	})
 }
 
 // ensureCampaignTimer keeps the invariant that a replica without a leader will campaign. It finds
 // no timer when another voter has raised the term, and that voter is likely to win first.
-func (r *replica) ensureCampaignTimer() {
-	if r.leaderID == 0 && !r.hasCampaignTimer && r.store.hasJoined && !r.isSuspended {
-		r.runOnLoop(r.postponeCampaign)
+func (e *election) ensureCampaignTimer() {
+	r := e.replica
+	if e.leaderID == 0 && !e.hasCampaignTimer && r.store.handshake.hasJoined && !r.isSuspended {
+		r.runOnLoop(e.postponeCampaign)
 	}
 }
 
-func (r *replica) startElection() {
+func (e *election) startElection() {
+	r := e.replica
 	switch {
-	case r.getRole() == protocol.RoleLearner:
+	case r.membership.getRole() == protocol.RoleLearner:
 		// A learner cannot campaign, but must still find the leader or learn of its removal.
-		for _, m := range r.members {
+		for _, m := range r.membership.members {
 			r.sendMessage(m, messageCheckLeader, nil)
 			// A voter that has not applied this replica's demotion still needs its vote, which a
 			// longer log refuses forever. A voter that has applied as much declines the snapshot.
-			if r.campaignCount >= missingCampaignCount && m.Role != protocol.RoleLearner && m.isUp() {
-				r.requestSnapshot(m)
+			if e.campaignCount >= missingCampaignCount && m.Role != protocol.RoleLearner && m.isUp() {
+				r.store.snapshotSender.requestSnapshot(r, m)
 			}
 		}
-	case r.store.isLogSynced(r.log): // Otherwise a vote is still being written: let it finish.
+	case r.store.logWriter.isLogSynced(r.log): // Otherwise a vote is still being written: let it finish.
 		_ = r.raft.Campaign() // Step fails only for a nil message or a dropped proposal.
 		r.store.pending.addReplica(r)
 	}
-	r.postponeCampaign()
-	r.campaignCount++
+	e.postponeCampaign()
+	e.campaignCount++
 }
 
 // acceptTransfer steps a MsgTimeoutNow until the replica campaigns or the leader has abandoned the
 // transfer at endTick. The library drops that message while a membership change is not applied, and
 // the leader, which accepts no writes meanwhile, does not repeat it.
-func (r *replica) acceptTransfer(message *raftpb.Message, endTick int) {
+func (e *election) acceptTransfer(message *raftpb.Message, endTick int) {
+	r := e.replica
 	r.stepRaft(message)
 	r.store.options.Loop.After(r.store.options.Timing.Apply(transferRetryInterval), func() {
 		if r.isRunning() && r.raft.BasicStatus().GetTerm() == message.GetTerm() && r.store.tickCount < endTick {
-			r.acceptTransfer(message, endTick)
-			r.store.triggerStep()
+			e.acceptTransfer(message, endTick)
+			r.store.scheduler.triggerStep()
 		}
 	})
 }
 
 // checkLeader asks the leader to confirm its role, at most once per tick. An idle follower has no
 // other way to notice that a leader on a live store has stepped down.
-func (r *replica) checkLeader() {
-	if m := r.findMember(r.leaderID); m != nil && r.leaderCheckTick != r.store.tickCount {
-		r.leaderCheckTick = r.store.tickCount
+func (e *election) checkLeader() {
+	r := e.replica
+	if m := r.membership.findMember(e.leaderID); m != nil && e.leaderCheckTick != r.store.tickCount {
+		e.leaderCheckTick = r.store.tickCount
 		r.sendMessage(m, messageCheckLeader, nil)
 	}
 }
 
 // observeMessage updates election and follower state for a Raft message from m.
-func (r *replica) observeMessage(m *member, message *raftpb.Message) {
+func (e *election) observeMessage(m *member, message *raftpb.Message) {
+	r := e.replica
 	if m.missingTick != 0 {
 		m.missingTick = 0
 		r.store.changed.addReplica(r)
@@ -213,25 +236,26 @@ func (r *replica) observeMessage(m *member, message *raftpb.Message) {
 	case raftpb.MsgPreVote:
 		switch {
 		case r.isLeader():
-			r.sendHeartbeats()
-		case m.ID == r.leaderID && message.GetTerm() > r.log.term:
-			r.forgetLeader(m)
+			r.replicator.sendHeartbeats()
+		case m.ID == e.leaderID && message.GetTerm() > r.log.term:
+			e.forgetLeader(m)
 		default:
-			r.checkLeader()
+			e.checkLeader()
 		}
 	}
 }
 
-func (r *replica) handlePeerChange(peer *liveness.Peer) {
-	for _, m := range r.members {
+func (e *election) handlePeerChange(peer *liveness.Peer) {
+	r := e.replica
+	for _, m := range r.membership.members {
 		switch {
 		case m.peer != peer:
 		case r.raft.BasicStatus().RaftState == raft.StateLeader: // leaderID is stale until the next Ready.
-			r.handleFollowerChange(m)
+			r.replicator.handleFollowerChange(m)
 		case !m.isUp():
-			r.forgetLeader(m)
-		case r.leaderID == 0 && r.campaignCount > 0:
-			r.restartCampaign(0)
+			e.forgetLeader(m)
+		case e.leaderID == 0 && e.campaignCount > 0:
+			e.restartCampaign(0)
 		}
 	}
 }

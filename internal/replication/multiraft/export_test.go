@@ -8,26 +8,26 @@ const MaxRoundBytes = maxRoundBytes
 // OfferSnapshot makes the leader of rangeID send a snapshot to replicaID, which may not need one.
 func (s *Store) OfferSnapshot(rangeID protocol.RangeID, replicaID protocol.ReplicaID) {
 	r := s.replicas[rangeID]
-	r.requestSnapshot(r.findMember(replicaID))
-	s.triggerStep()
+	r.store.snapshotSender.requestSnapshot(r, r.membership.findMember(replicaID))
+	s.scheduler.triggerStep()
 }
 
 // SuspendApplying makes the replica of rangeID act as if a round were running, until resume is called.
 func (s *Store) SuspendApplying(rangeID protocol.RangeID) (resume func()) {
 	r := s.replicas[rangeID]
-	r.joinExecution()
-	r.job = &executionJob{}
+	r.applier.joinExecution()
+	r.applier.job = &executionJob{}
 	return func() {
-		r.job = nil
-		s.executable.addReplica(r)
-		s.triggerStep()
+		r.applier.job = nil
+		s.executor.executable.addReplica(r)
+		s.scheduler.triggerStep()
 	}
 }
 
 // FlushBeforeReopening keeps the log of rangeID unsynced, and makes a flush due once its replica has stopped.
 func (s *Store) FlushBeforeReopening(rangeID protocol.RangeID) {
-	s.addRecord(s.logs[rangeID], nil)
-	if s.triggerStep(); !s.replicas[rangeID].isRunning() && s.flusher.isRunning {
+	s.logWriter.addRecord(s.logs[rangeID], nil)
+	if s.scheduler.triggerStep(); !s.replicas[rangeID].isRunning() && s.flusher.isRunning {
 		s.flusher.lastTick = -flushTickCount
 	}
 }
@@ -54,7 +54,7 @@ func (s *Store) CountRunningJobs() (count int) {
 // CountCampaigns returns the number of campaigns of the replicas since they last knew a leader.
 func (s *Store) CountCampaigns() (count int) {
 	for _, r := range s.replicas {
-		count += r.campaignCount
+		count += r.election.campaignCount
 	}
 	return count
 }

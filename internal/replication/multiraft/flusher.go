@@ -9,6 +9,7 @@ const flushTickCount = 600
 // delete a span. Jobs run together after a flush, which includes the replicas only if they are due
 // or one has split. The stored spans are thus always those that the store once had, and never overlap.
 type flusher struct {
+	store                        *Store
 	jobs                         []storageJob
 	isRunning, hasUnflushedSplit bool
 	// sequence counts the durable flushes of the store.
@@ -20,8 +21,8 @@ type flusher struct {
 	// earlyBytes advances the next flush at random. Replicas apply the same entries, and would
 	// otherwise all flush and compact at once, leaving no fast quorum.
 	earlyBytes int
-	// blocked replicas have entries to apply once the buffers have room.
-	blocked replicaList
+	// dirty replicas have unflushed state; blocked ones have entries to apply once the buffers have room.
+	dirty, blocked replicaList
 }
 
 // storageJob writes metadata atomically with ingestion or, if that is nil, with spans.
@@ -37,40 +38,43 @@ type flushedLog struct {
 	index uint64
 }
 
-func (r *replica) markDirty() {
+func (a *applier) markDirty() {
+	r := a.replica
 	byteCount := r.rows.GetBufferedBytes()
-	r.shard.bufferedBytes += byteCount - r.bufferedBytes
-	r.bufferedBytes = byteCount
-	r.store.dirty.addReplica(r)
+	r.shard.bufferedBytes += byteCount - a.bufferedBytes
+	a.bufferedBytes = byteCount
+	r.store.flusher.dirty.addReplica(r)
 }
 
 // saveMetadata moves all state of the replica into its rows, and returns what completes them.
-func (r *replica) saveMetadata() replicaMetadata {
-	r.joinExecution()
+func (a *applier) saveMetadata() replicaMetadata {
+	r := a.replica
+	a.joinExecution()
 	return replicaMetadata{descriptor: r.descriptor, applied: r.applied, state: r.machine.Save()}
 }
 
-func (s *Store) isBufferFull() bool { return s.flusher.bufferedBytes >= 2*s.options.BufferBytes }
+func (f *flusher) isBufferFull() bool { return f.bufferedBytes >= 2*f.store.options.BufferBytes }
 
 // isApplyBehind reports whether r should accept no more entries until it has applied some.
-func (s *Store) isApplyBehind(r *replica) bool {
-	if len(r.committed) == 0 {
+func (f *flusher) isApplyBehind(r *replica) bool {
+	if len(r.applier.committed) == 0 {
 		return false
 	}
-	limit := s.options.BufferBytes
+	limit := f.store.options.BufferBytes
 	return r.log.entryBytes >= limit && r.log.measureAfter(r.applied.index) >= limit ||
-		s.isBufferFull() && s.flusher.unflushedLogBytes >= 4*limit
+		f.isBufferFull() && f.unflushedLogBytes >= 4*limit
 }
 
 // enqueueStorageJob writes job outside the loop after a flush, and then calls job.done on the loop.
-func (s *Store) enqueueStorageJob(job storageJob) {
-	s.flusher.jobs = append(s.flusher.jobs, job)
-	s.triggerStep()
+func (f *flusher) enqueueStorageJob(job storageJob) {
+	f.jobs = append(f.jobs, job)
+	f.store.scheduler.triggerStep()
 }
 
 // writeStorageJobs runs outside the loop. The spans of jobs are disjoint, because each is reserved
 // by a stopped replica.
-func (s *Store) writeStorageJobs(jobs []storageJob) {
+func (f *flusher) writeStorageJobs(jobs []storageJob) {
+	s := f.store
 	var spans []storage.Span
 	var metadata []storage.MetadataWrite
 	for _, job := range jobs {
@@ -85,21 +89,21 @@ func (s *Store) writeStorageJobs(jobs []storageJob) {
 	}
 }
 
-func (s *Store) startStorageJob() {
-	f := &s.flusher
-	isFlushDue := s.dirty.hasReplicas() && (f.bufferedBytes >= s.options.BufferBytes-f.earlyBytes ||
+func (f *flusher) startStorageJob() {
+	s := f.store
+	isFlushDue := f.dirty.hasReplicas() && (f.bufferedBytes >= s.options.BufferBytes-f.earlyBytes ||
 		f.unflushedLogBytes >= 2*s.options.BufferBytes || s.tickCount-f.lastTick >= flushTickCount)
 	if f.isRunning || len(f.jobs) == 0 && !isFlushDue {
 		return
 	}
 	jobs, hasReplicas := f.jobs, isFlushDue || f.hasUnflushedSplit
-	flush, flushedLogs := s.beginFlush(hasReplicas)
+	flush, flushedLogs := f.beginFlush(hasReplicas)
 	f.jobs, f.isRunning = nil, true
 	s.options.Loop.Go(func() {
 		s.checkIO("flush rows", flush.Write())
-		s.writeStorageJobs(jobs)
+		f.writeStorageJobs(jobs)
 	}, func() {
-		s.joinAll()
+		s.executor.joinAll()
 		flush.Finish()
 		f.isRunning = false
 		f.sequence++
@@ -111,34 +115,34 @@ func (s *Store) startStorageJob() {
 		}
 		if hasReplicas {
 			s.statistics.FlushCount++
-			s.compactLogs()
-			s.truncateLog()
+			f.compactLogs()
+			s.logWriter.truncateLog()
 		}
-		s.triggerStep()
+		s.scheduler.triggerStep()
 	})
 }
 
-func (s *Store) beginFlush(hasReplicas bool) (*storage.Flush, []flushedLog) {
-	s.joinAll()
-	f := &s.flusher
+func (f *flusher) beginFlush(hasReplicas bool) (*storage.Flush, []flushedLog) {
+	s := f.store
+	s.executor.joinAll()
 	writes := []storage.MetadataWrite{storeMetadata{s.id, f.sequence + 1, s.logWriter.counter}.newWrite()}
 	if !hasReplicas {
 		return s.engine.BeginFlush(nil, writes), nil
 	}
 	var ranges []*storage.Range
 	var flushedLogs []flushedLog
-	for _, r := range s.dirty.takeReplicas() {
+	for _, r := range f.dirty.takeReplicas() {
 		if s.replicas[r.descriptor.ID] == r && !r.isOverwritten {
-			writes = append(writes, r.saveMetadata().newWrite())
+			writes = append(writes, r.applier.saveMetadata().newWrite())
 			ranges = append(ranges, r.rows)
 			flushedLogs = append(flushedLogs, flushedLog{r.log, r.applied.index})
-			r.bufferedBytes = 0
+			r.applier.bufferedBytes = 0
 		}
 	}
 	f.bufferedBytes, f.unflushedLogBytes, f.lastTick, f.hasUnflushedSplit = 0, 0, s.tickCount, false
 	f.earlyBytes = s.options.Loop.GetRandom().IntN(s.options.BufferBytes/3 + 1)
 	for _, r := range f.blocked.takeReplicas() {
-		s.executable.addReplica(r)
+		s.executor.executable.addReplica(r)
 	}
 	return s.engine.BeginFlush(ranges, writes), flushedLogs
 }

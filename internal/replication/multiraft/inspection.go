@@ -9,7 +9,7 @@ func (s *Store) GetID() protocol.StoreID { return s.id }
 func (s *Store) GetReplicaCount() int { return len(s.replicas) }
 
 // IsHealthy reports whether the store has passed its restart handshake and its disk is not stalled.
-func (s *Store) IsHealthy() bool { return s.hasJoined && !s.isDiskStalled }
+func (s *Store) IsHealthy() bool { return s.handshake.hasJoined && !s.logWriter.isDiskStalled }
 
 // IsOwnerAlive reports whether owner is connected to this store and has sent a frame recently.
 func (s *Store) IsOwnerAlive(owner protocol.OwnerID) bool { return s.owners.IsAlive(owner) }
@@ -40,18 +40,23 @@ func (s *Store) SetBusyHandler(handler func()) { s.onBusyLeader = handler }
 func (s *Store) VisitBusyLeaders(visit func(StateMachine)) {
 	s.now = s.options.Loop.Now()
 	for _, r := range s.busy.takeReplicas() {
-		if r.pendingVisit = visit; r.job == nil {
-			r.updateBusyState()
-		}
+		r.applier.requestVisit(visit)
 	}
 }
 
-func (r *replica) updateBusyState() {
-	visit := r.pendingVisit
-	if r.pendingVisit = nil; r.isServing && r.machine.IsBusy() {
+func (a *applier) requestVisit(visit func(StateMachine)) {
+	if a.pendingVisit = visit; a.job == nil {
+		a.updateBusyState()
+	}
+}
+
+func (a *applier) updateBusyState() {
+	r := a.replica
+	visit := a.pendingVisit
+	if a.pendingVisit = nil; r.election.isServing && r.machine.IsBusy() {
 		if r.store.busy.addReplica(r); visit != nil {
 			r.runOnLoop(func() {
-				if r.isServing {
+				if r.election.isServing {
 					visit(r.machine)
 				}
 			})
@@ -75,7 +80,7 @@ type Statistics struct {
 // GetStatistics returns the current statistics.
 func (s *Store) GetStatistics() Statistics {
 	statistics := s.statistics
-	statistics.BufferedBytes, statistics.QueuedBytes = s.flusher.bufferedBytes, int(s.queuedBytes.Load())
+	statistics.BufferedBytes, statistics.QueuedBytes = s.flusher.bufferedBytes, int(s.requestRouter.queuedBytes.Load())
 	return statistics
 }
 
@@ -91,15 +96,15 @@ func getStatuses(replicas []*replica) []protocol.RangeStatus {
 
 func (r *replica) getRoute() protocol.Route {
 	route := protocol.Route{Descriptor: r.descriptor, Term: r.log.term}
-	if _, isMember := r.descriptor.FindReplica(r.leaderID); isMember {
-		route.Leader = r.leaderID
+	if _, isMember := r.descriptor.FindReplica(r.election.leaderID); isMember {
+		route.Leader = r.election.leaderID
 	}
 	return route
 }
 
 func (r *replica) getStatus() protocol.RangeStatus {
 	status := protocol.RangeStatus{Route: r.getRoute(), IsLeader: r.isLeader(), OperationCount: r.operationCount}
-	for _, m := range r.members {
+	for _, m := range r.membership.members {
 		if status.IsLeader && !m.isHealthy() {
 			status.UnhealthyReplicas = append(status.UnhealthyReplicas, m.ID)
 		}

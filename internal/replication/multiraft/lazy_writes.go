@@ -22,43 +22,51 @@ type heldWrite struct {
 	releaseTime time.Duration
 }
 
-func (r *replica) queueWrite(request *clientRequest) {
+func (p *proposer) queueWrite(request *clientRequest) {
+	r := p.replica
 	s, isLazy := r.store, request.Kind == protocol.KindLazyWrite
-	if r.queuedWrites = append(r.queuedWrites, request); !isLazy {
-		r.releaseWrites()
-	} else if len(r.queuedWrites) == 1 && s.activeLeaderCount >= minLazyLeaderCount && !r.hasWaitingReads {
+	if p.queued = append(p.queued, request); !isLazy {
+		p.releaseWrites()
+	} else if len(p.queued) == 1 && s.activeLeaderCount >= minLazyLeaderCount && !p.hasWaitingReads {
 		request.isHeld = true
 		releaseTime := s.now + s.options.Timing.Apply(protocol.MaxLazyDelay-lazyReleaseInterval)
 		r.shard.heldWrites = append(r.shard.heldWrites, heldWrite{r, request, releaseTime})
 	}
 }
 
-func (r *replica) releaseWrites() {
-	if len(r.queuedWrites) > 0 {
-		r.queuedWrites[0].isHeld = false
-		r.store.pending.addReplica(r)
+func (p *proposer) setWaitingReads(hasWaitingReads bool) {
+	if p.hasWaitingReads = hasWaitingReads; hasWaitingReads {
+		p.releaseWrites()
 	}
 }
 
-func (s *Store) scheduleWriteRelease() {
-	for index := range s.shards {
-		if len(s.shards[index].heldWrites) > 0 {
-			s.triggerWriteRelease()
+func (p *proposer) releaseWrites() {
+	if len(p.queued) > 0 {
+		p.queued[0].isHeld = false
+		p.replica.store.pending.addReplica(p.replica)
+	}
+}
+
+func (rr *requestRouter) scheduleWriteRelease() {
+	for index := range rr.store.shards {
+		if len(rr.store.shards[index].heldWrites) > 0 {
+			rr.triggerWriteRelease()
 			return
 		}
 	}
 }
 
-func (s *Store) releaseDueWrites() {
+func (rr *requestRouter) releaseDueWrites() {
+	s := rr.store
 	now := s.options.Loop.Now()
 	for index := range s.shards {
 		h, count := &s.shards[index], 0
 		for ; count < len(h.heldWrites) && h.heldWrites[count].releaseTime <= now; count++ {
 			if held := h.heldWrites[count]; held.request.isHeld {
-				held.replica.releaseWrites()
+				held.replica.proposer.releaseWrites()
 			}
 		}
 		h.heldWrites = slices.Delete(h.heldWrites, 0, count)
 	}
-	s.triggerStep()
+	s.scheduler.triggerStep()
 }

@@ -22,7 +22,8 @@ type logDemand struct {
 // compactLogs drops flushed entries from memory until the logs fit LogBytes. Every log keeps the same
 // fraction of its newest entries, so under steady load all cover the same period. As much again is kept
 // for members that need older entries.
-func (s *Store) compactLogs() {
+func (f *flusher) compactLogs() {
+	s := f.store
 	totalBytes := 0
 	for _, log := range s.logs {
 		totalBytes += log.getMemoryBytes()
@@ -40,7 +41,7 @@ func (s *Store) compactLogs() {
 			// The library learns of applied entries only when none are queued, and reads all
 			// later ones before a campaign.
 			if index = min(index, r.raft.BasicStatus().Applied); r.isLeader() {
-				demands = r.appendDemands(demands, index)
+				demands = r.replicator.appendDemands(demands, index)
 			}
 		}
 		baseIndexes[log] = index
@@ -73,9 +74,10 @@ func compareDemands(a, b logDemand) int {
 
 // appendDemands appends those of the members that need retained entries up to baseIndex. A member that
 // has not answered in this term is assumed to need all that the log held at the election.
-func (r *replica) appendDemands(demands []logDemand, baseIndex uint64) []logDemand {
-	r.visitProgress(func(m *member, progress tracker.Progress) {
-		index := max(progress.Match, r.electionBaseIndex)
+func (rp *replicator) appendDemands(demands []logDemand, baseIndex uint64) []logDemand {
+	r := rp.replica
+	rp.visitProgress(func(m *member, progress tracker.Progress) {
+		index := max(progress.Match, r.election.logBaseIndex)
 		if m.snapshot != nil && m.snapshot.rows != nil {
 			index = m.snapshot.index
 		}

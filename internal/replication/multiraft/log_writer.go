@@ -22,12 +22,14 @@ const witnessTickCount = 10
 // A batch holds the store ID, the sync counter, the sequence number of the last durable flush,
 // changed witness counters, and records.
 type logWriter struct {
+	store     *Store
 	log       *raftlog.Log
 	witnesses *liveness.Witnesses
 	// open collects records while writing is on its way to the disk.
 	open, writing *logBatch
 	isWriting     bool
 	isPreparing   bool
+	isDiskStalled bool
 	startTick     int
 	// syncedSequence is the sequence number of the last durable batch, and segment its segment.
 	syncedSequence uint64
@@ -66,12 +68,12 @@ func (b *logBatch) holdResponses(held heldResponses) {
 	r, part := held.replica, b.getPart(held.replica.log)
 	held.messages = slices.DeleteFunc(held.messages, func(message *raftpb.Message) bool {
 		switch {
-		case r.leaderID == 0 || r.isLeader():
+		case r.election.leaderID == 0 || r.isLeader():
 			return false
 		case message.GetType() == raftpb.MsgStorageAppendResp:
 			_ = r.raft.Step(message) // handleReady schedules what this makes applicable.
 		case message.GetType() == raftpb.MsgAppResp && message.GetTo() != uint64(r.id):
-			r.encodeRaftMessage(&part.outboxes, r.findMember(protocol.ReplicaID(message.GetTo())), message)
+			r.encodeRaftMessage(&part.outboxes, r.membership.findMember(protocol.ReplicaID(message.GetTo())), message)
 		default:
 			return false
 		}
@@ -87,12 +89,12 @@ type heldResponses struct {
 	messages []*raftpb.Message
 }
 
-func (s *Store) isLogSynced(log *rangeLog) bool { return log.lastBatch <= s.logWriter.syncedSequence }
+func (w *logWriter) isLogSynced(log *rangeLog) bool { return log.lastBatch <= w.syncedSequence }
 
 // findUnsyncedBatch returns the batch that holds the latest record of log, or nil if it is durable.
-func (s *Store) findUnsyncedBatch(log *rangeLog) *logBatch {
-	switch w := &s.logWriter; {
-	case s.isLogSynced(log):
+func (w *logWriter) findUnsyncedBatch(log *rangeLog) *logBatch {
+	switch {
+	case w.isLogSynced(log):
 		return nil
 	case log.lastBatch == w.open.sequence:
 		return w.open
@@ -102,7 +104,7 @@ func (s *Store) findUnsyncedBatch(log *rangeLog) *logBatch {
 }
 
 // appendToLog handles a MsgStorageAppend. A new commit index alone is not written.
-func (s *Store) appendToLog(r *replica, message *raftpb.Message) {
+func (w *logWriter) appendToLog(r *replica, message *raftpb.Message) {
 	log, entries := r.log, message.GetEntries()
 	mustSync := len(entries) > 0
 	if message.Term != nil {
@@ -111,11 +113,11 @@ func (s *Store) appendToLog(r *replica, message *raftpb.Message) {
 	}
 	if mustSync {
 		log.appendEntries(entries)
-		s.addRecord(log, entries)
+		w.addRecord(log, entries)
 		r.shard.logBytes += measureEntries(entries)
 	}
 	held := heldResponses{r, message.GetResponses()}
-	if batch := s.findUnsyncedBatch(log); batch == nil {
+	if batch := w.findUnsyncedBatch(log); batch == nil {
 		held.deliverMessages()
 	} else {
 		batch.holdResponses(held)
@@ -130,18 +132,19 @@ func (h heldResponses) deliverMessages() {
 	}
 }
 
-func (s *Store) addRecord(log *rangeLog, entries []*raftpb.Entry) {
-	part := s.logWriter.open.getPart(log)
+func (w *logWriter) addRecord(log *rangeLog, entries []*raftpb.Entry) {
+	part := w.open.getPart(log)
 	part.records = log.appendRecord(part.records, entries)
-	log.lastBatch = s.logWriter.open.sequence
+	log.lastBatch = w.open.sequence
 }
 
-func (s *Store) startLogWrite() {
-	w, recordBytes := &s.logWriter, 0
+func (w *logWriter) startLogWrite() {
+	s := w.store
+	recordBytes := 0
 	for index := range w.open.parts {
 		recordBytes += len(w.open.parts[index].records)
 	}
-	isWitnessDue := s.hasJoined && w.witnesses.HasChanges() && s.tickCount-w.startTick >= witnessTickCount
+	isWitnessDue := s.handshake.hasJoined && w.witnesses.HasChanges() && s.tickCount-w.startTick >= witnessTickCount
 	if w.isWriting || recordBytes == 0 && w.open.truncateSegment == 0 && !isWitnessDue {
 		return
 	}
@@ -169,7 +172,7 @@ func (s *Store) startLogWrite() {
 	}, func() {
 		w.counter, w.segment = counter, segment
 		s.statistics.LogWrittenBytes += uint64(recordBytes)
-		s.finishLogWrite()
+		w.finishLogWrite()
 		if needsPrepare && !w.isPreparing {
 			w.isPreparing = true
 			s.options.Loop.Go(func() { s.checkIO("prepare log segment", w.log.Prepare()) }, func() { w.isPreparing = false })
@@ -177,9 +180,10 @@ func (s *Store) startLogWrite() {
 	})
 }
 
-func (s *Store) finishLogWrite() {
-	w, batch := &s.logWriter, s.logWriter.writing
-	w.isWriting, w.syncedSequence, s.isDiskStalled = false, batch.sequence, false
+func (w *logWriter) finishLogWrite() {
+	s := w.store
+	batch := w.writing
+	w.isWriting, w.syncedSequence, w.isDiskStalled = false, batch.sequence, false
 	s.monitor.SetCounter(w.counter)
 	s.statistics.LogSyncCount++
 	for index := range batch.parts {
@@ -192,14 +196,14 @@ func (s *Store) finishLogWrite() {
 		callback()
 	}
 	batch.sequence, batch.callbacks, batch.truncateSegment = 0, nil, 0
-	s.triggerStep()
+	s.scheduler.triggerStep()
 }
 
 // truncateLog releases the segments from before the previous call, after a flush. It first writes
 // again what they alone may hold: every hard state, and the unflushed entries of a stuck range.
 // It waits for committed entries to be flushed, because a backlog of them takes too long to encode.
-func (s *Store) truncateLog() {
-	w := &s.logWriter
+func (w *logWriter) truncateLog() {
+	s := w.store
 	if w.segment <= w.markSegment {
 		return
 	}
@@ -214,7 +218,7 @@ func (s *Store) truncateLog() {
 		if durableIndex := log.getDurableIndex(); durableIndex < log.markIndex {
 			entries = log.getEntries(durableIndex+1, log.getLastIndex()+1, math.MaxUint64)
 		}
-		s.addRecord(log, entries)
+		w.addRecord(log, entries)
 		log.markIndex = log.getLastIndex()
 	}
 	w.witnesses.MarkAllChanged()
@@ -222,20 +226,28 @@ func (s *Store) truncateLog() {
 }
 
 // replayBatch applies one batch of the log at startup. stored is what the rows record of the store.
-func (s *Store) replayBatch(batch []byte, stored storeMetadata) error {
+func (w *logWriter) replayBatch(batch []byte, stored storeMetadata) error {
 	reader := codec.NewReader(batch)
 	storeID := protocol.StoreID(reader.ReadUint64())
-	s.logWriter.counter = reader.ReadUvarint()
+	w.counter = reader.ReadUvarint()
 	if flushSequence := reader.ReadUvarint(); storeID != stored.id || flushSequence > stored.flushSequence {
 		return fmt.Errorf("%w: log belongs to store %d at flush %d, but rows to store %d at flush %d",
 			errInconsistent, storeID, flushSequence, stored.id, stored.flushSequence)
 	}
-	s.logWriter.witnesses.ReadChanges(&reader)
+	w.witnesses.ReadChanges(&reader)
 	for reader.Len() > 0 {
-		replayRecord(&reader, s.logs)
+		replayRecord(&reader, w.store.logs)
 	}
 	if err := reader.Err(); err != nil {
 		return fmt.Errorf("%w: log batch: %w", errInconsistent, err)
 	}
 	return nil
+}
+
+func (w *logWriter) detectStall() {
+	isStalled := w.isWriting && w.store.tickCount-w.startTick >= diskStallTickCount
+	if isStalled && !w.isDiskStalled {
+		w.store.options.Logger.Warn("disk is stalled; the store is silent until the log write returns")
+	}
+	w.isDiskStalled = isStalled
 }

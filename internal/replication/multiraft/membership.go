@@ -17,18 +17,19 @@ import (
 // made leader. Both hold up the range until the member has them.
 const maxCaughtUpLag = 16
 
-func (r *replica) isCaughtUp(replicaID protocol.ReplicaID) bool {
-	isCaughtUp := replicaID == r.id
-	r.visitProgress(func(m *member, progress tracker.Progress) {
+func (rp *replicator) isCaughtUp(replicaID protocol.ReplicaID) bool {
+	isCaughtUp := replicaID == rp.replica.id
+	rp.visitProgress(func(m *member, progress tracker.Progress) {
 		if m.ID == replicaID {
 			isCaughtUp = m.isUp() && !m.needsSnapshot() && progress.State == tracker.StateReplicate &&
-				r.getUsableIndex(m, progress.Match)+maxCaughtUpLag >= r.applied.index
+				rp.getUsableIndex(m, progress.Match)+maxCaughtUpLag >= rp.replica.applied.index
 		}
 	})
 	return isCaughtUp
 }
 
-func (r *replica) transferLeaderTo(targets []protocol.Location) (isDone bool, err error) {
+func (ms *membership) transferLeaderTo(targets []protocol.Location) (isDone bool, err error) {
+	r := ms.replica
 	if len(targets) != 1 {
 		return false, fmt.Errorf("targets has %d elements, expected 1", len(targets))
 	}
@@ -36,28 +37,29 @@ func (r *replica) transferLeaderTo(targets []protocol.Location) (isDone bool, er
 	if !isMember || target.Role == protocol.RoleLearner || target.Role == protocol.RoleOutgoing {
 		return false, fmt.Errorf("store %d at %s is not a voter of range %d", targets[0].Store, targets[0].Address, r.descriptor.ID)
 	}
-	if target.ID != r.id && r.isCaughtUp(target.ID) {
-		r.transferLeader(target.ID)
+	if target.ID != r.id && r.replicator.isCaughtUp(target.ID) {
+		ms.transferLeader(target.ID)
 	}
 	return target.ID == r.id, nil
 }
 
-func (r *replica) transferLeader(replicaID protocol.ReplicaID) {
-	if !r.isChanging {
-		r.raft.TransferLeader(uint64(replicaID))
+func (ms *membership) transferLeader(replicaID protocol.ReplicaID) {
+	if !ms.isChanging {
+		ms.replica.raft.TransferLeader(uint64(replicaID))
 		// The target cannot campaign while it has not applied a committed membership change.
-		r.sendHeartbeats()
+		ms.replica.replicator.sendHeartbeats()
 	}
 }
 
 // setReplicas reports whether targets are exactly the members and all are voters. Otherwise it
 // proposes the next step. A voter is demoted before it is removed, so it is never deleted while
 // another replica, which has not yet learned of the change, still needs its vote.
-func (r *replica) setReplicas(targets []protocol.Location, generation uint64) (isDone bool, err error) {
+func (ms *membership) setReplicas(targets []protocol.Location, generation uint64) (isDone bool, err error) {
+	r := ms.replica
 	if len(targets) == 0 {
 		return false, errors.New("targets is empty")
 	}
-	next := r.newNextDescriptor()
+	next := ms.newNextDescriptor()
 	var roleChanges []*raftpb.ConfChangeSingle
 	surplusIndex, areLearnersReady := -1, true
 	for index := range next.Replicas {
@@ -65,7 +67,7 @@ func (r *replica) setReplicas(targets []protocol.Location, generation uint64) (i
 		isTarget := slices.ContainsFunc(targets, func(target protocol.Location) bool { return target.Store == member.Store })
 		switch {
 		case isTarget && member.Role == protocol.RoleLearner:
-			member.Role, areLearnersReady = protocol.RoleIncoming, areLearnersReady && r.isCaughtUp(member.ID)
+			member.Role, areLearnersReady = protocol.RoleIncoming, areLearnersReady && r.replicator.isCaughtUp(member.ID)
 			roleChanges = append(roleChanges, newChange(raftpb.ConfChangeAddNode, member.ID))
 		case !isTarget && member.Role == protocol.RoleLearner:
 			surplusIndex = index
@@ -82,39 +84,40 @@ func (r *replica) setReplicas(targets []protocol.Location, generation uint64) (i
 	case r.descriptor.IsJoint():
 	case absentIndex < 0 && surplusIndex < 0 && len(roleChanges) == 0:
 		return true, nil
-	case !r.canChange() || generation != r.descriptor.Generation:
+	case !ms.canChange() || generation != r.descriptor.Generation:
 	case surplusIndex >= 0:
-		r.removeLearner(surplusIndex)
+		ms.removeLearner(surplusIndex)
 	case absentIndex >= 0:
-		r.addLearner(targets[absentIndex])
-	case areLearnersReady && next.HasQuorum(r.isUp):
-		r.proposeMembership(next, raftpb.ConfChangeTransitionJointExplicit, roleChanges...)
+		ms.addLearner(targets[absentIndex])
+	case areLearnersReady && next.HasQuorum(ms.isUp):
+		ms.proposeMembership(next, raftpb.ConfChangeTransitionJointExplicit, roleChanges...)
 	}
 	return false, nil
 }
 
-func (r *replica) addLearner(location protocol.Location) {
-	next := r.newNextDescriptor()
+func (ms *membership) addLearner(location protocol.Location) {
+	next := ms.newNextDescriptor()
 	learner := protocol.Replica{Location: location, ID: next.NextReplicaID, Role: protocol.RoleLearner}
 	next.Replicas = append(next.Replicas, learner)
 	next.NextReplicaID++
-	r.proposeMembership(next, raftpb.ConfChangeTransitionAuto, newChange(raftpb.ConfChangeAddLearnerNode, learner.ID))
+	ms.proposeMembership(next, raftpb.ConfChangeTransitionAuto, newChange(raftpb.ConfChangeAddLearnerNode, learner.ID))
 }
 
-func (r *replica) removeLearner(index int) {
-	next := r.newNextDescriptor()
+func (ms *membership) removeLearner(index int) {
+	next := ms.newNextDescriptor()
 	change := newChange(raftpb.ConfChangeRemoveNode, next.Replicas[index].ID)
 	next.Replicas = slices.Delete(next.Replicas, index, index+1)
-	r.proposeMembership(next, raftpb.ConfChangeTransitionAuto, change)
+	ms.proposeMembership(next, raftpb.ConfChangeTransitionAuto, change)
 }
 
 // leaveJointConfiguration is called on every leader, so a joint configuration ends without the
 // caller that began it. An outgoing leader first hands over to a replica that stays.
-func (r *replica) leaveJointConfiguration() {
-	if !r.descriptor.IsJoint() || !r.canChange() {
+func (ms *membership) leaveJointConfiguration() {
+	r := ms.replica
+	if !r.descriptor.IsJoint() || !ms.canChange() {
 		return
 	}
-	next := r.newNextDescriptor()
+	next := ms.newNextDescriptor()
 	for index := range next.Replicas {
 		switch member := &next.Replicas[index]; member.Role {
 		case protocol.RoleIncoming:
@@ -123,17 +126,17 @@ func (r *replica) leaveJointConfiguration() {
 			member.Role = protocol.RoleLearner
 		}
 	}
-	if r.getRole() != protocol.RoleOutgoing {
-		r.proposeMembership(next, raftpb.ConfChangeTransitionAuto)
+	if ms.getRole() != protocol.RoleOutgoing {
+		ms.proposeMembership(next, raftpb.ConfChangeTransitionAuto)
 	} else if index := slices.IndexFunc(next.Replicas, func(member protocol.Replica) bool {
-		return member.Role == protocol.RoleVoter && r.isCaughtUp(member.ID)
+		return member.Role == protocol.RoleVoter && r.replicator.isCaughtUp(member.ID)
 	}); index >= 0 && r.raft.BasicStatus().LeadTransferee == 0 {
-		r.transferLeader(next.Replicas[index].ID)
+		ms.transferLeader(next.Replicas[index].ID)
 	}
 }
 
-func (r *replica) newNextDescriptor() *protocol.Descriptor {
-	next := *r.descriptor
+func (ms *membership) newNextDescriptor() *protocol.Descriptor {
+	next := *ms.replica.descriptor
 	next.Generation++
 	next.Replicas = slices.Clone(next.Replicas)
 	return &next
@@ -143,11 +146,12 @@ func newChange(changeType raftpb.ConfChangeType, replicaID protocol.ReplicaID) *
 	return &raftpb.ConfChangeSingle{Type: &changeType, NodeId: new(uint64(replicaID))}
 }
 
-func (r *replica) proposeMembership(next *protocol.Descriptor, transition raftpb.ConfChangeTransition, changes ...*raftpb.ConfChangeSingle) {
-	r.beginChange(r.raft.ProposeConfChange(&raftpb.ConfChangeV2{Transition: &transition, Changes: changes, Context: next.AppendTo(nil)}))
+func (ms *membership) proposeMembership(next *protocol.Descriptor, transition raftpb.ConfChangeTransition, changes ...*raftpb.ConfChangeSingle) {
+	ms.beginChange(ms.replica.raft.ProposeConfChange(&raftpb.ConfChangeV2{Transition: &transition, Changes: changes, Context: next.AppendTo(nil)}))
 }
 
-func (r *replica) applyMembershipChange(data []byte, previous position) {
+func (ms *membership) applyMembershipChange(data []byte, previous position) {
+	r := ms.replica
 	var change raftpb.ConfChangeV2
 	if err := proto.Unmarshal(data, &change); err != nil {
 		panic(fmt.Sprintf("range %d: decode membership change at index %d: %v", r.descriptor.ID, r.applied.index, err))
@@ -163,13 +167,25 @@ func (r *replica) applyMembershipChange(data []byte, previous position) {
 		r.destroyReplica()
 		return
 	}
-	if leader := r.findMember(r.leaderID); leader != nil && isRemoved(next, leader.ID) {
-		r.forgetLeader(leader)
+	if leader := ms.findMember(r.election.leaderID); leader != nil && isRemoved(next, leader.ID) {
+		r.election.forgetLeader(leader)
 	}
 	r.raft.ApplyConfChange(&change)
-	r.setDescriptor(next)
+	ms.setDescriptor(next)
 	if r.isLeader() {
 		r.store.options.Logger.Info("changed replicas", "range_id", next.ID, "replicas", next.Replicas)
-		r.sendHeartbeats()
+		r.replicator.sendHeartbeats()
 	}
 }
+
+func (ms *membership) endChange() { ms.isChanging = false }
+
+// beginChange records the outcome of proposing a split or membership change. Followers learn of
+// its commit at once, because a new range or voter cannot work until they have applied it.
+func (ms *membership) beginChange(proposalErr error) {
+	ms.isChanging = proposalErr == nil
+	ms.replica.replicator.announceCommits(3)
+}
+
+// canChange reports whether a split or membership change can be proposed now.
+func (ms *membership) canChange() bool { return ms.replica.election.isServing && !ms.isChanging }

@@ -6,7 +6,6 @@ import (
 	"maps"
 
 	"github.com/kalden/kalden/internal/base/codec"
-	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/raftlog"
@@ -44,28 +43,7 @@ func Open(options Options) (*Store, error) {
 }
 
 func recoverStore(options Options) (_ *Store, err error) {
-	s := &Store{
-		options:      options,
-		owners:       liveness.NewOwners(),
-		replicas:     make(map[protocol.RangeID]*replica),
-		logs:         make(map[protocol.RangeID]*rangeLog),
-		tombstones:   make(map[protocol.RangeID]protocol.ReplicaID),
-		frameIndexes: make(map[destination]int),
-		logWriter:    logWriter{witnesses: liveness.NewWitnesses(), open: &logBatch{sequence: 1}, writing: &logBatch{}},
-	}
-	for index, list := range []*replicaList{
-		&s.pending, &s.executable, &s.delayed, &s.ticking, &s.dirty, &s.busy, &s.changed, &s.active, &s.flusher.blocked,
-		&s.executableOnLoop,
-	} {
-		list.bit = 1 << index
-	}
-	for index := range s.shards {
-		s.shards[index].index = index
-	}
-	s.onBusyLeader = func() {}
-	s.deferStep = eventloop.NewTrigger(options.Loop, s.runStep)
-	s.triggerDelayedRounds = eventloop.NewDelayedTrigger(options.Loop, followerRoundDelay, s.startDelayedRounds)
-	s.triggerWriteRelease = eventloop.NewDelayedTrigger(options.Loop, options.Timing.Apply(lazyReleaseInterval), s.releaseDueWrites)
+	s := newStore(options)
 	directory := dataDirectory{options.FS, options.Directory}
 	if err := directory.createDirectory(); err != nil {
 		return nil, err
@@ -94,7 +72,7 @@ func recoverStore(options Options) (_ *Store, err error) {
 	if err := directory.removeManifest(); err != nil {
 		return nil, err
 	}
-	return s, s.replayLog(directory, stored)
+	return s, s.logWriter.replayLog(directory, stored)
 }
 
 // loadMetadata fills s.recovered and s.tombstones. The result has no ID if the rows are empty.
@@ -144,11 +122,11 @@ func (s *Store) initializeRows(directory dataDirectory) (storeMetadata, error) {
 	return stored, nil
 }
 
-func (s *Store) replayLog(directory dataDirectory, stored storeMetadata) (err error) {
-	w := &s.logWriter
+func (w *logWriter) replayLog(directory dataDirectory, stored storeMetadata) (err error) {
+	s := w.store
 	w.log, err = raftlog.Open(raftlog.Options{
 		FS: s.options.FS, Directory: directory.getPath(storeName, logName), SegmentBytes: int64(s.options.BufferBytes),
-	}, func(batch []byte) error { return s.replayBatch(batch, stored) })
+	}, func(batch []byte) error { return w.replayBatch(batch, stored) })
 	if err != nil {
 		return fmt.Errorf("open log: %w", err)
 	}
@@ -176,19 +154,19 @@ func (s *Store) replayLog(directory dataDirectory, stored storeMetadata) (err er
 func (s *Store) Start() {
 	s.monitor = liveness.NewMonitor(liveness.Options{
 		Loop: s.options.Loop, Store: s.id, Counter: s.logWriter.counter, Witnesses: s.logWriter.witnesses,
-		SendHeartbeat: func(peer *liveness.Peer) { s.getOutbox(0, getDestination(peer)) },
+		SendHeartbeat: func(peer *liveness.Peer) { s.frameSender.getOutbox(0, getDestination(peer)) },
 		OnChange:      s.handlePeerChange,
 		OnRollback:    s.retireStore,
 	})
-	s.witnessGroup = liveness.NewWitnessGroup(s.monitor, s.options.Seeds, s.options.Network.Send)
+	s.handshake.witnessGroup = liveness.NewWitnessGroup(s.monitor, s.options.Seeds, s.options.Network.Send)
 	for _, metadata := range s.recovered {
 		s.openReplica(metadata, s.engine.OpenRange(metadata.descriptor.StartKey, metadata.descriptor.EndKey))
 	}
 	s.recovered = nil
-	s.joinIfConfirmed()
-	s.markActive()
-	s.scheduleTick()
-	s.triggerStep()
+	s.handshake.joinIfConfirmed()
+	s.ticker.markActive()
+	s.ticker.scheduleTick()
+	s.scheduler.triggerStep()
 }
 
 // Close releases the files without flushing. The loop and its jobs must have stopped.

@@ -40,10 +40,17 @@ type outgoingFrame struct {
 	byteCount   int
 }
 
+// frameSender joins the outboxes of all shards into frames, once per step.
+type frameSender struct {
+	store        *Store
+	frames       []outgoingFrame
+	frameIndexes map[destination]int
+}
+
 // getOutbox returns the outbox to append to. A frame is sent even if nothing is appended.
-func (s *Store) getOutbox(rangeID protocol.RangeID, to destination) *outbox {
-	s.triggerStep()
-	return s.getShard(rangeID).outboxes.getOutbox(to)
+func (f *frameSender) getOutbox(rangeID protocol.RangeID, to destination) *outbox {
+	f.store.scheduler.triggerStep()
+	return f.store.getShard(rangeID).outboxes.getOutbox(to)
 }
 
 func (o *outboxSet) getOutbox(to destination) *outbox {
@@ -77,41 +84,42 @@ func (o *outboxSet) moveMessages(target *outboxSet) {
 func getDestination(peer *liveness.Peer) destination { return destination{peer.Address, peer} }
 
 // sendMessage sends a message of any kind but messageRaft.
-func (s *Store) sendMessage(peer *liveness.Peer, header envelope, body []byte) {
-	box := s.getOutbox(header.rangeID, getDestination(peer))
+func (f *frameSender) sendMessage(peer *liveness.Peer, header envelope, body []byte) {
+	box := f.getOutbox(header.rangeID, getDestination(peer))
 	box.body = codec.AppendBytes(header.appendTo(box.body), body)
 }
 
-func (s *Store) sendResponse(request *clientRequest, response *protocol.Response) {
+func (f *frameSender) sendResponse(request *clientRequest, response *protocol.Response) {
 	if request.peer != "" {
-		box := s.getOutbox(request.RangeID, destination{address: request.peer})
+		box := f.getOutbox(request.RangeID, destination{address: request.peer})
 		box.body = response.AppendTo(box.body)
 	}
 }
 
 // sendOutboxes concatenates the outboxes of all shards by destination.
-func (s *Store) sendOutboxes() {
+func (f *frameSender) sendOutboxes() {
+	s := f.store
 	for index := range s.shards {
 		set := &s.shards[index].outboxes
 		for _, box := range set.boxes[:set.usedCount] {
-			frameIndex, found := s.frameIndexes[box.destination]
-			if !found || s.frames[frameIndex].byteCount >= maxFrameBytes {
-				s.frameIndexes[box.destination] = len(s.frames)
-				s.frames = append(s.frames, outgoingFrame{box, box, len(box.body)})
+			frameIndex, found := f.frameIndexes[box.destination]
+			if !found || f.frames[frameIndex].byteCount >= maxFrameBytes {
+				f.frameIndexes[box.destination] = len(f.frames)
+				f.frames = append(f.frames, outgoingFrame{box, box, len(box.body)})
 				continue
 			}
-			frame := &s.frames[frameIndex]
+			frame := &f.frames[frameIndex]
 			frame.last.next, frame.last, frame.byteCount = box, box, frame.byteCount+len(box.body)
 		}
 	}
-	if len(s.frames) == 0 {
+	if len(f.frames) == 0 {
 		return
 	}
-	for _, frame := range s.frames {
-		s.sendFrame(frame)
+	for _, frame := range f.frames {
+		f.sendFrame(frame)
 	}
-	s.frames = clearSlice(s.frames)
-	clear(s.frameIndexes)
+	f.frames = clearSlice(f.frames)
+	clear(f.frameIndexes)
 	for index := range s.shards {
 		s.shards[index].outboxes.resetOutboxes()
 	}
@@ -119,8 +127,9 @@ func (s *Store) sendOutboxes() {
 
 // sendFrame drops the frame while the disk is stalled. Peers and gateways then see the store as
 // silent, and replace it as they would a dead one.
-func (s *Store) sendFrame(frame outgoingFrame) {
-	if s.isDiskStalled {
+func (f *frameSender) sendFrame(frame outgoingFrame) {
+	s := f.store
+	if s.logWriter.isDiskStalled {
 		return
 	}
 	data, to := make([]byte, 0, 1+liveness.HeaderSize+frame.byteCount), frame.first.destination

@@ -19,27 +19,27 @@ type entryOutcomes struct {
 	outcomes []byte
 }
 
-func (r *replica) sendOutcomes() {
-	for _, unsent := range r.unsentOutcomes {
+func (a *applier) sendOutcomes() {
+	for _, unsent := range a.unsentOutcomes {
 		body := append(codec.AppendUvarint(nil, unsent.index), unsent.outcomes...)
-		for _, m := range r.members {
-			r.sendMessage(m, messageOutcomes, body)
+		for _, m := range a.replica.membership.members {
+			a.replica.sendMessage(m, messageOutcomes, body)
 		}
 	}
-	r.unsentOutcomes = clearSlice(r.unsentOutcomes)
+	a.unsentOutcomes = clearSlice(a.unsentOutcomes)
 }
 
-func (r *replica) handleOutcomes(body []byte) {
+func (a *applier) handleOutcomes(body []byte) {
 	reader := codec.NewReader(body)
 	received := entryOutcomes{index: reader.ReadUvarint(), outcomes: reader.ReadRest()}
-	if received.index > r.applied.index && len(r.outcomes) < maxOutcomeEntryCount {
-		r.outcomes = append(r.outcomes, received)
+	if received.index > a.replica.applied.index && len(a.outcomes) < maxOutcomeEntryCount {
+		a.outcomes = append(a.outcomes, received)
 	}
 }
 
 // takeOutcomes returns the outcomes of the entry at index, or nil, and drops those of earlier entries.
-func (r *replica) takeOutcomes(index uint64) (outcomes []byte) {
-	r.outcomes = slices.DeleteFunc(r.outcomes, func(held entryOutcomes) bool {
+func (a *applier) takeOutcomes(index uint64) (outcomes []byte) {
+	a.outcomes = slices.DeleteFunc(a.outcomes, func(held entryOutcomes) bool {
 		if held.index == index {
 			outcomes = held.outcomes
 		}

@@ -10,8 +10,15 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// maxEarlyMessageCount bounds Store.earlyMessages.
+// maxEarlyMessageCount bounds peerRouter.earlyMessages.
 const maxEarlyMessageCount = 64
+
+// peerRouter passes the messages of other stores to their recipients.
+type peerRouter struct {
+	store *Store
+	// earlyMessages holds recent messages for ranges that a split may be about to create.
+	earlyMessages []earlyMessage
+}
 
 // earlyMessage is a vote request that arrived before the split that creates its recipient.
 type earlyMessage struct {
@@ -27,10 +34,11 @@ type peerMessage struct {
 	body   []byte
 }
 
-func (s *Store) handlePeerFrame(address string, reader *codec.Reader) {
+func (pr *peerRouter) handlePeerFrame(address string, reader *codec.Reader) {
+	s := pr.store
 	peer := s.monitor.ReadHeader(address, reader)
-	s.resumeTicks()
-	for peer != nil && s.hasJoined && reader.Len() > 0 {
+	s.ticker.resumeTicks()
+	for peer != nil && s.handshake.hasJoined && reader.Len() > 0 {
 		if message := (peerMessage{peer, readEnvelope(reader), reader.ReadBytes()}); reader.Err() == nil {
 			h := s.getShard(message.header.rangeID)
 			h.inbox = append(h.inbox, message)
@@ -40,39 +48,39 @@ func (s *Store) handlePeerFrame(address string, reader *codec.Reader) {
 
 // dropMessages discards the queued messages of a peer that has changed state. They could name a
 // leader that is down, or come from an earlier store at the same address.
-func (s *Store) dropMessages(peer *liveness.Peer) {
-	for index := range s.shards {
-		h := &s.shards[index]
+func (pr *peerRouter) dropMessages(peer *liveness.Peer) {
+	for index := range pr.store.shards {
+		h := &pr.store.shards[index]
 		h.inbox = slices.DeleteFunc(h.inbox, func(message peerMessage) bool { return message.peer == peer })
 	}
 }
 
 // receiveMessage handles the replication between known members in the shard, and passes all other
 // messages to the loop.
-func (s *Store) receiveMessage(h *shard, received peerMessage) {
+func (pr *peerRouter) receiveMessage(h *shard, received peerMessage) {
 	peer, header, body := received.peer, received.header, received.body
 	var message *raftpb.Message
 	if header.kind == messageRaft {
 		reader := codec.NewReader(body)
 		if message = h.message.readFrom(&reader, header); reader.Err() != nil {
-			s.options.Logger.Warn("dropped Raft message", "peer", peer.Address, "range_id", header.rangeID, "error", reader.Err())
+			pr.store.options.Logger.Warn("dropped Raft message", "peer", peer.Address, "range_id", header.rangeID, "error", reader.Err())
 			return
 		}
 	}
-	r := s.replicas[header.rangeID]
+	r := pr.store.replicas[header.rangeID]
 	var m *member
 	if r != nil && !r.isSuspended && header.to == r.id {
-		m = r.findMember(header.from)
+		m = r.membership.findMember(header.from)
 	}
 	switch isKnown := m != nil && m.Store == peer.Store; {
 	case isKnown && header.kind == messageOutcomes:
-		r.handleOutcomes(body)
+		r.applier.handleOutcomes(body)
 	case isKnown && isReplication(message):
 		// Of these messages the library keeps the slices, and the pointer From for its response.
 		message.From = (*uint64)(&m.ID)
 		r.stepMemberMessage(m, message)
 	default:
-		s.passToLoop(h, r, received)
+		pr.passToLoop(h, r, received)
 	}
 }
 
@@ -83,14 +91,14 @@ func isReplication(message *raftpb.Message) bool {
 }
 
 // passToLoop takes the recipient, which may be nil.
-func (s *Store) passToLoop(h *shard, r *replica, received peerMessage) {
+func (pr *peerRouter) passToLoop(h *shard, r *replica, received peerMessage) {
 	handle := func() {
-		s.markActive()
+		pr.store.ticker.markActive()
 		if received.header.kind == messageRaft {
 			reader := codec.NewReader(received.body)
-			s.handleRaftMessage(received.peer, received.header, new(decodedMessage).readFrom(&reader, received.header))
+			pr.handleRaftMessage(received.peer, received.header, new(decodedMessage).readFrom(&reader, received.header))
 		} else {
-			s.handleMessage(received.peer, received.header, received.body)
+			pr.handleMessage(received.peer, received.header, received.body)
 		}
 	}
 	if r != nil {
@@ -102,12 +110,13 @@ func (s *Store) passToLoop(h *shard, r *replica, received peerMessage) {
 
 // findRecipient returns the running replica that header addresses and the member that sent it. If
 // there is none, it tells the sender why where that helps, and returns nil.
-func (s *Store) findRecipient(peer *liveness.Peer, header envelope) (*replica, *member) {
+func (pr *peerRouter) findRecipient(peer *liveness.Peer, header envelope) (*replica, *member) {
+	s := pr.store
 	r := s.replicas[header.rangeID]
 	switch {
 	case r == nil:
 		if header.kind == messageRaft || header.kind == messageCheckLeader {
-			s.sendMessage(peer, header.newReply(messageMissing), nil)
+			s.frameSender.sendMessage(peer, header.newReply(messageMissing), nil)
 		}
 		return nil, nil
 	case !r.isRunning() || header.to < r.id:
@@ -117,17 +126,17 @@ func (s *Store) findRecipient(peer *liveness.Peer, header envelope) (*replica, *
 		r.destroyReplica()
 		return nil, nil
 	}
-	m := r.findMember(header.from)
+	m := r.membership.findMember(header.from)
 	switch {
 	case m != nil:
 	case isRemoved(r.descriptor, header.from):
 		if header.kind != messageRemoved {
-			s.sendMessage(peer, header.newReply(messageRemoved), nil)
+			s.frameSender.sendMessage(peer, header.newReply(messageRemoved), nil)
 		}
 		return nil, nil
 	default:
 		location := protocol.Location{Store: peer.Store, Address: peer.Address}
-		m = r.addMember(protocol.Replica{Location: location, ID: header.from, Role: protocol.RoleLearner})
+		m = r.membership.addMember(protocol.Replica{Location: location, ID: header.from, Role: protocol.RoleLearner})
 	}
 	if m.Store != peer.Store {
 		return nil, nil
@@ -135,31 +144,31 @@ func (s *Store) findRecipient(peer *liveness.Peer, header envelope) (*replica, *
 	return r, m
 }
 
-func (s *Store) handleRaftMessage(peer *liveness.Peer, header envelope, message *raftpb.Message) {
-	r, m := s.findRecipient(peer, header)
+func (pr *peerRouter) handleRaftMessage(peer *liveness.Peer, header envelope, message *raftpb.Message) {
+	r, m := pr.findRecipient(peer, header)
 	if r == nil {
-		if message.GetType() == raftpb.MsgPreVote && s.replicas[header.rangeID] == nil {
-			overflowCount := max(len(s.earlyMessages)+1-maxEarlyMessageCount, 0)
-			s.earlyMessages = append(s.earlyMessages[overflowCount:], earlyMessage{peer, header, message})
+		if message.GetType() == raftpb.MsgPreVote && pr.store.replicas[header.rangeID] == nil {
+			overflowCount := max(len(pr.earlyMessages)+1-maxEarlyMessageCount, 0)
+			pr.earlyMessages = append(pr.earlyMessages[overflowCount:], earlyMessage{peer, header, message})
 		}
 		return
 	}
 	if message.GetType() == raftpb.MsgTimeoutNow {
-		r.acceptTransfer(message, s.tickCount+quorumCheckTickCount)
+		r.election.acceptTransfer(message, pr.store.tickCount+quorumCheckTickCount)
 		return
 	}
 	r.stepMemberMessage(m, message)
 }
 
 func (r *replica) stepMemberMessage(m *member, message *raftpb.Message) {
-	r.observeMessage(m, message)
-	r.reportApplyLag(m, message)
-	if len(message.GetEntries()) > 0 && r.store.isApplyBehind(r) && !r.isSystem() {
+	r.election.observeMessage(m, message)
+	r.applier.reportApplyLag(m, message)
+	if len(message.GetEntries()) > 0 && r.store.flusher.isApplyBehind(r) && !r.isSystem() {
 		return // The leader sends the entries again; accepting them would take unbounded memory.
 	}
 	// The library can win an election on the others' votes before its own term is durable. After a
 	// crash it could then lead that term again, and write different entries at the same positions.
-	if batch := r.store.findUnsyncedBatch(r.log); batch != nil && message.GetType() == raftpb.MsgVoteResp {
+	if batch := r.store.logWriter.findUnsyncedBatch(r.log); batch != nil && message.GetType() == raftpb.MsgVoteResp {
 		batch.holdResponses(heldResponses{r, []*raftpb.Message{message}})
 		return
 	}
@@ -167,48 +176,48 @@ func (r *replica) stepMemberMessage(m *member, message *raftpb.Message) {
 }
 
 // replayEarlyMessages delivers the messages that were waiting for rangeID.
-func (s *Store) replayEarlyMessages(rangeID protocol.RangeID) {
-	s.earlyMessages = slices.DeleteFunc(s.earlyMessages, func(early earlyMessage) bool {
+func (pr *peerRouter) replayEarlyMessages(rangeID protocol.RangeID) {
+	pr.earlyMessages = slices.DeleteFunc(pr.earlyMessages, func(early earlyMessage) bool {
 		if early.header.rangeID == rangeID && early.peer.IsUp() {
-			s.handleRaftMessage(early.peer, early.header, early.message)
+			pr.handleRaftMessage(early.peer, early.header, early.message)
 		}
 		return early.header.rangeID == rangeID
 	})
 }
 
-func (s *Store) handleMessage(peer *liveness.Peer, header envelope, body []byte) {
+func (pr *peerRouter) handleMessage(peer *liveness.Peer, header envelope, body []byte) {
 	if header.kind == messageSnapshot {
-		s.handleSnapshotPart(peer, header, body)
+		pr.store.snapshotReceiver.handleSnapshotPart(peer, header, body)
 		return
 	}
-	r, m := s.findRecipient(peer, header)
+	r, m := pr.findRecipient(peer, header)
 	if r == nil {
 		return
 	}
 	switch header.kind {
 	case messageMissing:
-		r.handleMissing(m)
+		r.replicator.handleMissing(m)
 	case messageRemoved:
 		r.destroyReplica()
 	case messageCheckLeader:
 		if r.isLeader() {
-			r.sendHeartbeats()
+			r.replicator.sendHeartbeats()
 		} else {
 			r.sendMessage(m, messageNotLeader, nil)
 		}
 	case messageMisdirected:
-		r.handleMisdirected(m)
+		r.reachability.handleMisdirected(m)
 	case messageApplyLag:
-		r.handleApplyLag(m, body)
+		r.replicator.handleApplyLag(m, body)
 	case messageNotLeader:
-		r.forgetLeader(m)
+		r.election.forgetLeader(m)
 	case messageSnapshotReply:
-		s.handleSnapshotReply(m, body)
+		pr.store.snapshotSender.handleSnapshotReply(m, body)
 	case messageOutcomes:
-		r.handleOutcomes(body)
+		r.applier.handleOutcomes(body)
 	case messageChecksumRequest:
-		r.sendMessage(m, messageChecksum, r.checksumReport)
+		r.sendMessage(m, messageChecksum, r.checksummer.report)
 	case messageChecksum:
-		r.handleChecksum(m.Store, body)
+		r.checksummer.handleChecksum(m.Store, body)
 	}
 }

@@ -127,7 +127,7 @@ func (r *replica) stepRaft(message *raftpb.Message) {
 // stepStorageResponse passes the library a response of the log or the apply queue. Its only
 // possible output is committed entries that it has not handed out yet.
 func (r *replica) stepStorageResponse(message *raftpb.Message) {
-	if _ = r.raft.Step(message); r.enqueuedIndex < r.log.commit {
+	if _ = r.raft.Step(message); r.applier.enqueuedIndex < r.log.commit {
 		r.store.pending.addReplica(r)
 	}
 }

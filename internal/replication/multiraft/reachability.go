@@ -7,22 +7,29 @@ const misdirectedLimit = 12
 // reachability moves leadership away from a store that its peers can reach but gateways cannot.
 // Such gateways keep trying the followers, which report that at most once per tick.
 type reachability struct {
+	replica *replica
 	// gatewayTick is the store tick of the latest request from a gateway, and reportTick that of
 	// the latest report.
 	gatewayTick, reportTick int
 	misdirectedCount        int
 }
 
-func (r *replica) reportMisdirectedRequests() {
-	if m := r.findMember(r.leaderID); m != nil && r.gatewayTick == r.store.tickCount && r.reportTick != r.store.tickCount {
-		r.reportTick = r.store.tickCount
+func (re *reachability) observeGateway() {
+	re.gatewayTick, re.misdirectedCount = re.replica.store.tickCount, 0
+}
+
+func (re *reachability) reportMisdirectedRequests() {
+	r := re.replica
+	if m := r.membership.findMember(r.election.leaderID); m != nil && re.gatewayTick == r.store.tickCount && re.reportTick != r.store.tickCount {
+		re.reportTick = r.store.tickCount
 		r.sendMessage(m, messageMisdirected, nil)
 	}
 }
 
-func (r *replica) handleMisdirected(m *member) {
-	if r.misdirectedCount++; r.isLeader() && r.misdirectedCount >= misdirectedLimit && r.isCaughtUp(m.ID) {
-		r.misdirectedCount = 0
-		r.transferLeader(m.ID)
+func (re *reachability) handleMisdirected(m *member) {
+	r := re.replica
+	if re.misdirectedCount++; r.isLeader() && re.misdirectedCount >= misdirectedLimit && r.replicator.isCaughtUp(m.ID) {
+		re.misdirectedCount = 0
+		r.membership.transferLeader(m.ID)
 	}
 }

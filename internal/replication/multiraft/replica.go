@@ -1,15 +1,11 @@
 package multiraft
 
 import (
-	"slices"
-	"time"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
@@ -27,10 +23,7 @@ type replica struct {
 	rangeID       protocol.RangeID
 	isSystemTable bool
 	descriptor    *protocol.Descriptor
-	// members are the other replicas, including senders that descriptor does not list yet.
-	members     []*member
-	memberArray [4]*member
-	log         *rangeLog
+	log           *rangeLog
 	// raft is nil once the replica is stopped.
 	raft    *raft.RawNode
 	rows    *storage.Range
@@ -42,34 +35,18 @@ type replica struct {
 	isOverwritten bool
 	// isSuspended is set while a callback of runOnLoop waits.
 	isSuspended    bool
-	bufferedBytes  int
 	operationCount uint64
-	// checksumReport is the body of the latest messageChecksum.
-	checksumReport []byte
 
-	leadership
-	reachability
-	requestQueues
-	execution
-	round
-	adminState
-}
-
-// member is the local state about another replica.
-type member struct {
-	protocol.Replica
-	peer *liveness.Peer
-	// The remaining fields are used by the leader.
-	followerState
-}
-
-// isUp also requires the member's own store, and not a successor, to be at its address.
-func (m *member) isUp() bool { return m.peer.IsUp() && m.peer.Store == m.Store }
-
-// isRemoved reports whether descriptor proves that replicaID has been removed from its range.
-func isRemoved(descriptor *protocol.Descriptor, replicaID protocol.ReplicaID) bool {
-	_, isMember := descriptor.FindReplica(replicaID)
-	return !isMember && replicaID < descriptor.NextReplicaID
+	// Each part owns the state of one concern. They are values, so that one prefetch loads them all.
+	membership   membership
+	election     election
+	replicator   replicator
+	reachability reachability
+	proposer     proposer
+	readQueue    readQueue
+	applier      applier
+	splitter     splitter
+	checksummer  checksummer
 }
 
 // reserveReplica registers a stopped replica without rows.
@@ -77,7 +54,9 @@ func (s *Store) reserveReplica(descriptor *protocol.Descriptor) *replica {
 	self, _ := descriptor.FindStore(s.id)
 	r := &replica{store: s, shard: s.getShard(descriptor.ID), id: self.ID, descriptor: descriptor}
 	r.rangeID, r.isSystemTable = descriptor.ID, keyspace.GetTable(descriptor.StartKey).IsSystem()
-	r.members = r.memberArray[:0]
+	r.membership = membership{replica: r, members: r.membership.memberArray[:0]}
+	r.election.replica, r.replicator.replica, r.reachability.replica, r.proposer.replica = r, r, r, r
+	r.readQueue.replica, r.applier.replica, r.splitter.replica, r.checksummer.replica = r, r, r, r
 	s.replicas[descriptor.ID] = r
 	s.byStartKey.Set(string(descriptor.StartKey), r)
 	return r
@@ -90,11 +69,15 @@ func (s *Store) openReplica(metadata replicaMetadata, rows *storage.Range) *repl
 	if err := r.log.reconcileWithRows(r.applied); err != nil {
 		s.retireStore(err)
 	}
-	r.setDescriptor(r.descriptor)
-	r.machine = s.options.OpenStateMachine(r, metadata.state)
+	r.membership.setDescriptor(r.descriptor)
+	r.openMachine(metadata.state)
 	r.raft = newRawNode(r)
 	s.pending.addReplica(r)
 	return r
+}
+
+func (r *replica) openMachine(state []byte) {
+	r.machine, r.operationCount = r.store.options.OpenStateMachine(machineHost{r}, state), 0
 }
 
 func (r *replica) isRunning() bool { return r.raft != nil }
@@ -106,58 +89,13 @@ func (r *replica) estimateBytes() uint64 {
 	return r.store.engine.EstimateBytes(r.descriptor.StartKey, r.descriptor.EndKey) + uint64(r.rows.GetBufferedBytes())
 }
 
-func (r *replica) setDescriptor(descriptor *protocol.Descriptor) {
-	r.descriptor = descriptor
-	r.members = slices.DeleteFunc(r.members, func(m *member) bool {
-		if !isRemoved(descriptor, m.ID) {
-			return false
-		}
-		r.sendMessage(m, messageRemoved, nil)
-		r.store.monitor.Unwatch(m.peer)
-		return true
-	})
-	for _, listed := range descriptor.Replicas {
-		if m := r.findMember(listed.ID); m != nil {
-			m.Role = listed.Role
-		} else if listed.ID != r.id {
-			r.addMember(listed)
-		}
-	}
-	r.store.changed.addReplica(r)
-}
-
-func (r *replica) addMember(listed protocol.Replica) *member {
-	m := &member{Replica: listed, peer: r.store.monitor.Watch(listed.Address)}
-	r.members = append(r.members, m)
-	return m
-}
-
-func (r *replica) findMember(replicaID protocol.ReplicaID) *member {
-	for _, m := range r.members {
-		if m.ID == replicaID {
-			return m
-		}
-	}
-	return nil
-}
-
-func (r *replica) getRole() protocol.Role {
-	self, _ := r.descriptor.FindReplica(r.id)
-	return self.Role
-}
-
-// isUp reports whether listed is this replica or a member that is up.
-func (r *replica) isUp(listed protocol.Replica) bool {
-	return listed.ID == r.id || r.findMember(listed.ID).isUp()
-}
-
 func (r *replica) newEnvelope(m *member, kind messageKind) envelope {
 	return envelope{kind: kind, rangeID: r.rangeID, from: r.id, to: m.ID}
 }
 
 func (r *replica) sendMessage(m *member, kind messageKind, body []byte) {
 	if m.isUp() {
-		r.store.sendMessage(m.peer, r.newEnvelope(m, kind), body)
+		r.store.frameSender.sendMessage(m.peer, r.newEnvelope(m, kind), body)
 	}
 }
 
@@ -185,23 +123,23 @@ func (r *replica) handleReady(ready *raft.Ready) {
 	for _, message := range ready.Messages {
 		switch message.GetType() {
 		case raftpb.MsgStorageAppend:
-			r.store.appendToLog(r, message)
+			r.store.logWriter.appendToLog(r, message)
 		case raftpb.MsgStorageApply:
-			r.enqueueEntries(message)
+			r.applier.enqueueEntries(message)
 		default:
 			r.routeRaftMessage(message)
 		}
 	}
-	if r.enqueuedIndex < r.log.commit {
+	if r.applier.enqueuedIndex < r.log.commit {
 		r.store.pending.addReplica(r) // A follower's committed entries may just have become stable.
 	}
 	if ready.SoftState != nil {
-		r.setLeader(protocol.ReplicaID(ready.Lead))
+		r.election.setLeader(protocol.ReplicaID(ready.Lead))
 	} else if r.log.term != previousTerm {
-		r.setLeader(r.leaderID)
+		r.election.setLeader(r.election.leaderID)
 	}
 	for _, state := range ready.ReadStates {
-		r.confirmReads(state)
+		r.readQueue.confirmReads(state)
 	}
 }
 
@@ -211,22 +149,22 @@ func (r *replica) routeRaftMessage(message *raftpb.Message) {
 		r.stepRaft(message)
 		return
 	}
-	m := r.findMember(protocol.ReplicaID(message.GetTo()))
+	m := r.membership.findMember(protocol.ReplicaID(message.GetTo()))
 	if m == nil {
 		return
 	}
 	switch message.GetType() {
 	case raftpb.MsgSnap:
-		r.runOnLoop(func() { r.requestSnapshot(m) })
+		r.runOnLoop(func() { r.store.snapshotSender.requestSnapshot(r, m) })
 		return
 	case raftpb.MsgApp:
-		if r.canOmitAppend(m, message) {
+		if r.replicator.canOmitAppend(m, message) {
 			return
 		}
-		r.limitProbe(m, message)
+		r.replicator.limitProbe(m, message)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		if !message.GetReject() {
-			r.runOnLoop(r.postponeCampaign)
+			r.runOnLoop(r.election.postponeCampaign)
 		}
 	}
 	r.encodeRaftMessage(&r.shard.outboxes, m, message)
@@ -243,13 +181,10 @@ func (r *replica) encodeRaftMessage(outboxes *outboxSet, m *member, message *raf
 // stopRaft ends the replica's part in Raft. Its rows stay open, because a split that is not yet
 // flushed must reach storage together with both of its sides.
 func (r *replica) stopRaft() {
-	r.leaderID = 0
-	r.endTerm()
+	r.election.leaveElections()
 	r.redirectQueued()
-	for _, m := range r.members {
-		r.store.monitor.Unwatch(m.peer)
-	}
-	r.raft, r.members = nil, nil
+	r.membership.releaseMembers()
+	r.raft = nil
 }
 
 // releaseRows closes the rows of a stopped replica and frees its span.
@@ -268,7 +203,7 @@ func (r *replica) destroyReplica() {
 	s.options.Logger.Info("deleting removed replica", "range_id", descriptor.ID, "replica_id", r.id)
 	r.stopRaft()
 	s.tombstones[descriptor.ID] = max(s.tombstones[descriptor.ID], r.id)
-	s.enqueueStorageJob(storageJob{
+	s.flusher.enqueueStorageJob(storageJob{
 		spans:    []storage.Span{{StartKey: descriptor.StartKey, EndKey: descriptor.EndKey}},
 		metadata: newTombstoneWrites(descriptor.ID, s.tombstones[descriptor.ID]),
 		done: func() {
@@ -276,22 +211,4 @@ func (r *replica) destroyReplica() {
 			delete(s.logs, descriptor.ID)
 		},
 	})
-}
-
-// GetDescriptor implements Host.
-func (r *replica) GetDescriptor() *protocol.Descriptor { return r.descriptor }
-
-// GetRows implements Host.
-func (r *replica) GetRows() *storage.Range { return r.rows }
-
-// GetMedianWallTime implements Host.
-func (r *replica) GetMedianWallTime() time.Time {
-	times := append(make([]time.Time, 0, 8), r.store.options.Loop.GetWallTime().Round(0))
-	for _, m := range r.members {
-		if m.isUp() && m.Role != protocol.RoleLearner {
-			times = append(times, m.peer.GetWallTime(r.store.now))
-		}
-	}
-	slices.SortFunc(times, time.Time.Compare)
-	return times[(len(times)-1)/2]
 }

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -52,49 +51,45 @@ type detachedRead struct {
 }
 
 // beginRound moves entries up to the next control entry, and reads, into the round. It returns their cost.
-func (r *replica) beginRound() (costBytes int) {
+func (a *applier) beginRound() (costBytes int) {
+	r := a.replica
 	lastIndex, count := r.applied.index, 0
-	for ; count < len(r.committed) && !isControl(r.committed[count]) && costBytes < maxRoundBytes; count++ {
-		write := committedWrite{entry: r.committed[count]}
-		if write.outcomes = r.takeOutcomes(write.entry.GetIndex()); r.isOwnEntry(write.entry) {
-			write.requests = r.proposals[0]
-			r.proposals = slices.Delete(r.proposals, 0, 1)
-			r.scheduleDispatch()
+	for ; count < len(a.committed) && !isControl(a.committed[count]) && costBytes < maxRoundBytes; count++ {
+		write := committedWrite{entry: a.committed[count]}
+		if write.outcomes = a.takeOutcomes(write.entry.GetIndex()); a.isOwnEntry(write.entry) {
+			write.requests = r.proposer.takeProposal()
 		}
-		r.writes, lastIndex = append(r.writes, write), write.entry.GetIndex()
+		a.writes, lastIndex = append(a.writes, write), write.entry.GetIndex()
 		costBytes += measureOperations(write.entry)
 	}
-	if r.committed = slices.Delete(r.committed, 0, count); len(r.committed) == 0 {
-		r.responses, r.applyResponses = r.applyResponses, r.responses
+	if a.committed = slices.Delete(a.committed, 0, count); len(a.committed) == 0 {
+		a.responses, a.applyResponses = a.applyResponses, a.responses
 	}
-	for ; r.hasReadsDueAt(lastIndex); r.readBatches = slices.Delete(r.readBatches, 0, 1) {
-		for _, request := range r.readBatches[0].requests {
+	for r.readQueue.hasReadsDueAt(lastIndex) {
+		for _, request := range r.readQueue.takeBatch() {
 			if request.Kind == protocol.KindAdmin {
-				r.confirmedAdmin = append(r.confirmedAdmin, request)
+				a.confirmedAdmin = append(a.confirmedAdmin, request)
 			} else {
-				r.reads = append(r.reads, request)
+				a.reads = append(a.reads, request)
 				costBytes += readCostBytes * request.operationCount
 			}
 		}
 	}
-	r.startTime = r.store.now
+	a.startTime = r.store.now
 	return costBytes
 }
 
-func (r *replica) hasReadsDueAt(appliedIndex uint64) bool {
-	return len(r.readBatches) > 0 && r.readBatches[0].index != 0 && r.readBatches[0].index <= appliedIndex
-}
-
-func (r *replica) runRound() {
-	for _, write := range r.writes {
-		r.applyWrite(write)
+func (a *applier) runRound() {
+	for _, write := range a.writes {
+		a.applyWrite(write)
 	}
-	for _, request := range r.reads {
-		r.runReads(request)
+	for _, request := range a.reads {
+		a.runReads(request)
 	}
 }
 
-func (r *replica) applyWrite(write committedWrite) {
+func (a *applier) applyWrite(write committedWrite) {
+	r := a.replica
 	epoch, block := cutWriteEntry(write.entry)
 	// A split can precede the entry in the log, after which its keys may belong to another range.
 	isCurrent := epoch == r.descriptor.Epoch
@@ -102,7 +97,7 @@ func (r *replica) applyWrite(write committedWrite) {
 	defer operations.releaseReader()
 	if write.requests == nil {
 		if isCurrent {
-			r.applyAsFollower(operations, write.outcomes)
+			a.applyAsFollower(operations, write.outcomes)
 		}
 		return
 	}
@@ -112,7 +107,7 @@ func (r *replica) applyWrite(write committedWrite) {
 	for _, request := range write.requests {
 		var results []byte
 		if isCurrent {
-			results = r.collectResults(request, func(_ int, results []byte) []byte {
+			results = a.collectResults(request, func(_ int, results []byte) []byte {
 				extended := r.machine.Apply(operations.readOperation(), results)
 				if usesOutcomes {
 					outcomes = append(outcomes, extended[len(results)])
@@ -120,142 +115,130 @@ func (r *replica) applyWrite(write committedWrite) {
 				return extended
 			})
 		}
-		r.answers = append(r.answers, answer{request: request, results: results})
+		a.answers = append(a.answers, answer{request: request, results: results})
 	}
 	if len(outcomes) >= minOutcomeCount {
-		r.unsentOutcomes = append(r.unsentOutcomes, entryOutcomes{write.entry.GetIndex(), outcomes})
+		a.unsentOutcomes = append(a.unsentOutcomes, entryOutcomes{write.entry.GetIndex(), outcomes})
 	}
 }
 
-func (r *replica) applyAsFollower(operations *operationReader, outcomes []byte) {
-	follower, _ := r.machine.(OutcomeFollower)
+func (a *applier) applyAsFollower(operations *operationReader, outcomes []byte) {
+	follower, _ := a.replica.machine.(OutcomeFollower)
 	result := make([]byte, 0, 64)
 	for index := 0; operations.hasOperation(); index++ {
 		if index < len(outcomes) {
 			follower.ApplyOutcome(operations.readOperation(), outcomes[index])
 		} else {
-			result = r.machine.Apply(operations.readOperation(), result[:0])
+			result = a.replica.machine.Apply(operations.readOperation(), result[:0])
 		}
-		r.executedCount++
+		a.executedCount++
 	}
 }
 
-func (r *replica) runReads(request *clientRequest) {
+func (a *applier) runReads(request *clientRequest) {
 	operations := codec.NewReader(request.Operations)
-	results := r.collectResults(request, func(index int, results []byte) []byte {
-		extended := r.machine.Read(operations.ReadBytes(), results, ReadTicket{request, index})
+	results := a.collectResults(request, func(index int, results []byte) []byte {
+		extended := a.replica.machine.Read(operations.ReadBytes(), results, ReadTicket{request, index})
 		if len(extended) == len(results) {
 			request.deferredCount++
 		}
 		return extended
 	})
-	r.answers = append(r.answers, answer{request: request, results: results})
+	a.answers = append(a.answers, answer{request: request, results: results})
 	if request.deferredCount > 0 {
-		r.deferred = append(r.deferred, request)
+		a.deferred = append(a.deferred, request)
 	}
 }
 
 // collectResults calls appendResult for each operation of request, and length-prefixes the results.
-func (r *replica) collectResults(request *clientRequest, appendResult func(index int, results []byte) []byte) []byte {
+func (a *applier) collectResults(request *clientRequest, appendResult func(index int, results []byte) []byte) []byte {
 	results := make([]byte, 0, 32+8*request.operationCount)
 	for index := range request.operationCount {
 		extended, offset := codec.BeginBytes(results)
 		results = codec.EndBytes(appendResult(index, extended), offset)
 	}
-	r.executedCount += request.operationCount
+	a.executedCount += request.operationCount
 	return results
 }
 
 // finishRound publishes the results of the round, in its shard or on the loop.
-func (r *replica) finishRound() {
+func (a *applier) finishRound() {
+	r := a.replica
 	s := r.store
-	r.sendAnswers()
-	if r.hasWaitingReads = len(r.deferred) > 0; r.hasWaitingReads {
-		r.releaseWrites()
+	a.sendAnswers()
+	r.proposer.setWaitingReads(len(a.deferred) > 0)
+	a.sendOutcomes()
+	for _, read := range a.detachedReads {
+		r.runOnLoop(func() { s.executor.startDetachedRead(read) })
 	}
-	r.sendOutcomes()
-	for _, read := range r.detachedReads {
-		r.runOnLoop(func() { s.startDetachedRead(read) })
-	}
-	r.detachedReads = nil
-	if len(r.writes) > 0 {
-		last := r.writes[len(r.writes)-1].entry
+	a.detachedReads = nil
+	if len(a.writes) > 0 {
+		last := a.writes[len(a.writes)-1].entry
 		r.applied = position{last.GetIndex(), last.GetTerm()}
-		r.markDirty()
+		a.markDirty()
 	}
-	for _, response := range r.responses {
+	for _, response := range a.responses {
 		r.stepRaft(response)
 	}
-	r.operationCount, r.executedCount = r.operationCount+uint64(r.executedCount), 0
-	r.writes, r.reads, r.responses = clearSlice(r.writes), clearSlice(r.reads), clearSlice(r.responses)
-	if len(r.committed)+len(r.applyResponses)+len(r.confirmedAdmin) > 0 || r.hasReadsDueAt(r.applied.index) {
-		s.executable.addReplica(r)
+	r.operationCount, a.executedCount = r.operationCount+uint64(a.executedCount), 0
+	a.writes, a.reads, a.responses = clearSlice(a.writes), clearSlice(a.reads), clearSlice(a.responses)
+	if len(a.committed)+len(a.applyResponses)+len(a.confirmedAdmin) > 0 || r.readQueue.hasReadsDueAt(r.applied.index) {
+		s.executor.executable.addReplica(r)
 	}
-	r.updateBusyState()
+	a.updateBusyState()
 	s.active.addReplica(r)
 	r.scheduleDispatch()
-	s.triggerStep()
+	s.scheduler.triggerStep()
 }
 
 // clearSlice empties values and keeps its capacity.
 func clearSlice[T any](values []T) []T { return slices.Delete(values, 0, len(values)) }
 
-func (r *replica) sendAnswers() {
-	for _, a := range r.answers {
-		if a.results == nil {
-			r.redirectAll([]*clientRequest{a.request})
+func (a *applier) sendAnswers() {
+	for _, unsent := range a.answers {
+		if unsent.results == nil {
+			a.replica.redirectAll([]*clientRequest{unsent.request})
 			continue
 		}
-		r.store.sendResponse(a.request, &protocol.Response{
-			RequestID: a.request.ID, Status: protocol.StatusOK, FirstIndex: a.index, Results: a.results,
+		a.replica.store.frameSender.sendResponse(unsent.request, &protocol.Response{
+			RequestID: unsent.request.ID, Status: protocol.StatusOK, FirstIndex: unsent.index, Results: unsent.results,
 		})
 	}
 	// Tens of thousands of reads can wait for a lock that is in doubt, and they expire one by one.
-	if r.unprunedAnswerCount += len(r.answers); 4*r.unprunedAnswerCount >= len(r.deferred) {
-		r.pruneDeferred()
+	if a.unprunedAnswerCount += len(a.answers); 4*a.unprunedAnswerCount >= len(a.deferred) {
+		a.pruneDeferred()
 	}
-	r.answers = clearSlice(r.answers)
+	a.answers = clearSlice(a.answers)
 }
 
-func (r *replica) pruneDeferred() {
-	r.deferred = slices.DeleteFunc(r.deferred, func(request *clientRequest) bool { return request.deferredCount == 0 })
-	r.unprunedAnswerCount = 0
+func (a *applier) pruneDeferred() {
+	a.deferred = slices.DeleteFunc(a.deferred, func(request *clientRequest) bool { return request.deferredCount == 0 })
+	a.unprunedAnswerCount = 0
 }
 
-// GetTime implements Host.
-func (r *replica) GetTime() time.Duration {
-	if r.job != nil {
-		return r.startTime
-	}
-	return r.store.now
-}
-
-// Propose implements Host.
-func (r *replica) Propose(operation []byte) {
-	if r.isLeader() {
-		r.ownWrites = append(r.ownWrites, bytes.Clone(operation))
-		r.store.pending.addReplica(r)
-		r.store.triggerStep()
-	}
-}
-
-// CompleteRead implements Host.
-func (r *replica) CompleteRead(ticket ReadTicket, result []byte) {
+func (a *applier) completeRead(ticket ReadTicket, result []byte) {
 	ticket.request.deferredCount--
-	if r.answers = append(r.answers, answer{ticket.request, ticket.index, codec.AppendBytes(nil, result)}); r.job == nil {
-		r.sendAnswers()
+	if a.answers = append(a.answers, answer{ticket.request, ticket.index, codec.AppendBytes(nil, result)}); a.job == nil {
+		a.sendAnswers()
 	}
 }
 
-// DetachRead implements Host.
-func (r *replica) DetachRead(ticket ReadTicket, compute func() []byte) {
+func (a *applier) detachRead(ticket ReadTicket, compute func() []byte) {
 	ticket.request.deferredCount--
-	r.detachedReads = append(r.detachedReads, detachedRead{ticket, compute})
+	a.detachedReads = append(a.detachedReads, detachedRead{ticket, compute})
 }
 
 // startDetachedRead responds even after a leader change: the read's data was fixed under confirmed leadership.
-func (s *Store) startDetachedRead(read detachedRead) {
+func (e *executor) startDetachedRead(read detachedRead) {
 	request := read.ticket.request
 	response := &protocol.Response{RequestID: request.ID, Status: protocol.StatusOK, FirstIndex: read.ticket.index}
-	s.options.Loop.Go(func() { response.Results = codec.AppendBytes(nil, read.compute()) }, func() { s.sendResponse(request, response) })
+	e.store.options.Loop.Go(func() { response.Results = codec.AppendBytes(nil, read.compute()) }, func() { e.store.frameSender.sendResponse(request, response) })
+}
+
+func (a *applier) redirectDeferred() {
+	a.sendAnswers()
+	a.pruneDeferred()
+	a.replica.redirectAll(a.deferred)
+	a.replica.redirectAll(a.confirmedAdmin)
+	a.deferred, a.confirmedAdmin = nil, nil
 }

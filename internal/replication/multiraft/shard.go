@@ -17,7 +17,7 @@ const (
 
 // shard holds the input and output of the replicas whose range IDs are equal modulo shardCount.
 //
-// While Store.runShards blocks the loop, the shards can run concurrently. Code in a shard may read
+// While scheduler.runShards blocks the loop, the shards can run concurrently. Code in a shard may read
 // the store, but may change only its shard, its replicas and its part of a replicaList or logBatch.
 // Everything else, including the use of the loop, goes through replica.runOnLoop.
 type shard struct {
@@ -54,56 +54,18 @@ func getShardIndex(rangeID protocol.RangeID) int { return int(rangeID % shardCou
 
 func (s *Store) getShard(rangeID protocol.RangeID) *shard { return &s.shards[getShardIndex(rangeID)] }
 
-// runShards calls run for at least the shards that have events, and then runs their loop callbacks.
-// The result does not depend on the order of the shards. It reports whether there were events.
-func (s *Store) runShards(countEvents func(*Store, *shard) int, run func(*Store, *shard)) bool {
-	var eventCounts [shardCount]int
-	eventCount := 0
-	for index := range s.shards {
-		eventCounts[index] = countEvents(s, &s.shards[index])
-		eventCount += eventCounts[index]
-	}
-	if eventCount == 0 {
-		return false
-	}
-	s.isInShards = true
-	if threadCount := eventCount / eventsPerThread; threadCount > 1 && s.hasManyReplicas() {
-		s.options.Loop.RunParallel(shardCount, threadCount, func(index int) { run(s, &s.shards[index]) })
-	} else {
-		for index, count := range eventCounts {
-			if count > 0 {
-				run(s, &s.shards[index])
-			}
-		}
-	}
-	s.isInShards = false
-	for index := range s.shards {
-		h := &s.shards[index]
-		s.countShardBytes(h)
-		for _, callback := range h.loopCallbacks {
-			if r := callback.replica; r != nil {
-				r.isSuspended = false
-				s.pending.addReplica(r)
-			}
-			callback.run()
-		}
-		h.loopCallbacks = clearSlice(h.loopCallbacks)
-	}
-	return true
-}
-
 func (s *Store) hasManyReplicas() bool { return len(s.replicas) >= minParallelReplicaCount }
 
-func (s *Store) countShardBytes(h *shard) {
-	s.flusher.bufferedBytes += h.bufferedBytes
-	s.flusher.unflushedLogBytes += h.logBytes
+func (f *flusher) countShardBytes(h *shard) {
+	f.bufferedBytes += h.bufferedBytes
+	f.unflushedLogBytes += h.logBytes
 	h.bufferedBytes, h.logBytes = 0, 0
 }
 
 // runOnLoop runs callback at once or, if called in a shard, when all shards have finished. Until
 // then the replica is suspended, which keeps its events in order.
 func (r *replica) runOnLoop(callback func()) {
-	if !r.store.isInShards {
+	if !r.store.scheduler.isInShards {
 		callback()
 		return
 	}

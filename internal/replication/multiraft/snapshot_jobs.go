@@ -8,6 +8,7 @@ import (
 // snapshotJobQueue runs the jobs that read or stage chunks, in order and one at a time, so that
 // snapshots use at most one core.
 type snapshotJobQueue struct {
+	store    *Store
 	jobs     []snapshotJob
 	isActive bool
 }
@@ -18,16 +19,16 @@ type snapshotJob struct {
 	done func()
 }
 
-func (s *Store) enqueueSnapshotJob(job snapshotJob) {
-	q := &s.snapshots.jobQueue
+func (q *snapshotJobQueue) enqueueSnapshotJob(job snapshotJob) {
 	if q.jobs = append(q.jobs, job); !q.isActive {
-		s.startSnapshotJob()
+		q.startSnapshotJob()
 	}
 }
 
 // startSnapshotJob runs the queued jobs until they have read one chunk's worth of rows.
-func (s *Store) startSnapshotJob() {
-	q, loop := &s.snapshots.jobQueue, s.options.Loop
+func (q *snapshotJobQueue) startSnapshotJob() {
+	s := q.store
+	loop := s.options.Loop
 	if q.isActive = len(q.jobs) > 0; !q.isActive {
 		return
 	}
@@ -42,6 +43,6 @@ func (s *Store) startSnapshotJob() {
 		}
 		q.jobs = slices.Delete(q.jobs, 0, jobCount)
 		nextTime := startTime + time.Duration(byteCount)*time.Second/time.Duration(s.options.SnapshotBytesPerSecond)
-		loop.After(max(nextTime-loop.Now(), 0), s.startSnapshotJob)
+		loop.After(max(nextTime-loop.Now(), 0), q.startSnapshotJob)
 	})
 }

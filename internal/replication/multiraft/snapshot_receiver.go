@@ -16,6 +16,12 @@ const (
 	maxHeldChunkCount = 4
 )
 
+// snapshotReceiver stages and installs the snapshots that a store receives.
+type snapshotReceiver struct {
+	store    *Store
+	incoming []*incomingSnapshot
+}
+
 // incomingSnapshot is a snapshot that is being staged.
 //
 // A snapshot holds committed state, so it is valid whatever the sender's term. Installing it is a
@@ -33,39 +39,40 @@ type incomingSnapshot struct {
 	progressTick                     int
 }
 
-func (s *Store) handleSnapshotPart(peer *liveness.Peer, header envelope, body []byte) {
+func (sr *snapshotReceiver) handleSnapshotPart(peer *liveness.Peer, header envelope, body []byte) {
+	s := sr.store
 	reader := codec.NewReader(body)
 	transferID, sequence := reader.ReadUint64(), reader.ReadUvarint()
 	reply := func(status snapshotStatus) {
 		send := func() {
-			s.sendMessage(peer, header.newReply(messageSnapshotReply), append(beginSnapshotMessage(transferID, sequence), byte(status)))
+			s.frameSender.sendMessage(peer, header.newReply(messageSnapshotReply), append(beginSnapshotMessage(transferID, sequence), byte(status)))
 		}
 		// snapshotInstalled acknowledges the snapshot's index, which a follower can apply before it is durable.
-		if log := s.logs[header.rangeID]; status == snapshotInstalled && !s.isLogSynced(log) {
-			batch := s.findUnsyncedBatch(log)
+		if log := s.logs[header.rangeID]; status == snapshotInstalled && !s.logWriter.isLogSynced(log) {
+			batch := s.logWriter.findUnsyncedBatch(log)
 			batch.callbacks = append(batch.callbacks, send)
 		} else {
 			send()
 		}
 	}
-	index := slices.IndexFunc(s.snapshots.incoming, func(in *incomingSnapshot) bool { return in.id == transferID })
+	index := slices.IndexFunc(sr.incoming, func(in *incomingSnapshot) bool { return in.id == transferID })
 	if index < 0 {
 		status := snapshotRejected
 		if sequence == 0 {
-			status = s.handleSnapshotOffer(transferID, header, &reader)
+			status = sr.handleSnapshotOffer(transferID, header, &reader)
 		}
 		reply(status)
 		return
 	}
-	switch in := s.snapshots.incoming[index]; {
+	switch in := sr.incoming[index]; {
 	case sequence == in.stagedSequence:
 		reply(snapshotContinue)
 	case sequence == in.acceptedSequence+1 && sequence <= in.stagedSequence+snapshotWindow && !in.hasLastPart && reader.Len() > 0:
 		chunk, isLast := reader.ReadFixed(reader.Len()-1), reader.ReadBool()
 		in.acceptedSequence, in.hasLastPart = sequence, isLast
-		s.stageChunk(in, chunk, func() {
+		sr.stageChunk(in, chunk, func() {
 			if isLast {
-				s.installSnapshot(in, reply)
+				sr.installSnapshot(in, reply)
 			} else {
 				in.stagedSequence, in.progressTick = sequence, s.tickCount
 				reply(snapshotContinue)
@@ -76,7 +83,8 @@ func (s *Store) handleSnapshotPart(peer *liveness.Peer, header envelope, body []
 
 // stageChunk keeps chunk in memory if the snapshot is as small as its weight implies, allowing for
 // compression, and otherwise writes it to files.
-func (s *Store) stageChunk(in *incomingSnapshot, chunk []byte, done func()) {
+func (sr *snapshotReceiver) stageChunk(in *incomingSnapshot, chunk []byte, done func()) {
+	s := sr.store
 	if in.chunks = append(in.chunks, chunk); in.ingestion == nil {
 		if len(in.chunks) <= min(in.weight+1, maxHeldChunkCount) {
 			done()
@@ -86,7 +94,7 @@ func (s *Store) stageChunk(in *incomingSnapshot, chunk []byte, done func()) {
 	}
 	chunks := in.chunks
 	in.chunks = nil
-	s.enqueueSnapshotJob(snapshotJob{work: func() int {
+	s.snapshotJobs.enqueueSnapshotJob(snapshotJob{work: func() int {
 		for _, chunk := range chunks {
 			s.checkIO("stage snapshot", in.ingestion.AddChunk(chunk))
 		}
@@ -94,36 +102,37 @@ func (s *Store) stageChunk(in *incomingSnapshot, chunk []byte, done func()) {
 	}, done: done})
 }
 
-func (s *Store) handleSnapshotOffer(transferID uint64, header envelope, reader *codec.Reader) snapshotStatus {
+func (sr *snapshotReceiver) handleSnapshotOffer(transferID uint64, header envelope, reader *codec.Reader) snapshotStatus {
 	weight, metadata := max(int(reader.ReadUint8()), 1), readReplicaMetadata(reader)
-	self, isMember := metadata.descriptor.FindStore(s.id)
+	self, isMember := metadata.descriptor.FindStore(sr.store.id)
 	if reader.Finish() != nil || !isMember || self.ID != header.to {
 		return snapshotRejected
 	}
-	if status := s.checkSnapshot(metadata); status != snapshotContinue {
+	if status := sr.checkSnapshot(metadata); status != snapshotContinue {
 		return status
 	}
 	incomingWeight := 0
-	for _, in := range s.snapshots.incoming {
+	for _, in := range sr.incoming {
 		incomingWeight += in.weight
 	}
 	if incomingWeight >= maxIncomingWeight {
 		// A sender does not announce that it has given up, so a transfer that stands still yields.
-		s.expireIncomingSnapshots(3 * snapshotResendTickCount)
+		sr.expireIncomingSnapshots(3 * snapshotResendTickCount)
 		return snapshotRejected
 	}
-	s.snapshots.incoming = append(s.snapshots.incoming, &incomingSnapshot{id: transferID, metadata: metadata, weight: weight, progressTick: s.tickCount})
+	sr.incoming = append(sr.incoming, &incomingSnapshot{id: transferID, metadata: metadata, weight: weight, progressTick: sr.store.tickCount})
 	return snapshotContinue
 }
 
 // checkSnapshot returns snapshotContinue if the snapshot with metadata could be installed now.
-func (s *Store) checkSnapshot(metadata replicaMetadata) snapshotStatus {
+func (sr *snapshotReceiver) checkSnapshot(metadata replicaMetadata) snapshotStatus {
+	s := sr.store
 	descriptor := metadata.descriptor
 	self, _ := descriptor.FindStore(s.id)
-	if other := s.findOverlapping(descriptor); other != nil {
+	if other := s.byStartKey.findOverlapping(descriptor); other != nil {
 		// The other replica has yet to apply a split, or to learn of its removal.
 		if other.isRunning() {
-			other.checkLeader()
+			other.election.checkLeader()
 		}
 		return snapshotRejected
 	}
@@ -142,12 +151,13 @@ func (s *Store) checkSnapshot(metadata replicaMetadata) snapshotStatus {
 	}
 }
 
-func (s *Store) installSnapshot(in *incomingSnapshot, reply func(snapshotStatus)) {
+func (sr *snapshotReceiver) installSnapshot(in *incomingSnapshot, reply func(snapshotStatus)) {
+	s := sr.store
 	if r := s.replicas[in.metadata.descriptor.ID]; r != nil {
-		r.joinExecution() // A running round may take the replica past the snapshot.
+		r.applier.joinExecution() // A running round may take the replica past the snapshot.
 	}
-	if status := s.checkSnapshot(in.metadata); status != snapshotContinue {
-		s.abortIncomingSnapshot(in)
+	if status := sr.checkSnapshot(in.metadata); status != snapshotContinue {
+		sr.abortIncomingSnapshot(in)
 		reply(status)
 		return
 	}
@@ -163,9 +173,9 @@ func (s *Store) installSnapshot(in *incomingSnapshot, reply func(snapshotStatus)
 		old.releaseRows()
 		r := s.openReplica(in.metadata, s.engine.OpenRange(descriptor.StartKey, descriptor.EndKey))
 		r.log.flushedIndex = r.applied.index
-		r.scheduleFirstCampaign(startupStagger)
+		r.election.scheduleFirstCampaign(startupStagger)
 		s.options.Logger.Info("installed snapshot", "range_id", descriptor.ID, "index", r.applied.index)
-		s.forgetIncomingSnapshot(in)
+		sr.forgetIncomingSnapshot(in)
 		reply(snapshotInstalled)
 	}
 	job := storageJob{ingestion: in.ingestion, metadata: []storage.MetadataWrite{in.metadata.newWrite()}}
@@ -179,29 +189,31 @@ func (s *Store) installSnapshot(in *incomingSnapshot, reply func(snapshotStatus)
 	job.done = func() {
 		old.isOverwritten = true
 		// The new replica takes the entries in its log to be durable.
-		if batch := s.findUnsyncedBatch(getRangeLog(s.logs, descriptor.ID, old.id)); batch != nil {
+		if batch := s.logWriter.findUnsyncedBatch(getRangeLog(s.logs, descriptor.ID, old.id)); batch != nil {
 			batch.callbacks = append(batch.callbacks, reopen)
 		} else {
 			reopen()
 		}
 	}
-	s.enqueueStorageJob(job)
+	s.flusher.enqueueStorageJob(job)
 }
 
-func (s *Store) forgetIncomingSnapshot(in *incomingSnapshot) {
-	s.snapshots.incoming = slices.DeleteFunc(s.snapshots.incoming, func(other *incomingSnapshot) bool { return other == in })
+func (sr *snapshotReceiver) forgetIncomingSnapshot(in *incomingSnapshot) {
+	sr.incoming = slices.DeleteFunc(sr.incoming, func(other *incomingSnapshot) bool { return other == in })
 }
 
-func (s *Store) abortIncomingSnapshot(in *incomingSnapshot) {
-	if s.forgetIncomingSnapshot(in); in.ingestion != nil {
-		s.options.Loop.Go(in.ingestion.Abort, func() {})
+func (sr *snapshotReceiver) abortIncomingSnapshot(in *incomingSnapshot) {
+	if sr.forgetIncomingSnapshot(in); in.ingestion != nil {
+		sr.store.options.Loop.Go(in.ingestion.Abort, func() {})
 	}
 }
 
-func (s *Store) expireIncomingSnapshots(idleTickCount int) {
-	for _, in := range slices.Clone(s.snapshots.incoming) {
-		if in.stagedSequence == in.acceptedSequence && s.tickCount-in.progressTick >= idleTickCount {
-			s.abortIncomingSnapshot(in)
+func (sr *snapshotReceiver) expireIncomingSnapshots(idleTickCount int) {
+	for _, in := range slices.Clone(sr.incoming) {
+		if in.stagedSequence == in.acceptedSequence && sr.store.tickCount-in.progressTick >= idleTickCount {
+			sr.abortIncomingSnapshot(in)
 		}
 	}
 }
+
+func (sr *snapshotReceiver) isReceiving() bool { return len(sr.incoming) > 0 }

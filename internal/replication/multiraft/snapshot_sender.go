@@ -36,11 +36,10 @@ const (
 	snapshotTimeoutTickCount = 200
 )
 
-// snapshotTransfers holds the snapshots that a store is sending and receiving.
-type snapshotTransfers struct {
+// snapshotSender streams the rows of a store's replicas to the members that need them.
+type snapshotSender struct {
+	store            *Store
 	queued, outgoing []*outgoingSnapshot
-	incoming         []*incomingSnapshot
-	jobQueue         snapshotJobQueue
 }
 
 type outgoingSnapshot struct {
@@ -60,26 +59,27 @@ type outgoingSnapshot struct {
 
 // isNeeded is false once the term has ended or the member has been removed.
 func (o *outgoingSnapshot) isNeeded() bool {
-	return o.member.snapshot == o && o.replica.findMember(o.member.ID) == o.member
+	return o.member.snapshot == o && o.replica.membership.findMember(o.member.ID) == o.member
 }
 
-func (r *replica) requestSnapshot(m *member) {
-	if m.snapshot == nil && (r.isLeader() || r.leaderID == 0) {
+func (ss *snapshotSender) requestSnapshot(r *replica, m *member) {
+	if m.snapshot == nil && (r.isLeader() || r.election.leaderID == 0) {
 		m.snapshot = &outgoingSnapshot{replica: r, member: m}
-		r.store.snapshots.queued = append(r.store.snapshots.queued, m.snapshot)
-		r.store.changed.addReplica(r)
-		r.store.startSnapshots()
+		ss.queued = append(ss.queued, m.snapshot)
+		ss.store.changed.addReplica(r)
+		ss.startSnapshots()
 	}
 }
 
 func (s *Store) getChunkBytes() int { return min(maxSnapshotChunkBytes, s.options.BufferBytes/4) }
 
-func (s *Store) startSnapshots() {
-	t, weight := &s.snapshots, 0
-	for _, o := range t.outgoing {
+func (ss *snapshotSender) startSnapshots() {
+	s := ss.store
+	weight := 0
+	for _, o := range ss.outgoing {
 		weight += o.weight
 	}
-	t.queued = slices.DeleteFunc(t.queued, func(o *outgoingSnapshot) bool {
+	ss.queued = slices.DeleteFunc(ss.queued, func(o *outgoingSnapshot) bool {
 		switch {
 		case weight >= maxOutgoingWeight:
 			return false
@@ -88,10 +88,10 @@ func (s *Store) startSnapshots() {
 		case !o.member.isUp() || o.member.snapshotEndTick == s.tickCount:
 			return false
 		}
-		metadata := o.replica.saveMetadata()
+		metadata := o.replica.applier.saveMetadata()
 		o.id, o.index, o.rows = s.options.Loop.GetRandom().Uint64(), metadata.applied.index, o.replica.rows.NewSnapshot()
 		o.weight = min(int(2*o.replica.estimateBytes())/s.getChunkBytes()+1, maxSnapshotWeight)
-		t.outgoing, weight = append(t.outgoing, o), weight+o.weight
+		ss.outgoing, weight = append(ss.outgoing, o), weight+o.weight
 		o.sendPart(metadata.appendTo(append(beginSnapshotMessage(o.id, 0), byte(o.weight))))
 		return true
 	})
@@ -111,29 +111,30 @@ func (o *outgoingSnapshot) sendPart(part []byte) {
 	o.replica.sendMessage(o.member, messageSnapshot, part)
 }
 
-func (s *Store) handleSnapshotReply(m *member, body []byte) {
+func (ss *snapshotSender) handleSnapshotReply(m *member, body []byte) {
 	reader, o := codec.NewReader(body), m.snapshot
 	if o == nil || o.rows == nil || reader.ReadUint64() != o.id {
 		return
 	}
 	switch sequence, status := reader.ReadUvarint(), snapshotStatus(reader.ReadUint8()); {
 	case status != snapshotContinue:
-		s.endSnapshot(o, status == snapshotInstalled)
-		s.startSnapshots()
+		ss.endSnapshot(o, status == snapshotInstalled)
+		ss.startSnapshots()
 	case sequence >= o.answeredCount && sequence < o.getSentCount():
 		o.unanswered = slices.Delete(o.unanswered, 0, int(sequence+1-o.answeredCount))
-		o.answeredCount, o.progressTick = sequence+1, s.tickCount
-		s.readNextPart(o)
+		o.answeredCount, o.progressTick = sequence+1, ss.store.tickCount
+		ss.readNextPart(o)
 	}
 }
 
-func (s *Store) readNextPart(o *outgoingSnapshot) {
+func (ss *snapshotSender) readNextPart(o *outgoingSnapshot) {
+	s := ss.store
 	if o.isReading || o.hasReadAll || len(o.unanswered) >= snapshotWindow {
 		return
 	}
 	o.isReading = true
 	part, isLast := beginSnapshotMessage(o.id, o.getSentCount()), false
-	s.enqueueSnapshotJob(snapshotJob{work: func() int {
+	s.snapshotJobs.enqueueSnapshotJob(snapshotJob{work: func() int {
 		var err error
 		part, isLast, err = o.rows.AppendChunk(part, s.getChunkBytes())
 		s.checkIO("read snapshot", err)
@@ -144,17 +145,18 @@ func (s *Store) readNextPart(o *outgoingSnapshot) {
 			return
 		}
 		o.sendPart(codec.AppendBool(part, isLast))
-		s.readNextPart(o)
+		ss.readNextPart(o)
 	}})
 }
 
 // endSnapshot ends a transfer, and tells the library the outcome. If the member still needs a
 // snapshot, the library or the member asks for another.
-func (s *Store) endSnapshot(o *outgoingSnapshot, isInstalled bool) {
+func (ss *snapshotSender) endSnapshot(o *outgoingSnapshot, isInstalled bool) {
+	s := ss.store
 	if o.hasEnded = true; !o.isReading {
 		o.rows.Close()
 	}
-	s.snapshots.outgoing = slices.DeleteFunc(s.snapshots.outgoing, func(other *outgoingSnapshot) bool { return other == o })
+	ss.outgoing = slices.DeleteFunc(ss.outgoing, func(other *outgoingSnapshot) bool { return other == o })
 	if !o.isNeeded() {
 		return
 	}
@@ -167,25 +169,26 @@ func (s *Store) endSnapshot(o *outgoingSnapshot, isInstalled bool) {
 			Type: raftpb.MsgAppResp.Enum(), From: new(uint64(m.ID)), Term: new(r.log.term), Index: new(o.index),
 		})
 		s.statistics.SnapshotCount++
-	} else if isInstalled && r.leaderID == 0 && r.getRole() != protocol.RoleLearner {
-		r.restartCampaign(m.ID) // The member can now vote, and the backoff may have grown to seconds.
+	} else if isInstalled && r.election.leaderID == 0 && r.membership.getRole() != protocol.RoleLearner {
+		r.election.restartCampaign(m.ID) // The member can now vote, and the backoff may have grown to seconds.
 	}
 	r.raft.ReportSnapshot(uint64(m.ID), raft.SnapshotFailure) // No effect if the response sufficed.
-	r.startTicking()
+	r.replicator.startTicking()
 	s.changed.addReplica(r)
 }
 
-func (s *Store) tickSnapshots() {
-	for _, o := range slices.Clone(s.snapshots.outgoing) {
-		switch idleTickCount := s.tickCount - o.progressTick; {
+func (ss *snapshotSender) tickSnapshots() {
+	for _, o := range slices.Clone(ss.outgoing) {
+		switch idleTickCount := ss.store.tickCount - o.progressTick; {
 		case !o.isNeeded() || !o.member.isUp() || len(o.unanswered) > 0 && idleTickCount >= snapshotTimeoutTickCount:
-			s.endSnapshot(o, false)
+			ss.endSnapshot(o, false)
 		case idleTickCount > 0 && idleTickCount%snapshotResendTickCount == 0:
 			for _, part := range o.unanswered {
 				o.replica.sendMessage(o.member, messageSnapshot, part)
 			}
 		}
 	}
-	s.startSnapshots()
-	s.expireIncomingSnapshots(snapshotTimeoutTickCount)
+	ss.startSnapshots()
 }
+
+func (ss *snapshotSender) isSending() bool { return len(ss.queued)+len(ss.outgoing) > 0 }

@@ -10,53 +10,63 @@ import (
 
 type medianKeySearch struct{ tickets []ReadTicket }
 
-func (r *replica) isValidSplitKey(key []byte) bool {
+// splitter finds split keys, and proposes and applies splits.
+type splitter struct {
+	replica *replica
+	// medianKeySearch is shared by all requests that arrive while it runs.
+	medianKeySearch *medianKeySearch
+}
+
+func (sp *splitter) isValidSplitKey(key []byte) bool {
+	r := sp.replica
 	return !r.isSystem() && r.descriptor.ContainsKey(key) && !bytes.Equal(key, r.descriptor.StartKey) &&
 		bytes.Equal(r.machine.AlignSplitKey(key), key)
 }
 
-func (r *replica) newSplitKeyResponse(candidate []byte) protocol.AdminResponse {
+func (sp *splitter) newSplitKeyResponse(candidate []byte) protocol.AdminResponse {
 	response := protocol.AdminResponse{IsDone: true}
 	if candidate != nil {
-		if key := r.machine.AlignSplitKey(candidate); r.isValidSplitKey(key) {
+		if key := sp.replica.machine.AlignSplitKey(candidate); sp.isValidSplitKey(key) {
 			response.SplitKey = key
 		}
 	}
 	return response
 }
 
-func (r *replica) findSizeSplitKey(ticket ReadTicket) {
-	if r.medianKeySearch != nil {
-		r.medianKeySearch.tickets = append(r.medianKeySearch.tickets, ticket)
+func (sp *splitter) findSizeSplitKey(ticket ReadTicket) {
+	r := sp.replica
+	if sp.medianKeySearch != nil {
+		sp.medianKeySearch.tickets = append(sp.medianKeySearch.tickets, ticket)
 		return
 	}
 	search, rows := &medianKeySearch{tickets: []ReadTicket{ticket}}, r.rows.NewSnapshot()
-	r.medianKeySearch = search
+	sp.medianKeySearch = search
 	var key []byte
 	r.store.options.Loop.Go(func() {
 		var err error
 		key, err = rows.FindMedianKey()
 		r.store.checkIO("find median key", err)
 	}, func() {
-		if rows.Close(); r.medianKeySearch == search {
-			r.medianKeySearch = nil
-			r.joinExecution()
+		if rows.Close(); sp.medianKeySearch == search {
+			sp.medianKeySearch = nil
+			r.applier.joinExecution()
 			for _, ticket := range search.tickets {
-				r.answerAdmin(ticket, r.newSplitKeyResponse(key))
+				r.answerAdmin(ticket, sp.newSplitKeyResponse(key))
 			}
 		}
 	})
 }
 
 // proposeSplit reports whether key is already a range boundary, and otherwise proposes the split.
-func (r *replica) proposeSplit(key []byte) (isDone bool, err error) {
+func (sp *splitter) proposeSplit(key []byte) (isDone bool, err error) {
+	r := sp.replica
 	if bytes.Equal(key, r.descriptor.StartKey) {
 		return true, nil
 	}
-	if !r.isValidSplitKey(key) {
+	if !sp.isValidSplitKey(key) {
 		return false, fmt.Errorf("key %x is not a valid split key of range %d", key, r.descriptor.ID)
 	}
-	if r.canChange() && !r.descriptor.IsJoint() {
+	if r.membership.canChange() && !r.descriptor.IsJoint() {
 		left := *r.descriptor
 		left.Epoch++
 		left.Generation++
@@ -64,14 +74,15 @@ func (r *replica) proposeSplit(key []byte) (isDone bool, err error) {
 		left.EndKey, right.StartKey = key, key
 		// Bit 62 keeps the ID apart from those of bootstrap, and positive as an int64.
 		right.ID = protocol.RangeID(r.store.options.Loop.GetRandom().Uint64()>>2 | 1<<62)
-		r.beginChange(r.raft.Propose(right.AppendTo(left.AppendTo([]byte{entrySplit}))))
+		r.membership.beginChange(r.raft.Propose(right.AppendTo(left.AppendTo([]byte{entrySplit}))))
 	}
 	return false, nil
 }
 
 // applySplit shrinks the replica and creates the right side on the same store. No rows move in
 // storage. The leader campaigns for the new range at once.
-func (r *replica) applySplit(data []byte) {
+func (sp *splitter) applySplit(data []byte) {
+	r := sp.replica
 	s, reader := r.store, codec.NewReader(data)
 	left, right := protocol.ReadDescriptor(&reader), protocol.ReadDescriptor(&reader)
 	if left.Generation != r.descriptor.Generation+1 {
@@ -80,26 +91,29 @@ func (r *replica) applySplit(data []byte) {
 	state := r.machine.Save()
 	r.machine.Close()
 	rightRows := r.rows.Split(right.StartKey)
-	r.setDescriptor(left)
-	r.machine, r.operationCount, r.adminState = s.options.OpenStateMachine(r, state), 0, adminState{}
+	r.membership.setDescriptor(left)
+	r.openMachine(state)
+	r.resetAdmin()
 
 	child := s.openReplica(replicaMetadata{descriptor: right, applied: initialPosition, state: state}, rightRows)
-	child.markDirty()
+	child.applier.markDirty()
 	s.flusher.hasUnflushedSplit = true
 	r.redirectReads()
 	r.redirectQueued()
-	if r.isServing {
+	if r.election.isServing {
 		r.machine.SetLeader(true)
 	}
 	switch {
 	case child.id <= s.tombstones[right.ID]:
 		child.destroyReplica() // A snapshot created this replica earlier, and it has been removed since.
-	case !s.hasJoined:
+	case !s.handshake.hasJoined:
 	case r.isLeader():
 		s.options.Logger.Info("split range", "range_id", left.ID, "new_range_id", right.ID, "key", fmt.Sprintf("%x", right.StartKey))
-		child.startElection()
+		child.election.startElection()
 	default:
-		child.scheduleFirstCampaign(startupStagger)
+		child.election.scheduleFirstCampaign(startupStagger)
 	}
-	s.replayEarlyMessages(right.ID)
+	s.peerRouter.replayEarlyMessages(right.ID)
 }
+
+func (sp *splitter) abandonSearch() { sp.medianKeySearch = nil }

@@ -18,6 +18,7 @@ const (
 // ticker calls handleTick every heartbeat interval while the store or one of its peers is active.
 // Otherwise it skips all but one in protocol.IdleHeartbeatFactor, and tickCount follows the clock.
 type ticker struct {
+	store *Store
 	// token identifies the only timer that is still valid. It was set at startTime and startTick.
 	token     uint64
 	startTime time.Duration
@@ -34,44 +35,45 @@ func (s *Store) IsIdle() bool { return s.ticker.isIdle }
 
 // markActive restores fast failure detection, here and on the peers. It is called for client
 // traffic, and for every event after which a timeout may matter.
-func (s *Store) markActive() {
-	s.countSkippedTicks()
-	s.ticker.activeEndTick = s.tickCount + activeTickCount
-	s.monitor.SetActive(true)
-	s.resumeTicks()
+func (t *ticker) markActive() {
+	t.countSkippedTicks()
+	t.activeEndTick = t.store.tickCount + activeTickCount
+	t.store.monitor.SetActive(true)
+	t.resumeTicks()
 }
 
 // countRequest also treats a search for a leader as activity: a sender starts one when the leader
 // does not answer, and the followers must then notice quickly whether it has failed.
-func (s *Store) countRequest(request *clientRequest) {
-	t := &s.ticker
-	if s.tickCount-t.requestStartTick >= protocol.IdleHeartbeatFactor {
-		t.requestCount, t.requestStartTick = 0, s.tickCount
+func (t *ticker) countRequest(request *clientRequest) {
+	if t.store.tickCount-t.requestStartTick >= protocol.IdleHeartbeatFactor {
+		t.requestCount, t.requestStartTick = 0, t.store.tickCount
 	}
 	if request.Kind == protocol.KindLocate {
-		s.markActive()
+		t.markActive()
 	} else if !transport.IsNode(request.peer) {
 		if t.requestCount++; t.requestCount == minActiveRequestCount {
-			s.markActive()
+			t.markActive()
 		}
 	}
 }
 
-func (s *Store) countSkippedTicks() {
-	if t := &s.ticker; t.isIdle {
+func (t *ticker) countSkippedTicks() {
+	s := t.store
+	if t.isIdle {
 		skippedCount := (s.options.Loop.Now() - t.startTime) / s.options.Timing.GetHeartbeatInterval()
 		s.tickCount = t.startTick + int(min(skippedCount, protocol.IdleHeartbeatFactor-1))
 	}
 }
 
-func (s *Store) resumeTicks() {
-	if s.ticker.isIdle && !s.monitor.IsIdle() {
-		s.scheduleTick()
+func (t *ticker) resumeTicks() {
+	if t.isIdle && !t.store.monitor.IsIdle() {
+		t.scheduleTick()
 	}
 }
 
-func (s *Store) scheduleTick() {
-	t, delay := &s.ticker, s.options.Timing.GetHeartbeatInterval()
+func (t *ticker) scheduleTick() {
+	s := t.store
+	delay := s.options.Timing.GetHeartbeatInterval()
 	t.token++
 	t.startTime, t.startTick, t.isIdle = s.options.Loop.Now(), s.tickCount, s.monitor.IsIdle()
 	if t.isIdle {
@@ -82,10 +84,10 @@ func (s *Store) scheduleTick() {
 		if token != t.token {
 			return
 		}
-		s.countSkippedTicks()
+		t.countSkippedTicks()
 		t.isIdle = false
 		s.handleTick()
 		s.monitor.SetActive(s.tickCount < t.activeEndTick)
-		s.scheduleTick()
+		t.scheduleTick()
 	})
 }

@@ -18,8 +18,8 @@ var mutations = []mutation{
 	},
 	{
 		"acknowledge_before_log_write", "internal/replication/multiraft", "power_loss,slow_disk",
-		"if batch := s.findUnsyncedBatch(log); batch == nil {",
-		"if batch := s.findUnsyncedBatch(log); batch == nil || !r.isLeader() && r.leaderID != 0 {",
+		"if batch := w.findUnsyncedBatch(log); batch == nil {",
+		"if batch := w.findUnsyncedBatch(log); batch == nil || !r.isLeader() && r.election.leaderID != 0 {",
 	},
 	{
 		"ignore_log_error", "internal/replication/multiraft", "io_error,node_kill",
@@ -34,12 +34,12 @@ var mutations = []mutation{
 	{
 		"no_oracle_quorum_check", "internal/replication/multiraft", "half_open_connections",
 		"r.raft.ReadIndex(binary",
-		"if r.descriptor.StartKey[0] == 2 { r.readBatches[len(r.readBatches)-1].index = r.applied.index; r.store.executable.addReplica(r); return }\nr.raft.ReadIndex(binary",
+		"if r.descriptor.StartKey[0] == 2 { q.batches[len(q.batches)-1].index = r.applied.index; r.store.executor.executable.addReplica(r); return }\nr.raft.ReadIndex(binary",
 	},
 	{
 		"no_read_quorum_check", "internal/replication/multiraft", "half_open_connections",
 		"r.raft.ReadIndex(binary",
-		"if !r.isSystem() { r.readBatches[len(r.readBatches)-1].index = r.applied.index; r.store.executable.addReplica(r); return }\nr.raft.ReadIndex(binary",
+		"if !r.isSystem() { q.batches[len(q.batches)-1].index = r.applied.index; r.store.executor.executable.addReplica(r); return }\nr.raft.ReadIndex(binary",
 	},
 	{
 		"provisional_timestamp_needs_no_quorum", "internal/kv/router", "half_open_connections",

@@ -32,8 +32,9 @@ const (
 // membership changes, and to limit the entries that it hands out.
 const maxEarlyAppliedCount = 32
 
-// execution is the work that waits for a replica's next round.
-type execution struct {
+// applier runs a replica's committed entries and confirmed reads on its state machine, in rounds.
+type applier struct {
+	replica   *replica
 	committed []*raftpb.Entry
 	// enqueuedIndex is the last index that was added to committed.
 	enqueuedIndex uint64
@@ -49,90 +50,49 @@ type execution struct {
 	job *executionJob
 	// pendingVisit is the callback of a VisitBusyLeaders that found the replica in a job.
 	pendingVisit func(StateMachine)
+	// applyLagTick is the store tick at which messageApplyLag was last sent.
+	applyLagTick int
+	// bufferedBytes is the size of the replica's write-back buffer as the flusher has counted it.
+	bufferedBytes int
+	round
 }
 
-func (r *replica) enqueueEntries(message *raftpb.Message) {
-	r.committed = append(r.committed, message.GetEntries()...)
-	r.enqueuedIndex = r.committed[len(r.committed)-1].GetIndex()
-	r.delayedBytes += measureEntries(message.GetEntries())
+func (a *applier) enqueueEntries(message *raftpb.Message) {
+	r := a.replica
+	a.committed = append(a.committed, message.GetEntries()...)
+	a.enqueuedIndex = a.committed[len(a.committed)-1].GetIndex()
+	a.delayedBytes += measureEntries(message.GetEntries())
 	hasControl := slices.ContainsFunc(message.GetEntries(), isControl)
-	if r.applyResponses = append(r.applyResponses, message.GetResponses()...); len(r.applyResponses) == 1 &&
-		!hasControl && len(r.committed) <= maxEarlyAppliedCount {
-		r.stepStorageResponse(r.applyResponses[0])
-		r.applyResponses = clearSlice(r.applyResponses)
+	if a.applyResponses = append(a.applyResponses, message.GetResponses()...); len(a.applyResponses) == 1 &&
+		!hasControl && len(a.committed) <= maxEarlyAppliedCount {
+		r.stepStorageResponse(a.applyResponses[0])
+		a.applyResponses = clearSlice(a.applyResponses)
 	}
 	// A hot range can receive more than maxApplyLag entries during the delay, and would then count as lagging.
-	isRoundFull := r.delayedBytes >= followerRoundBytes || len(r.committed) >= maxCaughtUpLag
-	if hasControl || r.isSystem() || isRoundFull || r.isOwnEntry(r.committed[len(r.committed)-1]) {
-		r.delayedBytes = 0
-		r.store.executable.addReplica(r)
+	isRoundFull := a.delayedBytes >= followerRoundBytes || len(a.committed) >= maxCaughtUpLag
+	if hasControl || r.isSystem() || isRoundFull || a.isOwnEntry(a.committed[len(a.committed)-1]) {
+		a.delayedBytes = 0
+		r.store.executor.executable.addReplica(r)
 	} else {
-		r.store.delayed.addReplica(r)
-	}
-}
-
-func (s *Store) startDelayedRounds() {
-	for index := range s.shards {
-		h := &s.shards[index]
-		for _, r := range s.delayed.takeOldest(h, max(minDelayedRoundCount, s.delayed.countInShard(h)/maxDelayFactor)) {
-			r.delayedBytes = 0
-			s.executable.addReplica(r)
-		}
-	}
-	if s.delayed.hasReplicas() {
-		s.triggerDelayedRounds()
-	}
-	s.triggerStep()
-}
-
-// beginRounds begins a round for each replica of a shard that has work and no job.
-func (s *Store) beginRounds(h *shard) {
-	for _, r := range s.executable.takePart(h) {
-		switch {
-		case r.job != nil || !r.isRunning():
-		case r.isSuspended || r.isSystem() || len(r.confirmedAdmin) > 0 || len(r.committed) > 0 && isControl(r.committed[0]):
-			s.executableOnLoop.addReplica(r)
-		case len(r.committed) > 0 && s.isBufferFull():
-			s.flusher.blocked.addReplica(r)
-		case !r.isLeader() && len(h.jobs.unstarted)+len(h.jobs.running) >= maxFollowerJobCount:
-			s.delayed.addReplica(r)
-		case s.hasManyReplicas():
-			h.addRound(r, r.beginRound()+sparseRoundCostBytes)
-		default:
-			h.addRound(r, r.beginRound())
-		}
-	}
-}
-
-// executeOnLoop runs admin requests, control entries and the rounds of system ranges.
-func (s *Store) executeOnLoop() {
-	for _, r := range s.executableOnLoop.takeReplicas() {
-		switch {
-		case r.job != nil || !r.runLoopWork():
-		case r.isSystem():
-			r.beginRound()
-			r.runRound()
-			r.finishRound()
-		default:
-			s.executable.addReplica(r)
-		}
+		r.store.executor.delayed.addReplica(r)
 	}
 }
 
 // runLoopWork runs the admin requests and control entries that precede the next round, and reports
 // whether the replica is still running.
-func (r *replica) runLoopWork() bool {
-	requests := r.confirmedAdmin
-	r.confirmedAdmin = nil
+func (a *applier) runLoopWork() bool {
+	r := a.replica
+	requests := a.confirmedAdmin
+	a.confirmedAdmin = nil
 	for _, request := range requests {
 		r.runAdminRequest(request)
 	}
-	for r.isRunning() && len(r.committed) > 0 && isControl(r.committed[0]) {
-		entry := r.committed[0]
-		r.committed = slices.Delete(r.committed, 0, 1)
-		r.applyControlEntry(entry)
+	for r.isRunning() && len(a.committed) > 0 && isControl(a.committed[0]) {
+		entry := a.committed[0]
+		a.committed = slices.Delete(a.committed, 0, 1)
+		a.applyControlEntry(entry)
 		if r.isRunning() {
-			r.markDirty()
+			a.markDirty()
 		}
 	}
 	return r.isRunning()
@@ -143,32 +103,30 @@ func isControl(entry *raftpb.Entry) bool {
 }
 
 // isOwnEntry reports whether this replica proposed entry during the term in which it still leads.
-func (r *replica) isOwnEntry(entry *raftpb.Entry) bool {
-	return r.isLeader() && entry.GetTerm() == r.log.term
+func (a *applier) isOwnEntry(entry *raftpb.Entry) bool {
+	return a.replica.isLeader() && entry.GetTerm() == a.replica.log.term
 }
 
 // applyControlEntry applies an entry that is not a write.
-func (r *replica) applyControlEntry(entry *raftpb.Entry) {
+func (a *applier) applyControlEntry(entry *raftpb.Entry) {
+	r := a.replica
 	previous := r.applied
 	r.applied = position{entry.GetIndex(), entry.GetTerm()}
-	data, isOwn := entry.GetData(), r.isOwnEntry(entry)
+	data, isOwn := entry.GetData(), a.isOwnEntry(entry)
 	switch {
 	case entry.GetType() == raftpb.EntryConfChangeV2:
-		r.applyMembershipChange(data, previous)
+		r.membership.applyMembershipChange(data, previous)
 	case len(data) == 0: // The first entry of a term, or a membership change that the library dropped.
 	case data[0] == entrySplit:
-		r.applySplit(data[1:])
+		r.splitter.applySplit(data[1:])
 	case data[0] == entryChecksum:
-		r.applyChecksum(isOwn)
+		r.checksummer.applyChecksum(isOwn)
 		return
 	default:
 		panic(fmt.Sprintf("range %d: entry %d has unknown type %d", r.descriptor.ID, entry.GetIndex(), data[0]))
 	}
 	if isOwn && r.isLeader() {
-		r.isChanging = false
-		if !r.isServing {
-			r.isServing = true
-			r.machine.SetLeader(true)
-		}
+		r.membership.endChange()
+		r.election.startServing()
 	}
 }

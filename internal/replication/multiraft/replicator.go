@@ -32,8 +32,9 @@ const maxProbeBytes = 4 << 10
 // whose messages carry the commit index, before it sends heartbeats for that purpose.
 const announceDelayTickCount = 5
 
-// heartbeatState decides when a leader stops ticking.
-type heartbeatState struct {
+// replicator tracks a leader's followers, sends its heartbeats, and decides when it stops ticking.
+type replicator struct {
+	replica *replica
 	// announcedIndex is the commit index that the latest heartbeats carried to every live member.
 	announcedIndex uint64
 	// announceTick is the store tick before which no heartbeats are sent only to announce a commit.
@@ -68,34 +69,34 @@ func (f *followerState) needsSnapshot() bool { return f.snapshot != nil || f.mis
 func (m *member) isHealthy() bool { return m.isUp() && !m.needsSnapshot() && !m.isLagging }
 
 // startTicking makes the store tick the replica until it is idle again.
-func (r *replica) startTicking() {
-	r.announcedIndex = 0
-	r.store.ticking.addReplica(r)
+func (rp *replicator) startTicking() {
+	rp.announcedIndex = 0
+	rp.replica.store.ticking.addReplica(rp.replica)
 }
 
-func (r *replica) sendHeartbeats() {
-	r.stepLocal(raftpb.MsgBeat)
-	r.announceTick = 0
-	r.startTicking()
+func (rp *replicator) sendHeartbeats() {
+	rp.replica.stepLocal(raftpb.MsgBeat)
+	rp.announceTick = 0
+	rp.startTicking()
 }
 
 // canOmitAppend reports whether message only advances the commit index of a follower that was just
 // sent entries. The next append or heartbeat carries that index, which halves the messages of a
 // round. Loss is still detected, because an append passes once a tick has gone by without entries.
-func (r *replica) canOmitAppend(m *member, message *raftpb.Message) bool {
+func (rp *replicator) canOmitAppend(m *member, message *raftpb.Message) bool {
 	if len(message.GetEntries()) > 0 {
 		m.wasSentEntries = true
 		return false
 	}
-	return m.wasSentEntries && r.eagerTickCount == 0
+	return m.wasSentEntries && rp.eagerTickCount == 0
 }
 
 // limitProbe removes the entries from a large append to a follower whose log position is not known
 // yet. The library repeats such a probe on every heartbeat response, and each batch of reads causes
 // one, so a returning follower would be sent its backlog hundreds of times per second.
-func (r *replica) limitProbe(m *member, message *raftpb.Message) {
+func (rp *replicator) limitProbe(m *member, message *raftpb.Message) {
 	if measureEntries(message.GetEntries()) > maxProbeBytes {
-		r.visitProgress(func(visited *member, progress tracker.Progress) {
+		rp.visitProgress(func(visited *member, progress tracker.Progress) {
 			if visited == m && progress.State == tracker.StateProbe {
 				message.Entries = nil
 			}
@@ -103,9 +104,9 @@ func (r *replica) limitProbe(m *member, message *raftpb.Message) {
 	}
 }
 
-func (r *replica) visitProgress(visit func(*member, tracker.Progress)) {
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if m := r.findMember(protocol.ReplicaID(id)); m != nil {
+func (rp *replicator) visitProgress(visit func(*member, tracker.Progress)) {
+	rp.replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if m := rp.replica.membership.findMember(protocol.ReplicaID(id)); m != nil {
 			visit(m, progress)
 		}
 	})
@@ -113,47 +114,48 @@ func (r *replica) visitProgress(visit func(*member, tracker.Progress)) {
 
 // handleTick expires the requests of a replica without a leader, and drives a leader's heartbeats. A
 // leader sends none while all members advance, and stops once all live ones know all is committed.
-func (r *replica) handleTick() {
+func (rp *replicator) handleTick() {
+	r := rp.replica
 	if !r.isLeader() {
 		r.expireQueued()
 		return
 	}
-	r.eagerTickCount = max(r.eagerTickCount-1, 0)
+	rp.eagerTickCount = max(rp.eagerTickCount-1, 0)
 	if r.hasAdminWork() {
 		r.runOnLoop(r.tickAdmin)
 	}
-	r.yieldIfDiskLags()
+	rp.yieldIfDiskLags()
 	status := r.raft.BasicStatus()
 	lastIndex := r.log.getLastIndex()
-	isWaiting := status.LeadTransferee != 0 || len(r.readBatches) > 0
-	isSettled := !isWaiting && r.applied.index == lastIndex && len(r.proposals) == 0 && !r.hasAdminWork()
-	hasQuorum := r.descriptor.HasQuorum(r.isUp)
-	isIdle, needsHeartbeat := r.announcedIndex == lastIndex, isWaiting || !hasQuorum
-	r.visitProgress(func(m *member, progress tracker.Progress) {
+	isWaiting := status.LeadTransferee != 0 || len(r.readQueue.batches) > 0
+	isSettled := !isWaiting && r.applied.index == lastIndex && len(r.proposer.proposals) == 0 && !r.hasAdminWork()
+	hasQuorum := r.descriptor.HasQuorum(r.membership.isUp)
+	isIdle, needsHeartbeat := rp.announcedIndex == lastIndex, isWaiting || !hasQuorum
+	rp.visitProgress(func(m *member, progress tracker.Progress) {
 		if m.isUp() {
 			isSettled = isSettled && progress.Match == lastIndex
 			isIdle = isIdle && m.hasAnsweredHeartbeat && !m.isLagging
 			needsHeartbeat = needsHeartbeat || progress.Match == m.matchAtTick
 			if m.missingTick != 0 && r.store.tickCount >= m.missingTick+missingTickCount {
-				r.runOnLoop(func() { r.requestSnapshot(m) })
+				r.runOnLoop(func() { r.store.snapshotSender.requestSnapshot(r, m) })
 			}
 		}
-		r.updateLag(m, r.getUsableIndex(m, progress.Match))
+		rp.updateLag(m, rp.getUsableIndex(m, progress.Match))
 		m.matchAtTick, m.wasSentEntries, m.hasAnsweredHeartbeat = progress.Match, false, false
 	})
-	if !isSettled && r.wasUnsettled {
+	if !isSettled && rp.wasUnsettled {
 		r.store.hasUnsettledLeader.Store(true)
 	}
-	r.wasUnsettled = !isSettled
+	rp.wasUnsettled = !isSettled
 	if isSettled && isIdle {
 		return
 	}
-	r.startTicking()
+	rp.startTicking()
 	if isSettled {
-		if hasQuorum && r.store.tickCount < r.announceTick && r.eagerTickCount == 0 {
+		if hasQuorum && r.store.tickCount < rp.announceTick && rp.eagerTickCount == 0 {
 			return
 		}
-		r.announcedIndex = lastIndex
+		rp.announcedIndex = lastIndex
 	}
 	if needsHeartbeat || isSettled {
 		r.raft.Tick()
@@ -161,7 +163,8 @@ func (r *replica) handleTick() {
 	}
 }
 
-func (r *replica) updateLag(m *member, matchIndex uint64) {
+func (rp *replicator) updateLag(m *member, matchIndex uint64) {
+	r := rp.replica
 	limit := uint64(maxHealthyLag)
 	if m.isLagging {
 		limit = maxCaughtUpLag
@@ -175,40 +178,42 @@ func (r *replica) updateLag(m *member, matchIndex uint64) {
 // yieldIfDiskLags moves the leadership to a follower if the others keep committing entries that the
 // local disk is slow to write, because the leader can apply only what it has stored. If all disks
 // are equally slow, nothing commits ahead of the leader, and it stays.
-func (r *replica) yieldIfDiskLags() {
+func (rp *replicator) yieldIfDiskLags() {
+	r := rp.replica
 	var status raft.Status
 	if w := &r.store.logWriter; w.isWriting && r.store.tickCount-w.startTick >= slowWriteTickCount {
 		status = r.raft.Status()
 	}
 	if status.Progress == nil || status.Progress[uint64(r.id)].Match >= status.GetCommit() || status.LeadTransferee != 0 {
-		r.diskLagTickCount = max(r.diskLagTickCount-1, 0)
+		rp.diskLagTickCount = max(rp.diskLagTickCount-1, 0)
 		return
 	}
-	if r.diskLagTickCount++; r.diskLagTickCount < maxDiskLagTickCount {
+	if rp.diskLagTickCount++; rp.diskLagTickCount < maxDiskLagTickCount {
 		return
 	}
-	r.diskLagTickCount = 0
+	rp.diskLagTickCount = 0
 	var targetID protocol.ReplicaID
-	r.visitProgress(func(m *member, progress tracker.Progress) {
+	rp.visitProgress(func(m *member, progress tracker.Progress) {
 		if progress.Match >= status.GetCommit() && m.isUp() && m.Role == protocol.RoleVoter {
 			targetID = m.ID
 		}
 	})
 	if targetID != 0 {
 		r.store.options.Logger.Warn("disk is slow; transferring the leadership", "range_id", r.descriptor.ID)
-		r.transferLeader(targetID)
+		r.membership.transferLeader(targetID)
 	}
 }
 
 // handleFollowerChange reacts on the leader to a member's store going down or coming up.
-func (r *replica) handleFollowerChange(m *member) {
+func (rp *replicator) handleFollowerChange(m *member) {
+	r := rp.replica
 	r.store.changed.addReplica(r)
 	if m.isUp() {
-		r.sendHeartbeats()
+		rp.sendHeartbeats()
 		return
 	}
 	r.raft.ReportUnreachable(uint64(m.ID))
-	if !r.descriptor.HasQuorum(r.isUp) {
+	if !r.descriptor.HasQuorum(r.membership.isUp) {
 		// The first check clears the members' activity, so the second one steps down.
 		r.stepLocal(raftpb.MsgCheckQuorum)
 		r.stepLocal(raftpb.MsgCheckQuorum)
@@ -216,12 +221,13 @@ func (r *replica) handleFollowerChange(m *member) {
 }
 
 // handleMissing reacts to a member's report that its store does not hold it.
-func (r *replica) handleMissing(m *member) {
+func (rp *replicator) handleMissing(m *member) {
+	r := rp.replica
 	if !r.isLeader() {
-		r.forgetLeader(m)
+		r.election.forgetLeader(m)
 		// No leader can be elected to create a missing voter if the election needs that voter.
-		if r.leaderID == 0 && r.campaignCount >= missingCampaignCount && m.Role != protocol.RoleLearner {
-			r.requestSnapshot(m)
+		if r.election.leaderID == 0 && r.election.campaignCount >= missingCampaignCount && m.Role != protocol.RoleLearner {
+			r.store.snapshotSender.requestSnapshot(r, m)
 		}
 		return
 	}
@@ -229,7 +235,24 @@ func (r *replica) handleMissing(m *member) {
 		m.missingTick = r.store.tickCount + 1
 		r.store.changed.addReplica(r)
 	}
-	if r.startTicking(); m.Role == protocol.RoleLearner {
-		r.requestSnapshot(m)
+	if rp.startTicking(); m.Role == protocol.RoleLearner {
+		r.store.snapshotSender.requestSnapshot(r, m)
 	}
+}
+
+func (rp *replicator) resetFollowers() {
+	for _, m := range rp.replica.membership.members {
+		m.followerState = followerState{}
+	}
+}
+
+// announceCommits makes the followers learn of each commit at once, for tickCount ticks.
+func (rp *replicator) announceCommits(tickCount int) {
+	rp.eagerTickCount = tickCount
+	rp.startTicking()
+	rp.replica.store.pending.addReplica(rp.replica)
+}
+
+func (rp *replicator) postponeAnnouncement() {
+	rp.announceTick = rp.replica.store.tickCount + announceDelayTickCount
 }

@@ -1,0 +1,46 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// machineHost implements Host.
+type machineHost struct{ replica *replica }
+
+func (h machineHost) GetDescriptor() *protocol.Descriptor { return h.replica.descriptor }
+
+func (h machineHost) GetRows() *storage.Range { return h.replica.rows }
+
+func (h machineHost) GetTime() time.Duration {
+	r := h.replica
+	if r.applier.job != nil {
+		return r.applier.startTime
+	}
+	return r.store.now
+}
+
+func (h machineHost) GetMedianWallTime() time.Time {
+	r := h.replica
+	times := append(make([]time.Time, 0, 8), r.store.options.Loop.GetWallTime().Round(0))
+	for _, m := range r.membership.members {
+		if m.isUp() && m.Role != protocol.RoleLearner {
+			times = append(times, m.peer.GetWallTime(r.store.now))
+		}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[(len(times)-1)/2]
+}
+
+func (h machineHost) Propose(operation []byte) { h.replica.proposer.queueOwnWrite(operation) }
+
+func (h machineHost) CompleteRead(ticket ReadTicket, result []byte) {
+	h.replica.applier.completeRead(ticket, result)
+}
+
+func (h machineHost) DetachRead(ticket ReadTicket, compute func() []byte) {
+	h.replica.applier.detachRead(ticket, compute)
+}

@@ -1,0 +1,88 @@
+package multiraft
+
+import (
+	"slices"
+
+	"github.com/kalden/kalden/internal/network/liveness"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// membership holds a replica's view of the other members, and changes the set of members.
+type membership struct {
+	replica *replica
+	// members are the other replicas, including senders that the descriptor does not list yet.
+	members     []*member
+	memberArray [4]*member
+	// isChanging is set while a split or membership change is proposed and not yet applied.
+	isChanging bool
+}
+
+// member is the local state about another replica.
+type member struct {
+	protocol.Replica
+	peer *liveness.Peer
+	// The remaining fields are used by the leader.
+	followerState
+}
+
+// isUp also requires the member's own store, and not a successor, to be at its address.
+func (m *member) isUp() bool { return m.peer.IsUp() && m.peer.Store == m.Store }
+
+// isRemoved reports whether descriptor proves that replicaID has been removed from its range.
+func isRemoved(descriptor *protocol.Descriptor, replicaID protocol.ReplicaID) bool {
+	_, isMember := descriptor.FindReplica(replicaID)
+	return !isMember && replicaID < descriptor.NextReplicaID
+}
+
+func (ms *membership) setDescriptor(descriptor *protocol.Descriptor) {
+	r := ms.replica
+	r.descriptor = descriptor
+	ms.members = slices.DeleteFunc(ms.members, func(m *member) bool {
+		if !isRemoved(descriptor, m.ID) {
+			return false
+		}
+		r.sendMessage(m, messageRemoved, nil)
+		r.store.monitor.Unwatch(m.peer)
+		return true
+	})
+	for _, listed := range descriptor.Replicas {
+		if m := ms.findMember(listed.ID); m != nil {
+			m.Role = listed.Role
+		} else if listed.ID != r.id {
+			ms.addMember(listed)
+		}
+	}
+	r.store.changed.addReplica(r)
+}
+
+func (ms *membership) addMember(listed protocol.Replica) *member {
+	m := &member{Replica: listed, peer: ms.replica.store.monitor.Watch(listed.Address)}
+	ms.members = append(ms.members, m)
+	return m
+}
+
+func (ms *membership) findMember(replicaID protocol.ReplicaID) *member {
+	for _, m := range ms.members {
+		if m.ID == replicaID {
+			return m
+		}
+	}
+	return nil
+}
+
+func (ms *membership) getRole() protocol.Role {
+	self, _ := ms.replica.descriptor.FindReplica(ms.replica.id)
+	return self.Role
+}
+
+// isUp reports whether listed is this replica or a member that is up.
+func (ms *membership) isUp(listed protocol.Replica) bool {
+	return listed.ID == ms.replica.id || ms.findMember(listed.ID).isUp()
+}
+
+func (ms *membership) releaseMembers() {
+	for _, m := range ms.members {
+		ms.replica.store.monitor.Unwatch(m.peer)
+	}
+	ms.members = nil
+}
