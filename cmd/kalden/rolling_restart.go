@@ -148,9 +148,10 @@ func (r *rollingRestart) runProgram(ctx context.Context, kind, name string) erro
 	return nil
 }
 
+// checkReplication accepts ranges that depend on a rack, because only one node stops at a time.
 func (r *rollingRestart) checkReplication(ctx context.Context) error {
 	status, err := r.admin.GetStatus(ctx, &kaldenv1.GetStatusRequest{})
-	if err == nil && (status.IsPartial || status.UnavailableRangeCount > 0 || status.UnderReplicatedRangeCount > 0) {
+	if err == nil && (status.IsPartial || status.UnavailableRangeCount > 0 || status.UnderReplicatedRangeCount > status.RackDependentRangeCount) {
 		err = fmt.Errorf("status has is_partial=%t unavailable_range_count=%d under_replicated_range_count=%d",
 			status.IsPartial, status.UnavailableRangeCount, status.UnderReplicatedRangeCount)
 	}

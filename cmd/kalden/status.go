@@ -24,6 +24,12 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 		fmt.Fprintf(output, "Nodes\t%d of %d live\n", status.LiveNodeCount, status.NodeCount)
 		fmt.Fprintf(output, "Ranges\t%d: %d unavailable, %d under-replicated, %d moving\n",
 			status.RangeCount, status.UnavailableRangeCount, status.UnderReplicatedRangeCount, status.MovingRangeCount)
+		if status.RackDependentRangeCount > 0 {
+			fmt.Fprintf(output, "Racks\t%d ranges have their majority in one rack\n", status.RackDependentRangeCount)
+		}
+		if status.GatewayProblem != "" {
+			fmt.Fprintf(output, "Gateway\trefuses transfers: %s\n", status.GatewayProblem)
+		}
 		fmt.Fprintf(output, "Oracle leader\t%s\n", cmp.Or(status.Oracle.GetLeader(), "none"))
 		fmt.Fprintf(output, "Placement leader\t%s\n", cmp.Or(status.Placement.GetLeader(), "none"))
 		fmt.Fprintf(output, "Evidence tail\trange %d, leader %s\n", status.EvidenceTail.GetRangeId(), cmp.Or(status.EvidenceTail.GetLeader(), "none"))

@@ -68,11 +68,16 @@ type ClusterStatus struct {
 	RangeCount    uint32       `protobuf:"varint,5,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
 	// Ranges without a live majority.
 	UnavailableRangeCount uint32 `protobuf:"varint,6,opt,name=unavailable_range_count,json=unavailableRangeCount,proto3" json:"unavailable_range_count,omitempty"`
-	// Ranges with a voter that is missing, down, far behind or waiting for a snapshot.
+	// Ranges with a voter that is missing, down, stopped, far behind or unconfirmed, or with a majority in
+	// one rack. Zero means that any one node or rack may be lost, given three nodes and more than one rack.
 	UnderReplicatedRangeCount uint32 `protobuf:"varint,7,opt,name=under_replicated_range_count,json=underReplicatedRangeCount,proto3" json:"under_replicated_range_count,omitempty"`
-	LockCount                 uint32 `protobuf:"varint,8,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
-	OldestLockAgeMs           uint32 `protobuf:"varint,9,opt,name=oldest_lock_age_ms,json=oldestLockAgeMs,proto3" json:"oldest_lock_age_ms,omitempty"`
-	NodeCount                 uint32 `protobuf:"varint,10,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	// Those of the under-replicated ranges that survive the loss of any node, but not of any rack.
+	RackDependentRangeCount uint32 `protobuf:"varint,17,opt,name=rack_dependent_range_count,json=rackDependentRangeCount,proto3" json:"rack_dependent_range_count,omitempty"`
+	// Why the gateway that answered refuses transfers, as in /readyz. Empty if it is ready.
+	GatewayProblem  string `protobuf:"bytes,18,opt,name=gateway_problem,json=gatewayProblem,proto3" json:"gateway_problem,omitempty"`
+	LockCount       uint32 `protobuf:"varint,8,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
+	OldestLockAgeMs uint32 `protobuf:"varint,9,opt,name=oldest_lock_age_ms,json=oldestLockAgeMs,proto3" json:"oldest_lock_age_ms,omitempty"`
+	NodeCount       uint32 `protobuf:"varint,10,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
 	// Ranges whose replicas or leader the scheduler is moving.
 	MovingRangeCount uint32 `protobuf:"varint,11,opt,name=moving_range_count,json=movingRangeCount,proto3" json:"moving_range_count,omitempty"`
 	// Set if placement did not answer. node_count and range_count are then the last known values,
@@ -167,6 +172,20 @@ func (x *ClusterStatus) GetUnderReplicatedRangeCount() uint32 {
 		return x.UnderReplicatedRangeCount
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetRackDependentRangeCount() uint32 {
+	if x != nil {
+		return x.RackDependentRangeCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetGatewayProblem() string {
+	if x != nil {
+		return x.GatewayProblem
+	}
+	return ""
 }
 
 func (x *ClusterStatus) GetLockCount() uint32 {
@@ -1618,7 +1637,7 @@ var File_kalden_v1_admin_proto protoreflect.FileDescriptor
 const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x16kalden/v1/ledger.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xd1\x05\n" +
+	"\x10GetStatusRequest\"\xb7\x06\n" +
 	"\rClusterStatus\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
 	"\tplacement\x18\x02 \x01(\v2\x16.kalden.v1.RangeLeaderR\tplacement\x12;\n" +
@@ -1627,7 +1646,9 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\vrange_count\x18\x05 \x01(\rR\n" +
 	"rangeCount\x126\n" +
 	"\x17unavailable_range_count\x18\x06 \x01(\rR\x15unavailableRangeCount\x12?\n" +
-	"\x1cunder_replicated_range_count\x18\a \x01(\rR\x19underReplicatedRangeCount\x12\x1d\n" +
+	"\x1cunder_replicated_range_count\x18\a \x01(\rR\x19underReplicatedRangeCount\x12;\n" +
+	"\x1arack_dependent_range_count\x18\x11 \x01(\rR\x17rackDependentRangeCount\x12'\n" +
+	"\x0fgateway_problem\x18\x12 \x01(\tR\x0egatewayProblem\x12\x1d\n" +
 	"\n" +
 	"lock_count\x18\b \x01(\rR\tlockCount\x12+\n" +
 	"\x12oldest_lock_age_ms\x18\t \x01(\rR\x0foldestLockAgeMs\x12\x1d\n" +

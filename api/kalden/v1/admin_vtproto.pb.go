@@ -83,6 +83,22 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.GatewayProblem) > 0 {
+		i -= len(m.GatewayProblem)
+		copy(dAtA[i:], m.GatewayProblem)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GatewayProblem)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
+	}
+	if m.RackDependentRangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RackDependentRangeCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.BackupLagMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupLagMs))
 		i--
@@ -1496,6 +1512,13 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.BackupLagMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupLagMs))
 	}
+	if m.RackDependentRangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RackDependentRangeCount))
+	}
+	l = len(m.GatewayProblem)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2436,6 +2459,57 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RackDependentRangeCount", wireType)
+			}
+			m.RackDependentRangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RackDependentRangeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayProblem", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GatewayProblem = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

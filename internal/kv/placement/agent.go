@@ -52,6 +52,8 @@ type Agent struct {
 	node    Node
 	store   LocalStore
 	ranges  localRanges
+	// machine is the latest replica of the placement group on this node, or nil.
+	machine *stateMachine
 
 	startTime                  uint64
 	tickCount                  int
@@ -76,14 +78,23 @@ func NewAgent(options AgentOptions) *Agent {
 
 // OpenStateMachine is the multiraft.OpenStateMachine of keyspace.TablePlacement.
 func (a *Agent) OpenStateMachine(host multiraft.Host, state []byte) multiraft.StateMachine {
-	return openStateMachine(&a.environment, host, state)
+	a.machine = openStateMachine(&a.environment, host, state)
+	return a.machine
 }
 
 // Start begins to report on store.
 func (a *Agent) Start(store LocalStore) {
 	a.store, a.startTime = store, uint64(a.loop.GetWallTime().UnixNano())
 	a.node = Node{Name: a.options.Name, Rack: a.options.Rack, Address: a.options.Address, Store: store.GetID()}
+	a.ranges.store = store.GetID()
 	a.loop.Post(a.handleTick)
+}
+
+// HandleDisconnect invalidates the last report of the node at address, whose process may have ended.
+func (a *Agent) HandleDisconnect(address string) {
+	if a.machine != nil && a.machine.leader != nil {
+		a.machine.leader.handleDisconnect(address)
+	}
 }
 
 func (a *Agent) handleTick() {
@@ -94,8 +105,10 @@ func (a *Agent) handleTick() {
 	if isScanDue && !a.isIdle || a.store.GetReplicaCount() < a.ranges.all.Len() {
 		a.ranges.scanReplicas(a.store)
 	}
-	if isScanDue {
+	if isScanDue || a.feedback.HasSurplusVoters {
 		a.ranges.queueChecks()
+	}
+	if isScanDue {
 		a.measureDisk()
 	}
 	a.tickCount++

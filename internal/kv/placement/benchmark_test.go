@@ -125,7 +125,9 @@ func (m *model) getDoubleFailureChance() float64 {
 	for _, set := range state.copysets {
 		for index, first := range set.stores {
 			for _, second := range set.stores[:index] {
-				if !state.hasQuorum(set, first.Store, second.Store) {
+				if !set.template.HasQuorum(func(member protocol.Replica) bool {
+					return state.isMemberHealthy(member) && member.Store != first.Store && member.Store != second.Store
+				}) {
 					fatalPairs[[2]protocol.StoreID{first.Store, second.Store}] = true
 				}
 			}

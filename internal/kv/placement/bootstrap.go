@@ -48,12 +48,14 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 
 	plan := bootstrapPlan{random: random, splitKeys: options.SplitKeys}
 	manifests := make([]multiraft.Manifest, len(nodes))
+	rackSizes := make(map[string]int)
 	for index, node := range nodes {
+		rackSizes[node.Rack]++
 		manifests[index].Store = node.Store
 		plan.nodes = append(plan.nodes, &bootstrapNode{Node: node, manifest: &manifests[index]})
 	}
 	for _, table := range []keyspace.Table{keyspace.TablePlacement, keyspace.TableOracle} {
-		plan.addRange(table.GetStartKey(), table.GetEndKey(), plan.drawCopyset(getSystemVoterCount(len(nodes))))
+		plan.addRange(table.GetStartKey(), table.GetEndKey(), plan.drawCopyset(getSystemVoterCount(rackSizes)))
 	}
 	plan.drawDataCopysets()
 	for _, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableRequest} {

@@ -45,7 +45,11 @@ func TestBootstrapCoversKeySpaceAndSpreadsLeaders(t *testing.T) {
 		require.Equal(t, keyspace.TableJournal.GetEndKey(), coveredKey)
 		require.Len(t, rangeCounts, 6)
 		require.Equal(t, tailCount, rangeCounts[keyspace.TableEvidence])
-		require.Len(t, descriptors[1].Replicas, getSystemVoterCount(nodeCount))
+		expectedVoterCount := min(nodeCount, dataVoterCount)
+		if nodeCount >= systemVoterCount {
+			expectedVoterCount = systemVoterCount
+		}
+		require.Len(t, descriptors[1].Replicas, expectedVoterCount)
 		require.Equal(t, nodeCount == 1, descriptors[0].Replicas[0].Store == descriptors[1].Replicas[0].Store)
 	}
 }

@@ -131,18 +131,6 @@ func (c Client) ListNodes() ([]NodeStatus, error) {
 	return result.Nodes, err
 }
 
-// FindBlockers returns the ranges that would have no quorum if the named nodes stopped.
-func (c Client) FindBlockers(names []string) (*Blockers, error) {
-	result, err := c.executeRequest(protocol.KindRead, request{Action: actionFindBlockers, Names: names})
-	return result.Blockers, err
-}
-
-// SetNodeState sets the state of node. It fails if the node has changed since ListNodes returned it.
-func (c Client) SetNodeState(node NodeStatus, state NodeState) error {
-	_, err := c.executeRequest(protocol.KindWrite, request{Action: actionSetNodeState, Node: &node.Node, Revision: node.Revision, State: state})
-	return err
-}
-
 // HoldLeaders suspends leader balancing on stores for ten minutes, so that the scheduler neither
 // reverts nor compensates for an operator's leader transfer between them.
 func (c Client) HoldLeaders(stores ...protocol.StoreID) error {

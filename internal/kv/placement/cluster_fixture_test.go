@@ -174,8 +174,9 @@ func (c *cluster) getNodeStatus(target *testNode) placement.NodeStatus {
 }
 
 func (c *cluster) setNodeState(target *testNode, state placement.NodeState) {
-	status := c.getNodeStatus(target)
-	callAdmin(c, func(client placement.Client) (any, error) { return nil, client.SetNodeState(status, state) })
+	require.Empty(c.t, callAdmin(c, func(client placement.Client) (*placement.NodeCheck, error) {
+		return client.ChangeNodes(placement.NodeChange{Names: []string{target.identity.Name}, State: state, Seeds: c.seeds})
+	}).Refusal)
 }
 
 // countRacks returns the number of racks that hold a replica of descriptor.
@@ -198,12 +199,23 @@ func (c *cluster) waitUntil(description string, condition func() bool) {
 	}
 }
 
-// waitUntilHealthy waits until every range has all its voters on the liveCount live nodes.
+// waitUntilHealthy waits until every range has all its voters on the liveCount live nodes. If those are
+// in two racks, every range must count as dependent on a rack.
 func (c *cluster) waitUntilHealthy(liveCount int) {
 	c.t.Helper()
 	c.waitUntil("the cluster is healthy", func() bool {
 		summary := callAdmin(c, placement.Client.GetSummary)
-		return summary.LiveNodeCount == liveCount && summary.UnavailableRangeCount+summary.UnderReplicatedRangeCount+summary.MovingRangeCount == 0
+		liveRacks, expectedCount := make(map[string]bool), 0
+		for _, candidate := range c.nodes {
+			if candidate.process.IsAlive() {
+				liveRacks[candidate.identity.Rack] = true
+			}
+		}
+		if len(liveRacks) == 2 {
+			expectedCount = summary.RangeCount
+		}
+		return summary.LiveNodeCount == liveCount && summary.UnavailableRangeCount+summary.MovingRangeCount == 0 &&
+			summary.UnderReplicatedRangeCount == expectedCount && summary.RackDependentRangeCount == expectedCount
 	})
 }
 

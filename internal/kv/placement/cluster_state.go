@@ -1,14 +1,11 @@
 package placement
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/network/protocol"
 )
-
-const maxListedBlockerCount = 100
 
 // clusterState is the input of the scheduler and of status queries.
 type clusterState struct {
@@ -18,6 +15,9 @@ type clusterState struct {
 	newTails     []newTail
 	// isLivenessKnown is false while a new leader still awaits the first report of some store.
 	isLivenessKnown bool
+	// nodeCount counts the stores for which isMember holds. hasSeveralRacks also covers decommissioned nodes.
+	nodeCount       int
+	hasSeveralRacks bool
 
 	// stores holds the registered stores in name order, then the other stores that have replicas.
 	stores       []*storeState
@@ -43,6 +43,12 @@ type storeState struct {
 	copysets           []*copysetState
 	// dataReplicaCount excludes replicas of system ranges.
 	dataReplicaCount int
+	// isReportCurrent is false if the report is too old, precedes a closed connection, or contradicts the registration.
+	isReportCurrent bool
+	// voterCount counts the ranges in which the directory gives the store a role other than learner.
+	voterCount int
+	// unrecordedRangeCount counts the descriptors of the report that the directory lacks.
+	unrecordedRangeCount int
 
 	storePlan
 }
@@ -65,6 +71,9 @@ func (s *clusterState) addCopyset(set copyset) {
 		store := s.storesByID[member.Store]
 		store.copysets = append(store.copysets, added)
 		added.stores = append(added.stores, store)
+		if member.Role != protocol.RoleLearner {
+			store.voterCount += set.rangeCount
+		}
 		added.isSettled = added.isSettled && member.Role == protocol.RoleVoter
 	}
 	added.addRanges(set.rangeCount)
@@ -94,13 +103,6 @@ func (c *copysetState) listVoters() (voters []*storeState) {
 	return voters
 }
 
-// lacksLiveVoters reports whether a voter is down, or the copyset has fewer voters than a cluster
-// of nodeCount nodes allows.
-func (c *copysetState) lacksLiveVoters(nodeCount int) bool {
-	voters := c.listVoters()
-	return countFunc(voters, isStoreLive) < max(len(voters), min(dataVoterCount, nodeCount))
-}
-
 func (s *storeState) getCopysetCount() int { return countFunc(s.copysets, (*copysetState).holdsData) }
 
 // isMember reports whether the store is the current one of a node that is still in the cluster.
@@ -119,53 +121,9 @@ func countFunc[T any](values []T, matches func(T) bool) (count int) {
 	return count
 }
 
-// hasQuorum reports whether the live members of set, except for excludedStores, form a quorum.
-func (s *clusterState) hasQuorum(set *copysetState, excludedStores ...protocol.StoreID) bool {
-	return set.template.HasQuorum(func(member protocol.Replica) bool {
-		return s.storesByID[member.Store].isLive && !slices.Contains(excludedStores, member.Store)
-	})
-}
-
-// visitDegraded calls visit for the ranges whose leaders report unhealthy members.
-func (s *clusterState) visitDegraded(visit func(*copysetState, degradedRanges)) {
-	for _, store := range s.stores {
-		for _, degraded := range store.report.Degraded {
-			if set := s.copysetsByID[degraded.Copyset]; set != nil {
-				visit(set, degraded)
-			}
-		}
-	}
-}
-
-func (s *clusterState) buildSummary() *Summary {
-	summary := &Summary{MovingRangeCount: len(s.runningMoves)}
-	for _, store := range s.stores {
-		if store.isMember() {
-			summary.NodeCount++
-			if store.isLive {
-				summary.LiveNodeCount++
-			}
-		}
-		summary.LockCount += store.report.Locks.Count
-		summary.OldestLockAge = max(summary.OldestLockAge, store.report.Locks.OldestAge)
-	}
-	degradedCounts := make(map[*copysetState]int)
-	s.visitDegraded(func(set *copysetState, degraded degradedRanges) { degradedCounts[set] += degraded.RangeCount })
-	for _, set := range s.copysets {
-		summary.RangeCount += set.rangeCount
-		if !s.hasQuorum(set) {
-			summary.UnavailableRangeCount += set.rangeCount
-		}
-		if set.lacksLiveVoters(summary.NodeCount) {
-			summary.UnderReplicatedRangeCount += set.rangeCount
-		} else {
-			summary.UnderReplicatedRangeCount += min(set.rangeCount, degradedCounts[set])
-		}
-	}
-	if !s.directory.isComplete() {
-		summary.UnavailableRangeCount++
-	}
-	return summary
+// hasQuorum reports whether the live members of set form a quorum.
+func (s *clusterState) hasQuorum(set *copysetState) bool {
+	return set.template.HasQuorum(func(member protocol.Replica) bool { return s.storesByID[member.Store].isLive })
 }
 
 func (s *clusterState) listNodes() (nodes []NodeStatus) {
@@ -181,41 +139,13 @@ func (s *clusterState) listNodes() (nodes []NodeStatus) {
 		for _, set := range store.copysets {
 			node.ReplicaCount += set.rangeCount
 		}
+		if store.State == StateDecommissioning && node.ReplicaCount == 0 {
+			// Zero lets the operator destroy the node, and the directory trails the ranges.
+			node.ReplicaCount = max(store.countUnconfirmedRanges(), countFunc(s.runningMoves, func(running *move) bool {
+				return slices.Contains(running.voters, store.GetLocation())
+			}))
+		}
 		nodes = append(nodes, node)
 	}
 	return nodes
-}
-
-// findBlockers returns the ranges on the named nodes that would be left without a quorum of live,
-// caught-up voters if those nodes stopped.
-func (s *clusterState) findBlockers(names []string) (*Blockers, error) {
-	var stoppedStores []protocol.StoreID
-	isAffected := make(map[*copysetState]bool)
-	for _, name := range names {
-		index := slices.IndexFunc(s.stores, func(store *storeState) bool { return name != "" && store.Name == name })
-		if index < 0 {
-			return nil, fmt.Errorf("node %q is not registered", name)
-		}
-		stoppedStores = append(stoppedStores, s.stores[index].Store)
-		for _, set := range s.stores[index].copysets {
-			isAffected[set] = true
-		}
-	}
-	blockers := new(Blockers)
-	for _, set := range s.copysets {
-		if isAffected[set] && !s.hasQuorum(set, stoppedStores...) {
-			blockers.RangeCount += set.rangeCount
-			blockers.Ranges = append(blockers.Ranges, s.directory.listRanges(set.id, maxListedBlockerCount-len(blockers.Ranges))...)
-			delete(isAffected, set)
-		}
-	}
-	s.visitDegraded(func(set *copysetState, degraded degradedRanges) {
-		if isAffected[set] && !s.hasQuorum(set, slices.Concat(stoppedStores, degraded.UnhealthyStores)...) {
-			blockers.RangeCount += degraded.RangeCount
-			if sample := s.directory.findRange(degraded.SampleKey); sample != nil && len(blockers.Ranges) < maxListedBlockerCount {
-				blockers.Ranges = append(blockers.Ranges, sample)
-			}
-		}
-	})
-	return blockers, nil
 }

@@ -92,12 +92,14 @@ func TestJoiningNodesReceiveReplicasLeadersAndSystemVoters(t *testing.T) {
 func TestDrainKeepsReplicasAndDecommissionRemovesThem(t *testing.T) {
 	c := startCluster(t, 4, placement.Settings{})
 	leaving := c.findLeader(placementKey)
-	findBlockers := func(names ...string) *placement.Blockers {
-		return callAdmin(c, func(client placement.Client) (*placement.Blockers, error) { return client.FindBlockers(names) })
+	checkDrain := func(names ...string) *placement.NodeCheck {
+		return callAdmin(c, func(client placement.Client) (*placement.NodeCheck, error) {
+			return client.CheckNodeChange(placement.NodeChange{Names: names, State: placement.StateDraining})
+		})
 	}
-	require.Zero(t, findBlockers(leaving.identity.Name).RangeCount)
-	require.Zero(t, findBlockers("node-1", "node-4").RangeCount, "both are in rack a")
-	require.Len(t, findBlockers("node-2", "node-3").Ranges, len(c.listDescriptors()))
+	require.Zero(t, checkDrain(leaving.identity.Name).BlockingRangeCount)
+	require.Zero(t, checkDrain("node-1", "node-4").BlockingRangeCount, "both are in rack a")
+	require.Len(t, checkDrain("node-2", "node-3").BlockingRanges, len(c.listDescriptors()))
 
 	replicaCount := leaving.Store.GetReplicaCount()
 	c.setNodeState(leaving, placement.StateDraining)

@@ -46,11 +46,13 @@ func (s *clusterState) collectDetails() *Details {
 	slices.SortStableFunc(details.HotAccountRanges, func(a, b HotRange) int { return cmp.Compare(b.Load, a.Load) })
 	details.HotAccountRanges = details.HotAccountRanges[:min(len(details.HotAccountRanges), maxDetailRangeCount)]
 
-	nodeCount := countFunc(s.stores, (*storeState).isMember)
+	isListed := func(set *copysetState) bool {
+		return set != nil && (s.lacksHealthyVoters(set.template) || s.dependsOnRack(set.template))
+	}
 	for _, set := range s.copysets {
 		list := &details.UnavailableRanges
 		if s.hasQuorum(set) {
-			if !set.lacksLiveVoters(nodeCount) {
+			if !isListed(set) {
 				continue
 			}
 			list = &details.UnderReplicatedRanges
@@ -62,7 +64,7 @@ func (s *clusterState) collectDetails() *Details {
 		}
 	}
 	s.visitDegraded(func(set *copysetState, degraded degradedRanges) {
-		if len(details.UnderReplicatedRanges) < maxDetailRangeCount && s.hasQuorum(set) && !set.lacksLiveVoters(nodeCount) {
+		if len(details.UnderReplicatedRanges) < maxDetailRangeCount && !isListed(set) {
 			if sample := s.directory.findRange(degraded.SampleKey); sample != nil {
 				details.UnderReplicatedRanges = append(details.UnderReplicatedRanges, s.describeMembers(sample, degraded.UnhealthyStores))
 			}
@@ -75,7 +77,7 @@ func (s *clusterState) collectDetails() *Details {
 func (s *clusterState) describeMembers(descriptor *protocol.Descriptor, unhealthyStores []protocol.StoreID) protocol.RangeStatus {
 	status := protocol.RangeStatus{Route: protocol.Route{Descriptor: descriptor}}
 	for _, member := range descriptor.Replicas {
-		if store := s.storesByID[member.Store]; store == nil || !store.isLive || slices.Contains(unhealthyStores, member.Store) {
+		if !s.isMemberHealthy(member) || slices.Contains(unhealthyStores, member.Store) {
 			status.UnhealthyReplicas = append(status.UnhealthyReplicas, member.ID)
 		}
 	}

@@ -40,7 +40,9 @@ func (l *leader) planStep() []*move {
 	state := l.getClusterState()
 	result := planMoves(state)
 	l.newTails, l.meanLoad = nil, result.meanLoad
-	for _, observed := range l.observations {
+	for storeID, observed := range l.observations {
+		store := state.storesByID[storeID]
+		observed.hasSurplusVoters = store != nil && observed.report.VoterCount > store.voterCount
 		observed.isSampleRequested, observed.imbalancedRunCount = false, 0
 	}
 	for _, store := range result.sampledStores {
@@ -112,11 +114,8 @@ func (l *leader) executeMove(task *eventloop.Task, planned *move) (*protocol.Des
 func (l *leader) setVoters(task *eventloop.Task, planned *move, status *protocol.RangeStatus) error {
 	deadline, delay := l.loop.Now()+l.timing.Apply(moveTimeout), pollInterval
 	for l.isCurrent() && l.loop.Now() < deadline {
-		for _, voter := range planned.voters {
-			member, isMember := status.Descriptor.FindStore(voter.Store)
-			if (!isMember || member.Role == protocol.RoleLearner) && !l.isLive(voter.Store) {
-				return fmt.Errorf("new voter %s is down", voter.Address)
-			}
+		if err := l.checkNewVoters(planned, status.Descriptor); err != nil {
+			return err
 		}
 		result, err := l.newClient(task, requestTimeout).SendAdmin(protocol.AdminRequest{
 			Action: protocol.ActionSetReplicas, Key: planned.descriptor.StartKey, Targets: planned.voters, Generation: status.Descriptor.Generation,
@@ -134,6 +133,22 @@ func (l *leader) setVoters(task *eventloop.Task, planned *move, status *protocol
 		delay = min(delay*5/4, maxPollInterval)
 	}
 	return errors.New("membership change timed out or the placement leader changed")
+}
+
+// checkNewVoters fails if a failure or an operator's command has invalidated the plan of a move.
+func (l *leader) checkNewVoters(planned *move, current *protocol.Descriptor) error {
+	survivesDrains := planned.getTarget().HasQuorum(func(member protocol.Replica) bool { return l.registry.getState(member.Store) != StateDraining })
+	for _, voter := range planned.voters {
+		member, isMember := current.FindStore(voter.Store)
+		switch state := l.registry.getState(voter.Store); {
+		case isMember && member.Role != protocol.RoleLearner:
+		case !l.isLive(voter.Store):
+			return fmt.Errorf("new voter %s is down", voter.Address)
+		case state == StateDecommissioning || state == StateDraining && !survivesDrains:
+			return fmt.Errorf("new voter %s has state=%s", voter.Address, state)
+		}
+	}
+	return nil
 }
 
 func (l *leader) transferLeader(task *eventloop.Task, planned *move, status protocol.RangeStatus) error {

@@ -17,6 +17,15 @@ const descriptorCheckLimit = 2000
 // observation holds the reports that the leader has received from one store.
 type observation struct {
 	report *report
+	// arrivalTime is on the scale of Host.GetTime, which unlike leader.clock runs while the leader is paused.
+	arrivalTime time.Duration
+	// node is the sender, whose new rack or address the registry may lack.
+	node Node
+	// isDisconnected is set if the connection to node has closed since the report.
+	isDisconnected bool
+	// proposedDescriptors are those of the report that were new to the directory.
+	proposedDescriptors []*protocol.Descriptor
+	hasSurplusVoters    bool
 	// lastReportTime and liveSince are on the scale of leader.clock.
 	lastReportTime    time.Duration
 	liveSince         time.Duration
@@ -54,7 +63,17 @@ func (l *leader) isCurrent() bool { return l.leader == l }
 
 func (l *leader) isLive(store protocol.StoreID) bool {
 	observed := l.observations[store]
-	return observed != nil && l.clock-observed.lastReportTime < l.timing.Apply(silentReportLimit*getReportInterval(observed.report.IsIdle))
+	return observed != nil && l.clock-observed.lastReportTime < l.getSilenceTimeout(observed)
+}
+
+func (l *leader) getSilenceTimeout(observed *observation) time.Duration {
+	return l.timing.Apply(silentReportLimit * getReportInterval(observed.report.IsIdle))
+}
+
+func (l *leader) handleDisconnect(address string) {
+	for _, observed := range l.observations {
+		observed.isDisconnected = observed.isDisconnected || observed.node.Address == address
+	}
 }
 
 func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors []byte) (*reportFeedback, error) {
@@ -72,7 +91,8 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 		*observed = observation{liveSince: l.clock, avoidDeadline: observed.avoidDeadline}
 		l.observations[node.Store] = observed
 	}
-	observed.report, observed.lastReportTime = nodeReport, l.clock
+	observed.report, observed.lastReportTime, observed.arrivalTime = nodeReport, l.clock, now
+	observed.node, observed.isDisconnected = node, false
 	for _, descriptor := range nodeReport.NewTails {
 		if descriptor != nil && len(descriptor.StartKey) > 0 {
 			l.newTails = append(l.newTails, newTail{descriptor: descriptor, leader: node.Store})
@@ -80,17 +100,18 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 	}
 
 	feedback := &reportFeedback{IsSampleRequested: observed.isSampleRequested, MeanLoad: l.meanLoad, AvoidDuration: max(observed.avoidDeadline-l.clock, 0)}
+	feedback.HasSurplusVoters = observed.hasSurplusVoters
 	feedback.DescriptorLimit = descriptorCheckLimit / max(l.registry.byName.Len(), len(l.observations))
 	if !l.registry.isRegistered(node) {
 		feedback.IsRegistrationRequired = true
 		_, feedback.Revision = l.registry.findConflicts(node)
 	}
-	return feedback, l.checkDescriptors(encodedDescriptors, feedback)
+	return feedback, l.checkDescriptors(observed, encodedDescriptors, feedback)
 }
 
 // checkDescriptors proposes the descriptors that are new to the directory and confirms the others.
 // A node repeats a descriptor until it is confirmed.
-func (l *leader) checkDescriptors(encoded []byte, feedback *reportFeedback) error {
+func (l *leader) checkDescriptors(observed *observation, encoded []byte, feedback *reportFeedback) error {
 	if l.clock >= l.checkCountReset {
 		l.checkCount, l.checkCountReset = 0, l.clock+l.timing.Apply(reportInterval)
 	}
@@ -102,11 +123,12 @@ func (l *leader) checkDescriptors(encoded []byte, feedback *reportFeedback) erro
 		return fmt.Errorf("descriptors: %w", err)
 	}
 	l.checkCount += len(descriptors)
+	observed.proposedDescriptors = nil
 	var changes []byte
 	for _, descriptor := range descriptors {
 		overlaps, isNewest := l.directory.findOverlaps(descriptor)
 		if isNewest {
-			changes = descriptor.AppendTo(changes)
+			changes, observed.proposedDescriptors = descriptor.AppendTo(changes), append(observed.proposedDescriptors, descriptor)
 			continue
 		}
 		feedback.Confirmed = append(feedback.Confirmed, descriptor.ID)
@@ -151,6 +173,7 @@ func (l *leader) getClusterState() *clusterState {
 	l.registry.byName.Scan(func(_ string, entry *registration) bool {
 		registeredAddresses[entry.Address] = true
 		l.addStore(state, *entry)
+		state.hasSeveralRacks = state.hasSeveralRacks || entry.Rack != state.stores[0].Rack
 		return true
 	})
 	l.directory.copysets.Scan(func(_ copysetID, set *copyset) bool {
@@ -168,6 +191,7 @@ func (l *leader) getClusterState() *clusterState {
 		state.addCopyset(*set)
 		return true
 	})
+	state.nodeCount = countFunc(state.stores, (*storeState).isMember)
 	return state
 }
 
@@ -177,6 +201,11 @@ func (l *leader) addStore(state *clusterState, entry registration) {
 	switch {
 	case l.isLive(entry.Store) && !entry.IsSuperseded:
 		store.isLive, store.downtime, store.report = true, 0, *observed.report
+		store.isReportCurrent = observed.node == entry.Node && !observed.isDisconnected && l.host.GetTime()-observed.arrivalTime < l.getSilenceTimeout(observed)
+		store.unrecordedRangeCount = countFunc(observed.proposedDescriptors, func(descriptor *protocol.Descriptor) bool {
+			_, isNewest := l.directory.findOverlaps(descriptor)
+			return isNewest
+		})
 		store.imbalancedRunCount = observed.imbalancedRunCount
 		store.uptime = l.clock - observed.liveSince
 		store.isStable = store.uptime >= l.timing.Apply(stableUptime)

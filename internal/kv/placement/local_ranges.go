@@ -46,6 +46,9 @@ type rangeSet = btree.Map[protocol.RangeID, *localRange]
 // changed and active ones.
 type localRanges struct {
 	all, active, leaders, systemLeaders, degraded, leaderless rangeSet
+	// voters holds the replicas of report.VoterCount.
+	voters rangeSet
+	store  protocol.StoreID
 	// changed and unchecked hold the ranges whose descriptors the directory has yet to confirm.
 	// changed is reported first.
 	changed, unchecked rangeSet
@@ -116,6 +119,8 @@ func (r *localRanges) classifyRange(local *localRange, exists bool) {
 	setMembership(&r.systemLeaders, local, isLeader && isSystemKey(local.status.Descriptor.StartKey))
 	setMembership(&r.degraded, local, isLeader && len(local.status.UnhealthyReplicas) > 0)
 	setMembership(&r.leaderless, local, exists && local.status.Leader == 0)
+	own, isMember := local.status.Descriptor.FindStore(r.store)
+	setMembership(&r.voters, local, exists && local.status.Leader != 0 && isMember && own.Role != protocol.RoleLearner)
 	r.isDegradedReportStale = true
 }
 
@@ -204,7 +209,7 @@ func (r *localRanges) buildReport(isSampleRequested bool) *report {
 		r.degradedReport, r.isDegradedReportStale = r.aggregateDegraded(), false
 	}
 	activeLeaders, load := r.listActiveLeaders()
-	result := &report{LeaderCount: r.leaders.Len(), Load: math.Round(load), Degraded: r.degradedReport}
+	result := &report{LeaderCount: r.leaders.Len(), VoterCount: r.voters.Len(), Load: math.Round(load), Degraded: r.degradedReport}
 	listed := append(r.systemLeaders.Values(), activeLeaders[:min(len(activeLeaders), hotRangeCount)]...)
 	if isSampleRequested {
 		listed = append(listed, takeNext(&r.leaders, &r.sampleCursor, sampledLeaderCount)...)

@@ -17,19 +17,21 @@ type action string
 const (
 	actionRegister     action = "register"
 	actionRecordRanges action = "record_ranges"
-	actionSetNodeState action = "set_node_state"
+	actionChangeNodes  action = "change_nodes"
 	actionHoldLeaders  action = "hold_leaders"
+	// actionSetNodeState occurs only in the logs of storage format 1.
+	actionSetNodeState action = "set_node_state"
 )
 
 // Read actions.
 const (
-	actionReport       action = "report"
-	actionListRoutes   action = "list_routes"
-	actionFindRange    action = "find_range"
-	actionGetSummary   action = "get_summary"
-	actionGetDetails   action = "get_details"
-	actionListNodes    action = "list_nodes"
-	actionFindBlockers action = "find_blockers"
+	actionReport          action = "report"
+	actionListRoutes      action = "list_routes"
+	actionFindRange       action = "find_range"
+	actionGetSummary      action = "get_summary"
+	actionGetDetails      action = "get_details"
+	actionListNodes       action = "list_nodes"
+	actionCheckNodeChange action = "check_node_change"
 )
 
 // request is an operation of the placement group. Each action uses some of the fields.
@@ -38,11 +40,11 @@ type request struct {
 	Action  action `json:"action"`
 
 	Node *Node `json:"node,omitempty"`
-	// Revision is that of the registry entry which the sender saw. A write under another revision
-	// has no effect, so a delayed copy cannot undo a later change.
+	// Revision is that of the registry entry which the sender saw, or NodeCheck.Fingerprint. A write under
+	// another revision has no effect, so a delayed copy cannot undo a later change.
 	Revision uint64             `json:"revision,omitempty"`
 	State    NodeState          `json:"state,omitempty"`
-	Names    []string           `json:"names,omitempty"`
+	Change   *NodeChange        `json:"change,omitempty"`
 	Stores   []protocol.StoreID `json:"stores,omitempty"`
 	Key      []byte             `json:"key,omitempty"`
 	RangeID  protocol.RangeID   `json:"range_id,omitempty"`
@@ -63,7 +65,9 @@ type response struct {
 	Summary    *Summary             `json:"summary,omitempty"`
 	Details    *Details             `json:"details,omitempty"`
 	Nodes      []NodeStatus         `json:"nodes,omitempty"`
-	Blockers   *Blockers            `json:"blockers,omitempty"`
+	Check      *NodeCheck           `json:"check,omitempty"`
+	// IsCheckOutdated stands for ErrCheckOutdated.
+	IsCheckOutdated bool `json:"is_check_outdated,omitempty"`
 }
 
 // report is the periodic message of a node. Its size does not depend on the node's range count.
@@ -73,6 +77,8 @@ type report struct {
 	// IsIdle announces that the next report follows after idleReportInterval.
 	IsIdle      bool `json:"is_idle,omitempty"`
 	LeaderCount int  `json:"leader_count,omitempty"`
+	// VoterCount counts the running replicas that are not learners and know a leader.
+	VoterCount int `json:"voter_count,omitempty"`
 	// Load is the operations per second of the ranges that the node leads.
 	Load float64 `json:"load,omitempty"`
 	// LoopDelay is the average lateness of the node's timers.
@@ -112,6 +118,8 @@ type reportFeedback struct {
 	Revision               uint64  `json:"revision,omitempty"`
 	IsSampleRequested      bool    `json:"is_sample_requested,omitempty"`
 	MeanLoad               float64 `json:"mean_load,omitempty"`
+	// HasSurplusVoters asks the node to check its replicas against the directory at every report.
+	HasSurplusVoters bool `json:"has_surplus_voters,omitempty"`
 	// AvoidDuration is the rest of overloadAvoidDuration.
 	AvoidDuration time.Duration `json:"avoid_duration,omitempty"`
 	// DescriptorLimit is the node's share of the descriptors that the leader checks per interval.
@@ -160,18 +168,14 @@ type Summary struct {
 	RangeCount    int `json:"range_count"`
 	// UnavailableRangeCount counts ranges without a live quorum, plus one if part of the key space
 	// has not been reported.
-	UnavailableRangeCount     int           `json:"unavailable_range_count"`
-	UnderReplicatedRangeCount int           `json:"under_replicated_range_count"`
-	MovingRangeCount          int           `json:"moving_range_count"`
-	LockCount                 int           `json:"lock_count"`
-	OldestLockAge             time.Duration `json:"oldest_lock_age"`
-}
-
-// Blockers are the ranges that would have no quorum if some nodes stopped.
-type Blockers struct {
-	RangeCount int `json:"range_count"`
-	// Ranges lists up to 100 of them.
-	Ranges []*protocol.Descriptor `json:"ranges"`
+	UnavailableRangeCount int `json:"unavailable_range_count"`
+	// UnderReplicatedRangeCount is zero only if any node or rack may be lost.
+	UnderReplicatedRangeCount int `json:"under_replicated_range_count"`
+	// RackDependentRangeCount counts the under-replicated ranges that survive the loss of any node, but not of any rack.
+	RackDependentRangeCount int           `json:"rack_dependent_range_count"`
+	MovingRangeCount        int           `json:"moving_range_count"`
+	LockCount               int           `json:"lock_count"`
+	OldestLockAge           time.Duration `json:"oldest_lock_age"`
 }
 
 func decodeDescriptors(encoded []byte) ([]*protocol.Descriptor, error) {

@@ -175,9 +175,11 @@ func (m *model) runStep() bool {
 		leader.finishMove(running)
 	}
 	m.flushIfFull()
+	state := leader.getClusterState()
 	for _, node := range m.nodes {
 		if !node.isDown {
 			nodeReport := &report{LeaderCount: len(node.leaders), Leaders: slices.Clone(node.leaders), AvailableBytes: node.availableBytes, TotalBytes: modelDiskBytes, LoopDelay: node.loopDelay}
+			nodeReport.VoterCount = state.storesByID[node.Store].voterCount
 			for _, led := range node.leaders {
 				nodeReport.Load += led.Load
 			}
@@ -244,6 +246,18 @@ func (m *model) runUntilIdle() {
 	}
 }
 
+// amendReport repeats the last report of a node with a change.
+func (m *model) amendReport(nodeIndex int, amend func(*report)) {
+	node := m.nodes[nodeIndex].Node
+	amended := *m.machine.leader.observations[node.Store].report
+	amend(&amended)
+	m.executeRead(request{Action: actionReport, Node: &node, Report: &amended})
+}
+
+func (m *model) checkChange(state NodeState, names ...string) response {
+	return m.executeRead(request{Action: actionCheckNodeChange, Change: &NodeChange{Names: names, State: state, Seeds: []string{m.nodes[0].Address}}})
+}
+
 func (m *model) getSummary() *Summary {
 	return m.executeRead(request{Action: actionGetSummary}).Summary
 }
@@ -265,7 +279,13 @@ func getDataReplicaCount(store *storeState) int { return store.dataReplicaCount 
 func (m *model) requireHealthy(rackCount int) {
 	m.t.Helper()
 	summary := m.getSummary()
-	require.Zero(m.t, summary.UnavailableRangeCount+summary.UnderReplicatedRangeCount, "%+v", summary)
+	expectedCount := 0
+	if rackCount == 2 && summary.NodeCount >= dataVoterCount {
+		expectedCount = summary.RangeCount
+	}
+	require.Zero(m.t, summary.UnavailableRangeCount, "%+v", summary)
+	require.Equal(m.t, expectedCount, summary.UnderReplicatedRangeCount, "%+v", summary)
+	require.Equal(m.t, expectedCount, summary.RackDependentRangeCount, "%+v", summary)
 	for _, set := range m.machine.leader.getClusterState().copysets {
 		racks := make(map[string]bool)
 		for _, store := range set.stores {

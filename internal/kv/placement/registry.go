@@ -95,18 +95,39 @@ func (r *registry) registerNode(node Node, expectedRevision uint64) error {
 	return nil
 }
 
+func (r *registry) validateChange(change NodeChange) error {
+	for _, name := range change.Names {
+		if _, found := r.byName.Get(name); !found {
+			return fmt.Errorf("node %q is not registered", name)
+		}
+	}
+	if !slices.Contains([]NodeState{StateActive, StateDraining, StateDecommissioning}, change.State) {
+		return fmt.Errorf("node state %q is unknown", change.State)
+	}
+	return nil
+}
+
+func (r *registry) writeState(entry *registration, state NodeState) {
+	r.writeRegistration(registration{Node: entry.Node, State: state, Revision: entry.Revision + 1})
+}
+
+// getState returns the empty state for a store that is not the current one of a node.
+func (r *registry) getState(store protocol.StoreID) NodeState {
+	if entry, found := r.stores.Get(store); found && !entry.IsSuperseded {
+		return entry.State
+	}
+	return ""
+}
+
+// setState applies actionSetNodeState.
 func (r *registry) setState(name string, state NodeState, expectedRevision uint64) error {
-	entry, found := r.byName.Get(name)
-	switch {
-	case !found:
-		return fmt.Errorf("node %q is not registered", name)
-	case !slices.Contains([]NodeState{StateActive, StateDraining, StateDecommissioning}, state):
-		return fmt.Errorf("node state %q is unknown", state)
-	case entry.State == state:
-		return nil
-	case entry.Revision != expectedRevision:
+	entry, _ := r.byName.Get(name)
+	if err := r.validateChange(NodeChange{Names: []string{name}, State: state}); err != nil || entry.State == state {
+		return err
+	}
+	if entry.Revision != expectedRevision {
 		return fmt.Errorf("node %q has revision %d, expected %d", name, entry.Revision, expectedRevision)
 	}
-	r.writeRegistration(registration{Node: entry.Node, State: state, Revision: entry.Revision + 1})
+	r.writeState(entry, state)
 	return nil
 }

@@ -47,6 +47,15 @@ type move struct {
 	newLeader protocol.Location
 }
 
+// getTarget returns a descriptor with the voters of the move.
+func (m *move) getTarget() *protocol.Descriptor {
+	target := &protocol.Descriptor{StartKey: m.descriptor.StartKey}
+	for _, voter := range m.voters {
+		target.Replicas = append(target.Replicas, protocol.Replica{Location: voter})
+	}
+	return target
+}
+
 type newTail struct {
 	descriptor *protocol.Descriptor
 	leader     protocol.StoreID
@@ -84,11 +93,13 @@ type scheduler struct {
 	*clusterState
 	schedule
 	// racks holds, for each rack, the stores that can receive replicas.
-	racks            [][]*storeState
-	remainingCount   int
-	isMoving         map[protocol.RangeID]bool
-	replicaMoveCount int
-	idleLeaderWeight float64
+	racks [][]*storeState
+	// remainingCount counts the stores that need no replacement, and remainingRackSizes does so per rack.
+	remainingCount     int
+	remainingRackSizes map[string]int
+	isMoving           map[protocol.RangeID]bool
+	replicaMoveCount   int
+	idleLeaderWeight   float64
 }
 
 // planMoves returns the moves to start. It is a deterministic function of state, which it consumes.
@@ -97,7 +108,7 @@ func planMoves(state *clusterState) schedule {
 	if !state.isLivenessKnown {
 		return schedule{}
 	}
-	s := &scheduler{clusterState: state, isMoving: make(map[protocol.RangeID]bool)}
+	s := &scheduler{clusterState: state, isMoving: make(map[protocol.RangeID]bool), remainingRackSizes: make(map[string]int)}
 	s.classifyStores()
 	s.computeLeaderWeights()
 	for _, running := range state.runningMoves {
@@ -150,6 +161,7 @@ func (s *scheduler) classifyStores() {
 			continue
 		}
 		s.remainingCount++
+		s.remainingRackSizes[store.Rack]++
 		freeFraction := store.getFreeFraction()
 		store.isFull = freeFraction < fullFraction || store.report.TotalBytes > 0 && store.report.AvailableBytes < 2*s.settings.MaxRangeBytes
 		store.isNearlyFull = freeFraction < min(nearlyFullFraction, meanFreeFraction/2)
@@ -267,7 +279,6 @@ func (s *scheduler) projectMove(planned *move, current *protocol.Descriptor) {
 			store.sendCount++
 		}
 	}
-	final := &protocol.Descriptor{StartKey: current.StartKey}
 	for _, voter := range planned.voters {
 		store := s.storesByID[voter.Store]
 		if store == nil {
@@ -276,9 +287,8 @@ func (s *scheduler) projectMove(planned *move, current *protocol.Descriptor) {
 		if _, isMember := planned.descriptor.FindStore(voter.Store); !isMember {
 			store.receiveCount++
 		}
-		final.Replicas = append(final.Replicas, protocol.Replica{Location: voter})
 	}
-	set := newCopyset(final)
+	set := newCopyset(planned.getTarget())
 	if s.copysetsByID[set.id] == nil {
 		s.addCopyset(*set)
 	}

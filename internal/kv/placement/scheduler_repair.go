@@ -39,7 +39,7 @@ func (s *scheduler) planRepairs() (isRepairing bool) {
 func (s *scheduler) getVoterCount(set *copysetState) int {
 	count := min(dataVoterCount, s.remainingCount)
 	if set.isSystem {
-		count = getSystemVoterCount(s.remainingCount)
+		count = getSystemVoterCount(s.remainingRackSizes)
 	}
 	if count >= dataVoterCount {
 		return count
@@ -65,7 +65,7 @@ func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 		}))
 	}
 	for len(voters) < voterCount {
-		candidate := s.findCandidate(voters, set.stores)
+		candidate := s.findCandidate(voters, set.stores, voterCount)
 		if candidate == nil {
 			break
 		}
@@ -76,7 +76,9 @@ func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 }
 
 // findCandidate returns the best store to add to voters, or nil. holders already have a copy.
-func (s *scheduler) findCandidate(voters, holders []*storeState) *storeState {
+// Draining stores may stop at any time, so they stay a minority of the final voterCount.
+func (s *scheduler) findCandidate(voters, holders []*storeState, voterCount int) *storeState {
+	allowsDraining := countFunc(voters, func(store *storeState) bool { return store.State == StateDraining }) < (voterCount-1)/2
 	var completingStores []*storeState
 	if len(voters) > 0 {
 		for _, set := range voters[0].copysets {
@@ -103,7 +105,7 @@ func (s *scheduler) findCandidate(voters, holders []*storeState) *storeState {
 				continue
 			}
 			for _, store := range rack {
-				if !slices.Contains(voters, store) && (best == nil || compare(store, best) < 0) {
+				if !slices.Contains(voters, store) && (allowsDraining || store.State != StateDraining) && (best == nil || compare(store, best) < 0) {
 					best = store
 				}
 			}
@@ -152,7 +154,7 @@ func (s *scheduler) planRackSpread() {
 // nil if only a repair could use that candidate.
 func (s *scheduler) replaceMember(set *copysetState, member *storeState) []*storeState {
 	kept := removeStore(set.stores, member)
-	candidate := s.findCandidate(kept, nil)
+	candidate := s.findCandidate(kept, nil, len(set.stores))
 	if candidate == nil || candidate == member || !candidate.isPreferred() || !candidate.isStable {
 		return nil
 	}

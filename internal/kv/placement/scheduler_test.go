@@ -194,18 +194,17 @@ func TestNewTailsFillStoresEvenlyWithoutCopies(t *testing.T) {
 
 func TestLaggingReplicaBlocksStoppingAnother(t *testing.T) {
 	m := newModel(t, makeNodes(3, 3), 1)
-	findBlockers := func(name string) response {
-		return m.executeRead(request{Action: actionFindBlockers, Names: []string{name}})
-	}
-	require.Zero(t, findBlockers("node-2").Blockers.RangeCount)
-	require.Contains(t, findBlockers("node-9").Error, `"node-9" is not registered`)
+	require.Zero(t, m.checkChange(StateDraining, "node-2").Check.BlockingRangeCount)
+	require.Contains(t, m.checkChange(StateDraining, "node-9").Error, `"node-9" is not registered`)
 
 	journal := m.machine.directory.findRange(keyspace.TableJournal.GetStartKey())
-	m.executeRead(request{Action: actionReport, Node: &m.nodes[0].Node, Report: &report{Degraded: []degradedRanges{
-		{Copyset: newCopyset(journal).id, UnhealthyStores: []protocol.StoreID{3}, RangeCount: 1, SampleKey: journal.StartKey},
-	}}})
-	require.Equal(t, &Blockers{RangeCount: 1, Ranges: []*protocol.Descriptor{journal}}, findBlockers("node-2").Blockers)
-	require.Zero(t, findBlockers("node-3").Blockers.RangeCount)
+	m.amendReport(0, func(amended *report) {
+		amended.Degraded = []degradedRanges{{Copyset: newCopyset(journal).id, UnhealthyStores: []protocol.StoreID{3}, RangeCount: 1, SampleKey: journal.StartKey}}
+	})
+	check := m.checkChange(StateDraining, "node-2").Check
+	require.Equal(t, 1, check.BlockingRangeCount)
+	require.Equal(t, []*protocol.Descriptor{journal}, check.BlockingRanges)
+	require.Zero(t, m.checkChange(StateDraining, "node-3").Check.BlockingRangeCount)
 	require.Equal(t, 1, m.getSummary().UnderReplicatedRangeCount)
 }
 

@@ -61,9 +61,14 @@ const (
 )
 
 // getSystemVoterCount returns the size of the placement and oracle groups. A fourth voter would
-// enlarge the quorum without tolerating another failure.
-func getSystemVoterCount(nodeCount int) int {
-	if nodeCount >= systemVoterCount {
+// enlarge the quorum without tolerating another failure. So would five where one rack must hold three
+// of them, although three voters could be in three racks.
+func getSystemVoterCount(rackSizes map[string]int) int {
+	nodeCount, spreadCount := 0, 0
+	for _, size := range rackSizes {
+		nodeCount, spreadCount = nodeCount+size, spreadCount+min(size, systemVoterCount/2)
+	}
+	if spreadCount >= systemVoterCount || nodeCount >= systemVoterCount && len(rackSizes) < dataVoterCount {
 		return systemVoterCount
 	}
 	return min(nodeCount, dataVoterCount)

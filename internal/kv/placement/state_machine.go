@@ -83,24 +83,26 @@ func executeOperation(operation, result []byte, execute func(request) (response,
 
 // Apply implements multiraft.StateMachine.
 func (m *stateMachine) Apply(operation, result []byte) []byte {
-	return executeOperation(operation, result, func(write request) (response, error) { return response{}, m.applyWrite(write) })
+	return executeOperation(operation, result, m.applyWrite)
 }
 
-func (m *stateMachine) applyWrite(write request) error {
+func (m *stateMachine) applyWrite(write request) (response, error) {
 	switch {
+	case write.Action == actionChangeNodes && write.Change != nil:
+		return m.applyNodeChange(*write.Change, write.Revision)
 	case write.Action == actionRegister && write.Node != nil:
-		return m.registry.registerNode(*write.Node, write.Revision)
+		return response{}, m.registry.registerNode(*write.Node, write.Revision)
 	case write.Action == actionSetNodeState && write.Node != nil:
-		return m.registry.setState(write.Node.Name, write.State, write.Revision)
+		return response{}, m.registry.setState(write.Node.Name, write.State, write.Revision)
 	case write.Action == actionRecordRanges:
-		return m.recordRanges(write.Descriptors)
+		return response{}, m.recordRanges(write.Descriptors)
 	case write.Action == actionHoldLeaders:
 		for _, store := range write.Stores {
 			m.holdLeaders(store, m.host.GetTime()+operatorHoldDuration)
 		}
-		return nil
+		return response{}, nil
 	}
-	return fmt.Errorf("write action %q is unknown or lacks a field", write.Action)
+	return response{}, fmt.Errorf("write action %q is unknown or lacks a field", write.Action)
 }
 
 func (m *stateMachine) recordRanges(encoded []byte) error {
@@ -155,9 +157,13 @@ func (m *stateMachine) executeRead(read request) (response, error) {
 		return response{Details: state.collectDetails()}, nil
 	case actionListNodes:
 		return response{Nodes: state.listNodes()}, nil
-	case actionFindBlockers:
-		blockers, err := state.findBlockers(read.Names)
-		return response{Blockers: blockers}, err
+	case actionCheckNodeChange:
+		if read.Change == nil {
+			return response{}, errors.New("action check_node_change requires the field change")
+		}
+		check := state.checkNodeChange(*read.Change)
+		check.Fingerprint = m.computeFingerprint(read.Change.Names)
+		return response{Check: check}, m.registry.validateChange(*read.Change)
 	default:
 		return response{}, fmt.Errorf("read action %q is unknown", read.Action)
 	}

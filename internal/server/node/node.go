@@ -137,6 +137,7 @@ func (n *Node) HandleFrame(peer string, frame []byte) {
 func (n *Node) HandleDisconnect(peer string) {
 	n.Store.HandleDisconnect(peer)
 	n.router.HandleDisconnect(peer)
+	n.agent.HandleDisconnect(peer)
 }
 
 // Close releases the files without flushing. The loop and its jobs must have stopped.

@@ -43,6 +43,8 @@ var faultTypes = []faultType{
 	{"new_node", (*run).joinNode},
 	{"drain", (*run).drainNode},
 	{"decommission", (*run).decommissionNode},
+	{"concurrent_drains", (*run).drainConcurrently},
+	{"maintenance", (*run).startMonitor},
 	{"backup", (*run).startBackup},
 }
 

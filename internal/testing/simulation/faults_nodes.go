@@ -38,7 +38,12 @@ func (r *run) requestState(target *Node, state placement.NodeState, isReached fu
 			switch index := slices.IndexFunc(nodes, func(status placement.NodeStatus) bool { return status.Name == target.Name }); {
 			case index < 0 || isFinished:
 			case nodes[index].State != state:
-				_ = admin.SetNodeState(nodes[index], state)
+				// A refusal is ignored, so that the change also meets the faults that could follow its check.
+				change := placement.NodeChange{Names: []string{target.Name}, State: placement.StateActive}
+				if check, err := admin.CheckNodeChange(change); err == nil {
+					change.State = state
+					_ = admin.CommitNodeChange(change, check)
+				}
 			case isReached(nodes[index]):
 				isFinished, target.requestedState = true, ""
 				r.World.After(0, done)

@@ -93,6 +93,9 @@ func (r *run) describeReplicas(key []byte) (text string) {
 // contents at one log index.
 func (r *run) inspectReplicas(admin placement.Client) error {
 	summary, err := admin.GetSummary()
+	if err == nil && r.countRacks() < rackCount {
+		summary.UnderReplicatedRangeCount -= summary.RackDependentRangeCount // No placement survives the loss of any rack.
+	}
 	if err == nil && (summary.LockCount > 0 || summary.UnavailableRangeCount > 0 || summary.UnderReplicatedRangeCount > 0) {
 		err = fmt.Errorf("placement reports %+v", *summary)
 	}

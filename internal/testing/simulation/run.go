@@ -56,6 +56,7 @@ type run struct {
 	backup   requestBackup
 	counts   map[string]int
 	failure  error
+	monitor  statusMonitor
 
 	isInjecting  bool
 	isReadingOut bool
@@ -176,7 +177,7 @@ func (r *run) runStages() (*checker.History, error) {
 	if history == nil {
 		return nil, err
 	}
-	return history, errors.Join(err, r.checkBackup(), r.waitForRepair())
+	return history, errors.Join(err, r.checkBackup(), r.waitForRepair(), r.runMaintenance())
 }
 
 // checkHistory returns no history if the read-out fails.

@@ -2,7 +2,7 @@ package admin
 
 import (
 	"context"
-	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -11,12 +11,6 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
-)
-
-const (
-	// minRemainingNodeCount is the number of live nodes that three replicas need.
-	minRemainingNodeCount = 3
-	maxNamedBlockerCount  = 10
 )
 
 // ListNodes returns the node registry with the latest reports.
@@ -80,59 +74,24 @@ func (s *Service) changeNodes(ctx context.Context, request *kaldenv1.ChangeNodes
 			}
 			isNamed[name] = true
 		}
-		response, err := s.checkNodeChange(client, nodes, isNamed, state)
-		if err != nil || request.DryRun {
-			return response, err
+		execute := client.ChangeNodes
+		if request.DryRun {
+			execute = client.CheckNodeChange
 		}
-		if response.Refusal != "" {
-			return nil, status.Error(codes.FailedPrecondition, response.Refusal)
+		check, err := execute(placement.NodeChange{Names: slices.Sorted(maps.Keys(isNamed)), State: state, Seeds: s.settings.Seeds})
+		if err != nil {
+			return nil, err
 		}
-		for _, node := range nodes {
-			// Draining must not cancel a decommissioning, which includes it.
-			if !isNamed[node.Name] || state == placement.StateDraining && node.State == placement.StateDecommissioning {
-				continue
-			}
-			if err := client.SetNodeState(node, state); err != nil {
-				return nil, err
-			}
+		if check.Refusal != "" && !request.DryRun {
+			return nil, status.Error(codes.FailedPrecondition, check.Refusal)
 		}
-		return response, nil
+		var ranges []protocol.RangeStatus
+		for _, descriptor := range check.BlockingRanges {
+			ranges = append(ranges, protocol.RangeStatus{Route: protocol.Route{Descriptor: descriptor}})
+		}
+		return &kaldenv1.ChangeNodesResponse{
+			CanStop: check.BlockingRangeCount == 0, Refusal: check.Refusal,
+			BlockingRangeCount: uint32(check.BlockingRangeCount), BlockingRanges: s.buildRangeInfos(client, ranges...),
+		}, nil
 	})
-}
-
-// checkNodeChange decides whether the named nodes may enter state. Nodes that are already draining
-// count as stopped, since their operator may stop them at any time.
-func (s *Service) checkNodeChange(client placement.Client, nodes []placement.NodeStatus, isNamed map[string]bool, state placement.NodeState) (*kaldenv1.ChangeNodesResponse, error) {
-	var stoppedNames []string
-	remainingCount, hasSeed := 0, false
-	for _, node := range nodes {
-		if isNamed[node.Name] || node.State == placement.StateDraining {
-			stoppedNames = append(stoppedNames, node.Name)
-		} else if node.IsLive && node.State == placement.StateActive {
-			remainingCount++
-			hasSeed = hasSeed || slices.Contains(s.settings.Seeds, node.Address)
-		}
-	}
-	blockers, err := client.FindBlockers(stoppedNames)
-	if err != nil {
-		return nil, err
-	}
-	var ranges []protocol.RangeStatus
-	var rangeIDs []protocol.RangeID
-	for _, descriptor := range blockers.Ranges {
-		ranges, rangeIDs = append(ranges, protocol.RangeStatus{Route: protocol.Route{Descriptor: descriptor}}), append(rangeIDs, descriptor.ID)
-	}
-	response := &kaldenv1.ChangeNodesResponse{
-		CanStop: blockers.RangeCount == 0, BlockingRangeCount: uint32(blockers.RangeCount), BlockingRanges: s.buildRangeInfos(client, ranges...),
-	}
-	switch {
-	case state == placement.StateDraining && !response.CanStop:
-		response.Refusal = fmt.Sprintf("%d ranges, among them %v, would have no majority of live, caught-up replicas without the nodes %v",
-			blockers.RangeCount, rangeIDs[:min(len(rangeIDs), maxNamedBlockerCount)], stoppedNames)
-	case state == placement.StateDecommissioning && remainingCount < minRemainingNodeCount:
-		response.Refusal = fmt.Sprintf("%d live, active nodes would remain, expected at least %d: add a node first", remainingCount, minRemainingNodeCount)
-	case state == placement.StateDecommissioning && !hasSeed:
-		response.Refusal = fmt.Sprintf("no live, active node of seeds=%v would remain, so no process could start: first change the seeds of every process", s.settings.Seeds)
-	}
-	return response, nil
 }

@@ -46,6 +46,9 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 	} else {
 		summary = s.estimateSummary(answered)
 	}
+	unavailableCount := max(summary.UnavailableRangeCount, len(probes)-len(answered))
+	damagedCount := max(summary.UnderReplicatedRangeCount-summary.RackDependentRangeCount, unavailableCount)
+	underReplicatedCount := max(summary.UnderReplicatedRangeCount, damagedCount)
 	head := s.core.Sealer.GetLastHead()
 	var sealingLag, backupLag time.Duration
 	if head.Timestamp > 0 && timestamp > head.Timestamp {
@@ -59,8 +62,9 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 		NodeCount:                 uint32(summary.NodeCount),
 		LiveNodeCount:             uint32(summary.LiveNodeCount),
 		RangeCount:                uint32(summary.RangeCount),
-		UnavailableRangeCount:     uint32(max(summary.UnavailableRangeCount, len(probes)-len(answered))),
-		UnderReplicatedRangeCount: uint32(summary.UnderReplicatedRangeCount),
+		UnavailableRangeCount:     uint32(unavailableCount),
+		UnderReplicatedRangeCount: uint32(underReplicatedCount),
+		RackDependentRangeCount:   uint32(underReplicatedCount - damagedCount),
 		MovingRangeCount:          uint32(summary.MovingRangeCount),
 		LockCount:                 uint32(summary.LockCount),
 		OldestLockAgeMs:           convertToMilliseconds(summary.OldestLockAge),
@@ -132,7 +136,8 @@ func (s *Service) estimateSummary(answered []protocol.RangeStatus) *placement.Su
 	summary.LiveNodeCount = max(len(liveStores), reachability.LiveNodeCount)
 	summary.NodeCount, summary.RangeCount = max(summary.NodeCount, summary.LiveNodeCount), max(summary.RangeCount, reachability.RangeCount)
 	summary.UnavailableRangeCount = reachability.UnavailableRangeCount
-	summary.UnderReplicatedRangeCount = max(summary.UnderReplicatedRangeCount, reachability.DegradedRangeCount)
+	// Zero would allow an operator to stop a node, which only placement can judge.
+	summary.UnderReplicatedRangeCount = max(1, summary.UnderReplicatedRangeCount, reachability.DegradedRangeCount)
 	return summary
 }
 

@@ -39,5 +39,6 @@ func TestStatusWaitsForPlacementOnlyWhileItCanAnswer(t *testing.T) {
 	cluster.Nodes[(leaderIndex+1)%len(cluster.Nodes)].SetPaused(true)
 	status = collectStatus(time.Second)
 	require.True(t, status.IsPartial)
+	require.Positive(t, status.UnderReplicatedRangeCount)
 	require.Empty(t, status.Placement.Leader)
 }
