@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,35 +16,105 @@ import (
 const credentialCopyHint = "Copy credentials.json from each gateway's directory to its server; gateways load it within a second."
 
 func init() {
-	rootCommand.AddCommand(newGroupCommand("credential", "Create, list and revoke client credentials",
-		newCredentialCreateCommand(), newCredentialRevokeCommand(), newCredentialListCommand()))
+	rootCommand.AddCommand(newGroupCommand("credential", "Create, rotate, list and revoke client credentials",
+		newCredentialCreateCommand(), newCredentialRotateCommand(), newCredentialRevokeCommand(), newCredentialListCommand()))
 }
 
 func newCredentialCreateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "create NAME", Short: "Issue a token or client certificate, in a cluster file", Args: cobra.ExactArgs(1)}
 	layout := addDirectoryFlag(command)
-	identity := command.Flags().String("identity", "", "client identity, which scopes request keys (default NAME)")
+	var grant config.Grant
+	command.Flags().StringVar(&grant.Identity, "identity", "", "client identity, which owns request keys; required for a new identity with the role post (default NAME)")
 	roleNames := command.Flags().StringSlice("roles", nil, "comma-separated roles: post, read, audit, backup, monitor, admin")
-	useCertificate := command.Flags().Bool("certificate", false, "issue a client certificate instead of a token")
+	command.Flags().BoolVar(&grant.UseCertificate, "certificate", false, "issue a client certificate instead of a token")
 	cobra.CheckErr(command.MarkFlagRequired("roles"))
 	command.RunE = func(command *cobra.Command, args []string) error {
-		name := args[0]
-		var roles []config.Role
+		grant.Name = args[0]
 		for _, roleName := range *roleNames {
-			roles = append(roles, config.Role(strings.TrimSpace(roleName)))
+			grant.Roles = append(grant.Roles, config.Role(strings.TrimSpace(roleName)))
 		}
-		err := layout.Update(func(directory *provision.Directory) error {
-			return directory.CreateCredential(name, cmp.Or(*identity, name), roles, *useCertificate)
-		})
-		if err != nil {
-			return err
-		}
-		clusterFile := layout.GetClusterFile(name)
-		return printResult(command, map[string]string{"name": name, "cluster_file": clusterFile}, func(output io.Writer) {
-			fmt.Fprintf(output, "Give the client the directory of %s\n%s\n", clusterFile, credentialCopyHint)
+		return issueCredential(command, *layout, func(knownIdentities []string) (_ config.Grant, err error) {
+			grant.Identity, err = selectIdentity(grant, knownIdentities)
+			return grant, err
 		})
 	}
 	return addJSONFlag(command)
+}
+
+var separatorRemover = strings.NewReplacer("-", "", "_", "", ".", "")
+
+// selectIdentity returns the identity for grant, whose Identity may be empty. A client that gets a new
+// identity by accident loses its request keys, and its retries then move money again.
+func selectIdentity(grant config.Grant, knownIdentities []string) (string, error) {
+	identity := cmp.Or(grant.Identity, grant.Name)
+	if slices.Contains(knownIdentities, identity) {
+		return identity, nil
+	}
+	if grant.Identity == "" && slices.Contains(grant.Roles, config.RolePost) {
+		return "", fmt.Errorf("credential name=%q has the role post, so it needs --identity: request keys belong to an identity, "+
+			"and a retry under another one moves money again. To replace a credential, run `kalden credential rotate OLD_NAME %[1]s`; "+
+			"for a new client, add --identity=%[1]s. The existing identities are %q", grant.Name, knownIdentities)
+	}
+	for _, known := range knownIdentities {
+		if strings.EqualFold(separatorRemover.Replace(known), separatorRemover.Replace(identity)) {
+			return "", fmt.Errorf("identity=%q is new, but differs from the existing identity %q only in letter case or separators", identity, known)
+		}
+	}
+	return identity, nil
+}
+
+func newCredentialRotateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rotate NAME NEW_NAME",
+		Short: "Issue a credential with the identity and roles of another",
+		Long: "Issue a credential with the identity and roles of another, so that retries still find their request keys.\n" +
+			"NAME stays valid until `kalden credential revoke NAME`.",
+		Args: cobra.ExactArgs(2),
+	}
+	layout := addDirectoryFlag(command)
+	useCertificate := command.Flags().Bool("certificate", false, "issue a client certificate, or with =false a token (default: the kind of NAME)")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		return issueCredential(command, *layout, func([]string) (config.Grant, error) {
+			grant, err := layout.ReadGrant(args[0])
+			if grant.Name = args[1]; command.Flags().Changed("certificate") {
+				grant.UseCertificate = *useCertificate
+			}
+			return grant, err
+		})
+	}
+	return addJSONFlag(command)
+}
+
+// issueCredential issues and prints the grant of selectGrant, which runs while layout is locked.
+func issueCredential(command *cobra.Command, layout provision.Layout, selectGrant func(knownIdentities []string) (config.Grant, error)) error {
+	var summary struct {
+		config.Grant
+		IsNewIdentity bool   `json:"is_new_identity"`
+		ClusterFile   string `json:"cluster_file"`
+	}
+	err := layout.Update(func(directory *provision.Directory) error {
+		file, err := directory.ReadCredentials()
+		if err != nil {
+			return err
+		}
+		knownIdentities := file.ListIdentities()
+		if summary.Grant, err = selectGrant(knownIdentities); err != nil {
+			return err
+		}
+		summary.IsNewIdentity, summary.ClusterFile = !slices.Contains(knownIdentities, summary.Identity), layout.GetClusterFile(summary.Name)
+		return directory.CreateCredential(summary.Name, summary.Identity, summary.Roles, summary.UseCertificate)
+	})
+	if err != nil {
+		return err
+	}
+	return printResult(command, summary, func(output io.Writer) {
+		if summary.IsNewIdentity {
+			fmt.Fprintf(output, "%s has the NEW identity %s, which shares no request key with any other.\n", summary.Name, summary.Identity)
+		} else {
+			fmt.Fprintf(output, "%s has the existing identity %s and its request keys.\n", summary.Name, summary.Identity)
+		}
+		fmt.Fprintf(output, "Give the client the directory of %s\n%s\n", summary.ClusterFile, credentialCopyHint)
+	})
 }
 
 func newCredentialRevokeCommand() *cobra.Command {
@@ -61,21 +132,24 @@ func newCredentialRevokeCommand() *cobra.Command {
 }
 
 func newCredentialListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List the accepted credentials", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "list", Short: "List the accepted credentials, and the identities that have none", Args: cobra.NoArgs}
 	layout := addDirectoryFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		credentials, err := layout.ListCredentials()
+		file, err := layout.ReadCredentials()
 		if err != nil {
 			return err
 		}
-		return printResult(command, map[string]any{"credentials": credentials}, func(output io.Writer) {
+		return printResult(command, map[string]any{"credentials": file.Credentials, "identities": file.ListIdentities()}, func(output io.Writer) {
 			fmt.Fprintln(output, "NAME\tIDENTITY\tKIND\tROLES")
-			for _, credential := range credentials {
+			for _, credential := range file.Credentials {
 				kind := "token"
 				if credential.CertificateSHA256 != "" {
 					kind = "certificate"
 				}
 				fmt.Fprintf(output, "%s\t%s\t%s\t%v\n", credential.Name, credential.Identity, kind, credential.Roles)
+			}
+			for _, identity := range file.RetiredIdentities {
+				fmt.Fprintf(output, "-\t%s\tnone\t[]\n", identity)
 			}
 		})
 	}

@@ -39,6 +39,10 @@ type Content struct {
 	RootKey ed25519.PrivateKey
 	// SplitKeys are those of placement.BootstrapOptions.
 	SplitKeys [][]byte
+	// Identities is the result of config.ReadIdentities in the cluster that this one continues, or nil.
+	Identities []byte
+	// Callers are the identities that the ledger's records name.
+	Callers []string
 	// WriteStore initializes the data directory of one node. It is called concurrently.
 	WriteStore func(dataDirectory string, manifest multiraft.Manifest) error
 }
@@ -79,7 +83,7 @@ func (l Layout) CreateWithContent(topology Topology, content Content) error {
 	if err := forEachMember(topology.Gateways, func(_ int, member Member) error { return directory.createGateway(member) }); err != nil {
 		return err
 	}
-	if err := directory.CreateCredential(AdminCredential, AdminCredential, config.AllRoles, false); err != nil {
+	if err := directory.createInitialCredentials(content); err != nil {
 		return err
 	}
 	// The topology comes last: its presence means that the directory is complete.

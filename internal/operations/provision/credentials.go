@@ -14,13 +14,60 @@ import (
 
 const clientUnit = "client"
 
+// ReadCredentials returns the credentials that have not been revoked, and the retired identities.
+func (l Layout) ReadCredentials() (*config.CredentialsFile, error) {
+	return config.LoadCredentialsFile(l.getOperatorFile(credentialsFile))
+}
+
 // ListCredentials returns the credentials that have not been revoked.
 func (l Layout) ListCredentials() ([]config.Credential, error) {
-	file, err := config.LoadCredentialsFile(l.getOperatorFile(credentialsFile))
+	file, err := l.ReadCredentials()
 	if err != nil {
 		return nil, err
 	}
 	return file.Credentials, nil
+}
+
+func findCredential(file *config.CredentialsFile, name string) (index int, err error) {
+	if index = slices.IndexFunc(file.Credentials, func(credential config.Credential) bool { return credential.Name == name }); index < 0 {
+		err = fmt.Errorf("credential name=%q does not exist", name)
+	}
+	return index, err
+}
+
+// ReadGrant returns the grant of credential name.
+func (l Layout) ReadGrant(name string) (config.Grant, error) {
+	file, err := l.ReadCredentials()
+	if err != nil {
+		return config.Grant{}, err
+	}
+	index, err := findCredential(file, name)
+	if err != nil {
+		return config.Grant{}, err
+	}
+	return file.Credentials[index].GetGrant(), nil
+}
+
+// createInitialCredentials issues a new secret for each grant of content, and AdminCredential unless
+// a grant has that name. Every other identity of content is retired.
+func (d *Directory) createInitialCredentials(content Content) error {
+	identities, err := config.DecodeIdentities(content.Identities)
+	if err != nil {
+		return err
+	}
+	file := &config.CredentialsFile{Version: config.FormatVersion, RetiredIdentities: slices.Concat(identities.Retired, content.Callers)}
+	if err := d.writeCredentials(file, nil); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(identities.Grants, func(grant config.Grant) bool { return grant.Name == AdminCredential }) {
+		identities.Grants = append(identities.Grants, config.Grant{Name: AdminCredential, Identity: AdminCredential, Roles: config.AllRoles})
+	}
+	for _, grant := range identities.Grants {
+		if err := d.CreateCredential(grant.Name, grant.Identity, grant.Roles, grant.UseCertificate); err != nil {
+			return fmt.Errorf("issue credential name=%q: %w", grant.Name, err)
+		}
+	}
+	return nil
 }
 
 // CreateCredential issues a token, or a client certificate, and writes it to GetClusterFile(name)
@@ -31,12 +78,12 @@ func (d *Directory) CreateCredential(name, identity string, roles []config.Role,
 	if err := credential.Validate(); err != nil {
 		return err
 	}
-	credentials, err := d.ListCredentials()
+	file, err := d.ReadCredentials()
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(credentials, func(other config.Credential) bool { return other.Name == name }) {
-		return fmt.Errorf("credential name=%q exists; to rotate it, create another name with the same identity", name)
+	if _, err := findCredential(file, name); err == nil {
+		return fmt.Errorf("credential name=%q exists; to replace it, run `kalden credential rotate %[1]s NEW_NAME`", name)
 	}
 
 	directory := filepath.Dir(d.GetClusterFile(name))
@@ -66,25 +113,26 @@ func (d *Directory) CreateCredential(name, identity string, roles []config.Role,
 	if err != nil {
 		return err
 	}
-	return d.writeCredentials(append(credentials, credential))
+	return d.writeCredentials(file, append(file.Credentials, credential))
 }
 
-// RevokeCredential removes credential name from the credentials file of every gateway.
+// RevokeCredential removes credential name from the credentials file of every gateway. Its identity stays known.
 func (d *Directory) RevokeCredential(name string) error {
-	credentials, err := d.ListCredentials()
+	file, err := d.ReadCredentials()
 	if err != nil {
 		return err
 	}
-	index := slices.IndexFunc(credentials, func(credential config.Credential) bool { return credential.Name == name })
-	if index < 0 {
-		return fmt.Errorf("credential name=%q does not exist", name)
+	index, err := findCredential(file, name)
+	if err != nil {
+		return err
 	}
-	return d.writeCredentials(slices.Delete(credentials, index, index+1))
+	return d.writeCredentials(file, slices.Concat(file.Credentials[:index], file.Credentials[index+1:]))
 }
 
-// writeCredentials writes the operator's copy last, so that a command that failed can be repeated.
-func (d *Directory) writeCredentials(credentials []config.Credential) error {
-	file := config.CredentialsFile{Version: config.FormatVersion, Credentials: credentials}
+// writeCredentials stores file with credentials. It writes the operator's copy last, so that a
+// command that failed can be repeated.
+func (d *Directory) writeCredentials(file *config.CredentialsFile, credentials []config.Credential) error {
+	file.SetCredentials(credentials)
 	err := forEachMember(d.topology.Gateways, func(_ int, gateway Member) error {
 		return config.WriteJSON(filepath.Join(d.GetGatewayDirectory(gateway.Name), credentialsFile), file, config.SecretMode)
 	})

@@ -77,6 +77,8 @@ func GetDigest(content []byte) string {
 type CredentialsFile struct {
 	Version     int          `json:"version"`
 	Credentials []Credential `json:"credentials"`
+	// RetiredIdentities have no credential, but may own request keys.
+	RetiredIdentities []string `json:"retired_identities,omitempty"`
 }
 
 // LoadCredentialsFile reads and validates a credentials file.

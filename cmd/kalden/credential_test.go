@@ -1,0 +1,26 @@
+package main
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNewPostingIdentityMustBeExplicit(t *testing.T) {
+	directory := "--directory=" + filepath.Join(t.TempDir(), "bank")
+	runKalden(t, "init", directory, "--node", "n1,a,127.0.0.1:7400", "--gateway", "g1,127.0.0.1:7401")
+	created := runKaldenJSON(t, "credential", "create", "cards-1", directory, "--identity=card-payments", "--roles=post,read", "--certificate")
+	require.Subset(t, created, map[string]any{"identity": "card-payments", "is_new_identity": true})
+	requireKaldenFailure(t, `The existing identities are ["admin" "card-payments"]`, "credential", "create", "cards-2", directory, "--roles=post")
+	requireKaldenFailure(t, `existing identity "card-payments"`, "credential", "create", "cards-2", directory, "--roles=post", "--identity=Card_Payments")
+	requireKaldenFailure(t, `name="cards-0" does not exist`, "credential", "rotate", "cards-0", "cards-2", directory)
+	requireKaldenFailure(t, `name="admin" exists`, "credential", "rotate", "cards-1", "admin", directory)
+
+	require.Subset(t, runKaldenJSON(t, "credential", "rotate", "cards-1", "cards-2", directory),
+		map[string]any{"identity": "card-payments", "is_new_identity": false, "roles": []any{"post", "read"}, "use_certificate": true})
+	runKalden(t, "credential", "revoke", "cards-1", directory)
+	runKalden(t, "credential", "revoke", "cards-2", directory)
+	require.Regexp(t, `- +card-payments +none`, runKalden(t, "credential", "list", directory))
+	require.Equal(t, false, runKaldenJSON(t, "credential", "create", "card-payments", directory, "--roles=post")["is_new_identity"])
+}

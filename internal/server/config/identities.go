@@ -1,0 +1,71 @@
+package config
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+)
+
+// ListIdentities returns every identity that has or had a credential, sorted.
+func (f *CredentialsFile) ListIdentities() []string {
+	identities := slices.Clone(f.RetiredIdentities)
+	for _, credential := range f.Credentials {
+		identities = append(identities, credential.Identity)
+	}
+	slices.Sort(identities)
+	return slices.Compact(identities)
+}
+
+// SetCredentials replaces the credentials, and retires each identity that is left without one.
+func (f *CredentialsFile) SetCredentials(credentials []Credential) {
+	hasCredential := map[string]bool{}
+	for _, credential := range credentials {
+		hasCredential[credential.Identity] = true
+	}
+	f.RetiredIdentities = slices.DeleteFunc(f.ListIdentities(), func(identity string) bool { return hasCredential[identity] })
+	f.Credentials = credentials
+}
+
+// Grant is what a credential is issued from. It authenticates nobody.
+type Grant struct {
+	Name           string `json:"name"`
+	Identity       string `json:"identity"`
+	Roles          []Role `json:"roles"`
+	UseCertificate bool   `json:"use_certificate"`
+}
+
+// GetGrant returns the grant from which an equivalent credential is issued.
+func (c *Credential) GetGrant() Grant {
+	return Grant{Name: c.Name, Identity: c.Identity, Roles: c.Roles, UseCertificate: c.CertificateSHA256 != ""}
+}
+
+// Identities is the part of a credentials file that a backup stores. It omits the digests: otherwise
+// a restore would accept a token that was revoked after the backup, or that the backup's host inserted.
+type Identities struct {
+	Grants  []Grant  `json:"grants"`
+	Retired []string `json:"retired"`
+}
+
+// ReadIdentities returns the encoded Identities of the credentials file at path.
+func ReadIdentities(path string) ([]byte, error) {
+	file, err := LoadCredentialsFile(path)
+	if err != nil {
+		return nil, err
+	}
+	identities := Identities{Retired: file.RetiredIdentities}
+	for _, credential := range file.Credentials {
+		identities.Grants = append(identities.Grants, credential.GetGrant())
+	}
+	return json.Marshal(identities)
+}
+
+// DecodeIdentities decodes the result of ReadIdentities. Empty input has no identities.
+func DecodeIdentities(encoded []byte) (identities Identities, err error) {
+	if len(encoded) == 0 {
+		return identities, nil
+	}
+	if err := json.Unmarshal(encoded, &identities); err != nil {
+		return identities, fmt.Errorf("decode the client identities: %w", err)
+	}
+	return identities, nil
+}
