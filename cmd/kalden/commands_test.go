@@ -117,6 +117,19 @@ func TestClientCommands(t *testing.T) {
 		}
 	})
 
+	t.Run("rotation keeps request keys", func(t *testing.T) {
+		runKalden(t, "account", "open", "payer", "--currency", "EUR", "--allow-negative")
+		runKalden(t, "account", "open", "payee", "--currency", "EUR")
+		payment := []string{"transfer", "payer", "payee", "5", "EUR", "--request-key", "before-rotation"}
+		first := runKaldenJSON(t, payment...)
+		rotated := runKaldenJSON(t, "credential", "rotate", "admin", "admin-2", "--certificate", "--directory", filepath.Dir(cluster.GetClusterFile()))
+		clusterFlag := "--cluster=" + rotated["cluster_file"].(string)
+		waitUntil(t, "the credential is accepted", func() bool { return newKaldenCommand(t, "status", clusterFlag).Run() == nil })
+		expected := map[string]any{"outcome": "COMMITTED", "identity": "admin", "transfer_id": first["transfer_id"]}
+		require.Subset(t, runKaldenJSON(t, append(payment, clusterFlag)...), expected)
+		require.Subset(t, runKaldenJSON(t, "request", "cancel", "before-rotation", clusterFlag), expected)
+	})
+
 	t.Run("bench", func(t *testing.T) {
 		for _, workload := range []string{"mixed", "peak", "uniform", "hot"} {
 			result := runKaldenJSON(t, "bench", "--workload", workload, "--accounts", "200", "--rate", "500", "--duration", "500ms", "--warmup", "0", "--namespace", "reused")

@@ -22,6 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Only a final outcome says whether the request key has moved money.
 type Outcome int32
 
 const (
@@ -32,11 +33,12 @@ const (
 	Outcome_REFUSED Outcome = 2
 	// Final. The request key can never commit.
 	Outcome_CANCELLED Outcome = 3
-	// This request body was not applied and never will be.
+	// Not final: this request body can never apply, but the request key may have moved money with another.
 	Outcome_INVALID Outcome = 4
-	// This call moved no money. Retry with the same request key.
+	// Not final: this delivery was turned away, but another one with the request key, such as a proxy's
+	// earlier attempt, may have committed. Retry with the same request key, look it up or cancel it.
 	Outcome_NOT_ATTEMPTED Outcome = 5
-	// The transfer may have committed. Retry with the same request key, look it up or cancel it.
+	// Not final: the transfer may have committed. Retry with the same request key, look it up or cancel it.
 	Outcome_UNKNOWN Outcome = 6
 	// Lookup only, not final: an attempt holds the request key.
 	Outcome_PENDING Outcome = 7
@@ -111,7 +113,7 @@ const (
 	Reason_BALANCE_OVERFLOW Reason = 4
 	// With INVALID: the message names the field and its value.
 	Reason_INVALID_FIELD Reason = 5
-	// With INVALID: the request key has a final outcome for a different request body.
+	// With INVALID: the request key has a final outcome for a different request body. See original_outcome.
 	Reason_REQUEST_KEY_REUSED Reason = 6
 	// With NOT_ATTEMPTED: the gateway is at its capacity or the client at its rate limit.
 	Reason_OVERLOADED Reason = 7
@@ -961,7 +963,7 @@ type Posting struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	DebitAccountId  string                 `protobuf:"bytes,1,opt,name=debit_account_id,json=debitAccountId,proto3" json:"debit_account_id,omitempty"`
 	CreditAccountId string                 `protobuf:"bytes,2,opt,name=credit_account_id,json=creditAccountId,proto3" json:"credit_account_id,omitempty"`
-	// Positive.
+	// A positive whole number of minor units: 2500 for 25.00 EUR.
 	Amount int64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	// The currency of both accounts.
 	Currency      string `protobuf:"bytes,4,opt,name=currency,proto3" json:"currency,omitempty"`
@@ -1111,7 +1113,18 @@ type TransferResult struct {
 	Reason          Reason `protobuf:"varint,5,opt,name=reason,proto3,enum=kalden.v1.Reason" json:"reason,omitempty"`
 	Message         string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
 	// Whether a posted transfer got a final outcome that another call had stored.
-	Replayed      bool `protobuf:"varint,7,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Replayed bool `protobuf:"varint,7,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	// True only with COMMITTED, REFUSED and CANCELLED. Otherwise the request key may have moved money,
+	// so do not report a failure or post the payment under another key.
+	IsFinal bool `protobuf:"varint,8,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// With REQUEST_KEY_REUSED: COMMITTED or REFUSED, the outcome of the body that the key belongs to.
+	OriginalOutcome Outcome `protobuf:"varint,9,opt,name=original_outcome,json=originalOutcome,proto3,enum=kalden.v1.Outcome" json:"original_outcome,omitempty"`
+	// Set if original_outcome is COMMITTED.
+	OriginalTransferId uint64 `protobuf:"varint,10,opt,name=original_transfer_id,json=originalTransferId,proto3" json:"original_transfer_id,omitempty"`
+	// The client identity that owns request_key. The same key of another identity is another request.
+	Identity string `protobuf:"bytes,11,opt,name=identity,proto3" json:"identity,omitempty"`
+	// Set with COMMITTED: commit_timestamp in RFC 3339, in UTC with nine fractional digits.
+	CommitTime    string `protobuf:"bytes,12,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1193,6 +1206,41 @@ func (x *TransferResult) GetReplayed() bool {
 		return x.Replayed
 	}
 	return false
+}
+
+func (x *TransferResult) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
+func (x *TransferResult) GetOriginalOutcome() Outcome {
+	if x != nil {
+		return x.OriginalOutcome
+	}
+	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *TransferResult) GetOriginalTransferId() uint64 {
+	if x != nil {
+		return x.OriginalTransferId
+	}
+	return 0
+}
+
+func (x *TransferResult) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *TransferResult) GetCommitTime() string {
+	if x != nil {
+		return x.CommitTime
+	}
+	return ""
 }
 
 type BatchPostTransfersRequest struct {
@@ -2214,7 +2262,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\bpostings\x18\x02 \x03(\v2\x12.kalden.v1.PostingR\bpostings\x12\x1d\n" +
 	"\n" +
 	"value_date\x18\x03 \x01(\tR\tvalueDate\x12\x1c\n" +
-	"\treference\x18\x04 \x01(\tR\treference\"\x8c\x02\n" +
+	"\treference\x18\x04 \x01(\tR\treference\"\xd5\x03\n" +
 	"\x0eTransferResult\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x12,\n" +
@@ -2224,7 +2272,14 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\x12)\n" +
 	"\x06reason\x18\x05 \x01(\x0e2\x11.kalden.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x06 \x01(\tR\amessage\x12\x1a\n" +
-	"\breplayed\x18\a \x01(\bR\breplayed\"U\n" +
+	"\breplayed\x18\a \x01(\bR\breplayed\x12\x19\n" +
+	"\bis_final\x18\b \x01(\bR\aisFinal\x12=\n" +
+	"\x10original_outcome\x18\t \x01(\x0e2\x12.kalden.v1.OutcomeR\x0foriginalOutcome\x120\n" +
+	"\x14original_transfer_id\x18\n" +
+	" \x01(\x04R\x12originalTransferId\x12\x1a\n" +
+	"\bidentity\x18\v \x01(\tR\bidentity\x12\x1f\n" +
+	"\vcommit_time\x18\f \x01(\tR\n" +
+	"commitTime\"U\n" +
 	"\x19BatchPostTransfersRequest\x128\n" +
 	"\ttransfers\x18\x01 \x03(\v2\x1a.kalden.v1.TransferRequestR\ttransfers\"Q\n" +
 	"\x1aBatchPostTransfersResponse\x123\n" +
@@ -2389,55 +2444,56 @@ var file_kalden_v1_ledger_proto_depIdxs = []int32{
 	15, // 6: kalden.v1.TransferRequest.postings:type_name -> kalden.v1.Posting
 	0,  // 7: kalden.v1.TransferResult.outcome:type_name -> kalden.v1.Outcome
 	1,  // 8: kalden.v1.TransferResult.reason:type_name -> kalden.v1.Reason
-	16, // 9: kalden.v1.BatchPostTransfersRequest.transfers:type_name -> kalden.v1.TransferRequest
-	17, // 10: kalden.v1.BatchPostTransfersResponse.results:type_name -> kalden.v1.TransferResult
-	15, // 11: kalden.v1.TransferEvidence.postings:type_name -> kalden.v1.Posting
-	16, // 12: kalden.v1.TransferItem.transfer:type_name -> kalden.v1.TransferRequest
-	17, // 13: kalden.v1.TransferItemResult.result:type_name -> kalden.v1.TransferResult
-	24, // 14: kalden.v1.StreamTransfersRequest.items:type_name -> kalden.v1.TransferItem
-	25, // 15: kalden.v1.StreamTransfersResponse.results:type_name -> kalden.v1.TransferItemResult
-	8,  // 16: kalden.v1.ReadItem.get_account:type_name -> kalden.v1.GetAccountRequest
-	9,  // 17: kalden.v1.ReadItem.read_balances:type_name -> kalden.v1.ReadBalancesRequest
-	12, // 18: kalden.v1.ReadItem.list_entries:type_name -> kalden.v1.ListEntriesRequest
-	20, // 19: kalden.v1.ReadItem.get_request:type_name -> kalden.v1.GetRequestRequest
-	22, // 20: kalden.v1.ReadItem.get_evidence:type_name -> kalden.v1.GetEvidenceRequest
-	2,  // 21: kalden.v1.ReadItemResult.error:type_name -> kalden.v1.Error
-	4,  // 22: kalden.v1.ReadItemResult.account:type_name -> kalden.v1.Account
-	11, // 23: kalden.v1.ReadItemResult.balances:type_name -> kalden.v1.ReadBalancesResponse
-	14, // 24: kalden.v1.ReadItemResult.entries:type_name -> kalden.v1.ListEntriesResponse
-	17, // 25: kalden.v1.ReadItemResult.request:type_name -> kalden.v1.TransferResult
-	23, // 26: kalden.v1.ReadItemResult.evidence:type_name -> kalden.v1.TransferEvidence
-	28, // 27: kalden.v1.StreamReadsRequest.items:type_name -> kalden.v1.ReadItem
-	29, // 28: kalden.v1.StreamReadsResponse.results:type_name -> kalden.v1.ReadItemResult
-	3,  // 29: kalden.v1.Ledger.OpenAccount:input_type -> kalden.v1.OpenAccountRequest
-	5,  // 30: kalden.v1.Ledger.BatchOpenAccounts:input_type -> kalden.v1.BatchOpenAccountsRequest
-	8,  // 31: kalden.v1.Ledger.GetAccount:input_type -> kalden.v1.GetAccountRequest
-	9,  // 32: kalden.v1.Ledger.ReadBalances:input_type -> kalden.v1.ReadBalancesRequest
-	12, // 33: kalden.v1.Ledger.ListEntries:input_type -> kalden.v1.ListEntriesRequest
-	16, // 34: kalden.v1.Ledger.PostTransfer:input_type -> kalden.v1.TransferRequest
-	18, // 35: kalden.v1.Ledger.BatchPostTransfers:input_type -> kalden.v1.BatchPostTransfersRequest
-	20, // 36: kalden.v1.Ledger.GetRequest:input_type -> kalden.v1.GetRequestRequest
-	21, // 37: kalden.v1.Ledger.CancelRequest:input_type -> kalden.v1.CancelRequestRequest
-	22, // 38: kalden.v1.Ledger.GetEvidence:input_type -> kalden.v1.GetEvidenceRequest
-	26, // 39: kalden.v1.Ledger.StreamTransfers:input_type -> kalden.v1.StreamTransfersRequest
-	30, // 40: kalden.v1.Ledger.StreamReads:input_type -> kalden.v1.StreamReadsRequest
-	4,  // 41: kalden.v1.Ledger.OpenAccount:output_type -> kalden.v1.Account
-	7,  // 42: kalden.v1.Ledger.BatchOpenAccounts:output_type -> kalden.v1.BatchOpenAccountsResponse
-	4,  // 43: kalden.v1.Ledger.GetAccount:output_type -> kalden.v1.Account
-	11, // 44: kalden.v1.Ledger.ReadBalances:output_type -> kalden.v1.ReadBalancesResponse
-	14, // 45: kalden.v1.Ledger.ListEntries:output_type -> kalden.v1.ListEntriesResponse
-	17, // 46: kalden.v1.Ledger.PostTransfer:output_type -> kalden.v1.TransferResult
-	19, // 47: kalden.v1.Ledger.BatchPostTransfers:output_type -> kalden.v1.BatchPostTransfersResponse
-	17, // 48: kalden.v1.Ledger.GetRequest:output_type -> kalden.v1.TransferResult
-	17, // 49: kalden.v1.Ledger.CancelRequest:output_type -> kalden.v1.TransferResult
-	23, // 50: kalden.v1.Ledger.GetEvidence:output_type -> kalden.v1.TransferEvidence
-	27, // 51: kalden.v1.Ledger.StreamTransfers:output_type -> kalden.v1.StreamTransfersResponse
-	31, // 52: kalden.v1.Ledger.StreamReads:output_type -> kalden.v1.StreamReadsResponse
-	41, // [41:53] is the sub-list for method output_type
-	29, // [29:41] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	0,  // 9: kalden.v1.TransferResult.original_outcome:type_name -> kalden.v1.Outcome
+	16, // 10: kalden.v1.BatchPostTransfersRequest.transfers:type_name -> kalden.v1.TransferRequest
+	17, // 11: kalden.v1.BatchPostTransfersResponse.results:type_name -> kalden.v1.TransferResult
+	15, // 12: kalden.v1.TransferEvidence.postings:type_name -> kalden.v1.Posting
+	16, // 13: kalden.v1.TransferItem.transfer:type_name -> kalden.v1.TransferRequest
+	17, // 14: kalden.v1.TransferItemResult.result:type_name -> kalden.v1.TransferResult
+	24, // 15: kalden.v1.StreamTransfersRequest.items:type_name -> kalden.v1.TransferItem
+	25, // 16: kalden.v1.StreamTransfersResponse.results:type_name -> kalden.v1.TransferItemResult
+	8,  // 17: kalden.v1.ReadItem.get_account:type_name -> kalden.v1.GetAccountRequest
+	9,  // 18: kalden.v1.ReadItem.read_balances:type_name -> kalden.v1.ReadBalancesRequest
+	12, // 19: kalden.v1.ReadItem.list_entries:type_name -> kalden.v1.ListEntriesRequest
+	20, // 20: kalden.v1.ReadItem.get_request:type_name -> kalden.v1.GetRequestRequest
+	22, // 21: kalden.v1.ReadItem.get_evidence:type_name -> kalden.v1.GetEvidenceRequest
+	2,  // 22: kalden.v1.ReadItemResult.error:type_name -> kalden.v1.Error
+	4,  // 23: kalden.v1.ReadItemResult.account:type_name -> kalden.v1.Account
+	11, // 24: kalden.v1.ReadItemResult.balances:type_name -> kalden.v1.ReadBalancesResponse
+	14, // 25: kalden.v1.ReadItemResult.entries:type_name -> kalden.v1.ListEntriesResponse
+	17, // 26: kalden.v1.ReadItemResult.request:type_name -> kalden.v1.TransferResult
+	23, // 27: kalden.v1.ReadItemResult.evidence:type_name -> kalden.v1.TransferEvidence
+	28, // 28: kalden.v1.StreamReadsRequest.items:type_name -> kalden.v1.ReadItem
+	29, // 29: kalden.v1.StreamReadsResponse.results:type_name -> kalden.v1.ReadItemResult
+	3,  // 30: kalden.v1.Ledger.OpenAccount:input_type -> kalden.v1.OpenAccountRequest
+	5,  // 31: kalden.v1.Ledger.BatchOpenAccounts:input_type -> kalden.v1.BatchOpenAccountsRequest
+	8,  // 32: kalden.v1.Ledger.GetAccount:input_type -> kalden.v1.GetAccountRequest
+	9,  // 33: kalden.v1.Ledger.ReadBalances:input_type -> kalden.v1.ReadBalancesRequest
+	12, // 34: kalden.v1.Ledger.ListEntries:input_type -> kalden.v1.ListEntriesRequest
+	16, // 35: kalden.v1.Ledger.PostTransfer:input_type -> kalden.v1.TransferRequest
+	18, // 36: kalden.v1.Ledger.BatchPostTransfers:input_type -> kalden.v1.BatchPostTransfersRequest
+	20, // 37: kalden.v1.Ledger.GetRequest:input_type -> kalden.v1.GetRequestRequest
+	21, // 38: kalden.v1.Ledger.CancelRequest:input_type -> kalden.v1.CancelRequestRequest
+	22, // 39: kalden.v1.Ledger.GetEvidence:input_type -> kalden.v1.GetEvidenceRequest
+	26, // 40: kalden.v1.Ledger.StreamTransfers:input_type -> kalden.v1.StreamTransfersRequest
+	30, // 41: kalden.v1.Ledger.StreamReads:input_type -> kalden.v1.StreamReadsRequest
+	4,  // 42: kalden.v1.Ledger.OpenAccount:output_type -> kalden.v1.Account
+	7,  // 43: kalden.v1.Ledger.BatchOpenAccounts:output_type -> kalden.v1.BatchOpenAccountsResponse
+	4,  // 44: kalden.v1.Ledger.GetAccount:output_type -> kalden.v1.Account
+	11, // 45: kalden.v1.Ledger.ReadBalances:output_type -> kalden.v1.ReadBalancesResponse
+	14, // 46: kalden.v1.Ledger.ListEntries:output_type -> kalden.v1.ListEntriesResponse
+	17, // 47: kalden.v1.Ledger.PostTransfer:output_type -> kalden.v1.TransferResult
+	19, // 48: kalden.v1.Ledger.BatchPostTransfers:output_type -> kalden.v1.BatchPostTransfersResponse
+	17, // 49: kalden.v1.Ledger.GetRequest:output_type -> kalden.v1.TransferResult
+	17, // 50: kalden.v1.Ledger.CancelRequest:output_type -> kalden.v1.TransferResult
+	23, // 51: kalden.v1.Ledger.GetEvidence:output_type -> kalden.v1.TransferEvidence
+	27, // 52: kalden.v1.Ledger.StreamTransfers:output_type -> kalden.v1.StreamTransfersResponse
+	31, // 53: kalden.v1.Ledger.StreamReads:output_type -> kalden.v1.StreamReadsResponse
+	42, // [42:54] is the sub-list for method output_type
+	30, // [30:42] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_ledger_proto_init() }

@@ -39,7 +39,9 @@ const (
 //
 // Ledger opens accounts, posts transfers and reads balances, statements and evidence.
 //
-// Amounts are minor units. Timestamps are nanoseconds since the Unix epoch, issued by the cluster.
+// Amounts are whole minor units; JSON with a fraction or an exponent, such as "25.00", is refused.
+// Timestamps are nanoseconds since the Unix epoch, issued by the cluster. In a request, one from 1,000
+// to below 10^18 is refused, because it is probably a date or in another unit.
 type LedgerClient interface {
 	// Opens an account.
 	//
@@ -211,7 +213,9 @@ type Ledger_StreamReadsClient = grpc.BidiStreamingClient[StreamReadsRequest, Str
 //
 // Ledger opens accounts, posts transfers and reads balances, statements and evidence.
 //
-// Amounts are minor units. Timestamps are nanoseconds since the Unix epoch, issued by the cluster.
+// Amounts are whole minor units; JSON with a fraction or an exponent, such as "25.00", is refused.
+// Timestamps are nanoseconds since the Unix epoch, issued by the cluster. In a request, one from 1,000
+// to below 10^18 is refused, because it is probably a date or in another unit.
 type LedgerServer interface {
 	// Opens an account.
 	//

@@ -57,6 +57,9 @@ func validateAccountIDs(accountIDs []string) error {
 
 // newSnapshotCall reads accounts at timestamp, and calls newResponse only if all of them exist.
 func newSnapshotCall[R any](accountIDs []string, timestamp uint64, newResponse func(txn.Snapshot) *R) Call[*R] {
+	if err := ValidateTimestamp("timestamp", timestamp); err != nil {
+		return &rejectedCall[*R]{err: err}
+	}
 	return &queryCall[txn.Snapshot, *R]{
 		query: func(client *txn.Client, deadline time.Duration, done func(txn.Snapshot, error)) {
 			client.ReadAccounts(accountIDs, timestamp, deadline, done)

@@ -33,7 +33,7 @@ func newRequestRowCall(
 			if err != nil {
 				return nil, convertError(err)
 			}
-			return convertResult(requestKey, &result), nil
+			return convertResult(caller, requestKey, &result), nil
 		},
 	}
 }

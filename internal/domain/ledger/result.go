@@ -11,34 +11,42 @@ import (
 )
 
 // NewNotAttemptedResult returns the result of a transfer that was turned away before it started.
-func NewNotAttemptedResult(requestKey string, reason kaldenv1.Reason, message string) *kaldenv1.TransferResult {
-	return newRejection(requestKey, kaldenv1.Outcome_NOT_ATTEMPTED, reason, message)
+func NewNotAttemptedResult(identity, requestKey string, reason kaldenv1.Reason, message string) *kaldenv1.TransferResult {
+	return newRejection(identity, requestKey, kaldenv1.Outcome_NOT_ATTEMPTED, reason, message)
 }
 
 // newRejection takes a requestKey that has not passed validation. Invalid UTF-8 in it would make
 // the whole response, with the other results of its batch, undecodable.
-func newRejection(requestKey string, outcome kaldenv1.Outcome, reason kaldenv1.Reason, message string) *kaldenv1.TransferResult {
-	return &kaldenv1.TransferResult{RequestKey: strings.ToValidUTF8(requestKey, "?"), Outcome: outcome, Reason: reason, Message: message}
+func newRejection(identity, requestKey string, outcome kaldenv1.Outcome, reason kaldenv1.Reason, message string) *kaldenv1.TransferResult {
+	return &kaldenv1.TransferResult{Identity: identity, RequestKey: strings.ToValidUTF8(requestKey, "?"), Outcome: outcome, Reason: reason, Message: message}
 }
 
 // convertResult derives a final result only from stored fields, so that a replay, a lookup and a
 // cancellation all repeat the original reason and message.
-func convertResult(requestKey string, source *txn.Result) *kaldenv1.TransferResult {
-	result := &kaldenv1.TransferResult{RequestKey: requestKey}
+func convertResult(identity, requestKey string, source *txn.Result) *kaldenv1.TransferResult {
+	result := &kaldenv1.TransferResult{Identity: identity, RequestKey: requestKey}
 	switch source.Outcome {
 	case txn.OutcomeCommitted:
 		result.Outcome, result.TransferId, result.CommitTimestamp = kaldenv1.Outcome_COMMITTED, source.StartTimestamp, source.Timestamp
+		result.IsFinal, result.CommitTime = true, FormatTimestamp(source.Timestamp)
 	case txn.OutcomeRefused:
-		result.Outcome = kaldenv1.Outcome_REFUSED
+		result.Outcome, result.IsFinal = kaldenv1.Outcome_REFUSED, true
 		result.Reason, result.Message = describeRefusal(source.Reason, source.AccountID)
 	case txn.OutcomeCancelled:
-		result.Outcome, result.Message = kaldenv1.Outcome_CANCELLED, "the request key was cancelled and can never commit"
+		result.Outcome, result.IsFinal = kaldenv1.Outcome_CANCELLED, true
+		result.Message = "the request key was cancelled and can never commit"
 	case txn.OutcomeKeyReused:
 		result.Outcome, result.Reason = kaldenv1.Outcome_INVALID, kaldenv1.Reason_REQUEST_KEY_REUSED
-		result.Message = fmt.Sprintf("request_key=%q has a final outcome for a different request body", requestKey)
+		if source.OriginalOutcome == txn.OutcomeCommitted {
+			result.OriginalOutcome, result.OriginalTransferId = kaldenv1.Outcome_COMMITTED, source.StartTimestamp
+			result.Message = fmt.Sprintf("request_key=%q has already moved money, as transfer_id=%d, with a different request body", requestKey, source.StartTimestamp)
+		} else {
+			result.OriginalOutcome = kaldenv1.Outcome_REFUSED
+			result.Message = fmt.Sprintf("request_key=%q was refused with a different request body, and can never commit", requestKey)
+		}
 	case txn.OutcomeNotAttempted:
 		result.Outcome, result.Reason = kaldenv1.Outcome_NOT_ATTEMPTED, classifyFailure(source.Err)
-		result.Message = fmt.Sprintf("%v; retry with the same request key", source.Err)
+		result.Message = fmt.Sprintf("%v; another call with the request key may have committed: retry with the same request key", source.Err)
 	case txn.OutcomeUnknown:
 		result.Outcome, result.Reason = kaldenv1.Outcome_UNKNOWN, classifyFailure(source.Err)
 		result.Message = fmt.Sprintf("%v; the transfer may have committed: retry with the same request key, look it up or cancel it", source.Err)

@@ -50,6 +50,9 @@ func newStatementQuery(request *kaldenv1.ListEntriesRequest) (query txn.Statemen
 	if request.PageSize < 0 || request.PageSize > MaxPageSize {
 		return query, newFieldError("page_size=%d must be 1 to %d, or 0 for %d", request.PageSize, MaxPageSize, defaultPageSize)
 	}
+	if err := cmp.Or(ValidateTimestamp("min_timestamp", request.MinTimestamp), ValidateTimestamp("max_timestamp", request.MaxTimestamp)); err != nil {
+		return query, err
+	}
 	if request.MaxTimestamp != 0 && request.MinTimestamp > request.MaxTimestamp {
 		return query, newFieldError("min_timestamp=%d must not exceed max_timestamp=%d", request.MinTimestamp, request.MaxTimestamp)
 	}

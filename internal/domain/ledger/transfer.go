@@ -23,7 +23,7 @@ func NewTransferCall(caller string, request *kaldenv1.TransferRequest) Call[*kal
 	call, err := prepareTransfer(caller, request)
 	if err != nil {
 		return &rejectedCall[*kaldenv1.TransferResult]{
-			response: newRejection(request.GetRequestKey(), kaldenv1.Outcome_INVALID, kaldenv1.Reason_INVALID_FIELD, err.Error()),
+			response: newRejection(caller, request.GetRequestKey(), kaldenv1.Outcome_INVALID, kaldenv1.Reason_INVALID_FIELD, err.Error()),
 		}
 	}
 	return call
@@ -57,7 +57,7 @@ func (c *transferCall) AppendEvidence(buffer []byte, startTimestamp uint64) []by
 
 // GetResult implements Call.
 func (c *transferCall) GetResult() (*kaldenv1.TransferResult, error) {
-	result := convertResult(c.requestKey, &c.result)
-	result.Replayed = c.result.IsReplayed && c.result.Outcome != txn.OutcomeKeyReused
+	result := convertResult(c.header.Caller, c.requestKey, &c.result)
+	result.Replayed = c.result.IsReplayed
 	return result, nil
 }

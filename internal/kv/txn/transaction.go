@@ -57,7 +57,8 @@ func (t *Transaction) finishUnattempted(cause error) {
 // finishWithRow reports the final request row that the attempt with startTimestamp has found.
 func (t *Transaction) finishWithRow(request *mvcc.Request, startTimestamp uint64) {
 	if request.State != mvcc.RequestCancelled && !bytes.Equal(request.Fingerprint, t.Fingerprint) {
-		t.finishTransaction(Result{Outcome: OutcomeKeyReused})
+		original := convertRequest(request)
+		t.finishTransaction(Result{Outcome: OutcomeKeyReused, OriginalOutcome: original.Outcome, StartTimestamp: original.StartTimestamp})
 		return
 	}
 	result := convertRequest(request)

@@ -105,6 +105,9 @@ const (
 // Result is the outcome of a request.
 type Result struct {
 	Outcome Outcome
+	// OriginalOutcome is, with OutcomeKeyReused, the outcome of the other fingerprint, to which
+	// StartTimestamp then belongs.
+	OriginalOutcome Outcome
 	// IsReplayed reports that Execute found a final outcome that another call had stored.
 	IsReplayed bool
 	// Reason and AccountID describe a refusal.

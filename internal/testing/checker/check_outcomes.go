@@ -154,7 +154,8 @@ func (c *checker) checkKeyCalls() {
 func (c *checker) checkPost(call *KeyCall, key *keyState) {
 	isValid := c.isValid(c.Keys.GetRow(call.Key).Bodies[call.BodyIndex])
 	switch {
-	case !call.isFinal() && !slices.Contains(postOutcomes, call.Outcome), call.Outcome != kaldenv1.Outcome_COMMITTED && call.TransferID|call.CommitTimestamp != 0:
+	case !call.isFinal() && !slices.Contains(postOutcomes, call.Outcome), call.Outcome != kaldenv1.Outcome_COMMITTED && call.TransferID|call.CommitTimestamp != 0,
+		call.Reason != kaldenv1.Reason_REQUEST_KEY_REUSED && (call.OriginalOutcome != 0 || call.OriginalTransferID != 0):
 		c.addViolation(CheckResponses, "transfer %+v has an undocumented result", *call)
 	case call.isRetryable():
 		if c.requiresProgress(call.Call) {
@@ -165,6 +166,8 @@ func (c *checker) checkPost(call *KeyCall, key *keyState) {
 	case call.Reason == kaldenv1.Reason_REQUEST_KEY_REUSED:
 		if key.origin == nil || key.origin.Method != MethodPost || key.origin.Start > call.End {
 			c.addViolation(CheckOutcomes, "transfer %+v was rejected, but no other body had a final outcome", *call)
+		} else if call.OriginalOutcome != key.final.Outcome || call.OriginalTransferID != key.final.TransferID {
+			c.addViolation(CheckOutcomes, "transfer %+v misreports the original outcome %+v", *call, *key.final)
 		}
 	case call.isFinal() && call.Outcome != kaldenv1.Outcome_CANCELLED && key.excludedBodies[call.BodyIndex]:
 		c.addViolation(CheckAtMostOnce, "transfer %+v got the outcome of a different body", *call)

@@ -144,6 +144,10 @@ func TestForgedHistoriesFail(t *testing.T) {
 			call.RequestedTimestamp = call.Timestamp
 		}},
 
+		{"reused key that hides a commit", checker.CheckOutcomes, "misreports the original outcome", func(f forger) {
+			call := findLast(f, &f.KeyCalls, func(call *checker.KeyCall) bool { return call.OriginalOutcome == kaldenv1.Outcome_COMMITTED })
+			call.OriginalOutcome, call.OriginalTransferID = kaldenv1.Outcome_REFUSED, 0
+		}},
 		{"key applied twice", checker.CheckAtMostOnce, "committed as", func(f forger) {
 			f.Log = append(f.Log, f.Log[f.findLeaf(f.findCommit().TransferID)])
 		}},

@@ -22,7 +22,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 )
 
-const historyVersion = 1
+const historyVersion = 2
 
 // History is every call of a run, including those of the final read-out. Accounts and request keys
 // are indexes from which their names follow. The large tables hold no pointers.
@@ -109,6 +109,8 @@ type Result struct {
 	Outcome                     kaldenv1.Outcome
 	Reason                      kaldenv1.Reason
 	Account                     uint32
+	OriginalOutcome             kaldenv1.Outcome
+	OriginalTransferID          uint64
 }
 
 // KeyCall is a transfer, a lookup or a cancellation.

@@ -87,17 +87,37 @@ func (r *recorder) callKey(method Method, key uint32, bodyIndex uint8, done func
 		row := KeyCall{Call: call, Key: key, Method: method, BodyIndex: bodyIndex, Result: Result{Outcome: kaldenv1.Outcome_UNKNOWN}}
 		if response != nil {
 			row.Result = Result{TransferID: response.TransferId, CommitTimestamp: response.CommitTimestamp, Outcome: response.Outcome, Reason: response.Reason}
-			row.IsReplayed = response.Replayed
+			row.IsReplayed, row.OriginalOutcome, row.OriginalTransferID = response.Replayed, response.OriginalOutcome, response.OriginalTransferId
 			if row.Outcome == kaldenv1.Outcome_REFUSED {
 				row.Account = parseRefusedAccount(response.Message)
 			}
-			if response.RequestKey != requestKey {
-				r.addMalformed("the result for request_key=%q has request_key=%q", requestKey, response.RequestKey)
+			if field := findWrongField(response, r.history.Callers[r.history.getCallerIndex(key)], requestKey, r.history.HasHiddenRetries); field != "" {
+				r.addMalformed("the result {%v} for request_key=%q has a wrong %s", response, requestKey, field)
 			}
 		}
 		r.history.KeyCalls.Append(row)
 		done(row)
 	})
+}
+
+// findWrongField returns the name of a field of response that contradicts the request or the other fields,
+// or "". A client library with hidden retries builds a result without an identity if no gateway answered.
+func findWrongField(response *kaldenv1.TransferResult, identity, requestKey string, hasHiddenRetries bool) string {
+	result, expectedTime := Result{Outcome: response.Outcome}, ""
+	if response.Outcome == kaldenv1.Outcome_COMMITTED {
+		expectedTime = time.Unix(0, int64(response.CommitTimestamp)).UTC().Format("2006-01-02T15:04:05.000000000Z")
+	}
+	switch {
+	case response.RequestKey != requestKey:
+		return "request_key"
+	case response.IsFinal != result.isFinal():
+		return "is_final"
+	case response.CommitTime != expectedTime:
+		return "commit_time"
+	case response.Identity == identity, response.Identity == "" && hasHiddenRetries && result.isRetryable():
+		return ""
+	}
+	return "identity"
 }
 
 func (r *recorder) openAccount(callerIndex int, account uint32, settings Account, done func(OpeningCall)) {

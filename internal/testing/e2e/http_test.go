@@ -21,12 +21,15 @@ func (f *fixture) testHTTPCalls(t *testing.T) {
 	h.requireBalance("http:a.b:batch", 0)
 	h.requireResponse("/v1/accounts/http-nobody", "", http.StatusNotFound, nil)
 
-	first := h.requireResponse("/v1/transfers", formatDeposit("http", "1", 100), http.StatusOK, object{"request_key": "http-1", "outcome": "COMMITTED", "replayed": false})
+	first := h.requireResponse("/v1/transfers", formatDeposit("http", "1", 100), http.StatusOK, object{"request_key": "http-1", "outcome": "COMMITTED", "replayed": false, "is_final": true})
 	replayed := object{"outcome": "COMMITTED", "transfer_id": first["transfer_id"], "commit_timestamp": first["commit_timestamp"], "replayed": true}
 	h.requireResponse("/v1/transfers", formatDeposit("http", "1", `"100"`), http.StatusOK, replayed)
 	h.requireResponse("/v1/requests/http-1", "", http.StatusOK, object{"outcome": "COMMITTED", "transfer_id": first["transfer_id"]})
 	h.requireResponse("/v1/requests:cancel", `{"request_key": "http-1"}`, http.StatusOK, object{"outcome": "COMMITTED", "transfer_id": first["transfer_id"]})
-	h.requireResponse("/v1/transfers", formatDeposit("http", "1", 101), http.StatusUnprocessableEntity, object{"outcome": "INVALID", "reason": "REQUEST_KEY_REUSED"})
+	h.requireResponse("/v1/transfers", formatDeposit("http", "1", 101), http.StatusUnprocessableEntity, object{
+		"outcome": "INVALID", "reason": "REQUEST_KEY_REUSED", "is_final": false, "identity": "admin",
+		"original_outcome": "COMMITTED", "original_transfer_id": first["transfer_id"],
+	})
 	h.requireResponse("/v1/transfers", formatDeposit("absent", "1", 1), http.StatusPaymentRequired, object{"outcome": "REFUSED", "reason": "ACCOUNT_NOT_FOUND"})
 	h.requireResponse("/v1/requests/absent-1", "", http.StatusOK, object{"outcome": "REFUSED"})
 	withdrawal := strings.NewReplacer("debit", "credit", "credit", "debit").Replace(formatDeposit("http", "2", 101))
@@ -78,6 +81,20 @@ func (f *fixture) testHTTPBadInput(t *testing.T) {
 		{"/v1/transfers", replace("bad-alice", "bad-bank"), "postings[0].credit_account_id"},
 		{"/v1/transfers", formatDeposit("bad", "1", 0), "postings[0].amount=0"},
 		{"/v1/transfers", formatDeposit("bad", "1", 1.5), "amount: 1.5"},
+		{"/v1/transfers", formatDeposit("bad", "1", `"25.00"`), `postings[0].amount: "25.00" must be a whole number of minor units`},
+		{"/v1/transfers", formatDeposit("bad", "1", `25.0`), "amount: 25.0 must"},
+		{"/v1/transfers", formatDeposit("bad", "1", `2.5e1`), "amount: 2.5e1 must"},
+		{"/v1/transfers", formatDeposit("bad", "1", `"1,000"`), `amount: "1,000" must`},
+		{"/v1/transfers", formatDeposit("bad", "1", `"25\u002e00"`), "whole number"},
+		{"/v1/transfers", strings.Replace(formatDeposit("bad", "1", `1.000`), "amount", `\u0061mount`, 1), "amount: 1.000 must"},
+		{"/v1/balances:read", `{"accountIds": ["bad-alice"], "timestamp": 1.7992241e18}`, "timestamp: 1.7992241e18 must"},
+		{"/v1/balances:read", `{"account_ids": ["bad-alice"], "timestamp": 1799224100}`, "timestamp=1799224100 would mean 1970"},
+		{"/v1/accounts/bad-alice/entries?max_timestamp=20270101", "", "max_timestamp=20270101 would mean 1970"},
+		{"/v1/accounts/bad-alice/entries?page_size=1.0", "", "page_size"},
+		{"/v1/accounts/bad-alice/entries?page_size=1&pageSize=2", "", "duplicate field"},
+		{"/v1/audit/accounts?timestamp=1799224100205", "", "timestamp=1799224100205 would mean 1970"},
+		{"/v1/audit/entries?timestamp=1799224100205", "", "timestamp=1799224100205 would mean 1970"},
+		{"/v1/transfers/010/evidence", "", `transfer_id="010"`},
 		{"/v1/transfers", formatDeposit("bad", "1", `"9223372036854775808"`), "amount"},
 		{"/v1/transfers", valid + strings.Repeat(" ", 32<<20), "33554432 bytes"},
 		{"/v1/transfers?dry_run=true", valid, `"dry_run"`},
@@ -101,7 +118,7 @@ func (f *fixture) testHTTPBadInput(t *testing.T) {
 		response := h.requireResponse(test.path, test.body, http.StatusBadRequest, nil)
 		require.Contains(t, response["message"], test.expectedMessage)
 		if path, _, _ := strings.Cut(test.path, "?"); path == "/v1/transfers" {
-			require.Equal(t, "INVALID", response["outcome"])
+			require.Subset(t, response, object{"outcome": "INVALID", "is_final": false, "identity": "admin"})
 		}
 	}
 	h.requireBalance("bad-alice", 0)
@@ -125,6 +142,7 @@ func (f *fixture) testHTTPBatches(t *testing.T) {
 		transfers[index] = formatDeposit("batch", strconv.Itoa(index), 1)
 	}
 	invalid := map[int]string{1: formatDeposit("batch", "1", `"many"`), 2: formatDeposit("batch", "2", -1), 3: `{"request_key": "batch-3", "x": 1}`}
+	invalid[4] = formatDeposit("batch", "4", `"25.00"`)
 	for index, transfer := range invalid {
 		transfers[index] = transfer
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/evidence/verifier"
+	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/simworld"
@@ -196,6 +197,11 @@ func repeatFixtureTransfers(t *testing.T, r *run, results []*kaldenv1.TransferRe
 			require.Contains(t, []kaldenv1.Outcome{kaldenv1.Outcome_COMMITTED, kaldenv1.Outcome_REFUSED}, result.Outcome)
 		} else {
 			expected.Message, expected.Replayed = result.Message, true
+			// The fixture predates these fields.
+			expected.Identity, expected.IsFinal = callers[0], true
+			if expected.Outcome == kaldenv1.Outcome_COMMITTED {
+				expected.CommitTime = ledger.FormatTimestamp(expected.CommitTimestamp)
+			}
 			require.True(t, proto.Equal(expected, result), "expected %v, got %v", expected, result)
 		}
 		if result.Outcome != kaldenv1.Outcome_COMMITTED {

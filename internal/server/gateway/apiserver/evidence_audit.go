@@ -11,6 +11,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/server/gateway/core"
@@ -40,6 +41,9 @@ func getSegmentStartKey(index, count uint32) []byte {
 
 // newSegmentScan returns the scan of what remains of the requested segment.
 func newSegmentScan(request *kaldenv1.AuditScanRequest) (txn.Scan, error) {
+	if err := ledger.ValidateTimestamp("timestamp", request.Timestamp); err != nil {
+		return txn.Scan{}, err
+	}
 	index, count := request.SegmentIndex, max(1, request.SegmentCount)
 	switch {
 	case request.Timestamp == 0:

@@ -233,7 +233,7 @@ func checkQuery(ctx context.Context, message proto.Message) error {
 			return status.Errorf(codes.InvalidArgument, "unknown query parameter %q", name)
 		}
 	}
-	return nil
+	return checkPathIntegers(request.URL.Path, pattern, fields)
 }
 
 func isTransferRequest(request *http.Request) bool {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/server/gateway/authentication"
 )
 
 func writeResponseHeader(ctx context.Context, writer http.ResponseWriter, response proto.Message) error {
@@ -58,7 +59,7 @@ func getTransferStatus(result *kaldenv1.TransferResult) int {
 func (h *httpAPI) writeError(writer http.ResponseWriter, request *http.Request, err error) {
 	failure := status.New(status.Code(err), strings.ToValidUTF8(status.Convert(err).Message(), "?"))
 	if code := failure.Code(); isTransferRequest(request) && code != codes.Unauthenticated && code != codes.PermissionDenied {
-		result := buildTransferFailure("", failure.Err())
+		result := buildTransferFailure(authentication.GetIdentity(request.Context()), "", failure.Err())
 		h.metrics.recordTransfer(result.Outcome, 0)
 		h.writeMessage(writer, getTransferStatus(result), result)
 		return

@@ -124,8 +124,8 @@ func takeResult[Response any](taken *item) (response Response, err error) {
 }
 
 // buildTransferFailure returns the result of a transfer that ended with err outside package ledger.
-func buildTransferFailure(requestKey string, err error) *kaldenv1.TransferResult {
-	result := ledger.NewNotAttemptedResult(requestKey, kaldenv1.Reason_UNAVAILABLE, status.Convert(err).Message())
+func buildTransferFailure(identity, requestKey string, err error) *kaldenv1.TransferResult {
+	result := ledger.NewNotAttemptedResult(identity, requestKey, kaldenv1.Reason_UNAVAILABLE, status.Convert(err).Message())
 	switch code := status.Code(err); {
 	case code == codes.InvalidArgument:
 		result.Outcome, result.Reason = kaldenv1.Outcome_INVALID, kaldenv1.Reason_INVALID_FIELD

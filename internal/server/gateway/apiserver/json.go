@@ -8,6 +8,7 @@ import (
 	"regexp"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -47,7 +48,10 @@ func (*jsonMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
 }
 
 func decodeMessage(content []byte, message proto.Message) {
-	err := protojson.Unmarshal(content, message)
+	err := checkJSONIntegers(gjson.ParseBytes(content), message.ProtoReflect().Descriptor())
+	if err == nil {
+		err = protojson.Unmarshal(content, message)
+	}
 	if err == nil {
 		return
 	}

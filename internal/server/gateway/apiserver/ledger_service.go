@@ -118,7 +118,7 @@ func (l *ledgerService) postTransfers(ctx context.Context, transfers []*kaldenv1
 	for index := range items {
 		result, err := takeResult[*kaldenv1.TransferResult](&items[index])
 		if err != nil {
-			result = buildTransferFailure(items[index].requestKey, err)
+			result = buildTransferFailure(identity, items[index].requestKey, err)
 		}
 		l.metrics.recordTransfer(result.Outcome, latency)
 		results[index] = result

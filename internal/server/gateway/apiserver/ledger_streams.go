@@ -50,7 +50,7 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 		for index, finished := range items {
 			result, err := getResult[*kaldenv1.TransferResult](finished)
 			if err != nil {
-				result = buildTransferFailure(finished.requestKey, err)
+				result = buildTransferFailure(authentication.GetCaller(rpc.Context()).Identity, finished.requestKey, err)
 			}
 			l.metrics.recordTransfer(result.Outcome, now-finished.arrivalTime)
 			results[index].ItemId, results[index].Result = finished.id, result

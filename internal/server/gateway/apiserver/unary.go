@@ -47,7 +47,7 @@ func (s *Server) executeUnary(ctx context.Context, request proto.Message, method
 		err = admission.ErrOverloaded
 	}
 	if transfer, isTransfer := request.(*kaldenv1.TransferRequest); isTransfer && err != nil {
-		result := buildTransferFailure(transfer.RequestKey, err)
+		result := buildTransferFailure(authentication.GetCaller(ctx).Identity, transfer.RequestKey, err)
 		s.metrics.recordTransfer(result.Outcome, 0)
 		return result, nil
 	} else if err != nil {

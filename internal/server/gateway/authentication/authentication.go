@@ -45,6 +45,14 @@ func WithCaller(ctx context.Context, caller *Caller) context.Context {
 // GetCaller returns the client of a call that has passed AuthenticateCaller.
 func GetCaller(ctx context.Context) *Caller { return ctx.Value(callerKey{}).(*Caller) }
 
+// GetIdentity returns the identity of the caller, or "" if the call failed before it was authenticated.
+func GetIdentity(ctx context.Context) string {
+	if caller, isAuthenticated := ctx.Value(callerKey{}).(*Caller); isAuthenticated {
+		return caller.Identity
+	}
+	return ""
+}
+
 // AuthenticateCaller returns ctx with the caller. An Authorization header takes precedence over a client
 // certificate, also when it is wrong. Both protocols call it before they read a request body.
 func AuthenticateCaller(ctx context.Context, credentials *config.Credentials, authorization []string, connection *tls.ConnectionState) (context.Context, error) {
