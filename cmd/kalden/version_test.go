@@ -56,7 +56,7 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 		require.NoError(t, err)
 		received, err := io.ReadAll(connection)
 		require.NoError(t, err)
-		require.Equal(t, "kalden\x00\x01", string(received))
+		require.Equal(t, "kalden\x00\x02", string(received))
 		waitUntil(t, "the node has logged the refusal", func() bool {
 			return strings.Contains(node.ReadLogTail(100), "peer has wire version=3, newer than version=2 of this binary: upgrade this process")
 		})
