@@ -14,6 +14,8 @@ import (
 type Loop interface {
 	// Now returns the monotonic time since the loop was created. Deadlines use this scale.
 	Now() time.Duration
+	// GetUptime returns a monotonic time that, unlike Now, also advances while the machine is suspended.
+	GetUptime() time.Duration
 	// GetWallTime returns the system clock, which can jump in either direction.
 	GetWallTime() time.Time
 	// GetRandom returns the loop's random number generator.

@@ -8,6 +8,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kalden/kalden/internal/base/invariant"
 )
 
 // Runner is the Loop of a real process. One batch reads the watched sockets, and runs the posted
@@ -142,6 +146,15 @@ func (r *Runner) SetMinBatchInterval(interval time.Duration) { r.minBatchInterva
 
 // Now implements Loop.
 func (r *Runner) Now() time.Duration { return time.Since(r.startTime) }
+
+// GetUptime implements Loop.
+func (r *Runner) GetUptime() time.Duration {
+	var uptime unix.Timespec
+	if err := unix.ClockGettime(uptimeClockID, &uptime); err != nil {
+		invariant.Failf("clock_gettime with clock_id=%d: %v", uptimeClockID, err)
+	}
+	return time.Duration(uptime.Nano())
+}
 
 // GetWallTime implements Loop.
 func (r *Runner) GetWallTime() time.Time { return time.Now() }

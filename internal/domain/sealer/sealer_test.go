@@ -208,9 +208,7 @@ func TestPausedGatewayCannotSignLongAfterARevocation(t *testing.T) {
 	revoked, other := h.Gateways[0], h.Gateways[1]
 	revoked.Process.SetPaused(true)
 	require.NoError(t, h.revokeKey(other, other.Sealer, revoked.RecordSigner))
-	for _, node := range h.Nodes {
-		node.ClockOffset += 2 * time.Duration(evidence.RevocationDelay)
-	}
+	other.StepClock(2 * time.Duration(evidence.RevocationDelay))
 	h.World.RunFor(10 * time.Second)
 	result := h.startTransfer(revoked, "funding", "bob")
 	revoked.Process.SetPaused(false)

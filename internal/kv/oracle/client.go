@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -26,6 +27,10 @@ var (
 	errDeadlineExceeded = fmt.Errorf("get timestamp from the oracle: %w", protocol.ErrDeadlineExceeded)
 )
 
+// ErrClockUnset reports that the oracle could not learn the time after an outage of all its voters.
+// It wraps protocol.ErrDeadlineExceeded, because callers treat it like any unavailable range.
+var ErrClockUnset = fmt.Errorf("wait for the ledger clock to be set: %w", protocol.ErrDeadlineExceeded)
+
 // Waiter receives the outcome of GetTimestamp.
 type Waiter interface {
 	// HandleTimestamp is called exactly once, on the loop, and never from within GetTimestamp.
@@ -46,6 +51,11 @@ type Client struct {
 	unsent                       []caller
 	inFlight, free               []*batch
 	scheduleFlush, scheduleSweep func()
+	// lastClock is the latest reading of a set clock, and lastClockUptime the Loop.GetUptime of its arrival.
+	lastClock       ClockStatus
+	lastClockUptime time.Duration
+	// unsetError is the outcome of the latest batch, if that wraps ErrClockUnset.
+	unsetError error
 }
 
 // caller is one GetTimestamp call. In a batch, a nil waiter has timed out.
@@ -79,6 +89,9 @@ func (c *Client) GetTimestamp(deadline time.Duration, waiter Waiter) {
 
 // IsUnavailable is protocol.Sender.IsUnavailable for the oracle's range.
 func (c *Client) IsUnavailable() bool { return c.sender.IsUnavailable(oracleKey) }
+
+// CheckClock returns an error that wraps ErrClockUnset if the latest allocation failed for that reason.
+func (c *Client) CheckClock() error { return c.unsetError }
 
 func (c *Client) sendBatches() {
 	for len(c.unsent) > 0 && len(c.inFlight) < maxBatchesInFlight {
@@ -140,6 +153,9 @@ func (b *batch) AppendTo(buffer []byte) []byte {
 // Complete implements protocol.Operation.
 func (b *batch) Complete(result []byte, err error) {
 	first, err := decodeAllocation(result, err, len(b.callers))
+	if b.client.unsetError = nil; errors.Is(err, ErrClockUnset) {
+		b.client.unsetError = err
+	}
 	for index, member := range b.callers {
 		prefetch.ForBatch(b.callers, index, func(next *caller) any { return next.waiter })
 		switch {
@@ -166,7 +182,11 @@ func decodeAllocation(result []byte, sendErr error, count int) (first uint64, er
 		return 0, fmt.Errorf("get timestamp from the oracle: %w", sendErr)
 	}
 	reader := codec.NewReader(result)
-	resultType, first := reader.ReadUint8(), reader.ReadUint64()
+	resultType := reader.ReadUint8()
+	if resultType == resultClockUnset {
+		return 0, fmt.Errorf("%w: %s", ErrClockUnset, reader.ReadRest())
+	}
+	first = reader.ReadUint64()
 	if resultType != resultOK || reader.Finish() != nil || first == 0 || first-1 > math.MaxInt64-uint64(count) {
 		return 0, fmt.Errorf("get timestamp from the oracle: result=%x: %w", result, codec.ErrMalformed)
 	}

@@ -16,6 +16,7 @@ func FuzzAllocationResult(f *testing.F) {
 		f.Add(codec.AppendUint64([]byte{resultOK}, first), uint8(2))
 	}
 	f.Add([]byte{resultMalformed}, uint8(0))
+	f.Add([]byte{resultClockUnset}, uint8(1))
 	f.Add([]byte{resultOK, 1}, uint8(0))
 	f.Fuzz(func(t *testing.T, result []byte, lastIndex uint8) {
 		var timestamps []uint64
@@ -27,7 +28,11 @@ func FuzzAllocationResult(f *testing.F) {
 					timestamps = append(timestamps, timestamp)
 					return
 				}
-				require.ErrorIs(t, err, codec.ErrMalformed)
+				if len(result) > 0 && result[0] == resultClockUnset {
+					require.ErrorIs(t, err, ErrClockUnset)
+				} else {
+					require.ErrorIs(t, err, codec.ErrMalformed)
+				}
 				errorCount++
 			})})
 		}

@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"log/slog"
 	"math"
 	"testing"
 	"time"
@@ -21,6 +22,7 @@ type fakeRange struct {
 
 	world   *simworld.World
 	process *simworld.Process
+	clock   *Clock
 	machine multiraft.StateMachine
 	term    int
 	// deferred is parallel to the state machine's list. A ReadTicket is opaque outside multiraft, so
@@ -36,13 +38,25 @@ func newFakeRange(t *testing.T, seed uint64) *fakeRange {
 	world := simworld.New(seed)
 	t.Cleanup(world.Close)
 	fake := &fakeRange{world: world, process: world.NewProcess("node"), commitDelay: time.Millisecond}
-	fake.machine = Open(fake, nil)
+	fake.process.Handler = fake
+	fake.resetClock()
+	fake.machine = fake.clock.OpenStateMachine(fake, nil)
 	fake.machine.SetLeader(true)
+	require.True(t, world.RunUntil(time.Second, fake.clock.IsSet))
 	return fake
 }
 
-func (f *fakeRange) GetTime() time.Duration       { return f.world.Now() }
-func (f *fakeRange) GetMedianWallTime() time.Time { return f.process.GetWallTime() }
+func (f *fakeRange) GetTime() time.Duration                { return f.world.Now() }
+func (f *fakeRange) HandleFrame(peer string, frame []byte) { f.clock.HandleFrame(peer, frame) }
+func (*fakeRange) HandleDisconnect(string)                 {}
+
+func (f *fakeRange) GetDescriptor() *protocol.Descriptor {
+	return &protocol.Descriptor{Replicas: []protocol.Replica{{Location: protocol.Location{Address: f.process.GetName()}, Role: protocol.RoleVoter}}}
+}
+
+func (f *fakeRange) resetClock() {
+	f.clock = NewClock(ClockOptions{Loop: f.process, Network: f.process, Logger: slog.New(slog.DiscardHandler)})
+}
 
 func (f *fakeRange) Propose(operation []byte) {
 	f.proposalCount++
@@ -69,11 +83,19 @@ func (f *fakeRange) CompleteRead(_ multiraft.ReadTicket, result []byte) {
 	f.deferred = append(f.deferred[:index], f.deferred[index+1:]...)
 }
 
-func (f *fakeRange) changeLeader() {
-	state := f.machine.Save()
+func (f *fakeRange) changeLeader() { f.beginTerm(f.machine.Save()) }
+
+// restartWithLimit is a restart of all voters with a state of format 1, whose limit is higher by increase.
+func (f *fakeRange) restartWithLimit(increase time.Duration) {
+	state := EncodeState(f.clock.machine.limit + uint64(increase))
+	f.resetClock()
+	f.beginTerm(state)
+}
+
+func (f *fakeRange) beginTerm(state []byte) {
 	f.machine.Close()
 	f.term++
-	f.machine = Open(f, state)
+	f.machine = f.clock.OpenStateMachine(f, state)
 	f.machine.SetLeader(true)
 	deferred := f.deferred
 	f.deferred = nil
@@ -141,6 +163,10 @@ func TestTimestampsAreUniqueAndInRealTimeOrder(t *testing.T) {
 				fake.process.ClockOffset += fake.world.DrawDuration(-5*time.Hour, 5*time.Hour)
 			case 2:
 				fake.commitDelay = fake.world.DrawDuration(0, 20*time.Millisecond)
+			case 3:
+				fake.process.LostUptime += fake.world.DrawDuration(-5*time.Hour, 5*time.Hour)
+			case 4:
+				fake.restartWithLimit(0)
 			}
 			fake.world.RunFor(fake.world.DrawDuration(0, time.Millisecond))
 		}
@@ -150,13 +176,44 @@ func TestTimestampsAreUniqueAndInRealTimeOrder(t *testing.T) {
 
 func TestRepeatedFailoversDoNotDrift(t *testing.T) {
 	fake := newFakeRange(t, 1)
-	for range 500 {
+	for index := range 1000 {
+		if index >= 500 {
+			fake.resetClock()
+		}
 		fake.changeLeader()
 		require.LessOrEqual(t, fake.getOffset(t), time.Duration(clockWindow)+10*time.Millisecond)
 		fake.world.RunFor(10 * time.Millisecond)
 	}
 	fake.world.RunFor(time.Hour)
 	require.InDelta(t, 0, fake.getOffset(t), float64(5*time.Millisecond))
+}
+
+func TestFormat1LimitAheadOfTheClockIsCaughtUpWith(t *testing.T) {
+	fake := newFakeRange(t, 1)
+	fake.getOffset(t)
+	fake.restartWithLimit(7 * time.Hour)
+	for _, expected := range []time.Duration{7 * time.Hour, 7 * time.Hour / 2, 0, 0} {
+		require.InDelta(t, expected, fake.getOffset(t), float64(2*time.Second))
+		fake.world.RunFor(2 * time.Hour)
+		fake.changeLeader()
+		fake.world.RunFor(2 * time.Hour)
+	}
+}
+
+// An answer that waited in a socket during a pause would set the clock back by that pause.
+func TestDelayedAnswerDoesNotSetTheClock(t *testing.T) {
+	fake := newFakeRange(t, 1)
+	for _, delay := range []time.Duration{maxRoundTrip + 1, maxRoundTrip} {
+		frame := []byte{protocol.FrameClock}
+		for _, value := range []uint64{uint64(fake.process.GetUptime()), 2, 1 << 60, 1 << 60} {
+			frame = codec.AppendUint64(frame, value)
+		}
+		fake.world.RunFor(delay)
+		fake.clock.HandleFrame("peer", frame[:len(frame)-1])
+		require.EqualValues(t, 1, fake.clock.epoch)
+		fake.clock.HandleFrame("peer", frame)
+		require.Equal(t, delay == maxRoundTrip, fake.clock.epoch == 2, "delay=%s", delay)
+	}
 }
 
 func TestLimitIsRaisedAheadOfUse(t *testing.T) {
@@ -205,6 +262,7 @@ func TestCallersShareBatches(t *testing.T) {
 func TestEachCallerHasItsOwnDeadline(t *testing.T) {
 	fake := newFakeRange(t, 1)
 	fake.isDown = true
+	fake.machine.Close()
 	client := NewClient(fake.process, fake)
 	const callCount = 200
 	failureCount := 0
@@ -235,6 +293,9 @@ func TestMalformedOperationsChangeNothing(t *testing.T) {
 		nil,
 		{9},
 		{operationAllocate, 0},
+		{operationReadClock, 0},
+		{operationStepClock, 0},
+		codec.AppendUint64([]byte{operationBeginEpoch}, uint64(1)),
 		{operationAllocate, 1, 0},
 		codec.AppendUvarint([]byte{operationAllocate}, maxBatchSize+1),
 		codec.AppendUint64([]byte{operationRaiseLimit}, uint64(math.MaxUint64)),
@@ -246,5 +307,5 @@ func TestMalformedOperationsChangeNothing(t *testing.T) {
 	require.Equal(t, state, fake.machine.Save())
 
 	state[0]++
-	require.Panics(t, func() { Open(fake, state) })
+	require.Panics(t, func() { fake.clock.OpenStateMachine(fake, state) })
 }

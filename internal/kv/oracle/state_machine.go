@@ -1,8 +1,9 @@
 // Package oracle issues timestamps: unique uint64 values, near the nanoseconds since the Unix
 // epoch, whose order agrees with real time across all processes and leader changes.
 //
-// The range replicates only an upper limit. Its leader allocates below that limit from memory, as
-// a quorum-confirmed read, and a new leader starts above it. Safety does not depend on any clock.
+// The range replicates an upper limit. Its leader allocates below that limit from memory, as a
+// quorum-confirmed read, and a new leader starts above it. Uniqueness and order depend on no clock.
+// The ledger clock (see Clock) only decides how far a timestamp skips ahead of the previous one.
 package oracle
 
 import (
@@ -20,12 +21,25 @@ const (
 	operationAllocate byte = 1
 	// operationRaiseLimit is a write, followed by the limit as 8 bytes.
 	operationRaiseLimit byte = 2
-	// resultOK is followed, for an allocation, by the first of its consecutive timestamps as 8 bytes.
+	// operationBeginEpoch is a write, followed by the time and the epoch as 8 bytes each.
+	operationBeginEpoch byte = 3
+	// operationReadClock is a read.
+	operationReadClock byte = 4
+	// operationStepClock is a read, followed by the operator's time as 8 bytes.
+	operationStepClock byte = 5
+
+	// resultOK is followed, for an allocation, by the first of its consecutive timestamps as 8 bytes,
+	// and for the other reads by a ClockStatus in JSON.
 	resultOK        byte = 1
 	resultMalformed byte = 2
+	// resultClockUnset and resultStepRefused are followed by the reason, as text.
+	resultClockUnset  byte = 3
+	resultStepRefused byte = 4
 
-	// stateVersion is the first byte of the saved state, and is followed by the limit as 8 bytes.
-	stateVersion byte = 1
+	// The first byte of the saved state is its version. Before the first epoch, only the limit follows.
+	// Afterwards, the limit, the epoch and the Timeline do. Each number has 8 bytes.
+	stateVersionLimit byte = 1
+	stateVersionEpoch byte = 2
 )
 
 const (
@@ -33,21 +47,26 @@ const (
 	maxBatchSize = 1 << 16
 	// clockWindow is how far a new limit is ahead of the clock. It bounds the forward jump at a
 	// failover. The limit is raised when half of it is left.
-	clockWindow = uint64(time.Second)
+	clockWindow = int64(time.Second)
 	// counterWindow is how far a new limit is ahead of the last timestamp, which matters while
 	// timestamps are ahead of the clock. As a duration (4 ms) it is shorter than an election, so
 	// repeated failovers do not move timestamps further from the clock.
 	counterWindow = 1 << 22
 	// reproposeAfter is the time after which a proposal that was not applied counts as dropped.
 	reproposeAfter = 100 * time.Millisecond
+	// maxUnsetDelay is how long, before scaling, an allocation waits for the clock to be set.
+	maxUnsetDelay = 2 * time.Second
 )
 
 // stateMachine maintains this invariant: no leader has issued a timestamp above the committed limit.
 type stateMachine struct {
-	host multiraft.Host
-	// limit is the only replicated field.
-	limit  uint64
+	host   multiraft.Host
+	clock  *Clock
 	leader *leaderState
+
+	// These fields are replicated.
+	limit, epoch uint64
+	timeline     Timeline
 }
 
 // leaderState exists for one term of leadership.
@@ -55,41 +74,58 @@ type leaderState struct {
 	lastTimestamp uint64
 	proposedLimit uint64
 	proposalTime  time.Duration
-	// deferred lists the allocations that wait for a higher limit. deferredCount sums their counts.
+	// deferred lists the allocations that wait for the clock or a higher limit. deferredCount sums their counts.
 	deferred      []allocation
 	deferredCount uint64
+
+	proposal *epochProposal
+	// unsetReason says why no epoch has been proposed, and unsetDuration for how long.
+	unsetReason   string
+	unsetDuration time.Duration
 }
 
 type allocation struct {
-	ticket multiraft.ReadTicket
-	count  uint64
-	// clock is read on arrival, so the limit proposed then suffices however slowly it commits.
-	clock uint64
+	ticket      multiraft.ReadTicket
+	count       uint64
+	arrivalTime time.Duration
+	// clockTime is read once, so the limit proposed then suffices however slowly it commits. It is
+	// zero while the clock is not set.
+	clockTime int64
 }
 
-// Open is the multiraft.OpenStateMachine of keyspace.TableOracle. It panics if state has an unknown
-// format, because starting from any other limit could repeat a timestamp.
-func Open(host multiraft.Host, state []byte) multiraft.StateMachine {
-	machine := &stateMachine{host: host}
+// OpenStateMachine is the multiraft.OpenStateMachine of keyspace.TableOracle. It panics if state has
+// an unknown format, because starting from any other limit could repeat a timestamp.
+func (c *Clock) OpenStateMachine(host multiraft.Host, state []byte) multiraft.StateMachine {
+	machine := &stateMachine{host: host, clock: c}
 	if len(state) > 0 {
 		reader := codec.NewReader(state)
 		version := reader.ReadUint8()
 		machine.limit = reader.ReadUint64()
-		if version != stateVersion || reader.Finish() != nil {
-			panic(fmt.Sprintf("open oracle: state=%x has version=%d, expected version=%d and 9 bytes", state, version, stateVersion))
+		if version == stateVersionEpoch {
+			machine.epoch = reader.ReadUint64()
+			machine.timeline = Timeline{AnchorTime: int64(reader.ReadUint64()), AnchorTimestamp: int64(reader.ReadUint64())}
+		}
+		if version != stateVersionLimit && version != stateVersionEpoch || reader.Finish() != nil {
+			panic(fmt.Sprintf("open oracle: state=%x is not of version %d or %d", state, stateVersionLimit, stateVersionEpoch))
 		}
 	}
+	c.machine = machine
+	c.scheduleTick(0)
 	return machine
 }
 
 // Apply implements multiraft.StateMachine.
 func (m *stateMachine) Apply(operation, result []byte) []byte {
 	reader := codec.NewReader(operation)
-	operationType, limit := reader.ReadUint8(), reader.ReadUint64()
-	if operationType != operationRaiseLimit || reader.Finish() != nil || limit > math.MaxInt64 {
+	operationType, value := reader.ReadUint8(), reader.ReadUint64()
+	switch {
+	case operationType == operationRaiseLimit && reader.Finish() == nil && value <= math.MaxInt64:
+		m.limit = max(m.limit, value)
+	case operationType == operationBeginEpoch && reader.Len() == 8 && value <= uint64(math.MaxInt64-clockWindow):
+		m.beginEpoch(reader.ReadUint64(), int64(value))
+	default:
 		return append(result, resultMalformed)
 	}
-	m.limit = max(m.limit, limit)
 	if m.leader != nil {
 		m.completeDeferred()
 	}
@@ -99,64 +135,77 @@ func (m *stateMachine) Apply(operation, result []byte) []byte {
 // Read implements multiraft.StateMachine.
 func (m *stateMachine) Read(operation, result []byte, ticket multiraft.ReadTicket) []byte {
 	reader := codec.NewReader(operation)
-	operationType, count := reader.ReadUint8(), reader.ReadUvarint()
-	if operationType != operationAllocate || reader.Finish() != nil || count == 0 || count > maxBatchSize {
-		return append(result, resultMalformed)
+	switch reader.ReadUint8() {
+	case operationAllocate:
+		if count := reader.ReadUvarint(); reader.Finish() == nil && count > 0 && count <= maxBatchSize {
+			request := allocation{ticket: ticket, count: count, arrivalTime: m.host.GetTime()}
+			result = m.allocateTimestamps(&request, result)
+			m.raiseLimit(request.clockTime)
+			return result
+		}
+	case operationReadClock:
+		if reader.Finish() == nil {
+			return m.appendClockStatus(result)
+		}
+	case operationStepClock:
+		if expectedTime := reader.ReadUint64(); reader.Finish() == nil && expectedTime <= math.MaxInt64 {
+			return m.stepClock(int64(expectedTime), result, ticket)
+		}
 	}
-	request := allocation{ticket: ticket, count: count, clock: m.readClock()}
-	result, isAllocated := m.allocateTimestamps(request, result)
-	if !isAllocated {
-		m.leader.deferred = append(m.leader.deferred, request)
-		m.leader.deferredCount += count
-	}
-	m.raiseLimit(request.clock)
-	return result
+	return append(result, resultMalformed)
 }
 
-// allocateTimestamps appends the result of request, or returns false if it would exceed the limit.
-func (m *stateMachine) allocateTimestamps(request allocation, result []byte) ([]byte, bool) {
-	first := max(m.leader.lastTimestamp+1, request.clock)
-	last := first + request.count - 1
-	if last > m.limit {
-		return result, false
+// allocateTimestamps appends the result of request, or appends nothing and defers it.
+func (m *stateMachine) allocateTimestamps(request *allocation, result []byte) []byte {
+	leader := m.leader
+	if m.clock.IsSet() {
+		if request.clockTime == 0 {
+			request.clockTime = m.clock.readTime()
+		}
+		first := max(leader.lastTimestamp+1, m.timeline.convertToTimestamp(request.clockTime))
+		if last := first + request.count - 1; last <= m.limit {
+			leader.lastTimestamp = last
+			return codec.AppendUint64(append(result, resultOK), first)
+		}
+	} else if m.host.GetTime()-request.arrivalTime > m.clock.options.Timing.Apply(maxUnsetDelay) {
+		return append(append(result, resultClockUnset), m.getUnsetReason()...)
 	}
-	m.leader.lastTimestamp = last
-	return codec.AppendUint64(append(result, resultOK), first), true
+	leader.deferred = append(leader.deferred, *request)
+	leader.deferredCount += request.count
+	return result
 }
 
 func (m *stateMachine) completeDeferred() {
 	leader := m.leader
 	deferred := leader.deferred
 	leader.deferred, leader.deferredCount = nil, 0
-	var latestClock uint64
+	var latestTime int64
 	for _, request := range deferred {
-		if result, isAllocated := m.allocateTimestamps(request, nil); isAllocated {
+		if result := m.allocateTimestamps(&request, nil); result != nil {
 			m.host.CompleteRead(request.ticket, result)
-			continue
+		} else {
+			latestTime = max(latestTime, request.clockTime)
 		}
-		leader.deferred = append(leader.deferred, request)
-		leader.deferredCount += request.count
-		latestClock = max(latestClock, request.clock)
 	}
 	if len(leader.deferred) > 0 {
-		m.raiseLimit(latestClock)
+		m.raiseLimit(latestTime)
 	}
 }
 
-// raiseLimit proposes a higher limit if less than half of either window is left.
-func (m *stateMachine) raiseLimit(clock uint64) {
-	leader, now := m.leader, m.host.GetTime()
-	demand := max(leader.lastTimestamp, clock) + leader.deferredCount
-	required := max(clock+clockWindow/2, demand+counterWindow/2)
+// raiseLimit proposes a higher limit if less than half of either window is left, unless the clock is
+// not set or about to be stepped.
+func (m *stateMachine) raiseLimit(clockTime int64) {
+	if !m.clock.IsSet() || m.leader.proposal != nil {
+		return
+	}
+	leader, now, convertToTimestamp := m.leader, m.host.GetTime(), m.timeline.convertToTimestamp
+	demand := max(leader.lastTimestamp, convertToTimestamp(clockTime)) + leader.deferredCount
+	required := max(convertToTimestamp(clockTime+clockWindow/2), demand+counterWindow/2)
 	if required <= m.limit || required <= leader.proposedLimit && now-leader.proposalTime < reproposeAfter {
 		return
 	}
-	leader.proposedLimit, leader.proposalTime = max(clock+clockWindow, demand+counterWindow), now
+	leader.proposedLimit, leader.proposalTime = max(convertToTimestamp(clockTime+clockWindow), demand+counterWindow), now
 	m.host.Propose(codec.AppendUint64([]byte{operationRaiseLimit}, leader.proposedLimit))
-}
-
-func (m *stateMachine) readClock() uint64 {
-	return uint64(max(m.host.GetMedianWallTime().UnixNano(), 0))
 }
 
 // SetLeader implements multiraft.StateMachine.
@@ -164,15 +213,26 @@ func (m *stateMachine) SetLeader(isLeader bool) {
 	m.leader = nil
 	if isLeader {
 		m.leader = &leaderState{lastTimestamp: m.limit}
-		m.raiseLimit(m.readClock())
+		m.raiseLimit(m.clock.readTime())
+		m.maintainEpoch(0)
 	}
 }
 
 // Save implements multiraft.StateMachine.
-func (m *stateMachine) Save() []byte { return EncodeState(m.limit) }
+func (m *stateMachine) Save() []byte {
+	if m.epoch == 0 {
+		return EncodeState(m.limit)
+	}
+	state := []byte{stateVersionEpoch}
+	for _, value := range [...]uint64{m.limit, m.epoch, uint64(m.timeline.AnchorTime), uint64(m.timeline.AnchorTimestamp)} {
+		state = codec.AppendUint64(state, value)
+	}
+	return state
+}
 
-// EncodeState returns the saved state of an oracle that issues only timestamps above limit.
-func EncodeState(limit uint64) []byte { return codec.AppendUint64([]byte{stateVersion}, limit) }
+// EncodeState returns the saved state of an oracle that issues only timestamps above limit, and
+// that takes its clock from the wall clocks of its voters.
+func EncodeState(limit uint64) []byte { return codec.AppendUint64([]byte{stateVersionLimit}, limit) }
 
 // IsBusy implements multiraft.StateMachine.
 func (*stateMachine) IsBusy() bool { return false }
@@ -184,4 +244,9 @@ func (*stateMachine) AlignSplitKey([]byte) []byte { return nil }
 func (*stateMachine) GetLoadMedianKey() []byte { return nil }
 
 // Close implements multiraft.StateMachine.
-func (m *stateMachine) Close() { m.leader = nil }
+func (m *stateMachine) Close() {
+	m.leader = nil
+	if m.clock.machine == m {
+		m.clock.machine = nil
+	}
+}

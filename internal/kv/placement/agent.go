@@ -40,8 +40,8 @@ type AgentOptions struct {
 	GetLockStatus func() mvcc.LockStatus
 	// GetDiskUsage runs outside the loop. If it is nil, the disk never counts as full.
 	GetDiskUsage func() (availableBytes, totalBytes uint64, err error)
-	// GetTimestamp asks the oracle, whose time tells the evidence tail from full evidence ranges.
-	GetTimestamp func(deadline time.Duration, done func(uint64, error))
+	// PredictTimestamp asks the oracle which timestamp, and so which evidence key, it will reach after delay.
+	PredictTimestamp func(delay, deadline time.Duration, done func(uint64, error))
 }
 
 // Agent is the placement logic of one node: it reports to the placement leader, splits the ranges

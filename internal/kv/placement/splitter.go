@@ -81,11 +81,13 @@ func (a *Agent) splitBySize(client Client, key []byte) error {
 	if keyspace.GetTable(key) != keyspace.TableEvidence {
 		return a.splitInMiddle(client, key, protocol.ActionFindSizeSplitKey)
 	}
-	timestamp, err := eventloop.Await(client.Task, func(done func(uint64, error)) { a.options.GetTimestamp(client.Deadline, done) })
+	timestamp, err := eventloop.Await(client.Task, func(done func(uint64, error)) {
+		a.options.PredictTimestamp(a.timing.Apply(tailLeadTime), client.Deadline, done)
+	})
 	if err != nil {
 		return err
 	}
-	splitKey := GetTailSplitKey(status.Descriptor, timestamp+uint64(a.timing.Apply(tailLeadTime)))
+	splitKey := GetTailSplitKey(status.Descriptor, timestamp)
 	if splitKey == nil {
 		return nil // The range is about to stop growing.
 	}

@@ -17,6 +17,8 @@ const (
 	FramePeer byte = 3
 	// FrameWitness carries a sync counter between stores. Package liveness defines its contents.
 	FrameWitness byte = 4
+	// FrameClock carries the ledger clock between the oracle's replicas. Package oracle defines its contents.
+	FrameClock byte = 9
 )
 
 // Kind tells a node how to execute the operations of a request.

@@ -62,6 +62,7 @@ type Options struct {
 // Node is the logic of a node process. It implements transport.Handler.
 type Node struct {
 	Store    *multiraft.Store
+	Clock    *oracle.Clock
 	router   *router.Router
 	resolver *txn.Resolver
 	agent    *placement.Agent
@@ -76,6 +77,7 @@ func Open(options Options) (*Node, error) {
 	n := &Node{router: router.New(router.Options{
 		Loop: options.Loop, Network: options.Network, Timing: options.Timing, Seeds: seeds, IsBackground: true,
 	})}
+	n.Clock = oracle.NewClock(oracle.ClockOptions{Loop: options.Loop, Network: options.Network, Timing: options.Timing, Logger: options.Logger})
 	accounts := mvcc.NewCache(options.MemoryBytes / accountCacheDivisor)
 	store, err := multiraft.Open(multiraft.Options{
 		Loop: options.Loop, Network: options.Network, FS: options.FS, Directory: options.DataDirectory,
@@ -92,7 +94,7 @@ func Open(options Options) (*Node, error) {
 			case keyspace.TablePlacement:
 				return n.agent.OpenStateMachine(host, state)
 			case keyspace.TableOracle:
-				return oracle.Open(host, state)
+				return n.Clock.OpenStateMachine(host, state)
 			default:
 				return accounts.Open(host, state)
 			}
@@ -106,15 +108,12 @@ func Open(options Options) (*Node, error) {
 		placement.LookupRoutes(n.router, deadline, key, done)
 	})
 	n.resolver = txn.StartResolver(options.Loop, n.router, store, options.Timing)
-	timestamps := oracle.NewClient(options.Loop, n.router)
 	n.agent = placement.NewAgent(placement.AgentOptions{
 		Loop: options.Loop, Sender: n.router, Logger: options.Logger, Timing: options.Timing, Settings: options.Placement,
 		Name: options.Name, Rack: options.Rack, Address: options.Address,
-		GetLockStatus: n.resolver.GetLockStatus,
-		GetDiskUsage:  options.GetDiskUsage,
-		GetTimestamp: func(deadline time.Duration, done func(uint64, error)) {
-			timestamps.GetTimestamp(deadline, oracle.WaiterFunc(done))
-		},
+		GetLockStatus:    n.resolver.GetLockStatus,
+		GetDiskUsage:     options.GetDiskUsage,
+		PredictTimestamp: oracle.NewClient(options.Loop, n.router).PredictTimestamp,
 	})
 	store.Start()
 	n.agent.Start(store)
@@ -126,9 +125,12 @@ func (n *Node) HandleFrame(peer string, frame []byte) {
 	if frame[0] == protocol.FrameWitness && transport.IsNode(peer) {
 		n.router.AddNode(peer) // The last seed, with an empty disk, knows no other node.
 	}
-	if frame[0] == protocol.FrameResponse && transport.IsNode(peer) {
+	switch {
+	case frame[0] == protocol.FrameResponse && transport.IsNode(peer):
 		n.router.HandleFrame(peer, frame)
-	} else {
+	case frame[0] == protocol.FrameClock && transport.IsNode(peer):
+		n.Clock.HandleFrame(peer, frame)
+	default:
 		n.Store.HandleFrame(peer, frame)
 	}
 }

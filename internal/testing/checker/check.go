@@ -13,6 +13,7 @@ const (
 	CheckResponses   = "responses"
 	CheckSerialOrder = "serial_order"
 	CheckTimestamps  = "timestamps"
+	CheckDates       = "dates"
 	CheckAtMostOnce  = "at_most_once"
 	CheckOutcomes    = "outcomes"
 	CheckRefusals    = "refusals"
@@ -75,6 +76,7 @@ func Check(history *History) Report {
 	c.collectOutcomes()
 	c.checkOrigins()
 	c.checkTimestamps()
+	c.checkDates()
 	c.checkKeyCalls()
 	c.checkRefusals()
 	c.checkOpenings()

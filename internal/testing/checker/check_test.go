@@ -119,6 +119,9 @@ func TestForgedHistoriesFail(t *testing.T) {
 			call.Method, call.Result = checker.MethodCancel, checker.Result{Outcome: kaldenv1.Outcome_PENDING}
 		}},
 
+		{"postdated transfers", checker.CheckDates, "was returned by", func(f forger) { f.ClockOrigin -= int64(11 * time.Second) }},
+		{"backdated transfers", checker.CheckDates, "was issued after", func(f forger) { f.ClockOrigin += int64(11 * time.Second) }},
+
 		{"overdraft", checker.CheckSerialOrder, "must be refused", func(f forger) {
 			for index := range f.Log {
 				f.Log[index].Settings.AllowNegative = false

@@ -20,6 +20,8 @@ import (
 type Environment interface {
 	// Now reads one monotonic clock.
 	Now() time.Duration
+	// GetWallTime returns the true time. It is called once, so later steps of that clock do not matter.
+	GetWallTime() time.Time
 	// After calls callback after delay.
 	After(delay time.Duration, callback func())
 	// Send makes the API call whose request type is that of request, through any gateway, as the

@@ -69,6 +69,7 @@ func NewTraffic(environment Environment, options Options) *Traffic {
 	t.history = &History{
 		Version: historyVersion, Callers: options.Callers, RootKey: options.RootKey,
 		HasHiddenRetries: options.HasHiddenRetries, SampledLeaves: map[int][]byte{},
+		ClockOrigin: environment.GetWallTime().Add(-environment.Now()).UnixNano(),
 	}
 	for currency := range currencies {
 		t.history.Accounts.Append(Account{Currency: uint8(currency), AllowNegative: true})

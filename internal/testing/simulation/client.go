@@ -32,6 +32,8 @@ type client struct{ *run }
 
 func (c client) Now() time.Duration { return c.World.Now() }
 
+func (c client) GetWallTime() time.Time { return c.World.GetTrueTime() }
+
 func (c client) After(delay time.Duration, callback func()) { c.World.After(delay, callback) }
 
 // Send also checks that a gateway which keeps running answers once, and by the deadline.

@@ -28,6 +28,8 @@ var faultTypes = []faultType{
 	{"gateway_stall", (*run).stallGateway},
 	{"gateway_crash", (*run).crashGateway},
 	{"clock_jump", (*run).jumpClock},
+	{"time_source_step", (*run).stepTimeSource},
+	{"hardware_clock", (*run).offsetHardwareClock},
 	{"slow_disk", (*run).delayDisk},
 	{"node_kill", (*run).killNode},
 	{"power_loss", (*run).losePower},

@@ -13,8 +13,11 @@ import (
 type Process struct {
 	// Handler receives frames. Set it before the world runs.
 	Handler transport.Handler
-	// ClockOffset is added to the wall clock.
-	ClockOffset time.Duration
+	// ClockOffset and ClockStep are added to the wall clock. The first models the hardware clock,
+	// which a restarted node inherits, and the second a time source, whose steps a restart discards.
+	ClockOffset, ClockStep time.Duration
+	// LostUptime is the time that GetUptime has not counted, as in a frozen virtual machine.
+	LostUptime time.Duration
 	// DrawJobDelay returns how long a job of Go waits before its work runs, and again before its
 	// completion is posted. Long delays model a slow disk.
 	DrawJobDelay func() time.Duration
@@ -99,8 +102,13 @@ func (p *Process) Fail(err error) {
 // Now implements eventloop.Loop.
 func (p *Process) Now() time.Duration { return p.world.now - p.startTime }
 
+// GetUptime implements eventloop.Loop.
+func (p *Process) GetUptime() time.Duration { return p.Now() - p.LostUptime }
+
 // GetWallTime implements eventloop.Loop.
-func (p *Process) GetWallTime() time.Time { return epoch.Add(p.world.now + p.ClockOffset) }
+func (p *Process) GetWallTime() time.Time {
+	return p.world.GetTrueTime().Add(p.ClockOffset + p.ClockStep)
+}
 
 // GetRandom implements eventloop.Loop.
 func (p *Process) GetRandom() *rand.Rand { return p.random }

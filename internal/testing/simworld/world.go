@@ -70,6 +70,9 @@ func New(seed uint64) *World {
 // Now returns the simulated time since New.
 func (w *World) Now() time.Duration { return w.now }
 
+// GetTrueTime returns the reading of a correct wall clock.
+func (w *World) GetTrueTime() time.Time { return epoch.Add(w.now) }
+
 // GetRandom returns the world's random number generator.
 func (w *World) GetRandom() *rand.Rand { return w.random }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/testing/simulation"
 	"github.com/kalden/kalden/internal/testing/simworld"
@@ -70,6 +71,22 @@ func (c *Cluster) StartGateway() *Gateway {
 	started := &Gateway{Gateway: c.simulated.AddGateway(), cluster: c}
 	c.Gateways = append(c.Gateways, started)
 	return started
+}
+
+// StepClock adds step to the wall clocks of all nodes, and then steps the ledger clock to them.
+func (g *Gateway) StepClock(step time.Duration) {
+	c, isDone := g.cluster, false
+	for _, node := range c.Nodes {
+		node.ClockOffset += step
+	}
+	c.World.RunFor(2 * time.Second) // The oracle samples the wall clocks every second.
+	g.Process.Post(func() {
+		g.Oracle.StepClock(c.Nodes[0].GetWallTime(), g.Process.Now()+CallTimeout, func(_ oracle.ClockStatus, err error) {
+			require.NoError(c.t, err)
+			isDone = true
+		})
+	})
+	require.True(c.t, c.World.RunUntil(2*CallTimeout, func() bool { return isDone }))
 }
 
 // Future is the result of a call that may still be running.

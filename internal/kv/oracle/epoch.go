@@ -1,0 +1,154 @@
+package oracle
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+)
+
+// An epoch is a period in which the ledger clock makes no step. The leader begins one, at the wall
+// time that a majority of all voters agrees on, if no replica has the clock or if an operator says
+// so. The epoch's number is replicated, so that a voter that missed the step cannot undo it.
+
+const (
+	// A silent voter may still have the ledger clock, and wrong wall clocks look like a long outage.
+	// The leader waits for it for the apparent outage divided by silentVoterWaitDivisor, and for at
+	// most maxSilentVoterWait before scaling. That adds little to a real outage.
+	silentVoterWaitDivisor = 20
+	maxSilentVoterWait     = 10 * time.Second
+	// maxClockRegression is how far the wall time after an outage may precede the last recorded time.
+	maxClockRegression = time.Minute
+	// maxOperatorTimeError is how far the wall time may be from the time that an operator states.
+	maxOperatorTimeError = 2 * time.Minute
+)
+
+var noAgreementReason = fmt.Sprintf("no majority of the oracle's voters has wall clocks within %s of each other", maxWallClockSpread)
+
+// epochProposal is an operationBeginEpoch that is not applied yet. Only its proposer knows the offset.
+type epochProposal struct {
+	epoch        uint64
+	time, offset int64
+	// tickets holds the operators' commands that wait for it.
+	tickets []multiraft.ReadTicket
+}
+
+// maintainEpoch is called when the samples have changed, and when the clock has ticked after interval.
+func (m *stateMachine) maintainEpoch(interval time.Duration) {
+	leader := m.leader
+	if leader == nil {
+		return
+	}
+	if leader.proposal != nil && interval > 0 {
+		m.sendEpochProposal() // Raft drops proposals during a transfer of leadership.
+	}
+	if leader.proposal == nil && !m.clock.IsSet() {
+		leader.unsetDuration += interval
+		var wallTime int64
+		if wallTime, leader.unsetReason = m.chooseTimeAfterOutage(); leader.unsetReason == "" {
+			m.proposeEpoch(wallTime)
+		}
+	}
+	m.completeDeferred()
+}
+
+// chooseTimeAfterOutage returns the time at which the ledger clock starts again, or why it cannot yet.
+func (m *stateMachine) chooseTimeAfterOutage() (wallTime int64, unsetReason string) {
+	wallTime, isAgreed := m.clock.findAgreedWallTime()
+	if !isAgreed {
+		return 0, noAgreementReason
+	}
+	if m.epoch == 0 {
+		return wallTime, "" // A new, restored or upgraded ledger has never had a ledger clock.
+	}
+	recordedTime := m.getRecordedTime()
+	outage := time.Duration(wallTime - recordedTime)
+	if outage < -maxClockRegression {
+		return 0, fmt.Sprintf("the voters' wall clocks read %s, but the ledger clock had reached %s", formatTime(wallTime), formatTime(recordedTime))
+	}
+	waitDuration := min(outage.Abs()/silentVoterWaitDivisor, m.clock.options.Timing.Apply(maxSilentVoterWait))
+	if _, silentCount := m.clock.listVoterClocks(); silentCount > 0 && m.leader.unsetDuration < waitDuration {
+		return 0, fmt.Sprintf("waiting up to %s for voters that may still have the ledger clock", waitDuration.Round(time.Millisecond))
+	}
+	return wallTime, ""
+}
+
+// getRecordedTime returns the ledger clock as of the last raise of the limit.
+func (m *stateMachine) getRecordedTime() int64 {
+	return max(m.timeline.convertToTime(m.limit)-clockWindow, 0)
+}
+
+func formatTime(clockTime int64) string { return time.Unix(0, clockTime).UTC().Format(time.RFC3339) }
+
+// stepClock executes an operationStepClock. A step forward cannot be undone, so the operator's own
+// expectedTime must confirm the wall clocks. That also makes a delayed duplicate harmless.
+func (m *stateMachine) stepClock(expectedTime int64, result []byte, ticket multiraft.ReadTicket) []byte {
+	wallTime, isAgreed := m.clock.findAgreedWallTime()
+	if !isAgreed {
+		return append(append(result, resultStepRefused), noAgreementReason...)
+	}
+	if time.Duration(wallTime-expectedTime).Abs() > maxOperatorTimeError {
+		return fmt.Appendf(append(result, resultStepRefused), "the voters' wall clocks read %s, which is more than %s from current_time=%s",
+			formatTime(wallTime), maxOperatorTimeError, formatTime(expectedTime))
+	}
+	if m.leader.proposal == nil {
+		m.proposeEpoch(wallTime)
+	}
+	m.leader.proposal.tickets = append(m.leader.proposal.tickets, ticket)
+	return result
+}
+
+func (m *stateMachine) proposeEpoch(wallTime int64) {
+	offset := wallTime - int64(m.clock.options.Loop.GetUptime())
+	m.leader.proposal = &epochProposal{epoch: max(m.epoch, m.clock.epoch) + 1, time: wallTime, offset: offset}
+	m.sendEpochProposal()
+}
+
+func (m *stateMachine) sendEpochProposal() {
+	proposal := m.leader.proposal
+	m.host.Propose(codec.AppendUint64(codec.AppendUint64([]byte{operationBeginEpoch}, uint64(proposal.time)), proposal.epoch))
+}
+
+// beginEpoch applies an operationBeginEpoch. If its proposer has lost the leadership, nobody has the
+// clock of that epoch, and the next leader begins another.
+func (m *stateMachine) beginEpoch(epoch uint64, clockTime int64) {
+	if epoch <= m.epoch {
+		return
+	}
+	previousTime := m.getRecordedTime()
+	// The limit is up to clockWindow ahead of a correct clock. An earlier anchor would add that
+	// much to the timestamps at each of many quick restarts.
+	m.epoch, m.timeline = epoch, Timeline{AnchorTime: clockTime + clockWindow, AnchorTimestamp: int64(m.limit)}
+	m.clock.scheduleTick(0)
+	if m.leader == nil || m.leader.proposal == nil || m.leader.proposal.epoch != epoch {
+		return
+	}
+	proposal := m.leader.proposal
+	m.clock.epoch, m.clock.offset, m.leader.proposal = epoch, proposal.offset, nil
+	m.clock.options.Logger.Info("set the ledger clock", "epoch", epoch, "ledger_time", formatTime(clockTime), "previous_time", formatTime(previousTime))
+	for index := range m.leader.deferred {
+		m.leader.deferred[index].clockTime = 0
+	}
+	m.raiseLimit(m.clock.readTime())
+	for _, ticket := range proposal.tickets {
+		m.host.CompleteRead(ticket, m.appendClockStatus(nil))
+	}
+}
+
+func (m *stateMachine) appendClockStatus(result []byte) []byte {
+	status := ClockStatus{Time: m.clock.readTime(), Timeline: m.timeline}
+	status.Voters, _ = m.clock.listVoterClocks()
+	if !m.clock.IsSet() {
+		status.Time, status.UnsetReason = m.getRecordedTime(), m.getUnsetReason()
+	}
+	return append(append(result, resultOK), protocol.EncodeJSON(status)...)
+}
+
+func (m *stateMachine) getUnsetReason() string {
+	if m.leader.proposal != nil {
+		return "the agreed time is not committed yet"
+	}
+	return m.leader.unsetReason
+}
