@@ -41,6 +41,8 @@ type replicator struct {
 	announceTick int
 	// wasUnsettled is set if work was in progress at the previous tick.
 	wasUnsettled bool
+	// readSequenceAtTick is that of the last quorum round that began before the previous tick.
+	readSequenceAtTick uint64
 	// eagerTickCount counts down the ticks during which commit notifications are not omitted.
 	eagerTickCount int
 	// diskLagTickCount rises at each tick at which the local disk holds up the range, and falls at others.
@@ -128,7 +130,7 @@ func (rp *replicator) handleTick() {
 	status := r.raft.BasicStatus()
 	lastIndex := r.log.getLastIndex()
 	isWaiting := status.LeadTransferee != 0 || len(r.readQueue.batches) > 0
-	isSettled := !isWaiting && r.applied.index == lastIndex && len(r.proposer.proposals) == 0 && !r.hasAdminWork()
+	isSettled := status.LeadTransferee == 0 && r.applied.index == lastIndex && len(r.proposer.proposals) == 0 && !r.hasAdminWork()
 	hasQuorum := r.descriptor.HasQuorum(r.membership.isUp)
 	isIdle, needsHeartbeat := rp.announcedIndex == lastIndex, isWaiting || !hasQuorum
 	rp.visitProgress(func(m *member, progress tracker.Progress) {
@@ -143,10 +145,13 @@ func (rp *replicator) handleTick() {
 		rp.updateLag(m, rp.getUsableIndex(m, progress.Match))
 		m.matchAtTick, m.wasSentEntries, m.hasAnsweredHeartbeat = progress.Match, false, false
 	})
-	if !isSettled && rp.wasUnsettled {
+	// A periodic read can be in flight at every tick of an idle store, without ever being late.
+	hasLateRead := len(r.readQueue.batches) > 0 && r.readQueue.batches[0].sequence <= rp.readSequenceAtTick
+	if (!isSettled || hasLateRead) && rp.wasUnsettled {
 		r.store.hasUnsettledLeader.Store(true)
 	}
-	rp.wasUnsettled = !isSettled
+	isSettled = isSettled && !isWaiting
+	rp.wasUnsettled, rp.readSequenceAtTick = !isSettled, r.readQueue.sequence
 	if isSettled && isIdle {
 		return
 	}
