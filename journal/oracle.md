@@ -53,6 +53,6 @@ That was fixed; the six completed trials took 322 to 333 ms.
 
 - After a failover, timestamps are up to 1 s ahead of the clock and advance only by counting until
   the clock reaches them. A difference of timestamps is not a duration.
-- If a majority of the voters' clocks jump forward, timestamps follow and never come back.
+- Timestamps followed a majority of wall clocks that jumped forward, and never came back. See [ledger-clock.md](ledger-clock.md).
 - After a second without requests, the first one waits for a Raft write.
 - Order across clients under clock jumps is tested against a fake range in this package, not over Raft.

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -21,18 +20,6 @@ func (h machineHost) GetTime() time.Duration {
 		return r.applier.startTime
 	}
 	return r.store.now
-}
-
-func (h machineHost) GetMedianWallTime() time.Time {
-	r := h.replica
-	times := append(make([]time.Time, 0, 8), r.store.options.Loop.GetWallTime().Round(0))
-	for _, m := range r.membership.members {
-		if m.isUp() && m.Role != protocol.RoleLearner {
-			times = append(times, m.peer.GetWallTime(r.store.now))
-		}
-	}
-	slices.SortFunc(times, time.Time.Compare)
-	return times[(len(times)-1)/2]
 }
 
 func (h machineHost) Propose(operation []byte) { h.replica.proposer.queueOwnWrite(operation) }

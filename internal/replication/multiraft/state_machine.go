@@ -59,7 +59,7 @@ type OutcomeFollower interface {
 }
 
 // Host is what a store provides to the state machine of one range. Every StateMachine method may
-// use it, but only those of a system table may call GetMedianWallTime and Propose.
+// use it, but only those of a system table may call Propose.
 type Host interface {
 	// GetDescriptor returns the current descriptor. Its span is fixed until Close.
 	GetDescriptor() *protocol.Descriptor
@@ -67,8 +67,6 @@ type Host interface {
 	GetRows() *storage.Range
 	// GetTime returns Loop.Now as of the current step. Replicated state must not depend on it.
 	GetTime() time.Duration
-	// GetMedianWallTime returns the lower median of the clocks of the live voters.
-	GetMedianWallTime() time.Time
 	// Propose submits a write whose result nobody awaits. It is dropped if leadership is lost.
 	Propose(operation []byte)
 	// CompleteRead answers a deferred Read. It copies result, which must not be empty.

@@ -30,6 +30,7 @@ var faultTypes = []faultType{
 	{"clock_jump", (*run).jumpClock},
 	{"time_source_step", (*run).stepTimeSource},
 	{"hardware_clock", (*run).offsetHardwareClock},
+	{"frozen_machine", (*run).freezeMachine},
 	{"slow_disk", (*run).delayDisk},
 	{"node_kill", (*run).killNode},
 	{"power_loss", (*run).losePower},

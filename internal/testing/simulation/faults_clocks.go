@@ -34,3 +34,13 @@ func (r *run) offsetHardwareClock(target *Node) bool {
 	r.scheduleUndo(r.faultEndTime-r.World.Now(), func() { target.Process.ClockOffset = 0 })
 	return true
 }
+
+// freezeMachine pauses target together with its monotonic clock, so that its ledger clock falls behind.
+func (r *run) freezeMachine(target *Node) bool {
+	duration := min(r.drawFaultDuration(), r.faultEndTime-r.World.Now())
+	if !r.pauseProcess(target.Process, duration) {
+		return false
+	}
+	target.Process.LostUptime += duration
+	return true
+}

@@ -47,7 +47,6 @@ type host struct {
 func (h *host) GetDescriptor() *protocol.Descriptor { return h.descriptor }
 func (h *host) GetRows() *storage.Range             { return h.rows }
 func (h *host) GetTime() time.Duration              { return h.store.GetTime() }
-func (h *host) GetMedianWallTime() time.Time        { panic("mvcc must not read the wall clock") }
 func (h *host) Propose([]byte)                      { panic("mvcc must not propose operations") }
 
 func (h *host) CompleteRead(ticket multiraft.ReadTicket, result []byte) {

@@ -57,7 +57,7 @@ var mutations = []mutation{
 		"case true:",
 	},
 	{
-		"oracle_ignores_limit", "internal/kv/oracle", "clock_jump,node_kill",
+		"oracle_ignores_limit", "internal/kv/oracle", "frozen_machine,leader_transfer",
 		"m.leader = &leaderState{lastTimestamp: m.limit}",
 		"m.leader = &leaderState{}",
 	},
