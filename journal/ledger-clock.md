@@ -47,6 +47,8 @@ possible error is large.
 
 ## What went wrong
 
+- A restarted voter first took the point of the sample's interval nearest to its wall clock. With wall clocks far
+  ahead, two such voters put the ledger 46 ms ahead, the length of that interval. It now takes the earliest point.
 - The planted bug "a new leader ignores the limit" stopped being caught. It had relied on wall clocks that differ, and
   ledger clocks do not. The fault `frozen_machine`, which stops a monotonic clock, exposes it again.
 - The probes shifted the timers of a simulated idle cluster, and a periodic read then coincided with two ticks of one

@@ -150,9 +150,19 @@ func (c *Clock) HandleFrame(address string, frame []byte) {
 	}
 	c.samples[address] = answer
 	if answer.epoch > c.epoch {
-		c.epoch, c.offset = answer.epoch, answer.estimateTime(answer.ledgerTime, c.readWallTime(), uptime)-int64(uptime)
+		c.copyClock(&answer)
 	}
 	c.machine.maintainEpoch(0)
+}
+
+// copyClock takes the local wall time if answer shows that it can be right, and otherwise the earliest
+// possible time, because followMedian and timestamps both recover more easily from a clock that is behind.
+func (c *Clock) copyClock(answer *sample) {
+	ledgerTime := c.readWallTime()
+	if answer.estimateTime(answer.ledgerTime, ledgerTime, answer.receiveTime) != ledgerTime {
+		ledgerTime = answer.ledgerTime
+	}
+	c.epoch, c.offset = answer.epoch, ledgerTime-int64(answer.receiveTime)
 }
 
 // followMedian takes the upper median, because a monotonic clock loses time when its virtual machine

@@ -13,9 +13,9 @@ func init() {
 			"m.leader = &leaderState{lastTimestamp: m.limit}\nif wallTime, isAgreed := m.clock.findAgreedWallTime(); isAgreed { m.proposeEpoch(wallTime) }",
 		},
 		{
-			"clock_not_copied_at_restart", "internal/kv/oracle", "hardware_clock,node_kill",
-			"answer.estimateTime(answer.ledgerTime, c.readWallTime(), uptime)",
-			"c.readWallTime()",
+			"clock_not_copied_at_restart", "internal/kv/oracle", "hardware_clock,node_kill,leader_transfer",
+			"ledgerTime = answer.ledgerTime",
+			"",
 		},
 		{
 			"clock_set_by_minority", "internal/kv/oracle", "hardware_clock,cluster_power_loss",
