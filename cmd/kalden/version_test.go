@@ -42,7 +42,7 @@ func replaceFile(t *testing.T, path string, change func(content string) string) 
 }
 
 func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
-	require.Subset(t, runKaldenJSON(t, "version"), map[string]any{"storage_format": 1.0, "wire_version": 2.0, "configuration_version": 1.0})
+	require.Subset(t, runKaldenJSON(t, "version"), map[string]any{"storage_format": 2.0, "wire_version": 2.0, "configuration_version": 1.0})
 	local := startAdminCluster(t, 1)
 	node, gateway := local.Nodes[0], local.Gateways[0]
 	runKalden(t, "account", "open", "bank", "--currency", "EUR", "--allow-negative")
@@ -87,18 +87,18 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 	})
 
 	t.Run("storage", func(t *testing.T) {
-		// In format 1, each of these files would retire the store.
+		// In format 2, each of these files would retire the store.
 		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "store", "*", "*"))
 		require.NoError(t, err)
 		for _, path := range paths {
 			if strings.HasSuffix(path, ".log") || strings.HasSuffix(path, ".sst") {
-				defer replaceFile(t, path, func(string) string { return "the layout of format 2" })()
+				defer replaceFile(t, path, func(string) string { return "the layout of format 3" })()
 			}
 		}
-		for _, name := range []string{"format-2", "store/RETIRED"} {
+		for _, name := range []string{"format-3", "store/RETIRED"} {
 			require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, name), nil, 0o600))
 			defer os.Remove(filepath.Join(node.DataDirectory, name))
-			requireRefusal(t, "storage format=2 is newer than format=1 of this binary", node.Command[1:]...)
+			requireRefusal(t, "storage format=3 is newer than format=2 of this binary", node.Command[1:]...)
 		}
 
 		_, stderr, err := captureKalden(t, append(node.Command[1:], "--log-format", "json")...)
@@ -108,7 +108,7 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 			require.NoError(t, json.Unmarshal([]byte(line), &record), line)
 		}
 		require.Subset(t, record, map[string]any{"level": "ERROR", "process": node.Name})
-		require.Contains(t, record["error"], "storage format=2")
+		require.Contains(t, record["error"], "storage format=3")
 	})
 
 	require.NoError(t, node.Start())

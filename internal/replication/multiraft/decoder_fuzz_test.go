@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"bytes"
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kalden/kalden/internal/base/codec"
-	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -36,26 +34,6 @@ func FuzzRaftMessage(f *testing.F) {
 		require.Equal(t, header, readEnvelope(&reader))
 		require.True(t, proto.Equal(message, new(decodedMessage).readFrom(&reader, header)))
 		require.NoError(t, reader.Finish())
-	})
-}
-
-// FuzzLogBatch requires an error, or logs whose size matches their entries.
-func FuzzLogBatch(f *testing.F) {
-	log := &rangeLog{rangeID: 7, replicaID: 1, term: 3, vote: 2, commit: 5}
-	header := append(codec.AppendUint64(nil, uint64(1)), 4, 0, 1, 0, 0, 0, 0, 0, 0, 0, 2, 9)
-	f.Add(log.appendRecord(log.appendRecord(header, newSampleEntries(5)), newSampleEntries(6)))
-	f.Fuzz(func(t *testing.T, batch []byte) {
-		s := &Store{logs: map[protocol.RangeID]*rangeLog{}, logWriter: logWriter{witnesses: liveness.NewWitnesses()}}
-		s.logWriter.store = s
-		if err := s.logWriter.replayBatch(batch, storeMetadata{id: 1}); err != nil {
-			require.ErrorIs(t, err, errInconsistent)
-			return
-		}
-		for _, replayed := range s.logs {
-			entries := replayed.getEntries(replayed.base.index+1, replayed.getLastIndex()+1, math.MaxUint64)
-			require.Len(t, entries, len(replayed.entries.items))
-			require.Equal(t, measureEntries(entries), replayed.entryBytes)
-		}
 	})
 }
 

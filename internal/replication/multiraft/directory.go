@@ -121,7 +121,7 @@ func (d dataDirectory) readManifest() (Manifest, error) {
 	if err := errors.Join(err, file.Close(), json.Unmarshal(content, &decoded)); err != nil {
 		return Manifest{}, fmt.Errorf("read %s: %w", path, err)
 	}
-	if decoded.FormatVersion != FormatVersion {
+	if decoded.FormatVersion < 1 || decoded.FormatVersion > FormatVersion {
 		return Manifest{}, fmt.Errorf("%s has format_version %d, but this binary supports %d", path, decoded.FormatVersion, FormatVersion)
 	}
 	return decoded.Manifest, nil

@@ -34,6 +34,9 @@ type election struct {
 	isServing bool
 	// logBaseIndex was the base index of the log when the replica last became the leader.
 	logBaseIndex uint64
+	// termStartIndex is the first entry of that term. A member that lacks it may be below a floor, and
+	// one that has it is not, because a floor is in an earlier term.
+	termStartIndex uint64
 	// campaignToken identifies the only campaign timer that is still valid.
 	campaignToken    uint64
 	hasCampaignTimer bool
@@ -57,7 +60,7 @@ func (e *election) setLeader(leaderID protocol.ReplicaID) {
 		e.hasCampaignTimer, e.campaignCount = false, 0
 	}
 	if r.isLeader() {
-		e.logBaseIndex = r.log.base.index
+		e.logBaseIndex, e.termStartIndex = r.log.base.index, r.log.getLastIndex()
 		r.store.statistics.ElectionCount++
 		r.store.options.Logger.Info("elected leader", "range_id", r.descriptor.ID, "term", r.log.term)
 		r.replicator.startTicking()
@@ -181,8 +184,8 @@ func (e *election) ensureCampaignTimer() {
 func (e *election) startElection() {
 	r := e.replica
 	switch {
-	case r.membership.getRole() == protocol.RoleLearner:
-		// A learner cannot campaign, but must still find the leader or learn of its removal.
+	case r.membership.getRole() == protocol.RoleLearner || r.log.isBelowFloor():
+		// Such a replica cannot campaign, but must still find the leader or learn of its removal.
 		for _, m := range r.membership.members {
 			r.sendMessage(m, messageCheckLeader, nil)
 			// A voter that has not applied this replica's demotion still needs its vote, which a

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/cpu"
 
-	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/raftlog"
@@ -19,8 +17,6 @@ import (
 const witnessTickCount = 10
 
 // logWriter groups the records of all replicas into batches, of which one is written at a time.
-// A batch holds the store ID, the sync counter, the sequence number of the last durable flush,
-// changed witness counters, and records.
 type logWriter struct {
 	store     *Store
 	log       *raftlog.Log
@@ -52,7 +48,7 @@ type logBatch struct {
 
 // logBatchPart is the part of a batch that one shard writes.
 type logBatchPart struct {
-	records []byte
+	records recordBuffer
 	// responses and outboxes are released by the sync.
 	outboxes  outboxSet
 	responses []heldResponses
@@ -134,7 +130,7 @@ func (h heldResponses) deliverMessages() {
 
 func (w *logWriter) addRecord(log *rangeLog, entries []*raftpb.Entry) {
 	part := w.open.getPart(log)
-	part.records = log.appendRecord(part.records, entries)
+	part.records.appendRecord(log.takeSummary(), entries)
 	log.lastBatch = w.open.sequence
 }
 
@@ -142,7 +138,7 @@ func (w *logWriter) startLogWrite() {
 	s := w.store
 	recordBytes := 0
 	for index := range w.open.parts {
-		recordBytes += len(w.open.parts[index].records)
+		recordBytes += w.open.parts[index].records.countBytes()
 	}
 	isWitnessDue := s.handshake.hasJoined && w.witnesses.HasChanges() && s.tickCount-w.startTick >= witnessTickCount
 	if w.isWriting || recordBytes == 0 && w.open.truncateSegment == 0 && !isWitnessDue {
@@ -155,16 +151,16 @@ func (w *logWriter) startLogWrite() {
 	if recordBytes > 0 {
 		counter++
 	}
-	header := codec.AppendUvarint(codec.AppendUint64(make([]byte, 0, 64), s.id), counter)
-	header = w.witnesses.AppendChanges(codec.AppendUvarint(header, s.flusher.sequence))
-	payload := append(make([][]byte, 0, 1+shardCount), header)
+	header := batchHeader{s.id, counter, s.flusher.sequence}.encodeWithWitnesses(w.witnesses)
+	manifest, body := append(make([][]byte, 0, 1+shardCount), header), make([][]byte, 0, shardCount)
 	for index := range w.writing.parts {
-		payload = append(payload, w.writing.parts[index].records)
+		records := &w.writing.parts[index].records
+		manifest, body = append(manifest, records.summaries), append(body, records.body)
 	}
 	var segment uint64
 	var needsPrepare bool
 	s.options.Loop.Go(func() {
-		s.checkIO("append to log", w.log.Append(payload...))
+		s.checkIO("append to log", w.log.Append(manifest, body))
 		if truncateSegment != 0 {
 			w.log.Truncate(truncateSegment)
 		}
@@ -190,7 +186,8 @@ func (w *logWriter) finishLogWrite() {
 		part, h := &batch.parts[index], &s.shards[index]
 		h.synced = append(h.synced, part.responses...)
 		part.outboxes.moveMessages(&h.outboxes)
-		part.records, part.responses = part.records[:0], clearSlice(part.responses)
+		part.records.clearRecords()
+		part.responses = clearSlice(part.responses)
 	}
 	for _, callback := range batch.callbacks {
 		callback()
@@ -223,25 +220,6 @@ func (w *logWriter) truncateLog() {
 	}
 	w.witnesses.MarkAllChanged()
 	w.open.truncateSegment, w.markSegment = w.markSegment, w.segment
-}
-
-// replayBatch applies one batch of the log at startup. stored is what the rows record of the store.
-func (w *logWriter) replayBatch(batch []byte, stored storeMetadata) error {
-	reader := codec.NewReader(batch)
-	storeID := protocol.StoreID(reader.ReadUint64())
-	w.counter = reader.ReadUvarint()
-	if flushSequence := reader.ReadUvarint(); storeID != stored.id || flushSequence > stored.flushSequence {
-		return fmt.Errorf("%w: log belongs to store %d at flush %d, but rows to store %d at flush %d",
-			errInconsistent, storeID, flushSequence, stored.id, stored.flushSequence)
-	}
-	w.witnesses.ReadChanges(&reader)
-	for reader.Len() > 0 {
-		replayRecord(&reader, w.store.logs)
-	}
-	if err := reader.Err(); err != nil {
-		return fmt.Errorf("%w: log batch: %w", errInconsistent, err)
-	}
-	return nil
 }
 
 func (w *logWriter) detectStall() {

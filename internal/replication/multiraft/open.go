@@ -3,7 +3,6 @@ package multiraft
 import (
 	"errors"
 	"fmt"
-	"maps"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/liveness"
@@ -81,7 +80,7 @@ func (s *Store) loadMetadata() (stored storeMetadata, err error) {
 		keyReader, reader := codec.NewReader(key[1:]), codec.NewReader(value)
 		switch key[0] {
 		case metadataStore:
-			if version := reader.ReadUvarint(); version != FormatVersion {
+			if version := reader.ReadUvarint(); version < 1 || version > FormatVersion {
 				return fmt.Errorf("data directory %s has storage format %d, but this binary supports format %d",
 					s.options.Directory, version, FormatVersion)
 			}
@@ -120,34 +119,6 @@ func (s *Store) initializeRows(directory dataDirectory) (storeMetadata, error) {
 	}
 	flush.Finish()
 	return stored, nil
-}
-
-func (w *logWriter) replayLog(directory dataDirectory, stored storeMetadata) (err error) {
-	s := w.store
-	w.log, err = raftlog.Open(raftlog.Options{
-		FS: s.options.FS, Directory: directory.getPath(storeName, logName), SegmentBytes: int64(s.options.BufferBytes),
-	}, func(batch []byte) error { return w.replayBatch(batch, stored) })
-	if err != nil {
-		return fmt.Errorf("open log: %w", err)
-	}
-	if w.counter < stored.counter {
-		return fmt.Errorf("%w: log ends at sync counter %d, but rows were flushed at %d", errInconsistent, w.counter, stored.counter)
-	}
-	maps.DeleteFunc(s.logs, func(rangeID protocol.RangeID, log *rangeLog) bool { return log.replicaID <= s.tombstones[rangeID] })
-	for _, metadata := range s.recovered {
-		self, _ := metadata.descriptor.FindStore(s.id)
-		log := getRangeLog(s.logs, metadata.descriptor.ID, self.ID)
-		if err := log.reconcileWithRows(metadata.applied); err != nil {
-			return fmt.Errorf("%w: %w", errInconsistent, err)
-		}
-		log.flushedIndex = metadata.applied.index
-	}
-	w.segment = w.log.GetSegment()
-	w.markSegment = w.segment
-	for _, log := range s.logs {
-		log.markIndex = log.getLastIndex()
-	}
-	return nil
 }
 
 // Start opens the recovered replicas and their state machines, and begins the restart handshake.

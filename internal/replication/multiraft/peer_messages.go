@@ -154,6 +154,9 @@ func (pr *peerRouter) handleRaftMessage(peer *liveness.Peer, header envelope, me
 		return
 	}
 	if message.GetType() == raftpb.MsgTimeoutNow {
+		if r.log.isBelowFloor() {
+			return
+		}
 		r.election.acceptTransfer(message, pr.store.tickCount+quorumCheckTickCount)
 		return
 	}
@@ -165,6 +168,9 @@ func (r *replica) stepMemberMessage(m *member, message *raftpb.Message) {
 	r.applier.reportApplyLag(m, message)
 	if len(message.GetEntries()) > 0 && r.store.flusher.isApplyBehind(r) && !r.isSystem() {
 		return // The leader sends the entries again; accepting them would take unbounded memory.
+	}
+	if r.log.refusesCandidate(message) {
+		return
 	}
 	// The library can win an election on the others' votes before its own term is durable. After a
 	// crash it could then lead that term again, and write different entries at the same positions.

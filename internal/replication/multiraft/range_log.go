@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -36,6 +35,8 @@ type rangeLog struct {
 	base       position
 	entries    entryList
 	entryBytes int
+	// durableFloor is zero, or the floor (see floor.go). Every record repeats it.
+	durableFloor position
 
 	// needsReset makes the next record discard the entries of earlier records.
 	needsReset bool
@@ -49,6 +50,13 @@ type rangeLog struct {
 }
 
 func (l *rangeLog) getLastIndex() uint64 { return l.base.index + uint64(len(l.entries.items)) }
+
+func (l *rangeLog) getLastPosition() position {
+	if len(l.entries.items) == 0 {
+		return l.base
+	}
+	return position{l.getLastIndex(), l.getTerm(l.getLastIndex())}
+}
 
 // getDurableIndex returns the index up to which a restart needs no entries.
 func (l *rangeLog) getDurableIndex() uint64 { return max(l.flushedIndex, l.base.index) }
@@ -112,17 +120,18 @@ func (l *rangeLog) appendEntries(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	switch previousIndex := entries[0].GetIndex() - 1; {
-	case previousIndex < l.base.index || previousIndex > l.getLastIndex():
-		l.resetTo(position{index: previousIndex}) // Only in replay, whose first segments are gone.
-	case previousIndex < l.getLastIndex():
-		l.entryBytes -= l.measureAfter(previousIndex)
-		l.entries.items = l.entries.items[:previousIndex-l.base.index]
-	}
+	l.truncateAfter(entries[0].GetIndex() - 1)
 	for _, entry := range entries {
 		l.entries.appendEntry(entry)
 	}
 	l.entryBytes += measureEntries(entries)
+	l.clearReachedFloor()
+}
+
+// truncateAfter takes the base index or that of a retained entry.
+func (l *rangeLog) truncateAfter(index uint64) {
+	l.entryBytes -= l.measureAfter(index)
+	l.entries.items = l.entries.items[:index-l.base.index]
 }
 
 func (l *rangeLog) resetTo(base position) { l.base, l.entries, l.entryBytes = base, entryList{}, 0 }
@@ -144,9 +153,9 @@ func (l *rangeLog) reconcileWithRows(applied position) error {
 	switch {
 	case l.base.index > applied.index:
 		return fmt.Errorf("range %d: log starts after index %d, but rows end at index %d", l.rangeID, l.base.index, applied.index)
-	case l.base.index == applied.index:
+	case l.base.index == applied.index && (len(l.entries.items) == 0 || l.getTerm(applied.index+1) >= applied.term):
 		l.base = applied
-	case l.getLastIndex() < applied.index || l.getTerm(applied.index) != applied.term:
+	case l.base.index == applied.index || l.getLastIndex() < applied.index || l.getTerm(applied.index) != applied.term:
 		l.resetTo(applied)
 		l.needsReset = true
 	case l.base.term == 0:
@@ -156,27 +165,8 @@ func (l *rangeLog) reconcileWithRows(applied position) error {
 	if l.term < applied.term {
 		l.term, l.vote = applied.term, raft.None
 	}
+	l.clearReachedFloor()
 	return nil
-}
-
-// appendRecord encodes the hard state and entries for the shared log.
-func (l *rangeLog) appendRecord(buffer []byte, entries []*raftpb.Entry) []byte {
-	for _, value := range [...]uint64{uint64(l.rangeID), uint64(l.replicaID), l.term, l.vote, l.commit} {
-		buffer = codec.AppendUvarint(buffer, value)
-	}
-	buffer = codec.AppendBool(buffer, l.needsReset)
-	l.needsReset = false
-	return appendEntries(buffer, entries)
-}
-
-// replayRecord applies one output of appendRecord to logs.
-func replayRecord(reader *codec.Reader, logs map[protocol.RangeID]*rangeLog) {
-	log := getRangeLog(logs, protocol.RangeID(reader.ReadUvarint()), protocol.ReplicaID(reader.ReadUvarint()))
-	log.term, log.vote, log.commit = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
-	if reader.ReadBool() {
-		log.resetTo(position{})
-	}
-	log.appendEntries(readEntries(reader))
 }
 
 // getRangeLog returns the log of a replica, replacing that of an earlier replica of its range.

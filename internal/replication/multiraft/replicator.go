@@ -55,7 +55,7 @@ type followerState struct {
 	matchAtTick          uint64
 	wasSentEntries       bool
 	hasAnsweredHeartbeat bool
-	// isLagging is set from maxHealthyLag until the member is within maxCaughtUpLag.
+	// isLagging is set from maxHealthyLag until the member is within maxCaughtUpLag, and while it lacks termStartIndex.
 	isLagging bool
 	applyLag  applyLagReport
 	// missingTick is the store tick, plus one, at which the member reported that it does not exist.
@@ -174,7 +174,8 @@ func (rp *replicator) updateLag(m *member, matchIndex uint64) {
 	if m.isLagging {
 		limit = maxCaughtUpLag
 	}
-	if isLagging := matchIndex+limit < r.applied.index; isLagging != m.isLagging {
+	mayBeBelowFloor := r.election.isServing && matchIndex < r.election.termStartIndex
+	if isLagging := mayBeBelowFloor || matchIndex+limit < r.applied.index; isLagging != m.isLagging {
 		m.isLagging = isLagging
 		r.store.changed.addReplica(r)
 	}

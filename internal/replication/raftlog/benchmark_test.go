@@ -21,9 +21,9 @@ func BenchmarkAppend(b *testing.B) {
 		b.Run(fmt.Sprintf("bytes=%d", batchBytes), func(b *testing.B) {
 			log, err := Open(Options{FS: vfs.Default, Directory: b.TempDir(), SegmentBytes: 4 << 20}, nil)
 			require.NoError(b, err)
-			batch := make([]byte, batchBytes)
+			manifest, body := [][]byte{make([]byte, 200)}, [][]byte{make([]byte, batchBytes-200)}
 			appendBatch := func() {
-				require.NoError(b, log.Append(batch))
+				require.NoError(b, log.Append(manifest, body))
 				if log.Truncate(log.GetSegment()); log.NeedsPrepare() {
 					require.NoError(b, log.Prepare())
 				}

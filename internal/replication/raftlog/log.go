@@ -1,5 +1,6 @@
 // Package raftlog is the append-only log that all Raft groups of a store share. It stores opaque
-// batches in numbered, preallocated segment files, with one checksum and one sync per batch.
+// batches in numbered, preallocated segment files, with one sync per batch. Recovery distinguishes
+// a torn batch, which it drops, from a damaged one, of which it reports the lost bytes.
 package raftlog
 
 import (
@@ -11,14 +12,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// ErrCorrupt reports damage before the last batch, or a missing or truncated segment.
+// ErrCorrupt reports a loss of unknown extent: both manifests of a batch, both headers of a segment,
+// or a missing or truncated segment.
 var ErrCorrupt = errors.New("raft log is corrupt")
 
 const (
 	// maxSpareSegments bounds the released files that are kept for recycling.
 	maxSpareSegments = 4
-	// maxGrowthBytes bounds the zeros that Append adds to a segment that was not preallocated.
-	maxGrowthBytes = 256 << 10
+	// maxGrowthBytes bounds the filler that Append adds to a segment that was not preallocated.
+	maxGrowthBytes = 512 << 10
 	// maxRetainedBufferBytes bounds the write buffer that is kept between batches.
 	maxRetainedBufferBytes = 8 << 20
 )
@@ -27,9 +29,11 @@ const (
 type Options struct {
 	FS        vfs.FS
 	Directory string
-	// SegmentBytes is the size at which the log moves to a new segment. A batch may exceed it.
+	// SegmentBytes is the total size of batches at which the log moves to a new segment. A batch may exceed it.
 	SegmentBytes int64
 }
+
+func (o Options) getEndOffset() int64 { return firstBatchOffset + o.SegmentBytes }
 
 // Log is not safe for concurrent use, except that Prepare may run beside the other methods.
 type Log struct {
@@ -55,26 +59,24 @@ type Log struct {
 	failure              error
 }
 
-// Append writes the concatenation of parts as one batch and syncs it. After an error, every later
+// Append writes one batch and syncs it. manifest and body are each the concatenation of their parts.
+// The manifest is stored twice, so it survives the loss of any one page. After an error, every later
 // call fails.
-func (l *Log) Append(parts ...[]byte) error {
-	payloadBytes := 0
-	for _, part := range parts {
-		payloadBytes += len(part)
-	}
-	if payloadBytes > MaxBatchBytes {
-		return l.recordFailure(fmt.Errorf("append batch: size=%d exceeds limit=%d", payloadBytes, MaxBatchBytes))
+func (l *Log) Append(manifest, body [][]byte) error {
+	layout := batchLayout{countBytes(manifest), countBytes(body)}
+	if size := layout.manifestBytes + layout.bodyBytes; size > MaxBatchBytes {
+		return l.recordFailure(fmt.Errorf("append batch: size=%d exceeds limit=%d", size, MaxBatchBytes))
 	}
 	if err := l.recordFailure(nil); err != nil {
 		return err
 	}
-	writeBytes := roundUpToPage(batchHeaderBytes + payloadBytes)
+	writeBytes := layout.countPages() * pageBytes
 	end := l.offset + int64(writeBytes)
 
 	// The batch that ends a segment says so, and its successor is durable first. Recovery can
 	// therefore detect a missing last segment. While Prepare is busy the segment just grows.
 	var next *segment
-	if end >= l.options.SegmentBytes {
+	if end >= l.options.getEndOffset() {
 		var err error
 		if next, err = l.ensureNextSegment(l.createEmptySegment); err != nil {
 			return err
@@ -85,7 +87,10 @@ func (l *Log) Append(parts ...[]byte) error {
 	}
 
 	output := l.buffer.getPages(writeBytes)
-	encodeBatch(output, l.current.salt, l.offset, next != nil, parts)
+	stamp{
+		segment: uint32(l.current.number), firstPage: uint32(l.offset / pageBytes), pageCount: uint32(layout.countPages()),
+		endsSegment: next != nil, contentChecksum: layout.encodeContent(output, manifest, body),
+	}.stampSectors(output, l.offset)
 	err := l.current.writeAndSync(output, l.offset)
 	if writeBytes > maxRetainedBufferBytes {
 		l.buffer = nil
@@ -98,7 +103,7 @@ func (l *Log) Append(parts ...[]byte) error {
 	l.mutex.Lock()
 	l.offset = end
 	if next != nil {
-		l.current, l.next, l.offset = next, nil, pageBytes
+		l.current, l.next, l.offset = next, nil, firstBatchOffset
 	}
 	l.mutex.Unlock()
 	if next != nil {
@@ -107,15 +112,16 @@ func (l *Log) Append(parts ...[]byte) error {
 	return nil
 }
 
-// reserveSpace makes the file durably extend one page beyond end before a batch is written up to end.
-// No crash can then leave a file that ends at or inside a batch, so recovery can detect a truncation.
+// reserveSpace makes durable, validly stamped sectors extend minBatchBytes beyond end before a batch
+// is written up to end. A crash can then leave neither an invalid sector in or after the batch, nor a
+// file that ends there, so recovery can take both for damage.
 func (l *Log) reserveSpace(end int64) error {
-	if end+pageBytes <= l.current.fileBytes {
+	if end+minBatchBytes <= l.current.fileBytes {
 		return nil
 	}
 	// Growing in steps spares most batches this second sync.
-	stepBytes := roundUpToPage(int(max(0, min(l.offset, maxGrowthBytes, l.options.SegmentBytes-end))))
-	return l.current.writeAndSync(make([]byte, pageBytes+stepBytes), end)
+	stepBytes := max(0, min(l.offset, maxGrowthBytes, l.options.getEndOffset()-end))
+	return l.current.writeFiller(&l.buffer, l.current.fileBytes, end+minBatchBytes+stepBytes)
 }
 
 // recordFailure keeps err if it is the first failure, and returns the first failure.
@@ -176,7 +182,7 @@ func (l *Log) NeedsPrepare() bool {
 // needsNextSegment waits for a half-full segment, so that an idle log stays small. The caller
 // holds the mutex.
 func (l *Log) needsNextSegment() bool {
-	return l.next == nil && !l.isCreatingNext && l.offset >= l.options.SegmentBytes/2
+	return l.next == nil && !l.isCreatingNext && l.offset >= l.options.getEndOffset()/2
 }
 
 // Prepare does the slow file work that keeps Append fast: it readies the next segment and disposes

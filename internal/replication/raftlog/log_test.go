@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -18,15 +17,41 @@ import (
 
 const (
 	testDirectory    = "store/log"
-	testSegmentBytes = 8 * pageBytes
+	testSegmentBytes = 7 * minBatchBytes
 )
 
+// lostBody stands for the body of a replayed batch that is not intact.
+var lostBody = []byte("lost")
+
+func newManifest(body []byte) []byte { return fmt.Appendf(nil, "size=%d", len(body)) }
+
+func appendBatch(log *Log, parts ...[]byte) error {
+	return log.Append([][]byte{newManifest(slices.Concat(parts...))}, parts)
+}
+
+func newOptions(fileSystem vfs.FS) Options {
+	return Options{FS: fileSystem, Directory: testDirectory, SegmentBytes: testSegmentBytes}
+}
+
+// openLog returns the bodies of the batches, and checks their manifests.
 func openLog(fileSystem vfs.FS) (log *Log, batches [][]byte, err error) {
-	log, err = Open(Options{FS: fileSystem, Directory: testDirectory, SegmentBytes: testSegmentBytes}, func(batch []byte) error {
-		batches = append(batches, batch)
+	log, err = Open(newOptions(fileSystem), func(batch Batch) error {
+		body, isIntact := batch.ReadBody(0, batch.GetBodyBytes())
+		if !isIntact {
+			body = lostBody
+		}
+		if batches = append(batches, body); !bytes.Equal(batch.Manifest, newManifest(make([]byte, batch.GetBodyBytes()))) {
+			return fmt.Errorf("unexpected manifest=%q", batch.Manifest)
+		}
 		return nil
 	})
 	return log, batches, err
+}
+
+func readSegmentFile(t testing.TB, fileSystem vfs.FS, number uint64) []byte {
+	image, err := (&Log{options: newOptions(fileSystem)}).readSegment(number, formatVersion)
+	require.NoError(t, err)
+	return image.data
 }
 
 func getSegmentPath(number uint64) string {
@@ -40,14 +65,14 @@ func overwriteFile(t testing.TB, fileSystem vfs.FS, path string, offset int64, d
 	require.NoError(t, errors.Join(err, file.Close()))
 }
 
-// createLog returns a closed log of one-page batches, seven per segment.
+// createLog returns a closed log of two-page batches, seven per segment.
 func createLog(t testing.TB, batchCount int, firstSegment uint64) (fileSystem vfs.FS, batches [][]byte) {
 	fileSystem = vfs.NewMem()
 	log, _, err := openLog(fileSystem)
 	require.NoError(t, err)
 	for index := range batchCount {
 		batches = append(batches, fmt.Appendf(nil, "batch %d", index))
-		require.NoError(t, log.Append(batches[index]))
+		require.NoError(t, appendBatch(log, batches[index]))
 	}
 	log.Truncate(firstSegment)
 	require.NoError(t, errors.Join(log.Prepare(), log.Close()))
@@ -64,6 +89,7 @@ type history struct {
 
 // checkRecovery returns the index after the last replayed batch.
 func (h *history) checkRecovery(t *testing.T, replayed [][]byte) int {
+	require.NotContains(t, replayed, lostBody, "a crash must not look like damage")
 	if len(replayed) == 0 {
 		require.Equal(t, h.syncedCount, h.releasedCount)
 		return h.syncedCount
@@ -93,9 +119,9 @@ func (h *history) runOperations(log *Log, random *rand.Rand) error {
 		default:
 			header := binary.BigEndian.AppendUint32(nil, uint32(len(h.batches)))
 			// Few distinct payloads let the pages of different torn writes match.
-			body := bytes.Repeat([]byte{byte(random.IntN(2))}, []int{0, pageBytes - batchHeaderBytes - 4, 5000, 9000, 40_000}[random.IntN(5)])
+			body := bytes.Repeat([]byte{byte(random.IntN(2))}, []int{0, 2*pageContentBytes - 38, 5000, 9000, 40_000}[random.IntN(5)])
 			h.batches, h.segments = append(h.batches, slices.Concat(header, body)), append(h.segments, log.GetSegment())
-			if err := log.Append(header, body); err != nil {
+			if err := appendBatch(log, header, body); err != nil {
 				return err
 			}
 			h.syncedCount++
@@ -133,7 +159,7 @@ func TestRecoveryAtEveryCrashPoint(t *testing.T) {
 					end := expected.checkRecovery(t, replayed)
 					expected.batches, expected.segments, expected.syncedCount = expected.batches[:end], expected.segments[:end], end
 					if err = expected.runOperations(log, random); err != nil {
-						require.ErrorIs(t, log.Append([]byte("after failure")), errorfs.ErrInjected)
+						require.ErrorIs(t, appendBatch(log, []byte("after failure")), errorfs.ErrInjected)
 						require.ErrorIs(t, log.Prepare(), errorfs.ErrInjected)
 					}
 				}
@@ -149,33 +175,15 @@ func TestRecoveryAtEveryCrashPoint(t *testing.T) {
 	}
 }
 
-func TestDamageBeforeLastBatchIsCorruption(t *testing.T) {
-	const batchCount = 15 // The last batch is alone in segment 3.
-	for index := range batchCount {
-		for offset := range int64(batchHeaderBytes + 2) {
-			fileSystem, batches := createLog(t, batchCount, 0)
-			overwriteFile(t, fileSystem, getSegmentPath(uint64(1+index/7)), int64(1+index%7)*pageBytes+offset, []byte("damaged"))
-			_, replayed, err := openLog(fileSystem)
-			// No crash leaves a length that exceeds the file, so that is corruption in the last batch too.
-			if isLengthExcessive := offset >= 10 && offset <= 18; index < batchCount-1 || isLengthExcessive {
-				require.ErrorIs(t, err, ErrCorrupt, "index=%d offset=%d", index, offset)
-			} else {
-				require.NoError(t, err)
-				require.Equal(t, batches[:index], replayed)
-			}
-		}
-	}
-}
-
 func TestTruncationLosesNoBatchUnnoticed(t *testing.T) {
 	for size := 0; size < testSegmentBytes; size += 512 {
 		fileSystem, batches := createLog(t, 2, 0)
 		log, _, err := openLog(fileSystem)
 		require.NoError(t, err)
 		batches = append(batches, bytes.Repeat([]byte{1}, 2*pageBytes))
-		require.NoError(t, log.Append(batches[2]))
-		data, _, err := log.readSegment(1)
-		require.NoError(t, errors.Join(err, log.Close(), fileSystem.Remove(getSegmentPath(1))))
+		require.NoError(t, appendBatch(log, batches[2]))
+		data := readSegmentFile(t, fileSystem, 1)
+		require.NoError(t, errors.Join(log.Close(), fileSystem.Remove(getSegmentPath(1))))
 		overwriteFile(t, fileSystem, getSegmentPath(1), 0, data[:min(size, len(data))])
 		if _, replayed, err := openLog(fileSystem); err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)
@@ -188,7 +196,7 @@ func TestTruncationLosesNoBatchUnnoticed(t *testing.T) {
 func TestMissingOrInvalidSegmentIsCorruption(t *testing.T) {
 	for number := uint64(2); number <= 4; number++ {
 		fileSystem, _ := createLog(t, 22, 2)
-		overwriteFile(t, fileSystem, getSegmentPath(number), 0, make([]byte, pageBytes))
+		overwriteFile(t, fileSystem, getSegmentPath(number), 0, make([]byte, firstBatchOffset))
 		_, _, err := openLog(fileSystem)
 		require.ErrorIs(t, err, ErrCorrupt)
 		require.NoError(t, fileSystem.Remove(getSegmentPath(number)))
@@ -201,33 +209,18 @@ func TestMissingOrInvalidSegmentIsCorruption(t *testing.T) {
 func TestUnknownVersionIsNotCorruption(t *testing.T) {
 	fileSystem, _ := createLog(t, 1, 0)
 	header := make([]byte, segmentHeaderBytes)
-	encodeSegmentHeader(header, 1, 1)
-	binary.BigEndian.PutUint32(header[8:], 2)
-	binary.BigEndian.PutUint32(header[28:], crc32.Checksum(header[:28], castagnoliTable))
+	segmentHeader{version: 3, number: 1}.encodeTo(header)
 	overwriteFile(t, fileSystem, getSegmentPath(1), 0, header)
 	_, _, err := openLog(fileSystem)
-	require.ErrorContains(t, err, "version=2")
+	require.ErrorContains(t, err, "version=3")
 	require.NotErrorIs(t, err, ErrCorrupt)
-}
-
-func TestPayloadIsNotMistakenForBatch(t *testing.T) {
-	fileSystem, batches := createLog(t, 1, 0)
-	log, _, err := openLog(fileSystem)
-	require.NoError(t, err)
-	embedded := make([]byte, pageBytes)
-	encodeBatch(embedded, 1, 3*pageBytes, false, [][]byte{[]byte("embedded")})
-	require.NoError(t, errors.Join(log.Append(make([]byte, pageBytes-batchHeaderBytes), embedded), log.Close()))
-	overwriteFile(t, fileSystem, getSegmentPath(1), 2*pageBytes, make([]byte, pageBytes))
-	_, replayed, err := openLog(fileSystem)
-	require.NoError(t, err)
-	require.Equal(t, batches, replayed)
 }
 
 func TestPrepareRecyclesAndRemovesSegments(t *testing.T) {
 	fileSystem, _ := createLog(t, 0, 0)
 	info, err := fileSystem.Stat(getSegmentPath(1))
 	require.NoError(t, err)
-	require.EqualValues(t, 2*pageBytes, info.Size())
+	require.EqualValues(t, firstBatchOffset+minBatchBytes, info.Size())
 
 	fileSystem, batches := createLog(t, 74, 11)
 	names, err := fileSystem.List(testDirectory)
@@ -238,8 +231,7 @@ func TestPrepareRecyclesAndRemovesSegments(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, batches[70:], replayed)
 	require.False(t, log.NeedsPrepare())
-	recycled, _, err := log.readSegment(12)
-	require.NoError(t, err)
+	recycled := readSegmentFile(t, fileSystem, 12)
 	require.Contains(t, string(recycled), "batch 1")
 }
 
@@ -259,7 +251,7 @@ func TestPrepareRunsBesideAppend(t *testing.T) {
 	for index := range 3000 {
 		batch := binary.BigEndian.AppendUint32(nil, uint32(index))
 		expected.batches, expected.segments = append(expected.batches, batch), append(expected.segments, log.GetSegment())
-		require.NoError(t, log.Append(batch))
+		require.NoError(t, appendBatch(log, batch))
 		expected.syncedCount, expected.releasedCount = index+1, max(0, index-50)
 		log.Truncate(expected.segments[expected.releasedCount])
 		if log.NeedsPrepare() && len(wakeups) == 0 {
@@ -274,11 +266,11 @@ func TestPrepareRunsBesideAppend(t *testing.T) {
 	expected.checkRecovery(t, replayed)
 }
 
-// FuzzOpen overwrites part of a log. Recovery must fail, or lose at most the last batch.
+// FuzzOpen overwrites part of a log. Recovery must fail, or replay every batch as intact or lost.
 func FuzzOpen(f *testing.F) {
 	f.Add(uint8(0), uint16(9), []byte{0xff})
-	f.Add(uint8(0), uint16(pageBytes+16), []byte{0xff, 0xff, 0xff, 0xff})
-	f.Add(uint8(1), uint16(2*pageBytes+20), []byte{1})
+	f.Add(uint8(0), uint16(firstBatchOffset+stampOffset+8), []byte{0xff, 0xff, 0xff, 0xff})
+	f.Add(uint8(1), uint16(firstBatchOffset+minBatchBytes+20), []byte{1})
 	f.Add(uint8(1), uint16(60_001), []byte("unaligned size"))
 	f.Fuzz(func(t *testing.T, segment uint8, offset uint16, data []byte) {
 		fileSystem, batches := createLog(t, 9, 0)
@@ -288,26 +280,12 @@ func FuzzOpen(f *testing.F) {
 			require.ErrorIs(t, err, ErrCorrupt)
 			return
 		}
-		require.GreaterOrEqual(t, len(replayed), len(batches)-1)
-		require.Equal(t, batches[:len(replayed)], replayed)
-		require.NoError(t, errors.Join(log.Append([]byte("next")), log.Prepare(), log.Close()))
+		countLostBodies(t, batches, replayed)
+		require.NoError(t, errors.Join(appendBatch(log, []byte("next")), log.Prepare(), log.Close()))
 		_, extended, err := openLog(fileSystem)
 		require.NoError(t, err)
 		require.Equal(t, append(replayed, []byte("next")), extended)
 	})
-}
-
-func TestDroppedBatchStaysDropped(t *testing.T) {
-	fileSystem, _ := createLog(t, 1, 0)
-	const payloadOffset = pageBytes + batchHeaderBytes
-	overwriteFile(t, fileSystem, getSegmentPath(1), payloadOffset, []byte("torn"))
-	for range 2 {
-		_, replayed, err := openLog(fileSystem)
-		require.NoError(t, err)
-		require.Empty(t, replayed)
-		// A later torn write supplies the bytes that the dropped batch lacked.
-		overwriteFile(t, fileSystem, getSegmentPath(1), payloadOffset, []byte("batch 0"))
-	}
 }
 
 func TestOpenRewritesLastBatchOfPreviousSegment(t *testing.T) {
@@ -318,5 +296,5 @@ func TestOpenRewritesLastBatchOfPreviousSegment(t *testing.T) {
 		return nil
 	})))
 	require.NoError(t, err)
-	require.Contains(t, operations, errorfs.Op{Kind: errorfs.OpFileWriteAt, Path: getSegmentPath(1), Offset: 7 * pageBytes})
+	require.Contains(t, operations, errorfs.Op{Kind: errorfs.OpFileWriteAt, Path: getSegmentPath(1), Offset: firstBatchOffset + 6*minBatchBytes})
 }

@@ -1,11 +1,11 @@
 package raftlog
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"path"
 	"slices"
 	"strconv"
@@ -17,10 +17,10 @@ import (
 // initialSegment is the first segment of a log that has no marker file.
 const initialSegment = 1
 
-// Open opens or creates the log and calls replay for each batch, in order. replay owns batch.
-// A torn last batch is dropped; every replayed batch is durable when Open returns. The caller
-// must exclude other processes from the directory.
-func Open(options Options, replay func(batch []byte) error) (*Log, error) {
+// Open opens or creates the log and calls replay for each batch, in order. replay owns its argument.
+// A torn last batch is dropped, and a damaged batch is replayed. Every replayed batch is durable when
+// Open returns. The caller must exclude other processes from the directory.
+func Open(options Options, replay func(Batch) error) (*Log, error) {
 	if options.SegmentBytes <= 0 {
 		return nil, fmt.Errorf("open raft log: SegmentBytes=%d must be positive", options.SegmentBytes)
 	}
@@ -44,14 +44,18 @@ func createDirectory(fileSystem vfs.FS, directory string) error {
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	file, err := fileSystem.OpenDir(parent)
+	return syncDirectory(fileSystem, parent)
+}
+
+func syncDirectory(fileSystem vfs.FS, directory string) error {
+	file, err := fileSystem.OpenDir(directory)
 	if err != nil {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
 }
 
-func (l *Log) recoverState(replay func(batch []byte) error) error {
+func (l *Log) recoverState(replay func(Batch) error) error {
 	if err := createDirectory(l.options.FS, l.options.Directory); err != nil {
 		return err
 	}
@@ -64,12 +68,12 @@ func (l *Log) recoverState(replay func(batch []byte) error) error {
 	if err := directory.Sync(); err != nil {
 		return err
 	}
-	last, err := l.scanDirectory()
+	last, err := l.scanDirectory(l.options.FS.Remove)
 	if err != nil {
 		return err
 	}
 	if last == 0 && l.first == initialSegment {
-		l.offset = pageBytes
+		l.offset = firstBatchOffset
 		l.current, err = l.createEmptySegment(initialSegment)
 		return err
 	}
@@ -79,9 +83,9 @@ func (l *Log) recoverState(replay func(batch []byte) error) error {
 	return l.removeExcessSpares()
 }
 
-// scanDirectory finds the first segment and the spares, and removes leftover files. It returns
+// scanDirectory finds the first segment and the spares, and visits leftover files. It returns
 // the highest segment number, or zero.
-func (l *Log) scanDirectory() (last uint64, err error) {
+func (l *Log) scanDirectory(visitLeftover func(path string) error) (last uint64, err error) {
 	names, err := l.options.FS.List(l.options.Directory)
 	if err != nil {
 		return 0, err
@@ -101,7 +105,7 @@ func (l *Log) scanDirectory() (last uint64, err error) {
 		case suffix == markerSuffix && number > l.first:
 			l.first = number
 		case suffix == markerSuffix || suffix == temporarySuffix:
-			if err := l.options.FS.Remove(l.getPath(name)); err != nil {
+			if err := visitLeftover(l.getPath(name)); err != nil {
 				return 0, err
 			}
 		}
@@ -110,103 +114,131 @@ func (l *Log) scanDirectory() (last uint64, err error) {
 	return last, nil
 }
 
-func (l *Log) readSegment(number uint64) (data []byte, salt uint64, err error) {
+// segmentImage is the content of a segment file.
+type segmentImage struct {
+	segmentHeader
+	data []byte
+}
+
+// readSegmentPrefix reads up to maxBytes of a segment of any format version.
+func (l *Log) readSegmentPrefix(number uint64, maxBytes int64) (image segmentImage, err error) {
 	file, err := l.options.FS.Open(l.getPath(formatName(number, segmentSuffix)))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, 0, fmt.Errorf("%w: segment=%d is missing", ErrCorrupt, number)
+		return image, fmt.Errorf("%w: segment=%d is missing", ErrCorrupt, number)
 	} else if err != nil {
-		return nil, 0, err
+		return image, err
 	}
 	info, err := file.Stat()
 	if err == nil {
-		data = make([]byte, info.Size())
-		_, err = io.ReadFull(file, data)
+		image.data = make([]byte, min(info.Size(), maxBytes))
+		_, err = io.ReadFull(file, image.data)
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
-		return nil, 0, fmt.Errorf("read segment=%d: %w", number, err)
+		return image, fmt.Errorf("read segment=%d: %w", number, err)
 	}
-	salt, err = decodeSegmentHeader(data, number)
-	return data, salt, err
+	image.segmentHeader, err = decodeSegmentHeader(image.data, number)
+	return image, err
 }
 
-// batchLocation is an encoded batch and its position in the log.
-type batchLocation struct {
-	segment uint64
-	offset  int
-	encoded []byte
+func (l *Log) readSegment(number uint64, version uint32) (segmentImage, error) {
+	image, err := l.readSegmentPrefix(number, math.MaxInt64)
+	if err == nil && image.version != version {
+		err = fmt.Errorf("segment=%d has unsupported format version=%d, expected %d", number, image.version, version)
+	}
+	return image, err
 }
 
-func (l *Log) replaySegments(last uint64, replay func(batch []byte) error) error {
-	var lastBatch batchLocation
+// hasBatchFrom reports whether any sector belongs to a batch that starts at or after start.
+func (s segmentImage) hasBatchFrom(start int) bool {
+	for offset := start; offset < len(s.data); offset += sectorBytes {
+		if found, isValid := decodeStamp(s.data, offset); isValid && found.segment == uint32(s.number) && int(found.firstPage)*pageBytes >= start {
+			return true
+		}
+	}
+	return false
+}
+
+// isLastWrite reports whether no batch follows the one at offset of image. last is the highest segment.
+func (l *Log) isLastWrite(image segmentImage, offset int, last uint64) (bool, error) {
+	if last > image.number+1 || image.hasBatchFrom(offset+pageBytes) {
+		return false, nil
+	}
+	if last == image.number {
+		return true, nil
+	}
+	next, err := l.readSegment(last, formatVersion)
+	return !next.hasBatchFrom(firstBatchOffset), err
+}
+
+// replaySegments ends the log only where a stale sector proves that no sync of a batch at that offset
+// has returned. Invalid sectors prove nothing, so a batch that has only those may be acknowledged.
+func (l *Log) replaySegments(last uint64, replay func(Batch) error) error {
+	var previous batchImage
 	for number := l.first; ; number++ {
-		data, salt, err := l.readSegment(number)
+		image, err := l.readSegment(number, formatVersion)
 		if err != nil {
 			return err
 		}
-		for offset, endsSegment := pageBytes, false; !endsSegment; {
-			var payload []byte
-			var ok bool
-			if payload, endsSegment, ok = decodeBatch(data, salt, offset); !ok {
-				if isTruncated(data, salt, offset) {
-					return fmt.Errorf("%w: segment=%d is truncated to size=%d at the batch at offset=%d", ErrCorrupt, number, len(data), offset)
-				}
-				// A batch is written only after its predecessor is durable.
-				if last > number+1 || containsBatchHeader(data, salt, offset+pageBytes) {
-					return newDamageError(number, offset)
-				}
-				return l.openTail(number, salt, offset, last > number, lastBatch)
+		for offset, endsSegment := firstBatchOffset, false; !endsSegment; {
+			current, err := image.scanBatch(offset)
+			if err != nil {
+				return err
 			}
-			if err := replay(bytes.Clone(payload)); err != nil {
+			if current.hasStaleSector {
+				// A batch is written only after its predecessor is durable. Before another batch, a
+				// stale sector is therefore a write that the disk has lost, which is damage.
+				if isLast, err := l.isLastWrite(image, offset, last); err != nil {
+					return err
+				} else if isLast {
+					return l.openTail(image, offset, last > number, previous)
+				}
+			}
+			batch, err := current.decodeBatch()
+			if err == nil {
+				err = replay(batch)
+			}
+			if err != nil {
 				return fmt.Errorf("replay segment=%d offset=%d: %w", number, offset, err)
 			}
-			lastBatch = batchLocation{number, offset, data[offset : offset+batchHeaderBytes+len(payload)]}
-			offset += roundUpToPage(len(lastBatch.encoded))
+			previous, offset, endsSegment = current, offset+len(current.data), current.stamp.endsSegment
 		}
 	}
 }
 
-func newDamageError(number uint64, offset int) error {
-	return fmt.Errorf("%w: batch at segment=%d offset=%d is invalid and is not the last", ErrCorrupt, number, offset)
-}
-
-// openTail makes the log ready to append at offset of segment number.
-func (l *Log) openTail(number, salt uint64, offset int, hasNext bool, lastBatch batchLocation) (err error) {
+// openTail makes the log ready to append at offset of image.
+func (l *Log) openTail(image segmentImage, offset int, hasNext bool, lastBatch batchImage) (err error) {
 	if hasNext {
-		data, nextSalt, err := l.readSegment(number + 1)
-		if err != nil {
-			return err
-		}
-		if containsBatchHeader(data, nextSalt, pageBytes) {
-			return newDamageError(number, offset)
-		}
-		if l.next, err = l.openSegment(formatName(number+1, segmentSuffix), number+1, nextSalt); err != nil {
+		if l.next, err = l.openSegment(formatName(image.number+1, segmentSuffix), image.number+1); err != nil {
 			return err
 		}
 	}
-	if l.current, err = l.openSegment(formatName(number, segmentSuffix), number, salt); err != nil {
+	if l.current, err = l.openSegment(formatName(image.number, segmentSuffix), image.number); err != nil {
 		return err
 	}
 	l.offset = int64(offset)
 	if err := l.rewriteBatch(lastBatch); err != nil {
 		return err
 	}
-	// Erasing the header of a torn batch keeps a later torn write from completing it.
-	var zeros pageBuffer
-	return l.current.writeAndSync(zeros.getPages(pageBytes), l.offset)
+	// Filler replaces the latest growth, whose sync may have failed, the holes of an interrupted
+	// growth, and a torn batch, which a later torn write could otherwise complete.
+	end := min(len(image.data), offset+minBatchBytes+maxGrowthBytes)
+	for sectorOffset := end; sectorOffset < len(image.data); sectorOffset += sectorBytes {
+		if found, isValid := decodeStamp(image.data, sectorOffset); !isValid || found.segment == uint32(image.number) {
+			end = sectorOffset + sectorBytes
+		}
+	}
+	return l.current.writeFiller(new(pageBuffer), l.offset, int64(end))
 }
 
 // rewriteBatch makes the last batch durable. A sync is not enough: after a failed sync, Linux
 // keeps the unwritten pages readable but marks them clean.
-func (l *Log) rewriteBatch(batch batchLocation) error {
-	if batch.encoded == nil {
+func (l *Log) rewriteBatch(batch batchImage) error {
+	if batch.data == nil {
 		return nil
 	}
-	target, err := l.openSegment(formatName(batch.segment, segmentSuffix), batch.segment, 0)
+	target, err := l.openSegment(formatName(batch.segment, segmentSuffix), batch.segment)
 	if err != nil {
 		return err
 	}
-	var buffer pageBuffer
-	pages := buffer.getPages(roundUpToPage(len(batch.encoded)))
-	copy(pages, batch.encoded)
-	return errors.Join(target.writeAndSync(pages, int64(batch.offset)), target.file.Close())
+	return errors.Join(target.writeAndSync(batch.data, int64(batch.offset)), target.file.Close())
 }

@@ -1,8 +1,6 @@
 package raftlog
 
 import (
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -15,7 +13,7 @@ const (
 	markerSuffix    = ".first"
 	temporarySuffix = ".tmp"
 
-	zeroFillStepBytes = 1 << 20
+	fillerStepBytes = 1 << 20
 )
 
 // pageBuffer is reusable memory for writes.
@@ -33,7 +31,6 @@ func (b *pageBuffer) getPages(size int) []byte {
 type segment struct {
 	file      vfs.File
 	number    uint64
-	salt      uint64
 	fileBytes int64
 }
 
@@ -48,11 +45,20 @@ func (s *segment) writeAndSync(data []byte, offset int64) error {
 	return nil
 }
 
+// writeFiller durably overwrites the pages that overlap the bytes from start up to end.
+func (s *segment) writeFiller(buffer *pageBuffer, start, end int64) error {
+	start &^= pageBytes - 1
+	output := buffer.getPages(roundUpToPage(int(end - start)))
+	clear(output)
+	stamp{}.stampSectors(output, start)
+	return s.writeAndSync(output, start)
+}
+
 func formatName(number uint64, suffix string) string { return fmt.Sprintf("%016d%s", number, suffix) }
 
 func (l *Log) getPath(name string) string { return l.options.FS.PathJoin(l.options.Directory, name) }
 
-func (l *Log) openSegment(name string, number, salt uint64) (*segment, error) {
+func (l *Log) openSegment(name string, number uint64) (*segment, error) {
 	file, err := l.options.FS.OpenReadWrite(l.getPath(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
@@ -61,7 +67,7 @@ func (l *Log) openSegment(name string, number, salt uint64) (*segment, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &segment{file: file, number: number, salt: salt, fileBytes: info.Size()}, nil
+	return &segment{file: file, number: number, fileBytes: info.Size()}, nil
 }
 
 func (l *Log) createEmptySegment(number uint64) (*segment, error) {
@@ -73,16 +79,14 @@ func (l *Log) createPreallocatedSegment(number uint64) (*segment, error) {
 	if len(l.spareNames) > 0 {
 		name, l.spareNames = l.spareNames[0], l.spareNames[1:]
 	}
-	return l.createSegment(name, number, l.options.SegmentBytes)
+	return l.createSegment(name, number, l.options.getEndOffset()+minBatchBytes)
 }
 
 // createSegment turns sourceName, a new or spare file, into a durable segment of at least
-// minBytes. The file gets its final name only after its header is durable.
+// minBytes. The file gets its final name only after its header is durable. The old sectors of a
+// spare serve as filler.
 func (l *Log) createSegment(sourceName string, number uint64, minBytes int64) (_ *segment, err error) {
-	var random [8]byte
-	_, _ = rand.Read(random[:]) // Never fails.
-	// The salt is nonzero, so that zeros are not a batch header.
-	created, err := l.openSegment(sourceName, number, binary.BigEndian.Uint64(random[:])|1)
+	created, err := l.openSegment(sourceName, number)
 	if err != nil {
 		return nil, err
 	}
@@ -91,16 +95,18 @@ func (l *Log) createSegment(sourceName string, number uint64, minBytes int64) (_
 			err = errors.Join(err, created.file.Close())
 		}
 	}()
-	var zeros pageBuffer
+	var buffer pageBuffer
 	for created.fileBytes < minBytes {
 		// Small synced steps keep the device queue short for concurrent appends.
-		step := roundUpToPage(int(min(zeroFillStepBytes, minBytes-created.fileBytes)))
-		if err := created.writeAndSync(zeros.getPages(step), created.fileBytes&^(pageBytes-1)); err != nil {
+		if err := created.writeFiller(&buffer, created.fileBytes, min(created.fileBytes+fillerStepBytes, minBytes)); err != nil {
 			return nil, err
 		}
 	}
-	header := zeros.getPages(2 * pageBytes) // The second page is that of reserveSpace.
-	encodeSegmentHeader(header, number, created.salt)
+	header := make([]byte, firstBatchOffset+minBatchBytes)
+	for offset := 0; offset < firstBatchOffset; offset += pageBytes {
+		segmentHeader{version: formatVersion, number: number}.encodeTo(header[offset:])
+	}
+	stamp{}.stampSectors(header[firstBatchOffset:], firstBatchOffset) // The invariant of reserveSpace.
 	if err := created.writeAndSync(header, 0); err != nil {
 		return nil, err
 	}

@@ -40,6 +40,7 @@ var faultTypes = []faultType{
 	{"empty_disk", (*run).eraseDisk},
 	{"old_disk", (*run).restoreDisk},
 	{"corrupt_disk", (*run).corruptDisk},
+	{"damaged_log", (*run).damageLog},
 	{"split", (*run).splitRange},
 	{"leader_transfer", (*run).transferLeader},
 	{"replica_move", (*run).moveReplicas},

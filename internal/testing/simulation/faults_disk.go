@@ -167,12 +167,21 @@ func (r *run) canLoseDisk(target *Node) bool {
 			isRepaired = isRepaired && !slices.Contains(r.lostStores, member.Store)
 		}
 	})
-	return r.isInjecting && isRepaired && target.isRunning() && target.opened != nil
+	return r.isInjecting && isRepaired && r.isLogRepaired() && target.isRunning() && target.opened != nil
 }
 
-// loseDisk often arranges the worst case: another node lags, so that the lost disk holds one of only
-// two copies of recent writes, and afterwards the lagging node is the only one that target reaches.
+// loseDisk is changeStoppedDisk for a change after which the store may retire.
 func (r *run) loseDisk(target *Node, changeDisk func()) bool {
+	return r.changeStoppedDisk(target, func() {
+		r.counts["lost_disk"]++
+		r.lostStores = append(r.lostStores, target.Store)
+		changeDisk()
+	})
+}
+
+// changeStoppedDisk often arranges the worst case: another node lags, so that the lost disk holds one of only
+// two copies of recent writes, and afterwards the lagging node is the only one that target reaches.
+func (r *run) changeStoppedDisk(target *Node, changeDisk func()) bool {
 	if !r.canLoseDisk(target) {
 		return false
 	}
@@ -185,9 +194,7 @@ func (r *run) loseDisk(target *Node, changeDisk func()) bool {
 		if !r.canLoseDisk(target) {
 			return
 		}
-		r.logger.Info("losing disk", "process", target.Name)
-		r.counts["lost_disk"]++
-		r.lostStores = append(r.lostStores, target.Store)
+		r.logger.Info("changing disk", "process", target.Name)
 		r.stopNode(target, r.drawChance(0.5), downtime, changeDisk)
 		nodes, pair := r.listProcesses()[:len(r.Nodes)], []*simworld.Process{target.Process, lagging.Process}
 		r.addCuts(cut{endTime: r.World.Now() + downtime + r.World.DrawDuration(0, 2*time.Second)}, func(from, to *simworld.Process) bool {

@@ -68,6 +68,8 @@ type run struct {
 	oldDisks []oldDisk
 	// lostStores holds the stores whose disks were erased, restored or corrupted.
 	lostStores []protocol.StoreID
+	// damagedLogNode is the latest node whose log was damaged.
+	damagedLogNode *Node
 	// expectedStores holds, for each node whose disk is intact, the store that it must recover.
 	expectedStores map[*Node]protocol.StoreID
 }

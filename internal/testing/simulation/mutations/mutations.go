@@ -23,8 +23,8 @@ var mutations = []mutation{
 	},
 	{
 		"ignore_log_error", "internal/replication/multiraft", "io_error,node_kill",
-		`s.checkIO("append to log", w.log.Append(payload...))`,
-		"_ = w.log.Append(payload...)",
+		`s.checkIO("append to log", w.log.Append(manifest, body))`,
+		"_ = w.log.Append(manifest, body)",
 	},
 	{
 		"old_disk_votes", "internal/network/liveness", "old_disk",

@@ -1,0 +1,69 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A floor is a former last position of a log that has lost entries, which it may have acknowledged.
+//
+// Raft keeps a committed entry because each majority has a voter that refuses candidates without it.
+// A replica below its floor refuses the candidates that it would refuse if its log still ended there,
+// itself included. The floor is cleared when the log reaches it in memory: the library then applies the
+// same bound, and no vote takes effect before the log is synced.
+
+// isBefore orders positions as an election does.
+func (p position) isBefore(other position) bool {
+	return p.term < other.term || p.term == other.term && p.index < other.index
+}
+
+func (l *rangeLog) isBelowFloor() bool { return l.durableFloor != position{} }
+
+func (l *rangeLog) clearReachedFloor() {
+	if l.isBelowFloor() && !l.getLastPosition().isBefore(l.durableFloor) {
+		l.durableFloor = position{}
+	}
+}
+
+// recordLoss makes formerLast the durable floor of a replica that is not running. The new term deposes
+// the leader, whose match index for this replica could otherwise commit entries that it lacks.
+func (l *rangeLog) recordLoss(formerLast position) {
+	if l.durableFloor.isBefore(formerLast) {
+		l.durableFloor = formerLast
+	}
+	l.term, l.vote = l.term+1, raft.None
+}
+
+// discardLog empties the log of a replica that is not running, and calls done once the floor that
+// replaces the entries is durable. Only then may the rows of the replica be deleted.
+func (s *Store) discardLog(log *rangeLog, done func()) {
+	log.recordLoss(log.getLastPosition())
+	log.resetTo(position{})
+	log.commit, log.flushedIndex, log.markIndex, log.needsReset = 0, 0, 0, true
+	s.logWriter.addRecord(log, nil)
+	s.logWriter.open.callbacks = append(s.logWriter.open.callbacks, done)
+	s.scheduler.triggerStep()
+}
+
+// clearFloor accepts that the entries below the floor of log may be lost.
+func (s *Store) clearFloor(log *rangeLog) {
+	log.durableFloor = position{}
+	s.logWriter.addRecord(log, nil)
+	s.scheduler.triggerStep()
+}
+
+// refusesCandidate reports whether message asks for a vote or pre-vote for a log that is below the floor.
+func (l *rangeLog) refusesCandidate(message *raftpb.Message) bool {
+	isRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
+	return isRequest && position{message.GetIndex(), message.GetLogTerm()}.isBefore(l.durableFloor)
+}
+
+// CountReplicasBelowFloor returns the number of replicas that have yet to regain lost entries.
+func (s *Store) CountReplicasBelowFloor() (replicaCount int) {
+	for _, log := range s.logs {
+		if log.isBelowFloor() {
+			replicaCount++
+		}
+	}
+	return replicaCount
+}
