@@ -20,7 +20,6 @@ import (
 )
 
 const (
-	maxResponseBytes = 256 << 20
 	// flowControlBytes is the HTTP/2 window. A fixed window disables gRPC's bandwidth probes.
 	flowControlBytes = 8 << 20
 	// tickInterval is the resolution of deadlines, retry delays and silence detection.
@@ -107,7 +106,7 @@ func getDialOptions(options *Options) ([]grpc.DialOption, error) {
 	}
 	dialOptions := []grpc.DialOption{
 		grpc.WithTransportCredentials(credentials.NewTLS(tlsSettings)),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(kaldenv1.Codec{}), grpc.MaxCallRecvMsgSize(maxResponseBytes)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(kaldenv1.Codec{})),
 		grpc.WithStaticConnWindowSize(4 * flowControlBytes),
 		grpc.WithStaticStreamWindowSize(flowControlBytes),
 		grpc.WithDisableServiceConfig(),

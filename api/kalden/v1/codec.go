@@ -19,7 +19,6 @@ var messageBuffers = mem.NewTieredBufferPool(4<<10, 16<<10, 32<<10, 64<<10, 128<
 type generatedMessage interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
-	UnmarshalVT(data []byte) error
 }
 
 // Name implements encoding.CodecV2.
@@ -38,7 +37,7 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 
 // Unmarshal implements encoding.CodecV2. Messages of other packages use the standard codec.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
-	message, ok := value.(generatedMessage)
+	message, ok := value.(interface{ UnmarshalVT(data []byte) error })
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, value)
 	}

@@ -16,9 +16,10 @@ func NewNotAttemptedResult(identity, requestKey string, reason kaldenv1.Reason, 
 }
 
 // newRejection takes a requestKey that has not passed validation. Invalid UTF-8 in it would make
-// the whole response, with the other results of its batch, undecodable.
+// the whole response, with the other results of its batch, undecodable. So would its length; a key
+// that is cut is still too long to be valid.
 func newRejection(identity, requestKey string, outcome kaldenv1.Outcome, reason kaldenv1.Reason, message string) *kaldenv1.TransferResult {
-	return &kaldenv1.TransferResult{Identity: identity, RequestKey: strings.ToValidUTF8(requestKey, "?"), Outcome: outcome, Reason: reason, Message: message}
+	return &kaldenv1.TransferResult{Identity: identity, RequestKey: strings.ToValidUTF8(requestKey[:min(len(requestKey), maxQuotedLength)], "?"), Outcome: outcome, Reason: reason, Message: message}
 }
 
 // convertResult derives a final result only from stored fields, so that a replay, a lookup and a

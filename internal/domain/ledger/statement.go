@@ -48,7 +48,7 @@ func newStatementQuery(request *kaldenv1.ListEntriesRequest) (query txn.Statemen
 		return query, err
 	}
 	if request.PageSize < 0 || request.PageSize > MaxPageSize {
-		return query, newFieldError("page_size=%d must be 1 to %d, or 0 for %d", request.PageSize, MaxPageSize, defaultPageSize)
+		return query, newFieldError("page_size=%d must be 1 to %d, or 0 for %d", request.PageSize, MaxPageSize, DefaultPageSize)
 	}
 	if err := cmp.Or(ValidateTimestamp("min_timestamp", request.MinTimestamp), ValidateTimestamp("max_timestamp", request.MaxTimestamp)); err != nil {
 		return query, err
@@ -61,7 +61,7 @@ func newStatementQuery(request *kaldenv1.ListEntriesRequest) (query txn.Statemen
 		MinTimestamp: request.MinTimestamp,
 		MaxTimestamp: request.MaxTimestamp,
 		IsDescending: request.Descending,
-		Limit:        cmp.Or(int(request.PageSize), defaultPageSize),
+		Limit:        cmp.Or(int(request.PageSize), DefaultPageSize),
 	}
 	if request.PageToken != "" && !decodePageToken(request, &query) {
 		return query, newPageTokenError(request)

@@ -20,8 +20,9 @@ const (
 	MaxPostingCount = 128
 	// MaxPageSize is the largest number of entries in a statement page.
 	MaxPageSize = 1000
+	// DefaultPageSize applies to a page_size of 0.
+	DefaultPageSize = 100
 
-	defaultPageSize     = 100
 	maxAccountIDLength  = 64
 	maxRequestKeyLength = 128
 	maxReferenceLength  = 140

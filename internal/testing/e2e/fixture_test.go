@@ -53,6 +53,8 @@ func TestAPI(t *testing.T) {
 	t.Run("client calls", func(t *testing.T) { testLedgerCalls(t.Context(), t, "client", openClient(t, f.admin).Ledger) })
 	t.Run("stream", f.testStream)
 	t.Run("slow reader", f.testSlowReader)
+	t.Run("response sizes", f.testResponseSizes)
+	t.Run("memory share", f.testMemoryShare)
 	t.Run("roles", f.testRoles)
 	t.Run("client certificate", f.testClientCertificate)
 	t.Run("metrics", f.testMetrics)

@@ -1,9 +1,7 @@
 package apiserver
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -21,8 +19,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/kalden/kalden/api"
-	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/console"
 	"github.com/kalden/kalden/internal/server/gateway/admission"
@@ -30,20 +26,17 @@ import (
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
-const (
-	// messageTimeout bounds reading one request and writing one response.
-	messageTimeout = 30 * time.Second
-	// bodyChunkBytes is the unit in which a body is charged to the request budget as it arrives.
-	bodyChunkBytes = 256 << 10
-	// maxDiscardedBytes is how much of an oversized body is read before the error is sent.
-	maxDiscardedBytes = 4 * maxRequestBytes
-)
+// messageTimeout bounds reading one request and writing one response.
+const messageTimeout = 30 * time.Second
 
 // httpAPI serves the HTTP/JSON mapping and the operational endpoints. It is also the connection
 // through which grpc-gateway calls the gRPC handlers in this process.
 type httpAPI struct {
 	*Server
-	marshaler runtime.Marshaler
+	marshaler        runtime.Marshaler
+	isRefusingWrites func() bool
+	// methodsByRoute maps a result of getHTTPRoute to the full method name.
+	methodsByRoute map[string]string
 	// handlers maps a full method name to a function that decodes the request and calls the method.
 	handlers map[string]func(ctx context.Context, decode func(any) error) (any, error)
 }
@@ -51,9 +44,13 @@ type httpAPI struct {
 type httpRequestKey struct{}
 
 func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
-	h := &httpAPI{Server: s, marshaler: newJSONMarshaler(), handlers: map[string]func(context.Context, func(any) error) (any, error){}}
+	h := &httpAPI{
+		Server: s, marshaler: newJSONMarshaler(), isRefusingWrites: s.writes.IsRefusing,
+		methodsByRoute: map[string]string{}, handlers: map[string]func(context.Context, func(any) error) (any, error){},
+	}
 	calls := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, h.marshaler),
+		runtime.WithMiddlewares(h.admitRequest),
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithForwardResponseOption(writeResponseHeader),
 		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, request *http.Request, err error) {
@@ -65,8 +62,15 @@ func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
 	)
 	for _, registered := range services {
 		for _, method := range registered.descriptor.Methods {
-			h.handlers["/"+registered.descriptor.ServiceName+"/"+method.MethodName] = func(ctx context.Context, decode func(any) error) (any, error) {
-				return method.Handler(registered.implementation, ctx, decode, s.interceptUnary)
+			route, err := getHTTPRoute(registered.descriptor.ServiceName, method.MethodName)
+			if err != nil {
+				return nil, err
+			}
+			fullName := "/" + registered.descriptor.ServiceName + "/" + method.MethodName
+			h.methodsByRoute[route] = fullName
+			h.handlers[fullName] = func(ctx context.Context, decode func(any) error) (any, error) {
+				call := &unaryCall{Server: s, reservation: ctx.Value(reservationKey{}).(*admission.Reservation)}
+				return method.Handler(registered.implementation, ctx, decode, call.interceptCall)
 			}
 		}
 		if err := registered.registerHTTP(calls, h); err != nil {
@@ -76,7 +80,7 @@ func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
 
 	mux := http.NewServeMux()
 	// A browser that holds a client certificate for the console also presents it for other sites' forms.
-	mux.Handle("/v1/", http.NewCrossOriginProtection().Handler(h.requireCredential(authentication.AnyRole, h.bufferBody(h.refuseBatches(s.writes.IsRefusing, calls)))))
+	mux.Handle("/v1/", http.NewCrossOriginProtection().Handler(h.requireCredential(authentication.AnyRole, calls)))
 	mux.Handle("GET "+console.Path, console.NewHandler())
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
 	mux.HandleFunc("GET /openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
@@ -85,7 +89,7 @@ func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
 	})
 	mux.HandleFunc("GET /healthz", h.newProbe(func() error { return nil }))
 	mux.HandleFunc("GET /readyz", h.requireCredentialsFile(h.newProbe(s.checkReadiness)))
-	mux.Handle("GET /metrics", h.requireCredential(authentication.AnyRole, promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{})))
+	mux.Handle("GET /metrics", h.requireCredential(authentication.AnyRole, h.reserveReport(promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))))
 	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace} {
 		mux.Handle("/debug/pprof/"+name, h.requireCredential(config.RoleAdmin, handler))
 	}
@@ -131,56 +135,6 @@ func (h *httpAPI) requireCredential(role config.Role, next http.Handler) http.Ha
 			return
 		}
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, httpRequestKey{}, request)))
-	})
-}
-
-// bufferBody reads the request body within the size limit and the request budget.
-func (h *httpAPI) bufferBody(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		var body bytes.Buffer
-		var chargedBytes int64
-		defer func() { h.requestBudget.Release(chargedBytes) }()
-		for {
-			byteCount, err := io.CopyN(&body, request.Body, bodyChunkBytes)
-			switch {
-			case max(int64(body.Len()), request.ContentLength) > maxRequestBytes:
-				// Clients lose a response that arrives while they are still sending.
-				_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
-				err = status.Errorf(codes.InvalidArgument, "the request body exceeds the limit of %d bytes; send smaller batches", maxRequestBytes)
-			case err != nil && !errors.Is(err, io.EOF):
-				// An incomplete body is not an invalid one: the caller may send it again.
-				err = errIncompleteBody
-			case !h.requestBudget.TryAcquire(byteCount):
-				err = admission.ErrOverloaded
-			default:
-				chargedBytes += byteCount
-			}
-			if errors.Is(err, io.EOF) {
-				request.Body = io.NopCloser(&body)
-				next.ServeHTTP(writer, request)
-				return
-			} else if err != nil {
-				h.writeError(writer, request, err)
-				return
-			}
-		}
-	})
-}
-
-// refuseBatches refuses a batch of transfers as a whole while writes are refused. Decoding its items
-// and encoding their results would cost about a fifth of the CPU time of executing them.
-func (h *httpAPI) refuseBatches(isRefusing func() bool, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method != http.MethodPost || request.URL.Path != "/v1/transfers:batch" || !isRefusing() {
-			next.ServeHTTP(writer, request)
-			return
-		}
-		body, _ := io.ReadAll(request.Body) // bufferBody has put it in memory.
-		for range min(bytes.Count(body, []byte(`"postings"`)), ledger.MaxBatchSize) {
-			h.metrics.recordTransfer(kaldenv1.Outcome_NOT_ATTEMPTED, 0)
-		}
-		h.metrics.recordCall(kaldenv1.Ledger_BatchPostTransfers_FullMethodName, codes.ResourceExhausted, 0)
-		h.writeError(writer, request, admission.ErrOverloaded)
 	})
 }
 

@@ -46,6 +46,8 @@ type item struct {
 	// id and arrivalTime are set for the items of a stream.
 	id          uint64
 	arrivalTime time.Duration
+	// reservedBytes is the memory that a stream frees with the item, and resultBytes the part of it for a large result.
+	reservedBytes, resultBytes int
 }
 
 // GetCost implements admission.Item.

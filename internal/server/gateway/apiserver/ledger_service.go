@@ -10,8 +10,9 @@ import (
 	"github.com/kalden/kalden/internal/server/gateway/authentication"
 )
 
-// ledgerRoles omits the streams: each of their items needs the role of the equivalent unary call.
+// Each item of a stream needs the role of the equivalent unary call.
 var ledgerRoles = map[string]config.Role{
+	kaldenv1.Ledger_StreamReads_FullMethodName:        authentication.AnyRole,
 	kaldenv1.Ledger_OpenAccount_FullMethodName:        config.RolePost,
 	kaldenv1.Ledger_BatchOpenAccounts_FullMethodName:  config.RolePost,
 	kaldenv1.Ledger_PostTransfer_FullMethodName:       config.RolePost,

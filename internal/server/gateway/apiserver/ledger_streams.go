@@ -2,7 +2,6 @@ package apiserver
 
 import (
 	"cmp"
-	"context"
 	"time"
 
 	"google.golang.org/grpc"
@@ -19,17 +18,11 @@ import (
 
 func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.StreamTransfersRequest, kaldenv1.StreamTransfersResponse]) error {
 	stream := &itemStream{server: l.Server, queue: l.writes}
-	stream.receiveItems = func() ([]item, error) {
-		message, err := rpc.Recv()
+	stream.receiveItems = func() ([]item, int, error) {
+		message := &kaldenv1.StreamTransfersRequest{}
+		credential, decodedBytes, err := stream.receiveStreamMessage(rpc.Context(), message, kaldenv1.Ledger_PostTransfer_FullMethodName)
 		if err != nil {
-			return nil, err
-		}
-		credential, err := l.checkStreamMessage(rpc.Context(), message, len(message.Items))
-		if err != nil {
-			return nil, err
-		}
-		if err := l.authorizeMethod(credential, kaldenv1.Ledger_PostTransfer_FullMethodName); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		now, refusal := l.core.Loop.Now(), stream.getRefusal()
 		items := make([]item, len(message.Items))
@@ -39,11 +32,12 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 				items[index].err, items[index].requestKey = refusal, received.Transfer.GetRequestKey()
 			} else {
 				items[index].setTransfer(credential.Identity, received.Transfer)
+				items[index].reservedBytes = estimateCallBytes(received.Transfer)
 			}
 		}
-		return items, nil
+		return items, decodedBytes, nil
 	}
-	stream.sendItems = func(items []*item) error {
+	stream.buildResponse = func(items []*item) apiMessage {
 		now := l.core.Loop.Now()
 		results := make([]kaldenv1.TransferItemResult, len(items))
 		message := &kaldenv1.StreamTransfersResponse{Results: make([]*kaldenv1.TransferItemResult, len(items))}
@@ -56,21 +50,18 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 			results[index].ItemId, results[index].Result = finished.id, result
 			message.Results[index] = &results[index]
 		}
-		return rpc.Send(message)
+		return message
 	}
-	return stream.serveItems(rpc.Context())
+	return stream.serveItems(rpc)
 }
 
 func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.StreamReadsRequest, kaldenv1.StreamReadsResponse]) error {
 	stream := &itemStream{server: l.Server, queue: l.reads}
-	stream.receiveItems = func() ([]item, error) {
-		message, err := rpc.Recv()
+	stream.receiveItems = func() ([]item, int, error) {
+		message := &kaldenv1.StreamReadsRequest{}
+		credential, decodedBytes, err := stream.receiveStreamMessage(rpc.Context(), message, kaldenv1.Ledger_StreamReads_FullMethodName)
 		if err != nil {
-			return nil, err
-		}
-		credential, err := l.checkStreamMessage(rpc.Context(), message, len(message.Items))
-		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		now, refusal := l.core.Loop.Now(), stream.getRefusal()
 		items := make([]item, len(message.Items))
@@ -79,11 +70,12 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 			request, err := l.checkReadItem(credential, received)
 			if items[index].err = cmp.Or(err, refusal); items[index].err == nil {
 				items[index].setRequest(credential.Identity, request)
+				items[index].reservedBytes, items[index].resultBytes = estimateCallBytes(request), estimateResultBytes(request)
 			}
 		}
-		return items, nil
+		return items, decodedBytes, nil
 	}
-	stream.sendItems = func(items []*item) error {
+	stream.buildResponse = func(items []*item) apiMessage {
 		now := l.core.Loop.Now()
 		results := make([]kaldenv1.ReadItemResult, len(items))
 		message := &kaldenv1.StreamReadsResponse{Results: make([]*kaldenv1.ReadItemResult, len(items))}
@@ -96,20 +88,9 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 			results[index].ItemId = finished.id
 			message.Results[index] = &results[index]
 		}
-		return rpc.Send(message)
+		return message
 	}
-	return stream.serveItems(rpc.Context())
-}
-
-// checkStreamMessage returns the stream's credential as it is now, so revocation and changed roles
-// apply to open streams.
-func (s *Server) checkStreamMessage(ctx context.Context, message proto.Message, itemCount int) (*config.Credential, error) {
-	if err := cmp.Or(ledger.ValidateBatchSize("items", itemCount), checkFields(message)); err != nil {
-		return nil, err
-	}
-	caller := authentication.GetCaller(ctx)
-	getConnection(ctx).socket.RecordUse(caller.Identity)
-	return caller.FindCredential()
+	return stream.serveItems(rpc)
 }
 
 func (i *item) setStreamFields(id uint64, timeoutMilliseconds uint32, now time.Duration) {

@@ -14,10 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
@@ -37,6 +34,8 @@ const (
 	secondaryCommitDelay = 50 * time.Millisecond
 	// flowControlBytes is the HTTP/2 window of a gRPC stream. A fixed window disables bandwidth probes.
 	flowControlBytes = 1 << 20
+	// maxCallsPerConnection also bounds the finished gRPC calls whose responses a client has not read.
+	maxCallsPerConnection = 1 << 14
 	// From busyCost in flight on, the loop's batches are intervalPerCost times that cost apart, up to
 	// maxBatchInterval. Fewer frames then reach the nodes (journal/latency.md).
 	busyCost         = 1024
@@ -46,12 +45,12 @@ const (
 
 // Server is the state that the handlers share.
 type Server struct {
-	credentials   *config.Credentials
-	roles         map[string]config.Role
-	metrics       *metrics
-	requestBudget *semaphore.Weighted
-	isDraining    atomic.Bool
-	admin         *admin.Service
+	credentials *config.Credentials
+	roles       map[string]config.Role
+	metrics     *metrics
+	memory      *admission.MemoryBudget
+	isDraining  atomic.Bool
+	admin       *admin.Service
 
 	// These fields are used only on the loop. Writes and reads are admitted separately: reads wait
 	// for locks and are cheaper, so neither says anything about the capacity for the other.
@@ -73,15 +72,16 @@ type Options struct {
 // New returns a Server. Call it before the loop runs.
 func New(options Options) *Server {
 	s := &Server{
-		credentials:   options.Credentials,
-		roles:         map[string]config.Role{},
-		metrics:       newMetrics(options.Registry),
-		requestBudget: semaphore.NewWeighted(requestBudgetBytes),
-		core:          options.Core,
+		credentials: options.Credentials,
+		roles:       map[string]config.Role{},
+		metrics:     newMetrics(options.Registry),
+		memory:      admission.NewMemoryBudget(memoryBudgetBytes),
+		core:        options.Core,
 	}
 	s.admin = admin.NewService(s.core, options.Settings, s)
 	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing)
 	s.adaptBatchInterval(options.Loop)
+	s.memory.PublishMetrics(options.Registry)
 	s.writes.PublishMetrics(options.Registry, "writes")
 	s.reads.PublishMetrics(options.Registry, "reads")
 	options.Registry.MustRegister(admin.StatusCollector{Service: s.admin, Credentials: s.credentials, CheckReadiness: s.checkReadiness})
@@ -104,7 +104,7 @@ func (s *Server) ServeAPI(ctx context.Context, listener net.Listener, apiTLS *tl
 	services := s.listServices()
 	grpcServer := s.newGRPCServer()
 	for _, registered := range services {
-		grpcServer.RegisterService(registered.descriptor, registered.implementation)
+		grpcServer.RegisterService(s.wrapUnaryMethods(*registered.descriptor), registered.implementation)
 		maps.Copy(s.roles, registered.roles)
 	}
 	handler, err := s.newHTTPHandler(services)
@@ -140,9 +140,9 @@ func (s *Server) newGRPCServer() *grpc.Server {
 	return grpc.NewServer(
 		grpc.Creds(establishedTLS{credentials.NewTLS(nil)}),
 		grpc.InTapHandle(s.authenticateGRPC),
-		grpc.UnaryInterceptor(s.interceptUnary),
-		grpc.ForceServerCodecV2(kaldenv1.Codec{}),
-		grpc.MaxRecvMsgSize(maxRequestBytes),
+		grpc.ForceServerCodecV2(encodedResponseCodec{}),
+		grpc.MaxSendMsgSize(maxResponseBytes),
+		grpc.MaxConcurrentStreams(maxCallsPerConnection),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.StaticStreamWindowSize(flowControlBytes),
 		grpc.StaticConnWindowSize(8*flowControlBytes),

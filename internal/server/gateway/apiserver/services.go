@@ -43,6 +43,16 @@ func newService[Client any](
 	}}
 }
 
+// authorizeCaller checks the caller of ctx against its current credential. A client decides how long
+// after the header its request arrives, so the check of the header does not suffice.
+func (s *Server) authorizeCaller(ctx context.Context, method string) (*config.Credential, error) {
+	credential, err := authentication.GetCaller(ctx).FindCredential()
+	if err != nil {
+		return nil, err
+	}
+	return credential, s.authorizeMethod(credential, method)
+}
+
 // authorizeMethod checks that credential has the role of method. A method without a role is denied.
 func (s *Server) authorizeMethod(credential *config.Credential, method string) error {
 	role, isListed := s.roles[method]
@@ -64,8 +74,15 @@ func (s *Server) authenticateCaller(ctx context.Context, authorization []string)
 	return ctx, nil
 }
 
-// authenticateGRPC is a tap.ServerInHandle.
+// authenticateGRPC is a tap.ServerInHandle. It refuses a call before gRPC buffers any of its messages.
 func (s *Server) authenticateGRPC(ctx context.Context, info *tap.Info) (context.Context, error) {
 	client, _ := peer.FromContext(ctx)
-	return s.authenticateCaller(storeConnection(ctx, client.AuthInfo.(*apiConnection)), info.Header.Get("authorization"))
+	ctx, err := s.authenticateCaller(storeConnection(ctx, client.AuthInfo.(*apiConnection)), info.Header.Get("authorization"))
+	// gRPC refuses an unknown method, and StreamTransfers needs its role from its first message on.
+	if _, isListed := s.roles[info.FullMethodName]; err == nil && isListed {
+		if err = s.authorizeMethod(authentication.GetCaller(ctx).Credential, info.FullMethodName); err != nil {
+			s.metrics.recordCall(info.FullMethodName, status.Code(err), 0)
+		}
+	}
+	return ctx, err
 }

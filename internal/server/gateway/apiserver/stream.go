@@ -1,16 +1,15 @@
 package apiserver
 
 import (
-	"context"
 	"errors"
 	"io"
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/server/gateway/admission"
 	"github.com/kalden/kalden/internal/server/gateway/authentication"
 )
@@ -18,40 +17,53 @@ import (
 const (
 	// heartbeatInterval is the longest time for which a stream sends nothing.
 	heartbeatInterval = 50 * time.Millisecond
-	// A stream is not read while its items without a sent result cost more than maxUnsentCost. It
-	// exceeds what admission control holds, so only a client that does not read its results reaches it.
-	maxUnsentCost = admission.MaxQueuedCost + admission.MaxInFlightCost
-	// maxMessageCost keeps a response below the 4 MiB that gRPC clients accept by default.
-	maxMessageCost = 1024
+	// A stream starts no item while its unread results, with the largest possible results of its
+	// unfinished reads, exceed maxBacklogBytes.
+	maxBacklogBytes = 64 << 20
+	// maxUnansweredCount exceeds what admission control holds, so only a client that sends faster
+	// than refusals are encoded reaches it.
+	maxUnansweredCount = admission.MaxQueuedCost + admission.MaxInFlightCost
+	// A response ends with the item at which its estimated size reaches targetMessageBytes. With the
+	// largest result, that stays below maxResponseBytes.
+	targetMessageBytes = 1 << 20
+	// queuedMessageBytes is the memory of a queued response in addition to its encoding.
+	queuedMessageBytes = 64
 )
 
-var errStreamDrained = status.Error(codes.Aborted, "the gateway is shutting down; items without a result were not attempted")
+var (
+	errStreamDrained     = status.Error(codes.Aborted, "the gateway is shutting down; items without a result were not attempted")
+	errStreamOutOfMemory = status.Error(codes.Aborted, status.Convert(admission.ErrMemoryExhausted).Message()+"; items without a result were not attempted")
+)
 
 // itemStream serves one streaming call. A receiver goroutine posts each message to the loop as one
 // job; the loop hands over the items that one of its batches finished; the handler's goroutine
-// sends them. The loop never waits for either goroutine.
+// encodes them; a writer goroutine sends them. The loop never waits for a goroutine, and encoding
+// never waits for the client, so an unread result takes only its encoded size.
 //
 // Unless the connection fails, the stream ends only after every started item has been answered.
 // Clients rely on this: items without a result were not attempted.
 type itemStream struct {
 	server *Server
 	queue  *admission.Queue[*item]
-	// receiveItems returns the items of the next message. If getRefusal gives an error, it only sets
-	// that on them. sendItems sends results as one message.
-	receiveItems func() ([]item, error)
-	sendItems    func([]*item) error
+	// receiveItems returns the items of the next message, and the bytes that receiveMessage left
+	// reserved. If getRefusal gives an error, it only sets that on the items.
+	receiveItems  func() (items []item, decodedBytes int, err error)
+	buildResponse func([]*item) apiMessage
+	reservation   *admission.Reservation
 
 	// finishedOnLoop belongs to the loop.
-	finishedOnLoop []*item
-	senderWakeup   chan struct{}
-	receiverWakeup chan struct{}
+	finishedOnLoop                              []*item
+	encoderWakeup, writerWakeup, receiverWakeup chan struct{}
 
 	mutex    sync.Mutex
 	finished []*item
-	// unsentCount and unsentCost cover the items received whose results have not been sent.
-	unsentCount int
-	unsentCost  int
-	// Once isEnding is set no item starts, and the stream ends with endErr when none is unsent.
+	// responses are encoded. The first stays in the list while it is being sent.
+	responses [][]byte
+	// unansweredCount counts the submitted items whose results are not encoded.
+	unansweredCount int
+	// backlogBytes is the size of responses and the resultBytes of the unanswered items.
+	backlogBytes int
+	// Once isEnding is set no item starts, and the stream ends with endErr when every result is sent.
 	isEnding bool
 	endErr   error
 }
@@ -63,16 +75,27 @@ func signalWakeup(wakeup chan struct{}) {
 	}
 }
 
-func (t *itemStream) serveItems(ctx context.Context) error {
-	t.senderWakeup, t.receiverWakeup = make(chan struct{}, 1), make(chan struct{}, 1)
+func (t *itemStream) serveItems(rpc grpc.ServerStream) error {
+	ctx := rpc.Context()
+	t.reservation = t.server.newReservation(ctx)
+	defer t.reservation.Release()
+	if t.reservation.ReserveBytes(streamOverheadBytes) != nil {
+		return errStreamOutOfMemory
+	}
+	t.encoderWakeup, t.writerWakeup, t.receiverWakeup = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	t.server.metrics.streamCount.Inc()
 	defer t.server.metrics.streamCount.Dec()
+	go t.writeResponses(rpc)
 	go func() {
-		if err := t.receiveJobs(ctx); errors.Is(err, io.EOF) {
+		switch err := t.receiveJobs(ctx); {
+		case errors.Is(err, io.EOF):
 			t.beginEnding(nil)
-		} else {
+		case errors.Is(err, admission.ErrMemoryExhausted):
+			t.beginEnding(errStreamOutOfMemory)
+		default:
 			t.beginEnding(err)
 		}
+		discardMessages(ctx)
 	}()
 	heartbeat := time.NewTimer(0)
 	defer heartbeat.Stop()
@@ -80,7 +103,7 @@ func (t *itemStream) serveItems(ctx context.Context) error {
 	for {
 		isHeartbeatDue := false
 		select {
-		case <-t.senderWakeup:
+		case <-t.encoderWakeup:
 		case <-heartbeat.C:
 			isHeartbeatDue = true
 		case <-ctx.Done():
@@ -95,19 +118,20 @@ func (t *itemStream) serveItems(ctx context.Context) error {
 		}
 		t.mutex.Lock()
 		batch, t.finished = t.finished, batch[:0]
-		t.mutex.Unlock()
-		if len(batch) > 0 || isHeartbeatDue {
-			if err := t.sendBatch(batch); err != nil {
-				return err
-			}
-			clear(batch)
-			heartbeat.Reset(heartbeatInterval)
-		}
-		t.mutex.Lock()
-		hasEnded, endErr := t.isEnding && t.unsentCount == 0, t.endErr
+		isWriterIdle := len(t.responses) == 0
+		hasEnded, endErr := t.isEnding && t.unansweredCount == 0 && isWriterIdle, t.endErr
 		t.mutex.Unlock()
 		if hasEnded {
 			return endErr
+		}
+		if len(batch) > 0 || isHeartbeatDue {
+			heartbeat.Reset(heartbeatInterval)
+		}
+		if len(batch) > 0 || isHeartbeatDue && isWriterIdle {
+			if err := t.encodeBatch(batch); err != nil {
+				return err
+			}
+			clear(batch)
 		}
 	}
 }
@@ -117,99 +141,71 @@ func (t *itemStream) beginEnding(err error) {
 	defer t.mutex.Unlock()
 	if !t.isEnding {
 		t.isEnding, t.endErr = true, err
-		signalWakeup(t.senderWakeup)
+		signalWakeup(t.encoderWakeup)
 	}
 }
 
-// sendBatch sends at least one message; an empty one is a heartbeat.
-func (t *itemStream) sendBatch(batch []*item) error {
+// encodeBatch queues at least one response; an empty one is a heartbeat.
+func (t *itemStream) encodeBatch(batch []*item) error {
 	for {
-		count, cost := 0, 0
-		for ; count < len(batch) && cost < maxMessageCost; count++ {
-			cost += batch[count].cost
+		var count, resultBytes, reservedBytes int
+		for ; count < len(batch) && count*itemBytes+resultBytes < targetMessageBytes; count++ {
+			resultBytes += batch[count].resultBytes
+			reservedBytes += batch[count].reservedBytes
 		}
-		if err := t.sendItems(batch[:count]); err != nil {
+		encoded, err := t.buildResponse(batch[:count]).MarshalVT()
+		if err != nil {
 			return err
 		}
+		// The items of a message share an allocation, which lives until the last one has finished.
+		for _, answered := range batch[:count] {
+			answered.call, answered.err, answered.requestKey = nil, nil, ""
+		}
+		t.reservation.AdjustBytes(len(encoded) + queuedMessageBytes - reservedBytes)
 		t.mutex.Lock()
-		t.unsentCount -= count
-		t.unsentCost -= cost
+		t.unansweredCount -= count
+		t.backlogBytes += len(encoded) - resultBytes
+		t.responses = append(t.responses, encoded)
 		t.mutex.Unlock()
 		signalWakeup(t.receiverWakeup)
+		signalWakeup(t.writerWakeup)
 		if batch = batch[count:]; len(batch) == 0 {
 			return nil
 		}
 	}
 }
 
-func (t *itemStream) receiveJobs(ctx context.Context) error {
-	loop := t.server.core.Loop
-	scheduleHandover := eventloop.NewTrigger(loop, func() {
-		t.handOverItems(t.finishedOnLoop)
-		eventloop.ExpediteGoroutine()
-		clear(t.finishedOnLoop)
-		t.finishedOnLoop = t.finishedOnLoop[:0]
-	})
-	start := func(started *item, done func()) { started.startCall(t.server.core.Ledger, done) }
-	finish := func(ended *item, refusal error) {
-		ended.setRefusal(refusal)
-		t.finishedOnLoop = append(t.finishedOnLoop, ended)
-		scheduleHandover()
-	}
-	for {
-		items, err := t.receiveItems()
-		if err != nil {
-			return err
-		}
-		submitted := &admission.Job[*item]{Items: make([]*item, len(items)), Start: start, Finish: finish, ArrivalTime: loop.Now()}
-		cost, hasCall := 0, false
-		for index := range items {
-			submitted.Items[index] = &items[index]
-			cost += items[index].cost
-			hasCall = hasCall || items[index].call != nil
+func (t *itemStream) writeResponses(rpc grpc.ServerStream) {
+	for ctx := rpc.Context(); ; {
+		select {
+		case <-t.writerWakeup:
+		case <-ctx.Done():
+			return
 		}
 		t.mutex.Lock()
-		t.unsentCount += len(items)
-		t.unsentCost += cost
-		isEnding := t.isEnding
+		for len(t.responses) > 0 {
+			encoded := t.responses[0]
+			t.mutex.Unlock()
+			response := t.server.reserveResponse(ctx, encoded)
+			t.reservation.AdjustBytes(-len(encoded) - queuedMessageBytes)
+			if rpc.SendMsg(response) != nil {
+				return // gRPC has ended the call, and with it ctx.
+			}
+			t.mutex.Lock()
+			t.responses[0], t.responses = nil, t.responses[1:]
+			t.backlogBytes -= len(encoded)
+			signalWakeup(t.receiverWakeup)
+		}
+		if t.isEnding {
+			signalWakeup(t.encoderWakeup)
+		}
 		t.mutex.Unlock()
-		if isEnding || !hasCall {
-			// An ending stream answers at once, so that its client can use another gateway while
-			// earlier items finish. An item without a call keeps the error that it has.
-			for _, refused := range submitted.Items {
-				refused.setRefusal(errShuttingDown)
-			}
-			t.handOverItems(submitted.Items)
-		} else {
-			loop.Post(func() { t.queue.SubmitJob(submitted) })
-		}
-		for t.isBacklogged() {
-			select {
-			case <-t.receiverWakeup:
-			case <-ctx.Done():
-				return status.FromContextError(ctx.Err()).Err()
-			}
-		}
 	}
-}
-
-// getRefusal returns the error for items that arrive now, or nil if they may be admitted.
-func (t *itemStream) getRefusal() error {
-	if t.queue.IsRefusing() {
-		return admission.ErrOverloaded
-	}
-	return nil
-}
-
-func (t *itemStream) isBacklogged() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.unsentCost > maxUnsentCost
 }
 
 func (t *itemStream) handOverItems(items []*item) {
 	t.mutex.Lock()
 	t.finished = append(t.finished, items...)
 	t.mutex.Unlock()
-	signalWakeup(t.senderWakeup)
+	signalWakeup(t.encoderWakeup)
 }

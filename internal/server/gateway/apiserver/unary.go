@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -17,43 +18,43 @@ import (
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
-const (
-	// maxTimeout caps a caller's deadline, so that sums of durations cannot overflow.
-	maxTimeout = 24 * time.Hour
-	// maxRequestBytes limits an HTTP body or a gRPC message. It leaves 3,300 bytes for each item of
-	// a full batch.
-	maxRequestBytes = 32 << 20
-	// requestBudgetBytes bounds the requests of all unfinished unary calls. Each also counts
-	// callOverheadBytes, for its goroutine and buffers.
-	requestBudgetBytes = 512 << 20
-	callOverheadBytes  = 8 << 10
-)
+// maxTimeout caps a caller's deadline, so that sums of durations cannot overflow.
+const maxTimeout = 24 * time.Hour
 
-// interceptUnary runs before every unary handler, for gRPC and HTTP alike.
-func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+// unaryCall is one call over gRPC or HTTP.
+type unaryCall struct {
+	*Server
+	// reservation covers the request. The protocol releases it.
+	reservation *admission.Reservation
+	// receiveErr is why the request was not decoded.
+	receiveErr error
+}
+
+// interceptCall runs before every unary handler.
+func (c *unaryCall) interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	startTime := time.Now()
-	response, err := s.executeUnary(ctx, request.(proto.Message), info.FullMethod, handler)
-	s.metrics.recordCall(info.FullMethod, status.Code(err), time.Since(startTime))
+	response, err := c.executeCall(ctx, request.(proto.Message), info.FullMethod, handler)
+	c.metrics.recordCall(info.FullMethod, status.Code(err), time.Since(startTime))
 	return response, err
 }
 
-func (s *Server) executeUnary(ctx context.Context, request proto.Message, method string, handler grpc.UnaryHandler) (any, error) {
-	if err := s.authorizeMethod(authentication.GetCaller(ctx).Credential, method); err != nil {
+func (c *unaryCall) executeCall(ctx context.Context, request proto.Message, method string, handler grpc.UnaryHandler) (any, error) {
+	if _, err := c.authorizeCaller(ctx, method); err != nil {
 		return nil, err
 	}
-	byteCount := int64(proto.Size(request) + callOverheadBytes)
-	err := checkFields(request)
-	if err == nil && !s.requestBudget.TryAcquire(byteCount) {
-		err = admission.ErrOverloaded
+	err := cmp.Or(c.receiveErr, checkFields(request))
+	if err == nil {
+		err = c.reservation.ReserveBytes(estimateCallBytes(request) + resultBytesByRole[c.roles[method]])
 	}
-	if transfer, isTransfer := request.(*kaldenv1.TransferRequest); isTransfer && err != nil {
+	// A message above maxRequestBytes keeps its status: as a result it would be OVERLOADED, which invites a retry.
+	isOversized := status.Code(err) == codes.ResourceExhausted && !errors.Is(err, admission.ErrMemoryExhausted)
+	if transfer, isTransfer := request.(*kaldenv1.TransferRequest); isTransfer && err != nil && !isOversized {
 		result := buildTransferFailure(authentication.GetCaller(ctx).Identity, transfer.RequestKey, err)
-		s.metrics.recordTransfer(result.Outcome, 0)
+		c.metrics.recordTransfer(result.Outcome, 0)
 		return result, nil
 	} else if err != nil {
 		return nil, err
 	}
-	defer s.requestBudget.Release(byteCount)
 
 	timeout := core.DefaultTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -67,7 +68,10 @@ func (s *Server) executeUnary(ctx context.Context, request proto.Message, method
 
 // convertError gives a handler's error its gRPC status.
 func convertError(err error) error {
-	if _, hasStatus := status.FromError(err); hasStatus {
+	if failure, hasStatus := status.FromError(err); hasStatus {
+		if len(failure.Message()) > maxErrorBytes {
+			return status.Error(failure.Code(), truncateText(failure.Message(), maxErrorBytes))
+		}
 		return err
 	}
 	if errors.Is(err, protocol.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {

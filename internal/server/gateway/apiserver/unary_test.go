@@ -7,11 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/server/config"
-	"github.com/kalden/kalden/internal/server/gateway/authentication"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
@@ -20,13 +18,14 @@ func TestHugeTimeoutIsCapped(t *testing.T) {
 	const method = kaldenv1.Ledger_GetAccount_FullMethodName
 	world := simworld.New(1)
 	t.Cleanup(world.Close)
-	s := &Server{core: &core.Core{Loop: world.NewProcess("gateway")}, roles: map[string]config.Role{method: config.RoleRead}, requestBudget: semaphore.NewWeighted(requestBudgetBytes)}
+	s, ctx := newTestServer(t, config.RoleRead)
+	s.core = &core.Core{Loop: world.NewProcess("gateway")}
 	world.RunFor(time.Minute)
 	// Both gRPC and the HTTP mapping turn the header value 99999999H into this duration.
-	ctx, cancel := context.WithTimeout(t.Context(), math.MaxInt64)
+	ctx, cancel := context.WithTimeout(ctx, math.MaxInt64)
 	defer cancel()
-	ctx = authentication.WithCaller(ctx, &authentication.Caller{Credential: &config.Credential{Roles: []config.Role{config.RoleRead}}})
-	remaining, err := s.executeUnary(ctx, &kaldenv1.GetAccountRequest{}, method, func(ctx context.Context, _ any) (any, error) {
+	call := &unaryCall{Server: s, reservation: s.newReservation(ctx)}
+	remaining, err := call.executeCall(ctx, &kaldenv1.GetAccountRequest{}, method, func(ctx context.Context, _ any) (any, error) {
 		return s.core.GetLoopDeadline(ctx) - s.core.Loop.Now(), nil
 	})
 	require.NoError(t, err)

@@ -1,0 +1,73 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/admission"
+	"github.com/kalden/kalden/internal/server/gateway/authentication"
+)
+
+// The memory that calls reserve; journal/gateway-memory.md compares it with measurements.
+const (
+	memoryBudgetBytes = 512 << 20
+	// maxRequestBytes limits an HTTP body or a gRPC message. It leaves 3,300 bytes for each item of
+	// a full batch.
+	maxRequestBytes = 32 << 20
+	// callOverheadBytes and streamOverheadBytes are for goroutines, headers and buffers.
+	callOverheadBytes   = 16 << 10
+	streamOverheadBytes = 32 << 10
+	// itemBytes is a ledger call with a result of ordinary size.
+	itemBytes    = 1 << 10
+	postingBytes = 128
+	// These bound the results that can be large, also in their encoding.
+	balanceBytes  = 256
+	entryBytes    = 128
+	evidenceBytes = 48 << 10
+	reportBytes   = 1 << 20
+	scanPageBytes = maxResponseBytes
+)
+
+// estimateCallBytes returns the memory that executing request takes, beside the request itself.
+func estimateCallBytes(request any) (byteCount int) {
+	switch request := request.(type) {
+	case *kaldenv1.TransferRequest:
+		return itemBytes + postingBytes*min(len(request.GetPostings()), ledger.MaxPostingCount)
+	case *kaldenv1.BatchPostTransfersRequest:
+		for _, transfer := range request.Transfers {
+			byteCount += estimateCallBytes(transfer)
+		}
+		return byteCount
+	case *kaldenv1.BatchOpenAccountsRequest:
+		return itemBytes * len(request.Accounts)
+	default:
+		return itemBytes + estimateResultBytes(request)
+	}
+}
+
+// estimateResultBytes returns by how much the result of a read can exceed itemBytes.
+func estimateResultBytes(request any) int {
+	switch request := request.(type) {
+	case *kaldenv1.ReadBalancesRequest:
+		return balanceBytes * min(len(request.GetAccountIds()), ledger.MaxBatchSize)
+	case *kaldenv1.ListEntriesRequest:
+		return entryBytes * min(max(cmp.Or(int(request.GetPageSize()), ledger.DefaultPageSize), 0), ledger.MaxPageSize)
+	case *kaldenv1.GetEvidenceRequest, *kaldenv1.GetReceiptRequest:
+		return evidenceBytes
+	default:
+		return 0
+	}
+}
+
+// resultBytesByRole covers the results of the methods that operators call.
+var resultBytesByRole = map[config.Role]int{
+	config.RoleAudit: scanPageBytes, config.RoleBackup: scanPageBytes, config.RoleAdmin: reportBytes, config.RoleMonitor: reportBytes,
+}
+
+// newReservation returns an empty reservation of the caller of ctx.
+func (s *Server) newReservation(ctx context.Context) *admission.Reservation {
+	return s.memory.NewReservation(authentication.GetCaller(ctx).Identity)
+}

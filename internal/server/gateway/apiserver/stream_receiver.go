@@ -1,0 +1,151 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/admission"
+	"github.com/kalden/kalden/internal/server/gateway/authentication"
+)
+
+const (
+	// maxJobResultBytes divides a message of large reads into jobs, between which the backlog is checked.
+	maxJobResultBytes = 8 << 20
+	// Items are refused while less than refusalHeadroomBytes remain for their identity. That memory
+	// receives and answers further messages, so overload does not end the stream.
+	refusalHeadroomBytes = 16 << 20
+)
+
+// receiveJobs submits the items of the stream until it fails or the client has closed it.
+func (t *itemStream) receiveJobs(ctx context.Context) error {
+	loop := t.server.core.Loop
+	scheduleHandover := eventloop.NewTrigger(loop, func() {
+		t.handOverItems(t.finishedOnLoop)
+		eventloop.ExpediteGoroutine()
+		clear(t.finishedOnLoop)
+		t.finishedOnLoop = t.finishedOnLoop[:0]
+	})
+	start := func(started *item, done func()) { started.startCall(t.server.core.Ledger, done) }
+	finish := func(ended *item, refusal error) {
+		ended.setRefusal(refusal)
+		t.finishedOnLoop = append(t.finishedOnLoop, ended)
+		scheduleHandover()
+	}
+	for {
+		items, decodedBytes, err := t.receiveItems()
+		if err != nil {
+			return err
+		}
+		// Each item frees an equal part of the message.
+		partBytes := decodedBytes / max(1, len(items))
+		t.reservation.AdjustBytes(partBytes*len(items) - decodedBytes)
+		for len(items) > 0 {
+			reserved := t.reserveJob(items, partBytes)
+			items = items[len(reserved):]
+			t.submitJob(&admission.Job[*item]{Items: reserved, Start: start, Finish: finish, ArrivalTime: loop.Now()})
+			if err := t.waitForBacklog(ctx); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// reserveJob returns a prefix of items. It reserves the memory of their calls, or else refuses them.
+func (t *itemStream) reserveJob(items []item, partBytes int) []*item {
+	var count, resultBytes, callBytes int
+	for ; count < len(items) && resultBytes < maxJobResultBytes; count++ {
+		resultBytes += items[count].resultBytes
+		callBytes += items[count].reservedBytes
+	}
+	refusal := t.reservation.ReserveWithHeadroom(callBytes, refusalHeadroomBytes)
+	prefix := make([]*item, count)
+	for index := range prefix {
+		current := &items[index]
+		if refusal != nil {
+			current.setRefusal(refusal)
+			current.call, current.reservedBytes, current.resultBytes = nil, 0, 0
+		}
+		current.reservedBytes += partBytes
+		prefix[index] = current
+	}
+	return prefix
+}
+
+func (t *itemStream) submitJob(submitted *admission.Job[*item]) {
+	resultBytes, hasCall := 0, false
+	for _, queued := range submitted.Items {
+		resultBytes += queued.resultBytes
+		hasCall = hasCall || queued.call != nil
+	}
+	t.mutex.Lock()
+	t.unansweredCount += len(submitted.Items)
+	t.backlogBytes += resultBytes
+	isEnding := t.isEnding
+	t.mutex.Unlock()
+	if hasCall && !isEnding {
+		t.server.core.Loop.Post(func() { t.queue.SubmitJob(submitted) })
+		return
+	}
+	// An ending stream answers at once, so that its client can use another gateway while
+	// earlier items finish. An item without a call keeps the error that it has.
+	for _, refused := range submitted.Items {
+		refused.setRefusal(errShuttingDown)
+	}
+	t.handOverItems(submitted.Items)
+}
+
+// waitForBacklog returns once the stream may start more items.
+func (t *itemStream) waitForBacklog(ctx context.Context) error {
+	if !t.isBacklogged() {
+		return nil
+	}
+	// While the stream is not read, gRPC buffers its flow-control window.
+	if err := t.reservation.ReserveBytes(flowControlBytes); err != nil {
+		return err
+	}
+	defer t.reservation.AdjustBytes(-flowControlBytes)
+	for t.isBacklogged() {
+		select {
+		case <-t.receiverWakeup:
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	}
+	return nil
+}
+
+// getRefusal returns the error for items that arrive now, or nil if they may be admitted.
+func (t *itemStream) getRefusal() error {
+	if t.queue.IsRefusing() {
+		return admission.ErrOverloaded
+	}
+	return nil
+}
+
+func (t *itemStream) isBacklogged() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.backlogBytes > maxBacklogBytes || t.unansweredCount > maxUnansweredCount
+}
+
+// receiveStreamMessage reads the next message if the caller has the role of method. It returns
+// the credential as it is after that, so revocation and changed roles apply to open streams.
+func (t *itemStream) receiveStreamMessage(ctx context.Context, message apiMessage, method string) (credential *config.Credential, decodedBytes int, err error) {
+	length, err := receiveMessageLength(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	if _, err := t.server.authorizeCaller(ctx, method); err != nil {
+		return nil, 0, err
+	}
+	if decodedBytes, err = receiveMessage(ctx, t.reservation, length, message); err != nil {
+		return nil, 0, err
+	}
+	getConnection(ctx).socket.RecordUse(authentication.GetCaller(ctx).Identity)
+	credential, err = t.server.authorizeCaller(ctx, method)
+	return credential, decodedBytes, cmp.Or(err, checkFields(message))
+}
