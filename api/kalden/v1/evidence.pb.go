@@ -809,7 +809,7 @@ type AuditScanRequest struct {
 	// The snapshot. Required.
 	Timestamp uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	PageToken []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// Divides the accounts into this many disjoint segments, up to 256, which can be read concurrently. 0 means 1.
+	// Divides the rows into this many disjoint segments, up to 256, which can be read concurrently. 0 means 1.
 	SegmentCount uint32 `protobuf:"varint,3,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
 	// The segment to read, from 0.
 	SegmentIndex  uint32 `protobuf:"varint,4,opt,name=segment_index,json=segmentIndex,proto3" json:"segment_index,omitempty"`
@@ -1149,6 +1149,129 @@ func (x *ScanEntriesResponse) GetNextPageToken() []byte {
 	return nil
 }
 
+// The stored outcome that keeps a committed request from being applied again.
+type AuditRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RequestDigest   []byte                 `protobuf:"bytes,1,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
+	TransferId      uint64                 `protobuf:"varint,2,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	CommitTimestamp uint64                 `protobuf:"varint,3,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	// The hash of the request body, with which a retry is compared.
+	Fingerprint   []byte `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRequest) Reset() {
+	*x = AuditRequest{}
+	mi := &file_kalden_v1_evidence_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRequest) ProtoMessage() {}
+
+func (x *AuditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_evidence_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
+func (*AuditRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *AuditRequest) GetRequestDigest() []byte {
+	if x != nil {
+		return x.RequestDigest
+	}
+	return nil
+}
+
+func (x *AuditRequest) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *AuditRequest) GetCommitTimestamp() uint64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *AuditRequest) GetFingerprint() []byte {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+type ScanRequestsResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*AuditRequest        `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Empty after the last page. Earlier pages may have no requests.
+	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanRequestsResponse) Reset() {
+	*x = ScanRequestsResponse{}
+	mi := &file_kalden_v1_evidence_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanRequestsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanRequestsResponse) ProtoMessage() {}
+
+func (x *ScanRequestsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_evidence_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanRequestsResponse.ProtoReflect.Descriptor instead.
+func (*ScanRequestsResponse) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ScanRequestsResponse) GetRequests() []*AuditRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *ScanRequestsResponse) GetNextPageToken() []byte {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return nil
+}
+
 type ComputeChecksumsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the first range.
@@ -1159,7 +1282,7 @@ type ComputeChecksumsRequest struct {
 
 func (x *ComputeChecksumsRequest) Reset() {
 	*x = ComputeChecksumsRequest{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[18]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1294,7 @@ func (x *ComputeChecksumsRequest) String() string {
 func (*ComputeChecksumsRequest) ProtoMessage() {}
 
 func (x *ComputeChecksumsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[18]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1307,7 @@ func (x *ComputeChecksumsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumsRequest.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumsRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{18}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ComputeChecksumsRequest) GetPageToken() []byte {
@@ -1205,7 +1328,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[19]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1340,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[19]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1353,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{19}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaChecksum) GetAddress() string {
@@ -1257,7 +1380,7 @@ type RangeChecksums struct {
 
 func (x *RangeChecksums) Reset() {
 	*x = RangeChecksums{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[20]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1392,7 @@ func (x *RangeChecksums) String() string {
 func (*RangeChecksums) ProtoMessage() {}
 
 func (x *RangeChecksums) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[20]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1405,7 @@ func (x *RangeChecksums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeChecksums.ProtoReflect.Descriptor instead.
 func (*RangeChecksums) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{20}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RangeChecksums) GetRangeId() uint64 {
@@ -1311,7 +1434,7 @@ type ComputeChecksumsResponse struct {
 
 func (x *ComputeChecksumsResponse) Reset() {
 	*x = ComputeChecksumsResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[21]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1446,7 @@ func (x *ComputeChecksumsResponse) String() string {
 func (*ComputeChecksumsResponse) ProtoMessage() {}
 
 func (x *ComputeChecksumsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[21]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1459,7 @@ func (x *ComputeChecksumsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumsResponse.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{21}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ComputeChecksumsResponse) GetRanges() []*RangeChecksums {
@@ -1453,6 +1576,15 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\abalance\x18\x06 \x01(\x03R\abalance\"n\n" +
 	"\x13ScanEntriesResponse\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.kalden.v1.AuditEntryR\aentries\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xa3\x01\n" +
+	"\fAuditRequest\x12%\n" +
+	"\x0erequest_digest\x18\x01 \x01(\fR\rrequestDigest\x12\x1f\n" +
+	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
+	"transferId\x12)\n" +
+	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\x12 \n" +
+	"\vfingerprint\x18\x04 \x01(\fR\vfingerprint\"s\n" +
+	"\x14ScanRequestsResponse\x123\n" +
+	"\brequests\x18\x01 \x03(\v2\x17.kalden.v1.AuditRequestR\brequests\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"8\n" +
 	"\x17ComputeChecksumsRequest\x12\x1d\n" +
 	"\n" +
@@ -1465,7 +1597,7 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\x1a.kalden.v1.ReplicaChecksumR\breplicas\"u\n" +
 	"\x18ComputeChecksumsResponse\x121\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x19.kalden.v1.RangeChecksumsR\x06ranges\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken2\x85\b\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken2\xef\b\n" +
 	"\bEvidence\x12e\n" +
 	"\rGetCheckpoint\x12\x1f.kalden.v1.GetCheckpointRequest\x1a\x1b.kalden.v1.SignedCheckpoint\"\x16\x82\xd3\xe4\x93\x02\x10\x12\x0e/v1/checkpoint\x12}\n" +
 	"\x13GetConsistencyProof\x12%.kalden.v1.GetConsistencyProofRequest\x1a\x1b.kalden.v1.ConsistencyProof\"\"\x82\xd3\xe4\x93\x02\x1c\x12\x1a/v1/checkpoint/consistency\x12s\n" +
@@ -1475,7 +1607,8 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\rGetSigningKey\x12\x1f.kalden.v1.GetSigningKeyRequest\x1a\x15.kalden.v1.SigningKey\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/keys/{key_id}\x12w\n" +
 	"\x10RevokeSigningKey\x12\".kalden.v1.RevokeSigningKeyRequest\x1a#.kalden.v1.RevokeSigningKeyResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*\"\x0f/v1/keys:revoke\x12h\n" +
 	"\fScanAccounts\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanAccountsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14\x12\x12/v1/audit/accounts\x12e\n" +
-	"\vScanEntries\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1e.kalden.v1.ScanEntriesResponse\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/audit/entries\x12{\n" +
+	"\vScanEntries\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1e.kalden.v1.ScanEntriesResponse\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/audit/entries\x12h\n" +
+	"\fScanRequests\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanRequestsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14\x12\x12/v1/audit/requests\x12{\n" +
 	"\x10ComputeChecksums\x12\".kalden.v1.ComputeChecksumsRequest\x1a#.kalden.v1.ComputeChecksumsResponse\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/audit/checksumsB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
@@ -1490,7 +1623,7 @@ func file_kalden_v1_evidence_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_evidence_proto_rawDescData
 }
 
-var file_kalden_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_kalden_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_kalden_v1_evidence_proto_goTypes = []any{
 	(*GetCheckpointRequest)(nil),       // 0: kalden.v1.GetCheckpointRequest
 	(*SignedCheckpoint)(nil),           // 1: kalden.v1.SignedCheckpoint
@@ -1510,45 +1643,50 @@ var file_kalden_v1_evidence_proto_goTypes = []any{
 	(*ScanAccountsResponse)(nil),       // 15: kalden.v1.ScanAccountsResponse
 	(*AuditEntry)(nil),                 // 16: kalden.v1.AuditEntry
 	(*ScanEntriesResponse)(nil),        // 17: kalden.v1.ScanEntriesResponse
-	(*ComputeChecksumsRequest)(nil),    // 18: kalden.v1.ComputeChecksumsRequest
-	(*ReplicaChecksum)(nil),            // 19: kalden.v1.ReplicaChecksum
-	(*RangeChecksums)(nil),             // 20: kalden.v1.RangeChecksums
-	(*ComputeChecksumsResponse)(nil),   // 21: kalden.v1.ComputeChecksumsResponse
-	(*Posting)(nil),                    // 22: kalden.v1.Posting
-	(*OpenAccountRequest)(nil),         // 23: kalden.v1.OpenAccountRequest
+	(*AuditRequest)(nil),               // 18: kalden.v1.AuditRequest
+	(*ScanRequestsResponse)(nil),       // 19: kalden.v1.ScanRequestsResponse
+	(*ComputeChecksumsRequest)(nil),    // 20: kalden.v1.ComputeChecksumsRequest
+	(*ReplicaChecksum)(nil),            // 21: kalden.v1.ReplicaChecksum
+	(*RangeChecksums)(nil),             // 22: kalden.v1.RangeChecksums
+	(*ComputeChecksumsResponse)(nil),   // 23: kalden.v1.ComputeChecksumsResponse
+	(*Posting)(nil),                    // 24: kalden.v1.Posting
+	(*OpenAccountRequest)(nil),         // 25: kalden.v1.OpenAccountRequest
 }
 var file_kalden_v1_evidence_proto_depIdxs = []int32{
-	22, // 0: kalden.v1.SealedRecord.postings:type_name -> kalden.v1.Posting
-	23, // 1: kalden.v1.SealedRecord.account:type_name -> kalden.v1.OpenAccountRequest
+	24, // 0: kalden.v1.SealedRecord.postings:type_name -> kalden.v1.Posting
+	25, // 1: kalden.v1.SealedRecord.account:type_name -> kalden.v1.OpenAccountRequest
 	7,  // 2: kalden.v1.ListSealedRecordsResponse.records:type_name -> kalden.v1.SealedRecord
 	1,  // 3: kalden.v1.ListSealedRecordsResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
 	14, // 4: kalden.v1.ScanAccountsResponse.accounts:type_name -> kalden.v1.AuditAccount
 	16, // 5: kalden.v1.ScanEntriesResponse.entries:type_name -> kalden.v1.AuditEntry
-	19, // 6: kalden.v1.RangeChecksums.replicas:type_name -> kalden.v1.ReplicaChecksum
-	20, // 7: kalden.v1.ComputeChecksumsResponse.ranges:type_name -> kalden.v1.RangeChecksums
-	0,  // 8: kalden.v1.Evidence.GetCheckpoint:input_type -> kalden.v1.GetCheckpointRequest
-	2,  // 9: kalden.v1.Evidence.GetConsistencyProof:input_type -> kalden.v1.GetConsistencyProofRequest
-	4,  // 10: kalden.v1.Evidence.GetReceipt:input_type -> kalden.v1.GetReceiptRequest
-	6,  // 11: kalden.v1.Evidence.ListSealedRecords:input_type -> kalden.v1.ListSealedRecordsRequest
-	9,  // 12: kalden.v1.Evidence.GetSigningKey:input_type -> kalden.v1.GetSigningKeyRequest
-	11, // 13: kalden.v1.Evidence.RevokeSigningKey:input_type -> kalden.v1.RevokeSigningKeyRequest
-	13, // 14: kalden.v1.Evidence.ScanAccounts:input_type -> kalden.v1.AuditScanRequest
-	13, // 15: kalden.v1.Evidence.ScanEntries:input_type -> kalden.v1.AuditScanRequest
-	18, // 16: kalden.v1.Evidence.ComputeChecksums:input_type -> kalden.v1.ComputeChecksumsRequest
-	1,  // 17: kalden.v1.Evidence.GetCheckpoint:output_type -> kalden.v1.SignedCheckpoint
-	3,  // 18: kalden.v1.Evidence.GetConsistencyProof:output_type -> kalden.v1.ConsistencyProof
-	5,  // 19: kalden.v1.Evidence.GetReceipt:output_type -> kalden.v1.TransferReceipt
-	8,  // 20: kalden.v1.Evidence.ListSealedRecords:output_type -> kalden.v1.ListSealedRecordsResponse
-	10, // 21: kalden.v1.Evidence.GetSigningKey:output_type -> kalden.v1.SigningKey
-	12, // 22: kalden.v1.Evidence.RevokeSigningKey:output_type -> kalden.v1.RevokeSigningKeyResponse
-	15, // 23: kalden.v1.Evidence.ScanAccounts:output_type -> kalden.v1.ScanAccountsResponse
-	17, // 24: kalden.v1.Evidence.ScanEntries:output_type -> kalden.v1.ScanEntriesResponse
-	21, // 25: kalden.v1.Evidence.ComputeChecksums:output_type -> kalden.v1.ComputeChecksumsResponse
-	17, // [17:26] is the sub-list for method output_type
-	8,  // [8:17] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	18, // 6: kalden.v1.ScanRequestsResponse.requests:type_name -> kalden.v1.AuditRequest
+	21, // 7: kalden.v1.RangeChecksums.replicas:type_name -> kalden.v1.ReplicaChecksum
+	22, // 8: kalden.v1.ComputeChecksumsResponse.ranges:type_name -> kalden.v1.RangeChecksums
+	0,  // 9: kalden.v1.Evidence.GetCheckpoint:input_type -> kalden.v1.GetCheckpointRequest
+	2,  // 10: kalden.v1.Evidence.GetConsistencyProof:input_type -> kalden.v1.GetConsistencyProofRequest
+	4,  // 11: kalden.v1.Evidence.GetReceipt:input_type -> kalden.v1.GetReceiptRequest
+	6,  // 12: kalden.v1.Evidence.ListSealedRecords:input_type -> kalden.v1.ListSealedRecordsRequest
+	9,  // 13: kalden.v1.Evidence.GetSigningKey:input_type -> kalden.v1.GetSigningKeyRequest
+	11, // 14: kalden.v1.Evidence.RevokeSigningKey:input_type -> kalden.v1.RevokeSigningKeyRequest
+	13, // 15: kalden.v1.Evidence.ScanAccounts:input_type -> kalden.v1.AuditScanRequest
+	13, // 16: kalden.v1.Evidence.ScanEntries:input_type -> kalden.v1.AuditScanRequest
+	13, // 17: kalden.v1.Evidence.ScanRequests:input_type -> kalden.v1.AuditScanRequest
+	20, // 18: kalden.v1.Evidence.ComputeChecksums:input_type -> kalden.v1.ComputeChecksumsRequest
+	1,  // 19: kalden.v1.Evidence.GetCheckpoint:output_type -> kalden.v1.SignedCheckpoint
+	3,  // 20: kalden.v1.Evidence.GetConsistencyProof:output_type -> kalden.v1.ConsistencyProof
+	5,  // 21: kalden.v1.Evidence.GetReceipt:output_type -> kalden.v1.TransferReceipt
+	8,  // 22: kalden.v1.Evidence.ListSealedRecords:output_type -> kalden.v1.ListSealedRecordsResponse
+	10, // 23: kalden.v1.Evidence.GetSigningKey:output_type -> kalden.v1.SigningKey
+	12, // 24: kalden.v1.Evidence.RevokeSigningKey:output_type -> kalden.v1.RevokeSigningKeyResponse
+	15, // 25: kalden.v1.Evidence.ScanAccounts:output_type -> kalden.v1.ScanAccountsResponse
+	17, // 26: kalden.v1.Evidence.ScanEntries:output_type -> kalden.v1.ScanEntriesResponse
+	19, // 27: kalden.v1.Evidence.ScanRequests:output_type -> kalden.v1.ScanRequestsResponse
+	23, // 28: kalden.v1.Evidence.ComputeChecksums:output_type -> kalden.v1.ComputeChecksumsResponse
+	19, // [19:29] is the sub-list for method output_type
+	9,  // [9:19] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_evidence_proto_init() }
@@ -1563,7 +1701,7 @@ func file_kalden_v1_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_evidence_proto_rawDesc), len(file_kalden_v1_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	Evidence_RevokeSigningKey_FullMethodName    = "/kalden.v1.Evidence/RevokeSigningKey"
 	Evidence_ScanAccounts_FullMethodName        = "/kalden.v1.Evidence/ScanAccounts"
 	Evidence_ScanEntries_FullMethodName         = "/kalden.v1.Evidence/ScanEntries"
+	Evidence_ScanRequests_FullMethodName        = "/kalden.v1.Evidence/ScanRequests"
 	Evidence_ComputeChecksums_FullMethodName    = "/kalden.v1.Evidence/ComputeChecksums"
 )
 
@@ -52,6 +53,8 @@ type EvidenceClient interface {
 	ScanAccounts(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanAccountsResponse, error)
 	// Reads one page of all entries at a snapshot, grouped by account, newest first.
 	ScanEntries(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanEntriesResponse, error)
+	// Reads one page of the stored outcomes of all committed requests at a snapshot.
+	ScanRequests(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanRequestsResponse, error)
 	// Has the live replicas of each range of one page hash their data at the same log index.
 	ComputeChecksums(ctx context.Context, in *ComputeChecksumsRequest, opts ...grpc.CallOption) (*ComputeChecksumsResponse, error)
 }
@@ -144,6 +147,16 @@ func (c *evidenceClient) ScanEntries(ctx context.Context, in *AuditScanRequest, 
 	return out, nil
 }
 
+func (c *evidenceClient) ScanRequests(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanRequestsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ScanRequestsResponse)
+	err := c.cc.Invoke(ctx, Evidence_ScanRequests_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *evidenceClient) ComputeChecksums(ctx context.Context, in *ComputeChecksumsRequest, opts ...grpc.CallOption) (*ComputeChecksumsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ComputeChecksumsResponse)
@@ -176,6 +189,8 @@ type EvidenceServer interface {
 	ScanAccounts(context.Context, *AuditScanRequest) (*ScanAccountsResponse, error)
 	// Reads one page of all entries at a snapshot, grouped by account, newest first.
 	ScanEntries(context.Context, *AuditScanRequest) (*ScanEntriesResponse, error)
+	// Reads one page of the stored outcomes of all committed requests at a snapshot.
+	ScanRequests(context.Context, *AuditScanRequest) (*ScanRequestsResponse, error)
 	// Has the live replicas of each range of one page hash their data at the same log index.
 	ComputeChecksums(context.Context, *ComputeChecksumsRequest) (*ComputeChecksumsResponse, error)
 	mustEmbedUnimplementedEvidenceServer()
@@ -211,6 +226,9 @@ func (UnimplementedEvidenceServer) ScanAccounts(context.Context, *AuditScanReque
 }
 func (UnimplementedEvidenceServer) ScanEntries(context.Context, *AuditScanRequest) (*ScanEntriesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ScanEntries not implemented")
+}
+func (UnimplementedEvidenceServer) ScanRequests(context.Context, *AuditScanRequest) (*ScanRequestsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ScanRequests not implemented")
 }
 func (UnimplementedEvidenceServer) ComputeChecksums(context.Context, *ComputeChecksumsRequest) (*ComputeChecksumsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ComputeChecksums not implemented")
@@ -380,6 +398,24 @@ func _Evidence_ScanEntries_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Evidence_ScanRequests_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AuditScanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EvidenceServer).ScanRequests(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Evidence_ScanRequests_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EvidenceServer).ScanRequests(ctx, req.(*AuditScanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Evidence_ComputeChecksums_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ComputeChecksumsRequest)
 	if err := dec(in); err != nil {
@@ -436,6 +472,10 @@ var Evidence_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ScanEntries",
 			Handler:    _Evidence_ScanEntries_Handler,
+		},
+		{
+			MethodName: "ScanRequests",
+			Handler:    _Evidence_ScanRequests_Handler,
 		},
 		{
 			MethodName: "ComputeChecksums",

@@ -1,6 +1,6 @@
 // Package audit checks a running cluster through its API: that balances sum to zero at one
-// snapshot, that accounts and entries are exactly those that the sealed log implies, and that the
-// replicas of each range are identical.
+// snapshot, that accounts, entries and committed requests are exactly those that the sealed log
+// implies, and that the replicas of each range are identical.
 package audit
 
 import (
@@ -45,6 +45,8 @@ type Report struct {
 	RecordCount  uint64 `json:"record_count"`
 	AccountCount uint64 `json:"account_count"`
 	EntryCount   uint64 `json:"entry_count"`
+	// RequestCount counts the stored outcomes of committed requests.
+	RequestCount uint64 `json:"request_count"`
 	// Totals holds the sum of the balances in each currency, in decimal.
 	Totals       map[string]string `json:"totals"`
 	RangeCount   int               `json:"range_count"`

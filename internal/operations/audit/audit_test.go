@@ -13,6 +13,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/domain/ledger"
 )
 
 // fakeCluster serves one row per page, so that every check crosses page boundaries.
@@ -21,6 +22,7 @@ type fakeCluster struct {
 	leaves   [][]byte
 	accounts []*kaldenv1.AuditAccount
 	entries  []*kaldenv1.AuditEntry
+	requests []*kaldenv1.AuditRequest
 	replicas []*kaldenv1.ReplicaChecksum
 }
 
@@ -48,6 +50,11 @@ func (c *fakeCluster) ScanEntries(_ context.Context, request *kaldenv1.AuditScan
 	return &kaldenv1.ScanEntriesResponse{Entries: page, NextPageToken: nextToken}, nil
 }
 
+func (c *fakeCluster) ScanRequests(_ context.Context, request *kaldenv1.AuditScanRequest, _ ...grpc.CallOption) (*kaldenv1.ScanRequestsResponse, error) {
+	page, nextToken := getPage(c.requests, func(row *kaldenv1.AuditRequest) string { return string(row.RequestDigest) }, request)
+	return &kaldenv1.ScanRequestsResponse{Requests: page, NextPageToken: nextToken}, nil
+}
+
 func (c *fakeCluster) ComputeChecksums(context.Context, *kaldenv1.ComputeChecksumsRequest, ...grpc.CallOption) (*kaldenv1.ComputeChecksumsResponse, error) {
 	return &kaldenv1.ComputeChecksumsResponse{Ranges: []*kaldenv1.RangeChecksums{{RangeId: 7, Replicas: c.replicas}}}, nil
 }
@@ -57,7 +64,7 @@ func newFakeCluster() (*fakeCluster, Options) {
 	rootKey := evidence.DeriveKey("root")
 	signer := evidence.CertifyKey(rootKey, evidence.DeriveKey("key"), evidence.PurposeCheckpoints, "key")
 	newTransfer := func(transferID uint64, amount int64) []byte {
-		return evidence.AppendTransfer(nil, &evidence.Header{TransferID: transferID}, &evidence.Transfer{
+		return evidence.AppendTransfer(nil, &evidence.Header{TransferID: transferID, RequestDigest: [16]byte{byte(transferID)}}, &evidence.Transfer{
 			Postings: []evidence.Posting{{DebitAccountID: "funding", CreditAccountID: "alice", Amount: amount, Currency: "EUR"}},
 		})
 	}
@@ -76,10 +83,18 @@ func newFakeCluster() (*fakeCluster, Options) {
 	}
 	for index, stored := range signer.SignRecords([][]byte{
 		evidence.AppendOpening(nil, &evidence.Header{}, &evidence.Opening{AccountID: "funding", Currency: "EUR", AllowNegative: true}),
-		evidence.AppendOpening(nil, &evidence.Header{}, &evidence.Opening{AccountID: "alice", Currency: "EUR"}),
+		evidence.AppendOpening(nil, &evidence.Header{RequestDigest: [16]byte{1}}, &evidence.Opening{AccountID: "alice", Currency: "EUR"}),
 		newTransfer(29, 5), newTransfer(39, 7),
 	}) {
 		cluster.leaves = append(cluster.leaves, evidence.AppendLeaf(nil, uint64(10*(index+1)), stored))
+		leaf, _ := evidence.ParseLeaf(cluster.leaves[index])
+		fingerprint := ledger.ComputeTransferFingerprint(&leaf.Transfer)
+		if leaf.Type == evidence.TypeOpening {
+			fingerprint = ledger.ComputeOpeningFingerprint(&leaf.Opening)
+		}
+		cluster.requests = append(cluster.requests, &kaldenv1.AuditRequest{
+			RequestDigest: leaf.RequestDigest[:], TransferId: leaf.TransferID, CommitTimestamp: leaf.CommitTimestamp, Fingerprint: fingerprint[:],
+		})
 	}
 	return cluster, Options{
 		Client: cluster, RootKey: evidence.GetPublicKey(rootKey), RowsPerSecond: 1000,
@@ -92,7 +107,7 @@ func TestConsistentClusterPasses(t *testing.T) {
 	report, err := Run(t.Context(), options)
 	require.NoError(t, err)
 	require.Equal(t, &Report{
-		IsConsistent: true, Timestamp: 50, RecordCount: 4, AccountCount: 2, EntryCount: 4, Totals: map[string]string{"EUR": "0"},
+		IsConsistent: true, Timestamp: 50, RecordCount: 4, AccountCount: 2, EntryCount: 4, RequestCount: 4, Totals: map[string]string{"EUR": "0"},
 		RangeCount: 1, ReplicaCount: 3, UncheckedReplicaCount: 1, Problems: []string{},
 	}, report)
 }
@@ -117,6 +132,32 @@ func TestEachInconsistencyIsNamed(t *testing.T) {
 			require.NoError(t, err)
 			require.False(t, report.IsConsistent)
 			require.Contains(t, strings.Join(report.Problems, "\n"), problem)
+		}
+	}
+}
+
+func TestRequestRowsMustMatchTheLog(t *testing.T) {
+	const missing, unexpected = `^request_digest=1d0+: .*transfer_id=29 .* is in the log but`, ` is in the request table but`
+	for name, test := range map[string]struct {
+		damage   func(c *fakeCluster)
+		patterns []string
+	}{
+		"lost row": {func(c *fakeCluster) { c.requests = slices.Delete(c.requests, 2, 3) }, []string{missing}},
+		"row without a record": {func(c *fakeCluster) {
+			c.requests = append(c.requests, &kaldenv1.AuditRequest{RequestDigest: []byte{2}})
+		}, []string{unexpected}},
+		"other transfer":  {func(c *fakeCluster) { c.requests[2].TransferId++ }, []string{missing, unexpected}},
+		"other timestamp": {func(c *fakeCluster) { c.requests[2].CommitTimestamp++ }, []string{missing, unexpected}},
+		"other body":      {func(c *fakeCluster) { c.requests[2].Fingerprint[0]++ }, []string{missing, unexpected}},
+	} {
+		cluster, options := newFakeCluster()
+		test.damage(cluster)
+		options.Concurrency = 3
+		report, err := Run(t.Context(), options)
+		require.NoError(t, err)
+		require.Len(t, report.Problems, len(test.patterns), name)
+		for index, pattern := range test.patterns {
+			require.Regexp(t, pattern, report.Problems[index], name)
 		}
 	}
 }

@@ -21,6 +21,8 @@ const (
 	factEntry
 	// factBalance follows from an account's newest entry, and must be what a read of the account returns.
 	factBalance
+	// factRequest follows from the log, and must be stored in the request table.
+	factRequest
 )
 
 // fact is a statement that two independent sources must both make, exactly once.
@@ -29,6 +31,8 @@ type fact struct {
 	accountID     string
 	currency      string
 	allowNegative bool
+	requestDigest string
+	fingerprint   string
 	transferID    uint64
 	// position is a commit timestamp, or the entry count of a factBalance.
 	position uint64
@@ -43,6 +47,11 @@ const (
 
 func (f fact) describeMismatch(weight int) string {
 	isExpected := weight > 0
+	if f.kind == factRequest {
+		source := map[bool]string{true: "the log but not in the request table", false: "the request table but not in the log"}[isExpected]
+		return fmt.Sprintf("request_digest=%x: the commit with transfer_id=%d commit_timestamp=%d fingerprint=%x is in %s",
+			f.requestDigest, f.transferID, f.position, f.fingerprint, source)
+	}
 	if f.kind == factBalance {
 		source := map[bool]string{true: "its entries but not the account", false: "the account but not its entries"}[isExpected]
 		return fmt.Sprintf("account %q: balance %d after %d entries is shown by %s", f.accountID, f.amount, f.position, source)
@@ -67,7 +76,7 @@ func (a *auditor) compareWithLog(ctx context.Context, report *Report) error {
 	if err != nil {
 		return err
 	}
-	expectedFactsPerBucket := 1 + (report.EntryCount+2*report.AccountCount)/bucketCount
+	expectedFactsPerBucket := 1 + (max(report.RecordCount, report.RequestCount)+report.EntryCount+2*report.AccountCount)/bucketCount
 	listedBucketCount := uint64(0)
 	for index := range sums {
 		if sums[index] == 0 {

@@ -22,7 +22,7 @@ const recordPageSize = 1024
 // segmentsPerReader is the most segments of the log for each concurrent reader, so that all finish at about the same time.
 const segmentsPerReader = 8
 
-// visitFacts reads the log, the accounts and the entries of the snapshot. It adds counts, and the
+// visitFacts reads the log, the accounts, the entries and the requests of the snapshot. It adds counts, and the
 // problems that one source shows by itself, to report.
 func (a *auditor) visitFacts(ctx context.Context, report *Report, visit func(fact, int)) error {
 	if err := a.scanLog(ctx, report, visit); err != nil {
@@ -33,6 +33,9 @@ func (a *auditor) visitFacts(ctx context.Context, report *Report, visit func(fac
 	}
 	if err := a.scanEntries(ctx, report, visit); err != nil {
 		return fmt.Errorf("read entries: %w", err)
+	}
+	if err := a.scanRequests(ctx, report, visit); err != nil {
+		return fmt.Errorf("read requests: %w", err)
 	}
 	return nil
 }
@@ -103,6 +106,7 @@ func visitLeaf(data []byte, visit func(fact, int)) error {
 	if err != nil {
 		return err
 	}
+	visit(newRequestFact(&leaf), expectedWeight)
 	if leaf.Type == evidence.TypeOpening {
 		visit(fact{
 			kind: factOpening, accountID: leaf.Opening.AccountID, currency: leaf.Opening.Currency,

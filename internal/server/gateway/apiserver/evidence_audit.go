@@ -20,7 +20,7 @@ import (
 // maxAuditTokenSize exceeds the length of every key. An audit page token is the key to continue from.
 const maxAuditTokenSize = 128
 
-// maxAuditSegmentCount is the number of values of the first hash byte of an account key, by which segments are divided.
+// maxAuditSegmentCount is the number of values of the first hash byte of an account or request key, by which segments are divided.
 const maxAuditSegmentCount = 256
 
 // validateAuditToken accepts an empty token, or a key in [startKey, endKey).
@@ -31,16 +31,16 @@ func validateAuditToken(token, startKey, endKey []byte) error {
 	return nil
 }
 
-// getSegmentStartKey returns the end of the account table for index equal to count.
-func getSegmentStartKey(index, count uint32) []byte {
+// getSegmentStartKey returns the end of table for index equal to count.
+func getSegmentStartKey(table keyspace.Table, index, count uint32) []byte {
 	if index == count {
-		return keyspace.TableAccount.GetEndKey()
+		return table.GetEndKey()
 	}
-	return append(keyspace.TableAccount.GetStartKey(), byte(index*maxAuditSegmentCount/count))
+	return append(table.GetStartKey(), byte(index*maxAuditSegmentCount/count))
 }
 
 // newSegmentScan returns the scan of what remains of the requested segment.
-func newSegmentScan(request *kaldenv1.AuditScanRequest) (txn.Scan, error) {
+func newSegmentScan(table keyspace.Table, request *kaldenv1.AuditScanRequest) (txn.Scan, error) {
 	if err := ledger.ValidateTimestamp("timestamp", request.Timestamp); err != nil {
 		return txn.Scan{}, err
 	}
@@ -53,7 +53,7 @@ func newSegmentScan(request *kaldenv1.AuditScanRequest) (txn.Scan, error) {
 	case index >= count:
 		return txn.Scan{}, status.Errorf(codes.InvalidArgument, "segment_index=%d must be below segment_count=%d", index, count)
 	}
-	query := txn.Scan{Timestamp: request.Timestamp, StartKey: getSegmentStartKey(index, count), EndKey: getSegmentStartKey(index+1, count)}
+	query := txn.Scan{Timestamp: request.Timestamp, StartKey: getSegmentStartKey(table, index, count), EndKey: getSegmentStartKey(table, index+1, count)}
 	err := validateAuditToken(request.PageToken, query.StartKey, query.EndKey)
 	if len(request.PageToken) > 0 {
 		query.StartKey = request.PageToken
@@ -61,11 +61,11 @@ func newSegmentScan(request *kaldenv1.AuditScanRequest) (txn.Scan, error) {
 	return query, err
 }
 
-// scanAccountTable reads one page with scan, a method of txn.Client, and returns the next page token.
-func scanAccountTable[T any](ctx context.Context, s *evidenceService, request *kaldenv1.AuditScanRequest,
+// scanTable reads one page with scan, a method of txn.Client, and returns the next page token.
+func scanTable[T any](ctx context.Context, s *evidenceService, table keyspace.Table, request *kaldenv1.AuditScanRequest,
 	scan func(*txn.Client, txn.Scan, time.Duration, func(txn.Page[T], error)),
 ) (items []T, nextPageToken []byte, err error) {
-	query, err := newSegmentScan(request)
+	query, err := newSegmentScan(table, request)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -80,7 +80,7 @@ func scanAccountTable[T any](ctx context.Context, s *evidenceService, request *k
 }
 
 func (s *evidenceService) ScanAccounts(ctx context.Context, request *kaldenv1.AuditScanRequest) (*kaldenv1.ScanAccountsResponse, error) {
-	accounts, nextPageToken, err := scanAccountTable(ctx, s, request, (*txn.Client).ScanAccounts)
+	accounts, nextPageToken, err := scanTable(ctx, s, keyspace.TableAccount, request, (*txn.Client).ScanAccounts)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func (s *evidenceService) ScanAccounts(ctx context.Context, request *kaldenv1.Au
 }
 
 func (s *evidenceService) ScanEntries(ctx context.Context, request *kaldenv1.AuditScanRequest) (*kaldenv1.ScanEntriesResponse, error) {
-	entries, nextPageToken, err := scanAccountTable(ctx, s, request, (*txn.Client).ScanEntries)
+	entries, nextPageToken, err := scanTable(ctx, s, keyspace.TableAccount, request, (*txn.Client).ScanEntries)
 	if err != nil {
 		return nil, err
 	}
@@ -105,6 +105,22 @@ func (s *evidenceService) ScanEntries(ctx context.Context, request *kaldenv1.Aud
 			AccountId: entry.AccountID, SequenceNumber: entry.SequenceNumber, TransferId: entry.StartTimestamp,
 			CommitTimestamp: entry.CommitTimestamp, Amount: entry.Amount, Balance: entry.Balance,
 		})
+	}
+	return response, nil
+}
+
+func (s *evidenceService) ScanRequests(ctx context.Context, request *kaldenv1.AuditScanRequest) (*kaldenv1.ScanRequestsResponse, error) {
+	rows, nextPageToken, err := scanTable(ctx, s, keyspace.TableRequest, request, (*txn.Client).ScanRequests)
+	if err != nil {
+		return nil, err
+	}
+	response := &kaldenv1.ScanRequestsResponse{NextPageToken: nextPageToken}
+	for _, row := range rows {
+		if row.Outcome == txn.OutcomeCommitted {
+			response.Requests = append(response.Requests, &kaldenv1.AuditRequest{
+				RequestDigest: row.Digest[:], TransferId: row.StartTimestamp, CommitTimestamp: row.Timestamp, Fingerprint: row.Fingerprint,
+			})
+		}
 	}
 	return response, nil
 }

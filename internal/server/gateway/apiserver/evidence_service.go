@@ -35,6 +35,7 @@ var evidenceRoles = map[string]config.Role{
 	kaldenv1.Evidence_ListSealedRecords_FullMethodName:   config.RoleAudit,
 	kaldenv1.Evidence_ScanAccounts_FullMethodName:        config.RoleAudit,
 	kaldenv1.Evidence_ScanEntries_FullMethodName:         config.RoleAudit,
+	kaldenv1.Evidence_ScanRequests_FullMethodName:        config.RoleAudit,
 	kaldenv1.Evidence_ComputeChecksums_FullMethodName:    config.RoleAudit,
 	kaldenv1.Evidence_RevokeSigningKey_FullMethodName:    config.RoleAdmin,
 }

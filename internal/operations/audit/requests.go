@@ -1,0 +1,44 @@
+package audit
+
+import (
+	"context"
+	"crypto/sha256"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+)
+
+// newRequestFact returns the request row that committed with leaf. Two records of one request key
+// imply two rows, of which the table can hold one, so a key that has paid twice is a mismatch too.
+func newRequestFact(leaf *evidence.Leaf) fact {
+	return fact{
+		kind: factRequest, requestDigest: string(leaf.RequestDigest[:]), fingerprint: computeFingerprint(leaf),
+		transferID: leaf.TransferID, position: leaf.CommitTimestamp,
+	}
+}
+
+// computeFingerprint follows the stored format, independently of the code that writes the rows.
+func computeFingerprint(leaf *evidence.Leaf) string {
+	input := append([]byte("kalden fingerprint v1\n"), byte(leaf.Type))
+	switch leaf.Type {
+	case evidence.TypeKeyChange:
+		hash := sha256.Sum256(leaf.KeyChange.AppendBody(nil))
+		return string(hash[:])
+	case evidence.TypeOpening:
+		input = leaf.Opening.AppendBody(input)
+	default:
+		input = leaf.Transfer.AppendBody(input)
+	}
+	hash := sha256.Sum256(input)
+	return "\x01" + string(hash[:15])
+}
+
+func (a *auditor) scanRequests(ctx context.Context, report *Report, visit func(fact, int)) error {
+	return scanSegments(ctx, a, a.Client.ScanRequests, (*kaldenv1.ScanRequestsResponse).GetRequests, func(_ int, request *kaldenv1.AuditRequest) {
+		report.RequestCount++
+		visit(fact{
+			kind: factRequest, requestDigest: string(request.RequestDigest), fingerprint: string(request.Fingerprint),
+			transferID: request.TransferId, position: request.CommitTimestamp,
+		}, storedWeight)
+	})
+}
