@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kalden/kalden/internal/base/ballast"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/apiserver"
@@ -23,9 +24,10 @@ import (
 
 const (
 	// A gateway's live heap is a few megabytes, so the garbage collector would run many times a
-	// second. The ballast, whose pages are never touched, makes it run once per 128 MiB allocated.
-	ballastBytes = 64 << 20
-	gcPercent    = 200
+	// second. The ballast, whose pages are never touched, makes it run once per 192 MiB allocated.
+	// gcPercent is low so that a heap that fills the memory budget grows by only half.
+	ballastBytes = 384 << 20
+	gcPercent    = 50
 )
 
 // Run serves the API until ctx is done, lets calls in progress finish, and returns nil.
@@ -44,7 +46,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	}
 	defer listener.Close()
 	debug.SetGCPercent(gcPercent)
-	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	defer runtime.KeepAlive(ballast.AllocateUntouched(ballastBytes))
 
 	timing := settings.GetTiming()
 	network := transport.New(transport.Options{Loop: loop, Timing: timing, TLS: clusterTLS, Name: settings.Name})

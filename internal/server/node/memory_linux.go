@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kalden/kalden/internal/base/ballast"
 )
 
 // minHugePageHeapBytes keeps small nodes, of which a machine may run hundreds, on small pages.
@@ -20,7 +22,7 @@ func adviseHugePages(heapBytes int64) {
 		return
 	}
 	var addresses []uintptr
-	for _, block := range allocateUntouched(heapBytes) {
+	for _, block := range ballast.AllocateUntouched(heapBytes) {
 		_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // Only advice.
 		addresses = append(addresses, uintptr(unsafe.Pointer(&block[0])))
 	}
@@ -43,8 +45,8 @@ func populateHeap(addresses []uintptr, initialGoal uint64) {
 		runtime.AddCleanup(new([16]*byte), func(done chan struct{}) { close(done) }, collected)
 		<-collected
 		goal := readHeapGoal()
-		for ; index < len(addresses) && uint64(index)*reservationBytes < (max(goal, initialGoal)-initialGoal)*5/4+goal/4; index++ {
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, addresses[index], reservationBytes, unix.MADV_POPULATE_WRITE) // Only advice.
+		for ; index < len(addresses) && uint64(index)*ballast.BlockBytes < (max(goal, initialGoal)-initialGoal)*5/4+goal/4; index++ {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, addresses[index], ballast.BlockBytes, unix.MADV_POPULATE_WRITE) // Only advice.
 		}
 	}
 }

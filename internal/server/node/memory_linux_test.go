@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/ballast"
 )
 
 // retainedBlocks are never freed, because a repeated test would reuse and clear them.
@@ -25,7 +27,7 @@ func TestAllocateUntouchedAfterFreedPages(t *testing.T) {
 		runtime.GC()
 		runtime.KeepAlive(make([]byte, (index+2)*4<<20))
 		runtime.GC()
-		retainedBlocks = append(retainedBlocks, allocateUntouched(256<<20)...)
+		retainedBlocks = append(retainedBlocks, ballast.AllocateUntouched(256<<20)...)
 	}
 	require.Less(t, getResidentBytes()-previousBytes, 200<<20)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kalden/kalden/internal/base/ballast"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/server/config"
@@ -39,7 +40,7 @@ func Run(ctx context.Context, settings *config.Node) error {
 	memoryBytes := settings.GetMemoryBytes()
 	// The limit counts the ballast, which is not resident. That leaves room for the binary.
 	heapBytes, ballastBytes := memoryBytes-getOffHeapBytes(memoryBytes), memoryBytes/ballastDivisor
-	defer runtime.KeepAlive(allocateUntouched(ballastBytes))
+	defer runtime.KeepAlive(ballast.AllocateUntouched(ballastBytes))
 	adviseHugePages(heapBytes - 2*ballastBytes)
 	debug.SetGCPercent(gcPercent)
 	debug.SetMemoryLimit(max(heapBytes, minHeapLimitBytes))
