@@ -20,9 +20,8 @@ const (
 	// A stream starts no item while its unread results, with the largest possible results of its
 	// unfinished reads, exceed maxBacklogBytes.
 	maxBacklogBytes = 64 << 20
-	// maxUnansweredCount exceeds what admission control holds, so only a client that sends faster
-	// than refusals are encoded reaches it.
-	maxUnansweredCount = admission.MaxQueuedCost + admission.MaxInFlightCost
+	// maxUnsentCount exceeds what admission control holds, so only a client that does not read its results reaches it.
+	maxUnsentCount = admission.MaxQueuedCost + admission.MaxInFlightCost
 	// A response ends with the item at which its estimated size reaches targetMessageBytes. With the
 	// largest result, that stays below maxResponseBytes.
 	targetMessageBytes = 1 << 20
@@ -58,14 +57,19 @@ type itemStream struct {
 	mutex    sync.Mutex
 	finished []*item
 	// responses are encoded. The first stays in the list while it is being sent.
-	responses [][]byte
-	// unansweredCount counts the submitted items whose results are not encoded.
-	unansweredCount int
-	// backlogBytes is the size of responses and the resultBytes of the unanswered items.
+	responses []queuedResponse
+	// unsentCount counts the submitted items whose results have not been sent.
+	unsentCount int
+	// backlogBytes is the size of responses and the resultBytes of the items that are not yet in one.
 	backlogBytes int
 	// Once isEnding is set no item starts, and the stream ends with endErr when every result is sent.
 	isEnding bool
 	endErr   error
+}
+
+type queuedResponse struct {
+	encoded     []byte
+	resultCount int
 }
 
 func signalWakeup(wakeup chan struct{}) {
@@ -119,7 +123,7 @@ func (t *itemStream) serveItems(rpc grpc.ServerStream) error {
 		t.mutex.Lock()
 		batch, t.finished = t.finished, batch[:0]
 		isWriterIdle := len(t.responses) == 0
-		hasEnded, endErr := t.isEnding && t.unansweredCount == 0 && isWriterIdle, t.endErr
+		hasEnded, endErr := t.isEnding && t.unsentCount == 0 && isWriterIdle, t.endErr
 		t.mutex.Unlock()
 		if hasEnded {
 			return endErr
@@ -163,9 +167,8 @@ func (t *itemStream) encodeBatch(batch []*item) error {
 		}
 		t.reservation.AdjustBytes(len(encoded) + queuedMessageBytes - reservedBytes)
 		t.mutex.Lock()
-		t.unansweredCount -= count
 		t.backlogBytes += len(encoded) - resultBytes
-		t.responses = append(t.responses, encoded)
+		t.responses = append(t.responses, queuedResponse{encoded, count})
 		t.mutex.Unlock()
 		signalWakeup(t.receiverWakeup)
 		signalWakeup(t.writerWakeup)
@@ -184,7 +187,7 @@ func (t *itemStream) writeResponses(rpc grpc.ServerStream) {
 		}
 		t.mutex.Lock()
 		for len(t.responses) > 0 {
-			encoded := t.responses[0]
+			encoded, resultCount := t.responses[0].encoded, t.responses[0].resultCount
 			t.mutex.Unlock()
 			response := t.server.reserveResponse(ctx, encoded)
 			t.reservation.AdjustBytes(-len(encoded) - queuedMessageBytes)
@@ -192,7 +195,8 @@ func (t *itemStream) writeResponses(rpc grpc.ServerStream) {
 				return // gRPC has ended the call, and with it ctx.
 			}
 			t.mutex.Lock()
-			t.responses[0], t.responses = nil, t.responses[1:]
+			t.responses[0], t.responses = queuedResponse{}, t.responses[1:]
+			t.unsentCount -= resultCount
 			t.backlogBytes -= len(encoded)
 			signalWakeup(t.receiverWakeup)
 		}

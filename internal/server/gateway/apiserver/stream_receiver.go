@@ -82,7 +82,7 @@ func (t *itemStream) submitJob(submitted *admission.Job[*item]) {
 		hasCall = hasCall || queued.call != nil
 	}
 	t.mutex.Lock()
-	t.unansweredCount += len(submitted.Items)
+	t.unsentCount += len(submitted.Items)
 	t.backlogBytes += resultBytes
 	isEnding := t.isEnding
 	t.mutex.Unlock()
@@ -129,7 +129,7 @@ func (t *itemStream) getRefusal() error {
 func (t *itemStream) isBacklogged() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.backlogBytes > maxBacklogBytes || t.unansweredCount > maxUnansweredCount
+	return t.backlogBytes > maxBacklogBytes || t.unsentCount > maxUnsentCount
 }
 
 // receiveStreamMessage reads the next message if the caller has the role of method. It returns
