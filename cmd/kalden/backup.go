@@ -1,11 +1,11 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"time"
 
@@ -14,12 +14,13 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/operations/backup"
 )
 
 const backupLocationHelp = "LOCATION is a directory or s3://BUCKET/PREFIX. S3 needs --s3-endpoint, and AWS_ACCESS_KEY_ID and\n" +
 	"AWS_SECRET_ACCESS_KEY in the environment."
+
+const backupWorkerCount = 8
 
 func init() {
 	rootCommand.AddCommand(newGroupCommand("backup", "Copy the ledger continuously to a directory or to S3",
@@ -27,20 +28,20 @@ func init() {
 }
 
 // addStoreFlags adds the S3 flags, and returns the function that opens a backup's location.
-func addStoreFlags(command *cobra.Command) func(location string) (tiles.Store, error) {
+func addStoreFlags(command *cobra.Command) func(location string) (backup.Store, error) {
 	options := backup.S3Options{
 		AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
 	}
 	command.Flags().StringVar(&options.Endpoint, "s3-endpoint", "", "`URL` of the S3-compatible server")
 	command.Flags().StringVar(&options.Region, "s3-region", "us-east-1", "region of the bucket")
 	command.Long += "\n\n" + backupLocationHelp
-	return func(location string) (tiles.Store, error) {
+	return func(location string) (backup.Store, error) {
 		return backup.OpenStore(command.Context(), location, options)
 	}
 }
 
 // runAsOnlyWriter calls write with the store at location, which it locks.
-func runAsOnlyWriter(openStore func(string) (tiles.Store, error), location string, write func(tiles.Store) error) error {
+func runAsOnlyWriter(openStore func(string) (backup.Store, error), location string, write func(backup.Store) error) error {
 	store, err := openStore(location)
 	if err != nil {
 		return err
@@ -59,24 +60,26 @@ func newBackupRunCommand() *cobra.Command {
 	openStore := addStoreFlags(command)
 	interval := command.Flags().Duration("interval", 500*time.Millisecond, "time between rounds")
 	isOnce := command.Flags().Bool("once", false, "store everything acknowledged so far and exit, without attaching")
-	isCopy := command.Flags().Bool("no-attach", false, "never attach, as for a second copy")
+	isCopy := command.Flags().Bool("no-attach", false, "never attach or release anything, as for a second copy")
+	scanMiB := command.Flags().Int("scan-mib-per-second", 32, "rate at which stored files are read again, to find and repair lost ones")
 	return newClientCommand(command, func(command *cobra.Command, args []string, cluster *client.Client) error {
 		if *interval <= 0 {
 			return fmt.Errorf("--interval=%s must be positive", *interval)
+		}
+		if *scanMiB <= 0 {
+			return fmt.Errorf("--scan-mib-per-second=%d must be positive", *scanMiB)
 		}
 		rootKey, err := readRootKey(command)
 		if err != nil {
 			return err
 		}
-		return runAsOnlyWriter(openStore, args[0], func(store tiles.Store) error {
+		return runAsOnlyWriter(openStore, args[0], func(store backup.Store) error {
 			writer := &backup.Writer{
-				Store: store, Service: kaldenv1.NewBackupClient(cluster), RootKey: rootKey,
-				FetchLeaves: func(ctx context.Context, startIndex uint64, count int) ([][]byte, error) {
-					return fetchLeaves(ctx, cluster.Evidence, startIndex, count)
-				},
+				Store: store, Service: kaldenv1.NewBackupClient(cluster), RootKey: rootKey, NeverAttaches: *isCopy, WorkerCount: backupWorkerCount,
+				Logger: slog.New(slog.NewJSONHandler(os.Stderr, nil)), GetWallTime: time.Now, DrawRandom: rand.Uint64,
 			}
 			if !*isOnce {
-				return writer.Run(command.Context(), *interval, !*isCopy, slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+				return writer.Run(command.Context(), *interval, float64(*scanMiB)*(1<<20))
 			}
 			status, err := writer.RunRound(command.Context(), backup.RoundOptions{ShouldWait: true})
 			if err != nil {
@@ -94,8 +97,9 @@ func newBackupRunCommand() *cobra.Command {
 func addVerifyFlags(command *cobra.Command, progress *stageProgress) func(location string) (backup.VerifyOptions, error) {
 	openStore := addStoreFlags(command)
 	checkpointPath := command.Flags().String("checkpoint", "", "`FILE` with the newest checkpoint known to be released, which the backup must extend")
+	isSealedOnly := command.Flags().Bool("sealed-only", false, "omit the transfers that the backup stored while sealing was stopped")
 	return func(location string) (options backup.VerifyOptions, err error) {
-		options.ReportProgress = progress.showProgress
+		options.ReportProgress, options.IsSealedOnly = progress.showProgress, *isSealedOnly
 		if options.Store, err = openStore(location); err == nil && *checkpointPath != "" {
 			options.ReleasedCheckpoint, err = readProofFile(*checkpointPath, "checkpoint")
 		}
@@ -136,6 +140,10 @@ func newBackupVerifyCommand() *cobra.Command {
 func printBackupReport(output io.Writer, report *backup.Report) {
 	fmt.Fprintf(output, "VERIFIED: the backup is complete up to %s.\nIt has %d transfers, %d accounts, %d refusals and %d cancellations.\n",
 		formatTimestamp(report.Timestamp), report.TransferCount, report.AccountCount, report.RefusalCount, report.CancellationCount)
+	if report.SealedTimestamp < report.Timestamp {
+		fmt.Fprintf(output, "Sealing had stopped at %s. The outcomes of %d later attempts were unknown, and are omitted.\n",
+			formatTimestamp(report.SealedTimestamp), report.UndecidedCount)
+	}
 	if !report.IsAttached {
 		fmt.Fprintln(output, "It is not attached to its cluster, which may have released later checkpoints.")
 	}
@@ -156,9 +164,9 @@ func newBackupDetachCommand() *cobra.Command {
 		case *isLost == (len(args) == 1):
 			return errors.New("give either the backup's LOCATION or --lost")
 		case *isLost:
-			_, err = service.DetachBackup(command.Context(), &kaldenv1.DetachBackupRequest{})
+			err = backup.DetachLost(command.Context(), service)
 		default:
-			err = runAsOnlyWriter(openStore, args[0], func(store tiles.Store) error { return backup.Detach(command.Context(), store, service) })
+			err = runAsOnlyWriter(openStore, args[0], func(store backup.Store) error { return backup.Detach(command.Context(), store, service) })
 		}
 		if err != nil {
 			return err

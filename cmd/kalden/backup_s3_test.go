@@ -21,7 +21,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/operations/backup"
 )
 
@@ -62,7 +61,7 @@ func TestBackupAndRestoreWithS3(t *testing.T) {
 	options.SecretAccessKey = "incorrect"
 	unauthorized, err := backup.OpenStore(t.Context(), "s3://ledger", options)
 	require.NoError(t, err)
-	for _, failing := range []tiles.Store{missingBucket, unauthorized} {
+	for _, failing := range []backup.Store{missingBucket, unauthorized} {
 		_, err = failing.ReadFile("restored")
 		require.Error(t, err)
 		require.NotErrorIs(t, err, fs.ErrNotExist)
@@ -81,7 +80,7 @@ func TestWritersExcludeEachOtherWithS3(t *testing.T) {
 	var holderCount, refusedCount atomic.Int64
 	for range writerCount {
 		writers.Go(func() {
-			err := backup.RunAsOnlyWriter(store, func(tiles.Store) error {
+			err := backup.RunAsOnlyWriter(store, func(backup.Store) error {
 				holderCount.Add(1)
 				assert.Eventually(t, func() bool { return holderCount.Load()+refusedCount.Load() == writerCount }, time.Minute, 10*time.Millisecond)
 				return nil
@@ -99,7 +98,7 @@ func TestWritersExcludeEachOtherWithS3(t *testing.T) {
 	require.Empty(t, released)
 
 	// The writes through store are those of a successor, while the holder is paused.
-	require.NoError(t, backup.RunAsOnlyWriter(store, func(locked tiles.Store) error {
+	require.NoError(t, backup.RunAsOnlyWriter(store, func(locked backup.Store) error {
 		for _, path := range []string{"checkpoint", "manifest"} {
 			for _, newer := range []string{"created", "replaced"} {
 				_, _ = locked.ReadFile(path)
@@ -138,5 +137,5 @@ func TestWriterWhoseLockWriteFailsIsRefusedWithS3(t *testing.T) {
 	options.Endpoint = proxy.URL
 	proxied, err := backup.OpenStore(t.Context(), "s3://contended", options)
 	require.NoError(t, err)
-	require.ErrorIs(t, backup.RunAsOnlyWriter(proxied, func(tiles.Store) error { return nil }), backup.ErrLocked)
+	require.ErrorIs(t, backup.RunAsOnlyWriter(proxied, func(backup.Store) error { return nil }), backup.ErrLocked)
 }

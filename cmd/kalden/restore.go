@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -29,14 +30,23 @@ func newRestoreCommand() *cobra.Command {
 	var progress stageProgress
 	layout, readTopology, rootKeyPath, getOptions := addDirectoryFlag(command), addTopologyFlags(command), addRootKeyFlag(command), addVerifyFlags(command, &progress)
 	allowsFork := command.Flags().Bool("allow-fork", false, "accept a backup that may be older than a released checkpoint, and do not mark it")
+	startTime := command.Flags().Time("start-time", time.Time{}, []string{time.RFC3339},
+		"RFC 3339 `TIME` after the old cluster's last timestamp, at which new timestamps start (default: computed from the clock)")
 	memoryMiB := command.Flags().Int64("restore-memory-mib", 2048, "memory of this command's caches and buffers")
 	command.RunE = func(command *cobra.Command, args []string) (err error) {
 		if *memoryMiB < minRestoreMemoryMiB {
 			return fmt.Errorf("--restore-memory-mib=%d must be at least %d", *memoryMiB, minRestoreMemoryMiB)
 		}
+		if !startTime.IsZero() && !time.Unix(0, startTime.UnixNano()).Equal(*startTime) {
+			return fmt.Errorf("--start-time=%s is outside the range of timestamps", startTime.Format(time.RFC3339))
+		}
 		debug.SetMemoryLimit(backup.GetHeapLimit(*memoryMiB << 20))
-		options := backup.RestoreOptions{Layout: *layout, AllowsFork: *allowsFork, MemoryBytes: *memoryMiB << 20, Fail: exitWithError}
-		if options.Topology, err = readTopology(); err != nil {
+		options := backup.RestoreOptions{
+			AllowsFork: *allowsFork, StartTime: *startTime, MemoryBytes: *memoryMiB << 20,
+			Fail: exitWithError, GetWallTime: time.Now, CheckpointKey: evidence.GenerateKey(),
+		}
+		topology, err := readTopology()
+		if err != nil {
 			return err
 		}
 		if options.VerifyOptions, err = getOptions(args[0]); err != nil {
@@ -45,7 +55,7 @@ func newRestoreCommand() *cobra.Command {
 		if options.RootPrivateKey, err = evidence.ReadPrivateKey(*rootKeyPath); err != nil {
 			return err
 		}
-		report, err := backup.Restore(command.Context(), options)
+		report, err := backup.RestoreToDirectory(command.Context(), options, *layout, topology)
 		progress.finishStage()
 		if err != nil {
 			return err
@@ -53,12 +63,12 @@ func newRestoreCommand() *cobra.Command {
 		summary := struct {
 			*backup.Report
 			memberSummary
-		}{report, summarizeMembers(*layout, options.Topology)}
+		}{report, summarizeMembers(*layout, topology)}
 		return printResult(command, summary, func(output io.Writer) {
 			printBackupReport(output, report)
-			fmt.Fprintln(output)
+			fmt.Fprintf(output, "New timestamps start after %s.\n\n", formatTimestamp(report.StartTimestamp))
 			summary.printText(output)
-			fmt.Fprintln(output, "Create each client's credential with its previous identity, and start a backup to a new location.")
+			fmt.Fprintln(output, "Give each client its new credential from the directory clients, and start a backup to a new location.")
 		})
 	}
 	return command

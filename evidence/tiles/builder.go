@@ -1,6 +1,9 @@
 package tiles
 
 import (
+	"errors"
+	"slices"
+
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/kalden/kalden/evidence"
@@ -17,6 +20,37 @@ type Builder struct {
 	Tree evidence.Tree
 	// partialTiles holds the hashes of the incomplete tile of each level.
 	partialTiles [levelCount][]tlog.Hash
+}
+
+// LoadBundles makes an empty builder hold the first bundleCount bundles of an export of treeSize leaves.
+// It reads one tile per level, and does not verify them.
+func (b *Builder) LoadBundles(store Store, treeSize, bundleCount uint64) error {
+	for _, tile := range slices.Backward(ListPartialTiles(bundleCount * evidence.BundleSize)) {
+		stored := tile
+		stored.Width = GetBundle(tile.Index, treeSize>>(tile.Level*evidence.BundleHeight)).Width
+		hashes, err := ReadHashes(store, stored)
+		if err != nil {
+			return err
+		}
+		b.partialTiles[tile.Level] = hashes[:tile.Width]
+		for _, hash := range hashes[:tile.Width] {
+			b.Tree.AppendSubtree(tile.Level*evidence.BundleHeight, hash, nil)
+		}
+	}
+	return nil
+}
+
+// LoadCheckpoint makes an empty builder hold the full bundles of an export, verified against its
+// checkpoint. It returns the leaf hashes of the partial bundle.
+func (b *Builder) LoadCheckpoint(store Store, checkpoint evidence.Checkpoint) (partialHashes []tlog.Hash, err error) {
+	partialBundle := GetBundle(checkpoint.TreeSize/evidence.BundleSize, checkpoint.TreeSize)
+	if err = b.LoadBundles(store, checkpoint.TreeSize, partialBundle.Index); err == nil && partialBundle.Width > 0 {
+		partialHashes, err = ReadHashes(store, partialBundle.GetLeafTile())
+	}
+	if err == nil && b.Tree.ComputeRoot(partialHashes) != checkpoint.RootHash {
+		err = errors.New("the tiles do not match its checkpoint")
+	}
+	return partialHashes, err
 }
 
 // AppendBundle appends the root hash of a full bundle and emits the tiles that it completes.
@@ -38,7 +72,7 @@ func (b *Builder) AppendBundle(bundleHash tlog.Hash) error {
 
 // EmitPartialTiles emits the incomplete tile of each level above 0.
 func (b *Builder) EmitPartialTiles() error {
-	for _, tile := range listPartialTiles(b.Tree.Size) {
+	for _, tile := range ListPartialTiles(b.Tree.Size) {
 		if err := b.Emit(tile, b.partialTiles[tile.Level]); err != nil {
 			return err
 		}

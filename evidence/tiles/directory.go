@@ -44,8 +44,8 @@ func CountBundles(treeSize uint64) uint64 {
 // GetLeafTile returns the tile that holds the leaf hashes of an entry bundle.
 func (t Tile) GetLeafTile() Tile { return Tile{Level: 0, Index: t.Index, Width: t.Width} }
 
-// listPartialTiles returns the partial hash tiles of a tree of treeSize leaves, lowest level first.
-func listPartialTiles(treeSize uint64) []Tile {
+// ListPartialTiles returns the partial hash tiles of a tree of treeSize leaves, lowest level first.
+func ListPartialTiles(treeSize uint64) []Tile {
 	var partialTiles []Tile
 	for level, count := 0, treeSize; count > 0; level, count = level+1, count/evidence.BundleSize {
 		if width := int(count % evidence.BundleSize); width > 0 {

@@ -1,6 +1,7 @@
 package tiles
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -29,6 +30,8 @@ type ExportOptions struct {
 	FetchLeaves func(ctx context.Context, startIndex uint64, count int) ([][]byte, error)
 	// ReportProgress, if not nil, receives the number of leaves in the directory so far.
 	ReportProgress func(leafCount uint64)
+	// WorkerCount is the number of bundles that are copied at a time. Zero selects the default.
+	WorkerCount int
 }
 
 // ExportResult describes a finished export.
@@ -112,22 +115,8 @@ func (e *export) loadPrevious() error {
 	if e.previous.Timestamp > e.checkpoint.Timestamp {
 		return fmt.Errorf("the directory's checkpoint has timestamp=%d, but the new one only %d", e.previous.Timestamp, e.checkpoint.Timestamp)
 	}
-	for _, tile := range slices.Backward(listPartialTiles(e.previous.TreeSize)) {
-		hashes, err := ReadHashes(e.store, tile)
-		if err != nil {
-			return fmt.Errorf("existing export: %w", err)
-		}
-		if tile.Level == 0 {
-			e.previousHashes = hashes
-			continue
-		}
-		e.builder.partialTiles[tile.Level] = hashes
-		for _, hash := range hashes {
-			e.builder.Tree.AppendSubtree(tile.Level*evidence.BundleHeight, hash, nil)
-		}
-	}
-	if e.builder.Tree.ComputeRoot(e.previousHashes) != e.previous.RootHash {
-		return errors.New("the tiles of the existing export do not match its checkpoint")
+	if e.previousHashes, err = e.builder.LoadCheckpoint(e.store, e.previous); err != nil {
+		return fmt.Errorf("existing export: %w", err)
 	}
 	return nil
 }
@@ -162,7 +151,7 @@ func (e *export) extendTree(ctx context.Context) error {
 }
 
 func (e *export) copyBundles(ctx context.Context, startBundle, endBundle uint64) error {
-	return RunPipeline(ctx, startBundle, endBundle, exportWorkerCount,
+	return RunPipeline(ctx, startBundle, endBundle, cmp.Or(e.WorkerCount, exportWorkerCount),
 		func(bundleIndex uint64) func() ([]tlog.Hash, error) {
 			return func() ([]tlog.Hash, error) { return e.copyBundle(ctx, GetBundle(bundleIndex, e.checkpoint.TreeSize)) }
 		},
@@ -207,8 +196,8 @@ func (e *export) copyBundle(ctx context.Context, bundle Tile) ([]tlog.Hash, erro
 // removeSupersededTiles removes the partial versions of the tiles that have become full. tlog-tiles requires
 // the partial tiles of every published checkpoint until then, when a reader can fall back to the full tile.
 func (e *export) removeSupersededTiles() error {
-	current := listPartialTiles(e.checkpoint.TreeSize)
-	for _, tile := range listPartialTiles(e.previous.TreeSize) {
+	current := ListPartialTiles(e.checkpoint.TreeSize)
+	for _, tile := range ListPartialTiles(e.previous.TreeSize) {
 		if slices.ContainsFunc(current, func(other Tile) bool { return other.Level == tile.Level && other.Index == tile.Index }) {
 			continue
 		}

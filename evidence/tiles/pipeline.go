@@ -8,10 +8,14 @@ import (
 
 // RunPipeline processes the indexes in [start, end) in three stages. prepare and consume are called
 // in index order; the functions that prepare returns run on workerCount goroutines. It returns the
-// error of the lowest index that fails, and holds a bounded number of results.
+// error of the lowest index that fails, and holds a bounded number of results. With one worker it
+// starts no goroutine.
 func RunPipeline[T any](ctx context.Context, start, end uint64, workerCount int,
 	prepare func(index uint64) func() (T, error), consume func(T) error,
 ) error {
+	if workerCount == 1 {
+		return runSequentially(ctx, start, end, prepare, consume)
+	}
 	type job struct {
 		work     func() (T, error)
 		value    T
@@ -58,4 +62,17 @@ func RunPipeline[T any](ctx context.Context, start, end uint64, workerCount int,
 		return nil
 	})
 	return group.Wait()
+}
+
+func runSequentially[T any](ctx context.Context, start, end uint64, prepare func(index uint64) func() (T, error), consume func(T) error) error {
+	for index := start; index < end && ctx.Err() == nil; index++ {
+		value, err := prepare(index)()
+		if err == nil {
+			err = consume(value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }

@@ -43,7 +43,7 @@ func OpenSnapshot(store Store, rootKey ed25519.PublicKey) (*Snapshot, error) {
 }
 
 func (s *Snapshot) readPartialTiles() (isComplete bool) {
-	partialTiles := listPartialTiles(s.Checkpoint.TreeSize)
+	partialTiles := ListPartialTiles(s.Checkpoint.TreeSize)
 	if len(partialTiles) > 0 && partialTiles[0].Level == 0 {
 		partialTiles = append(partialTiles, GetBundle(partialTiles[0].Index, s.Checkpoint.TreeSize))
 	}

@@ -30,7 +30,9 @@ type PrepareBackupRequest struct {
 	// checkpoints that this backup confirms.
 	Attach bool `protobuf:"varint,2,opt,name=attach,proto3" json:"attach,omitempty"`
 	// Waits for a checkpoint that covers everything acknowledged before this call.
-	Wait          bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	// `attach` has no effect unless this is the current BackupAttachment.epoch.
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,13 +88,28 @@ func (x *PrepareBackupRequest) GetWait() bool {
 	return false
 }
 
+func (x *PrepareBackupRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type PrepareBackupResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoint *SignedCheckpoint      `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// 0 if no backup is attached.
 	AttachedBackupId uint64 `protobuf:"varint,2,opt,name=attached_backup_id,json=attachedBackupId,proto3" json:"attached_backup_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The BackupAttachment.epoch after this call.
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// A timestamp that the oracle issued during this call.
+	CurrentTimestamp uint64 `protobuf:"varint,4,opt,name=current_timestamp,json=currentTimestamp,proto3" json:"current_timestamp,omitempty"`
+	// The client identities, without secrets. Opaque, and empty if the gateway cannot read them.
+	Identities []byte `protobuf:"bytes,5,opt,name=identities,proto3" json:"identities,omitempty"`
+	// At most the transfer ID of every record that the checkpoint lacks.
+	MinUnsealedTimestamp uint64 `protobuf:"varint,6,opt,name=min_unsealed_timestamp,json=minUnsealedTimestamp,proto3" json:"min_unsealed_timestamp,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PrepareBackupResponse) Reset() {
@@ -139,6 +156,132 @@ func (x *PrepareBackupResponse) GetAttachedBackupId() uint64 {
 	return 0
 }
 
+func (x *PrepareBackupResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PrepareBackupResponse) GetCurrentTimestamp() uint64 {
+	if x != nil {
+		return x.CurrentTimestamp
+	}
+	return 0
+}
+
+func (x *PrepareBackupResponse) GetIdentities() []byte {
+	if x != nil {
+		return x.Identities
+	}
+	return nil
+}
+
+func (x *PrepareBackupResponse) GetMinUnsealedTimestamp() uint64 {
+	if x != nil {
+		return x.MinUnsealedTimestamp
+	}
+	return 0
+}
+
+type ReadBackupLeavesRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	StartIndex uint64                 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	// From 1 to 4096.
+	Count         uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadBackupLeavesRequest) Reset() {
+	*x = ReadBackupLeavesRequest{}
+	mi := &file_kalden_v1_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadBackupLeavesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadBackupLeavesRequest) ProtoMessage() {}
+
+func (x *ReadBackupLeavesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadBackupLeavesRequest.ProtoReflect.Descriptor instead.
+func (*ReadBackupLeavesRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReadBackupLeavesRequest) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
+func (x *ReadBackupLeavesRequest) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type ReadBackupLeavesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Fewer than `count` after 1 MiB, and at the end of the log.
+	Leaves        [][]byte `protobuf:"bytes,1,rep,name=leaves,proto3" json:"leaves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadBackupLeavesResponse) Reset() {
+	*x = ReadBackupLeavesResponse{}
+	mi := &file_kalden_v1_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadBackupLeavesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadBackupLeavesResponse) ProtoMessage() {}
+
+func (x *ReadBackupLeavesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadBackupLeavesResponse.ProtoReflect.Descriptor instead.
+func (*ReadBackupLeavesResponse) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReadBackupLeavesResponse) GetLeaves() [][]byte {
+	if x != nil {
+		return x.Leaves
+	}
+	return nil
+}
+
 type ScanUncommittedRequestsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Both bounds are inclusive. max_timestamp is required.
@@ -151,7 +294,7 @@ type ScanUncommittedRequestsRequest struct {
 
 func (x *ScanUncommittedRequestsRequest) Reset() {
 	*x = ScanUncommittedRequestsRequest{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[2]
+	mi := &file_kalden_v1_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +306,7 @@ func (x *ScanUncommittedRequestsRequest) String() string {
 func (*ScanUncommittedRequestsRequest) ProtoMessage() {}
 
 func (x *ScanUncommittedRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[2]
+	mi := &file_kalden_v1_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +319,7 @@ func (x *ScanUncommittedRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanUncommittedRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ScanUncommittedRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{2}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ScanUncommittedRequestsRequest) GetMinTimestamp() uint64 {
@@ -216,7 +359,7 @@ type UncommittedRequest struct {
 
 func (x *UncommittedRequest) Reset() {
 	*x = UncommittedRequest{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[3]
+	mi := &file_kalden_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +371,7 @@ func (x *UncommittedRequest) String() string {
 func (*UncommittedRequest) ProtoMessage() {}
 
 func (x *UncommittedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[3]
+	mi := &file_kalden_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +384,7 @@ func (x *UncommittedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncommittedRequest.ProtoReflect.Descriptor instead.
 func (*UncommittedRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UncommittedRequest) GetRequestDigest() []byte {
@@ -298,7 +441,7 @@ type ScanUncommittedRequestsResponse struct {
 
 func (x *ScanUncommittedRequestsResponse) Reset() {
 	*x = ScanUncommittedRequestsResponse{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[4]
+	mi := &file_kalden_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +453,7 @@ func (x *ScanUncommittedRequestsResponse) String() string {
 func (*ScanUncommittedRequestsResponse) ProtoMessage() {}
 
 func (x *ScanUncommittedRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[4]
+	mi := &file_kalden_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +466,7 @@ func (x *ScanUncommittedRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanUncommittedRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ScanUncommittedRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ScanUncommittedRequestsResponse) GetRequests() []*UncommittedRequest {
@@ -340,18 +483,161 @@ func (x *ScanUncommittedRequestsResponse) GetNextPageToken() []byte {
 	return nil
 }
 
+type ScanUnsealedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Inclusive bounds of the start timestamps. No attempt within them can begin after the call.
+	MinTimestamp uint64 `protobuf:"varint,1,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
+	MaxTimestamp uint64 `protobuf:"varint,2,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
+	PageToken    []byte `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// If not empty, the scan reads these start timestamps instead, at most 48.
+	UndecidedTimestamps []uint64 `protobuf:"varint,4,rep,packed,name=undecided_timestamps,json=undecidedTimestamps,proto3" json:"undecided_timestamps,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ScanUnsealedRequest) Reset() {
+	*x = ScanUnsealedRequest{}
+	mi := &file_kalden_v1_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanUnsealedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanUnsealedRequest) ProtoMessage() {}
+
+func (x *ScanUnsealedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanUnsealedRequest.ProtoReflect.Descriptor instead.
+func (*ScanUnsealedRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ScanUnsealedRequest) GetMinTimestamp() uint64 {
+	if x != nil {
+		return x.MinTimestamp
+	}
+	return 0
+}
+
+func (x *ScanUnsealedRequest) GetMaxTimestamp() uint64 {
+	if x != nil {
+		return x.MaxTimestamp
+	}
+	return 0
+}
+
+func (x *ScanUnsealedRequest) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
+}
+
+func (x *ScanUnsealedRequest) GetUndecidedTimestamps() []uint64 {
+	if x != nil {
+		return x.UndecidedTimestamps
+	}
+	return nil
+}
+
+// A backup stores the first two fields as a segment.
+type ScanUnsealedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Committed records, in no particular order.
+	Leaves   [][]byte              `protobuf:"bytes,1,rep,name=leaves,proto3" json:"leaves,omitempty"`
+	Requests []*UncommittedRequest `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	// The start timestamps of the attempts that still hold a lock.
+	UndecidedTimestamps []uint64 `protobuf:"varint,3,rep,packed,name=undecided_timestamps,json=undecidedTimestamps,proto3" json:"undecided_timestamps,omitempty"`
+	NextPageToken       []byte   `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ScanUnsealedResponse) Reset() {
+	*x = ScanUnsealedResponse{}
+	mi := &file_kalden_v1_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanUnsealedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanUnsealedResponse) ProtoMessage() {}
+
+func (x *ScanUnsealedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanUnsealedResponse.ProtoReflect.Descriptor instead.
+func (*ScanUnsealedResponse) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ScanUnsealedResponse) GetLeaves() [][]byte {
+	if x != nil {
+		return x.Leaves
+	}
+	return nil
+}
+
+func (x *ScanUnsealedResponse) GetRequests() []*UncommittedRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *ScanUnsealedResponse) GetUndecidedTimestamps() []uint64 {
+	if x != nil {
+		return x.UndecidedTimestamps
+	}
+	return nil
+}
+
+func (x *ScanUnsealedResponse) GetNextPageToken() []byte {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return nil
+}
+
 type ConfirmBackupRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BackupId uint64                 `protobuf:"varint,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
 	// The signed note from PrepareBackup.
-	Checkpoint    string `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint string `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The recovery point up to which the last complete scan of the backup's files checked them, or 0.
+	ScanTimestamp uint64 `protobuf:"varint,3,opt,name=scan_timestamp,json=scanTimestamp,proto3" json:"scan_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmBackupRequest) Reset() {
 	*x = ConfirmBackupRequest{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[5]
+	mi := &file_kalden_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +649,7 @@ func (x *ConfirmBackupRequest) String() string {
 func (*ConfirmBackupRequest) ProtoMessage() {}
 
 func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[5]
+	mi := &file_kalden_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +662,7 @@ func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ConfirmBackupRequest) GetBackupId() uint64 {
@@ -393,6 +679,13 @@ func (x *ConfirmBackupRequest) GetCheckpoint() string {
 	return ""
 }
 
+func (x *ConfirmBackupRequest) GetScanTimestamp() uint64 {
+	if x != nil {
+		return x.ScanTimestamp
+	}
+	return 0
+}
+
 type ConfirmBackupResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -401,7 +694,7 @@ type ConfirmBackupResponse struct {
 
 func (x *ConfirmBackupResponse) Reset() {
 	*x = ConfirmBackupResponse{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[6]
+	mi := &file_kalden_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +706,7 @@ func (x *ConfirmBackupResponse) String() string {
 func (*ConfirmBackupResponse) ProtoMessage() {}
 
 func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[6]
+	mi := &file_kalden_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,18 +719,110 @@ func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{10}
+}
+
+type GetBackupAttachmentRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBackupAttachmentRequest) Reset() {
+	*x = GetBackupAttachmentRequest{}
+	mi := &file_kalden_v1_backup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBackupAttachmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBackupAttachmentRequest) ProtoMessage() {}
+
+func (x *GetBackupAttachmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_backup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBackupAttachmentRequest.ProtoReflect.Descriptor instead.
+func (*GetBackupAttachmentRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{11}
+}
+
+type BackupAttachment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if no backup is attached.
+	BackupId uint64 `protobuf:"varint,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// Starts at 1, and increases whenever a backup attaches or is detached.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupAttachment) Reset() {
+	*x = BackupAttachment{}
+	mi := &file_kalden_v1_backup_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupAttachment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupAttachment) ProtoMessage() {}
+
+func (x *BackupAttachment) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_backup_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupAttachment.ProtoReflect.Descriptor instead.
+func (*BackupAttachment) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BackupAttachment) GetBackupId() uint64 {
+	if x != nil {
+		return x.BackupId
+	}
+	return 0
+}
+
+func (x *BackupAttachment) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type DetachBackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required: the BackupAttachment.epoch to end. A delayed request thus cannot end a later attachment.
+	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DetachBackupRequest) Reset() {
 	*x = DetachBackupRequest{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[7]
+	mi := &file_kalden_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +834,7 @@ func (x *DetachBackupRequest) String() string {
 func (*DetachBackupRequest) ProtoMessage() {}
 
 func (x *DetachBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[7]
+	mi := &file_kalden_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +847,14 @@ func (x *DetachBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachBackupRequest.ProtoReflect.Descriptor instead.
 func (*DetachBackupRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DetachBackupRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type DetachBackupResponse struct {
@@ -473,7 +865,7 @@ type DetachBackupResponse struct {
 
 func (x *DetachBackupResponse) Reset() {
 	*x = DetachBackupResponse{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[8]
+	mi := &file_kalden_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +877,7 @@ func (x *DetachBackupResponse) String() string {
 func (*DetachBackupResponse) ProtoMessage() {}
 
 func (x *DetachBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[8]
+	mi := &file_kalden_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,23 +890,36 @@ func (x *DetachBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachBackupResponse.ProtoReflect.Descriptor instead.
 func (*DetachBackupResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 var File_kalden_v1_backup_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x16kalden/v1/backup.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18kalden/v1/evidence.proto\"_\n" +
+	"\x16kalden/v1/backup.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18kalden/v1/evidence.proto\"u\n" +
 	"\x14PrepareBackupRequest\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x16\n" +
 	"\x06attach\x18\x02 \x01(\bR\x06attach\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04wait\"\x82\x01\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x9b\x02\n" +
 	"\x15PrepareBackupResponse\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.kalden.v1.SignedCheckpointR\n" +
 	"checkpoint\x12,\n" +
-	"\x12attached_backup_id\x18\x02 \x01(\x04R\x10attachedBackupId\"\x89\x01\n" +
+	"\x12attached_backup_id\x18\x02 \x01(\x04R\x10attachedBackupId\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12+\n" +
+	"\x11current_timestamp\x18\x04 \x01(\x04R\x10currentTimestamp\x12\x1e\n" +
+	"\n" +
+	"identities\x18\x05 \x01(\fR\n" +
+	"identities\x124\n" +
+	"\x16min_unsealed_timestamp\x18\x06 \x01(\x04R\x14minUnsealedTimestamp\"P\n" +
+	"\x17ReadBackupLeavesRequest\x12\x1f\n" +
+	"\vstart_index\x18\x01 \x01(\x04R\n" +
+	"startIndex\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"2\n" +
+	"\x18ReadBackupLeavesResponse\x12\x16\n" +
+	"\x06leaves\x18\x01 \x03(\fR\x06leaves\"\x89\x01\n" +
 	"\x1eScanUncommittedRequestsRequest\x12#\n" +
 	"\rmin_timestamp\x18\x01 \x01(\x04R\fminTimestamp\x12#\n" +
 	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\x12\x1d\n" +
@@ -529,19 +934,40 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\x06reason\x18\x06 \x01(\fR\x06reason\"\x84\x01\n" +
 	"\x1fScanUncommittedRequestsResponse\x129\n" +
 	"\brequests\x18\x01 \x03(\v2\x1d.kalden.v1.UncommittedRequestR\brequests\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"S\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xb1\x01\n" +
+	"\x13ScanUnsealedRequest\x12#\n" +
+	"\rmin_timestamp\x18\x01 \x01(\x04R\fminTimestamp\x12#\n" +
+	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\fR\tpageToken\x121\n" +
+	"\x14undecided_timestamps\x18\x04 \x03(\x04R\x13undecidedTimestamps\"\xc4\x01\n" +
+	"\x14ScanUnsealedResponse\x12\x16\n" +
+	"\x06leaves\x18\x01 \x03(\fR\x06leaves\x129\n" +
+	"\brequests\x18\x02 \x03(\v2\x1d.kalden.v1.UncommittedRequestR\brequests\x121\n" +
+	"\x14undecided_timestamps\x18\x03 \x03(\x04R\x13undecidedTimestamps\x12&\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\"z\n" +
 	"\x14ConfirmBackupRequest\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\tR\n" +
-	"checkpoint\"\x17\n" +
-	"\x15ConfirmBackupResponse\"\x15\n" +
-	"\x13DetachBackupRequest\"\x16\n" +
-	"\x14DetachBackupResponse2\xec\x03\n" +
+	"checkpoint\x12%\n" +
+	"\x0escan_timestamp\x18\x03 \x01(\x04R\rscanTimestamp\"\x17\n" +
+	"\x15ConfirmBackupResponse\"\x1c\n" +
+	"\x1aGetBackupAttachmentRequest\"E\n" +
+	"\x10BackupAttachment\x12\x1b\n" +
+	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"+\n" +
+	"\x13DetachBackupRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x16\n" +
+	"\x14DetachBackupResponse2\xc9\x06\n" +
 	"\x06Backup\x12q\n" +
-	"\rPrepareBackup\x12\x1f.kalden.v1.PrepareBackupRequest\x1a .kalden.v1.PrepareBackupResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/backup:prepare\x12\x8c\x01\n" +
-	"\x17ScanUncommittedRequests\x12).kalden.v1.ScanUncommittedRequestsRequest\x1a*.kalden.v1.ScanUncommittedRequestsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*\"\x0f/v1/backup:scan\x12q\n" +
+	"\rPrepareBackup\x12\x1f.kalden.v1.PrepareBackupRequest\x1a .kalden.v1.PrepareBackupResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/backup:prepare\x12w\n" +
+	"\x10ReadBackupLeaves\x12\".kalden.v1.ReadBackupLeavesRequest\x1a#.kalden.v1.ReadBackupLeavesResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*\"\x0f/v1/backup:read\x12\x8c\x01\n" +
+	"\x17ScanUncommittedRequests\x12).kalden.v1.ScanUncommittedRequestsRequest\x1a*.kalden.v1.ScanUncommittedRequestsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*\"\x0f/v1/backup:scan\x12s\n" +
+	"\fScanUnsealed\x12\x1e.kalden.v1.ScanUnsealedRequest\x1a\x1f.kalden.v1.ScanUnsealedResponse\"\"\x82\xd3\xe4\x93\x02\x1c:\x01*\"\x17/v1/backup:scanUnsealed\x12q\n" +
 	"\rConfirmBackup\x12\x1f.kalden.v1.ConfirmBackupRequest\x1a .kalden.v1.ConfirmBackupResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/backup:confirm\x12m\n" +
+	"\x13GetBackupAttachment\x12%.kalden.v1.GetBackupAttachmentRequest\x1a\x1b.kalden.v1.BackupAttachment\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
+	"/v1/backup\x12m\n" +
 	"\fDetachBackup\x12\x1e.kalden.v1.DetachBackupRequest\x1a\x1f.kalden.v1.DetachBackupResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/backup:detachB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
@@ -556,35 +982,48 @@ func file_kalden_v1_backup_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_backup_proto_rawDescData
 }
 
-var file_kalden_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_kalden_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_kalden_v1_backup_proto_goTypes = []any{
 	(*PrepareBackupRequest)(nil),            // 0: kalden.v1.PrepareBackupRequest
 	(*PrepareBackupResponse)(nil),           // 1: kalden.v1.PrepareBackupResponse
-	(*ScanUncommittedRequestsRequest)(nil),  // 2: kalden.v1.ScanUncommittedRequestsRequest
-	(*UncommittedRequest)(nil),              // 3: kalden.v1.UncommittedRequest
-	(*ScanUncommittedRequestsResponse)(nil), // 4: kalden.v1.ScanUncommittedRequestsResponse
-	(*ConfirmBackupRequest)(nil),            // 5: kalden.v1.ConfirmBackupRequest
-	(*ConfirmBackupResponse)(nil),           // 6: kalden.v1.ConfirmBackupResponse
-	(*DetachBackupRequest)(nil),             // 7: kalden.v1.DetachBackupRequest
-	(*DetachBackupResponse)(nil),            // 8: kalden.v1.DetachBackupResponse
-	(*SignedCheckpoint)(nil),                // 9: kalden.v1.SignedCheckpoint
+	(*ReadBackupLeavesRequest)(nil),         // 2: kalden.v1.ReadBackupLeavesRequest
+	(*ReadBackupLeavesResponse)(nil),        // 3: kalden.v1.ReadBackupLeavesResponse
+	(*ScanUncommittedRequestsRequest)(nil),  // 4: kalden.v1.ScanUncommittedRequestsRequest
+	(*UncommittedRequest)(nil),              // 5: kalden.v1.UncommittedRequest
+	(*ScanUncommittedRequestsResponse)(nil), // 6: kalden.v1.ScanUncommittedRequestsResponse
+	(*ScanUnsealedRequest)(nil),             // 7: kalden.v1.ScanUnsealedRequest
+	(*ScanUnsealedResponse)(nil),            // 8: kalden.v1.ScanUnsealedResponse
+	(*ConfirmBackupRequest)(nil),            // 9: kalden.v1.ConfirmBackupRequest
+	(*ConfirmBackupResponse)(nil),           // 10: kalden.v1.ConfirmBackupResponse
+	(*GetBackupAttachmentRequest)(nil),      // 11: kalden.v1.GetBackupAttachmentRequest
+	(*BackupAttachment)(nil),                // 12: kalden.v1.BackupAttachment
+	(*DetachBackupRequest)(nil),             // 13: kalden.v1.DetachBackupRequest
+	(*DetachBackupResponse)(nil),            // 14: kalden.v1.DetachBackupResponse
+	(*SignedCheckpoint)(nil),                // 15: kalden.v1.SignedCheckpoint
 }
 var file_kalden_v1_backup_proto_depIdxs = []int32{
-	9, // 0: kalden.v1.PrepareBackupResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
-	3, // 1: kalden.v1.ScanUncommittedRequestsResponse.requests:type_name -> kalden.v1.UncommittedRequest
-	0, // 2: kalden.v1.Backup.PrepareBackup:input_type -> kalden.v1.PrepareBackupRequest
-	2, // 3: kalden.v1.Backup.ScanUncommittedRequests:input_type -> kalden.v1.ScanUncommittedRequestsRequest
-	5, // 4: kalden.v1.Backup.ConfirmBackup:input_type -> kalden.v1.ConfirmBackupRequest
-	7, // 5: kalden.v1.Backup.DetachBackup:input_type -> kalden.v1.DetachBackupRequest
-	1, // 6: kalden.v1.Backup.PrepareBackup:output_type -> kalden.v1.PrepareBackupResponse
-	4, // 7: kalden.v1.Backup.ScanUncommittedRequests:output_type -> kalden.v1.ScanUncommittedRequestsResponse
-	6, // 8: kalden.v1.Backup.ConfirmBackup:output_type -> kalden.v1.ConfirmBackupResponse
-	8, // 9: kalden.v1.Backup.DetachBackup:output_type -> kalden.v1.DetachBackupResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	15, // 0: kalden.v1.PrepareBackupResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
+	5,  // 1: kalden.v1.ScanUncommittedRequestsResponse.requests:type_name -> kalden.v1.UncommittedRequest
+	5,  // 2: kalden.v1.ScanUnsealedResponse.requests:type_name -> kalden.v1.UncommittedRequest
+	0,  // 3: kalden.v1.Backup.PrepareBackup:input_type -> kalden.v1.PrepareBackupRequest
+	2,  // 4: kalden.v1.Backup.ReadBackupLeaves:input_type -> kalden.v1.ReadBackupLeavesRequest
+	4,  // 5: kalden.v1.Backup.ScanUncommittedRequests:input_type -> kalden.v1.ScanUncommittedRequestsRequest
+	7,  // 6: kalden.v1.Backup.ScanUnsealed:input_type -> kalden.v1.ScanUnsealedRequest
+	9,  // 7: kalden.v1.Backup.ConfirmBackup:input_type -> kalden.v1.ConfirmBackupRequest
+	11, // 8: kalden.v1.Backup.GetBackupAttachment:input_type -> kalden.v1.GetBackupAttachmentRequest
+	13, // 9: kalden.v1.Backup.DetachBackup:input_type -> kalden.v1.DetachBackupRequest
+	1,  // 10: kalden.v1.Backup.PrepareBackup:output_type -> kalden.v1.PrepareBackupResponse
+	3,  // 11: kalden.v1.Backup.ReadBackupLeaves:output_type -> kalden.v1.ReadBackupLeavesResponse
+	6,  // 12: kalden.v1.Backup.ScanUncommittedRequests:output_type -> kalden.v1.ScanUncommittedRequestsResponse
+	8,  // 13: kalden.v1.Backup.ScanUnsealed:output_type -> kalden.v1.ScanUnsealedResponse
+	10, // 14: kalden.v1.Backup.ConfirmBackup:output_type -> kalden.v1.ConfirmBackupResponse
+	12, // 15: kalden.v1.Backup.GetBackupAttachment:output_type -> kalden.v1.BackupAttachment
+	14, // 16: kalden.v1.Backup.DetachBackup:output_type -> kalden.v1.DetachBackupResponse
+	10, // [10:17] is the sub-list for method output_type
+	3,  // [3:10] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_backup_proto_init() }
@@ -599,7 +1038,7 @@ func file_kalden_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_backup_proto_rawDesc), len(file_kalden_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

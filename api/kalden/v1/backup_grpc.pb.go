@@ -20,8 +20,11 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Backup_PrepareBackup_FullMethodName           = "/kalden.v1.Backup/PrepareBackup"
+	Backup_ReadBackupLeaves_FullMethodName        = "/kalden.v1.Backup/ReadBackupLeaves"
 	Backup_ScanUncommittedRequests_FullMethodName = "/kalden.v1.Backup/ScanUncommittedRequests"
+	Backup_ScanUnsealed_FullMethodName            = "/kalden.v1.Backup/ScanUnsealed"
 	Backup_ConfirmBackup_FullMethodName           = "/kalden.v1.Backup/ConfirmBackup"
+	Backup_GetBackupAttachment_FullMethodName     = "/kalden.v1.Backup/GetBackupAttachment"
 	Backup_DetachBackup_FullMethodName            = "/kalden.v1.Backup/DetachBackup"
 )
 
@@ -29,14 +32,20 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Backup serves `kalden backup`, which reads the log itself with Evidence.ListSealedRecords.
+// Backup serves `kalden backup`. docs/backup.md states the invariants of the protocol.
 type BackupClient interface {
 	// Returns the checkpoint that a backup should store next. It may not be released yet.
 	PrepareBackup(ctx context.Context, in *PrepareBackupRequest, opts ...grpc.CallOption) (*PrepareBackupResponse, error)
-	// Reads one page of the refusals and cancellations in an interval. The result never changes.
+	// Reads consecutive records of the sealed log, whether or not they are released.
+	ReadBackupLeaves(ctx context.Context, in *ReadBackupLeavesRequest, opts ...grpc.CallOption) (*ReadBackupLeavesResponse, error)
+	// Reads one page of the refusals and cancellations in a sealed interval. The result never changes.
 	ScanUncommittedRequests(ctx context.Context, in *ScanUncommittedRequestsRequest, opts ...grpc.CallOption) (*ScanUncommittedRequestsResponse, error)
+	// Reads one page of the outcomes in an interval that is not sealed, without waiting for any lock.
+	ScanUnsealed(ctx context.Context, in *ScanUnsealedRequest, opts ...grpc.CallOption) (*ScanUnsealedResponse, error)
 	// Releases a checkpoint that the attached backup has stored.
 	ConfirmBackup(ctx context.Context, in *ConfirmBackupRequest, opts ...grpc.CallOption) (*ConfirmBackupResponse, error)
+	// Returns the attached backup.
+	GetBackupAttachment(ctx context.Context, in *GetBackupAttachmentRequest, opts ...grpc.CallOption) (*BackupAttachment, error)
 	// Makes the cluster release checkpoints without waiting for a backup.
 	DetachBackup(ctx context.Context, in *DetachBackupRequest, opts ...grpc.CallOption) (*DetachBackupResponse, error)
 }
@@ -59,6 +68,16 @@ func (c *backupClient) PrepareBackup(ctx context.Context, in *PrepareBackupReque
 	return out, nil
 }
 
+func (c *backupClient) ReadBackupLeaves(ctx context.Context, in *ReadBackupLeavesRequest, opts ...grpc.CallOption) (*ReadBackupLeavesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadBackupLeavesResponse)
+	err := c.cc.Invoke(ctx, Backup_ReadBackupLeaves_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backupClient) ScanUncommittedRequests(ctx context.Context, in *ScanUncommittedRequestsRequest, opts ...grpc.CallOption) (*ScanUncommittedRequestsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ScanUncommittedRequestsResponse)
@@ -69,10 +88,30 @@ func (c *backupClient) ScanUncommittedRequests(ctx context.Context, in *ScanUnco
 	return out, nil
 }
 
+func (c *backupClient) ScanUnsealed(ctx context.Context, in *ScanUnsealedRequest, opts ...grpc.CallOption) (*ScanUnsealedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ScanUnsealedResponse)
+	err := c.cc.Invoke(ctx, Backup_ScanUnsealed_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backupClient) ConfirmBackup(ctx context.Context, in *ConfirmBackupRequest, opts ...grpc.CallOption) (*ConfirmBackupResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ConfirmBackupResponse)
 	err := c.cc.Invoke(ctx, Backup_ConfirmBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) GetBackupAttachment(ctx context.Context, in *GetBackupAttachmentRequest, opts ...grpc.CallOption) (*BackupAttachment, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BackupAttachment)
+	err := c.cc.Invoke(ctx, Backup_GetBackupAttachment_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -93,14 +132,20 @@ func (c *backupClient) DetachBackup(ctx context.Context, in *DetachBackupRequest
 // All implementations must embed UnimplementedBackupServer
 // for forward compatibility.
 //
-// Backup serves `kalden backup`, which reads the log itself with Evidence.ListSealedRecords.
+// Backup serves `kalden backup`. docs/backup.md states the invariants of the protocol.
 type BackupServer interface {
 	// Returns the checkpoint that a backup should store next. It may not be released yet.
 	PrepareBackup(context.Context, *PrepareBackupRequest) (*PrepareBackupResponse, error)
-	// Reads one page of the refusals and cancellations in an interval. The result never changes.
+	// Reads consecutive records of the sealed log, whether or not they are released.
+	ReadBackupLeaves(context.Context, *ReadBackupLeavesRequest) (*ReadBackupLeavesResponse, error)
+	// Reads one page of the refusals and cancellations in a sealed interval. The result never changes.
 	ScanUncommittedRequests(context.Context, *ScanUncommittedRequestsRequest) (*ScanUncommittedRequestsResponse, error)
+	// Reads one page of the outcomes in an interval that is not sealed, without waiting for any lock.
+	ScanUnsealed(context.Context, *ScanUnsealedRequest) (*ScanUnsealedResponse, error)
 	// Releases a checkpoint that the attached backup has stored.
 	ConfirmBackup(context.Context, *ConfirmBackupRequest) (*ConfirmBackupResponse, error)
+	// Returns the attached backup.
+	GetBackupAttachment(context.Context, *GetBackupAttachmentRequest) (*BackupAttachment, error)
 	// Makes the cluster release checkpoints without waiting for a backup.
 	DetachBackup(context.Context, *DetachBackupRequest) (*DetachBackupResponse, error)
 	mustEmbedUnimplementedBackupServer()
@@ -116,11 +161,20 @@ type UnimplementedBackupServer struct{}
 func (UnimplementedBackupServer) PrepareBackup(context.Context, *PrepareBackupRequest) (*PrepareBackupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PrepareBackup not implemented")
 }
+func (UnimplementedBackupServer) ReadBackupLeaves(context.Context, *ReadBackupLeavesRequest) (*ReadBackupLeavesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadBackupLeaves not implemented")
+}
 func (UnimplementedBackupServer) ScanUncommittedRequests(context.Context, *ScanUncommittedRequestsRequest) (*ScanUncommittedRequestsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ScanUncommittedRequests not implemented")
 }
+func (UnimplementedBackupServer) ScanUnsealed(context.Context, *ScanUnsealedRequest) (*ScanUnsealedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ScanUnsealed not implemented")
+}
 func (UnimplementedBackupServer) ConfirmBackup(context.Context, *ConfirmBackupRequest) (*ConfirmBackupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmBackup not implemented")
+}
+func (UnimplementedBackupServer) GetBackupAttachment(context.Context, *GetBackupAttachmentRequest) (*BackupAttachment, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetBackupAttachment not implemented")
 }
 func (UnimplementedBackupServer) DetachBackup(context.Context, *DetachBackupRequest) (*DetachBackupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DetachBackup not implemented")
@@ -164,6 +218,24 @@ func _Backup_PrepareBackup_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backup_ReadBackupLeaves_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadBackupLeavesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).ReadBackupLeaves(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_ReadBackupLeaves_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).ReadBackupLeaves(ctx, req.(*ReadBackupLeavesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Backup_ScanUncommittedRequests_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ScanUncommittedRequestsRequest)
 	if err := dec(in); err != nil {
@@ -182,6 +254,24 @@ func _Backup_ScanUncommittedRequests_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backup_ScanUnsealed_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ScanUnsealedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).ScanUnsealed(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_ScanUnsealed_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).ScanUnsealed(ctx, req.(*ScanUnsealedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Backup_ConfirmBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ConfirmBackupRequest)
 	if err := dec(in); err != nil {
@@ -196,6 +286,24 @@ func _Backup_ConfirmBackup_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(BackupServer).ConfirmBackup(ctx, req.(*ConfirmBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_GetBackupAttachment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetBackupAttachmentRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).GetBackupAttachment(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_GetBackupAttachment_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).GetBackupAttachment(ctx, req.(*GetBackupAttachmentRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -230,12 +338,24 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Backup_PrepareBackup_Handler,
 		},
 		{
+			MethodName: "ReadBackupLeaves",
+			Handler:    _Backup_ReadBackupLeaves_Handler,
+		},
+		{
 			MethodName: "ScanUncommittedRequests",
 			Handler:    _Backup_ScanUncommittedRequests_Handler,
 		},
 		{
+			MethodName: "ScanUnsealed",
+			Handler:    _Backup_ScanUnsealed_Handler,
+		},
+		{
 			MethodName: "ConfirmBackup",
 			Handler:    _Backup_ConfirmBackup_Handler,
+		},
+		{
+			MethodName: "GetBackupAttachment",
+			Handler:    _Backup_GetBackupAttachment_Handler,
 		},
 		{
 			MethodName: "DetachBackup",

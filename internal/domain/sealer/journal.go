@@ -40,6 +40,9 @@ type Head struct {
 	PartialBundle []uint64 `json:"partial_bundle"`
 	// RevokedKeys lists the checkpoint keys whose revocation is in the tree.
 	RevokedKeys []evidence.KeyID `json:"revoked_keys"`
+	// UncommittedFrom is the timestamp from which the evidence table has every refusal and cancellation.
+	// Storage format 1 wrote none there. In its heads this is zero, and the next round sets it for good.
+	UncommittedFrom uint64 `json:"uncommitted_from"`
 
 	// version is that of the journal. It is zero, like every field, before the first append.
 	version uint64

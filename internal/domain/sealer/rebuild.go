@@ -7,7 +7,7 @@ import (
 )
 
 // Rebuilder computes the journal of a sealed log from its records, for a restore. It signs nothing:
-// the journal's last head holds the backup's own checkpoint.
+// the journal's last head holds the given checkpoint.
 type Rebuilder struct {
 	head             *Head
 	timestamp        uint64
@@ -18,7 +18,7 @@ type Rebuilder struct {
 // checkpoint, for a cluster with tailCount evidence tails.
 func NewRebuilder(checkpoint evidence.Checkpoint, signedCheckpoint []byte, tailCount int) *Rebuilder {
 	return &Rebuilder{
-		head: &Head{RootKey: checkpoint.Certificate.RootKey, TailCount: tailCount}, timestamp: checkpoint.Timestamp, signedCheckpoint: signedCheckpoint,
+		head: &Head{RootKey: checkpoint.Certificate.RootKey, TailCount: tailCount, UncommittedFrom: 1}, timestamp: checkpoint.Timestamp, signedCheckpoint: signedCheckpoint,
 	}
 }
 

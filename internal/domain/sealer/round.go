@@ -40,7 +40,8 @@ func (s *Sealer) sealRound(task *eventloop.Task, head *Head, bound uint64) (isBe
 	var items [][]byte
 	task.RunBlocking(func() {
 		next, items, carried = extendHead(head, slices.Concat(recordLists...), bound)
-		next.SealerID = s.sealerID
+		// This process obtained MaxTimestamp, so it follows all timestamps of an older binary.
+		next.SealerID, next.UncommittedFrom = s.sealerID, cmp.Or(next.UncommittedFrom, query.MaxTimestamp)
 		next.SignedCheckpoint = s.options.CheckpointSigner.SignCheckpoint(next.Tree.Size, next.Tree.ComputeRoot(nil), bound)
 	})
 	if keyID := s.options.CheckpointSigner.GetKeyID(); slices.Contains(next.RevokedKeys, keyID) {
@@ -88,6 +89,7 @@ func extendHead(head *Head, records []pendingRecord, bound uint64) (next *Head, 
 	next = &Head{
 		Format: journalFormat, RootKey: head.RootKey, TailCount: head.TailCount, IsIdle: len(records) == 0,
 		Tree: head.Tree.Clone(), Timestamp: bound, RescanTimestamp: bound + 1, RevokedKeys: slices.Clone(head.RevokedKeys),
+		UncommittedFrom: head.UncommittedFrom,
 	}
 	current := bundle{transferIDs: slices.Clone(head.PartialBundle)}
 	collectHash := func(height int, hash tlog.Hash) {

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -18,7 +19,7 @@ func (m *Machine) prewriteEvidence(key []byte, reader *codec.Reader) Status {
 		return StatusRejected
 	}
 	if m.recentEvidence.mayContain(start) {
-		if _, isCommitted := m.rows.Get(storage.ColumnData, key); isCommitted {
+		if _, isResolved := m.rows.Get(storage.ColumnData, key); isResolved {
 			return StatusOK
 		}
 	}
@@ -27,10 +28,14 @@ func (m *Machine) prewriteEvidence(key []byte, reader *codec.Reader) Status {
 }
 
 func (m *Machine) commitEvidence(held *lock, commit uint64) {
-	m.highestEvidence = max(m.highestEvidence, held.StartTimestamp)
-	m.recentEvidence.addTimestamp(held.StartTimestamp)
 	m.valueBuffer = append(codec.AppendUvarint(m.valueBuffer[:0], commit-held.StartTimestamp), held.value...)
-	m.rows.Set(storage.ColumnData, held.key, m.valueBuffer)
+	m.storeEvidenceRow(held.key, held.StartTimestamp, m.valueBuffer)
+}
+
+func (m *Machine) storeEvidenceRow(key []byte, start uint64, row []byte) {
+	m.highestEvidence = max(m.highestEvidence, start)
+	m.recentEvidence.addTimestamp(start)
+	m.rows.Set(storage.ColumnData, key, row)
 }
 
 func (m *Machine) closeRange(reader *codec.Reader) Status {
@@ -38,10 +43,7 @@ func (m *Machine) closeRange(reader *codec.Reader) Status {
 	if reader.Finish() != nil {
 		return StatusMalformed
 	}
-	if bound > m.closedBound {
-		m.uncommitted.removeUpTo(m.closedBound - min(m.closedBound, uncommittedRetention))
-		m.closedBound = bound
-	}
+	m.closedBound = max(m.closedBound, bound)
 	return StatusOK
 }
 
@@ -58,7 +60,7 @@ func (m *Machine) readRow(key []byte, reader *codec.Reader, result []byte) []byt
 		return appendStatus(result, StatusMalformed)
 	}
 	row, found := m.rows.Get(storage.ColumnData, key)
-	if !found {
+	if !found || m.table == keyspace.TableEvidence && isUncommittedRow(row) {
 		return appendStatus(result, StatusNotFound)
 	}
 	return append(appendStatus(result, StatusOK), row...)

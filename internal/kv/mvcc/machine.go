@@ -31,15 +31,14 @@ type Machine struct {
 
 	// lastArrival is the arrival number of the newest lock ever created.
 	lastArrival uint64
-	// closedBound is the highest start timestamp for which new evidence locks are rejected, and the
-	// highest timestamp for which new cancellations are.
+	// closedBound is the highest start timestamp for which new evidence locks are rejected. In a
+	// request range it applies only to codeCancelWithoutLock.
 	closedBound uint64
 	// highestEvidence is an upper bound of the start timestamps of the committed evidence rows.
 	highestEvidence uint64
 	// highestUncommitted is an upper bound of the timestamps of the refusals and cancellations.
 	highestUncommitted uint64
 
-	uncommitted    uncommittedIndex
 	recentEvidence timestampFilter
 
 	locks lockList
@@ -79,7 +78,7 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 		}
 		m.lastArrival, m.closedBound, m.highestEvidence = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 		m.highestUncommitted = reader.ReadUvarint()
-		m.uncommitted.floor, m.recentEvidence.floor = m.highestUncommitted, m.highestEvidence
+		m.recentEvidence.floor = m.highestEvidence
 		hasLocks := reader.ReadBool()
 		assertRowDecoded(reader.Finish(), span.StartKey)
 		if hasLocks {
@@ -114,7 +113,7 @@ func (m *Machine) readHeader(reader *codec.Reader) (code, []byte) {
 
 func (m *Machine) isValidKey(operationCode code, key []byte) bool {
 	switch operationCode {
-	case codePrewriteRequest, codeCommitRequest, codeRefuseRequest, codeCheckRequest, codeCancelRequest, codeReadRequest:
+	case codePrewriteRequest, codeCommitRequest, codeRefuseRequest, codeCheckRequest, codeCancelRequest, codeCancelWithoutLock, codeReadRequest:
 		return m.table == keyspace.TableRequest && len(key) == requestKeySize
 	case codePrewriteAdd, codePrewritePut, codeReadAccount:
 		return m.isAccountKey(key, 0)
@@ -122,7 +121,7 @@ func (m *Machine) isValidKey(operationCode code, key []byte) bool {
 		return m.isAccountKey(key, timestampSize)
 	case codeCloseRange:
 		return m.table == keyspace.TableEvidence || m.table == keyspace.TableRequest
-	case codePrewriteEvidence, codeReadEvidence:
+	case codePrewriteEvidence, codeRecordUncommitted, codeReadEvidence:
 		return m.table == keyspace.TableEvidence && len(key) == evidenceKeySize
 	case codeAppendJournal:
 		return m.table == keyspace.TableJournal && len(key) == journalKeySize
@@ -154,8 +153,10 @@ func (m *Machine) Apply(operation, result []byte) []byte {
 		result = m.finishRequest(key, RequestRefused, &reader, result)
 	case codeCheckRequest:
 		result = m.checkRequest(key, &reader, result)
-	case codeCancelRequest:
-		result = m.cancelRequest(key, &reader, result)
+	case codeCancelRequest, codeCancelWithoutLock:
+		result = m.cancelRequest(key, operationCode, &reader, result)
+	case codeRecordUncommitted:
+		result = appendStatus(result, m.recordUncommitted(key, &reader))
 	case codePrewriteAdd:
 		result = appendStatus(result, m.prewriteAdd(key, &reader))
 	case codePrewritePut:

@@ -18,7 +18,8 @@ const (
 	codeCommitRequest
 	codeRefuseRequest
 	codeCheckRequest
-	codeCancelRequest
+	// codeCancelWithoutLock occurs only in the logs of storage format 1.
+	codeCancelWithoutLock
 	codePrewriteAdd
 	codePrewritePut
 	codePrewriteEvidence
@@ -32,6 +33,8 @@ const (
 	codeReadJournal
 	codeScan
 	codeReadLoad
+	codeCancelRequest
+	codeRecordUncommitted
 )
 
 // maxTimestamp bounds the timestamps of writes. Entry keys then sort after their account's locks.
@@ -131,8 +134,9 @@ func AppendCheckRequest(buffer, key []byte, startTimestamp uint64) []byte {
 	return codec.AppendUint64(beginOperation(buffer, codeCheckRequest, key), startTimestamp)
 }
 
-// AppendCancelRequest encodes the write that cancels a request unless it has a final outcome. It
-// yields StatusFinal, or StatusRejected if the range is closed up to timestamp.
+// AppendCancelRequest encodes the write that cancels a request unless it has a final outcome. The
+// sender must have locked the evidence key of timestamp. It yields StatusFinal, or StatusRejected if
+// that lock may have been rolled back.
 func AppendCancelRequest(buffer, key []byte, timestamp uint64) []byte {
 	return codec.AppendUint64(beginOperation(buffer, codeCancelRequest, key), timestamp)
 }
@@ -165,7 +169,7 @@ func AppendResolveLock(buffer, key []byte, startTimestamp, commitTimestamp uint6
 }
 
 // AppendCloseRange encodes the write that makes the range of key reject new evidence locks
-// with a start timestamp at or below bound, and new cancellations with such a timestamp. It yields StatusOK.
+// with a start timestamp at or below bound. It yields StatusOK.
 func AppendCloseRange(buffer, key []byte, bound uint64) []byte {
 	return codec.AppendUint64(beginOperation(buffer, codeCloseRange, key), bound)
 }
@@ -225,14 +229,19 @@ const (
 	ScanEntries
 	// ScanRequests returns final request rows, for DecodeRequest.
 	ScanRequests
-	// ScanUncommittedRequests is ScanRequests without the committed rows. It yields StatusRejected
-	// unless the range is closed up to MaxTimestamp.
-	ScanUncommittedRequests
+	// ScanUncommittedByDigest is ScanRequests without the committed rows, for DecodeUncommitted.
+	ScanUncommittedByDigest
 	// ScanEvidence returns evidence rows, for DecodeEvidence. Its bounds apply to start timestamps.
 	ScanEvidence
 	// ScanClosedEvidence is ScanEvidence that yields StatusRejected unless the range is closed up
 	// to MaxTimestamp.
 	ScanClosedEvidence
+	// ScanUncommitted returns the refusals and cancellations in the evidence table, for
+	// DecodeUncommitted. Its bounds apply to start timestamps.
+	ScanUncommitted
+	// ScanAttempts returns all rows of the evidence table, and an empty row for each locked key, in no
+	// particular order. It waits for no lock, and is otherwise like ScanClosedEvidence.
+	ScanAttempts
 )
 
 // Scan is a read of the rows in [StartKey, EndKey) whose timestamp is in [MinTimestamp,

@@ -29,7 +29,7 @@ func (m *Machine) storeRequest(key []byte, request *Request) {
 	m.valueBuffer = request.appendTo(m.valueBuffer[:0])
 	m.rows.Set(storage.ColumnData, key, m.valueBuffer)
 	if request.State > RequestCommitted {
-		m.recordUncommitted(key, request.Timestamp)
+		m.highestUncommitted = max(m.highestUncommitted, request.Timestamp)
 	}
 }
 
@@ -104,14 +104,18 @@ func (m *Machine) rollBackRequest(key []byte, start uint64, result []byte) []byt
 	return appendStatus(result, StatusRolledBack)
 }
 
-func (m *Machine) cancelRequest(key []byte, reader *codec.Reader, result []byte) []byte {
+func (m *Machine) cancelRequest(key []byte, operationCode code, reader *codec.Reader, result []byte) []byte {
 	timestamp := readTimestamp(reader)
 	if reader.Finish() != nil {
 		return appendStatus(result, StatusMalformed)
 	}
 	stored := m.loadRequest(key)
 	if !stored.State.IsFinal() {
-		if timestamp <= m.closedBound {
+		rejectedBound := stored.StartTimestamp
+		if operationCode == codeCancelWithoutLock {
+			rejectedBound = m.closedBound
+		}
+		if timestamp <= rejectedBound {
 			return appendStatus(result, StatusRejected)
 		}
 		stored = Request{State: RequestCancelled, StartTimestamp: timestamp, Timestamp: timestamp}

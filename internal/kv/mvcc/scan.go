@@ -33,9 +33,9 @@ func (k ScanKind) GetTable() keyspace.Table {
 	switch k {
 	case ScanAccounts, ScanEntries:
 		return keyspace.TableAccount
-	case ScanRequests, ScanUncommittedRequests:
+	case ScanRequests, ScanUncommittedByDigest:
 		return keyspace.TableRequest
-	case ScanEvidence, ScanClosedEvidence:
+	case ScanEvidence, ScanClosedEvidence, ScanUncommitted, ScanAttempts:
 		return keyspace.TableEvidence
 	default:
 		return 0
@@ -50,14 +50,17 @@ func (m *Machine) scanRows(key []byte, reader *codec.Reader, result []byte, wait
 	if reader.Finish() != nil || scan.Kind.GetTable() != m.table || bytes.Compare(key, scan.EndKey) >= 0 {
 		return appendStatus(result, StatusMalformed)
 	}
-	if (scan.Kind == ScanClosedEvidence || scan.Kind == ScanUncommittedRequests) && m.closedBound < scan.MaxTimestamp {
+	if (scan.Kind == ScanClosedEvidence || scan.Kind == ScanAttempts) && m.closedBound < scan.MaxTimestamp {
 		return appendStatus(result, StatusRejected)
 	}
 	filter := lockFilter{scope: scopeRange, maxStart: scan.MaxTimestamp}
 	if m.table == keyspace.TableEvidence {
 		filter.minStart = scan.MinTimestamp
 	}
-	if wait.blockOnList(m.locks, filter) {
+	var lockedKeys [][]byte
+	if scan.Kind == ScanAttempts {
+		lockedKeys = m.listLockedKeys(key, scan.EndKey)
+	} else if wait.blockOnList(m.locks, filter) {
 		return result
 	}
 	if m.table == keyspace.TableEvidence {
@@ -67,14 +70,14 @@ func (m *Machine) scanRows(key []byte, reader *codec.Reader, result []byte, wait
 			defer rows.Close()
 			s := scanner{Scan: scan, machine: m, result: appendStatus(nil, StatusOK), resultLimit: maxScanResultBytes}
 			rows.Scan(s.visitRow)
+			s.addLockedKeys(lockedKeys)
 			return s.finishResult()
 		}
 		return result
 	}
 	s := scanner{Scan: scan, machine: m, result: appendStatus(result, StatusOK), resultLimit: len(result) + maxScanResultBytes, seekKey: key}
-	if scan.Kind == ScanUncommittedRequests && scan.MinTimestamp > m.uncommitted.floor {
-		s.seekKey = nil
-		s.visitIndexedRows()
+	if scan.Kind == ScanUncommittedByDigest && scan.MinTimestamp > m.highestUncommitted {
+		return s.finishResult()
 	}
 	for s.seekKey != nil && bytes.Compare(s.seekKey, scan.EndKey) < 0 && m.span.ContainsKey(s.seekKey) {
 		startKey := s.seekKey
@@ -82,6 +85,23 @@ func (m *Machine) scanRows(key []byte, reader *codec.Reader, result []byte, wait
 		m.rows.Scan(storage.ColumnData, startKey, scan.EndKey, s.visitRow)
 	}
 	return s.finishResult()
+}
+
+func (m *Machine) listLockedKeys(startKey, endKey []byte) (keys [][]byte) {
+	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
+		if bytes.Compare(startKey, held.key) <= 0 && bytes.Compare(held.key, endKey) < 0 {
+			keys = append(keys, bytes.Clone(held.key))
+		}
+	}
+	return keys
+}
+
+func (s *scanner) addLockedKeys(keys [][]byte) {
+	for _, key := range keys {
+		if s.resumeKey == nil || bytes.Compare(key, s.resumeKey) < 0 {
+			s.addRow(GetEvidenceTimestamp(key), key, nil)
+		}
+	}
 }
 
 func (s *scanner) finishResult() []byte {
@@ -107,7 +127,9 @@ func (s *scanner) visitRow(key, row []byte) bool {
 			s.addRow(request.Timestamp, key, row)
 		}
 	default:
-		s.addRow(GetEvidenceTimestamp(key), key, row)
+		if s.Kind == ScanAttempts || isUncommittedRow(row) == (s.Kind == ScanUncommitted) {
+			s.addRow(GetEvidenceTimestamp(key), key, row)
+		}
 	}
 	return true
 }

@@ -1,78 +1,77 @@
 package mvcc
 
 import (
-	"bytes"
-	"slices"
-	"time"
-
+	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/replication/storage"
 )
 
-const (
-	// maxUncommittedIndexSize bounds the index of one range to 1.5 MiB.
-	maxUncommittedIndexSize = 1 << 16
-	// uncommittedRetention is how far below the previous closed bound the index reaches, for a second
-	// backup and for a round that is repeated.
-	uncommittedRetention = uint64(time.Minute)
-)
+// Request rows are keyed by digest, so the evidence table orders the refusals and cancellations by time:
+// each has a copy of its request row under the evidence key of its start timestamp.
+//
+// Invariant: a refusal or cancellation is stored only while that evidence key is locked, and such a lock
+// is removed only by the write of the copy. A closed interval without locks therefore has all its copies.
 
-// uncommittedIndex lists the recent refusals and cancellations of a request range in memory, so
-// that an incremental backup need not scan the committed rows. Results never depend on it.
-type uncommittedIndex struct {
-	// items holds every refusal and cancellation of the range with a timestamp above floor.
-	items []uncommittedItem
-	floor uint64
+// uncommittedMarker is the first byte of a copy. An evidence row starts with a nonzero uvarint.
+const uncommittedMarker = 0
+
+// UncommittedRequest is a refusal or a cancellation.
+type UncommittedRequest struct {
+	Digest Digest
+	Request
 }
 
-type uncommittedItem struct {
-	digest    Digest
-	timestamp uint64
+func isUncommittedRow(row []byte) bool { return row[0] == uncommittedMarker }
+
+// AppendRecordUncommitted encodes the write that replaces the evidence lock of a refused attempt or of
+// a cancellation by a copy of its final request row. It yields StatusOK, also if the lock is absent.
+func AppendRecordUncommitted(buffer, evidenceKey []byte, request *UncommittedRequest) []byte {
+	buffer = append(beginOperation(buffer, codeRecordUncommitted, evidenceKey), uncommittedMarker)
+	return request.appendTo(append(buffer, request.Digest[:]...))
 }
 
-// removeUpTo removes the items at or below timestamp.
-func (i *uncommittedIndex) removeUpTo(timestamp uint64) {
-	i.items = slices.DeleteFunc(i.items, func(item uncommittedItem) bool {
-		if item.timestamp <= timestamp {
-			i.floor = max(i.floor, item.timestamp)
+// DecodeUncommitted decodes a row of ScanUncommitted or of ScanUncommittedByDigest. The result aliases row.
+func DecodeUncommitted(key, row []byte) (request UncommittedRequest, err error) {
+	digest := key[1:]
+	if keyspace.GetTable(key) == keyspace.TableEvidence {
+		if len(row) <= keyspace.DigestSize || !isUncommittedRow(row) {
+			return request, codec.ErrMalformed
 		}
-		return item.timestamp <= timestamp
-	})
-	if len(i.items) == 0 {
-		i.items = nil
+		digest, row = row[1:], row[1+keyspace.DigestSize:]
+	}
+	copy(request.Digest[:], digest)
+	request.Request, err = DecodeRequest(row)
+	return request, err
+}
+
+// AttemptRow is a row of ScanAttempts. Neither pointer is set while the attempt holds its lock.
+type AttemptRow struct {
+	StartTimestamp uint64
+	Committed      *Evidence
+	Uncommitted    *UncommittedRequest
+}
+
+// DecodeAttemptRow decodes a row of ScanAttempts. The result aliases row.
+func DecodeAttemptRow(key, row []byte) (AttemptRow, error) {
+	switch start := GetEvidenceTimestamp(key); {
+	case len(row) == 0:
+		return AttemptRow{StartTimestamp: start}, nil
+	case isUncommittedRow(row):
+		request, err := DecodeUncommitted(key, row)
+		return AttemptRow{StartTimestamp: start, Uncommitted: &request}, err
+	default:
+		record, err := DecodeEvidence(key, row)
+		return AttemptRow{StartTimestamp: start, Committed: &record}, err
 	}
 }
 
-// recordUncommitted notes that the row of key is a refusal or a cancellation with timestamp.
-func (m *Machine) recordUncommitted(key []byte, timestamp uint64) {
-	m.highestUncommitted = max(m.highestUncommitted, timestamp)
-	isOverflowing := len(m.uncommitted.items) == maxUncommittedIndexSize
-	if isOverflowing {
-		m.uncommitted.removeUpTo(m.closedBound)
-		isOverflowing = len(m.uncommitted.items) > maxUncommittedIndexSize/2
+func (m *Machine) recordUncommitted(key []byte, reader *codec.Reader) Status {
+	start, row := GetEvidenceTimestamp(key), reader.ReadRest()
+	if request, err := DecodeUncommitted(key, row); err != nil || request.State <= RequestCommitted || request.StartTimestamp != start {
+		return StatusMalformed
 	}
-	// A range that was never closed has no backup to serve.
-	if m.closedBound == 0 || isOverflowing {
-		m.uncommitted = uncommittedIndex{floor: m.highestUncommitted}
-		return
+	m.storeEvidenceRow(key, start, row)
+	if held := m.findSecondaryLock(key, start); held != nil {
+		m.removeLock(held)
 	}
-	m.uncommitted.items = append(m.uncommitted.items, uncommittedItem{Digest(key[1:]), timestamp})
-}
-
-// visitIndexedRows visits the rows of a ScanUncommittedRequests whose MinTimestamp is above the floor.
-func (s *scanner) visitIndexedRows() {
-	var keys [][]byte
-	for _, item := range s.machine.uncommitted.items {
-		if s.MinTimestamp <= item.timestamp && item.timestamp <= s.MaxTimestamp {
-			if key := keyspace.AppendRequestKey(nil, item.digest); bytes.Compare(s.StartKey, key) <= 0 && bytes.Compare(key, s.EndKey) < 0 {
-				keys = append(keys, key)
-			}
-		}
-	}
-	slices.SortFunc(keys, bytes.Compare)
-	for _, key := range keys {
-		if row, _ := s.machine.rows.Get(storage.ColumnData, key); !s.visitRow(key, row) {
-			return
-		}
-	}
+	return StatusOK
 }

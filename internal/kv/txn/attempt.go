@@ -207,13 +207,17 @@ func (a *attempt) Complete(result []byte, err error) {
 }
 
 // abortAttempt ends the attempt's right to commit and releases its secondaries. Those whose prewrite is
-// unanswered release themselves. cause may be nil.
+// unanswered release themselves. The evidence stays locked if a refusal may follow. cause may be nil.
 func (a *attempt) abortAttempt(cause error) {
 	a.isAborted = true
 	if a.cause == nil {
 		a.cause = cause
 	}
-	a.resolveSecondaries(0)
+	for index := range a.secondaries {
+		if index > 0 || !a.mayBeRefused() {
+			a.secondaries[index].resolveLock()
+		}
+	}
 }
 
 func (a *attempt) resolveSecondaries(commitTimestamp uint64) {
@@ -247,7 +251,7 @@ func (a *attempt) finishAbort() {
 		transaction.finishUnattempted(a.cause)
 	case a.primaryStatus == mvcc.StatusLocked:
 		transaction.awaitPrimary(a.primaryKey)
-	case a.primaryStatus == mvcc.StatusOK && slices.ContainsFunc(a.secondaries[1:], isRejected):
+	case a.mayBeRefused():
 		a.evaluateRejection()
 	default:
 		a.releasePrimary()
@@ -260,13 +264,12 @@ func (a *attempt) finishAbort() {
 // the removal waits for it like any other.
 func (a *attempt) releasePrimary() {
 	if a.primaryStatus != mvcc.StatusRolledBack {
-		checkPrimary(a.getOptions().Sender, a.getCleanupDeadline(), &a.identity, func(uint64, error) {})
+		checkPrimary(a.getOptions().Sender, a.getCleanupDeadline(), &a.identity, func(*mvcc.Request) {})
 	}
 }
 
 func (a *attempt) getCleanupDeadline() time.Duration {
-	options := a.getOptions()
-	return options.Loop.Now() + options.Timing.Apply(cleanupTimeout)
+	return a.transaction.client.getCleanupDeadline()
 }
 
 func (a *attempt) sendCommit(commitTimestamp uint64, err error) {
@@ -297,10 +300,8 @@ func (a *attempt) handleCommit(answer reply) {
 	}
 	request, err := decodeRequest(answer)
 	if err != nil {
-		checkPrimary(a.getOptions().Sender, a.getCleanupDeadline(), &a.identity, func(commitTimestamp uint64, err error) {
-			if err == nil {
-				a.resolveSecondaries(commitTimestamp)
-			}
+		checkPrimary(a.getOptions().Sender, a.getCleanupDeadline(), &a.identity, func(checked *mvcc.Request) {
+			a.resolveSecondaries(getCommitTimestamp(checked, start))
 		})
 		transaction.finishTransaction(Result{Outcome: OutcomeUnknown, Err: err})
 		return

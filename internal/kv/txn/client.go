@@ -58,6 +58,10 @@ func NewClient(options Options) *Client {
 // GetTailCount returns the number of evidence tails.
 func (c *Client) GetTailCount() int { return c.options.TailCount }
 
+func (c *Client) getCleanupDeadline() time.Duration {
+	return c.options.Loop.Now() + c.options.Timing.Apply(cleanupTimeout)
+}
+
 // GetTimestamp obtains a fresh timestamp.
 func (c *Client) GetTimestamp(deadline time.Duration, done func(uint64, error)) {
 	c.chooseSnapshot(0, deadline, done)
@@ -107,6 +111,8 @@ type reply struct {
 	status  mvcc.Status
 	payload []byte
 	err     error
+	// isUnsent means that err arose before the operation was sent, so a write can never apply.
+	isUnsent bool
 }
 
 var errMalformedOperation = fmt.Errorf("range rejected an operation: %w", codec.ErrMalformed)
@@ -145,9 +151,9 @@ func (c *Client) sendOperation(kind protocol.Kind, deadline time.Duration, key, 
 func (c *call) startCall() {
 	switch options := &c.client.options; {
 	case options.Sender.IsUnavailable(c.key):
-		c.handler.handleReply(reply{err: ErrUnavailable})
+		c.handler.handleReply(reply{err: ErrUnavailable, isUnsent: true})
 	case options.Loop.Now() >= c.deadline:
-		c.handler.handleReply(reply{err: protocol.ErrDeadlineExceeded})
+		c.handler.handleReply(reply{err: protocol.ErrDeadlineExceeded, isUnsent: true})
 	default:
 		options.Sender.Send(c.kind, c.deadline, c)
 	}

@@ -72,3 +72,21 @@ func (c *Client) scanEvidenceRange(query EvidenceQuery, deadline time.Duration, 
 		done(page, err)
 	})
 }
+
+// resolveEvidence resolves the evidence lock of holder in the background. request is the row of its
+// primary, or the zero value if holder can no longer make that row final.
+func (c *Client) resolveEvidence(key []byte, holder *mvcc.Attempt, request *mvcc.Request) {
+	c.options.Sender.SendLazily(c.getCleanupDeadline(), newResolution(key, holder, request))
+}
+
+// resolveEvidenceByReply decodes the answer to the refusal or cancellation by holder, and resolves its
+// evidence lock. A write that was sent and not answered may still apply, so the primary must then be checked.
+func (c *Client) resolveEvidenceByReply(key []byte, holder *mvcc.Attempt, answer reply) (mvcc.Request, error) {
+	request, err := decodeRequest(answer)
+	if err == nil || answer.isUnsent {
+		c.resolveEvidence(key, holder, &request)
+	} else {
+		checkPrimary(c.options.Sender, c.getCleanupDeadline(), holder, func(checked *mvcc.Request) { c.resolveEvidence(key, holder, checked) })
+	}
+	return request, err
+}

@@ -290,6 +290,7 @@ func (e *execution) verifyHistory() {
 		check(m, rowsByDigest)
 	}
 	require.Equal(e.t, m.getAllEntries(0, scan.Timestamp), scanAll(g, g.ScanEntries, scan))
+	require.ElementsMatch(e.t, scanAll(g, g.ScanUncommittedByDigest, scan), scanAll(g, g.ScanUncommitted, scan))
 	for _, record := range m.evidence {
 		require.Equal(e.t, record, requireCall(g, g.ReadEvidence, record.StartTimestamp))
 	}

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"math"
+	"slices"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
@@ -9,6 +10,19 @@ import (
 )
 
 func isRejected(row secondary) bool { return row.state == secondaryRejected }
+
+// mayBeRefused reports whether an account has rejected the attempt and no other prewrite has failed. Once
+// all prewrites are answered, the attempt then holds the primary and the evidence lock, as a refusal requires.
+func (a *attempt) mayBeRefused() bool {
+	return a.cause == nil && (a.primaryStatus == 0 || a.primaryStatus == mvcc.StatusOK) &&
+		!isRejected(a.secondaries[0]) && slices.ContainsFunc(a.secondaries[1:], isRejected)
+}
+
+// abandonRefusal releases the locks that were kept for a refusal.
+func (a *attempt) abandonRefusal() {
+	a.resolveSecondaries(0)
+	a.releasePrimary()
+}
 
 // evaluateRejection reads the accounts that rejected the attempt at a fresh timestamp, and stores a
 // refusal if one holds in that snapshot. A rejection alone proves nothing: it may be due to a debit
@@ -24,7 +38,7 @@ func (a *attempt) evaluateRejection() {
 	}
 	transaction.client.readSnapshot(accountIDs, 0, a.identity.StartTimestamp, transaction.Deadline, func(snapshot Snapshot, err error) {
 		if err != nil {
-			a.releasePrimary()
+			a.abandonRefusal()
 			transaction.finishUnattempted(err)
 			return
 		}
@@ -42,7 +56,7 @@ func (a *attempt) evaluateRejection() {
 		if transaction.priority == 0 {
 			transaction.priority = a.identity.StartTimestamp
 		}
-		a.releasePrimary()
+		a.abandonRefusal()
 		transaction.retryAttempt()
 	})
 }
@@ -76,12 +90,20 @@ func (a *attempt) storeRefusal(refusal Result) {
 	reason := append([]byte{byte(refusal.Reason)}, refusal.AccountID...)
 	operation := mvcc.AppendRefuseRequest(nil, a.primaryKey, start, refusal.Timestamp, reason)
 	transaction.client.sendOperation(protocol.KindWrite, transaction.Deadline, a.primaryKey, operation, func(answer reply) {
-		switch request, err := decodeRequest(answer); {
-		case err != nil:
-			a.releasePrimary()
-			transaction.finishUnattempted(err)
-		case answer.status == mvcc.StatusOK:
+		evidenceKey := a.secondaries[0].key
+		if answer.status == mvcc.StatusOK {
+			transaction.client.resolveEvidence(evidenceKey, &a.identity, &mvcc.Request{
+				State: mvcc.RequestRefused, StartTimestamp: start, Timestamp: refusal.Timestamp, Fingerprint: transaction.Fingerprint, Reason: reason,
+			})
 			transaction.finishTransaction(refusal)
+			return
+		}
+		if answer.isUnsent {
+			a.releasePrimary()
+		}
+		switch request, err := transaction.client.resolveEvidenceByReply(evidenceKey, &a.identity, answer); {
+		case err != nil:
+			transaction.finishUnattempted(err)
 		case request.State.IsFinal():
 			transaction.finishWithRow(&request, start)
 		default:

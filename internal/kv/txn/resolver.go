@@ -81,28 +81,35 @@ func (r *Resolver) resolveOrphans(stateMachine multiraft.StateMachine) {
 	orphans := machine.CollectOrphans(nil, maxOrphansPerTick-r.orphanCount, now, &r.policy)
 	r.orphanCount += len(orphans)
 	for _, orphan := range orphans {
-		checkPrimary(r.sender, now+r.policy.RetryInterval, &orphan.Attempt, func(commitTimestamp uint64, err error) {
-			if err != nil || orphan.Key == nil {
-				return
+		checkPrimary(r.sender, now+r.policy.RetryInterval, &orphan.Attempt, func(request *mvcc.Request) {
+			if orphan.Key != nil {
+				r.sender.Send(protocol.KindWrite, r.loop.Now()+r.policy.RetryInterval, newResolution(orphan.Key, &orphan.Attempt, request))
 			}
-			r.sender.Send(protocol.KindWrite, r.loop.Now()+r.policy.RetryInterval, &protocol.EncodedOperation{
-				Key:     orphan.Key,
-				Payload: mvcc.AppendResolveLock(newOperationBuffer(orphan.Key), orphan.Key, orphan.StartTimestamp, commitTimestamp),
-				Done:    func([]byte, error) {},
-			})
 		})
 	}
 }
 
-// checkPrimary rolls an attempt back unless it has committed. It yields the commit timestamp, or
-// zero if the attempt can never commit.
-func checkPrimary(sender protocol.Sender, deadline time.Duration, checked *mvcc.Attempt, done func(commitTimestamp uint64, err error)) {
-	key, start := keyspace.AppendRequestKey(nil, checked.Primary), checked.StartTimestamp
+// checkPrimary rolls an attempt back unless its request has a final outcome. It yields the request row,
+// which the attempt can no longer change. After an error it does not call done.
+func checkPrimary(sender protocol.Sender, deadline time.Duration, checked *mvcc.Attempt, done func(*mvcc.Request)) {
+	key := keyspace.AppendRequestKey(nil, checked.Primary)
 	sender.Send(protocol.KindWrite, deadline, &protocol.EncodedOperation{
-		Key: key, Payload: mvcc.AppendCheckRequest(newOperationBuffer(key), key, start),
+		Key: key, Payload: mvcc.AppendCheckRequest(newOperationBuffer(key), key, checked.StartTimestamp),
 		Done: func(result []byte, err error) {
-			request, err := decodeRequest(decodeReply(result, err))
-			done(getCommitTimestamp(&request, start), err)
+			if request, err := decodeRequest(decodeReply(result, err)); err == nil {
+				done(&request)
+			}
 		},
 	})
+}
+
+// newResolution returns the write that resolves the secondary lock of holder on key, given the row of its primary.
+func newResolution(key []byte, holder *mvcc.Attempt, request *mvcc.Request) protocol.Operation {
+	resolution := &protocol.EncodedOperation{Key: key, Done: func([]byte, error) {}}
+	if keyspace.GetTable(key) == keyspace.TableEvidence && request.State > mvcc.RequestCommitted && request.StartTimestamp == holder.StartTimestamp {
+		resolution.Payload = mvcc.AppendRecordUncommitted(nil, key, &UncommittedRequest{Digest: holder.Primary, Request: *request})
+	} else {
+		resolution.Payload = mvcc.AppendResolveLock(newOperationBuffer(key), key, holder.StartTimestamp, getCommitTimestamp(request, holder.StartTimestamp))
+	}
+	return resolution
 }

@@ -106,7 +106,7 @@ func (c *Client) ScanEntries(scan Scan, deadline time.Duration, done func(Page[A
 }
 
 // ScanRequests reads a page of the requests with a final outcome. Commits and refusals are complete
-// up to scan.Timestamp. A cancellation takes no lock, so only ScanUncommittedRequests is sure to see it.
+// up to scan.Timestamp. Cancellations are complete once the log is sealed up to it.
 func (c *Client) ScanRequests(scan Scan, deadline time.Duration, done func(Page[RequestRow], error)) {
 	scanPage(c, mvcc.ScanRequests, scan, deadline, func(key, row []byte) (RequestRow, error) {
 		request, err := mvcc.DecodeRequest(row)

@@ -37,7 +37,7 @@ func (s *secondary) isDebit() bool { return s.add != nil && s.add.Amount < 0 }
 // sendPrewrite sends a prewrite that attempt.pendingCount already includes.
 func (s *secondary) sendPrewrite() {
 	a := s.attempt
-	if a.isAborted {
+	if a.isAborted && (s != &a.secondaries[0] || !a.mayBeRefused()) {
 		a.finishPrewrite()
 		return
 	}

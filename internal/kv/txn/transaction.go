@@ -134,21 +134,3 @@ func (c *Client) LookUpRequest(digest Digest, deadline time.Duration, done func(
 		done(decodeResult(answer))
 	})
 }
-
-// CancelRequest yields the final outcome of a request: the existing one, else OutcomeCancelled.
-func (c *Client) CancelRequest(digest Digest, deadline time.Duration, done func(Result, error)) {
-	c.GetTimestamp(deadline, func(timestamp uint64, err error) {
-		if err != nil {
-			done(Result{}, err)
-			return
-		}
-		key := keyspace.AppendRequestKey(nil, digest)
-		c.sendOperation(protocol.KindWrite, deadline, key, mvcc.AppendCancelRequest(nil, key, timestamp), func(answer reply) {
-			if answer.status == mvcc.StatusRejected { // A backup has scanned past timestamp.
-				c.CancelRequest(digest, deadline, done)
-				return
-			}
-			done(decodeResult(answer))
-		})
-	})
-}

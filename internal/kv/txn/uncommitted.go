@@ -3,23 +3,50 @@ package txn
 import (
 	"time"
 
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 )
 
 // UncommittedRequest is the stored row of a refusal or a cancellation.
-type UncommittedRequest struct {
-	Digest Digest
-	mvcc.Request
+type UncommittedRequest = mvcc.UncommittedRequest
+
+// ScanUncommitted reads a page of the refusals and cancellations whose start timestamp is within the
+// bounds of scan, one tail after another. It reads no request range. Once the log is sealed up to
+// scan.Timestamp, the result never changes.
+func (c *Client) ScanUncommitted(scan Scan, deadline time.Duration, done func(Page[UncommittedRequest], error)) {
+	scanTails(c, mvcc.ScanUncommitted, scan, deadline, mvcc.DecodeUncommitted, done)
 }
 
-// ScanUncommittedRequests reads a page of the refusals and cancellations. It first closes each
-// visited range up to scan.Timestamp, so the result can never change. A scan of a recent interval
-// costs time in proportion to its result and to the number of request ranges.
-func (c *Client) ScanUncommittedRequests(scan Scan, deadline time.Duration, done func(Page[UncommittedRequest], error)) {
-	scanPage(c, mvcc.ScanUncommittedRequests, scan, deadline, func(key, row []byte) (UncommittedRequest, error) {
-		request, err := mvcc.DecodeRequest(row)
-		decoded := UncommittedRequest{Request: request}
-		copy(decoded.Digest[:], key[1:])
-		return decoded, err
+// ScanAttempts is ScanUncommitted for all outcomes, and for the attempts that have none yet. It closes
+// each visited range up to scan.Timestamp, and waits for no lock.
+func (c *Client) ScanAttempts(scan Scan, deadline time.Duration, done func(Page[mvcc.AttemptRow], error)) {
+	scanTails(c, mvcc.ScanAttempts, scan, deadline, mvcc.DecodeAttemptRow, done)
+}
+
+// ReadAttempts is ScanAttempts for single start timestamps.
+func (c *Client) ReadAttempts(startTimestamps []uint64, deadline time.Duration, done func([]Page[mvcc.AttemptRow], error)) {
+	gatherResults(len(startTimestamps), func(index int, done func(Page[mvcc.AttemptRow], error)) {
+		c.ScanAttempts(Scan{StartKey: c.appendEvidenceKey(nil, startTimestamps[index]), Timestamp: startTimestamps[index]}, deadline, done)
 	}, done)
+}
+
+// scanTails is scanPage for an interval of start timestamps in all evidence tails.
+func scanTails[T any](c *Client, kind mvcc.ScanKind, scan Scan, deadline time.Duration, decode func(key, row []byte) (T, error), done func(Page[T], error)) {
+	if len(scan.StartKey) < 2 {
+		scan.StartKey = keyspace.AppendEvidenceKey(nil, 0, scan.MinTimestamp)
+	}
+	tailIndex := scan.StartKey[1]
+	scan.EndKey = keyspace.AppendEvidenceKey(nil, tailIndex, scan.Timestamp+1)
+	scanPage(c, kind, scan, deadline, decode, func(page Page[T], err error) {
+		if page.Next == nil && int(tailIndex)+1 < c.options.TailCount {
+			scan.StartKey, page.Next = keyspace.AppendEvidenceKey(nil, tailIndex+1, scan.MinTimestamp), &scan
+		}
+		done(page, err)
+	})
+}
+
+// ScanUncommittedByDigest reads a page of the refusals and cancellations whose final timestamp is within
+// the bounds of scan. It reads the whole request table, which alone has those that storage format 1 wrote.
+func (c *Client) ScanUncommittedByDigest(scan Scan, deadline time.Duration, done func(Page[UncommittedRequest], error)) {
+	scanPage(c, mvcc.ScanUncommittedByDigest, scan, deadline, mvcc.DecodeUncommitted, done)
 }

@@ -2,37 +2,35 @@ package txn
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-func TestCancellationThatArrivesAfterAScanIsInTheNextScan(t *testing.T) {
+func TestRefusalAndCancellationAreScannedWithoutTheRequestTable(t *testing.T) {
 	c, g := newFundedCluster(t)
-	refused := newTransfer("refused", "missing", "also missing", 1)
+	refused := newTransfer("refused", "a", "b", 101)
 	g.runCall(OutcomeRefused, refused)
-	isDelayed, digest := false, Digest{9}
-	release := c.holdMessages(func(sent message) bool {
-		operation, isCall := sent.sent.(*call)
-		isCancellation := isCall && string(operation.key[1:]) == string(digest[:])
-		isDelayed = isDelayed || isCancellation
-		return isCancellation
-	})
-	var cancelled Result
-	g.process.Post(func() {
-		g.CancelRequest(digest, g.getDeadline(), func(result Result, err error) {
-			require.NoError(t, err)
-			cancelled = result
-		})
-	})
-	c.waitUntil(func() bool { return isDelayed })
-	bound := c.lastTimestamp
-	rows := scanAll(g, g.ScanUncommittedRequests, Scan{Timestamp: bound})
-	require.Len(t, rows, 1)
+	cancelled := requireCall(g, g.CancelRequest, Digest{9})
+	c.holdMessages(func(sent message) bool { return sent.isForTable(keyspace.TableRequest) })
+	rows := scanAll(g, g.ScanUncommitted, Scan{Timestamp: c.lastTimestamp})
+	require.Len(t, rows, 2)
 	require.Equal(t, refused.Digest, rows[0].Digest)
+	require.Equal(t, cancelled.Timestamp, rows[1].Timestamp)
+	for _, row := range rows {
+		_, err := awaitCall(g, g.ReadEvidence, row.StartTimestamp)
+		require.ErrorIs(t, err, ErrNotFound)
+	}
+}
 
-	release()
-	c.waitUntil(func() bool { return cancelled.Outcome == OutcomeCancelled })
-	rows = scanAll(g, g.ScanUncommittedRequests, Scan{MinTimestamp: bound + 1, Timestamp: c.lastTimestamp})
-	require.Len(t, rows, 1)
-	require.Equal(t, cancelled.Timestamp, rows[0].Timestamp)
+func TestCancellationInAnUnavailableRangeLeavesNoLock(t *testing.T) {
+	c, g := newFundedCluster(t)
+	c.holdMessages(func(sent message) bool { return sent.isForTable(keyspace.TableRequest) })
+	_, err := awaitCall(g, g.CancelRequest, Digest{9})
+	require.ErrorIs(t, err, protocol.ErrDeadlineExceeded)
+	c.world.RunFor(10 * time.Millisecond)
+	require.Zero(t, c.getLockCount())
 }

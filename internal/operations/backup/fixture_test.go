@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
 	"sync/atomic"
@@ -16,7 +17,6 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/operations/backup"
 	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
 	"github.com/kalden/kalden/internal/operations/provision"
@@ -38,7 +38,7 @@ type mockCluster struct {
 	tree                           evidence.Tree
 	requests                       []*kaldenv1.UncommittedRequest
 	timestamp                      uint64
-	attachedID                     uint64
+	attachedID, epoch              uint64
 	releasedCheckpoint             string
 }
 
@@ -48,7 +48,7 @@ func getAccountID(index int) string { return fmt.Sprint("account-", index) }
 func newMockCluster(accountCount int) *mockCluster {
 	rootKey := evidence.DeriveKey("root")
 	c := &mockCluster{
-		rootKey: rootKey, accountCount: accountCount, random: rand.New(rand.NewPCG(1, 2)),
+		rootKey: rootKey, epoch: 1, accountCount: accountCount, random: rand.New(rand.NewPCG(1, 2)),
 		recordSigner:     evidence.CertifyKey(rootKey, evidence.DeriveKey("records"), evidence.PurposeRecords, "gateway-1"),
 		checkpointSigner: evidence.CertifyKey(rootKey, evidence.DeriveKey("checkpoints"), evidence.PurposeCheckpoints, "checkpoints"),
 		timestamp:        uint64(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()),
@@ -114,10 +114,13 @@ func (c *mockCluster) signCheckpoint() []byte {
 }
 
 func (c *mockCluster) PrepareBackup(_ context.Context, request *kaldenv1.PrepareBackupRequest, _ ...grpc.CallOption) (*kaldenv1.PrepareBackupResponse, error) {
-	if request.Attach {
-		c.attachedID = request.BackupId
+	if request.Attach && request.Epoch == c.epoch {
+		c.attachedID, c.epoch = request.BackupId, c.epoch+1
 	}
-	return &kaldenv1.PrepareBackupResponse{Checkpoint: &kaldenv1.SignedCheckpoint{Checkpoint: string(c.signCheckpoint())}, AttachedBackupId: c.attachedID}, nil
+	return &kaldenv1.PrepareBackupResponse{
+		Checkpoint: &kaldenv1.SignedCheckpoint{Checkpoint: string(c.signCheckpoint())}, AttachedBackupId: c.attachedID, Epoch: c.epoch,
+		CurrentTimestamp: c.timestamp, MinUnsealedTimestamp: c.timestamp + 1,
+	}, nil
 }
 
 func (c *mockCluster) ScanUncommittedRequests(
@@ -137,34 +140,67 @@ func (c *mockCluster) ConfirmBackup(_ context.Context, request *kaldenv1.Confirm
 	return &kaldenv1.ConfirmBackupResponse{}, nil
 }
 
-func (c *mockCluster) runRound(ctx context.Context, store tiles.Store) error {
-	writer := backup.Writer{
-		Store: store, Service: c, RootKey: evidence.GetPublicKey(c.rootKey),
-		FetchLeaves: func(_ context.Context, startIndex uint64, count int) ([][]byte, error) {
-			return c.leaves[startIndex:][:count], nil
-		},
+func (c *mockCluster) ReadBackupLeaves(_ context.Context, request *kaldenv1.ReadBackupLeavesRequest, _ ...grpc.CallOption) (*kaldenv1.ReadBackupLeavesResponse, error) {
+	return &kaldenv1.ReadBackupLeavesResponse{Leaves: c.leaves[request.StartIndex:][:request.Count]}, nil
+}
+
+func (c *mockCluster) GetBackupAttachment(context.Context, *kaldenv1.GetBackupAttachmentRequest, ...grpc.CallOption) (*kaldenv1.BackupAttachment, error) {
+	return &kaldenv1.BackupAttachment{BackupId: c.attachedID, Epoch: c.epoch}, nil
+}
+
+func (c *mockCluster) newWriter(store backup.Store) *backup.Writer {
+	return &backup.Writer{
+		Store: store, Service: c, RootKey: evidence.GetPublicKey(c.rootKey), WorkerCount: 4,
+		Logger: slog.New(slog.DiscardHandler), GetWallTime: time.Now, DrawRandom: rand.Uint64,
 	}
-	_, err := writer.RunRound(ctx, backup.RoundOptions{ShouldAttach: true})
+}
+
+func (c *mockCluster) runRound(ctx context.Context, store backup.Store) error {
+	_, err := c.newWriter(store).RunRound(ctx, backup.RoundOptions{})
 	return err
 }
 
-// writeBackup returns a new, attached backup.
-func (c *mockCluster) writeBackup(t testing.TB) tiles.Directory {
-	store := tiles.Directory(t.TempDir())
-	for range 2 {
-		require.NoError(t, c.runRound(t.Context(), store))
-	}
+func newStore(t testing.TB) backup.Store {
+	store, err := backup.OpenStore(t.Context(), t.TempDir(), backup.S3Options{})
+	require.NoError(t, err)
 	return store
 }
 
-func (c *mockCluster) newVerifyOptions(store tiles.Store) backup.VerifyOptions {
+func (c *mockCluster) attachBackup(t testing.TB, store backup.Store) {
+	writer := c.newWriter(store)
+	for range 2 {
+		_, err := writer.RunRound(t.Context(), backup.RoundOptions{ShouldAttach: true})
+		require.NoError(t, err)
+	}
+}
+
+// writeBackup returns a new, attached backup.
+func (c *mockCluster) writeBackup(t testing.TB) backup.Store {
+	store := newStore(t)
+	c.attachBackup(t, store)
+	return store
+}
+
+func (c *mockCluster) newVerifyOptions(store backup.Store) backup.VerifyOptions {
 	return backup.VerifyOptions{Store: store, RootKey: evidence.GetPublicKey(c.rootKey), ReportProgress: func(string, int64, int64) {}}
 }
 
+type restoreOptions struct {
+	backup.RestoreOptions
+	Layout   provision.Layout
+	Topology provision.Topology
+}
+
+func runRestore(ctx context.Context, options restoreOptions) (*backup.Report, error) {
+	return backup.RestoreToDirectory(ctx, options.RestoreOptions, options.Layout, options.Topology)
+}
+
 // newRestoreOptions has addresses that nothing listens on or connects to.
-func (c *mockCluster) newRestoreOptions(t testing.TB, store tiles.Store) backup.RestoreOptions {
-	options := backup.RestoreOptions{
-		VerifyOptions: c.newVerifyOptions(store), RootPrivateKey: c.rootKey, MemoryBytes: 16 << 20,
+func (c *mockCluster) newRestoreOptions(t testing.TB, store backup.Store) restoreOptions {
+	options := restoreOptions{
+		RestoreOptions: backup.RestoreOptions{
+			VerifyOptions: c.newVerifyOptions(store), RootPrivateKey: c.rootKey, MemoryBytes: 16 << 20, GetWallTime: time.Now, CheckpointKey: evidence.GenerateKey(),
+		},
 		Layout:   provision.Layout(filepath.Join(t.TempDir(), "cluster")),
 		Topology: provision.Topology{Gateways: []provision.Member{{Name: "gateway-1", Address: "127.0.0.1:7400"}}},
 	}
@@ -179,12 +215,12 @@ var errInjected = errors.New("injected failure")
 
 // hookedStore calls beforeWrite before each change, which fails with its error.
 type hookedStore struct {
-	tiles.Store
+	backup.Store
 	beforeWrite func(path string) error
 }
 
 // newFailingStore returns a store in which every change after the first successCount fails.
-func newFailingStore(store tiles.Store, successCount int64) hookedStore {
+func newFailingStore(store backup.Store, successCount int64) hookedStore {
 	var count atomic.Int64
 	return hookedStore{store, func(string) error {
 		if count.Add(1) > successCount {
@@ -200,6 +236,15 @@ func (s hookedStore) WriteFile(path string, content []byte) error {
 	}
 	return s.Store.WriteFile(path, content)
 }
+
+func (s hookedStore) CreateFile(path string, content []byte) error {
+	if err := s.beforeWrite(path); err != nil {
+		return err
+	}
+	return s.Store.CreateFile(path, content)
+}
+
+func (s hookedStore) IsRemote() bool { return true }
 
 func (s hookedStore) RemoveAll(path string) error {
 	if err := s.beforeWrite(path); err != nil {

@@ -32,8 +32,8 @@ const (
 var ErrLocked = errors.New("another process is writing to this backup")
 
 // RunAsOnlyWriter locks store, a result of OpenStore, and calls write with the store to use meanwhile.
-func RunAsOnlyWriter(store tiles.Store, write func(tiles.Store) error) error {
-	if directory, isLocal := store.(tiles.Directory); isLocal {
+func RunAsOnlyWriter(store Store, write func(Store) error) error {
+	if directory, isLocal := store.(directoryStore); isLocal {
 		lock, err := directory.AcquireLock()
 		if err != nil {
 			return err
@@ -108,7 +108,7 @@ func (s *lockedS3Store) checkConditionalWrites() error {
 	}
 	// Neither an absent file nor this ETag can match now.
 	for _, etag := range []string{"", strings.Repeat("0", 32)} {
-		if err := s.replaceObject(lockProbePath, []byte(s.holderID), etag); err == nil {
+		if err := s.replaceObject(lockProbePath, []byte("replaced"), etag); err == nil {
 			return errors.New("the server ignores If-Match or If-None-Match in a write, so it cannot keep two writers apart")
 		} else if !errors.Is(err, errChanged) {
 			return err

@@ -34,16 +34,19 @@ func (b *batch) addSecondary(leaf *evidence.Leaf, key, prewrite []byte) {
 // newPayloadBuffer returns a buffer in which a typical operation without evidence fits.
 func newPayloadBuffer() []byte { return make([]byte, 0, 80) }
 
-// addRecord adds the transaction that committed the log entry data, and returns its evidence row.
-func (b *batch) addRecord(data []byte, tailCount int) (mvcc.Evidence, error) {
+// addRecord adds the transaction that committed the log entry data.
+func (r *recordBatch) addRecord(data []byte, tailCount int) error {
 	leaf, err := evidence.ParseLeaf(data)
 	if err != nil {
-		return mvcc.Evidence{}, err
+		return err
 	}
-	attempt := &mvcc.Attempt{StartTimestamp: leaf.TransferID, Primary: leaf.RequestDigest}
+	if leaf.Type == evidence.TypeTransfer {
+		r.callers[leaf.Caller] = true
+	}
+	b, attempt := &r.writes, &mvcc.Attempt{StartTimestamp: leaf.TransferID, Primary: leaf.RequestDigest}
 	fingerprint, err := b.addAccountWrites(&leaf, attempt)
 	if err != nil {
-		return mvcc.Evidence{}, err
+		return err
 	}
 	key := keyspace.AppendRequestKey(nil, leaf.RequestDigest)
 	b.addWrites(keyspace.TableRequest, mvcc.AppendPrewriteRequest(newPayloadBuffer(), key, attempt, fingerprint),
@@ -52,7 +55,8 @@ func (b *batch) addRecord(data []byte, tailCount int) (mvcc.Evidence, error) {
 	_, stored, err := evidence.CutLeaf(data)
 	key = keyspace.AppendEvidenceKey(nil, keyspace.GetTailIndex(leaf.TransferID, tailCount), leaf.TransferID)
 	b.addSecondary(&leaf, key, mvcc.AppendPrewriteEvidence(newPayloadBuffer(), key, attempt, stored))
-	return mvcc.Evidence{StartTimestamp: leaf.TransferID, CommitTimestamp: leaf.CommitTimestamp, Value: stored}, err
+	r.rows = append(r.rows, mvcc.Evidence{StartTimestamp: leaf.TransferID, CommitTimestamp: leaf.CommitTimestamp, Value: stored})
+	return err
 }
 
 // addAccountWrites adds the record's effect on accounts, and returns the fingerprint of its request.
@@ -78,17 +82,23 @@ func (b *batch) addAccountWrites(leaf *evidence.Leaf, attempt *mvcc.Attempt) ([]
 }
 
 // addUncommitted adds a refusal or a cancellation. Its prewrite fails if the request has another outcome.
-func (b *batch) addUncommitted(request *kaldenv1.UncommittedRequest, maxTimestamp uint64) error {
-	if len(request.RequestDigest) != keyspace.DigestSize || request.Timestamp > maxTimestamp {
-		return fmt.Errorf("request_digest=%x with timestamp=%d does not belong to a backup up to timestamp %d",
-			request.RequestDigest, request.Timestamp, maxTimestamp)
+func (b *batch) addUncommitted(request *kaldenv1.UncommittedRequest, maxTimestamp uint64, tailCount int) error {
+	if len(request.RequestDigest) != keyspace.DigestSize || request.StartTimestamp > maxTimestamp {
+		return fmt.Errorf("request_digest=%x with start_timestamp=%d does not belong to a backup up to timestamp %d",
+			request.RequestDigest, request.StartTimestamp, maxTimestamp)
 	}
-	key := keyspace.AppendRequestKey(nil, mvcc.Digest(request.RequestDigest))
-	b.addWrites(keyspace.TableRequest, mvcc.AppendPrewriteRequest(nil, key, &mvcc.Attempt{StartTimestamp: request.StartTimestamp}, request.Fingerprint))
+	start := request.StartTimestamp
+	row := mvcc.UncommittedRequest{Digest: mvcc.Digest(request.RequestDigest), Request: mvcc.Request{
+		State: mvcc.RequestRefused, StartTimestamp: start, Timestamp: request.Timestamp, Fingerprint: request.Fingerprint, Reason: request.Reason,
+	}}
+	key := keyspace.AppendRequestKey(nil, row.Digest)
+	b.addWrites(keyspace.TableRequest, mvcc.AppendPrewriteRequest(nil, key, &mvcc.Attempt{StartTimestamp: start}, row.Fingerprint))
 	if request.Cancelled {
-		b[keyspace.TableRequest] = append(b[keyspace.TableRequest], operation{mvcc.AppendCancelRequest(nil, key, request.Timestamp), mvcc.StatusFinal})
+		row.State = mvcc.RequestCancelled
+		b[keyspace.TableRequest] = append(b[keyspace.TableRequest], operation{mvcc.AppendCancelRequest(nil, key, row.Timestamp), mvcc.StatusFinal})
 	} else {
-		b.addWrites(keyspace.TableRequest, mvcc.AppendRefuseRequest(nil, key, request.StartTimestamp, request.Timestamp, request.Reason))
+		b.addWrites(keyspace.TableRequest, mvcc.AppendRefuseRequest(nil, key, start, row.Timestamp, row.Reason))
 	}
+	b.addWrites(keyspace.TableEvidence, mvcc.AppendRecordUncommitted(nil, keyspace.AppendEvidenceKey(nil, keyspace.GetTailIndex(start, tailCount), start), &row))
 	return nil
 }

@@ -3,10 +3,12 @@ package backup_test
 import (
 	"context"
 	"flag"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -27,12 +29,12 @@ var (
 )
 
 // requireRefusal requires that a restore fails, creates no file and does not mark the backup.
-func requireRefusal(ctx context.Context, t *testing.T, options backup.RestoreOptions, expectedMessage string) {
+func requireRefusal(ctx context.Context, t *testing.T, options restoreOptions, expectedMessage string) {
 	t.Helper()
 	parent := filepath.Dir(string(options.Layout))
 	entriesBefore, _ := os.ReadDir(parent)
 	markerBefore, _ := options.Store.ReadFile("restored")
-	_, err := backup.Restore(ctx, options)
+	_, err := runRestore(ctx, options)
 	require.ErrorContains(t, err, expectedMessage)
 	entries, _ := os.ReadDir(parent)
 	marker, _ := options.Store.ReadFile("restored")
@@ -52,7 +54,7 @@ func TestRestoredClusterContinuesALedgerFromTheFuture(t *testing.T) {
 	options.Topology, err = provision.Layout(filepath.Dir(template.GetClusterFile())).ReadTopology()
 	require.NoError(t, err)
 	options.Topology.Seeds, options.RangeBytes, options.MemoryBytes = nil, 8<<10, 4<<20
-	_, err = backup.Restore(t.Context(), options)
+	_, err = runRestore(t.Context(), options)
 	require.NoError(t, err)
 
 	restored := devclustertest.Start(t, devcluster.Options{Directory: string(options.Layout)})
@@ -100,7 +102,7 @@ func TestDamageToAnyFileIsRefused(t *testing.T) {
 	old.addTransfers(300)
 	store := old.writeBackup(t)
 	fileCount := 0
-	require.NoError(t, fs.WalkDir(os.DirFS(string(store)), ".", func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, fs.WalkDir(os.DirFS(fmt.Sprint(store)), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
@@ -120,7 +122,7 @@ func TestDamageToAnyFileIsRefused(t *testing.T) {
 		return store.WriteFile(path, original)
 	}))
 	require.Equal(t, 8, fileCount)
-	_, err := backup.Restore(t.Context(), old.newRestoreOptions(t, store))
+	_, err := runRestore(t.Context(), old.newRestoreOptions(t, store))
 	require.NoError(t, err)
 }
 
@@ -138,12 +140,14 @@ func TestRestoreRefusals(t *testing.T) {
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
 	requireRefusal(cancelled, t, options, "canceled")
-	require.NoError(t, os.Mkdir(string(options.Layout)+".restoring", 0o700))
-	requireRefusal(t.Context(), t, options, "running or was killed")
+	lock, err := tiles.Directory(options.Layout + ".restoring").AcquireLock()
+	require.NoError(t, err)
+	defer lock.Close()
+	requireRefusal(t.Context(), t, options, "another restore is running")
 	options.Layout = provision.Layout(t.TempDir())
 	requireRefusal(t.Context(), t, options, "only creates a new one")
 
-	unattached := tiles.Directory(t.TempDir())
+	unattached := newStore(t)
 	require.NoError(t, old.runRound(t.Context(), unattached))
 	requireRefusal(t.Context(), t, old.newRestoreOptions(t, unattached), "was not attached")
 	require.NoError(t, unattached.WriteFile(tiles.CheckpointPath, earlierCheckpoint))
@@ -162,12 +166,12 @@ func TestRestoreRefusals(t *testing.T) {
 func TestBackupIsRestoredOnlyOnce(t *testing.T) {
 	old := newMockCluster(3)
 	store := old.writeBackup(t)
-	_, err := backup.Restore(t.Context(), old.newRestoreOptions(t, store))
+	_, err := runRestore(t.Context(), old.newRestoreOptions(t, store))
 	require.NoError(t, err)
 	options := old.newRestoreOptions(t, store)
 	requireRefusal(t.Context(), t, options, backup.ErrRestored.Error())
 	options.AllowsFork = true
-	_, err = backup.Restore(t.Context(), options)
+	_, err = runRestore(t.Context(), options)
 	require.NoError(t, err)
 }
 
@@ -178,7 +182,7 @@ func TestRoundThatOverlapsARestoreReleasesNothing(t *testing.T) {
 	old.addTransfers(1)
 	err := old.runRound(t.Context(), hookedStore{store, func(path string) (err error) {
 		if path == tiles.CheckpointPath {
-			_, err = backup.Restore(t.Context(), old.newRestoreOptions(t, store))
+			_, err = runRestore(t.Context(), old.newRestoreOptions(t, store))
 		}
 		return err
 	}})
@@ -196,16 +200,88 @@ func TestRestoreThatOverlapsARoundCreatesNothing(t *testing.T) {
 		}
 		return err
 	}})
-	_, err := backup.Restore(t.Context(), options)
+	_, err := runRestore(t.Context(), options)
 	require.ErrorContains(t, err, "still running")
 	require.NoDirExists(t, string(options.Layout))
+}
+
+func TestOnlyOneOfTwoOverlappingRestoresCreatesACluster(t *testing.T) {
+	old := newMockCluster(3)
+	store := old.writeBackup(t)
+	options := old.newRestoreOptions(t, hookedStore{store, func(path string) (err error) {
+		if path == "restored" {
+			_, err = runRestore(t.Context(), old.newRestoreOptions(t, store))
+		}
+		return err
+	}})
+	_, err := runRestore(t.Context(), options)
+	require.ErrorIs(t, err, backup.ErrRestored)
+	require.NoDirExists(t, string(options.Layout))
+}
+
+func TestDetachThatOverlapsARestoreDetachesNothing(t *testing.T) {
+	old := newMockCluster(3)
+	store := old.writeBackup(t)
+	require.ErrorIs(t, backup.Detach(t.Context(), hookedStore{store, func(string) error {
+		_, err := runRestore(t.Context(), old.newRestoreOptions(t, store))
+		return err
+	}}, old), backup.ErrRestored)
+}
+
+func TestRestoreThatIsKilledAfterItsMarkerCanBeRepeated(t *testing.T) {
+	old := newMockCluster(3)
+	store, killedDirectory := old.writeBackup(t), filepath.Join(t.TempDir(), "killed")
+	options := old.newRestoreOptions(t, store)
+	workDirectory := string(options.Layout) + ".restoring"
+	options.Store = hookedStore{store, func(path string) error {
+		if path == "restored" {
+			return os.CopyFS(killedDirectory, os.DirFS(workDirectory))
+		}
+		return nil
+	}}
+	_, err := runRestore(t.Context(), options)
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(string(options.Layout)))
+	options.Store = store
+	requireRefusal(t.Context(), t, options, backup.ErrRestored.Error())
+
+	require.NoError(t, os.Rename(killedDirectory, workDirectory))
+	_, err = runRestore(t.Context(), options)
+	require.NoError(t, err)
+	require.NoDirExists(t, workDirectory)
+}
+
+func TestRestoredClusterStartsAfterTheOldOnesTimestamps(t *testing.T) {
+	// Each time is relative to the ledger's time in the last round. A zero expectedStart means a refusal.
+	for name, test := range map[string]struct{ writerClock, restoreClock, expectedStart time.Duration }{
+		"correct clocks":            {0, time.Hour, time.Hour + 2*time.Second},
+		"ledger ahead":              {-24 * time.Hour, -23 * time.Hour, time.Hour + 2*time.Second},
+		"restore behind":            {0, -time.Hour, 0},
+		"writer or ledger at fault": {-24 * time.Hour, time.Hour, 0},
+	} {
+		old, store := newMockCluster(3), newStore(t)
+		ledgerTime, writer, options := time.Unix(0, int64(old.timestamp)), old.newWriter(store), old.newRestoreOptions(t, store)
+		writer.GetWallTime = func() time.Time { return ledgerTime.Add(test.writerClock) }
+		options.GetWallTime, options.AllowsFork = func() time.Time { return ledgerTime.Add(test.restoreClock) }, true
+		_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
+		require.NoError(t, err)
+		expected := ledgerTime.Add(test.expectedStart)
+		if test.expectedStart == 0 {
+			requireRefusal(t.Context(), t, options, "--start-time")
+			expected = ledgerTime.Add(time.Minute)
+			options.StartTime = expected
+		}
+		report, err := runRestore(t.Context(), options)
+		require.NoError(t, err, name)
+		require.EqualValues(t, expected.UnixNano(), report.StartTimestamp, name)
+	}
 }
 
 func TestGrowingBackupCanBeVerifiedAndForkedButNotRestored(t *testing.T) {
 	old := newMockCluster(3)
 	old.addTransfers(300)
 	store := old.writeBackup(t)
-	// A store that is not a tiles.Directory reports progress before it reads the last bundle.
+	// A remote store reports progress before it reads the last bundle.
 	options := old.newRestoreOptions(t, newFailingStore(store, 0))
 	requireRefusal(t.Context(), t, options, "needs write access")
 	options.ReportProgress = func(stage string, _, _ int64) {
@@ -221,7 +297,7 @@ func TestGrowingBackupCanBeVerifiedAndForkedButNotRestored(t *testing.T) {
 	options.Store = newFailingStore(store, 2)
 	requireRefusal(t.Context(), t, options, "still running")
 	options.AllowsFork = true
-	_, err = backup.Restore(t.Context(), options)
+	_, err = runRestore(t.Context(), options)
 	require.NoError(t, err)
 }
 
@@ -234,7 +310,7 @@ func BenchmarkRestore(b *testing.B) {
 	for b.Loop() {
 		options := old.newRestoreOptions(b, store)
 		options.AllowsFork, options.MemoryBytes = true, 2<<30
-		_, err := backup.Restore(b.Context(), options)
+		_, err := runRestore(b.Context(), options)
 		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(old.tree.Size)*float64(b.N)/b.Elapsed().Seconds(), "records/s")

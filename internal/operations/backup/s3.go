@@ -33,17 +33,8 @@ type S3Options struct {
 	AccessKeyID, SecretAccessKey, SessionToken string
 }
 
-// OpenStore returns the store at location, which is a directory or s3://BUCKET[/PREFIX]. It does no
-// I/O. The calls of an S3 store end when ctx does.
-func OpenStore(ctx context.Context, location string, options S3Options) (tiles.Store, error) {
-	scheme, rest, hasScheme := strings.Cut(location, "://")
-	bucket, prefix, _ := strings.Cut(rest, "/")
-	switch {
-	case location != "" && !hasScheme:
-		return tiles.Directory(location), nil
-	case scheme != "s3" || bucket == "":
-		return nil, fmt.Errorf("location=%q is neither a directory nor s3://BUCKET/PREFIX", location)
-	case options.AccessKeyID == "" || options.SecretAccessKey == "":
+func openS3Store(ctx context.Context, bucket, prefix string, options S3Options) (Store, error) {
+	if options.AccessKeyID == "" || options.SecretAccessKey == "" {
 		return nil, errors.New("an S3 location needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment")
 	}
 	endpoint, err := url.Parse(options.Endpoint)
@@ -60,7 +51,7 @@ func OpenStore(ctx context.Context, location string, options S3Options) (tiles.S
 	return &s3Store{ctx: ctx, client: client, bucket: bucket, prefix: strings.Trim(prefix, "/")}, nil
 }
 
-// s3Store implements tiles.Store. The server must have read-after-write consistency, as S3 has.
+// s3Store implements Store. The server must have read-after-write consistency, as S3 has.
 type s3Store struct {
 	ctx            context.Context
 	client         *minio.Client
@@ -68,6 +59,8 @@ type s3Store struct {
 }
 
 func (s *s3Store) String() string { return "s3://" + path.Join(s.bucket, s.prefix) }
+
+func (*s3Store) IsRemote() bool { return true }
 
 func (s *s3Store) withContext(ctx context.Context) *s3Store {
 	return &s3Store{ctx: ctx, client: s.client, bucket: s.bucket, prefix: s.prefix}
@@ -121,7 +114,28 @@ func (s *s3Store) replaceObject(filePath string, content []byte, expectedETag st
 	} else {
 		options.SetMatchETag(expectedETag)
 	}
-	return s.writeObject(filePath, content, options)
+	err := s.writeObject(filePath, content, options)
+	if !errors.Is(err, errChanged) {
+		return err
+	}
+	// The library repeats a write whose response is lost, and the repetition conflicts with the original.
+	stored, readErr := s.ReadFile(filePath)
+	if readErr == nil && !bytes.Equal(stored, content) {
+		return err
+	}
+	return readErr
+}
+
+func (s *s3Store) CreateFile(filePath string, content []byte) error {
+	err := s.replaceObject(filePath, content, "")
+	if errors.Is(err, errChanged) {
+		return fmt.Errorf("create %s/%s: %w", s, filePath, fs.ErrExist)
+	}
+	return err
+}
+
+func (s *s3Store) GetLocationID() (string, error) {
+	return path.Join(s.client.EndpointURL().Host, s.bucket, s.prefix), nil
 }
 
 func (s *s3Store) writeObject(filePath string, content []byte, options minio.PutObjectOptions) error {

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -14,11 +15,13 @@ import (
 
 // VerifyOptions selects a backup and what it is checked against.
 type VerifyOptions struct {
-	Store tiles.Store
+	Store Store
 	// RootKey is the bank's public key.
 	RootKey ed25519.PublicKey
 	// ReleasedCheckpoint, if not nil, is a signed checkpoint that the backup must extend.
 	ReleasedCheckpoint []byte
+	// IsSealedOnly ignores the outcomes after the backup's checkpoint.
+	IsSealedOnly bool
 	// ReportProgress receives the progress of each stage. It must not be nil.
 	ReportProgress func(stage string, doneCount, totalCount int64)
 }
@@ -29,68 +32,96 @@ type Report struct {
 	verifier.Counts
 	RefusalCount      uint64 `json:"refusal_count"`
 	CancellationCount uint64 `json:"cancellation_count"`
+	// StartTimestamp is the timestamp above which a restored cluster starts.
+	StartTimestamp uint64 `json:"start_timestamp,string,omitempty"`
 }
 
 // source is one state of a backup.
 type source struct {
 	VerifyOptions
-	manifest   manifest
-	checkpoint evidence.Checkpoint
-	// export is the log. downloadExport moves it to workDirectory unless Store is a directory.
+	manifest manifest
+	// storedStatus is that of the manifest before IsSealedOnly was applied.
+	storedStatus Status
+	// highestTimestamp is the highest timestamp that has been read from the backup.
+	highestTimestamp uint64
+	// export is the log. prepareExport replaces it.
 	export        *tiles.Snapshot
 	workDirectory string
 	report        Report
+	// callers holds the identities of the replayed transfers.
+	callers map[string]bool
 }
 
 // Verify checks everything that a restore reads, and changes nothing. It writes temporary files to workDirectory.
 func Verify(ctx context.Context, options VerifyOptions, workDirectory string) (*Report, error) {
 	backup, err := openSource(options, workDirectory)
-	if err == nil {
-		err = backup.downloadExport(ctx)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil {
+	if err = backup.prepareExport(ctx); err == nil {
 		err = backup.verifyExport(ctx, func(recordCount, treeSize uint64) {
 			options.ReportProgress("verifying", int64(recordCount), int64(treeSize))
 		})
 	}
 	if err == nil {
-		err = backup.visitRequests(ctx, func(*batch) error { return nil })
+		err = backup.visitRequests(ctx, 1, func(*batch) error { return nil })
 	}
 	if err != nil {
-		return nil, err
+		return nil, backup.addSealedOnlyAdvice(err)
 	}
 	return &backup.report, nil
 }
 
 func openSource(options VerifyOptions, workDirectory string) (_ *source, err error) {
-	s := &source{VerifyOptions: options, workDirectory: workDirectory}
+	s := &source{VerifyOptions: options, workDirectory: workDirectory, callers: map[string]bool{}}
 	if s.manifest, err = readManifest(s.Store); err != nil {
 		return nil, err
 	}
 	if s.export, err = tiles.OpenSnapshot(s.Store, s.RootKey); err != nil {
 		return nil, err
 	}
-	s.checkpoint = s.export.Checkpoint
-	if s.checkpoint.Timestamp < s.manifest.Timestamp {
-		return nil, fmt.Errorf("file %s has timestamp=%d, which is older than the manifest's %d", tiles.CheckpointPath, s.checkpoint.Timestamp, s.manifest.Timestamp)
+	timestamp := s.export.Checkpoint.Timestamp
+	if timestamp < s.manifest.Timestamp {
+		return nil, fmt.Errorf("file %s has timestamp=%d, which is older than the manifest's %d", tiles.CheckpointPath, timestamp, s.manifest.Timestamp)
 	}
-	s.report.Status = Status{TreeSize: s.checkpoint.TreeSize, Timestamp: s.manifest.Timestamp, IsAttached: s.manifest.IsAttached}
+	if s.storedStatus, s.highestTimestamp = s.manifest.getStatus(), max(timestamp, s.manifest.Clock.Timestamp); s.IsSealedOnly {
+		s.manifest.Unsealed = unsealedOutcomes{}
+	}
 	return s, nil
+}
+
+// addSealedOnlyAdvice names the remedy for unsealed records that are lost, or that spend the money of an undecided transfer.
+func (s *source) addSealedOnlyAdvice(err error) error {
+	if err == nil || s.manifest.Unsealed.Timestamp == 0 {
+		return err
+	}
+	return fmt.Errorf("%w (the records from index %d on were never sealed; --sealed-only omits them)", err, s.manifest.TreeSize)
+}
+
+// prepareExport makes s.export a local log that ends at the recovery point.
+func (s *source) prepareExport(ctx context.Context) error {
+	if err := s.downloadExport(ctx); err != nil {
+		return err
+	}
+	err := s.alignExport(ctx)
+	s.report.Status = s.manifest.getStatus()
+	s.report.TreeSize = s.export.Checkpoint.TreeSize
+	return err
 }
 
 // downloadExport copies a remote log, which would otherwise be read twice and one bundle at a time.
 func (s *source) downloadExport(ctx context.Context) error {
-	if _, isLocal := s.Store.(tiles.Directory); isLocal {
+	if !s.Store.IsRemote() {
 		return nil
 	}
 	local := tiles.Directory(filepath.Join(s.workDirectory, "export"))
 	_, err := local.Export(ctx, tiles.ExportOptions{
 		RootKey: s.RootKey, SignedCheckpoint: s.export.SignedCheckpoint,
 		FetchLeaves: func(_ context.Context, startIndex uint64, _ int) ([][]byte, error) {
-			return tiles.ReadLeaves(s.export, tiles.GetBundle(startIndex/evidence.BundleSize, s.checkpoint.TreeSize))
+			return tiles.ReadLeaves(s.export, tiles.GetBundle(startIndex/evidence.BundleSize, s.export.Checkpoint.TreeSize))
 		},
 		ReportProgress: func(leafCount uint64) {
-			s.ReportProgress("downloading", int64(leafCount), int64(s.checkpoint.TreeSize))
+			s.ReportProgress("downloading", int64(leafCount), int64(s.export.Checkpoint.TreeSize))
 		},
 	})
 	if err == nil {
@@ -111,21 +142,39 @@ func (s *source) verifyExport(ctx context.Context, reportProgress func(recordCou
 }
 
 // visitRequests passes the writes of the refusals and cancellations to visit, one segment at a time.
-func (s *source) visitRequests(ctx context.Context, visit func(*batch) error) error {
-	err := s.manifest.visitSegments(ctx, s.Store, func(requests []*kaldenv1.UncommittedRequest) error {
+func (s *source) visitRequests(ctx context.Context, tailCount int, visit func(*batch) error) error {
+	visitSegment := func(requests []*kaldenv1.UncommittedRequest) error {
 		var writes batch
 		for _, request := range requests {
-			if err := writes.addUncommitted(request, s.manifest.Timestamp); err != nil {
+			if err := writes.addUncommitted(request, s.manifest.getRecoveryPoint(), tailCount); err != nil {
 				return err
 			}
-			if request.Cancelled {
+			if s.highestTimestamp = max(s.highestTimestamp, request.Timestamp); request.Cancelled {
 				s.report.CancellationCount++
 			} else {
 				s.report.RefusalCount++
 			}
 		}
 		return visit(&writes)
+	}
+	err := s.manifest.visitSegments(ctx, s.Store, func(content []byte) error {
+		var segment kaldenv1.ScanUncommittedRequestsResponse
+		if err := segment.UnmarshalVT(content); err != nil {
+			return err
+		}
+		return visitSegment(segment.Requests)
 	})
+	if err == nil {
+		err = s.manifest.Unsealed.visitSegments(ctx, s.Store, func(content []byte) error {
+			var segment kaldenv1.ScanUnsealedResponse
+			if err := segment.UnmarshalVT(content); err != nil {
+				return err
+			}
+			return visitSegment(slices.DeleteFunc(segment.Requests, func(request *kaldenv1.UncommittedRequest) bool {
+				return request.StartTimestamp <= s.manifest.Timestamp
+			}))
+		})
+	}
 	if err != nil {
 		return fmt.Errorf("refusals and cancellations: %w", err)
 	}

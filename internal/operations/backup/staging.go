@@ -53,8 +53,8 @@ func (t *stagedTable) GetRows() *storage.Range             { return t.rows }
 func (t *stagedTable) GetTime() time.Duration              { return 0 }
 func (t *stagedTable) getTable() keyspace.Table            { return keyspace.GetTable(t.descriptor.StartKey) }
 
-func openStaging(directory string, memoryBytes int64, fail func(error)) (*staging, error) {
-	engine, err := storage.Open(storage.Options{FS: vfs.Default, Directory: directory, CacheBytes: memoryBytes / blockCacheDivisor, Fail: fail})
+func openStaging(fs vfs.FS, directory string, memoryBytes int64, fail func(error)) (*staging, error) {
+	engine, err := storage.Open(storage.Options{FS: fs, Directory: directory, CacheBytes: memoryBytes / blockCacheDivisor, Fail: fail})
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math/rand/v2"
+	"reflect"
 	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
@@ -15,28 +15,33 @@ import (
 	"github.com/kalden/kalden/evidence/tiles"
 )
 
-// targetSegmentSize is the number of requests at which a segment ends, at about 1 MB.
-const targetSegmentSize = 1 << 14
+// segmentRequestCount is the number of requests in a full segment, which has about 1 MB. It is part of the
+// format: a repair must divide an interval as its round did.
+const segmentRequestCount = 1 << 14
 
-// Writer extends a backup. Store must have no other Writer; see RunAsOnlyWriter.
+// Writer extends and repairs a backup. Store must have no other Writer; see RunAsOnlyWriter. One call of
+// RunRound and one of RunScanStep may run at a time.
 type Writer struct {
-	Store   tiles.Store
+	Store   Store
 	Service kaldenv1.BackupClient
-	// RootKey and FetchLeaves are those of tiles.ExportOptions.
-	RootKey     ed25519.PublicKey
-	FetchLeaves func(ctx context.Context, startIndex uint64, count int) ([][]byte, error)
+	// RootKey is the bank's public key.
+	RootKey ed25519.PublicKey
+	// NeverAttaches makes the writer neither attach nor release anything.
+	NeverAttaches bool
+	// WorkerCount is the number of files that are copied or checked at a time. With 1, RunRound and
+	// RunScanStep start no goroutine.
+	WorkerCount int
+	Logger      *slog.Logger
+	GetWallTime func() time.Time
+	DrawRandom  func() uint64
+
+	attachment attachmentView
+	// sealTimestamp is the oracle's timestamp in the first round that saw the newest checkpoint.
+	sealTimestamp uint64
+	shared        sharedState
 }
 
-// Status describes a backup after a round.
-type Status struct {
-	TreeSize uint64 `json:"tree_size,string"`
-	// Timestamp is the recovery point.
-	Timestamp uint64 `json:"timestamp,string"`
-	// IsAttached reports that the backup holds every checkpoint that the cluster has released.
-	IsAttached bool `json:"is_attached"`
-}
-
-// RoundOptions are the fields of a kaldenv1.PrepareBackupRequest.
+// RoundOptions are the fields of a kaldenv1.PrepareBackupRequest. The first round of a Writer never attaches.
 type RoundOptions struct{ ShouldAttach, ShouldWait bool }
 
 // RunRound extends the backup to the cluster's newest checkpoint. A failed round leaves the backup valid.
@@ -44,131 +49,145 @@ func (w *Writer) RunRound(ctx context.Context, options RoundOptions) (Status, er
 	if err := checkNotRestored(w.Store); err != nil {
 		return Status{}, err
 	}
-	current, err := readManifest(w.Store)
-	if errors.Is(err, fs.ErrNotExist) {
-		// The ID must be stored before the cluster can be attached to it.
-		current, err, options.ShouldAttach = manifest{Format: manifestFormat, BackupID: rand.Uint64() | 1}, nil, false
-	}
+	locationID, err := w.Store.GetLocationID()
 	if err != nil {
 		return Status{}, err
 	}
+	stored, next, err := w.loadManifest(locationID)
+	if err != nil {
+		return Status{}, err
+	}
+	// The ID must be stored at this location before the cluster can be attached to it.
+	shouldAttach := options.ShouldAttach && !w.NeverAttaches && stored.LocationID == locationID && !w.attachment.hasAttached(next.BackupID)
+	wallTime := w.GetWallTime()
 	prepared, err := w.Service.PrepareBackup(ctx,
-		&kaldenv1.PrepareBackupRequest{BackupId: current.BackupID, Attach: options.ShouldAttach, Wait: options.ShouldWait})
+		&kaldenv1.PrepareBackupRequest{BackupId: next.BackupID, Attach: shouldAttach, Epoch: w.attachment.epoch, Wait: options.ShouldWait})
 	if err != nil {
 		return Status{}, fmt.Errorf("get checkpoint: %w", err)
 	}
-	signed := prepared.GetCheckpoint().GetCheckpoint()
-	checkpoint, err := evidence.OpenCheckpoint([]byte(signed), w.RootKey)
-	if err != nil {
+	w.attachment.observeResponse(prepared)
+	if err := w.updateAttachment(&next, locationID); err != nil {
 		return Status{}, err
 	}
-	if checkpoint.Timestamp < current.Timestamp {
-		return Status{}, fmt.Errorf("backup %q has timestamp=%d, but the cluster's checkpoint only %d", w.Store, current.Timestamp, checkpoint.Timestamp)
+	scanned := w.shared.getScanResult()
+	if err := w.copySegments(ctx, &next, prepared, scanned); err != nil {
+		return Status{}, err
 	}
-	status := Status{TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp, IsAttached: prepared.AttachedBackupId == current.BackupID}
-	if status.Timestamp > current.Timestamp || status.IsAttached != current.IsAttached || current.Timestamp == 0 {
-		if err := w.storeRound(ctx, current, status, signed); err != nil {
+	if len(prepared.Identities) > 0 {
+		next.Identities = prepared.Identities
+	}
+	if next.Format, next.Scan = manifestFormat, scanned.getProgress(&next); !reflect.DeepEqual(next, stored) {
+		next.Clock = clockSample{Timestamp: prepared.CurrentTimestamp, WallTime: wallTime.UTC()}
+		if err := w.exportLog(ctx, stored.SignedCheckpoint, next.SignedCheckpoint); err != nil {
+			return Status{}, err
+		}
+		if err := next.writeTo(w.Store); err != nil {
 			return Status{}, err
 		}
 	}
-	// A restore writes its marker and then reads the checkpoint. So either it sees this round's
-	// checkpoint, or this round sees the marker and releases nothing.
-	if err := checkNotRestored(w.Store); err != nil {
+	if err := w.shared.finishRound(&next, scanned); err != nil {
 		return Status{}, err
 	}
-	if _, err := w.Service.ConfirmBackup(ctx, &kaldenv1.ConfirmBackupRequest{BackupId: current.BackupID, Checkpoint: signed}); err != nil {
-		return Status{}, fmt.Errorf("confirm checkpoint: %w", err)
-	}
-	return status, nil
+	return next.getStatus(), w.confirmRound(ctx, &next)
 }
 
-// storeRound writes the segments, the export and last the manifest.
-func (w *Writer) storeRound(ctx context.Context, next manifest, status Status, signedCheckpoint string) error {
-	if status.Timestamp > next.Timestamp {
-		if err := w.copyRequests(ctx, &next, status.Timestamp); err != nil {
-			return fmt.Errorf("copy refusals and cancellations: %w", err)
-		}
+// loadManifest returns the stored manifest, which is zero if there is none, and the one to extend.
+func (w *Writer) loadManifest(locationID string) (stored, base manifest, err error) {
+	stored, err = readManifest(w.Store)
+	switch previous := w.shared.getManifest(); {
+	case isLost(err) && previous != nil:
+		w.logLoss(manifestPath)
+		return stored, *previous, nil
+	case errors.Is(err, fs.ErrNotExist):
+		return stored, manifest{BackupID: w.drawBackupID(), LocationID: locationID}, nil
 	}
-	options := tiles.ExportOptions{RootKey: w.RootKey, SignedCheckpoint: []byte(signedCheckpoint), FetchLeaves: w.FetchLeaves}
-	if _, err := tiles.Export(ctx, w.Store, options); err != nil {
+	return stored, stored, err
+}
+
+// copySegments advances next to the checkpoint of prepared, and stores the segments that this needs.
+func (w *Writer) copySegments(ctx context.Context, next *manifest, prepared *kaldenv1.PrepareBackupResponse, scanned *scanResult) error {
+	signed := prepared.GetCheckpoint().GetCheckpoint()
+	checkpoint, err := evidence.OpenCheckpoint([]byte(signed), w.RootKey)
+	if err != nil {
 		return err
 	}
-	next.Timestamp, next.IsAttached = status.Timestamp, status.IsAttached
-	return next.writeTo(w.Store)
+	if checkpoint.Timestamp < next.Timestamp {
+		return fmt.Errorf("backup %q has timestamp=%d, but the cluster's checkpoint only %d", w.Store, next.Timestamp, checkpoint.Timestamp)
+	}
+	if checkpoint.Timestamp > next.Timestamp || w.sealTimestamp == 0 {
+		w.sealTimestamp = prepared.CurrentTimestamp
+	}
+	scanned.replaceLists(next)
+	if added := (interval{next.Timestamp + 1, checkpoint.Timestamp}); added.Min <= added.Max {
+		if err := w.copyRequests(ctx, &next.segmentList, added); err != nil {
+			return err
+		}
+	}
+	next.Timestamp, next.TreeSize, next.SignedCheckpoint = checkpoint.Timestamp, checkpoint.TreeSize, signed
+	return w.copyUnsealed(ctx, &next.Unsealed, prepared)
 }
 
-// copyRequests adds to next the refusals and cancellations after its timestamp, up to maxTimestamp.
-func (w *Writer) copyRequests(ctx context.Context, next *manifest, maxTimestamp uint64) error {
-	scan := &kaldenv1.ScanUncommittedRequestsRequest{MinTimestamp: next.Timestamp + 1, MaxTimestamp: maxTimestamp}
+// copyRequests adds the refusals and cancellations of an interval to list. It always writes the same objects.
+func (w *Writer) copyRequests(ctx context.Context, list *segmentList, copied interval) error {
+	scan := &kaldenv1.ScanUncommittedRequestsRequest{MinTimestamp: copied.Min, MaxTimestamp: copied.Max}
 	var requests []*kaldenv1.UncommittedRequest
 	for isLast := false; !isLast; {
 		page, err := w.Service.ScanUncommittedRequests(ctx, scan)
 		if err != nil {
-			return err
+			return fmt.Errorf("read refusals and cancellations: %w", err)
 		}
 		requests, scan.PageToken, isLast = append(requests, page.Requests...), page.NextPageToken, len(page.NextPageToken) == 0
-		if len(requests) >= targetSegmentSize || isLast && len(requests) > 0 {
-			if err := next.addSegment(w.Store, requests); err != nil {
+		for len(requests) >= segmentRequestCount || isLast && len(requests) > 0 {
+			requestCount := min(len(requests), segmentRequestCount)
+			content, err := (&kaldenv1.ScanUncommittedRequestsResponse{Requests: requests[:requestCount]}).MarshalVT()
+			if err == nil {
+				err = list.addSegment(w.Store, content, copied)
+			}
+			if err != nil {
 				return err
 			}
-			requests = nil
+			requests = requests[requestCount:]
 		}
 	}
 	return nil
 }
 
-// Run starts a round every interval until ctx ends, the backup has been restored or its lock is lost.
-// It logs a failed round and continues. It attaches the backup only after a first round, which may
-// take long, and only if shouldAttach is set.
-func (w *Writer) Run(ctx context.Context, interval time.Duration, shouldAttach bool, logger *slog.Logger) error {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	var options RoundOptions
-	var wasAttached bool
-	for needsReport := true; ; {
-		status, err := w.RunRound(ctx, options)
-		switch {
-		case ctx.Err() != nil:
-			return nil
-		case errors.Is(err, ErrRestored), errors.Is(err, ErrLocked):
-			return err
-		case err != nil:
-			logger.Error("backup round failed", "error", err)
-			needsReport = true
-		case needsReport || status.IsAttached != wasAttached:
-			logger.Info("backup is current", "tree_size", status.TreeSize, "timestamp", status.Timestamp, "is_attached", status.IsAttached)
-			needsReport, wasAttached, options.ShouldAttach = false, status.IsAttached, shouldAttach
-		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return nil
-		}
+// exportLog extends the export. previousCheckpoint is that of the stored manifest, or empty.
+func (w *Writer) exportLog(ctx context.Context, previousCheckpoint, signedCheckpoint string) error {
+	previous, err := w.repairCheckpoint(previousCheckpoint)
+	if err != nil {
+		return err
 	}
+	options := tiles.ExportOptions{RootKey: w.RootKey, SignedCheckpoint: []byte(signedCheckpoint), FetchLeaves: w.fetchLeaves, WorkerCount: w.WorkerCount}
+	if _, err := tiles.Export(ctx, w.Store, options); err != nil {
+		return errors.Join(err, w.repairPartialTiles(ctx, previous))
+	}
+	return nil
 }
 
-// Detach ends the attachment of the backup in store, which must have no Writer. It first records
-// that in the backup, so that a restore does not rely on the attachment.
-func Detach(ctx context.Context, store tiles.Store, service kaldenv1.BackupClient) error {
-	current, err := readManifest(store)
-	if err != nil {
+func (w *Writer) fetchLeaves(ctx context.Context, startIndex uint64, count int) (leaves [][]byte, _ error) {
+	for len(leaves) < count {
+		request := &kaldenv1.ReadBackupLeavesRequest{StartIndex: startIndex + uint64(len(leaves)), Count: uint32(count - len(leaves))}
+		page, err := w.Service.ReadBackupLeaves(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if len(page.Leaves) == 0 {
+			return nil, fmt.Errorf("the cluster has no record with index=%d", request.StartIndex)
+		}
+		leaves = append(leaves, page.Leaves...)
+	}
+	return leaves, nil
+}
+
+// confirmRound lets the cluster release the checkpoint of a stored manifest.
+func (w *Writer) confirmRound(ctx context.Context, stored *manifest) error {
+	if err := checkNotRestored(w.Store); err != nil || !stored.IsAttached || w.NeverAttaches {
 		return err
 	}
-	// A restored backup fences its cluster, whose further checkpoints would conflict with the new one's.
-	if err := checkNotRestored(store); err != nil {
-		return err
+	request := &kaldenv1.ConfirmBackupRequest{BackupId: stored.BackupID, Checkpoint: stored.SignedCheckpoint, ScanTimestamp: stored.Scan.CompletedTimestamp}
+	if _, err := w.Service.ConfirmBackup(ctx, request); err != nil {
+		return fmt.Errorf("confirm checkpoint: %w", err)
 	}
-	prepared, err := service.PrepareBackup(ctx, &kaldenv1.PrepareBackupRequest{BackupId: current.BackupID})
-	if err != nil {
-		return err
-	}
-	if attachedID := prepared.AttachedBackupId; attachedID != 0 && attachedID != current.BackupID {
-		return fmt.Errorf("backup %q has backup_id=%d, but the attached backup has %d", store, current.BackupID, attachedID)
-	}
-	current.IsAttached = false
-	if err := current.writeTo(store); err != nil {
-		return err
-	}
-	_, err = service.DetachBackup(ctx, &kaldenv1.DetachBackupRequest{})
-	return err
+	return nil
 }

@@ -1,10 +1,17 @@
 package backup_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"fmt"
+	"io"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,12 +34,13 @@ func TestBackupCoversTheReleasedCheckpointAfterAFailureOfAnyWrite(t *testing.T) 
 		}
 		options := cluster.newVerifyOptions(store)
 		options.ReleasedCheckpoint = []byte(cluster.releasedCheckpoint)
-		_, err = backup.Verify(t.Context(), options, t.TempDir())
+		report, err := backup.Verify(t.Context(), options, t.TempDir())
 		require.NoError(t, err, "successCount=%d", successCount)
+		require.Contains(t, [][2]uint64{{0, 1}, {300, 2}}, [2]uint64{report.TransferCount, report.CancellationCount})
 
 		cluster.addCancellation("third")
 		require.NoError(t, cluster.runRound(t.Context(), store))
-		report, err := backup.Verify(t.Context(), options, t.TempDir())
+		report, err = backup.Verify(t.Context(), options, t.TempDir())
 		require.NoError(t, err)
 		require.EqualValues(t, 3, report.CancellationCount)
 		require.EqualValues(t, 300, report.TransferCount)
@@ -51,7 +59,69 @@ func TestManifestStaysSmall(t *testing.T) {
 	require.EqualValues(t, 260, report.CancellationCount)
 	manifest, err := store.ReadFile("manifest")
 	require.NoError(t, err)
-	require.Less(t, len(manifest), 1000)
+	require.Less(t, len(manifest), 2000)
+}
+
+func copyBackup(t *testing.T, original backup.Store) backup.Store {
+	copied := newStore(t)
+	require.NoError(t, os.CopyFS(fmt.Sprint(copied), os.DirFS(fmt.Sprint(original))))
+	return copied
+}
+
+// convertToFormat1 removes the newer fields from a manifest.
+func convertToFormat1(t *testing.T, store backup.Store) {
+	content, err := store.ReadFile("manifest")
+	require.NoError(t, err)
+	var fields map[string]any
+	require.NoError(t, json.Unmarshal(content[bytes.IndexByte(content, '\n'):], &fields))
+	content, err = json.Marshal(map[string]any{"format": 1, "backup_id": fields["backup_id"], "timestamp": fields["timestamp"], "is_attached": true, "segments": fields["segments"]})
+	require.NoError(t, err)
+	require.NoError(t, store.WriteFile("manifest", fmt.Appendf(nil, "%x\n%s", sha256.Sum256(content), content)))
+}
+
+func TestCopyOfTheAttachedBackupReleasesNothing(t *testing.T) {
+	for _, isFormat1 := range []bool{false, true} {
+		cluster := newMockCluster(3)
+		original := cluster.writeBackup(t)
+		if isFormat1 {
+			convertToFormat1(t, original)
+			cluster.epoch = 1
+		}
+		writer := cluster.newWriter(copyBackup(t, original))
+		cluster.addTransfers(1)
+		cluster.attachBackup(t, original)
+		released := string(cluster.signCheckpoint())
+		cluster.addTransfers(1)
+		require.ErrorIs(t, cluster.runRound(t.Context(), writer.Store), backup.ErrCopied)
+		require.ErrorIs(t, backup.Detach(t.Context(), writer.Store, cluster), backup.ErrCopied)
+		writer.NeverAttaches = true
+		status, err := writer.RunRound(t.Context(), backup.RoundOptions{})
+		require.NoError(t, err)
+		require.Equal(t, backup.Status{TreeSize: cluster.tree.Size, Timestamp: cluster.timestamp, SealedTimestamp: cluster.timestamp}, status)
+		require.Equal(t, released, cluster.releasedCheckpoint)
+	}
+}
+
+// The server applies the first write and answers with an error, so that the library's retry finds the file.
+func TestRetriedS3WriteIsNoConflict(t *testing.T) {
+	var writeCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.Method == http.MethodGet:
+			response.Header().Set("Last-Modified", "Fri, 01 Jan 2027 00:00:00 GMT")
+			_, _ = io.WriteString(response, "first")
+		case writeCount.Add(1) == 1:
+			response.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			response.WriteHeader(http.StatusPreconditionFailed)
+		}
+	}))
+	defer server.Close()
+	store, err := backup.OpenStore(t.Context(), "s3://bucket", backup.S3Options{Endpoint: server.URL, Region: "us-east-1", AccessKeyID: "id", SecretAccessKey: "secret"})
+	require.NoError(t, err)
+	require.NoError(t, store.CreateFile("restored", []byte("first")))
+	require.EqualValues(t, 2, writeCount.Load())
+	require.ErrorIs(t, store.CreateFile("restored", []byte("second")), fs.ErrExist)
 }
 
 func TestS3LocationNeedsAnEndpointAndCredentials(t *testing.T) {
@@ -78,7 +148,7 @@ func TestServerWithoutConditionalWritesIsRefused(t *testing.T) {
 	defer server.Close()
 	store, err := backup.OpenStore(t.Context(), "s3://bucket", backup.S3Options{Endpoint: server.URL, Region: "us-east-1", AccessKeyID: "id", SecretAccessKey: "secret"})
 	require.NoError(t, err)
-	require.ErrorContains(t, backup.RunAsOnlyWriter(store, func(tiles.Store) error { return nil }), "the server ignores If-Match")
+	require.ErrorContains(t, backup.RunAsOnlyWriter(store, func(backup.Store) error { return nil }), "the server ignores If-Match")
 }
 
 // A writer is paused after it has read the manifest, and another stores a later checkpoint of the same tree.

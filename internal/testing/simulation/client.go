@@ -103,7 +103,7 @@ func startCall(target *Gateway, caller string, message proto.Message, deadline t
 			switch {
 			case errors.Is(err, txn.ErrNotFound):
 				err = status.Error(codes.NotFound, err.Error())
-			case errors.Is(err, protocol.ErrDeadlineExceeded), errors.Is(err, txn.ErrUnavailable):
+			case errors.Is(err, protocol.ErrDeadlineExceeded), errors.Is(err, txn.ErrUnavailable), errors.Is(err, sealer.ErrBackupBehind):
 				err = status.Error(codes.Unavailable, err.Error())
 			}
 			done(response, err)
@@ -115,17 +115,17 @@ func startCall(target *Gateway, caller string, message proto.Message, deadline t
 func callSealer(task *eventloop.Task, target *Gateway, message proto.Message, deadline time.Duration) (proto.Message, error) {
 	switch request := message.(type) {
 	case *kaldenv1.GetCheckpointRequest:
-		var head *sealer.Head
+		var release sealer.Release
 		var err error
 		if request.Wait {
-			head, err = target.Sealer.WaitForCurrentHead(task, deadline)
+			release, err = target.Sealer.WaitForCurrentRelease(task, deadline)
 		} else {
-			head, err = target.Sealer.WaitForHead(task, 0, deadline)
+			release, err = target.Sealer.WaitForRelease(task, 0, deadline)
 		}
 		if err != nil {
 			return nil, err
 		}
-		return &kaldenv1.SignedCheckpoint{Checkpoint: string(head.SignedCheckpoint), TreeSize: head.Tree.Size, Timestamp: head.Timestamp}, nil
+		return &kaldenv1.SignedCheckpoint{Checkpoint: string(release.SignedCheckpoint), TreeSize: release.TreeSize, Timestamp: release.Timestamp}, nil
 	case *kaldenv1.GetReceiptRequest:
 		receipt, err := target.Sealer.BuildReceipt(task, request.TransferId, deadline)
 		return &kaldenv1.TransferReceipt{Receipt: string(receipt)}, err

@@ -3,6 +3,7 @@
 package simulation
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type ClusterOptions struct {
 	Bootstrap   placement.BootstrapOptions
 	Placement   placement.Settings
 	MemoryBytes int64
+	// ReadInitialRange, if not nil, supplies the content of a restored cluster.
+	ReadInitialRange multiraft.ReadInitialRange
 }
 
 // Cluster is the nodes and gateways of one world.
@@ -95,12 +98,19 @@ func NewCluster(world *simworld.World, logger *slog.Logger, options ClusterOptio
 		return nil, err
 	}
 	for index, added := range c.Nodes {
-		if err := multiraft.WriteManifest(added.disk.files, dataDirectory, manifests[index]); err != nil {
+		if err := options.writeStore(added.disk.files, manifests[index]); err != nil {
 			return nil, err
 		}
 		c.startNode(added)
 	}
 	return c, nil
+}
+
+func (o *ClusterOptions) writeStore(files vfs.FS, manifest multiraft.Manifest) error {
+	if o.ReadInitialRange != nil {
+		return multiraft.WritePrefilledStore(context.Background(), files, dataDirectory, manifest, o.ReadInitialRange)
+	}
+	return multiraft.WriteManifest(files, dataDirectory, manifest)
 }
 
 // addNode returns a stopped node with an empty disk.

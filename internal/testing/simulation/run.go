@@ -14,8 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/internal/kv/mvcc"
-	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/checker"
 	"github.com/kalden/kalden/internal/testing/simworld"
@@ -53,7 +51,7 @@ type run struct {
 	random   *rand.Rand
 	network  *network
 	traffic  *checker.Traffic
-	backup   requestBackup
+	backup   backupState
 	counts   map[string]int
 	failure  error
 	monitor  statusMonitor
@@ -90,7 +88,6 @@ type Options struct {
 func newRun(world *simworld.World, scenario Scenario, logOutput io.Writer) (r *run, err error) {
 	r = &run{
 		scenario: scenario, random: world.GetRandom(), counts: map[string]int{},
-		backup:        requestBackup{reported: map[txn.Digest]mvcc.RequestState{}},
 		pauseEndTimes: map[*simworld.Process]time.Duration{}, expectedStores: map[*Node]protocol.StoreID{},
 	}
 	r.network = &network{
@@ -179,7 +176,7 @@ func (r *run) runStages() (*checker.History, error) {
 	if history == nil {
 		return nil, err
 	}
-	return history, errors.Join(err, r.checkBackup(), r.waitForRepair(), r.runMaintenance())
+	return history, errors.Join(err, r.waitForRepair(), r.runMaintenance(), r.checkBackup())
 }
 
 // checkHistory returns no history if the read-out fails.

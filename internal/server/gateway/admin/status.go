@@ -97,7 +97,8 @@ func (s *Service) probeStatus(client placement.Client) (probed statusProbes) {
 		},
 		func(client placement.Client) {
 			// The status reports an unavailable range through the counts, not as an error.
-			probed.backupTimestamp, probed.isBackupAttached, _ = s.core.Sealer.ReadBackupTimestamp(client.Task, client.Deadline)
+			attachment, _ := s.core.Sealer.ReadAttachment(client.Task, client.Deadline)
+			probed.backupTimestamp, probed.isBackupAttached = attachment.Release.Timestamp, attachment.BackupID != 0
 		},
 	}
 	core.RunConcurrently(client.WithTimeout(leaderProbeTimeout), len(probes), func(client placement.Client, index int) { probes[index](client) })

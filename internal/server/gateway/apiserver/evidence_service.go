@@ -48,7 +48,7 @@ func runEvidenceTask[T any](ctx context.Context, s *Server, body func(task *even
 		err = status.Error(codes.InvalidArgument, err.Error())
 	case errors.Is(err, txn.ErrNotFound):
 		err = status.Error(codes.NotFound, err.Error())
-	case errors.Is(err, txn.ErrUnavailable):
+	case errors.Is(err, txn.ErrUnavailable), errors.Is(err, sealer.ErrBackupBehind):
 		err = status.Error(codes.Unavailable, err.Error())
 	}
 	return value, err

@@ -57,6 +57,8 @@ type Server struct {
 	core   *core.Core
 	writes *admission.Queue[*item]
 	reads  *admission.Queue[*item]
+
+	credentialsFile string
 }
 
 // Options configures a Server.
@@ -78,6 +80,7 @@ func New(options Options) *Server {
 		memory:      admission.NewMemoryBudget(memoryBudgetBytes),
 		core:        options.Core,
 	}
+	s.credentialsFile = options.Settings.CredentialsFile
 	s.admin = admin.NewService(s.core, options.Settings, s)
 	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing)
 	s.adaptBatchInterval(options.Loop)

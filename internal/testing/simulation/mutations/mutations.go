@@ -137,13 +137,8 @@ var mutations = []mutation{
 		"query.MinTimestamp = head.Timestamp + 1",
 	},
 	{
-		"backup_index_survives_restart", "internal/kv/mvcc", "backup,node_kill",
-		"m.uncommitted.floor, m.recentEvidence.floor = m.highestUncommitted,",
-		"m.recentEvidence.floor =",
-	},
-	{
 		"no_lock_resolution", "internal/kv/txn", "gateway_crash",
-		"if err != nil || orphan.Key == nil {",
-		"if err != nil || orphan.Key == nil || commitTimestamp != 0 {",
+		"if orphan.Key != nil {",
+		"if orphan.Key != nil && getCommitTimestamp(request, orphan.StartTimestamp) == 0 {",
 	},
 }

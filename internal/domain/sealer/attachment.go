@@ -1,0 +1,95 @@
+package sealer
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// attachmentJournalID is the journal whose head is the Attachment. It has no items.
+const attachmentJournalID = 1
+
+// Attachment names the backup that must store a checkpoint before its release. A cluster that is
+// restored from that backup therefore extends every released checkpoint.
+//
+// Invariants:
+//   - Without an attachment, a head is released only if it was read before a read that found none. The
+//     first Release of an attachment is a head that was read after it began, so releases never go back.
+//   - BackupID changes only at a request that names the current Epoch, which then increases. A request
+//     that is delayed or repeated therefore cannot undo a later one.
+type Attachment struct {
+	Format int `json:"format"`
+	// BackupID is zero if no backup is attached.
+	BackupID uint64 `json:"backup_id"`
+	Epoch    uint64 `json:"epoch"`
+	// Release is the newest checkpoint that the backup has confirmed, or that first head. It is zero until
+	// ReadAttachment has run.
+	Release Release `json:"release"`
+	// ScanTimestamp is the recovery point up to which the backup's last complete scan checked its files.
+	ScanTimestamp uint64 `json:"scan_timestamp"`
+
+	version uint64
+}
+
+func (a *Attachment) lacksRelease() bool { return a.BackupID != 0 && a.Release.SignedCheckpoint == nil }
+
+func (s *Sealer) readStoredAttachment(task *eventloop.Task, deadline time.Duration) (Attachment, error) {
+	stored, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) {
+		s.options.Transactions.ReadJournalHead(attachmentJournalID, deadline, done)
+	})
+	current := Attachment{Format: journalFormat, Epoch: 1, version: stored.Version}
+	if err == nil && stored.Version > 0 {
+		err = json.Unmarshal(stored.Value, &current)
+	}
+	if err == nil && current.Format != journalFormat {
+		err = fmt.Errorf("it has format=%d, but this binary supports %d", current.Format, journalFormat)
+	}
+	if err != nil {
+		return Attachment{}, fmt.Errorf("read the backup attachment: %w", err)
+	}
+	return current, nil
+}
+
+// writeAttachment fails with txn.ErrJournalConflict if the attachment has changed since changed was read.
+func (s *Sealer) writeAttachment(task *eventloop.Task, changed Attachment, deadline time.Duration) error {
+	write := txn.JournalAppend{JournalID: attachmentJournalID, ExpectedVersion: changed.version, HeadValue: protocol.EncodeJSON(changed)}
+	_, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) { s.options.Transactions.AppendJournal(write, deadline, done) })
+	return err
+}
+
+// ReadAttachment returns the attachment. Whoever first reads a new one sets its Release, because the
+// gateway that began it may have stopped.
+func (s *Sealer) ReadAttachment(task *eventloop.Task, deadline time.Duration) (Attachment, error) {
+	for {
+		current, err := s.readStoredAttachment(task, deadline)
+		if err != nil || !current.lacksRelease() {
+			return current, err
+		}
+		head, err := s.WaitForHead(task, 0, deadline)
+		if err == nil {
+			current.Release = newRelease(head)
+			err = s.writeAttachment(task, current, deadline)
+		}
+		if err != nil && !errors.Is(err, txn.ErrJournalConflict) {
+			return Attachment{}, err
+		}
+	}
+}
+
+// updateAttachment stores the result of change, unless change returns false.
+func (s *Sealer) updateAttachment(task *eventloop.Task, deadline time.Duration, change func(*Attachment) bool) error {
+	for {
+		current, err := s.ReadAttachment(task, deadline)
+		if err != nil || !change(&current) {
+			return err
+		}
+		if err := s.writeAttachment(task, current, deadline); !errors.Is(err, txn.ErrJournalConflict) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,216 @@
+package sealer
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+// The methods in this file implement the calls of the same names in backup.proto.
+
+const (
+	maxBackupLeafCount = 4096
+	// MaxUndecidedCount records of the largest size fit in one response.
+	MaxUndecidedCount = 48
+)
+
+var errNoBackupID = fmt.Errorf("%w: backup_id=0: an ID is required", ErrInvalidArgument)
+
+// PrepareBackup returns the checkpoint that a backup should store next. If the response names that backup
+// as attached, the checkpoint covers every one that has been released or can be without its confirmation.
+func (s *Sealer) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBackupRequest, deadline time.Duration) (*kaldenv1.PrepareBackupResponse, error) {
+	if request.BackupId == 0 {
+		return nil, errNoBackupID
+	}
+	timestamp, err := s.getTimestamp(task, deadline)
+	if err == nil && request.Attach {
+		err = s.updateAttachment(task, deadline, func(current *Attachment) bool {
+			isAllowed := current.Epoch == request.Epoch && (current.BackupID == 0 || current.BackupID == request.BackupId)
+			current.BackupID, current.Epoch = request.BackupId, current.Epoch+1
+			return isAllowed
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	current, err := s.ReadAttachment(task, deadline)
+	if err != nil {
+		return nil, err
+	}
+	var minTimestamp uint64
+	if request.Wait {
+		minTimestamp = timestamp
+	}
+	head, err := s.WaitForHead(task, minTimestamp, deadline)
+	if err != nil {
+		return nil, err
+	}
+	return &kaldenv1.PrepareBackupResponse{
+		Checkpoint:       &kaldenv1.SignedCheckpoint{Checkpoint: string(head.SignedCheckpoint), TreeSize: head.Tree.Size, Timestamp: head.Timestamp},
+		AttachedBackupId: current.BackupID, Epoch: current.Epoch, CurrentTimestamp: timestamp, MinUnsealedTimestamp: max(head.RescanTimestamp, 1),
+	}, nil
+}
+
+// ReadBackupLeaves reads sealed records, released or not.
+func (s *Sealer) ReadBackupLeaves(task *eventloop.Task, request *kaldenv1.ReadBackupLeavesRequest, deadline time.Duration) (*kaldenv1.ReadBackupLeavesResponse, error) {
+	if request.Count == 0 || request.Count > maxBackupLeafCount {
+		return nil, fmt.Errorf("%w: count=%d is not between 1 and %d", ErrInvalidArgument, request.Count, maxBackupLeafCount)
+	}
+	page, err := s.ReadLeaves(task, request.StartIndex, int(request.Count), deadline)
+	return &kaldenv1.ReadBackupLeavesResponse{Leaves: page.Leaves}, err
+}
+
+// ScanUncommittedRequests reads a page of the refusals and cancellations in a sealed interval. Each belongs
+// to one timestamp: its start timestamp or, if it precedes Head.UncommittedFrom, its final one. Only an
+// interval that begins before that bound reads request ranges.
+func (s *Sealer) ScanUncommittedRequests(
+	task *eventloop.Task, request *kaldenv1.ScanUncommittedRequestsRequest, deadline time.Duration,
+) (*kaldenv1.ScanUncommittedRequestsResponse, error) {
+	if s.head.Timestamp < request.MaxTimestamp {
+		if _, err := s.ReadHead(task, deadline); err != nil {
+			return nil, err
+		}
+	}
+	if request.MaxTimestamp < max(request.MinTimestamp, 1) || request.MaxTimestamp > s.head.Timestamp {
+		return nil, fmt.Errorf("%w: max_timestamp=%d is zero, below min_timestamp=%d or above the sealed timestamp %d",
+			ErrInvalidArgument, request.MaxTimestamp, request.MinTimestamp, s.head.Timestamp)
+	}
+	uncommittedFrom := cmp.Or(s.head.UncommittedFrom, math.MaxUint64)
+	scan := txn.Scan{StartKey: request.PageToken, MinTimestamp: max(request.MinTimestamp, 1), Timestamp: request.MaxTimestamp}
+	scanTable, response := s.options.Transactions.ScanUncommitted, &kaldenv1.ScanUncommittedRequestsResponse{}
+	isByDigest := scan.MinTimestamp < uncommittedFrom && (len(scan.StartKey) == 0 || keyspace.GetTable(scan.StartKey) == keyspace.TableRequest)
+	if isByDigest {
+		scanTable, scan.Timestamp = s.options.Transactions.ScanUncommittedByDigest, min(scan.Timestamp, uncommittedFrom-1)
+		response.NextPageToken = keyspace.TableEvidence.GetStartKey()
+	} else if err := validateEvidenceToken(scan); err != nil {
+		return nil, err
+	}
+	page, err := eventloop.Await(task, func(done func(txn.Page[txn.UncommittedRequest], error)) { scanTable(scan, deadline, done) })
+	for _, row := range page.Items {
+		if isByDigest || row.Timestamp >= uncommittedFrom {
+			response.Requests = append(response.Requests, convertUncommitted(row))
+		}
+	}
+	if page.Next != nil {
+		response.NextPageToken = page.Next.StartKey
+	}
+	return response, err
+}
+
+// ScanUnsealed reads a page of the outcomes that the sealer may not have reached.
+func (s *Sealer) ScanUnsealed(task *eventloop.Task, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
+	page, err := s.readAttempts(task, request, deadline)
+	response := &kaldenv1.ScanUnsealedResponse{}
+	for _, row := range page.Items {
+		switch {
+		case row.Committed != nil:
+			response.Leaves = append(response.Leaves, evidence.AppendLeaf(nil, row.Committed.CommitTimestamp, row.Committed.Value))
+		case row.Uncommitted != nil:
+			response.Requests = append(response.Requests, convertUncommitted(*row.Uncommitted))
+		default:
+			response.UndecidedTimestamps = append(response.UndecidedTimestamps, row.StartTimestamp)
+		}
+	}
+	if page.Next != nil {
+		response.NextPageToken = page.Next.StartKey
+	}
+	return response, err
+}
+
+func (s *Sealer) readAttempts(task *eventloop.Task, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (page txn.Page[mvcc.AttemptRow], err error) {
+	if timestamps := request.UndecidedTimestamps; len(timestamps) > 0 {
+		if len(timestamps) > MaxUndecidedCount || slices.Contains(timestamps, 0) {
+			return page, fmt.Errorf("%w: undecided_timestamps has a zero, or length=%d above %d", ErrInvalidArgument, len(timestamps), MaxUndecidedCount)
+		}
+		pages, err := eventloop.Await(task, func(done func([]txn.Page[mvcc.AttemptRow], error)) {
+			s.options.Transactions.ReadAttempts(timestamps, deadline, done)
+		})
+		for _, single := range pages {
+			page.Items = append(page.Items, single.Items...)
+		}
+		return page, err
+	}
+	if request.MaxTimestamp < max(request.MinTimestamp, 1) {
+		return page, fmt.Errorf("%w: max_timestamp=%d is zero or below min_timestamp=%d", ErrInvalidArgument, request.MaxTimestamp, request.MinTimestamp)
+	}
+	scan := txn.Scan{StartKey: request.PageToken, MinTimestamp: request.MinTimestamp, Timestamp: request.MaxTimestamp}
+	if err := validateEvidenceToken(scan); err != nil {
+		return page, err
+	}
+	return eventloop.Await(task, func(done func(txn.Page[mvcc.AttemptRow], error)) {
+		s.options.Transactions.ScanAttempts(scan, deadline, done)
+	})
+}
+
+func validateEvidenceToken(scan txn.Scan) error {
+	if key := scan.StartKey; len(key) > 0 && (keyspace.GetTable(key) != keyspace.TableEvidence || mvcc.GetEvidenceTimestamp(key) > scan.Timestamp) {
+		return fmt.Errorf("%w: page_token=%.32x does not belong to this scan", ErrInvalidArgument, key)
+	}
+	return nil
+}
+
+func convertUncommitted(row txn.UncommittedRequest) *kaldenv1.UncommittedRequest {
+	return &kaldenv1.UncommittedRequest{
+		RequestDigest: row.Digest[:], Cancelled: row.State == mvcc.RequestCancelled, Timestamp: row.Timestamp,
+		StartTimestamp: row.StartTimestamp, Fingerprint: row.Fingerprint, Reason: row.Reason,
+	}
+}
+
+// ConfirmBackup releases a checkpoint that a backup has stored. It does nothing unless that backup is
+// attached and the checkpoint is newer than the released one.
+func (s *Sealer) ConfirmBackup(task *eventloop.Task, request *kaldenv1.ConfirmBackupRequest, deadline time.Duration) (*kaldenv1.ConfirmBackupResponse, error) {
+	if request.BackupId == 0 {
+		return nil, errNoBackupID
+	}
+	head, err := s.WaitForHead(task, 0, deadline)
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, err := evidence.OpenCheckpoint([]byte(request.Checkpoint), head.RootKey)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	if checkpoint.TreeSize > head.Tree.Size || checkpoint.Timestamp > head.Timestamp {
+		return nil, fmt.Errorf("%w: checkpoint with tree_size=%d timestamp=%d is ahead of the log", ErrInvalidArgument, checkpoint.TreeSize, checkpoint.Timestamp)
+	}
+	return &kaldenv1.ConfirmBackupResponse{}, s.updateAttachment(task, deadline, func(current *Attachment) bool {
+		if current.BackupID != request.BackupId || checkpoint.Timestamp <= current.Release.Timestamp {
+			return false
+		}
+		current.Release = Release{SignedCheckpoint: []byte(request.Checkpoint), TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp}
+		current.ScanTimestamp = request.ScanTimestamp
+		return true
+	})
+}
+
+// GetBackupAttachment returns the attached backup.
+func (s *Sealer) GetBackupAttachment(task *eventloop.Task, _ *kaldenv1.GetBackupAttachmentRequest, deadline time.Duration) (*kaldenv1.BackupAttachment, error) {
+	current, err := s.ReadAttachment(task, deadline)
+	return &kaldenv1.BackupAttachment{BackupId: current.BackupID, Epoch: current.Epoch}, err
+}
+
+// DetachBackup makes the cluster release each checkpoint as soon as it is sealed.
+func (s *Sealer) DetachBackup(task *eventloop.Task, request *kaldenv1.DetachBackupRequest, deadline time.Duration) (*kaldenv1.DetachBackupResponse, error) {
+	var epochErr error
+	err := s.updateAttachment(task, deadline, func(current *Attachment) bool {
+		if current.Epoch != request.Epoch {
+			if current.BackupID != 0 {
+				epochErr = fmt.Errorf("%w: epoch=%d is not that of the attached backup, %d; stop `kalden backup run` before detaching",
+					ErrInvalidArgument, request.Epoch, current.Epoch)
+			}
+			return false
+		}
+		*current = Attachment{Format: journalFormat, Epoch: current.Epoch + 1, version: current.version}
+		return true
+	})
+	return &kaldenv1.DetachBackupResponse{}, cmp.Or(err, epochErr)
+}

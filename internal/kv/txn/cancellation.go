@@ -1,0 +1,68 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// cancellation is one try of CancelRequest. Like an attempt, it locks the evidence key of its timestamp
+// before it writes the request row, which then decides what becomes of that lock.
+type cancellation struct {
+	client      *Client
+	identity    mvcc.Attempt
+	evidenceKey []byte
+	deadline    time.Duration
+	done        func(Result, error)
+}
+
+// CancelRequest yields the final outcome of a request: the existing one, else OutcomeCancelled.
+//
+// The lookup also shows that the request range is available. A write to an unavailable one would leave
+// the evidence lock undecided, which stops sealing.
+func (c *Client) CancelRequest(digest Digest, deadline time.Duration, done func(Result, error)) {
+	c.LookUpRequest(digest, deadline, func(result Result, err error) {
+		if err != nil || result.Outcome <= OutcomeCancelled {
+			done(result, err)
+			return
+		}
+		started := &cancellation{client: c, identity: mvcc.Attempt{Primary: digest, Owner: c.options.Sender.GetOwner()}, deadline: deadline, done: done}
+		c.GetTimestamp(deadline, started.lockEvidence)
+	})
+}
+
+func (c *cancellation) lockEvidence(timestamp uint64, err error) {
+	if err != nil {
+		c.done(Result{}, err)
+		return
+	}
+	c.identity.StartTimestamp, c.evidenceKey = timestamp, c.client.appendEvidenceKey(nil, timestamp)
+	c.client.sendOperation(protocol.KindWrite, c.deadline, c.evidenceKey, mvcc.AppendPrewriteEvidence(nil, c.evidenceKey, &c.identity, nil), func(answer reply) {
+		if answer.status != mvcc.StatusOK {
+			c.client.resolveEvidence(c.evidenceKey, &c.identity, &mvcc.Request{})
+			c.finishTry(&mvcc.Request{}, answer.err)
+			return
+		}
+		key := keyspace.AppendRequestKey(nil, c.identity.Primary)
+		c.client.sendOperation(protocol.KindWrite, c.deadline, key, mvcc.AppendCancelRequest(nil, key, timestamp), c.handleCancellation)
+	})
+}
+
+func (c *cancellation) handleCancellation(answer reply) {
+	request, err := c.client.resolveEvidenceByReply(c.evidenceKey, &c.identity, answer)
+	c.finishTry(&request, err)
+}
+
+// finishTry starts again if the sealer has closed the evidence key or a resolver has rolled the try back.
+func (c *cancellation) finishTry(request *mvcc.Request, err error) {
+	switch {
+	case err != nil:
+		c.done(Result{}, err)
+	case request.State.IsFinal():
+		c.done(convertRequest(request), nil)
+	default:
+		c.client.CancelRequest(c.identity.Primary, c.deadline, c.done)
+	}
+}

@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+// ErrCopied reports a location whose files were copied from the attached backup.
+var ErrCopied = errors.New("this is a copy of the attached backup, not its location")
+
+// attachmentView is what one Writer has seen of the cluster's attachment.
+//
+// A detach that timed out before the writer started may still arrive. It names firstEpoch or an earlier
+// one, so only a later epoch is safe from it, and every writer attaches anew.
+type attachmentView struct {
+	backupID, firstEpoch, epoch uint64
+}
+
+func (v *attachmentView) observeResponse(prepared *kaldenv1.PrepareBackupResponse) {
+	v.backupID, v.firstEpoch, v.epoch = prepared.AttachedBackupId, cmp.Or(v.firstEpoch, prepared.Epoch), prepared.Epoch
+}
+
+func (v *attachmentView) hasAttached(backupID uint64) bool {
+	return v.backupID == backupID && v.epoch > v.firstEpoch
+}
+
+// isCopy reports whether the manifest was written at another location than locationID. Format 1 names none,
+// so the first location to continue it takes its backup ID, and raises the epoch of that format, 1.
+func (m *manifest) isCopy(locationID string, epoch uint64) bool {
+	return m.LocationID != locationID && (m.LocationID != "" || epoch > 1)
+}
+
+func newCopyError(store Store, current *manifest, locationID string) error {
+	return fmt.Errorf("backup %q has location_id=%q, but its manifest %q: %w; run it with --no-attach, or first detach the original, with --lost if it is gone",
+		store, locationID, current.LocationID, ErrCopied)
+}
+
+// updateAttachment sets the fields of next that tie it to the cluster, after observeResponse.
+func (w *Writer) updateAttachment(next *manifest, locationID string) error {
+	switch isNamed := w.attachment.backupID == next.BackupID; {
+	case next.isCopy(locationID, w.attachment.epoch):
+		if isNamed && !w.NeverAttaches {
+			return newCopyError(w.Store, next, locationID)
+		}
+		next.BackupID, next.LocationID, next.IsAttached = w.drawBackupID(), locationID, false
+	case next.LocationID == "" && w.NeverAttaches:
+		next.IsAttached = false
+	default:
+		next.LocationID, next.IsAttached = locationID, isNamed && next.IsAttached || w.attachment.hasAttached(next.BackupID)
+	}
+	return nil
+}
+
+func (w *Writer) drawBackupID() uint64 { return w.DrawRandom() | 1 }
+
+// Detach ends the attachment of the backup in store, which must have no Writer. It first records
+// that in the backup, so that a restore does not rely on the attachment.
+func Detach(ctx context.Context, store Store, service kaldenv1.BackupClient) error {
+	current, err := readManifest(store)
+	if err != nil {
+		return err
+	}
+	// A restored backup fences its cluster, whose further checkpoints would conflict with the new one's.
+	if err := checkNotRestored(store); err != nil {
+		return err
+	}
+	locationID, err := store.GetLocationID()
+	if err != nil {
+		return err
+	}
+	attached, err := service.GetBackupAttachment(ctx, &kaldenv1.GetBackupAttachmentRequest{})
+	switch {
+	case err != nil:
+		return err
+	case attached.BackupId == 0:
+	case attached.BackupId != current.BackupID:
+		return fmt.Errorf("backup %q has backup_id=%d, but the attached backup has %d", store, current.BackupID, attached.BackupId)
+	case current.isCopy(locationID, attached.Epoch):
+		return newCopyError(store, &current, locationID)
+	}
+	current.IsAttached = false
+	if err := current.writeTo(store); err != nil {
+		return err
+	}
+	if err = checkNotRestored(store); err == nil {
+		_, err = service.DetachBackup(ctx, &kaldenv1.DetachBackupRequest{Epoch: attached.Epoch})
+	}
+	return err
+}
+
+// DetachLost ends the current attachment without recording that in the backup, which must then never be restored.
+func DetachLost(ctx context.Context, service kaldenv1.BackupClient) error {
+	attached, err := service.GetBackupAttachment(ctx, &kaldenv1.GetBackupAttachmentRequest{})
+	if err == nil {
+		_, err = service.DetachBackup(ctx, &kaldenv1.DetachBackupRequest{Epoch: attached.Epoch})
+	}
+	return err
+}

@@ -1,0 +1,95 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/kalden/kalden/evidence/tiles"
+)
+
+const (
+	// restoredMarkerPath holds the Target.RestoreID of the one restore that may publish a cluster.
+	restoredMarkerPath = "restored"
+	// probePath exists only while a restore checks its write access.
+	probePath = "probe"
+)
+
+// ErrRestored reports a backup from which a cluster has been restored.
+var ErrRestored = errors.New("a cluster has been restored from this backup")
+
+var errStillWritten = errors.New("the backup changed while it was read, so its cluster and `kalden backup run` are still running: stop them first")
+
+// checkNotRestored fails with ErrRestored if store has the marker of a restore.
+func checkNotRestored(store tiles.Store) error {
+	_, err := checkMarker(store, "")
+	return err
+}
+
+// checkMarker reports whether store has the marker of restoreID, and fails with ErrRestored if it has another.
+func checkMarker(store tiles.Store, restoreID string) (isOwn bool, err error) {
+	marker, err := store.ReadFile(restoredMarkerPath)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return false, nil
+	case err != nil:
+		return false, err
+	case restoreID != "" && bytes.Equal(marker, []byte(restoreID)):
+		return true, nil
+	}
+	return false, fmt.Errorf("%w: file %s of %q says %.300q", ErrRestored, restoredMarkerPath, store, marker)
+}
+
+const forkAdvice = "the new cluster could sign checkpoints that conflict with released ones; --allow-fork accepts that"
+
+// checkFork fails if another checkpoint of the same size as a future one may have been released.
+func (s *source) checkFork(restoreID string) error {
+	if !s.manifest.IsAttached {
+		return fmt.Errorf("backup %q was not attached to its cluster, so %s", s.Store, forkAdvice)
+	}
+	_, err := checkMarker(s.Store, restoreID)
+	if errors.Is(err, ErrRestored) {
+		return fmt.Errorf("%w, so %s", err, forkAdvice)
+	}
+	return err
+}
+
+// checkCanFence finds, before the long work, the reasons for which fenceOldCluster would fail after it.
+func (s *source) checkCanFence(restoreID string) error {
+	if err := s.checkFork(restoreID); err != nil {
+		return err
+	}
+	if err := s.Store.CreateFile(probePath, nil); err != nil && !errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("a restore needs write access, to mark the backup as restored: %w", err)
+	}
+	return s.Store.RemoveAll(probePath)
+}
+
+func (s *source) checkUnchanged() error {
+	current, err := ReadStatus(s.Store)
+	if err == nil && current != s.storedStatus {
+		return errStillWritten
+	}
+	return err
+}
+
+// fenceOldCluster ensures that the old cluster releases no checkpoint after the restored one, and that no
+// other restore publishes a cluster.
+func (s *source) fenceOldCluster(restoreID string) error {
+	// Without this check, every restore beside a running writer would stop the old cluster's receipts.
+	if err := s.checkUnchanged(); err != nil {
+		return err
+	}
+	err := s.Store.CreateFile(restoredMarkerPath, []byte(restoreID))
+	if errors.Is(err, fs.ErrExist) {
+		err = s.checkFork(restoreID)
+	}
+	if err != nil {
+		return fmt.Errorf("mark the backup as restored: %w", err)
+	}
+	if changeErr := s.checkUnchanged(); changeErr != nil {
+		return fmt.Errorf("%w (no cluster was created; repeat this command, or delete file %s of the backup to keep the old cluster)", changeErr, restoredMarkerPath)
+	}
+	return nil
+}

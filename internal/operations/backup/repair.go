@@ -1,0 +1,125 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/tiles"
+)
+
+// The export is checked by comparing each tile with the files below it. Rounds compare the partial tiles with
+// the signed checkpoint, so no step needs state from an earlier one. On a difference, the cluster decides.
+
+// repairBundles checks the full bundles in [startBundle, endBundle), and the full tiles that end with them.
+func (s *scanner) repairBundles(ctx context.Context, startBundle, endBundle uint64) error {
+	err := s.runForEach(ctx, startBundle, endBundle, func(index uint64) error {
+		_, err := s.repairBundle(ctx, tiles.Tile{Index: index, Width: evidence.BundleSize}, false)
+		return err
+	})
+	for level, count := 1, endBundle; err == nil && count%evidence.BundleSize == 0; level++ {
+		count /= evidence.BundleSize
+		_, err = s.repairTile(ctx, tiles.Tile{Level: level, Index: count - 1, Width: evidence.BundleSize})
+	}
+	return err
+}
+
+// readIfPresent returns no content for a lost file.
+func (s *scanner) readIfPresent(tile tiles.Tile) ([]byte, error) {
+	content, err := s.ReadFile(tile.GetPath())
+	if isLost(err) {
+		return nil, nil
+	}
+	return content, err
+}
+
+func (s *scanner) replaceIfDifferent(tile tiles.Tile, stored, expected []byte) error {
+	if bytes.Equal(stored, expected) {
+		return nil
+	}
+	s.reportLoss(tile.GetPath())
+	return s.WriteFile(tile.GetPath(), expected)
+}
+
+// repairBundle returns the hashes of a tile of level 0. It fetches the records if they do not match them, or if shouldFetch is set.
+func (s *scanner) repairBundle(ctx context.Context, tile tiles.Tile, shouldFetch bool) ([]tlog.Hash, error) {
+	bundle := tiles.Tile{Level: tiles.EntriesLevel, Index: tile.Index, Width: tile.Width}
+	storedLeaves, leavesErr := s.readIfPresent(bundle)
+	storedHashes, hashesErr := s.readIfPresent(tile)
+	if err := errors.Join(leavesErr, hashesErr); err != nil {
+		return nil, err
+	}
+	leaves, _ := tiles.DecodeBundle(storedLeaves) // A malformed bundle has no leaves.
+	hashes := evidence.HashLeaves(leaves)
+	if len(hashes) != tile.Width || !bytes.Equal(tiles.EncodeHashes(hashes), storedHashes) {
+		s.markLost(bundle.GetPath())
+	} else if !shouldFetch {
+		return hashes, nil
+	}
+	leaves, err := s.writer.fetchLeaves(ctx, tile.Index*evidence.BundleSize, tile.Width)
+	if err != nil {
+		return nil, err
+	}
+	hashes = evidence.HashLeaves(leaves)
+	return hashes, errors.Join(s.replaceIfDifferent(bundle, storedLeaves, tiles.EncodeBundle(leaves)), s.replaceIfDifferent(tile, storedHashes, tiles.EncodeHashes(hashes)))
+}
+
+// repairTile returns the correct hashes of tile, and stores them. It descends to each child that differs from its hash.
+func (s *scanner) repairTile(ctx context.Context, tile tiles.Tile) ([]tlog.Hash, error) {
+	if tile.Level == 0 {
+		return s.repairBundle(ctx, tile, true)
+	}
+	stored, err := s.readIfPresent(tile)
+	if err != nil {
+		return nil, err
+	}
+	hashes := make([]tlog.Hash, tile.Width)
+	err = s.runForEach(ctx, 0, uint64(tile.Width), func(offset uint64) error {
+		child := tiles.Tile{Level: tile.Level - 1, Index: tile.Index*evidence.BundleSize + offset, Width: evidence.BundleSize}
+		childHashes, err := tiles.ReadHashes(s, child)
+		if err != nil || len(stored) != tile.Width*tlog.HashSize || evidence.ComputeRoot(childHashes) != tlog.Hash(stored[offset*tlog.HashSize:]) {
+			childHashes, err = s.repairTile(ctx, child)
+		}
+		hashes[offset] = evidence.ComputeRoot(childHashes)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return hashes, s.replaceIfDifferent(tile, stored, tiles.EncodeHashes(hashes))
+}
+
+// repairCheckpoint returns the checkpoint of the export. It replaces a lost one by that of the manifest, unless that is empty.
+func (w *Writer) repairCheckpoint(manifestCheckpoint string) (evidence.Checkpoint, error) {
+	stored, err := w.Store.ReadFile(tiles.CheckpointPath)
+	if err != nil && !isLost(err) {
+		return evidence.Checkpoint{}, err
+	}
+	if checkpoint, err := evidence.OpenCheckpoint(stored, w.RootKey); err == nil || manifestCheckpoint == "" {
+		return checkpoint, nil
+	}
+	checkpoint, err := evidence.OpenCheckpoint([]byte(manifestCheckpoint), w.RootKey)
+	if err != nil {
+		return checkpoint, err
+	}
+	w.logLoss(tiles.CheckpointPath)
+	return checkpoint, w.Store.WriteFile(tiles.CheckpointPath, []byte(manifestCheckpoint))
+}
+
+// repairPartialTiles lets the next round extend the export, if its partial tiles do not match its checkpoint.
+func (w *Writer) repairPartialTiles(ctx context.Context, checkpoint evidence.Checkpoint) error {
+	if _, err := new(tiles.Builder).LoadCheckpoint(w.Store, checkpoint); err == nil {
+		return nil
+	}
+	// The loss itself fails every round until it is repaired.
+	s := &scanner{Store: w.Store, writer: w, markLost: func(string) {}}
+	for _, tile := range tiles.ListPartialTiles(checkpoint.TreeSize) {
+		if _, err := s.repairTile(ctx, tile); err != nil {
+			return err
+		}
+	}
+	return nil
+}

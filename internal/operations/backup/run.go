@@ -1,0 +1,69 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// minScanPassInterval keeps a small backup from being read over and over at the full rate.
+const minScanPassInterval = 10 * time.Second
+
+// Run starts a round every interval, and scans the stored files at scanBytesPerSecond, until ctx ends or no
+// round can succeed any more. It logs other errors and continues. It attaches the backup only after a first
+// round, which may take long.
+func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSecond float64) error {
+	var scan sync.WaitGroup
+	defer scan.Wait()
+	ctx, stopScan := context.WithCancel(ctx)
+	defer stopScan()
+	scan.Go(func() { w.runScan(ctx, scanBytesPerSecond) })
+
+	var options RoundOptions
+	var wasAttached, wasSealing bool
+	for needsReport := true; ; {
+		startTime := time.Now()
+		status, err := w.RunRound(ctx, options)
+		switch isSealing := status.Timestamp == status.SealedTimestamp; {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, ErrRestored), errors.Is(err, ErrLocked), errors.Is(err, ErrCopied):
+			return err
+		case err != nil:
+			w.Logger.Error("backup round failed", "error", err)
+			needsReport = true
+		case needsReport || status.IsAttached != wasAttached || isSealing != wasSealing:
+			w.Logger.Info("backup is current", "tree_size", status.TreeSize, "timestamp", status.Timestamp, "is_attached", status.IsAttached,
+				"sealed_timestamp", status.SealedTimestamp, "undecided_count", status.UndecidedCount)
+			needsReport, wasAttached, wasSealing, options.ShouldAttach = false, status.IsAttached, isSealing, true
+		}
+		sleepUntil(ctx, startTime.Add(interval))
+	}
+}
+
+func (w *Writer) runScan(ctx context.Context, bytesPerSecond float64) {
+	for ctx.Err() == nil {
+		startTime := time.Now()
+		step, err := w.RunScanStep(ctx)
+		delay := time.Duration(float64(step.ByteCount) / bytesPerSecond * float64(time.Second))
+		switch {
+		case step.IsPassComplete:
+			delay += minScanPassInterval
+		case errors.Is(err, errScanWaits):
+			delay += time.Second
+		case err != nil && ctx.Err() == nil:
+			w.Logger.Error("scan of the backup's files failed", "error", err)
+			delay += time.Second
+		}
+		sleepUntil(ctx, startTime.Add(delay))
+	}
+}
+
+// sleepUntil returns at wakeTime, or when ctx ends.
+func sleepUntil(ctx context.Context, wakeTime time.Time) {
+	select {
+	case <-time.After(time.Until(wakeTime)):
+	case <-ctx.Done():
+	}
+}

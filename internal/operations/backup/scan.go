@@ -1,0 +1,234 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/tiles"
+)
+
+const (
+	scanStepBundleCount = 64
+	// minScanFileBytes is what a small file counts against the rate of the scan.
+	minScanFileBytes = 16 << 10
+)
+
+var errScanWaits = errors.New("the scan waits for a round")
+
+// scanProgress is the position of the scan. A pass checks the files of the manifest with which it began:
+// the segments, newest first, and then the full bundles. Rounds check the files that change.
+type scanProgress struct {
+	// CompletedTimestamp is the Timestamp of the last complete pass.
+	CompletedTimestamp uint64 `json:"completed_timestamp,string"`
+	// Timestamp is the recovery point of that manifest, or zero between passes.
+	Timestamp        uint64 `json:"timestamp,string"`
+	BundleCount      uint64 `json:"bundle_count"`
+	NextList         string `json:"next_list"`
+	NextUnsealedList string `json:"next_unsealed_list"`
+	NextBundle       uint64 `json:"next_bundle"`
+}
+
+// scanResult is what the scan has for the next manifest. It is immutable once shared, and nil before the first step.
+type scanResult struct {
+	progress scanProgress
+	// newList, if not nil, replaces the segments up to newListTimestamp, one of which could not be repaired.
+	newList          *segmentList
+	newListTimestamp uint64
+	// isUnsealedLost makes the round copy the unsealed outcomes again.
+	isUnsealedLost bool
+}
+
+func (r *scanResult) needsRound() bool { return r != nil && (r.newList != nil || r.isUnsealedLost) }
+
+func (r *scanResult) getProgress(stored *manifest) scanProgress {
+	if r == nil {
+		return stored.Scan
+	}
+	return r.progress
+}
+
+func (r *scanResult) replaceLists(next *manifest) {
+	if r != nil && r.newList != nil {
+		next.segmentList, next.Timestamp = *r.newList, r.newListTimestamp
+	}
+	if r != nil && r.isUnsealedLost {
+		next.Unsealed = unsealedOutcomes{}
+	}
+}
+
+// sharedState is all that the rounds and the scan share.
+type sharedState struct {
+	mutex sync.Mutex
+	// manifest is that of the last round, which has shown that the cluster holds the backup's ledger.
+	manifest *manifest
+	scanned  *scanResult
+	// lostPath names a lost file from its detection until a step has succeeded.
+	lostPath string
+}
+
+func (s *sharedState) getManifest() *manifest {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.manifest
+}
+
+func (s *sharedState) getScanResult() *scanResult {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.scanned
+}
+
+func (s *sharedState) setLostPath(path string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lostPath = path
+}
+
+func (s *sharedState) finishScanStep(scanned *scanResult) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.scanned, s.lostPath = scanned, ""
+}
+
+// finishRound records a stored manifest that includes applied. It fails if that manifest needs a lost file.
+func (s *sharedState) finishRound(stored *manifest, applied *scanResult) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.manifest = stored; applied.needsRound() {
+		s.scanned = &scanResult{progress: applied.progress}
+	}
+	switch {
+	case s.lostPath != "":
+		return fmt.Errorf("file %s is lost and not yet repaired, so no checkpoint is confirmed", s.lostPath)
+	case s.scanned.needsRound():
+		return errors.New("a segment is lost, and the next round replaces it")
+	}
+	return nil
+}
+
+// ScanStep describes a call of RunScanStep.
+type ScanStep struct {
+	ByteCount      int64
+	IsPassComplete bool
+}
+
+// scanner is the state of one step. It counts the bytes that it reads.
+type scanner struct {
+	Store
+	writer *Writer
+	// markLost is called before the repair of a file.
+	markLost  func(path string)
+	byteCount atomic.Int64
+}
+
+func (s *scanner) ReadFile(path string) ([]byte, error) {
+	content, err := s.Store.ReadFile(path)
+	s.byteCount.Add(int64(max(len(content), minScanFileBytes)))
+	return content, err
+}
+
+// isLost tells the loss of a file from a failure to reach the store.
+func isLost(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) || errors.Is(err, syscall.EIO)
+}
+
+func (w *Writer) logLoss(path string) {
+	w.Logger.Error("a file of the backup is missing or damaged, and is being stored again", "path", path)
+}
+
+func (s *scanner) reportLoss(path string) {
+	s.writer.logLoss(path)
+	s.markLost(path)
+}
+
+// RunScanStep checks the next few hundred files, and copies the lost ones from the cluster again. After an
+// error, the next call repeats the step.
+func (w *Writer) RunScanStep(ctx context.Context) (ScanStep, error) {
+	previous, stored := w.shared.getScanResult(), w.shared.getManifest()
+	if stored == nil || previous.needsRound() {
+		return ScanStep{}, errScanWaits
+	}
+	s, result := &scanner{Store: w.Store, writer: w, markLost: w.shared.setLostPath}, &scanResult{progress: previous.getProgress(stored)}
+	var step ScanStep
+	var err error
+	switch progress := &result.progress; {
+	case progress.Timestamp == 0:
+		progress.Timestamp, progress.BundleCount = max(stored.getRecoveryPoint(), 1), stored.TreeSize/evidence.BundleSize
+		err = errors.Join(s.scanRequestList(ctx, stored, result), s.scanUnsealedList(ctx, stored, result))
+	case progress.NextList != "":
+		err = s.scanRequestList(ctx, stored, result)
+	case progress.NextUnsealedList != "":
+		err = s.scanUnsealedList(ctx, stored, result)
+	case progress.NextBundle < progress.BundleCount:
+		endBundle := min(progress.NextBundle+scanStepBundleCount, progress.BundleCount)
+		err = s.repairBundles(ctx, progress.NextBundle, endBundle)
+		progress.NextBundle = endBundle
+	default:
+		*progress, step.IsPassComplete = scanProgress{CompletedTimestamp: progress.Timestamp}, true
+	}
+	if step.ByteCount = s.byteCount.Load(); err == nil {
+		w.shared.finishScanStep(result)
+	}
+	return step, err
+}
+
+func (s *scanner) scanRequestList(ctx context.Context, stored *manifest, result *scanResult) (err error) {
+	if result.progress.NextList, err = s.repairList(ctx, stored.segmentList, result.progress.NextList); isLost(err) {
+		result.newList, result.newListTimestamp = &segmentList{}, stored.Timestamp
+		return s.writer.copyRequests(ctx, result.newList, interval{1, stored.Timestamp})
+	}
+	return err
+}
+
+func (s *scanner) scanUnsealedList(ctx context.Context, stored *manifest, result *scanResult) (err error) {
+	if result.progress.NextUnsealedList, err = s.repairList(ctx, stored.Unsealed.segmentList, result.progress.NextUnsealedList); isLost(err) {
+		result.isUnsealedLost = true
+		return nil
+	}
+	return err
+}
+
+// repairList checks the segments of the list object hash or, if hash is empty, of list. It returns the hash of the
+// previous list, or an error that satisfies isLost if an object cannot be computed again.
+func (s *scanner) repairList(ctx context.Context, list segmentList, hash string) (previousHash string, err error) {
+	if hash != "" {
+		if list, err = readSegmentList(s, hash); isLost(err) {
+			s.reportLoss(getObjectPath(hash))
+		}
+	}
+	if err == nil {
+		err = s.runForEach(ctx, 0, uint64(len(list.Segments)), func(index uint64) error { return s.repairSegment(ctx, &list, int(index)) })
+	}
+	if err != nil {
+		return "", err
+	}
+	return list.Previous, nil
+}
+
+func (s *scanner) repairSegment(ctx context.Context, list *segmentList, index int) error {
+	_, err := readObject(s, list.Segments[index])
+	if !isLost(err) {
+		return err
+	}
+	if s.reportLoss(getObjectPath(list.Segments[index])); index >= len(list.Intervals) || list.Intervals[index].Max == 0 {
+		return err
+	}
+	if err = s.writer.copyRequests(ctx, &segmentList{}, list.Intervals[index]); err == nil {
+		_, err = readObject(s, list.Segments[index])
+	}
+	return err
+}
+
+func (s *scanner) runForEach(ctx context.Context, start, end uint64, run func(index uint64) error) error {
+	return tiles.RunPipeline(ctx, start, end, s.writer.WorkerCount,
+		func(index uint64) func() (struct{}, error) {
+			return func() (struct{}, error) { return struct{}{}, run(index) }
+		},
+		func(struct{}) error { return nil })
+}

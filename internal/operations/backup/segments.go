@@ -1,0 +1,91 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+const (
+	// maxListSegmentCount bounds the manifest, which every round rewrites.
+	maxListSegmentCount    = 256
+	segmentReadWorkerCount = 8
+)
+
+// interval holds the inclusive bounds of the scan that yielded a segment.
+type interval struct {
+	Min uint64 `json:"min,string"`
+	Max uint64 `json:"max,string"`
+}
+
+// segmentList names objects by their hashes, so the manifest's hash covers all of them.
+type segmentList struct {
+	Segments []string `json:"segments"`
+	// Intervals has one element per segment, or none in a list of format 1.
+	Intervals []interval `json:"intervals,omitempty"`
+	// Previous, if not empty, holds the segmentList of the older segments.
+	Previous string `json:"previous,omitempty"`
+}
+
+func computeHash(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
+
+func getObjectPath(hash string) string { return fmt.Sprintf("requests/%.2s/%s", hash, hash) }
+
+func writeObject(store tiles.Store, content []byte) (hash string, err error) {
+	hash = computeHash(content)
+	return hash, store.WriteFile(getObjectPath(hash), content)
+}
+
+func readObject(store tiles.Store, hash string) ([]byte, error) {
+	if !fs.ValidPath(getObjectPath(hash)) {
+		return nil, fmt.Errorf("object name=%q is not a hash", hash)
+	}
+	content, err := store.ReadFile(getObjectPath(hash))
+	if err == nil && computeHash(content) != hash {
+		err = fmt.Errorf("file %s %w: its SHA-256 hash is not its name", getObjectPath(hash), errDamaged)
+	}
+	return content, err
+}
+
+func readSegmentList(store tiles.Store, hash string) (list segmentList, err error) {
+	content, err := readObject(store, hash)
+	if err == nil {
+		err = json.Unmarshal(content, &list)
+	}
+	return list, err
+}
+
+// addSegment stores content as a segment and lists it. It changes no slice that a copy of l shares.
+func (l *segmentList) addSegment(store tiles.Store, content []byte, scanned interval) error {
+	if len(l.Segments) == maxListSegmentCount || len(l.Segments) != len(l.Intervals) {
+		hash, err := writeObject(store, protocol.EncodeJSON(l))
+		if err != nil {
+			return err
+		}
+		*l = segmentList{Previous: hash}
+	}
+	hash, err := writeObject(store, content)
+	l.Segments, l.Intervals = append(slices.Clip(l.Segments), hash), append(slices.Clip(l.Intervals), scanned)
+	return err
+}
+
+// visitSegments checks each segment and passes its content to visit.
+func (l segmentList) visitSegments(ctx context.Context, store tiles.Store, visit func(content []byte) error) error {
+	for {
+		err := tiles.RunPipeline(ctx, 0, uint64(len(l.Segments)), segmentReadWorkerCount, func(index uint64) func() ([]byte, error) {
+			return func() ([]byte, error) { return readObject(store, l.Segments[index]) }
+		}, visit)
+		if err != nil || l.Previous == "" {
+			return err
+		}
+		if l, err = readSegmentList(store, l.Previous); err != nil {
+			return err
+		}
+	}
+}

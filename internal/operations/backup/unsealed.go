@@ -1,0 +1,69 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/domain/sealer"
+)
+
+// Differences of timestamps. They affect only cost and lag.
+const (
+	// sealingStallSpan without a new checkpoint exceeds a takeover by another sealer.
+	sealingStallSpan = uint64(3 * time.Second)
+	// unsealedBoundAge is the age of the bound of a scan. An attempt whose prewrite takes longer starts again.
+	unsealedBoundAge = uint64(2 * time.Second)
+)
+
+// unsealedOutcomes continues a backup beyond its checkpoint while the sealer is stopped.
+//
+// The sealer stops at an attempt whose request range became unavailable in mid-commit, but transfers in
+// other ranges go on. If that range never returns, a restore must not lose them.
+//
+// Invariant: each attempt that started by Timestamp, and that the checkpoint does not cover, has been rolled
+// back, is in one segment, or is in UndecidedTimestamps.
+type unsealedOutcomes struct {
+	Timestamp           uint64   `json:"timestamp,string"`
+	UndecidedTimestamps []uint64 `json:"undecided_timestamps"`
+	// The segments each hold a kaldenv1.ScanUnsealedResponse.
+	segmentList
+}
+
+func (w *Writer) copyUnsealed(ctx context.Context, next *unsealedOutcomes, prepared *kaldenv1.PrepareBackupResponse) error {
+	if next.Timestamp < prepared.MinUnsealedTimestamp {
+		*next = unsealedOutcomes{}
+	}
+	undecided := next.UndecidedTimestamps
+	next.UndecidedTimestamps = nil
+	for timestamps := range slices.Chunk(undecided, sealer.MaxUndecidedCount) {
+		if err := w.copyUnsealedPages(ctx, next, &kaldenv1.ScanUnsealedRequest{UndecidedTimestamps: timestamps}); err != nil {
+			return err
+		}
+	}
+	if prepared.CurrentTimestamp < w.sealTimestamp+sealingStallSpan {
+		return nil
+	}
+	scan := &kaldenv1.ScanUnsealedRequest{MinTimestamp: max(next.Timestamp+1, prepared.MinUnsealedTimestamp), MaxTimestamp: prepared.CurrentTimestamp - unsealedBoundAge}
+	next.Timestamp = scan.MaxTimestamp
+	return w.copyUnsealedPages(ctx, next, scan)
+}
+
+func (w *Writer) copyUnsealedPages(ctx context.Context, next *unsealedOutcomes, scan *kaldenv1.ScanUnsealedRequest) error {
+	for {
+		page, err := w.Service.ScanUnsealed(ctx, scan)
+		if err != nil {
+			return fmt.Errorf("read the outcomes after the checkpoint: %w", err)
+		}
+		next.UndecidedTimestamps = append(next.UndecidedTimestamps, page.UndecidedTimestamps...)
+		content, err := (&kaldenv1.ScanUnsealedResponse{Leaves: page.Leaves, Requests: page.Requests}).MarshalVT()
+		if len(content) > 0 {
+			err = next.addSegment(w.Store, content, interval{})
+		}
+		if scan.PageToken = page.NextPageToken; err != nil || len(scan.PageToken) == 0 {
+			return err
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package main
+
+const backupDirectory = "internal/operations/backup"
+
+func init() {
+	mutations = append(mutations, []mutation{
+		{
+			"backup_reads_request_ranges", "internal/domain/sealer", "backup",
+			"cmp.Or(s.head.UncommittedFrom, math.MaxUint64)",
+			"uint64(math.MaxUint64)",
+		},
+		{
+			"backup_waits_for_sealer", backupDirectory, "backup",
+			"if prepared.CurrentTimestamp < w.sealTimestamp+sealingStallSpan {",
+			"if true {",
+		},
+		{
+			"backup_refusal_without_lock", "internal/kv/txn", "backup,gateway_crash,gateway_pause",
+			"if index > 0 || !a.mayBeRefused() {",
+			"if true {",
+		},
+		{
+			"backup_omits_cancellations", "internal/kv/txn", "backup",
+			"request.State > mvcc.RequestCommitted &&",
+			"request.State == mvcc.RequestRefused &&",
+		},
+		{
+			"backup_copy_confirms", backupDirectory, "backup",
+			"case next.isCopy(locationID, w.attachment.epoch):",
+			"case false:",
+		},
+		{
+			"backup_delayed_detach", "internal/domain/sealer", "backup",
+			"if current.Epoch != request.Epoch {",
+			"if false {",
+		},
+		{
+			"backup_attaches_with_old_checkpoint", "internal/domain/sealer", "backup",
+			"			current.BackupID, current.Epoch = request",
+			"if current.BackupID == 0 { head, _ := s.ReadHead(task, deadline); current.Release = newRelease(cmp.Or(head, s.head)) }\ncurrent.BackupID, current.Epoch = request",
+		},
+		{
+			"backup_restores_killed_round", backupDirectory, "backup",
+			"if signed.Timestamp == s.manifest.Timestamp && signed.Timestamp == s.manifest.getRecoveryPoint() {",
+			"if signed.Timestamp >= s.manifest.getRecoveryPoint() {",
+		},
+		{
+			"backup_overlapping_restores", backupDirectory, "backup",
+			"s.Store.CreateFile(restoredMarkerPath,",
+			"s.Store.WriteFile(restoredMarkerPath,",
+		},
+		{
+			"backup_killed_restore_blocks_retry", backupDirectory, "backup",
+			`case restoreID != "" &&`,
+			"case false &&",
+		},
+		{
+			"backup_confirms_after_restore", backupDirectory, "backup",
+			"err := checkNotRestored(w.Store); err != nil || !stored",
+			"err := error(nil); !stored",
+		},
+		{
+			"backup_scan_ignores_lost_segment", backupDirectory, "backup",
+			"	if !isLost(err) {\n		return err\n",
+			"	if true {\n		return nil\n",
+		},
+		{
+			"backup_restore_repeats_timestamps", backupDirectory, "backup",
+			"uint64(max(startTime.UnixNano(), 1))",
+			"1",
+		},
+	}...)
+}
