@@ -15,6 +15,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No gateway reaches the oracle, so no transfer commits."}
 
+      - alert: KaldenClockNotSet
+        expr: max by (cluster) (kalden_cluster_clock_set) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The oracle does not know the time, so no transfer commits."}
+
       - alert: KaldenPlacementDown
         expr: max by (cluster) (kalden_cluster_placement_up) == 0
         for: 1m
@@ -66,6 +72,12 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} runs but does not serve."}
+
+      - alert: KaldenClockSkewHigh
+        expr: max by (cluster, node) (abs(kalden_cluster_clock_skew_seconds)) > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The ledger's time and the clock of {{ $labels.node }} differ by {{ $value | humanizeDuration }}."}
 
       - alert: KaldenNodesDown
         expr: max by (cluster) (kalden_cluster_nodes - kalden_cluster_live_nodes) > 0

@@ -29,6 +29,29 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'kalden_cluster_clock_set{cluster="bank", instance="gateway-1"}', values: 1 0 1x8 0x10}
+    alert_rule_test:
+      - {alertname: KaldenClockNotSet, eval_time: 1m, exp_alerts: []}
+      - alertname: KaldenClockNotSet
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {cluster: bank, severity: critical}
+            exp_annotations: {summary: "The oracle does not know the time, so no transfer commits."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'kalden_cluster_clock_skew_seconds{cluster="bank", instance="gateway-1", node="node-1"}', values: 0.9x20}
+      - {series: 'kalden_cluster_clock_skew_seconds{cluster="bank", instance="gateway-1", node="node-2"}', values: 0 -90 0x8 -90x10}
+    alert_rule_test:
+      - {alertname: KaldenClockSkewHigh, eval_time: 2m, exp_alerts: []}
+      - alertname: KaldenClockSkewHigh
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {cluster: bank, node: node-2, severity: warning}
+            exp_annotations: {summary: "The ledger's time and the clock of node-2 differ by 1m 30s."}
+
+  - interval: 1m
+    input_series:
       - {series: 'kalden_cluster_placement_up{cluster="bank", instance="gateway-1"}', values: 0x20}
       - {series: 'kalden_cluster_placement_up{cluster="bank", instance="gateway-2"}', values: 1x9 0x10}
     alert_rule_test:

@@ -63,7 +63,9 @@ type ClusterStatus struct {
 	Oracle    *RangeLeader           `protobuf:"bytes,1,opt,name=oracle,proto3" json:"oracle,omitempty"`
 	Placement *RangeLeader           `protobuf:"bytes,2,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The range that contains the current timestamp; with several tails, that of tail 0.
-	EvidenceTail  *RangeLeader `protobuf:"bytes,3,opt,name=evidence_tail,json=evidenceTail,proto3" json:"evidence_tail,omitempty"`
+	EvidenceTail *RangeLeader `protobuf:"bytes,3,opt,name=evidence_tail,json=evidenceTail,proto3" json:"evidence_tail,omitempty"`
+	// Absent if the oracle did not answer.
+	Clock         *LedgerClock `protobuf:"bytes,40,opt,name=clock,proto3" json:"clock,omitempty"`
 	LiveNodeCount uint32       `protobuf:"varint,4,opt,name=live_node_count,json=liveNodeCount,proto3" json:"live_node_count,omitempty"`
 	RangeCount    uint32       `protobuf:"varint,5,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
 	// Ranges without a live majority.
@@ -142,6 +144,13 @@ func (x *ClusterStatus) GetPlacement() *RangeLeader {
 func (x *ClusterStatus) GetEvidenceTail() *RangeLeader {
 	if x != nil {
 		return x.EvidenceTail
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetClock() *LedgerClock {
+	if x != nil {
+		return x.Clock
 	}
 	return nil
 }
@@ -1636,12 +1645,13 @@ var File_kalden_v1_admin_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x16kalden/v1/ledger.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xb7\x06\n" +
+	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x16kalden/v1/ledger.proto\"\x12\n" +
+	"\x10GetStatusRequest\"\xe5\x06\n" +
 	"\rClusterStatus\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
 	"\tplacement\x18\x02 \x01(\v2\x16.kalden.v1.RangeLeaderR\tplacement\x12;\n" +
-	"\revidence_tail\x18\x03 \x01(\v2\x16.kalden.v1.RangeLeaderR\fevidenceTail\x12&\n" +
+	"\revidence_tail\x18\x03 \x01(\v2\x16.kalden.v1.RangeLeaderR\fevidenceTail\x12,\n" +
+	"\x05clock\x18( \x01(\v2\x16.kalden.v1.LedgerClockR\x05clock\x12&\n" +
 	"\x0flive_node_count\x18\x04 \x01(\rR\rliveNodeCount\x12\x1f\n" +
 	"\vrange_count\x18\x05 \x01(\rR\n" +
 	"rangeCount\x126\n" +
@@ -1770,12 +1780,13 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x19\n" +
 	"\bcan_stop\x18\x02 \x01(\bR\acanStop\x120\n" +
 	"\x14blocking_range_count\x18\x03 \x01(\rR\x12blockingRangeCount\x12=\n" +
-	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\xda\b\n" +
+	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\xb7\t\n" +
 	"\x05Admin\x12V\n" +
 	"\tGetStatus\x12\x1b.kalden.v1.GetStatusRequest\x1a\x18.kalden.v1.ClusterStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12W\n" +
 	"\vGetOverview\x12\x1d.kalden.v1.GetOverviewRequest\x1a\x13.kalden.v1.Overview\"\x14\x82\xd3\xe4\x93\x02\x0e\x12\f/v1/overview\x12i\n" +
-	"\rLookUpRequest\x12\x1f.kalden.v1.LookUpRequestRequest\x1a\x19.kalden.v1.TransferResult\"\x1c\x82\xd3\xe4\x93\x02\x16\x12\x14/v1/requests:look-up\x12]\n" +
+	"\rLookUpRequest\x12\x1f.kalden.v1.LookUpRequestRequest\x1a\x19.kalden.v1.TransferResult\"\x1c\x82\xd3\xe4\x93\x02\x16\x12\x14/v1/requests:look-up\x12[\n" +
+	"\tStepClock\x12\x1b.kalden.v1.StepClockRequest\x1a\x16.kalden.v1.LedgerClock\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/clock:step\x12]\n" +
 	"\n" +
 	"ListRanges\x12\x1c.kalden.v1.ListRangesRequest\x1a\x1d.kalden.v1.ListRangesResponse\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/ranges\x12U\n" +
@@ -1826,58 +1837,63 @@ var file_kalden_v1_admin_proto_goTypes = []any{
 	(*NodeInfo)(nil),              // 20: kalden.v1.NodeInfo
 	(*ChangeNodesRequest)(nil),    // 21: kalden.v1.ChangeNodesRequest
 	(*ChangeNodesResponse)(nil),   // 22: kalden.v1.ChangeNodesResponse
-	(Outcome)(0),                  // 23: kalden.v1.Outcome
-	(*TransferResult)(nil),        // 24: kalden.v1.TransferResult
+	(*LedgerClock)(nil),           // 23: kalden.v1.LedgerClock
+	(Outcome)(0),                  // 24: kalden.v1.Outcome
+	(*StepClockRequest)(nil),      // 25: kalden.v1.StepClockRequest
+	(*TransferResult)(nil),        // 26: kalden.v1.TransferResult
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
 	9,  // 0: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
 	9,  // 1: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
 	9,  // 2: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
-	4,  // 3: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
-	1,  // 4: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
-	20, // 5: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
-	11, // 6: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
-	11, // 7: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
-	6,  // 8: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
-	7,  // 9: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
-	23, // 10: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
-	5,  // 11: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
-	9,  // 12: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
-	11, // 13: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
-	10, // 14: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	10, // 15: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	11, // 16: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
-	11, // 17: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
-	10, // 18: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
-	20, // 19: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
-	11, // 20: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
-	0,  // 21: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
-	2,  // 22: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
-	8,  // 23: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
-	12, // 24: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
-	14, // 25: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
-	15, // 26: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
-	17, // 27: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
-	18, // 28: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
-	21, // 29: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	21, // 30: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
-	21, // 31: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	1,  // 32: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	3,  // 33: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
-	24, // 34: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
-	13, // 35: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	11, // 36: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	16, // 37: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	11, // 38: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	19, // 39: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	22, // 40: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	22, // 41: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	22, // 42: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	32, // [32:43] is the sub-list for method output_type
-	21, // [21:32] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	23, // 3: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
+	4,  // 4: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
+	1,  // 5: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
+	20, // 6: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
+	11, // 7: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
+	11, // 8: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
+	6,  // 9: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
+	7,  // 10: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
+	24, // 11: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
+	5,  // 12: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
+	9,  // 13: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
+	11, // 14: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
+	10, // 15: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	10, // 16: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	11, // 17: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
+	11, // 18: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
+	10, // 19: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
+	20, // 20: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
+	11, // 21: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
+	0,  // 22: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
+	2,  // 23: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
+	8,  // 24: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
+	25, // 25: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
+	12, // 26: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
+	14, // 27: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
+	15, // 28: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
+	17, // 29: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
+	18, // 30: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
+	21, // 31: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	21, // 32: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
+	21, // 33: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	1,  // 34: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	3,  // 35: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	26, // 36: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	23, // 37: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
+	13, // 38: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	11, // 39: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	16, // 40: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	11, // 41: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	19, // 42: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	22, // 43: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	22, // 44: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	22, // 45: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	34, // [34:46] is the sub-list for method output_type
+	22, // [22:34] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_admin_proto_init() }
@@ -1885,6 +1901,7 @@ func file_kalden_v1_admin_proto_init() {
 	if File_kalden_v1_admin_proto != nil {
 		return
 	}
+	file_kalden_v1_clock_proto_init()
 	file_kalden_v1_ledger_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

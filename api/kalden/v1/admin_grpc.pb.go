@@ -22,6 +22,7 @@ const (
 	Admin_GetStatus_FullMethodName         = "/kalden.v1.Admin/GetStatus"
 	Admin_GetOverview_FullMethodName       = "/kalden.v1.Admin/GetOverview"
 	Admin_LookUpRequest_FullMethodName     = "/kalden.v1.Admin/LookUpRequest"
+	Admin_StepClock_FullMethodName         = "/kalden.v1.Admin/StepClock"
 	Admin_ListRanges_FullMethodName        = "/kalden.v1.Admin/ListRanges"
 	Admin_GetRange_FullMethodName          = "/kalden.v1.Admin/GetRange"
 	Admin_SplitRange_FullMethodName        = "/kalden.v1.Admin/SplitRange"
@@ -44,6 +45,9 @@ type AdminClient interface {
 	GetOverview(ctx context.Context, in *GetOverviewRequest, opts ...grpc.CallOption) (*Overview, error)
 	// Looks up the request key of any client identity. It needs the role monitor.
 	LookUpRequest(ctx context.Context, in *LookUpRequestRequest, opts ...grpc.CallOption) (*TransferResult, error)
+	// Sets the ledger clock to the wall time that a majority of the oracle's voters agrees on. It is
+	// refused unless that is within two minutes of current_time.
+	StepClock(ctx context.Context, in *StepClockRequest, opts ...grpc.CallOption) (*LedgerClock, error)
 	// Reads one page of the ranges, in key order.
 	ListRanges(ctx context.Context, in *ListRangesRequest, opts ...grpc.CallOption) (*ListRangesResponse, error)
 	// Describes one range.
@@ -96,6 +100,16 @@ func (c *adminClient) LookUpRequest(ctx context.Context, in *LookUpRequestReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TransferResult)
 	err := c.cc.Invoke(ctx, Admin_LookUpRequest_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) StepClock(ctx context.Context, in *StepClockRequest, opts ...grpc.CallOption) (*LedgerClock, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LedgerClock)
+	err := c.cc.Invoke(ctx, Admin_StepClock_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -194,6 +208,9 @@ type AdminServer interface {
 	GetOverview(context.Context, *GetOverviewRequest) (*Overview, error)
 	// Looks up the request key of any client identity. It needs the role monitor.
 	LookUpRequest(context.Context, *LookUpRequestRequest) (*TransferResult, error)
+	// Sets the ledger clock to the wall time that a majority of the oracle's voters agrees on. It is
+	// refused unless that is within two minutes of current_time.
+	StepClock(context.Context, *StepClockRequest) (*LedgerClock, error)
 	// Reads one page of the ranges, in key order.
 	ListRanges(context.Context, *ListRangesRequest) (*ListRangesResponse, error)
 	// Describes one range.
@@ -230,6 +247,9 @@ func (UnimplementedAdminServer) GetOverview(context.Context, *GetOverviewRequest
 }
 func (UnimplementedAdminServer) LookUpRequest(context.Context, *LookUpRequestRequest) (*TransferResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method LookUpRequest not implemented")
+}
+func (UnimplementedAdminServer) StepClock(context.Context, *StepClockRequest) (*LedgerClock, error) {
+	return nil, status.Error(codes.Unimplemented, "method StepClock not implemented")
 }
 func (UnimplementedAdminServer) ListRanges(context.Context, *ListRangesRequest) (*ListRangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRanges not implemented")
@@ -326,6 +346,24 @@ func _Admin_LookUpRequest_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).LookUpRequest(ctx, req.(*LookUpRequestRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_StepClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StepClockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).StepClock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_StepClock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).StepClock(ctx, req.(*StepClockRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -492,6 +530,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LookUpRequest",
 			Handler:    _Admin_LookUpRequest_Handler,
+		},
+		{
+			MethodName: "StepClock",
+			Handler:    _Admin_StepClock_Handler,
 		},
 		{
 			MethodName: "ListRanges",

@@ -54,7 +54,7 @@ type Client struct {
 	// lastClock is the latest reading of a set clock, and lastClockUptime the Loop.GetUptime of its arrival.
 	lastClock       ClockStatus
 	lastClockUptime time.Duration
-	// unsetError is the outcome of the latest batch, if that wraps ErrClockUnset.
+	// unsetError is the outcome of the latest batch that the oracle answered, if that wraps ErrClockUnset.
 	unsetError error
 }
 
@@ -90,7 +90,7 @@ func (c *Client) GetTimestamp(deadline time.Duration, waiter Waiter) {
 // IsUnavailable is protocol.Sender.IsUnavailable for the oracle's range.
 func (c *Client) IsUnavailable() bool { return c.sender.IsUnavailable(oracleKey) }
 
-// CheckClock returns an error that wraps ErrClockUnset if the latest allocation failed for that reason.
+// CheckClock returns an error that wraps ErrClockUnset from such a failure until an allocation succeeds.
 func (c *Client) CheckClock() error { return c.unsetError }
 
 func (c *Client) sendBatches() {
@@ -153,7 +153,7 @@ func (b *batch) AppendTo(buffer []byte) []byte {
 // Complete implements protocol.Operation.
 func (b *batch) Complete(result []byte, err error) {
 	first, err := decodeAllocation(result, err, len(b.callers))
-	if b.client.unsetError = nil; errors.Is(err, ErrClockUnset) {
+	if err == nil || errors.Is(err, ErrClockUnset) {
 		b.client.unsetError = err
 	}
 	for index, member := range b.callers {

@@ -35,13 +35,13 @@ var tableNames = map[keyspace.Table]string{
 	keyspace.TableEvidence: "evidence", keyspace.TableRequest: "request", keyspace.TableJournal: "journal",
 }
 
-// getCurrentTimestamp returns a new timestamp, or the local time if the oracle does not answer.
+// getCurrentTimestamp returns a new timestamp, or an estimate if the oracle does not answer.
 func (s *Service) getCurrentTimestamp(client placement.Client) uint64 {
 	timestamp, err := eventloop.Await(client.Task, func(done func(uint64, error)) {
 		s.core.Oracle.GetTimestamp(client.WithTimeout(timestampTimeout).Deadline, oracle.WaiterFunc(done))
 	})
 	if err != nil {
-		return uint64(s.core.Loop.GetWallTime().UnixNano())
+		return s.core.Oracle.EstimateClock().PredictTimestamp(0)
 	}
 	return timestamp
 }

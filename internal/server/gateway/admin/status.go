@@ -8,6 +8,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/core"
@@ -38,7 +39,7 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 			probed = s.probeStatus(client)
 		}
 	}
-	probes, timestamp := []protocol.RangeStatus{probed.oracle, probed.placement, probed.tail}, probed.timestamp
+	probes, clock := []protocol.RangeStatus{probed.oracle, probed.placement, probed.tail}, s.core.Oracle.EstimateClock()
 	answered := slices.DeleteFunc(slices.Clone(probes), func(probe protocol.RangeStatus) bool { return !probe.IsLeader })
 	if err == nil {
 		s.lastSummary = *summary
@@ -51,14 +52,15 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 	underReplicatedCount := max(summary.UnderReplicatedRangeCount, damagedCount)
 	head := s.core.Sealer.GetLastHead()
 	var sealingLag, backupLag time.Duration
-	if head.Timestamp > 0 && timestamp > head.Timestamp {
-		sealingLag = time.Duration(timestamp - head.Timestamp)
+	if head.Timestamp > 0 {
+		sealingLag = clock.GetAge(head.Timestamp)
 	}
-	if probed.isBackupAttached && timestamp > probed.backupTimestamp {
-		backupLag = time.Duration(timestamp - probed.backupTimestamp)
+	if probed.isBackupAttached {
+		backupLag = clock.GetAge(probed.backupTimestamp)
 	}
 	return &kaldenv1.ClusterStatus{
 		Oracle: s.buildRangeLeader(probed.oracle), Placement: s.buildRangeLeader(probed.placement), EvidenceTail: s.buildRangeLeader(probed.tail),
+		Clock:                     s.buildLedgerClock(probed.clock),
 		NodeCount:                 uint32(summary.NodeCount),
 		LiveNodeCount:             uint32(summary.LiveNodeCount),
 		RangeCount:                uint32(summary.RangeCount),
@@ -78,6 +80,8 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 
 // statusProbes is the part of the status that does not come from placement's summary.
 type statusProbes struct {
+	clock *oracle.ClockStatus
+
 	oracle, placement, tail    protocol.RangeStatus
 	timestamp, backupTimestamp uint64
 	isBackupAttached           bool
@@ -85,6 +89,7 @@ type statusProbes struct {
 
 func (s *Service) probeStatus(client placement.Client) (probed statusProbes) {
 	probes := []func(placement.Client){
+		func(client placement.Client) { probed.clock = s.probeClock(client) },
 		func(client placement.Client) {
 			probed.oracle = s.probeRange(client, keyspace.TableOracle.GetStartKey())
 		},

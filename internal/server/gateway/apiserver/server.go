@@ -176,6 +176,8 @@ func (s *Server) checkReadiness() error {
 	switch {
 	case s.isDraining.Load():
 		return errShuttingDown
+	case s.core.Oracle.CheckClock() != nil:
+		return s.core.Oracle.CheckClock()
 	case !s.core.Sealer.IsReady():
 		return errors.New("the gateway's signing key is not yet in the evidence log, or is revoked")
 	case s.core.Oracle.IsUnavailable():
