@@ -52,6 +52,13 @@ must be checked for every attempt: a readiness flag tested before the transactio
 matters. The first draft took the lease from the sealed head; a lock in doubt would then have stopped
 all transfers after an hour.
 
+At first only the transfer ID was bounded. The holder of a revoked key chooses that, so a record that committed
+five years later verified. Gateways now apply the lease to the commit timestamp too. The verifier allows 24 hours
+more, because a gateway of the first release could commit until its call's deadline, which is at most that far
+away; a bound of one hour could have rejected an honest log. One honest case of that release is still rejected,
+since its bytes equal the forgery's: a majority of clocks jumping by over a day between the two timestamps of a
+transfer whose key had just been revoked.
+
 The same aim puts the root key and the tail count into the head. A gateway with another cluster's keys
 would commit a certificate that fails verification, and one with fewer tails would skip records.
 

@@ -17,12 +17,12 @@ const revocationPollInterval = time.Second
 // ErrInvalidArgument reports a request that the log can never satisfy.
 var ErrInvalidArgument = errors.New("invalid argument")
 
-// CanSign reports whether the gateway may sign a record with the transfer ID startTimestamp.
+// CanSign reports whether the gateway may sign a record that starts or commits at timestamp.
 //
 // It may once its certificate has committed, and for evidence.RevocationDelay past a timestamp at
 // which its key was not revoked. A revocation commits above that timestamp, so the record passes
 // verification however long the gateway is paused or cut off.
-func (s *Sealer) CanSign(startTimestamp uint64) bool { return startTimestamp <= s.maxSignableTimestamp }
+func (s *Sealer) CanSign(timestamp uint64) bool { return timestamp <= s.maxSignableTimestamp }
 
 // IsReady reports whether the gateway's certificate has committed and no revocation has been seen.
 func (s *Sealer) IsReady() bool { return s.maxSignableTimestamp > 0 }

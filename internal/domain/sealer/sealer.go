@@ -76,7 +76,7 @@ type Sealer struct {
 	carriedVersion uint64
 	// isCheckpointKeyRevoked is set by a round that reaches the revocation of CheckpointSigner.
 	isCheckpointKeyRevoked bool
-	// maxSignableTimestamp is the highest transfer ID that RecordSigner may sign.
+	// maxSignableTimestamp is the highest start or commit timestamp of a record of RecordSigner.
 	maxSignableTimestamp uint64
 	certificates         map[evidence.KeyID]*evidence.KeyChange
 }

@@ -128,7 +128,7 @@ func (a *attempt) HandleTimestamp(timestamp uint64, err error) {
 func (a *attempt) startPrewrites(startTimestamp uint64) {
 	transaction, options := a.transaction, a.getOptions()
 	a.identity = mvcc.Attempt{StartTimestamp: startTimestamp, Primary: transaction.Digest, Owner: options.Sender.GetOwner()}
-	if !transaction.IsPresigned && options.CanSign != nil && !options.CanSign(startTimestamp) {
+	if !a.canSign(startTimestamp) {
 		if transaction.signDelayCount++; transaction.signDelayCount > maxSignDelayCount {
 			transaction.finishUnattempted(ErrCannotSign)
 		} else {
@@ -152,6 +152,11 @@ func (a *attempt) startPrewrites(startTimestamp uint64) {
 	if !a.isOrdered() {
 		a.prewriteNextAccounts()
 	}
+}
+
+func (a *attempt) canSign(timestamp uint64) bool {
+	canSign := a.getOptions().CanSign
+	return a.transaction.IsPresigned || canSign == nil || canSign(timestamp)
 }
 
 func (a *attempt) isAnyRangeUnavailable() bool {
@@ -280,6 +285,8 @@ func (a *attempt) sendCommit(commitTimestamp uint64, err error) {
 		err = protocol.ErrDeadlineExceeded
 	case options.Sender.IsUnavailable(a.primaryKey):
 		err = ErrUnavailable
+	case !a.canSign(commitTimestamp):
+		// The key may have been revoked long before commitTimestamp. The next attempt waits to know.
 	default:
 		a.commitTimestamp = commitTimestamp
 		options.Sender.Send(protocol.KindWrite, a.transaction.Deadline, a)

@@ -33,9 +33,9 @@ type Options struct {
 	SignRecords func(records [][]byte) [][]byte
 	// SignatureBatchSize is the number of records that SignRecords covers with one signature. Zero means 1.
 	SignatureBatchSize int
-	// CanSign, if set, is asked on the loop before each attempt. While it returns false the
-	// transaction waits, for about half a second, and then ends with ErrCannotSign.
-	CanSign func(startTimestamp uint64) bool
+	// CanSign, if set, is asked on the loop about both timestamps of each attempt. While it returns
+	// false the transaction waits, for about half a second, and then ends with ErrCannotSign.
+	CanSign func(timestamp uint64) bool
 }
 
 // Client runs transactions and reads.

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"testing"
@@ -268,4 +269,16 @@ func TestSigningOptions(t *testing.T) {
 	signed := newTransfer("key", "a", "b", 1)
 	signedStart := g.runCall(OutcomeCommitted, signed).StartTimestamp
 	require.Equal(t, bytes.ToUpper(signed.AppendEvidence(nil, signedStart)), requireCall(g, g.ReadEvidence, signedStart).Value)
+}
+
+func TestCommitTimestampMustBeSignable(t *testing.T) {
+	_, g := newFundedCluster(t)
+	var maxTimestamp uint64
+	g.options.CanSign = func(timestamp uint64) bool {
+		maxTimestamp = cmp.Or(maxTimestamp, timestamp)
+		return timestamp <= maxTimestamp
+	}
+	require.ErrorIs(t, g.runCall(OutcomeNotAttempted, newTransfer("key", "a", "b", 1)).Err, ErrCannotSign)
+	maxTimestamp = math.MaxUint64
+	require.False(t, g.runCall(OutcomeCommitted, newTransfer("key", "a", "b", 1)).IsReplayed)
 }
