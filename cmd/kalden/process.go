@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -14,10 +16,16 @@ import (
 	"github.com/kalden/kalden/internal/server/node"
 )
 
+var defaultAnchorDirectory string
+
 // nodeCommand is `kalden node`. Its subcommands administer the nodes of a running cluster.
 var nodeCommand = newProcessCommand("node", "Run a node, or administer the nodes of a cluster", func(ctx context.Context, path string) error {
 	settings, err := config.LoadNode(path)
 	if err != nil {
+		return err
+	}
+	settings.AnchorDirectory = cmp.Or(settings.AnchorDirectory, defaultAnchorDirectory, filepath.Dir(path))
+	if settings.AnchorDirectory, err = filepath.Abs(settings.AnchorDirectory); err != nil {
 		return err
 	}
 	logProcessStart(&settings.Process)
@@ -25,6 +33,8 @@ var nodeCommand = newProcessCommand("node", "Run a node, or administer the nodes
 })
 
 func init() {
+	nodeCommand.Flags().StringVar(&defaultAnchorDirectory, "anchor-directory", "",
+		"`DIRECTORY` of the anchor, best on another device than the data, unless the configuration has anchor_directory (default: that of --config)")
 	rootCommand.AddCommand(nodeCommand, newProcessCommand("gateway", "Run a gateway", func(ctx context.Context, path string) error {
 		settings, err := config.LoadGateway(path)
 		if err != nil {

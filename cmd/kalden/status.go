@@ -39,6 +39,7 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 		if status.BackupLagMs > 0 {
 			fmt.Fprintf(output, "Backup\t%d ms behind\n", status.BackupLagMs)
 		}
+		printRecoveryStatus(output, status)
 		if status.IsPartial {
 			fmt.Fprintln(output, "Placement did not answer, so the counts are incomplete.")
 		}

@@ -80,6 +80,11 @@ type ClusterStatus struct {
 	LockCount       uint32 `protobuf:"varint,8,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
 	OldestLockAgeMs uint32 `protobuf:"varint,9,opt,name=oldest_lock_age_ms,json=oldestLockAgeMs,proto3" json:"oldest_lock_age_ms,omitempty"`
 	NodeCount       uint32 `protobuf:"varint,10,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	// Replicas that have no leader until a node returns or an operator acts. The nodes report them
+	// directly every second, so they are listed also if is_partial is set.
+	WaitingRanges []*WaitingRanges `protobuf:"bytes,50,rep,name=waiting_ranges,json=waitingRanges,proto3" json:"waiting_ranges,omitempty"`
+	// Nodes whose anchors are all on the device of their data, where a copy of that device includes them.
+	SharedAnchorNodeCount uint32 `protobuf:"varint,51,opt,name=shared_anchor_node_count,json=sharedAnchorNodeCount,proto3" json:"shared_anchor_node_count,omitempty"`
 	// Ranges whose replicas or leader the scheduler is moving.
 	MovingRangeCount uint32 `protobuf:"varint,11,opt,name=moving_range_count,json=movingRangeCount,proto3" json:"moving_range_count,omitempty"`
 	// Set if placement did not answer. node_count and range_count are then the last known values,
@@ -218,6 +223,20 @@ func (x *ClusterStatus) GetNodeCount() uint32 {
 	return 0
 }
 
+func (x *ClusterStatus) GetWaitingRanges() []*WaitingRanges {
+	if x != nil {
+		return x.WaitingRanges
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetSharedAnchorNodeCount() uint32 {
+	if x != nil {
+		return x.SharedAnchorNodeCount
+	}
+	return 0
+}
+
 func (x *ClusterStatus) GetMovingRangeCount() uint32 {
 	if x != nil {
 		return x.MovingRangeCount
@@ -260,6 +279,168 @@ func (x *ClusterStatus) GetBackupLagMs() uint32 {
 	return 0
 }
 
+type WaitingRanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node of the replicas that wait. Here and in awaited_node, an address replaces an unknown name.
+	Node        string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	AwaitedNode string `protobuf:"bytes,2,opt,name=awaited_node,json=awaitedNode,proto3" json:"awaited_node,omitempty"`
+	RangeCount  uint32 `protobuf:"varint,3,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	// "absent_voter": the disk of node may be old or is damaged, and awaited_node does not answer.
+	// "lost_entries": no voter can supply the entries that the disk of node, which is also awaited_node, has lost.
+	// "conflict": the two nodes have committed different entries, so acknowledged transfers were lost.
+	// "no_majority": too few voters are up, and awaited_node is one of the others.
+	Cause         string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitingRanges) Reset() {
+	*x = WaitingRanges{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitingRanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitingRanges) ProtoMessage() {}
+
+func (x *WaitingRanges) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitingRanges.ProtoReflect.Descriptor instead.
+func (*WaitingRanges) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WaitingRanges) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *WaitingRanges) GetAwaitedNode() string {
+	if x != nil {
+		return x.AwaitedNode
+	}
+	return ""
+}
+
+func (x *WaitingRanges) GetRangeCount() uint32 {
+	if x != nil {
+		return x.RangeCount
+	}
+	return 0
+}
+
+func (x *WaitingRanges) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+type AcceptDataLossRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An awaited_node.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptDataLossRequest) Reset() {
+	*x = AcceptDataLossRequest{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptDataLossRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptDataLossRequest) ProtoMessage() {}
+
+func (x *AcceptDataLossRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptDataLossRequest.ProtoReflect.Descriptor instead.
+func (*AcceptDataLossRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AcceptDataLossRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type AcceptDataLossResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EndedWaits    []*WaitingRanges       `protobuf:"bytes,1,rep,name=ended_waits,json=endedWaits,proto3" json:"ended_waits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptDataLossResponse) Reset() {
+	*x = AcceptDataLossResponse{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptDataLossResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptDataLossResponse) ProtoMessage() {}
+
+func (x *AcceptDataLossResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptDataLossResponse.ProtoReflect.Descriptor instead.
+func (*AcceptDataLossResponse) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AcceptDataLossResponse) GetEndedWaits() []*WaitingRanges {
+	if x != nil {
+		return x.EndedWaits
+	}
+	return nil
+}
+
 type GetOverviewRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -268,7 +449,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	mi := &file_kalden_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +461,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	mi := &file_kalden_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +474,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 // If placement does not answer, only the first four fields are set.
@@ -321,7 +502,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	mi := &file_kalden_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +514,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	mi := &file_kalden_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +527,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Overview) GetGateway() string {
@@ -423,7 +604,7 @@ type OutcomeStatistics struct {
 
 func (x *OutcomeStatistics) Reset() {
 	*x = OutcomeStatistics{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	mi := &file_kalden_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +616,7 @@ func (x *OutcomeStatistics) String() string {
 func (*OutcomeStatistics) ProtoMessage() {}
 
 func (x *OutcomeStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	mi := &file_kalden_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +629,7 @@ func (x *OutcomeStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeStatistics.ProtoReflect.Descriptor instead.
 func (*OutcomeStatistics) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OutcomeStatistics) GetOutcome() Outcome {
@@ -483,7 +664,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[5]
+	mi := &file_kalden_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +676,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[5]
+	mi := &file_kalden_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +689,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LatencyBucket) GetUpperBoundMs() float64 {
@@ -537,7 +718,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[6]
+	mi := &file_kalden_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +730,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[6]
+	mi := &file_kalden_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +743,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HotAccount) GetAccountId() string {
@@ -607,7 +788,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[7]
+	mi := &file_kalden_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +800,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[7]
+	mi := &file_kalden_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +813,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LockInfo) GetNode() string {
@@ -694,7 +875,7 @@ type LookUpRequestRequest struct {
 
 func (x *LookUpRequestRequest) Reset() {
 	*x = LookUpRequestRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[8]
+	mi := &file_kalden_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +887,7 @@ func (x *LookUpRequestRequest) String() string {
 func (*LookUpRequestRequest) ProtoMessage() {}
 
 func (x *LookUpRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[8]
+	mi := &file_kalden_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +900,7 @@ func (x *LookUpRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpRequestRequest.ProtoReflect.Descriptor instead.
 func (*LookUpRequestRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LookUpRequestRequest) GetIdentity() string {
@@ -747,7 +928,7 @@ type RangeLeader struct {
 
 func (x *RangeLeader) Reset() {
 	*x = RangeLeader{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	mi := &file_kalden_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +940,7 @@ func (x *RangeLeader) String() string {
 func (*RangeLeader) ProtoMessage() {}
 
 func (x *RangeLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	mi := &file_kalden_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +953,7 @@ func (x *RangeLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLeader.ProtoReflect.Descriptor instead.
 func (*RangeLeader) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RangeLeader) GetRangeId() uint64 {
@@ -805,7 +986,7 @@ type RangeSelector struct {
 
 func (x *RangeSelector) Reset() {
 	*x = RangeSelector{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	mi := &file_kalden_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +998,7 @@ func (x *RangeSelector) String() string {
 func (*RangeSelector) ProtoMessage() {}
 
 func (x *RangeSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	mi := &file_kalden_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +1011,7 @@ func (x *RangeSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeSelector.ProtoReflect.Descriptor instead.
 func (*RangeSelector) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RangeSelector) GetRangeId() uint64 {
@@ -886,7 +1067,7 @@ type RangeInfo struct {
 
 func (x *RangeInfo) Reset() {
 	*x = RangeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	mi := &file_kalden_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1079,7 @@ func (x *RangeInfo) String() string {
 func (*RangeInfo) ProtoMessage() {}
 
 func (x *RangeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	mi := &file_kalden_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1092,7 @@ func (x *RangeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeInfo.ProtoReflect.Descriptor instead.
 func (*RangeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RangeInfo) GetRangeId() uint64 {
@@ -995,7 +1176,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[12]
+	mi := &file_kalden_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1188,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[12]
+	mi := &file_kalden_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1201,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRangesRequest) GetPageSize() uint32 {
@@ -1048,7 +1229,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	mi := &file_kalden_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1241,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	mi := &file_kalden_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1254,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeInfo {
@@ -1099,7 +1280,7 @@ type GetRangeRequest struct {
 
 func (x *GetRangeRequest) Reset() {
 	*x = GetRangeRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[14]
+	mi := &file_kalden_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1292,7 @@ func (x *GetRangeRequest) String() string {
 func (*GetRangeRequest) ProtoMessage() {}
 
 func (x *GetRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[14]
+	mi := &file_kalden_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1305,7 @@ func (x *GetRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRangeRequest.ProtoReflect.Descriptor instead.
 func (*GetRangeRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetRangeRequest) GetSelector() *RangeSelector {
@@ -1146,7 +1327,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[15]
+	mi := &file_kalden_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1339,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[15]
+	mi := &file_kalden_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1352,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitRangeRequest) GetSelector() *RangeSelector {
@@ -1198,7 +1379,7 @@ type SplitRangeResponse struct {
 
 func (x *SplitRangeResponse) Reset() {
 	*x = SplitRangeResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[16]
+	mi := &file_kalden_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1391,7 @@ func (x *SplitRangeResponse) String() string {
 func (*SplitRangeResponse) ProtoMessage() {}
 
 func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[16]
+	mi := &file_kalden_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1404,7 @@ func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeResponse.ProtoReflect.Descriptor instead.
 func (*SplitRangeResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitRangeResponse) GetLeft() *RangeInfo {
@@ -1251,7 +1432,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[17]
+	mi := &file_kalden_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1444,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[17]
+	mi := &file_kalden_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1457,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TransferLeaderRequest) GetSelector() *RangeSelector {
@@ -1301,7 +1482,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[18]
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1494,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[18]
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1507,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type ListNodesResponse struct {
@@ -1338,7 +1519,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[19]
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1531,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[19]
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1544,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListNodesResponse) GetNodes() []*NodeInfo {
@@ -1397,7 +1578,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[20]
+	mi := &file_kalden_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1590,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[20]
+	mi := &file_kalden_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1603,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -1527,7 +1708,7 @@ type ChangeNodesRequest struct {
 
 func (x *ChangeNodesRequest) Reset() {
 	*x = ChangeNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	mi := &file_kalden_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1720,7 @@ func (x *ChangeNodesRequest) String() string {
 func (*ChangeNodesRequest) ProtoMessage() {}
 
 func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	mi := &file_kalden_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1733,7 @@ func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeNodesRequest) GetNames() []string {
@@ -1585,7 +1766,7 @@ type ChangeNodesResponse struct {
 
 func (x *ChangeNodesResponse) Reset() {
 	*x = ChangeNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	mi := &file_kalden_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1778,7 @@ func (x *ChangeNodesResponse) String() string {
 func (*ChangeNodesResponse) ProtoMessage() {}
 
 func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	mi := &file_kalden_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1791,7 @@ func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeNodesResponse) GetRefusal() string {
@@ -1646,7 +1827,7 @@ var File_kalden_v1_admin_proto protoreflect.FileDescriptor
 const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x16kalden/v1/ledger.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xe5\x06\n" +
+	"\x10GetStatusRequest\"\xdf\a\n" +
 	"\rClusterStatus\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
 	"\tplacement\x18\x02 \x01(\v2\x16.kalden.v1.RangeLeaderR\tplacement\x12;\n" +
@@ -1664,14 +1845,27 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x12oldest_lock_age_ms\x18\t \x01(\rR\x0foldestLockAgeMs\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\n" +
-	" \x01(\rR\tnodeCount\x12,\n" +
+	" \x01(\rR\tnodeCount\x12?\n" +
+	"\x0ewaiting_ranges\x182 \x03(\v2\x18.kalden.v1.WaitingRangesR\rwaitingRanges\x127\n" +
+	"\x18shared_anchor_node_count\x183 \x01(\rR\x15sharedAnchorNodeCount\x12,\n" +
 	"\x12moving_range_count\x18\v \x01(\rR\x10movingRangeCount\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\f \x01(\bR\tisPartial\x12.\n" +
 	"\x13sealed_record_count\x18\r \x01(\x04R\x11sealedRecordCount\x12)\n" +
 	"\x10sealed_timestamp\x18\x0e \x01(\x04R\x0fsealedTimestamp\x12$\n" +
 	"\x0esealing_lag_ms\x18\x0f \x01(\rR\fsealingLagMs\x12\"\n" +
-	"\rbackup_lag_ms\x18\x10 \x01(\rR\vbackupLagMs\"\x14\n" +
+	"\rbackup_lag_ms\x18\x10 \x01(\rR\vbackupLagMs\"}\n" +
+	"\rWaitingRanges\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
+	"\fawaited_node\x18\x02 \x01(\tR\vawaitedNode\x12\x1f\n" +
+	"\vrange_count\x18\x03 \x01(\rR\n" +
+	"rangeCount\x12\x14\n" +
+	"\x05cause\x18\x04 \x01(\tR\x05cause\"+\n" +
+	"\x15AcceptDataLossRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"S\n" +
+	"\x16AcceptDataLossResponse\x129\n" +
+	"\vended_waits\x18\x01 \x03(\v2\x18.kalden.v1.WaitingRangesR\n" +
+	"endedWaits\"\x14\n" +
 	"\x12GetOverviewRequest\"\xf6\x03\n" +
 	"\bOverview\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12!\n" +
@@ -1780,7 +1974,8 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x19\n" +
 	"\bcan_stop\x18\x02 \x01(\bR\acanStop\x120\n" +
 	"\x14blocking_range_count\x18\x03 \x01(\rR\x12blockingRangeCount\x12=\n" +
-	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\xb7\t\n" +
+	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\xb5\n" +
+	"\n" +
 	"\x05Admin\x12V\n" +
 	"\tGetStatus\x12\x1b.kalden.v1.GetStatusRequest\x1a\x18.kalden.v1.ClusterStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12W\n" +
@@ -1797,7 +1992,8 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\tListNodes\x12\x1b.kalden.v1.ListNodesRequest\x1a\x1c.kalden.v1.ListNodesResponse\"\x11\x82\xd3\xe4\x93\x02\v\x12\t/v1/nodes\x12g\n" +
 	"\n" +
 	"DrainNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*\"\x0f/v1/nodes:drain\x12u\n" +
-	"\x11DecommissionNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"!\x82\xd3\xe4\x93\x02\x1b:\x01*\"\x16/v1/nodes:decommission\x12k\n" +
+	"\x11DecommissionNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"!\x82\xd3\xe4\x93\x02\x1b:\x01*\"\x16/v1/nodes:decommission\x12|\n" +
+	"\x0eAcceptDataLoss\x12 .kalden.v1.AcceptDataLossRequest\x1a!.kalden.v1.AcceptDataLossResponse\"%\x82\xd3\xe4\x93\x02\x1f:\x01*\"\x1a/v1/nodes:accept-data-loss\x12k\n" +
 	"\fUndrainNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/nodes:undrainB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
@@ -1812,88 +2008,95 @@ func file_kalden_v1_admin_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_admin_proto_rawDescData
 }
 
-var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_kalden_v1_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),      // 0: kalden.v1.GetStatusRequest
-	(*ClusterStatus)(nil),         // 1: kalden.v1.ClusterStatus
-	(*GetOverviewRequest)(nil),    // 2: kalden.v1.GetOverviewRequest
-	(*Overview)(nil),              // 3: kalden.v1.Overview
-	(*OutcomeStatistics)(nil),     // 4: kalden.v1.OutcomeStatistics
-	(*LatencyBucket)(nil),         // 5: kalden.v1.LatencyBucket
-	(*HotAccount)(nil),            // 6: kalden.v1.HotAccount
-	(*LockInfo)(nil),              // 7: kalden.v1.LockInfo
-	(*LookUpRequestRequest)(nil),  // 8: kalden.v1.LookUpRequestRequest
-	(*RangeLeader)(nil),           // 9: kalden.v1.RangeLeader
-	(*RangeSelector)(nil),         // 10: kalden.v1.RangeSelector
-	(*RangeInfo)(nil),             // 11: kalden.v1.RangeInfo
-	(*ListRangesRequest)(nil),     // 12: kalden.v1.ListRangesRequest
-	(*ListRangesResponse)(nil),    // 13: kalden.v1.ListRangesResponse
-	(*GetRangeRequest)(nil),       // 14: kalden.v1.GetRangeRequest
-	(*SplitRangeRequest)(nil),     // 15: kalden.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),    // 16: kalden.v1.SplitRangeResponse
-	(*TransferLeaderRequest)(nil), // 17: kalden.v1.TransferLeaderRequest
-	(*ListNodesRequest)(nil),      // 18: kalden.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),     // 19: kalden.v1.ListNodesResponse
-	(*NodeInfo)(nil),              // 20: kalden.v1.NodeInfo
-	(*ChangeNodesRequest)(nil),    // 21: kalden.v1.ChangeNodesRequest
-	(*ChangeNodesResponse)(nil),   // 22: kalden.v1.ChangeNodesResponse
-	(*LedgerClock)(nil),           // 23: kalden.v1.LedgerClock
-	(Outcome)(0),                  // 24: kalden.v1.Outcome
-	(*StepClockRequest)(nil),      // 25: kalden.v1.StepClockRequest
-	(*TransferResult)(nil),        // 26: kalden.v1.TransferResult
+	(*GetStatusRequest)(nil),       // 0: kalden.v1.GetStatusRequest
+	(*ClusterStatus)(nil),          // 1: kalden.v1.ClusterStatus
+	(*WaitingRanges)(nil),          // 2: kalden.v1.WaitingRanges
+	(*AcceptDataLossRequest)(nil),  // 3: kalden.v1.AcceptDataLossRequest
+	(*AcceptDataLossResponse)(nil), // 4: kalden.v1.AcceptDataLossResponse
+	(*GetOverviewRequest)(nil),     // 5: kalden.v1.GetOverviewRequest
+	(*Overview)(nil),               // 6: kalden.v1.Overview
+	(*OutcomeStatistics)(nil),      // 7: kalden.v1.OutcomeStatistics
+	(*LatencyBucket)(nil),          // 8: kalden.v1.LatencyBucket
+	(*HotAccount)(nil),             // 9: kalden.v1.HotAccount
+	(*LockInfo)(nil),               // 10: kalden.v1.LockInfo
+	(*LookUpRequestRequest)(nil),   // 11: kalden.v1.LookUpRequestRequest
+	(*RangeLeader)(nil),            // 12: kalden.v1.RangeLeader
+	(*RangeSelector)(nil),          // 13: kalden.v1.RangeSelector
+	(*RangeInfo)(nil),              // 14: kalden.v1.RangeInfo
+	(*ListRangesRequest)(nil),      // 15: kalden.v1.ListRangesRequest
+	(*ListRangesResponse)(nil),     // 16: kalden.v1.ListRangesResponse
+	(*GetRangeRequest)(nil),        // 17: kalden.v1.GetRangeRequest
+	(*SplitRangeRequest)(nil),      // 18: kalden.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),     // 19: kalden.v1.SplitRangeResponse
+	(*TransferLeaderRequest)(nil),  // 20: kalden.v1.TransferLeaderRequest
+	(*ListNodesRequest)(nil),       // 21: kalden.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 22: kalden.v1.ListNodesResponse
+	(*NodeInfo)(nil),               // 23: kalden.v1.NodeInfo
+	(*ChangeNodesRequest)(nil),     // 24: kalden.v1.ChangeNodesRequest
+	(*ChangeNodesResponse)(nil),    // 25: kalden.v1.ChangeNodesResponse
+	(*LedgerClock)(nil),            // 26: kalden.v1.LedgerClock
+	(Outcome)(0),                   // 27: kalden.v1.Outcome
+	(*StepClockRequest)(nil),       // 28: kalden.v1.StepClockRequest
+	(*TransferResult)(nil),         // 29: kalden.v1.TransferResult
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
-	9,  // 0: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
-	9,  // 1: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
-	9,  // 2: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
-	23, // 3: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
-	4,  // 4: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
-	1,  // 5: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
-	20, // 6: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
-	11, // 7: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
-	11, // 8: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
-	6,  // 9: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
-	7,  // 10: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
-	24, // 11: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
-	5,  // 12: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
-	9,  // 13: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
-	11, // 14: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
-	10, // 15: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	10, // 16: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	11, // 17: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
-	11, // 18: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
-	10, // 19: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
-	20, // 20: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
-	11, // 21: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
-	0,  // 22: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
-	2,  // 23: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
-	8,  // 24: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
-	25, // 25: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
-	12, // 26: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
-	14, // 27: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
-	15, // 28: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
-	17, // 29: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
-	18, // 30: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
-	21, // 31: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	21, // 32: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
-	21, // 33: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	1,  // 34: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	3,  // 35: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
-	26, // 36: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
-	23, // 37: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
-	13, // 38: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	11, // 39: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	16, // 40: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	11, // 41: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	19, // 42: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	22, // 43: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	22, // 44: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	22, // 45: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	34, // [34:46] is the sub-list for method output_type
-	22, // [22:34] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	12, // 0: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
+	12, // 1: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
+	12, // 2: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
+	26, // 3: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
+	2,  // 4: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
+	2,  // 5: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
+	7,  // 6: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
+	1,  // 7: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
+	23, // 8: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
+	14, // 9: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
+	14, // 10: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
+	9,  // 11: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
+	10, // 12: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
+	27, // 13: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
+	8,  // 14: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
+	12, // 15: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
+	14, // 16: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
+	13, // 17: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	13, // 18: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	14, // 19: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
+	14, // 20: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
+	13, // 21: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
+	23, // 22: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
+	14, // 23: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
+	0,  // 24: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
+	5,  // 25: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
+	11, // 26: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
+	28, // 27: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
+	15, // 28: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
+	17, // 29: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
+	18, // 30: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
+	20, // 31: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
+	21, // 32: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
+	24, // 33: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	24, // 34: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
+	3,  // 35: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
+	24, // 36: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	1,  // 37: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	6,  // 38: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	29, // 39: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	26, // 40: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
+	16, // 41: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	14, // 42: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	19, // 43: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	14, // 44: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	22, // 45: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	25, // 46: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	25, // 47: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	4,  // 48: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
+	25, // 49: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	37, // [37:50] is the sub-list for method output_type
+	24, // [24:37] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_admin_proto_init() }
@@ -1909,7 +2112,7 @@ func file_kalden_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_admin_proto_rawDesc), len(file_kalden_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ const (
 	Admin_ListNodes_FullMethodName         = "/kalden.v1.Admin/ListNodes"
 	Admin_DrainNodes_FullMethodName        = "/kalden.v1.Admin/DrainNodes"
 	Admin_DecommissionNodes_FullMethodName = "/kalden.v1.Admin/DecommissionNodes"
+	Admin_AcceptDataLoss_FullMethodName    = "/kalden.v1.Admin/AcceptDataLoss"
 	Admin_UndrainNodes_FullMethodName      = "/kalden.v1.Admin/UndrainNodes"
 )
 
@@ -64,6 +65,9 @@ type AdminClient interface {
 	// Starts to move the leaders and replicas off nodes. It is refused unless three other nodes are
 	// live. ListNodes shows the progress.
 	DecommissionNodes(ctx context.Context, in *ChangeNodesRequest, opts ...grpc.CallOption) (*ChangeNodesResponse, error)
+	// Lets the ranges in ClusterStatus.waiting_ranges continue without the data of the awaited node.
+	// Acknowledged transfers can be lost. It is refused unless a range waits for that node.
+	AcceptDataLoss(ctx context.Context, in *AcceptDataLossRequest, opts ...grpc.CallOption) (*AcceptDataLossResponse, error)
 	// Returns drained or decommissioned nodes to service.
 	UndrainNodes(ctx context.Context, in *ChangeNodesRequest, opts ...grpc.CallOption) (*ChangeNodesResponse, error)
 }
@@ -186,6 +190,16 @@ func (c *adminClient) DecommissionNodes(ctx context.Context, in *ChangeNodesRequ
 	return out, nil
 }
 
+func (c *adminClient) AcceptDataLoss(ctx context.Context, in *AcceptDataLossRequest, opts ...grpc.CallOption) (*AcceptDataLossResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AcceptDataLossResponse)
+	err := c.cc.Invoke(ctx, Admin_AcceptDataLoss_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) UndrainNodes(ctx context.Context, in *ChangeNodesRequest, opts ...grpc.CallOption) (*ChangeNodesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ChangeNodesResponse)
@@ -227,6 +241,9 @@ type AdminServer interface {
 	// Starts to move the leaders and replicas off nodes. It is refused unless three other nodes are
 	// live. ListNodes shows the progress.
 	DecommissionNodes(context.Context, *ChangeNodesRequest) (*ChangeNodesResponse, error)
+	// Lets the ranges in ClusterStatus.waiting_ranges continue without the data of the awaited node.
+	// Acknowledged transfers can be lost. It is refused unless a range waits for that node.
+	AcceptDataLoss(context.Context, *AcceptDataLossRequest) (*AcceptDataLossResponse, error)
 	// Returns drained or decommissioned nodes to service.
 	UndrainNodes(context.Context, *ChangeNodesRequest) (*ChangeNodesResponse, error)
 	mustEmbedUnimplementedAdminServer()
@@ -271,6 +288,9 @@ func (UnimplementedAdminServer) DrainNodes(context.Context, *ChangeNodesRequest)
 }
 func (UnimplementedAdminServer) DecommissionNodes(context.Context, *ChangeNodesRequest) (*ChangeNodesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DecommissionNodes not implemented")
+}
+func (UnimplementedAdminServer) AcceptDataLoss(context.Context, *AcceptDataLossRequest) (*AcceptDataLossResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptDataLoss not implemented")
 }
 func (UnimplementedAdminServer) UndrainNodes(context.Context, *ChangeNodesRequest) (*ChangeNodesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UndrainNodes not implemented")
@@ -494,6 +514,24 @@ func _Admin_DecommissionNodes_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_AcceptDataLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcceptDataLossRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AcceptDataLoss(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AcceptDataLoss_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AcceptDataLoss(ctx, req.(*AcceptDataLossRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_UndrainNodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChangeNodesRequest)
 	if err := dec(in); err != nil {
@@ -562,6 +600,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DecommissionNodes",
 			Handler:    _Admin_DecommissionNodes_Handler,
+		},
+		{
+			MethodName: "AcceptDataLoss",
+			Handler:    _Admin_AcceptDataLoss_Handler,
 		},
 		{
 			MethodName: "UndrainNodes",

@@ -20,6 +20,10 @@ type LocalStore interface {
 	GetReplicaCount() int
 	IsHealthy() bool
 	IsIdle() bool
+	IsRecovering() bool
+	IsTrusted() bool
+	NeedsRangeList() bool
+	ConfirmRanges(rangeIDs []protocol.RangeID)
 	SetSlow(isSlow bool)
 	VisitRanges(visit func(protocol.RangeStatus))
 	TakeChangedRanges() []protocol.RangeStatus
@@ -99,7 +103,7 @@ func (a *Agent) HandleDisconnect(address string) {
 
 func (a *Agent) handleTick() {
 	a.measureLoopDelay()
-	a.isIdle = a.store.IsIdle() && a.ranges.changed.Len() == 0 && a.ranges.unchecked.Len() < minDescriptorLimit && !a.feedback.IsSampleRequested
+	a.isIdle = a.store.IsIdle() && !a.store.IsRecovering() && a.ranges.changed.Len() == 0 && a.ranges.unchecked.Len() < minDescriptorLimit && !a.feedback.IsSampleRequested
 	a.ranges.applyChanges(a.store, a.loop.Now(), a.timing)
 	isScanDue := a.tickCount%scanPeriod == 0
 	if isScanDue && !a.isIdle || a.store.GetReplicaCount() < a.ranges.all.Len() {
@@ -152,6 +156,7 @@ func (a *Agent) sendReport() {
 	nodeReport.StartTime, nodeReport.LoopDelay, nodeReport.Locks = a.startTime, a.loopDelay, a.options.GetLockStatus()
 	nodeReport.AvailableBytes, nodeReport.TotalBytes = a.availableBytes, a.totalBytes
 	nodeReport.IsIdle, nodeReport.AvoidDuration = a.isIdle, a.feedback.AvoidDuration
+	nodeReport.IsRecovering, nodeReport.IsUntrusted, nodeReport.NeedsRangeList = a.store.IsRecovering(), !a.store.IsTrusted(), a.store.NeedsRangeList()
 	nodeReport.NewTails, a.newTails = a.newTails, nil
 	operation := request{Action: actionReport, Node: &a.node, Report: nodeReport}
 	descriptors := a.ranges.listUnconfirmed(max(a.feedback.DescriptorLimit, minDescriptorLimit))
@@ -175,6 +180,9 @@ func (a *Agent) handleFeedback(feedback reportFeedback, reported []*protocol.Des
 	a.ranges.confirmReported(reported, feedback.Confirmed)
 	for _, descriptor := range feedback.Newer {
 		a.store.ObserveDescriptor(descriptor)
+	}
+	if feedback.HasStoreRanges {
+		a.store.ConfirmRanges(feedback.StoreRanges)
 	}
 	if feedback.IsRegistrationRequired {
 		operation := request{Action: actionRegister, Node: &a.node, Revision: feedback.Revision}

@@ -19,6 +19,7 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/replication/provenance/provenancetest"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 	"github.com/kalden/kalden/internal/server/node"
 	"github.com/kalden/kalden/internal/testing/simworld"
@@ -107,7 +108,8 @@ func (c *cluster) createNode() *testNode {
 func (c *cluster) startNode(started *testNode) {
 	identity, process := started.identity, c.world.NewProcess(started.identity.Address)
 	opened, err := node.Open(node.Options{
-		Loop: process, Network: process, FS: started.fileSystem, Logger: c.logger.With("node", identity.Name), Fail: process.Fail,
+		Provenance: provenancetest.NewOptions(identity.Address),
+		Loop:       process, Network: process, FS: started.fileSystem, Logger: c.logger.With("node", identity.Name), Fail: process.Fail,
 		Name: identity.Name, Rack: identity.Rack, Address: identity.Address, Seeds: c.seeds,
 		DataDirectory: dataDirectory, MemoryBytes: 16 << 20, Placement: c.settings, IsDeterministic: true,
 	})

@@ -102,6 +102,9 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 	feedback := &reportFeedback{IsSampleRequested: observed.isSampleRequested, MeanLoad: l.meanLoad, AvoidDuration: max(observed.avoidDeadline-l.clock, 0)}
 	feedback.HasSurplusVoters = observed.hasSurplusVoters
 	feedback.DescriptorLimit = descriptorCheckLimit / max(l.registry.byName.Len(), len(l.observations))
+	if nodeReport.NeedsRangeList && l.directory.isComplete() {
+		feedback.HasStoreRanges, feedback.StoreRanges = true, l.directory.listStoreRanges(node.Store)
+	}
 	if !l.registry.isRegistered(node) {
 		feedback.IsRegistrationRequired = true
 		_, feedback.Revision = l.registry.findConflicts(node)

@@ -74,6 +74,11 @@ type response struct {
 type report struct {
 	// StartTime is the node's wall clock when it started, in nanoseconds. It reveals a restart.
 	StartTime uint64 `json:"start_time,omitempty"`
+	// IsRecovering is set if the store is untrusted, or a replica has not caught up since it was opened.
+	IsRecovering bool `json:"is_recovering,omitempty"`
+	// IsUntrusted is set if the store may be an old copy. NeedsRangeList asks for reportFeedback.StoreRanges.
+	IsUntrusted    bool `json:"is_untrusted,omitempty"`
+	NeedsRangeList bool `json:"needs_range_list,omitempty"`
 	// IsIdle announces that the next report follows after idleReportInterval.
 	IsIdle      bool `json:"is_idle,omitempty"`
 	LeaderCount int  `json:"leader_count,omitempty"`
@@ -126,6 +131,9 @@ type reportFeedback struct {
 	DescriptorLimit int `json:"descriptor_limit,omitempty"`
 	// Confirmed lists the reported descriptors for which the directory has that one or a newer one.
 	Confirmed []protocol.RangeID `json:"confirmed,omitempty"`
+	// StoreRanges, if HasStoreRanges is set, lists every range with a member on the store.
+	HasStoreRanges bool               `json:"has_store_ranges,omitempty"`
+	StoreRanges    []protocol.RangeID `json:"store_ranges,omitempty"`
 	// Newer holds those newer descriptors.
 	Newer []*protocol.Descriptor `json:"newer,omitempty"`
 }

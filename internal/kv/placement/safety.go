@@ -17,7 +17,9 @@ import (
 //   - It keeps a quorum without any one rack, now and after its running move.
 
 // isHealthy reports whether the replicas of the store may count toward a quorum.
-func (s *storeState) isHealthy() bool { return s.isLive && s.isReportCurrent && s.Name != "" }
+func (s *storeState) isHealthy() bool {
+	return s.isLive && s.isReportCurrent && s.Name != "" && !s.report.IsRecovering
+}
 
 // countUnconfirmedRanges returns the number of ranges on which the report of a live store and the
 // directory disagree. A surplus counts too, because it could offset a missing replica.

@@ -176,7 +176,7 @@ func (s *scheduler) classifyStores() {
 
 // canReceive reports whether a repair may add a replica to the store.
 func (s *storeState) canReceive() bool {
-	return s.isLive && s.Name != "" && !s.needsReplacement && !s.isFull
+	return s.isLive && s.Name != "" && !s.needsReplacement && !s.isFull && !s.report.IsUntrusted
 }
 
 // isPreferred reports whether a move that is not a repair may add a replica to the store.

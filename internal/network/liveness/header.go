@@ -23,12 +23,11 @@ type header struct {
 	store       protocol.StoreID
 	incarnation uint64
 	// counter is the sender's sync counter.
-	counter  uint64
-	wallTime uint64
-	// echoedIncarnation is the recipient's incarnation as the sender last saw it, and
-	// witnessedCounter the highest sync counter that the sender has seen from that store.
-	echoedIncarnation uint64
-	witnessedCounter  uint64
+	counter uint64
+	// challenge is Peer.challenge of the sender, and echoedChallenge the recipient's as the sender last saw it.
+	challenge, echoedChallenge uint64
+	// witnessedCounter is the highest sync counter that the sender has seen from the recipient's store.
+	witnessedCounter uint64
 	// isReceiving is set if the sender has recently received a frame from the recipient.
 	isReceiving bool
 	// isWatching asks the recipient for heartbeats.
@@ -38,7 +37,7 @@ type header struct {
 
 func (h *header) appendTo(buffer []byte) []byte {
 	for _, value := range [...]uint64{
-		uint64(h.store), h.incarnation, h.counter, h.wallTime, h.echoedIncarnation, h.witnessedCounter,
+		uint64(h.store), h.incarnation, h.counter, h.challenge, h.echoedChallenge, h.witnessedCounter,
 	} {
 		buffer = codec.AppendUint64(buffer, value)
 	}
@@ -47,14 +46,14 @@ func (h *header) appendTo(buffer []byte) []byte {
 
 func readHeader(reader *codec.Reader) header {
 	return header{
-		store:             protocol.StoreID(reader.ReadUint64()),
-		incarnation:       reader.ReadUint64(),
-		counter:           reader.ReadUint64(),
-		wallTime:          reader.ReadUint64(),
-		echoedIncarnation: reader.ReadUint64(),
-		witnessedCounter:  reader.ReadUint64(),
-		isReceiving:       reader.ReadBool(),
-		isWatching:        reader.ReadBool(),
-		pace:              pace(reader.ReadUint8()),
+		store:            protocol.StoreID(reader.ReadUint64()),
+		incarnation:      reader.ReadUint64(),
+		counter:          reader.ReadUint64(),
+		challenge:        reader.ReadUint64(),
+		echoedChallenge:  reader.ReadUint64(),
+		witnessedCounter: reader.ReadUint64(),
+		isReceiving:      reader.ReadBool(),
+		isWatching:       reader.ReadBool(),
+		pace:             pace(reader.ReadUint8()),
 	}
 }

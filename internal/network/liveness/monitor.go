@@ -3,14 +3,16 @@
 package liveness
 
 import (
+	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
+
+var errAbandoned = errors.New("an operator has accepted the loss of this store")
 
 // Peer is what a store knows of the node at one address.
 type Peer struct {
@@ -18,8 +20,10 @@ type Peer struct {
 	// Store is the ID in the peer's latest frame, or zero before the first.
 	Store protocol.StoreID
 
-	last            header
-	clockOffset     time.Duration
+	last header
+	// challenge must be echoed by every accepted frame. It changes with the peer's incarnation, so
+	// once a frame of a restarted peer is accepted, no delayed frame of its predecessor is.
+	challenge       uint64
 	watchCount      int
 	silentTickCount int
 	hasSent         bool
@@ -29,11 +33,6 @@ type Peer struct {
 // IsUp reports whether frames currently pass in both directions and the peer has confirmed that
 // the local store is not an old copy. Raft messages are exchanged only with such a peer.
 func (p *Peer) IsUp() bool { return p.isUp }
-
-// GetWallTime estimates the peer's clock at the local monotonic time now.
-func (p *Peer) GetWallTime(now time.Duration) time.Time {
-	return time.Unix(0, int64(now+p.clockOffset))
-}
 
 func (p *Peer) isReceiving() bool { return p.silentTickCount < protocol.SilentHeartbeatLimit }
 
@@ -52,12 +51,17 @@ type Options struct {
 	// Counter is the sync counter that the store recovered from its disk.
 	Counter   uint64
 	Witnesses *Witnesses
+	// MayBeForeign is set for a store that could belong to another cluster. Until the WitnessGroup has
+	// recognized it, it sends nothing that another store would record.
+	MayBeForeign bool
 	// SendHeartbeat must cause a frame to be sent to peer soon.
 	SendHeartbeat func(peer *Peer)
 	// OnChange is called when peer.IsUp has changed. A restart appears as down and then up.
 	OnChange func(peer *Peer)
 	// OnRollback is called when a peer proves that the local disk went back. It does not return.
 	OnRollback func(error)
+	// OnAbandon is called after an operator has given up another store.
+	OnAbandon func(store protocol.StoreID)
 }
 
 // Monitor tracks the peers of one store through a header on every frame.
@@ -66,11 +70,13 @@ type Options struct {
 // Until a peer has answered the current incarnation, it is only told the recovered value. An answer
 // that reports a higher one therefore proves that the disk has lost writes.
 type Monitor struct {
-	options     Options
-	incarnation uint64
-	counter     uint64
-	byAddress   map[string]*Peer
-	peers       []*Peer
+	options        Options
+	incarnation    uint64
+	counter        uint64
+	challengeCount uint64
+	mayBeForeign   bool
+	byAddress      map[string]*Peer
+	peers          []*Peer
 	// hasAnswered holds the stores that have answered this incarnation.
 	hasAnswered map[protocol.StoreID]bool
 	isActive    bool
@@ -81,11 +87,12 @@ type Monitor struct {
 // NewMonitor returns a Monitor with no peers.
 func NewMonitor(options Options) *Monitor {
 	return &Monitor{
-		options:     options,
-		incarnation: options.Loop.GetRandom().Uint64() | 1,
-		counter:     options.Counter,
-		byAddress:   make(map[string]*Peer),
-		hasAnswered: make(map[protocol.StoreID]bool),
+		options:      options,
+		incarnation:  options.Loop.GetRandom().Uint64() | 1,
+		counter:      options.Counter,
+		mayBeForeign: options.MayBeForeign,
+		byAddress:    make(map[string]*Peer),
+		hasAnswered:  make(map[protocol.StoreID]bool),
 	}
 }
 
@@ -132,26 +139,56 @@ func (m *Monitor) Watch(address string) *Peer {
 // Unwatch undoes one Watch.
 func (m *Monitor) Unwatch(peer *Peer) { peer.watchCount-- }
 
-// HaveAllAnswered reports whether every watched peer has answered this incarnation.
-func (m *Monitor) HaveAllAnswered() bool {
-	return !slices.ContainsFunc(m.peers, func(peer *Peer) bool { return peer.watchCount > 0 && !m.hasAnswered[peer.Store] })
+// AreAllPeersUp reports whether every watched peer is up.
+func (m *Monitor) AreAllPeersUp() bool {
+	return !slices.ContainsFunc(m.peers, func(peer *Peer) bool { return peer.watchCount > 0 && !peer.isUp })
+}
+
+// GetIncarnation returns the random number that identifies this run of the store.
+func (m *Monitor) GetIncarnation() uint64 { return m.incarnation }
+
+// IsAbandoned reports whether an operator has given up store.
+func (m *Monitor) IsAbandoned(store protocol.StoreID) bool {
+	return slices.Contains(m.options.Witnesses.abandoned, store)
+}
+
+// AbandonStores excludes stores forever: they are never up again, and retire when they learn of it.
+// The next log batch makes that durable, so it precedes every vote that depends on it.
+func (m *Monitor) AbandonStores(stores []protocol.StoreID) {
+	for _, store := range stores {
+		if store == m.options.Store {
+			m.options.OnRollback(errAbandoned)
+		}
+		if m.IsAbandoned(store) {
+			continue
+		}
+		m.options.Witnesses.raiseCounter(store, abandonedCounter)
+		for _, peer := range m.peers {
+			if peer.Store == store {
+				m.setUp(peer, false)
+			}
+		}
+		m.options.OnAbandon(store)
+	}
 }
 
 // AppendHeader appends the header of a frame that is about to be sent to peer.
 func (m *Monitor) AppendHeader(buffer []byte, peer *Peer) []byte {
 	peer.hasSent = true
 	outgoing := header{
-		store:             m.options.Store,
-		incarnation:       m.incarnation,
-		counter:           m.options.Counter,
-		wallTime:          uint64(m.options.Loop.GetWallTime().UnixNano()),
-		echoedIncarnation: peer.last.incarnation,
-		witnessedCounter:  m.options.Witnesses.counters[peer.Store],
-		isReceiving:       peer.isReceiving(),
-		isWatching:        peer.watchCount > 0,
-		pace:              m.getPace(peer),
+		store:            m.options.Store,
+		incarnation:      m.incarnation,
+		counter:          m.options.Counter,
+		challenge:        peer.challenge,
+		echoedChallenge:  peer.last.challenge,
+		witnessedCounter: m.options.Witnesses.counters[peer.Store],
+		isReceiving:      peer.isReceiving(),
+		isWatching:       peer.watchCount > 0,
+		pace:             m.getPace(peer),
 	}
-	if m.hasAnswered[peer.Store] {
+	if m.mayBeForeign {
+		outgoing.counter = 0
+	} else if m.hasAnswered[peer.Store] {
 		outgoing.counter = m.counter
 	}
 	return outgoing.appendTo(buffer)
@@ -166,16 +203,17 @@ func (m *Monitor) ReadHeader(address string, reader *codec.Reader) *Peer {
 	}
 	peer := m.getPeer(address)
 	hasRestarted := incoming.incarnation != peer.last.incarnation
-	if hasRestarted {
+	if hasRestarted && peer.last.incarnation != 0 {
+		peer.challenge = m.newChallenge()
 		m.setUp(peer, false)
 	}
-	isAnswer := incoming.echoedIncarnation == m.incarnation
-	if hasRestarted || !isAnswer || !peer.isReceiving() || incoming.pace > peer.last.pace {
+	isAnswer := incoming.echoedChallenge == peer.challenge
+	if incoming.challenge != peer.last.challenge || !isAnswer || !peer.isReceiving() || incoming.pace > peer.last.pace {
 		m.options.SendHeartbeat(peer)
 	}
 	peer.Store, peer.last, peer.silentTickCount = incoming.store, incoming, 0
-	peer.clockOffset = time.Duration(incoming.wallTime) - m.options.Loop.Now()
-	if !isAnswer {
+	// An abandoned store may know that the local one is old, but the operator has accepted that.
+	if !isAnswer || m.IsAbandoned(peer.Store) {
 		return nil
 	}
 	m.recordAnswer(address, peer.Store, incoming.witnessedCounter)
@@ -188,11 +226,14 @@ func (m *Monitor) ReadHeader(address string, reader *codec.Reader) *Peer {
 
 // recordAnswer checks the first answer of store to this incarnation.
 func (m *Monitor) recordAnswer(address string, store protocol.StoreID, witnessedCounter uint64) {
+	if witnessedCounter == abandonedCounter {
+		m.options.OnRollback(errAbandoned)
+	}
 	if m.hasAnswered[store] {
 		return
 	}
 	if witnessedCounter > m.options.Counter {
-		m.options.OnRollback(fmt.Errorf("peer %s has seen sync counter %d, but the disk holds %d",
+		m.options.OnRollback(fmt.Errorf("witness %s has seen sync counter %d, but the disk holds %d",
 			address, witnessedCounter, m.options.Counter))
 	}
 	m.hasAnswered[store] = true
@@ -238,11 +279,16 @@ func (m *Monitor) Tick(tick int) {
 func (m *Monitor) getPeer(address string) *Peer {
 	peer := m.byAddress[address]
 	if peer == nil {
-		peer = &Peer{Address: address, silentTickCount: protocol.SilentHeartbeatLimit}
+		peer = &Peer{Address: address, challenge: m.newChallenge(), silentTickCount: protocol.SilentHeartbeatLimit}
 		m.byAddress[address] = peer
 		m.peers = append(m.peers, peer)
 	}
 	return peer
+}
+
+func (m *Monitor) newChallenge() uint64 {
+	m.challengeCount++
+	return m.incarnation + m.challengeCount
 }
 
 func (m *Monitor) setUp(peer *Peer, isUp bool) {

@@ -1,81 +1,67 @@
 package liveness
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/transport"
 )
 
-// Heartbeat intervals between two reports.
+// Heartbeat intervals between two reports, and after which the status in one is outdated.
 const (
 	reportTickCount        = 20
 	joiningReportTickCount = 4
+	statusTickCount        = 3 * reportTickCount
 )
 
 // WitnessGroup lets the hosts of one range witness the sync counter of every store, also of those
 // that share no range with them. It works without Raft, so a whole-cluster restart cannot deadlock.
+// For the same reason it carries the status of each store to the hosts, and abandoned stores to all.
 //
-// A store sends the hosts a report every second. A report is answered only until the answer has
-// arrived, or if its descriptor of the range is outdated. Both carry that descriptor, so it is not
-// persisted: a restarted store learns it from the seeds or from its peers.
+// A store sends a report every second to the hosts, and to the gateways that have used it since the
+// last one. A report is answered only until the answer has arrived, or if its descriptor of the range
+// or its abandoned stores are outdated. Both carry that descriptor, so it is not persisted: a
+// restarted store learns it from the seeds or from its peers.
 type WitnessGroup struct {
-	monitor *Monitor
-	seeds   []string
-	send    func(address string, frame []byte)
+	monitor   *Monitor
+	seeds     []string
+	send      func(address string, frame []byte)
+	getStatus func() StoreStatus
 	// descriptor is the newest known, or nil.
 	descriptor *protocol.Descriptor
-	// answeredStores holds the store that last answered this incarnation from each address.
+	// answeredStores holds the witness that last answered this incarnation from each address.
 	answeredStores map[string]protocol.StoreID
+	// isKnown is set once a store of the cluster has answered with a counter of the local one.
+	isKnown bool
+	// gateways holds the peer names that get the next report.
+	gateways map[string]bool
+	// statuses holds the latest report from each address.
+	statuses map[string]reportedStatus
 	// reportTick is the tick of the latest report, or zero.
-	reportTick int
+	tick, reportTick int
 }
 
-// witnessMessage is the body of a protocol.FrameWitness.
-type witnessMessage struct {
-	isAnswer bool
-	sender   protocol.StoreID
-	// recipient is the only store that may record the counter of a report. It is zero until that store
-	// has answered, so that its first answer cannot include a counter of this incarnation.
-	recipient protocol.StoreID
-	// incarnation and counter are those of the reporting store. An answer has the highest counter seen.
-	incarnation, counter uint64
-	descriptor           *protocol.Descriptor
-}
-
-func (w *witnessMessage) encodeFrame() []byte {
-	frame := codec.AppendBool([]byte{protocol.FrameWitness}, w.isAnswer)
-	for _, value := range [...]uint64{uint64(w.sender), uint64(w.recipient), w.incarnation, w.counter} {
-		frame = codec.AppendUint64(frame, value)
-	}
-	if w.descriptor != nil {
-		frame = w.descriptor.AppendTo(frame)
-	}
-	return frame
-}
-
-func readWitnessMessage(reader *codec.Reader) witnessMessage {
-	message := witnessMessage{
-		isAnswer:    reader.ReadBool(),
-		sender:      protocol.StoreID(reader.ReadUint64()),
-		recipient:   protocol.StoreID(reader.ReadUint64()),
-		incarnation: reader.ReadUint64(),
-		counter:     reader.ReadUint64(),
-	}
-	if reader.Len() > 0 {
-		message.descriptor = protocol.ReadDescriptor(reader)
-	}
-	return message
+type reportedStatus struct {
+	StoreStatus
+	store       protocol.StoreID
+	incarnation uint64
+	tick        int
 }
 
 // NewWitnessGroup returns a group whose hosts are not known yet.
-func NewWitnessGroup(monitor *Monitor, seeds []string, send func(address string, frame []byte)) *WitnessGroup {
-	return &WitnessGroup{monitor: monitor, seeds: seeds, send: send, answeredStores: make(map[string]protocol.StoreID)}
+func NewWitnessGroup(monitor *Monitor, seeds []string, send func(address string, frame []byte), getStatus func() StoreStatus) *WitnessGroup {
+	return &WitnessGroup{
+		monitor: monitor, seeds: seeds, send: send, getStatus: getStatus,
+		answeredStores: make(map[string]protocol.StoreID), gateways: make(map[string]bool), statuses: make(map[string]reportedStatus),
+	}
 }
 
 // ObserveDescriptor adopts descriptor, which may be nil, if it is newer than the known one.
 func (g *WitnessGroup) ObserveDescriptor(descriptor *protocol.Descriptor) {
-	if isNewer(descriptor, g.descriptor) {
+	// A foreign store must not replace the descriptor of the hosts that answer with its own.
+	if isNewer(descriptor, g.descriptor) && (!g.monitor.mayBeForeign || !g.HasQuorumAnswered()) {
 		g.descriptor = descriptor
 	}
 }
@@ -84,28 +70,94 @@ func isNewer(descriptor, other *protocol.Descriptor) bool {
 	return descriptor != nil && (other == nil || descriptor.Generation > other.Generation)
 }
 
+// ObserveGateway records a frame from the gateway peer. A new one is asked for its counter at once.
+func (g *WitnessGroup) ObserveGateway(peer string) {
+	if !g.gateways[peer] {
+		if g.gateways[peer] = true; g.answeredStores[peer] == 0 {
+			g.sendReport(peer, witnessMessage{})
+		}
+	}
+}
+
+// HandleDisconnect forgets peer if it is a gateway, whose next connection has another name.
+func (g *WitnessGroup) HandleDisconnect(peer string) {
+	if !transport.IsNode(peer) {
+		delete(g.gateways, peer)
+		delete(g.answeredStores, peer)
+	}
+}
+
 // HasQuorumAnswered reports whether the hosts that have answered this incarnation form a quorum.
 // The local store counts if it is a host.
 func (g *WitnessGroup) HasQuorumAnswered() bool {
-	return g.descriptor != nil && g.descriptor.HasQuorum(func(host protocol.Replica) bool {
-		return host.Store == g.monitor.options.Store || g.monitor.hasAnswered[host.Store]
-	})
+	return g.descriptor != nil && g.descriptor.HasQuorum(g.hasAnswered)
+}
+
+func (g *WitnessGroup) hasAnswered(host protocol.Replica) bool {
+	return host.Store == g.monitor.options.Store || g.monitor.hasAnswered[host.Store]
+}
+
+// MayBeForeign is Options.MayBeForeign until a quorum has answered and the cluster has shown that it
+// knows the local store's random ID: as a host, or as a store whose counter it has seen.
+func (g *WitnessGroup) MayBeForeign() bool { return g.monitor.mayBeForeign }
+
+func (g *WitnessGroup) recognizeStore() {
+	if m := g.monitor; m.mayBeForeign && g.HasQuorumAnswered() {
+		_, isHost := g.descriptor.FindStore(m.options.Store)
+		m.mayBeForeign = !isHost && !g.isKnown
+	}
+}
+
+// ListWaits returns the current reports that have waits, in address order, and the number of those
+// with StoreStatus.HasSharedAnchor.
+func (g *WitnessGroup) ListWaits() (reports []protocol.WaitReport, sharedAnchorCount int) {
+	maps.DeleteFunc(g.statuses, func(_ string, status reportedStatus) bool { return g.tick-status.tick > statusTickCount })
+	for _, address := range slices.Sorted(maps.Keys(g.statuses)) {
+		status := g.statuses[address]
+		if status.HasSharedAnchor {
+			sharedAnchorCount++
+		}
+		if len(status.Waits) > 0 {
+			location := protocol.Location{Store: status.store, Address: address}
+			reports = append(reports, protocol.WaitReport{Location: location, Incarnation: status.incarnation, Waits: status.Waits})
+		}
+	}
+	return reports, sharedAnchorCount
 }
 
 // Tick must be called with Monitor.Tick. isJoining is set during the restart handshake.
 func (g *WitnessGroup) Tick(tick int, isJoining bool) {
+	g.tick = tick
+	g.recognizeStore()
 	if age := tick - g.reportTick; g.reportTick != 0 && age < reportTickCount && (!isJoining || age < joiningReportTickCount) {
 		return
 	}
 	g.reportTick = tick
-	m := g.monitor
+	report := g.newMessage()
+	report.status = g.getStatus()
 	for _, address := range g.listRecipients(isJoining) {
-		report := witnessMessage{
-			sender: m.options.Store, recipient: g.answeredStores[address],
-			incarnation: m.incarnation, counter: m.counter, descriptor: g.descriptor,
-		}
-		g.send(address, report.encodeFrame())
+		g.sendReport(address, report)
 	}
+	for _, peer := range slices.Sorted(maps.Keys(g.gateways)) {
+		g.sendReport(peer, witnessMessage{})
+	}
+	clear(g.gateways)
+}
+
+// newMessage returns what other stores may adopt from the local one.
+func (g *WitnessGroup) newMessage() witnessMessage {
+	if g.monitor.mayBeForeign {
+		return witnessMessage{}
+	}
+	return witnessMessage{abandoned: g.monitor.options.Witnesses.abandoned, descriptor: g.descriptor}
+}
+
+func (g *WitnessGroup) sendReport(address string, report witnessMessage) {
+	m := g.monitor
+	if report.sender, report.incarnation = m.options.Store, m.incarnation; !m.mayBeForeign {
+		report.recipient, report.counter = g.answeredStores[address], m.counter
+	}
+	g.send(address, report.encodeFrame())
 }
 
 func (g *WitnessGroup) listRecipients(isJoining bool) (addresses []string) {
@@ -128,29 +180,52 @@ func (g *WitnessGroup) listRecipients(isJoining bool) (addresses []string) {
 	return slices.Compact(addresses)
 }
 
-// HandleFrame consumes the body of a protocol.FrameWitness from address.
+// HandleFrame consumes the body of a protocol.FrameWitness from address. Of a gateway it takes only
+// the counter of an answer.
 func (g *WitnessGroup) HandleFrame(address string, reader *codec.Reader) {
 	m, incoming := g.monitor, readWitnessMessage(reader)
 	if reader.Finish() != nil {
 		return
 	}
-	g.ObserveDescriptor(incoming.descriptor)
-	if incoming.isAnswer {
-		if incoming.incarnation == m.incarnation {
-			m.recordAnswer(address, incoming.sender, incoming.counter)
-			g.answeredStores[address] = incoming.sender
-		}
+	if incoming.isAnswer && incoming.incarnation == m.incarnation && !m.IsAbandoned(incoming.sender) {
+		m.recordAnswer(address, incoming.sender, incoming.counter)
+		g.answeredStores[address] = incoming.sender
+	}
+	if !transport.IsNode(address) {
 		return
 	}
-	isRecipient := incoming.recipient == m.options.Store
-	if isRecipient && incoming.sender != m.options.Store {
-		m.options.Witnesses.raiseCounter(incoming.sender, incoming.counter)
+	if !m.IsAbandoned(incoming.sender) {
+		g.adoptMessage(&incoming)
 	}
-	if !isRecipient || isNewer(g.descriptor, incoming.descriptor) {
-		answer := witnessMessage{
-			isAnswer: true, sender: m.options.Store, incarnation: incoming.incarnation,
-			counter: m.options.Witnesses.counters[incoming.sender], descriptor: g.descriptor,
+	if !incoming.isAnswer {
+		g.handleReport(address, &incoming)
+	}
+}
+
+func (g *WitnessGroup) adoptMessage(incoming *witnessMessage) {
+	g.monitor.AbandonStores(incoming.abandoned)
+	g.ObserveDescriptor(incoming.descriptor)
+	if g.monitor.mayBeForeign && incoming.descriptor != nil {
+		g.isKnown = g.isKnown || incoming.isAnswer && incoming.counter > 0
+		// The generations of two clusters are not comparable.
+		if !g.HasQuorumAnswered() && incoming.descriptor.HasQuorum(g.hasAnswered) {
+			g.descriptor = incoming.descriptor
 		}
+	}
+	g.recognizeStore()
+}
+
+func (g *WitnessGroup) handleReport(address string, report *witnessMessage) {
+	m := g.monitor
+	g.statuses[address] = reportedStatus{report.status, report.sender, report.incarnation, g.tick}
+	isRecipient := report.recipient == m.options.Store
+	if isRecipient && report.sender != m.options.Store {
+		m.options.Witnesses.raiseCounter(report.sender, report.counter)
+	}
+	answer := g.newMessage()
+	if !isRecipient || isNewer(answer.descriptor, report.descriptor) || len(answer.abandoned) > len(report.abandoned) {
+		answer.isAnswer, answer.sender = true, m.options.Store
+		answer.incarnation, answer.counter = report.incarnation, m.options.Witnesses.counters[report.sender]
 		g.send(address, answer.encodeFrame())
 	}
 }

@@ -2,28 +2,41 @@ package liveness
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
+// abandonedCounter marks a store that an operator has given up. Every copy of that store is below it.
+const abandonedCounter = math.MaxUint64
+
 // Witnesses holds the highest sync counter seen from each other store. The store persists it.
 type Witnesses struct {
 	counters map[protocol.StoreID]uint64
 	changed  []protocol.StoreID
+	// abandoned lists the stores with abandonedCounter.
+	abandoned []protocol.StoreID
 }
 
 // NewWitnesses returns an empty table.
 func NewWitnesses() *Witnesses { return &Witnesses{counters: make(map[protocol.StoreID]uint64)} }
 
 func (w *Witnesses) raiseCounter(store protocol.StoreID, counter uint64) {
-	if counter > w.counters[store] {
-		w.counters[store] = counter
-		if !slices.Contains(w.changed, store) {
-			w.changed = append(w.changed, store)
-		}
+	if w.mergeCounter(store, counter) && !slices.Contains(w.changed, store) {
+		w.changed = append(w.changed, store)
 	}
+}
+
+func (w *Witnesses) mergeCounter(store protocol.StoreID, counter uint64) (hasRisen bool) {
+	if counter <= w.counters[store] {
+		return false
+	}
+	if w.counters[store] = counter; counter == abandonedCounter {
+		w.abandoned = append(w.abandoned, store)
+	}
+	return true
 }
 
 // HasChanges reports whether AppendChanges has counters to write.
@@ -45,7 +58,6 @@ func (w *Witnesses) AppendChanges(buffer []byte) []byte {
 // ReadChanges replays the output of AppendChanges.
 func (w *Witnesses) ReadChanges(reader *codec.Reader) {
 	for range reader.ReadCount() {
-		store := protocol.StoreID(reader.ReadUint64())
-		w.counters[store] = max(w.counters[store], reader.ReadUvarint())
+		w.mergeCounter(protocol.StoreID(reader.ReadUint64()), reader.ReadUvarint())
 	}
 }

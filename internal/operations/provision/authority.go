@@ -32,12 +32,15 @@ type keyPair struct {
 }
 
 // createAuthority gives each CA another subject, because two are trusted during a rotation.
-func createAuthority(authority Authority) (*keyPair, error) {
+// All CAs of one cluster have its ID.
+func createAuthority(authority Authority, cluster config.ClusterID) (*keyPair, error) {
 	return signCertificate(nil, authorityValidity, &x509.Certificate{
-		Subject:  pkix.Name{CommonName: fmt.Sprintf("Kalden %s CA %.8s", authority, rand.Text())},
+		Subject:  pkix.Name{CommonName: fmt.Sprintf("Kalden %s CA %.8s", authority, rand.Text()), SerialNumber: string(cluster)},
 		KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	})
 }
+
+func newClusterID() config.ClusterID { return config.ClusterID(rand.Text()) }
 
 func loadKeyPair(path string) (*keyPair, error) {
 	pair, err := tls.LoadX509KeyPair(path, path)

@@ -17,6 +17,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -75,7 +76,8 @@ func (l Layout) CreateWithContent(topology Topology, content Content) error {
 		if err := directory.createNode(member); err != nil {
 			return err
 		}
-		return content.WriteStore(GetDataDirectory(l.GetNodeDirectory(member.Name)), manifests[index])
+		path, owner := GetDataDirectory(l.GetNodeDirectory(member.Name)), provenance.Owner{Cluster: string(directory.getClusterID()), Address: member.Address}
+		return errors.Join(provenance.WriteOwner(vfs.Default, path, owner), content.WriteStore(path, manifests[index]))
 	})
 	if err != nil {
 		return err
@@ -121,8 +123,9 @@ func (d *Directory) createOperatorFiles() (err error) {
 		return err
 	}
 	d.authorities = map[Authority]*keyPair{}
+	cluster := newClusterID()
 	for _, authority := range []Authority{ClusterAuthority, APIAuthority} {
-		if d.authorities[authority], err = createAuthority(authority); err == nil {
+		if d.authorities[authority], err = createAuthority(authority, cluster); err == nil {
 			err = d.authorities[authority].writeSecret(d.getAuthorityFile(authority, signingSuffix))
 		}
 		if err != nil {

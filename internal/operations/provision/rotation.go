@@ -45,6 +45,10 @@ func (d *Directory) hasAuthorityFile(authority Authority, suffix string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+func (d *Directory) getClusterID() config.ClusterID {
+	return config.GetClusterID(d.authorities[ClusterAuthority].certificate)
+}
+
 // TrustNextAuthority creates the successor of authority and makes every directory trust both. It returns
 // the files that changed.
 func (d *Directory) TrustNextAuthority(authority Authority) ([]string, error) {
@@ -52,7 +56,7 @@ func (d *Directory) TrustNextAuthority(authority Authority) ([]string, error) {
 		return nil, fmt.Errorf("the rotation of the %s CA is not finished: its last step is drop", authority)
 	}
 	if !d.hasAuthorityFile(authority, nextSuffix) {
-		next, err := createAuthority(authority)
+		next, err := createAuthority(authority, d.getClusterID())
 		if err == nil {
 			err = next.writeSecret(d.getAuthorityFile(authority, nextSuffix))
 		}

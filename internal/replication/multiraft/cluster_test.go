@@ -12,10 +12,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/router"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/replication/provenance/provenancetest"
 	"github.com/kalden/kalden/internal/replication/storage"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
@@ -138,6 +140,7 @@ func (c *testCluster) startNode(node *testNode) {
 	store, err := multiraft.Open(multiraft.Options{
 		Loop: concurrentLoop{node.process, &c.parallelCallCount}, Network: node.process, FS: node.fs, Directory: "/data", Logger: logger,
 		Fail: node.process.Fail, IsDeterministic: true,
+		Provenance: provenancetest.NewOptions(node.address),
 		OpenStateMachine: func(host multiraft.Host, _ []byte) multiraft.StateMachine {
 			if c.hasWaitingReads {
 				return waitingKeySet{keySet{host}, map[string]multiraft.ReadTicket{}}
@@ -149,6 +152,8 @@ func (c *testCluster) startNode(node *testNode) {
 	require.NoError(c.t, err)
 	node.store, node.process.Handler = store, store
 	store.Start()
+	// There is no placement that could list a range which the store lacks.
+	eventloop.Repeat(node.process, 10*time.Millisecond, func() { store.ConfirmRanges(nil) })
 }
 
 // crashNode kills node and drops a random part of its unsynced writes.

@@ -138,6 +138,11 @@ func (d dataDirectory) markRetired(cause error) error {
 	return d.writeFile([]byte(cause.Error()+"\n"), storeName, retiredMarkerName)
 }
 
+func (d dataDirectory) hasStore() bool {
+	_, err := d.fs.Stat(d.getPath(storeName))
+	return !errors.Is(err, os.ErrNotExist)
+}
+
 func (d dataDirectory) isRetired() bool {
 	_, err := d.fs.Stat(d.getPath(storeName, retiredMarkerName))
 	return err == nil

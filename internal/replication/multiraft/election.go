@@ -176,7 +176,7 @@ func (e *election) scheduleCampaign(delay time.Duration) {
 // no timer when another voter has raised the term, and that voter is likely to win first.
 func (e *election) ensureCampaignTimer() {
 	r := e.replica
-	if e.leaderID == 0 && !e.hasCampaignTimer && r.store.handshake.hasJoined && !r.isSuspended {
+	if e.leaderID == 0 && !e.hasCampaignTimer && !r.isPassive && !r.isSuspended {
 		r.runOnLoop(e.postponeCampaign)
 	}
 }
@@ -184,7 +184,9 @@ func (e *election) ensureCampaignTimer() {
 func (e *election) startElection() {
 	r := e.replica
 	switch {
-	case r.membership.getRole() == protocol.RoleLearner || r.log.isBelowFloor():
+	case r.isPassive:
+		return
+	case r.membership.getRole() == protocol.RoleLearner || r.isBelowFloor():
 		// Such a replica cannot campaign, but must still find the leader or learn of its removal.
 		for _, m := range r.membership.members {
 			r.sendMessage(m, messageCheckLeader, nil)

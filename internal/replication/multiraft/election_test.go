@@ -32,6 +32,7 @@ func TestCandidateLeadsOnlyAfterItsTermIsDurable(t *testing.T) {
 func startClusterWithSkippedSplit(t *testing.T) (*testCluster, [][]byte) {
 	c := startCluster(t, 2, 3)
 	c.writeKeys(1)
+	c.waitUntilRecovered()
 	c.crashNode(c.nodes[2], true)
 	c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: append(keyspace.TableRequest.GetStartKey(), '8')})
 	keys := c.writeKeys(1000)

@@ -52,11 +52,21 @@ func (s *Store) clearFloor(log *rangeLog) {
 	s.scheduler.triggerStep()
 }
 
-// refusesCandidate reports whether message asks for a vote or pre-vote for a log that is below the floor.
-func (l *rangeLog) refusesCandidate(message *raftpb.Message) bool {
+// refusesCandidate reports whether message asks for a vote or pre-vote for a log that is below a floor.
+func (r *replica) refusesCandidate(message *raftpb.Message) bool {
 	isRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
-	return isRequest && position{message.GetIndex(), message.GetLogTerm()}.isBefore(l.durableFloor)
+	return isRequest && position{message.GetIndex(), message.GetLogTerm()}.isBefore(r.getFloor())
 }
+
+// getFloor returns the higher of the durable floor and that of the replica's recovery.
+func (r *replica) getFloor() position {
+	if r.recovery != nil && r.log.durableFloor.isBefore(r.recovery.target) {
+		return r.recovery.target
+	}
+	return r.log.durableFloor
+}
+
+func (r *replica) isBelowFloor() bool { return r.log.getLastPosition().isBefore(r.getFloor()) }
 
 // CountReplicasBelowFloor returns the number of replicas that have yet to regain lost entries.
 func (s *Store) CountReplicasBelowFloor() (replicaCount int) {

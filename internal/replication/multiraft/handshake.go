@@ -1,46 +1,175 @@
 package multiraft
 
-import "github.com/kalden/kalden/internal/network/liveness"
+import (
+	"fmt"
+	"time"
 
-// joinTickCount bounds the wait for all peers to answer after a restart.
-const joinTickCount = 20
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/network/liveness"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/provenance"
+)
 
-// handshake keeps a restarted store out of Raft until its witnesses have answered.
+const (
+	// joinWarningTickCount is the wait for witnesses that is logged.
+	joinWarningTickCount = 40
+	// foreignTickCount is how long a quorum of witnesses may fail to recognize a store.
+	foreignTickCount = 100
+	// anchorDelay, before scaling, is how long the anchor trails the log.
+	anchorDelay = 100 * time.Millisecond
+)
+
+// handshake keeps a restarted store out of Raft until its witnesses have answered, and maintains its anchor.
+//
+// The store joins in three steps, whose order matters:
+//
+//  1. A quorum of witnesses answers. A batch before that could raise the counter of an old copy above theirs.
+//  2. One batch raises the counter, so that every earlier copy is old, however short this run is.
+//  3. The anchor records that counter. Were it first, a crash would leave an intact store below its anchor.
+//
+// An anchor or a witness can only prove a store old. A store is trusted if nothing suggests a copy,
+// and only then may its replicas stop waiting for an absent voter: see recovery.
 type handshake struct {
 	store        *Store
 	witnessGroup *liveness.WitnessGroup
-	hasJoined    bool
+	// anchor belongs to a job while isWritingAnchor is set.
+	anchor              *provenance.Anchor
+	scheduleAnchorWrite func()
+	isWritingAnchor     bool
+	anchoredCounter     uint64
+	// isNew is set if this process drew the store's ID, so that no older copy can exist.
+	isNew bool
+	// canWrite is set by step 1, and hasJoined by step 3.
+	canWrite, hasJoined bool
+	// An untrusted store gets isConfirmed from ConfirmRanges, hasCaughtUp from the next sync of its
+	// log, and isTrusted from that of its anchor.
+	isConfirmed, hasCaughtUp, isTrusted bool
+	unrecognizedTickCount               int
+}
+
+// checkStore decides, after the log has been replayed, whether the store is trusted.
+func (h *handshake) checkStore() error {
+	s := h.store
+	reason, err := h.anchor.CheckStore(s.id, s.logWriter.counter)
+	if h.isTrusted = reason == "" || h.isNew; !h.isTrusted {
+		s.options.Logger.Info("store is untrusted, so its ranges wait for all their voters", "reason", reason)
+	}
+	h.isConfirmed, h.hasCaughtUp = h.isTrusted, h.isTrusted
+	return err
+}
+
+// checkAddress refuses a store without an owner file whose descriptors show it to be another node's.
+func (h *handshake) checkAddress() error {
+	s, expected := h.store, h.store.options.Provenance.Owner.Address
+	if h.anchor.HasOwner() || len(s.recovered) == 0 {
+		return nil
+	}
+	if self, _ := s.recovered[0].descriptor.FindStore(s.id); self.Address != expected {
+		return fmt.Errorf("%w: it belongs to another node: its replicas have address=%q, expected address=%q", provenance.ErrForeignDirectory, self.Address, expected)
+	}
+	return nil
+}
+
+// mayBeForeign reports whether only the witnesses can tell that the store belongs to this cluster.
+func (h *handshake) mayBeForeign() bool {
+	return !h.anchor.HasOwner() && h.store.logWriter.counter > 0 && h.store.options.WitnessKey != nil
+}
+
+func (h *handshake) startHandshake() {
+	s := h.store
+	h.scheduleAnchorWrite = eventloop.NewDelayedTrigger(s.options.Loop, s.options.Timing.Apply(anchorDelay), h.writeAnchor)
+	h.witnessGroup = liveness.NewWitnessGroup(s.monitor, s.options.Seeds, s.options.Network.Send, func() liveness.StoreStatus {
+		return liveness.StoreStatus{Waits: s.listWaits(), HasSharedAnchor: s.options.HasSharedAnchor}
+	})
+	h.tickHandshake()
+}
+
+func (h *handshake) tickHandshake() {
+	if h.store.options.WitnessKey != nil {
+		h.tickWitnessGroup()
+	}
+	h.joinIfConfirmed()
 }
 
 func (h *handshake) tickWitnessGroup() {
 	s := h.store
-	if s.options.WitnessKey == nil {
-		return
-	}
 	if r := s.byStartKey.findReplica(s.options.WitnessKey); r != nil {
 		h.witnessGroup.ObserveDescriptor(r.descriptor)
 	}
-	h.witnessGroup.Tick(s.tickCount, !h.hasJoined)
-	if !h.hasJoined && s.tickCount == 2*joinTickCount {
-		s.options.Logger.Warn("store has not joined: neither all its peers nor a majority of the oracle's hosts have answered")
+	h.witnessGroup.Tick(s.tickCount, !h.canWrite)
+	if !h.canWrite && s.tickCount == joinWarningTickCount {
+		s.options.Logger.Warn("store has not joined: a majority of the oracle's hosts has not confirmed it")
+	}
+	if h.witnessGroup.MayBeForeign() && h.witnessGroup.HasQuorumAnswered() {
+		if h.unrecognizedTickCount++; h.unrecognizedTickCount == foreignTickCount {
+			s.options.Fail(fmt.Errorf("%w: it belongs to another cluster: no node of this one knows store=%d", provenance.ErrForeignDirectory, s.id))
+		}
 	}
 }
 
-// joinIfConfirmed lets the replicas take part in Raft once no peer can still report that the disk
-// went back. After the timeout, the answers of a quorum of the witness group suffice, and a peer
-// that has not answered stays excluded until it does.
 func (h *handshake) joinIfConfirmed() {
 	s := h.store
-	if h.hasJoined {
+	if h.canWrite {
 		return
 	}
-	isQuorumSufficient := s.tickCount >= joinTickCount && (s.options.WitnessKey == nil || h.witnessGroup.HasQuorumAnswered())
-	if !isQuorumSufficient && !s.monitor.HaveAllAnswered() {
+	h.canWrite = h.isNew || s.options.WitnessKey == nil || h.witnessGroup.HasQuorumAnswered() && !h.witnessGroup.MayBeForeign()
+	if h.canWrite {
+		h.syncBatch(h.writeAnchor)
+	}
+}
+
+// syncBatch calls done after a batch that raises the sync counter, also if it has no records.
+func (h *handshake) syncBatch(done func()) {
+	batch := h.store.logWriter.open
+	batch.raisesCounter, batch.callbacks = true, append(batch.callbacks, done)
+	h.store.scheduler.triggerStep()
+}
+
+// writeAnchor brings the anchor up to date in a job, for which only the join waits.
+func (h *handshake) writeAnchor() {
+	s := h.store
+	counter, isTrusted := s.logWriter.counter, h.hasCaughtUp
+	if h.isWritingAnchor || counter == h.anchoredCounter && isTrusted == h.isTrusted {
 		return
 	}
-	h.hasJoined = true
-	s.options.Logger.Info("store joined", "store", s.id, "replica_count", len(s.replicas))
-	for _, r := range s.byStartKey.Values() {
-		r.election.scheduleFirstCampaign(0)
+	h.isWritingAnchor = true
+	s.options.Loop.Go(func() { s.checkIO("write anchor", h.anchor.Write(counter, isTrusted)) }, func() {
+		if isTrusted && !h.isTrusted {
+			s.options.Logger.Info("store has caught up, and is trusted")
+		}
+		h.isWritingAnchor, h.anchoredCounter, h.isTrusted = false, counter, isTrusted
+		if !h.hasJoined {
+			h.hasJoined = true
+			s.options.Logger.Info("store joined", "store", s.id, "replica_count", len(s.replicas))
+			s.tickRecoveries()
+		}
+		h.scheduleAnchorWrite()
+	})
+}
+
+// IsTrusted reports whether the store could restart beside a dead node.
+func (s *Store) IsTrusted() bool { return s.handshake.isTrusted }
+
+// IsRecovering reports whether the store is untrusted, or has a replica that has not caught up since it was opened.
+func (s *Store) IsRecovering() bool { return !s.handshake.isTrusted || len(s.recoveries) > 0 }
+
+// NeedsRangeList reports whether only a call of ConfirmRanges is missing for the store to be trusted.
+func (s *Store) NeedsRangeList() bool { return !s.handshake.isConfirmed && len(s.recoveries) == 0 }
+
+// ConfirmRanges takes all ranges that placement lists for the store, and makes the store trusted if
+// they have caught up. Its own replicas would not do: an old copy has forgotten the newer ones.
+func (s *Store) ConfirmRanges(rangeIDs []protocol.RangeID) {
+	for _, rangeID := range rangeIDs {
+		if r := s.replicas[rangeID]; r == nil || !r.isRunning() {
+			return
+		}
+	}
+	if s.NeedsRangeList() && s.handshake.hasJoined {
+		// The entries and votes with which the replicas caught up must be durable first.
+		s.handshake.isConfirmed = true
+		s.handshake.syncBatch(func() {
+			s.handshake.hasCaughtUp = true
+			s.handshake.writeAnchor()
+		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/cpu"
 
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/raftlog"
@@ -40,6 +41,8 @@ type logWriter struct {
 type logBatch struct {
 	sequence uint64
 	parts    [shardCount]logBatchPart
+	// raisesCounter makes the batch count although it may have no records.
+	raisesCounter bool
 	// callbacks run after the sync.
 	callbacks []func()
 	// truncateSegment, if not zero, releases the segments below it after the sync.
@@ -99,12 +102,14 @@ func (w *logWriter) findUnsyncedBatch(log *rangeLog) *logBatch {
 	}
 }
 
-// appendToLog handles a MsgStorageAppend. A new commit index alone is not written.
+// appendToLog handles a MsgStorageAppend. A new commit index alone is written only for placement,
+// whose replicas must know the names of the nodes after a restart, even if no leader is elected.
 func (w *logWriter) appendToLog(r *replica, message *raftpb.Message) {
 	log, entries := r.log, message.GetEntries()
 	mustSync := len(entries) > 0
 	if message.Term != nil {
-		mustSync = mustSync || message.GetTerm() != log.term || message.GetVote() != log.vote
+		mustSync = mustSync || message.GetTerm() != log.term || message.GetVote() != log.vote ||
+			r.isSystem() && keyspace.GetTable(r.descriptor.StartKey) == keyspace.TablePlacement
 		log.term, log.vote, log.commit = message.GetTerm(), message.GetVote(), message.GetCommit()
 	}
 	if mustSync {
@@ -141,14 +146,15 @@ func (w *logWriter) startLogWrite() {
 		recordBytes += w.open.parts[index].records.countBytes()
 	}
 	isWitnessDue := s.handshake.hasJoined && w.witnesses.HasChanges() && s.tickCount-w.startTick >= witnessTickCount
-	if w.isWriting || recordBytes == 0 && w.open.truncateSegment == 0 && !isWitnessDue {
+	raisesCounter := recordBytes > 0 || w.open.raisesCounter
+	if w.isWriting || !s.handshake.canWrite || !raisesCounter && w.open.truncateSegment == 0 && !isWitnessDue {
 		return
 	}
 	w.isWriting, w.startTick = true, s.tickCount
 	w.open, w.writing = w.writing, w.open
 	w.open.sequence = w.writing.sequence + 1
 	counter, truncateSegment := w.counter, w.writing.truncateSegment
-	if recordBytes > 0 {
+	if raisesCounter {
 		counter++
 	}
 	header := batchHeader{s.id, counter, s.flusher.sequence}.encodeWithWitnesses(w.witnesses)
@@ -192,7 +198,8 @@ func (w *logWriter) finishLogWrite() {
 	for _, callback := range batch.callbacks {
 		callback()
 	}
-	batch.sequence, batch.callbacks, batch.truncateSegment = 0, nil, 0
+	batch.sequence, batch.callbacks, batch.truncateSegment, batch.raisesCounter = 0, nil, 0, false
+	s.handshake.scheduleAnchorWrite()
 	s.scheduler.triggerStep()
 }
 

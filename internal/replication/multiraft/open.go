@@ -7,6 +7,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/replication/raftlog"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
@@ -19,11 +20,15 @@ func isDamage(err error) bool {
 }
 
 // Open recovers the store in options.Directory. An empty directory gets a new store, and so does
-// one whose store is damaged or retired; the old files are kept beside it. The replicas are opened
+// one whose store is damaged, old or retired; the old files are kept beside it. The replicas are opened
 // by Start.
 func Open(options Options) (*Store, error) {
 	directory := dataDirectory{options.FS, options.Directory}
 	if err := directory.checkFormat(); err != nil {
+		return nil, err
+	}
+	anchor, err := provenance.Open(options.FS, options.Directory, directory.hasStore(), options.Provenance)
+	if err != nil {
 		return nil, err
 	}
 	if directory.isRetired() {
@@ -31,18 +36,19 @@ func Open(options Options) (*Store, error) {
 			return nil, err
 		}
 	}
-	s, err := recoverStore(options)
-	if isDamage(err) {
-		options.Logger.Error("retiring damaged store", "error", err)
+	s, err := recoverStore(options, anchor)
+	if isDamage(err) || errors.Is(err, provenance.ErrOldCopy) {
+		options.Logger.Error("retiring damaged or old store", "error", err)
 		if err = directory.moveStoreAside(options.Loop.GetRandom().Uint32()); err == nil {
-			s, err = recoverStore(options)
+			s, err = recoverStore(options, anchor)
 		}
 	}
 	return s, err
 }
 
-func recoverStore(options Options) (_ *Store, err error) {
+func recoverStore(options Options, anchor *provenance.Anchor) (_ *Store, err error) {
 	s := newStore(options)
+	s.handshake.anchor = anchor
 	directory := dataDirectory{options.FS, options.Directory}
 	if err := directory.createDirectory(); err != nil {
 		return nil, err
@@ -68,10 +74,16 @@ func recoverStore(options Options) (_ *Store, err error) {
 		return nil, err
 	}
 	s.id, s.flusher.sequence = stored.id, stored.flushSequence
+	if err := s.handshake.checkAddress(); err != nil {
+		return nil, err
+	}
 	if err := directory.removeManifest(); err != nil {
 		return nil, err
 	}
-	return s, s.logWriter.replayLog(directory, stored)
+	if err := s.logWriter.replayLog(directory, stored); err != nil {
+		return nil, err
+	}
+	return s, s.handshake.checkStore()
 }
 
 // loadMetadata fills s.recovered and s.tombstones. The result has no ID if the rows are empty.
@@ -107,6 +119,7 @@ func (s *Store) initializeRows(directory dataDirectory) (storeMetadata, error) {
 	stored := storeMetadata{id: manifest.Store}
 	if stored.id == 0 {
 		stored.id = protocol.StoreID(s.options.Loop.GetRandom().Uint64() | 1)
+		s.handshake.isNew = true
 	}
 	writes := []storage.MetadataWrite{stored.newWrite()}
 	for _, descriptor := range manifest.Descriptors {
@@ -127,14 +140,15 @@ func (s *Store) Start() {
 		Loop: s.options.Loop, Store: s.id, Counter: s.logWriter.counter, Witnesses: s.logWriter.witnesses,
 		SendHeartbeat: func(peer *liveness.Peer) { s.frameSender.getOutbox(0, getDestination(peer)) },
 		OnChange:      s.handlePeerChange,
+		OnAbandon:     s.handleAbandonedStore,
+		MayBeForeign:  s.handshake.mayBeForeign(),
 		OnRollback:    s.retireStore,
 	})
-	s.handshake.witnessGroup = liveness.NewWitnessGroup(s.monitor, s.options.Seeds, s.options.Network.Send)
 	for _, metadata := range s.recovered {
-		s.openReplica(metadata, s.engine.OpenRange(metadata.descriptor.StartKey, metadata.descriptor.EndKey))
+		s.openReplica(metadata, s.engine.OpenRange(metadata.descriptor.StartKey, metadata.descriptor.EndKey)).beginRecovery()
 	}
 	s.recovered = nil
-	s.handshake.joinIfConfirmed()
+	s.handshake.startHandshake()
 	s.ticker.markActive()
 	s.ticker.scheduleTick()
 	s.scheduler.triggerStep()
@@ -142,7 +156,7 @@ func (s *Store) Start() {
 
 // Close releases the files without flushing. The loop and its jobs must have stopped.
 func (s *Store) Close() error {
-	err := s.engine.Close()
+	err := errors.Join(s.engine.Close(), s.handshake.anchor.Close())
 	if s.logWriter.log != nil {
 		err = errors.Join(err, s.logWriter.log.Close())
 	}

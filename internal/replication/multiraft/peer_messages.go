@@ -154,7 +154,7 @@ func (pr *peerRouter) handleRaftMessage(peer *liveness.Peer, header envelope, me
 		return
 	}
 	if message.GetType() == raftpb.MsgTimeoutNow {
-		if r.log.isBelowFloor() {
+		if r.isPassive || r.isBelowFloor() {
 			return
 		}
 		r.election.acceptTransfer(message, pr.store.tickCount+quorumCheckTickCount)
@@ -164,12 +164,15 @@ func (pr *peerRouter) handleRaftMessage(peer *liveness.Peer, header envelope, me
 }
 
 func (r *replica) stepMemberMessage(m *member, message *raftpb.Message) {
+	if r.ignoresMessage(m, message) {
+		return
+	}
 	r.election.observeMessage(m, message)
 	r.applier.reportApplyLag(m, message)
 	if len(message.GetEntries()) > 0 && r.store.flusher.isApplyBehind(r) && !r.isSystem() {
 		return // The leader sends the entries again; accepting them would take unbounded memory.
 	}
-	if r.log.refusesCandidate(message) {
+	if r.refusesCandidate(message) {
 		return
 	}
 	// The library can win an election on the others' votes before its own term is durable. After a
@@ -192,8 +195,12 @@ func (pr *peerRouter) replayEarlyMessages(rangeID protocol.RangeID) {
 }
 
 func (pr *peerRouter) handleMessage(peer *liveness.Peer, header envelope, body []byte) {
-	if header.kind == messageSnapshot {
+	switch header.kind {
+	case messageSnapshot:
 		pr.store.snapshotReceiver.handleSnapshotPart(peer, header, body)
+		return
+	case messagePositionQuery:
+		pr.answerPositionQuery(peer, header, body)
 		return
 	}
 	r, m := pr.findRecipient(peer, header)
@@ -211,6 +218,10 @@ func (pr *peerRouter) handleMessage(peer *liveness.Peer, header envelope, body [
 		} else {
 			r.sendMessage(m, messageNotLeader, nil)
 		}
+	case messagePosition:
+		r.handlePositionAnswer(m, body)
+	case messageConflict:
+		r.stopForConflict(m)
 	case messageMisdirected:
 		r.reachability.handleMisdirected(m)
 	case messageApplyLag:

@@ -38,6 +38,8 @@ type rangeLog struct {
 	// durableFloor is zero, or the floor (see floor.go). Every record repeats it.
 	durableFloor position
 
+	// termEnds holds bounds from compacted entries: those after each index have a higher term.
+	termEnds []position
 	// needsReset makes the next record discard the entries of earlier records.
 	needsReset bool
 	// lastBatch is the sequence number of the log batch that holds the latest record.
@@ -141,6 +143,7 @@ func (l *rangeLog) compactTo(index uint64) {
 	if index <= l.base.index {
 		return
 	}
+	l.recordTermEnds(index)
 	l.entryBytes -= measureItems(l.entries.items[:index-l.base.index])
 	base := position{index, l.getTerm(index)}
 	l.entries.dropFirst(index - l.base.index)

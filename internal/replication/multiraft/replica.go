@@ -34,7 +34,10 @@ type replica struct {
 	// isOverwritten is set on a stopped replica once a snapshot has replaced its stored rows.
 	isOverwritten bool
 	// isSuspended is set while a callback of runOnLoop waits.
-	isSuspended    bool
+	isSuspended bool
+	// isPassive keeps the replica out of Raft. It implies recovery, which is nil once the replica has caught up.
+	isPassive      bool
+	recovery       *recovery
 	operationCount uint64
 
 	// Each part owns the state of one concern. They are values, so that one prefetch loads them all.

@@ -108,6 +108,9 @@ func (sr *snapshotReceiver) handleSnapshotOffer(transferID uint64, header envelo
 	if reader.Finish() != nil || !isMember || self.ID != header.to {
 		return snapshotRejected
 	}
+	if r := sr.store.replicas[header.rangeID]; r != nil && r.isRunning() && r.refusesSnapshot(header, metadata.applied) {
+		return snapshotRejected
+	}
 	if status := sr.checkSnapshot(metadata); status != snapshotContinue {
 		return status
 	}
@@ -174,6 +177,7 @@ func (sr *snapshotReceiver) installSnapshot(in *incomingSnapshot, reply func(sna
 		r := s.openReplica(in.metadata, s.engine.OpenRange(descriptor.StartKey, descriptor.EndKey))
 		r.log.flushedIndex = r.applied.index
 		r.election.scheduleFirstCampaign(startupStagger)
+		r.recoverAfterSnapshot(old)
 		s.options.Logger.Info("installed snapshot", "range_id", descriptor.ID, "index", r.applied.index)
 		sr.forgetIncomingSnapshot(in)
 		reply(snapshotInstalled)

@@ -106,7 +106,8 @@ func (sp *splitter) applySplit(data []byte) {
 	switch {
 	case child.id <= s.tombstones[right.ID]:
 		child.destroyReplica() // A snapshot created this replica earlier, and it has been removed since.
-	case !s.handshake.hasJoined:
+	case r.recovery != nil:
+		child.continueRecovery(r)
 	case r.isLeader():
 		s.options.Logger.Info("split range", "range_id", left.ID, "new_range_id", right.ID, "key", fmt.Sprintf("%x", right.StartKey))
 		child.election.startElection()

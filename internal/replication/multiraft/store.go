@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
+	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -35,6 +36,9 @@ type Options struct {
 	// asked for its descriptor. Without a WitnessKey, only the peers of a store are its witnesses.
 	WitnessKey []byte
 	Seeds      []string
+	// Provenance names the directory's owner and anchors. HasSharedAnchor is reported to operators.
+	Provenance      provenance.Options
+	HasSharedAnchor bool
 	// IsDeterministic is passed to storage.Options.
 	IsDeterministic bool
 
@@ -86,6 +90,8 @@ type Store struct {
 	snapshotReceiver snapshotReceiver
 	snapshotJobs     snapshotJobQueue
 
+	// recoveries belong to the replicas that have not caught up since they were opened.
+	recoveries []*recovery
 	// recovered holds the stored replicas between Open and Start.
 	recovered  []replicaMetadata
 	statistics Statistics
@@ -133,11 +139,15 @@ func (s *Store) HandleFrame(peer string, frame []byte) {
 	reader := codec.NewReader(frame[1:])
 	switch {
 	case frame[0] == protocol.FrameRequest:
+		if !transport.IsNode(peer) && s.options.WitnessKey != nil {
+			s.handshake.witnessGroup.ObserveGateway(peer)
+		}
 		s.requestRouter.handleRequestFrame(peer, &reader)
 	case frame[0] == protocol.FramePeer && transport.IsNode(peer):
 		s.peerRouter.handlePeerFrame(peer, &reader)
-	case frame[0] == protocol.FrameWitness && transport.IsNode(peer):
+	case frame[0] == protocol.FrameWitness:
 		s.handshake.witnessGroup.HandleFrame(peer, &reader)
+		s.handshake.joinIfConfirmed()
 	default:
 		reader.Fail()
 	}
@@ -151,6 +161,7 @@ func (s *Store) HandleFrame(peer string, frame []byte) {
 func (s *Store) HandleDisconnect(peer string) {
 	s.owners.HandleDisconnect(peer)
 	s.monitor.HandleDisconnect(peer)
+	s.handshake.witnessGroup.HandleDisconnect(peer)
 }
 
 func (s *Store) handleTick() {
@@ -159,8 +170,8 @@ func (s *Store) handleTick() {
 	s.logWriter.detectStall()
 	s.owners.Tick()
 	s.monitor.Tick(s.tickCount)
-	s.handshake.tickWitnessGroup()
-	s.handshake.joinIfConfirmed()
+	s.handshake.tickHandshake()
+	s.tickRecoveries()
 	s.activeLeaderCount = s.ticking.countReplicas()
 	s.scheduler.runShards(func(h *shard) int { return s.ticking.countInShard(h) }, s.scheduler.tickShard)
 	s.snapshotSender.tickSnapshots()
@@ -174,7 +185,6 @@ func (s *Store) handleTick() {
 func (s *Store) handlePeerChange(peer *liveness.Peer) {
 	s.ticker.markActive()
 	if !s.handshake.hasJoined {
-		s.handshake.joinIfConfirmed()
 		return
 	}
 	s.options.Logger.Info("peer changed state", "peer", peer.Address, "is_up", peer.IsUp())
@@ -182,6 +192,9 @@ func (s *Store) handlePeerChange(peer *liveness.Peer) {
 	for _, r := range s.byStartKey.Values() {
 		if r.isRunning() {
 			r.election.handlePeerChange(peer)
+			if r.recovery != nil {
+				r.recovery.handlePeerChange(peer)
+			}
 		}
 	}
 	s.scheduler.triggerStep()

@@ -40,6 +40,9 @@ type Node struct {
 	// Address is the host:port at which other processes reach the node.
 	Address       string `json:"address"`
 	DataDirectory string `json:"data_directory"`
+	// AnchorDirectory holds the anchor, which reveals an old copy of DataDirectory. Default: the
+	// flag --anchor-directory, or the directory of this file.
+	AnchorDirectory string `json:"anchor_directory,omitempty"`
 	// MemoryMiB sizes all caches and buffers.
 	MemoryMiB int64 `json:"memory_mib"`
 	// MonitoringAddress is the host:port of the metrics and health endpoints. Empty disables them.
@@ -76,7 +79,7 @@ func (n *Node) GetMemoryBytes() int64 { return n.MemoryMiB << 20 }
 // LoadNode reads and validates a node's configuration. Paths in the result are absolute.
 func LoadNode(path string) (*Node, error) {
 	node := &Node{}
-	if err := loadProcess(path, node, &node.Process, &node.DataDirectory); err != nil {
+	if err := loadProcess(path, node, &node.Process, &node.DataDirectory, &node.AnchorDirectory); err != nil {
 		return nil, err
 	}
 	return node, nil

@@ -18,6 +18,7 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/replication/provenance"
 )
 
 // Divisors of Options.MemoryBytes. The rest is for up to four write-back buffers, requests in
@@ -49,6 +50,9 @@ type Options struct {
 	Seeds         []string
 	DataDirectory string
 	Timing        protocol.Timing
+	// Provenance and HasSharedAnchor are passed to multiraft.Options.
+	Provenance      provenance.Options
+	HasSharedAnchor bool
 	// MemoryBytes sizes all caches and buffers. Small values make flushes, log truncation and
 	// snapshots frequent.
 	MemoryBytes int64
@@ -63,6 +67,7 @@ type Options struct {
 type Node struct {
 	Store    *multiraft.Store
 	Clock    *oracle.Clock
+	network  transport.Network
 	router   *router.Router
 	resolver *txn.Resolver
 	agent    *placement.Agent
@@ -74,7 +79,7 @@ func Open(options Options) (*Node, error) {
 	if !slices.Contains(seeds, options.Address) {
 		seeds = append(slices.Clip(seeds), options.Address)
 	}
-	n := &Node{router: router.New(router.Options{
+	n := &Node{network: options.Network, router: router.New(router.Options{
 		Loop: options.Loop, Network: options.Network, Timing: options.Timing, Seeds: seeds, IsBackground: true,
 	})}
 	n.Clock = oracle.NewClock(oracle.ClockOptions{Loop: options.Loop, Network: options.Network, Timing: options.Timing, Logger: options.Logger})
@@ -89,6 +94,7 @@ func Open(options Options) (*Node, error) {
 		GetCachedRoute:         n.router.GetRoute,
 		// No call succeeds without a majority of the oracle's hosts, so waiting for them fails no further call.
 		WitnessKey: keyspace.TableOracle.GetStartKey(), Seeds: options.Seeds,
+		Provenance: options.Provenance, HasSharedAnchor: options.HasSharedAnchor,
 		OpenStateMachine: func(host multiraft.Host, state []byte) multiraft.StateMachine {
 			switch keyspace.GetTable(host.GetDescriptor().StartKey) {
 			case keyspace.TablePlacement:
@@ -122,6 +128,10 @@ func Open(options Options) (*Node, error) {
 
 // HandleFrame implements transport.Handler.
 func (n *Node) HandleFrame(peer string, frame []byte) {
+	if frame[0] == protocol.FrameRecovery && !transport.IsNode(peer) {
+		n.answerRecoveryQuery(peer, frame)
+		return
+	}
 	if frame[0] == protocol.FrameWitness && transport.IsNode(peer) {
 		n.router.AddNode(peer) // The last seed, with an empty disk, knows no other node.
 	}

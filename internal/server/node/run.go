@@ -49,6 +49,15 @@ func Run(ctx context.Context, settings *config.Node) error {
 	if err != nil {
 		return err
 	}
+	lock, err := lockDataDirectory(ctx, settings, tlsConfig)
+	if err != nil {
+		return fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err)
+	}
+	defer lock.Close()
+	anchors, hasSharedAnchor, err := locateAnchors(settings)
+	if err != nil {
+		return err
+	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen_address: %w", err)
@@ -60,6 +69,7 @@ func Run(ctx context.Context, settings *config.Node) error {
 		Loop: loop, Network: network, FS: vfs.Default, Logger: slog.Default(), Fail: stopProcess,
 		Name: settings.Name, Rack: settings.Rack, Address: settings.Address, Seeds: settings.Seeds,
 		DataDirectory: settings.DataDirectory, Timing: settings.GetTiming(), MemoryBytes: memoryBytes,
+		Provenance: anchors, HasSharedAnchor: hasSharedAnchor,
 		Placement: settings.Placement.GetSettings(),
 		GetDiskUsage: func() (uint64, uint64, error) {
 			usage, err := vfs.Default.GetDiskUsage(settings.DataDirectory)

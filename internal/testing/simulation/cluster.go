@@ -17,6 +17,7 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 	"github.com/kalden/kalden/internal/server/node"
 	"github.com/kalden/kalden/internal/testing/simworld"
@@ -62,6 +63,8 @@ type Node struct {
 	// opened is nil while the node is down or starting.
 	opened *node.Node
 	disk   *disk
+	// inode is that of every file. It changes when the files are replaced by copies.
+	inode uint64
 	// poweredOffFiles is the disk after a power loss, until the process has been killed.
 	poweredOffFiles *vfs.MemFS
 	// requestedState is the state for whose completion the operator waits, or empty.
@@ -101,6 +104,9 @@ func NewCluster(world *simworld.World, logger *slog.Logger, options ClusterOptio
 		if err := options.writeStore(added.disk.files, manifests[index]); err != nil {
 			return nil, err
 		}
+		if err := provenance.WriteOwner(added.disk.files, dataDirectory, added.getProvenance().Owner); err != nil {
+			return nil, err
+		}
 		c.startNode(added)
 	}
 	return c, nil
@@ -136,6 +142,7 @@ func (c *Cluster) startNode(n *Node) {
 		opened, err := node.Open(node.Options{
 			Loop: process, Network: process, FS: n.disk.mountFiles(), Logger: c.logger.With("process", n.Name), Fail: process.Fail,
 			Name: n.Name, Rack: n.Rack, Address: n.Address, Seeds: c.seeds, DataDirectory: dataDirectory,
+			Provenance:  n.getProvenance(),
 			MemoryBytes: c.options.MemoryBytes, Placement: c.options.Placement, IsDeterministic: true,
 		})
 		if err != nil {

@@ -39,6 +39,8 @@ var faultTypes = []faultType{
 	{"full_disk", (*run).fillDisk},
 	{"empty_disk", (*run).eraseDisk},
 	{"old_disk", (*run).restoreDisk},
+	{"old_copy", (*run).restoreUnwitnessedCopy},
+	{"foreign_directory", (*run).startOnForeignDirectory},
 	{"corrupt_disk", (*run).corruptDisk},
 	{"damaged_log", (*run).damageLog},
 	{"split", (*run).splitRange},

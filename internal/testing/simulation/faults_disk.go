@@ -167,7 +167,7 @@ func (r *run) canLoseDisk(target *Node) bool {
 			isRepaired = isRepaired && !slices.Contains(r.lostStores, member.Store)
 		}
 	})
-	return r.isInjecting && isRepaired && r.isLogRepaired() && target.isRunning() && target.opened != nil
+	return r.isInjecting && !r.hasUntrustedStore() && isRepaired && r.isLogRepaired() && target.isRunning() && target.opened != nil
 }
 
 // loseDisk is changeStoppedDisk for a change after which the store may retire.

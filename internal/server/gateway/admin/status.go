@@ -70,6 +70,8 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 		MovingRangeCount:          uint32(summary.MovingRangeCount),
 		LockCount:                 uint32(summary.LockCount),
 		OldestLockAgeMs:           convertToMilliseconds(summary.OldestLockAge),
+		WaitingRanges:             probed.waits,
+		SharedAnchorNodeCount:     probed.sharedAnchorCount,
 		IsPartial:                 err != nil,
 		SealedRecordCount:         head.Tree.Size,
 		SealedTimestamp:           head.Timestamp,
@@ -82,6 +84,8 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 type statusProbes struct {
 	clock *oracle.ClockStatus
 
+	waits                      []*kaldenv1.WaitingRanges
+	sharedAnchorCount          uint32
 	oracle, placement, tail    protocol.RangeStatus
 	timestamp, backupTimestamp uint64
 	isBackupAttached           bool
@@ -90,6 +94,7 @@ type statusProbes struct {
 func (s *Service) probeStatus(client placement.Client) (probed statusProbes) {
 	probes := []func(placement.Client){
 		func(client placement.Client) { probed.clock = s.probeClock(client) },
+		func(client placement.Client) { probed.waits, probed.sharedAnchorCount = s.ListWaits(client.Task) },
 		func(client placement.Client) {
 			probed.oracle = s.probeRange(client, keyspace.TableOracle.GetStartKey())
 		},

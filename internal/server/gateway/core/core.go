@@ -14,6 +14,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/router"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
 )
@@ -50,6 +51,9 @@ type Core struct {
 	Transactions *txn.Client
 	Sealer       *sealer.Sealer
 	Ledger       *ledger.Ledger
+	Recovery     *RecoveryClient
+
+	witness *liveness.GatewayWitness
 }
 
 // New starts the parts of a gateway. Call it on the loop, or before the loop runs.
@@ -62,6 +66,8 @@ func New(options Options) *Core {
 			placement.LookupRoutes(core.Router, deadline, key, done)
 		},
 	})
+	core.Recovery = newRecoveryClient(options, core.Router)
+	core.witness = liveness.NewGatewayWitness(core.Router.GetOwner(), options.Network.Send)
 	core.Oracle = oracle.NewClient(loop, core.Router)
 	batchSize := cmp.Or(options.SignatureBatchSize, defaultSignatureBatchSize)
 	var sender protocol.Sender = core.Router
@@ -82,10 +88,15 @@ func New(options Options) *Core {
 	return core
 }
 
-// HandleFrame implements transport.Handler. Nodes send a gateway nothing but responses.
+// HandleFrame implements transport.Handler.
 func (c *Core) HandleFrame(peer string, frame []byte) {
-	if frame[0] == protocol.FrameResponse {
+	switch frame[0] {
+	case protocol.FrameResponse:
 		c.Router.HandleFrame(peer, frame)
+	case protocol.FrameWitness:
+		c.witness.HandleFrame(peer, frame)
+	case protocol.FrameRecovery:
+		c.Recovery.handleFrame(peer, frame)
 	}
 }
 

@@ -1,0 +1,49 @@
+package placement
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// rangeIDInverse undoes the multiplication of a range ID in the key of a rowCopysetRange.
+const rangeIDInverse = 0xf1de83e19937733d
+
+// listStoreRanges returns the IDs of the ranges that have a member on store. They are complete only if
+// the directory is. An untrusted store asks for them once its own replicas have caught up.
+func (d *directory) listStoreRanges(store protocol.StoreID) (rangeIDs []protocol.RangeID) {
+	d.copysets.Scan(func(id copysetID, set *copyset) bool {
+		if _, isMember := set.template.FindStore(store); isMember {
+			prefix := codec.AppendUint64(makeRowKey(rowCopysetRange), id)
+			d.rows.Scan(storage.ColumnData, prefix, makeRowKey(rowCopysetRange+1), func(key, _ []byte) bool {
+				suffix, isInCopyset := bytes.CutPrefix(key, prefix)
+				if isInCopyset {
+					rangeIDs = append(rangeIDs, protocol.RangeID(binary.BigEndian.Uint64(suffix)*rangeIDInverse))
+				}
+				return isInCopyset
+			})
+		}
+		return true
+	})
+	return rangeIDs
+}
+
+// FindNodeNames returns the names that the node's own replica of the placement group, if it has one,
+// knows for addresses. It needs no leader, so they can be outdated.
+func (a *Agent) FindNodeNames(addresses []string) map[string]string {
+	if a.machine == nil || len(addresses) == 0 {
+		return nil
+	}
+	names := make(map[string]string)
+	a.machine.registry.byName.Scan(func(name string, entry *registration) bool {
+		if slices.Contains(addresses, entry.Address) {
+			names[entry.Address] = name
+		}
+		return true
+	})
+	return names
+}

@@ -1,0 +1,55 @@
+package protocol
+
+// FrameRecovery is followed by a JSON RecoveryQuery of a gateway, or the RecoveryAnswer of a node. It
+// needs no Raft group, because the oracle's and placement's can be the ones that wait.
+const FrameRecovery byte = 5
+
+// WaitCause tells why replicas have no leader.
+type WaitCause uint8
+
+// Wait causes.
+const (
+	// CauseAbsentVoter means that only the awaited store can show that no acknowledged entry is missing.
+	CauseAbsentVoter WaitCause = iota
+	// CauseLostEntries means that the reporting store has lost entries which no other voter can supply.
+	CauseLostEntries
+	// CauseConflict means that the awaited store has committed other entries at the same indexes.
+	CauseConflict
+	// CauseNoMajority means that too few voters are up. Accepting a loss cannot end this wait.
+	CauseNoMajority
+)
+
+// Wait counts the replicas of one store that wait for the store at Awaited.
+type Wait struct {
+	Awaited    Location  `json:"awaited"`
+	Cause      WaitCause `json:"cause"`
+	RangeCount int       `json:"range_count"`
+}
+
+// WaitReport holds the waits of one store.
+type WaitReport struct {
+	Location
+	Incarnation uint64 `json:"incarnation"`
+	Waits       []Wait `json:"waits"`
+}
+
+// RecoveryQuery asks a node for the reports that it has received. The remaining fields are optional.
+type RecoveryQuery struct {
+	ID uint64 `json:"id"`
+	// Addresses asks for the names of these nodes.
+	Addresses []string `json:"addresses,omitempty"`
+	// AbandonedStores are excluded from the cluster forever, and no longer awaited.
+	AbandonedStores []StoreID `json:"abandoned_stores,omitempty"`
+	// AcceptedIncarnations names the processes that are to end their waits with CauseLostEntries.
+	AcceptedIncarnations []uint64 `json:"accepted_incarnations,omitempty"`
+}
+
+// RecoveryAnswer answers the RecoveryQuery with ID.
+type RecoveryAnswer struct {
+	ID      uint64       `json:"id"`
+	Reports []WaitReport `json:"reports,omitempty"`
+	// SharedAnchorCount counts the stores whose anchors are all on the device of their data.
+	SharedAnchorCount int `json:"shared_anchor_count,omitempty"`
+	// Names maps addresses to node names, as far as the node's placement replica knows them.
+	Names map[string]string `json:"names,omitempty"`
+}

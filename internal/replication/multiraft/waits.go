@@ -1,0 +1,101 @@
+package multiraft
+
+import (
+	"slices"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// waitTickCount is the time without a leader from which the wait of a replica is reported.
+const waitTickCount = 2 * answerTickCount
+
+// listWaits counts the replicas that wait, by store and cause.
+func (s *Store) listWaits() (waits []protocol.Wait) {
+	if s.tickCount < answerTickCount || len(s.recoveries) == 0 && s.monitor.AreAllPeersUp() {
+		return nil
+	}
+	addWait := func(awaited protocol.Location, cause protocol.WaitCause) {
+		index := slices.IndexFunc(waits, func(wait protocol.Wait) bool { return wait.Awaited == awaited && wait.Cause == cause })
+		if index < 0 {
+			index, waits = len(waits), append(waits, protocol.Wait{Awaited: awaited, Cause: cause})
+		}
+		waits[index].RangeCount++
+	}
+	s.byStartKey.Scan(func(_ string, r *replica) bool {
+		if r.isRunning() && r.election.leaderID == 0 {
+			r.visitWaits(addWait)
+		}
+		return true
+	})
+	return waits
+}
+
+// visitWaits calls visit for each store that a replica without a leader waits for.
+func (r *replica) visitWaits(visit func(protocol.Location, protocol.WaitCause)) {
+	rc, s := r.recovery, r.store
+	switch {
+	case r.hasConflict():
+		visit(rc.conflict, protocol.CauseConflict)
+	case !r.descriptor.HasQuorum(r.membership.isUp):
+		for _, m := range r.membership.members {
+			// A voter whose node has another store by now will not return.
+			if m.Role != protocol.RoleLearner && !m.peer.IsUp() {
+				visit(m.Location, protocol.CauseNoMajority)
+			}
+		}
+	case rc == nil || !rc.needsAnswers() || s.tickCount-rc.leaderlessSinceTick < waitTickCount:
+	case rc.hasLostEntries():
+		self, _ := r.descriptor.FindReplica(r.id)
+		visit(self.Location, protocol.CauseLostEntries)
+	case !s.handshake.isTrusted || r.log.isBelowFloor():
+		for _, listed := range rc.descriptor.Replicas {
+			if rc.isAbsent(listed) {
+				visit(listed.Location, protocol.CauseAbsentVoter)
+			}
+		}
+	}
+}
+
+// hasLostEntries reports whether all voters are up, and none can lead at the durable floor.
+func (rc *recovery) hasLostEntries() bool {
+	r := rc.replica
+	return !r.isPassive && r.election.leaderID == 0 && rc.highest.isBefore(r.log.durableFloor) && !slices.ContainsFunc(rc.descriptor.Replicas, rc.isAbsent)
+}
+
+// acceptLostEntries lowers the durable floor to the highest position that another voter has.
+func (rc *recovery) acceptLostEntries() {
+	if r := rc.replica; rc.highest.isBefore(r.log.durableFloor) {
+		r.store.options.Logger.Warn("an operator has accepted the loss of entries", "range_id", r.rangeID, "last_lost_index", r.log.durableFloor.index)
+		r.store.clearFloor(r.log)
+		rc.target = rc.highest
+	}
+}
+
+// handleAbandonedStore stops waiting for a store that an operator has given up.
+func (s *Store) handleAbandonedStore(store protocol.StoreID) {
+	s.options.Logger.Warn("an operator has accepted the loss of a store", "lost_store", store)
+	s.ticker.markActive()
+	for _, rc := range s.recoveries {
+		if rc.conflict.Store == store {
+			rc.conflict = protocol.Location{}
+		}
+		if rc.replica.isRunning() {
+			rc.restartRound()
+		}
+	}
+}
+
+// HandleRecoveryQuery executes the commands in query, and returns the waits that stores have reported to this one.
+func (s *Store) HandleRecoveryQuery(query protocol.RecoveryQuery) protocol.RecoveryAnswer {
+	s.monitor.AbandonStores(query.AbandonedStores)
+	if slices.Contains(query.AcceptedIncarnations, s.monitor.GetIncarnation()) {
+		for _, rc := range s.recoveries {
+			if rc.replica.isRunning() && rc.hasLostEntries() {
+				rc.acceptLostEntries()
+			}
+		}
+	}
+	answer := protocol.RecoveryAnswer{ID: query.ID}
+	answer.Reports, answer.SharedAnchorCount = s.handshake.witnessGroup.ListWaits()
+	return answer
+}

@@ -1,0 +1,133 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/gateway/core"
+)
+
+// acceptRetryInterval is before scaling.
+const acceptRetryInterval = 100 * time.Millisecond
+
+var causeNames = map[protocol.WaitCause]string{
+	protocol.CauseAbsentVoter: "absent_voter", protocol.CauseLostEntries: "lost_entries", protocol.CauseConflict: "conflict",
+	protocol.CauseNoMajority: "no_majority",
+}
+
+var errNoHostMajority = status.Error(codes.Unavailable, "a majority of the oracle's hosts did not answer")
+
+// queryWaits asks the oracle's hosts for the waits of all stores. The result has a name, or else the
+// address, for each node in them.
+func (s *Service) queryWaits(task *eventloop.Task) (answer protocol.RecoveryAnswer, hasMajority bool) {
+	client := s.core.Recovery
+	answer, hasMajority = client.QueryNodes(task, client.ListHosts(keyspace.TableOracle), protocol.RecoveryQuery{})
+	var locations []protocol.Location
+	for _, report := range answer.Reports {
+		locations = append(locations, report.Location)
+		for _, wait := range report.Waits {
+			locations = append(locations, wait.Awaited)
+		}
+	}
+	var unnamed []string
+	for _, location := range locations {
+		if answer.Names[location.Address] = s.getNodeName(location); answer.Names[location.Address] == location.Address {
+			unnamed = append(unnamed, location.Address)
+		}
+	}
+	if len(unnamed) > 0 {
+		named, _ := client.QueryNodes(task, client.ListHosts(keyspace.TablePlacement), protocol.RecoveryQuery{Addresses: unnamed})
+		for _, address := range unnamed {
+			answer.Names[address] = cmp.Or(named.Names[address], address)
+		}
+	}
+	return answer, hasMajority
+}
+
+// ListWaits returns two fields of the status: waiting_ranges and shared_anchor_node_count.
+func (s *Service) ListWaits(task *eventloop.Task) (waits []*kaldenv1.WaitingRanges, sharedAnchorCount uint32) {
+	answer, _ := s.queryWaits(task)
+	return buildWaits(answer), uint32(answer.SharedAnchorCount)
+}
+
+func buildWaits(answer protocol.RecoveryAnswer) (waits []*kaldenv1.WaitingRanges) {
+	for _, report := range answer.Reports {
+		for _, wait := range report.Waits {
+			waits = append(waits, &kaldenv1.WaitingRanges{
+				Node: answer.Names[report.Address], AwaitedNode: answer.Names[wait.Awaited.Address],
+				RangeCount: uint32(wait.RangeCount), Cause: causeNames[wait.Cause],
+			})
+		}
+	}
+	return waits
+}
+
+func countWaitingReplicas(cluster *kaldenv1.ClusterStatus) (count float64) {
+	for _, wait := range cluster.WaitingRanges {
+		count += float64(wait.RangeCount)
+	}
+	return count
+}
+
+// AcceptDataLoss ends the waits for one node.
+func (s *Service) AcceptDataLoss(ctx context.Context, request *kaldenv1.AcceptDataLossRequest) (*kaldenv1.AcceptDataLossResponse, error) {
+	return core.RunTask(ctx, s.core, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.AcceptDataLossResponse, error) {
+		return s.EndWaits(task, deadline, request.Name)
+	})
+}
+
+// EndWaits is AcceptDataLoss in a task. It acts only on the stores and incarnations that are awaited
+// when it starts, so it cannot affect a node that has returned before, or a later fault.
+func (s *Service) EndWaits(task *eventloop.Task, deadline time.Duration, name string) (*kaldenv1.AcceptDataLossResponse, error) {
+	initial, hasMajority := s.queryWaits(task)
+	if !hasMajority {
+		return nil, errNoHostMajority
+	}
+	var query protocol.RecoveryQuery
+	var waitingAddresses []string
+	isAccepted := make(map[protocol.StoreID]bool)
+	for index, report := range initial.Reports {
+		waits := slices.DeleteFunc(report.Waits, func(wait protocol.Wait) bool {
+			return initial.Names[wait.Awaited.Address] != name && wait.Awaited.Address != name
+		})
+		initial.Reports[index].Waits = waits
+		for _, wait := range waits {
+			if wait.Cause == protocol.CauseNoMajority {
+				return nil, status.Errorf(codes.FailedPrecondition, "%d ranges on %s have no majority without name=%q: start their nodes, or restore a backup; nothing was changed",
+					wait.RangeCount, initial.Names[report.Address], name)
+			}
+			isAccepted[wait.Awaited.Store], waitingAddresses = true, append(waitingAddresses, report.Address)
+			if wait.Cause == protocol.CauseLostEntries {
+				query.AcceptedIncarnations = append(query.AcceptedIncarnations, report.Incarnation)
+			} else {
+				query.AbandonedStores = append(query.AbandonedStores, wait.Awaited.Store)
+			}
+		}
+	}
+	if len(isAccepted) == 0 {
+		return nil, status.Errorf(codes.FailedPrecondition, "no range waits for name=%.100q; nothing was changed", name)
+	}
+	for client := s.core.Recovery; s.core.Loop.Now() < deadline; task.Sleep(s.core.Timing.Apply(acceptRetryInterval)) {
+		// The hosts come first: they keep an abandoned store from joining again.
+		answer, hasMajority := client.QueryNodes(task, client.ListHosts(keyspace.TableOracle), query)
+		if !hasMajority {
+			continue
+		}
+		if !slices.ContainsFunc(answer.Reports, func(report protocol.WaitReport) bool {
+			return slices.ContainsFunc(report.Waits, func(wait protocol.Wait) bool { return isAccepted[wait.Awaited.Store] })
+		}) {
+			return &kaldenv1.AcceptDataLossResponse{EndedWaits: buildWaits(initial)}, nil
+		}
+		client.QueryNodes(task, waitingAddresses, query)
+	}
+	return nil, status.Errorf(codes.DeadlineExceeded, "some ranges still wait for name=%q; the nodes continue to pass on the command", name)
+}

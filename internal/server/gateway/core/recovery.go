@@ -1,0 +1,88 @@
+package core
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/router"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// recoveryQueryTimeout is before scaling.
+const recoveryQueryTimeout = 300 * time.Millisecond
+
+// RecoveryClient reaches the nodes without any Raft group.
+type RecoveryClient struct {
+	options Options
+	router  *router.Router
+	lastID  uint64
+	// handlers holds the queries that await answers.
+	handlers map[uint64]func(address string, answer protocol.RecoveryAnswer)
+}
+
+func newRecoveryClient(options Options, routes *router.Router) *RecoveryClient {
+	return &RecoveryClient{
+		options: options, router: routes, lastID: uint64(routes.GetOwner()), handlers: make(map[uint64]func(string, protocol.RecoveryAnswer)),
+	}
+}
+
+// ListHosts returns the addresses of the replicas of a system table, or the seeds if they are unknown.
+func (c *RecoveryClient) ListHosts(table keyspace.Table) (addresses []string) {
+	route, found := c.router.GetRoute(table.GetStartKey())
+	if !found {
+		return slices.Clone(c.options.Seeds)
+	}
+	for _, host := range route.Descriptor.Replicas {
+		addresses = append(addresses, host.Address)
+	}
+	return addresses
+}
+
+// QueryNodes sends query to addresses, and merges the answers once a majority has answered or after
+// a timeout. Every store reports to a majority of the oracle's hosts, so theirs include all waits.
+func (c *RecoveryClient) QueryNodes(task *eventloop.Task, addresses []string, query protocol.RecoveryQuery) (merged protocol.RecoveryAnswer, hasMajority bool) {
+	c.lastID++
+	query.ID, merged.Names = c.lastID, make(map[string]string)
+	task.Wait(func(done func()) {
+		finish := func() {
+			if c.handlers[query.ID] != nil {
+				delete(c.handlers, query.ID)
+				done()
+			}
+		}
+		hasAnswered := make(map[string]bool)
+		c.handlers[query.ID] = func(address string, answer protocol.RecoveryAnswer) {
+			mergeAnswer(&merged, answer)
+			hasAnswered[address] = true
+			if hasMajority = 2*len(hasAnswered) > len(addresses); hasMajority {
+				finish()
+			}
+		}
+		for _, address := range addresses {
+			c.options.Network.Send(address, append([]byte{protocol.FrameRecovery}, protocol.EncodeJSON(query)...))
+		}
+		c.options.Loop.After(c.options.Timing.Apply(recoveryQueryTimeout), finish)
+	})
+	return merged, hasMajority
+}
+
+func mergeAnswer(merged *protocol.RecoveryAnswer, answer protocol.RecoveryAnswer) {
+	for _, report := range answer.Reports {
+		if !slices.ContainsFunc(merged.Reports, func(other protocol.WaitReport) bool { return other.Store == report.Store }) {
+			merged.Reports = append(merged.Reports, report)
+		}
+	}
+	merged.SharedAnchorCount = max(merged.SharedAnchorCount, answer.SharedAnchorCount)
+	maps.Copy(merged.Names, answer.Names)
+}
+
+func (c *RecoveryClient) handleFrame(address string, frame []byte) {
+	var answer protocol.RecoveryAnswer
+	if json.Unmarshal(frame[1:], &answer) == nil && c.handlers[answer.ID] != nil {
+		c.handlers[answer.ID](address, answer)
+	}
+}

@@ -1,0 +1,18 @@
+package node
+
+import (
+	"encoding/json"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// answerRecoveryQuery handles a protocol.FrameRecovery of a gateway.
+func (n *Node) answerRecoveryQuery(peer string, frame []byte) {
+	var query protocol.RecoveryQuery
+	if json.Unmarshal(frame[1:], &query) != nil {
+		return
+	}
+	answer := n.Store.HandleRecoveryQuery(query)
+	answer.Names = n.agent.FindNodeNames(query.Addresses)
+	n.network.Send(peer, append([]byte{protocol.FrameRecovery}, protocol.EncodeJSON(answer)...))
+}
