@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -138,5 +140,25 @@ func TestOpenFillsHolesOfInterruptedGrowth(t *testing.T) {
 	for offset := firstBatchOffset; offset < len(data); offset += sectorBytes {
 		_, isValid := decodeStamp(data, offset)
 		require.True(t, isValid, "offset=%d", offset)
+	}
+}
+
+func TestUnreadablePageIsDamageButUnreadableDeviceIsNot(t *testing.T) {
+	for _, lastOffset := range []int64{firstBatchOffset, 1 << 40} {
+		fileSystem, batches := createLog(t, 2, 0)
+		_, replayed, err := openLog(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileRead ||
+				operation.Kind == errorfs.OpFileReadAt && operation.Offset >= firstBatchOffset && operation.Offset <= lastOffset {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		if lastOffset == firstBatchOffset {
+			require.NoError(t, err)
+			require.Equal(t, [][]byte{lostBody, batches[1]}, replayed)
+		} else {
+			require.ErrorIs(t, err, syscall.EIO)
+			require.NotErrorIs(t, err, ErrCorrupt)
+		}
 	}
 }

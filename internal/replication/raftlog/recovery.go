@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -131,13 +132,33 @@ func (l *Log) readSegmentPrefix(number uint64, maxBytes int64) (image segmentIma
 	info, err := file.Stat()
 	if err == nil {
 		image.data = make([]byte, min(info.Size(), maxBytes))
-		_, err = io.ReadFull(file, image.data)
+		err = readPages(file, image.data)
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
 		return image, fmt.Errorf("read segment=%d: %w", number, err)
 	}
 	image.segmentHeader, err = decodeSegmentHeader(image.data, number)
 	return image, err
+}
+
+// readPages fills data from the start of file. A page that the disk cannot read becomes zeros, and so
+// damage. Two consecutive ones are an error instead, because the whole device may be failing temporarily.
+func readPages(file vfs.File, data []byte) error {
+	if _, err := io.ReadFull(file, data); !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	var previousErr error
+	for offset := 0; offset < len(data); offset += pageBytes {
+		page := data[offset:min(offset+pageBytes, len(data))]
+		_, err := file.ReadAt(page, int64(offset))
+		if err != nil && (previousErr != nil || !errors.Is(err, syscall.EIO)) {
+			return err
+		}
+		if previousErr = err; err != nil {
+			clear(page)
+		}
+	}
+	return nil
 }
 
 func (l *Log) readSegment(number uint64, version uint32) (segmentImage, error) {
