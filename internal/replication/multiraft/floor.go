@@ -3,6 +3,8 @@ package multiraft
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // A floor is a former last position of a log that has lost entries, which it may have acknowledged.
@@ -67,6 +69,12 @@ func (r *replica) getFloor() position {
 }
 
 func (r *replica) isBelowFloor() bool { return r.log.getLastPosition().isBefore(r.getFloor()) }
+
+// IsBelowFloor reports whether the replica of rangeID has yet to regain lost entries.
+func (s *Store) IsBelowFloor(rangeID protocol.RangeID) bool {
+	log := s.logs[rangeID]
+	return log != nil && log.isBelowFloor()
+}
 
 // CountReplicasBelowFloor returns the number of replicas that have yet to regain lost entries.
 func (s *Store) CountReplicasBelowFloor() (replicaCount int) {

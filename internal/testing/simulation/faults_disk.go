@@ -196,12 +196,17 @@ func (r *run) changeStoppedDisk(target *Node, changeDisk func()) bool {
 		}
 		r.logger.Info("changing disk", "process", target.Name)
 		r.stopNode(target, r.drawChance(0.5), downtime, changeDisk)
-		nodes, pair := r.listProcesses()[:len(r.Nodes)], []*simworld.Process{target.Process, lagging.Process}
-		r.addCuts(cut{endTime: r.World.Now() + downtime + r.World.DrawDuration(0, 2*time.Second)}, func(from, to *simworld.Process) bool {
-			return lagging != target && slices.Contains(nodes, from) && slices.Contains(nodes, to) && slices.Contains(pair, from) != slices.Contains(pair, to)
-		})
+		r.isolatePair(target, lagging, downtime+r.World.DrawDuration(0, 2*time.Second))
 	})
 	return true
+}
+
+// isolatePair separates two distinct nodes from all other nodes.
+func (r *run) isolatePair(first, second *Node, duration time.Duration) {
+	nodes, pair := r.listProcesses()[:len(r.Nodes)], []*simworld.Process{first.Process, second.Process}
+	r.addCuts(cut{endTime: r.World.Now() + duration}, func(from, to *simworld.Process) bool {
+		return first != second && slices.Contains(nodes, from) && slices.Contains(nodes, to) && slices.Contains(pair, from) != slices.Contains(pair, to)
+	})
 }
 
 func (r *run) eraseDisk(target *Node) bool {

@@ -7,6 +7,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
 // The layout of a log segment, from docs/storage.md.
@@ -19,13 +23,52 @@ const (
 // damageLog destroys up to one page of the log of target, usually in its last batch. The store must
 // keep its identity, and its replicas must not help the lagging node to win an election.
 func (r *run) damageLog(target *Node) bool {
-	return r.changeStoppedDisk(target, func() {
+	damageDisk := func() {
 		isDamaged, err := target.disk.damageLogPage(r.random)
 		if r.reportFailure(err); isDamaged {
 			r.counts["damaged_log"]++
 			r.damagedLogNode = target
 		}
+	}
+	if lagging := drawElement(r.random, r.Nodes...); lagging != target && r.drawChance(0.4) {
+		return r.interruptRepair(target, lagging, damageDisk)
+	}
+	return r.changeStoppedDisk(target, damageDisk)
+}
+
+// interruptRepair keeps lagging cut off while target restarts with a damaged disk. Once a replica below
+// its floor has helped to elect a leader, target restarts again and reaches only lagging.
+func (r *run) interruptRepair(target, lagging *Node, damageDisk func()) bool {
+	if !r.canLoseDisk(target) {
+		return false
+	}
+	endTime := min(r.World.Now()+3*time.Second, r.faultEndTime)
+	isToLagging := func(_, to *simworld.Process) bool { return to == lagging.Process }
+	r.addCuts(cut{endTime: endTime}, isToLagging)
+	var pollTarget func()
+	pollTarget = func() {
+		hasLeader := false
+		r.visitReplicas(func(n *Node, status protocol.RangeStatus) {
+			hasLeader = hasLeader || n == target && status.Leader != 0 && n.opened.Store.IsBelowFloor(status.Descriptor.ID)
+		})
+		switch {
+		case r.World.Now() >= endTime || r.isLogRepaired():
+		case !target.isRunning() || !hasLeader:
+			r.World.After(r.scenario.Latency, pollTarget)
+		default:
+			r.counts["interrupted_repair"]++
+			r.stopNode(target, true, 0, nil)
+			r.addCuts(cut{}, isToLagging)
+			r.isolatePair(target, lagging, 2*time.Second)
+		}
+	}
+	r.World.After(r.drawFaultDuration()/8, func() {
+		if r.canLoseDisk(target) {
+			r.stopNode(target, true, 0, damageDisk)
+			pollTarget()
+		}
 	})
+	return true
 }
 
 // isLogRepaired reports whether the replicas have regained all that the latest damageLog destroyed.
