@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"crypto/rand"
 	"fmt"
 	"syscall"
 	"testing"
@@ -55,6 +56,7 @@ func measureAppend(b *testing.B, isRecycled bool, batchBytes int) {
 	log, err := Open(Options{FS: counts, Directory: b.TempDir(), SegmentBytes: 4 << 20}, nil)
 	require.NoError(b, err)
 	manifest, body := [][]byte{make([]byte, 200)}, [][]byte{make([]byte, batchBytes-200)}
+	_, _ = rand.Read(body[0]) // A virtual disk can skip pages of zeros.
 	appendAndPrepare := func() {
 		require.NoError(b, log.Append(manifest, body))
 		if isRecycled {
