@@ -23,7 +23,12 @@ func Example() {
 		Postings:   []*kaldenv1.Posting{{DebitAccountId: "alice", CreditAccountId: "bob", Amount: 1250, Currency: "EUR"}},
 	}
 	result := cluster.PostTransfer(ctx, transfer)
-	if result.Outcome == kaldenv1.Outcome_UNKNOWN {
+	if result.Outcome == kaldenv1.Outcome_INVALID {
+		// With OriginalOutcome COMMITTED, the key has been paid with another body.
+		fmt.Println("correct the transfer, and keep its key:", result.Message, result.OriginalOutcome, result.OriginalTransferId)
+		return
+	}
+	if !result.IsFinal {
 		// Cancelling settles the key: it returns COMMITTED if the transfer did commit.
 		result, err = cluster.Ledger.CancelRequest(ctx, &kaldenv1.CancelRequestRequest{RequestKey: transfer.RequestKey})
 		if err != nil {

@@ -92,6 +92,9 @@ func (o *Options) applyDefaults() error {
 	case min(o.Timeout, o.SilenceTimeout) < 0 || min(o.MaxAttempts, o.MaxPendingCalls, o.StreamsPerGateway) < 0:
 		return fmt.Errorf("options Timeout=%s, SilenceTimeout=%s, MaxAttempts=%d, MaxPendingCalls=%d and StreamsPerGateway=%d must not be negative",
 			o.Timeout, o.SilenceTimeout, o.MaxAttempts, o.MaxPendingCalls, o.StreamsPerGateway)
+	case min(cmp.Or(o.Timeout, time.Second), cmp.Or(o.SilenceTimeout, time.Second)) < time.Millisecond:
+		// An untyped constant such as 5 is nanoseconds.
+		return fmt.Errorf("options Timeout=%s and SilenceTimeout=%s must each be 0 or at least 1ms; give a unit, as in 5*time.Second", o.Timeout, o.SilenceTimeout)
 	}
 	o.Timeout = cmp.Or(o.Timeout, 5*time.Second)
 	o.SilenceTimeout = cmp.Or(o.SilenceTimeout, 300*time.Millisecond)

@@ -13,8 +13,9 @@ import (
 )
 
 // PostTransfer posts transfer and retries it, with the same request key, until it has a final
-// outcome or ctx ends. Every failure is an outcome: NOT_ATTEMPTED only if no attempt can have moved
-// money, and UNKNOWN otherwise.
+// outcome or ctx ends. Every failure is an outcome: NOT_ATTEMPTED if every attempt was turned away, and
+// UNKNOWN otherwise. Only a result with IsFinal says whether the request key has moved money. Identity is
+// empty if the result is not a gateway's.
 func (c *Client) PostTransfer(ctx context.Context, transfer *kaldenv1.TransferRequest) *kaldenv1.TransferResult {
 	if ctx.Err() != nil {
 		return NewNotAttemptedResult(transfer, getContextError(ctx))

@@ -111,8 +111,10 @@ func TestExamplesPostAtMostOnce(t *testing.T) {
 			require.True(t, hasLostResponse.Load())
 			require.Regexp(t, `^committed as transfer \d{19}\n$`, first)
 			require.Equal(t, first, runExample(urls, 0, "-invoice-1", bank, alice, inexactAmount))
-			require.Contains(t, runExample(urls, 1, "-invoice-1", bank, alice, 1), "INVALID REQUEST_KEY_REUSED")
+			require.Equal(t, strings.Replace(first, "committed", "already paid, with other details,", 1), runExample(urls, 3, "-invoice-1", bank, alice, 1))
+			require.Regexp(t, "^not settled.*INVALID", runExample(urls, 2, "-invoice-1", bank, alice, -1))
 			require.Contains(t, runExample(urls, 1, "-invoice-2", alice, bank, inexactAmount+1), "REFUSED INSUFFICIENT_FUNDS")
+			require.Contains(t, runExample(urls, 1, "-invoice-2", alice, bank, 1), "not posted: INVALID REQUEST_KEY_REUSED")
 
 			account, err := cluster.Ledger.GetAccount(t.Context(), &kaldenv1.GetAccountRequest{Id: alice})
 			require.NoError(t, err)

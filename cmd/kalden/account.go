@@ -3,8 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,20 +13,6 @@ import (
 func init() {
 	rootCommand.AddCommand(newGroupCommand("account", "Open accounts, and read balances and statements",
 		newAccountOpenCommand(), newAccountShowCommand(), newAccountBalancesCommand(), newAccountEntriesCommand()))
-}
-
-// addTimestampFlag adds a flag that takes a ledger timestamp or an RFC 3339 time.
-func addTimestampFlag(command *cobra.Command, timestamp *uint64, name, usage string) {
-	command.Flags().Func(name, usage+", as a ledger timestamp or an RFC 3339 `TIME`", func(value string) (err error) {
-		if parsed, err := time.Parse(time.RFC3339Nano, value); err == nil && parsed.Unix() > 0 && parsed.Year() < 2262 {
-			*timestamp = uint64(parsed.UnixNano())
-			return nil
-		}
-		if *timestamp, err = strconv.ParseUint(value, 10, 64); err != nil {
-			return fmt.Errorf("expected nanoseconds since 1970, or a time from 1970 to 2261 such as %s", time.Now().UTC().Format(time.RFC3339))
-		}
-		return nil
-	})
 }
 
 func printAccount(command *cobra.Command, account *kaldenv1.Account) error {

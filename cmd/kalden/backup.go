@@ -76,7 +76,7 @@ func newBackupRunCommand() *cobra.Command {
 		return runAsOnlyWriter(openStore, args[0], func(store backup.Store) error {
 			writer := &backup.Writer{
 				Store: store, Service: kaldenv1.NewBackupClient(cluster), RootKey: rootKey, NeverAttaches: *isCopy, WorkerCount: backupWorkerCount,
-				Logger: slog.New(slog.NewJSONHandler(os.Stderr, nil)), GetWallTime: time.Now, DrawRandom: rand.Uint64,
+				Logger: slog.New(slog.NewJSONHandler(standardError, nil)), GetWallTime: time.Now, DrawRandom: rand.Uint64,
 			}
 			if !*isOnce {
 				return writer.Run(command.Context(), *interval, float64(*scanMiB)*(1<<20))

@@ -89,7 +89,7 @@ func newBenchCommand() *cobra.Command {
 			return runBench(command, path, settings)
 		}
 		return runWithTemporaryCluster(command.Context(), local, func(cluster *devcluster.Cluster) error {
-			fmt.Fprintf(os.Stderr, "local cluster: %s\n", describeLocalCluster(cluster))
+			fmt.Fprintf(standardError, "local cluster: %s\n", describeLocalCluster(cluster))
 			if runtime.GOOS == "linux" {
 				settings.load.ReadCPU = cluster.ReadCPU
 			}

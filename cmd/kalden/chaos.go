@@ -78,7 +78,7 @@ func newChaosCommand() *cobra.Command {
 		defer abort(nil)
 		local.OnExit = func(_ *devcluster.Process, cause error) { abort(cause) }
 		return runWithTemporaryCluster(command.Context(), local, func(cluster *devcluster.Cluster) error {
-			fmt.Fprintf(os.Stderr, "seed %d, local cluster: %s\n", options.Seed, describeLocalCluster(cluster))
+			fmt.Fprintf(standardError, "seed %d, local cluster: %s\n", options.Seed, describeLocalCluster(cluster))
 			return errors.Join(runChaos(ctx, command, cluster.GetClusterFile(), cluster, settings), context.Cause(ctx))
 		})
 	}
@@ -95,7 +95,7 @@ func runChaos(ctx context.Context, command *cobra.Command, clusterPath string, l
 		return err
 	}
 	settings.options.OnEvent = func(event chaos.Event) {
-		fmt.Fprintf(os.Stderr, "%8.3f s  %s: %s\n", event.Seconds, event.Kind, event.Description)
+		fmt.Fprintf(standardError, "%8.3f s  %s: %s\n", event.Seconds, event.Kind, event.Description)
 	}
 	report, err := chaos.Run(ctx, cluster, local, settings.options)
 	if report == nil {

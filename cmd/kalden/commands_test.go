@@ -52,12 +52,19 @@ func TestBadArgumentsNameTheValue(t *testing.T) {
 	requireKaldenFailure(t, "--nodes shapes a local cluster", "bench", "--cluster", "cluster.json", "--nodes", "5")
 	requireKaldenFailure(t, "do not fit this machine", "dev", "--directory", "cluster", "--nodes", "1000000")
 	requireKaldenFailure(t, "expected NAME,RACK,HOST:PORT", "init", "--directory", "cluster", "--node", "n1,127.0.0.1:1")
+	requireKaldenFailure(t, "20270101 would mean 1970-01-01", "account", "entries", "alice", "--until", "20270101")
+	requireKaldenFailure(t, "a time with its zone", "account", "entries", "alice", "--since", "2027-01-01")
+	requireKaldenFailure(t, `"010" for "--page-size" flag: expected a decimal`, "account", "entries", "alice", "--page-size", "010")
+	requireKaldenFailure(t, `"NaN" for "--timeout-scale" flag: expected a decimal`, "init", "--timeout-scale", "NaN")
+	requireKaldenFailure(t, `open \u001b[2J.json`, "node", "--config", "\x1b[2J.json")
+	requireKaldenFailure(t, `open \u009b2J.json`, "node", "--log-format=json", "--config", "\u009b2J.json")
 	requireKaldenFailure(t, "missing.json", "node", "--config", "missing.json")
 }
 
 func TestInitCreatesAndExtendsACluster(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "bank")
 	create := []string{"init", "--directory", directory, "--node", "n1,a,127.0.0.1:7400", "--gateway", "g1,127.0.0.1:7401"}
+	requireKaldenFailure(t, "memory_mib=4294967296 must be below", append(create, "--memory-mib=4294967296")...)
 	require.FileExists(t, runKaldenJSON(t, create...)["cluster_file"].(string))
 	requireKaldenFailure(t, "never overwrites", create...)
 	require.Contains(t, runKalden(t, "init", "add", "--directory", directory, "--node", "n2,b,127.0.0.1:7402"), filepath.Join(directory, "nodes", "n2"))
@@ -98,6 +105,20 @@ func TestClientCommands(t *testing.T) {
 		require.Equal(t, "COMMITTED", runKaldenJSON(t, "request", "cancel", "deposit")["outcome"])
 		require.Equal(t, "CANCELLED", runKaldenJSON(t, "request", "cancel", "late")["outcome"])
 		requireKaldenFailure(t, "CANCELLED", "transfer", "alice", "bob", "1", "EUR", "--request-key", "late")
+
+		requireKaldenFailure(t, "has already moved money, as transfer_id="+first["transfer_id"].(string), "transfer", "bank", "alice", "1", "EUR", "--request-key", "deposit")
+		require.Len(t, runKaldenJSON(t, "account", "entries", "alice", "--since", "1990-01-01T00:00:00Z", "--until", "9999-12-31T00:00:00Z")["entries"], 2)
+		require.Empty(t, runKaldenJSON(t, "account", "entries", "alice", "--until", "1970-01-01T00:00:00Z")["entries"])
+
+		stdout, _, _ := captureKalden(t, "transfer", "bank", "bob", "1", "EUR", "--request-key", "\x1b[2J\nOutcome")
+		require.Contains(t, stdout, `Request key  \x1b[2J\nOutcome`)
+		transferID := runKaldenJSON(t, "transfer", "bank", "bob", "1", "EUR", "--reference", "\u009b2J\u202e")["transfer_id"].(string)
+		receiptPath := filepath.Join(t.TempDir(), "receipt")
+		require.NoError(t, os.WriteFile(receiptPath, []byte(runKalden(t, "evidence", "receipt", transferID)), 0o600))
+		keyPath := filepath.Join(filepath.Dir(cluster.GetClusterFile()), "operator", "evidence-root.pub")
+		for _, format := range []string{"--json", "--json=false"} {
+			require.Contains(t, runKalden(t, "verify", receiptPath, "--key", keyPath, format), `"\u009b2J\u202e"`)
+		}
 
 		require.Equal(t, 3.0, runKaldenJSON(t, "status")["node_count"])
 		require.Regexp(t, `Oracle leader +node-`, runKalden(t, "status"))

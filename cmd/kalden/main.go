@@ -27,14 +27,16 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal cancels the command's context; a second one ends the process.
 	context.AfterFunc(ctx, stop)
+	escapeOutput(rootCommand)
 	acceptLeadingJSONFlag(rootCommand)
+	requireDecimalFlags(rootCommand)
 	if err := rootCommand.ExecuteContext(ctx); err != nil {
 		exitWithError(err)
 	}
 }
 
 func exitWithError(err error) {
-	fmt.Fprintln(os.Stderr, "kalden:", statusPrefix.ReplaceAllString(err.Error(), "$1: "))
+	fmt.Fprintln(standardError, "kalden:", statusPrefix.ReplaceAllString(err.Error(), "$1: "))
 	os.Exit(1)
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log"
 	"os"
 	"text/tabwriter"
 	"time"
@@ -13,7 +14,20 @@ import (
 	"golang.org/x/term"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/kalden/kalden/internal/base/terminal"
+	"github.com/kalden/kalden/internal/domain/ledger"
 )
+
+// standardError receives all errors, logs and progress lines, which may repeat text that users wrote.
+var standardError = terminal.Writer{Output: os.Stderr}
+
+// escapeOutput applies terminal.Writer to the output of all commands and of the default logger.
+func escapeOutput(root *cobra.Command) {
+	root.SetOut(terminal.Writer{Output: os.Stdout})
+	root.SetErr(standardError)
+	log.SetOutput(standardError)
+}
 
 // addJSONFlag gives command the --json flag that printResult follows.
 func addJSONFlag(command *cobra.Command) *cobra.Command {
@@ -30,7 +44,7 @@ func printResult(command *cobra.Command, value any, printText func(output io.Wri
 	}
 	if !isJSON {
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-		printText(table)
+		printText(terminal.Writer{Output: table}) // The table itself would interpret \v, \f and \xff.
 		return table.Flush()
 	}
 	if message, isMessage := value.(proto.Message); isMessage {
@@ -47,9 +61,7 @@ func printResult(command *cobra.Command, value any, printText func(output io.Wri
 }
 
 // formatTimestamp returns a ledger timestamp as UTC time.
-func formatTimestamp(timestamp uint64) string {
-	return time.Unix(0, int64(timestamp)).UTC().Format("2006-01-02T15:04:05.000000000Z")
-}
+func formatTimestamp(timestamp uint64) string { return ledger.FormatTimestamp(timestamp) }
 
 // newProgressBar returns a bar on standard error, which is visible on a terminal only. A total
 // of -1 means unknown.

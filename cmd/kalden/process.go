@@ -56,9 +56,9 @@ func newProcessCommand(name, summary string, run func(ctx context.Context, confi
 		options := &slog.HandlerOptions{Level: level}
 		switch *format {
 		case "text":
-			slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, options)))
+			slog.SetDefault(slog.New(slog.NewTextHandler(standardError, options)))
 		case "json":
-			slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, options)))
+			slog.SetDefault(slog.New(slog.NewJSONHandler(standardError, options)))
 		default:
 			return fmt.Errorf(`log-format=%q must be "text" or "json"`, *format)
 		}

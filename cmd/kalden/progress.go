@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"sync"
 	"time"
 
@@ -37,7 +36,7 @@ func (p *stageProgress) finishStage() {
 func (p *stageProgress) printStage() {
 	if p.stage != "" {
 		_ = p.bar.Finish()
-		fmt.Fprintf(os.Stderr, "%s: %.1f s\n", p.stage, time.Since(p.startTime).Seconds())
+		fmt.Fprintf(standardError, "%s: %.1f s\n", p.stage, time.Since(p.startTime).Seconds())
 		p.stage = ""
 	}
 }

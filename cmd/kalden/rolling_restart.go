@@ -65,7 +65,7 @@ func (r *rollingRestart) restartProcesses(command *cobra.Command, names []string
 		return err
 	}
 	for index, name := range names {
-		fmt.Fprintf(os.Stderr, "Restarting %s (%d of %d)\n", name, index+1, len(names))
+		fmt.Fprintf(standardError, "Restarting %s (%d of %d)\n", name, index+1, len(names))
 		if gatewayIndex := slices.IndexFunc(file.Gateways, func(gateway config.ClusterGateway) bool { return gateway.Name == name }); gatewayIndex >= 0 {
 			err = r.restartGateway(ctx, file.Gateways[gatewayIndex])
 		} else {

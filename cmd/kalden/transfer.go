@@ -64,21 +64,38 @@ func newTransferCommand() *cobra.Command {
 	return command
 }
 
+// checkCommitted says that no money moved only if the request key has a final outcome.
 func checkCommitted(result *kaldenv1.TransferResult) error {
-	switch result.Outcome {
-	case kaldenv1.Outcome_COMMITTED:
+	cause := fmt.Sprintf("outcome=%s reason=%s: %s", result.Outcome, result.Reason, result.Message)
+	switch {
+	case result.Outcome == kaldenv1.Outcome_COMMITTED:
 		return nil
-	case kaldenv1.Outcome_UNKNOWN:
-		return fmt.Errorf("the transfer may have committed: repeat it with --request-key=%s, or use `kalden request` with that key", result.RequestKey)
+	case result.IsFinal:
+		return fmt.Errorf("the transfer did not commit: %s", cause)
+	case result.Reason == kaldenv1.Reason_REQUEST_KEY_REUSED:
+		return fmt.Errorf("the request key belongs to another transfer, with original_outcome=%s: %s", result.OriginalOutcome, cause)
+	case result.Outcome == kaldenv1.Outcome_INVALID:
+		return fmt.Errorf("correct the transfer, and keep its request key: %s", cause)
 	}
-	return fmt.Errorf("the transfer did not commit: outcome=%s reason=%s: %s", result.Outcome, result.Reason, result.Message)
+	return fmt.Errorf("the transfer may have committed: repeat it with --request-key=%q, or use `kalden request` with that key: %s", result.RequestKey, cause)
 }
 
 func printTransferResult(command *cobra.Command, result *kaldenv1.TransferResult) error {
 	return printResult(command, result, func(output io.Writer) {
-		fmt.Fprintf(output, "Outcome\t%s\nRequest key\t%s\n", result.Outcome, result.RequestKey)
+		// The key of a rejected transfer has not passed validation, and could hold a newline.
+		quotedKey := strconv.Quote(result.RequestKey)
+		fmt.Fprintf(output, "Outcome\t%s\nFinal\t%t\nRequest key\t%s\n", result.Outcome, result.IsFinal, quotedKey[1:len(quotedKey)-1])
+		if result.Identity != "" {
+			fmt.Fprintf(output, "Identity\t%s\n", result.Identity)
+		}
 		if result.Outcome == kaldenv1.Outcome_COMMITTED {
-			fmt.Fprintf(output, "Transfer ID\t%d\nCommitted\t%s\n", result.TransferId, formatTimestamp(result.CommitTimestamp))
+			fmt.Fprintf(output, "Transfer ID\t%d\nCommitted\t%s\n", result.TransferId, result.CommitTime)
+		}
+		if result.OriginalOutcome != kaldenv1.Outcome_OUTCOME_UNSPECIFIED {
+			fmt.Fprintf(output, "Original outcome\t%s\n", result.OriginalOutcome)
+		}
+		if result.OriginalTransferId != 0 {
+			fmt.Fprintf(output, "Original transfer ID\t%d\n", result.OriginalTransferId)
 		}
 		if result.Reason != kaldenv1.Reason_REASON_UNSPECIFIED {
 			fmt.Fprintf(output, "Reason\t%s\n", result.Reason)

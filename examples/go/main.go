@@ -6,7 +6,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"log"
 	"os"
 	"strconv"
 
@@ -16,15 +15,15 @@ import (
 
 func main() {
 	if len(os.Args) != 6 {
-		log.Fatal("expected the arguments REQUEST_KEY DEBIT_ACCOUNT CREDIT_ACCOUNT AMOUNT CURRENCY")
+		exitUnsettled("expected the arguments REQUEST_KEY DEBIT_ACCOUNT CREDIT_ACCOUNT AMOUNT CURRENCY")
 	}
 	amount, err := strconv.ParseInt(os.Args[4], 10, 64)
 	if err != nil {
-		log.Fatal("amount: ", err)
+		exitUnsettled("amount:", err)
 	}
 	cluster, err := client.Open(os.Getenv("KALDEN_CLUSTER"))
 	if err != nil {
-		log.Fatal(err)
+		exitUnsettled(err)
 	}
 
 	// The request key names the business event, so a rerun after a crash uses the same key.
@@ -33,15 +32,24 @@ func main() {
 		RequestKey: os.Args[1],
 		Postings:   []*kaldenv1.Posting{{DebitAccountId: os.Args[2], CreditAccountId: os.Args[3], Amount: amount, Currency: os.Args[5]}},
 	})
-	switch result.Outcome {
-	case kaldenv1.Outcome_COMMITTED:
+	switch {
+	case result.Outcome == kaldenv1.Outcome_COMMITTED:
 		fmt.Println("committed as transfer", result.TransferId)
-	case kaldenv1.Outcome_REFUSED, kaldenv1.Outcome_CANCELLED, kaldenv1.Outcome_INVALID:
+	case result.IsFinal, result.OriginalOutcome == kaldenv1.Outcome_REFUSED:
+		// Only here is it known that the key has moved no money, and never will.
 		fmt.Println("not posted:", result.Outcome, result.Reason, result.Message)
 		os.Exit(1)
+	case result.OriginalOutcome == kaldenv1.Outcome_COMMITTED:
+		fmt.Println("already paid, with other details, as transfer", result.OriginalTransferId)
+		os.Exit(3)
 	default:
-		// This or an earlier run may have moved the money. Do not report a failure, or choose a new key.
-		fmt.Println("not settled; run again with the same request key:", result.Message)
-		os.Exit(2)
+		exitUnsettled(result.Outcome, result.Message)
 	}
+}
+
+// exitUnsettled ends a run without a final outcome. This or an earlier run may have moved the money,
+// so do not report a failure, or choose a new key.
+func exitUnsettled(cause ...any) {
+	fmt.Print("not settled; run again with the same request key: ", fmt.Sprintln(cause...))
+	os.Exit(2)
 }

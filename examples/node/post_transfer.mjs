@@ -8,12 +8,20 @@ import { dirname, resolve } from "node:path";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
-/** @typedef {{outcome?: string, transfer_id?: string, reason?: string, message: string}} Result */
+/**
+ * @typedef {{outcome?: string, is_final?: boolean, transfer_id?: string, reason?: string, message: string,
+ *   original_outcome?: string, original_transfer_id?: string}} Result
+ */
 
-const FINAL_OUTCOMES = ["COMMITTED", "REFUSED", "CANCELLED", "INVALID"];
 const MAX_ATTEMPT_COUNT = 6;
 /** The gateway answers within 5 s. */
 const ATTEMPT_TIMEOUT_MS = 6000;
+
+// Node.js would exit with 1, which here means that the key can never move money.
+process.on("uncaughtException", (error) => {
+  console.log("not settled; run again with the same request key:", error.message);
+  process.exit(2);
+});
 
 const clusterFile = process.env.KALDEN_CLUSTER ?? "cluster.json";
 /** @type {{ca_file: string, token: string, gateways: {url: string}[]}} */
@@ -36,7 +44,7 @@ function sendTransfer(gatewayURL, transfer) {
 }
 
 /**
- * Repeats the same transfer on each gateway in turn. Only `outcome` counts, not the HTTP status.
+ * Repeats the same transfer on each gateway in turn. Only the body counts, not the HTTP status.
  * @param {object} transfer
  * @returns {Promise<Result>}
  */
@@ -44,15 +52,15 @@ async function postTransfer(transfer) {
   for (let attemptIndex = 0; ; attemptIndex++) {
     const { url } = cluster.gateways[attemptIndex % cluster.gateways.length];
     const result = await sendTransfer(url, transfer).catch((error) => /** @type {Result} */ ({ message: error.message }));
-    if (FINAL_OUTCOMES.includes(result.outcome ?? "")) return result;
-    if (attemptIndex + 1 === MAX_ATTEMPT_COUNT) return { outcome: "UNKNOWN", message: result.message };
+    // Repeating an INVALID body cannot change its result.
+    if (result.is_final || result.outcome === "INVALID" || attemptIndex + 1 === MAX_ATTEMPT_COUNT) return result;
     await sleep(Math.random() * 100 * 2 ** attemptIndex);
   }
 }
 
 if (process.argv.length !== 7) {
   console.error("expected the arguments REQUEST_KEY DEBIT_ACCOUNT CREDIT_ACCOUNT AMOUNT CURRENCY");
-  process.exit(1);
+  process.exit(2);
 }
 // The request key names the business event, so a rerun after a crash uses the same key.
 // The amount stays a string, because a Number is exact only up to 2^53.
@@ -63,11 +71,15 @@ const result = await postTransfer({
 });
 if (result.outcome === "COMMITTED") {
   console.log("committed as transfer", result.transfer_id);
-} else if (result.outcome === "UNKNOWN") {
-  // This or an earlier run may have moved the money. Do not report a failure, or choose a new key.
-  console.log("not settled; run again with the same request key:", result.message);
-  process.exitCode = 2;
-} else {
+} else if (result.is_final || result.original_outcome === "REFUSED") {
+  // Only here is it known that the key has moved no money, and never will.
   console.log("not posted:", result.outcome, result.reason, result.message);
   process.exitCode = 1;
+} else if (result.original_outcome === "COMMITTED") {
+  console.log("already paid, with other details, as transfer", result.original_transfer_id);
+  process.exitCode = 3;
+} else {
+  // This or an earlier run may have moved the money. Do not report a failure, or choose a new key.
+  console.log("not settled; run again with the same request key:", result.outcome ?? "UNKNOWN", result.message);
+  process.exitCode = 2;
 }

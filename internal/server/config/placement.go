@@ -44,6 +44,7 @@ func (p Placement) validateFields() error {
 	return errors.Join(
 		validateMinimum("placement.replace_after", time.Duration(p.ReplaceAfter), 0),
 		validateMinimum("placement.replace_rack_after", time.Duration(p.ReplaceRackAfter), 0),
+		validateMiB("placement.max_range_mib", p.MaxRangeMiB),
 		validateMinimum("placement.split_operation_rate", p.SplitOperationRate, 0),
 		validateMinimum("placement.moves_per_node", p.MovesPerNode, 0),
 	)

@@ -112,7 +112,7 @@ func (n *Node) Validate() error {
 	problems := []error{
 		n.validateFields(), ValidateName("rack", n.Rack), ValidateAddress("address", n.Address),
 		validatePresent("data_directory", n.DataDirectory), validateMinimum("memory_mib", n.MemoryMiB, MinMemoryMiB),
-		n.Placement.validateFields(),
+		validateMiB("memory_mib", n.MemoryMiB), n.Placement.validateFields(),
 	}
 	if n.MonitoringAddress != "" {
 		problems = append(problems, validateListenAddress("monitoring_address", n.MonitoringAddress))
@@ -191,6 +191,16 @@ func validatePresent(field, value string) error {
 func validateMinimum[T int | ~int64 | float64](field string, value, minimum T) error {
 	if value < minimum {
 		return fmt.Errorf("%s=%v must be at least %v", field, value, minimum)
+	}
+	return nil
+}
+
+// maxMiB is 4 TiB. A larger value is a number of bytes or KiB.
+const maxMiB = 4 << 20
+
+func validateMiB[T int64 | uint64](field string, value T) error {
+	if value >= maxMiB {
+		return fmt.Errorf("%s=%d must be below %d: its unit is MiB, not bytes", field, value, maxMiB)
 	}
 	return nil
 }
