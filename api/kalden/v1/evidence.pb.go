@@ -317,12 +317,15 @@ func (x *TransferReceipt) GetReceipt() string {
 
 type ListSealedRecordsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0, or the next_index of the previous page.
+	// The index of the first record. An index does not identify a history, so resume with cursor instead.
 	StartIndex uint64 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	// Up to 4,096; 0 selects 256. A page also ends at about 1 MiB of leaves.
 	PageSize uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Sets only the index and the leaf of each record.
-	LeavesOnly    bool `protobuf:"varint,3,opt,name=leaves_only,json=leavesOnly,proto3" json:"leaves_only,omitempty"`
+	LeavesOnly bool `protobuf:"varint,3,opt,name=leaves_only,json=leavesOnly,proto3" json:"leaves_only,omitempty"`
+	// The next_cursor of an earlier page, in place of start_index. The call fails with FAILED_PRECONDITION
+	// unless the log still starts with exactly the records before the cursor.
+	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +379,13 @@ func (x *ListSealedRecordsRequest) GetLeavesOnly() bool {
 		return x.LeavesOnly
 	}
 	return false
+}
+
+func (x *ListSealedRecordsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
 }
 
 type SealedRecord struct {
@@ -518,8 +528,10 @@ type ListSealedRecordsResponse struct {
 	// Empty if the log has no further record yet.
 	Records   []*SealedRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	NextIndex uint64          `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
-	// A checkpoint that covers the records. Absent while the attached backup has not stored them.
-	Checkpoint    *SignedCheckpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// A checkpoint that covers the records.
+	Checkpoint *SignedCheckpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// Resumes after this page, on any gateway. It is never empty and does not expire.
+	NextCursor    string `protobuf:"bytes,4,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +585,13 @@ func (x *ListSealedRecordsResponse) GetCheckpoint() *SignedCheckpoint {
 		return x.Checkpoint
 	}
 	return nil
+}
+
+func (x *ListSealedRecordsResponse) GetNextCursor() string {
+	if x != nil {
+		return x.NextCursor
+	}
+	return ""
 }
 
 type GetSigningKeyRequest struct {
@@ -1498,13 +1517,14 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\"+\n" +
 	"\x0fTransferReceipt\x12\x18\n" +
-	"\areceipt\x18\x01 \x01(\tR\areceipt\"y\n" +
+	"\areceipt\x18\x01 \x01(\tR\areceipt\"\x91\x01\n" +
 	"\x18ListSealedRecordsRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1f\n" +
 	"\vleaves_only\x18\x03 \x01(\bR\n" +
-	"leavesOnly\"\x94\x03\n" +
+	"leavesOnly\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\x94\x03\n" +
 	"\fSealedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04leaf\x18\x02 \x01(\fR\x04leaf\x12\x12\n" +
@@ -1520,14 +1540,16 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"value_date\x18\n" +
 	" \x01(\tR\tvalueDate\x12\x1c\n" +
 	"\treference\x18\v \x01(\tR\treference\x127\n" +
-	"\aaccount\x18\f \x01(\v2\x1d.kalden.v1.OpenAccountRequestR\aaccount\"\xaa\x01\n" +
+	"\aaccount\x18\f \x01(\v2\x1d.kalden.v1.OpenAccountRequestR\aaccount\"\xcb\x01\n" +
 	"\x19ListSealedRecordsResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.kalden.v1.SealedRecordR\arecords\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x1b.kalden.v1.SignedCheckpointR\n" +
-	"checkpoint\"-\n" +
+	"checkpoint\x12\x1f\n" +
+	"\vnext_cursor\x18\x04 \x01(\tR\n" +
+	"nextCursor\"-\n" +
 	"\x14GetSigningKeyRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\"\x92\x01\n" +
 	"\n" +

@@ -39,11 +39,13 @@ const (
 type EvidenceClient interface {
 	// Returns the newest signed checkpoint.
 	GetCheckpoint(ctx context.Context, in *GetCheckpointRequest, opts ...grpc.CallOption) (*SignedCheckpoint, error)
-	// Proves that one tree extends another.
+	// Proves that one tree extends another, up to the size of the newest released checkpoint.
 	GetConsistencyProof(ctx context.Context, in *GetConsistencyProofRequest, opts ...grpc.CallOption) (*ConsistencyProof, error)
 	// Returns a record with its inclusion proof. Waits until the record is sealed.
 	GetReceipt(ctx context.Context, in *GetReceiptRequest, opts ...grpc.CallOption) (*TransferReceipt, error)
 	// Reads one page of the sealed log, in commit order and without gaps.
+	//
+	// It ends at the newest released checkpoint, so it has no record that an attached backup lacks.
 	ListSealedRecords(ctx context.Context, in *ListSealedRecordsRequest, opts ...grpc.CallOption) (*ListSealedRecordsResponse, error)
 	// Returns the certificate of a signing key.
 	GetSigningKey(ctx context.Context, in *GetSigningKeyRequest, opts ...grpc.CallOption) (*SigningKey, error)
@@ -175,11 +177,13 @@ func (c *evidenceClient) ComputeChecksums(ctx context.Context, in *ComputeChecks
 type EvidenceServer interface {
 	// Returns the newest signed checkpoint.
 	GetCheckpoint(context.Context, *GetCheckpointRequest) (*SignedCheckpoint, error)
-	// Proves that one tree extends another.
+	// Proves that one tree extends another, up to the size of the newest released checkpoint.
 	GetConsistencyProof(context.Context, *GetConsistencyProofRequest) (*ConsistencyProof, error)
 	// Returns a record with its inclusion proof. Waits until the record is sealed.
 	GetReceipt(context.Context, *GetReceiptRequest) (*TransferReceipt, error)
 	// Reads one page of the sealed log, in commit order and without gaps.
+	//
+	// It ends at the newest released checkpoint, so it has no record that an attached backup lacks.
 	ListSealedRecords(context.Context, *ListSealedRecordsRequest) (*ListSealedRecordsResponse, error)
 	// Returns the certificate of a signing key.
 	GetSigningKey(context.Context, *GetSigningKeyRequest) (*SigningKey, error)

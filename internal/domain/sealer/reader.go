@@ -90,11 +90,12 @@ func (s *Sealer) ReadLeaves(task *eventloop.Task, startIndex uint64, count int, 
 // ProveConsistency returns the RFC 6962 proof that the tree of newSize leaves extends that of oldSize.
 func (s *Sealer) ProveConsistency(task *eventloop.Task, oldSize, newSize uint64, deadline time.Duration) (tlog.TreeProof, error) {
 	reader, err := s.newLogReader(task, newSize, deadline)
+	if err == nil {
+		_, err = s.getCoveringRelease(reader, "new_tree_size", newSize)
+	}
 	switch {
 	case err != nil:
 		return nil, err
-	case newSize > reader.head.Tree.Size:
-		return nil, fmt.Errorf("%w: new_tree_size=%d exceeds tree_size=%d", ErrInvalidArgument, newSize, reader.head.Tree.Size)
 	case oldSize > newSize:
 		return nil, fmt.Errorf("%w: old_tree_size=%d exceeds new_tree_size=%d", ErrInvalidArgument, oldSize, newSize)
 	case oldSize == 0:

@@ -46,6 +46,8 @@ func runEvidenceTask[T any](ctx context.Context, s *Server, body func(task *even
 	switch {
 	case errors.Is(err, sealer.ErrInvalidArgument), errors.Is(err, txn.ErrFutureTimestamp):
 		err = status.Error(codes.InvalidArgument, err.Error())
+	case errors.Is(err, sealer.ErrLostHistory):
+		err = status.Error(codes.FailedPrecondition, err.Error())
 	case errors.Is(err, txn.ErrNotFound):
 		err = status.Error(codes.NotFound, err.Error())
 	case errors.Is(err, txn.ErrUnavailable), errors.Is(err, sealer.ErrBackupBehind):
@@ -96,23 +98,28 @@ func (s *evidenceService) ListSealedRecords(ctx context.Context, request *kalden
 	if request.PageSize > maxRecordPageSize {
 		return nil, status.Errorf(codes.InvalidArgument, "page_size=%d exceeds %d", request.PageSize, maxRecordPageSize)
 	}
-	type releasedPage struct {
-		sealer.LeafPage
-		release sealer.Release
+	if request.Cursor != "" && request.StartIndex != 0 {
+		return nil, status.Errorf(codes.InvalidArgument, "start_index=%d must not be given with a cursor", request.StartIndex)
 	}
-	page, err := runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (page releasedPage, err error) {
-		page.LeafPage, err = s.core.Sealer.ReadLeaves(task, request.StartIndex, cmp.Or(int(request.PageSize), evidence.BundleSize), deadline)
-		if err == nil {
-			page.release, err = s.core.Sealer.GetRelease(task, page.Head, deadline)
+	count := cmp.Or(int(request.PageSize), evidence.BundleSize)
+	readPage := func(task *eventloop.Task, deadline time.Duration) (sealer.ReleasedPage, error) {
+		return s.core.Sealer.ReadReleasedLeaves(task, request.StartIndex, count, deadline)
+	}
+	if request.Cursor != "" {
+		cursor, err := sealer.ParseCursor(request.Cursor)
+		if err != nil {
+			return nil, status.Error(codes.InvalidArgument, err.Error())
 		}
-		return page, err
-	})
+		readPage = func(task *eventloop.Task, deadline time.Duration) (sealer.ReleasedPage, error) {
+			return s.core.Sealer.ReadAfterCursor(task, *cursor, count, deadline)
+		}
+	}
+	page, err := runEvidenceTask(ctx, s.Server, readPage)
 	if err != nil {
 		return nil, err
 	}
-	response := &kaldenv1.ListSealedRecordsResponse{NextIndex: request.StartIndex}
-	if page.release.TreeSize >= request.StartIndex+uint64(len(page.Leaves)) {
-		response.Checkpoint = newSignedCheckpoint(page.release)
+	response := &kaldenv1.ListSealedRecordsResponse{
+		NextIndex: page.Prefix.Size, Checkpoint: newSignedCheckpoint(page.Release), NextCursor: sealer.NewCursor(page.Prefix, page.Leaves).String(),
 	}
 	for _, leaf := range page.Leaves {
 		record := &kaldenv1.SealedRecord{Index: response.NextIndex, Leaf: leaf}

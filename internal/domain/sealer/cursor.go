@@ -1,0 +1,113 @@
+package sealer
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/bits"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/eventloop"
+)
+
+const cursorVersion = 1
+
+// ErrLostHistory reports a cursor that follows records which the log does not have.
+var ErrLostHistory = errors.New("the cursor belongs to another ledger, or to a history that a restore has lost")
+
+// Cursor is a position in the log. It commits to every record before it, so it is valid in exactly
+// the logs that start with those records, whichever cluster serves them.
+type Cursor struct {
+	TreeSize uint64
+	RootHash tlog.Hash
+}
+
+// NewCursor returns the position after the leaves of tree and then leaves.
+func NewCursor(tree evidence.Tree, leaves [][]byte) Cursor {
+	return Cursor{TreeSize: tree.Size + uint64(len(leaves)), RootHash: tree.ComputeRoot(evidence.HashLeaves(leaves))}
+}
+
+// String returns the form that clients store. Its checksum tells a damaged cursor from a lost history.
+func (c Cursor) String() string {
+	encoded := append(codec.AppendUint64([]byte{cursorVersion}, c.TreeSize), c.RootHash[:]...)
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)))
+}
+
+// ParseCursor decodes the result of Cursor.String.
+func ParseCursor(text string) (*Cursor, error) {
+	encoded, err := base64.RawURLEncoding.DecodeString(text)
+	reader := codec.NewReader(encoded)
+	reader.ReadUint8()
+	cursor := &Cursor{TreeSize: reader.ReadUint64()}
+	copy(cursor.RootHash[:], reader.ReadFixed(tlog.HashSize))
+	if err != nil || cursor.String() != text {
+		return nil, fmt.Errorf("%w: cursor=%.80q is not a next_cursor, or was altered", ErrInvalidArgument, text)
+	}
+	return cursor, nil
+}
+
+// ReleasedPage is a run of consecutive leaves that may be given to a client.
+type ReleasedPage struct {
+	// Prefix is the tree of all leaves before Leaves.
+	Prefix evidence.Tree
+	Leaves [][]byte
+	// Release covers Leaves.
+	Release Release
+}
+
+// ReadReleasedLeaves is ReadLeaves up to the newest released checkpoint. A restore from the attached
+// backup keeps those leaves at their indexes, but may give any later index to another record.
+func (s *Sealer) ReadReleasedLeaves(task *eventloop.Task, startIndex uint64, count int, deadline time.Duration) (page ReleasedPage, err error) {
+	reader, err := s.newLogReader(task, startIndex+uint64(count), deadline)
+	if err != nil {
+		return page, err
+	}
+	if page.Release, err = s.getCoveringRelease(reader, "start_index", startIndex); err != nil {
+		return page, err
+	}
+	if page.Prefix, err = reader.readTree(startIndex); err != nil {
+		return page, err
+	}
+	sealed, err := s.ReadLeaves(task, startIndex, int(min(uint64(count), page.Release.TreeSize-startIndex)), deadline)
+	page.Leaves = sealed.Leaves
+	return page, err
+}
+
+// ReadAfterCursor is ReadReleasedLeaves from cursor on. It fails with ErrLostHistory unless the log
+// starts with the records that cursor commits to.
+func (s *Sealer) ReadAfterCursor(task *eventloop.Task, cursor Cursor, count int, deadline time.Duration) (ReleasedPage, error) {
+	page, err := s.ReadReleasedLeaves(task, cursor.TreeSize, count, deadline)
+	// Releases only grow, so this log cannot have issued a cursor beyond its newest one.
+	if errors.Is(err, ErrInvalidArgument) || err == nil && NewCursor(page.Prefix, nil) != cursor {
+		return ReleasedPage{}, fmt.Errorf("%w: the log does not start with the %d records before cursor=%q", ErrLostHistory, cursor.TreeSize, cursor)
+	}
+	return page, err
+}
+
+// getCoveringRelease returns the newest release, or ErrInvalidArgument naming field if that or the head
+// of reader has fewer than treeSize leaves.
+func (s *Sealer) getCoveringRelease(reader *logReader, field string, treeSize uint64) (Release, error) {
+	release, err := s.GetRelease(reader.task, reader.head, reader.deadline)
+	if releasedSize := min(release.TreeSize, reader.head.Tree.Size); err == nil && treeSize > releasedSize {
+		err = fmt.Errorf("%w: %s=%d exceeds tree_size=%d of the newest released checkpoint", ErrInvalidArgument, field, treeSize, releasedSize)
+	}
+	return release, err
+}
+
+// readTree returns the tree of the first size leaves.
+func (r *logReader) readTree(size uint64) (evidence.Tree, error) {
+	var storedIndexes []int64
+	for height := bits.Len64(size) - 1; height >= 0; height-- {
+		if subtreeCount := size >> height; subtreeCount&1 == 1 {
+			storedIndexes = append(storedIndexes, tlog.StoredHashIndex(height, int64(subtreeCount-1)))
+		}
+	}
+	subtrees, err := r.ReadHashes(storedIndexes)
+	return evidence.Tree{Size: size, Subtrees: subtrees}, err
+}
