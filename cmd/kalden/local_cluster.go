@@ -38,7 +38,9 @@ func rejectLocalFlags(localFlags *pflag.FlagSet, clusterPath string) (conflict e
 	return conflict
 }
 
-func printProcessExit(_ *devcluster.Process, cause error) { fmt.Fprintln(standardError, "kalden:", cause) }
+func printProcessExit(_ *devcluster.Process, cause error) {
+	fmt.Fprintln(standardError, "kalden:", cause)
+}
 
 func describeLocalCluster(cluster *devcluster.Cluster) string {
 	resources := cluster.Resources
