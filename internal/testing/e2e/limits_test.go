@@ -36,6 +36,9 @@ func (f *fixture) testResponseSizes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, kaldenv1.Outcome_INVALID, result.Outcome)
 
+	_, err = ledger.PostTransfer(ctx, &kaldenv1.TransferRequest{RequestKey: strings.Repeat("k", 32<<20)})
+	requireCode(t, codes.ResourceExhausted, err)
+
 	transfer := buildDeposit(longPrefix, "1", 1)
 	transfer.Postings = slices.Repeat(transfer.Postings, 128)
 	result, err = ledger.PostTransfer(ctx, transfer)
@@ -52,6 +55,12 @@ func (f *fixture) testResponseSizes(t *testing.T) {
 		response, err := stream.Recv()
 		require.NoError(t, err)
 		for _, result := range response.Results {
+			// On a slow machine, admission control refuses reads that have waited too long.
+			if codes.Code(result.GetError().GetCode()) == codes.ResourceExhausted {
+				require.Contains(t, result.GetError().Message, "overloaded")
+				require.NoError(t, stream.Send(&kaldenv1.StreamReadsRequest{Items: []*kaldenv1.ReadItem{read}}))
+				continue
+			}
 			require.Len(t, result.GetEvidence().GetPostings(), 128, result.GetError())
 			resultCount++
 		}
@@ -107,13 +116,19 @@ func (f *fixture) testMemoryShare(t *testing.T) {
 	cancelStream()
 	waitUntil(t, func() bool { return getReservedMiB() < 1.5 })
 
-	// The response of a finished unary call counts until its connection closes.
-	call, err := connection.NewStream(ctx, &grpc.StreamDesc{}, kaldenv1.Ledger_ReadBalances_FullMethodName)
-	require.NoError(t, err)
-	require.NoError(t, call.SendMsg(balances))
-	_, err = call.Header()
-	require.NoError(t, err)
-	require.Greater(t, getReservedMiB(), 1.5)
-	require.NoError(t, connection.Close())
-	waitUntil(t, func() bool { return getReservedMiB() == 1 }) // The scrape itself.
+	// The response of a finished unary call counts until the call is cancelled or its connection closes.
+	for _, closesConnection := range []bool{false, true} {
+		callCtx, cancelCall := context.WithCancel(ctx)
+		call, err := connection.NewStream(callCtx, &grpc.StreamDesc{}, kaldenv1.Ledger_ReadBalances_FullMethodName)
+		require.NoError(t, err)
+		require.NoError(t, call.SendMsg(balances))
+		_, err = call.Header()
+		require.NoError(t, err)
+		require.Greater(t, getReservedMiB(), 1.5)
+		if closesConnection {
+			require.NoError(t, connection.Close())
+		}
+		cancelCall()
+		waitUntil(t, func() bool { return getReservedMiB() == 1 }) // The scrape itself.
+	}
 }
