@@ -1,5 +1,7 @@
 # Backup and restore
 
+[backup-protocol.md](backup-protocol.md) replaces the design of refusals below, and tightens the attachment.
+
 ## Problem
 
 Restore a lost cluster from its export, without signing a tree that conflicts with a released checkpoint

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io/fs"
@@ -34,7 +35,7 @@ type command struct {
 	run     *run
 	process *simworld.Process
 	task    *eventloop.Task
-	// lastPath, if not empty, kills the command as soon as it has written that file.
+	// lastPath, if not empty, kills the command as soon as it has changed that file.
 	lastPath string
 }
 
@@ -98,8 +99,9 @@ func (c *command) changeFiles(path string, change func() error) error {
 	if c.waitForStore(); c.run.isInjecting && c.run.drawChance(0.01) {
 		return errInjected
 	}
+	previous := c.files[path]
 	err := change()
-	if path == c.lastPath {
+	if path == c.lastPath && !bytes.Equal(previous, c.files[path]) {
 		c.run.World.After(0, c.killProcess)
 	}
 	if c.waitForStore(); c.run.isInjecting && c.run.drawChance(0.01) {
