@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -191,6 +192,7 @@ func TestDetachedBackupDelaysNothingAndNeedsAllowFork(t *testing.T) {
 	attached, secondCopy := t.TempDir(), t.TempDir()
 	killBackup := startBackup(t, []string{attached})
 	requireKaldenFailure(t, "another export may be writing", "backup", "run", attached)
+	waitUntil(t, "the status shows a scan", func() bool { return strings.Contains(runKalden(t, "status"), "the last complete pass") })
 	killBackup()
 	runKalden(t, "account", "open", "alice", "--currency=EUR")
 	require.Subset(t, runKaldenJSON(t, "backup", "run", "--once", secondCopy), map[string]any{"tree_size": "3", "is_attached": false})

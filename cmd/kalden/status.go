@@ -38,6 +38,11 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 		fmt.Fprintf(output, "Sealed log\t%d records, %d ms behind\n", status.SealedRecordCount, status.SealingLagMs)
 		if status.BackupLagMs > 0 {
 			fmt.Fprintf(output, "Backup\t%d ms behind\n", status.BackupLagMs)
+			scan := "no complete pass yet"
+			if status.BackupScanTimestamp > 0 {
+				scan = "the last complete pass checked all files up to " + formatTimestamp(status.BackupScanTimestamp)
+			}
+			fmt.Fprintf(output, "Backup scan\t%s\n", scan)
 		}
 		printRecoveryStatus(output, status)
 		if status.IsPartial {

@@ -42,7 +42,7 @@ groups:
         annotations: {summary: "The newest checkpoint is {{ $value | humanizeDuration }} old."}
 
       - alert: KaldenBackupLagHigh
-        expr: min by (cluster) (kalden_cluster_backup_lag_seconds) > 30
+        expr: max by (cluster) (kalden_cluster_backup_lag_seconds) > 30
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The backup is {{ $value | humanizeDuration }} behind, and receipts wait for it."}

@@ -89,6 +89,7 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'kalden_cluster_backup_lag_seconds{cluster="bank", instance="gateway-2"}', values: 0x20}
       - {series: 'kalden_cluster_backup_lag_seconds{cluster="bank", instance="gateway-1"}', values: 2x9 60+60x10}
     alert_rule_test:
       - {alertname: KaldenBackupLagHigh, eval_time: 9m, exp_alerts: []}

@@ -96,6 +96,10 @@ type ClusterStatus struct {
 	SealedTimestamp   uint64 `protobuf:"varint,14,opt,name=sealed_timestamp,json=sealedTimestamp,proto3" json:"sealed_timestamp,omitempty"`
 	// The age of sealed_timestamp, or zero with it.
 	SealingLagMs uint32 `protobuf:"varint,15,opt,name=sealing_lag_ms,json=sealingLagMs,proto3" json:"sealing_lag_ms,omitempty"`
+	// Absent if that, or the backup's lag, is unknown.
+	IsBackupAttached *bool `protobuf:"varint,60,opt,name=is_backup_attached,json=isBackupAttached,proto3,oneof" json:"is_backup_attached,omitempty"`
+	// The recovery point up to which the last complete scan checked the attached backup's files, or zero.
+	BackupScanTimestamp uint64 `protobuf:"varint,61,opt,name=backup_scan_timestamp,json=backupScanTimestamp,proto3" json:"backup_scan_timestamp,omitempty"`
 	// The age of the newest checkpoint in the attached backup. Zero if none is attached, or if that is unknown.
 	BackupLagMs   uint32 `protobuf:"varint,16,opt,name=backup_lag_ms,json=backupLagMs,proto3" json:"backup_lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -268,6 +272,20 @@ func (x *ClusterStatus) GetSealedTimestamp() uint64 {
 func (x *ClusterStatus) GetSealingLagMs() uint32 {
 	if x != nil {
 		return x.SealingLagMs
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetIsBackupAttached() bool {
+	if x != nil && x.IsBackupAttached != nil {
+		return *x.IsBackupAttached
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetBackupScanTimestamp() uint64 {
+	if x != nil {
+		return x.BackupScanTimestamp
 	}
 	return 0
 }
@@ -1827,7 +1845,7 @@ var File_kalden_v1_admin_proto protoreflect.FileDescriptor
 const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x16kalden/v1/ledger.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xdf\a\n" +
+	"\x10GetStatusRequest\"\xdd\b\n" +
 	"\rClusterStatus\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
 	"\tplacement\x18\x02 \x01(\v2\x16.kalden.v1.RangeLeaderR\tplacement\x12;\n" +
@@ -1853,8 +1871,11 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"is_partial\x18\f \x01(\bR\tisPartial\x12.\n" +
 	"\x13sealed_record_count\x18\r \x01(\x04R\x11sealedRecordCount\x12)\n" +
 	"\x10sealed_timestamp\x18\x0e \x01(\x04R\x0fsealedTimestamp\x12$\n" +
-	"\x0esealing_lag_ms\x18\x0f \x01(\rR\fsealingLagMs\x12\"\n" +
-	"\rbackup_lag_ms\x18\x10 \x01(\rR\vbackupLagMs\"}\n" +
+	"\x0esealing_lag_ms\x18\x0f \x01(\rR\fsealingLagMs\x121\n" +
+	"\x12is_backup_attached\x18< \x01(\bH\x00R\x10isBackupAttached\x88\x01\x01\x122\n" +
+	"\x15backup_scan_timestamp\x18= \x01(\x04R\x13backupScanTimestamp\x12\"\n" +
+	"\rbackup_lag_ms\x18\x10 \x01(\rR\vbackupLagMsB\x15\n" +
+	"\x13_is_backup_attached\"}\n" +
 	"\rWaitingRanges\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fawaited_node\x18\x02 \x01(\tR\vawaitedNode\x12\x1f\n" +
@@ -2106,6 +2127,7 @@ func file_kalden_v1_admin_proto_init() {
 	}
 	file_kalden_v1_clock_proto_init()
 	file_kalden_v1_ledger_proto_init()
+	file_kalden_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -83,6 +83,25 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackupScanTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupScanTimestamp))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.IsBackupAttached != nil {
+		i--
+		if *m.IsBackupAttached {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.SharedAnchorNodeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedAnchorNodeCount))
 		i--
@@ -1709,6 +1728,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.SharedAnchorNodeCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SharedAnchorNodeCount))
 	}
+	if m.IsBackupAttached != nil {
+		n += 3
+	}
+	if m.BackupScanTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupScanTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2840,6 +2865,46 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SharedAnchorNodeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackupAttached", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.IsBackupAttached = &b
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupScanTimestamp", wireType)
+			}
+			m.BackupScanTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupScanTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

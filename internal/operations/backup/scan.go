@@ -151,7 +151,7 @@ func (s *scanner) reportLoss(path string) {
 // error, the next call repeats the step.
 func (w *Writer) RunScanStep(ctx context.Context) (ScanStep, error) {
 	previous, stored := w.shared.getScanResult(), w.shared.getManifest()
-	if stored == nil || previous.needsRound() {
+	if stored == nil || stored.getRecoveryPoint() == 0 || previous.needsRound() {
 		return ScanStep{}, errScanWaits
 	}
 	s, result := &scanner{Store: w.Store, writer: w, markLost: w.shared.setLostPath}, &scanResult{progress: previous.getProgress(stored)}
@@ -159,7 +159,7 @@ func (w *Writer) RunScanStep(ctx context.Context) (ScanStep, error) {
 	var err error
 	switch progress := &result.progress; {
 	case progress.Timestamp == 0:
-		progress.Timestamp, progress.BundleCount = max(stored.getRecoveryPoint(), 1), stored.TreeSize/evidence.BundleSize
+		progress.Timestamp, progress.BundleCount = stored.getRecoveryPoint(), stored.TreeSize/evidence.BundleSize
 		err = errors.Join(s.scanRequestList(ctx, stored, result), s.scanUnsealedList(ctx, stored, result))
 	case progress.NextList != "":
 		err = s.scanRequestList(ctx, stored, result)

@@ -8,6 +8,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -55,8 +56,12 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 	if head.Timestamp > 0 {
 		sealingLag = clock.GetAge(head.Timestamp)
 	}
-	if probed.isBackupAttached {
-		backupLag = clock.GetAge(probed.backupTimestamp)
+	var isBackupAttached *bool
+	if probed.attachment.BackupID != 0 {
+		backupLag = clock.GetAge(probed.attachment.Release.Timestamp)
+	}
+	if probed.attachmentErr == nil && (probed.attachment.BackupID == 0 || backupLag > 0) {
+		isBackupAttached = new(probed.attachment.BackupID != 0)
 	}
 	return &kaldenv1.ClusterStatus{
 		Oracle: s.buildRangeLeader(probed.oracle), Placement: s.buildRangeLeader(probed.placement), EvidenceTail: s.buildRangeLeader(probed.tail),
@@ -77,6 +82,8 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 		SealedTimestamp:           head.Timestamp,
 		SealingLagMs:              convertToMilliseconds(sealingLag),
 		BackupLagMs:               convertToMilliseconds(backupLag),
+		IsBackupAttached:          isBackupAttached,
+		BackupScanTimestamp:       probed.attachment.ScanTimestamp,
 	}
 }
 
@@ -84,11 +91,12 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 type statusProbes struct {
 	clock *oracle.ClockStatus
 
-	waits                      []*kaldenv1.WaitingRanges
-	sharedAnchorCount          uint32
-	oracle, placement, tail    protocol.RangeStatus
-	timestamp, backupTimestamp uint64
-	isBackupAttached           bool
+	waits                   []*kaldenv1.WaitingRanges
+	sharedAnchorCount       uint32
+	oracle, placement, tail protocol.RangeStatus
+	timestamp               uint64
+	attachment              sealer.Attachment
+	attachmentErr           error
 }
 
 func (s *Service) probeStatus(client placement.Client) (probed statusProbes) {
@@ -107,8 +115,7 @@ func (s *Service) probeStatus(client placement.Client) (probed statusProbes) {
 		},
 		func(client placement.Client) {
 			// The status reports an unavailable range through the counts, not as an error.
-			attachment, _ := s.core.Sealer.ReadAttachment(client.Task, client.Deadline)
-			probed.backupTimestamp, probed.isBackupAttached = attachment.Release.Timestamp, attachment.BackupID != 0
+			probed.attachment, probed.attachmentErr = s.core.Sealer.ReadAttachment(client.Task, client.Deadline)
 		},
 	}
 	core.RunConcurrently(client.WithTimeout(leaderProbeTimeout), len(probes), func(client placement.Client, index int) { probes[index](client) })

@@ -39,6 +39,7 @@ func TestStatusWaitsForPlacementOnlyWhileItCanAnswer(t *testing.T) {
 	cluster.Nodes[(leaderIndex+1)%len(cluster.Nodes)].SetPaused(true)
 	status = collectStatus(time.Second)
 	require.True(t, status.IsPartial)
+	require.Nil(t, status.IsBackupAttached)
 	require.Positive(t, status.UnderReplicatedRangeCount)
 	require.Empty(t, status.Placement.Leader)
 }
