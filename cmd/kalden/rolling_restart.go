@@ -35,7 +35,7 @@ func init() {
 	command := &cobra.Command{
 		Use:   "rolling-restart --command PROGRAM [NAME...]",
 		Short: "Restart nodes and gateways one at a time, without a failed transfer",
-		Long: "Restart the named processes, or all nodes and then the gateways of the cluster file.\n" +
+		Long: "Restart the named processes, or all nodes and then all gateways, which the cluster file must list.\n" +
 			"`PROGRAM node NAME` or `PROGRAM gateway NAME` must end the process and start it again.",
 	}
 	command.Flags().StringVar(&restart.program, "command", "", "the `PROGRAM` that restarts one process")
@@ -61,6 +61,11 @@ func (r *rollingRestart) restartProcesses(command *cobra.Command, names []string
 	if err != nil {
 		return err
 	}
+	if len(names) == 0 {
+		if err := r.checkGatewaysListed(ctx, file.Gateways); err != nil {
+			return err
+		}
+	}
 	if names, err = selectProcesses(names, listed.Nodes, file.Gateways); err != nil {
 		return err
 	}
@@ -78,6 +83,27 @@ func (r *rollingRestart) restartProcesses(command *cobra.Command, names []string
 	return printResult(command, map[string][]string{"restarted": names}, func(output io.Writer) {
 		fmt.Fprintf(output, "Restarted %d processes.\n", len(names))
 	})
+}
+
+// checkGatewaysListed fails if a running gateway is not in listed, since it would keep its old binary and certificates.
+func (r *rollingRestart) checkGatewaysListed(ctx context.Context, listed []config.ClusterGateway) error {
+	var running *kaldenv1.ListGatewaysResponse
+	err := r.waitUntil(ctx, "the list of gateways", func(ctx context.Context) (err error) {
+		if running, err = r.admin.ListGateways(ctx, &kaldenv1.ListGatewaysRequest{}); running.GetIsPartial() {
+			return errors.New("placement has just elected a leader")
+		}
+		return err
+	})
+	var missingNames []string
+	for _, gateway := range running.GetGateways() {
+		if !slices.ContainsFunc(listed, func(other config.ClusterGateway) bool { return other.Name == gateway.Name }) {
+			missingNames = append(missingNames, gateway.Name)
+		}
+	}
+	if len(missingNames) > 0 {
+		return fmt.Errorf("the cluster file lacks the running gateways %q: add the name and URL of each to its field gateways", missingNames)
+	}
+	return err
 }
 
 // selectProcesses validates names, or returns all processes if it is empty.

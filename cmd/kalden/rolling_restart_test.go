@@ -18,6 +18,7 @@ import (
 
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/testing/workload"
 )
 
@@ -88,6 +89,13 @@ func TestRollingRestartFailsNoTransfer(t *testing.T) {
 	for _, process := range local.ListProcesses() {
 		oldPIDs = append(oldPIDs, process.GetPID())
 	}
+	outdated, err := config.LoadCluster(local.GetClusterFile())
+	require.NoError(t, err)
+	outdated.Gateways = outdated.Gateways[:1]
+	outdatedFile := filepath.Join(t.TempDir(), "cluster.json")
+	require.NoError(t, config.WriteJSON(outdatedFile, outdated, config.SecretMode))
+	requireKaldenFailure(t, `lacks the running gateways ["gateway-2"]`, "rolling-restart", "--command", "false", "--cluster", outdatedFile)
+
 	finishLoad := startLoad(t, local.GetClusterFile(), "restart")
 	result := runKaldenJSON(t, "rolling-restart", "--command", createRestartProgram(t, local))
 	finishLoad()

@@ -28,7 +28,7 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 			fmt.Fprintf(output, "Racks\t%d ranges have their majority in one rack\n", status.RackDependentRangeCount)
 		}
 		if status.GatewayProblem != "" {
-			fmt.Fprintf(output, "Gateway\trefuses transfers: %s\n", status.GatewayProblem)
+			fmt.Fprintf(output, "Gateway not ready\t%s\n", status.GatewayProblem)
 		}
 		fmt.Fprintf(output, "Oracle leader\t%s\n", cmp.Or(status.Oracle.GetLeader(), "none"))
 		fmt.Fprintf(output, "Placement leader\t%s\n", cmp.Or(status.Placement.GetLeader(), "none"))

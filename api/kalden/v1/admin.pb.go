@@ -75,7 +75,7 @@ type ClusterStatus struct {
 	UnderReplicatedRangeCount uint32 `protobuf:"varint,7,opt,name=under_replicated_range_count,json=underReplicatedRangeCount,proto3" json:"under_replicated_range_count,omitempty"`
 	// Those of the under-replicated ranges that survive the loss of any node, but not of any rack.
 	RackDependentRangeCount uint32 `protobuf:"varint,17,opt,name=rack_dependent_range_count,json=rackDependentRangeCount,proto3" json:"rack_dependent_range_count,omitempty"`
-	// Why the gateway that answered refuses transfers, as in /readyz. Empty if it is ready.
+	// The name of a running gateway whose /readyz fails, and the reason. Empty if there is none.
 	GatewayProblem  string `protobuf:"bytes,18,opt,name=gateway_problem,json=gatewayProblem,proto3" json:"gateway_problem,omitempty"`
 	LockCount       uint32 `protobuf:"varint,8,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
 	OldestLockAgeMs uint32 `protobuf:"varint,9,opt,name=oldest_lock_age_ms,json=oldestLockAgeMs,proto3" json:"oldest_lock_age_ms,omitempty"`
@@ -1492,6 +1492,148 @@ func (x *TransferLeaderRequest) GetNode() string {
 	return ""
 }
 
+type ListGatewaysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListGatewaysRequest) Reset() {
+	*x = ListGatewaysRequest{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListGatewaysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListGatewaysRequest) ProtoMessage() {}
+
+func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
+func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+type ListGatewaysResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Gateways []*GatewayInfo         `protobuf:"bytes,1,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// Set for two seconds after an election of placement, when gateways may be missing.
+	IsPartial     bool `protobuf:"varint,2,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListGatewaysResponse) Reset() {
+	*x = ListGatewaysResponse{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListGatewaysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListGatewaysResponse) ProtoMessage() {}
+
+func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
+func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListGatewaysResponse) GetGateways() []*GatewayInfo {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+func (x *ListGatewaysResponse) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
+type GatewayInfo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Why the gateway's /readyz fails. Empty if it is ready.
+	Problem       string `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayInfo) Reset() {
+	*x = GatewayInfo{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayInfo) ProtoMessage() {}
+
+func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
+func (*GatewayInfo) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *GatewayInfo) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GatewayInfo) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 type ListNodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1500,7 +1642,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	mi := &file_kalden_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1654,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	mi := &file_kalden_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1667,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type ListNodesResponse struct {
@@ -1537,7 +1679,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	mi := &file_kalden_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1691,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	mi := &file_kalden_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1704,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListNodesResponse) GetNodes() []*NodeInfo {
@@ -1596,7 +1738,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[23]
+	mi := &file_kalden_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1750,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[23]
+	mi := &file_kalden_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1763,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -1726,7 +1868,7 @@ type ChangeNodesRequest struct {
 
 func (x *ChangeNodesRequest) Reset() {
 	*x = ChangeNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[24]
+	mi := &file_kalden_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1880,7 @@ func (x *ChangeNodesRequest) String() string {
 func (*ChangeNodesRequest) ProtoMessage() {}
 
 func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[24]
+	mi := &file_kalden_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1893,7 @@ func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeNodesRequest) GetNames() []string {
@@ -1784,7 +1926,7 @@ type ChangeNodesResponse struct {
 
 func (x *ChangeNodesResponse) Reset() {
 	*x = ChangeNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[25]
+	mi := &file_kalden_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1938,7 @@ func (x *ChangeNodesResponse) String() string {
 func (*ChangeNodesResponse) ProtoMessage() {}
 
 func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[25]
+	mi := &file_kalden_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1951,7 @@ func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeNodesResponse) GetRefusal() string {
@@ -1967,7 +2109,15 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x05right\x18\x02 \x01(\v2\x14.kalden.v1.RangeInfoR\x05right\"a\n" +
 	"\x15TransferLeaderRequest\x124\n" +
 	"\bselector\x18\x01 \x01(\v2\x18.kalden.v1.RangeSelectorR\bselector\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\"\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"\x15\n" +
+	"\x13ListGatewaysRequest\"i\n" +
+	"\x14ListGatewaysResponse\x122\n" +
+	"\bgateways\x18\x01 \x03(\v2\x16.kalden.v1.GatewayInfoR\bgateways\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x02 \x01(\bR\tisPartial\";\n" +
+	"\vGatewayInfo\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\x12\n" +
 	"\x10ListNodesRequest\">\n" +
 	"\x11ListNodesResponse\x12)\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x13.kalden.v1.NodeInfoR\x05nodes\"\xa0\x03\n" +
@@ -1995,8 +2145,7 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x19\n" +
 	"\bcan_stop\x18\x02 \x01(\bR\acanStop\x120\n" +
 	"\x14blocking_range_count\x18\x03 \x01(\rR\x12blockingRangeCount\x12=\n" +
-	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\xb5\n" +
-	"\n" +
+	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\x9c\v\n" +
 	"\x05Admin\x12V\n" +
 	"\tGetStatus\x12\x1b.kalden.v1.GetStatusRequest\x1a\x18.kalden.v1.ClusterStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12W\n" +
@@ -2010,7 +2159,8 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"SplitRange\x12\x1c.kalden.v1.SplitRangeRequest\x1a\x1d.kalden.v1.SplitRangeResponse\"\x1b\x82\xd3\xe4\x93\x02\x15:\x01*\"\x10/v1/ranges:split\x12o\n" +
 	"\x0eTransferLeader\x12 .kalden.v1.TransferLeaderRequest\x1a\x14.kalden.v1.RangeInfo\"%\x82\xd3\xe4\x93\x02\x1f:\x01*\"\x1a/v1/ranges:transfer-leader\x12Y\n" +
-	"\tListNodes\x12\x1b.kalden.v1.ListNodesRequest\x1a\x1c.kalden.v1.ListNodesResponse\"\x11\x82\xd3\xe4\x93\x02\v\x12\t/v1/nodes\x12g\n" +
+	"\tListNodes\x12\x1b.kalden.v1.ListNodesRequest\x1a\x1c.kalden.v1.ListNodesResponse\"\x11\x82\xd3\xe4\x93\x02\v\x12\t/v1/nodes\x12e\n" +
+	"\fListGateways\x12\x1e.kalden.v1.ListGatewaysRequest\x1a\x1f.kalden.v1.ListGatewaysResponse\"\x14\x82\xd3\xe4\x93\x02\x0e\x12\f/v1/gateways\x12g\n" +
 	"\n" +
 	"DrainNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*\"\x0f/v1/nodes:drain\x12u\n" +
 	"\x11DecommissionNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"!\x82\xd3\xe4\x93\x02\x1b:\x01*\"\x16/v1/nodes:decommission\x12|\n" +
@@ -2029,7 +2179,7 @@ func file_kalden_v1_admin_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_admin_proto_rawDescData
 }
 
-var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_kalden_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),       // 0: kalden.v1.GetStatusRequest
 	(*ClusterStatus)(nil),          // 1: kalden.v1.ClusterStatus
@@ -2052,31 +2202,34 @@ var file_kalden_v1_admin_proto_goTypes = []any{
 	(*SplitRangeRequest)(nil),      // 18: kalden.v1.SplitRangeRequest
 	(*SplitRangeResponse)(nil),     // 19: kalden.v1.SplitRangeResponse
 	(*TransferLeaderRequest)(nil),  // 20: kalden.v1.TransferLeaderRequest
-	(*ListNodesRequest)(nil),       // 21: kalden.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 22: kalden.v1.ListNodesResponse
-	(*NodeInfo)(nil),               // 23: kalden.v1.NodeInfo
-	(*ChangeNodesRequest)(nil),     // 24: kalden.v1.ChangeNodesRequest
-	(*ChangeNodesResponse)(nil),    // 25: kalden.v1.ChangeNodesResponse
-	(*LedgerClock)(nil),            // 26: kalden.v1.LedgerClock
-	(Outcome)(0),                   // 27: kalden.v1.Outcome
-	(*StepClockRequest)(nil),       // 28: kalden.v1.StepClockRequest
-	(*TransferResult)(nil),         // 29: kalden.v1.TransferResult
+	(*ListGatewaysRequest)(nil),    // 21: kalden.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),   // 22: kalden.v1.ListGatewaysResponse
+	(*GatewayInfo)(nil),            // 23: kalden.v1.GatewayInfo
+	(*ListNodesRequest)(nil),       // 24: kalden.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 25: kalden.v1.ListNodesResponse
+	(*NodeInfo)(nil),               // 26: kalden.v1.NodeInfo
+	(*ChangeNodesRequest)(nil),     // 27: kalden.v1.ChangeNodesRequest
+	(*ChangeNodesResponse)(nil),    // 28: kalden.v1.ChangeNodesResponse
+	(*LedgerClock)(nil),            // 29: kalden.v1.LedgerClock
+	(Outcome)(0),                   // 30: kalden.v1.Outcome
+	(*StepClockRequest)(nil),       // 31: kalden.v1.StepClockRequest
+	(*TransferResult)(nil),         // 32: kalden.v1.TransferResult
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
 	12, // 0: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
 	12, // 1: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
 	12, // 2: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
-	26, // 3: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
+	29, // 3: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
 	2,  // 4: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
 	2,  // 5: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
 	7,  // 6: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
 	1,  // 7: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
-	23, // 8: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
+	26, // 8: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
 	14, // 9: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
 	14, // 10: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
 	9,  // 11: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
 	10, // 12: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
-	27, // 13: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
+	30, // 13: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
 	8,  // 14: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
 	12, // 15: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
 	14, // 16: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
@@ -2085,39 +2238,42 @@ var file_kalden_v1_admin_proto_depIdxs = []int32{
 	14, // 19: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
 	14, // 20: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
 	13, // 21: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
-	23, // 22: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
-	14, // 23: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
-	0,  // 24: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
-	5,  // 25: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
-	11, // 26: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
-	28, // 27: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
-	15, // 28: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
-	17, // 29: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
-	18, // 30: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
-	20, // 31: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
-	21, // 32: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
-	24, // 33: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	24, // 34: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
-	3,  // 35: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
-	24, // 36: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	1,  // 37: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	6,  // 38: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
-	29, // 39: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
-	26, // 40: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
-	16, // 41: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	14, // 42: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	19, // 43: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	14, // 44: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	22, // 45: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	25, // 46: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	25, // 47: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	4,  // 48: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
-	25, // 49: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	37, // [37:50] is the sub-list for method output_type
-	24, // [24:37] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	23, // 22: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
+	26, // 23: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
+	14, // 24: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
+	0,  // 25: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
+	5,  // 26: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
+	11, // 27: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
+	31, // 28: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
+	15, // 29: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
+	17, // 30: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
+	18, // 31: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
+	20, // 32: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
+	24, // 33: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
+	21, // 34: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
+	27, // 35: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	27, // 36: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
+	3,  // 37: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
+	27, // 38: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	1,  // 39: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	6,  // 40: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	32, // 41: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	29, // 42: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
+	16, // 43: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	14, // 44: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	19, // 45: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	14, // 46: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	25, // 47: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	22, // 48: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
+	28, // 49: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	28, // 50: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	4,  // 51: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
+	28, // 52: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	39, // [39:53] is the sub-list for method output_type
+	25, // [25:39] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_admin_proto_init() }
@@ -2134,7 +2290,7 @@ func file_kalden_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_admin_proto_rawDesc), len(file_kalden_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	Admin_SplitRange_FullMethodName        = "/kalden.v1.Admin/SplitRange"
 	Admin_TransferLeader_FullMethodName    = "/kalden.v1.Admin/TransferLeader"
 	Admin_ListNodes_FullMethodName         = "/kalden.v1.Admin/ListNodes"
+	Admin_ListGateways_FullMethodName      = "/kalden.v1.Admin/ListGateways"
 	Admin_DrainNodes_FullMethodName        = "/kalden.v1.Admin/DrainNodes"
 	Admin_DecommissionNodes_FullMethodName = "/kalden.v1.Admin/DecommissionNodes"
 	Admin_AcceptDataLoss_FullMethodName    = "/kalden.v1.Admin/AcceptDataLoss"
@@ -59,6 +60,8 @@ type AdminClient interface {
 	TransferLeader(ctx context.Context, in *TransferLeaderRequest, opts ...grpc.CallOption) (*RangeInfo, error)
 	// Returns all nodes, in name order.
 	ListNodes(ctx context.Context, in *ListNodesRequest, opts ...grpc.CallOption) (*ListNodesResponse, error)
+	// Returns the gateways that have run in the last five seconds, in name order.
+	ListGateways(ctx context.Context, in *ListGatewaysRequest, opts ...grpc.CallOption) (*ListGatewaysResponse, error)
 	// Starts to move the leaders off nodes, which keep their replicas. It is refused unless the nodes
 	// can stop. ListNodes shows the progress.
 	DrainNodes(ctx context.Context, in *ChangeNodesRequest, opts ...grpc.CallOption) (*ChangeNodesResponse, error)
@@ -170,6 +173,16 @@ func (c *adminClient) ListNodes(ctx context.Context, in *ListNodesRequest, opts 
 	return out, nil
 }
 
+func (c *adminClient) ListGateways(ctx context.Context, in *ListGatewaysRequest, opts ...grpc.CallOption) (*ListGatewaysResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListGatewaysResponse)
+	err := c.cc.Invoke(ctx, Admin_ListGateways_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) DrainNodes(ctx context.Context, in *ChangeNodesRequest, opts ...grpc.CallOption) (*ChangeNodesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ChangeNodesResponse)
@@ -235,6 +248,8 @@ type AdminServer interface {
 	TransferLeader(context.Context, *TransferLeaderRequest) (*RangeInfo, error)
 	// Returns all nodes, in name order.
 	ListNodes(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
+	// Returns the gateways that have run in the last five seconds, in name order.
+	ListGateways(context.Context, *ListGatewaysRequest) (*ListGatewaysResponse, error)
 	// Starts to move the leaders off nodes, which keep their replicas. It is refused unless the nodes
 	// can stop. ListNodes shows the progress.
 	DrainNodes(context.Context, *ChangeNodesRequest) (*ChangeNodesResponse, error)
@@ -282,6 +297,9 @@ func (UnimplementedAdminServer) TransferLeader(context.Context, *TransferLeaderR
 }
 func (UnimplementedAdminServer) ListNodes(context.Context, *ListNodesRequest) (*ListNodesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListNodes not implemented")
+}
+func (UnimplementedAdminServer) ListGateways(context.Context, *ListGatewaysRequest) (*ListGatewaysResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListGateways not implemented")
 }
 func (UnimplementedAdminServer) DrainNodes(context.Context, *ChangeNodesRequest) (*ChangeNodesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DrainNodes not implemented")
@@ -478,6 +496,24 @@ func _Admin_ListNodes_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ListGateways_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListGatewaysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListGateways(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListGateways_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListGateways(ctx, req.(*ListGatewaysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_DrainNodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChangeNodesRequest)
 	if err := dec(in); err != nil {
@@ -592,6 +628,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListNodes",
 			Handler:    _Admin_ListNodes_Handler,
+		},
+		{
+			MethodName: "ListGateways",
+			Handler:    _Admin_ListGateways_Handler,
 		},
 		{
 			MethodName: "DrainNodes",

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/kalden/kalden/evidence"
@@ -27,6 +29,11 @@ func (s *Sealer) CanSign(timestamp uint64) bool { return timestamp <= s.maxSigna
 // IsReady reports whether the gateway's certificate has committed and no revocation has been seen.
 func (s *Sealer) IsReady() bool { return s.maxSignableTimestamp > 0 }
 
+// HasRevokedCheckpointKey reports whether the gateway has seen the revocation that stops it from sealing.
+func (s *Sealer) HasRevokedCheckpointKey() bool {
+	return s.isCheckpointKeyRevoked || slices.Contains(s.head.RevokedKeys, s.options.CheckpointSigner.GetKeyID())
+}
+
 // maintainKeys records the gateway's certificates, then extends its permission to sign until its
 // key is revoked.
 func (s *Sealer) maintainKeys(task *eventloop.Task) {
@@ -38,7 +45,13 @@ func (s *Sealer) maintainKeys(task *eventloop.Task) {
 		})
 	}
 	keyID := s.options.RecordSigner.GetKeyID()
+	logCheckpointRevocation := sync.OnceFunc(func() {
+		s.options.Logger.Error("checkpoint key is revoked: restart the gateway with a new one", "key_id", s.options.CheckpointSigner.GetKeyID())
+	})
 	for {
+		if s.HasRevokedCheckpointKey() {
+			logCheckpointRevocation()
+		}
 		var revocation txn.Result
 		timestamp, err := s.getTimestamp(task, s.getDeadline())
 		if err == nil {

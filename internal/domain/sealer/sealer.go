@@ -179,8 +179,7 @@ func (s *Sealer) runStep(task *eventloop.Task, overdueLimit time.Duration) (isBe
 		return false, err
 	}
 	isOverdue := s.options.Loop.Now()-s.headChangeTime > s.getInterval()+overdueLimit
-	isRevoked := s.isCheckpointKeyRevoked || slices.Contains(head.RevokedKeys, s.options.CheckpointSigner.GetKeyID())
-	if isRevoked || bound <= head.Timestamp || (!s.IsActive() && !isOverdue) {
+	if s.HasRevokedCheckpointKey() || bound <= head.Timestamp || (!s.IsActive() && !isOverdue) {
 		return false, nil
 	}
 	return s.sealRound(task, head, bound)

@@ -177,8 +177,9 @@ func TestNewCheckpointKeyCatchesUpAfterRevocation(t *testing.T) {
 	}
 	stalledHead := gateway.Sealer.GetLastHead()
 	require.Less(t, stalledHead.Timestamp, h.acknowledgedIDs[0])
+	require.True(t, gateway.Sealer.HasRevokedCheckpointKey())
 
-	h.startExtraSealer(gateway, options)
+	rotated := h.startExtraSealer(gateway, options)
 	observer := h.startExtraSealer(h.Gateways[1], sealer.Options{RecordSigner: gateway.RecordSigner, CheckpointSigner: oldKey})
 	var treeSizes []uint64
 	for endTime := h.World.Now() + 3*time.Second; h.World.Now() < endTime; {
@@ -187,6 +188,8 @@ func TestNewCheckpointKeyCatchesUpAfterRevocation(t *testing.T) {
 		h.heads[string(head.SignedCheckpoint)], treeSizes = head, append(treeSizes, head.Tree.Size)
 	}
 	require.Greater(t, len(slices.Compact(treeSizes)), 5, "the backlog was not sealed in several rounds")
+	require.True(t, observer.HasRevokedCheckpointKey())
+	require.False(t, rotated.HasRevokedCheckpointKey())
 	h.verifyLog(gateway)
 }
 

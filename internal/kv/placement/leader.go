@@ -49,6 +49,7 @@ type leader struct {
 	meanLoad        float64
 	newTails        []newTail
 	runningMoves    btree.Map[protocol.RangeID, *move]
+	announcements   btree.Map[string, announcement]
 
 	checkCount      int
 	checkCountReset time.Duration

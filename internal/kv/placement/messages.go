@@ -32,6 +32,8 @@ const (
 	actionGetDetails      action = "get_details"
 	actionListNodes       action = "list_nodes"
 	actionCheckNodeChange action = "check_node_change"
+	actionAnnounceGateway action = "announce_gateway"
+	actionListGateways    action = "list_gateways"
 )
 
 // request is an operation of the placement group. Each action uses some of the fields.
@@ -50,6 +52,7 @@ type request struct {
 	RangeID  protocol.RangeID   `json:"range_id,omitempty"`
 	Limit    int                `json:"limit,omitempty"`
 	Report   *report            `json:"report,omitempty"`
+	Gateway  Gateway            `json:"gateway,omitzero"`
 	// Descriptors is a sequence of binary descriptors.
 	Descriptors []byte `json:"descriptors,omitempty"`
 }
@@ -66,6 +69,7 @@ type response struct {
 	Details    *Details             `json:"details,omitempty"`
 	Nodes      []NodeStatus         `json:"nodes,omitempty"`
 	Check      *NodeCheck           `json:"check,omitempty"`
+	Gateways   GatewayList          `json:"gateways,omitzero"`
 	// IsCheckOutdated stands for ErrCheckOutdated.
 	IsCheckOutdated bool `json:"is_check_outdated,omitempty"`
 }
@@ -184,6 +188,7 @@ type Summary struct {
 	MovingRangeCount        int           `json:"moving_range_count"`
 	LockCount               int           `json:"lock_count"`
 	OldestLockAge           time.Duration `json:"oldest_lock_age"`
+	UnreadyGateways         []Gateway     `json:"unready_gateways,omitempty"`
 }
 
 func decodeDescriptors(encoded []byte) ([]*protocol.Descriptor, error) {

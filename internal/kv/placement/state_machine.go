@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
@@ -141,6 +142,11 @@ func (m *stateMachine) executeRead(read request) (response, error) {
 		}
 		feedback, err := m.leader.handleReport(*read.Node, read.Report, read.Descriptors)
 		return response{Feedback: feedback}, err
+	case actionAnnounceGateway:
+		m.leader.handleAnnouncement(read.Gateway)
+		return response{}, nil
+	case actionListGateways:
+		return response{Gateways: m.leader.listGateways()}, nil
 	case actionListRoutes:
 		return response{Routes: m.listRoutes(read.Key, min(read.Limit, maxRouteCount))}, nil
 	case actionFindRange:
@@ -152,7 +158,9 @@ func (m *stateMachine) executeRead(read request) (response, error) {
 	}
 	switch read.Action {
 	case actionGetSummary:
-		return response{Summary: state.buildSummary()}, nil
+		summary := state.buildSummary()
+		summary.UnreadyGateways = slices.DeleteFunc(m.leader.listGateways().Gateways, func(gateway Gateway) bool { return gateway.Problem == "" })
+		return response{Summary: summary}, nil
 	case actionGetDetails:
 		return response{Details: state.collectDetails()}, nil
 	case actionListNodes:

@@ -82,7 +82,7 @@ func (l Layout) CreateWithContent(topology Topology, content Content) error {
 	if err != nil {
 		return err
 	}
-	if err := forEachMember(topology.Gateways, func(_ int, member Member) error { return directory.createGateway(member) }); err != nil {
+	if err := directory.createGateways(topology.Gateways); err != nil {
 		return err
 	}
 	if err := directory.createInitialCredentials(content); err != nil {
@@ -132,11 +132,9 @@ func (d *Directory) createOperatorFiles() (err error) {
 			return err
 		}
 	}
-	checkpointSigner := evidence.CertifyKey(d.rootKey, evidence.GenerateKey(), evidence.PurposeCheckpoints, "checkpoints")
 	return errors.Join(
 		durable.WriteFile(d.GetRootKeyFile(), evidence.EncodePrivateKey(d.rootKey), config.SecretMode),
 		durable.WriteFile(d.getOperatorFile(evidenceKeyFile), evidence.EncodePublicKey(evidence.GetPublicKey(d.rootKey)), config.PublicMode),
-		durable.WriteFile(d.getOperatorFile(checkpointKeyFile), evidence.EncodeSigner(checkpointSigner), config.SecretMode),
 		config.WriteJSON(d.getOperatorFile(credentialsFile), config.CredentialsFile{Version: config.FormatVersion}, config.SecretMode),
 	)
 }

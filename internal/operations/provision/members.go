@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"path/filepath"
 	"slices"
@@ -38,12 +39,39 @@ func (d *Directory) AddMembers(nodes, gateways []Member) error {
 	}
 	err := errors.Join(
 		forEachMember(nodes, func(_ int, member Member) error { return d.createNode(member) }),
-		forEachMember(gateways, func(_ int, member Member) error { return d.createGateway(member) }),
+		d.createGateways(gateways),
 	)
+	if err == nil && len(gateways) > 0 {
+		err = d.extendClusterFiles(gateways)
+	}
 	if err != nil {
 		return err
 	}
 	return d.writeTopology()
+}
+
+// extendClusterFiles adds gateways to the cluster files that the operator has not deleted.
+func (d *Directory) extendClusterFiles(gateways []Member) error {
+	credentials, err := d.ListCredentials()
+	if err != nil {
+		return err
+	}
+	for _, credential := range credentials {
+		var cluster config.Cluster
+		if err := config.ReadJSON(d.GetClusterFile(credential.Name), &cluster); errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		for _, gateway := range gateways {
+			cluster.Gateways = slices.DeleteFunc(cluster.Gateways, func(listed config.ClusterGateway) bool { return listed.Name == gateway.Name })
+			cluster.Gateways = append(cluster.Gateways, config.ClusterGateway{Name: gateway.Name, URL: "https://" + gateway.Address})
+		}
+		if err := config.WriteJSON(d.GetClusterFile(credential.Name), cluster, config.SecretMode); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ApplySettings rewrites the configuration file of every process, if settings are not the current ones.
@@ -101,7 +129,13 @@ func (d *Directory) createNode(member Member) error {
 	)
 }
 
-func (d *Directory) createGateway(member Member) error {
+// createGateways gives members a new checkpoint key: any earlier one may have been revoked, which only the log records.
+func (d *Directory) createGateways(members []Member) error {
+	checkpointSigner := evidence.CertifyKey(d.rootKey, evidence.GenerateKey(), evidence.PurposeCheckpoints, "checkpoints")
+	return forEachMember(members, func(_ int, member Member) error { return d.createGateway(member, checkpointSigner) })
+}
+
+func (d *Directory) createGateway(member Member, checkpointSigner *evidence.Signer) error {
 	directory := d.GetGatewayDirectory(member.Name)
 	if err := durable.MkdirAll(directory, config.DirectoryMode); err != nil {
 		return err
@@ -112,7 +146,7 @@ func (d *Directory) createGateway(member Member) error {
 		d.writeTrusted(APIAuthority, directory),
 		d.issueGatewayCertificates(member),
 		durable.WriteFile(filepath.Join(directory, signingKeyFile), evidence.EncodeSigner(signer), config.SecretMode),
-		d.copyOperatorFile(checkpointKeyFile, directory, config.SecretMode),
+		durable.WriteFile(filepath.Join(directory, checkpointKeyFile), evidence.EncodeSigner(checkpointSigner), config.SecretMode),
 		d.copyOperatorFile(evidenceKeyFile, directory, config.PublicMode),
 		d.copyOperatorFile(credentialsFile, directory, config.SecretMode),
 		d.writeGatewayConfig(member),

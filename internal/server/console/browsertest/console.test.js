@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
@@ -196,6 +196,32 @@ test("1,000 nodes are usable, and markup stays text", async (context) => {
   await saveScreenshot(page, "1000-nodes-dark");
   await page.setViewportSize({ width: 420, height: 900 });
   await saveScreenshot(page, "1000-nodes-narrow");
+});
+
+test("failing transfers are not healthy, although every range is", async (context) => {
+  const page = await openConsole(context);
+  let step = 0;
+  await page.route("**/v1/overview", async (route) => {
+    const { status } = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...createOverview(++step), status } });
+  });
+  await signIn(page, cluster.token);
+  await waitForText(page, "#health", "Transfers failing");
+});
+
+test("another gateway that refuses transfers is shown", async (context) => {
+  const page = await openConsole(context);
+  await signIn(page, cluster.token);
+  const rootKeyFlag = `--root-key=${join(directory, "operator", "evidence-root.key")}`;
+  const rotation = runKalden("evidence", "rotate-key", join(directory, "gateways", "gateway-2", "signing.key"), rootKeyFlag);
+  const firstGatewayFile = join(directory, "first-gateway.json");
+  writeFileSync(firstGatewayFile, JSON.stringify({ ...cluster, gateways: cluster.gateways.slice(0, 1) }), { mode: 0o600 });
+  runKalden("evidence", "revoke-key", rotation.previous_key_id, rootKeyFlag, "--cluster", firstGatewayFile);
+  await waitForText(page, "#health", "Gateway not ready");
+  await waitForText(page, "#tiles", "gateway-2: the gateway's signing key");
+  await saveScreenshot(page, "gateway-not-ready");
+  process.kill(cluster.gateways[1].pid, "SIGKILL");
+  await waitForText(page, "#health", "Healthy");
 });
 
 test("failed nodes, placement and gateway are shown", async (context) => {

@@ -46,7 +46,7 @@ export function createOverview(step) {
     status: {
       oracle: { range_id: "2", leader: "node-14" }, placement: { range_id: "1", leader: "node-3" }, evidence_tail: { range_id: "99012", leader: "node-640" },
       node_count: 1000, live_node_count: 990, range_count: 100_000, unavailable_range_count: 12, under_replicated_range_count: 3012, moving_range_count: 40,
-      lock_count: 8211, oldest_lock_age_ms: 41_500, is_partial: false,
+      lock_count: 8211, oldest_lock_age_ms: 41_500, is_partial: false, backup_lag_ms: 0, gateway_problem: "",
       sealed_record_count: String(7_000_000_000 + 600_000 * step), sealed_timestamp: String(time - 41_600_000_000n), sealing_lag_ms: 41_600,
     },
     nodes, unavailable_ranges: createRanges(12, ["node-97", "node-194"]), under_replicated_ranges: createRanges(20, ["node-97"]),

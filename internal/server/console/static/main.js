@@ -26,7 +26,7 @@ function renderDashboard() {
   if (!session) return;
   const { overview, samples } = session;
   getElement("source").textContent = `${overview.gateway} · ${formatTimeOfDay(convertToMilliseconds(overview.gateway_time))} UTC`;
-  renderPanels(overview, getInput("node-filter").value);
+  renderPanels(overview, getInput("node-filter").value, samples.at(-1)?.failedRate ?? NaN);
   renderChart("throughput", samples, [
     { label: "Cluster: sealed", field: "sealedRate", className: "accent" },
     { label: "This gateway: committed", field: "committedRate", className: "secondary" },

@@ -6,16 +6,22 @@ import { renderNodes } from "./nodes.js";
 
 // The thresholds of deploy/prometheus/alerts.yml.
 const MAX_SEALING_LAG_MS = 30_000;
+const MAX_BACKUP_LAG_MS = 30_000;
 const MAX_LOCK_AGE_MS = 10_000;
 
 /** @type {Record<string, string>} */
 const OUTCOME_CLASSES = { COMMITTED: "healthy", REFUSED: "critical", CANCELLED: "critical" };
 
-/** @param {ClusterStatus} status */
-function createHealthBadge(status) {
+/**
+ * @param {ClusterStatus} status
+ * @param {number} failedRate Transfers per second without a final outcome since the previous poll, or NaN.
+ */
+function createHealthBadge(status, failedRate) {
   if (status.unavailable_range_count > 0) return createElement("span", "badge critical", "Ranges unavailable");
+  if (status.gateway_problem) return createElement("span", "badge critical", "Gateway not ready");
+  if (failedRate > 0) return createElement("span", "badge critical", "Transfers failing");
   const isDegraded = status.is_partial || status.under_replicated_range_count > 0 || status.live_node_count < status.node_count ||
-    status.sealing_lag_ms > MAX_SEALING_LAG_MS || status.oldest_lock_age_ms > MAX_LOCK_AGE_MS;
+    status.sealing_lag_ms > MAX_SEALING_LAG_MS || status.backup_lag_ms > MAX_BACKUP_LAG_MS || status.oldest_lock_age_ms > MAX_LOCK_AGE_MS;
   return isDegraded ? createElement("span", "badge warning", "Degraded") : createElement("span", "badge healthy", "Healthy");
 }
 
@@ -49,6 +55,7 @@ function createTiles(status) {
     : status.under_replicated_range_count ? createCountTile("Under-replicated", formatCount(status.under_replicated_range_count), `of ${rangeCount} ranges`, "warning")
     : createCountTile("Ranges", rangeCount, `${formatCount(status.moving_range_count)} moving`, "");
   return [
+    ...(status.gateway_problem ? [createTile("Gateway", "Not ready", status.gateway_problem, "critical")] : []),
     createCountTile("Live nodes", `${formatCount(status.live_node_count)} / ${formatCount(status.node_count)}`, `${formatCount(downCount)} down`, downCount ? "warning" : ""),
     rangeTile,
     createLeaderTile("Oracle", status.oracle),
@@ -101,10 +108,11 @@ function createLockDescription(lock) {
  * Renders all panels but the charts and the lookup.
  * @param {Overview} overview
  * @param {string} nodeFilter
+ * @param {number} failedRate
  */
-export function renderPanels(overview, nodeFilter) {
+export function renderPanels(overview, nodeFilter, failedRate) {
   const { status } = overview;
-  setChildren("health", createHealthBadge(status));
+  setChildren("health", createHealthBadge(status, failedRate));
   setChildren("tiles", ...createTiles(status));
   if (status.is_partial) {
     setChildren("racks");

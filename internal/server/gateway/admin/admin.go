@@ -27,6 +27,7 @@ var Roles = map[string]config.Role{
 	kaldenv1.Admin_SplitRange_FullMethodName:        config.RoleAdmin,
 	kaldenv1.Admin_TransferLeader_FullMethodName:    config.RoleAdmin,
 	kaldenv1.Admin_ListNodes_FullMethodName:         config.RoleAdmin,
+	kaldenv1.Admin_ListGateways_FullMethodName:      config.RoleAdmin,
 	kaldenv1.Admin_DrainNodes_FullMethodName:        config.RoleAdmin,
 	kaldenv1.Admin_DecommissionNodes_FullMethodName: config.RoleAdmin,
 	kaldenv1.Admin_AcceptDataLoss_FullMethodName:    config.RoleAdmin,
@@ -47,6 +48,8 @@ type Service struct {
 	core     *core.Core
 	settings *config.Gateway
 	api      API
+	// checkReadiness is that of StartAnnouncements.
+	checkReadiness func() error
 
 	// These fields hold the last answers of placement, and are used only on the loop.
 	nodesByStore map[protocol.StoreID]placement.NodeStatus
@@ -55,7 +58,7 @@ type Service struct {
 
 // NewService returns the Admin service of the gateway that runs logic.
 func NewService(logic *core.Core, settings *config.Gateway, api API) *Service {
-	return &Service{core: logic, settings: settings, api: api}
+	return &Service{core: logic, settings: settings, api: api, checkReadiness: func() error { return nil }}
 }
 
 // runAdminTask runs body on the loop. A refusal by placement or by a range is FailedPrecondition.

@@ -3,10 +3,11 @@ package admin
 import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
 // CollectStatus runs the handler of GetStatus on logic.
 func CollectStatus(logic *core.Core, client placement.Client) *kaldenv1.ClusterStatus {
-	return NewService(logic, nil, nil).collectStatus(client)
+	return NewService(logic, &config.Gateway{}, nil).collectStatus(client)
 }

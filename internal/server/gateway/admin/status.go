@@ -77,6 +77,7 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 		OldestLockAgeMs:           convertToMilliseconds(summary.OldestLockAge),
 		WaitingRanges:             probed.waits,
 		SharedAnchorNodeCount:     probed.sharedAnchorCount,
+		GatewayProblem:            s.findGatewayProblem(summary.UnreadyGateways),
 		IsPartial:                 err != nil,
 		SealedRecordCount:         head.Tree.Size,
 		SealedTimestamp:           head.Timestamp,

@@ -82,6 +82,7 @@ func New(options Options) *Server {
 	}
 	s.credentialsFile = options.Settings.CredentialsFile
 	s.admin = admin.NewService(s.core, options.Settings, s)
+	s.admin.StartAnnouncements(s.checkReadiness)
 	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing)
 	s.adaptBatchInterval(options.Loop)
 	s.memory.PublishMetrics(options.Registry)
@@ -180,6 +181,8 @@ func (s *Server) checkReadiness() error {
 		return s.core.Oracle.CheckClock()
 	case !s.core.Sealer.IsReady():
 		return errors.New("the gateway's signing key is not yet in the evidence log, or is revoked")
+	case s.core.Sealer.HasRevokedCheckpointKey():
+		return errors.New("the gateway's checkpoint key is revoked, so it cannot seal")
 	case s.core.Oracle.IsUnavailable():
 		return errors.New("the oracle is unreachable")
 	default:

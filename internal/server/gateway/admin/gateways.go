@@ -1,0 +1,56 @@
+package admin
+
+import (
+	"context"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/placement"
+)
+
+// StartAnnouncements reports this gateway to placement until the loop stops. checkReadiness runs on
+// the loop. Call it before the loop runs.
+func (s *Service) StartAnnouncements(checkReadiness func() error) {
+	s.checkReadiness = checkReadiness
+	loop, interval := s.core.Loop, s.core.Timing.Apply(placement.AnnouncementInterval)
+	announce := func(gateway placement.Gateway) {
+		eventloop.Spawn(loop, func(task *eventloop.Task) {
+			client := placement.Client{Loop: loop, Task: task, Sender: s.core.Router, Timing: s.core.Timing, Deadline: loop.Now() + interval}
+			_ = client.AnnounceGateway(gateway) // The next announcement is the retry.
+		})
+	}
+	// No gateway is ready at its start, which is not a problem to report.
+	loop.Post(func() { announce(placement.Gateway{Name: s.settings.Name}) })
+	eventloop.Repeat(loop, interval, func() { announce(s.describeGateway()) })
+}
+
+func (s *Service) describeGateway() placement.Gateway {
+	gateway := placement.Gateway{Name: s.settings.Name}
+	if err := s.checkReadiness(); err != nil {
+		gateway.Problem = err.Error()
+	}
+	return gateway
+}
+
+// findGatewayProblem returns why this gateway, or else another, is not ready.
+func (s *Service) findGatewayProblem(unready []placement.Gateway) string {
+	for index, gateway := range append([]placement.Gateway{s.describeGateway()}, unready...) {
+		if gateway.Problem != "" && (index == 0 || gateway.Name != s.settings.Name) {
+			return gateway.Name + ": " + gateway.Problem
+		}
+	}
+	return ""
+}
+
+// ListGateways returns the gateways that have announced themselves to placement.
+func (s *Service) ListGateways(ctx context.Context, _ *kaldenv1.ListGatewaysRequest) (*kaldenv1.ListGatewaysResponse, error) {
+	list, err := runAdminTask(ctx, s, placement.Client.ListGateways)
+	if err != nil {
+		return nil, err
+	}
+	response := &kaldenv1.ListGatewaysResponse{IsPartial: !list.IsComplete}
+	for _, gateway := range list.Gateways {
+		response.Gateways = append(response.Gateways, &kaldenv1.GatewayInfo{Name: gateway.Name, Problem: gateway.Problem})
+	}
+	return response, nil
+}
