@@ -17,7 +17,7 @@ const scanPeriod = 25
 // LocalStore is the part of multiraft.Store that an Agent uses.
 type LocalStore interface {
 	GetID() protocol.StoreID
-	GetReplicaCount() int
+	GetStatistics() multiraft.Statistics
 	IsHealthy() bool
 	IsIdle() bool
 	IsRecovering() bool
@@ -68,6 +68,8 @@ type Agent struct {
 	newTails                   []*protocol.Descriptor
 	isReporting, isSplitting   bool
 	isMeasuringDisk            bool
+	// scannedStopCount is Statistics.ReplicaStopCount at the last scan of all replicas.
+	scannedStopCount uint64
 	// isIdle selects the interval until the next tick.
 	isIdle bool
 }
@@ -106,7 +108,8 @@ func (a *Agent) handleTick() {
 	a.isIdle = a.store.IsIdle() && !a.store.IsRecovering() && a.ranges.changed.Len() == 0 && a.ranges.unchecked.Len() < minDescriptorLimit && !a.feedback.IsSampleRequested
 	a.ranges.applyChanges(a.store, a.loop.Now(), a.timing)
 	isScanDue := a.tickCount%scanPeriod == 0
-	if isScanDue && !a.isIdle || a.store.GetReplicaCount() < a.ranges.all.Len() {
+	if stopCount := a.store.GetStatistics().ReplicaStopCount; isScanDue && !a.isIdle || stopCount != a.scannedStopCount {
+		a.scannedStopCount = stopCount
 		a.ranges.scanReplicas(a.store)
 	}
 	if isScanDue || a.feedback.HasSurplusVoters {

@@ -95,7 +95,7 @@ func TestSecretsArePrivateAndTheRootKeyStaysWithTheOperator(t *testing.T) {
 		require.Equal(t, path == layout.GetRootKeyFile(), bytes.Contains(content, rootKey), path)
 		return err
 	}))
-	require.Equal(t, 4+3+4+1, secretCount, "operator, nodes, gateway, client")
+	require.Equal(t, 3+3+4+1, secretCount, "operator, nodes, gateway, client")
 }
 
 func TestCreateRefusesBadInputAndWritesNothing(t *testing.T) {

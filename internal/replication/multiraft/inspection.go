@@ -75,6 +75,8 @@ func (s *Store) ObserveDescriptor(descriptor *protocol.Descriptor) {
 type Statistics struct {
 	LogSyncCount, LogWrittenBytes, FlushCount, ElectionCount, SnapshotCount uint64
 	BufferedBytes, QueuedBytes                                              int
+	// ReplicaStopCount reveals the replicas that have stopped, which TakeChangedRanges omits.
+	ReplicaStopCount uint64
 }
 
 // GetStatistics returns the current statistics.

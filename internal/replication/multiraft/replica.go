@@ -188,6 +188,7 @@ func (r *replica) stopRaft() {
 	r.redirectQueued()
 	r.membership.releaseMembers()
 	r.raft = nil
+	r.store.statistics.ReplicaStopCount++
 }
 
 // releaseRows closes the rows of a stopped replica and frees its span.

@@ -61,6 +61,8 @@ func (r *run) listExposures() map[string]time.Duration {
 		id := status.Descriptor.ID
 		holders[id], hasLeader[id] = append(holders[id], n), hasLeader[id] || status.IsLeader
 	})
+	// In a cluster of one rack, only nodes are failure domains.
+	hasSeveralRacks := slices.ContainsFunc(r.Nodes, func(n *Node) bool { return n.Rack != r.Nodes[0].Rack })
 	for _, descriptor := range r.listNewestDescriptors() {
 		if !hasLeader[descriptor.ID] {
 			exposures[fmt.Sprintf("range %d has no leader", descriptor.ID)] = maxReportDelay
@@ -70,7 +72,7 @@ func (r *run) listExposures() map[string]time.Duration {
 			case member.Role == protocol.RoleLearner:
 			case n.opened == nil || n.Store != member.Store:
 				exposures[fmt.Sprintf("range %d has a voter on the stopped store %d of %s", descriptor.ID, member.Store, n.Name)] = maxDisconnectDelay
-			case !descriptor.HasQuorum(func(other protocol.Replica) bool { return r.findMemberNode(other).Rack != n.Rack }):
+			case hasSeveralRacks && !descriptor.HasQuorum(func(other protocol.Replica) bool { return r.findMemberNode(other).Rack != n.Rack }):
 				exposures[fmt.Sprintf("range %d has no quorum without %s", descriptor.ID, n.Rack)] = maxDisconnectDelay
 			case !slices.Contains(holders[descriptor.ID], n):
 				exposures[fmt.Sprintf("range %d has no running replica on %s", descriptor.ID, n.Name)] = maxReportDelay
