@@ -3,9 +3,12 @@ package main
 func init() {
 	mutations = append(mutations, []mutation{
 		{
-			"status_ignores_outgoing_voter", "internal/kv/placement", "maintenance",
-			"if !s.isMemberHealthy(member) {\n\t\t\treturn true",
-			"if member.Role != protocol.RoleOutgoing && !s.isMemberHealthy(member) {\n\t\t\treturn true",
+			// The reports of a range's leader and stores also reveal its lost outgoing voter, so they are discarded too.
+			"status_ignores_joint_configuration", "internal/kv/placement", "maintenance",
+			"if s.lacksHealthyVoters(set.template) {",
+			`delete(degradedCounts, nil)
+			for _, store := range s.stores { store.report.VoterCount, store.unrecordedRangeCount = store.voterCount, 0 }
+			if !set.template.IsJoint() && s.lacksHealthyVoters(set.template) {`,
 		},
 		{
 			"status_ignores_racks", "internal/kv/placement", "maintenance",
