@@ -128,8 +128,8 @@ func (d *disk) damageLogPage(random *rand.Rand) (isDamaged bool, err error) {
 	if err != nil || !isSegmentIntact(content) {
 		return false, err
 	}
-	if random.IntN(8) == 0 {
-		sector.offset = random.IntN(len(content)/sectorSize) * sectorSize // Also headers, padding and filler.
+	if random.IntN(5) == 0 {
+		sector.offset = drawElement(random, 0, random.IntN(len(content)/sectorSize)*sectorSize) // Also headers, padding and filler.
 	}
 	switch random.IntN(3) {
 	case 0:

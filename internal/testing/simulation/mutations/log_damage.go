@@ -36,7 +36,7 @@ func init() {
 		},
 		{
 			"campaign_below_floor", multiraft, "damaged_log",
-			" == protocol.RoleLearner || r.log.isBelowFloor():",
+			" == protocol.RoleLearner || r.isBelowFloor():",
 			" == protocol.RoleLearner:",
 		},
 		{
