@@ -50,7 +50,11 @@ type Options struct {
 	// IsDeterministic is for simulation: no file is touched after a call has returned, and no
 	// result depends on timing.
 	IsDeterministic bool
-	// Fail is called, from any goroutine, when a read or background job fails. It does not return.
+	// RetainsFiles keeps obsolete sstables until ReleaseFiles, so that the caller can first check
+	// that the database is complete.
+	RetainsFiles bool
+	// Fail is called, from any goroutine, when a read or background job fails for a reason other
+	// than a damaged sstable. It does not return.
 	Fail func(error)
 }
 
@@ -59,7 +63,11 @@ type Options struct {
 type Engine struct {
 	options       Options
 	database      *pebble.DB
+	files         *retainingFS
 	writerOptions sstable.WriterOptions
+	readerOptions sstable.ReaderOptions
+	// suspectPaths has a key for each sstable that LocateDamage has yet to examine.
+	suspectPaths sync.Map
 
 	iteratorSlots    [iteratorSlotCount]iteratorSlot
 	openedRangeCount atomic.Uint64
@@ -93,9 +101,14 @@ func Open(options Options) (*Engine, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	options.FS = yieldingFS{options.FS}
+	if err := checkMarkers(options.FS, options.Directory); err != nil {
+		return nil, err
+	}
+	files := &retainingFS{FS: options.FS, isRetaining: options.RetainsFiles}
+	options.FS = yieldingFS{files}
 	engine := &Engine{
-		options: options, scanSlots: make(chan struct{}, backgroundScanCount), compactionEnded: make(chan struct{}, 1), closing: make(chan struct{}),
+		options: options, files: files, scanSlots: make(chan struct{}, backgroundScanCount),
+		compactionEnded: make(chan struct{}, 1), closing: make(chan struct{}),
 	}
 	pebbleOptions := engine.newPebbleOptions()
 	database, err := pebble.Open(options.Directory, pebbleOptions)
@@ -104,6 +117,7 @@ func Open(options Options) (*Engine, error) {
 	}
 	engine.database = database
 	engine.writerOptions = pebbleOptions.MakeWriterOptions(0, database.TableFormat())
+	engine.readerOptions = pebbleOptions.MakeReaderOptions()
 	staging := options.FS.PathJoin(options.Directory, stagingDirectoryName)
 	if err := errors.Join(options.FS.RemoveAll(staging), options.FS.MkdirAll(staging, 0o700)); err != nil {
 		return nil, fmt.Errorf("reset staging directory=%q: %w", staging, errors.Join(err, database.Close()))
@@ -207,10 +221,11 @@ func (e *Engine) ScanMetadata(visit func(key, value []byte) error) error {
 	return nil
 }
 
-// EstimateBytes estimates the flushed size of [startKey, endKey). It is safe on any goroutine.
+// EstimateBytes estimates the flushed size of [startKey, endKey). It is safe on any goroutine,
+// and returns 0 if an index block is damaged.
 func (e *Engine) EstimateBytes(startKey, endKey []byte) uint64 {
 	size, err := e.database.EstimateDiskUsage(appendPebbleKey(nil, ColumnData, startKey), appendPebbleKey(nil, ColumnData, endKey))
-	if err != nil {
+	if err != nil && !pebble.IsCorruptionError(err) {
 		e.reportFailure(fmt.Errorf("estimate size of startKey=%x endKey=%x: %w", startKey, endKey, err))
 	}
 	return size
@@ -227,15 +242,21 @@ func (e *Engine) Compact() error {
 	return nil
 }
 
-// ingestFiles atomically and durably adds staged sstables, which must not overlap each other.
+// ingestFiles atomically and durably adds staged sstables, which must be disjoint and in key order.
 func (e *Engine) ingestFiles(paths []string) error {
-	if err := e.database.Ingest(context.Background(), paths); err != nil {
+	err := e.database.Ingest(context.Background(), paths)
+	if pebble.IsCorruptionError(err) {
+		err = e.ingestMerged(paths)
+	}
+	if err != nil {
 		return fmt.Errorf("ingest fileCount=%d: %w", len(paths), classifyError(err))
 	}
 	e.invalidateIterators()
 	e.waitForFileDeletions()
 	if e.writeCount++; e.options.IsDeterministic && e.writeCount%deterministicCompactionInterval == 0 {
-		return e.Compact()
+		if err := e.Compact(); !errors.Is(err, ErrCorrupt) {
+			return err
+		}
 	}
 	return nil
 }

@@ -144,12 +144,12 @@ func writeGroup(writer *tableWriter, group []frozenBuffer, metadata []MetadataWr
 			pebbleKey = appendPebbleKey(pebbleKey[:0], frozen.column, key)
 			if value == nil {
 				// A row that was created and deleted between two flushes needs no tombstone.
+				// After a failed seek, all tombstones are written.
 				if !hasSought || stored.Valid() && bytes.Compare(stored.Key(), pebbleKey) < 0 {
-					if hasSought = true; !stored.SeekGE(pebbleKey) && stored.Error() != nil {
-						return classifyError(stored.Error())
-					}
+					hasSought = true
+					stored.SeekGE(pebbleKey)
 				}
-				if !stored.Valid() || !bytes.Equal(stored.Key(), pebbleKey) {
+				if stored.Error() == nil && (!stored.Valid() || !bytes.Equal(stored.Key(), pebbleKey)) {
 					continue
 				}
 			}

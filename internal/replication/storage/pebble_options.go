@@ -37,10 +37,10 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 
 		EventListener: &pebble.EventListener{
 			// The read or compaction that finds corruption also returns it as an error.
-			DataCorruption: func(pebble.DataCorruptionInfo) {},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { e.suspectPaths.Store(info.Path, nil) },
 			BackgroundError: func(err error) {
 				// Deterministic compactions are synchronous, and return their errors.
-				if !isDeterministic && !errors.Is(err, pebble.ErrCancelledCompaction) {
+				if !isDeterministic && !errors.Is(err, pebble.ErrCancelledCompaction) && pebble.ExtractDataCorruptionInfo(err) == nil {
 					e.reportFailure(fmt.Errorf("background job: %w", err))
 				}
 			},
@@ -59,9 +59,12 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	// A second compaction starts only when one falls behind, because bursts raise the latency.
 	options.Experimental.L0CompactionConcurrency, options.Experimental.CompactionDebtConcurrency = 20, 8<<30
 	// An sstable that spanned two tables would keep new evidence out of the last level.
+	// One that spanned two columns would expose the metadata to damage in the rows.
 	options.Experimental.SpanPolicyFunc = func(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
 		if len(startKey) > 1 && Column(startKey[0]) == ColumnData {
 			endKey = appendPebbleKey(nil, ColumnData, keyspace.GetTable(startKey[1:]).GetEndKey())
+		} else if len(startKey) > 0 && Column(startKey[0]) < columnMetadata {
+			endKey = []byte{startKey[0] + 1}
 		}
 		return policy, endKey, nil
 	}

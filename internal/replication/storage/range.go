@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+
+	"github.com/kalden/kalden/internal/base/invariant"
 )
 
 // Range is the rows of one range: a write-back buffer over Pebble. It is not safe for concurrent
-// use, but different Ranges are independent. Keys must be inside its span.
+// use, but different Ranges are independent. Keys must be inside its span. Read it within CatchCorruption.
 type Range struct {
 	engine           *Engine
 	startKey, endKey []byte
@@ -61,7 +63,7 @@ func (r *Range) Get(column Column, key []byte) (value []byte, found bool) {
 	}
 	r.getSlot.releaseIterator(iterator)
 	if err != nil {
-		r.engine.reportFailure(fmt.Errorf("get column=%d key=%x: %w", column, r.encodedKeys[1:], err))
+		r.engine.abortRead(fmt.Errorf("get column=%d key=%x: %w", column, r.encodedKeys[1:], err))
 	}
 	if !found && column == ColumnData {
 		r.recordMiss()
@@ -77,7 +79,7 @@ func (r *Range) Delete(column Column, key []byte) { r.putRow(column, key, nil, t
 
 func (r *Range) putRow(column Column, key, value []byte, isTombstone bool) {
 	if bytes.Compare(key, r.startKey) < 0 || bytes.Compare(key, r.endKey) >= 0 {
-		panic(fmt.Sprintf("key=%x is outside startKey=%x endKey=%x", string(key), r.startKey, r.endKey))
+		invariant.Failf("key=%x is outside startKey=%x endKey=%x", string(key), r.startKey, r.endKey)
 	}
 	if column == ColumnData {
 		r.addToFilter(key)
@@ -154,7 +156,7 @@ func (r *Range) scanRows(column Column, startKey, endKey []byte, mode scanMode, 
 	}
 	err := r.columns[column-ColumnData].scanRows(iterator.Iterator, lower, upper, mode == scanBackward, visit)
 	if err != nil {
-		r.engine.reportFailure(fmt.Errorf("scan column=%d startKey=%x endKey=%x: %w", column, lower[1:], upper[1:], err))
+		r.engine.abortRead(fmt.Errorf("scan column=%d startKey=%x endKey=%x: %w", column, lower[1:], upper[1:], err))
 	}
 }
 
@@ -194,6 +196,16 @@ func (r *Range) Split(key []byte) *Range {
 		r.flush.addRange(right)
 	}
 	return right
+}
+
+// Fork returns, in constant time, a Range that holds the rows written since the last BeginFlush and
+// none that are written later. Its only use is to replace r in the next BeginFlush.
+func (r *Range) Fork() *Range {
+	forked := &Range{engine: r.engine, startKey: r.startKey, endKey: r.endKey}
+	for index, source := range r.columns {
+		forked.columns[index].active = source.active.newView()
+	}
+	return forked
 }
 
 // Close discards the buffer. A flush that has begun is unaffected.

@@ -41,21 +41,25 @@ func (r *Range) NewScanSnapshot(startKey, endKey []byte) *Snapshot {
 // Scan is Range.Scan of all rows of ColumnData in the view.
 func (s *Snapshot) Scan(visit func(key, value []byte) bool) {
 	if err := s.scanRows(ColumnData, s.startKey, visit); err != nil {
-		s.engine.reportFailure(err)
+		s.engine.abortRead(err)
 	}
 }
 
 // ScanInBackground calls visit for each present row of ColumnData, and then finish, on any goroutine.
+// It omits finish if the rows are damaged.
 func (r *Range) ScanInBackground(visit func(key, value []byte), finish func()) {
 	engine, rows := r.engine, r.NewSnapshot()
 	engine.runInBackground(func() {
 		engine.scanSlots <- struct{}{}
-		rows.Scan(func(key, value []byte) bool {
-			visit(key, value)
-			return true
+		err := CatchCorruption(func() {
+			rows.Scan(func(key, value []byte) bool {
+				visit(key, value)
+				return true
+			})
 		})
-		rows.Close()
-		finish()
+		if rows.Close(); err == nil {
+			finish()
+		}
 		<-engine.scanSlots
 	})
 }

@@ -2,9 +2,7 @@ package storage
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -70,8 +68,12 @@ func (w *tableWriter) finishFile() error {
 	return file.Close()
 }
 
-// addMetadata adds the writes, which sort after the rows of all ranges.
+// addMetadata adds the writes, which sort after the rows of all ranges. They start a new sstable,
+// because damage to theirs retires the store.
 func (w *tableWriter) addMetadata(metadata []MetadataWrite) error {
+	if err := w.finishFile(); err != nil {
+		return err
+	}
 	metadata = slices.Clone(metadata)
 	slices.SortStableFunc(metadata, func(a, b MetadataWrite) int { return bytes.Compare(a.Key, b.Key) })
 	var pebbleKey []byte
@@ -87,13 +89,9 @@ func (w *tableWriter) addMetadata(metadata []MetadataWrite) error {
 	return nil
 }
 
-// removeFiles deletes the staged files. Open deletes any that remain.
+// removeFiles deletes the staged files.
 func (w *tableWriter) removeFiles() {
 	_ = w.finishFile() // The content is being discarded.
-	for _, path := range w.paths {
-		if err := w.engine.options.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			w.engine.options.Logger.Warn("cannot remove staged file", "path", path, "error", err)
-		}
-	}
+	w.engine.removeFiles(w.paths)
 	w.paths = nil
 }

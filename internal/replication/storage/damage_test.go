@@ -1,0 +1,228 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+const damageRangeCount, damageRowCount = 8, 100
+
+// damageFixture is a closed database of damageRangeCount ranges, of about three blocks each, in one sstable.
+type damageFixture struct {
+	files *vfs.MemFS
+	table Table
+}
+
+func newDamageRow(rangeIndex, rowIndex int) (key, value []byte) {
+	key, value = []byte{byte(rangeIndex), byte(rowIndex)}, make([]byte, 500)
+	_, _ = rand.NewChaCha8([32]byte{key[0], key[1]}).Read(value)
+	return key, value
+}
+
+func getDamageSpan(rangeIndex int) (startKey, endKey []byte) {
+	return []byte{byte(rangeIndex)}, []byte{byte(rangeIndex + 1)}
+}
+
+func newDamageFixture(t *testing.T) damageFixture {
+	f := damageFixture{files: vfs.NewCrashableMem()}
+	engine := f.openEngine(t)
+	flushDamageRows(t, engine)
+	f.table = slices.MaxFunc(engine.ListTables(), func(a, b Table) int { return int(a.SizeBytes) - int(b.SizeBytes) })
+	require.NoError(t, engine.Close())
+	return f
+}
+
+func flushDamageRows(t *testing.T, engine *Engine) {
+	rows := engine.OpenRange([]byte{0}, []byte{damageRangeCount})
+	for index := range damageRangeCount * damageRowCount {
+		key, value := newDamageRow(index/damageRowCount, index%damageRowCount)
+		rows.Set(ColumnData, key, value)
+	}
+	require.NoError(t, engine.BeginFlush([]*Range{rows}, []MetadataWrite{{Key: []byte("k"), Value: []byte("v")}}).Write())
+}
+
+func (f damageFixture) cloneFiles() damageFixture {
+	return damageFixture{f.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}), f.table}
+}
+
+func (f damageFixture) openEngine(t *testing.T) *Engine {
+	engine, err := Open(Options{FS: f.files, Directory: "/rows", IsDeterministic: true, CacheBytes: 1})
+	require.NoError(t, err)
+	return engine
+}
+
+func (f damageFixture) flipBit(t *testing.T, path string, offset int64) {
+	file, err := f.files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	content := []byte{0}
+	_, err = file.ReadAt(content, offset)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte{content[0] ^ 1<<(offset%8)}, offset)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+}
+
+// requireRowsOutside requires all rows of the ranges that damage does not overlap, and returns the number of the others.
+func requireRowsOutside(t *testing.T, engine *Engine, damage Damage) (damagedCount int) {
+	for rangeIndex := range damageRangeCount {
+		if damage.Overlaps(getDamageSpan(rangeIndex)) {
+			damagedCount++
+			continue
+		}
+		rowCount := 0
+		engine.OpenRange(getDamageSpan(rangeIndex)).Scan(ColumnData, nil, nil, func(_, value []byte) bool {
+			if _, expected := newDamageRow(rangeIndex, rowCount); bytes.Equal(expected, value) {
+				rowCount++
+			}
+			return true
+		})
+		require.Equal(t, damageRowCount, rowCount, "rangeIndex=%d", rangeIndex)
+	}
+	return damagedCount
+}
+
+func scrubTables(engine *Engine) {
+	for _, table := range engine.ListTables() {
+		engine.ScrubTable(table)
+	}
+}
+
+func TestBitFlipAnywhereInTableIsFoundAndExcised(t *testing.T) {
+	intact := newDamageFixture(t)
+	const dataBytes = damageRangeCount * damageRowCount * 500
+	for offset, size := int64(0), int64(intact.table.SizeBytes); offset < size; offset += 1 + (size-offset)/16 {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			f := intact.cloneFiles()
+			f.flipBit(t, f.table.path, offset)
+			engine := f.openEngine(t)
+			scrubTables(engine)
+			damage, err := engine.LocateDamage(nil)
+			require.NoError(t, err)
+			require.NotEmpty(t, damage)
+			if damagedCount := requireRowsOutside(t, engine, damage); offset < dataBytes {
+				require.LessOrEqual(t, damagedCount, 2)
+			}
+			isDone, err := engine.ExciseDamage(damage)
+			require.NoError(t, err)
+			require.True(t, isDone)
+			scrubTables(engine)
+			require.False(t, engine.HasSuspectTables())
+			requireRowsOutside(t, engine, damage)
+			flushDamageRows(t, engine)
+			require.NoError(t, engine.Compact())
+			require.NoError(t, engine.Close())
+		})
+	}
+}
+
+func TestReadAndCompactionReportDamage(t *testing.T) {
+	f := newDamageFixture(t)
+	f.flipBit(t, f.table.path, 25_000)
+	for name, access := range map[string]func(*Engine) error{
+		"get": func(engine *Engine) error {
+			return CatchCorruption(func() { engine.OpenRange(getDamageSpan(0)).Get(ColumnData, []byte{0, 50}) })
+		},
+		"compaction": func(engine *Engine) error {
+			flushDamageRows(t, engine)
+			return engine.Compact()
+		},
+	} {
+		engine := f.cloneFiles().openEngine(t)
+		require.ErrorIs(t, access(engine), ErrCorrupt, name)
+		damage, err := engine.LocateDamage(nil)
+		require.NoError(t, err)
+		require.Equal(t, 1, requireRowsOutside(t, engine, damage), name)
+		require.NoError(t, engine.Close())
+	}
+}
+
+func TestWritesSucceedAboveDamagedBlock(t *testing.T) {
+	f := newDamageFixture(t)
+	f.flipBit(t, f.table.path, 25_000)
+	for name, write := range map[string]func(*Engine, *Range) error{
+		"flush": func(engine *Engine, rows *Range) error { return engine.BeginFlush([]*Range{rows}, nil).Write() },
+		"snapshot": func(engine *Engine, _ *Range) error {
+			chunk := []byte{snapshotVersion, byte(ColumnData), 2, 0, 50, 3, 'n', 'e', 'w'}
+			return engine.ReplaceSpans([]Span{{[]byte{0, 50}, []byte{0, 52}, [][]byte{chunk}}}, nil)
+		},
+	} {
+		engine := f.cloneFiles().openEngine(t)
+		rows := engine.OpenRange(getDamageSpan(0))
+		rows.Set(ColumnData, []byte{0, 50}, []byte("new"))
+		rows.Delete(ColumnData, []byte{0, 51})
+		require.NoError(t, write(engine, rows), name)
+		require.True(t, engine.HasSuspectTables(), name)
+		value, _ := engine.OpenRange(getDamageSpan(0)).Get(ColumnData, []byte{1, 0})
+		require.Len(t, value, 500, name)
+		damage, err := engine.LocateDamage(nil)
+		require.NoError(t, err)
+		require.Equal(t, 1, requireRowsOutside(t, engine, damage), name)
+
+		// With the bit restored, the write is visible.
+		damageFixture{files: engine.files.FS.(*vfs.MemFS)}.flipBit(t, f.table.path, 25_000)
+		rows = engine.OpenRange(getDamageSpan(0))
+		value, _ = rows.Get(ColumnData, []byte{0, 50})
+		require.Equal(t, "new", string(value), name)
+		_, found := rows.Get(ColumnData, []byte{0, 51})
+		require.False(t, found, name)
+		require.NoError(t, engine.Close())
+	}
+}
+
+func TestExcisionKeepsRowsBeyondUnreportedDamage(t *testing.T) {
+	f := newDamageFixture(t)
+	engine := f.openEngine(t)
+	flushDamageRows(t, engine)
+	for _, table := range engine.ListTables() {
+		if table.SizeBytes == f.table.SizeBytes && table.path != f.table.path {
+			f.flipBit(t, table.path, 25_000)
+			engine.ScrubTable(table)
+		}
+	}
+	f.flipBit(t, f.table.path, 40_000) // The next block, at which the excision would end.
+	var damage Damage
+	for _, expectedIsDone := range []bool{false, true} {
+		var err error
+		damage, err = engine.LocateDamage(damage)
+		require.NoError(t, err)
+		isDone, err := engine.ExciseDamage(damage)
+		require.NoError(t, err)
+		require.Equal(t, expectedIsDone, isDone)
+	}
+	require.NoError(t, engine.Compact())
+	require.LessOrEqual(t, requireRowsOutside(t, engine, damage), 2)
+	require.NoError(t, engine.Close())
+}
+
+func TestLostPebbleMetadataDeletesNoTable(t *testing.T) {
+	intact := newDamageFixture(t)
+	names, err := intact.files.List("/rows")
+	require.NoError(t, err)
+	for _, prefix := range []string{"marker.manifest.", "marker.format-version.", "MANIFEST-"} {
+		f := intact.cloneFiles()
+		path := "/rows/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) })]
+		options := Options{FS: f.files, Directory: "/rows", IsDeterministic: true, RetainsFiles: true}
+		if prefix == "MANIFEST-" {
+			info, err := f.files.Stat(path)
+			require.NoError(t, err)
+			f.flipBit(t, path, info.Size()-20)
+			engine, err := Open(options)
+			require.NoError(t, err)
+			require.Empty(t, engine.ListTables(), "Pebble ignores a damaged last record")
+			require.NoError(t, engine.Close())
+		} else {
+			require.NoError(t, f.files.Remove(path))
+			_, err := Open(options)
+			require.ErrorIs(t, err, ErrCorrupt, prefix)
+		}
+		_, err := f.files.Stat(f.table.path)
+		require.NoError(t, err, prefix)
+	}
+}

@@ -1,0 +1,69 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func isTableName(name string) bool { return strings.HasSuffix(name, ".sst") }
+
+// checkMarkers fails if directory has sstables but lacks a marker. Pebble would create a new database in it.
+func checkMarkers(files vfs.FS, directory string) error {
+	names, err := files.List(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, prefix := range []string{"marker.manifest.", "marker.format-version."} {
+		hasMarker := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) })
+		if !hasMarker && slices.ContainsFunc(names, isTableName) {
+			return fmt.Errorf("%w: directory=%q has sstables but no file %s*", ErrCorrupt, directory, prefix)
+		}
+	}
+	return nil
+}
+
+// retainingFS postpones the deletion of sstables and manifests. Pebble takes a damaged manifest
+// record for the end of the manifest, and deletes the sstables that the later records added.
+type retainingFS struct {
+	vfs.FS
+	mutex         sync.Mutex
+	isRetaining   bool
+	retainedPaths []string
+}
+
+func (f *retainingFS) Remove(path string) error {
+	f.mutex.Lock()
+	isRetained := f.isRetaining && (isTableName(path) || strings.HasPrefix(f.PathBase(path), "MANIFEST-"))
+	if isRetained {
+		f.retainedPaths = append(f.retainedPaths, path)
+	}
+	f.mutex.Unlock()
+	if isRetained {
+		return nil
+	}
+	return f.FS.Remove(path)
+}
+
+// ReleaseFiles ends Options.RetainsFiles, and deletes the files that have been retained.
+func (e *Engine) ReleaseFiles() {
+	e.files.mutex.Lock()
+	paths := e.files.retainedPaths
+	e.files.isRetaining, e.files.retainedPaths = false, nil
+	e.files.mutex.Unlock()
+	e.runInBackground(func() { e.removeFiles(paths) })
+}
+
+// removeFiles deletes obsolete files. Open deletes any that remain.
+func (e *Engine) removeFiles(paths []string) {
+	for _, path := range paths {
+		if err := e.options.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			e.options.Logger.Warn("cannot remove obsolete file", "path", path, "error", err)
+		}
+	}
+}

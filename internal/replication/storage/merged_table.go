@@ -1,0 +1,60 @@
+package storage
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// ingestMerged ingests the content of staged sstables, which are in key order, without reading a
+// stored block. To choose the level of a new sstable, Pebble reads those whose bounds enclose it,
+// and fails if they are damaged. None encloses an sstable with a tombstone at each end of the key space.
+func (e *Engine) ingestMerged(paths []string) error {
+	writer := tableWriter{engine: e}
+	defer writer.removeFiles()
+	err := writer.addRow([]byte{byte(ColumnData - 1)}, nil)
+	for _, path := range paths {
+		if err == nil {
+			err = e.readTable(path, func(source *sstable.Reader) error {
+				return errors.Join(writer.copyRows(source), writer.copyRangeDeletions(source))
+			})
+		}
+	}
+	if err := errors.Join(err, writer.addRow([]byte{byte(columnMetadata + 1)}, nil), writer.finishFile()); err != nil {
+		return err
+	}
+	err = e.database.Ingest(context.Background(), writer.paths)
+	writer.paths = append(writer.paths, paths...)
+	return err
+}
+
+func (w *tableWriter) copyRows(source *sstable.Reader) error {
+	rows, err := source.NewPointIter(context.Background(), sstable.IterOptions{})
+	if err != nil {
+		return err
+	}
+	for row := rows.First(); row != nil && err == nil; row = rows.Next() {
+		if row.Kind() == sstable.InternalKeyKindDelete {
+			err = w.file.Delete(row.K.UserKey)
+		} else {
+			err = w.file.Set(row.K.UserKey, row.InPlaceValue())
+		}
+	}
+	return errors.Join(err, rows.Error(), rows.Close())
+}
+
+func (w *tableWriter) copyRangeDeletions(source *sstable.Reader) error {
+	deletions, err := source.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if deletions == nil {
+		return err
+	}
+	defer deletions.Close()
+	span, err := deletions.First()
+	for ; span != nil; span, err = deletions.Next() {
+		if err := w.file.DeleteRange(span.Start, span.End); err != nil {
+			return err
+		}
+	}
+	return err
+}
