@@ -29,7 +29,9 @@ func (l *leader) runScheduler() {
 		return
 	}
 	l.loop.After(l.timing.Apply(scheduleInterval), l.runScheduler)
-	for _, planned := range l.planStep() {
+	var moves []*move
+	l.host.RunGuarded(func() { moves = l.planStep() })
+	for _, planned := range moves {
 		eventloop.Spawn(l.loop, func(task *eventloop.Task) { l.runMove(task, planned) })
 	}
 }

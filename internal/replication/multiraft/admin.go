@@ -53,7 +53,7 @@ func (r *replica) runAdminOperation(ticket ReadTicket, operation []byte) error {
 	case protocol.ActionDescribe:
 		response.IsDone = true
 	case protocol.ActionFindLoadSplitKey:
-		response = r.splitter.newSplitKeyResponse(r.machine.GetLoadMedianKey())
+		r.applier.runGuarded(func() { response = r.splitter.newSplitKeyResponse(r.machine.GetLoadMedianKey()) })
 	case protocol.ActionFindSizeSplitKey:
 		r.splitter.findSizeSplitKey(ticket)
 		return nil

@@ -2,11 +2,12 @@ package multiraft
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kalden/kalden/internal/base/invariant"
 )
 
 // The cost of a round is the size of its entries, plus readCostBytes for each read.
@@ -54,6 +55,10 @@ type applier struct {
 	applyLagTick int
 	// bufferedBytes is the size of the replica's write-back buffer as the flusher has counted it.
 	bufferedBytes int
+	// failure is set once the state machine must not be used (failure.go). A job owns it too.
+	failure error
+	// splitState is the state just after the latest split, until that is flushed.
+	splitState *savedState
 	round
 }
 
@@ -87,13 +92,16 @@ func (a *applier) runLoopWork() bool {
 	for _, request := range requests {
 		r.runAdminRequest(request)
 	}
-	for r.isRunning() && len(a.committed) > 0 && isControl(a.committed[0]) {
+	for r.isRunning() && a.failure == nil && len(a.committed) > 0 && isControl(a.committed[0]) {
 		entry := a.committed[0]
 		a.committed = slices.Delete(a.committed, 0, 1)
-		a.applyControlEntry(entry)
+		a.runGuarded(func() { a.applyControlEntry(entry) })
 		if r.isRunning() {
 			a.markDirty()
 		}
+	}
+	if r.isRunning() && a.failure != nil {
+		r.store.repairer.stopReplica(r, a.failure)
 	}
 	return r.isRunning()
 }
@@ -111,7 +119,7 @@ func (a *applier) isOwnEntry(entry *raftpb.Entry) bool {
 func (a *applier) applyControlEntry(entry *raftpb.Entry) {
 	r := a.replica
 	previous := r.applied
-	r.applied = position{entry.GetIndex(), entry.GetTerm()}
+	r.applied = previous.advanceTo(entry)
 	data, isOwn := entry.GetData(), a.isOwnEntry(entry)
 	switch {
 	case entry.GetType() == raftpb.EntryConfChangeV2:
@@ -123,10 +131,18 @@ func (a *applier) applyControlEntry(entry *raftpb.Entry) {
 		r.checksummer.applyChecksum(isOwn)
 		return
 	default:
-		panic(fmt.Sprintf("range %d: entry %d has unknown type %d", r.descriptor.ID, entry.GetIndex(), data[0]))
+		invariant.Failf("entry with index=%d has unknown type=%d", entry.GetIndex(), data[0])
 	}
 	if isOwn && r.isLeader() {
 		r.membership.endChange()
 		r.election.startServing()
 	}
+}
+
+// advanceTo returns the position of entry, which must be the one after p: a replica applies each entry once.
+func (p position) advanceTo(entry *raftpb.Entry) position {
+	if entry.GetIndex() != p.index+1 || entry.GetTerm() < p.term {
+		invariant.Failf("entry with index=%d term=%d does not follow applied index=%d term=%d", entry.GetIndex(), entry.GetTerm(), p.index, p.term)
+	}
+	return position{entry.GetIndex(), entry.GetTerm()}
 }

@@ -49,20 +49,26 @@ func (c *checksummer) applyChecksum(isOwnEntry bool) {
 	if isOwnEntry && c.checksum != nil && c.checksum.index == 0 {
 		c.checksum.index = r.applied.index
 	}
-	chunk := r.applier.saveMetadata().appendTo(nil)
+	metadata, isIntact := r.applier.saveMetadata()
+	if !isIntact {
+		return
+	}
+	chunk := metadata.appendTo(nil)
 	report, rows := codec.AppendUvarint(nil, r.applied.index), r.rows.NewSnapshot()
 	r.store.options.Loop.Go(func() {
 		hash := sha256.New()
 		hash.Write(chunk)
-		for isLast := false; !isLast; {
+		for isLast := false; isIntact && !isLast; {
 			var err error
 			chunk, isLast, err = rows.AppendChunk(chunk[:0], maxSnapshotChunkBytes)
-			r.store.checkIO("hash rows", err)
+			isIntact = r.store.checkRead("hash rows", err)
 			hash.Write(chunk)
 		}
 		report = hash.Sum(report)
 	}, func() {
-		rows.Close()
+		if rows.Close(); !isIntact {
+			return
+		}
 		c.report = report
 		if leader := r.membership.findMember(r.election.leaderID); leader != nil {
 			r.sendMessage(leader, messageChecksum, report)

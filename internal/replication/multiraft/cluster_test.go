@@ -1,6 +1,7 @@
 package multiraft_test
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/router"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -27,6 +29,9 @@ type keySet struct{ host multiraft.Host }
 
 func (k keySet) Apply(key, result []byte) []byte {
 	k.host.GetRows().Set(storage.ColumnData, key, make([]byte, 100))
+	if bytes.HasSuffix(key, []byte(violatingSuffix)) {
+		invariant.Failf("key=%q", key)
+	}
 	return append(result, 1)
 }
 

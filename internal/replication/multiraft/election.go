@@ -73,7 +73,7 @@ func (e *election) setLeader(leaderID protocol.ReplicaID) {
 func (e *election) startServing() {
 	if !e.isServing {
 		e.isServing = true
-		e.replica.machine.SetLeader(true)
+		e.replica.setMachineLeader(true)
 	}
 }
 
@@ -89,7 +89,7 @@ func (e *election) endTerm() {
 	r.applier.joinExecution()
 	if e.isServing {
 		e.isServing = false
-		r.machine.SetLeader(false)
+		r.setMachineLeader(false)
 	}
 	r.proposer.redirectProposals()
 	r.redirectReads()

@@ -158,6 +158,7 @@ func (e *executor) beginRounds(h *shard) {
 	for _, r := range e.executable.takePart(h) {
 		switch {
 		case r.applier.job != nil || !r.isRunning():
+		case r.applier.failure != nil: // It is in executableOnLoop.
 		case r.isSuspended || r.isSystem() || len(r.applier.confirmedAdmin) > 0 || len(r.applier.committed) > 0 && isControl(r.applier.committed[0]):
 			e.executableOnLoop.addReplica(r)
 		case len(r.applier.committed) > 0 && s.flusher.isBufferFull():

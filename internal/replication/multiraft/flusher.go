@@ -1,6 +1,9 @@
 package multiraft
 
-import "github.com/kalden/kalden/internal/replication/storage"
+import (
+	"github.com/kalden/kalden/internal/base/invariant"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
 
 // flushTickCount bounds how long applied changes stay unflushed, and with it the replay at restart.
 const flushTickCount = 600
@@ -27,6 +30,8 @@ type flusher struct {
 
 // storageJob writes metadata atomically with ingestion or, if that is nil, with spans.
 type storageJob struct {
+	// prepare, if set, runs outside the loop before the write.
+	prepare   func()
 	ingestion *storage.Ingestion
 	spans     []storage.Span
 	metadata  []storage.MetadataWrite
@@ -47,10 +52,18 @@ func (a *applier) markDirty() {
 }
 
 // saveMetadata moves all state of the replica into its rows, and returns what completes them.
-func (a *applier) saveMetadata() replicaMetadata {
+// isSaved is false if the replica has failed.
+func (a *applier) saveMetadata() (metadata replicaMetadata, isSaved bool) {
 	r := a.replica
 	a.joinExecution()
-	return replicaMetadata{descriptor: r.descriptor, applied: r.applied, state: r.machine.Save()}
+	isSaved = a.runGuarded(func() {
+		if r.isRunning() && (r.applied.index < r.log.flushedIndex || r.applied.index > r.log.commit || r.log.commit > r.log.getLastIndex()) {
+			invariant.Failf("flushed_index=%d applied_index=%d commit_index=%d last_index=%d are not ascending",
+				r.log.flushedIndex, r.applied.index, r.log.commit, r.log.getLastIndex())
+		}
+		metadata = replicaMetadata{descriptor: r.descriptor, applied: r.applied, state: r.machine.Save()}
+	})
+	return metadata, isSaved
 }
 
 func (f *flusher) isBufferFull() bool { return f.bufferedBytes >= 2*f.store.options.BufferBytes }
@@ -78,13 +91,16 @@ func (f *flusher) writeStorageJobs(jobs []storageJob) {
 	var spans []storage.Span
 	var metadata []storage.MetadataWrite
 	for _, job := range jobs {
+		if job.prepare != nil {
+			job.prepare()
+		}
 		if spans = append(spans, job.spans...); job.ingestion != nil {
 			s.checkIO("install snapshot", job.ingestion.Commit(job.metadata))
 		} else {
 			metadata = append(metadata, job.metadata...)
 		}
 	}
-	if len(spans) > 0 {
+	if len(spans)+len(metadata) > 0 {
 		s.checkIO("replace spans", s.engine.ReplaceSpans(spans, metadata))
 	}
 }
@@ -132,11 +148,13 @@ func (f *flusher) beginFlush(hasReplicas bool) (*storage.Flush, []flushedLog) {
 	var ranges []*storage.Range
 	var flushedLogs []flushedLog
 	for _, r := range f.dirty.takeReplicas() {
-		if s.replicas[r.descriptor.ID] == r && !r.isOverwritten {
-			writes = append(writes, r.applier.saveMetadata().newWrite())
-			ranges = append(ranges, r.rows)
-			flushedLogs = append(flushedLogs, flushedLog{r.log, r.applied.index})
-			r.applier.bufferedBytes = 0
+		if s.replicas[r.descriptor.ID] != r || r.isOverwritten {
+			continue
+		}
+		if saved := r.applier.takeFlushState(); saved != nil {
+			writes = append(writes, saved.metadata.newWrite())
+			ranges = append(ranges, saved.rows)
+			flushedLogs = append(flushedLogs, flushedLog{r.log, saved.metadata.applied.index})
 		}
 	}
 	f.bufferedBytes, f.unflushedLogBytes, f.lastTick, f.hasUnflushedSplit = 0, 0, s.tickCount, false

@@ -53,11 +53,11 @@ func (a *applier) requestVisit(visit func(StateMachine)) {
 func (a *applier) updateBusyState() {
 	r := a.replica
 	visit := a.pendingVisit
-	if a.pendingVisit = nil; r.election.isServing && r.machine.IsBusy() {
+	if a.pendingVisit = nil; r.election.isServing && a.failure == nil && r.machine.IsBusy() {
 		if r.store.busy.addReplica(r); visit != nil {
 			r.runOnLoop(func() {
 				if r.election.isServing {
-					visit(r.machine)
+					a.runGuarded(func() { visit(r.machine) })
 				}
 			})
 		}
@@ -76,13 +76,18 @@ type Statistics struct {
 	LogSyncCount, LogWrittenBytes, FlushCount, ElectionCount, SnapshotCount uint64
 	BufferedBytes, QueuedBytes                                              int
 	// ReplicaStopCount reveals the replicas that have stopped, which TakeChangedRanges omits.
-	ReplicaStopCount uint64
+	ReplicaStopCount                                   uint64
+	DamagedReplicaCount, ScrubbedBytes, ScrubPassCount uint64
+	// RebuildingReplicaCount is the number of damaged replicas that are not yet rebuilt.
+	RebuildingReplicaCount, StoppedReplicaCount int
 }
 
 // GetStatistics returns the current statistics.
 func (s *Store) GetStatistics() Statistics {
 	statistics := s.statistics
 	statistics.BufferedBytes, statistics.QueuedBytes = s.flusher.bufferedBytes, int(s.requestRouter.queuedBytes.Load())
+	statistics.StoppedReplicaCount = len(s.ListStoppedRanges())
+	statistics.RebuildingReplicaCount = len(s.repairer.failed) - statistics.StoppedReplicaCount
 	return statistics
 }
 

@@ -31,3 +31,5 @@ func (h machineHost) CompleteRead(ticket ReadTicket, result []byte) {
 func (h machineHost) DetachRead(ticket ReadTicket, compute func() []byte) {
 	h.replica.applier.detachRead(ticket, compute)
 }
+
+func (h machineHost) RunGuarded(function func()) { h.replica.applier.runGuarded(function) }

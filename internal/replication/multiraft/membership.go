@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -154,7 +155,7 @@ func (ms *membership) applyMembershipChange(data []byte, previous position) {
 	r := ms.replica
 	var change raftpb.ConfChangeV2
 	if err := proto.Unmarshal(data, &change); err != nil {
-		panic(fmt.Sprintf("range %d: decode membership change at index %d: %v", r.descriptor.ID, r.applied.index, err))
+		invariant.Failf("decode membership change at index=%d: %v", r.applied.index, err)
 	}
 	reader := codec.NewReader(change.GetContext())
 	next := protocol.ReadDescriptor(&reader)

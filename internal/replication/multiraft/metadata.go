@@ -63,10 +63,10 @@ func readReplicaMetadata(reader *codec.Reader) replicaMetadata {
 	}
 }
 
-// newTombstoneWrites replaces the metadata of a replica with a tombstone.
-func newTombstoneWrites(rangeID protocol.RangeID, replicaID protocol.ReplicaID) []storage.MetadataWrite {
-	return []storage.MetadataWrite{
-		{Key: codec.AppendUint64([]byte{metadataReplica}, rangeID)},
-		{Key: codec.AppendUint64([]byte{metadataTombstone}, rangeID), Value: codec.AppendUvarint(nil, replicaID)},
-	}
+func newReplicaDeletion(rangeID protocol.RangeID) storage.MetadataWrite {
+	return storage.MetadataWrite{Key: codec.AppendUint64([]byte{metadataReplica}, rangeID)}
+}
+
+func newTombstoneWrite(rangeID protocol.RangeID, replicaID protocol.ReplicaID) storage.MetadataWrite {
+	return storage.MetadataWrite{Key: codec.AppendUint64([]byte{metadataTombstone}, rangeID), Value: codec.AppendUvarint(nil, replicaID)}
 }

@@ -55,7 +55,7 @@ func recoverStore(options Options, anchor *provenance.Anchor) (_ *Store, err err
 	}
 	s.engine, err = storage.Open(storage.Options{
 		FS: options.FS, Directory: directory.getPath(storeName, rowsName), CacheBytes: options.CacheBytes,
-		Logger: options.Logger, IsDeterministic: options.IsDeterministic,
+		Logger: options.Logger, IsDeterministic: options.IsDeterministic, RetainsFiles: true,
 		Fail: func(err error) { s.checkIO("access rows", err) },
 	})
 	if err != nil {
@@ -149,6 +149,8 @@ func (s *Store) Start() {
 	}
 	s.recovered = nil
 	s.handshake.startHandshake()
+	s.engine.ReleaseFiles()
+	s.options.Loop.After(firstScrubDelay, s.scrubber.startPass)
 	s.ticker.markActive()
 	s.ticker.scheduleTick()
 	s.scheduler.triggerStep()
@@ -172,6 +174,14 @@ func (s *Store) checkIO(operation string, err error) {
 	case err != nil:
 		s.options.Fail(fmt.Errorf("%s: %w", operation, err))
 	}
+}
+
+// checkRead is checkIO for a read of rows, except that it returns false for damage, which the repairer handles.
+func (s *Store) checkRead(operation string, err error) bool {
+	if !errors.Is(err, storage.ErrCorrupt) {
+		s.checkIO(operation, err)
+	}
+	return err == nil
 }
 
 // retireStore stops the process so that it restarts as a new store. It is safe on any goroutine.

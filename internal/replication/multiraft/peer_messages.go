@@ -112,6 +112,7 @@ func (pr *peerRouter) passToLoop(h *shard, r *replica, received peerMessage) {
 // there is none, it tells the sender why where that helps, and returns nil.
 func (pr *peerRouter) findRecipient(peer *liveness.Peer, header envelope) (*replica, *member) {
 	s := pr.store
+	s.repairer.handleRemoval(header)
 	r := s.replicas[header.rangeID]
 	switch {
 	case r == nil:

@@ -29,6 +29,28 @@ func (p *proposer) queueOwnWrite(operation []byte) {
 	}
 }
 
+// clearUnknownWrites empties the operations of request that an OperationChecker does not know.
+func (p *proposer) clearUnknownWrites(request *clientRequest) {
+	checker, hasChecker := p.replica.machine.(OperationChecker)
+	hasUnknown := false
+	for reader := codec.NewReader(request.Operations); hasChecker && !hasUnknown && reader.Len() > 0; {
+		hasUnknown = checker.IsUnknownWrite(reader.ReadBytes())
+	}
+	if !hasUnknown {
+		return
+	}
+	var cleared []byte
+	for reader := codec.NewReader(request.Operations); reader.Len() > 0; {
+		operation := reader.ReadBytes()
+		if checker.IsUnknownWrite(operation) {
+			operation = nil
+		}
+		cleared = codec.AppendBytes(cleared, operation)
+	}
+	p.replica.store.requestRouter.queuedBytes.Add(int64(len(cleared) - len(request.Operations)))
+	request.Operations = cleared
+}
+
 func (p *proposer) proposeWrites() {
 	r := p.replica
 	for _, operation := range p.ownWrites {

@@ -68,6 +68,9 @@ func (s *Store) reserveReplica(descriptor *protocol.Descriptor) *replica {
 // openReplica registers and starts a replica whose rows are at the position in metadata.
 func (s *Store) openReplica(metadata replicaMetadata, rows *storage.Range) *replica {
 	r := s.reserveReplica(metadata.descriptor)
+	if former := s.logs[r.rangeID]; former != nil {
+		s.repairer.finishRepair(former)
+	}
 	r.log, r.rows, r.applied = getRangeLog(s.logs, r.descriptor.ID, r.id), rows, metadata.applied
 	if err := r.log.reconcileWithRows(r.applied); err != nil {
 		s.retireStore(err)
@@ -80,7 +83,15 @@ func (s *Store) openReplica(metadata replicaMetadata, rows *storage.Range) *repl
 }
 
 func (r *replica) openMachine(state []byte) {
-	r.machine, r.operationCount = r.store.options.OpenStateMachine(machineHost{r}, state), 0
+	r.machine, r.operationCount = nil, 0
+	r.applier.runGuarded(func() { r.machine = r.store.options.OpenStateMachine(machineHost{r}, state) })
+}
+
+func (r *replica) setMachineLeader(isLeader bool) {
+	if r.applier.runGuarded(func() { r.machine.SetLeader(isLeader) }) || isLeader || r.machine == nil {
+		return
+	}
+	_ = catchFailure(func() { r.machine.SetLeader(false) }) // A failed machine must still end its timers.
 }
 
 func (r *replica) isRunning() bool { return r.raft != nil }
@@ -193,8 +204,8 @@ func (r *replica) stopRaft() {
 
 // releaseRows closes the rows of a stopped replica and frees its span.
 func (r *replica) releaseRows() {
-	if r.machine != nil {
-		r.machine.Close()
+	if r.rows != nil {
+		r.applier.runGuarded(func() { r.machine.Close() })
 		r.rows.Close()
 	}
 	delete(r.store.replicas, r.descriptor.ID)
@@ -203,13 +214,18 @@ func (r *replica) releaseRows() {
 
 // destroyReplica deletes a replica that has been removed from its range.
 func (r *replica) destroyReplica() {
+	r.stopRaft()
+	r.deleteReplica()
+}
+
+// deleteReplica is destroyReplica for a replica that has stopped.
+func (r *replica) deleteReplica() {
 	s, descriptor := r.store, r.descriptor
 	s.options.Logger.Info("deleting removed replica", "range_id", descriptor.ID, "replica_id", r.id)
-	r.stopRaft()
 	s.tombstones[descriptor.ID] = max(s.tombstones[descriptor.ID], r.id)
 	s.flusher.enqueueStorageJob(storageJob{
 		spans:    []storage.Span{{StartKey: descriptor.StartKey, EndKey: descriptor.EndKey}},
-		metadata: newTombstoneWrites(descriptor.ID, s.tombstones[descriptor.ID]),
+		metadata: []storage.MetadataWrite{newReplicaDeletion(descriptor.ID), newTombstoneWrite(descriptor.ID, s.tombstones[descriptor.ID])},
 		done: func() {
 			r.releaseRows()
 			delete(s.logs, descriptor.ID)

@@ -75,6 +75,7 @@ func (rr *requestRouter) queueRequest(h *shard, request *clientRequest) {
 		return
 	}
 	if request.Kind == protocol.KindWrite || request.Kind == protocol.KindLazyWrite {
+		r.proposer.clearUnknownWrites(request)
 		r.proposer.queueWrite(request)
 	} else {
 		r.readQueue.queueRead(request)

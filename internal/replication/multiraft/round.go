@@ -79,8 +79,12 @@ func (a *applier) beginRound() (costBytes int) {
 	return costBytes
 }
 
-func (a *applier) runRound() {
+func (a *applier) runRound() { a.failure = catchFailure(a.executeOperations) }
+
+func (a *applier) executeOperations() {
+	applied := a.replica.applied
 	for _, write := range a.writes {
+		applied = applied.advanceTo(write.entry)
 		a.applyWrite(write)
 	}
 	for _, request := range a.reads {
@@ -163,13 +167,17 @@ func (a *applier) collectResults(request *clientRequest, appendResult func(index
 
 // finishRound publishes the results of the round, in its shard or on the loop.
 func (a *applier) finishRound() {
+	if a.failure != nil {
+		a.abandonRound()
+		return
+	}
 	r := a.replica
 	s := r.store
 	a.sendAnswers()
 	r.proposer.setWaitingReads(len(a.deferred) > 0)
 	a.sendOutcomes()
 	for _, read := range a.detachedReads {
-		r.runOnLoop(func() { s.executor.startDetachedRead(read) })
+		r.runOnLoop(func() { s.executor.startDetachedRead(r, read) })
 	}
 	a.detachedReads = nil
 	if len(a.writes) > 0 {
@@ -229,10 +237,21 @@ func (a *applier) detachRead(ticket ReadTicket, compute func() []byte) {
 }
 
 // startDetachedRead responds even after a leader change: the read's data was fixed under confirmed leadership.
-func (e *executor) startDetachedRead(read detachedRead) {
+func (e *executor) startDetachedRead(r *replica, read detachedRead) {
 	request := read.ticket.request
 	response := &protocol.Response{RequestID: request.ID, Status: protocol.StatusOK, FirstIndex: read.ticket.index}
-	e.store.options.Loop.Go(func() { response.Results = codec.AppendBytes(nil, read.compute()) }, func() { e.store.frameSender.sendResponse(request, response) })
+	var failure error
+	e.store.options.Loop.Go(func() {
+		failure = catchFailure(func() { response.Results = codec.AppendBytes(nil, read.compute()) })
+	}, func() {
+		if failure == nil {
+			e.store.frameSender.sendResponse(request, response)
+			return
+		}
+		r.applier.joinExecution()
+		r.applier.recordFailure(failure)
+		e.store.requestRouter.redirectRequest(request, r)
+	})
 }
 
 func (a *applier) redirectDeferred() {

@@ -140,8 +140,10 @@ func (sr *snapshotReceiver) checkSnapshot(metadata replicaMetadata) snapshotStat
 		return snapshotRejected
 	}
 	switch r := s.replicas[descriptor.ID]; {
-	case self.ID <= s.tombstones[descriptor.ID]:
+	case self.ID <= s.tombstones[descriptor.ID] || s.repairer.isDamaged(descriptor):
 		return snapshotRejected
+	case s.logs[descriptor.ID] != nil && self.ID < s.logs[descriptor.ID].replicaID:
+		return snapshotRejected // It would replace the log of a later replica, with its vote and floor.
 	case r == nil:
 		return snapshotContinue
 	case !r.isRunning() || r.id != self.ID:

@@ -88,7 +88,10 @@ func (ss *snapshotSender) startSnapshots() {
 		case !o.member.isUp() || o.member.snapshotEndTick == s.tickCount:
 			return false
 		}
-		metadata := o.replica.applier.saveMetadata()
+		metadata, isSaved := o.replica.applier.saveMetadata()
+		if !isSaved {
+			return true
+		}
 		o.id, o.index, o.rows = s.options.Loop.GetRandom().Uint64(), metadata.applied.index, o.replica.rows.NewSnapshot()
 		o.weight = min(int(2*o.replica.estimateBytes())/s.getChunkBytes()+1, maxSnapshotWeight)
 		ss.outgoing, weight = append(ss.outgoing, o), weight+o.weight
@@ -133,15 +136,19 @@ func (ss *snapshotSender) readNextPart(o *outgoingSnapshot) {
 		return
 	}
 	o.isReading = true
-	part, isLast := beginSnapshotMessage(o.id, o.getSentCount()), false
+	part, isLast, isIntact := beginSnapshotMessage(o.id, o.getSentCount()), false, false
 	s.snapshotJobs.enqueueSnapshotJob(snapshotJob{work: func() int {
 		var err error
 		part, isLast, err = o.rows.AppendChunk(part, s.getChunkBytes())
-		s.checkIO("read snapshot", err)
+		isIntact = s.checkRead("read snapshot", err)
 		return len(part)
 	}, done: func() {
 		if o.isReading, o.hasReadAll = false, isLast; o.hasEnded {
 			o.rows.Close()
+			return
+		}
+		if !isIntact {
+			ss.endSnapshot(o, false)
 			return
 		}
 		o.sendPart(codec.AppendBool(part, isLast))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -20,13 +21,18 @@ type splitter struct {
 func (sp *splitter) isValidSplitKey(key []byte) bool {
 	r := sp.replica
 	return !r.isSystem() && r.descriptor.ContainsKey(key) && !bytes.Equal(key, r.descriptor.StartKey) &&
-		bytes.Equal(r.machine.AlignSplitKey(key), key)
+		bytes.Equal(sp.alignSplitKey(key), key)
+}
+
+func (sp *splitter) alignSplitKey(key []byte) (aligned []byte) {
+	sp.replica.applier.runGuarded(func() { aligned = sp.replica.machine.AlignSplitKey(key) })
+	return aligned
 }
 
 func (sp *splitter) newSplitKeyResponse(candidate []byte) protocol.AdminResponse {
 	response := protocol.AdminResponse{IsDone: true}
 	if candidate != nil {
-		if key := sp.replica.machine.AlignSplitKey(candidate); sp.isValidSplitKey(key) {
+		if key := sp.alignSplitKey(candidate); sp.isValidSplitKey(key) {
 			response.SplitKey = key
 		}
 	}
@@ -45,7 +51,9 @@ func (sp *splitter) findSizeSplitKey(ticket ReadTicket) {
 	r.store.options.Loop.Go(func() {
 		var err error
 		key, err = rows.FindMedianKey()
-		r.store.checkIO("find median key", err)
+		if !r.store.checkRead("find median key", err) {
+			key = nil
+		}
 	}, func() {
 		if rows.Close(); sp.medianKeySearch == search {
 			sp.medianKeySearch = nil
@@ -88,20 +96,26 @@ func (sp *splitter) applySplit(data []byte) {
 	if left.Generation != r.descriptor.Generation+1 {
 		return // Another change was applied after this one was proposed.
 	}
+	if !bytes.Equal(left.StartKey, r.descriptor.StartKey) || !bytes.Equal(left.EndKey, right.StartKey) || !bytes.Equal(right.EndKey, r.descriptor.EndKey) {
+		invariant.Failf("split into [%x, %x) and [%x, %x) does not cover the span", left.StartKey, left.EndKey, right.StartKey, right.EndKey)
+	}
 	state := r.machine.Save()
 	r.machine.Close()
 	rightRows := r.rows.Split(right.StartKey)
 	r.membership.setDescriptor(left)
+	r.applier.splitState = &savedState{replicaMetadata{descriptor: left, applied: r.applied, state: state}, r.rows.Fork()}
 	r.openMachine(state)
 	r.resetAdmin()
 
-	child := s.openReplica(replicaMetadata{descriptor: right, applied: initialPosition, state: state}, rightRows)
+	childState := &savedState{replicaMetadata{descriptor: right, applied: initialPosition, state: state}, rightRows.Fork()}
+	child := s.openReplica(childState.metadata, rightRows)
+	child.applier.splitState = childState
 	child.applier.markDirty()
 	s.flusher.hasUnflushedSplit = true
 	r.redirectReads()
 	r.redirectQueued()
 	if r.election.isServing {
-		r.machine.SetLeader(true)
+		r.setMachineLeader(true)
 	}
 	switch {
 	case child.id <= s.tombstones[right.ID]:

@@ -17,6 +17,9 @@ import (
 // Operations alias reused buffers: a state machine copies what it keeps.
 //
 // A split or a snapshot closes the state machine and opens a new one from the saved rows.
+//
+// A call of invariant.Failf, or a read of damaged rows, ends the method and stops only this replica.
+// Nothing of the failed entry is stored or answered, and only SetLeader(false) may still be called.
 type StateMachine interface {
 	// Apply executes a committed write and appends a non-empty result. Its effect and result must
 	// depend only on the log, and a malformed operation must yield an error result.
@@ -41,6 +44,14 @@ type StateMachine interface {
 	GetLoadMedianKey() []byte
 	// Close releases the state machine and invalidates all tickets, without a call to SetLeader.
 	Close()
+}
+
+// OperationChecker is a StateMachine whose Apply treats an unknown operation as a violation, because
+// a replica that skipped it would differ from one that knows it. The leader replaces such an operation
+// by an empty one before it proposes it.
+type OperationChecker interface {
+	// IsUnknownWrite must use no state, and is false for an empty operation.
+	IsUnknownWrite(operation []byte) bool
 }
 
 // Prefetcher is a StateMachine that is shown operations shortly before it applies them.
@@ -69,6 +80,9 @@ type Host interface {
 	GetTime() time.Duration
 	// Propose submits a write whose result nobody awaits. It is dropped if leadership is lost.
 	Propose(operation []byte)
+	// RunGuarded runs function, which reads the rows from a timer of a system table, like a method of
+	// the StateMachine. It does nothing once the replica has failed.
+	RunGuarded(function func())
 	// CompleteRead answers a deferred Read. It copies result, which must not be empty.
 	CompleteRead(ticket ReadTicket, result []byte)
 	// DetachRead answers a deferred Read with the result of compute, which runs beside the range's

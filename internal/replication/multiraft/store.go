@@ -89,6 +89,8 @@ type Store struct {
 	snapshotSender   snapshotSender
 	snapshotReceiver snapshotReceiver
 	snapshotJobs     snapshotJobQueue
+	repairer         repairer
+	scrubber         scrubber
 
 	// recoveries belong to the replicas that have not caught up since they were opened.
 	recoveries []*recovery
@@ -118,6 +120,7 @@ func newStore(options Options) *Store {
 	s.logWriter = logWriter{store: s, witnesses: liveness.NewWitnesses(), open: &logBatch{sequence: 1}, writing: &logBatch{}}
 	s.frameSender = frameSender{store: s, frameIndexes: make(map[destination]int)}
 	s.ticker.store, s.handshake.store, s.requestRouter.store, s.peerRouter.store, s.executor.store = s, s, s, s, s
+	s.repairer.store, s.scrubber.store = s, s
 	s.flusher.store, s.snapshotSender.store, s.snapshotReceiver.store, s.snapshotJobs.store = s, s, s, s
 	s.executor.triggerDelayedRounds = eventloop.NewDelayedTrigger(options.Loop, followerRoundDelay, s.executor.startDelayedRounds)
 	s.requestRouter.triggerWriteRelease = eventloop.NewDelayedTrigger(options.Loop, options.Timing.Apply(lazyReleaseInterval), s.requestRouter.releaseDueWrites)
@@ -174,6 +177,7 @@ func (s *Store) handleTick() {
 	s.tickRecoveries()
 	s.activeLeaderCount = s.ticking.countReplicas()
 	s.scheduler.runShards(func(h *shard) int { return s.ticking.countInShard(h) }, s.scheduler.tickShard)
+	s.repairer.handleTick()
 	s.snapshotSender.tickSnapshots()
 	s.snapshotReceiver.expireIncomingSnapshots(snapshotTimeoutTickCount)
 	if s.hasUnsettledLeader.Swap(false) || !s.handshake.hasJoined || s.snapshotSender.isSending() || s.snapshotReceiver.isReceiving() {

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 
@@ -9,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/invariant"
 )
 
 // prefetchCount is the number of operations whose memory is loaded together.
@@ -49,7 +49,7 @@ func newOperationReader(block []byte, machine StateMachine) *operationReader {
 	reader := operationReaders.Get().(*operationReader)
 	var err error
 	if reader.decoded, err = s2.Decode(reader.decoded[:cap(reader.decoded)], block); err != nil {
-		panic(fmt.Sprintf("decompress a committed entry of size=%d: %v", len(block), err))
+		invariant.Failf("decompress a committed entry of size=%d: %v", len(block), err)
 	}
 	reader.remaining = codec.NewReader(reader.decoded)
 	reader.prefetcher, _ = machine.(Prefetcher)

@@ -146,15 +146,15 @@ func (e *Engine) ExciseDamage(damage Damage) (isDone bool, err error) {
 	return true, nil
 }
 
-// LinkSpan makes directory a database of hard links to the sstables that overlap [startKey, endKey),
-// unless it exists. It blocks.
+// LinkSpan makes directory a database of hard links to the sstables that overlap [startKey, endKey).
+// It blocks.
 func (e *Engine) LinkSpan(directory string, startKey, endKey []byte) error {
 	spans := []pebble.CheckpointSpan{{Start: []byte{byte(columnMetadata)}, End: []byte{byte(columnMetadata + 1)}}}
 	for _, interval := range getColumnIntervals(startKey, endKey) {
 		spans = append(spans, pebble.CheckpointSpan{Start: interval.start, End: interval.end})
 	}
 	defer e.waitForFileDeletions()
-	if err := e.database.Checkpoint(directory, pebble.WithRestrictToSpans(spans)); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := errors.Join(e.options.FS.RemoveAll(directory), e.database.Checkpoint(directory, pebble.WithRestrictToSpans(spans))); err != nil {
 		return fmt.Errorf("link sstables into directory=%q: %w", directory, classifyOpenError(err))
 	}
 	return nil

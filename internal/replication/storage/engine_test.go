@@ -252,18 +252,13 @@ func TestOpenReportsDamagedFiles(t *testing.T) {
 func TestReadsReportDamagedBlock(t *testing.T) {
 	fileSystem, tablePath := createStore(t)
 	overwriteBytes(t, fileSystem, tablePath, 20)
-	var failures []error
-	engine, err := Open(Options{FS: fileSystem, Directory: "store/rows", IsDeterministic: true, Fail: func(err error) {
-		failures = append(failures, err)
-		panic(err)
-	}})
+	engine, err := Open(Options{FS: fileSystem, Directory: "store/rows", IsDeterministic: true})
 	require.NoError(t, err)
 	rows := engine.OpenRange([]byte{1}, []byte{2})
-	require.Panics(t, func() { rows.Get(ColumnData, []byte{1, 0, 0, 0, 0}) })
-	require.Panics(t, func() { rows.Scan(ColumnData, nil, nil, func(_, _ []byte) bool { return true }) })
+	getErr := CatchCorruption(func() { rows.Get(ColumnData, []byte{1, 0, 0, 0, 0}) })
+	scanErr := CatchCorruption(func() { rows.Scan(ColumnData, nil, nil, func(_, _ []byte) bool { return true }) })
 	_, _, err = rows.NewSnapshot().AppendChunk(nil, 1<<20)
-	require.Len(t, failures, 2)
-	for _, failure := range append(failures, err) {
+	for _, failure := range []error{getErr, scanErr, err} {
 		require.ErrorIs(t, failure, ErrCorrupt)
 	}
 	require.NoError(t, engine.Close())
