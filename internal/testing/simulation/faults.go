@@ -43,6 +43,7 @@ var faultTypes = []faultType{
 	{"foreign_directory", (*run).startOnForeignDirectory},
 	{"corrupt_disk", (*run).corruptDisk},
 	{"damaged_log", (*run).damageLog},
+	{"damaged_rows", (*run).damageRows},
 	{"split", (*run).splitRange},
 	{"leader_transfer", (*run).transferLeader},
 	{"replica_move", (*run).moveReplicas},

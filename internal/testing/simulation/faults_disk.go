@@ -41,6 +41,8 @@ func (r *run) checkStoreIdentity(n *Node) {
 		r.reportFailure(fmt.Errorf("%s replaced its intact store=%d by store=%d", n.Name, expected, n.Store))
 	}
 	r.expectedStores[n] = n.Store
+	r.checkInvariants(n)
+	r.counts["damaged_replica"] += int(n.opened.Store.GetStatistics().DamagedReplicaCount)
 }
 
 func (r *run) handleNodeFailure(n *Node, cause error) {
@@ -167,7 +169,7 @@ func (r *run) canLoseDisk(target *Node) bool {
 			isRepaired = isRepaired && !slices.Contains(r.lostStores, member.Store)
 		}
 	})
-	return r.isInjecting && !r.hasUntrustedStore() && isRepaired && r.isLogRepaired() && target.isRunning() && target.opened != nil
+	return r.isInjecting && !r.hasUntrustedStore() && isRepaired && r.isLogRepaired() && r.areRowsRepaired() && target.isRunning() && target.opened != nil
 }
 
 // loseDisk is changeStoppedDisk for a change after which the store may retire.

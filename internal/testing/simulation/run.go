@@ -68,6 +68,7 @@ type run struct {
 	lostStores []protocol.StoreID
 	// damagedLogNode is the latest node whose log was damaged.
 	damagedLogNode *Node
+	rowDamage      rowDamage
 	// expectedStores holds, for each node whose disk is intact, the store that it must recover.
 	expectedStores map[*Node]protocol.StoreID
 }

@@ -1,0 +1,33 @@
+package main
+
+// Each of these bugs removes one rule of the repair of damaged rows.
+func init() {
+	const storage, multiraft = "internal/replication/storage", "internal/replication/multiraft"
+	mutations = append(mutations, []mutation{
+		{
+			"damaged_rows_retire_store", storage, "damaged_rows",
+			"if damage.overlapsInterval(",
+			"if len(damage) > 0 || damage.overlapsInterval(",
+		},
+		{
+			"damaged_rows_leave_no_floor", multiraft, "damaged_rows",
+			"log.recordLoss(log.getLastPosition())",
+			"log.recordLoss(position{})",
+		},
+		{
+			"damaged_rows_leave_tombstone", multiraft, "damaged_rows",
+			"failed.state, failed.noticeTick = failureMissing, 0",
+			"failed.state, s.tombstones[r.rangeID] = failureMissing, r.id",
+		},
+		{
+			"damaged_rows_excised_while_in_use", multiraft, "damaged_rows",
+			"if rp.isDamaged(r.descriptor) {",
+			"if false {",
+		},
+		{
+			"damaged_rows_read_as_absent", storage, "damaged_rows",
+			"panic(corruptRead{classifyError(err)})",
+			"return",
+		},
+	}...)
+}
