@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"math"
 	"math/bits"
 	"slices"
@@ -44,4 +45,23 @@ func netPostings(buffer []txn.Add, postings []evidence.Posting) []txn.Add {
 		netted = append(netted, add)
 	}
 	return netted
+}
+
+// checkNetting returns an error unless adds has each account once and sums to zero. An Add with
+// txn.OverflowGuard has lost its amount, but is always refused.
+func checkNetting(adds []txn.Add) error {
+	var sum int64
+	for index, add := range adds {
+		if add.Guard == txn.OverflowGuard {
+			return nil
+		}
+		if index > 0 && adds[index-1].AccountID >= add.AccountID {
+			return fmt.Errorf("invariant violated: account_id=%q is repeated or out of order after netting", add.AccountID)
+		}
+		sum += add.Amount
+	}
+	if sum != 0 {
+		return fmt.Errorf("invariant violated: the netted postings have sum=%d, expected 0", sum)
+	}
+	return nil
 }

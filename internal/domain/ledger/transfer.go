@@ -26,6 +26,11 @@ func NewTransferCall(caller string, request *kaldenv1.TransferRequest) Call[*kal
 			response: newRejection(caller, request.GetRequestKey(), kaldenv1.Outcome_INVALID, kaldenv1.Reason_INVALID_FIELD, err.Error()),
 		}
 	}
+	if err := checkNetting(call.transaction.Adds); err != nil {
+		return &rejectedCall[*kaldenv1.TransferResult]{
+			response: convertResult(caller, call.requestKey, &txn.Result{Outcome: txn.OutcomeNotAttempted, Err: err}),
+		}
+	}
 	return call
 }
 

@@ -39,11 +39,18 @@ func (s *Sealer) sealRound(task *eventloop.Task, head *Head, bound uint64) (isBe
 	var next *Head
 	var items [][]byte
 	task.RunBlocking(func() {
-		next, items, carried = extendHead(head, slices.Concat(recordLists...), bound)
+		records := slices.Concat(recordLists...)
+		next, items, carried = extendHead(head, records, bound)
+		if err = checkOrder(head, records, bound); err != nil {
+			return
+		}
 		// This process obtained MaxTimestamp, so it follows all timestamps of an older binary.
 		next.SealerID, next.UncommittedFrom = s.sealerID, cmp.Or(next.UncommittedFrom, query.MaxTimestamp)
 		next.SignedCheckpoint = s.options.CheckpointSigner.SignCheckpoint(next.Tree.Size, next.Tree.ComputeRoot(nil), bound)
 	})
+	if err != nil {
+		return false, err
+	}
 	if keyID := s.options.CheckpointSigner.GetKeyID(); slices.Contains(next.RevokedKeys, keyID) {
 		s.isCheckpointKeyRevoked = true
 		return false, fmt.Errorf("checkpoint key %s is revoked: restart the gateway with a new one", keyID)

@@ -21,6 +21,19 @@ func FuzzDecodeBundle(f *testing.F) {
 	})
 }
 
+func TestRecordsOutOfTimestampOrderAreNotSealed(t *testing.T) {
+	head, valid := &Head{Timestamp: 10}, pendingRecord{startTimestamp: 9, commitTimestamp: 12}
+	require.NoError(t, checkOrder(head, []pendingRecord{valid}, 20))
+	require.ErrorContains(t, checkOrder(head, nil, 9), "bound=9")
+	for name, records := range map[string][]pendingRecord{
+		"duplicate":       {valid, valid},
+		"already sealed":  {{startTimestamp: 9, commitTimestamp: 10}},
+		"commit at start": {{startTimestamp: 15, commitTimestamp: 15}},
+	} {
+		require.Error(t, checkOrder(head, records, 20), name)
+	}
+}
+
 // newRows returns rows of a typical size, whose commit order differs locally from their start order.
 func newRows(count int) []txn.Evidence {
 	rows := make([]txn.Evidence, count)

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 	"sync"
@@ -85,6 +86,7 @@ func (m *Machine) releaseAccount(released *account) {
 	switch {
 	case released == nil:
 	case released.locks.oldest == nil:
+		released.assertSettled()
 		if released.isIndexed {
 			m.accounts.removeLink(&released.indexLink)
 		}
@@ -119,25 +121,23 @@ func (a *account) countEntriesUpTo(timestamp uint64) int {
 
 func (a *account) attachLock(added *lock) {
 	a.locks.pushLock(added, scopeAccount)
-	switch {
-	case added.kind == lockReservation:
+	switch added.kind {
+	case lockReservation:
 		a.reservation = added
-	case added.kind == lockAdd && added.amount < 0:
-		a.debitSum += uint64(-added.amount)
-	case added.kind == lockAdd:
-		a.creditSum += uint64(added.amount)
+	case lockAdd:
+		a.changeEscrow(added.amount, bits.Add64)
+	default:
 	}
 }
 
 func (a *account) detachLock(removed *lock) {
 	a.locks.removeLock(removed, scopeAccount)
-	switch {
-	case removed.kind == lockReservation:
+	switch removed.kind {
+	case lockReservation:
 		a.reservation = nil
-	case removed.kind == lockAdd && removed.amount < 0:
-		a.debitSum -= uint64(-removed.amount)
-	case removed.kind == lockAdd:
-		a.creditSum -= uint64(removed.amount)
+	case lockAdd:
+		a.changeEscrow(removed.amount, bits.Sub64)
+	default:
 	}
 }
 
@@ -231,6 +231,7 @@ func (m *Machine) resolveAccountLock(held *lock, commit uint64) {
 		target.addEntry(Entry{StartTimestamp: held.StartTimestamp, CommitTimestamp: commit, Amount: held.amount})
 	}
 	m.removeAccountLock(held)
+	target.assertEscrow()
 	m.releaseAccount(target)
 }
 
@@ -277,6 +278,7 @@ func (m *Machine) numberEntries(target *account, bound uint64) {
 		if entry.CommitTimestamp > bound {
 			break
 		}
+		target.assertNextEntry(&entry.Entry)
 		target.head, target.isCached = target.head.numberEntry(&entry.Entry), false
 		if entry.isStored {
 			m.rows.Delete(storage.ColumnLock, m.buildTaggedKey(target.key, tagUnnumbered, entry.CommitTimestamp))

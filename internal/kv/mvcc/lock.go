@@ -110,7 +110,9 @@ func (m *Machine) findSecondaryLock(key []byte, startTimestamp uint64) *lock {
 func (m *Machine) createLock(content lockContent, key, value []byte, lockedAccount *account) {
 	m.lastArrival++
 	content.arrival = m.lastArrival
-	m.insertLock(content, key, value, lockedAccount)
+	if m.insertLock(content, key, value, lockedAccount); lockedAccount != nil {
+		lockedAccount.assertEscrow()
+	}
 }
 
 func (m *Machine) insertLock(content lockContent, key, value []byte, lockedAccount *account) *lock {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/multiraft"
@@ -170,6 +171,9 @@ func (m *Machine) Apply(operation, result []byte) []byte {
 	case codeAppendJournal:
 		result = m.appendJournal(key, &reader, result)
 	default:
+		if m.IsUnknownWrite(operation) {
+			invariant.Failf("committed operation has unknown code=%d", operation[0])
+		}
 		result = appendStatus(result, StatusMalformed)
 	}
 	if len(m.readyReads) > 0 {

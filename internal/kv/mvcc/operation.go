@@ -35,6 +35,8 @@ const (
 	codeReadLoad
 	codeCancelRequest
 	codeRecordUncommitted
+	// codeLimit is the first code that this binary does not know.
+	codeLimit
 )
 
 // maxTimestamp bounds the timestamps of writes. Entry keys then sort after their account's locks.

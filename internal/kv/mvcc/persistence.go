@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
@@ -96,7 +96,7 @@ func (m *Machine) scanLockRows(visit func(key, row []byte) bool) {
 		if m.span.ContainsKey(key) {
 			row, found := m.rows.Get(storage.ColumnLock, key)
 			if !found {
-				panic(fmt.Sprintf("range %d: lock row with key=%x was not saved before the split", m.span.ID, key))
+				invariant.Failf("range %d: lock row with key=%x was not saved before the split", m.span.ID, key)
 			}
 			visit(key, row)
 		}
@@ -135,6 +135,7 @@ func (m *Machine) loadLocks() {
 	slices.SortFunc(locks, func(first, second lock) int { return cmp.Compare(first.arrival, second.arrival) })
 	for index := range locks {
 		stored := &locks[index]
+		m.assertStoredLock(stored)
 		var lockedAccount *account
 		if m.table == keyspace.TableAccount {
 			lockedAccount = m.acquireAccount(stored.key)
@@ -147,9 +148,11 @@ func (m *Machine) loadLocks() {
 		}
 		m.releaseAccount(lockedAccount)
 	}
-	// An account with unnumbered entries has a lock, so it is in m.accounts.
 	for _, stored := range entries {
 		lockedAccount := m.acquireAccount(stored.accountKey)
+		if lockedAccount.locks.oldest == nil {
+			invariant.Failf("account key=%x has an unnumbered entry at commit_timestamp=%d, but no lock", stored.accountKey, stored.entry.CommitTimestamp)
+		}
 		lockedAccount.entries = append(lockedAccount.entries, recentEntry{Entry: stored.entry, isStored: true})
 		lockedAccount.balance += stored.entry.Amount
 	}

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
@@ -26,6 +27,9 @@ func (m *Machine) loadRequest(key []byte) Request {
 }
 
 func (m *Machine) storeRequest(key []byte, request *Request) {
+	if request.State.IsFinal() && request.Timestamp < request.StartTimestamp {
+		invariant.Failf("request key=%x has timestamp=%d below start_timestamp=%d", string(key), request.Timestamp, request.StartTimestamp)
+	}
 	m.valueBuffer = request.appendTo(m.valueBuffer[:0])
 	m.rows.Set(storage.ColumnData, key, m.valueBuffer)
 	if request.State > RequestCommitted {

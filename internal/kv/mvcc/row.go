@@ -2,10 +2,10 @@ package mvcc
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math/bits"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
@@ -21,7 +21,7 @@ const (
 // format version exclude every cause but a programming error.
 func assertRowDecoded(err error, key []byte) {
 	if err != nil {
-		panic(fmt.Sprintf("decode stored row: key=%x: %v", key, err))
+		invariant.Failf("decode stored row: key=%x: %v", key, err)
 	}
 }
 

@@ -5,12 +5,12 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/tidwall/btree"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/storage"
@@ -37,7 +37,7 @@ func makeRowKey(rowType byte, suffix ...byte) []byte {
 // assertRowDecoded panics if a row, which storage has checksummed, could not be decoded.
 func assertRowDecoded(rowKey []byte, err error) {
 	if err != nil {
-		panic(fmt.Sprintf("decode placement row %x: %v", rowKey, err))
+		invariant.Failf("decode placement row %x: %v", rowKey, err)
 	}
 }
 

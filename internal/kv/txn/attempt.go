@@ -2,6 +2,7 @@ package txn
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -38,6 +39,8 @@ type attempt struct {
 	// commitTimestamp is the proposed commit timestamp until the primary has answered, and then the
 	// verdict for the secondaries: zero rolls them back.
 	commitTimestamp uint64
+	// commitFloor is the highest timestamp that the client had when it asked for the commit timestamp.
+	commitFloor uint64
 	// deadline bounds the prewrites and the commit timestamp.
 	deadline time.Duration
 
@@ -242,7 +245,7 @@ func (a *attempt) finishPrewrite() {
 	case int(a.nextIndex) < len(a.secondaries):
 		a.prewriteNextAccounts()
 	default:
-		a.phase = phaseCommitting
+		a.phase, a.commitFloor = phaseCommitting, a.transaction.client.highestTimestamp
 		a.getOptions().Oracle.GetTimestamp(a.deadline, a)
 	}
 }
@@ -281,6 +284,8 @@ func (a *attempt) sendCommit(commitTimestamp uint64, err error) {
 	options := a.getOptions()
 	switch {
 	case err != nil:
+	case commitTimestamp <= a.commitFloor:
+		err = fmt.Errorf("invariant violated: commit_timestamp=%d is not above the earlier timestamp=%d", commitTimestamp, a.commitFloor)
 	case options.Loop.Now() >= a.transaction.Deadline:
 		err = protocol.ErrDeadlineExceeded
 	case options.Sender.IsUnavailable(a.primaryKey):

@@ -282,3 +282,13 @@ func TestCommitTimestampMustBeSignable(t *testing.T) {
 	maxTimestamp = math.MaxUint64
 	require.False(t, g.runCall(OutcomeCommitted, newTransfer("key", "a", "b", 1)).IsReplayed)
 }
+
+func TestCommitTimestampThatGoesBackIsNotUsed(t *testing.T) {
+	c, g := newFundedCluster(t)
+	c.lastTimestamp += 1000
+	g.runCall(OutcomeCommitted, newTransfer("first", "a", "b", 10))
+	c.lastTimestamp -= 500
+	require.ErrorContains(t, g.runCall(OutcomeNotAttempted, newTransfer("second", "a", "c", 10)).Err, "invariant violated")
+	c.lastTimestamp += 1000
+	g.requireBalances(90, 10, 0)
+}

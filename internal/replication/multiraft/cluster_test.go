@@ -28,6 +28,9 @@ import (
 type keySet struct{ host multiraft.Host }
 
 func (k keySet) Apply(key, result []byte) []byte {
+	if len(key) == 0 {
+		return append(result, 0)
+	}
 	k.host.GetRows().Set(storage.ColumnData, key, make([]byte, 100))
 	if bytes.HasSuffix(key, []byte(violatingSuffix)) {
 		invariant.Failf("key=%q", key)

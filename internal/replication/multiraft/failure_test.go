@@ -165,3 +165,17 @@ func listStoredKeys(t *testing.T, node *testNode, prefix []byte) (keys [][]byte)
 	require.NoError(t, engine.Close())
 	return keys
 }
+
+// IsUnknownWrite selects a key that would stop the range if it were proposed.
+func (keySet) IsUnknownWrite(key []byte) bool {
+	return bytes.HasSuffix(key, []byte("unknown"+violatingSuffix))
+}
+
+func TestUnknownWriteIsRefusedBesideValidOnes(t *testing.T) {
+	c := startCluster(t, 5, 3)
+	var result []byte
+	c.sendOperation(protocol.KindWrite, newNamedKey("unknown"+violatingSuffix), 5*time.Second, func(answer []byte, _ error) { result = bytes.Clone(answer) })
+	c.requireKeys(c.writeKeysWithPrefix("", 3))
+	require.Equal(t, []byte{0}, result)
+	require.Zero(t, c.nodes[0].store.GetStatistics().QueuedBytes)
+}

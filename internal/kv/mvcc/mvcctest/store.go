@@ -47,6 +47,7 @@ type host struct {
 func (h *host) GetDescriptor() *protocol.Descriptor { return h.descriptor }
 func (h *host) GetRows() *storage.Range             { return h.rows }
 func (h *host) GetTime() time.Duration              { return h.store.GetTime() }
+func (h *host) RunGuarded(function func())          { function() }
 func (h *host) Propose([]byte)                      { panic("mvcc must not propose operations") }
 
 func (h *host) CompleteRead(ticket multiraft.ReadTicket, result []byte) {
@@ -113,7 +114,12 @@ func (s *Store) GetMachine(key []byte) *mvcc.Machine {
 }
 
 // Apply executes a write on the range that contains key.
-func (s *Store) Apply(key, operation []byte) []byte { return s.GetMachine(key).Apply(operation, nil) }
+func (s *Store) Apply(key, operation []byte) []byte {
+	if s.GetMachine(key).IsUnknownWrite(operation) {
+		operation = nil // As a leader does before it proposes.
+	}
+	return s.GetMachine(key).Apply(operation, nil)
+}
 
 // Read executes a query on the range that contains key, and calls done now or later. The result is
 // nil if the state machine is closed first. done must not use the store.
