@@ -27,6 +27,9 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 		if status.RackDependentRangeCount > 0 {
 			fmt.Fprintf(output, "Racks\t%d ranges have their majority in one rack\n", status.RackDependentRangeCount)
 		}
+		for _, stopped := range status.StoppedReplicas {
+			fmt.Fprintf(output, "Stopped\t%s has stopped ranges %v on a violated invariant: see its log\n", stopped.Node, stopped.RangeIds)
+		}
 		if status.GatewayProblem != "" {
 			fmt.Fprintf(output, "Gateway not ready\t%s\n", status.GatewayProblem)
 		}

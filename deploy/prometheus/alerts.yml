@@ -47,6 +47,16 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The backup is {{ $value | humanizeDuration }} behind, and receipts wait for it."}
 
+      - alert: KaldenReplicaStopped
+        expr: kalden_node_stopped_replicas > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has stopped a replica on a violated invariant."}
+
+      - alert: KaldenDiskDamaged
+        expr: increase(kalden_node_damaged_replicas_total[1h]) > 0 or kalden_node_rebuilding_replicas > 0
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} has damaged stored rows."}
+
       - alert: KaldenDiskAlmostFull
         expr: kalden_node_disk_available_bytes / kalden_node_disk_size_bytes < 0.1
         for: 1m

@@ -243,3 +243,21 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: bank, credential: payments, severity: warning}
             exp_annotations: {summary: "The certificate of credential payments expires within 30 days."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'kalden_node_stopped_replicas{cluster="bank", instance="node-1"}', values: 0x3 1x10}
+      - {series: 'kalden_node_damaged_replicas_total{cluster="bank", instance="node-1"}', values: 0x3 1x10}
+    alert_rule_test:
+      - {alertname: KaldenReplicaStopped, eval_time: 3m, exp_alerts: []}
+      - {alertname: KaldenDiskDamaged, eval_time: 3m, exp_alerts: []}
+      - alertname: KaldenReplicaStopped
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {cluster: bank, instance: node-1, severity: critical}
+            exp_annotations: {summary: "node-1 has stopped a replica on a violated invariant."}
+      - alertname: KaldenDiskDamaged
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {cluster: bank, instance: node-1, severity: warning}
+            exp_annotations: {summary: "The disk of node-1 has damaged stored rows."}

@@ -21,6 +21,7 @@ type LocalStore interface {
 	IsHealthy() bool
 	IsIdle() bool
 	IsRecovering() bool
+	ListStoppedRanges() []protocol.RangeID
 	IsTrusted() bool
 	NeedsRangeList() bool
 	ConfirmRanges(rangeIDs []protocol.RangeID)
@@ -160,6 +161,7 @@ func (a *Agent) sendReport() {
 	nodeReport.AvailableBytes, nodeReport.TotalBytes = a.availableBytes, a.totalBytes
 	nodeReport.IsIdle, nodeReport.AvoidDuration = a.isIdle, a.feedback.AvoidDuration
 	nodeReport.IsRecovering, nodeReport.IsUntrusted, nodeReport.NeedsRangeList = a.store.IsRecovering(), !a.store.IsTrusted(), a.store.NeedsRangeList()
+	nodeReport.StoppedRanges = a.store.ListStoppedRanges()
 	nodeReport.NewTails, a.newTails = a.newTails, nil
 	operation := request{Action: actionReport, Node: &a.node, Report: nodeReport}
 	descriptors := a.ranges.listUnconfirmed(max(a.feedback.DescriptorLimit, minDescriptorLimit))

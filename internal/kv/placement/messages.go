@@ -80,6 +80,8 @@ type report struct {
 	StartTime uint64 `json:"start_time,omitempty"`
 	// IsRecovering is set if the store is untrusted, or a replica has not caught up since it was opened.
 	IsRecovering bool `json:"is_recovering,omitempty"`
+	// StoppedRanges have a local replica that has stopped on a violated invariant.
+	StoppedRanges []protocol.RangeID `json:"stopped_ranges,omitempty"`
 	// IsUntrusted is set if the store may be an old copy. NeedsRangeList asks for reportFeedback.StoreRanges.
 	IsUntrusted    bool `json:"is_untrusted,omitempty"`
 	NeedsRangeList bool `json:"needs_range_list,omitempty"`
@@ -188,7 +190,9 @@ type Summary struct {
 	MovingRangeCount        int           `json:"moving_range_count"`
 	LockCount               int           `json:"lock_count"`
 	OldestLockAge           time.Duration `json:"oldest_lock_age"`
-	UnreadyGateways         []Gateway     `json:"unready_gateways,omitempty"`
+	// StoppedReplicas maps the name of a node to some of its report.StoppedRanges.
+	StoppedReplicas map[string][]protocol.RangeID `json:"stopped_replicas,omitempty"`
+	UnreadyGateways []Gateway                     `json:"unready_gateways,omitempty"`
 }
 
 func decodeDescriptors(encoded []byte) ([]*protocol.Descriptor, error) {

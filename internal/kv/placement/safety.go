@@ -81,6 +81,12 @@ func (s *clusterState) buildSummary() *Summary {
 		if store.isMember() && store.isLive {
 			summary.LiveNodeCount++
 		}
+		if stopped := store.report.StoppedRanges; len(stopped) > 0 {
+			if summary.StoppedReplicas == nil {
+				summary.StoppedReplicas = make(map[string][]protocol.RangeID)
+			}
+			summary.StoppedReplicas[store.Name] = stopped[:min(len(stopped), maxDetailRangeCount)]
+		}
 		summary.LockCount += store.report.Locks.Count
 		summary.OldestLockAge = max(summary.OldestLockAge, store.report.Locks.OldestAge)
 	}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -73,6 +74,7 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 		UnderReplicatedRangeCount: uint32(underReplicatedCount),
 		RackDependentRangeCount:   uint32(underReplicatedCount - damagedCount),
 		MovingRangeCount:          uint32(summary.MovingRangeCount),
+		StoppedReplicas:           listStoppedReplicas(summary.StoppedReplicas),
 		LockCount:                 uint32(summary.LockCount),
 		OldestLockAgeMs:           convertToMilliseconds(summary.OldestLockAge),
 		WaitingRanges:             probed.waits,
@@ -165,4 +167,15 @@ func (s *Service) buildRangeLeader(described protocol.RangeStatus) *kaldenv1.Ran
 		return &kaldenv1.RangeLeader{}
 	}
 	return &kaldenv1.RangeLeader{RangeId: uint64(described.Descriptor.ID), Leader: s.getLeaderName(described)}
+}
+
+func listStoppedReplicas(rangesByNode map[string][]protocol.RangeID) (list []*kaldenv1.StoppedReplicas) {
+	for _, node := range slices.Sorted(maps.Keys(rangesByNode)) {
+		stopped := &kaldenv1.StoppedReplicas{Node: node}
+		for _, rangeID := range rangesByNode[node] {
+			stopped.RangeIds = append(stopped.RangeIds, uint64(rangeID))
+		}
+		list = append(list, stopped)
+	}
+	return list
 }
