@@ -55,7 +55,8 @@ func newChaosCommand() *cobra.Command {
 		NodeCount: 5, GatewayCount: devcluster.DefaultGatewayCount, Placement: config.Placement{ReplaceAfter: config.Duration(5 * time.Second)},
 	}
 	localFlags := newLocalClusterFlags(&local)
-	localFlags.DurationVar(&options.FaultInterval, "fault-interval", 5*time.Second, "mean pause between the faults of each of the four schedules")
+	localFlags.DurationVar(&options.FaultInterval, "fault-interval", 5*time.Second, "mean time between the faults of each schedule")
+	localFlags.StringSliceVar(&options.Faults, "faults", nil, "inject only the faults with these `NAMES`")
 	flags.AddFlagSet(localFlags)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -216,7 +216,7 @@ func (c *Cluster) newProcess(subcommand string, member provision.Member, directo
 		Name: member.Name, Rack: member.Rack, Address: member.Address, MonitoringAddress: member.MonitoringAddress,
 		Command: []string{c.options.Binary, subcommand, "--config", provision.GetConfigFile(directory)},
 		LogFile: filepath.Join(directory, subcommand+".log"),
-		onExit:  c.options.OnExit, timerSlack: c.getTimeout(timerSlackPerScale) - timerSlackPerScale,
+		onExit:  c.options.OnExit, timerSlack: c.GetTimeout(timerSlackPerScale) - timerSlackPerScale,
 	}
 }
 
@@ -278,6 +278,9 @@ func (c *Cluster) Stop() {
 	c.ports.releaseAll()
 }
 
+// GetLayout returns the directory of the cluster.
+func (c *Cluster) GetLayout() provision.Layout { return c.layout }
+
 // GetClusterFile returns the path of cluster.json.
 func (c *Cluster) GetClusterFile() string { return filepath.Join(string(c.layout), "cluster.json") }
 
@@ -312,7 +315,7 @@ func (c *Cluster) WriteClusterFile() error {
 	return config.WriteJSON(c.GetClusterFile(), file, config.SecretMode)
 }
 
-// getTimeout scales duration as the processes scale theirs.
-func (c *Cluster) getTimeout(duration time.Duration) time.Duration {
+// GetTimeout scales duration as the processes scale theirs.
+func (c *Cluster) GetTimeout(duration time.Duration) time.Duration {
 	return time.Duration(float64(duration) * max(c.Resources.TimeoutScale, 1))
 }

@@ -4,45 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
-	"github.com/kalden/kalden/internal/server/config"
 )
-
-// ListRack returns the nodes in rack.
-func (c *Cluster) ListRack(rack string) []*Process {
-	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Process) bool { return node.Rack != rack })
-}
-
-func (p *Process) getSavedDirectory() string { return p.DataDirectory + ".saved" }
-
-// SaveData copies the data directory of a node that is not running. Tables are immutable, so they are linked.
-func (p *Process) SaveData() error {
-	return fs.WalkDir(os.DirFS(p.DataDirectory), ".", func(path string, entry fs.DirEntry, err error) error {
-		source, destination := filepath.Join(p.DataDirectory, path), filepath.Join(p.getSavedDirectory(), path)
-		switch {
-		case err != nil:
-			return err
-		case entry.IsDir():
-			return os.Mkdir(destination, config.DirectoryMode)
-		case filepath.Ext(path) == ".sst":
-			return os.Link(source, destination)
-		}
-		return vfs.Copy(vfs.Default, source, destination)
-	})
-}
-
-// RestoreData replaces the data directory of a node that is not running by the copy of SaveData.
-func (p *Process) RestoreData() error {
-	return errors.Join(os.RemoveAll(p.DataDirectory), os.Rename(p.getSavedDirectory(), p.DataDirectory))
-}
 
 // RemoveRetiredStores deletes the files that a node has kept of its earlier stores.
 func (p *Process) RemoveRetiredStores() error {

@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -16,7 +17,7 @@ import (
 // stopTimeout is the time that a process gets between SIGTERM and SIGKILL.
 const stopTimeout = 10 * time.Second
 
-// Process is a node or gateway of a local cluster. Its methods are safe for concurrent use.
+// Process is a node, gateway or command of a local cluster. Its methods are safe for concurrent use.
 type Process struct {
 	Name string
 	// Rack, DataDirectory and MonitoringAddress are empty for a gateway.
@@ -39,6 +40,8 @@ type execution struct {
 	process *os.Process
 	// exited is closed once the process has been reaped.
 	exited chan struct{}
+	// exitErr is valid once exited is closed.
+	exitErr error
 	// isExitExpected is guarded by Process.mutex.
 	isExitExpected bool
 }
@@ -72,7 +75,7 @@ func (p *Process) Start() error {
 	started := &execution{process: command.Process, exited: make(chan struct{})}
 	p.current = started
 	go func() {
-		_ = command.Wait() // ProcessState holds the exit status.
+		started.exitErr = command.Wait()
 		p.mutex.Lock()
 		isExpected := started.isExitExpected
 		p.mutex.Unlock()
@@ -96,6 +99,25 @@ func (p *Process) GetPID() int {
 func (p *Process) IsRunning() bool {
 	current := p.getExecution(false)
 	return current != nil && current.isRunning()
+}
+
+// HasSucceeded reports whether the latest run has ended with status 0.
+func (p *Process) HasSucceeded() bool {
+	current := p.getExecution(false)
+	return current != nil && !current.isRunning() && current.exitErr == nil
+}
+
+// Run starts the process, and fails unless it exits with status 0. It kills it when ctx ends.
+func (p *Process) Run(ctx context.Context) error {
+	if err := p.Start(); err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, p.Kill)()
+	current := p.getExecution(false)
+	if <-current.exited; current.exitErr != nil {
+		return fmt.Errorf("%s: %w; %s ends with:\n%s", p.Name, current.exitErr, p.LogFile, p.ReadLogTail(logTailLength))
+	}
+	return nil
 }
 
 // Kill sends SIGKILL, if the process is running, and waits for it to exit.

@@ -63,13 +63,13 @@ func (c *Cluster) waitForStatus(ctx context.Context, isReady func(*kaldenv1.Clus
 	}
 	defer cluster.Close()
 
-	err = wait.PollUntilSuccess(ctx, probeInterval, readyTimeout+c.getTimeout(5*time.Second), func() error {
+	err = wait.PollUntilSuccess(ctx, probeInterval, readyTimeout+c.GetTimeout(5*time.Second), func() error {
 		for _, process := range running {
 			if !process.IsRunning() {
 				return backoff.Permanent(fmt.Errorf("%s exited; %s ends with:\n%s", process.Name, process.LogFile, process.ReadLogTail(logTailLength)))
 			}
 		}
-		ctx, cancel := context.WithTimeout(ctx, c.getTimeout(probeTimeout))
+		ctx, cancel := context.WithTimeout(ctx, c.GetTimeout(probeTimeout))
 		defer cancel()
 		for _, url := range gatewayURLs {
 			if err := monitoring.CheckGatewayReadiness(ctx, file.CAFile, url); err != nil {

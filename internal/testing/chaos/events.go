@@ -5,10 +5,7 @@ import (
 	"time"
 )
 
-// stageKind is the Kind of the events that are not faults.
-const stageKind = "stage"
-
-// Event is a fault or a stage of a run.
+// Event is a fault, or has the Kind "step" for an action within a fault, or "stage" for a stage of a run.
 type Event struct {
 	// Seconds counts from the start of the load, as the timeline does.
 	Seconds     float64 `json:"seconds"`
@@ -25,14 +22,16 @@ type eventLog struct {
 	faultCounts map[string]int
 }
 
-func (l *eventLog) addStage(description string) { l.addEvent(stageKind, description) }
+func (l *eventLog) addStage(description string) { l.addEvent("stage", description) }
+
+func (l *eventLog) addStep(name, description string) { l.addEvent("step", name+" "+description) }
 
 func (l *eventLog) addEvent(kind, description string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	event := Event{Seconds: float64(time.Since(l.startTime).Milliseconds()) / 1000, Kind: kind, Description: description}
 	l.events = append(l.events, event)
-	if kind != stageKind {
+	if kind != "stage" && kind != "step" {
 		l.faultCounts[kind]++
 	}
 	l.onEvent(event)

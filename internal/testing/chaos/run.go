@@ -3,6 +3,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 	"github.com/kalden/kalden/internal/base/wait"
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/testing/checker"
+	"github.com/kalden/kalden/internal/testing/faults"
+	"github.com/kalden/kalden/internal/testing/faults/localcluster"
 	"github.com/kalden/kalden/internal/testing/workload"
 )
 
@@ -39,8 +42,10 @@ type Options struct {
 	// Faults are injected for Duration. The load continues for RecoveryTime, and then for a period in
 	// which every call must get an answer.
 	Duration, RecoveryTime time.Duration
-	// FaultInterval is the mean pause between two faults of one schedule. Several schedules run at once.
+	// FaultInterval is the mean time between two faults of one schedule. Each group of faults has a schedule.
 	FaultInterval time.Duration
+	// Faults, if not empty, names the only faults to inject.
+	Faults []string
 	// Identity is that of the client's credential.
 	Identity string
 	// RootKey is the public evidence root key.
@@ -85,8 +90,17 @@ func Run(ctx context.Context, cluster *client.Client, local *devcluster.Cluster,
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	events := &eventLog{onEvent: options.OnEvent, faultCounts: map[string]int{}}
+	var target *localcluster.Cluster
+	if local != nil {
+		target = localcluster.Start(ctx, local, cluster, localcluster.Options{Seed: options.Seed, OnFault: events.addEvent, OnStep: events.addStep, OnFailure: abort})
+		defer target.Close()
+		if err := prepareFaults(ctx, target, local, options.Faults); err != nil {
+			return nil, err
+		}
+	}
 	loop := eventloop.NewRunner()
 	go loop.Run(ctx)
 	connection := &environment{Loop: loop, ctx: ctx, client: cluster}
@@ -98,15 +112,15 @@ func Run(ctx context.Context, cluster *client.Client, local *devcluster.Cluster,
 		return nil, fmt.Errorf("prepare accounts: %w", err)
 	}
 
-	// The faults that are under way at the end of Duration, and the restarts, take some more time.
+	// The restarts at the end of Duration take some more time.
 	measured := &measurement{startTime: time.Now(), timeline: workload.NewTimeline(options.Duration+options.RecoveryTime+time.Hour, timelineInterval)}
-	events := &eventLog{startTime: measured.startTime, onEvent: options.OnEvent, faultCounts: map[string]int{}}
+	events.startTime = measured.startTime
 	connection.measurement.Store(measured)
 	err := runLoad(ctx, traffic, options, func(ctx context.Context) error {
 		events.addStage("load starts")
 		if local == nil {
 			wait.Sleep(ctx, options.Duration)
-		} else if err := injectFaults(ctx, cluster, local, events, options); err != nil {
+		} else if err := injectFaults(ctx, target, local, options); err != nil {
 			return err
 		}
 		events.addStage("faults have ended")
@@ -124,11 +138,47 @@ func Run(ctx context.Context, cluster *client.Client, local *devcluster.Cluster,
 	}
 	if err == nil && local != nil {
 		events.addStage("waiting for three replicas of every range")
-		err = local.WaitUntilHealthy(ctx)
+		err = target.WaitForRepair()
 	}
+	if err == nil && local != nil {
+		events.addStage("restoring the backup, if there is one")
+		err = target.RestoreBackup()
+	}
+	err = cmp.Or(context.Cause(ctx), err)
+	events.mutex.Lock()
+	defer events.mutex.Unlock()
 	report.IsPassed, report.Timeline = err == nil, measured.timeline.ListIntervals()
 	report.Events, report.FaultCounts = events.events, events.faultCounts
 	return report, err
+}
+
+func prepareFaults(ctx context.Context, target *localcluster.Cluster, local *devcluster.Cluster, names []string) error {
+	if err := faults.CheckNames(target, names); err != nil {
+		return err
+	}
+	target.CallInjector((*faults.Injector).SaveDisks)
+	target.PollStatus()
+	return local.WaitUntilHealthy(ctx)
+}
+
+// injectFaults returns once options.Duration has passed and the cluster is available again.
+func injectFaults(ctx context.Context, target *localcluster.Cluster, local *devcluster.Cluster, options Options) (err error) {
+	if len(options.Faults) == 0 {
+		options.Faults = faults.ListNames()
+	}
+	wait.Sleep(ctx, local.GetTimeout(faults.WitnessDelay))
+	target.CallInjector(func(injector *faults.Injector) {
+		injector.BeginFaults(options.Duration)
+		for _, names := range faults.ListGroups(target, options.Faults) {
+			injector.StartSchedule(names, options.FaultInterval)
+		}
+	})
+	wait.Sleep(ctx, options.Duration)
+	target.CallInjector(func(injector *faults.Injector) {
+		injector.EndFaults()
+		err = local.WaitUntilReady(ctx) // On the loop, so that no decommissioned node stops meanwhile.
+	})
+	return err
 }
 
 func (r *Report) checkHistory(ctx context.Context, traffic *checker.Traffic, events *eventLog) error {

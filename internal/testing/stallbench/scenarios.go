@@ -5,6 +5,7 @@ import (
 
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/testing/faults"
 	"github.com/kalden/kalden/internal/testing/workload"
 )
 
@@ -35,6 +36,7 @@ const (
 
 // ListScenarios returns all scenarios.
 func ListScenarios() []Scenario {
+	kill, pause, freeze := (*faults.Injector).KillProcesses, (*faults.Injector).PauseProcesses, (*faults.Injector).DelayDisks
 	three, five := devcluster.Options{NodeCount: 3}, devcluster.Options{NodeCount: 5}
 	nine := devcluster.Options{NodeCount: 9, Placement: config.Placement{ReplaceAfter: replaceAfter}}
 	// Only a larger cluster has a majority of placement whose loss leaves the other ranges available.

@@ -18,6 +18,7 @@ import (
 	"github.com/kalden/kalden/internal/base/wait"
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/testing/faults/localcluster"
 	"github.com/kalden/kalden/internal/testing/workload"
 )
 
@@ -55,12 +56,11 @@ type session struct {
 	options    Options
 	cluster    *devcluster.Cluster
 	client     *client.Client
+	target     *localcluster.Cluster
 	recorder   recorder
 	merchantID string
 	// capacity is the highest sustained rate, if the scenario has searched for it.
 	capacity float64
-	// cleanups run after the cluster has stopped.
-	cleanups []func() error
 }
 
 // trial is the outcome of one fault.
@@ -112,8 +112,8 @@ func (s *Scenario) runOnCluster(ctx context.Context, options Options, directory 
 	}
 	defer func() {
 		current.cluster.Stop()
-		for _, cleanup := range current.cleanups {
-			err = errors.Join(err, cleanup())
+		if current.target != nil {
+			err = errors.Join(err, current.target.UnmountDisks())
 		}
 		err = cmp.Or(context.Cause(ctx), err)
 	}()
@@ -121,6 +121,8 @@ func (s *Scenario) runOnCluster(ctx context.Context, options Options, directory 
 		return err
 	}
 	defer current.client.Close()
+	current.target = localcluster.Start(ctx, current.cluster, current.client, localcluster.Options{OnStep: func(_, _ string) {}, OnFailure: abort})
+	defer current.target.Close()
 	benchmark, err := current.prepareBenchmark(s.hasOtherMerchantClient)
 	if err == nil && options.LoadPercent > 0 {
 		err = chooseShareOfCapacity(current, benchmark)

@@ -8,6 +8,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/wait"
 	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/testing/faults"
 )
 
 const (
@@ -64,14 +65,16 @@ func destroyNode(s *session) (trial, error) {
 		return trial{}, err
 	}
 	result, err := s.measureRepair(func() error {
-		node.Kill()
-		wait.Sleep(s.ctx, pollInterval)
-		return nil
+		defer wait.Sleep(s.ctx, pollInterval)
+		return s.injectFault((*faults.Injector).KillProcesses, node.Name)
 	})
 	if err != nil {
 		return result, err
 	}
-	result.returned, err = s.recordWindow(outageTime, func() error { return errors.Join(node.EraseData(), node.Start(), s.waitForRepair()) })
+	result.returned, err = s.recordWindow(outageTime, func() error {
+		s.target.CallInjector(func(injector *faults.Injector) { injector.EraseDisk(node.Name) })
+		return s.endFaults()
+	})
 	return result, err
 }
 
@@ -125,10 +128,13 @@ func replaceDisk(isOldCopy bool) func(*session) (trial, error) {
 		if err != nil {
 			return trial{}, err
 		}
-		change := node.EraseData
+		change := (*faults.Injector).EraseDisk
 		if isOldCopy {
-			node.Kill()
-			change, err = node.RestoreData, errors.Join(node.SaveData(), node.Start(), s.waitForRepair())
+			s.target.CallInjector(func(injector *faults.Injector) {
+				old := injector.CopyDisk(node.Name)
+				change = func(injector *faults.Injector, name string) { injector.RestoreDisk(name, old, faults.CopyOfDataFiles) }
+			})
+			err = s.waitForRepair()
 			wait.Sleep(s.ctx, faultTime)
 		}
 		var previous map[string]uint64
@@ -140,10 +146,9 @@ func replaceDisk(isOldCopy bool) func(*session) (trial, error) {
 			return trial{}, err
 		}
 		result, err := s.measureRepair(func() error {
-			node.Kill()
-			if err := errors.Join(change(), node.Start()); err != nil {
-				return err
-			}
+			s.target.CallInjector(func(injector *faults.Injector) {
+				injector.ChangeDisk(node.Name, 0, func(name string) { change(injector, name) })
+			})
 			return s.waitUntil(func() error {
 				current, err := devcluster.GetRepairedStores(s.ctx, s.client)
 				if err == nil && current[node.Name] == previous[node.Name] {

@@ -4,14 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"os/exec"
 	"slices"
 	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/operations/devcluster"
-	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/testing/faults"
 	"github.com/kalden/kalden/internal/testing/workload"
 )
 
@@ -20,72 +18,35 @@ const (
 	faultTime  = 3 * time.Second
 	returnTime = 2 * time.Second
 	// outageTime exceeds the client's deadline.
-	outageTime     = 7 * time.Second
-	diskImageBytes = 16 << 30
+	outageTime = 7 * time.Second
 )
 
-// fault is a way in which a process fails and returns.
-type fault struct {
-	inject, undo func(*devcluster.Process) error
+// fault is a method of the injector that fails processes for a duration.
+type fault func(*faults.Injector, time.Duration, ...string) bool
+
+func mountDisks(s *session, _ *workload.Benchmark) error { return s.target.MountDisks() }
+
+// injectFault applies failure until endFaults.
+func (s *session) injectFault(failure fault, targets ...string) (err error) {
+	s.target.CallInjector(func(injector *faults.Injector) {
+		if injector.BeginFaults(maxRunTime); !failure(injector, maxRunTime, targets...) {
+			err = fmt.Errorf("the fault did not apply to processes=%v", targets)
+		}
+	})
+	return err
 }
 
-var (
-	kill = fault{undo: (*devcluster.Process).Start, inject: func(process *devcluster.Process) error {
-		process.Kill()
-		return nil
-	}}
-	pause = fault{inject: (*devcluster.Process).Pause, undo: (*devcluster.Process).Resume}
-	// freeze blocks all writes to a file system of mountDisks.
-	freeze = fault{
-		inject: func(node *devcluster.Process) error { return runCommand("fsfreeze", "--freeze", node.DataDirectory) },
-		undo:   func(node *devcluster.Process) error { return runCommand("fsfreeze", "--unfreeze", node.DataDirectory) },
-	}
-)
-
-func runCommand(name string, args ...string) error {
-	if output, err := exec.Command(name, args...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s %q: %w: %s", name, args, err, output)
-	}
-	return nil
-}
-
-// mountDisks moves each node to a loop-mounted file system of its own. It needs root on Linux.
-func mountDisks(s *session, _ *workload.Benchmark) error {
-	for _, node := range s.cluster.Nodes {
-		node.Kill()
-		directory, image, previous := node.DataDirectory, node.DataDirectory+".image", node.DataDirectory+".previous"
-		err := errors.Join(os.Rename(directory, previous), os.Mkdir(directory, config.DirectoryMode),
-			runCommand("mkfs.ext4", "-q", "-E", "lazy_itable_init=0", image, fmt.Sprint(diskImageBytes>>10, "k")))
-		if err == nil {
-			err = runCommand("mount", "-o", "loop", image, directory)
-		}
-		if err != nil {
-			return err
-		}
-		s.cleanups = append(s.cleanups, func() error { return runCommand("umount", directory) })
-		if err := errors.Join(os.CopyFS(directory, os.DirFS(previous)), node.Start(), s.waitForRepair()); err != nil {
-			return err
-		}
-	}
-	return nil
+func (s *session) endFaults() error {
+	s.target.CallInjector((*faults.Injector).EndFaults)
+	return s.waitForRepair()
 }
 
 // failProcesses applies failure to targets at the same time, and undoes it after duration.
-func (s *session) failProcesses(failure fault, duration time.Duration, targets ...*devcluster.Process) (result trial, err error) {
-	applyToAll := func(action func(*devcluster.Process) error) (err error) {
-		results := make(chan error)
-		for _, target := range targets {
-			go func() { results <- action(target) }()
-		}
-		for range targets {
-			err = errors.Join(err, <-results)
-		}
-		return err
-	}
-	if result.faulted, err = s.recordWindow(duration, func() error { return applyToAll(failure.inject) }); err != nil {
+func (s *session) failProcesses(failure fault, duration time.Duration, targets ...string) (result trial, err error) {
+	if result.faulted, err = s.recordWindow(duration, func() error { return s.injectFault(failure, targets...) }); err != nil {
 		return result, err
 	}
-	result.returned, err = s.recordWindow(returnTime, func() error { return errors.Join(applyToAll(failure.undo), s.waitForRepair()) })
+	result.returned, err = s.recordWindow(returnTime, s.endFaults)
 	return result, err
 }
 
@@ -119,13 +80,13 @@ func failLeader(selector rangeSelector, failure fault) func(*session) (trial, er
 		if err != nil {
 			return trial{}, err
 		}
-		return s.failProcesses(failure, faultTime, leader)
+		return s.failProcesses(failure, faultTime, leader.Name)
 	}
 }
 
 func failGateway(failure fault) func(*session) (trial, error) {
 	return func(s *session) (trial, error) {
-		return s.failProcesses(failure, faultTime, s.cluster.Gateways[rand.IntN(len(s.cluster.Gateways))])
+		return s.failProcesses(failure, faultTime, s.cluster.Gateways[rand.IntN(len(s.cluster.Gateways))].Name)
 	}
 }
 
@@ -135,7 +96,7 @@ func cutOffRack(s *session) (trial, error) {
 	if err != nil {
 		return trial{}, err
 	}
-	return s.failProcesses(pause, outageTime, s.cluster.ListRack(leader.Rack)...)
+	return s.failProcesses((*faults.Injector).PauseRacks, outageTime, leader.Name)
 }
 
 // stopMajority kills a majority of one range of table, chosen so that the fewest other ranges lose
@@ -163,11 +124,7 @@ func stopMajority(table string) func(*session) (trial, error) {
 		if chosen == nil {
 			return trial{}, fmt.Errorf("every majority of table=%s is also one of the oracle, the tail or the merchant: %v", table, page.Ranges)
 		}
-		var targets []*devcluster.Process
-		for _, name := range chosen {
-			targets = append(targets, s.cluster.FindProcess(name))
-		}
-		result, err := s.failProcesses(kill, outageTime, targets...)
+		result, err := s.failProcesses((*faults.Injector).KillProcesses, outageTime, chosen...)
 		result.metrics = Metrics{"unavailable_range_count": lostCount}
 		return result, err
 	}

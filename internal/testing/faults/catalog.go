@@ -1,0 +1,103 @@
+package faults
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+type fault struct {
+	name        string
+	isSupported func(Cluster) bool
+	// drawTarget returns "" if nothing qualifies.
+	drawTarget func(*Injector) string
+	// inject reports whether the fault applied.
+	inject func(i *Injector, target string) bool
+}
+
+func hasCapability[C any](cluster Cluster) bool {
+	_, isImplemented := cluster.(C)
+	return isImplemented
+}
+
+// groups lists every fault, by topic. docs/testing.md describes them.
+var groups = [][]fault{{
+	{"node_kill", hasCapability[Processes], (*Injector).DrawNode, (*Injector).killNode},
+	{"node_restart", hasCapability[Processes], (*Injector).DrawNode, (*Injector).restartNode},
+	{"node_pause", hasCapability[Processes], (*Injector).DrawNode, (*Injector).pauseNode},
+}, {
+	{"rack_pause", hasCapability[Processes], (*Injector).DrawNode, (*Injector).pauseRack},
+	{"cluster_kill", hasCapability[Processes], selectCluster, (*Injector).killCluster},
+	{"gateway_pause", hasCapability[Processes], (*Injector).drawGateway, (*Injector).pauseGateway},
+	{"gateway_crash", hasCapability[Processes], (*Injector).drawGateway, (*Injector).crashGateway},
+}, {
+	{"partition", hasCapability[Network], (*Injector).DrawNode, (*Injector).partitionNetwork},
+	{"isolation", hasCapability[Network], (*Injector).drawProcess, (*Injector).isolateProcess},
+	{"half_open_connections", hasCapability[Network], (*Injector).DrawNode, (*Injector).resetPeers},
+	{"partial_partition", hasCapability[Network], selectCluster, (*Injector).cutRandomLinks},
+	{"disconnect", hasCapability[Network], (*Injector).DrawNode, (*Injector).closeConnection},
+	{"gateway_stall", hasCapability[Network], (*Injector).drawGateway, (*Injector).stallGateway},
+}, {
+	{"clock_jump", hasCapability[Clocks], (*Injector).drawProcess, (*Injector).jumpClock},
+	{"time_source_step", hasCapability[Clocks], (*Injector).DrawNode, (*Injector).stepTimeSource},
+	{"hardware_clock", hasCapability[Clocks], (*Injector).DrawNode, (*Injector).offsetHardwareClock},
+	{"frozen_machine", hasCapability[Clocks], (*Injector).DrawNode, (*Injector).freezeMachine},
+}, {
+	{"slow_disk", hasCapability[SlowDisks], (*Injector).DrawNode, (*Injector).delayDisk},
+	{"power_loss", hasCapability[Devices], (*Injector).DrawNode, (*Injector).losePower},
+	{"cluster_power_loss", hasCapability[Devices], (*Injector).DrawNode, (*Injector).loseAllPower},
+	{"io_error", hasCapability[Devices], (*Injector).DrawNode, (*Injector).failOperation},
+	{"full_disk", hasCapability[Devices], (*Injector).DrawNode, (*Injector).fillDisk},
+}, {
+	{"empty_disk", hasCapability[Disks], (*Injector).drawDisk, (*Injector).loseDisk},
+	{"old_disk", hasCapability[Disks], (*Injector).drawDisk, (*Injector).restoreWitnessedCopy},
+	{"old_copy", hasCapability[Disks], (*Injector).drawDisk, (*Injector).restoreUnwitnessedCopy},
+	{"corrupt_disk", hasCapability[Disks], (*Injector).drawDisk, (*Injector).corruptDisk},
+	{"damaged_log", hasCapability[Disks], (*Injector).drawDisk, (*Injector).damageLog},
+	{"damaged_rows", hasCapability[Disks], (*Injector).drawDisk, (*Injector).damageRows},
+	{"foreign_directory", hasCapability[Internals], (*Injector).DrawNode, (*Injector).startOnForeignDirectory},
+}, {
+	{"split", hasCapability[Administration], (*Injector).DrawNode, (*Injector).splitRange},
+	{"leader_transfer", hasCapability[Administration], (*Injector).DrawNode, (*Injector).transferLeader},
+	{"replica_move", hasCapability[Internals], (*Injector).DrawNode, (*Injector).moveReplicas},
+}, {
+	{"new_node", hasCapability[Administration], selectCluster, (*Injector).addNode},
+	{"drain", hasCapability[Administration], (*Injector).DrawNode, (*Injector).drainNode},
+	{"concurrent_drains", hasCapability[Administration], selectCluster, (*Injector).drainConcurrently},
+	{"decommission", hasCapability[Administration], (*Injector).DrawNode, (*Injector).DecommissionNode},
+	{"maintenance", hasCapability[Internals], selectCluster, (*Injector).startStatusMonitor},
+}, {
+	{"backup", hasCapability[Backups], selectCluster, (*Injector).interruptBackup},
+}}
+
+// ListNames returns the names of all faults.
+func ListNames() (names []string) {
+	for _, listed := range slices.Concat(groups...) {
+		names = append(names, listed.name)
+	}
+	return names
+}
+
+// CheckNames fails unless cluster supports each of the named faults.
+func CheckNames(cluster Cluster, names []string) error {
+	supported := slices.Concat(ListGroups(cluster, ListNames())...)
+	for _, name := range names {
+		if !slices.Contains(supported, name) {
+			return fmt.Errorf("fault=%q must be one of %s", name, strings.Join(supported, ", "))
+		}
+	}
+	return nil
+}
+
+// ListGroups returns those of names that cluster supports, by topic.
+func ListGroups(cluster Cluster, names []string) [][]string {
+	selected := make([][]string, len(groups))
+	for index, group := range groups {
+		for _, listed := range group {
+			if listed.isSupported(cluster) && slices.Contains(names, listed.name) {
+				selected[index] = append(selected[index], listed.name)
+			}
+		}
+	}
+	return selected
+}
