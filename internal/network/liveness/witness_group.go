@@ -144,6 +144,9 @@ func (g *WitnessGroup) Tick(tick int, isJoining bool) {
 	clear(g.gateways)
 }
 
+// ReportSoon makes the next Tick send the reports.
+func (g *WitnessGroup) ReportSoon() { g.reportTick = 0 }
+
 // newMessage returns what other stores may adopt from the local one.
 func (g *WitnessGroup) newMessage() witnessMessage {
 	if g.monitor.mayBeForeign {
@@ -190,6 +193,9 @@ func (g *WitnessGroup) HandleFrame(address string, reader *codec.Reader) {
 	if incoming.isAnswer && incoming.incarnation == m.incarnation && !m.IsAbandoned(incoming.sender) {
 		m.recordAnswer(address, incoming.sender, incoming.counter)
 		g.answeredStores[address] = incoming.sender
+		if !transport.IsNode(address) && !m.mayBeForeign {
+			g.sendReport(address, witnessMessage{}) // The gateway may now record the counter.
+		}
 	}
 	if !transport.IsNode(address) {
 		return

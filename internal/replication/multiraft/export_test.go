@@ -61,3 +61,9 @@ func (s *Store) CountCampaigns() (count int) {
 
 // GetFlushSequence returns the number of flushes, including those that only precede storage jobs.
 func (s *Store) GetFlushSequence() uint64 { return s.flusher.sequence }
+
+// ListWaits returns what the store reports to its witnesses.
+func (s *Store) ListWaits() []protocol.Wait { return s.listWaits() }
+
+// GetIncarnation returns the number that identifies this run of the store.
+func (s *Store) GetIncarnation() uint64 { return s.monitor.GetIncarnation() }

@@ -140,6 +140,7 @@ func (h *handshake) writeAnchor() {
 		h.isWritingAnchor, h.anchoredCounter, h.isTrusted = false, counter, isTrusted
 		if !h.hasJoined {
 			h.hasJoined = true
+			h.witnessGroup.ReportSoon()
 			s.options.Logger.Info("store joined", "store", s.id, "replica_count", len(s.replicas))
 			s.tickRecoveries()
 		}

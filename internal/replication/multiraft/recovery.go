@@ -210,6 +210,8 @@ func (rc *recovery) handleAnswer(m *member, answer positionAnswer) {
 	rc.round.answered, rc.round.term = append(rc.round.answered, m.ID), max(rc.round.term, answer.term)
 	if answer.isLeader {
 		rc.leader = m
+	} else if rc.leader == m {
+		rc.leader = nil
 	}
 	// Only a voter's position is a floor that some candidate is sure to reach.
 	if listed, found := rc.descriptor.FindReplica(m.ID); found && rc.isAwaited(listed) && rc.round.highest.isBefore(answer.last) {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // waitUntilRecovered returns once every running store is trusted and has caught up.
@@ -35,6 +37,37 @@ func TestRestartBesideLiveVotersSharesFramesAndWaitsForNoTimeout(t *testing.T) {
 	duration, frameCount, _ := c.measureRestart(c.nodes[0])
 	require.Less(t, duration, 200*time.Millisecond)
 	require.Less(t, frameCount, 50)
+}
+
+// Nodes 0 and 1 have acknowledged an entry that node 2 lacks. Node 0 loses it, and node 1 is absent or loses it too.
+func TestOperatorAcceptsLossOfDamagedEntry(t *testing.T) {
+	for _, isAbsent := range []bool{true, false} {
+		c := startCluster(t, 1, 3)
+		keptKeys := c.writeKeys(3)
+		c.world.RunFor(time.Second)
+		c.crashNode(c.nodes[2], true)
+		lostKey := c.writeKeys(1)[0]
+		for _, node := range c.nodes[:2] {
+			c.crashNode(node, true)
+			c.damageLoggedKey(node, lostKey)
+		}
+		c.startNode(c.nodes[0])
+		c.startNode(c.nodes[2])
+		query := protocol.RecoveryQuery{AbandonedStores: []protocol.StoreID{2}}
+		if !isAbsent {
+			c.startNode(c.nodes[1])
+			query = protocol.RecoveryQuery{AcceptedIncarnations: []uint64{c.nodes[0].store.GetIncarnation()}}
+		}
+		require.Error(t, c.executeOperation(protocol.KindRead, lostKey))
+		expected := protocol.Wait{Awaited: c.nodes[0].getLocation(), Cause: protocol.CauseLostEntries, RangeCount: 1}
+		if isAbsent {
+			expected.Awaited, expected.Cause = protocol.Location{Store: 2, Address: c.nodes[1].address}, protocol.CauseAbsentVoter
+		}
+		require.Equal(t, []protocol.Wait{expected}, c.nodes[0].store.ListWaits())
+		c.nodes[0].process.Post(func() { c.nodes[0].store.HandleRecoveryQuery(query) })
+		c.requireKeys(append(keptKeys, c.writeKeys(1)...))
+		c.waitUntilRecovered()
+	}
 }
 
 func BenchmarkRestartWithManyReplicas(b *testing.B) {

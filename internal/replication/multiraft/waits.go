@@ -44,6 +44,7 @@ func (r *replica) visitWaits(visit func(protocol.Location, protocol.WaitCause)) 
 			}
 		}
 	case rc == nil || !rc.needsAnswers() || s.tickCount-rc.leaderlessSinceTick < waitTickCount:
+	case r.isPassive && rc.hasLeader(): // With five voters, the range works without this replica.
 	case rc.hasLostEntries():
 		self, _ := r.descriptor.FindReplica(r.id)
 		visit(self.Location, protocol.CauseLostEntries)

@@ -194,6 +194,20 @@ func TestReturningVoterKeepsLostEntriesAndStopsRange(t *testing.T) {
 	c.requireRepair()
 }
 
+func TestConflictIsFoundAfterReturningVoterHasRetiredTheCopy(t *testing.T) {
+	c := newOldCopyTest(t, copyOfMachine)
+	c.restartGateways()
+	c.startNode(c.restored)
+	c.startNode(c.lagging)
+	c.World.RunFor(2 * time.Second)
+	require.Positive(t, c.countLeaders())
+	absentStore := c.absent.Store
+	c.startNodes(c.absent)
+	require.Equal(t, 1, c.counts["store_retired"])
+	require.Equal(t, absentStore, c.absent.Store)
+	require.Contains(t, c.listWaits(), "node-3 conflict node-1")
+}
+
 // Directories of storage format 1 have no owner file.
 func TestUnownedDirectoryOfOtherClusterOrNodeIsRefused(t *testing.T) {
 	for expectedMessage, sourceIndex := range map[string]int{"another cluster": 2, "another node": 0} {

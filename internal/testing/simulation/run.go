@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	// warmUpDuration lets every peer witness, and persist, that the saved disk images are old.
+	// warmUpDuration lets every peer witness, and persist, that the images of whole machines are old.
+	// Nothing else can reveal those. The fault old_copy restores all other kinds without a witness.
 	warmUpDuration = 700 * time.Millisecond
 	// recoveryDuration is the time from the end of all faults until every call must succeed.
 	recoveryDuration   = 5 * time.Second

@@ -71,6 +71,17 @@ func buildWaits(answer protocol.RecoveryAnswer) (waits []*kaldenv1.WaitingRanges
 	return waits
 }
 
+// countRangesWaitingWithMajority returns a lower bound of the unavailable ranges that placement takes
+// for available, because most of their stores are live.
+func countRangesWaitingWithMajority(waits []*kaldenv1.WaitingRanges) (rangeCount int) {
+	for _, wait := range waits {
+		if wait.Cause != causeNames[protocol.CauseNoMajority] {
+			rangeCount = max(rangeCount, int(wait.RangeCount))
+		}
+	}
+	return rangeCount
+}
+
 func countWaitingReplicas(cluster *kaldenv1.ClusterStatus) (count float64) {
 	for _, wait := range cluster.WaitingRanges {
 		count += float64(wait.RangeCount)

@@ -49,7 +49,7 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 	} else {
 		summary = s.estimateSummary(answered)
 	}
-	unavailableCount := max(summary.UnavailableRangeCount, len(probes)-len(answered))
+	unavailableCount := max(summary.UnavailableRangeCount, len(probes)-len(answered), countRangesWaitingWithMajority(probed.waits))
 	damagedCount := max(summary.UnderReplicatedRangeCount-summary.RackDependentRangeCount, unavailableCount)
 	underReplicatedCount := max(summary.UnderReplicatedRangeCount, damagedCount)
 	head := s.core.Sealer.GetLastHead()
