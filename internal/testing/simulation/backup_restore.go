@@ -131,13 +131,10 @@ func (r *run) loseRequestRange() error {
 	err := r.waitForCallback("move a request range", func(done func(error)) {
 		r.runOperator(stageTimeout, func(_ *Gateway, admin placement.Client) {
 			_, err := admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: key})
-			request := protocol.AdminRequest{
-				Action: protocol.ActionSetReplicas, Key: key, Targets: []protocol.Location{survivor.GetLocation(), victims[0].GetLocation(), victims[1].GetLocation()},
-			}
-			for response := (protocol.AdminResponse{}); err == nil && !response.IsDone; {
-				if response, err = admin.SendAdmin(request); err == nil && !response.IsDone {
-					request.Generation, err = response.Status.Descriptor.Generation, admin.WaitToPoll()
-				}
+			targets := []protocol.Location{survivor.GetLocation(), victims[0].GetLocation(), victims[1].GetLocation()}
+			// This move and one of the scheduler undo each other's steps, so a pause lets that one finish.
+			for err == nil && moveRange(admin.WithTimeout(time.Second), key, targets) != nil {
+				admin.Task.Sleep(time.Second)
 			}
 			done(err)
 		})
@@ -148,6 +145,20 @@ func (r *run) loseRequestRange() error {
 	}
 	r.counts["backup_range_lost"]++
 	return errors.Join(err, victims[0].killProcess(false), victims[1].killProcess(false))
+}
+
+func moveRange(admin placement.Client, key []byte, targets []protocol.Location) error {
+	request := protocol.AdminRequest{Action: protocol.ActionSetReplicas, Key: key, Targets: targets}
+	for {
+		response, err := admin.SendAdmin(request)
+		if err != nil || response.IsDone {
+			return err
+		}
+		if err := admin.WaitToPoll(); err != nil {
+			return err
+		}
+		request.Generation = response.Status.Descriptor.Generation
+	}
 }
 
 func (b *backupState) getHighestCommitTimestamp() (timestamp uint64) {

@@ -73,13 +73,6 @@ func (r *run) moveReplicas(target *Node) bool {
 		}
 	}
 	return len(locations) > minVoterCount && r.changeRange(target, func(_ *Gateway, admin placement.Client, descriptor *protocol.Descriptor) {
-		request := protocol.AdminRequest{Action: protocol.ActionSetReplicas, Key: descriptor.StartKey, Targets: locations[:minVoterCount]}
-		for {
-			response, err := admin.SendAdmin(request)
-			if err != nil || response.IsDone || admin.WaitToPoll() != nil {
-				return
-			}
-			request.Generation = response.Status.Descriptor.Generation
-		}
+		_ = moveRange(admin, descriptor.StartKey, locations[:minVoterCount])
 	})
 }
