@@ -7,7 +7,7 @@
  *   range_count: number, unavailable_range_count: number, under_replicated_range_count: number, moving_range_count: number,
  *   lock_count: number, oldest_lock_age_ms: number, is_partial: boolean,
  *   sealed_record_count: string, sealed_timestamp: string, sealing_lag_ms: number, backup_lag_ms: number, gateway_problem: string,
- *   clock?: {is_set: boolean} | null,
+ *   clock?: {is_set: boolean} | null, stopped_replicas?: {node: string}[],
  * }} ClusterStatus
  * @typedef {{
  *   name: string, rack: string, address: string, state: string, is_live: boolean, replica_count: number, leader_count: number,

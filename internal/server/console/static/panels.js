@@ -18,6 +18,7 @@ const OUTCOME_CLASSES = { COMMITTED: "healthy", REFUSED: "critical", CANCELLED: 
  */
 function createHealthBadge(status, failedRate) {
   if (status.unavailable_range_count > 0) return createElement("span", "badge critical", "Ranges unavailable");
+  if (status.stopped_replicas?.length) return createElement("span", "badge critical", "Replicas stopped");
   if (status.clock?.is_set === false) return createElement("span", "badge critical", "Clock not set");
   if (status.gateway_problem) return createElement("span", "badge critical", "Gateway not ready");
   if (failedRate > 0) return createElement("span", "badge critical", "Transfers failing");
