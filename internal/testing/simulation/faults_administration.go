@@ -129,6 +129,7 @@ func (r *run) runMaintenance() error {
 		return nil
 	}
 	r.monitor.isMaintaining = true
+	defer func() { r.monitor.isMaintaining = false }() // The next stage moves a range without placement.
 	nodes := slices.DeleteFunc(slices.Clone(r.Nodes), func(n *Node) bool { return n.isRemoved })
 	for range maintenanceStepCount {
 		startTime := r.World.Now() + maxDisconnectDelay
