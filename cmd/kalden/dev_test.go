@@ -76,3 +76,11 @@ func TestDevRestartsByCommandAndReopens(t *testing.T) {
 	require.Equal(t, "77", runKaldenJSON(t, "account", "show", "alice")["balance"])
 	stop()
 }
+
+// A transfer needs the client's round trip, and two to a leader and from there to a follower.
+func TestRoundTripDelaysEveryConnection(t *testing.T) {
+	t.Setenv(clusterVariable, "")
+	report := runKaldenJSON(t, "bench", "--round-trip", "20ms", "--gateways", "1", "--memory-mib", "64", "--pin-loops=false",
+		"--workload", "uniform", "--accounts", "10", "--rate", "20", "--warmup", "0s", "--duration", "300ms")
+	require.GreaterOrEqual(t, report["p50_ms"], 5*20.0)
+}

@@ -25,6 +25,7 @@ func newLocalClusterFlags(options *devcluster.Options) *pflag.FlagSet {
 	flags.Float64Var(&options.TimeoutScale, "timeout-scale", 0, "factor on all failure-detection intervals (0: fit the machine)")
 	flags.IntVar(&options.EvidenceTailCount, "evidence-tails", 0, "number of evidence tails of a new cluster (0: 1)")
 	flags.IntVar(&options.RangesPerTable, "ranges", 0, "account ranges, and request ranges, of a new cluster (0: about one per node)")
+	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "delay added to each round trip between processes, clients included")
 	return flags
 }
 
@@ -46,6 +47,9 @@ func describeLocalCluster(cluster *devcluster.Cluster) string {
 	resources := cluster.Resources
 	description := fmt.Sprintf("%d nodes (%d MiB and %d CPUs each), %d gateways (%d CPUs each), timeout scale %g",
 		len(cluster.Nodes), resources.MemoryMiB, resources.NodeCPUCount, len(cluster.Gateways), resources.GatewayCPUCount, resources.TimeoutScale)
+	if roundTrip := cluster.GetRoundTrip(); roundTrip > 0 {
+		description += ", round trip " + roundTrip.String()
+	}
 	if cluster.PinnedLoopCount > 0 {
 		description += ", event loops pinned"
 	}

@@ -46,6 +46,9 @@ type Options struct {
 	// ShouldPinLoops gives each initial process of a new cluster a CPU for its event loop, if the machine has
 	// enough, and keeps the caller's threads off those CPUs. Set it only for a cluster that has the machine to itself.
 	ShouldPinLoops bool
+	// RoundTrip is added to the round trip of every connection to a node or gateway. A reopened cluster
+	// accepts one only if it was created with one.
+	RoundTrip time.Duration
 	// OnExit, if set, is called from any goroutine when a process ends other than by Kill or Stop.
 	OnExit func(process *Process, cause error)
 }
@@ -62,6 +65,9 @@ type Cluster struct {
 	options Options
 	layout  provision.Layout
 	ports   portReservations
+
+	isRelayed bool
+	relays    []*Process
 }
 
 // Start creates or reopens a cluster, starts its processes, waits until it accepts transfers and
@@ -100,7 +106,7 @@ func (c *Cluster) startCluster(ctx context.Context) error {
 	if err := os.RemoveAll(c.GetClusterFile()); err != nil {
 		return err
 	}
-	if err := StartProcesses(c.ListProcesses()); err != nil {
+	if err := errors.Join(c.startRelays(), StartProcesses(c.ListProcesses())); err != nil {
 		return err
 	}
 	wait := c.WaitUntilReady // A node of an older cluster may be decommissioned or under repair.
@@ -123,11 +129,7 @@ func (c *Cluster) prepareDirectory(ctx context.Context) (isNew bool, err error) 
 		return false, err
 	}
 	for _, member := range slices.Concat(topology.Nodes, topology.Gateways) {
-		err := c.ports.reclaimAddress(ctx, member.Address)
-		if err == nil && member.MonitoringAddress != "" {
-			err = c.ports.reclaimAddress(ctx, member.MonitoringAddress)
-		}
-		if err != nil {
+		if err := c.ports.reclaimAddresses(ctx, member.Address, member.ListenAddress, member.MonitoringAddress); err != nil {
 			return false, fmt.Errorf("reopen directory=%q: %s may still be running: %w", c.layout, member.Name, err)
 		}
 	}
@@ -174,6 +176,9 @@ func (c *Cluster) resolveOptions(existing provision.Topology) error {
 		return fmt.Errorf("evidence tails=%d: directory=%q was created with %d, which cannot change", options.EvidenceTailCount, c.layout, tailCount)
 	}
 	options.NodeCount, options.GatewayCount = max(options.NodeCount, len(existing.Nodes)), max(options.GatewayCount, len(existing.Gateways))
+	if err := c.resolveRelay(existing); err != nil {
+		return err
+	}
 	machineBytes, err := getMachineMemory()
 	if err != nil {
 		return fmt.Errorf("read the machine's memory size: %w", err)
@@ -186,20 +191,28 @@ func (c *Cluster) resolveOptions(existing provision.Topology) error {
 func (c *Cluster) planMembers(nodeCount, gatewayCount int) (nodes, gateways []provision.Member, err error) {
 	for index := len(c.Nodes); index < nodeCount && err == nil; index++ {
 		member := provision.Member{Name: fmt.Sprint("node-", index+1), Rack: racks[index%len(racks)]}
-		if member.Address, err = c.ports.reserveFreeAddress(); err == nil {
+		if err = c.assignAddresses(&member); err == nil {
 			member.MonitoringAddress, err = c.ports.reserveFreeAddress()
 		}
 		nodes = append(nodes, member)
 	}
 	for index := len(c.Gateways); index < gatewayCount && err == nil; index++ {
 		member := provision.Member{Name: fmt.Sprint("gateway-", index+1)}
-		member.Address, err = c.ports.reserveFreeAddress()
+		err = c.assignAddresses(&member)
 		gateways = append(gateways, member)
 	}
 	return nodes, gateways, err
 }
 
+func (c *Cluster) assignAddresses(member *provision.Member) (err error) {
+	if member.Address, err = c.ports.reserveFreeAddress(); err == nil && c.isRelayed {
+		member.ListenAddress, err = c.ports.reserveFreeAddress()
+	}
+	return err
+}
+
 func (c *Cluster) addProcesses(nodes, gateways []provision.Member) {
+	c.addRelay(slices.Concat(nodes, gateways))
 	for _, member := range nodes {
 		directory := c.layout.GetNodeDirectory(member.Name)
 		process := c.newProcess("node", member, directory)
@@ -231,7 +244,7 @@ func (c *Cluster) AddNode() (*Process, error) {
 	}
 	c.addProcesses(nodes, nil)
 	node := c.Nodes[len(c.Nodes)-1]
-	if err := node.Start(); err != nil {
+	if err := errors.Join(c.startRelays(), node.Start()); err != nil {
 		return nil, err
 	}
 	return node, c.WriteClusterFile()
@@ -275,6 +288,7 @@ func forEachProcess(processes []*Process, visit func(*Process)) {
 func (c *Cluster) Stop() {
 	forEachProcess(c.Gateways, (*Process).Stop)
 	forEachProcess(c.Nodes, (*Process).Stop)
+	forEachProcess(c.relays, (*Process).Stop)
 	c.ports.releaseAll()
 }
 

@@ -41,9 +41,17 @@ func (r *portReservations) reserveAddress(address string) error {
 	return listener.Close()
 }
 
-// reclaimAddress is reserveAddress for a reopened cluster, whose killed processes may not have exited yet.
-func (r *portReservations) reclaimAddress(ctx context.Context, address string) error {
-	return wait.PollUntilSuccess(ctx, probeInterval, reclaimTimeout, func() error { return r.reserveAddress(address) })
+// reclaimAddresses is reserveAddress for a reopened cluster, whose killed processes may not have exited yet.
+func (r *portReservations) reclaimAddresses(ctx context.Context, addresses ...string) error {
+	for _, address := range addresses {
+		if address == "" {
+			continue
+		}
+		if err := wait.PollUntilSuccess(ctx, probeInterval, reclaimTimeout, func() error { return r.reserveAddress(address) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // reserveFreeAddress returns a free loopback address.

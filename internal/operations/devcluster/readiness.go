@@ -3,6 +3,7 @@ package devcluster
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -47,7 +48,7 @@ func (c *Cluster) waitForStatus(ctx context.Context, isReady func(*kaldenv1.Clus
 	if err != nil {
 		return err
 	}
-	var running []*Process
+	running := slices.Clone(c.relays)
 	var gatewayURLs []string
 	for _, process := range c.ListProcesses() {
 		if process.isExpectedToRun() {
