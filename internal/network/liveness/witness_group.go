@@ -66,6 +66,9 @@ func (g *WitnessGroup) ObserveDescriptor(descriptor *protocol.Descriptor) {
 	}
 }
 
+// GetDescriptor returns the newest known descriptor, or nil if there is none or it may be another cluster's.
+func (g *WitnessGroup) GetDescriptor() *protocol.Descriptor { return g.newMessage().descriptor }
+
 func isNewer(descriptor, other *protocol.Descriptor) bool {
 	return descriptor != nil && (other == nil || descriptor.Generation > other.Generation)
 }

@@ -100,6 +100,11 @@ func (rr *requestRouter) locateKey(request *clientRequest) {
 			response.Routes = append(response.Routes, route)
 		}
 	}
+	// Every store knows the hosts of the witness range (the oracle) without placement. They in turn
+	// know every node, so they find placement if this node has not.
+	if descriptor := s.handshake.witnessGroup.GetDescriptor(); descriptor != nil {
+		response.Routes = append(response.Routes, protocol.Route{Descriptor: descriptor})
+	}
 	for range min(maxRedirectRouteCount, s.byStartKey.Len()) {
 		if _, r, _ := s.byStartKey.GetAt(s.options.Loop.GetRandom().IntN(s.byStartKey.Len())); r.isRunning() {
 			response.Routes = append(response.Routes, r.getRoute())
