@@ -326,7 +326,7 @@ func (m message) isResolution() bool {
 
 func (m message) isPrimaryCommit() bool {
 	primary, ok := m.sent.(*attempt)
-	return ok && primary.phase == phaseCommitting
+	return ok && primary.state == stateCommitting
 }
 
 func (m message) isForAccount(accountID string) bool {

@@ -11,9 +11,9 @@ func (a *attempt) PrefetchSelf() { prefetch.ForWrite(a) }
 func (a *attempt) PrefetchReferences() {
 	prefetch.ForWrite(&a.transaction.Handler)
 	prefetch.ForWrite(&a.transaction.Fingerprint)
-	if a.phase == phaseStarting {
+	if a.state == stateStarting {
 		for index := range min(len(a.secondaries), len(a.inlineSecondaries)) {
-			prefetch.ForWrite(a.secondaries[index].add)
+			a.secondaries[index].prefetchMutation()
 		}
 	}
 }
@@ -27,6 +27,12 @@ func (s *secondary) PrefetchReferences() {
 	prefetch.ForRead(s.key, 1)
 	if s.state == secondaryPrewriting {
 		prefetch.ForWrite(&s.attempt.pendingCount)
-		prefetch.ForWrite(s.add)
+		s.prefetchMutation()
+	}
+}
+
+func (s *secondary) prefetchMutation() {
+	if add, isAdd := s.mutation.(*Add); isAdd {
+		prefetch.ForWrite(add)
 	}
 }

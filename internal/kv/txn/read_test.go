@@ -31,7 +31,7 @@ func TestLockInDoubtBlocksReadsUntilTheirDeadlineButNotCredits(t *testing.T) {
 	c, g := newFundedCluster(t)
 	inDoubt := newTransfer("in doubt", "a", "b", 10)
 	g.startCall(inDoubt)
-	c.waitUntil(func() bool { return inDoubt.first.phase == phaseCommitting })
+	c.waitUntil(func() bool { return inDoubt.first.state == stateLocked })
 	release := c.holdMessages(func(sent message) bool { return string(sent.key) == string(inDoubt.first.primaryKey) })
 	g.runCall(OutcomeCommitted, newTransfer("credit", "mint", "b", 1))
 	_, err := awaitCall(g, g.readAccountsAt(0), []string{"b"})

@@ -1,96 +1,57 @@
 package txn
 
 import (
-	"math"
-	"slices"
+	"cmp"
 
-	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-func isRejected(row secondary) bool { return row.state == secondaryRejected }
-
-// mayBeRefused reports whether an account has rejected the attempt and no other prewrite has failed. Once
-// all prewrites are answered, the attempt then holds the primary and the evidence lock, as a refusal requires.
-func (a *attempt) mayBeRefused() bool {
-	return a.cause == nil && (a.primaryStatus == 0 || a.primaryStatus == mvcc.StatusOK) &&
-		!isRejected(a.secondaries[0]) && slices.ContainsFunc(a.secondaries[1:], isRejected)
-}
-
-// abandonRefusal releases the locks that were kept for a refusal.
-func (a *attempt) abandonRefusal() {
-	a.resolveSecondaries(0)
-	a.releasePrimary()
-}
-
-// evaluateRejection reads the accounts that rejected the attempt at a fresh timestamp, and stores a
-// refusal if one holds in that snapshot. A rejection alone proves nothing: it may be due to a debit
-// that will roll back, or to an acknowledged credit or opening that is still a lock.
+// evaluateRejection reads the accounts that rejected the attempt at a fresh timestamp. A rejection
+// alone proves nothing: it may be due to a debit that will roll back, or to an acknowledged credit or
+// opening that is still a lock.
 func (a *attempt) evaluateRejection() {
-	transaction := a.transaction
+	a.enterState(stateEvaluating)
 	var accountIDs []string
-	var adds []*Add
-	for _, row := range a.secondaries[1:] {
-		if isRejected(row) {
-			accountIDs, adds = append(accountIDs, keyspace.GetAccountID(row.key)), append(adds, row.add)
+	var rejected []accountMutation
+	for _, row := range a.getAccountRows() {
+		if change := row.getAccountMutation(); row.state == secondaryRejected {
+			accountIDs, rejected = append(accountIDs, change.getAccountID()), append(rejected, change)
 		}
 	}
-	transaction.client.readSnapshot(accountIDs, 0, a.identity.StartTimestamp, transaction.Deadline, func(snapshot Snapshot, err error) {
-		if err != nil {
-			a.abandonRefusal()
-			transaction.finishUnattempted(err)
-			return
-		}
-		refusal := Result{Outcome: OutcomeRefused, Timestamp: snapshot.Timestamp}
-		for index := range snapshot.Accounts {
-			account := &snapshot.Accounts[index]
-			if reason := findReason(account, adds[index]); reason != 0 && (refusal.Reason == 0 || reason < refusal.Reason) {
-				refusal.Reason, refusal.AccountID = reason, account.ID
-			}
-		}
-		if refusal.Reason != 0 {
-			a.storeRefusal(refusal)
-			return
-		}
-		if transaction.priority == 0 {
-			transaction.priority = a.identity.StartTimestamp
-		}
-		a.abandonRefusal()
-		transaction.retryAttempt()
+	a.transaction.client.readSnapshot(accountIDs, 0, a.identity.StartTimestamp, a.transaction.Deadline, func(snapshot Snapshot, err error) {
+		a.handleSnapshot(rejected, snapshot, err)
 	})
 }
 
-// findReason returns why add, or a Put if add is nil, cannot apply to account, or 0 if it can.
-func findReason(account *Account, add *Add) Reason {
-	switch {
-	case add == nil && account.Exists:
-		return ReasonAccountExists
-	case add == nil:
-		return 0
-	case !account.Exists:
-		return ReasonAccountNotFound
-	case add.Guard == OverflowGuard:
-		return ReasonOverflow
-	case add.Guard != account.Guard:
-		return ReasonGuardMismatch
-	case add.Amount >= 0 && account.Balance > math.MaxInt64-add.Amount:
-		return ReasonOverflow
-	case add.Amount >= 0 || uint64(-add.Amount) <= uint64(account.Balance-account.Minimum):
-		return 0
-	case account.Minimum == math.MinInt64:
-		return ReasonOverflow
-	default:
-		return ReasonBelowMinimum
+// handleSnapshot stores a refusal if one holds in snapshot, which has the account of each of rejected.
+func (a *attempt) handleSnapshot(rejected []accountMutation, snapshot Snapshot, err error) {
+	refusal := Result{Outcome: OutcomeRefused, Timestamp: snapshot.Timestamp}
+	for index := range snapshot.Accounts {
+		account := &snapshot.Accounts[index]
+		if reason := rejected[index].findReason(account); reason != 0 && (refusal.Reason == 0 || reason < refusal.Reason) {
+			refusal.Reason, refusal.AccountID = reason, account.ID
+		}
 	}
+	if refusal.Reason != 0 {
+		a.storeRefusal(refusal)
+		return
+	}
+	a.enterState(stateEnded)
+	a.resolveUnneededLocks()
+	a.releasePrimary()
+	a.transaction.priority = cmp.Or(a.transaction.priority, a.identity.StartTimestamp)
+	a.transaction.finishOrRetry(&mvcc.Request{}, 0, err)
 }
 
 func (a *attempt) storeRefusal(refusal Result) {
+	a.enterState(stateRefusing)
 	transaction, start := a.transaction, a.identity.StartTimestamp
 	reason := append([]byte{byte(refusal.Reason)}, refusal.AccountID...)
 	operation := mvcc.AppendRefuseRequest(nil, a.primaryKey, start, refusal.Timestamp, reason)
 	transaction.client.sendOperation(protocol.KindWrite, transaction.Deadline, a.primaryKey, operation, func(answer reply) {
-		evidenceKey := a.secondaries[0].key
+		a.enterState(stateEnded)
+		evidenceKey := a.getEvidenceRow().key
 		if answer.status == mvcc.StatusOK {
 			transaction.client.resolveEvidence(evidenceKey, &a.identity, &mvcc.Request{
 				State: mvcc.RequestRefused, StartTimestamp: start, Timestamp: refusal.Timestamp, Fingerprint: transaction.Fingerprint, Reason: reason,
@@ -101,14 +62,8 @@ func (a *attempt) storeRefusal(refusal Result) {
 		if answer.isUnsent {
 			a.releasePrimary()
 		}
-		switch request, err := transaction.client.resolveEvidenceByReply(evidenceKey, &a.identity, answer); {
-		case err != nil:
-			transaction.finishUnattempted(err)
-		case request.State.IsFinal():
-			transaction.finishWithRow(&request, start)
-		default:
-			transaction.retryAttempt()
-		}
+		request, err := transaction.client.resolveEvidenceByReply(evidenceKey, &a.identity, answer)
+		transaction.finishOrRetry(&request, start, err)
 	})
 }
 

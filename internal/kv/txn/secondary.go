@@ -1,8 +1,11 @@
 package txn
 
 import (
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/base/prefetch"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -22,27 +25,68 @@ const (
 	secondaryResolving
 )
 
-// secondary is the protocol.Operation for one account or evidence row of an attempt: first its
-// prewrite, then its commit or rollback.
+// secondary is the protocol.Operation for one mutation of an attempt: first its prewrite, then its
+// commit or rollback.
 type secondary struct {
-	attempt *attempt
-	key     []byte
-	// add is nil for the evidence row and for a Put.
-	add   *Add
-	state secondaryState
+	attempt  *attempt
+	key      []byte
+	mutation mutation
+	state    secondaryState
 }
 
-func (s *secondary) isDebit() bool { return s.add != nil && s.add.Amount < 0 }
+// buildSecondaries creates the keys and the secondaries. The evidence key is a placeholder until there
+// is a start timestamp.
+func (a *attempt) buildSecondaries() {
+	transaction := a.transaction
+	keys := keyspace.AppendRequestKey(a.inlineKeys[:0], transaction.Digest)
+	a.primaryKey = keys
+	a.secondaries = slices.Grow(a.inlineSecondaries[:0], 1+len(transaction.Adds))
+	addSecondary := func(extended []byte, change mutation) {
+		a.secondaries = append(a.secondaries, secondary{attempt: a, key: extended[len(keys):], mutation: change})
+		keys = extended
+	}
+	addSecondary(keyspace.AppendEvidenceKey(keys, 0, 0), &a.evidence)
+	for index := range transaction.Adds {
+		addSecondary(keyspace.AppendAccountKey(keys, transaction.Adds[index].AccountID), &transaction.Adds[index])
+	}
+	if transaction.Put != nil {
+		addSecondary(keyspace.AppendAccountKey(keys, transaction.Put.AccountID), transaction.Put)
+	}
+	if a.isRetry() {
+		slices.SortFunc(a.getAccountRows(), compareLockOrder)
+	}
+}
+
+func (a *attempt) getEvidenceRow() *secondary  { return &a.secondaries[0] }
+func (a *attempt) getAccountRows() []secondary { return a.secondaries[1:] }
+
+// getAccountMutation returns nil for the evidence row.
+func (s *secondary) getAccountMutation() accountMutation {
+	change, _ := s.mutation.(accountMutation)
+	return change
+}
+
+func compareLockOrder(firstRow, secondRow secondary) int {
+	switch first, second := firstRow.getAccountMutation(), secondRow.getAccountMutation(); {
+	case first.isOrdered() == second.isOrdered():
+		return strings.Compare(first.getAccountID(), second.getAccountID())
+	case first.isOrdered():
+		return -1
+	default:
+		return 1
+	}
+}
 
 // sendPrewrite sends a prewrite that attempt.pendingCount already includes.
 func (s *secondary) sendPrewrite() {
 	a := s.attempt
-	if a.isAborted && (s != &a.secondaries[0] || !a.mayBeRefused()) {
+	if !a.needsLock(s) {
 		a.finishPrewrite()
 		return
 	}
-	if s.state = secondaryPrewriting; s.add != nil {
-		prefetch.ForString(s.add.Guard) // AppendTo follows at the end of the loop's batch.
+	s.state = secondaryPrewriting
+	if add, isAdd := s.mutation.(*Add); isAdd {
+		prefetch.ForString(add.Guard) // AppendTo follows at the end of the loop's batch.
 	}
 	a.getOptions().Sender.Send(protocol.KindWrite, a.deadline, s)
 }
@@ -65,38 +109,15 @@ func (s *secondary) GetKey() []byte { return s.key }
 
 // AppendTo implements protocol.Operation.
 func (s *secondary) AppendTo(buffer []byte) []byte {
-	a, transaction := s.attempt, s.attempt.transaction
-	switch {
-	case s.state == secondaryResolving:
-		return mvcc.AppendResolveLock(buffer, s.key, a.identity.StartTimestamp, a.commitTimestamp)
-	case s.add != nil:
-		return mvcc.AppendPrewriteAdd(buffer, s.key, &a.identity, s.add.Amount, s.add.Guard, transaction.priority)
-	case s == &a.secondaries[0]:
-		return mvcc.AppendPrewriteEvidence(buffer, s.key, &a.identity, a.evidence)
-	default:
-		return mvcc.AppendPrewritePut(buffer, s.key, &a.identity, transaction.Put.Minimum, transaction.Put.Guard)
+	if s.state == secondaryResolving {
+		return mvcc.AppendResolveLock(buffer, s.key, s.attempt.identity.StartTimestamp, s.attempt.commitTimestamp)
 	}
+	return s.mutation.appendPrewrite(buffer, s.key, s.attempt)
 }
 
 // Complete implements protocol.Operation.
 func (s *secondary) Complete(result []byte, err error) {
-	if s.state == secondaryResolving {
-		return
+	if s.state != secondaryResolving {
+		s.attempt.handleSecondaryPrewrite(s, decodeReply(result, err))
 	}
-	a, answer := s.attempt, decodeReply(result, err)
-	s.state = secondaryLocked
-	if answer.status == mvcc.StatusRejected {
-		s.state = secondaryRejected
-	}
-	if answer.status == mvcc.StatusReserved && !a.isAborted {
-		if options := a.getOptions(); options.Loop.Now() < a.deadline {
-			options.Loop.After(options.Timing.Apply(reservationInterval), s.sendPrewrite)
-			return
-		}
-		answer.err = protocol.ErrDeadlineExceeded
-	}
-	if answer.status != mvcc.StatusOK || a.isAborted {
-		a.abortAttempt(answer.err)
-	}
-	a.finishPrewrite()
 }

@@ -67,7 +67,7 @@ func buildEvidence(attempts []*attempt, signRecords func([][]byte) [][]byte) [][
 
 func prewriteEvidence(attempts []*attempt, records [][]byte) {
 	for index, signed := range attempts {
-		signed.evidence = records[index]
-		signed.secondaries[0].sendPrewrite()
+		signed.evidence.record = records[index]
+		signed.getEvidenceRow().sendPrewrite()
 	}
 }

@@ -69,15 +69,22 @@ func (t *Transaction) finishWithRow(request *mvcc.Request, startTimestamp uint64
 // awaitPrimary waits, holding no lock, until another attempt has released the primary.
 func (t *Transaction) awaitPrimary(key []byte) {
 	t.client.sendOperation(protocol.KindRead, t.Deadline, key, mvcc.AppendReadRequest(nil, key, true), func(answer reply) {
-		switch request, err := decodeRequest(answer); {
-		case err != nil:
-			t.finishUnattempted(err)
-		case request.State.IsFinal():
-			t.finishWithRow(&request, 0)
-		default:
-			t.retryAttempt()
-		}
+		request, err := decodeRequest(answer)
+		t.finishOrRetry(&request, 0, err)
 	})
+}
+
+// finishOrRetry continues from the request row that the attempt with startTimestamp has left, or from
+// the error of an operation that cannot have committed it.
+func (t *Transaction) finishOrRetry(request *mvcc.Request, startTimestamp uint64, err error) {
+	switch {
+	case err != nil:
+		t.finishUnattempted(err)
+	case request.State.IsFinal():
+		t.finishWithRow(request, startTimestamp)
+	default:
+		t.retryAttempt()
+	}
 }
 
 // decodeRequest returns the state of the request row that answer reports.

@@ -162,7 +162,7 @@ func TestUnavailableRangeReleasesLocksAndRefusesNewCalls(t *testing.T) {
 	for _, table := range []keyspace.Table{keyspace.TableRequest, keyspace.TableEvidence, keyspace.TableOracle} {
 		c, g := newFundedCluster(t)
 		started := g.startCall(newTransfer("key", "a", "b", 10))
-		c.waitUntil(func() bool { return started.first.phase == phasePrewriting })
+		c.waitUntil(func() bool { return started.first.state == statePrewriting })
 		c.holdMessages(func(sent message) bool { return sent.isForTable(table) })
 		c.isUnavailable = func(key []byte) bool { return keyspace.GetTable(key) == table }
 		require.ErrorIs(t, c.requireOutcome(OutcomeNotAttempted, started).Err, ErrUnavailable)
@@ -227,7 +227,7 @@ func TestResolverRollsBackOldLocksOfLiveOwner(t *testing.T) {
 	c, g := newFundedCluster(t)
 	paused := c.newGateway()
 	started := paused.startCall(newTransfer("key", "a", "b", 10))
-	c.waitUntil(func() bool { return started.first.phase == phaseCommitting })
+	c.waitUntil(func() bool { return started.first.state == stateLocked })
 	paused.process.SetPaused(true)
 	c.world.RunFor(lockAgeLimit / 2)
 	require.Equal(t, OutcomePending, requireCall(g, g.LookUpRequest, started.Digest).Outcome)

@@ -16,8 +16,8 @@ func init() {
 		},
 		{
 			"backup_refusal_without_lock", "internal/kv/txn", "backup,gateway_crash,gateway_pause",
-			"if index > 0 || !a.mayBeRefused() {",
-			"if true {",
+			"row := &a.secondaries[index]; !a.needsLock(row) {",
+			"row := &a.secondaries[index]; true {",
 		},
 		{
 			"backup_omits_cancellations", "internal/kv/txn", "backup",

@@ -118,8 +118,8 @@ var mutations = []mutation{
 	},
 	{
 		"inexact_refusal", "internal/kv/txn", "",
-		"		if refusal.Reason != 0 {\n			a.storeRefusal",
-		"		if refusal.Reason == 0 && adds[0] != nil { refusal.Reason, refusal.AccountID = ReasonBelowMinimum, accountIDs[0] }\n		if refusal.Reason != 0 {\n			a.storeRefusal",
+		"if refusal.Reason != 0 {",
+		"if refusal.Reason == 0 && err == nil && a.transaction.Put == nil { refusal.Reason, refusal.AccountID = ReasonBelowMinimum, rejected[0].getAccountID() }\nif refusal.Reason != 0 {",
 	},
 	{
 		"unknown_reported_as_not_attempted", "internal/kv/txn", "",
