@@ -182,6 +182,9 @@ func (r *benchResult) printText(output io.Writer) {
 	if r.Reads != nil {
 		fmt.Fprintf(output, "Reads\t%.0f/s, %s\n", r.ReadsPerSecond, formatLatency(*r.Reads))
 	}
+	for _, kind := range slices.Sorted(maps.Keys(r.Calls)) {
+		fmt.Fprintf(output, "  %s\t%s\n", kind, formatLatency(r.Calls[kind]))
+	}
 	fmt.Fprintf(output, "Sustained\t%t\nErrors\t%d\n", r.IsSustained, r.ErrorCount)
 	if r.FirstError != "" {
 		fmt.Fprintf(output, "First error\t%s\n", r.FirstError)

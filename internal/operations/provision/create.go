@@ -108,13 +108,18 @@ func planManifests(topology *Topology, splitKeys [][]byte) ([]multiraft.Manifest
 		return manifests, err
 	}
 	for index, manifest := range manifests {
-		if slices.ContainsFunc(manifest.Descriptors, func(descriptor *protocol.Descriptor) bool {
-			return keyspace.GetTable(descriptor.StartKey).IsSystem()
-		}) {
+		if HoldsSystemRange(manifest) {
 			topology.Seeds = append(topology.Seeds, nodes[index].Address)
 		}
 	}
 	return manifests, nil
+}
+
+// HoldsSystemRange reports whether the node of manifest is one of the default seeds.
+func HoldsSystemRange(manifest multiraft.Manifest) bool {
+	return slices.ContainsFunc(manifest.Descriptors, func(descriptor *protocol.Descriptor) bool {
+		return keyspace.GetTable(descriptor.StartKey).IsSystem()
+	})
 }
 
 func (d *Directory) createOperatorFiles() (err error) {

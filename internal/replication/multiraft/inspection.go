@@ -80,6 +80,8 @@ type Statistics struct {
 	DamagedReplicaCount, ScrubbedBytes, ScrubPassCount uint64
 	// RebuildingReplicaCount is the number of damaged replicas that are not yet rebuilt.
 	RebuildingReplicaCount, StoppedReplicaCount int
+	// ProposedEntryCount counts the Raft entries with writes that the store's leaders have proposed.
+	ProposedEntryCount uint64
 }
 
 // GetStatistics returns the current statistics.
@@ -88,6 +90,9 @@ func (s *Store) GetStatistics() Statistics {
 	statistics.BufferedBytes, statistics.QueuedBytes = s.flusher.bufferedBytes, int(s.requestRouter.queuedBytes.Load())
 	statistics.StoppedReplicaCount = len(s.ListStoppedRanges())
 	statistics.RebuildingReplicaCount = len(s.repairer.failed) - statistics.StoppedReplicaCount
+	for index := range s.shards {
+		statistics.ProposedEntryCount += s.shards[index].proposedEntryCount
+	}
 	return statistics
 }
 

@@ -69,6 +69,7 @@ func (p *proposer) proposeWrites() {
 		if r.raft.Propose(r.shard.entryBuffer) != nil { // The library copies the data of a proposal.
 			return
 		}
+		r.shard.proposedEntryCount++
 		r.store.requestRouter.queuedBytes.Add(-int64(len(operations)))
 		p.proposals = append(p.proposals, slices.Clone(p.queued[:count]))
 		p.queued = slices.Delete(p.queued, 0, count)

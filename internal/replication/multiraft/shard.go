@@ -34,6 +34,7 @@ type shard struct {
 	jobs shardJobs
 	// bufferedBytes and logBytes have yet to be added to the counts of the flusher.
 	bufferedBytes, logBytes int
+	proposedEntryCount      uint64
 	outboxes                outboxSet
 	loopCallbacks           []loopCallback
 	// message is reused for each replication message.

@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
+	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/server/gateway/core"
@@ -26,6 +28,8 @@ import (
 const (
 	dataDirectory = "/data"
 	rackCount     = 3
+	// Up to maxUnseededNodeCount nodes, the seeds need not host the system ranges, which tests their discovery.
+	maxUnseededNodeCount = 6
 )
 
 // ClusterOptions shapes a Cluster.
@@ -36,6 +40,12 @@ type ClusterOptions struct {
 	MemoryBytes int64
 	// ReadInitialRange, if not nil, supplies the content of a restored cluster.
 	ReadInitialRange multiraft.ReadInitialRange
+	// MachineCount, if set, is the number of hosts that the nodes' addresses share. It must be a multiple of 3.
+	MachineCount int
+	// SyncTime is how long each sync of a file delays its job.
+	SyncTime time.Duration
+	// ExcludesPowerLoss selects faster disks, which keep no copy of their synced content.
+	ExcludesPowerLoss bool
 }
 
 // Cluster is the nodes and gateways of one world.
@@ -92,15 +102,16 @@ func NewCluster(world *simworld.World, logger *slog.Logger, options ClusterOptio
 	for index := range options.NodeCount {
 		added := c.addNode()
 		added.Store = protocol.StoreID(index + 1)
-		if members = append(members, added.Node); index < rackCount {
-			c.seeds = append(c.seeds, added.Address)
-		}
+		members = append(members, added.Node)
 	}
 	manifests, err := placement.PlanBootstrap(members, options.Bootstrap, world.GetRandom())
 	if err != nil {
 		return nil, err
 	}
 	for index, added := range c.Nodes {
+		if index < rackCount || options.NodeCount > maxUnseededNodeCount && provision.HoldsSystemRange(manifests[index]) {
+			c.seeds = append(c.seeds, added.Address)
+		}
 		if err := options.writeStore(added.disk.files, manifests[index]); err != nil {
 			return nil, err
 		}
@@ -123,6 +134,12 @@ func (o *ClusterOptions) writeStore(files vfs.FS, manifest multiraft.Manifest) e
 func (c *Cluster) addNode() *Node {
 	name := fmt.Sprintf("node-%d", len(c.Nodes)+1)
 	added := &Node{Node: placement.Node{Name: name, Rack: fmt.Sprintf("rack-%d", len(c.Nodes)%rackCount+1), Address: name + ":7400"}, disk: newDisk()}
+	if c.options.ExcludesPowerLoss {
+		added.disk.files = vfs.NewMem()
+	}
+	if machineCount := c.options.MachineCount; machineCount > 0 {
+		added.Address = fmt.Sprintf("machine-%d:%d", len(c.Nodes)%machineCount+1, 7400+len(c.Nodes)/machineCount)
+	}
 	c.Nodes = append(c.Nodes, added)
 	return added
 }
@@ -137,6 +154,9 @@ func (c *Cluster) startNode(n *Node) {
 		process.ClockOffset = n.Process.ClockOffset
 	}
 	n.Process = process
+	if syncTime := c.options.SyncTime; syncTime > 0 {
+		n.disk.onSync = func() { process.AddJobTime(syncTime) }
+	}
 	process.OnFail = func(cause error) { c.OnNodeFailure(n, cause) }
 	process.Post(func() {
 		opened, err := node.Open(node.Options{
@@ -150,6 +170,14 @@ func (c *Cluster) startNode(n *Node) {
 		}
 		n.opened, n.Store, process.Handler = opened, opened.Store.GetID(), opened
 	})
+}
+
+// GetStore returns the store of the node, or nil while the node is down or starting.
+func (n *Node) GetStore() *multiraft.Store {
+	if n.opened == nil {
+		return nil
+	}
+	return n.opened.Store
 }
 
 // killProcess stops the node. Its unsynced writes stay in the page cache.
@@ -178,6 +206,11 @@ func (c *Cluster) startGateway(g *Gateway) {
 		TailCount: c.options.Bootstrap.TailCount, RecordSigner: g.RecordSigner, CheckpointSigner: c.checkpointSigner,
 	})
 	g.Process.Handler = g.Core
+}
+
+// StartCall runs an API request on the gateway's loop.
+func (g *Gateway) StartCall(caller string, request proto.Message, timeout time.Duration, done func(proto.Message, error)) {
+	g.Process.Post(func() { startCall(g, caller, request, g.Process.Now()+timeout, done) })
 }
 
 // WaitUntilReady runs the world until every gateway accepts transfers.

@@ -31,6 +31,7 @@ type disk struct {
 	// isSelected chooses the operations that count.
 	isSelected func(errorfs.Op) bool
 	isFull     bool
+	onSync     func()
 }
 
 func newDisk() *disk { return &disk{files: vfs.NewCrashableMem()} }
@@ -53,6 +54,9 @@ func (d *disk) injectFault(operation errorfs.Op) error {
 	defer d.mutex.Unlock()
 	if !d.isMounted {
 		return nil
+	}
+	if d.onSync != nil && isSync(operation) {
+		d.onSync()
 	}
 	if d.isFull && needsSpace(operation) && isRecoverable(operation) {
 		return errInjected

@@ -32,6 +32,8 @@ type Process struct {
 	posted      []func()
 	deferred    []func()
 	connected   map[string]bool
+	busyUntil   time.Duration
+	jobDuration time.Duration
 	isScheduled bool
 	isPaused    bool
 	isSilenced  bool
@@ -138,9 +140,18 @@ func (p *Process) Defer(callback func()) {
 // Go implements eventloop.Loop.
 func (p *Process) Go(work, done func()) {
 	p.After(p.DrawJobDelay(), func() {
+		p.jobDuration = 0
 		work()
-		p.After(p.DrawJobDelay(), done)
+		p.After(p.jobDuration+p.DrawJobDelay(), done)
 	})
+}
+
+// AddJobTime delays the completion of the job whose work is running.
+func (p *Process) AddJobTime(duration time.Duration) { p.jobDuration += duration }
+
+// AddLoopTime delays the loop's next batch, as computing for duration would.
+func (p *Process) AddLoopTime(duration time.Duration) {
+	p.busyUntil = max(p.busyUntil, p.world.now) + duration
 }
 
 // RunParallel implements eventloop.Loop, with the tasks in a random order.
@@ -175,7 +186,7 @@ func (p *Process) Send(peer string, frame []byte) {
 func (p *Process) scheduleBatch() {
 	if !p.isScheduled && len(p.posted)+len(p.deferred) > 0 {
 		p.isScheduled = true
-		p.world.After(p.world.DrawDuration(time.Microsecond, 50*time.Microsecond), p.runBatch)
+		p.world.After(max(p.busyUntil-p.world.now, p.world.DrawDuration(time.Microsecond, 50*time.Microsecond)), p.runBatch)
 	}
 }
 

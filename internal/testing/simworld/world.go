@@ -21,6 +21,8 @@ type World struct {
 	// PreserveOrder keeps the frames from one process to another in order, as TCP does. It is
 	// true by default.
 	PreserveOrder bool
+	// Transmit, if set, replaces Route and PreserveOrder. It calls deliver when the frame arrives.
+	Transmit func(from, to string, frame []byte, deliver func())
 
 	now           time.Duration
 	random        *rand.Rand
@@ -123,6 +125,9 @@ func (w *World) Disconnect(first, second string) {
 	w.deliverDisconnect(second, first)
 }
 
+// FindProcess returns the live process with the peer name, or nil.
+func (w *World) FindProcess(name string) *Process { return w.processes[name] }
+
 func (w *World) listProcesses() []*Process {
 	processes := make([]*Process, 0, len(w.processes))
 	for _, name := range slices.Sorted(maps.Keys(w.processes)) {
@@ -133,6 +138,10 @@ func (w *World) listProcesses() []*Process {
 
 // transmitFrame calls deliver once for each copy of frame that the network lets through.
 func (w *World) transmitFrame(from, to string, frame []byte, deliver func()) {
+	if w.Transmit != nil {
+		w.Transmit(from, to, frame, deliver)
+		return
+	}
 	for _, delay := range w.Route(from, to, frame) {
 		if w.PreserveOrder {
 			link := [2]string{from, to}

@@ -124,13 +124,15 @@ func (b *Benchmark) readBalances(ctx context.Context, start, end int, timestamp 
 	return response, err
 }
 
-func (b *Benchmark) openChunk(ctx context.Context, start, end int) error {
-	var pending []*kaldenv1.OpenAccountRequest
+func (a *accountSet) buildOpenings(start, end int) (requests []*kaldenv1.OpenAccountRequest) {
 	for index := start; index < end; index++ {
-		pending = append(pending, &kaldenv1.OpenAccountRequest{
-			Id: b.accounts.getID(index), Currency: currency, AllowNegative: index == b.accounts.getSourceIndex(),
-		})
+		requests = append(requests, &kaldenv1.OpenAccountRequest{Id: a.getID(index), Currency: currency, AllowNegative: index == a.getSourceIndex()})
 	}
+	return requests
+}
+
+func (b *Benchmark) openChunk(ctx context.Context, start, end int) error {
+	pending := b.accounts.buildOpenings(start, end)
 	return retryUntilAvailable(ctx, func(ctx context.Context) error {
 		response, err := b.client.Ledger.BatchOpenAccounts(ctx, &kaldenv1.BatchOpenAccountsRequest{Accounts: pending})
 		if err != nil {
@@ -148,21 +150,27 @@ func (b *Benchmark) openChunk(ctx context.Context, start, end int) error {
 	})
 }
 
-func (b *Benchmark) fundChunk(ctx context.Context, start, end int) error {
+// buildFundings returns the transfers that fund the accounts [start, end), and adds them to the balances.
+func (a *accountSet) buildFundings(start, end int, drawRequestKey func() string) []*kaldenv1.TransferRequest {
 	var postings []*kaldenv1.Posting
 	for index := start; index < end; index++ {
-		if b.accounts.balances[index].Load() < fundingAmount/2 {
-			b.accounts.balances[index].Add(fundingAmount)
-			b.accounts.balances[b.accounts.getSourceIndex()].Add(-fundingAmount)
+		if a.balances[index].Load() < fundingAmount/2 {
+			a.balances[index].Add(fundingAmount)
+			a.balances[a.getSourceIndex()].Add(-fundingAmount)
 			postings = append(postings, &kaldenv1.Posting{
-				DebitAccountId: b.accounts.sourceID, CreditAccountId: b.accounts.getID(index), Amount: fundingAmount, Currency: currency,
+				DebitAccountId: a.sourceID, CreditAccountId: a.getID(index), Amount: fundingAmount, Currency: currency,
 			})
 		}
 	}
 	var transfers []*kaldenv1.TransferRequest
 	for group := range slices.Chunk(postings, postingsPerFunding) {
-		transfers = append(transfers, &kaldenv1.TransferRequest{RequestKey: rand.Text(), Postings: group})
+		transfers = append(transfers, &kaldenv1.TransferRequest{RequestKey: drawRequestKey(), Postings: group})
 	}
+	return transfers
+}
+
+func (b *Benchmark) fundChunk(ctx context.Context, start, end int) error {
+	transfers := b.accounts.buildFundings(start, end, rand.Text)
 	return retryUntilAvailable(ctx, func(ctx context.Context) error {
 		for _, result := range b.client.PostTransfers(ctx, transfers) {
 			if !isFinal(result) {

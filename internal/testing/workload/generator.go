@@ -21,8 +21,8 @@ const (
 	recentTransferCount = 1024
 )
 
-// asyncClient is the part of client.Client that generates load.
-type asyncClient interface {
+// AsyncClient is the part of client.Client that generates load.
+type AsyncClient interface {
 	PostTransferAsync(*kaldenv1.TransferRequest, func(*kaldenv1.TransferResult)) error
 	ReadBalancesAsync(*kaldenv1.ReadBalancesRequest, func(*kaldenv1.ReadBalancesResponse, error)) error
 	GetRequestAsync(*kaldenv1.GetRequestRequest, func(*kaldenv1.TransferResult, error)) error
@@ -48,8 +48,7 @@ type generator struct {
 	recent [recentTransferCount]transfer
 }
 
-func newGenerator(run *run) *generator {
-	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+func newGenerator(run *run, random *rand.Rand) *generator {
 	return &generator{
 		run: run, random: random, statistics: newStatistics(),
 		zipf: rand.NewZipf(random, zipfExponent, 1, uint64(run.accounts.customerCount-1)),
@@ -123,6 +122,14 @@ func (g *generator) drawTransferCall() *transferCall {
 	return call
 }
 
+// sendCalls sends one transfer, and the reads that the workload adds to it.
+func (g *generator) sendCalls(scheduled time.Duration) {
+	g.sendTransfer(scheduled)
+	for range g.mix.readsPerTransfer {
+		g.sendRead(scheduled)
+	}
+}
+
 func (g *generator) sendTransfer(scheduled time.Duration) {
 	call := g.refusedTransfer
 	if call == nil {
@@ -182,7 +189,7 @@ func (g *generator) drawReadCall() *readCall {
 	if choice < lookupShare {
 		if committed, exists := g.drawCommitted(); exists {
 			call := &readCall{result: Result{Kind: KindLookup}, subject: committed.getRequestKey()}
-			return prepareRead(g, call, asyncClient.GetRequestAsync, &kaldenv1.GetRequestRequest{RequestKey: call.subject}, committed.matchesResult)
+			return prepareRead(g, call, AsyncClient.GetRequestAsync, &kaldenv1.GetRequestRequest{RequestKey: call.subject}, committed.matchesResult)
 		}
 	}
 	call := &readCall{result: Result{Kind: KindBalance, IsMerchant: g.random.Float64() < g.mix.merchantShare}, subject: g.accounts.merchantID}
@@ -192,12 +199,12 @@ func (g *generator) drawReadCall() *readCall {
 	if choice >= 1-statementShare {
 		call.result.Kind = KindStatement
 		request := &kaldenv1.ListEntriesRequest{Id: call.subject, PageSize: statementPageSize, Descending: true}
-		return prepareRead(g, call, asyncClient.ListEntriesAsync, request, func(response *kaldenv1.ListEntriesResponse) bool {
+		return prepareRead(g, call, AsyncClient.ListEntriesAsync, request, func(response *kaldenv1.ListEntriesResponse) bool {
 			return isStatementConsistent(response.Entries)
 		})
 	}
 	request := &kaldenv1.ReadBalancesRequest{AccountIds: []string{call.subject}}
-	return prepareRead(g, call, asyncClient.ReadBalancesAsync, request, func(response *kaldenv1.ReadBalancesResponse) bool {
+	return prepareRead(g, call, AsyncClient.ReadBalancesAsync, request, func(response *kaldenv1.ReadBalancesResponse) bool {
 		// Every account is funded far above what a run can spend.
 		return len(response.Balances) == 1 && response.Balances[0].Balance > 0
 	})
@@ -205,7 +212,7 @@ func (g *generator) drawReadCall() *readCall {
 
 // prepareRead sets call.submit to send request with method, and returns call.
 func prepareRead[Request, Response any](g *generator, call *readCall,
-	method func(asyncClient, Request, func(Response, error)) error, request Request, isCorrect func(Response) bool,
+	method func(AsyncClient, Request, func(Response, error)) error, request Request, isCorrect func(Response) bool,
 ) *readCall {
 	callback := func(response Response, err error) {
 		g.finishRead(call, response, err == nil && isCorrect(response), err)
@@ -237,7 +244,7 @@ func (g *generator) finishRead(call *readCall, response any, isCorrect bool, err
 // finishCall records a call's result. committed is set if the call committed a new transfer.
 func (g *generator) finishCall(result Result, committed *transfer) {
 	defer g.inFlight.Done()
-	result.Completed = time.Since(g.startTime)
+	result.Completed = g.getElapsedTime()
 	g.markAcknowledgement(&result)
 	g.mutex.Lock()
 	if committed != nil {

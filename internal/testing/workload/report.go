@@ -30,6 +30,8 @@ type Report struct {
 	IsSustained    bool     `json:"sustained"`
 	ReadsPerSecond float64  `json:"reads_per_second"`
 	Reads          *Latency `json:"reads,omitempty"`
+	// Calls has the latencies by Kind. The keys of calls on the merchant have the prefix "merchant_".
+	Calls map[string]Latency `json:"calls"`
 	// The longest time in which no transfer, or none of the merchant, was acknowledged.
 	LongestGapMilliseconds         int64 `json:"longest_gap_ms"`
 	LongestMerchantGapMilliseconds int64 `json:"longest_merchant_gap_ms,omitempty"`
@@ -61,6 +63,10 @@ func (r *run) buildReport(total *statistics, startCPU, endCPU map[string]time.Du
 		ErrorCount:         total.errorCount, FirstError: total.firstError,
 		IsSustained:            !r.isStopped.Load() && total.transfers.count > 0 && total.transfers.meetsTarget() && total.reads.meetsTarget(),
 		LongestGapMilliseconds: r.anyCommits.findLongestGap(),
+	}
+	report.Calls = map[string]Latency{}
+	for class, latencies := range total.classes {
+		report.Calls[class.String()] = latencies.summarizeLatencies()
 	}
 	if r.mix.merchantShare > 0 {
 		report.LongestMerchantGapMilliseconds = r.merchantCommits.findLongestGap()

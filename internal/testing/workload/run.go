@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -99,12 +100,14 @@ func (l *Load) isMeasured(offset time.Duration) bool {
 
 // run is the state that the generators of one run share.
 type run struct {
-	client    asyncClient
+	client    AsyncClient
 	mix       mix
 	accounts  *accountSet
 	history   *history
 	load      Load
 	startTime time.Time
+	// getElapsedTime returns the time since the start of the warm-up.
+	getElapsedTime func() time.Duration
 	// The measured milliseconds in which any transfer, or one of the merchant, committed.
 	anyCommits, merchantCommits activityMap
 	isStopped                   atomic.Bool
@@ -142,9 +145,9 @@ func (r *run) executeLoad(ctx context.Context, stopOnFailure bool, onProgress fu
 	callRate := r.load.Rate * float64(1+r.mix.readsPerTransfer)
 	generators := make([]*generator, min(int(callRate/callsPerScheduler)+1, runtime.GOMAXPROCS(0)))
 	for index := range generators {
-		generators[index] = newGenerator(r)
+		generators[index] = newGenerator(r, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	}
-	r.startTime = time.Now()
+	r.startTime, r.getElapsedTime = time.Now(), func() time.Duration { return time.Since(r.startTime) }
 	if r.load.OnStart != nil {
 		r.load.OnStart(r.startTime)
 	}
@@ -207,10 +210,7 @@ func (g *generator) runSchedule(first, step int) {
 				time.Sleep(min(scheduled-now, progressInterval))
 			}
 		}
-		g.sendTransfer(scheduled)
-		for range g.mix.readsPerTransfer {
-			g.sendRead(scheduled)
-		}
+		g.sendCalls(scheduled)
 	}
 }
 

@@ -86,9 +86,23 @@ func (w *window) mergeWindow(other *window) {
 	w.answeredCount += other.answeredCount
 }
 
+// callClass is a key of Report.Calls.
+type callClass struct {
+	kind       Kind
+	isMerchant bool
+}
+
+func (c callClass) String() string {
+	if c.isMerchant {
+		return "merchant_" + string(c.kind)
+	}
+	return string(c.kind)
+}
+
 // statistics summarizes the results of one generator, or of all.
 type statistics struct {
 	transfers, reads window
+	classes          map[callClass]*latencies
 	// timeline covers transfers.
 	timeline []window
 	// These include the warm-up.
@@ -97,7 +111,16 @@ type statistics struct {
 }
 
 func newStatistics() statistics {
-	return statistics{transfers: window{latencies: newLatencies()}, reads: window{latencies: newLatencies()}}
+	return statistics{transfers: window{latencies: newLatencies()}, reads: window{latencies: newLatencies()}, classes: map[callClass]*latencies{}}
+}
+
+func (s *statistics) getClass(class callClass) *latencies {
+	found := s.classes[class]
+	if found == nil {
+		found = new(newLatencies())
+		s.classes[class] = found
+	}
+	return found
 }
 
 func (s *statistics) getInterval(index int) *window {
@@ -119,6 +142,7 @@ func (s *statistics) addResult(load *Load, result *Result) {
 	}
 	if load.isMeasured(result.Scheduled) {
 		total.addResult(result)
+		s.getClass(callClass{result.Kind, result.IsMerchant}).addResult(result)
 		if hasTimeline {
 			s.getInterval(int((result.Scheduled - load.Warmup) / load.TimelineInterval)).addResult(result)
 		}
@@ -143,6 +167,9 @@ func (s *statistics) mergeStatistics(other *statistics) {
 	s.reads.mergeWindow(&other.reads)
 	for index := range other.timeline {
 		s.getInterval(index).mergeWindow(&other.timeline[index])
+	}
+	for class, latencies := range other.classes {
+		s.getClass(class).mergeLatencies(latencies)
 	}
 	s.committedCount += other.committedCount
 	s.errorCount += other.errorCount

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -57,7 +58,7 @@ func (*fakeLedger) ListEntriesAsync(_ *kaldenv1.ListEntriesRequest, callback fun
 	return nil
 }
 
-func newRun(cluster asyncClient, workload string, accountCount int, load Load) *run {
+func newRun(cluster AsyncClient, workload string, accountCount int, load Load) *run {
 	accounts := newAccountSet(Options{AccountCount: accountCount})
 	return &run{client: cluster, mix: mixes[workload], accounts: accounts, history: newHistory(accounts, 100), load: load}
 }
@@ -245,7 +246,7 @@ func TestSearchFindsTheSustainedRate(t *testing.T) {
 
 // instantLedger commits every transfer within the call.
 type instantLedger struct {
-	asyncClient
+	AsyncClient
 	result *kaldenv1.TransferResult
 }
 
@@ -259,7 +260,8 @@ func BenchmarkGenerator(b *testing.B) {
 	ledger := instantLedger{result: &kaldenv1.TransferResult{Outcome: kaldenv1.Outcome_COMMITTED, TransferId: 1, CommitTimestamp: 2}}
 	r := newRun(ledger, "peak", 1_000_000, Load{Duration: time.Hour})
 	r.anyCommits, r.merchantCommits, r.startTime = newActivityMap(time.Hour), newActivityMap(time.Hour), time.Now()
-	g := newGenerator(r)
+	r.getElapsedTime = func() time.Duration { return time.Since(r.startTime) }
+	g := newGenerator(r, rand.New(rand.NewPCG(1, 2)))
 	b.ReportAllocs()
 	for b.Loop() {
 		g.sendTransfer(0)

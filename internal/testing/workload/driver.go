@@ -1,0 +1,57 @@
+package workload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+// Driver generates the calls of a workload for a caller that owns the clock, such as a simulation.
+// It starts no goroutine, and its calls depend only on its random number generator and on the results.
+type Driver struct {
+	options   Options
+	client    AsyncClient
+	random    *rand.Rand
+	history   *history
+	generator *generator
+}
+
+// NewDriver returns a Driver for options.Workload and options.AccountCount.
+func NewDriver(client AsyncClient, options Options, random *rand.Rand) (*Driver, error) {
+	options.EvidenceSampleSize = chunkSize
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	return &Driver{options: options, client: client, random: random, history: newHistory(newAccountSet(options), options.EvidenceSampleSize)}, nil
+}
+
+// BuildPreparation returns the requests that must succeed, openings first, before the first run.
+func (d *Driver) BuildPreparation() ([]*kaldenv1.OpenAccountRequest, []*kaldenv1.TransferRequest) {
+	accounts := d.history.accounts
+	drawRequestKey := func() string { return strconv.FormatUint(d.random.Uint64(), 16) }
+	return accounts.buildOpenings(0, len(accounts.balances)), accounts.buildFundings(0, accounts.getSourceIndex(), drawRequestKey)
+}
+
+// BeginRun starts a measurement. getElapsedTime returns the time since this call.
+func (d *Driver) BeginRun(load Load, getElapsedTime func() time.Duration) {
+	d.generator = newGenerator(&run{
+		client: d.client, mix: mixes[d.options.Workload], accounts: d.history.accounts, history: d.history, load: load,
+		getElapsedTime: getElapsedTime, anyCommits: newActivityMap(load.Duration), merchantCommits: newActivityMap(load.Duration),
+	}, d.random)
+}
+
+// SendCalls sends the transfer that was due at scheduled, and its reads.
+func (d *Driver) SendCalls(scheduled time.Duration) { d.generator.sendCalls(scheduled) }
+
+// BuildReport describes the results of the run so far. It also returns an error if one was wrong.
+func (d *Driver) BuildReport() (*Report, error) {
+	report := d.generator.buildReport(&d.generator.statistics, nil, nil)
+	report.Workload, report.AccountCount = d.options.Workload, d.options.AccountCount
+	if d.history.violationCount > 0 {
+		return report, fmt.Errorf("%d results are wrong; the first: %s", d.history.violationCount, d.history.violations[0])
+	}
+	return report, nil
+}
