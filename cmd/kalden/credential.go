@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/agnivade/levenshtein"
 	"github.com/spf13/cobra"
 
 	"github.com/kalden/kalden/internal/operations/provision"
@@ -27,6 +29,7 @@ func newCredentialCreateCommand() *cobra.Command {
 	command.Flags().StringVar(&grant.Identity, "identity", "", "client identity, which owns request keys; required for a new identity with the role post (default NAME)")
 	roleNames := command.Flags().StringSlice("roles", nil, "comma-separated roles: post, read, audit, backup, monitor, admin")
 	command.Flags().BoolVar(&grant.UseCertificate, "certificate", false, "issue a client certificate instead of a token")
+	isNewIdentity := command.Flags().Bool("new-identity", false, "require that the identity is new, and accept it even if it resembles an existing one")
 	cobra.CheckErr(command.MarkFlagRequired("roles"))
 	command.RunE = func(command *cobra.Command, args []string) error {
 		grant.Name = args[0]
@@ -34,7 +37,7 @@ func newCredentialCreateCommand() *cobra.Command {
 			grant.Roles = append(grant.Roles, config.Role(strings.TrimSpace(roleName)))
 		}
 		return issueCredential(command, *layout, func(knownIdentities []string) (_ config.Grant, err error) {
-			grant.Identity, err = selectIdentity(grant, knownIdentities)
+			grant.Identity, err = selectIdentity(grant, knownIdentities, *isNewIdentity)
 			return grant, err
 		})
 	}
@@ -43,11 +46,26 @@ func newCredentialCreateCommand() *cobra.Command {
 
 var separatorRemover = strings.NewReplacer("-", "", "_", "", ".", "")
 
+// seriesSuffix ends the members of a series, such as shop1 and shop2, or shop-a and shop-b.
+var seriesSuffix = regexp.MustCompile(`([-_.][a-z]|[0-9]+)$`)
+
+// isPossibleMisspelling reports whether two different identities are at most two edits apart, ignoring
+// letter case and separators, and are not members of one series.
+func isPossibleMisspelling(identity, known string) bool {
+	if seriesSuffix.ReplaceAllString(identity, "#") == seriesSuffix.ReplaceAllString(known, "#") {
+		return strings.TrimLeft(seriesSuffix.FindString(identity), "-_.0") == strings.TrimLeft(seriesSuffix.FindString(known), "-_.0")
+	}
+	identity, known = strings.ToLower(separatorRemover.Replace(identity)), strings.ToLower(separatorRemover.Replace(known))
+	return levenshtein.ComputeDistance(identity, known) <= min(2, len(known)/2)
+}
+
 // selectIdentity returns the identity for grant, whose Identity may be empty. A client that gets a new
 // identity by accident loses its request keys, and its retries then move money again.
-func selectIdentity(grant config.Grant, knownIdentities []string) (string, error) {
+func selectIdentity(grant config.Grant, knownIdentities []string, isNewIdentity bool) (string, error) {
 	identity := cmp.Or(grant.Identity, grant.Name)
-	if slices.Contains(knownIdentities, identity) {
+	if isKnown := slices.Contains(knownIdentities, identity); isKnown && isNewIdentity {
+		return "", fmt.Errorf("--new-identity was given, but identity=%q exists", identity)
+	} else if isKnown || isNewIdentity {
 		return identity, nil
 	}
 	if grant.Identity == "" && slices.Contains(grant.Roles, config.RolePost) {
@@ -56,8 +74,9 @@ func selectIdentity(grant config.Grant, knownIdentities []string) (string, error
 			"for a new client, add --identity=%[1]s. The existing identities are %q", grant.Name, knownIdentities)
 	}
 	for _, known := range knownIdentities {
-		if strings.EqualFold(separatorRemover.Replace(known), separatorRemover.Replace(identity)) {
-			return "", fmt.Errorf("identity=%q is new, but differs from the existing identity %q only in letter case or separators", identity, known)
+		if slices.Contains(grant.Roles, config.RolePost) && isPossibleMisspelling(identity, known) {
+			return "", fmt.Errorf("identity=%q is new, but resembles the existing identity %q, whose retries would move money again under it; "+
+				"if it is another client, add --new-identity", identity, known)
 		}
 	}
 	return identity, nil

@@ -13,7 +13,14 @@ func TestNewPostingIdentityMustBeExplicit(t *testing.T) {
 	created := runKaldenJSON(t, "credential", "create", "cards-1", directory, "--identity=card-payments", "--roles=post,read", "--certificate")
 	require.Subset(t, created, map[string]any{"identity": "card-payments", "is_new_identity": true})
 	requireKaldenFailure(t, `The existing identities are ["admin" "card-payments"]`, "credential", "create", "cards-2", directory, "--roles=post")
-	requireKaldenFailure(t, `existing identity "card-payments"`, "credential", "create", "cards-2", directory, "--roles=post", "--identity=Card_Payments")
+	for _, misspelt := range []string{"Card_Payments", "card-payment", "card-paymnets", "cart-payments", "card-payments2"} {
+		requireKaldenFailure(t, `existing identity "card-payments"`, "credential", "create", "cards-2", directory, "--roles=post", "--identity", misspelt)
+	}
+	requireKaldenFailure(t, `identity="card-payments" exists`, "credential", "create", "carts", directory, "--roles=post", "--identity=card-payments", "--new-identity")
+	runKalden(t, "credential", "create", "carts", directory, "--roles=post", "--identity=cart-payments", "--new-identity")
+	for _, identity := range []string{"shop-1", "shop-2"} {
+		runKalden(t, "credential", "create", identity, directory, "--roles=post", "--identity", identity)
+	}
 	requireKaldenFailure(t, `name="cards-0" does not exist`, "credential", "rotate", "cards-0", "cards-2", directory)
 	requireKaldenFailure(t, `name="admin" exists`, "credential", "rotate", "cards-1", "admin", directory)
 
