@@ -30,6 +30,7 @@ func newRestoreCommand() *cobra.Command {
 	var progress stageProgress
 	layout, readTopology, rootKeyPath, getOptions := addDirectoryFlag(command), addTopologyFlags(command), addRootKeyFlag(command), addVerifyFlags(command, &progress)
 	allowsFork := command.Flags().Bool("allow-fork", false, "accept a backup that may be older than a released checkpoint, and do not mark it")
+	isMoved := command.Flags().Bool("moved", false, "accept a copy that has the backup's last round, and whose original will never be used again")
 	startTime := command.Flags().Time("start-time", time.Time{}, []string{time.RFC3339},
 		"RFC 3339 `TIME` after the old cluster's last timestamp, at which new timestamps start (default: computed from the clock)")
 	memoryMiB := command.Flags().Int64("restore-memory-mib", 2048, "memory of this command's caches and buffers")
@@ -42,7 +43,7 @@ func newRestoreCommand() *cobra.Command {
 		}
 		debug.SetMemoryLimit(backup.GetHeapLimit(*memoryMiB << 20))
 		options := backup.RestoreOptions{
-			AllowsFork: *allowsFork, StartTime: *startTime, MemoryBytes: *memoryMiB << 20,
+			AllowsFork: *allowsFork, IsMoved: *isMoved, StartTime: *startTime, MemoryBytes: *memoryMiB << 20,
 			Fail: exitWithError, GetWallTime: time.Now, CheckpointKey: evidence.GenerateKey(),
 		}
 		topology, err := readTopology()

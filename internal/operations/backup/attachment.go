@@ -35,7 +35,8 @@ func (m *manifest) isCopy(locationID string, epoch uint64) bool {
 }
 
 func newCopyError(store Store, current *manifest, locationID string) error {
-	return fmt.Errorf("backup %q has location_id=%q, but its manifest %q: %w; run it with --no-attach, or first detach the original, with --lost if it is gone",
+	return fmt.Errorf("backup %q has location_id=%q, but its manifest %q: %w; run it with --no-attach, or first detach the original. "+
+		"If that is gone, or a mount has changed its inode numbers, run `kalden backup detach --lost`; the files here are then kept",
 		store, locationID, current.LocationID, ErrCopied)
 }
 

@@ -56,14 +56,28 @@ func (s *source) checkFork(restoreID string) error {
 }
 
 // checkCanFence finds, before the long work, the reasons for which fenceOldCluster would fail after it.
-func (s *source) checkCanFence(restoreID string) error {
+func (s *source) checkCanFence(restoreID string, isMoved bool) error {
 	if err := s.checkFork(restoreID); err != nil {
 		return err
 	}
 	if err := s.Store.CreateFile(probePath, nil); err != nil && !errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("a restore needs write access, to mark the backup as restored: %w", err)
+		return fmt.Errorf("a restore needs write access, and in a directory hard links, to mark the backup as restored; without them, copy it and use --moved: %w", err)
 	}
-	return s.Store.RemoveAll(probePath)
+	if err := s.Store.RemoveAll(probePath); err != nil || isMoved {
+		return err
+	}
+	return s.checkLocation()
+}
+
+// checkLocation refuses a copy: it may lack later rounds, and its marker stops no writer. Format 1 names no location.
+func (s *source) checkLocation() error {
+	locationID, err := s.Store.GetLocationID()
+	if err != nil || s.manifest.LocationID == "" || s.manifest.LocationID == locationID {
+		return err
+	}
+	return fmt.Errorf("backup %q has location_id=%q, but was written at %q, so it may be an old copy that lacks released receipts; it ends at %s. "+
+		"If it has the last round of `kalden backup run`, and the original will never be used again, add --moved",
+		s.Store, locationID, s.manifest.LocationID, formatTime(convertTimestamp(s.storedStatus.Timestamp)))
 }
 
 func (s *source) checkUnchanged() error {

@@ -6,15 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kalden/kalden/evidence/tiles"
 )
 
-// lockPath exists only in an S3 store. It holds the ID of the writer and a random value that each
-// renewal changes, or nothing after a release.
+// lockPath is empty in a directory. In an S3 store it holds the ID of the writer and a random value that
+// each renewal changes, or nothing after a release.
 const lockPath = "lock"
 
 // lockProbePath exists while the holder of the lock checks the server's conditional writes.
@@ -39,6 +42,12 @@ func RunAsOnlyWriter(store Store, write func(Store) error) error {
 			return err
 		}
 		defer lock.Close()
+		// NFS shows other hosts the lock of a regular file, but not that of a directory.
+		fileLock, err := vfs.Default.Lock(filepath.Join(directory.String(), lockPath))
+		if err != nil {
+			return fmt.Errorf("lock file %s of backup %q, which another host may be writing to: %w", lockPath, store, err)
+		}
+		defer fileLock.Close()
 		return write(store)
 	}
 	locked := &lockedS3Store{s3Store: store.(*s3Store), holderID: rand.Text(), readETags: map[string]string{}}

@@ -28,6 +28,9 @@ type RestoreOptions struct {
 	// AllowsFork accepts a backup that may lack released checkpoints: one that is not attached, is
 	// still being written, or has been restored. The backup is then only read, and fences nothing.
 	AllowsFork bool
+	// IsMoved accepts a backup at another location than its writer's. The caller asserts that it has the
+	// writer's last round, and that the original will be neither continued nor restored.
+	IsMoved bool
 	// StartTime, if not zero, replaces the computed bound of the old cluster's timestamps.
 	StartTime   time.Time
 	MemoryBytes int64
@@ -70,7 +73,7 @@ func Restore(ctx context.Context, options RestoreOptions, target Target) (*Repor
 	options.RootKey = evidence.GetPublicKey(options.RootPrivateKey)
 	backup, err := openSource(options.VerifyOptions, target.WorkDirectory)
 	if err == nil && !options.AllowsFork {
-		err = backup.checkCanFence(target.RestoreID)
+		err = backup.checkCanFence(target.RestoreID, options.IsMoved)
 	}
 	if err == nil {
 		err = backup.addSealedOnlyAdvice(buildCluster(ctx, backup, options, target))
@@ -88,8 +91,8 @@ func Restore(ctx context.Context, options RestoreOptions, target Target) (*Repor
 }
 
 func buildCluster(ctx context.Context, backup *source, options RestoreOptions, target Target) (err error) {
-	// Clocks that disagree are reported before the long work.
-	if _, err := options.computeStartTimestamp(backup); err != nil {
+	// The clocks are checked before the long work, which may itself exceed maxUnconfirmedAge.
+	if options.StartTime, err = backup.manifest.checkClocks(options.StartTime, options.GetWallTime()); err != nil {
 		return err
 	}
 	if err := backup.prepareExport(ctx); err != nil {
@@ -137,9 +140,7 @@ func buildCluster(ctx context.Context, backup *source, options RestoreOptions, t
 func (o *RestoreOptions) computeStartTimestamp(backup *source) (_ uint64, err error) {
 	startTime := o.StartTime
 	if startTime.IsZero() {
-		if startTime, err = backup.manifest.Clock.computeStartTime(o.GetWallTime()); err != nil {
-			return 0, err
-		}
+		startTime = backup.manifest.Clock.computeStartTime(o.GetWallTime())
 	}
 	var released evidence.Checkpoint
 	if o.ReleasedCheckpoint != nil {

@@ -175,6 +175,23 @@ func TestBackupIsRestoredOnlyOnce(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestCopyIsRestoredOnlyAsAMovedBackup(t *testing.T) {
+	old := newMockCluster(3)
+	original := old.writeBackup(t)
+	staleCopy := copyBackup(t, original)
+	old.addTransfers(1)
+	require.NoError(t, old.runRound(t.Context(), original))
+	requireRefusal(t.Context(), t, old.newRestoreOptions(t, staleCopy), "--moved")
+
+	moved := copyBackup(t, original)
+	for _, expectedErr := range []error{nil, backup.ErrRestored} {
+		options := old.newRestoreOptions(t, moved)
+		options.IsMoved = true
+		_, err := runRestore(t.Context(), options)
+		require.ErrorIs(t, err, expectedErr)
+	}
+}
+
 func TestRoundThatOverlapsARestoreReleasesNothing(t *testing.T) {
 	old := newMockCluster(3)
 	store := old.writeBackup(t)
@@ -256,6 +273,7 @@ func TestRestoredClusterStartsAfterTheOldOnesTimestamps(t *testing.T) {
 	for name, test := range map[string]struct{ writerClock, restoreClock, expectedStart time.Duration }{
 		"correct clocks":            {0, time.Hour, time.Hour + 2*time.Second},
 		"ledger ahead":              {-24 * time.Hour, -23 * time.Hour, time.Hour + 2*time.Second},
+		"restore far ahead":         {0, 400 * 24 * time.Hour, 0},
 		"restore behind":            {0, -time.Hour, 0},
 		"writer or ledger at fault": {-24 * time.Hour, time.Hour, 0},
 	} {
@@ -268,6 +286,8 @@ func TestRestoredClusterStartsAfterTheOldOnesTimestamps(t *testing.T) {
 		expected := ledgerTime.Add(test.expectedStart)
 		if test.expectedStart == 0 {
 			requireRefusal(t.Context(), t, options, "--start-time")
+			options.StartTime = ledgerTime.Add(max(test.restoreClock-min(test.writerClock, 0), 0) + time.Hour)
+			requireRefusal(t.Context(), t, options, "is in the future")
 			expected = ledgerTime.Add(time.Minute)
 			options.StartTime = expected
 		}
@@ -275,6 +295,16 @@ func TestRestoredClusterStartsAfterTheOldOnesTimestamps(t *testing.T) {
 		require.NoError(t, err, name)
 		require.EqualValues(t, expected.UnixNano(), report.StartTimestamp, name)
 	}
+}
+
+func TestClockFarAheadDoesNotDateARestoreOfFormat1(t *testing.T) {
+	old := newMockCluster(3)
+	options := old.newRestoreOptions(t, old.writeBackup(t))
+	convertToFormat1(t, options.Store)
+	options.GetWallTime = func() time.Time { return time.Unix(0, int64(old.timestamp)).Add(400 * 24 * time.Hour) }
+	report, err := runRestore(t.Context(), options)
+	require.NoError(t, err)
+	require.Equal(t, old.timestamp, report.StartTimestamp)
 }
 
 func TestGrowingBackupCanBeVerifiedAndForkedButNotRestored(t *testing.T) {

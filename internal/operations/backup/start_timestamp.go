@@ -10,6 +10,10 @@ const (
 	startMargin = 2 * time.Second
 	// maxUnconfirmedLead is the largest lead of the ledger's time that is accepted from the writer's clock alone.
 	maxUnconfirmedLead = time.Minute
+	// maxUnconfirmedAge is the largest age of a backup that is accepted from the restoring machine's clock alone.
+	maxUnconfirmedAge = 24 * time.Hour
+	// maxStartTimeLead is how far an operator's start time may be ahead of all clocks. It is below every difference of time zones.
+	maxStartTimeLead = 10 * time.Minute
 )
 
 // clockSample relates the ledger's time to the writer's clock, which was read first.
@@ -18,21 +22,44 @@ type clockSample struct {
 	WallTime  time.Time `json:"wall_time"`
 }
 
+func convertTimestamp(timestamp uint64) time.Time { return time.Unix(0, int64(timestamp)) }
+
+func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339) }
+
+func (c clockSample) getLead() time.Duration {
+	return max(convertTimestamp(c.Timestamp).Sub(c.WallTime), 0)
+}
+
 // computeStartTime returns a time above every timestamp that the old cluster has issued until now.
 //
 // Transfers never wait for a backup, so the old cluster may have run for any time after the sample. Its time
 // keeps its lead over real time, or reduces it. A sample of format 1 is zero, and shows no lead.
-func (c clockSample) computeStartTime(now time.Time) (time.Time, error) {
+func (c clockSample) computeStartTime(now time.Time) time.Time {
 	if c.Timestamp == 0 {
-		return now.Add(startMargin), nil
+		return now.Add(startMargin)
 	}
-	ledgerTime := time.Unix(0, int64(c.Timestamp)).UTC()
-	lead := max(ledgerTime.Sub(c.WallTime), 0)
-	// A large lead that is not also one over now may be a slow clock of the writer, and would misdate the ledger.
-	if now.Add(startMargin).Before(c.WallTime) || lead > maxUnconfirmedLead && ledgerTime.Before(now.Add(startMargin)) {
-		return time.Time{}, fmt.Errorf("the clocks disagree, so the old cluster's last timestamp is unknown: in the last round the ledger's time was %s and "+
-			"the writer's clock showed %s, and this machine's shows %s; correct this clock, or give --start-time a time after that timestamp",
-			ledgerTime.Format(time.RFC3339), c.WallTime.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+	return c.WallTime.Add(max(now.Sub(c.WallTime), 0) + c.getLead() + startMargin)
+}
+
+// checkClocks refuses a start that one wrong clock or a mistyped startTime could have put into the future,
+// which nothing can undo. It returns the start time, or zero if computeStartTime applies.
+func (m *manifest) checkClocks(startTime, now time.Time) (time.Time, error) {
+	ledgerTime := convertTimestamp(max(m.Clock.Timestamp, m.Timestamp))
+	isOld := now.Sub(ledgerTime) > maxUnconfirmedAge
+	// A large lead that is not also one over now may be a slow clock of the writer.
+	isLeadUnconfirmed := m.Clock.getLead() > maxUnconfirmedLead && ledgerTime.Before(now.Add(startMargin))
+	switch {
+	case min(startTime.Sub(ledgerTime), startTime.Sub(m.Clock.computeStartTime(now))) > maxStartTimeLead:
+		return time.Time{}, fmt.Errorf("--start-time=%s is in the future, and would misdate all transfers until then: the backup ends at %s, and this machine's clock shows %s",
+			formatTime(startTime), formatTime(ledgerTime), formatTime(now))
+	case !startTime.IsZero():
+	case m.Clock.Timestamp == 0 && isOld:
+		// A restore of format 1 needs no start time. The new oracle's voters then agree on the date.
+		return ledgerTime, nil
+	case m.Clock.Timestamp != 0 && (isOld || isLeadUnconfirmed || now.Add(startMargin).Before(m.Clock.WallTime)):
+		return time.Time{}, fmt.Errorf("the clocks disagree or the backup is over a day old, so the old cluster's last timestamp is unknown: in the last round the "+
+			"ledger's time was %s and the writer's clock showed %s, and this machine's shows %s; correct this clock, or give --start-time a time after that timestamp",
+			formatTime(ledgerTime), formatTime(m.Clock.WallTime), formatTime(now))
 	}
-	return c.WallTime.Add(max(now.Sub(c.WallTime), 0) + lead + startMargin), nil
+	return startTime, nil
 }

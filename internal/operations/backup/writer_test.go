@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/evidence"
@@ -50,6 +51,8 @@ func TestBackupCoversTheReleasedCheckpointAfterAFailureOfAnyWrite(t *testing.T) 
 func TestManifestStaysSmall(t *testing.T) {
 	cluster := newMockCluster(3)
 	store := cluster.writeBackup(t)
+	initialManifest, err := store.ReadFile("manifest")
+	require.NoError(t, err)
 	for index := range 260 {
 		cluster.addCancellation(fmt.Sprint("key-", index))
 		require.NoError(t, cluster.runRound(t.Context(), store))
@@ -59,7 +62,8 @@ func TestManifestStaysSmall(t *testing.T) {
 	require.EqualValues(t, 260, report.CancellationCount)
 	manifest, err := store.ReadFile("manifest")
 	require.NoError(t, err)
-	require.Less(t, len(manifest), 2000)
+	require.Less(t, len(initialManifest), 1000)
+	require.Less(t, len(manifest)-len(initialManifest), 800)
 }
 
 func copyBackup(t *testing.T, original backup.Store) backup.Store {
@@ -100,6 +104,14 @@ func TestCopyOfTheAttachedBackupReleasesNothing(t *testing.T) {
 		require.Equal(t, backup.Status{TreeSize: cluster.tree.Size, Timestamp: cluster.timestamp, SealedTimestamp: cluster.timestamp}, status)
 		require.Equal(t, released, cluster.releasedCheckpoint)
 	}
+}
+
+func TestWriterOnAnotherHostIsRefused(t *testing.T) {
+	store := newStore(t)
+	lock, err := vfs.Default.Lock(fmt.Sprint(store, "/lock"))
+	require.NoError(t, err)
+	defer lock.Close()
+	require.ErrorContains(t, backup.RunAsOnlyWriter(store, func(backup.Store) error { return nil }), "another host")
 }
 
 // The server applies the first write and answers with an error, so that the library's retry finds the file.
