@@ -7,7 +7,11 @@ import (
 	"time"
 )
 
-const backupPollInterval = 25 * time.Millisecond
+const (
+	backupPollInterval = 25 * time.Millisecond
+	// minBackupFaultInterval lets rounds complete between two faults.
+	minBackupFaultInterval = 750 * time.Millisecond
+)
 
 // Backup is the state of the operator who keeps a backup attached.
 type Backup struct {
@@ -20,9 +24,8 @@ type Backup struct {
 	location   Location
 	copyWriter Command
 	// isLost is set from the loss of a location until lostDetach, which is `detach --lost`, has succeeded.
-	isLost          bool
-	lostDetach      Command
-	hasPendingFault bool
+	isLost     bool
+	lostDetach Command
 }
 
 // StartBackup starts a supervised writer on an empty location.
@@ -44,21 +47,21 @@ func (i *Injector) superviseBackup() {
 	}
 }
 
-// interruptBackup starts the backup, and later injects one of its faults. Their delay lets rounds complete in between.
-func (i *Injector) interruptBackup(string) bool {
-	switch b := &i.Backup; {
-	case b.location == nil:
-		i.StartBackup()
-	case b.hasPendingFault:
+// runBackup starts the backup, which from then on has faults of its own.
+func (i *Injector) runBackup(string) bool {
+	if i.Backup.location != nil {
 		return false
-	default:
-		b.hasPendingFault = true
-		i.scheduleStep(i.drawDuration(0, time.Second), func() {
-			b.hasPendingFault = false
-			DrawElement(i.options.Random, i.killWriter, i.detachBackup, i.detachBackup, i.loseLocation, i.copyLocation, i.loseBackupFile, i.loseBackupFile)()
-		})
 	}
+	i.StartBackup()
+	i.scheduleBackupFault()
 	return true
+}
+
+func (i *Injector) scheduleBackupFault() {
+	i.scheduleStep(i.drawDuration(0, 2*max(i.meanInterval, minBackupFaultInterval)), func() {
+		DrawElement(i.options.Random, i.killWriter, i.detachBackup, i.detachBackup, i.loseLocation, i.copyLocation, i.loseBackupFile, i.loseBackupFile)()
+		i.scheduleBackupFault()
+	})
 }
 
 func (i *Injector) killWriter() {

@@ -67,7 +67,7 @@ var groups = [][]fault{{
 	{"decommission", hasCapability[Administration], (*Injector).DrawNode, (*Injector).DecommissionNode},
 	{"maintenance", hasCapability[Internals], selectCluster, (*Injector).startStatusMonitor},
 }, {
-	{"backup", hasCapability[Backups], selectCluster, (*Injector).interruptBackup},
+	{"backup", hasCapability[Backups], selectCluster, (*Injector).runBackup},
 }}
 
 // ListNames returns the names of all faults.

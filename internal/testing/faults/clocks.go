@@ -5,11 +5,12 @@ import (
 	"time"
 )
 
-const maxClockError = 400 * 24 * time.Hour
+// MaxClockError bounds the error of a wrong clock.
+const MaxClockError = 400 * 24 * time.Hour
 
-// drawClockError returns between one minute and maxClockError, in either direction.
+// drawClockError returns between one minute and MaxClockError, in either direction.
 func (i *Injector) drawClockError() time.Duration {
-	magnitude := time.Minute + i.drawDuration(0, maxClockError)>>DrawElement(i.options.Random, 0, 10, 18)
+	magnitude := time.Minute + i.drawDuration(0, MaxClockError)>>DrawElement(i.options.Random, 0, 10, 18)
 	return magnitude * DrawElement[time.Duration](i.options.Random, -1, 1)
 }
 

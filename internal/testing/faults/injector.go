@@ -50,6 +50,8 @@ type Injector struct {
 
 	isInjecting bool
 	endTime     time.Duration
+	// meanInterval is that of the latest schedule.
+	meanInterval time.Duration
 	// undoActions end the faults that are still active.
 	undoActions []func()
 	// pauseIDs identifies the current pause of each process, so that no fault ends that of another.
@@ -91,6 +93,7 @@ func (i *Injector) IsInjecting() bool { return i.isInjecting }
 // once, in random order, so a short run has every kind. The names must pass CheckNames.
 func (i *Injector) StartSchedule(names []string, meanInterval time.Duration) {
 	enabled := slices.DeleteFunc(slices.Concat(groups...), func(listed fault) bool { return !slices.Contains(names, listed.name) })
+	i.meanInterval = meanInterval
 	var order []int
 	var injectNext func()
 	injectNext = func() {

@@ -15,6 +15,11 @@ import (
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
+// addCuts applies added to each direction of each link for which isCut returns true.
+func (r *run) addCuts(added cut, isCut func(from, to *simworld.Process) bool) {
+	faultTarget{r}.CutLinks(added.endTime-r.World.Now(), added.holdsFrames, func(from, to string) bool { return isCut(r.findProcess(from), r.findProcess(to)) })
+}
+
 // TestLastingFaultOfOneNodeCostsOneStall fails the leader of each role for good. All times are
 // simulated. Every call must succeed, and latency must return to normal while the fault lasts.
 func TestLastingFaultOfOneNodeCostsOneStall(t *testing.T) {
@@ -49,7 +54,7 @@ func TestLastingFaultOfOneNodeCostsOneStall(t *testing.T) {
 						target = n
 					}
 				})
-				r.network.isHealed, r.faultEndTime = false, math.MaxInt64
+				r.network.isHealed = false
 				r.traffic.RequireProgress()
 				faultTime := r.World.Now()
 				inject(r, target)

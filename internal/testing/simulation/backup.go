@@ -1,12 +1,10 @@
 package simulation
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -15,6 +13,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/testing/faults"
 )
 
 const (
@@ -22,16 +21,10 @@ const (
 	releasePollInterval = 25 * time.Millisecond
 )
 
-// backupState is the operator of a backup, and what clients have seen that a restore must respect.
+// backupState is the location of a backup, and what clients have seen that a restore must respect.
 type backupState struct {
 	// primary is the location that the operator keeps attached and would restore. It is nil until the first fault "backup".
-	primary *location
-	// owner holds the lock of primary. copyWriter extends a copy of it.
-	owner, copyWriter *command
-	// needsDetach is set from the loss of a location until `detach --lost` has succeeded.
-	needsDetach bool
-	// isSupervised restarts the writer of primary.
-	isSupervised                bool
+	primary                     *location
 	commandCount, scanPassCount int
 
 	releasedTimestamp uint64
@@ -68,34 +61,33 @@ func (r *run) newLocation(files map[string][]byte) *location {
 	return &location{name: fmt.Sprint("location-", r.World.GetEventCount()), files: files}
 }
 
-// startBackup starts a backup, which from then on has faults of its own.
-func (r *run) startBackup(*Node) bool {
-	b := &r.backup
-	if b.primary != nil {
-		return false
+func (t faultTarget) ReplaceLocation() faults.Location {
+	if t.backup.primary == nil {
+		t.World.After(0, t.checkRelease)
 	}
-	b.primary, b.isSupervised = r.newLocation(map[string][]byte{}), true
-	r.superviseBackup()
-	r.injectBackupFaults()
-	return true
+	t.backup.primary = t.newLocation(map[string][]byte{})
+	return t.backup.primary
 }
 
-func (r *run) superviseBackup() {
-	r.World.After(releasePollInterval, r.superviseBackup)
-	r.checkRelease()
-	switch b := &r.backup; {
-	case !b.isSupervised || b.owner.isRunning():
-	case b.needsDetach:
-		b.owner = r.startCommand(nil, func(c *command) {
-			b.needsDetach = backup.DetachLost(context.Background(), kaldenv1.NewBackupClient(c)) != nil
-		})
-	case !r.isInjecting || r.drawChance(0.15):
-		b.owner = r.startWriter(b.primary, false)
-	}
+func (t faultTarget) StartWriter() faults.Command { return t.startWriter(t.backup.primary, false) }
+
+func (t faultTarget) StartCopyWriter() faults.Command {
+	return t.startWriter(t.newLocation(maps.Clone(t.backup.primary.files)), t.drawChance(0.5))
+}
+
+func (t faultTarget) StartDetach(isLost bool) faults.Command {
+	return t.startCommand(t.backup.primary, func(c *command) {
+		if isLost {
+			c.hasSucceeded = backup.DetachLost(context.Background(), kaldenv1.NewBackupClient(c)) == nil
+		} else if c.hasSucceeded = backup.Detach(context.Background(), c, kaldenv1.NewBackupClient(c)) == nil; c.hasSucceeded {
+			t.counts["backup_detach"]++
+		}
+	})
 }
 
 // checkRelease requires that checkpoints never go back, and that a backup which claims to be attached covers them.
 func (r *run) checkRelease() {
+	r.World.After(releasePollInterval, r.checkRelease)
 	b := &r.backup
 	if status := b.getStatus(); status.IsAttached && status.SealedTimestamp < b.releasedTimestamp {
 		r.reportFailure(fmt.Errorf("a checkpoint with timestamp=%d was released, but the attached backup has %+v", b.releasedTimestamp, status))
@@ -130,53 +122,4 @@ func (r *run) startWriter(target *location, neverAttaches bool) *command {
 			}
 		}
 	})
-}
-
-func (r *run) injectBackupFaults() {
-	r.World.After(r.World.DrawDuration(0, 1500*time.Millisecond), func() {
-		if r.isInjecting {
-			drawElement(r.random, r.backup.owner.killProcess, r.detachBackup, r.detachBackup, r.loseLocation, r.copyLocation, r.loseFile, r.loseFile)()
-			r.injectBackupFaults()
-		}
-	})
-}
-
-func (r *run) detachBackup() {
-	r.backup.owner.killProcess()
-	r.backup.owner = r.startCommand(r.backup.primary, func(c *command) {
-		if backup.Detach(context.Background(), c, kaldenv1.NewBackupClient(c)) == nil {
-			r.counts["backup_detach"]++
-		}
-	})
-}
-
-func (r *run) loseLocation() {
-	r.backup.owner.killProcess()
-	r.backup.primary, r.backup.needsDetach = r.newLocation(map[string][]byte{}), true
-}
-
-// copyLocation starts a writer on a copy of the files, and stops that of the original.
-func (r *run) copyLocation() {
-	r.backup.owner.killProcess()
-	r.backup.copyWriter.killProcess()
-	r.backup.copyWriter = r.startWriter(r.newLocation(maps.Clone(r.backup.primary.files)), r.drawChance(0.5))
-}
-
-// loseFile removes or damages any file but the manifest, which a writer that is killed could not repair.
-func (r *run) loseFile() {
-	files := r.backup.primary.files
-	if files["manifest"] == nil {
-		return
-	}
-	path := drawElement(r.random, slices.Sorted(maps.Keys(files))...)
-	if path == "manifest" {
-		return
-	}
-	r.counts["backup_file_lost"]++
-	r.logger.Info("losing a file of the backup", "path", path)
-	damaged := bytes.Clone(files[path])
-	if delete(files, path); r.drawChance(0.5) {
-		damaged[r.random.IntN(len(damaged))] ^= 1
-		files[path] = damaged
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,7 +37,8 @@ type command struct {
 	process *simworld.Process
 	task    *eventloop.Task
 	// lastPath, if not empty, kills the command as soon as it has changed that file.
-	lastPath string
+	lastPath     string
+	hasSucceeded bool
 }
 
 // startCommand runs body in a new process, which then ends.
@@ -47,19 +49,17 @@ func (r *run) startCommand(target *location, body func(*command)) *command {
 		eventloop.Spawn(c.process, func(task *eventloop.Task) {
 			c.task = task
 			body(c)
-			r.World.After(0, c.killProcess)
+			r.World.After(0, c.Kill)
 		})
 	})
 	return c
 }
 
-func (c *command) isRunning() bool { return c != nil && c.process.IsAlive() }
+func (c *command) IsRunning() bool    { return c.process.IsAlive() }
+func (c *command) HasSucceeded() bool { return c.hasSucceeded }
+func (c *command) Kill()              { c.process.Kill(false) }
 
-func (c *command) killProcess() {
-	if c != nil {
-		c.process.Kill(false)
-	}
-}
+func (l *location) ListFiles() []string { return slices.Sorted(maps.Keys(l.files)) }
 
 func (l *location) String() string { return l.name }
 
@@ -96,15 +96,15 @@ func (c *command) ReadFile(path string) ([]byte, error) {
 
 // changeFiles can fail before and after change.
 func (c *command) changeFiles(path string, change func() error) error {
-	if c.waitForStore(); c.run.isInjecting && c.run.drawChance(0.01) {
+	if c.waitForStore(); c.run.injector.IsInjecting() && c.run.drawChance(0.01) {
 		return errInjected
 	}
 	previous := c.files[path]
 	err := change()
 	if path == c.lastPath && !bytes.Equal(previous, c.files[path]) {
-		c.run.World.After(0, c.killProcess)
+		c.run.World.After(0, c.Kill)
 	}
-	if c.waitForStore(); c.run.isInjecting && c.run.drawChance(0.01) {
+	if c.waitForStore(); c.run.injector.IsInjecting() && c.run.drawChance(0.01) {
 		return errInjected
 	}
 	return err
@@ -132,10 +132,10 @@ func (c *command) CreateFile(path string, content []byte) error {
 func (c *command) Invoke(_ context.Context, _ string, request, response any, _ ...grpc.CallOption) error {
 	r, g, message := c.run, *c.run.drawGateway(), proto.Clone(request.(proto.Message))
 	prepare, _ := request.(*kaldenv1.PrepareBackupRequest)
-	if _, isDetach := request.(*kaldenv1.DetachBackupRequest); r.isInjecting && (isDetach || prepare.GetAttach()) {
-		r.scheduleUndo(r.World.DrawDuration(0, 2*time.Second), func() { sendBackupCall(*r.drawGateway(), message, func(proto.Message, error) {}) })
+	if _, isDetach := request.(*kaldenv1.DetachBackupRequest); r.injector.IsInjecting() && (isDetach || prepare.GetAttach()) {
+		r.injector.ScheduleUndo(r.World.DrawDuration(0, 2*time.Second), func() { sendBackupCall(*r.drawGateway(), message, func(proto.Message, error) {}) })
 		if r.drawChance(0.5) {
-			r.World.After(r.World.DrawDuration(0, 6*r.scenario.Latency), func() { r.pauseProcess(g.Process, 400*time.Millisecond) })
+			r.World.After(r.World.DrawDuration(0, 6*r.scenario.Latency), func() { r.injector.PauseProcesses(400*time.Millisecond, g.name) })
 		}
 	}
 	answer, err := eventloop.Await(c.task, func(done func(proto.Message, error)) {

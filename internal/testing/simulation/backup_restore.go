@@ -19,6 +19,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/testing/faults"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -60,9 +61,9 @@ func (r *run) checkBackup() (err error) {
 	if err := r.waitForRecoveryPoint(); err != nil {
 		return err
 	}
-	b.isSupervised = false
+	r.injector.Backup.IsSupervised = false
 	r.runFinalLoad(r.World.DrawDuration(time.Second, 2*time.Second))
-	b.owner.lastPath = drawElement(r.random, tiles.CheckpointPath, tiles.CheckpointPath, "manifest")
+	r.injector.Backup.Owner.(*command).lastPath = faults.DrawElement(r.random, tiles.CheckpointPath, tiles.CheckpointPath, "manifest")
 	r.runFinalLoad(r.World.DrawDuration(0, 3*time.Second))
 	restored, err := r.runRestores()
 	for _, cluster := range restored {
@@ -106,7 +107,7 @@ func newFinalTransfer(requestKey, debitAccountID, creditAccountID string, amount
 // startFinalCall starts a transfer, one that is refused, or a cancellation.
 func (r *run) startFinalCall() {
 	requestKey, precedingCount := fmt.Sprint("final-", r.random.Uint64()), len(r.backup.outcomes)
-	request := drawElement(r.random, newFinalTransfer(requestKey, sourceAccountID, sinkAccountID, 1),
+	request := faults.DrawElement(r.random, newFinalTransfer(requestKey, sourceAccountID, sinkAccountID, 1),
 		newFinalTransfer(requestKey, sinkAccountID, sourceAccountID, 1<<40), proto.Message(&kaldenv1.CancelRequestRequest{RequestKey: requestKey}))
 	r.postCall(pendingCall{callers[0], request}, func(response proto.Message, _ error) { r.backup.addOutcome(callers[0], response, precedingCount) })
 }
@@ -188,10 +189,10 @@ func (r *run) waitForRecoveryPoint() error {
 // runRestores lets two operators restore at once, beside a writer that starts again. Either may be killed once it
 // has marked the backup, and then retries. Exactly one must publish a cluster.
 func (r *run) runRestores() (restored []restoredCluster, err error) {
-	b := &r.backup
-	b.owner.killProcess()
+	b, writer := &r.backup, r.injector.Backup.Owner
+	writer.Kill()
 	if r.drawChance(0.5) {
-		b.owner = r.startWriter(b.primary, false)
+		writer = r.startWriter(b.primary, false)
 		r.World.RunFor(r.World.DrawDuration(0, 20*time.Millisecond+10*r.scenario.Latency))
 	}
 	var restoreErr error
@@ -211,14 +212,14 @@ func (r *run) runRestores() (restored []restoredCluster, err error) {
 				}
 			}))
 		}
-		r.World.RunUntil(stageTimeout, func() bool { return !slices.ContainsFunc(commands, (*command).isRunning) })
+		r.World.RunUntil(stageTimeout, func() bool { return !slices.ContainsFunc(commands, (*command).IsRunning) })
 		r.World.RunFor(backupInterval)
-		b.owner.killProcess()
+		writer.Kill()
 	}
 	if len(restored) > 1 {
 		return restored, errors.New("two restores of one backup have each published a cluster")
 	}
-	if b.owner = r.startWriter(b.primary, false); !r.World.RunUntil(time.Second, func() bool { return !b.owner.isRunning() }) {
+	if writer = r.startWriter(b.primary, false); !r.World.RunUntil(time.Second, func() bool { return !writer.IsRunning() }) {
 		return restored, errors.New("a writer continues a backup that has been restored")
 	}
 	return restored, nil

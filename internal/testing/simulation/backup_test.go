@@ -42,7 +42,7 @@ func TestNewBackupOfStorageFormat1HasItsOlderRefusals(t *testing.T) {
 	r := newFixtureRun(t, 2)
 	loadFixtureStores(t, r, filepath.Join("testdata/format-1", fixtureStoresFile))
 	r.AddGateway()
-	r.startBackup(nil)
+	r.injector.StartBackup()
 	r.runFinalLoad(6 * time.Second)
 	r.World.RunFor(time.Second)
 	expected := listUncommitted(t, r, (*txn.Client).ScanUncommittedByDigest)
@@ -50,7 +50,7 @@ func TestNewBackupOfStorageFormat1HasItsOlderRefusals(t *testing.T) {
 	require.Positive(t, newCount)
 	require.Greater(t, len(expected), newCount)
 
-	r.backup.isSupervised = false
+	r.injector.Backup.IsSupervised = false
 	restored, err := r.runRestores()
 	require.NoError(t, err)
 	restored[0].AddGateway()
@@ -64,10 +64,10 @@ func TestNewBackupOfStorageFormat1HasItsOlderRefusals(t *testing.T) {
 func TestStoppedBackupIsNamedAsTheCauseAtAnyDeadline(t *testing.T) {
 	r := newFixtureRun(t, 1)
 	r.AddGateway()
-	r.startBackup(nil)
+	r.injector.StartBackup()
 	r.World.RunFor(5 * time.Second)
-	r.backup.isSupervised = false
-	r.backup.owner.killProcess()
+	r.injector.Backup.IsSupervised = false
+	r.injector.Backup.Owner.Kill()
 	r.World.RunFor(4 * time.Second)
 	for _, timeout := range []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, defaultCallTimeout} {
 		require.ErrorIs(t, runTask(r, timeout, func(g *Gateway, admin placement.Client) error {

@@ -43,7 +43,7 @@ func (c client) Send(callerIndex int, request proto.Message, done func(proto.Mes
 		target = c.Gateways[c.random.IntN(len(c.Gateways))]
 	}
 	timeout := defaultCallTimeout
-	if c.isInjecting && c.drawChance(c.scenario.ShortTimeoutRate) {
+	if c.injector.IsInjecting() && c.drawChance(c.scenario.ShortTimeoutRate) {
 		timeout = c.World.DrawDuration(0, time.Second) >> c.random.IntN(8)
 	}
 	core, process, startTime := target.Core, target.Process, c.World.Now()

@@ -14,6 +14,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/faults"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -146,7 +147,7 @@ func (f *clockFixture) startNodes(nodes ...*Node) {
 }
 
 func TestWrongWallClocksOnlySlewDates(t *testing.T) {
-	for _, offset := range []time.Duration{maxClockError, -maxClockError} {
+	for _, offset := range []time.Duration{faults.MaxClockError, -faults.MaxClockError} {
 		for wrongCount, expectedSlew := range map[int]time.Duration{1: 0, 2: 100 * time.Millisecond, 3: 100 * time.Millisecond} {
 			t.Run(fmt.Sprintf("offset=%s/wrong_count=%d", offset, wrongCount), func(t *testing.T) {
 				f := startClockFixture(t, 3)
@@ -177,7 +178,7 @@ func TestSlowClockBesideDeadNodeDoesNotStopDates(t *testing.T) {
 
 func TestOneRunningVoterKeepsTheLedgerClock(t *testing.T) {
 	f := startClockFixture(t, 3)
-	setClockOffsets(f.Nodes, maxClockError)
+	setClockOffsets(f.Nodes, faults.MaxClockError)
 	for index := range f.Nodes {
 		others := slices.Delete(slices.Clone(f.Nodes), index, index+1)
 		f.killNodes(others...)
@@ -189,7 +190,7 @@ func TestOneRunningVoterKeepsTheLedgerClock(t *testing.T) {
 
 func TestRestartedMajorityWaitsForAPausedVoter(t *testing.T) {
 	f := startClockFixture(t, 3)
-	setClockOffsets(f.Nodes, maxClockError)
+	setClockOffsets(f.Nodes, faults.MaxClockError)
 	f.Nodes[0].Process.SetPaused(true)
 	f.killNodes(f.Nodes[1:]...)
 	f.startNodes(f.Nodes[1:]...)
@@ -201,14 +202,14 @@ func TestRestartedMajorityWaitsForAPausedVoter(t *testing.T) {
 
 func TestReplacementsOfAllVotersKeepTheLedgerClock(t *testing.T) {
 	f := startClockFixture(t, 3)
-	setClockOffsets(f.Nodes, maxClockError)
+	setClockOffsets(f.Nodes, faults.MaxClockError)
 	for _, replaced := range f.Nodes[:3] {
 		added := f.addNode()
 		f.seeds = append(f.seeds, added.Address)
 		f.startNode(added)
-		added.Process.ClockOffset = maxClockError
+		added.Process.ClockOffset = faults.MaxClockError
 		f.World.RunFor(3 * time.Second)
-		require.True(t, f.decommissionNode(replaced))
+		require.True(t, f.injector.DecommissionNode(replaced.Name))
 		require.True(t, f.World.RunUntil(stageTimeout, func() bool { return replaced.isRemoved }))
 	}
 	f.World.RunFor(3 * time.Second)
@@ -232,8 +233,8 @@ func TestFrozenVoterRegainsTheLedgerClock(t *testing.T) {
 func TestOutageOfAllVotersNeedsAMajorityOfClocks(t *testing.T) {
 	f := startClockFixture(t, 5)
 	f.killNodes(f.Nodes...)
-	setClockOffsets(f.Nodes[:2], maxClockError)
-	setClockOffsets(f.Nodes[4:], -maxClockError)
+	setClockOffsets(f.Nodes[:2], faults.MaxClockError)
+	setClockOffsets(f.Nodes[4:], -faults.MaxClockError)
 	f.startNodes(f.Nodes...)
 	f.requireUnsetClock("no majority")
 
@@ -284,7 +285,7 @@ func TestVoterThatMissedAStepDoesNotUndoIt(t *testing.T) {
 		require.NoError(t, f.stepClock(offset))
 		f.Nodes[0].Process.SetPaused(false)
 		f.World.RunFor(time.Second)
-		setClockOffsets(f.Nodes, maxClockError)
+		setClockOffsets(f.Nodes, faults.MaxClockError)
 		f.killNodes(f.Nodes[1:]...)
 		f.startNodes(f.Nodes[1:]...)
 		require.WithinDuration(t, f.World.GetTrueTime().Add(offset), time.Unix(0, f.readClock().Time), 30*time.Millisecond)
@@ -318,7 +319,7 @@ func TestTimestampsThatAreAheadAdvanceSlowlyAndHaveTrueAges(t *testing.T) {
 
 func TestTailSplitsWhileTimestampsAreAhead(t *testing.T) {
 	f := startClockFixture(t, 3)
-	f.stepAheadAndBack(maxClockError)
+	f.stepAheadAndBack(faults.MaxClockError)
 	for range 300 {
 		require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfers(20).Outcome)
 		f.World.RunFor(200 * time.Millisecond)

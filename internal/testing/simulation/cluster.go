@@ -77,9 +77,6 @@ type Node struct {
 	inode uint64
 	// poweredOffFiles is the disk after a power loss, until the process has been killed.
 	poweredOffFiles *vfs.MemFS
-	// requestedState is the state for whose completion the operator waits, or empty.
-	requestedState                placement.NodeState
-	isDraining, isDecommissioning bool
 	// isRemoved is set once the decommissioning is complete. The node then never starts again.
 	isRemoved bool
 }

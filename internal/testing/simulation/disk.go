@@ -5,12 +5,12 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/kalden/kalden/internal/testing/faults"
 )
 
 // sectorSize is the unit in which a write is torn.
@@ -99,7 +99,7 @@ func (d *disk) cloneSynced() *vfs.MemFS { return d.files.CrashClone(vfs.CrashClo
 func (d *disk) cloneTorn(random *rand.Rand, keepRate float64) (*vfs.MemFS, error) {
 	synced := d.cloneSynced()
 	written := d.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
-	err := walkFiles(written, "/", func(path string, isDirectory bool) error {
+	err := faults.WalkFiles(written, "/", func(path string, isDirectory bool) error {
 		if _, err := synced.Stat(path); err != nil {
 			if random.Float64() >= keepRate {
 				return written.RemoveAll(path)
@@ -108,8 +108,8 @@ func (d *disk) cloneTorn(random *rand.Rand, keepRate float64) (*vfs.MemFS, error
 		} else if isDirectory {
 			return nil
 		}
-		durable, syncedErr := readFile(synced, path)
-		content, writtenErr := readFile(written, path)
+		durable, syncedErr := faults.ReadFile(synced, path)
+		content, writtenErr := faults.ReadFile(written, path)
 		if err := errors.Join(syncedErr, writtenErr); err != nil || bytes.Equal(durable, content) {
 			return err
 		}
@@ -119,81 +119,7 @@ func (d *disk) cloneTorn(random *rand.Rand, keepRate float64) (*vfs.MemFS, error
 				copy(durable[offset:], sector)
 			}
 		}
-		return writeFile(written, path, durable)
+		return faults.WriteFile(written, path, durable)
 	})
 	return written.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}), err
-}
-
-// corruptFile flips one bit in a log segment or table, truncates it, or deletes it.
-func (d *disk) corruptFile(random *rand.Rand) error {
-	var paths []string
-	err := walkFiles(d.files, dataDirectory+"/store", func(path string, _ bool) error {
-		if strings.HasSuffix(path, ".log") || strings.HasSuffix(path, ".sst") {
-			paths = append(paths, path)
-		}
-		return nil
-	})
-	if err != nil || len(paths) == 0 {
-		return err
-	}
-	path := paths[random.IntN(len(paths))]
-	content, err := readFile(d.files, path)
-	if err != nil || len(content) == 0 {
-		return err
-	}
-	switch offset := random.IntN(len(content)); random.IntN(4) {
-	case 0:
-		return d.files.Remove(path)
-	case 1:
-		content = content[:offset]
-	default:
-		content[offset] ^= 1 << random.IntN(8)
-	}
-	return writeFile(d.files, path, content)
-}
-
-// walkFiles visits everything below directory in name order. visit may remove its path.
-func walkFiles(files vfs.FS, directory string, visit func(path string, isDirectory bool) error) error {
-	names, _ := files.List(directory) // A removed directory has no entries.
-	slices.Sort(names)
-	for _, name := range names {
-		path := files.PathJoin(directory, name)
-		info, err := files.Stat(path)
-		if err == nil {
-			err = visit(path, info.IsDir())
-		}
-		if err == nil && info.IsDir() {
-			err = walkFiles(files, path, visit)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func readFile(files vfs.FS, path string) ([]byte, error) {
-	file, err := files.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	content, err := io.ReadAll(file)
-	return content, errors.Join(err, file.Close())
-}
-
-// writeFile durably replaces a file.
-func writeFile(files vfs.FS, path string, content []byte) error {
-	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	directory, err := files.OpenDir(files.PathDir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

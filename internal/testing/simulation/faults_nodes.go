@@ -3,97 +3,69 @@ package simulation
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/faults"
 )
 
-const (
-	maxNodeCount = 7
-	// nodePollInterval is the time between two attempts of an operator's command, and their timeout.
-	nodePollInterval = 300 * time.Millisecond
-)
+func (t faultTarget) AddNode() { t.startNode(t.addNode()) }
 
-func (r *run) joinNode(*Node) bool {
-	if len(r.Nodes) >= min(maxNodeCount, r.scenario.Cluster.NodeCount+2) {
-		return false
+func (t faultTarget) RemoveNode(node string) {
+	n := t.findNode(node)
+	if n.isRemoved = true; n.isRunning() {
+		t.killNode(n, true)
 	}
-	r.startNode(r.addNode())
-	return true
 }
 
-// requestState sets the state of target in placement, and calls done once isReached holds for its
-// status. It retries through every fault, and the run fails if it never ends.
-func (r *run) requestState(target *Node, state placement.NodeState, isReached func(placement.NodeStatus) bool, done func()) {
-	target.requestedState = state
-	isFinished := false
-	var attempt func()
-	attempt = func() {
-		if isFinished {
-			return
-		}
-		r.World.After(nodePollInterval, attempt)
-		r.runOperator(nodePollInterval, func(_ *Gateway, admin placement.Client) {
-			nodes, _ := admin.ListNodes()
-			switch index := slices.IndexFunc(nodes, func(status placement.NodeStatus) bool { return status.Name == target.Name }); {
-			case index < 0 || isFinished:
-			case nodes[index].State != state:
-				// A refusal is ignored, so that the change also meets the faults that could follow its check.
-				change := placement.NodeChange{Names: []string{target.Name}, State: placement.StateActive}
-				if check, err := admin.CheckNodeChange(change); err == nil {
-					change.State = state
-					_ = admin.CommitNodeChange(change, check)
-				}
-			case isReached(nodes[index]):
-				isFinished, target.requestedState = true, ""
-				r.World.After(0, done)
-			}
-		})
-	}
-	attempt()
+func (t faultTarget) IsSeed(node string) bool {
+	return slices.Contains(t.seeds, t.findNode(node).Address)
 }
 
-// drainNode is one step of a rolling restart. One node is drained at a time.
-func (r *run) drainNode(target *Node) bool {
-	if target.isDecommissioning || slices.ContainsFunc(r.Nodes, func(n *Node) bool { return n.isDraining }) {
-		return false
-	}
-	target.isDraining = true
-	r.requestState(target, placement.StateDraining, func(status placement.NodeStatus) bool { return status.LeaderCount == 0 }, func() {
-		r.counts["node_drained"]++
-		if r.isInjecting {
-			r.killNode(target)
-		}
-		r.requestState(target, placement.StateActive, func(placement.NodeStatus) bool { return true }, func() { target.isDraining = false })
-	})
-	return true
-}
-
-// decommissionNode stops target for good as soon as placement reports that it has no replicas. Like
-// the gateway, it keeps three nodes and one seed.
-func (r *run) decommissionNode(target *Node) bool {
-	remaining := slices.DeleteFunc(slices.Clone(r.Nodes), func(n *Node) bool { return n.isDecommissioning || n == target })
-	hasSeed := slices.ContainsFunc(remaining, func(n *Node) bool { return slices.Contains(r.seeds, n.Address) })
-	if target.isDecommissioning || target.isDraining || len(remaining) < minVoterCount || !hasSeed {
-		return false
-	}
-	target.isDecommissioning = true
-	r.requestState(target, placement.StateDecommissioning, func(status placement.NodeStatus) bool { return status.ReplicaCount == 0 }, func() {
-		r.logger.Info("removing decommissioned node", "process", target.Name)
-		r.counts["node_decommissioned"]++
-		target.isRemoved = true
-		if target.isRunning() {
-			r.stopNode(target, true, 0, nil)
+func (t faultTarget) ReadNodeStatus(node string, done func(placement.NodeStatus)) {
+	t.runOperator(faults.CommandTimeout, func(_ *Gateway, admin placement.Client) {
+		nodes, _ := admin.ListNodes()
+		if index := slices.IndexFunc(nodes, func(status placement.NodeStatus) bool { return status.Name == node }); index >= 0 {
+			done(nodes[index])
 		}
 	})
-	return true
 }
 
-// checkNodeStates requires that every drain and decommissioning has ended.
-func (r *run) checkNodeStates() error {
-	for _, n := range r.Nodes {
-		if n.requestedState != "" {
-			return fmt.Errorf("%s has not completed state=%s", n.Name, n.requestedState)
+// changeNode drops a command that a paused gateway reads after its timeout.
+func (t faultTarget) changeNode(change func(placement.Client)) {
+	deadline := t.World.Now() + faults.CommandTimeout
+	t.runOperator(faults.CommandTimeout, func(_ *Gateway, admin placement.Client) {
+		if t.World.Now() < deadline {
+			change(admin)
+		}
+	})
+}
+
+func (t faultTarget) SetNodeState(node string, state placement.NodeState) {
+	t.changeNode(func(admin placement.Client) {
+		change := placement.NodeChange{Names: []string{node}, State: placement.StateActive}
+		if check, err := admin.CheckNodeChange(change); err == nil {
+			change.State = state
+			_ = admin.CommitNodeChange(change, check)
+		}
+	})
+}
+
+func (t faultTarget) DrainNode(node string, onAccepted func()) {
+	t.changeNode(func(admin placement.Client) {
+		if check, err := admin.ChangeNodes(placement.NodeChange{Names: []string{node}, State: placement.StateDraining}); err == nil && check.Refusal == "" {
+			onAccepted()
+		}
+	})
+}
+
+func (t faultTarget) CheckQuorumWithout(nodes []string) error {
+	// MoveReplicas bypasses placement, which can then judge only the ranges that have not moved.
+	isMovedExternally := slices.Contains(t.scenario.Faults, "replica_move")
+	for _, descriptor := range t.listNewestDescriptors() {
+		hasQuorum := descriptor.HasQuorum(func(member protocol.Replica) bool { return !slices.Contains(nodes, t.findMemberNode(member).Name) })
+		if !hasQuorum && (!isMovedExternally || descriptor.Generation == 1) {
+			return fmt.Errorf("range %d has members=%v", descriptor.ID, descriptor.Replicas)
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/faults"
 )
 
 // runOperator runs body as an operator's command on a gateway. Such commands may fail or be
@@ -32,17 +33,17 @@ func (r *run) changeRange(target *Node, change func(g *Gateway, admin placement.
 	if len(descriptors) == 0 {
 		return false
 	}
-	descriptor := drawElement(r.random, descriptors...)
-	r.runOperator(r.drawFaultDuration(), func(g *Gateway, admin placement.Client) { change(g, admin, descriptor) })
+	descriptor := faults.DrawElement(r.random, descriptors...)
+	r.runOperator(r.injector.DrawFaultDuration(), func(g *Gateway, admin placement.Client) { change(g, admin, descriptor) })
 	return true
 }
 
-// splitRange splits at the median row, which can be inside an account's history, at the median of
+// SplitRange splits at the median row, which can be inside an account's history, at the median of
 // the load, or just ahead of the appends of a tail.
-func (r *run) splitRange(target *Node) bool {
-	action := drawElement(r.random, protocol.ActionFindSizeSplitKey, protocol.ActionFindLoadSplitKey)
-	leadTime := uint64(r.World.DrawDuration(0, 100*time.Millisecond))
-	return r.changeRange(target, func(g *Gateway, admin placement.Client, descriptor *protocol.Descriptor) {
+func (t faultTarget) SplitRange(node string) bool {
+	action := faults.DrawElement(t.random, protocol.ActionFindSizeSplitKey, protocol.ActionFindLoadSplitKey)
+	leadTime := uint64(t.World.DrawDuration(0, 100*time.Millisecond))
+	return t.changeRange(t.findNode(node), func(g *Gateway, admin placement.Client, descriptor *protocol.Descriptor) {
 		found, _ := admin.SendAdmin(protocol.AdminRequest{Action: action, Key: descriptor.StartKey})
 		key := found.SplitKey
 		if keyspace.GetTable(descriptor.StartKey) == keyspace.TableEvidence && action == protocol.ActionFindLoadSplitKey {
@@ -51,28 +52,27 @@ func (r *run) splitRange(target *Node) bool {
 		}
 		if key != nil {
 			// Writes that are proposed right after the split must be routed again when they apply.
-			r.startTransfers()
+			t.startTransfers()
 			_, _ = admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: key})
 		}
 	})
 }
 
-func (r *run) transferLeader(target *Node) bool {
-	location := target.GetLocation()
-	return r.changeRange(target, func(_ *Gateway, admin placement.Client, descriptor *protocol.Descriptor) {
+func (t faultTarget) TransferLeader(node string) bool {
+	location := t.findNode(node).GetLocation()
+	return t.changeRange(t.findNode(node), func(_ *Gateway, admin placement.Client, descriptor *protocol.Descriptor) {
 		_, _ = admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionTransferLeader, Key: descriptor.StartKey, Targets: []protocol.Location{location}})
 	})
 }
 
-// moveReplicas competes with the scheduler, and ignores racks.
-func (r *run) moveReplicas(target *Node) bool {
+func (t faultTarget) MoveReplicas(node string) bool {
 	var locations []protocol.Location
-	for _, index := range r.random.Perm(len(r.Nodes)) {
-		if n := r.Nodes[index]; n.opened != nil && !n.isDecommissioning && !slices.Contains(r.lostStores, n.Store) {
+	for _, index := range t.random.Perm(len(t.Nodes)) {
+		if n := t.Nodes[index]; n.opened != nil && !t.injector.IsDecommissioning(n.Name) && !slices.Contains(t.lostStores, n.Store) {
 			locations = append(locations, n.GetLocation())
 		}
 	}
-	return len(locations) > minVoterCount && r.changeRange(target, func(_ *Gateway, admin placement.Client, descriptor *protocol.Descriptor) {
+	return len(locations) > minVoterCount && t.changeRange(t.findNode(node), func(_ *Gateway, admin placement.Client, descriptor *protocol.Descriptor) {
 		_ = moveRange(admin, descriptor.StartKey, locations[:minVoterCount])
 	})
 }

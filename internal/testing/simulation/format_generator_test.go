@@ -21,6 +21,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/faults"
 )
 
 var fixtureOutputDirectory = flag.String("fixture-output", "", "new directory for the output of TestCurrentStorageFormat; default: a temporary one")
@@ -110,13 +111,13 @@ func (g *fixtureGenerator) archiveStores() []byte {
 	archive := zip.NewWriter(&content)
 	for _, n := range g.Nodes {
 		files := n.disk.cloneSynced()
-		require.NoError(g.t, walkFiles(files, dataDirectory, func(path string, isDirectory bool) error {
+		require.NoError(g.t, faults.WalkFiles(files, dataDirectory, func(path string, isDirectory bool) error {
 			name := n.Name + strings.TrimPrefix(path, dataDirectory)
 			if isDirectory {
 				_, err := archive.Create(name + "/")
 				return err
 			}
-			data, err := readFile(files, path)
+			data, err := faults.ReadFile(files, path)
 			require.NoError(g.t, err)
 			writer, err := archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store})
 			require.NoError(g.t, err)

@@ -24,6 +24,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/faults"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -141,7 +142,7 @@ func loadFixtureStores(t *testing.T, r *run, archivePath string) {
 			}
 			content, err := fs.ReadFile(files, name)
 			require.NoError(t, err)
-			return writeFile(n.disk.files, path.Join(dataDirectory, name), content)
+			return faults.WriteFile(n.disk.files, path.Join(dataDirectory, name), content)
 		}))
 	}
 }

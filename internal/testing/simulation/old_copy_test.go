@@ -14,6 +14,7 @@ import (
 	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/admin"
+	"github.com/kalden/kalden/internal/testing/faults"
 )
 
 const copyTestTransferCount = 3
@@ -26,7 +27,7 @@ type oldCopyTest struct {
 }
 
 // newOldCopyTest returns after all nodes have stopped, and restored has got a copy from before the transfers.
-func newOldCopyTest(t *testing.T, kind copyKind) *oldCopyTest {
+func newOldCopyTest(t *testing.T, kind faults.CopyKind) *oldCopyTest {
 	r := newFixtureRun(t, 1)
 	c := &oldCopyTest{run: r, t: t, absent: r.Nodes[0], restored: r.Nodes[1], lagging: r.Nodes[2]}
 	r.AddGateway()
@@ -36,13 +37,12 @@ func newOldCopyTest(t *testing.T, kind copyKind) *oldCopyTest {
 	}
 	require.NoError(t, r.waitForRepair())
 	c.stopNodes(c.lagging, c.restored)
-	oldFiles := c.restored.disk.cloneSynced()
+	old := r.injector.CopyDisk(c.restored.Name)
 	r.startNode(c.restored)
 	c.postTransfers(false)
 	r.World.RunFor(2 * time.Second)
 	c.stopNodes(c.absent, c.restored)
-	r.lostStores = append(r.lostStores, c.restored.Store)
-	require.NoError(t, c.restored.restoreCopy(oldFiles, kind))
+	r.injector.RestoreDisk(c.restored.Name, old, kind)
 	return c
 }
 
@@ -57,6 +57,16 @@ func (c *oldCopyTest) startNodes(nodes ...*Node) {
 		c.startNode(n)
 	}
 	c.World.RunFor(10 * time.Second)
+}
+
+// restartGateways makes the gateways forget the sync counters that they have witnessed.
+func (r *run) restartGateways() {
+	for _, g := range r.Gateways {
+		if g.Process.IsAlive() {
+			g.Process.Kill(true)
+			r.startGateway(g)
+		}
+	}
 }
 
 func (c *oldCopyTest) postTransfers(isReplayExpected bool) {
@@ -111,14 +121,14 @@ func (c *oldCopyTest) requireRepair() {
 }
 
 func TestOldCopyWaitsForAbsentVoter(t *testing.T) {
-	for kind, expectedWait := range map[copyKind]string{
-		copyOfDataFiles: "node-3 no_majority node-1", copyOfDataDevice: "node-3 no_majority node-1", copyOfMachine: "node-3 no_majority node-1",
-		copyOnNewMachine: "node-2 absent_voter node-1", copyOfNodeFiles: "node-2 absent_voter node-1",
+	for kind, expectedWait := range map[faults.CopyKind]string{
+		faults.CopyOfDataFiles: "node-3 no_majority node-1", faults.CopyOfDataDevice: "node-3 no_majority node-1", faults.CopyOfMachine: "node-3 no_majority node-1",
+		faults.CopyOnNewMachine: "node-2 absent_voter node-1", faults.CopyOfNodeFiles: "node-2 absent_voter node-1",
 	} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
 			c := newOldCopyTest(t, kind)
-			if kind != copyOfMachine { // For that kind, the gateway is the only witness.
+			if kind != faults.CopyOfMachine { // For that kind, the gateway is the only witness.
 				c.restartGateways()
 			}
 			c.startNodes(c.restored, c.lagging)
@@ -136,7 +146,7 @@ func TestOldCopyWaitsForAbsentVoter(t *testing.T) {
 }
 
 func TestAcceptedLossEndsWaitAndExcludesAbsentStore(t *testing.T) {
-	c := newOldCopyTest(t, copyOfNodeFiles)
+	c := newOldCopyTest(t, faults.CopyOfNodeFiles)
 	c.restartGateways()
 	c.startNodes(c.restored, c.lagging)
 	require.ErrorContains(t, c.acceptDataLoss(c.lagging.Name), `no range waits for name="node-3"`)
@@ -155,7 +165,7 @@ func TestAcceptedLossEndsWaitAndExcludesAbsentStore(t *testing.T) {
 }
 
 func TestLossIsNotAcceptedWithoutMajority(t *testing.T) {
-	c := newOldCopyTest(t, copyOfDataFiles)
+	c := newOldCopyTest(t, faults.CopyOfDataFiles)
 	c.startNodes(c.restored, c.lagging)
 	require.ErrorContains(t, c.acceptDataLoss(c.absent.Name), `have no majority without name="node-1"`)
 	c.startNodes(c.absent)
@@ -164,7 +174,7 @@ func TestLossIsNotAcceptedWithoutMajority(t *testing.T) {
 
 // Nothing tells this copy from a power loss, so the transfers are lost until the absent voter returns.
 func TestReturningVoterKeepsLostEntriesAndStopsRange(t *testing.T) {
-	c := newOldCopyTest(t, copyOfMachine)
+	c := newOldCopyTest(t, faults.CopyOfMachine)
 	c.restartGateways()
 	c.startNodes(c.restored, c.lagging)
 	c.postTransfers(false)
@@ -195,7 +205,7 @@ func TestReturningVoterKeepsLostEntriesAndStopsRange(t *testing.T) {
 }
 
 func TestConflictIsFoundAfterReturningVoterHasRetiredTheCopy(t *testing.T) {
-	c := newOldCopyTest(t, copyOfMachine)
+	c := newOldCopyTest(t, faults.CopyOfMachine)
 	c.restartGateways()
 	c.startNode(c.restored)
 	c.startNode(c.lagging)

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -23,7 +22,7 @@ func startSparseCluster(t *testing.T) *run {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, r.Close()) })
 	require.NoError(t, r.prepareTraffic())
-	r.network.isHealed, r.faultEndTime = false, math.MaxInt64
+	r.network.isHealed = false
 	return r
 }
 

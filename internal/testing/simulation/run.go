@@ -11,18 +11,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/checker"
+	"github.com/kalden/kalden/internal/testing/faults"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
 const (
-	// warmUpDuration lets every peer witness, and persist, that the images of whole machines are old.
-	// Nothing else can reveal those. The fault old_copy restores all other kinds without a witness.
-	warmUpDuration = 700 * time.Millisecond
 	// recoveryDuration is the time from the end of all faults until every call must succeed.
 	recoveryDuration   = 5 * time.Second
 	progressDuration   = 300 * time.Millisecond
@@ -51,20 +47,15 @@ type run struct {
 	scenario Scenario
 	random   *rand.Rand
 	network  *network
+	injector *faults.Injector
 	traffic  *checker.Traffic
 	backup   backupState
 	counts   map[string]int
 	failure  error
 	monitor  statusMonitor
 
-	isInjecting  bool
-	isReadingOut bool
-	faultEndTime time.Duration
-	// undoActions end the faults that are still active.
-	undoActions   []func()
+	isReadingOut  bool
 	pauseEndTimes map[*simworld.Process]time.Duration
-	// oldDisks holds an image of each initial node's disk from before the warm-up.
-	oldDisks []oldDisk
 	// lostStores holds the stores whose disks were erased, restored or corrupted.
 	lostStores []protocol.StoreID
 	// damagedLogNode is the latest node whose log was damaged.
@@ -72,11 +63,6 @@ type run struct {
 	rowDamage      rowDamage
 	// expectedStores holds, for each node whose disk is intact, the store that it must recover.
 	expectedStores map[*Node]protocol.StoreID
-}
-
-type oldDisk struct {
-	files *vfs.MemFS
-	store protocol.StoreID
 }
 
 // Options configures a Run. The zero value runs the seed's own scenario silently.
@@ -100,7 +86,7 @@ func newRun(world *simworld.World, scenario Scenario, logOutput io.Writer) (r *r
 	if r.Cluster, err = NewCluster(world, newLogger(world, logOutput), scenario.Cluster); err != nil {
 		return nil, err
 	}
-	r.OnNodeFailure = r.handleNodeFailure
+	r.OnNodeFailure, r.injector = r.handleNodeFailure, r.newInjector()
 	return r, nil
 }
 
@@ -108,15 +94,15 @@ func newRun(world *simworld.World, scenario Scenario, logOutput io.Writer) (r *r
 func Run(seed uint64, options Options) (result Result, err error) {
 	world := simworld.New(seed)
 	result.Scenario = drawScenario(world.GetRandom())
-	for _, name := range options.Faults {
-		if !slices.ContainsFunc(faultTypes, func(fault faultType) bool { return fault.name == name }) {
-			return result, fmt.Errorf("fault=%q does not exist", name)
-		}
+	if len(options.Faults) > 0 {
 		result.Scenario.Faults = options.Faults
 	}
 	r, err := newRun(world, result.Scenario, options.LogOutput)
 	if err != nil {
 		return result, err
+	}
+	if err := faults.CheckNames(faultTarget{r}, r.scenario.Faults); err != nil {
+		return result, errors.Join(err, r.Close())
 	}
 	result.Counts = r.counts
 	r.logger.Info("starting", "seed", seed, "scenario", fmt.Sprintf("%+v", r.scenario))
@@ -158,19 +144,15 @@ func (r *run) runStages() (*checker.History, error) {
 	if err := r.prepareTraffic(); err != nil {
 		return nil, err
 	}
-	for _, n := range r.Nodes {
-		r.oldDisks = append(r.oldDisks, oldDisk{n.disk.cloneSynced(), n.Store})
-	}
-	r.runLoad(warmUpDuration, 2*callInterval)
-	r.startFaults()
-	r.runLoad(r.scenario.FaultDuration, callInterval)
-	r.endFaults()
+	r.injector.SaveDisks()
+	r.runLoad(faults.WitnessDelay, 2*callInterval)
+	r.runFaults()
 	r.runLoad(recoveryDuration, 20*callInterval)
 	r.traffic.RequireProgress()
 	if slices.Contains(r.scenario.Faults, "split") {
 		// A split is normal operation, so it must fail no call.
 		for range progressSplitCount {
-			r.World.After(r.World.DrawDuration(0, progressDuration), func() { r.splitRange(r.drawNode()) })
+			r.World.After(r.World.DrawDuration(0, progressDuration), func() { faultTarget{r}.SplitRange(r.injector.DrawNode()) })
 		}
 	}
 	r.runLoad(progressDuration, callInterval)

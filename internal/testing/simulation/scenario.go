@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/testing/faults"
 )
 
 // Scenario is the sizes and faults of one run. Each seed enables a different subset of the faults:
@@ -24,45 +25,41 @@ type Scenario struct {
 	LossRate, DuplicationRate, DelayRate float64
 	PreserveOrder                        bool
 
-	// Faults names the enabled elements of faultTypes. One starts about every FaultInterval.
+	// Faults names the enabled faults. One starts about every FaultInterval.
 	Faults                       []string
 	FaultInterval, FaultDuration time.Duration
-}
-
-func drawElement[T any](random *rand.Rand, elements ...T) T {
-	return elements[random.IntN(len(elements))]
 }
 
 func drawScenario(random *rand.Rand) Scenario {
 	scenario := Scenario{
 		Cluster: ClusterOptions{
-			NodeCount:   drawElement(random, 3, 3, 3, 4, 5, 6),
-			MemoryBytes: drawElement[int64](random, 128<<10, 512<<10, 512<<10, 1<<20, 4<<20),
-			Bootstrap:   placement.BootstrapOptions{TailCount: drawElement(random, 1, 1, 1, 2, 3), RangesPerTable: drawElement(random, 1, 1, 2, 3)},
+			NodeCount:   faults.DrawElement(random, 3, 3, 3, 4, 5, 6),
+			MemoryBytes: faults.DrawElement[int64](random, 128<<10, 512<<10, 512<<10, 1<<20, 4<<20),
+			Bootstrap:   placement.BootstrapOptions{TailCount: faults.DrawElement(random, 1, 1, 1, 2, 3), RangesPerTable: faults.DrawElement(random, 1, 1, 2, 3)},
 			Placement: placement.Settings{
-				ReplaceAfter:       drawElement(random, time.Second, 2*time.Second, time.Minute),
+				ReplaceAfter:       faults.DrawElement(random, time.Second, 2*time.Second, time.Minute),
 				ReplaceRackAfter:   2 * time.Second,
-				MaxRangeBytes:      drawElement[uint64](random, 0, 0, 48<<10, 128<<10),
-				SplitOperationRate: drawElement(random, 0, 0, 200.0),
+				MaxRangeBytes:      faults.DrawElement[uint64](random, 0, 0, 48<<10, 128<<10),
+				SplitOperationRate: faults.DrawElement(random, 0, 0, 200.0),
 			},
 		},
-		GatewayCount:     drawElement(random, 1, 2, 2, 3),
-		AccountCount:     drawElement(random, 6, 12, 60),
-		ContentionRate:   drawElement(random, 0.1, 0.3, 0.7),
-		BurstSize:        drawElement(random, 2, 8, 8, 24),
-		ShortTimeoutRate: drawElement(random, 0, 0.05, 0.4),
-		Latency:          drawElement(random, 300*time.Microsecond, time.Millisecond, 4*time.Millisecond),
-		LossRate:         drawElement(random, 0, 0, 0.002, 0.02),
-		DuplicationRate:  drawElement(random, 0, 0.01, 0.1),
-		DelayRate:        drawElement(random, 0, 0.003, 0.03),
+		GatewayCount:     faults.DrawElement(random, 1, 2, 2, 3),
+		AccountCount:     faults.DrawElement(random, 6, 12, 60),
+		ContentionRate:   faults.DrawElement(random, 0.1, 0.3, 0.7),
+		BurstSize:        faults.DrawElement(random, 2, 8, 8, 24),
+		ShortTimeoutRate: faults.DrawElement(random, 0, 0.05, 0.4),
+		Latency:          faults.DrawElement(random, 300*time.Microsecond, time.Millisecond, 4*time.Millisecond),
+		LossRate:         faults.DrawElement(random, 0, 0, 0.002, 0.02),
+		DuplicationRate:  faults.DrawElement(random, 0, 0.01, 0.1),
+		DelayRate:        faults.DrawElement(random, 0, 0.003, 0.03),
 		PreserveOrder:    random.IntN(2) == 0,
-		FaultInterval:    drawElement(random, 60*time.Millisecond, 200*time.Millisecond, 500*time.Millisecond),
-		FaultDuration:    drawElement(random, 2*time.Second, 4*time.Second, 6*time.Second),
+		FaultInterval:    faults.DrawElement(random, 60*time.Millisecond, 200*time.Millisecond, 500*time.Millisecond),
+		FaultDuration:    faults.DrawElement(random, 2*time.Second, 4*time.Second, 6*time.Second),
 	}
-	enabledRate := drawElement(random, 0.15, 0.4, 0.8)
-	for _, fault := range faultTypes {
+	enabledRate := faults.DrawElement(random, 0.15, 0.4, 0.8)
+	for _, name := range faults.ListNames() {
 		if random.Float64() < enabledRate {
-			scenario.Faults = append(scenario.Faults, fault.name)
+			scenario.Faults = append(scenario.Faults, name)
 		}
 	}
 	return scenario

@@ -17,7 +17,7 @@ func TestLastSeedRejoinsWithEmptyDisk(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, r.prepareTraffic())
 	for _, n := range r.Nodes[1:len(r.seeds)] {
-		require.True(t, r.decommissionNode(n))
+		require.True(t, r.injector.DecommissionNode(n.Name))
 		require.True(t, r.World.RunUntil(stageTimeout, func() bool { return n.isRemoved }))
 	}
 	lastSeed := r.Nodes[0]

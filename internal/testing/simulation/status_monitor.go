@@ -12,6 +12,7 @@ import (
 
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/faults"
 )
 
 const (
@@ -93,13 +94,13 @@ func (r *run) updateExposures() {
 	}
 }
 
-// startMonitor polls the summary until the run ends, and enables runMaintenance.
-func (r *run) startMonitor(*Node) bool {
-	if r.monitor.isRunning {
+// StartStatusMonitor also enables runMaintenance.
+func (t faultTarget) StartStatusMonitor() bool {
+	if t.monitor.isRunning {
 		return false
 	}
-	r.monitor.isRunning = true
-	r.pollSummary()
+	t.monitor.isRunning = true
+	t.pollSummary()
 	return true
 }
 
@@ -107,7 +108,7 @@ func (r *run) pollSummary() {
 	r.World.After(statusPollInterval, r.pollSummary)
 	r.updateExposures()
 	startTime := r.World.Now()
-	r.runOperator(nodePollInterval, func(_ *Gateway, admin placement.Client) {
+	r.runOperator(faults.CommandTimeout, func(_ *Gateway, admin placement.Client) {
 		summary, err := admin.GetSummary()
 		if err != nil || summary.UnderReplicatedRangeCount > summary.RackDependentRangeCount {
 			return
@@ -136,59 +137,20 @@ func (r *run) runMaintenance() error {
 		if !r.World.RunUntil(stageTimeout, func() bool { return r.monitor.lastSafeTime > startTime || r.failure != nil }) {
 			return errors.Join(fmt.Errorf("maintenance: no node may stop after timeout=%s", stageTimeout), r.checkConvergence())
 		}
-		target := drawElement(r.random, nodes...)
+		target := faults.DrawElement(r.random, nodes...)
 		r.logger.Info("stopping node for maintenance", "process", target.Name)
-		r.checkStoreIdentity(target)
-		r.reportFailure(target.killProcess(true))
+		r.killNode(target, true)
 		switch r.random.IntN(4) {
 		case 0:
 		case 1:
-			target.Rack = drawElement(r.random, nodes...).Rack
+			target.Rack = faults.DrawElement(r.random, nodes...).Rack
 		default:
 			r.lostStores, target.disk.files = append(r.lostStores, target.Store), vfs.NewCrashableMem()
 		}
-		r.World.RunFor(r.drawFaultDuration())
+		r.World.RunFor(r.injector.DrawFaultDuration())
 		r.startNode(target)
 	}
 	return r.waitForRepair()
-}
-
-// drainConcurrently starts the drains of several nodes at one instant, as separate commands. Every range
-// must keep a quorum without the nodes whose drains are accepted.
-func (r *run) drainConcurrently(*Node) bool {
-	if slices.ContainsFunc(r.Nodes, func(n *Node) bool { return n.isDraining }) {
-		return false
-	}
-	var acceptedNames []string
-	endTime := r.World.Now() + nodePollInterval
-	// moveReplicas bypasses placement, which can then judge only the ranges that have not moved.
-	isMovedExternally := slices.Contains(r.scenario.Faults, "replica_move")
-	for _, target := range r.Nodes {
-		if target.isDecommissioning || r.drawChance(0.3) {
-			continue
-		}
-		target.isDraining = true
-		r.runOperator(nodePollInterval, func(_ *Gateway, admin placement.Client) {
-			check, err := admin.ChangeNodes(placement.NodeChange{Names: []string{target.Name}, State: placement.StateDraining})
-			if err != nil || check.Refusal != "" || r.World.Now() >= endTime {
-				return
-			}
-			r.counts["concurrent_drain_accepted"]++
-			acceptedNames = append(acceptedNames, target.Name)
-			for _, descriptor := range r.listNewestDescriptors() {
-				hasQuorum := descriptor.HasQuorum(func(member protocol.Replica) bool {
-					return !slices.Contains(acceptedNames, r.findMemberNode(member).Name)
-				})
-				if !hasQuorum && (!isMovedExternally || descriptor.Generation == 1) {
-					r.reportFailure(fmt.Errorf("the drains of %v were all accepted, but range %d has members=%v", acceptedNames, descriptor.ID, descriptor.Replicas))
-				}
-			}
-		})
-		r.World.After(nodePollInterval, func() {
-			r.requestState(target, placement.StateActive, func(placement.NodeStatus) bool { return true }, func() { target.isDraining = false })
-		})
-	}
-	return true
 }
 
 // countRacks returns the number of racks that have a node.
