@@ -129,6 +129,7 @@ func (r *run) loseRequestRange() error {
 		r.startNode(victim)
 	}
 	r.World.RunFor(time.Second)
+	resumeScheduler := r.suspendScheduler()
 	err := r.waitForCallback("move a request range", func(done func(error)) {
 		r.runOperator(stageTimeout, func(_ *Gateway, admin placement.Client) {
 			_, err := admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: key})
@@ -140,12 +141,28 @@ func (r *run) loseRequestRange() error {
 			done(err)
 		})
 	})
+	resumeScheduler()
 	for range 30 {
 		r.startFinalCall()
 		r.World.RunFor(r.scenario.Latency / 2)
 	}
 	r.counts["backup_range_lost"]++
 	return errors.Join(err, victims[0].killProcess(false), victims[1].killProcess(false))
+}
+
+// suspendScheduler keeps transferring the leadership of placement. A new scheduler first collects reports,
+// so none gets to end a move that it has not started.
+func (r *run) suspendScheduler() (resume func()) {
+	isSuspended := true
+	r.runOperator(stageTimeout, func(_ *Gateway, admin placement.Client) {
+		for key := keyspace.TablePlacement.GetStartKey(); isSuspended; admin.Task.Sleep(50 * time.Millisecond) {
+			if described, err := admin.DescribeRange(key); err == nil {
+				target := faults.DrawElement(r.random, described.Descriptor.Replicas...).Location
+				_, _ = admin.SendAdmin(protocol.AdminRequest{Action: protocol.ActionTransferLeader, Key: key, Targets: []protocol.Location{target}})
+			}
+		}
+	})
+	return func() { isSuspended = false }
 }
 
 func moveRange(admin placement.Client, key []byte, targets []protocol.Location) error {
