@@ -33,6 +33,13 @@ An explicit-state model of one range (three voters, 86 million states, 27 remova
 
 - Comparing committed positions cannot detect every fork: the copy forgets a term, the next election repeats it, and both histories
   have equal positions. A replica that gives up on a voter now skips a random number of terms.
+- The ends of terms were kept only in memory, and only the peers compared them. So a snapshot overwrote the returning voter if it had
+  been paused, or if the peers had restarted. In a cluster with a spare node it was simply deleted, having been replaced. The gaps are
+  now replicated state, and travel with each snapshot and each notice of removal. Placement's descriptor has none, so a replica that it
+  shows to be removed asks the members first. Putting the gaps into descriptors would have changed the directory's format.
+- A range that the copy had forgotten skipped no terms, and a skip from the copy's own term could end below the lagging voter's.
+- The commit index of a quiet range was durable only after 30 s. Writing it at once would add a sync to each commit, so it is
+  written twice a second, and only while a peer is down.
 - A restarted replica dropped its leader's heartbeats while passive, and then campaigned: 125 of 400 ranges did. Answers now name the leader.
 - A voter that a snapshot recreated waited another second for the same dead node.
 - The only voter of a one-node cluster waited for a peer to come up.

@@ -120,6 +120,7 @@ func (a *applier) applyControlEntry(entry *raftpb.Entry) {
 	r := a.replica
 	previous := r.applied
 	r.applied = previous.advanceTo(entry)
+	r.log.termGaps = r.log.termGaps.recordEntry(previous, entry.GetTerm())
 	data, isOwn := entry.GetData(), a.isOwnEntry(entry)
 	switch {
 	case entry.GetType() == raftpb.EntryConfChangeV2:

@@ -60,10 +60,10 @@ type testNode struct {
 	failureCause error
 }
 
-// clusterOptions.logBytes defaults to twice bufferBytes.
+// clusterOptions.logBytes defaults to twice bufferBytes, and voterCount to three.
 type clusterOptions struct {
-	nodeCount, rangeCount, bufferBytes, logBytes int
-	hasWaitingReads                              bool
+	nodeCount, voterCount, rangeCount, bufferBytes, logBytes int
+	hasWaitingReads                                          bool
 }
 
 type testCluster struct {
@@ -88,13 +88,13 @@ func newDescriptors(rangeCount int, nodes []*testNode) (descriptors []*protocol.
 	for index := range rangeCount {
 		descriptor := &protocol.Descriptor{
 			ID: protocol.RangeID(index + 1), StartKey: startKey, EndKey: keyspace.TableRequest.GetEndKey(),
-			Epoch: 1, Generation: 1, NextReplicaID: 4,
+			Epoch: 1, Generation: 1, NextReplicaID: protocol.ReplicaID(len(nodes) + 1),
 		}
 		if index+1 < rangeCount {
 			descriptor.EndKey = fmt.Appendf(keyspace.TableRequest.GetStartKey(), "%04x", (index+1)<<16/rangeCount)
 		}
-		for offset := range 3 {
-			nodeIndex := (index + offset) % 3
+		for offset := range nodes {
+			nodeIndex := (index + offset) % len(nodes)
 			location := protocol.Location{Store: protocol.StoreID(nodeIndex + 1), Address: nodes[nodeIndex].address}
 			descriptor.Replicas = append(descriptor.Replicas, protocol.Replica{Location: location, ID: protocol.ReplicaID(offset + 1)})
 		}
@@ -110,9 +110,10 @@ func startClusterWithOptions(t testing.TB, seed uint64, options clusterOptions) 
 		node := &testNode{address: fmt.Sprintf("node-%d", index), fs: vfs.NewCrashableMem()}
 		c.nodes, seeds = append(c.nodes, node), append(seeds, node.address)
 	}
-	descriptors := newDescriptors(options.rangeCount, c.nodes)
+	voterCount := cmp.Or(options.voterCount, 3)
+	descriptors := newDescriptors(options.rangeCount, c.nodes[:voterCount])
 	for index, node := range c.nodes {
-		if index < 3 {
+		if index < voterCount {
 			manifest := multiraft.Manifest{Store: protocol.StoreID(index + 1), Descriptors: descriptors}
 			require.NoError(t, multiraft.WriteManifest(node.fs, "/data", manifest))
 		}

@@ -1,9 +1,11 @@
 package multiraft
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/liveness"
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // An old copy that nothing distinguishes from the current store can form a majority with a lagging
@@ -11,31 +13,19 @@ import (
 // raft library would not notice, and a snapshot would overwrite one of them. Instead both sides become
 // passive and keep their data, until an operator abandons one. After a restart they find the conflict again.
 
-// maxTermEndCount bounds rangeLog.termEnds.
-const maxTermEndCount = 16
-
-// recordTermEnds keeps the last position of each term that ends before index, up to which the log is compacted.
-func (l *rangeLog) recordTermEnds(index uint64) {
-	for end, lastTerm := l.base, l.getTerm(index); end.term != lastTerm; {
-		next := position{end.index + 1, l.getTerm(end.index + 1)}
-		if next.term != end.term {
-			l.termEnds = append(l.termEnds[max(len(l.termEnds)+1-maxTermEndCount, 0):], position{end.index, next.term - 1})
-		}
-		end = next
-	}
-}
-
 // contradictsCommitted reports whether a log that contains p cannot contain all committed entries of l.
 func (l *rangeLog) contradictsCommitted(p position) bool {
 	switch {
 	case p.term == 0:
 		return false
+	case l.termGaps.excludesPosition(p):
+		return true
 	case p.index > l.commit:
 		return p.term < l.findTerm(l.commit)
 	case p.index >= l.base.index:
 		return l.lacksPosition(p)
 	default:
-		return p.term > l.base.term || slices.ContainsFunc(l.termEnds, func(end position) bool { return p.index > end.index && p.term <= end.term })
+		return p.term > l.base.term
 	}
 }
 
@@ -73,8 +63,10 @@ func (r *replica) ignoresMessage(m *member, message *raftpb.Message) bool {
 		r.runOnLoop(func() { r.reportConflict(m) })
 		return true
 	}
-	if r.isPassive && (message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat) {
+	if r.isPassive && isFromLeader(message) {
 		r.recovery.leader = m
+	} else if !r.isPassive && r.log.pendingSkipCount > 0 {
+		r.skipTerms(message)
 	}
 	return r.isPassive
 }
@@ -97,8 +89,30 @@ func (r *replica) stopForConflict(m *member) {
 
 func (r *replica) hasConflict() bool { return r.recovery != nil && r.recovery.conflict.Store != 0 }
 
-// refusesSnapshot reports whether the snapshot at applied, from the replica sender, would overwrite another history.
-func (r *replica) refusesSnapshot(header envelope, applied position) bool {
-	sender := r.membership.findMember(header.from)
-	return header.to == r.id && (sender != nil && r.detectConflict(sender, applied) || r.hasConflict())
+// detectExclusion stops the replica if the history of m, which has gaps, lacks its committed entries.
+func (r *replica) detectExclusion(m *member, gaps termGaps) bool {
+	isConflict := gaps.excludesPosition(r.log.getCommittedPosition())
+	if isConflict {
+		r.reportConflict(m)
+	}
+	return isConflict
+}
+
+// refusesSnapshot reports whether the snapshot with metadata would overwrite or delete another history.
+func (r *replica) refusesSnapshot(sender *member, metadata replicaMetadata) bool {
+	return r.detectExclusion(sender, metadata.termGaps) || r.detectConflict(sender, metadata.applied) || r.hasConflict()
+}
+
+// handleRemoved deletes the replica, unless it has committed entries that its range has lost.
+func (r *replica) handleRemoved(m *member, body []byte) {
+	reader := codec.NewReader(body)
+	if gaps := readTermGaps(&reader); reader.Finish() == nil && !r.detectExclusion(m, gaps) {
+		r.destroyReplica()
+	}
+}
+
+// newSender describes the sender of a message, which need not be a member.
+func newSender(peer *liveness.Peer, header envelope) *member {
+	location := protocol.Location{Store: peer.Store, Address: peer.Address}
+	return &member{Replica: protocol.Replica{Location: location, ID: header.from, Role: protocol.RoleLearner}, peer: peer}
 }

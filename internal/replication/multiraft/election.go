@@ -238,6 +238,10 @@ func (e *election) observeMessage(m *member, message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeatResp:
 		m.hasAnsweredHeartbeat = true
+	case raftpb.MsgPreVoteResp:
+		if message.GetTerm() >= r.log.term+minSkippedTermCount {
+			e.restartCampaign(0) // The voter has refused only because it skipped terms.
+		}
 	case raftpb.MsgPreVote:
 		switch {
 		case r.isLeader():

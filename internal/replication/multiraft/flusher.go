@@ -61,7 +61,7 @@ func (a *applier) saveMetadata() (metadata replicaMetadata, isSaved bool) {
 			invariant.Failf("flushed_index=%d applied_index=%d commit_index=%d last_index=%d are not ascending",
 				r.log.flushedIndex, r.applied.index, r.log.commit, r.log.getLastIndex())
 		}
-		metadata = replicaMetadata{descriptor: r.descriptor, applied: r.applied, state: r.machine.Save()}
+		metadata = replicaMetadata{descriptor: r.descriptor, applied: r.applied, state: r.machine.Save(), termGaps: r.log.termGaps}
 	})
 	return metadata, isSaved
 }

@@ -64,10 +64,15 @@ func (a *applier) updateBusyState() {
 	}
 }
 
-// ObserveDescriptor deletes the local replica of a range if descriptor shows that it was removed.
+// ObserveDescriptor deletes the local replica of a range if descriptor shows that it was removed. The
+// replica first asks the members in descriptor, whose messageRemoved shows whether they have its entries.
 func (s *Store) ObserveDescriptor(descriptor *protocol.Descriptor) {
 	if r := s.replicas[descriptor.ID]; r != nil && r.isRunning() && isRemoved(descriptor, r.id) {
-		r.destroyReplica()
+		if !r.isPassive {
+			r.beginRecovery()
+		}
+		r.recovery.adoptDescriptor(descriptor)
+		s.scheduler.triggerStep()
 	}
 }
 

@@ -53,7 +53,7 @@ func readRecordSummary(reader *codec.Reader) recordSummary {
 // takeSummary returns the summary of the log's next record, without the fields that appendRecord sets.
 func (l *rangeLog) takeSummary() recordSummary {
 	isReset := l.needsReset
-	l.needsReset = false
+	l.needsReset, l.recordedCommit = false, l.commit
 	return recordSummary{
 		rangeID: l.rangeID, replicaID: l.replicaID, term: l.term, vote: l.vote, commit: l.commit,
 		durableFloor: l.durableFloor, last: l.getLastPosition(), isReset: isReset,

@@ -139,6 +139,20 @@ func (w *logWriter) addRecord(log *rangeLog, entries []*raftpb.Entry) {
 	log.lastBatch = w.open.sequence
 }
 
+// recordCommitIndexes runs only while a peer is down, which the loss of entries to an old copy requires.
+// After a restart, a replica defends just the entries that it knows to be committed (see conflict.go).
+func (w *logWriter) recordCommitIndexes() {
+	if s := w.store; s.tickCount%witnessTickCount == 0 && !s.monitor.AreAllPeersUp() {
+		s.byStartKey.Scan(func(_ string, r *replica) bool {
+			// An unsynced record would delay the campaign of a replica without a leader.
+			if r.election.leaderID != 0 && r.log.commit > max(r.log.recordedCommit, r.log.flushedIndex) {
+				w.addRecord(r.log, nil)
+			}
+			return true
+		})
+	}
+}
+
 func (w *logWriter) startLogWrite() {
 	s := w.store
 	recordBytes := 0

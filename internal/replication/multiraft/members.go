@@ -41,7 +41,7 @@ func (ms *membership) setDescriptor(descriptor *protocol.Descriptor) {
 		if !isRemoved(descriptor, m.ID) {
 			return false
 		}
-		r.sendMessage(m, messageRemoved, nil)
+		r.sendMessage(m, messageRemoved, r.log.termGaps.appendTo(nil))
 		r.store.monitor.Unwatch(m.peer)
 		return true
 	})

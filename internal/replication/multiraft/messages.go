@@ -16,7 +16,7 @@ const (
 	messageRaft messageKind = iota + 1
 	// messageMissing answers a message for a replica that the store does not hold.
 	messageMissing
-	// messageRemoved tells a replica that it is no longer a member.
+	// messageRemoved tells a replica that it is no longer a member. It has the termGaps of the sender.
 	messageRemoved
 	// messageCheckLeader asks a presumed leader to send a heartbeat or messageNotLeader.
 	messageCheckLeader

@@ -43,12 +43,13 @@ type replicaMetadata struct {
 	descriptor *protocol.Descriptor
 	applied    position
 	// state is the value of StateMachine.Save.
-	state []byte
+	state    []byte
+	termGaps termGaps
 }
 
 func (m replicaMetadata) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(m.descriptor.AppendTo(buffer), m.applied.index)
-	return codec.AppendBytes(codec.AppendUvarint(buffer, m.applied.term), m.state)
+	return m.termGaps.appendTo(codec.AppendBytes(codec.AppendUvarint(buffer, m.applied.term), m.state))
 }
 
 func (m replicaMetadata) newWrite() storage.MetadataWrite {
@@ -60,6 +61,7 @@ func readReplicaMetadata(reader *codec.Reader) replicaMetadata {
 		descriptor: protocol.ReadDescriptor(reader),
 		applied:    position{reader.ReadUvarint(), reader.ReadUvarint()},
 		state:      bytes.Clone(reader.ReadBytes()),
+		termGaps:   readTermGaps(reader),
 	}
 }
 

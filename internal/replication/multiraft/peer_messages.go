@@ -124,20 +124,22 @@ func (pr *peerRouter) findRecipient(peer *liveness.Peer, header envelope) (*repl
 		return nil, nil
 	case header.to > r.id:
 		// A store holds one member of a range, so this one was removed before the other was added.
-		r.destroyReplica()
+		// The answer is messageRemoved.
+		s.frameSender.sendMessage(peer, r.newEnvelope(newSender(peer, header), messageCheckLeader), nil)
 		return nil, nil
 	}
 	m := r.membership.findMember(header.from)
 	switch {
 	case m != nil:
 	case isRemoved(r.descriptor, header.from):
-		if header.kind != messageRemoved {
-			s.frameSender.sendMessage(peer, header.newReply(messageRemoved), nil)
+		if header.kind == messageConflict {
+			r.stopForConflict(newSender(peer, header))
+		} else if header.kind != messageRemoved {
+			s.frameSender.sendMessage(peer, header.newReply(messageRemoved), r.log.termGaps.appendTo(nil))
 		}
 		return nil, nil
 	default:
-		location := protocol.Location{Store: peer.Store, Address: peer.Address}
-		m = r.membership.addMember(protocol.Replica{Location: location, ID: header.from, Role: protocol.RoleLearner})
+		m = r.membership.addMember(newSender(peer, header).Replica)
 	}
 	if m.Store != peer.Store {
 		return nil, nil
@@ -212,7 +214,7 @@ func (pr *peerRouter) handleMessage(peer *liveness.Peer, header envelope, body [
 	case messageMissing:
 		r.replicator.handleMissing(m)
 	case messageRemoved:
-		r.destroyReplica()
+		r.handleRemoved(m, body)
 	case messageCheckLeader:
 		if r.isLeader() {
 			r.replicator.sendHeartbeats()

@@ -38,12 +38,16 @@ type rangeLog struct {
 	// durableFloor is zero, or the floor (see floor.go). Every record repeats it.
 	durableFloor position
 
-	// termEnds holds bounds from compacted entries: those after each index have a higher term.
-	termEnds []position
+	// termGaps are those of the applied entries (see term_gaps.go).
+	termGaps termGaps
+	// pendingSkipCount is the number of terms to skip. forgottenTermLimit is the highest term before the last skip.
+	pendingSkipCount, forgottenTermLimit uint64
 	// needsReset makes the next record discard the entries of earlier records.
 	needsReset bool
 	// lastBatch is the sequence number of the log batch that holds the latest record.
 	lastBatch uint64
+	// recordedCommit is the commit index in that record.
+	recordedCommit uint64
 	// flushedIndex is the applied index that storage holds durably.
 	flushedIndex uint64
 	// markIndex was the last index when logWriter.markSegment was set. Later entries are not in
@@ -143,7 +147,6 @@ func (l *rangeLog) compactTo(index uint64) {
 	if index <= l.base.index {
 		return
 	}
-	l.recordTermEnds(index)
 	l.entryBytes -= measureItems(l.entries.items[:index-l.base.index])
 	base := position{index, l.getTerm(index)}
 	l.entries.dropFirst(index - l.base.index)

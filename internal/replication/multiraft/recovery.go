@@ -17,8 +17,6 @@ const (
 	// The interval between the queries of a replica doubles between these bounds.
 	minQueryTickCount = 2
 	maxQueryTickCount = 40
-	// maxTermGap bounds the terms that a replica skips when it stops waiting.
-	maxTermGap = 1 << 12
 )
 
 // recovery protects a range from a replica that may have forgotten its votes and acknowledgements,
@@ -84,6 +82,8 @@ func (r *replica) recoverAfterSnapshot(old *replica) {
 		r.continueRecovery(old)
 	case r.isBelowFloor(), isFirst && !s.handshake.isTrusted, isFirst && r.membership.getRole() != protocol.RoleLearner && !wouldStopWaiting:
 		r.beginRecovery()
+	case isFirst && r.membership.getRole() != protocol.RoleLearner:
+		r.scheduleTermSkip()
 	}
 }
 
@@ -249,11 +249,7 @@ func (rc *recovery) stopWaiting() {
 	if !r.isPassive {
 		return
 	}
-	// Should this store be an old copy after all, the next leader must not repeat a forgotten term:
-	// its entries would have the positions of the lost ones, and no conflict could be detected.
-	if !rc.hasLeader() && r.membership.getRole() != protocol.RoleLearner {
-		r.castOwnVote(r.log.term + 1 + r.store.options.Loop.GetRandom().Uint64N(maxTermGap))
-	}
+	r.scheduleTermSkip()
 	rc.endPassivity()
 }
 

@@ -72,6 +72,7 @@ func (s *Store) openReplica(metadata replicaMetadata, rows *storage.Range) *repl
 		s.repairer.finishRepair(former)
 	}
 	r.log, r.rows, r.applied = getRangeLog(s.logs, r.descriptor.ID, r.id), rows, metadata.applied
+	r.log.termGaps = metadata.termGaps
 	if err := r.log.reconcileWithRows(r.applied); err != nil {
 		s.retireStore(err)
 	}

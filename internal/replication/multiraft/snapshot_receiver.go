@@ -59,7 +59,7 @@ func (sr *snapshotReceiver) handleSnapshotPart(peer *liveness.Peer, header envel
 	if index < 0 {
 		status := snapshotRejected
 		if sequence == 0 {
-			status = sr.handleSnapshotOffer(transferID, header, &reader)
+			status = sr.handleSnapshotOffer(transferID, peer, header, &reader)
 		}
 		reply(status)
 		return
@@ -102,13 +102,13 @@ func (sr *snapshotReceiver) stageChunk(in *incomingSnapshot, chunk []byte, done 
 	}, done: done})
 }
 
-func (sr *snapshotReceiver) handleSnapshotOffer(transferID uint64, header envelope, reader *codec.Reader) snapshotStatus {
+func (sr *snapshotReceiver) handleSnapshotOffer(transferID uint64, peer *liveness.Peer, header envelope, reader *codec.Reader) snapshotStatus {
 	weight, metadata := max(int(reader.ReadUint8()), 1), readReplicaMetadata(reader)
 	self, isMember := metadata.descriptor.FindStore(sr.store.id)
 	if reader.Finish() != nil || !isMember || self.ID != header.to {
 		return snapshotRejected
 	}
-	if r := sr.store.replicas[header.rangeID]; r != nil && r.isRunning() && r.refusesSnapshot(header, metadata.applied) {
+	if r := sr.store.replicas[header.rangeID]; r != nil && r.isRunning() && r.refusesSnapshot(newSender(peer, header), metadata) {
 		return snapshotRejected
 	}
 	if status := sr.checkSnapshot(metadata); status != snapshotContinue {
@@ -147,7 +147,9 @@ func (sr *snapshotReceiver) checkSnapshot(metadata replicaMetadata) snapshotStat
 	case r == nil:
 		return snapshotContinue
 	case !r.isRunning() || r.id != self.ID:
-		s.ObserveDescriptor(descriptor)
+		if r.isRunning() && isRemoved(descriptor, r.id) {
+			r.destroyReplica()
+		}
 		return snapshotRejected
 	case r.applied.index >= metadata.applied.index:
 		return snapshotInstalled

@@ -103,7 +103,7 @@ func (sp *splitter) applySplit(data []byte) {
 	r.machine.Close()
 	rightRows := r.rows.Split(right.StartKey)
 	r.membership.setDescriptor(left)
-	r.applier.splitState = &savedState{replicaMetadata{descriptor: left, applied: r.applied, state: state}, r.rows.Fork()}
+	r.applier.splitState = &savedState{replicaMetadata{descriptor: left, applied: r.applied, state: state, termGaps: r.log.termGaps}, r.rows.Fork()}
 	r.openMachine(state)
 	r.resetAdmin()
 
@@ -116,6 +116,9 @@ func (sp *splitter) applySplit(data []byte) {
 	r.redirectQueued()
 	if r.election.isServing {
 		r.setMachineLeader(true)
+	}
+	if r.log.mayHaveForgotten(r.applied.term) {
+		child.scheduleTermSkip()
 	}
 	switch {
 	case child.id <= s.tombstones[right.ID]:
