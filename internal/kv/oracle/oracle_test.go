@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/testing/simworld"
@@ -291,7 +292,6 @@ func TestMalformedOperationsChangeNothing(t *testing.T) {
 	state := fake.machine.Save()
 	for _, operation := range [][]byte{
 		nil,
-		{9},
 		{operationAllocate, 0},
 		{operationReadClock, 0},
 		{operationStepClock, 0},
@@ -307,5 +307,12 @@ func TestMalformedOperationsChangeNothing(t *testing.T) {
 	require.Equal(t, state, fake.machine.Save())
 
 	state[0]++
-	require.Panics(t, func() { fake.clock.OpenStateMachine(fake, state) })
+	require.Error(t, invariant.CatchViolation(func() { fake.clock.OpenStateMachine(fake, state) }))
+}
+
+func TestUnknownOperationIsNeverProposedOrSkipped(t *testing.T) {
+	fake, operation := newFakeRange(t, 1), []byte{operationLimit}
+	require.True(t, any(fake.machine).(multiraft.OperationChecker).IsUnknownWrite(operation))
+	require.Equal(t, []byte{resultMalformed}, fake.machine.Read(operation, nil, multiraft.ReadTicket{}))
+	require.ErrorContains(t, invariant.CatchViolation(func() { fake.machine.Apply(operation, nil) }), "unknown code")
 }

@@ -7,11 +7,11 @@
 package oracle
 
 import (
-	"fmt"
 	"math"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -27,6 +27,8 @@ const (
 	operationReadClock byte = 4
 	// operationStepClock is a read, followed by the operator's time as 8 bytes.
 	operationStepClock byte = 5
+	// operationLimit is the lowest unknown value.
+	operationLimit byte = 6
 
 	// resultOK is followed, for an allocation, by the first of its consecutive timestamps as 8 bytes,
 	// and for the other reads by a ClockStatus in JSON.
@@ -93,7 +95,7 @@ type allocation struct {
 	clockTime int64
 }
 
-// OpenStateMachine is the multiraft.OpenStateMachine of keyspace.TableOracle. It panics if state has
+// OpenStateMachine is the multiraft.OpenStateMachine of keyspace.TableOracle. It stops the replica if state has
 // an unknown format, because starting from any other limit could repeat a timestamp.
 func (c *Clock) OpenStateMachine(host multiraft.Host, state []byte) multiraft.StateMachine {
 	machine := &stateMachine{host: host, clock: c}
@@ -106,7 +108,7 @@ func (c *Clock) OpenStateMachine(host multiraft.Host, state []byte) multiraft.St
 			machine.timeline = Timeline{AnchorTime: int64(reader.ReadUint64()), AnchorTimestamp: int64(reader.ReadUint64())}
 		}
 		if version != stateVersionLimit && version != stateVersionEpoch || reader.Finish() != nil {
-			panic(fmt.Sprintf("open oracle: state=%x is not of version %d or %d", state, stateVersionLimit, stateVersionEpoch))
+			invariant.Failf("oracle state=%x is not of version %d or %d", state, stateVersionLimit, stateVersionEpoch)
 		}
 	}
 	c.machine = machine
@@ -123,6 +125,8 @@ func (m *stateMachine) Apply(operation, result []byte) []byte {
 		m.limit = max(m.limit, value)
 	case operationType == operationBeginEpoch && reader.Len() == 8 && value <= uint64(math.MaxInt64-clockWindow):
 		m.beginEpoch(reader.ReadUint64(), int64(value))
+	case m.IsUnknownWrite(operation):
+		invariant.Failf("committed oracle operation has unknown code=%d", operationType)
 	default:
 		return append(result, resultMalformed)
 	}
@@ -130,6 +134,11 @@ func (m *stateMachine) Apply(operation, result []byte) []byte {
 		m.completeDeferred()
 	}
 	return append(result, resultOK)
+}
+
+// IsUnknownWrite implements multiraft.OperationChecker.
+func (*stateMachine) IsUnknownWrite(operation []byte) bool {
+	return len(operation) > 0 && operation[0] >= operationLimit
 }
 
 // Read implements multiraft.StateMachine.

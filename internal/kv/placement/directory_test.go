@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/multiraft"
@@ -100,8 +101,7 @@ func TestMalformedOperationsYieldErrorsAndChangeNothing(t *testing.T) {
 	inverted := &protocol.Descriptor{StartKey: []byte{5}, EndKey: []byte{4}, Generation: 9, Replicas: []protocol.Replica{{}}}
 	before := m.getSummary()
 	for _, operation := range []string{
-		"", "[", `{"version":2,"action":"get_summary"}`, `{"version":1,"action":"other"}`, `{"version":1,"action":"report"}`,
-		`{"version":1,"action":"register"}`, `{"version":1,"action":"register","node":{}}`, `{"version":1,"action":"record_ranges","descriptors":"AQ=="}`,
+		"", `{"version":1,"action":"register"}`, `{"version":1,"action":"register","node":{}}`, `{"version":1,"action":"record_ranges","descriptors":"AQ=="}`,
 		`{"version":1,"action":"set_node_state","node":{"name":"node-1"},"revision":1,"state":"other"}`,
 		string(protocol.EncodeJSON(request{Version: formatVersion, Action: actionRecordRanges, Descriptors: inverted.AppendTo(nil)})),
 	} {
@@ -109,6 +109,17 @@ func TestMalformedOperationsYieldErrorsAndChangeNothing(t *testing.T) {
 		require.Contains(t, string(m.machine.Read([]byte(operation), nil, multiraft.ReadTicket{})), `"error"`, operation)
 	}
 	require.Equal(t, before, m.getSummary())
+}
+
+func TestUnknownOperationIsNeverProposedOrSkipped(t *testing.T) {
+	m := newModel(t, makeNodes(3, 3), 1)
+	for _, operation := range []string{
+		"[", `{"version":2,"action":"get_summary"}`, `{"version":2,"action":"hold_leaders"}`, `{"version":1,"action":"other"}`, `{"version":1,"action":"report"}`,
+	} {
+		require.True(t, m.machine.IsUnknownWrite([]byte(operation)), operation)
+		require.Error(t, invariant.CatchViolation(func() { m.machine.Apply([]byte(operation), nil) }), operation)
+		require.Contains(t, string(m.machine.Read([]byte(operation), nil, multiraft.ReadTicket{})), `"error"`, operation)
+	}
 }
 
 func TestNameOfLiveNodeCannotBeTaken(t *testing.T) {

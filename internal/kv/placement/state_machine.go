@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
@@ -52,7 +53,7 @@ func openStateMachine(env *environment, host multiraft.Host, state []byte) *stat
 	if len(state) > 0 {
 		reader := codec.NewReader(state)
 		if version := reader.ReadUint8(); version != formatVersion {
-			panic(fmt.Sprintf("placement state has version %d, expected %d", version, formatVersion))
+			invariant.Failf("placement state has version=%d, expected %d", version, formatVersion)
 		}
 		boundaryHash = reader.ReadUint64()
 		assertRowDecoded(nil, reader.Finish())
@@ -84,8 +85,23 @@ func executeOperation(operation, result []byte, execute func(request) (response,
 
 // Apply implements multiraft.StateMachine.
 func (m *stateMachine) Apply(operation, result []byte) []byte {
+	if m.IsUnknownWrite(operation) {
+		invariant.Failf("committed placement operation=%.100q has an unknown version or action", operation)
+	}
 	return executeOperation(operation, result, m.applyWrite)
 }
+
+// IsUnknownWrite implements multiraft.OperationChecker.
+func (*stateMachine) IsUnknownWrite(operation []byte) bool {
+	var header struct {
+		Version int    `json:"version"`
+		Action  action `json:"action"`
+	}
+	return len(operation) > 0 && (json.Unmarshal(operation, &header) != nil || header.Version != formatVersion || !slices.Contains(writeActions, header.Action))
+}
+
+// writeActions are the cases of applyWrite.
+var writeActions = []action{actionChangeNodes, actionRegister, actionSetNodeState, actionRecordRanges, actionHoldLeaders}
 
 func (m *stateMachine) applyWrite(write request) (response, error) {
 	switch {
