@@ -59,43 +59,43 @@ type account struct {
 var accountBlocks = sync.Pool{New: func() any { return new(arenaBlock[account]) }}
 
 // acquireAccount returns the account of key, which may not exist. Pass it to releaseAccount.
-func (m *Machine) acquireAccount(key []byte) *account {
+func (t *accountTable) acquireAccount(key []byte) *account {
 	hash := hashKey(key)
-	if locked := m.accounts.findObject(hash, key); locked != nil {
+	if locked := t.accounts.findObject(hash, key); locked != nil {
 		return locked
 	}
-	loaded, block := m.accountArena.allocateObject(&accountBlocks)
+	loaded, block := t.accountArena.allocateObject(&accountBlocks)
 	*loaded = account{}
-	loaded.object, loaded.block, loaded.cacheID = loaded, block, m.cache.computeID(m.id, key)
+	loaded.object, loaded.block, loaded.cacheID = loaded, block, t.cache.computeID(t.id, key)
 	loaded.hash, loaded.key = hash, append(loaded.inlineKey[:0], key...)
 	loaded.row, loaded.entries = loaded.inlineRow[:0], loaded.inlineEntries[:0]
-	if slot, found := m.cache.getSlot(loaded.cacheID); found {
+	if slot, found := t.cache.getSlot(loaded.cacheID); found {
 		loaded.setRow(slot.row[:slot.rowSize])
 		loaded.head, loaded.isCached = slot.head, true
-	} else if row, exists := m.rows.Get(storage.ColumnData, key); exists {
+	} else if row, exists := t.rows.Get(storage.ColumnData, key); exists {
 		loaded.setRow(row)
-		loaded.head = m.loadHead(key, maxTimestamp)
-		m.recordCacheMiss()
+		loaded.head = t.loadHead(key, maxTimestamp)
+		t.recordCacheMiss()
 	}
 	loaded.balance = loaded.head.balance
 	return loaded
 }
 
-// releaseAccount keeps an account that has locks in m.accounts, and moves any other to the cache.
-func (m *Machine) releaseAccount(released *account) {
+// releaseAccount keeps an account that has locks in t.accounts, and moves any other to the cache.
+func (t *accountTable) releaseAccount(released *account) {
 	switch {
 	case released == nil:
 	case released.locks.oldest == nil:
 		released.assertSettled()
 		if released.isIndexed {
-			m.accounts.removeLink(&released.indexLink)
+			t.accounts.removeLink(&released.indexLink)
 		}
 		if released.isPresent() && !released.isCached {
-			m.cache.putSlot(released.cacheID, released.row, released.head)
+			t.cache.putSlot(released.cacheID, released.row, released.head)
 		}
-		m.accountArena.releaseObject(&accountBlocks, released.block)
+		t.accountArena.releaseObject(&accountBlocks, released.block)
 	case !released.isIndexed:
-		m.accounts.addLink(&released.indexLink)
+		t.accounts.addLink(&released.indexLink)
 		released.isIndexed = true
 	}
 }
@@ -141,35 +141,35 @@ func (a *account) detachLock(removed *lock) {
 	}
 }
 
-func (m *Machine) prewriteAdd(key []byte, reader *codec.Reader) Status {
+func (t *accountTable) prewriteAdd(key []byte, reader *codec.Reader) Status {
 	content := lockContent{Attempt: readAttempt(reader), kind: lockAdd, amount: reader.ReadVarint(), priority: reader.ReadUvarint()}
 	guard := reader.ReadRest()
 	if reader.Err() != nil {
 		return StatusMalformed
 	}
-	own := m.findSecondaryLock(key, content.StartTimestamp)
+	own := t.findSecondaryLock(key, content.StartTimestamp)
 	if own != nil && own.kind != lockReservation {
 		return StatusOK
 	}
-	target := m.acquireAccount(key)
-	defer m.releaseAccount(target)
+	target := t.acquireAccount(key)
+	defer t.releaseAccount(target)
 	if !target.isPresent() || !bytes.Equal(guard, target.guard) {
 		return StatusRejected
 	}
 	if content.amount < 0 {
-		return m.admitDebit(target, content, own)
+		return t.admitDebit(target, content, own)
 	}
 	// The differences of two int64 values below are exact in uint64.
 	if uint64(content.amount) > uint64(math.MaxInt64-target.balance)-target.creditSum {
 		return StatusRejected
 	}
-	m.createLock(content, key, nil, target)
+	t.createLock(content, key, nil, target)
 	return StatusOK
 }
 
 // admitDebit locks target if the debit is covered whichever other locks commit, and leaves room for
 // a reservation that has precedence. own is the attempt's reservation, or nil.
-func (m *Machine) admitDebit(target *account, content lockContent, own *lock) Status {
+func (t *accountTable) admitDebit(target *account, content lockContent, own *lock) Status {
 	magnitude, available := uint64(-content.amount), uint64(target.balance-target.minimum)
 	unlocked := available - target.debitSum
 	reservation := target.reservation
@@ -180,59 +180,59 @@ func (m *Machine) admitDebit(target *account, content lockContent, own *lock) St
 	switch {
 	case magnitude <= unlocked:
 		if own != nil {
-			m.removeAccountLock(own)
+			t.removeAccountLock(own)
 		}
-		m.createLock(content, target.key, nil, target)
+		t.createLock(content, target.key, nil, target)
 		return StatusOK
 	case magnitude > available || content.priority == 0 || mustYield:
 		if own != nil {
-			m.removeAccountLock(own)
+			t.removeAccountLock(own)
 		}
 		return StatusRejected
 	case own == nil:
 		if reservation != nil {
-			m.removeAccountLock(reservation)
+			t.removeAccountLock(reservation)
 		}
 		content.kind = lockReservation
-		m.createLock(content, target.key, nil, target)
+		t.createLock(content, target.key, nil, target)
 	}
 	return StatusReserved
 }
 
-func (m *Machine) prewritePut(key []byte, reader *codec.Reader) Status {
+func (t *accountTable) prewritePut(key []byte, reader *codec.Reader) Status {
 	content := lockContent{Attempt: readAttempt(reader), kind: lockPut, amount: reader.ReadVarint()}
 	guard := reader.ReadRest()
 	if reader.Err() != nil || content.amount > 0 {
 		return StatusMalformed
 	}
-	if m.findSecondaryLock(key, content.StartTimestamp) != nil {
+	if t.findSecondaryLock(key, content.StartTimestamp) != nil {
 		return StatusOK
 	}
-	target := m.acquireAccount(key)
-	defer m.releaseAccount(target)
+	target := t.acquireAccount(key)
+	defer t.releaseAccount(target)
 	if target.isPresent() || target.locks.oldest != nil {
 		return StatusRejected
 	}
-	m.createLock(content, key, guard, target)
+	t.createLock(content, key, guard, target)
 	return StatusOK
 }
 
 // resolveAccountLock removes held, after committing it if commit is above its start timestamp.
-func (m *Machine) resolveAccountLock(held *lock, commit uint64) {
+func (t *accountTable) resolveAccountLock(held *lock, commit uint64) {
 	target := held.account
 	switch {
 	case commit == held.StartTimestamp:
 	case held.kind == lockPut:
 		opened := profile{openTimestamp: commit, minimum: held.amount, guard: held.value}
-		m.valueBuffer = opened.appendTo(m.valueBuffer[:0])
-		target.setRow(m.valueBuffer)
-		m.rows.Set(storage.ColumnData, target.key, target.row)
+		t.valueBuffer = opened.appendTo(t.valueBuffer[:0])
+		target.setRow(t.valueBuffer)
+		t.rows.Set(storage.ColumnData, target.key, target.row)
 	case held.kind == lockAdd:
 		target.addEntry(Entry{StartTimestamp: held.StartTimestamp, CommitTimestamp: commit, Amount: held.amount})
 	}
-	m.removeAccountLock(held)
+	t.removeAccountLock(held)
 	target.assertEscrow()
-	m.releaseAccount(target)
+	t.releaseAccount(target)
 }
 
 // addEntry records a commit, unless a delayed copy of a prewrite has locked the account again after
@@ -261,17 +261,17 @@ func (l *lock) raiseNumberingBound(bound uint64) {
 
 // removeAccountLock passes the entries that wait for removed to the next older lock, or numbers
 // them if there is none.
-func (m *Machine) removeAccountLock(removed *lock) {
+func (t *accountTable) removeAccountLock(removed *lock) {
 	if older := removed.links[scopeAccount].older; older != nil {
 		older.raiseNumberingBound(removed.numberingBound)
 	} else {
-		m.numberEntries(removed.account, removed.numberingBound)
+		t.numberEntries(removed.account, removed.numberingBound)
 	}
-	m.removeLock(removed)
+	t.removeLock(removed)
 }
 
 // numberEntries writes the rows of the unnumbered entries that committed at or before bound.
-func (m *Machine) numberEntries(target *account, bound uint64) {
+func (t *accountTable) numberEntries(target *account, bound uint64) {
 	target.drainBacklog(bound)
 	for ; target.numberedCount < len(target.entries); target.numberedCount++ {
 		entry := &target.entries[target.numberedCount]
@@ -281,13 +281,13 @@ func (m *Machine) numberEntries(target *account, bound uint64) {
 		target.assertNextEntry(&entry.Entry)
 		target.head, target.isCached = target.head.numberEntry(&entry.Entry), false
 		if entry.isStored {
-			m.rows.Delete(storage.ColumnLock, m.buildTaggedKey(target.key, tagUnnumbered, entry.CommitTimestamp))
+			t.rows.Delete(storage.ColumnLock, t.buildTaggedKey(target.key, tagUnnumbered, entry.CommitTimestamp))
 		} else {
 			target.unsavedCount--
 		}
-		m.keyBuffer = keyspace.AppendDescending(append(m.keyBuffer[:0], target.key...), entry.CommitTimestamp)
-		m.valueBuffer = entry.appendRow(m.valueBuffer[:0])
-		m.rows.Set(storage.ColumnData, m.keyBuffer, m.valueBuffer)
+		t.keyBuffer = keyspace.AppendDescending(append(t.keyBuffer[:0], target.key...), entry.CommitTimestamp)
+		t.valueBuffer = entry.appendRow(t.valueBuffer[:0])
+		t.rows.Set(storage.ColumnData, t.keyBuffer, t.valueBuffer)
 	}
 	if droppedCount := target.numberedCount - retainedEntryCount; droppedCount >= max(retainedEntryCount, len(target.entries)/2) {
 		target.entries = slices.Delete(target.entries, 0, droppedCount)

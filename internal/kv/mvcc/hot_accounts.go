@@ -22,17 +22,17 @@ type HotAccount struct {
 // yields StatusOK with a payload for DecodeHotAccounts.
 func AppendReadLoad(buffer, key []byte) []byte { return beginOperation(buffer, codeReadLoad, key) }
 
-func (m *Machine) readLoad(reader *codec.Reader, result []byte) []byte {
-	if reader.Finish() != nil || m.table != keyspace.TableAccount {
+func (t *accountTable) readLoad(reader *codec.Reader, result []byte) []byte {
+	if reader.Finish() != nil {
 		return appendStatus(result, StatusMalformed)
 	}
-	keys := slices.SortedFunc(slices.Values(m.load.keys), bytes.Compare)
+	keys := slices.SortedFunc(slices.Values(t.load.keys), bytes.Compare)
 	result = codec.AppendUvarint(appendStatus(result, StatusOK), len(keys))
 	for start, end := 0, 0; start < len(keys); start = end {
 		for end < len(keys) && bytes.Equal(keys[start], keys[end]) {
 			end++
 		}
-		if end-start >= minHotSampleCount && m.isAccountKey(keys[start], 0) {
+		if end-start >= minHotSampleCount && isAccountKey(keys[start], 0) {
 			result = codec.AppendUvarint(codec.AppendBytes(result, []byte(keyspace.GetAccountID(keys[start]))), end-start)
 		}
 	}

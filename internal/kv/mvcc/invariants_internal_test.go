@@ -10,5 +10,5 @@ var AccountCorruptions = map[string]func(*account){
 }
 
 func (m *Machine) FindLockedAccount(key []byte) *account {
-	return m.accounts.findObject(hashKey(key), key)
+	return m.table.(*accountTable).accounts.findObject(hashKey(key), key)
 }

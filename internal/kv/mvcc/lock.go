@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
@@ -104,6 +105,20 @@ func (l *lockList) removeLock(removed *lock, listScope scope) {
 
 func (m *Machine) findSecondaryLock(key []byte, startTimestamp uint64) *lock {
 	return m.index.findObject(startTimestamp, key)
+}
+
+// resolveLock decodes the commit or rollback of a secondary lock, and calls resolve if the lock is
+// present. For a rollback, commit equals the start timestamp.
+func (m *Machine) resolveLock(key []byte, reader *codec.Reader, resolve func(held *lock, commit uint64)) Status {
+	start := readTimestamp(reader)
+	commit := readLaterTimestamp(reader, start)
+	if reader.Finish() != nil {
+		return StatusMalformed
+	}
+	if held := m.findSecondaryLock(key, start); held != nil {
+		resolve(held, commit)
+	}
+	return StatusOK
 }
 
 // createLock adds a lock with the next arrival number. lockedAccount is nil outside the account table.

@@ -15,16 +15,18 @@ import (
 // formatVersion is the first byte of the Save state. It covers all rows of the range.
 const formatVersion = 1
 
-// Machine is the state machine of one range. It implements multiraft.StateMachine.
+// Machine is the state machine of one range. It implements multiraft.StateMachine. It holds what all
+// tables share, and passes each operation to its table.
 //
 // Committed rows are written at once. Locks and unnumbered entries live in memory, and only Save
 // writes them, so a lock that is removed before the next Save never reaches storage.
 type Machine struct {
-	host  multiraft.Host
-	rows  *storage.Range
-	span  *protocol.Descriptor
-	table keyspace.Table
-	cache *Cache
+	host    multiraft.Host
+	rows    *storage.Range
+	span    *protocol.Descriptor
+	tableID keyspace.Table
+	table   table
+	cache   *Cache
 	// id separates this machine's cache slots from those of rows that a snapshot has replaced.
 	id uint64
 
@@ -40,23 +42,19 @@ type Machine struct {
 	// highestUncommitted is an upper bound of the timestamps of the refusals and cancellations.
 	highestUncommitted uint64
 
-	recentEvidence timestampFilter
+	locks  lockList
+	index  hashIndex[lock]
+	owners []ownerLocks
 
-	locks lockList
-	index hashIndex[lock]
-	// accounts holds the accounts that have locks.
-	accounts hashIndex[account]
-	owners   []ownerLocks
+	lockArena arena[lock]
 
-	lockArena    arena[lock]
-	accountArena arena[account]
-
-	cacheMissCount int
-	electedAt      time.Duration
-	deferredCount  int
-	detachedScan   func() []byte
-	readyReads     []*deferredRead
-	load           loadSampler
+	electedAt     time.Duration
+	deferredCount int
+	detachedScan  func() []byte
+	readyReads    []*deferredRead
+	load          loadSampler
+	// wait belongs to the current call of Read. A local variable would escape through table.
+	wait lockWait
 
 	// isKnownToSucceed is set while ApplyOutcome applies an operation that gave StatusOK.
 	isKnownToSucceed bool
@@ -69,9 +67,10 @@ type Machine struct {
 func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 	span := host.GetDescriptor()
 	m := &Machine{
-		host: host, rows: host.GetRows(), span: span, table: keyspace.GetTable(span.StartKey),
+		host: host, rows: host.GetRows(), span: span, tableID: keyspace.GetTable(span.StartKey),
 		cache: c, id: host.GetRows().GetLineage(),
 	}
+	hasLocks := false
 	if len(state) > 0 {
 		reader := codec.NewReader(state)
 		if version := reader.ReadUint8(); version != formatVersion {
@@ -79,12 +78,11 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 		}
 		m.lastArrival, m.closedBound, m.highestEvidence = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 		m.highestUncommitted = reader.ReadUvarint()
-		m.recentEvidence.floor = m.highestEvidence
-		hasLocks := reader.ReadBool()
+		hasLocks = reader.ReadBool()
 		assertRowDecoded(reader.Finish(), span.StartKey)
-		if hasLocks {
-			m.loadLocks()
-		}
+	}
+	if m.table = newTable(m); hasLocks {
+		m.table.restoreMemory(m.loadLockRows())
 	}
 	return m
 }
@@ -92,90 +90,30 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 // Save implements multiraft.StateMachine.
 func (m *Machine) Save() []byte {
 	m.saveLocks()
+	m.table.saveMemory()
 	if m.index.count == 0 {
 		// Maps do not shrink, and the range may now stay idle.
-		m.index, m.accounts = hashIndex[lock]{}, hashIndex[account]{}
+		m.index = hashIndex[lock]{}
 		m.owners, m.readyReads, m.valueBuffer = nil, nil, nil
-		m.recentEvidence = timestampFilter{floor: m.highestEvidence}
 	}
 	state := codec.AppendUvarint([]byte{formatVersion}, m.lastArrival)
 	state = codec.AppendUvarint(codec.AppendUvarint(state, m.closedBound), m.highestEvidence)
 	return codec.AppendBool(codec.AppendUvarint(state, m.highestUncommitted), m.index.count > 0)
 }
 
-// readHeader decodes the code and the key of an operation. The code is 0 if the key is invalid.
-func (m *Machine) readHeader(reader *codec.Reader) (code, []byte) {
-	operationCode, key := code(reader.ReadUint8()), reader.ReadBytes()
-	if !m.span.ContainsKey(key) || !m.isValidKey(operationCode, key) {
-		return 0, nil
-	}
-	return operationCode, key
-}
-
-func (m *Machine) isValidKey(operationCode code, key []byte) bool {
-	switch operationCode {
-	case codePrewriteRequest, codeCommitRequest, codeRefuseRequest, codeCheckRequest, codeCancelRequest, codeCancelWithoutLock, codeReadRequest:
-		return m.table == keyspace.TableRequest && len(key) == requestKeySize
-	case codePrewriteAdd, codePrewritePut, codeReadAccount:
-		return m.isAccountKey(key, 0)
-	case codeReadEntries:
-		return m.isAccountKey(key, timestampSize)
-	case codeCloseRange:
-		return m.table == keyspace.TableEvidence || m.table == keyspace.TableRequest
-	case codePrewriteEvidence, codeRecordUncommitted, codeReadEvidence:
-		return m.table == keyspace.TableEvidence && len(key) == evidenceKeySize
-	case codeAppendJournal:
-		return m.table == keyspace.TableJournal && len(key) == journalKeySize
-	case codeReadJournal:
-		return m.table == keyspace.TableJournal
-	default:
-		return true
-	}
-}
-
-func (m *Machine) isAccountKey(key []byte, suffixSize int) bool {
-	_, suffix, ok := keyspace.CutAccountKey(key)
-	return ok && m.table == keyspace.TableAccount && len(suffix) == suffixSize
-}
-
 func appendStatus(result []byte, status Status) []byte { return append(result, byte(status)) }
 
 // Apply implements multiraft.StateMachine.
 func (m *Machine) Apply(operation, result []byte) []byte {
-	reader := codec.NewReader(operation)
-	operationCode, key := m.readHeader(&reader)
-	m.load.observeKey(key)
-	switch operationCode {
-	case codePrewriteRequest:
-		result = m.prewriteRequest(key, &reader, result)
-	case codeCommitRequest:
-		result = m.finishRequest(key, RequestCommitted, &reader, result)
-	case codeRefuseRequest:
-		result = m.finishRequest(key, RequestRefused, &reader, result)
-	case codeCheckRequest:
-		result = m.checkRequest(key, &reader, result)
-	case codeCancelRequest, codeCancelWithoutLock:
-		result = m.cancelRequest(key, operationCode, &reader, result)
-	case codeRecordUncommitted:
-		result = appendStatus(result, m.recordUncommitted(key, &reader))
-	case codePrewriteAdd:
-		result = appendStatus(result, m.prewriteAdd(key, &reader))
-	case codePrewritePut:
-		result = appendStatus(result, m.prewritePut(key, &reader))
-	case codePrewriteEvidence:
-		result = appendStatus(result, m.prewriteEvidence(key, &reader))
-	case codeResolveLock:
-		result = appendStatus(result, m.resolveLock(key, &reader))
-	case codeCloseRange:
-		result = appendStatus(result, m.closeRange(&reader))
-	case codeAppendJournal:
-		result = m.appendJournal(key, &reader, result)
-	default:
-		if m.IsUnknownWrite(operation) {
-			invariant.Failf("committed operation has unknown code=%d", operation[0])
-		}
-		result = appendStatus(result, StatusMalformed)
+	if m.IsUnknownWrite(operation) {
+		invariant.Failf("committed operation has unknown code=%d", operation[0])
 	}
+	operationCode, key, arguments := cutOperation(operation)
+	if !m.span.ContainsKey(key) {
+		return appendStatus(result, StatusMalformed)
+	}
+	m.load.observeKey(key)
+	result = m.table.applyWrite(operationCode, key, arguments, result)
 	if len(m.readyReads) > 0 {
 		m.completeReadyReads()
 	}
@@ -183,7 +121,7 @@ func (m *Machine) Apply(operation, result []byte) []byte {
 }
 
 // UsesOutcomes implements multiraft.OutcomeFollower.
-func (m *Machine) UsesOutcomes() bool { return m.table == keyspace.TableRequest }
+func (m *Machine) UsesOutcomes() bool { return m.tableID == keyspace.TableRequest }
 
 // ApplyOutcome implements multiraft.OutcomeFollower. A primary prewrite that succeeded on the leader
 // needs no lookup of its row, which is the only read from storage that a transfer always makes.
@@ -191,27 +129,6 @@ func (m *Machine) ApplyOutcome(operation []byte, outcome byte) {
 	m.isKnownToSucceed = Status(outcome) == StatusOK
 	m.ignoredResult = m.Apply(operation, m.ignoredResult[:0])
 	m.isKnownToSucceed = false
-}
-
-// resolveLock commits or rolls back a secondary lock.
-func (m *Machine) resolveLock(key []byte, reader *codec.Reader) Status {
-	start := readTimestamp(reader)
-	commit := readLaterTimestamp(reader, start)
-	if reader.Finish() != nil {
-		return StatusMalformed
-	}
-	held := m.findSecondaryLock(key, start)
-	switch {
-	case held == nil:
-	case held.account != nil:
-		m.resolveAccountLock(held, commit)
-	default:
-		if commit > start {
-			m.commitEvidence(held, commit)
-		}
-		m.removeLock(held)
-	}
-	return StatusOK
 }
 
 // SetLeader implements multiraft.StateMachine.
@@ -233,9 +150,4 @@ func (m *Machine) IsBusy() bool { return m.index.count > 0 }
 func (m *Machine) Close() {
 	m.SetLeader(false)
 	m.cache.closed = m.listClosedLocks()
-	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
-		if locked := held.account; locked != nil && locked.isPresent() {
-			m.cache.putSlot(locked.cacheID, locked.row, locked.head) // Both sides of a split keep the slots.
-		}
-	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
-	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -33,7 +32,7 @@ func (m *Machine) buildLockKey(held *lock) []byte {
 	return m.buildTaggedKey(held.key, tagLock, held.StartTimestamp)
 }
 
-// saveLocks writes the locks and unnumbered entries that changed since the last call. Their rows
+// saveLocks writes the locks that changed since the last call. Their rows
 // are deleted as soon as they are removed from memory.
 func (m *Machine) saveLocks() {
 	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
@@ -43,21 +42,6 @@ func (m *Machine) saveLocks() {
 			row = codec.AppendUvarint(binary.AppendVarint(row, held.amount), held.priority)
 			m.valueBuffer = append(codec.AppendUvarint(row, held.numberingBound), held.value...)
 			m.rows.Set(storage.ColumnLock, m.buildLockKey(held), m.valueBuffer)
-		}
-		if held.account != nil && held.account.locks.oldest == held {
-			m.saveUnnumberedEntries(held.account)
-		}
-	}
-}
-
-func (m *Machine) saveUnnumberedEntries(saved *account) {
-	entries := saved.getUnnumbered()
-	for index := len(entries) - 1; saved.unsavedCount > 0; index-- {
-		if entry := &entries[index]; !entry.isStored {
-			entry.isStored = true
-			saved.unsavedCount--
-			m.valueBuffer = binary.AppendVarint(codec.AppendUint64(m.valueBuffer[:0], entry.StartTimestamp), entry.Amount)
-			m.rows.Set(storage.ColumnLock, m.buildTaggedKey(saved.key, tagUnnumbered, entry.CommitTimestamp), m.valueBuffer)
 		}
 	}
 }
@@ -72,15 +56,10 @@ type closedLocks struct {
 }
 
 func (m *Machine) listClosedLocks() closedLocks {
-	closed := closedLocks{lineage: m.id, creationTimes: make(map[lockIdentity]time.Duration, m.index.count)}
+	closed := closedLocks{lineage: m.id, rowKeys: m.table.closeMemory(), creationTimes: make(map[lockIdentity]time.Duration, m.index.count)}
 	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
 		closed.creationTimes[held.getIdentity()] = held.createdAt
 		closed.rowKeys = append(closed.rowKeys, bytes.Clone(m.buildLockKey(held)))
-		if held.account != nil && held.account.locks.oldest == held {
-			for _, entry := range held.account.getUnnumbered() {
-				closed.rowKeys = append(closed.rowKeys, bytes.Clone(m.buildTaggedKey(held.key, tagUnnumbered, entry.CommitTimestamp)))
-			}
-		}
 	}
 	return closed
 }
@@ -103,57 +82,39 @@ func (m *Machine) scanLockRows(visit func(key, row []byte) bool) {
 	}
 }
 
-// loadLocks rebuilds the memory structures from the rows of saveLocks.
-func (m *Machine) loadLocks() {
-	type storedEntry struct {
-		accountKey []byte
-		entry      Entry
-	}
-	var locks []lock
-	var entries []storedEntry
+// storedRow is a copy of a row of storage.ColumnLock.
+type storedRow struct{ key, value []byte }
+
+func (m *Machine) loadLockRows() (rows []storedRow) {
 	m.scanLockRows(func(key, row []byte) bool {
-		key = bytes.Clone(key)
-		reader := codec.NewReader(row)
-		var suffix []byte
-		if m.table == keyspace.TableAccount {
-			key, suffix = key[:len(key)-taggedSize], key[len(key)-taggedSize:]
-		}
-		if suffix != nil && suffix[0] == tagUnnumbered {
-			entries = append(entries, storedEntry{key, Entry{
-				CommitTimestamp: binary.BigEndian.Uint64(suffix[1:]), StartTimestamp: reader.ReadUint64(), Amount: reader.ReadVarint(),
-			}})
-		} else {
-			content := lockContent{
-				Attempt: readAttempt(&reader), kind: lockKind(reader.ReadUint8()), arrival: reader.ReadUvarint(),
-				amount: reader.ReadVarint(), priority: reader.ReadUvarint(), numberingBound: reader.ReadUvarint(),
-			}
-			locks = append(locks, lock{lockContent: content, indexLink: indexLink[lock]{key: key}, value: bytes.Clone(reader.ReadRest())})
-		}
-		assertRowDecoded(reader.Finish(), key)
+		rows = append(rows, storedRow{bytes.Clone(key), bytes.Clone(row)})
 		return true
 	})
-	slices.SortFunc(locks, func(first, second lock) int { return cmp.Compare(first.arrival, second.arrival) })
-	for index := range locks {
-		stored := &locks[index]
-		m.assertStoredLock(stored)
-		var lockedAccount *account
-		if m.table == keyspace.TableAccount {
-			lockedAccount = m.acquireAccount(stored.key)
+	return rows
+}
+
+// decodeLocks returns the locks that saveLocks wrote to rows, in arrival order. Each row's key is the locked key.
+func (m *Machine) decodeLocks(rows []storedRow) (locks []*lock) {
+	for _, row := range rows {
+		reader := codec.NewReader(row.value)
+		content := lockContent{
+			Attempt: readAttempt(&reader), kind: lockKind(reader.ReadUint8()), arrival: reader.ReadUvarint(),
+			amount: reader.ReadVarint(), priority: reader.ReadUvarint(), numberingBound: reader.ReadUvarint(),
 		}
-		loaded := m.insertLock(stored.lockContent, stored.key, stored.value, lockedAccount)
-		loaded.isSaved, loaded.isStored = true, true
-		// A range that splits more often than the age limit would otherwise never have an old lock.
-		if createdAt, wasOpen := m.cache.closed.creationTimes[loaded.getIdentity()]; wasOpen {
-			loaded.createdAt = createdAt
-		}
-		m.releaseAccount(lockedAccount)
+		locks = append(locks, &lock{lockContent: content, indexLink: indexLink[lock]{key: row.key}, value: reader.ReadRest()})
+		assertRowDecoded(reader.Finish(), row.key)
 	}
-	for _, stored := range entries {
-		lockedAccount := m.acquireAccount(stored.accountKey)
-		if lockedAccount.locks.oldest == nil {
-			invariant.Failf("account key=%x has an unnumbered entry at commit_timestamp=%d, but no lock", stored.accountKey, stored.entry.CommitTimestamp)
-		}
-		lockedAccount.entries = append(lockedAccount.entries, recentEntry{Entry: stored.entry, isStored: true})
-		lockedAccount.balance += stored.entry.Amount
+	slices.SortFunc(locks, func(first, second *lock) int { return cmp.Compare(first.arrival, second.arrival) })
+	return locks
+}
+
+// restoreLock inserts a result of decodeLocks. lockedAccount is nil outside the account table.
+func (m *Machine) restoreLock(stored *lock, lockedAccount *account) {
+	m.assertStoredLock(stored)
+	loaded := m.insertLock(stored.lockContent, stored.key, stored.value, lockedAccount)
+	loaded.isSaved, loaded.isStored = true, true
+	// A range that splits more often than the age limit would otherwise never have an old lock.
+	if createdAt, wasOpen := m.cache.closed.creationTimes[loaded.getIdentity()]; wasOpen {
+		loaded.createdAt = createdAt
 	}
 }

@@ -1,8 +1,6 @@
 package mvcc
 
 import (
-	"github.com/kalden/kalden/internal/base/codec"
-	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/base/prefetch"
 )
 
@@ -14,22 +12,8 @@ const prefetchCount = 32
 func (m *Machine) Prefetch(operations [][]byte) {
 	buckets := make([]**indexLink[lock], 0, prefetchCount)
 	for _, operation := range operations {
-		reader := codec.NewReader(operation)
-		operationCode, key := code(reader.ReadUint8()), reader.ReadBytes()
-		var bucket **indexLink[lock]
-		switch m.table {
-		case keyspace.TableRequest:
-			bucket = m.index.getBucket(hashKey(key))
-			if operationCode == codePrewriteRequest {
-				m.rows.PrefetchFilter(key)
-			}
-		case keyspace.TableAccount:
-			m.cache.prefetchSlot(getCachePosition(m.id, key))
-			prefetch.ForWrite(m.accounts.getBucket(hashKey(key)))
-			fallthrough
-		default:
-			bucket = m.index.getBucket(reader.ReadUint64())
-		}
+		operationCode, key, arguments := cutOperation(operation)
+		bucket := m.index.getBucket(m.table.prefetchWrite(operationCode, key, arguments))
 		if prefetch.ForWrite(bucket); bucket != nil && (operationCode == codeResolveLock || operationCode == codeCommitRequest) {
 			buckets = append(buckets, bucket)
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -65,8 +64,9 @@ type deferredRead struct {
 
 // Read implements multiraft.StateMachine.
 func (m *Machine) Read(operation, result []byte, ticket multiraft.ReadTicket) []byte {
-	var wait lockWait
-	result = m.executeQuery(operation, result, &wait)
+	wait := &m.wait
+	*wait = lockWait{}
+	result = m.executeQuery(operation, result, wait)
 	if wait.blocker == nil {
 		m.detachScan(ticket)
 		return result
@@ -82,27 +82,11 @@ func (m *Machine) Read(operation, result []byte, ticket multiraft.ReadTicket) []
 }
 
 func (m *Machine) executeQuery(operation, result []byte, wait *lockWait) []byte {
-	reader := codec.NewReader(operation)
-	operationCode, key := m.readHeader(&reader)
-	switch operationCode {
-	case codeReadRequest:
-		return m.readRequest(key, &reader, result, wait)
-	case codeReadAccount:
-		m.load.observeKey(key)
-		return m.readAccount(key, &reader, result, wait)
-	case codeReadEntries:
-		return m.readEntries(key, &reader, result, wait)
-	case codeReadEvidence:
-		return m.readEvidence(key, &reader, result, wait)
-	case codeReadJournal:
-		return m.readRow(key, &reader, result)
-	case codeReadLoad:
-		return m.readLoad(&reader, result)
-	case codeScan:
-		return m.scanRows(key, &reader, result, wait)
-	default:
+	operationCode, key, arguments := cutOperation(operation)
+	if !m.span.ContainsKey(key) {
 		return appendStatus(result, StatusMalformed)
 	}
+	return m.table.executeQuery(operationCode, key, arguments, result, wait)
 }
 
 // detachScan hands over the scan that the latest query left in m.detachedScan, if there is one.

@@ -50,29 +50,12 @@ func (m *Machine) GetLoadMedianKey() []byte {
 	return nil
 }
 
-// AlignSplitKey implements multiraft.StateMachine. It never separates an account row from its
-// locks and its newest numbered entry, or a journal's head from its future items.
+// AlignSplitKey implements multiraft.StateMachine.
 func (m *Machine) AlignSplitKey(key []byte) []byte {
 	if !m.span.ContainsKey(key) {
 		return nil
 	}
-	switch m.table {
-	case keyspace.TableAccount:
-		if accountKey, suffix, ok := keyspace.CutAccountKey(key); ok && len(suffix) > 0 {
-			key = m.alignInSequence(key, accountKey, 1, func() uint64 { return m.loadHead(accountKey, maxTimestamp).commitTimestamp })
-		}
-	case keyspace.TableJournal:
-		if len(key) > journalKeySize {
-			headKey := key[:journalKeySize]
-			key = m.alignInSequence(key, headKey, 0, func() uint64 {
-				stored, _ := m.loadJournalHead(headKey)
-				return stored.ItemCount
-			})
-		}
-	case keyspace.TableEvidence:
-		key = key[:min(len(key), evidenceKeySize)]
-	default:
-	}
+	key = m.table.alignSplitKey(key)
 	if bytes.Compare(key, m.span.StartKey) <= 0 || !m.span.ContainsKey(key) {
 		return nil
 	}

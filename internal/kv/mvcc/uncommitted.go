@@ -64,14 +64,14 @@ func DecodeAttemptRow(key, row []byte) (AttemptRow, error) {
 	}
 }
 
-func (m *Machine) recordUncommitted(key []byte, reader *codec.Reader) Status {
+func (t *evidenceTable) recordUncommitted(key []byte, reader *codec.Reader) Status {
 	start, row := GetEvidenceTimestamp(key), reader.ReadRest()
 	if request, err := DecodeUncommitted(key, row); err != nil || request.State <= RequestCommitted || request.StartTimestamp != start {
 		return StatusMalformed
 	}
-	m.storeEvidenceRow(key, start, row)
-	if held := m.findSecondaryLock(key, start); held != nil {
-		m.removeLock(held)
+	t.storeEvidenceRow(key, start, row)
+	if held := t.findSecondaryLock(key, start); held != nil {
+		t.removeLock(held)
 	}
 	return StatusOK
 }

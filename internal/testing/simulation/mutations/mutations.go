@@ -78,8 +78,8 @@ var mutations = []mutation{
 	},
 	{
 		"commit_without_primary_lock", "internal/kv/mvcc", "gateway_stall",
-		"		return m.rollBackRequest(key, final.StartTimestamp, result)",
-		"if stored := m.loadRequest(key); !stored.State.IsFinal() && held == nil { m.storeRequest(key, &final); return appendStatus(result, StatusOK) }\nreturn m.rollBackRequest(key, final.StartTimestamp, result)",
+		"		return t.rollBackRequest(key, final.StartTimestamp, result)",
+		"if stored := t.loadRequest(key); !stored.State.IsFinal() && held == nil { t.storeRequest(key, &final); return appendStatus(result, StatusOK) }\nreturn t.rollBackRequest(key, final.StartTimestamp, result)",
 	},
 	{
 		"no_request_key_check", "internal/kv/mvcc", "",
@@ -128,7 +128,7 @@ var mutations = []mutation{
 	},
 	{
 		"sealer_does_not_close_tail", "internal/kv/mvcc", "gateway_pause",
-		"if start <= m.closedBound {",
+		"if start <= t.closedBound {",
 		"if false {",
 	},
 	{

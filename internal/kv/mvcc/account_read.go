@@ -14,14 +14,14 @@ import (
 const MaxEntryLimit = 1 << 14
 
 // scanEntries visits the range's entry rows of an account that committed in [low, high].
-func (m *Machine) scanEntries(accountKey []byte, low, high uint64, isDescending bool, visit func(Entry) bool) {
-	keys := keyspace.AppendDescending(append(m.keyBuffer[:0], accountKey...), high)
+func (t *accountTable) scanEntries(accountKey []byte, low, high uint64, isDescending bool, visit func(Entry) bool) {
+	keys := keyspace.AppendDescending(append(t.keyBuffer[:0], accountKey...), high)
 	startSize := len(keys)
 	keys = append(keyspace.AppendDescending(append(keys, accountKey...), low), 0)
-	m.keyBuffer = keys
-	scan := m.rows.ScanReverse
+	t.keyBuffer = keys
+	scan := t.rows.ScanReverse
 	if isDescending {
-		scan = m.rows.ScanPrepended
+		scan = t.rows.ScanPrepended
 	}
 	scan(storage.ColumnData, keys[:startSize], keys[startSize:], func(key, row []byte) bool {
 		reader := codec.NewReader(row)
@@ -32,8 +32,8 @@ func (m *Machine) scanEntries(accountKey []byte, low, high uint64, isDescending 
 }
 
 // loadHead returns the range's newest entry row of an account at timestamp, or the zero head.
-func (m *Machine) loadHead(accountKey []byte, timestamp uint64) (newest head) {
-	m.scanEntries(accountKey, 0, timestamp, true, func(entry Entry) bool {
+func (t *accountTable) loadHead(accountKey []byte, timestamp uint64) (newest head) {
+	t.scanEntries(accountKey, 0, timestamp, true, func(entry Entry) bool {
 		newest = entry.getHead()
 		return false
 	})
@@ -77,13 +77,13 @@ func (a *account) findHead(timestamp uint64) (head, bool) {
 	return state, true
 }
 
-func (m *Machine) readAccount(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
+func (t *accountTable) readAccount(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
 	timestamp, ignoredStart := reader.ReadUint64(), reader.ReadUvarint()
 	if reader.Finish() != nil {
 		return appendStatus(result, StatusMalformed)
 	}
-	target := m.acquireAccount(key)
-	defer m.releaseAccount(target)
+	target := t.acquireAccount(key)
+	defer t.releaseAccount(target)
 	if wait.blockOnAccount(target, timestamp, ignoredStart) {
 		return result
 	}
@@ -92,9 +92,9 @@ func (m *Machine) readAccount(key []byte, reader *codec.Reader, result []byte, w
 	}
 	state, isInMemory := target.findHead(timestamp)
 	if !isInMemory {
-		state = m.loadHead(key, timestamp)
+		state = t.loadHead(key, timestamp)
 	}
-	needsHistory := state.sequenceNumber == 0 && getHistorySplit(m.span.EndKey, key) != 0
+	needsHistory := state.sequenceNumber == 0 && getHistorySplit(t.span.EndKey, key) != 0
 	result = binary.AppendVarint(codec.AppendBool(appendStatus(result, StatusOK), needsHistory), state.balance)
 	return append(codec.AppendUvarint(result, state.sequenceNumber), target.row...)
 }
@@ -131,7 +131,7 @@ func (a *account) visitUnnumbered(low, high uint64, isDescending bool, visit fun
 
 // readEntries relies on the rule for split keys: a range that holds an entry key of the account
 // but not its row holds only timestamps below the newest numbered entry, where nothing can commit.
-func (m *Machine) readEntries(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
+func (t *accountTable) readEntries(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
 	accountKey, first := key[:len(key)-timestampSize], getDescending(key)
 	last, limit := reader.ReadUint64(), reader.ReadUvarint()
 	low, high, isDescending := min(first, last), max(first, last), first > last
@@ -139,9 +139,9 @@ func (m *Machine) readEntries(key []byte, reader *codec.Reader, result []byte, w
 		return appendStatus(result, StatusMalformed)
 	}
 	var target *account
-	if m.span.ContainsKey(accountKey) {
-		target = m.acquireAccount(accountKey)
-		defer m.releaseAccount(target)
+	if t.span.ContainsKey(accountKey) {
+		target = t.acquireAccount(accountKey)
+		defer t.releaseAccount(target)
 		if wait.blockOnAccount(target, high, 0) {
 			return result
 		}
@@ -157,13 +157,13 @@ func (m *Machine) readEntries(key []byte, reader *codec.Reader, result []byte, w
 	var resume uint64
 	if isDescending {
 		if target == nil || target.visitUnnumbered(low, high, true, visit) {
-			m.scanEntries(accountKey, low, high, true, visit)
+			t.scanEntries(accountKey, low, high, true, visit)
 		}
-		resume = getHistorySplit(m.span.EndKey, accountKey)
+		resume = getHistorySplit(t.span.EndKey, accountKey)
 	} else {
-		m.scanEntries(accountKey, low, high, false, visit)
+		t.scanEntries(accountKey, low, high, false, visit)
 		if target == nil {
-			resume = getHistorySplit(m.span.StartKey, accountKey) + 1
+			resume = getHistorySplit(t.span.StartKey, accountKey) + 1
 		} else if limit > 0 {
 			target.visitUnnumbered(low, high, false, visit)
 		}

@@ -14,17 +14,17 @@ const (
 
 // recordCacheMiss counts an account that was loaded from storage, and preloads all of them, once,
 // when that pays: a scan reads each block once, where each miss reads one from every level.
-func (m *Machine) recordCacheMiss() {
-	if m.cacheMissCount < 0 {
+func (t *accountTable) recordCacheMiss() {
+	if t.cacheMissCount < 0 {
 		return
 	}
-	m.cacheMissCount++
-	if count := m.cacheMissCount; count < minCacheMissCount || count&(count-1) != 0 || int64(count)*storedBytesPerCacheMiss < m.rows.EstimateBytes() {
+	t.cacheMissCount++
+	if count := t.cacheMissCount; count < minCacheMissCount || count&(count-1) != 0 || int64(count)*storedBytesPerCacheMiss < t.rows.EstimateBytes() {
 		return
 	}
-	m.cacheMissCount = -1
-	if loader := (preloader{cache: m.cache, lineage: m.id, epoch: m.cache.beginEpoch()}); loader.epoch != 0 {
-		m.rows.ScanInBackground(loader.visitRow, func() { loader.storeAccount(head{}) })
+	t.cacheMissCount = -1
+	if loader := (preloader{cache: t.cache, lineage: t.id, epoch: t.cache.beginEpoch()}); loader.epoch != 0 {
+		t.rows.ScanInBackground(loader.visitRow, func() { loader.storeAccount(head{}) })
 	}
 }
 

@@ -1,0 +1,149 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/invariant"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/base/prefetch"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// accountTable holds each account's row, followed by its entries in descending commit order.
+type accountTable struct {
+	baseTable
+	// accounts holds the accounts that have locks.
+	accounts       hashIndex[account]
+	accountArena   arena[account]
+	cacheMissCount int
+}
+
+func isAccountKey(key []byte, suffixSize int) bool {
+	_, suffix, ok := keyspace.CutAccountKey(key)
+	return ok && len(suffix) == suffixSize
+}
+
+func (t *accountTable) applyWrite(operationCode code, key, arguments, result []byte) []byte {
+	reader := codec.NewReader(arguments)
+	switch {
+	case operationCode == codeResolveLock:
+		return appendStatus(result, t.resolveLock(key, &reader, t.resolveAccountLock))
+	case !isAccountKey(key, 0):
+		return appendStatus(result, StatusMalformed)
+	case operationCode == codePrewriteAdd:
+		return appendStatus(result, t.prewriteAdd(key, &reader))
+	case operationCode == codePrewritePut:
+		return appendStatus(result, t.prewritePut(key, &reader))
+	default:
+		return appendStatus(result, StatusMalformed)
+	}
+}
+
+func (t *accountTable) executeQuery(operationCode code, key, arguments, result []byte, wait *lockWait) []byte {
+	reader := codec.NewReader(arguments)
+	switch {
+	case operationCode == codeReadAccount && isAccountKey(key, 0):
+		t.load.observeKey(key)
+		return t.readAccount(key, &reader, result, wait)
+	case operationCode == codeReadEntries && isAccountKey(key, timestampSize):
+		return t.readEntries(key, &reader, result, wait)
+	case operationCode == codeReadLoad:
+		return t.readLoad(&reader, result)
+	case operationCode == codeScan:
+		return t.scanRows(key, &reader, result, wait)
+	default:
+		return appendStatus(result, StatusMalformed)
+	}
+}
+
+func (t *accountTable) prefetchWrite(operationCode code, key, arguments []byte) uint64 {
+	t.cache.prefetchSlot(getCachePosition(t.id, key))
+	prefetch.ForWrite(t.accounts.getBucket(hashKey(key)))
+	return t.baseTable.prefetchWrite(operationCode, key, arguments)
+}
+
+// alignSplitKey never separates an account row from its locks and its newest numbered entry.
+func (t *accountTable) alignSplitKey(key []byte) []byte {
+	accountKey, suffix, ok := keyspace.CutAccountKey(key)
+	if !ok || len(suffix) == 0 {
+		return key
+	}
+	return t.alignInSequence(key, accountKey, 1, func() uint64 { return t.loadHead(accountKey, maxTimestamp).commitTimestamp })
+}
+
+// iterateLockedAccounts yields each account that has locks once.
+func (t *accountTable) iterateLockedAccounts(yield func(*account) bool) {
+	for held := t.locks.oldest; held != nil; held = held.links[scopeRange].newer {
+		if held.account.locks.oldest == held && !yield(held.account) {
+			return
+		}
+	}
+}
+
+// saveMemory writes the new unnumbered entries. Their rows are deleted when they are numbered.
+func (t *accountTable) saveMemory() {
+	for locked := range t.iterateLockedAccounts {
+		t.saveUnnumberedEntries(locked)
+	}
+	if !t.IsBusy() {
+		t.accounts = hashIndex[account]{}
+	}
+}
+
+func (t *accountTable) saveUnnumberedEntries(saved *account) {
+	entries := saved.getUnnumbered()
+	for index := len(entries) - 1; saved.unsavedCount > 0; index-- {
+		if entry := &entries[index]; !entry.isStored {
+			entry.isStored = true
+			saved.unsavedCount--
+			t.valueBuffer = binary.AppendVarint(codec.AppendUint64(t.valueBuffer[:0], entry.StartTimestamp), entry.Amount)
+			t.rows.Set(storage.ColumnLock, t.buildTaggedKey(saved.key, tagUnnumbered, entry.CommitTimestamp), t.valueBuffer)
+		}
+	}
+}
+
+func (t *accountTable) restoreMemory(rows []storedRow) {
+	var lockRows, entryRows []storedRow
+	for _, row := range rows {
+		if tagIndex := len(row.key) - taggedSize; row.key[tagIndex] == tagUnnumbered {
+			entryRows = append(entryRows, row)
+		} else {
+			lockRows = append(lockRows, storedRow{row.key[:tagIndex], row.value})
+		}
+	}
+	for _, stored := range t.decodeLocks(lockRows) {
+		locked := t.acquireAccount(stored.key)
+		t.restoreLock(stored, locked)
+		t.releaseAccount(locked)
+	}
+	for _, row := range entryRows {
+		t.restoreUnnumberedEntry(row)
+	}
+}
+
+func (t *accountTable) restoreUnnumberedEntry(row storedRow) {
+	tagIndex, reader := len(row.key)-taggedSize, codec.NewReader(row.value)
+	entry := Entry{CommitTimestamp: binary.BigEndian.Uint64(row.key[tagIndex+1:]), StartTimestamp: reader.ReadUint64(), Amount: reader.ReadVarint()}
+	assertRowDecoded(reader.Finish(), row.key)
+	locked := t.acquireAccount(row.key[:tagIndex])
+	if locked.locks.oldest == nil {
+		invariant.Failf("account key=%x has an unnumbered entry at commit_timestamp=%d, but no lock", locked.key, entry.CommitTimestamp)
+	}
+	locked.entries = append(locked.entries, recentEntry{Entry: entry, isStored: true})
+	locked.balance += entry.Amount
+}
+
+// closeMemory also moves the locked accounts to the cache, whose slots both sides of a split keep.
+func (t *accountTable) closeMemory() (rowKeys [][]byte) {
+	for locked := range t.iterateLockedAccounts {
+		for _, entry := range locked.getUnnumbered() {
+			rowKeys = append(rowKeys, bytes.Clone(t.buildTaggedKey(locked.key, tagUnnumbered, entry.CommitTimestamp)))
+		}
+		if locked.isPresent() {
+			t.cache.putSlot(locked.cacheID, locked.row, locked.head)
+		}
+	}
+	return rowKeys
+}

@@ -1,0 +1,217 @@
+package mvcc
+
+import (
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/invariant"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// requestTable holds one row per request key, which is the primary of all its attempts.
+//
+// Invariants of a request row: it has no lock once it is final, and removing a lock either makes
+// it final or raises the rollback mark to the lock's start timestamp. An attempt that has lost the
+// primary lock therefore never regains it.
+type requestTable struct{ baseTable }
+
+func (t *requestTable) applyWrite(operationCode code, key, arguments, result []byte) []byte {
+	reader := codec.NewReader(arguments)
+	switch {
+	case operationCode == codeCloseRange:
+		return appendStatus(result, t.closeRange(&reader))
+	case len(key) != requestKeySize:
+		return appendStatus(result, StatusMalformed)
+	case operationCode == codePrewriteRequest:
+		return t.prewriteRequest(key, &reader, result)
+	case operationCode == codeCommitRequest:
+		return t.finishRequest(key, RequestCommitted, &reader, result)
+	case operationCode == codeRefuseRequest:
+		return t.finishRequest(key, RequestRefused, &reader, result)
+	case operationCode == codeCheckRequest:
+		return t.checkRequest(key, &reader, result)
+	case operationCode == codeCancelRequest, operationCode == codeCancelWithoutLock:
+		return t.cancelRequest(key, operationCode, &reader, result)
+	default:
+		return appendStatus(result, StatusMalformed)
+	}
+}
+
+func (t *requestTable) executeQuery(operationCode code, key, arguments, result []byte, wait *lockWait) []byte {
+	reader := codec.NewReader(arguments)
+	switch {
+	case operationCode == codeReadRequest && len(key) == requestKeySize:
+		return t.readRequest(key, &reader, result, wait)
+	case operationCode == codeScan:
+		return t.scanRows(key, &reader, result, wait)
+	default:
+		return appendStatus(result, StatusMalformed)
+	}
+}
+
+func (t *requestTable) prefetchWrite(operationCode code, key, arguments []byte) uint64 {
+	if operationCode == codePrewriteRequest {
+		t.rows.PrefetchFilter(key)
+	}
+	return hashKey(key)
+}
+
+func (t *requestTable) findPrimaryLock(key []byte) *lock {
+	return t.index.findObject(hashKey(key), key)
+}
+
+// loadRequest returns the stored row, which is valid until the next use of t.rows.
+func (t *requestTable) loadRequest(key []byte) Request {
+	row, found := t.rows.Get(storage.ColumnData, key)
+	if !found {
+		return Request{}
+	}
+	request, err := DecodeRequest(row)
+	assertRowDecoded(err, key)
+	return request
+}
+
+func (t *requestTable) storeRequest(key []byte, request *Request) {
+	if request.State.IsFinal() && request.Timestamp < request.StartTimestamp {
+		invariant.Failf("request key=%x has timestamp=%d below start_timestamp=%d", string(key), request.Timestamp, request.StartTimestamp)
+	}
+	t.valueBuffer = request.appendTo(t.valueBuffer[:0])
+	t.rows.Set(storage.ColumnData, key, t.valueBuffer)
+	if request.State > RequestCommitted {
+		t.highestUncommitted = max(t.highestUncommitted, request.Timestamp)
+	}
+}
+
+func appendFinal(result []byte, request *Request) []byte {
+	return request.appendTo(appendStatus(result, StatusFinal))
+}
+
+func (t *requestTable) prewriteRequest(key []byte, reader *codec.Reader, result []byte) []byte {
+	attempt := Attempt{StartTimestamp: readTimestamp(reader), Primary: Digest(key[1:]), Owner: protocol.OwnerID(reader.ReadUint64())}
+	fingerprint := reader.ReadRest()
+	if reader.Err() != nil {
+		return appendStatus(result, StatusMalformed)
+	}
+	if held := t.findPrimaryLock(key); held != nil {
+		if held.StartTimestamp == attempt.StartTimestamp {
+			return appendStatus(result, StatusOK)
+		}
+		return appendStatus(result, StatusLocked)
+	}
+	var stored Request
+	if !t.isKnownToSucceed {
+		stored = t.loadRequest(key)
+	}
+	if stored.State.IsFinal() {
+		return appendFinal(result, &stored)
+	}
+	if attempt.StartTimestamp <= stored.StartTimestamp {
+		return appendStatus(result, StatusRolledBack)
+	}
+	t.createLock(lockContent{Attempt: attempt, kind: lockPrimary}, key, fingerprint, nil)
+	return appendStatus(result, StatusOK)
+}
+
+// finishRequest stores a commit or a refusal if the attempt holds the primary lock.
+func (t *requestTable) finishRequest(key []byte, state RequestState, reader *codec.Reader, result []byte) []byte {
+	final := Request{State: state, StartTimestamp: readTimestamp(reader)}
+	final.Timestamp, final.Reason = readLaterTimestamp(reader, final.StartTimestamp), reader.ReadRest()
+	if reader.Err() != nil || final.Timestamp == final.StartTimestamp {
+		return appendStatus(result, StatusMalformed)
+	}
+	held := t.findPrimaryLock(key)
+	if held == nil || held.StartTimestamp != final.StartTimestamp {
+		return t.rollBackRequest(key, final.StartTimestamp, result)
+	}
+	final.Fingerprint = held.value
+	t.storeRequest(key, &final)
+	t.removeLock(held)
+	return appendStatus(result, StatusOK)
+}
+
+func (t *requestTable) checkRequest(key []byte, reader *codec.Reader, result []byte) []byte {
+	start := readTimestamp(reader)
+	if reader.Finish() != nil {
+		return appendStatus(result, StatusMalformed)
+	}
+	return t.rollBackRequest(key, start, result)
+}
+
+// rollBackRequest reports a final outcome, or else ends the attempt start. The lock of another
+// attempt stays valid even if the mark rises above it.
+func (t *requestTable) rollBackRequest(key []byte, start uint64, result []byte) []byte {
+	stored := t.loadRequest(key)
+	if stored.State.IsFinal() {
+		return appendFinal(result, &stored)
+	}
+	if start > stored.StartTimestamp {
+		t.storeRequest(key, &Request{StartTimestamp: start})
+	}
+	if held := t.findPrimaryLock(key); held != nil && held.StartTimestamp == start {
+		t.removeLock(held)
+	}
+	return appendStatus(result, StatusRolledBack)
+}
+
+func (t *requestTable) cancelRequest(key []byte, operationCode code, reader *codec.Reader, result []byte) []byte {
+	timestamp := readTimestamp(reader)
+	if reader.Finish() != nil {
+		return appendStatus(result, StatusMalformed)
+	}
+	stored := t.loadRequest(key)
+	if !stored.State.IsFinal() {
+		rejectedBound := stored.StartTimestamp
+		if operationCode == codeCancelWithoutLock {
+			rejectedBound = t.closedBound
+		}
+		if timestamp <= rejectedBound {
+			return appendStatus(result, StatusRejected)
+		}
+		stored = Request{State: RequestCancelled, StartTimestamp: timestamp, Timestamp: timestamp}
+		t.storeRequest(key, &stored)
+		if held := t.findPrimaryLock(key); held != nil {
+			t.removeLock(held)
+		}
+	}
+	return appendFinal(result, &stored)
+}
+
+func (t *requestTable) readRequest(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
+	shouldWait := reader.ReadBool()
+	if reader.Finish() != nil {
+		return appendStatus(result, StatusMalformed)
+	}
+	if held := t.findPrimaryLock(key); held != nil {
+		if shouldWait && wait.blockOn(held) {
+			return result
+		}
+		return appendStatus(result, StatusLocked)
+	}
+	if stored := t.loadRequest(key); stored.State.IsFinal() {
+		return appendFinal(result, &stored)
+	}
+	return appendStatus(result, StatusNotFound)
+}
+
+func (t *requestTable) scanRows(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
+	scan, isValid := t.decodeScan(key, reader)
+	if !isValid {
+		return appendStatus(result, StatusMalformed)
+	}
+	if wait.blockOnList(t.locks, lockFilter{scope: scopeRange, maxStart: scan.MaxTimestamp}) {
+		return result
+	}
+	s := t.newScanner(scan, result, selectRequestRow)
+	if scan.Kind == ScanUncommittedByDigest && scan.MinTimestamp > t.highestUncommitted {
+		return s.finishResult()
+	}
+	return s.scanStoredRows()
+}
+
+func selectRequestRow(s *scanner, key, row []byte) bool {
+	request, err := DecodeRequest(row)
+	assertRowDecoded(err, key)
+	if request.State.IsFinal() && (s.Kind == ScanRequests || request.State != RequestCommitted) {
+		s.addRow(request.Timestamp, key, row)
+	}
+	return true
+}

@@ -1,0 +1,100 @@
+package mvcc
+
+import (
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// table is the part of a Machine that depends on the table of its range. An implementation embeds
+// baseTable, which gives it the rows, the locks and the waiting reads, and a default for each method.
+// To add a table, implement this interface in a file of its own and list it in newTable. To add an
+// operation, add its code and a case to that table's applyWrite or executeQuery.
+type table interface {
+	// applyWrite appends the result of a write, or StatusMalformed if the table has no such write.
+	applyWrite(operationCode code, key, arguments, result []byte) []byte
+	// executeQuery is like applyWrite for a read. It appends nothing if it blocks on wait.
+	executeQuery(operationCode code, key, arguments, result []byte, wait *lockWait) []byte
+	// prefetchWrite starts to load what a write will use, and returns the hash of its lock.
+	prefetchWrite(operationCode code, key, arguments []byte) (lockHash uint64)
+	// alignSplitKey returns the valid split key that is closest to key.
+	alignSplitKey(key []byte) []byte
+	// saveMemory writes what the table keeps in memory besides locks to storage.ColumnLock.
+	saveMemory()
+	// restoreMemory rebuilds the locks, and what saveMemory wrote, from all rows of storage.ColumnLock.
+	restoreMemory(rows []storedRow)
+	// closeMemory returns the keys of the rows that saveMemory has written.
+	closeMemory() (rowKeys [][]byte)
+}
+
+func newTable(m *Machine) table {
+	switch base := (baseTable{m}); m.tableID {
+	case keyspace.TableAccount:
+		return &accountTable{baseTable: base}
+	case keyspace.TableEvidence:
+		return &evidenceTable{baseTable: base, recentEvidence: timestampFilter{floor: m.highestEvidence}}
+	case keyspace.TableRequest:
+		return &requestTable{base}
+	case keyspace.TableJournal:
+		return &journalTable{base}
+	default:
+		return base
+	}
+}
+
+// cutOperation splits a write or a read. key is nil if the header is malformed.
+func cutOperation(operation []byte) (operationCode code, key, arguments []byte) {
+	reader := codec.NewReader(operation)
+	return code(reader.ReadUint8()), reader.ReadBytes(), reader.ReadRest()
+}
+
+// baseTable is a table without operations.
+type baseTable struct{ *Machine }
+
+func (baseTable) applyWrite(_ code, _, _, result []byte) []byte {
+	return appendStatus(result, StatusMalformed)
+}
+
+func (baseTable) executeQuery(_ code, _, _, result []byte, _ *lockWait) []byte {
+	return appendStatus(result, StatusMalformed)
+}
+
+// prefetchWrite relies on the start timestamp being the first argument of a write to a secondary lock.
+func (baseTable) prefetchWrite(operationCode code, key, arguments []byte) uint64 {
+	reader := codec.NewReader(arguments)
+	return reader.ReadUint64()
+}
+
+func (baseTable) alignSplitKey(key []byte) []byte { return key }
+
+func (baseTable) saveMemory() {}
+
+func (t baseTable) restoreMemory(rows []storedRow) {
+	for _, stored := range t.decodeLocks(rows) {
+		t.restoreLock(stored, nil)
+	}
+}
+
+func (baseTable) closeMemory() [][]byte { return nil }
+
+func (t baseTable) closeRange(reader *codec.Reader) Status {
+	bound := readTimestamp(reader)
+	if reader.Finish() != nil {
+		return StatusMalformed
+	}
+	t.closedBound = max(t.closedBound, bound)
+	return StatusOK
+}
+
+// readRow answers an operation that has no arguments besides its key with the row of that key, unless
+// isHidden, which may be nil, selects the row.
+func (t baseTable) readRow(key []byte, reader *codec.Reader, result []byte, isHidden func(row []byte) bool) []byte {
+	if reader.Finish() != nil {
+		return appendStatus(result, StatusMalformed)
+	}
+	row, found := t.rows.Get(storage.ColumnData, key)
+	if !found || isHidden != nil && isHidden(row) {
+		return appendStatus(result, StatusNotFound)
+	}
+	return append(appendStatus(result, StatusOK), row...)
+}
