@@ -21,7 +21,8 @@ type LocalStore interface {
 	IsHealthy() bool
 	IsIdle() bool
 	IsRecovering() bool
-	ListStoppedRanges() []protocol.RangeID
+	CountRecoveringReplicas() int
+	ListStoppedRanges() []protocol.Descriptor
 	IsTrusted() bool
 	NeedsRangeList() bool
 	ConfirmRanges(rangeIDs []protocol.RangeID)
@@ -160,8 +161,10 @@ func (a *Agent) sendReport() {
 	nodeReport.StartTime, nodeReport.LoopDelay, nodeReport.Locks = a.startTime, a.loopDelay, a.options.GetLockStatus()
 	nodeReport.AvailableBytes, nodeReport.TotalBytes = a.availableBytes, a.totalBytes
 	nodeReport.IsIdle, nodeReport.AvoidDuration = a.isIdle, a.feedback.AvoidDuration
-	nodeReport.IsRecovering, nodeReport.IsUntrusted, nodeReport.NeedsRangeList = a.store.IsRecovering(), !a.store.IsTrusted(), a.store.NeedsRangeList()
-	nodeReport.StoppedRanges = a.store.ListStoppedRanges()
+	nodeReport.RecoveringCount, nodeReport.IsUntrusted, nodeReport.NeedsRangeList = a.store.CountRecoveringReplicas(), !a.store.IsTrusted(), a.store.NeedsRangeList()
+	for _, descriptor := range a.store.ListStoppedRanges() {
+		nodeReport.StoppedRanges = append(nodeReport.StoppedRanges, stoppedRange{descriptor.ID, descriptor.StartKey})
+	}
 	nodeReport.NewTails, a.newTails = a.newTails, nil
 	operation := request{Action: actionReport, Node: &a.node, Report: nodeReport}
 	descriptors := a.ranges.listUnconfirmed(max(a.feedback.DescriptorLimit, minDescriptorLimit))

@@ -46,6 +46,8 @@ func (s *clusterState) collectDetails() *Details {
 	slices.SortStableFunc(details.HotAccountRanges, func(a, b HotRange) int { return cmp.Compare(b.Load, a.Load) })
 	details.HotAccountRanges = details.HotAccountRanges[:min(len(details.HotAccountRanges), maxDetailRangeCount)]
 
+	stopped := s.listStoppedRanges()
+	details.UnavailableRanges = stopped[:min(len(stopped), maxDetailRangeCount)]
 	isListed := func(set *copysetState) bool {
 		return set != nil && (s.lacksHealthyVoters(set.template) || s.dependsOnRack(set.template))
 	}
@@ -69,6 +71,9 @@ func (s *clusterState) collectDetails() *Details {
 				details.UnderReplicatedRanges = append(details.UnderReplicatedRanges, s.describeMembers(sample, degraded.UnhealthyStores))
 			}
 		}
+	})
+	details.UnderReplicatedRanges = slices.DeleteFunc(details.UnderReplicatedRanges, func(listed protocol.RangeStatus) bool {
+		return slices.ContainsFunc(stopped, func(other protocol.RangeStatus) bool { return other.Descriptor.ID == listed.Descriptor.ID })
 	})
 	return details
 }

@@ -74,14 +74,19 @@ type response struct {
 	IsCheckOutdated bool `json:"is_check_outdated,omitempty"`
 }
 
+type stoppedRange struct {
+	ID       protocol.RangeID `json:"id"`
+	StartKey []byte           `json:"start_key"`
+}
+
 // report is the periodic message of a node. Its size does not depend on the node's range count.
 type report struct {
 	// StartTime is the node's wall clock when it started, in nanoseconds. It reveals a restart.
 	StartTime uint64 `json:"start_time,omitempty"`
-	// IsRecovering is set if the store is untrusted, or a replica has not caught up since it was opened.
-	IsRecovering bool `json:"is_recovering,omitempty"`
+	// RecoveringCount counts the replicas that have not caught up since they were opened.
+	RecoveringCount int `json:"recovering_count,omitempty"`
 	// StoppedRanges have a local replica that has stopped on a violated invariant.
-	StoppedRanges []protocol.RangeID `json:"stopped_ranges,omitempty"`
+	StoppedRanges []stoppedRange `json:"stopped_ranges,omitempty"`
 	// IsUntrusted is set if the store may be an old copy. NeedsRangeList asks for reportFeedback.StoreRanges.
 	IsUntrusted    bool `json:"is_untrusted,omitempty"`
 	NeedsRangeList bool `json:"needs_range_list,omitempty"`

@@ -3,6 +3,7 @@ package placement
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/kalden/kalden/internal/base/codec"
@@ -30,6 +31,26 @@ func (d *directory) listStoreRanges(store protocol.StoreID) (rangeIDs []protocol
 		return true
 	})
 	return rangeIDs
+}
+
+// listStoppedRanges returns the ranges that lack a quorum only because replicas on live stores have stopped.
+func (s *clusterState) listStoppedRanges() (ranges []protocol.RangeStatus) {
+	storesByKey := make(map[string][]protocol.StoreID)
+	for _, store := range s.stores {
+		for _, stopped := range store.report.StoppedRanges {
+			storesByKey[string(stopped.StartKey)] = append(storesByKey[string(stopped.StartKey)], store.Store)
+		}
+	}
+	isLive := func(member protocol.Replica) bool { return s.storesByID[member.Store].isLive }
+	for _, key := range slices.Sorted(maps.Keys(storesByKey)) {
+		isRunning := func(member protocol.Replica) bool {
+			return isLive(member) && !slices.Contains(storesByKey[key], member.Store)
+		}
+		if descriptor := s.directory.findRange([]byte(key)); descriptor != nil && descriptor.HasQuorum(isLive) && !descriptor.HasQuorum(isRunning) {
+			ranges = append(ranges, s.describeMembers(descriptor, storesByKey[key]))
+		}
+	}
+	return ranges
 }
 
 // FindNodeNames returns the names that the node's own replica of the placement group, if it has one,

@@ -18,16 +18,16 @@ import (
 
 // isHealthy reports whether the replicas of the store may count toward a quorum.
 func (s *storeState) isHealthy() bool {
-	return s.isLive && s.isReportCurrent && s.Name != "" && !s.report.IsRecovering
+	return s.isLive && s.isReportCurrent && s.Name != "" && !s.report.IsUntrusted
 }
 
 // countUnconfirmedRanges returns the number of ranges on which the report of a live store and the
-// directory disagree. A surplus counts too, because it could offset a missing replica.
+// directory disagree, or that have yet to catch up. A surplus counts too, because it could offset a missing replica.
 func (s *storeState) countUnconfirmedRanges() int {
 	if !s.isLive {
 		return 0
 	}
-	return max(s.voterCount-s.report.VoterCount, s.report.VoterCount-s.voterCount, s.unrecordedRangeCount)
+	return max(s.voterCount-s.report.VoterCount, s.report.VoterCount-s.voterCount, s.unrecordedRangeCount, s.report.RecoveringCount)
 }
 
 // lacksHealthyVoters reports whether a voter of descriptor is not on a healthy store, or it has
@@ -81,11 +81,11 @@ func (s *clusterState) buildSummary() *Summary {
 		if store.isMember() && store.isLive {
 			summary.LiveNodeCount++
 		}
-		if stopped := store.report.StoppedRanges; len(stopped) > 0 {
+		for _, stopped := range store.report.StoppedRanges[:min(len(store.report.StoppedRanges), maxDetailRangeCount)] {
 			if summary.StoppedReplicas == nil {
 				summary.StoppedReplicas = make(map[string][]protocol.RangeID)
 			}
-			summary.StoppedReplicas[store.Name] = stopped[:min(len(stopped), maxDetailRangeCount)]
+			summary.StoppedReplicas[store.Name] = append(summary.StoppedReplicas[store.Name], stopped.ID)
 		}
 		summary.LockCount += store.report.Locks.Count
 		summary.OldestLockAge = max(summary.OldestLockAge, store.report.Locks.OldestAge)
@@ -106,6 +106,7 @@ func (s *clusterState) buildSummary() *Summary {
 		}
 		damagedCount += count
 	}
+	summary.UnavailableRangeCount += len(s.listStoppedRanges())
 	if !s.directory.isComplete() {
 		summary.UnavailableRangeCount++
 	}

@@ -35,6 +35,8 @@ func TestUnconfirmedReplicaIsUnderReplicatedAndBlocksDrains(t *testing.T) {
 			m.machine.directory.recordDescriptor(joint)
 		},
 		"stopped or leaderless replica": func(m *model) { m.amendReport(0, func(amended *report) { amended.VoterCount-- }) },
+		"recovering replica":            func(m *model) { m.amendReport(0, func(amended *report) { amended.RecoveringCount++ }) },
+		"untrusted store":               func(m *model) { m.amendReport(0, func(amended *report) { amended.IsUntrusted = true }) },
 		"closed connection":             func(m *model) { m.machine.leader.handleDisconnect(m.nodes[0].Address) },
 		"unregistered change of rack": func(m *model) {
 			m.nodes[0].Rack = "b"

@@ -154,6 +154,9 @@ func (s *Store) IsTrusted() bool { return s.handshake.isTrusted }
 // IsRecovering reports whether the store is untrusted, or has a replica that has not caught up since it was opened.
 func (s *Store) IsRecovering() bool { return !s.handshake.isTrusted || len(s.recoveries) > 0 }
 
+// CountRecoveringReplicas returns the number of replicas that have not caught up since they were opened.
+func (s *Store) CountRecoveringReplicas() int { return len(s.recoveries) }
+
 // NeedsRangeList reports whether only a call of ConfirmRanges is missing for the store to be trusted.
 func (s *Store) NeedsRangeList() bool { return !s.handshake.isConfirmed && len(s.recoveries) == 0 }
 

@@ -224,11 +224,11 @@ func (rp *repairer) handleRemoval(header envelope) {
 }
 
 // ListStoppedRanges returns the ranges whose replica has stopped on a violated invariant.
-func (s *Store) ListStoppedRanges() (rangeIDs []protocol.RangeID) {
+func (s *Store) ListStoppedRanges() (descriptors []protocol.Descriptor) {
 	for _, failed := range s.repairer.failed {
 		if failed.state == failureViolated {
-			rangeIDs = append(rangeIDs, failed.replica.rangeID)
+			descriptors = append(descriptors, *failed.replica.descriptor)
 		}
 	}
-	return rangeIDs
+	return descriptors
 }

@@ -45,8 +45,8 @@ func (r *run) checkStoreIdentity(n *Node) {
 
 // checkInvariants fails the run if a replica has stopped on a violation.
 func (r *run) checkInvariants(n *Node) {
-	if rangeIDs := n.opened.Store.ListStoppedRanges(); len(rangeIDs) > 0 {
-		r.reportFailure(fmt.Errorf("%s violated an invariant in range_ids=%v; run the seed with -log", n.Name, rangeIDs))
+	if stopped := n.opened.Store.ListStoppedRanges(); len(stopped) > 0 {
+		r.reportFailure(fmt.Errorf("%s violated an invariant in range_ids=%v; run the seed with -log", n.Name, stopped))
 	}
 }
 
