@@ -20,7 +20,8 @@ decoding (by a count of the encoding's values), executing (by the largest possib
 | Unread stream results | Fewer than the documented 262,144: a client that sends everything before it reads would hang. | Encoding them at once, and starting large reads only while the backlog is below 64 MiB. |
 | 10,000 long errors in one batch | Failing the call, which hides the outcomes of its other items. | Shortening the explanations equally. |
 
-`StreamReads` still decodes the messages of a credential without a reading role, within its share, because each item has its own verdict.
+Unauthenticated connections have no identity, so they share 64 MiB of their own. A lower limit on their number would have closed
+handshakes when all clients reconnect; closing the one that holds the most closes none of those.
 
 ## Results
 

@@ -34,6 +34,8 @@ type Limiter struct {
 
 	mutex sync.Mutex
 	count int
+	// chargedBytes is the sum of Connection.chargedBytes.
+	chargedBytes int
 	// connections has the unauthenticated ones under the identity "", and no empty set.
 	connections map[string]map[*Connection]struct{}
 }
@@ -55,6 +57,8 @@ type Connection struct {
 	// isAuthenticated is set with identity. Limiter.mutex guards identity.
 	isAuthenticated atomic.Bool
 	identity        string
+	// chargedBytes is zero once the connection is authenticated or closed. Limiter.mutex guards it.
+	chargedBytes int
 }
 
 // AddConnection counts an accepted socket as unauthenticated. Calls must not overlap.
@@ -110,6 +114,7 @@ func (l *Limiter) removeLocked(removed *Connection) (wasPresent bool) {
 	owned := l.connections[removed.identity]
 	if _, wasPresent = owned[removed]; wasPresent {
 		l.count--
+		l.chargedBytes, removed.chargedBytes = l.chargedBytes-removed.chargedBytes, 0
 		if delete(owned, removed); len(owned) == 0 {
 			delete(l.connections, removed.identity)
 		}

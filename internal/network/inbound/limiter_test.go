@@ -33,3 +33,26 @@ func TestLeakClosesOnlyItsOwnConnections(t *testing.T) {
 		require.Empty(t, limiter.connections)
 	}
 }
+
+func TestUnauthenticatedMemoryIsBounded(t *testing.T) {
+	limiter, content := NewLimiter(10_000), make([]byte, 1<<20)
+	openConnection := func(byteCount int) *Connection {
+		socket, client := net.Pipe()
+		go func() { _, _ = client.Write(content[:byteCount]) }()
+		connection := limiter.AddConnection(t.Context(), socket)
+		_, err := connection.Read(make([]byte, byteCount))
+		require.NoError(t, err)
+		return connection
+	}
+	small, authenticated, idle := openConnection(4<<10), openConnection(1<<20), openConnection(1<<20)
+	authenticated.RecordUse("client")
+	authenticated.ChargeBytes(maxChargedBytes)
+	idle.ClearCharge()
+	for range 200 {
+		openConnection(512 << 10)
+	}
+	require.Equal(t, 3+127, limiter.count)
+	for _, connection := range []*Connection{small, authenticated, idle} {
+		require.NoError(t, connection.Context.Err())
+	}
+}

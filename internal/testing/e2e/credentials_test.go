@@ -76,6 +76,10 @@ func (f *fixture) testRoles(t *testing.T) {
 		require.Equal(t, role != config.RoleRead, status.Code(err) == codes.PermissionDenied, "role=%s: %v", role, err)
 		_, err = f.dialGRPC(t, options).GetAccount(attachToken(t.Context(), options), &kaldenv1.GetAccountRequest{Id: "roles-alice"})
 		require.Equal(t, role != config.RoleRead, status.Code(err) == codes.PermissionDenied, "role=%s: %v", role, err)
+		stream, err := f.dialGRPC(t, options).StreamReads(attachToken(t.Context(), options))
+		require.NoError(t, err)
+		_, err = stream.Recv()
+		require.Equal(t, role != config.RoleRead && role != config.RolePost, status.Code(err) == codes.PermissionDenied, "role=%s: %v", role, err)
 	}
 
 	for _, token := range []string{"", "wrong"} {

@@ -12,7 +12,7 @@ import (
 
 // Each item of a stream needs the role of the equivalent unary call.
 var ledgerRoles = map[string]config.Role{
-	kaldenv1.Ledger_StreamReads_FullMethodName:        authentication.AnyRole,
+	kaldenv1.Ledger_StreamReads_FullMethodName:        config.RoleRead,
 	kaldenv1.Ledger_OpenAccount_FullMethodName:        config.RolePost,
 	kaldenv1.Ledger_BatchOpenAccounts_FullMethodName:  config.RolePost,
 	kaldenv1.Ledger_PostTransfer_FullMethodName:       config.RolePost,

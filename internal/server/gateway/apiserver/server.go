@@ -161,7 +161,16 @@ func newHTTPServer(handler http.Handler) *http.Server {
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler:           handler,
+		// A few bytes of HTTP/2 start a request, whose goroutine stays while the client does not read.
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			getConnection(request.Context()).socket.ChargeBytes(streamOverheadBytes)
+			handler.ServeHTTP(writer, request)
+		}),
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if established, isEstablished := connection.(*apiConnection); isEstablished && state == http.StateIdle {
+				established.socket.ClearCharge()
+			}
+		},
 		Protocols:         &protocols,
 		ConnContext:       storeConnection,
 		ReadHeaderTimeout: handshakeTimeout,

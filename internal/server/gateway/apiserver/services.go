@@ -59,6 +59,10 @@ func (s *Server) authorizeMethod(credential *config.Credential, method string) e
 	if !isListed {
 		return status.Errorf(codes.PermissionDenied, "no role permits %s", method)
 	}
+	// A stream of reads also carries GetRequest, which needs RolePost. Each item is checked again.
+	if method == kaldenv1.Ledger_StreamReads_FullMethodName && credential.HasRole(config.RolePost) {
+		return nil
+	}
 	return authentication.CheckRole(credential, role, method)
 }
 
