@@ -52,7 +52,7 @@ func newAuditCommand() *cobra.Command {
 }
 
 func printAuditReport(output io.Writer, report *audit.Report) {
-	fmt.Fprintf(output, "Snapshot\t%s\nRecords\t%d\nAccounts\t%d\nEntries\t%d\nCommitted requests\t%d\n",
+	fmt.Fprintf(output, "Snapshot\t%s\nRecords\t%d\nAccounts\t%d\nEntries\t%d\nRequest outcomes\t%d\n",
 		formatTimestamp(report.Timestamp), report.RecordCount, report.AccountCount, report.EntryCount, report.RequestCount)
 	for _, currency := range slices.Sorted(maps.Keys(report.Totals)) {
 		fmt.Fprintf(output, "Total in %s\t%s\n", currency, report.Totals[currency])

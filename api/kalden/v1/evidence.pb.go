@@ -1168,14 +1168,19 @@ func (x *ScanEntriesResponse) GetNextPageToken() []byte {
 	return nil
 }
 
-// The stored outcome that keeps a committed request from being applied again.
+// The stored outcome that a retry gets instead of being applied.
 type AuditRequest struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	RequestDigest   []byte                 `protobuf:"bytes,1,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
-	TransferId      uint64                 `protobuf:"varint,2,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
-	CommitTimestamp uint64                 `protobuf:"varint,3,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestDigest []byte                 `protobuf:"bytes,1,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
+	// For a refusal or cancellation, these are its start timestamp and its final one.
+	TransferId      uint64 `protobuf:"varint,2,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	CommitTimestamp uint64 `protobuf:"varint,3,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	// The hash of the request body, with which a retry is compared.
-	Fingerprint   []byte `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Fingerprint []byte `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// COMMITTED, REFUSED or CANCELLED.
+	Outcome Outcome `protobuf:"varint,5,opt,name=outcome,proto3,enum=kalden.v1.Outcome" json:"outcome,omitempty"`
+	// The opaque reason of a refusal.
+	Reason        []byte `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1234,6 +1239,20 @@ func (x *AuditRequest) GetCommitTimestamp() uint64 {
 func (x *AuditRequest) GetFingerprint() []byte {
 	if x != nil {
 		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *AuditRequest) GetOutcome() Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *AuditRequest) GetReason() []byte {
+	if x != nil {
+		return x.Reason
 	}
 	return nil
 }
@@ -1598,13 +1617,15 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\abalance\x18\x06 \x01(\x03R\abalance\"n\n" +
 	"\x13ScanEntriesResponse\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.kalden.v1.AuditEntryR\aentries\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xa3\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xe9\x01\n" +
 	"\fAuditRequest\x12%\n" +
 	"\x0erequest_digest\x18\x01 \x01(\fR\rrequestDigest\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
 	"transferId\x12)\n" +
 	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\fR\vfingerprint\"s\n" +
+	"\vfingerprint\x18\x04 \x01(\fR\vfingerprint\x12,\n" +
+	"\aoutcome\x18\x05 \x01(\x0e2\x12.kalden.v1.OutcomeR\aoutcome\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\fR\x06reason\"s\n" +
 	"\x14ScanRequestsResponse\x123\n" +
 	"\brequests\x18\x01 \x03(\v2\x17.kalden.v1.AuditRequestR\brequests\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"8\n" +
@@ -1619,7 +1640,7 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\x1a.kalden.v1.ReplicaChecksumR\breplicas\"u\n" +
 	"\x18ComputeChecksumsResponse\x121\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x19.kalden.v1.RangeChecksumsR\x06ranges\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken2\xef\b\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken2\xe4\t\n" +
 	"\bEvidence\x12e\n" +
 	"\rGetCheckpoint\x12\x1f.kalden.v1.GetCheckpointRequest\x1a\x1b.kalden.v1.SignedCheckpoint\"\x16\x82\xd3\xe4\x93\x02\x10\x12\x0e/v1/checkpoint\x12}\n" +
 	"\x13GetConsistencyProof\x12%.kalden.v1.GetConsistencyProofRequest\x1a\x1b.kalden.v1.ConsistencyProof\"\"\x82\xd3\xe4\x93\x02\x1c\x12\x1a/v1/checkpoint/consistency\x12s\n" +
@@ -1630,7 +1651,8 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\x10RevokeSigningKey\x12\".kalden.v1.RevokeSigningKeyRequest\x1a#.kalden.v1.RevokeSigningKeyResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*\"\x0f/v1/keys:revoke\x12h\n" +
 	"\fScanAccounts\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanAccountsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14\x12\x12/v1/audit/accounts\x12e\n" +
 	"\vScanEntries\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1e.kalden.v1.ScanEntriesResponse\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/audit/entries\x12h\n" +
-	"\fScanRequests\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanRequestsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14\x12\x12/v1/audit/requests\x12{\n" +
+	"\fScanRequests\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanRequestsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14\x12\x12/v1/audit/requests\x12s\n" +
+	"\x11ScanRequestCopies\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanRequestsResponse\" \x82\xd3\xe4\x93\x02\x1a\x12\x18/v1/audit/request-copies\x12{\n" +
 	"\x10ComputeChecksums\x12\".kalden.v1.ComputeChecksumsRequest\x1a#.kalden.v1.ComputeChecksumsResponse\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/audit/checksumsB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
@@ -1673,6 +1695,7 @@ var file_kalden_v1_evidence_proto_goTypes = []any{
 	(*ComputeChecksumsResponse)(nil),   // 23: kalden.v1.ComputeChecksumsResponse
 	(*Posting)(nil),                    // 24: kalden.v1.Posting
 	(*OpenAccountRequest)(nil),         // 25: kalden.v1.OpenAccountRequest
+	(Outcome)(0),                       // 26: kalden.v1.Outcome
 }
 var file_kalden_v1_evidence_proto_depIdxs = []int32{
 	24, // 0: kalden.v1.SealedRecord.postings:type_name -> kalden.v1.Posting
@@ -1681,34 +1704,37 @@ var file_kalden_v1_evidence_proto_depIdxs = []int32{
 	1,  // 3: kalden.v1.ListSealedRecordsResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
 	14, // 4: kalden.v1.ScanAccountsResponse.accounts:type_name -> kalden.v1.AuditAccount
 	16, // 5: kalden.v1.ScanEntriesResponse.entries:type_name -> kalden.v1.AuditEntry
-	18, // 6: kalden.v1.ScanRequestsResponse.requests:type_name -> kalden.v1.AuditRequest
-	21, // 7: kalden.v1.RangeChecksums.replicas:type_name -> kalden.v1.ReplicaChecksum
-	22, // 8: kalden.v1.ComputeChecksumsResponse.ranges:type_name -> kalden.v1.RangeChecksums
-	0,  // 9: kalden.v1.Evidence.GetCheckpoint:input_type -> kalden.v1.GetCheckpointRequest
-	2,  // 10: kalden.v1.Evidence.GetConsistencyProof:input_type -> kalden.v1.GetConsistencyProofRequest
-	4,  // 11: kalden.v1.Evidence.GetReceipt:input_type -> kalden.v1.GetReceiptRequest
-	6,  // 12: kalden.v1.Evidence.ListSealedRecords:input_type -> kalden.v1.ListSealedRecordsRequest
-	9,  // 13: kalden.v1.Evidence.GetSigningKey:input_type -> kalden.v1.GetSigningKeyRequest
-	11, // 14: kalden.v1.Evidence.RevokeSigningKey:input_type -> kalden.v1.RevokeSigningKeyRequest
-	13, // 15: kalden.v1.Evidence.ScanAccounts:input_type -> kalden.v1.AuditScanRequest
-	13, // 16: kalden.v1.Evidence.ScanEntries:input_type -> kalden.v1.AuditScanRequest
-	13, // 17: kalden.v1.Evidence.ScanRequests:input_type -> kalden.v1.AuditScanRequest
-	20, // 18: kalden.v1.Evidence.ComputeChecksums:input_type -> kalden.v1.ComputeChecksumsRequest
-	1,  // 19: kalden.v1.Evidence.GetCheckpoint:output_type -> kalden.v1.SignedCheckpoint
-	3,  // 20: kalden.v1.Evidence.GetConsistencyProof:output_type -> kalden.v1.ConsistencyProof
-	5,  // 21: kalden.v1.Evidence.GetReceipt:output_type -> kalden.v1.TransferReceipt
-	8,  // 22: kalden.v1.Evidence.ListSealedRecords:output_type -> kalden.v1.ListSealedRecordsResponse
-	10, // 23: kalden.v1.Evidence.GetSigningKey:output_type -> kalden.v1.SigningKey
-	12, // 24: kalden.v1.Evidence.RevokeSigningKey:output_type -> kalden.v1.RevokeSigningKeyResponse
-	15, // 25: kalden.v1.Evidence.ScanAccounts:output_type -> kalden.v1.ScanAccountsResponse
-	17, // 26: kalden.v1.Evidence.ScanEntries:output_type -> kalden.v1.ScanEntriesResponse
-	19, // 27: kalden.v1.Evidence.ScanRequests:output_type -> kalden.v1.ScanRequestsResponse
-	23, // 28: kalden.v1.Evidence.ComputeChecksums:output_type -> kalden.v1.ComputeChecksumsResponse
-	19, // [19:29] is the sub-list for method output_type
-	9,  // [9:19] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	26, // 6: kalden.v1.AuditRequest.outcome:type_name -> kalden.v1.Outcome
+	18, // 7: kalden.v1.ScanRequestsResponse.requests:type_name -> kalden.v1.AuditRequest
+	21, // 8: kalden.v1.RangeChecksums.replicas:type_name -> kalden.v1.ReplicaChecksum
+	22, // 9: kalden.v1.ComputeChecksumsResponse.ranges:type_name -> kalden.v1.RangeChecksums
+	0,  // 10: kalden.v1.Evidence.GetCheckpoint:input_type -> kalden.v1.GetCheckpointRequest
+	2,  // 11: kalden.v1.Evidence.GetConsistencyProof:input_type -> kalden.v1.GetConsistencyProofRequest
+	4,  // 12: kalden.v1.Evidence.GetReceipt:input_type -> kalden.v1.GetReceiptRequest
+	6,  // 13: kalden.v1.Evidence.ListSealedRecords:input_type -> kalden.v1.ListSealedRecordsRequest
+	9,  // 14: kalden.v1.Evidence.GetSigningKey:input_type -> kalden.v1.GetSigningKeyRequest
+	11, // 15: kalden.v1.Evidence.RevokeSigningKey:input_type -> kalden.v1.RevokeSigningKeyRequest
+	13, // 16: kalden.v1.Evidence.ScanAccounts:input_type -> kalden.v1.AuditScanRequest
+	13, // 17: kalden.v1.Evidence.ScanEntries:input_type -> kalden.v1.AuditScanRequest
+	13, // 18: kalden.v1.Evidence.ScanRequests:input_type -> kalden.v1.AuditScanRequest
+	13, // 19: kalden.v1.Evidence.ScanRequestCopies:input_type -> kalden.v1.AuditScanRequest
+	20, // 20: kalden.v1.Evidence.ComputeChecksums:input_type -> kalden.v1.ComputeChecksumsRequest
+	1,  // 21: kalden.v1.Evidence.GetCheckpoint:output_type -> kalden.v1.SignedCheckpoint
+	3,  // 22: kalden.v1.Evidence.GetConsistencyProof:output_type -> kalden.v1.ConsistencyProof
+	5,  // 23: kalden.v1.Evidence.GetReceipt:output_type -> kalden.v1.TransferReceipt
+	8,  // 24: kalden.v1.Evidence.ListSealedRecords:output_type -> kalden.v1.ListSealedRecordsResponse
+	10, // 25: kalden.v1.Evidence.GetSigningKey:output_type -> kalden.v1.SigningKey
+	12, // 26: kalden.v1.Evidence.RevokeSigningKey:output_type -> kalden.v1.RevokeSigningKeyResponse
+	15, // 27: kalden.v1.Evidence.ScanAccounts:output_type -> kalden.v1.ScanAccountsResponse
+	17, // 28: kalden.v1.Evidence.ScanEntries:output_type -> kalden.v1.ScanEntriesResponse
+	19, // 29: kalden.v1.Evidence.ScanRequests:output_type -> kalden.v1.ScanRequestsResponse
+	19, // 30: kalden.v1.Evidence.ScanRequestCopies:output_type -> kalden.v1.ScanRequestsResponse
+	23, // 31: kalden.v1.Evidence.ComputeChecksums:output_type -> kalden.v1.ComputeChecksumsResponse
+	21, // [21:32] is the sub-list for method output_type
+	10, // [10:21] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_evidence_proto_init() }

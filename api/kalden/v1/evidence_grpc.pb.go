@@ -28,6 +28,7 @@ const (
 	Evidence_ScanAccounts_FullMethodName        = "/kalden.v1.Evidence/ScanAccounts"
 	Evidence_ScanEntries_FullMethodName         = "/kalden.v1.Evidence/ScanEntries"
 	Evidence_ScanRequests_FullMethodName        = "/kalden.v1.Evidence/ScanRequests"
+	Evidence_ScanRequestCopies_FullMethodName   = "/kalden.v1.Evidence/ScanRequestCopies"
 	Evidence_ComputeChecksums_FullMethodName    = "/kalden.v1.Evidence/ComputeChecksums"
 )
 
@@ -55,8 +56,11 @@ type EvidenceClient interface {
 	ScanAccounts(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanAccountsResponse, error)
 	// Reads one page of all entries at a snapshot, grouped by account, newest first.
 	ScanEntries(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanEntriesResponse, error)
-	// Reads one page of the stored outcomes of all committed requests at a snapshot.
+	// Reads one page of the stored outcomes of all requests at a snapshot. It omits the refusals and
+	// cancellations of storage format 1, which have no copy.
 	ScanRequests(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanRequestsResponse, error)
+	// Reads one page of the evidence table's copies of refusals and cancellations, at a sealed snapshot.
+	ScanRequestCopies(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanRequestsResponse, error)
 	// Has the live replicas of each range of one page hash their data at the same log index.
 	ComputeChecksums(ctx context.Context, in *ComputeChecksumsRequest, opts ...grpc.CallOption) (*ComputeChecksumsResponse, error)
 }
@@ -159,6 +163,16 @@ func (c *evidenceClient) ScanRequests(ctx context.Context, in *AuditScanRequest,
 	return out, nil
 }
 
+func (c *evidenceClient) ScanRequestCopies(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanRequestsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ScanRequestsResponse)
+	err := c.cc.Invoke(ctx, Evidence_ScanRequestCopies_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *evidenceClient) ComputeChecksums(ctx context.Context, in *ComputeChecksumsRequest, opts ...grpc.CallOption) (*ComputeChecksumsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ComputeChecksumsResponse)
@@ -193,8 +207,11 @@ type EvidenceServer interface {
 	ScanAccounts(context.Context, *AuditScanRequest) (*ScanAccountsResponse, error)
 	// Reads one page of all entries at a snapshot, grouped by account, newest first.
 	ScanEntries(context.Context, *AuditScanRequest) (*ScanEntriesResponse, error)
-	// Reads one page of the stored outcomes of all committed requests at a snapshot.
+	// Reads one page of the stored outcomes of all requests at a snapshot. It omits the refusals and
+	// cancellations of storage format 1, which have no copy.
 	ScanRequests(context.Context, *AuditScanRequest) (*ScanRequestsResponse, error)
+	// Reads one page of the evidence table's copies of refusals and cancellations, at a sealed snapshot.
+	ScanRequestCopies(context.Context, *AuditScanRequest) (*ScanRequestsResponse, error)
 	// Has the live replicas of each range of one page hash their data at the same log index.
 	ComputeChecksums(context.Context, *ComputeChecksumsRequest) (*ComputeChecksumsResponse, error)
 	mustEmbedUnimplementedEvidenceServer()
@@ -233,6 +250,9 @@ func (UnimplementedEvidenceServer) ScanEntries(context.Context, *AuditScanReques
 }
 func (UnimplementedEvidenceServer) ScanRequests(context.Context, *AuditScanRequest) (*ScanRequestsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ScanRequests not implemented")
+}
+func (UnimplementedEvidenceServer) ScanRequestCopies(context.Context, *AuditScanRequest) (*ScanRequestsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ScanRequestCopies not implemented")
 }
 func (UnimplementedEvidenceServer) ComputeChecksums(context.Context, *ComputeChecksumsRequest) (*ComputeChecksumsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ComputeChecksums not implemented")
@@ -420,6 +440,24 @@ func _Evidence_ScanRequests_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Evidence_ScanRequestCopies_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AuditScanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EvidenceServer).ScanRequestCopies(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Evidence_ScanRequestCopies_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EvidenceServer).ScanRequestCopies(ctx, req.(*AuditScanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Evidence_ComputeChecksums_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ComputeChecksumsRequest)
 	if err := dec(in); err != nil {
@@ -480,6 +518,10 @@ var Evidence_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ScanRequests",
 			Handler:    _Evidence_ScanRequests_Handler,
+		},
+		{
+			MethodName: "ScanRequestCopies",
+			Handler:    _Evidence_ScanRequestCopies_Handler,
 		},
 		{
 			MethodName: "ComputeChecksums",

@@ -75,14 +75,11 @@ func (s *Sealer) ReadBackupLeaves(task *eventloop.Task, request *kaldenv1.ReadBa
 func (s *Sealer) ScanUncommittedRequests(
 	task *eventloop.Task, request *kaldenv1.ScanUncommittedRequestsRequest, deadline time.Duration,
 ) (*kaldenv1.ScanUncommittedRequestsResponse, error) {
-	if s.head.Timestamp < request.MaxTimestamp {
-		if _, err := s.ReadHead(task, deadline); err != nil {
-			return nil, err
-		}
+	if request.MaxTimestamp < max(request.MinTimestamp, 1) {
+		return nil, fmt.Errorf("%w: max_timestamp=%d is zero or below min_timestamp=%d", ErrInvalidArgument, request.MaxTimestamp, request.MinTimestamp)
 	}
-	if request.MaxTimestamp < max(request.MinTimestamp, 1) || request.MaxTimestamp > s.head.Timestamp {
-		return nil, fmt.Errorf("%w: max_timestamp=%d is zero, below min_timestamp=%d or above the sealed timestamp %d",
-			ErrInvalidArgument, request.MaxTimestamp, request.MinTimestamp, s.head.Timestamp)
+	if err := s.checkSealed(task, "max_timestamp", request.MaxTimestamp, deadline); err != nil {
+		return nil, err
 	}
 	uncommittedFrom := cmp.Or(s.head.UncommittedFrom, math.MaxUint64)
 	scan := txn.Scan{StartKey: request.PageToken, MinTimestamp: max(request.MinTimestamp, 1), Timestamp: request.MaxTimestamp}

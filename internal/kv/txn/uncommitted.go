@@ -50,3 +50,8 @@ func scanTails[T any](c *Client, kind mvcc.ScanKind, scan Scan, deadline time.Du
 func (c *Client) ScanUncommittedByDigest(scan Scan, deadline time.Duration, done func(Page[UncommittedRequest], error)) {
 	scanPage(c, mvcc.ScanUncommittedByDigest, scan, deadline, mvcc.DecodeUncommitted, done)
 }
+
+// ScanStoredRequests is ScanRequests with the rows as they are stored, so that they compare with their copies.
+func (c *Client) ScanStoredRequests(scan Scan, deadline time.Duration, done func(Page[UncommittedRequest], error)) {
+	scanPage(c, mvcc.ScanRequests, scan, deadline, mvcc.DecodeUncommitted, done)
+}

@@ -1,5 +1,5 @@
 // Package audit checks a running cluster through its API: that balances sum to zero at one
-// snapshot, that accounts, entries and committed requests are exactly those that the sealed log
+// snapshot, that accounts, entries and request outcomes are exactly those that the evidence
 // implies, and that the replicas of each range are identical.
 package audit
 
@@ -45,7 +45,7 @@ type Report struct {
 	RecordCount  uint64 `json:"record_count"`
 	AccountCount uint64 `json:"account_count"`
 	EntryCount   uint64 `json:"entry_count"`
-	// RequestCount counts the stored outcomes of committed requests.
+	// RequestCount counts the stored commits, refusals and cancellations.
 	RequestCount uint64 `json:"request_count"`
 	// Totals holds the sum of the balances in each currency, in decimal.
 	Totals       map[string]string `json:"totals"`

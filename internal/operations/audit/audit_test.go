@@ -55,6 +55,10 @@ func (c *fakeCluster) ScanRequests(_ context.Context, request *kaldenv1.AuditSca
 	return &kaldenv1.ScanRequestsResponse{Requests: page, NextPageToken: nextToken}, nil
 }
 
+func (c *fakeCluster) ScanRequestCopies(context.Context, *kaldenv1.AuditScanRequest, ...grpc.CallOption) (*kaldenv1.ScanRequestsResponse, error) {
+	return &kaldenv1.ScanRequestsResponse{}, nil
+}
+
 func (c *fakeCluster) ComputeChecksums(context.Context, *kaldenv1.ComputeChecksumsRequest, ...grpc.CallOption) (*kaldenv1.ComputeChecksumsResponse, error) {
 	return &kaldenv1.ComputeChecksumsResponse{Ranges: []*kaldenv1.RangeChecksums{{RangeId: 7, Replicas: c.replicas}}}, nil
 }
@@ -94,6 +98,7 @@ func newFakeCluster() (*fakeCluster, Options) {
 		}
 		cluster.requests = append(cluster.requests, &kaldenv1.AuditRequest{
 			RequestDigest: leaf.RequestDigest[:], TransferId: leaf.TransferID, CommitTimestamp: leaf.CommitTimestamp, Fingerprint: fingerprint[:],
+			Outcome: kaldenv1.Outcome_COMMITTED,
 		})
 	}
 	return cluster, Options{
@@ -144,7 +149,7 @@ func TestRequestRowsMustMatchTheLog(t *testing.T) {
 	}{
 		"lost row": {func(c *fakeCluster) { c.requests = slices.Delete(c.requests, 2, 3) }, []string{missing}},
 		"row without a record": {func(c *fakeCluster) {
-			c.requests = append(c.requests, &kaldenv1.AuditRequest{RequestDigest: []byte{2}})
+			c.requests = append(c.requests, &kaldenv1.AuditRequest{RequestDigest: []byte{2}, Outcome: kaldenv1.Outcome_COMMITTED})
 		}, []string{unexpected}},
 		"other transfer":  {func(c *fakeCluster) { c.requests[2].TransferId++ }, []string{missing, unexpected}},
 		"other timestamp": {func(c *fakeCluster) { c.requests[2].CommitTimestamp++ }, []string{missing, unexpected}},

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 	factEntry
 	// factBalance follows from an account's newest entry, and must be what a read of the account returns.
 	factBalance
-	// factRequest follows from the log, and must be stored in the request table.
+	// factRequest follows from the log or from a copy in the evidence table, and must be stored in the request table.
 	factRequest
 )
 
@@ -33,6 +35,8 @@ type fact struct {
 	allowNegative bool
 	requestDigest string
 	fingerprint   string
+	outcome       kaldenv1.Outcome
+	reason        string
 	transferID    uint64
 	// position is a commit timestamp, or the entry count of a factBalance.
 	position uint64
@@ -47,6 +51,11 @@ const (
 
 func (f fact) describeMismatch(weight int) string {
 	isExpected := weight > 0
+	if f.kind == factRequest && f.outcome != kaldenv1.Outcome_COMMITTED {
+		source := map[bool]string{true: "the evidence table but not in the request table", false: "the request table but not in the evidence table"}[isExpected]
+		return fmt.Sprintf("request_digest=%x: outcome=%s with start_timestamp=%d timestamp=%d fingerprint=%x reason=%x is in %s",
+			f.requestDigest, f.outcome, f.transferID, f.position, f.fingerprint, f.reason, source)
+	}
 	if f.kind == factRequest {
 		source := map[bool]string{true: "the log but not in the request table", false: "the request table but not in the log"}[isExpected]
 		return fmt.Sprintf("request_digest=%x: the commit with transfer_id=%d commit_timestamp=%d fingerprint=%x is in %s",

@@ -12,7 +12,7 @@ import (
 // imply two rows, of which the table can hold one, so a key that has paid twice is a mismatch too.
 func newRequestFact(leaf *evidence.Leaf) fact {
 	return fact{
-		kind: factRequest, requestDigest: string(leaf.RequestDigest[:]), fingerprint: computeFingerprint(leaf),
+		kind: factRequest, outcome: kaldenv1.Outcome_COMMITTED, requestDigest: string(leaf.RequestDigest[:]), fingerprint: computeFingerprint(leaf),
 		transferID: leaf.TransferID, position: leaf.CommitTimestamp,
 	}
 }
@@ -33,12 +33,24 @@ func computeFingerprint(leaf *evidence.Leaf) string {
 	return "\x01" + string(hash[:15])
 }
 
+func convertRequest(request *kaldenv1.AuditRequest) fact {
+	return fact{
+		kind: factRequest, outcome: request.Outcome, requestDigest: string(request.RequestDigest), fingerprint: string(request.Fingerprint),
+		reason: string(request.Reason), transferID: request.TransferId, position: request.CommitTimestamp,
+	}
+}
+
+// scanRequests reads the request table. The log lacks refusals and cancellations, so their copies imply those rows.
 func (a *auditor) scanRequests(ctx context.Context, report *Report, visit func(fact, int)) error {
-	return scanSegments(ctx, a, a.Client.ScanRequests, (*kaldenv1.ScanRequestsResponse).GetRequests, func(_ int, request *kaldenv1.AuditRequest) {
+	getRequests := (*kaldenv1.ScanRequestsResponse).GetRequests
+	err := scanSegments(ctx, a, a.Client.ScanRequestCopies, getRequests, func(_ int, request *kaldenv1.AuditRequest) {
+		visit(convertRequest(request), expectedWeight)
+	})
+	if err != nil {
+		return err
+	}
+	return scanSegments(ctx, a, a.Client.ScanRequests, getRequests, func(_ int, request *kaldenv1.AuditRequest) {
 		report.RequestCount++
-		visit(fact{
-			kind: factRequest, requestDigest: string(request.RequestDigest), fingerprint: string(request.Fingerprint),
-			transferID: request.TransferId, position: request.CommitTimestamp,
-		}, storedWeight)
+		visit(convertRequest(request), storedWeight)
 	})
 }

@@ -39,20 +39,28 @@ func getSegmentStartKey(table keyspace.Table, index, count uint32) []byte {
 	return append(table.GetStartKey(), byte(index*maxAuditSegmentCount/count))
 }
 
-// newSegmentScan returns the scan of what remains of the requested segment.
-func newSegmentScan(table keyspace.Table, request *kaldenv1.AuditScanRequest) (txn.Scan, error) {
+func validateSegment(request *kaldenv1.AuditScanRequest) error {
 	if err := ledger.ValidateTimestamp("timestamp", request.Timestamp); err != nil {
-		return txn.Scan{}, err
+		return err
 	}
 	index, count := request.SegmentIndex, max(1, request.SegmentCount)
 	switch {
 	case request.Timestamp == 0:
-		return txn.Scan{}, status.Error(codes.InvalidArgument, "timestamp=0: a snapshot is required")
+		return status.Error(codes.InvalidArgument, "timestamp=0: a snapshot is required")
 	case count > maxAuditSegmentCount:
-		return txn.Scan{}, status.Errorf(codes.InvalidArgument, "segment_count=%d exceeds %d", count, maxAuditSegmentCount)
+		return status.Errorf(codes.InvalidArgument, "segment_count=%d exceeds %d", count, maxAuditSegmentCount)
 	case index >= count:
-		return txn.Scan{}, status.Errorf(codes.InvalidArgument, "segment_index=%d must be below segment_count=%d", index, count)
+		return status.Errorf(codes.InvalidArgument, "segment_index=%d must be below segment_count=%d", index, count)
 	}
+	return nil
+}
+
+// newSegmentScan returns the scan of what remains of the requested segment.
+func newSegmentScan(table keyspace.Table, request *kaldenv1.AuditScanRequest) (txn.Scan, error) {
+	if err := validateSegment(request); err != nil {
+		return txn.Scan{}, err
+	}
+	index, count := request.SegmentIndex, max(1, request.SegmentCount)
 	query := txn.Scan{Timestamp: request.Timestamp, StartKey: getSegmentStartKey(table, index, count), EndKey: getSegmentStartKey(table, index+1, count)}
 	err := validateAuditToken(request.PageToken, query.StartKey, query.EndKey)
 	if len(request.PageToken) > 0 {
@@ -105,22 +113,6 @@ func (s *evidenceService) ScanEntries(ctx context.Context, request *kaldenv1.Aud
 			AccountId: entry.AccountID, SequenceNumber: entry.SequenceNumber, TransferId: entry.StartTimestamp,
 			CommitTimestamp: entry.CommitTimestamp, Amount: entry.Amount, Balance: entry.Balance,
 		})
-	}
-	return response, nil
-}
-
-func (s *evidenceService) ScanRequests(ctx context.Context, request *kaldenv1.AuditScanRequest) (*kaldenv1.ScanRequestsResponse, error) {
-	rows, nextPageToken, err := scanTable(ctx, s, keyspace.TableRequest, request, (*txn.Client).ScanRequests)
-	if err != nil {
-		return nil, err
-	}
-	response := &kaldenv1.ScanRequestsResponse{NextPageToken: nextPageToken}
-	for _, row := range rows {
-		if row.Outcome == txn.OutcomeCommitted {
-			response.Requests = append(response.Requests, &kaldenv1.AuditRequest{
-				RequestDigest: row.Digest[:], TransferId: row.StartTimestamp, CommitTimestamp: row.Timestamp, Fingerprint: row.Fingerprint,
-			})
-		}
 	}
 	return response, nil
 }

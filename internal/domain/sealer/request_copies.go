@@ -1,0 +1,67 @@
+package sealer
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+// ReadUncommittedFrom returns Head.UncommittedFrom, or the highest timestamp while that is not set.
+func (s *Sealer) ReadUncommittedFrom(task *eventloop.Task, deadline time.Duration) (_ uint64, err error) {
+	if s.head.UncommittedFrom == 0 {
+		_, err = s.ReadHead(task, deadline)
+	}
+	return cmp.Or(s.head.UncommittedFrom, math.MaxUint64), err
+}
+
+// checkSealed fails with ErrInvalidArgument, naming field, unless the log is sealed up to timestamp.
+func (s *Sealer) checkSealed(task *eventloop.Task, field string, timestamp uint64, deadline time.Duration) (err error) {
+	if s.head.Timestamp < timestamp {
+		_, err = s.ReadHead(task, deadline)
+	}
+	if err == nil && s.head.Timestamp < timestamp {
+		err = fmt.Errorf("%w: %s=%d is above the sealed timestamp %d", ErrInvalidArgument, field, timestamp, s.head.Timestamp)
+	}
+	return err
+}
+
+// ScanRequestCopies reads a page of the refusals and cancellations that started in one segment of a sealed
+// snapshot. The segments divide the time since the first record equally.
+func (s *Sealer) ScanRequestCopies(task *eventloop.Task, request *kaldenv1.AuditScanRequest, deadline time.Duration) (page txn.Page[txn.UncommittedRequest], err error) {
+	if err := s.checkSealed(task, "timestamp", request.Timestamp, deadline); err != nil {
+		return page, err
+	}
+	firstTimestamp, err := s.readFirstTransferID(task, deadline)
+	if err != nil {
+		return page, err
+	}
+	count := uint64(max(1, request.SegmentCount))
+	length := (request.Timestamp - min(firstTimestamp, request.Timestamp)) / count
+	scan := txn.Scan{StartKey: request.PageToken, MinTimestamp: 1, Timestamp: request.Timestamp - (count-1-uint64(request.SegmentIndex))*length}
+	if request.SegmentIndex > 0 {
+		scan.MinTimestamp = scan.Timestamp - length + 1
+	}
+	if err := validateEvidenceToken(scan); err != nil || scan.MinTimestamp > scan.Timestamp {
+		return page, err
+	}
+	return eventloop.Await(task, func(done func(txn.Page[txn.UncommittedRequest], error)) {
+		s.options.Transactions.ScanUncommitted(scan, deadline, done)
+	})
+}
+
+// readFirstTransferID returns the highest timestamp for an empty log.
+func (s *Sealer) readFirstTransferID(task *eventloop.Task, deadline time.Duration) (uint64, error) {
+	reader, err := s.newLogReader(task, 1, deadline)
+	if err != nil || reader.head.Tree.Size == 0 {
+		return math.MaxUint64, err
+	}
+	if err := reader.loadBundles(0); err != nil {
+		return 0, err
+	}
+	return reader.bundles[0].transferIDs[0], nil
+}
