@@ -13,10 +13,10 @@ race_packages := ./client/... ./evidence/... \
 	./internal/{operations/{devcluster,provision},testing/{chaos,workload}}/...
 
 # These steps do not depend on elapsed time, so they may saturate the processors.
-build_steps := mutations generated-code lint build build-race build-static format modules debian-packages alerts
+build_steps := mutations generated-code lint build build-race build-static format modules debian-packages
 # These steps run real processes with real timeouts. They start after the build steps, because a
 # process that waits for a processor is indistinguishable from a failed one.
-cluster_steps := test race race-cluster evidence backup-s3 console packages
+cluster_steps := test race race-cluster evidence backup-s3 console packages alerts
 
 report_result = trap 'if [ $$? = 0 ]; then echo "=== $@ passed in $$SECONDS s"; else echo "=== $@ FAILED"; fi' EXIT
 
@@ -41,7 +41,7 @@ modules:
 
 build:
 	$(report_result)
-	go vet -tags nodejs,s3 ./...
+	go vet -tags nodejs,promtool,s3 ./...
 	go build ./...
 
 build-race:

@@ -36,7 +36,8 @@ groups:
         annotations: {summary: "{{ $value | humanizePercentage }} of transfers get no final outcome."}
 
       - alert: KaldenSealingLagHigh
-        expr: min by (cluster) (kalden_cluster_sealing_lag_seconds) > 30
+        # An isolated gateway overstates the lag. One that has only its own slow clock reports 0.
+        expr: min by (cluster) (kalden_cluster_sealing_lag_seconds > 0) > 30
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The newest checkpoint is {{ $value | humanizeDuration }} old."}

@@ -31,8 +31,9 @@ const (
 )
 
 // Run runs a node until ctx is done. It does not close the store: stopping is the same as a crash,
-// so there is only one recovery path, and the process is expected to exit.
-func Run(ctx context.Context, settings *config.Node) error {
+// so there is only one recovery path, and the process is expected to exit. Tests pass overrides
+// to inject the clock and disk faults that would otherwise need privileges.
+func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)) error {
 	loop, err := settings.NewLoop()
 	if err != nil {
 		return err
@@ -65,7 +66,7 @@ func Run(ctx context.Context, settings *config.Node) error {
 	network := transport.New(transport.Options{
 		Loop: loop, Timing: settings.GetTiming(), TLS: tlsConfig, Listener: listener, Name: settings.Address,
 	})
-	node, err := Open(Options{
+	options := Options{
 		Loop: loop, Network: network, FS: vfs.Default, Logger: slog.Default(), Fail: stopProcess,
 		Name: settings.Name, Rack: settings.Rack, Address: settings.Address, Seeds: settings.Seeds,
 		DataDirectory: settings.DataDirectory, Timing: settings.GetTiming(), MemoryBytes: memoryBytes,
@@ -75,7 +76,11 @@ func Run(ctx context.Context, settings *config.Node) error {
 			usage, err := vfs.Default.GetDiskUsage(settings.DataDirectory)
 			return usage.AvailBytes, usage.TotalBytes, err
 		},
-	})
+	}
+	for _, override := range overrides {
+		override(&options)
+	}
+	node, err := Open(options)
 	if err != nil {
 		return errors.Join(fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err), listener.Close())
 	}

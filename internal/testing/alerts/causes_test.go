@@ -1,0 +1,224 @@
+//go:build promtool
+
+package alerts
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/base/durable"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/operations/provision"
+	"github.com/kalden/kalden/internal/replication/storage"
+	"github.com/kalden/kalden/internal/server/config"
+)
+
+const (
+	day            = 24 * time.Hour
+	credentialName = "payments"
+)
+
+// startBackup runs `kalden backup run`, and waits until it has attached.
+func (f *fixture) startBackup() (killBackup func()) {
+	directory := f.t.TempDir()
+	writer := &devcluster.Process{Name: "backup", LogFile: filepath.Join(directory, "log"), Command: []string{
+		devclustertest.GetBinary(f.t), "backup", "run", filepath.Join(directory, "backup"), "--cluster", f.GetClusterFile(),
+	}}
+	require.NoError(f.t, writer.Start())
+	f.t.Cleanup(writer.Kill)
+	f.waitUntilAbove("kalden_cluster_backup_lag_seconds", 0)
+	return writer.Kill
+}
+
+func (f *fixture) waitUntilAbove(metricName string, limit float64) {
+	f.waitForScrape(func(current scrape) bool { return current.getValue(metricName, f.Gateways[0]) > limit })
+}
+
+// stopBackup lets the lag pass the rule's threshold in real time, and then restarts a gateway,
+// which has therefore never seen the backup run.
+func (f *fixture) stopBackup() {
+	f.startBackup()()
+	f.postTransfers(10)
+	f.waitUntilAbove("kalden_cluster_backup_lag_seconds", 30)
+	require.NoError(f.t, f.Gateways[1].Restart())
+	f.waitUntilHealthy()
+}
+
+func (f *fixture) postTransfers(transferCount int) {
+	var transfers []*kaldenv1.TransferRequest
+	for range transferCount {
+		transfers = append(transfers, &kaldenv1.TransferRequest{RequestKey: rand.Text(), Postings: []*kaldenv1.Posting{
+			{DebitAccountId: getAccountID(1), CreditAccountId: getAccountID(2), Amount: 1, Currency: "EUR"},
+		}})
+	}
+	devclustertest.OpenClient(f.t, f.Cluster).PostTransfers(f.t.Context(), transfers)
+}
+
+// isolateGateway restarts gateway with one seed, which never answers.
+func (f *fixture) isolateGateway(gateway *devcluster.Process) {
+	listener, err := new(net.ListenConfig).Listen(f.t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { require.NoError(f.t, listener.Close()) })
+	path := provision.GetConfigFile(f.layout.GetGatewayDirectory(gateway.Name))
+	settings, err := config.LoadGateway(path)
+	require.NoError(f.t, err)
+	settings.Seeds = []string{listener.Addr().String()}
+	require.NoError(f.t, config.WriteJSON(path, settings, config.PublicMode))
+	require.NoError(f.t, gateway.Restart())
+	f.waitForScrape(func(current scrape) bool { return current.getValue("up", gateway) == 1 })
+}
+
+// killRequestRange kills two voters of a request range and then restarts the gateways, which leaves
+// locks whose primary is unreachable. The evidence tail and the journal keep their majorities.
+func (f *fixture) killRequestRange() {
+	page, err := devclustertest.OpenClient(f.t, f.Cluster).Admin.ListRanges(f.t.Context(), &kaldenv1.ListRangesRequest{})
+	require.NoError(f.t, err)
+	var pair []string
+	for _, info := range page.Ranges {
+		for index := range info.Replicas {
+			candidate := []string{info.Replicas[index], info.Replicas[(index+1)%len(info.Replicas)]}
+			if info.Table == "request" && !slices.ContainsFunc(page.Ranges, func(other *kaldenv1.RangeInfo) bool {
+				return (other.Table == "evidence" || other.Table == "journal") &&
+					slices.Contains(other.Replicas, candidate[0]) && slices.Contains(other.Replicas, candidate[1])
+			}) {
+				pair = candidate
+			}
+		}
+	}
+	require.NotEmpty(f.t, pair, "ranges=%v", page.Ranges)
+	devcluster.KillProcesses([]*devcluster.Process{f.FindProcess(pair[0]), f.FindProcess(pair[1])})
+	for index := range 100 {
+		f.background.Go(func() { f.postTransfer(f.Gateways[0], index) })
+	}
+	time.Sleep(500 * time.Millisecond) // A coordinator that lives until an attempt's timeout removes its locks.
+	for _, gateway := range f.Gateways {
+		require.NoError(f.t, gateway.Restart())
+	}
+	f.startTransfers()
+}
+
+// pauseNodesInTurn pauses one node at a time for long enough that it loses its leaders.
+func (f *fixture) pauseNodesInTurn() {
+	// Client traffic selects the short failure-detection intervals.
+	f.repeatCall(10*time.Millisecond, func(index int) {
+		_, _ = f.sendRequest("https://"+f.Gateways[0].Address+"/v1/accounts/"+getAccountID(index), f.token, "")
+	})
+	f.repeatCall(1700*time.Millisecond, func(index int) {
+		node := f.Nodes[index%len(f.Nodes)]
+		assert.NoError(f.t, node.Pause())
+		time.Sleep(500 * time.Millisecond)
+		assert.NoError(f.t, node.Resume())
+	})
+}
+
+func getRowDirectory(node *devcluster.Process) string {
+	return filepath.Join(node.DataDirectory, "store", "rows")
+}
+
+func (f *fixture) killAfterFlush(node *devcluster.Process) {
+	f.postTransfers(5000) // These exceed the write-back buffers.
+	f.waitForScrape(func(current scrape) bool { return current.getValue("kalden_node_flushes_total", node) > 1 })
+	node.Kill()
+}
+
+// flipRowBit damages the largest sstable of the first node.
+func (f *fixture) flipRowBit() {
+	node := f.Nodes[0]
+	f.killAfterFlush(node)
+	paths, err := filepath.Glob(filepath.Join(getRowDirectory(node), "*.sst"))
+	require.NoError(f.t, err)
+	var largest []byte
+	var largestPath string
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(f.t, err)
+		if len(content) > len(largest) {
+			largest, largestPath = content, path
+		}
+	}
+	require.NotEmpty(f.t, largest)
+	largest[len(largest)/4] ^= 1
+	require.NoError(f.t, os.WriteFile(largestPath, largest, config.PublicMode))
+	require.NoError(f.t, node.Start())
+	f.waitForScrape(func(current scrape) bool { return current.getValue("kalden_node_damaged_replicas_total", node) > 0 })
+}
+
+// storeMalformedRow gives the first node what a programming error would: an account row with a
+// valid checksum that cannot be decoded.
+func (f *fixture) storeMalformedRow() {
+	node := f.Nodes[0]
+	f.killAfterFlush(node)
+	engine, err := storage.Open(storage.Options{FS: vfs.Default, Directory: getRowDirectory(node), CacheBytes: 1 << 20})
+	require.NoError(f.t, err)
+	rows := engine.OpenRange(keyspace.TableAccount.GetStartKey(), keyspace.TableAccount.GetEndKey())
+	rows.Set(storage.ColumnData, keyspace.AppendAccountKey(nil, getAccountID(1)), []byte{0})
+	flush := engine.BeginFlush([]*storage.Range{rows}, nil)
+	require.NoError(f.t, flush.Write())
+	flush.Finish()
+	require.NoError(f.t, engine.Close())
+	require.NoError(f.t, node.Start())
+	f.postTransfers(10)
+}
+
+func (f *fixture) createCredential(useCertificate bool) client.Options {
+	require.NoError(f.t, f.layout.Update(func(directory *provision.Directory) error {
+		return directory.CreateCredential(credentialName, credentialName, []config.Role{config.RoleRead}, useCertificate)
+	}))
+	options, err := client.LoadOptions(f.layout.GetClusterFile(credentialName))
+	require.NoError(f.t, err)
+	return options
+}
+
+func (f *fixture) callWithRevokedToken() {
+	options := f.createCredential(false)
+	require.NoError(f.t, f.layout.Update(func(directory *provision.Directory) error { return directory.RevokeCredential(credentialName) }))
+	f.repeatCall(250*time.Millisecond, func(index int) {
+		_, _ = f.sendRequest(options.URLs[0]+"/v1/accounts/"+getAccountID(index), options.Token, "")
+	})
+}
+
+// reissueCertificate replaces the certificate of authority in directory by one that expires after validity.
+func (f *fixture) reissueCertificate(authority, directory string, validity time.Duration) *x509.Certificate {
+	loadPair := func(path string) tls.Certificate {
+		pair, err := tls.LoadX509KeyPair(path, path)
+		require.NoError(f.t, err)
+		return pair
+	}
+	path := filepath.Join(directory, authority+".pem")
+	pair, issuer := loadPair(path), loadPair(filepath.Join(string(f.layout), "operator", authority+"-ca.pem"))
+	pair.Leaf.NotAfter = time.Now().Add(validity)
+	encoded, err := x509.CreateCertificate(rand.Reader, pair.Leaf, issuer.Leaf, pair.Leaf.PublicKey, issuer.PrivateKey)
+	require.NoError(f.t, err)
+	key, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	require.NoError(f.t, err)
+	content := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
+	require.NoError(f.t, durable.WriteFile(path, content, config.SecretMode))
+	return loadPair(path).Leaf
+}
+
+// createClientCertificate makes the gateways accept a certificate that expires after validity.
+func (f *fixture) createClientCertificate(validity time.Duration) {
+	certificate := f.reissueCertificate("api", filepath.Dir(f.createCredential(true).CertificateFile), validity)
+	file, err := f.layout.ReadCredentials()
+	require.NoError(f.t, err)
+	credential := &file.Credentials[slices.IndexFunc(file.Credentials, func(c config.Credential) bool { return c.Name == credentialName })]
+	credential.CertificateSHA256, credential.CertificateExpiry = config.GetDigest(certificate.Raw), certificate.NotAfter
+	for _, gateway := range f.Gateways {
+		require.NoError(f.t, config.WriteJSON(filepath.Join(f.layout.GetGatewayDirectory(gateway.Name), "credentials.json"), file, config.SecretMode))
+	}
+}
