@@ -17,7 +17,8 @@ func TestChaosPassesOnLocalCluster(t *testing.T) {
 		"--duration=10s", "--fault-interval=300ms", "--recovery=6s")
 	require.Equal(t, true, report["passed"])
 	require.NotEmpty(t, report["timeline"])
-	require.GreaterOrEqual(t, len(report["fault_counts"].(map[string]any)), 4, "kinds of injected faults")
+	require.GreaterOrEqual(t, len(report["fault_counts"].(map[string]any)), 10, "kinds of injected faults")
+	require.Contains(t, report["fault_counts"], "backup", "a run with a backup ends with a restore")
 	require.Greater(t, report["counts"].(map[string]any)["transfer_committed"], 500.0)
 }
 
@@ -38,4 +39,5 @@ func TestChaosChecksExistingCluster(t *testing.T) {
 
 	requireKaldenFailure(t, "--nodes shapes a local cluster", append(args, "--nodes=3")...)
 	requireKaldenFailure(t, "rate=0 must be above 0", "chaos", "--rate=0")
+	requireKaldenFailure(t, `fault="partition" must be one of node_kill`, "chaos", "--faults=split,partition")
 }

@@ -66,7 +66,7 @@ func (o *Options) Validate() error {
 	case o.Duration <= 0 || o.RecoveryTime < 0 || o.FaultInterval <= 0:
 		return fmt.Errorf("duration=%s and fault interval=%s must be positive, and recovery=%s must not be negative", o.Duration, o.FaultInterval, o.RecoveryTime)
 	}
-	return nil
+	return faults.CheckNames(&localcluster.Cluster{}, o.Faults)
 }
 
 // Report is the result of a run.
@@ -97,7 +97,9 @@ func Run(ctx context.Context, cluster *client.Client, local *devcluster.Cluster,
 	if local != nil {
 		target = localcluster.Start(ctx, local, cluster, localcluster.Options{Seed: options.Seed, OnFault: events.addEvent, OnStep: events.addStep, OnFailure: abort})
 		defer target.Close()
-		if err := prepareFaults(ctx, target, local, options.Faults); err != nil {
+		target.CallInjector((*faults.Injector).SaveDisks)
+		target.PollStatus()
+		if err := local.WaitUntilHealthy(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -150,15 +152,6 @@ func Run(ctx context.Context, cluster *client.Client, local *devcluster.Cluster,
 	report.IsPassed, report.Timeline = err == nil, measured.timeline.ListIntervals()
 	report.Events, report.FaultCounts = events.events, events.faultCounts
 	return report, err
-}
-
-func prepareFaults(ctx context.Context, target *localcluster.Cluster, local *devcluster.Cluster, names []string) error {
-	if err := faults.CheckNames(target, names); err != nil {
-		return err
-	}
-	target.CallInjector((*faults.Injector).SaveDisks)
-	target.PollStatus()
-	return local.WaitUntilHealthy(ctx)
 }
 
 // injectFaults returns once options.Duration has passed and the cluster is available again.
