@@ -40,8 +40,15 @@ and sealed 4,401.
 | Refuse transfers while sealing is stopped | One range would stop the bank. |
 | **Copy the evidence rows beyond the checkpoint, and list the locks** | Chosen. All 11,083 were restored, and 20 undecided attempts omitted. |
 
-A lock can be decided on an account and not on the evidence, if the gateway dies too. A later debit may then not replay. The restore
-refuses that instead of choosing which payments to drop, and `--sealed-only` remains.
+A lock can be decided on an account and not on the evidence, if the gateway dies too. A later debit then does not replay.
+
+| Option | Verdict |
+|---|---|
+| Refuse, and offer `--sealed-only` | Built first. One such debit loses every transfer since sealing stopped. |
+| Commit an undecided credit when the replay needs its money | Guesses which of several committed, and invents its timestamp. |
+| **Ask the attempt's accounts for its entry** | Chosen. A credit can be spent only once it has one. The search runs only if the account's lock is gone. |
+
+If that account's range is lost as well, nothing has the commit, and the operator omits the dependent transfers by ID.
 
 ## A killed writer
 
@@ -52,15 +59,16 @@ repairs backups of format 1, and shares its code with the unsealed records. It s
 
 A path differs between mounts and is equal on two servers. A change time moves with `chown`. The inode of the backup's own
 directory is 2 on every ext4 mount point. The inode of an empty subdirectory survives renames and mounts, and differs in a copy. A wrong
-verdict stops the writer with a message, and never releases anything. A restore still accepts a copy, because carrying the files
-to new hardware is how most restores begin.
+verdict stops the writer with a message, and never releases anything. A restore at first accepted any copy, because carrying the files
+to new hardware is how many restores begin. Last week's copy then forked the log, so a copy now needs `--moved`.
 
 ## Timestamps
 
 A lease that the backup must renew would bound the old oracle without any clock, but transfers would then wait for the backup. An epoch in
 the high bits would end timestamps as times. So the manifest stores the ledger's lead over the writer's clock, and a restore adds it
 to its own clock. A slow writer's clock looks like a ledger that is ahead, and would misdate the new one; where the third clock does
-not settle that, the operator must.
+not settle that, the operator must. The same holds for a backup that seems over a day old: trusting the restoring machine alone let one
+clock that was 400 days ahead misdate the new ledger for good.
 
 ## The scan
 

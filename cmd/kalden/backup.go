@@ -98,7 +98,11 @@ func addVerifyFlags(command *cobra.Command, progress *stageProgress) func(locati
 	openStore := addStoreFlags(command)
 	checkpointPath := command.Flags().String("checkpoint", "", "`FILE` with the newest checkpoint known to be released, which the backup must extend")
 	isSealedOnly := command.Flags().Bool("sealed-only", false, "omit the transfers that the backup stored while sealing was stopped")
+	omittedIDs := command.Flags().UintSlice("omit-transfers", nil, "comma-separated `IDS` of unsealed transfers to omit, because they depend on a lost one")
 	return func(location string) (options backup.VerifyOptions, err error) {
+		for _, transferID := range *omittedIDs {
+			options.OmittedTransferIDs = append(options.OmittedTransferIDs, uint64(transferID))
+		}
 		options.ReportProgress, options.IsSealedOnly = progress.showProgress, *isSealedOnly
 		if options.Store, err = openStore(location); err == nil && *checkpointPath != "" {
 			options.ReleasedCheckpoint, err = readProofFile(*checkpointPath, "checkpoint")

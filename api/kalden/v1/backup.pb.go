@@ -489,7 +489,8 @@ type ScanUnsealedRequest struct {
 	MinTimestamp uint64 `protobuf:"varint,1,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	MaxTimestamp uint64 `protobuf:"varint,2,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
 	PageToken    []byte `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// If not empty, the scan reads these start timestamps instead, at most 48.
+	// If not empty, the scan reads these start timestamps instead, at most 48. A locked attempt then
+	// counts as committed if one of its accounts has its commit.
 	UndecidedTimestamps []uint64 `protobuf:"varint,4,rep,packed,name=undecided_timestamps,json=undecidedTimestamps,proto3" json:"undecided_timestamps,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

@@ -134,6 +134,9 @@ func (s *Sealer) readAttempts(task *eventloop.Task, request *kaldenv1.ScanUnseal
 		for _, single := range pages {
 			page.Items = append(page.Items, single.Items...)
 		}
+		if err == nil {
+			err = s.decideByAccounts(task, page.Items, deadline)
+		}
 		return page, err
 	}
 	if request.MaxTimestamp < max(request.MinTimestamp, 1) {

@@ -79,6 +79,8 @@ type Sealer struct {
 	// maxSignableTimestamp is the highest start or commit timestamp of a record of RecordSigner.
 	maxSignableTimestamp uint64
 	certificates         map[evidence.KeyID]*evidence.KeyChange
+	// searchedTimestamps holds, for an absent lock of an undecided attempt, the timestamp up to which it has not committed.
+	searchedTimestamps map[txn.LockID]uint64
 }
 
 // Start returns a Sealer whose background tasks run until the loop stops. It may be called before
@@ -88,7 +90,7 @@ func Start(options Options) *Sealer {
 	options.MaxRoundSize = cmp.Or(options.MaxRoundSize, defaultMaxRoundSize)
 	s := &Sealer{
 		options: options, sealerID: options.Loop.GetRandom().Uint64(), head: &Head{},
-		certificates: map[evidence.KeyID]*evidence.KeyChange{},
+		searchedTimestamps: map[txn.LockID]uint64{}, certificates: map[evidence.KeyID]*evidence.KeyChange{},
 	}
 	options.Loop.Post(func() { eventloop.Spawn(options.Loop, s.runSealing) })
 	return s

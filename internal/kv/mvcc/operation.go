@@ -35,6 +35,8 @@ const (
 	codeReadLoad
 	codeCancelRequest
 	codeRecordUncommitted
+	codeReadLock
+	codeReadWithoutWaiting
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )

@@ -86,6 +86,9 @@ func (m *Machine) executeQuery(operation, result []byte, wait *lockWait) []byte 
 	if !m.span.ContainsKey(key) {
 		return appendStatus(result, StatusMalformed)
 	}
+	if operationCode == codeReadLock || operationCode == codeReadWithoutWaiting {
+		return m.inspectRow(operationCode, key, arguments, result)
+	}
 	return m.table.executeQuery(operationCode, key, arguments, result, wait)
 }
 

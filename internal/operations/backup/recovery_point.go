@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/mod/sumdb/tlog"
@@ -149,9 +150,11 @@ func (s *source) appendUnsealed(ctx context.Context, appender *logAppender) (err
 		var segment kaldenv1.ScanUnsealedResponse
 		err := segment.UnmarshalVT(content)
 		for index := 0; err == nil && index < len(segment.Leaves); index++ {
-			var commitTimestamp uint64
-			if commitTimestamp, _, err = evidence.CutLeaf(segment.Leaves[index]); err == nil && commitTimestamp > s.manifest.Timestamp {
-				err = sorted.Set(codec.AppendUint64(nil, commitTimestamp), segment.Leaves[index], pebble.NoSync)
+			var leaf evidence.Leaf
+			leaf, err = evidence.ParseLeaf(segment.Leaves[index])
+			if err == nil && leaf.CommitTimestamp > s.manifest.Timestamp && !slices.Contains(s.OmittedTransferIDs, leaf.TransferID) {
+				// Equal attempts of one opening can share a commit timestamp (txn.Client.FindOpeningCommit). One remains.
+				err = sorted.Set(codec.AppendUint64(nil, leaf.CommitTimestamp), segment.Leaves[index], pebble.NoSync)
 			}
 		}
 		return err

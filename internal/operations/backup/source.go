@@ -22,6 +22,8 @@ type VerifyOptions struct {
 	ReleasedCheckpoint []byte
 	// IsSealedOnly ignores the outcomes after the backup's checkpoint.
 	IsSealedOnly bool
+	// OmittedTransferIDs names records after the backup's checkpoint that are ignored.
+	OmittedTransferIDs []uint64
 	// ReportProgress receives the progress of each stage. It must not be nil.
 	ReportProgress func(stage string, doneCount, totalCount int64)
 }
@@ -90,12 +92,12 @@ func openSource(options VerifyOptions, workDirectory string) (_ *source, err err
 	return s, nil
 }
 
-// addSealedOnlyAdvice names the remedy for unsealed records that are lost, or that spend the money of an undecided transfer.
+// addSealedOnlyAdvice names the remedy for unsealed records that are lost, or that depend on a commit that only lost ranges have.
 func (s *source) addSealedOnlyAdvice(err error) error {
 	if err == nil || s.manifest.Unsealed.Timestamp == 0 {
 		return err
 	}
-	return fmt.Errorf("%w (the records from index %d on were never sealed; --sealed-only omits them)", err, s.manifest.TreeSize)
+	return fmt.Errorf("%w (the records from index %d on were never sealed; --omit-transfers omits single ones, and --sealed-only all)", err, s.manifest.TreeSize)
 }
 
 // prepareExport makes s.export a local log that ends at the recovery point.

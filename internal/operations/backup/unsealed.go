@@ -36,6 +36,14 @@ func (w *Writer) copyUnsealed(ctx context.Context, next *unsealedOutcomes, prepa
 	if next.Timestamp < prepared.MinUnsealedTimestamp {
 		*next = unsealedOutcomes{}
 	}
+	if prepared.CurrentTimestamp >= w.sealTimestamp+sealingStallSpan {
+		scan := &kaldenv1.ScanUnsealedRequest{MinTimestamp: max(next.Timestamp+1, prepared.MinUnsealedTimestamp), MaxTimestamp: prepared.CurrentTimestamp - unsealedBoundAge}
+		next.Timestamp, next.UndecidedTimestamps = scan.MaxTimestamp, slices.Clip(next.UndecidedTimestamps)
+		if err := w.copyUnsealedPages(ctx, next, scan); err != nil {
+			return err
+		}
+	}
+	// This read also asks the accounts, so it finds each attempt on whose commit a copied transfer depends.
 	undecided := next.UndecidedTimestamps
 	next.UndecidedTimestamps = nil
 	for timestamps := range slices.Chunk(undecided, sealer.MaxUndecidedCount) {
@@ -43,12 +51,7 @@ func (w *Writer) copyUnsealed(ctx context.Context, next *unsealedOutcomes, prepa
 			return err
 		}
 	}
-	if prepared.CurrentTimestamp < w.sealTimestamp+sealingStallSpan {
-		return nil
-	}
-	scan := &kaldenv1.ScanUnsealedRequest{MinTimestamp: max(next.Timestamp+1, prepared.MinUnsealedTimestamp), MaxTimestamp: prepared.CurrentTimestamp - unsealedBoundAge}
-	next.Timestamp = scan.MaxTimestamp
-	return w.copyUnsealedPages(ctx, next, scan)
+	return nil
 }
 
 func (w *Writer) copyUnsealedPages(ctx context.Context, next *unsealedOutcomes, scan *kaldenv1.ScanUnsealedRequest) error {

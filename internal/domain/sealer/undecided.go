@@ -1,0 +1,95 @@
+package sealer
+
+import (
+	"maps"
+	"time"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+// inspectionTimeout bounds the delay of a backup by an account range that has just become unavailable.
+const inspectionTimeout = time.Second
+
+// lockedRecord is the evidence lock of an attempt.
+type lockedRecord struct {
+	row    *mvcc.AttemptRow
+	stored []byte
+	record evidence.Record
+}
+
+// decideByAccounts sets Committed in each locked row whose attempt has committed on one of its accounts.
+//
+// A gateway that dies while it commits its secondaries leaves such attempts, and without their primaries no
+// resolver finishes them. Later transfers spend their credits and use their accounts, so a restore needs them.
+func (s *Sealer) decideByAccounts(task *eventloop.Task, rows []mvcc.AttemptRow, deadline time.Duration) error {
+	// An attempt that commits by timestamp has locked its accounts by now. If a lock is absent afterwards, its entry exists.
+	timestamp, err := s.getTimestamp(task, deadline)
+	if err != nil {
+		return err
+	}
+	deadline = min(deadline, s.options.Loop.Now()+s.options.Timing.Apply(inspectionTimeout))
+	maps.DeleteFunc(s.searchedTimestamps, func(id txn.LockID, _ uint64) bool { return id.StartTimestamp < s.head.RescanTimestamp })
+	ids, records, err := s.listAccountLocks(task, rows, deadline)
+	if err != nil {
+		return err
+	}
+	for index, lock := range s.inspectLocks(task, ids, deadline) {
+		id, locked := ids[index], records[index]
+		if !lock.IsAbsent || locked.row.Committed != nil {
+			continue
+		}
+		minTimestamp := max(id.StartTimestamp, s.searchedTimestamps[id]) + 1
+		commitTimestamp, err := eventloop.Await(task, func(done func(uint64, error)) {
+			if locked.record.Type == evidence.TypeOpening {
+				s.options.Transactions.FindOpeningCommit(ledger.NewPut(&locked.record.Opening), minTimestamp, timestamp, deadline, done)
+			} else {
+				s.options.Transactions.FindEntryCommit(id, minTimestamp, timestamp, deadline, done)
+			}
+		})
+		// After an error the attempt stays undecided, and the next round repeats the search.
+		if err == nil && commitTimestamp != 0 {
+			locked.row.Committed = &mvcc.Evidence{StartTimestamp: id.StartTimestamp, CommitTimestamp: commitTimestamp, Value: locked.stored}
+		} else if err == nil {
+			s.searchedTimestamps[id] = timestamp
+		}
+	}
+	return nil
+}
+
+// listAccountLocks returns the account locks of the locked rows' attempts, and for each its record.
+func (s *Sealer) listAccountLocks(task *eventloop.Task, rows []mvcc.AttemptRow, deadline time.Duration) (ids []txn.LockID, records []*lockedRecord, err error) {
+	evidenceIDs := make([]txn.LockID, len(rows))
+	for index, row := range rows {
+		evidenceIDs[index].StartTimestamp = row.StartTimestamp
+	}
+	for index, lock := range s.inspectLocks(task, evidenceIDs, deadline) {
+		// The lock of a cancellation has no record.
+		if len(lock.Value) == 0 {
+			continue
+		}
+		locked := &lockedRecord{row: &rows[index], stored: lock.Value}
+		if _, locked.record, err = evidence.ParseStored(lock.Value); err != nil {
+			return nil, nil, err
+		}
+		entries, err := locked.record.Transfer.ComputeEntries(nil)
+		if err != nil {
+			return nil, nil, err
+		}
+		if locked.record.Type == evidence.TypeOpening {
+			entries = []evidence.Entry{{AccountID: locked.record.Opening.AccountID}}
+		}
+		for _, entry := range entries {
+			ids, records = append(ids, txn.LockID{StartTimestamp: locked.row.StartTimestamp, AccountID: entry.AccountID}), append(records, locked)
+		}
+	}
+	return ids, records, nil
+}
+
+func (s *Sealer) inspectLocks(task *eventloop.Task, ids []txn.LockID, deadline time.Duration) []txn.InspectedLock {
+	locks, _ := eventloop.Await(task, func(done func([]txn.InspectedLock, error)) { s.options.Transactions.InspectLocks(ids, deadline, done) })
+	return locks
+}

@@ -1,0 +1,81 @@
+package sealer_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/testcluster"
+)
+
+// crashingSender loses every commit of a secondary lock, except that of one account.
+type crashingSender struct {
+	protocol.Sender
+	committedAccountID string
+}
+
+func (s crashingSender) SendLazily(deadline time.Duration, operation protocol.Operation) {
+	if bytes.Equal(operation.GetKey(), keyspace.AppendAccountKey(nil, s.committedAccountID)) {
+		s.Send(protocol.KindWrite, deadline, operation)
+	}
+}
+
+// The test ends before the locks are old enough for a resolver, as if their primaries were lost.
+func TestUndecidedAttemptIsDecidedByAnyOfItsAccounts(t *testing.T) {
+	h := newHarness(t, 1, 2)
+	crashing, other := h.Gateways[0], h.Gateways[1]
+	commitOnlyOn := func(accountID string) {
+		h.World.RunFor(50 * time.Millisecond)
+		crashing.Ledger = ledger.New(txn.NewClient(txn.Options{
+			Loop: crashing.Process, Sender: crashingSender{crashing.Router, accountID}, Oracle: crashing.Oracle, TailCount: 2, SignRecords: crashing.RecordSigner.SignRecords,
+		}), crashing.RecordSigner.GetKeyID())
+	}
+	h.World.RunFor(time.Second)
+	commitOnlyOn("none")
+	undecided := h.waitForOutcome(h.startTransfer(crashing, "funding", "alice"), kaldenv1.Outcome_COMMITTED)
+	var expectedTimestamps []uint64
+	// The undecided lock keeps alice's entries unnumbered.
+	for _, accountID := range []string{"alice", "alice", "bob"} {
+		commitOnlyOn(accountID)
+		expectedTimestamps = append(expectedTimestamps, h.waitForOutcome(h.startTransfer(crashing, "funding", accountID), kaldenv1.Outcome_COMMITTED).CommitTimestamp)
+	}
+	commitOnlyOn("carol")
+	opened, err := testcluster.RunCall(crashing, ledger.NewOpenAccountCall("shop", &kaldenv1.OpenAccountRequest{Id: "carol", Currency: "EUR"}))
+	require.NoError(t, err)
+	h.World.RunFor(50 * time.Millisecond)
+
+	scanUnsealed := func(request *kaldenv1.ScanUnsealedRequest) *kaldenv1.ScanUnsealedResponse {
+		page, err := runTask(h, other, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
+			return other.Sealer.ScanUnsealed(task, request, deadline)
+		})
+		require.NoError(t, err)
+		return page
+	}
+	scan := &kaldenv1.ScanUnsealedRequest{MinTimestamp: undecided.TransferId, MaxTimestamp: opened.Timestamp}
+	firstPage := scanUnsealed(scan)
+	scan.PageToken = firstPage.NextPageToken
+	lockedTimestamps := append(firstPage.UndecidedTimestamps, scanUnsealed(scan).UndecidedTimestamps...)
+	require.Len(t, lockedTimestamps, 5)
+	for range 2 {
+		page := scanUnsealed(&kaldenv1.ScanUnsealedRequest{UndecidedTimestamps: lockedTimestamps})
+		require.Equal(t, []uint64{undecided.TransferId}, page.UndecidedTimestamps)
+		var commitTimestamps []uint64
+		for _, data := range page.Leaves {
+			leaf, err := evidence.ParseLeaf(data)
+			require.NoError(t, err)
+			require.NoError(t, leaf.CheckSignature(crashing.RecordSigner.GetCertificate(), nil))
+			commitTimestamps = append(commitTimestamps, leaf.CommitTimestamp)
+		}
+		require.ElementsMatch(t, append(expectedTimestamps, opened.Timestamp), commitTimestamps)
+	}
+	h.verifyLog(other)
+}

@@ -1,0 +1,94 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// The reads in this file wait for no lock. They find what the secondaries know of an attempt whose primary is unavailable.
+
+const commitSearchPageSize = 1024
+
+// LockID names the lock of an attempt on an account or, if AccountID is empty, on its evidence row.
+type LockID struct {
+	StartTimestamp uint64
+	AccountID      string
+}
+
+// InspectedLock is the state of a lock. It is the zero value if its range did not answer.
+type InspectedLock struct {
+	IsAbsent bool
+	// Value is that of a present lock: for an evidence row, the signed record.
+	Value []byte
+}
+
+// InspectLocks reads locks in request order. It never fails.
+func (c *Client) InspectLocks(ids []LockID, deadline time.Duration, done func([]InspectedLock, error)) {
+	gatherResults(len(ids), func(index int, done func(InspectedLock, error)) {
+		id := ids[index]
+		key := c.appendEvidenceKey(nil, id.StartTimestamp)
+		if id.AccountID != "" {
+			key = keyspace.AppendAccountKey(nil, id.AccountID)
+		}
+		if c.options.Sender.IsUnavailable(key) {
+			done(InspectedLock{}, nil)
+			return
+		}
+		c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadLock(nil, key, id.StartTimestamp), func(answer reply) {
+			done(InspectedLock{IsAbsent: answer.status == mvcc.StatusNotFound, Value: answer.payload}, nil)
+		})
+	}, done)
+}
+
+// FindEntryCommit yields the commit timestamp of the entry that replaced the account lock id, or 0 if there
+// is none in [minTimestamp, maxTimestamp].
+func (c *Client) FindEntryCommit(id LockID, minTimestamp, maxTimestamp uint64, deadline time.Duration, done func(uint64, error)) {
+	if minTimestamp == 0 || minTimestamp > maxTimestamp {
+		done(0, nil)
+		return
+	}
+	key := keyspace.AppendDescending(keyspace.AppendAccountKey(nil, id.AccountID), minTimestamp)
+	read := mvcc.AppendReadWithoutWaiting(nil, mvcc.AppendReadEntries(nil, key, maxTimestamp, commitSearchPageSize))
+	c.sendOperation(protocol.KindRead, deadline, key, read, func(answer reply) {
+		if answer.err != nil {
+			done(0, answer.err)
+			return
+		}
+		entries, resumeTimestamp, err := mvcc.DecodeEntries(nil, answer.payload)
+		if err != nil {
+			done(0, err)
+			return
+		}
+		for _, entry := range entries {
+			if entry.StartTimestamp == id.StartTimestamp {
+				done(entry.CommitTimestamp, nil)
+				return
+			}
+		}
+		if len(entries) == commitSearchPageSize {
+			resumeTimestamp = entries[len(entries)-1].CommitTimestamp + 1
+		}
+		c.FindEntryCommit(id, resumeTimestamp, maxTimestamp, deadline, done)
+	})
+}
+
+// FindOpeningCommit yields the timestamp at which the account was opened exactly as put says, or 0 if that
+// is not in [minTimestamp, maxTimestamp]. An account row does not name its attempt, so that may be a
+// concurrent attempt of the same request.
+func (c *Client) FindOpeningCommit(put Put, minTimestamp, maxTimestamp uint64, deadline time.Duration, done func(uint64, error)) {
+	key := keyspace.AppendAccountKey(nil, put.AccountID)
+	c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadWithoutWaiting(nil, mvcc.AppendReadAccount(nil, key, maxTimestamp, 0)), func(answer reply) {
+		if answer.status != mvcc.StatusOK {
+			done(0, answer.err)
+			return
+		}
+		account, err := mvcc.DecodeAccount(answer.payload)
+		if account.OpenTimestamp < minTimestamp || account.Minimum != put.Minimum || string(account.Guard) != put.Guard {
+			account.OpenTimestamp = 0
+		}
+		done(account.OpenTimestamp, err)
+	})
+}
