@@ -6,13 +6,13 @@ func init() {
 	mutations = append(mutations, []mutation{
 		{
 			"backup_reads_request_ranges", "internal/domain/sealer", "backup",
-			"cmp.Or(s.head.UncommittedFrom, math.MaxUint64)",
-			"uint64(math.MaxUint64)",
+			":= cmp.Or(s.head.UncommittedFrom, math.MaxUint64)",
+			":= uint64(math.MaxUint64)",
 		},
 		{
 			"backup_waits_for_sealer", backupDirectory, "backup",
-			"if prepared.CurrentTimestamp < w.sealTimestamp+sealingStallSpan {",
-			"if true {",
+			"if prepared.CurrentTimestamp >= w.sealTimestamp+sealingStallSpan {",
+			"if false {",
 		},
 		{
 			"backup_refusal_without_lock", "internal/kv/txn", "backup,gateway_crash,gateway_pause",
