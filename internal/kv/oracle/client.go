@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// maxBatchesInFlight bounds the oracle's load per client. With one batch, a caller would wait
-	// for the rest of the previous round trip in addition to its own.
-	maxBatchesInFlight = 4
+	// maxBatchesInFlight bounds the batches that pile up while the oracle does not answer. A limit
+	// that is reached otherwise makes callers wait for an earlier round trip in addition to their own.
+	maxBatchesInFlight = 256
 	// sweepInterval is the precision of callers' deadlines.
 	sweepInterval = 10 * time.Millisecond
 )

@@ -250,14 +250,38 @@ func TestCallersShareBatches(t *testing.T) {
 	fake := newFakeRange(t, 1)
 	client := NewClient(fake.process, fake)
 	issued := make(map[uint64]bool)
-	const callCount = maxBatchSize*maxBatchesInFlight + 1
+	const callCount = 4*maxBatchSize + 1
 	for range callCount {
 		client.GetTimestamp(time.Second, WaiterFunc(func(timestamp uint64, _ error) { issued[timestamp] = true }))
 	}
 	fake.world.RunFor(time.Second)
 	require.Len(t, issued, callCount)
 	require.NotContains(t, issued, uint64(0))
-	require.Equal(t, maxBatchesInFlight+1, fake.sendCount)
+	require.Equal(t, 5, fake.sendCount)
+}
+
+func TestBatchesInFlightAreBounded(t *testing.T) {
+	fake := newFakeRange(t, 1)
+	fake.isDown = true
+	client := NewClient(fake.process, fake)
+	const callCount = maxBatchesInFlight + 2
+	issuedCount := 0
+	for index := range callCount {
+		deadline := fake.process.Now() + time.Second
+		if index >= maxBatchesInFlight {
+			deadline += time.Minute
+		}
+		client.GetTimestamp(deadline, WaiterFunc(func(_ uint64, err error) {
+			if err == nil {
+				issuedCount++
+			}
+		}))
+		fake.world.RunFor(time.Millisecond)
+	}
+	require.Len(t, client.inFlight, maxBatchesInFlight)
+	fake.isDown = false
+	fake.world.RunFor(2 * time.Second)
+	require.Equal(t, callCount-maxBatchesInFlight, issuedCount)
 }
 
 func TestEachCallerHasItsOwnDeadline(t *testing.T) {

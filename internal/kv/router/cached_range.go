@@ -51,6 +51,8 @@ type cachedRange struct {
 	nextLeaderPollTime time.Duration
 	// Until nextProvisionalTime, the leader confirms its reads itself.
 	nextProvisionalTime time.Duration
+	// Until nextBareQuorumTime all voters are asked, because one has refused to confirm.
+	nextBareQuorumTime time.Duration
 
 	// Operations were outstanding and none was answered in [firstUnansweredTime, lastUnansweredTime].
 	isUnanswered                            bool

@@ -22,8 +22,13 @@ const (
 // can have been elected before then. That takes one round trip, and the leader's own check a second.
 type confirmation struct {
 	descriptor *protocol.Descriptor
-	// confirmed and refused have one bit for each index of descriptor.Replicas.
-	confirmed, refused uint64
+	// voters parallels descriptor.Replicas, and the sets have one bit for each index. askedLater is the part
+	// of asked that did not get its query together with the leader.
+	voters                                []*node
+	asked, askedLater, confirmed, refused uint64
+	// query is what a voter is sent. Those beyond a bare quorum get it at hedgeTime.
+	query     protocol.Request
+	hedgeTime time.Duration
 	// heldResponses are the leader's, from heldTime until the quorum is complete.
 	heldResponses []protocol.Response
 	heldTime      time.Duration
@@ -64,7 +69,7 @@ func (r *Router) beginConfirmation(batch *request, now time.Duration) (claim pro
 		return claim, false
 	}
 	state := &batch.confirmation
-	state.descriptor = descriptor
+	state.descriptor, state.voters = descriptor, entry.replicaNodes
 	// A result from the leader is its own confirmation.
 	state.confirmed = state.getBit(entry.route.Leader)
 	for index, voter := range entry.replicaNodes {
@@ -78,16 +83,6 @@ func (r *Router) beginConfirmation(batch *request, now time.Duration) (claim pro
 	return protocol.Claim{Leader: entry.route.Leader, Term: entry.route.Term, Generation: descriptor.Generation}, state.isQuorum(^state.refused)
 }
 
-// askVoters sends the claim of read to the other voters, under the ID of read.
-func (r *Router) askVoters(batch *request, read protocol.Request) {
-	read.Kind, read.Operations = protocol.KindConfirm, nil
-	for index, voter := range batch.entry.replicaNodes {
-		if (batch.confirmation.confirmed|batch.confirmation.refused)&(1<<index) == 0 {
-			r.appendToFrame(voter, &read)
-		}
-	}
-}
-
 // handleProvisionalResponse handles any response to a provisional transmission.
 func (r *Router) handleProvisionalResponse(sent transmission, source *node, response *protocol.Response, now time.Duration) {
 	batch := sent.request
@@ -96,14 +91,20 @@ func (r *Router) handleProvisionalResponse(sent transmission, source *node, resp
 	case response.Status == protocol.StatusConfirmed:
 		// The address does not identify the voter: a replaced store and its successor share one.
 		reader := codec.NewReader(response.Results)
-		state.confirmed |= state.getBit(protocol.ReplicaID(reader.ReadUvarint()))
+		bit := state.getBit(protocol.ReplicaID(reader.ReadUvarint()))
+		if state.confirmed |= bit; bit&^state.askedLater != 0 && !state.hasFallenBack && source.latency.minimum > 0 {
+			r.recordQueueingDelay(batch.sendTime, now-batch.sendTime-source.latency.minimum)
+		}
 	case source != batch.target:
 		for index, replica := range state.descriptor.Replicas {
 			if replica.Address == source.address {
 				state.refused |= 1 << index
 			}
 		}
-		if !state.isQuorum(state.confirmed | ^state.refused) {
+		batch.entry.nextBareQuorumTime = now + r.timing.Apply(provisionalReadBackoff)
+		if state.isQuorum(state.confirmed | ^state.refused) {
+			r.askRemainingVoters(state, now)
+		} else {
 			r.fallBackToLeader(batch, now)
 		}
 	case response.Status == protocol.StatusUnconfirmed && batch.entry.hasLiveLeader() && batch.entry.leader != source:

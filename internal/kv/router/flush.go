@@ -55,6 +55,9 @@ func (r *Router) releaseLazyWrites() {
 // flushOperations turns the operations that the loop's batch produced into one frame per node.
 func (r *Router) flushOperations() {
 	now := r.loop.Now()
+	if r.postponeFlush(now) {
+		return
+	}
 	if r.hasNewRanges {
 		r.hasNewRanges = false
 		r.resolveMisses()
@@ -66,6 +69,8 @@ func (r *Router) flushOperations() {
 		r.flushRange(entry, now)
 	}
 	r.dirtyRanges = resetSlice(r.dirtyRanges)
+	r.askQuorums(now)
+	r.pacer.recordFlush(now, len(r.framedNodes))
 	for _, target := range r.framedNodes {
 		r.sendFrame(target)
 	}

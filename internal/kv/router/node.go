@@ -29,6 +29,7 @@ type node struct {
 	hasSent, hasReceived bool
 	// idleCount and silentCount count consecutive intervals without use and without a response.
 	idleCount, silentCount int
+	latency                latencyEstimate
 }
 
 func (r *Router) getNode(address string) *node {
@@ -88,7 +89,7 @@ func (r *Router) recordResponse(source *node) {
 }
 
 func (r *Router) markDown(target *node) {
-	target.isDown = true
+	target.isDown, target.latency = true, latencyEstimate{}
 	for len(target.requests) > 0 {
 		r.finishRequest(target.requests[0])
 	}
@@ -138,7 +139,7 @@ func (r *Router) checkNode(target *node) {
 		target.idleCount = 0
 	}
 	if target.idleCount > idleHeartbeatLimit || r.busyCount == 0 || r.isBackground && target.idleCount > 0 {
-		target.isActive, target.frame = false, nil
+		target.isActive, target.frame, target.latency = false, nil, latencyEstimate{}
 	} else if !target.hasSent || !target.hasReceived {
 		r.sendHeartbeat(target)
 	}

@@ -113,7 +113,7 @@ func (r *Router) transmitRequest(sent transmission, encoded []byte, now time.Dur
 		}
 	}
 	if message.ID = r.appendRequest(batch.target, message); sent.isProvisional {
-		r.askVoters(batch, message)
+		r.queueConfirmation(batch, message)
 	}
 	r.encodeBuffer = encoded
 	r.transmissions[message.ID] = sent
@@ -169,6 +169,7 @@ func (r *Router) HandleFrame(peer string, frame []byte) {
 		if reader.Err() != nil {
 			return
 		}
+		source.latency.recordResponse(response.RequestID, now)
 		r.AddRoutes(response.Routes)
 		if sent, isInFlight := r.transmissions[response.RequestID]; sent.isProvisional {
 			r.handleProvisionalResponse(sent, source, &response, now)

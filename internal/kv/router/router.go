@@ -72,6 +72,13 @@ type Router struct {
 	// busyCount rises with each heartbeat interval in which the router had work, and falls with others.
 	busyCount int
 
+	// unaskedReads holds the provisional reads of the current flush. unhedgedReads holds the request IDs
+	// of those that have asked only a bare quorum, and is visited at nextHedgeTime.
+	unaskedReads  []*request
+	unhedgedReads []uint64
+	nextHedgeTime time.Duration
+	pacer         pacer
+
 	lastRequestID uint64
 	transmissions map[uint64]transmission
 	freeRequests  []*request

@@ -32,6 +32,7 @@ func TestMain(m *testing.M) {
 	flag.DurationVar(&loadOptions.SyncTime, "sync-time", VirtualMachines.SyncTime, "duration of a sync")
 	flag.DurationVar(&loadOptions.PacketCost, "packet-cost", VirtualMachines.PacketCost, "time of a network interface per packet")
 	flag.Float64Var(&loadOptions.PauseShare, "pause-share", VirtualMachines.PauseShare, "fraction of the time for which an interface pauses")
+	flag.BoolVar(&loadOptions.SeparatesFrames, "separate-frames", false, "never merge queued frames into one packet")
 	flag.Float64Var(&offeredLoad.Rate, "rate", 25_000, "transfers per second")
 	flag.DurationVar(&offeredLoad.Warmup, "warmup", 300*time.Millisecond, "load before the measurement")
 	flag.DurationVar(&offeredLoad.Duration, "duration", 500*time.Millisecond, "length of the measurement")

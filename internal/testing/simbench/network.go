@@ -29,6 +29,8 @@ type Hardware struct {
 	// interface. The interface also pauses for PauseShare of the time, as that of a virtual machine does.
 	PacketCost time.Duration
 	PauseShare float64
+	// SeparatesFrames makes each frame a packet, as where the queue is below TCP, which cannot merge them.
+	SeparatesFrames bool
 }
 
 // VirtualMachines is fitted to clusters of separate virtual machines (journal/simulated-load.md).
@@ -139,7 +141,7 @@ func (p *packet) deliverFrames() {
 // enqueuePacket merges added into *latest if that still waits. Otherwise it calls done when host has handled added.
 func (n *network) enqueuePacket(host *machine, latest **packet, added *packet, done func()) {
 	now, byteTime := n.world.Now(), time.Duration(added.byteCount)*interfaceTimePerByte
-	if waiting := *latest; waiting != nil && waiting.startTime > now && waiting.byteCount+added.byteCount <= maxPacketBytes {
+	if waiting := *latest; waiting != nil && !n.SeparatesFrames && waiting.startTime > now && waiting.byteCount+added.byteCount <= maxPacketBytes {
 		waiting.deliveries, waiting.byteCount = append(waiting.deliveries, added.deliveries...), waiting.byteCount+added.byteCount
 		host.idleTime += byteTime
 		return
