@@ -56,6 +56,8 @@ func (c *format1Converter) FlushBatches(target *raftlog.Log) error {
 	if c.header == (batchHeader{}) {
 		return nil
 	}
+	// The counters of other stores reveal their old copies, and show that they belong to this cluster.
+	c.witnesses.MarkAllChanged()
 	err := target.Append([][]byte{c.header.encodeWithWitnesses(c.witnesses), c.records.summaries}, [][]byte{c.records.body})
 	c.header = batchHeader{}
 	c.records.clearRecords()

@@ -89,3 +89,21 @@ func FuzzLogBatch(f *testing.F) {
 		}
 	})
 }
+
+func TestMigrationKeepsWitnessedCounters(t *testing.T) {
+	expected := codec.AppendUvarint(codec.AppendUint64([]byte{1}, protocol.StoreID(9)), 77)
+	options := raftlog.Options{FS: vfs.NewMem(), Directory: "/log", SegmentBytes: 1 << 20}
+	log, err := raftlog.Open(options, nil)
+	require.NoError(t, err)
+	converter, header := newFormat1Converter(), append(codec.AppendUint64(nil, protocol.StoreID(1)), 5, 0)
+	require.NoError(t, converter.ConvertBatch(append(header, expected...), log))
+	require.NoError(t, converter.FlushBatches(log))
+	require.NoError(t, log.Close())
+
+	replay := newTestReplay(0)
+	log, err = raftlog.Open(options, replay.replayBatch)
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+	replay.witnesses.MarkAllChanged()
+	require.Equal(t, expected, replay.witnesses.AppendChanges(nil))
+}
