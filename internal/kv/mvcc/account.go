@@ -153,10 +153,14 @@ func (t *accountTable) prewriteAdd(key []byte, reader *codec.Reader) Status {
 	}
 	target := t.acquireAccount(key)
 	defer t.releaseAccount(target)
-	if !target.isPresent() || !bytes.Equal(guard, target.guard) {
+	switch {
+	case !target.isPresent() && target.locks.oldest == nil:
+		return StatusNotFound
+	case !target.isPresent():
 		return StatusRejected
-	}
-	if content.amount < 0 {
+	case !bytes.Equal(guard, target.guard):
+		return StatusGuardMismatch
+	case content.amount < 0:
 		return t.admitDebit(target, content, own)
 	}
 	// The differences of two int64 values below are exact in uint64.
@@ -188,6 +192,10 @@ func (t *accountTable) admitDebit(target *account, content lockContent, own *loc
 		if own != nil {
 			t.removeAccountLock(own)
 		}
+		// Without a minimum the reason is an overflow, which the coordinator finds by a read.
+		if magnitude > available && magnitude-available > target.creditSum && target.minimum != math.MinInt64 {
+			return StatusInsufficient
+		}
 		return StatusRejected
 	case own == nil:
 		if reservation != nil {
@@ -210,7 +218,10 @@ func (t *accountTable) prewritePut(key []byte, reader *codec.Reader) Status {
 	}
 	target := t.acquireAccount(key)
 	defer t.releaseAccount(target)
-	if target.isPresent() || target.locks.oldest != nil {
+	if target.isPresent() {
+		return StatusExists
+	}
+	if target.locks.oldest != nil {
 		return StatusRejected
 	}
 	t.createLock(content, key, guard, target)

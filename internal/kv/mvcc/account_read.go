@@ -49,11 +49,11 @@ func getHistorySplit(boundary, accountKey []byte) uint64 {
 	return getDescending(boundary)
 }
 
-// blockOnAccount reports whether a read of target at timestamp must wait. Every lock commits
-// above the newest numbered entry, so a read at or below that entry never waits.
-func (w *lockWait) blockOnAccount(target *account, timestamp, ignoredStart uint64) bool {
-	return timestamp > target.head.commitTimestamp &&
-		w.blockOnList(target.locks, lockFilter{scope: scopeAccount, maxStart: timestamp, ignoredStart: ignoredStart})
+// blockOnAccount reports whether a read of target at timestamp must wait. Every lock and
+// queued prewrite commits above the newest numbered entry, so a read at or below that entry never waits.
+func (t *accountTable) blockOnAccount(wait *lockWait, target *account, timestamp, ignoredStart uint64) bool {
+	return timestamp > target.head.commitTimestamp && (wait.blockOnQueue(t.queue.findPrewrite(target.key)) ||
+		wait.blockOnList(target.locks, lockFilter{scope: scopeAccount, maxStart: timestamp, ignoredStart: ignoredStart}))
 }
 
 // findHead returns the state of the account at timestamp if its entries in memory determine it.
@@ -84,7 +84,7 @@ func (t *accountTable) readAccount(key []byte, reader *codec.Reader, result []by
 	}
 	target := t.acquireAccount(key)
 	defer t.releaseAccount(target)
-	if wait.blockOnAccount(target, timestamp, ignoredStart) {
+	if t.blockOnAccount(wait, target, timestamp, ignoredStart) {
 		return result
 	}
 	if !target.isPresent() || target.openTimestamp > timestamp {
@@ -142,7 +142,7 @@ func (t *accountTable) readEntries(key []byte, reader *codec.Reader, result []by
 	if t.span.ContainsKey(accountKey) {
 		target = t.acquireAccount(accountKey)
 		defer t.releaseAccount(target)
-		if wait.blockOnAccount(target, high, 0) {
+		if t.blockOnAccount(wait, target, high, 0) {
 			return result
 		}
 	}

@@ -12,7 +12,7 @@ func (t *accountTable) scanRows(key []byte, reader *codec.Reader, result []byte,
 	if !isValid {
 		return appendStatus(result, StatusMalformed)
 	}
-	if wait.blockOnList(t.locks, lockFilter{scope: scopeRange, maxStart: scan.MaxTimestamp}) {
+	if wait.blockOnQueue(t.queue.getNewestPrewrite()) || wait.blockOnList(t.locks, lockFilter{scope: scopeRange, maxStart: scan.MaxTimestamp}) {
 		return result
 	}
 	return t.newScanner(scan, result, t.selectRow).scanStoredRows()

@@ -26,7 +26,7 @@ func TestEscrowCountsLockedDebitsAndCommittedCredits(t *testing.T) {
 	f.prewriteAdd(mvcc.StatusOK, 22, -500)
 	f.resolveLock(accountKey, 10, 0)
 	f.prewriteAdd(mvcc.StatusOK, 23, -60)
-	f.requireStatus(mvcc.StatusRejected, accountKey, mvcc.AppendPrewriteAdd(nil, accountKey, newAttempt(24), 1, "USD", 0))
+	f.requireStatus(mvcc.StatusGuardMismatch, accountKey, mvcc.AppendPrewriteAdd(nil, accountKey, newAttempt(24), 1, "USD", 0))
 }
 
 func TestEscrowAtInt64Limits(t *testing.T) {
@@ -50,7 +50,7 @@ func TestEscrowAtInt64Limits(t *testing.T) {
 func TestReservationExcludesLaterDebitsAndYieldsToOlderOne(t *testing.T) {
 	f := newFundedFixture(t, 100)
 	f.prewriteAdd(mvcc.StatusOK, 10, -20)
-	f.prewriteWithPriority(mvcc.StatusRejected, 11, -101, 5)
+	f.prewriteWithPriority(mvcc.StatusInsufficient, 11, -101, 5)
 	f.prewriteWithPriority(mvcc.StatusReserved, 12, -90, 8)
 	f.Reopen(accountKey)
 	f.prewriteAdd(mvcc.StatusRejected, 13, -1)
@@ -156,7 +156,7 @@ func TestReadWaitsForOpening(t *testing.T) {
 	f.resolveLock(accountKey, 10, 15)
 	f.requireAnswer(mvcc.StatusNotFound, before)
 	f.requireBalance(0, after)
-	f.requireStatus(mvcc.StatusRejected, accountKey, mvcc.AppendPrewritePut(nil, accountKey, newAttempt(10), 0, testGuard))
+	f.requireStatus(mvcc.StatusExists, accountKey, mvcc.AppendPrewritePut(nil, accountKey, newAttempt(10), 0, testGuard))
 }
 
 func TestBalancesOfLongOverlappingHistory(t *testing.T) {

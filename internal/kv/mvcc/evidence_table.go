@@ -89,7 +89,7 @@ func (t *evidenceTable) storeEvidenceRow(key []byte, start uint64, row []byte) {
 }
 
 func (t *evidenceTable) readEvidence(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
-	if wait.blockOn(t.findSecondaryLock(key, GetEvidenceTimestamp(key))) {
+	if wait.blockOnQueue(t.queue.findPrewrite(key)) || wait.blockOn(t.findSecondaryLock(key, GetEvidenceTimestamp(key))) {
 		return result
 	}
 	return t.readRow(key, reader, result, isUncommittedRow)
@@ -102,6 +102,10 @@ func (t *evidenceTable) scanRows(key []byte, reader *codec.Reader, result []byte
 	}
 	if (scan.Kind == ScanClosedEvidence || scan.Kind == ScanAttempts) && t.closedBound < scan.MaxTimestamp {
 		return appendStatus(result, StatusRejected)
+	}
+	// A queued prewrite at or below the closed bound will be rejected.
+	if t.closedBound < scan.MaxTimestamp && wait.blockOnQueue(t.queue.getNewestPrewrite()) {
+		return result
 	}
 	var lockedKeys [][]byte
 	if scan.Kind == ScanAttempts {

@@ -45,6 +45,7 @@ type Machine struct {
 	locks  lockList
 	index  hashIndex[lock]
 	owners []ownerLocks
+	queue  writeQueue
 
 	lockArena arena[lock]
 
@@ -96,6 +97,9 @@ func (m *Machine) Save() []byte {
 		m.index = hashIndex[lock]{}
 		m.owners, m.readyReads, m.valueBuffer = nil, nil, nil
 	}
+	if len(m.queue.prewrites) == 0 {
+		m.queue = writeQueue{}
+	}
 	state := codec.AppendUvarint([]byte{formatVersion}, m.lastArrival)
 	state = codec.AppendUvarint(codec.AppendUvarint(state, m.closedBound), m.highestEvidence)
 	return codec.AppendBool(codec.AppendUvarint(state, m.highestUncommitted), m.index.count > 0)
@@ -140,7 +144,7 @@ func (m *Machine) SetLeader(isLeader bool) {
 	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
 		held.reads = nil
 	}
-	m.deferredCount = 0
+	m.deferredCount, m.queue = 0, writeQueue{}
 }
 
 // IsBusy implements multiraft.StateMachine. A range is busy while it has locks.

@@ -41,6 +41,11 @@ const (
 	codeLimit
 )
 
+// isPrewrite must be true for every operation that takes a lock, so that reads wait while it is queued.
+func (c code) isPrewrite() bool {
+	return c == codePrewriteRequest || c == codePrewriteAdd || c == codePrewritePut || c == codePrewriteEvidence
+}
+
 // maxTimestamp bounds the timestamps of writes. Entry keys then sort after their account's locks.
 const maxTimestamp = math.MaxInt64
 
@@ -67,6 +72,12 @@ const (
 	StatusNotFound
 	// StatusExpired means that a read stopped waiting for a lock and should be repeated.
 	StatusExpired
+	// StatusInsufficient, the next two and StatusNotFound reject an account's prewrite for a reason that
+	// holds whichever locks commit. They prove a refusal: each transaction that had a commit timestamp when
+	// the prewrite reached the leader precedes it in the log, and no other one is committed there.
+	StatusInsufficient
+	StatusGuardMismatch
+	StatusExists
 )
 
 // CutStatus splits a non-empty result into its status and its payload.
@@ -145,16 +156,16 @@ func AppendCancelRequest(buffer, key []byte, timestamp uint64) []byte {
 	return codec.AppendUint64(beginOperation(buffer, codeCancelRequest, key), timestamp)
 }
 
-// AppendPrewriteAdd encodes the write that takes an escrow lock. It yields StatusOK or
-// StatusRejected. A debit with a nonzero priority can also yield StatusReserved; the lowest
-// priority value wins the reservation.
+// AppendPrewriteAdd encodes the write that takes an escrow lock. It yields StatusOK, StatusRejected,
+// StatusNotFound, StatusGuardMismatch or StatusInsufficient. A debit with a nonzero priority can also
+// yield StatusReserved; the lowest priority value wins the reservation.
 func AppendPrewriteAdd(buffer, key []byte, attempt *Attempt, amount int64, guard string, priority uint64) []byte {
 	buffer = binary.AppendVarint(attempt.appendTo(beginOperation(buffer, codePrewriteAdd, key)), amount)
 	return append(codec.AppendUvarint(buffer, priority), guard...)
 }
 
 // AppendPrewritePut encodes the write that locks an account that does not exist yet. It yields
-// StatusOK or StatusRejected.
+// StatusOK, StatusRejected or StatusExists.
 func AppendPrewritePut(buffer, key []byte, attempt *Attempt, minimum int64, guard string) []byte {
 	return append(binary.AppendVarint(attempt.appendTo(beginOperation(buffer, codePrewritePut, key)), minimum), guard...)
 }

@@ -29,11 +29,22 @@ func (f lockFilter) findBlocker(candidate *lock) *lock {
 	return nil
 }
 
-// lockWait records the lock that a query must wait for. A query that has waited gets a nil
-// *lockWait, which never blocks.
+// lockWait records the queued prewrite or the lock that a query must wait for. A query that has waited
+// for its locks gets a nil *lockWait, which never blocks.
 type lockWait struct {
+	queued  *queuedPrewrite
 	blocker *lock
 	filter  lockFilter
+	// hasPassedQueue means that all queued prewrites arrived after the query.
+	hasPassedQueue bool
+}
+
+func (w *lockWait) attachRead(read *deferredRead) {
+	if w.queued != nil {
+		w.queued.reads = append(w.queued.reads, read)
+	} else {
+		read.filter, w.blocker.reads = w.filter, append(w.blocker.reads, read)
+	}
 }
 
 // blockOn reports whether the query must wait for held, which may be nil.
@@ -67,7 +78,7 @@ func (m *Machine) Read(operation, result []byte, ticket multiraft.ReadTicket) []
 	wait := &m.wait
 	*wait = lockWait{}
 	result = m.executeQuery(operation, result, wait)
-	if wait.blocker == nil {
+	if wait.blocker == nil && wait.queued == nil {
 		m.detachScan(ticket)
 		return result
 	}
@@ -75,9 +86,7 @@ func (m *Machine) Read(operation, result []byte, ticket multiraft.ReadTicket) []
 		return appendStatus(result, StatusExpired)
 	}
 	m.deferredCount++
-	wait.blocker.reads = append(wait.blocker.reads, &deferredRead{
-		ticket: ticket, operation: bytes.Clone(operation), filter: wait.filter, arrivedAt: m.host.GetTime(),
-	})
+	wait.attachRead(&deferredRead{ticket: ticket, operation: bytes.Clone(operation), arrivedAt: m.host.GetTime()})
 	return result
 }
 

@@ -189,6 +189,9 @@ func (t *requestTable) readRequest(key []byte, reader *codec.Reader, result []by
 	if stored := t.loadRequest(key); stored.State.IsFinal() {
 		return appendFinal(result, &stored)
 	}
+	if t.queue.findPrewrite(key) != nil {
+		return appendStatus(result, StatusLocked) // Its attempt may already have a commit timestamp.
+	}
 	return appendStatus(result, StatusNotFound)
 }
 
@@ -197,7 +200,7 @@ func (t *requestTable) scanRows(key []byte, reader *codec.Reader, result []byte,
 	if !isValid {
 		return appendStatus(result, StatusMalformed)
 	}
-	if wait.blockOnList(t.locks, lockFilter{scope: scopeRange, maxStart: scan.MaxTimestamp}) {
+	if wait.blockOnQueue(t.queue.getNewestPrewrite()) || wait.blockOnList(t.locks, lockFilter{scope: scopeRange, maxStart: scan.MaxTimestamp}) {
 		return result
 	}
 	s := t.newScanner(scan, result, selectRequestRow)

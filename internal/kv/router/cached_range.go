@@ -11,6 +11,16 @@ import (
 type pendingOperation struct {
 	operation protocol.Operation
 	deadline  time.Duration
+	// minSequence is zero unless operation came from SendQueued.
+	minSequence uint64
+}
+
+// getQueuedOperation returns nil unless the operation is unanswered and came from SendQueued.
+func (p *pendingOperation) getQueuedOperation() (queued protocol.QueuedOperation) {
+	if p.minSequence != 0 {
+		queued, _ = p.operation.(protocol.QueuedOperation)
+	}
+	return queued
 }
 
 // operationQueue holds the unsent operations of one range and kind.

@@ -32,6 +32,8 @@ type request struct {
 	// response that is merely slow still completes its operations.
 	ids             []uint64
 	unansweredCount int
+	// minSequence is the highest one of the operations.
+	minSequence uint64
 	// earliestDeadline is a lower bound on the deadlines of the unanswered operations.
 	earliestDeadline time.Duration
 	// sendTime is that of the latest transmission, plus the time for which the leader may hold it.
@@ -71,7 +73,7 @@ func (r *Router) startRequest(
 			continue
 		}
 		encoded = appendOperation(encoded, pending.operation)
-		batch.operations = append(batch.operations, pending)
+		batch.operations, batch.minSequence = append(batch.operations, pending), max(batch.minSequence, pending.minSequence)
 		batch.earliestDeadline = min(batch.earliestDeadline, pending.deadline)
 	}
 	batch.unansweredCount = len(batch.operations)
@@ -104,7 +106,7 @@ func appendOperation(buffer []byte, operation protocol.Operation) []byte {
 func (r *Router) transmitRequest(sent transmission, encoded []byte, now time.Duration) {
 	batch := sent.request
 	descriptor := batch.entry.route.Descriptor
-	message := protocol.Request{RangeID: descriptor.ID, Epoch: descriptor.Epoch, Kind: batch.kind, Operations: encoded}
+	message := protocol.Request{RangeID: descriptor.ID, Epoch: descriptor.Epoch, Kind: batch.kind, MinSequence: batch.minSequence, Operations: encoded}
 	if len(batch.ids) == 0 {
 		if message.Claim, sent.isProvisional = r.beginConfirmation(batch, now); sent.isProvisional {
 			message.Kind = protocol.KindProvisionalRead
@@ -183,6 +185,10 @@ func (r *Router) handleResponse(sent transmission, response *protocol.Response) 
 	batch := sent.request
 	entry := batch.entry
 	switch response.Status {
+	case protocol.StatusQueued:
+		// A leader without a quorum sends this too, so it does not count as an answer of the range.
+		reportQueued(batch, response.Position)
+		return
 	case protocol.StatusOK:
 		r.recordAnswer(batch)
 		batch.isAcknowledged, entry.overloadCount = true, 0
@@ -226,6 +232,16 @@ func (r *Router) recordAnswer(batch *request) {
 
 func getOperation(pending *pendingOperation) any { return pending.operation }
 
+// reportQueued passes on an acknowledgement. Every transmission of batch holds all its unanswered operations.
+func reportQueued(batch *request, position protocol.QueuePosition) {
+	for index := range batch.operations {
+		prefetch.ForBatch(batch.operations, index, getOperation)
+		if queued := batch.operations[index].getQueuedOperation(); queued != nil {
+			queued.HandleQueued(position)
+		}
+	}
+}
+
 func completeOperations(sent transmission, response *protocol.Response) {
 	batch := sent.request
 	operationCount := len(batch.operations)
@@ -239,11 +255,16 @@ func completeOperations(sent transmission, response *protocol.Response) {
 			index = sent.operationIndexes[position]
 		}
 		prefetch.ForBatch(batch.operations, index, getOperation)
-		result, operation := results.ReadBytes(), batch.operations[index].operation
-		if len(result) > 0 && operation != nil {
-			batch.operations[index].operation = nil
-			batch.unansweredCount--
-			operation.Complete(result, nil)
+		result, pending := results.ReadBytes(), batch.operations[index]
+		if len(result) == 0 || pending.operation == nil {
+			continue
+		}
+		batch.operations[index].operation = nil
+		batch.unansweredCount--
+		if queued := pending.getQueuedOperation(); queued != nil {
+			queued.CompleteQueued(result, response.Position)
+		} else {
+			pending.operation.Complete(result, nil)
 		}
 	}
 }

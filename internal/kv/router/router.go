@@ -43,7 +43,7 @@ type Options struct {
 	IsBackground bool
 }
 
-// Router implements protocol.Sender, and transport.Handler for FrameResponse.
+// Router implements protocol.QueueingSender, and transport.Handler for FrameResponse.
 type Router struct {
 	loop      eventloop.Loop
 	network   transport.Network
@@ -121,12 +121,17 @@ func (r *Router) GetOwner() protocol.OwnerID { return r.owner }
 
 // Send implements protocol.Sender. kind is KindWrite, KindRead or KindAdmin.
 func (r *Router) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
-	r.enqueueOperation(kind, pendingOperation{operation, deadline})
+	r.enqueueOperation(kind, pendingOperation{operation: operation, deadline: deadline})
+}
+
+// SendQueued implements protocol.QueueingSender.
+func (r *Router) SendQueued(deadline time.Duration, minSequence uint64, operation protocol.QueuedOperation) {
+	r.enqueueOperation(protocol.KindWrite, pendingOperation{operation: operation, deadline: deadline, minSequence: minSequence})
 }
 
 // SendLazily implements protocol.Sender.
 func (r *Router) SendLazily(deadline time.Duration, operation protocol.Operation) {
-	pending := pendingOperation{operation, deadline}
+	pending := pendingOperation{operation: operation, deadline: deadline}
 	entry := r.cache.findRange(operation.GetKey())
 	if entry == nil {
 		r.addMiss(protocol.KindWrite, pending)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/kalden/kalden/internal/kv/mvcc"
@@ -21,16 +22,14 @@ const (
 
 // attempt is one try of a transaction, under one start timestamp: a state machine (attemptState) whose
 // events are timestamps and the results of operations. This file has the path to a commit, in order, and
-// the abort; refusal.go has the path to a refusal. An attempt is also the protocol.Operation for its
-// primary and the oracle.Waiter for its timestamps.
+// the abort; commit_timestamp.go and refusal.go have the rest. An attempt is also the
+// protocol.QueuedOperation for its primary and the oracle.Waiter for its timestamps.
 type attempt struct {
 	transaction *Transaction
 	identity    mvcc.Attempt
-	// commitTimestamp is the proposed commit timestamp in stateCommitting, and otherwise the verdict
-	// for the secondaries: zero rolls them back.
+	// commitTimestamp is the verdict for the secondaries: zero, which rolls them back, until the
+	// primary is known to have committed.
 	commitTimestamp uint64
-	// commitFloor is the highest timestamp that the client had when it asked for the commit timestamp.
-	commitFloor uint64
 	// deadline bounds the prewrites and the commit timestamp.
 	deadline time.Duration
 
@@ -39,6 +38,8 @@ type attempt struct {
 	primaryStatus mvcc.Status
 	// pendingCount counts unanswered prewrites, and nextIndex the secondaries that have been started.
 	pendingCount, nextIndex int32
+	final                   finalTimestamp
+	primary                 visibility
 	// cause is the error of a failed step.
 	cause error
 
@@ -67,7 +68,7 @@ func (a *attempt) HandleTimestamp(timestamp uint64, err error) {
 	if a.state == stateStarting {
 		a.handleStartTimestamp(timestamp, err)
 	} else {
-		a.handleCommitTimestamp(timestamp, err)
+		a.handleFinalTimestamp(timestamp, err)
 	}
 }
 
@@ -77,9 +78,20 @@ func (a *attempt) GetKey() []byte { return a.primaryKey }
 // AppendTo implements protocol.Operation.
 func (a *attempt) AppendTo(buffer []byte) []byte {
 	if a.state == stateCommitting {
-		return mvcc.AppendCommitRequest(buffer, a.primaryKey, a.identity.StartTimestamp, a.commitTimestamp)
+		return mvcc.AppendCommitRequest(buffer, a.primaryKey, a.identity.StartTimestamp, a.final.value)
 	}
 	return mvcc.AppendPrewriteRequest(buffer, a.primaryKey, &a.identity, a.transaction.Fingerprint)
+}
+
+// HandleQueued implements protocol.QueuedOperation.
+func (a *attempt) HandleQueued(position protocol.QueuePosition) {
+	a.observeAcknowledgement(&a.primary, position)
+}
+
+// CompleteQueued implements protocol.QueuedOperation.
+func (a *attempt) CompleteQueued(result []byte, position protocol.QueuePosition) {
+	a.observeResult(&a.primary, position)
+	a.Complete(result, nil)
 }
 
 // Complete implements protocol.Operation.
@@ -100,7 +112,11 @@ func (a *attempt) beginAttempt(transaction *Transaction) {
 	case options.Oracle.IsUnavailable():
 		a.endUnattempted(errOracleUnavailable)
 	default:
-		options.Oracle.GetTimestamp(transaction.Deadline, a)
+		if prefetched := transaction.client.starts.takeTimestamp(transaction.startFloor); prefetched != 0 {
+			a.handleStartTimestamp(prefetched, nil)
+		} else {
+			options.Oracle.GetTimestamp(transaction.Deadline, a)
+		}
 	}
 }
 
@@ -144,9 +160,10 @@ func (a *attempt) startPrewrites(startTimestamp uint64) {
 	}
 	a.enterState(statePrewriting)
 	a.deadline = min(transaction.Deadline, options.Loop.Now()+timeout)
-	a.pendingCount, a.nextIndex = 2, 1
+	a.pendingCount, a.nextIndex, a.final.invisibleCount = 2, 1, int32(1+len(a.secondaries))
+	transaction.startFloor = startTimestamp
 	transaction.client.enqueueSigning(a) // First, so that its trigger precedes the sender's flush.
-	options.Sender.Send(protocol.KindWrite, a.deadline, a)
+	options.Sender.SendQueued(a.deadline, startTimestamp, a)
 	if !a.isRetry() {
 		a.prewriteNextAccounts()
 	}
@@ -189,8 +206,8 @@ func (a *attempt) handlePrimaryPrewrite(answer reply) {
 
 func (a *attempt) handleSecondaryPrewrite(row *secondary, answer reply) {
 	row.state = secondaryLocked
-	if answer.status == mvcc.StatusRejected {
-		row.state = secondaryRejected
+	if answer.status != mvcc.StatusOK {
+		row.recordRejection(answer.status)
 	}
 	switch options := a.getOptions(); {
 	case answer.status == mvcc.StatusOK && a.state == statePrewriting:
@@ -213,6 +230,7 @@ func (a *attempt) finishPrewrite() {
 	a.pendingCount--
 	switch {
 	case a.pendingCount > 0:
+		a.requestTimestampEarly() // The result may have replaced an acknowledgement, or revoked the timestamp.
 	case a.state == stateAborting:
 		a.finishAbort()
 	case a.state == stateRejected:
@@ -221,26 +239,28 @@ func (a *attempt) finishPrewrite() {
 		a.prewriteNextAccounts()
 	default:
 		a.enterState(stateLocked)
-		a.commitFloor = a.transaction.client.highestTimestamp
-		a.getOptions().Oracle.GetTimestamp(a.deadline, a)
+		a.awaitTimestamp()
 	}
 }
 
-func (a *attempt) handleCommitTimestamp(commitTimestamp uint64, err error) {
+// sendDecision commits or refuses with a.final, or aborts if err tells why there is no timestamp.
+func (a *attempt) sendDecision(err error) {
 	options := a.getOptions()
 	switch {
 	case err != nil:
-	case commitTimestamp <= a.commitFloor:
-		err = fmt.Errorf("invariant violated: commit_timestamp=%d is not above the earlier timestamp=%d", commitTimestamp, a.commitFloor)
+	case a.final.value <= a.final.floor:
+		err = fmt.Errorf("invariant violated: commit_timestamp=%d is not above the earlier timestamp=%d", a.final.value, a.final.floor)
+	case a.state == stateRefusable:
+		a.storeRefusal(a.final.value)
+		return
 	case options.Loop.Now() >= a.transaction.Deadline:
 		err = protocol.ErrDeadlineExceeded
 	case options.Sender.IsUnavailable(a.primaryKey):
 		err = ErrUnavailable
-	case !a.canSign(commitTimestamp):
-		// The key may have been revoked long before commitTimestamp. The next attempt waits to know.
+	case !a.canSign(a.final.value):
+		// The key may have been revoked long before the commit timestamp. The next attempt waits to know.
 	default:
 		a.enterState(stateCommitting)
-		a.commitTimestamp = commitTimestamp
 		options.Sender.Send(protocol.KindWrite, a.transaction.Deadline, a)
 		return
 	}
@@ -252,6 +272,7 @@ func (a *attempt) handleCommit(answer reply) {
 	a.enterState(stateEnded)
 	transaction, start := a.transaction, a.identity.StartTimestamp
 	if answer.status == mvcc.StatusOK {
+		a.commitTimestamp = a.final.value
 		a.resolveUnneededLocks()
 		transaction.finishTransaction(Result{Outcome: OutcomeCommitted, StartTimestamp: start, Timestamp: a.commitTimestamp})
 		return
@@ -296,7 +317,14 @@ func (a *attempt) abortAttempt(cause error) {
 
 func (a *attempt) finishAbort() {
 	a.enterState(stateEnded)
-	switch transaction := a.transaction; {
+	transaction := a.transaction
+	if a.getEvidenceRow().state == secondaryRejected {
+		transaction.client.starts.discardBlock(a.identity.StartTimestamp)
+	}
+	if a.getEvidenceRow().state == secondaryRejected || a.primaryStatus == mvcc.StatusRolledBack {
+		transaction.startFloor = math.MaxUint64 // Only a fresh timestamp is certain to exceed the bound or the mark.
+	}
+	switch {
 	case transaction.isFinished:
 	case a.cause != nil && !errors.Is(a.cause, protocol.ErrDeadlineExceeded):
 		a.releasePrimary()

@@ -6,7 +6,7 @@ import "github.com/kalden/kalden/internal/base/invariant"
 type attemptState uint8
 
 const (
-	// stateStarting waits for the start timestamp. The attempt has no lock.
+	// stateStarting waits for a start timestamp, unless one is prefetched. The attempt has no lock.
 	stateStarting attemptState = iota
 	// statePrewriting waits for prewrites, all of which have succeeded so far.
 	statePrewriting
@@ -17,6 +17,8 @@ const (
 	// stateRejected waits for the remaining prewrites after an account has rejected one. The accounts
 	// are released; the primary and the evidence stay locked, as a refusal requires.
 	stateRejected
+	// stateRefusable has results that prove a refusal, and waits for its timestamp.
+	stateRefusable
 	// stateEvaluating waits for a snapshot of the rejecting accounts.
 	stateEvaluating
 	// stateRefusing waits for the refusal to be stored in the primary.
@@ -34,7 +36,8 @@ var nextStates = [stateEnded + 1]uint16{
 	statePrewriting: 1<<stateLocked | 1<<stateRejected | 1<<stateAborting,
 	stateLocked:     1<<stateCommitting | 1<<stateAborting,
 	stateCommitting: 1 << stateEnded,
-	stateRejected:   1<<stateRejected | 1<<stateEvaluating | 1<<stateAborting,
+	stateRejected:   1<<stateRejected | 1<<stateRefusable | 1<<stateEvaluating | 1<<stateAborting,
+	stateRefusable:  1<<stateRefusing | 1<<stateAborting,
 	stateEvaluating: 1<<stateRefusing | 1<<stateEnded,
 	stateRefusing:   1 << stateEnded,
 	stateAborting:   1<<stateAborting | 1<<stateEnded,

@@ -14,6 +14,7 @@ import (
 type immediateCluster struct {
 	eventloop.Loop
 	operations    []protocol.Operation
+	prewrites     []protocol.QueuedOperation
 	waiters       []oracle.Waiter
 	callbacks     []func()
 	buffer        []byte
@@ -42,6 +43,18 @@ func (c *immediateCluster) SendLazily(_ time.Duration, operation protocol.Operat
 	c.buffer, c.operations = operation.AppendTo(c.buffer[:0]), append(c.operations, operation)
 }
 
+func (c *immediateCluster) SendQueued(_ time.Duration, _ uint64, operation protocol.QueuedOperation) {
+	c.buffer, c.prewrites = operation.AppendTo(c.buffer[:0]), append(c.prewrites, operation)
+}
+
+func (c *immediateCluster) GetBlock(count int, _ time.Duration, waiter oracle.Waiter) {
+	first := c.lastTimestamp + 1
+	c.lastTimestamp += uint64(count)
+	c.Defer(func() { waiter.HandleTimestamp(first, nil) })
+}
+
+func (c *immediateCluster) After(time.Duration, func()) {}
+
 func drainQueue[T any](queue *[]T, handle func(T)) {
 	for index := 0; index < len(*queue); index++ {
 		handle((*queue)[index])
@@ -51,12 +64,17 @@ func drainQueue[T any](queue *[]T, handle func(T)) {
 
 func (c *immediateCluster) runUntilIdle() {
 	result := []byte{byte(mvcc.StatusOK)}
-	for len(c.waiters) > 0 {
+	position := protocol.QueuePosition{Sequence: 1}
+	for len(c.waiters)+len(c.prewrites) > 0 {
 		drainQueue(&c.waiters, func(waiter oracle.Waiter) {
 			c.lastTimestamp++
 			waiter.HandleTimestamp(c.lastTimestamp, nil)
 		})
 		drainQueue(&c.callbacks, func(callback func()) { callback() })
+		for _, operation := range c.prewrites {
+			operation.HandleQueued(position)
+		}
+		drainQueue(&c.prewrites, func(operation protocol.QueuedOperation) { operation.CompleteQueued(result, position) })
 		drainQueue(&c.operations, func(operation protocol.Operation) { operation.Complete(result, nil) })
 	}
 }

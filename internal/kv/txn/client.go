@@ -17,13 +17,14 @@ const retryDelay = 10 * time.Millisecond
 // Oracle issues unique timestamps in real-time order. *oracle.Client implements it.
 type Oracle interface {
 	GetTimestamp(deadline time.Duration, waiter oracle.Waiter)
+	GetBlock(count int, deadline time.Duration, waiter oracle.Waiter)
 	IsUnavailable() bool
 }
 
 // Options configures a Client.
 type Options struct {
 	Loop   eventloop.Loop
-	Sender protocol.Sender
+	Sender protocol.QueueingSender
 	Oracle Oracle
 	Timing protocol.Timing
 	// TailCount is the number of evidence tails, from 1 to 256. Zero means 1.
@@ -43,6 +44,7 @@ type Client struct {
 	options Options
 	// highestTimestamp is the highest timestamp that this client has had from the oracle.
 	highestTimestamp uint64
+	starts           *startPool
 	unsigned         []*attempt
 	triggerSigning   func()
 }
@@ -51,6 +53,7 @@ type Client struct {
 func NewClient(options Options) *Client {
 	options.TailCount = max(options.TailCount, 1)
 	client := &Client{options: options}
+	client.starts = newStartPool(&client.options)
 	client.triggerSigning = eventloop.NewTrigger(options.Loop, client.startSigning)
 	return client
 }

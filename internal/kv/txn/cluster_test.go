@@ -46,10 +46,12 @@ type cluster struct {
 	// route returns the delays after which copies of a message arrive.
 	route         func(message) []time.Duration
 	isUnavailable func(key []byte) bool
-	senders       []*testSender
-	resolver      *Resolver
-	lastTimestamp uint64
-	tailCount     int
+	// drawReplicationDelay returns the longest time for which a prewrite stays queued.
+	drawReplicationDelay func() time.Duration
+	senders              []*testSender
+	resolver             *Resolver
+	lastTimestamp        uint64
+	tailCount            int
 }
 
 func newCluster(t *testing.T, seed uint64, tailCount int) *cluster {
@@ -59,6 +61,7 @@ func newCluster(t *testing.T, seed uint64, tailCount int) *cluster {
 	}
 	t.Cleanup(c.world.Close)
 	c.route, c.GetTime = c.routeReliably, c.world.Now
+	c.drawReplicationDelay = func() time.Duration { return c.world.DrawDuration(200*time.Microsecond, time.Millisecond) }
 	node := c.newSender()
 	c.resolver = StartResolver(node.process, node, c, protocol.Timing{})
 	return c
@@ -171,10 +174,38 @@ func (s *testSender) Send(kind protocol.Kind, deadline time.Duration, operation 
 			c.Read(key, payload, handleResult)
 			return
 		}
-		result := c.Apply(key, payload)
-		require.Equal(c.t, result, c.follower.Apply(key, payload), "replicas disagree on operation %x", payload)
-		handleResult(result)
+		_, apply := c.Enqueue(key, payload, func(result []byte, _ protocol.QueuePosition) {
+			require.Equal(c.t, result, c.follower.Apply(key, payload), "replicas disagree on operation %x", payload)
+			handleResult(result)
+		})
+		apply()
 	}, func() { operation.Complete(nil, protocol.ErrDeadlineExceeded) })
+}
+
+// SendQueued applies each copy after cluster.drawReplicationDelay. An acknowledgement travels like a result.
+func (s *testSender) SendQueued(deadline time.Duration, _ uint64, operation protocol.QueuedOperation) {
+	c, key, payload, isDone := s.cluster, bytes.Clone(operation.GetKey()), operation.AppendTo(nil), false
+	s.exchangeMessage(message{sender: s, key: key, sent: operation}, deadline, func(respond func(func())) {
+		acknowledged, apply := c.Enqueue(key, payload, func(result []byte, position protocol.QueuePosition) {
+			require.Equal(c.t, result, c.follower.Apply(key, payload), "replicas disagree on operation %x", payload)
+			respond(func() {
+				require.Equal(c.t, payload, operation.AppendTo(nil), "an operation changed before its completion")
+				isDone = true
+				operation.CompleteQueued(result, position)
+			})
+		})
+		c.world.After(c.drawReplicationDelay(), apply)
+		for _, delay := range c.route(message{sender: s, key: key, isResult: true, sent: operation}) {
+			s.process.After(delay, func() {
+				if !isDone {
+					operation.HandleQueued(acknowledged)
+				}
+			})
+		}
+	}, func() {
+		isDone = true
+		operation.Complete(nil, protocol.ErrDeadlineExceeded)
+	})
 }
 
 func (s *testSender) SendLazily(deadline time.Duration, operation protocol.Operation) {
@@ -191,9 +222,13 @@ func (o testOracle) IsUnavailable() bool {
 }
 
 func (o testOracle) GetTimestamp(deadline time.Duration, waiter oracle.Waiter) {
+	o.GetBlock(1, deadline, waiter)
+}
+
+func (o testOracle) GetBlock(count int, deadline time.Duration, waiter oracle.Waiter) {
 	o.sender.exchangeMessage(message{sender: o.sender, key: keyspace.TableOracle.GetStartKey()}, deadline, func(respond func(func())) {
-		o.sender.cluster.lastTimestamp++
-		timestamp := o.sender.cluster.lastTimestamp
+		timestamp := o.sender.cluster.lastTimestamp + 1
+		o.sender.cluster.lastTimestamp += uint64(count)
 		respond(func() { waiter.HandleTimestamp(timestamp, nil) })
 	}, func() { waiter.HandleTimestamp(0, protocol.ErrDeadlineExceeded) })
 }

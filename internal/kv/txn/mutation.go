@@ -23,6 +23,8 @@ type accountMutation interface {
 	isOrdered() bool
 	// findReason returns why the mutation cannot apply to account, or 0 if it can.
 	findReason(account *Account) Reason
+	// getProvenReason returns the reason that a prewrite's status proves without a read, or 0.
+	getProvenReason(status mvcc.Status) Reason
 }
 
 // evidenceMutation stores a signed record.
@@ -58,6 +60,21 @@ func (a *Add) findReason(account *Account) Reason {
 	}
 }
 
+func (a *Add) getProvenReason(status mvcc.Status) Reason {
+	switch {
+	case status == mvcc.StatusNotFound:
+		return ReasonAccountNotFound
+	case status == mvcc.StatusGuardMismatch && a.Guard == OverflowGuard:
+		return ReasonOverflow
+	case status == mvcc.StatusGuardMismatch:
+		return ReasonGuardMismatch
+	case status == mvcc.StatusInsufficient:
+		return ReasonBelowMinimum
+	default:
+		return 0
+	}
+}
+
 func (p *Put) appendPrewrite(buffer, key []byte, holder *attempt) []byte {
 	return mvcc.AppendPrewritePut(buffer, key, &holder.identity, p.Minimum, p.Guard)
 }
@@ -67,6 +84,13 @@ func (*Put) isOrdered() bool        { return false }
 
 func (*Put) findReason(account *Account) Reason {
 	if account.Exists {
+		return ReasonAccountExists
+	}
+	return 0
+}
+
+func (*Put) getProvenReason(status mvcc.Status) Reason {
+	if status == mvcc.StatusExists {
 		return ReasonAccountExists
 	}
 	return 0

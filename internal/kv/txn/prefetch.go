@@ -27,6 +27,7 @@ func (s *secondary) PrefetchReferences() {
 	prefetch.ForRead(s.key, 1)
 	if s.state == secondaryPrewriting {
 		prefetch.ForWrite(&s.attempt.pendingCount)
+		prefetch.ForWrite(&s.attempt.final)
 		s.prefetchMutation()
 	}
 }

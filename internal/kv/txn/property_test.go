@@ -62,6 +62,7 @@ func TestRandomExecutionsMatchModel(t *testing.T) {
 
 // enableFaults loses, duplicates and delays messages, each with probability.
 func (e *execution) enableFaults(probability float64) {
+	e.drawReplicationDelay = func() time.Duration { return e.world.DrawDuration(0, 20*time.Millisecond) >> e.random.IntN(6) }
 	e.route = func(sent message) []time.Duration {
 		delays := e.routeReliably(sent)
 		switch draw := e.random.Float64(); {
@@ -165,6 +166,7 @@ func (e *execution) startCall(g *gateway, started *testCall) {
 		started.Deadline = g.process.Now() + e.world.DrawDuration(time.Microsecond, 5*time.Millisecond)
 	}
 	before := e.lastTimestamp
+	e.callBounds[started] = [2]uint64{before}
 	started.onFinish = func() { e.callBounds[started] = [2]uint64{before, e.lastTimestamp} }
 	e.calls = append(e.calls, g.startCall(started))
 }
@@ -316,11 +318,23 @@ func (e *execution) verifyCall(m *model, verified *testCall, row RequestRow) {
 	if result.Outcome != OutcomeRefused {
 		return
 	}
-	account := m.getAccount(result.AccountID, result.Timestamp)
 	if verified.Put != nil {
-		require.True(e.t, account.Exists && result.Reason == ReasonAccountExists)
+		require.True(e.t, m.getAccount(result.AccountID, result.Timestamp).Exists && result.Reason == ReasonAccountExists)
 		return
 	}
 	add := verified.Adds[slices.IndexFunc(verified.Adds, func(add Add) bool { return add.AccountID == result.AccountID })]
-	require.Equal(e.t, getExpectedReason(account, add), result.Reason)
+	// The reason must hold after the start of the call that stored it, which a replay does not identify.
+	low := bounds[0]
+	for _, other := range e.calls {
+		if verified.result.IsReplayed && other.Digest == verified.Digest {
+			low = min(low, e.callBounds[other][0])
+		}
+	}
+	timestamps := []uint64{low, max(low, m.getAccount(result.AccountID, result.Timestamp).OpenTimestamp)}
+	for _, entry := range m.getEntries(result.AccountID, low, result.Timestamp) {
+		timestamps = append(timestamps, entry.CommitTimestamp)
+	}
+	require.True(e.t, slices.ContainsFunc(timestamps, func(timestamp uint64) bool {
+		return getExpectedReason(m.getAccount(result.AccountID, timestamp), add) == result.Reason
+	}), "the reason of result=%+v holds at none of timestamps=%v", result, timestamps)
 }

@@ -2,21 +2,27 @@ package txn
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// evaluateRejection reads the accounts that rejected the attempt at a fresh timestamp. A rejection
-// alone proves nothing: it may be due to a debit that will roll back, or to an acknowledged credit or
-// opening that is still a lock.
+// evaluateRejection refuses at once if the result of every rejected prewrite proves its reason. Otherwise
+// it reads the rejecting accounts at a fresh timestamp: the cause may be a debit that will roll back, or
+// an acknowledged credit or opening that is still a lock.
 func (a *attempt) evaluateRejection() {
+	if !slices.ContainsFunc(a.secondaries, func(row secondary) bool { return row.state == secondaryRejected && row.reason == 0 }) {
+		a.enterState(stateRefusable)
+		a.awaitTimestamp()
+		return
+	}
 	a.enterState(stateEvaluating)
 	var accountIDs []string
-	var rejected []accountMutation
-	for _, row := range a.getAccountRows() {
-		if change := row.getAccountMutation(); row.state == secondaryRejected {
-			accountIDs, rejected = append(accountIDs, change.getAccountID()), append(rejected, change)
+	var rejected []*secondary
+	for index := range a.secondaries {
+		if row := &a.secondaries[index]; row.state == secondaryRejected {
+			accountIDs, rejected = append(accountIDs, row.getAccountMutation().getAccountID()), append(rejected, row)
 		}
 	}
 	a.transaction.client.readSnapshot(accountIDs, 0, a.identity.StartTimestamp, a.transaction.Deadline, func(snapshot Snapshot, err error) {
@@ -25,16 +31,12 @@ func (a *attempt) evaluateRejection() {
 }
 
 // handleSnapshot stores a refusal if one holds in snapshot, which has the account of each of rejected.
-func (a *attempt) handleSnapshot(rejected []accountMutation, snapshot Snapshot, err error) {
-	refusal := Result{Outcome: OutcomeRefused, Timestamp: snapshot.Timestamp}
+func (a *attempt) handleSnapshot(rejected []*secondary, snapshot Snapshot, err error) {
 	for index := range snapshot.Accounts {
-		account := &snapshot.Accounts[index]
-		if reason := rejected[index].findReason(account); reason != 0 && (refusal.Reason == 0 || reason < refusal.Reason) {
-			refusal.Reason, refusal.AccountID = reason, account.ID
-		}
+		rejected[index].reason = rejected[index].getAccountMutation().findReason(&snapshot.Accounts[index])
 	}
-	if refusal.Reason != 0 {
-		a.storeRefusal(refusal)
+	if err == nil && a.findRefusingRow() != nil {
+		a.storeRefusal(snapshot.Timestamp)
 		return
 	}
 	a.enterState(stateEnded)
@@ -44,8 +46,22 @@ func (a *attempt) handleSnapshot(rejected []accountMutation, snapshot Snapshot, 
 	a.transaction.finishOrRetry(&mvcc.Request{}, 0, err)
 }
 
-func (a *attempt) storeRefusal(refusal Result) {
+// findRefusingRow returns the first row with the reason of the highest precedence, or nil.
+func (a *attempt) findRefusingRow() (refusing *secondary) {
+	for index := range a.secondaries {
+		if row := &a.secondaries[index]; row.reason != 0 && (refusing == nil || row.reason < refusing.reason) {
+			refusing = row
+		}
+	}
+	return refusing
+}
+
+// storeRefusal requires a timestamp that was issued after the primary lock was visible, so that a scan
+// of the requests up to it waits for the refusal.
+func (a *attempt) storeRefusal(timestamp uint64) {
 	a.enterState(stateRefusing)
+	row := a.findRefusingRow()
+	refusal := Result{Outcome: OutcomeRefused, Timestamp: timestamp, Reason: row.reason, AccountID: row.getAccountMutation().getAccountID()}
 	transaction, start := a.transaction, a.identity.StartTimestamp
 	reason := append([]byte{byte(refusal.Reason)}, refusal.AccountID...)
 	operation := mvcc.AppendRefuseRequest(nil, a.primaryKey, start, refusal.Timestamp, reason)

@@ -31,7 +31,10 @@ type secondary struct {
 	attempt  *attempt
 	key      []byte
 	mutation mutation
-	state    secondaryState
+	visibility
+	state secondaryState
+	// reason is not zero if the result of the prewrite, or a snapshot, proves a refusal.
+	reason Reason
 }
 
 // buildSecondaries creates the keys and the secondaries. The evidence key is a placeholder until there
@@ -88,7 +91,17 @@ func (s *secondary) sendPrewrite() {
 	if add, isAdd := s.mutation.(*Add); isAdd {
 		prefetch.ForString(add.Guard) // AppendTo follows at the end of the loop's batch.
 	}
-	a.getOptions().Sender.Send(protocol.KindWrite, a.deadline, s)
+	a.getOptions().Sender.SendQueued(a.deadline, a.identity.StartTimestamp, s)
+}
+
+// recordRejection changes the state of the row if status means that its prewrite has left no lock.
+func (s *secondary) recordRejection(status mvcc.Status) {
+	if change := s.getAccountMutation(); change != nil {
+		s.reason = change.getProvenReason(status)
+	}
+	if s.reason != 0 || status == mvcc.StatusRejected {
+		s.state = secondaryRejected
+	}
 }
 
 // resolveLock applies attempt.commitTimestamp to the row if it is locked.
@@ -113,6 +126,17 @@ func (s *secondary) AppendTo(buffer []byte) []byte {
 		return mvcc.AppendResolveLock(buffer, s.key, s.attempt.identity.StartTimestamp, s.attempt.commitTimestamp)
 	}
 	return s.mutation.appendPrewrite(buffer, s.key, s.attempt)
+}
+
+// HandleQueued implements protocol.QueuedOperation.
+func (s *secondary) HandleQueued(position protocol.QueuePosition) {
+	s.attempt.observeAcknowledgement(&s.visibility, position)
+}
+
+// CompleteQueued implements protocol.QueuedOperation.
+func (s *secondary) CompleteQueued(result []byte, position protocol.QueuePosition) {
+	s.attempt.observeResult(&s.visibility, position)
+	s.Complete(result, nil)
 }
 
 // Complete implements protocol.Operation.

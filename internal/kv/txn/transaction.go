@@ -31,7 +31,9 @@ type Transaction struct {
 	// priority is the start timestamp of the first attempt that was rejected although the balances
 	// sufficed. Once it is set, debits may take reservations.
 	priority uint64
-	client   *Client
+	// startFloor is the timestamp that a prefetched start timestamp must exceed.
+	startFloor uint64
+	client     *Client
 	// first is the first attempt. The operations of an attempt can outlive it, so a retry allocates.
 	first attempt
 }

@@ -227,7 +227,7 @@ func TestResolverRollsBackOldLocksOfLiveOwner(t *testing.T) {
 	c, g := newFundedCluster(t)
 	paused := c.newGateway()
 	started := paused.startCall(newTransfer("key", "a", "b", 10))
-	c.waitUntil(func() bool { return started.first.state == stateLocked })
+	c.waitUntil(func() bool { return c.getLockCount() == 4 })
 	paused.process.SetPaused(true)
 	c.world.RunFor(lockAgeLimit / 2)
 	require.Equal(t, OutcomePending, requireCall(g, g.LookUpRequest, started.Digest).Outcome)

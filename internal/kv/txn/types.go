@@ -115,8 +115,8 @@ type Result struct {
 	AccountID string
 	// StartTimestamp identifies the committed attempt and its evidence row. It is otherwise zero.
 	StartTimestamp uint64
-	// Timestamp is the commit timestamp, the timestamp of a snapshot in which the reason of a
-	// refusal holds, or the timestamp of a cancellation.
+	// Timestamp is that of the commit, the refusal or the cancellation. The reason of a refusal holds
+	// in some snapshot between the start of its call and Timestamp.
 	Timestamp uint64
 	// Err is the cause of OutcomeNotAttempted and OutcomeUnknown.
 	Err error

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
@@ -65,6 +66,8 @@ type Request struct {
 	Epoch   uint64
 	Kind    Kind
 	Claim   Claim
+	// MinSequence, if not zero, asks for a StatusQueued response to a KindWrite, with at least this sequence.
+	MinSequence uint64
 	// Operations is a sequence of codec.AppendBytes values.
 	Operations []byte
 }
@@ -81,6 +84,8 @@ func (r *Request) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(buffer, r.Epoch)
 	if buffer = append(buffer, byte(r.Kind)); r.Kind.HasClaim() {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, r.Claim.Leader), r.Claim.Term), r.Claim.Generation)
+	} else if r.Kind == KindWrite {
+		buffer = codec.AppendUvarint(buffer, r.MinSequence)
 	}
 	return codec.AppendBytes(buffer, r.Operations)
 }
@@ -95,6 +100,11 @@ func ReadRequest(reader *codec.Reader) Request {
 	}
 	if request.Kind.HasClaim() {
 		request.Claim = Claim{Leader: ReplicaID(reader.ReadUvarint()), Term: reader.ReadUvarint(), Generation: reader.ReadUvarint()}
+	} else if request.Kind == KindWrite {
+		// The bound keeps a leader's sequence from wrapping around.
+		if request.MinSequence = reader.ReadUvarint(); request.MinSequence > math.MaxInt64 {
+			reader.Fail()
+		}
 	}
 	request.Operations = reader.ReadBytes()
 	return request
@@ -116,6 +126,8 @@ const (
 	StatusConfirmed
 	// StatusUnconfirmed answers a request whose Claim the node cannot support. Nothing was executed.
 	StatusUnconfirmed
+	// StatusQueued is the queue acknowledgement of a write with a MinSequence. Another response follows.
+	StatusQueued
 )
 
 // Response answers a request, or part of one.
@@ -128,13 +140,15 @@ type Response struct {
 	Results    []byte
 	// Routes accompanies StatusRedirect and StatusUnconfirmed: what the node knows of the range and of its splits.
 	Routes []Route
+	// Position accompanies StatusQueued, and the StatusOK of an acknowledged copy.
+	Position QueuePosition
 }
 
 // AppendTo appends the binary encoding of the response.
 func (r *Response) AppendTo(buffer []byte) []byte {
 	buffer = append(codec.AppendUint64(buffer, r.RequestID), byte(r.Status))
 	buffer = codec.AppendBytes(codec.AppendUvarint(buffer, r.FirstIndex), r.Results)
-	buffer = codec.AppendUvarint(buffer, len(r.Routes))
+	buffer = codec.AppendUvarint(r.Position.appendTo(buffer), len(r.Routes))
 	for _, route := range r.Routes {
 		buffer = route.AppendTo(buffer)
 	}
@@ -148,6 +162,7 @@ func ReadResponse(reader *codec.Reader) Response {
 		Status:     Status(reader.ReadUint8()),
 		FirstIndex: int(uint32(reader.ReadUvarint())),
 		Results:    reader.ReadBytes(),
+		Position:   readQueuePosition(reader),
 	}
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
 		response.Routes = append(response.Routes, ReadRoute(reader))

@@ -92,6 +92,7 @@ func (e *election) endTerm() {
 		r.setMachineLeader(false)
 	}
 	r.proposer.redirectProposals()
+	r.proposer.revokePositions()
 	r.redirectReads()
 	r.resetAdmin()
 	r.replicator.resetFollowers()

@@ -25,7 +25,8 @@ type heldWrite struct {
 func (p *proposer) queueWrite(request *clientRequest) {
 	r := p.replica
 	s, isLazy := r.store, request.Kind == protocol.KindLazyWrite
-	if p.queued = append(p.queued, request); !isLazy {
+	p.queued = append(p.queued, request)
+	if p.numberWrite(request); !isLazy {
 		p.releaseWrites()
 	} else if len(p.queued) == 1 && s.activeLeaderCount >= minLazyLeaderCount && !p.hasWaitingReads {
 		request.isHeld = true

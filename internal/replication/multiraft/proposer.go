@@ -18,6 +18,7 @@ type proposer struct {
 	ownWrites [][]byte
 	// hasWaitingReads is set if the last round left a read waiting, possibly for a lazy write.
 	hasWaitingReads bool
+	queueNumbers
 }
 
 func (p *proposer) queueOwnWrite(operation []byte) {

@@ -45,6 +45,8 @@ type clientRequest struct {
 	arrivalTick   int
 	// isHeld is set while the request is a heldWrite.
 	isHeld bool
+	// position is zero unless the request is a write that arrived in the term that its replica serves.
+	position protocol.QueuePosition
 }
 
 func (r *replica) hasRequestsToDispatch() bool {
@@ -95,6 +97,7 @@ func (r *replica) expireQueued() {
 		case len(*queue) == 0:
 		case r.store.tickCount-(*queue)[0].arrivalTick >= leaderWaitTickCount:
 			r.redirectAll(r.takeQueue(queue))
+			r.store.executor.executable.addReplica(r) // A round releases the reads that waited for these writes.
 		default:
 			r.replicator.startTicking()
 		}

@@ -18,6 +18,7 @@ type round struct {
 	// responses tell the raft library of the applied entries.
 	responses []*raftpb.Message
 	startTime time.Duration
+	queueUpdate
 
 	executedCount  int
 	answers        []answer
@@ -75,6 +76,7 @@ func (a *applier) beginRound() (costBytes int) {
 			}
 		}
 	}
+	a.prepareQueueUpdate()
 	a.startTime = r.store.now
 	return costBytes
 }
@@ -87,6 +89,7 @@ func (a *applier) executeOperations() {
 		applied = applied.advanceTo(write.entry)
 		a.applyWrite(write)
 	}
+	a.deliverQueueUpdate()
 	for _, request := range a.reads {
 		a.runReads(request)
 	}
@@ -118,6 +121,7 @@ func (a *applier) applyWrite(write committedWrite) {
 				}
 				return extended
 			})
+			a.releaseApplied(request)
 		}
 		a.answers = append(a.answers, answer{request: request, results: results})
 	}
@@ -210,6 +214,7 @@ func (a *applier) sendAnswers() {
 		}
 		a.replica.store.frameSender.sendResponse(unsent.request, &protocol.Response{
 			RequestID: unsent.request.ID, Status: protocol.StatusOK, FirstIndex: unsent.index, Results: unsent.results,
+			Position: unsent.request.getAcknowledgedPosition(),
 		})
 	}
 	// Tens of thousands of reads can wait for a lock that is in doubt, and they expire one by one.

@@ -21,6 +21,13 @@ type realTimeOrder struct {
 	// returned holds timestamps that were reached by their time, and issued those that were issued
 	// after their time. After sortObservations both increase in time and in timestamp.
 	returned, issued []observation
+	// transferIDs has the start of each call that committed. A prefetched ID can precede it.
+	transferIDs []observation
+}
+
+func (o *realTimeOrder) addCommit(callStart time.Duration, leaf *Leaf) {
+	o.issued = append(o.issued, observation{callStart, leaf.CommitTimestamp})
+	o.transferIDs = append(o.transferIDs, observation{callStart, leaf.TransferID})
 }
 
 func (o *realTimeOrder) sortObservations() {
@@ -54,8 +61,8 @@ func (o *realTimeOrder) getUpperBound(instant time.Duration) uint64 {
 	return o.issued[index].timestamp
 }
 
-// checkTimestamps checks that each new timestamp is unique, and above all that any client had
-// received before its call began. With the other checks this makes the serial order strict.
+// checkTimestamps checks that each new timestamp is unique and, unless it is a transfer ID, above all
+// that any client had received before its call began. With the other checks this makes the serial order strict.
 func (c *checker) checkTimestamps() {
 	order := &c.order
 	addResponse := func(call Call, timestamp uint64, isNew bool) {
@@ -83,13 +90,13 @@ func (c *checker) checkTimestamps() {
 		addResponse(call.Call, call.Timestamp, false)
 	}
 
-	// checkOrigins has added the transfer IDs to issued.
+	// checkOrigins has added the commit timestamps to issued.
 	all := make([]uint64, 0, len(order.issued)+len(c.Log))
 	for _, issued := range order.issued {
 		all = append(all, issued.timestamp)
 	}
 	for index := range c.Log {
-		all = append(all, c.Log[index].CommitTimestamp)
+		all = append(all, c.Log[index].TransferID)
 	}
 	slices.Sort(all)
 	for index := 1; index < len(all); index++ {

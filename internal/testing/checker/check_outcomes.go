@@ -97,7 +97,7 @@ func (c *checker) checkOrigins() {
 		if key.final != nil && key.origin == nil {
 			c.addViolation(CheckOutcomes, "no call can have stored the outcome %+v of key %d", *key.final, index)
 		} else if key.leaf != nil && key.origin != nil {
-			c.order.issued = append(c.order.issued, observation{key.origin.Start, key.leaf.TransferID})
+			c.order.addCommit(key.origin.Start, key.leaf)
 		}
 	}
 
@@ -111,7 +111,7 @@ func (c *checker) checkOrigins() {
 		if account.opening != nil && startTimes[index] == never {
 			c.addViolation(CheckOpenings, "no call opened account %d with settings=%+v", index, account.opening.Settings)
 		} else if account.opening != nil {
-			c.order.issued = append(c.order.issued, observation{startTimes[index], account.opening.TransferID})
+			c.order.addCommit(startTimes[index], account.opening)
 		}
 	}
 }

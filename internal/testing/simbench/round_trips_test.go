@@ -34,9 +34,9 @@ var countedCalls = []struct {
 	outcome                   kaldenv1.Outcome
 	buildRequest              func(sampleIndex int) proto.Message
 }{
-	{"transfer", 7, 3, kaldenv1.Outcome_COMMITTED, func(index int) proto.Message { return newTransfer("pay", index, "bank", "alice", 1) }},
-	{"refusal", 8, 3, kaldenv1.Outcome_REFUSED, func(index int) proto.Message { return newTransfer("overdraw", index, "alice", "bank", 1000) }},
-	{"retry", 4, 1, kaldenv1.Outcome_COMMITTED, func(index int) proto.Message { return newTransfer("pay", index, "bank", "alice", 1) }},
+	{"transfer", 5, 3, kaldenv1.Outcome_COMMITTED, func(index int) proto.Message { return newTransfer("pay", index, "bank", "alice", 1) }},
+	{"refusal", 5, 3, kaldenv1.Outcome_REFUSED, func(index int) proto.Message { return newTransfer("overdraw", index, "alice", "bank", 1000) }},
+	{"retry", 3, 1, kaldenv1.Outcome_COMMITTED, func(index int) proto.Message { return newTransfer("pay", index, "bank", "alice", 1) }},
 
 	{"lookup", 2, 0, kaldenv1.Outcome_COMMITTED, func(index int) proto.Message {
 		return &kaldenv1.GetRequestRequest{RequestKey: fmt.Sprint("pay", index)}

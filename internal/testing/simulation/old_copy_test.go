@@ -38,7 +38,7 @@ func newOldCopyTest(t *testing.T, kind faults.CopyKind) *oldCopyTest {
 	require.NoError(t, r.waitForRepair())
 	c.stopNodes(c.lagging, c.restored)
 	old := r.injector.CopyDisk(c.restored.Name)
-	r.startNode(c.restored)
+	c.startNodes(c.restored)
 	c.postTransfers(false)
 	r.World.RunFor(2 * time.Second)
 	c.stopNodes(c.absent, c.restored)

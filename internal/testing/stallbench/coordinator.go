@@ -44,8 +44,8 @@ func startCoordinator(ctx context.Context, process *devcluster.Process) (*coordi
 	c.core = core.New(core.Options{
 		Loop: loop, Network: network, Timing: settings.GetTiming(), Seeds: settings.Seeds, Logger: slog.New(slog.DiscardHandler),
 		TailCount: settings.EvidenceTailCount, RecordSigner: recordSigner, CheckpointSigner: checkpointSigner,
-		WrapSender: func(sender protocol.Sender) protocol.Sender {
-			c.gate.Sender = sender
+		WrapSender: func(sender protocol.QueueingSender) protocol.QueueingSender {
+			c.gate.QueueingSender = sender
 			return &c.gate
 		},
 	})
@@ -58,7 +58,7 @@ func startCoordinator(ctx context.Context, process *devcluster.Process) (*coordi
 // commitGate lets a set of transfers take all their locks and then drops their commits, except
 // those of some primaries. It passes everything while lockCount is zero.
 type commitGate struct {
-	protocol.Sender
+	protocol.QueueingSender
 	// lockCount prewrites are expected. Their results are held back until all have arrived, so that
 	// every later write is a commit.
 	lockCount   int
@@ -82,21 +82,26 @@ func (o heldOperation) Complete(result []byte, err error) {
 	}
 }
 
+// SendQueued omits the acknowledgements, so that no commit timestamp precedes the held results.
+func (g *commitGate) SendQueued(deadline time.Duration, _ uint64, operation protocol.QueuedOperation) {
+	g.Send(protocol.KindWrite, deadline, operation)
+}
+
 func (g *commitGate) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
 	switch table := keyspace.GetTable(operation.GetKey()); {
 	case g.lockCount == 0 || kind != protocol.KindWrite || table == keyspace.TableJournal:
-		g.Sender.Send(kind, deadline, operation)
+		g.QueueingSender.Send(kind, deadline, operation)
 	case len(g.heldResults) < g.lockCount:
-		g.Sender.Send(kind, deadline, heldOperation{operation, g})
+		g.QueueingSender.Send(kind, deadline, heldOperation{operation, g})
 	case table == keyspace.TableRequest:
 		if g.primaryCount++; g.primaryCount <= g.allowedCount {
-			g.Sender.Send(kind, deadline, operation)
+			g.QueueingSender.Send(kind, deadline, operation)
 		}
 	}
 }
 
 func (g *commitGate) SendLazily(deadline time.Duration, operation protocol.Operation) {
 	if g.lockCount == 0 {
-		g.Sender.SendLazily(deadline, operation)
+		g.QueueingSender.SendLazily(deadline, operation)
 	}
 }

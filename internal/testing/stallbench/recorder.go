@@ -18,7 +18,7 @@ type slot struct {
 	transferCount, lateCount, errorCount int
 	answeredReadCount                    int
 	maxLatency, maxReadLatency           time.Duration
-	minTransferID                        uint64
+	minCommitTimestamp                   uint64
 	// These describe the new transfers that were acknowledged in the slot.
 	commitCount, merchantCommitCount int
 	maxCommitTimestamp               uint64
@@ -66,20 +66,20 @@ func (r *recorder) addResult(result workload.Result) {
 	if result.Kind != workload.KindTransfer || result.Transfer.CommitTimestamp == 0 {
 		return
 	}
-	scheduled.minTransferID = min(cmp.Or(scheduled.minTransferID, result.Transfer.TransferId), result.Transfer.TransferId)
+	scheduled.minCommitTimestamp = min(cmp.Or(scheduled.minCommitTimestamp, result.Transfer.CommitTimestamp), result.Transfer.CommitTimestamp)
 	completed.maxCommitTimestamp = max(completed.maxCommitTimestamp, result.Transfer.CommitTimestamp)
 	if completed.commitCount++; result.IsMerchant {
 		completed.merchantCommitCount++
 	}
 }
 
-// checkTimestampOrder requires each transfer's ID to exceed the commit timestamps that were
+// checkTimestampOrder requires each commit timestamp to exceed those that were
 // acknowledged before it was sent. Call it, and measureWindow, after the run.
 func (r *recorder) checkTimestampOrder() error {
 	var newestTimestamp uint64
 	for index, current := range r.slots {
-		if current.minTransferID != 0 && current.minTransferID <= newestTimestamp {
-			return fmt.Errorf("transfer_id=%d was sent at %d ms, after commit_timestamp=%d was acknowledged", current.minTransferID, index, newestTimestamp)
+		if current.minCommitTimestamp != 0 && current.minCommitTimestamp <= newestTimestamp {
+			return fmt.Errorf("a transfer with commit_timestamp=%d was sent at %d ms, after commit_timestamp=%d was acknowledged", current.minCommitTimestamp, index, newestTimestamp)
 		}
 		newestTimestamp = max(newestTimestamp, current.maxCommitTimestamp)
 	}

@@ -28,11 +28,13 @@ type Store struct {
 	// GetTime is the clock of the state machines. The default always returns zero.
 	GetTime func() time.Duration
 
-	t          testing.TB
-	engine     *storage.Engine
-	cache      *mvcc.Cache
-	hosts      []*host
-	lastTicket int
+	t            testing.TB
+	engine       *storage.Engine
+	cache        *mvcc.Cache
+	hosts        []*host
+	lastTicket   int
+	queue        []queuedWrite
+	lastSequence uint64
 }
 
 // host implements multiraft.Host.

@@ -36,7 +36,7 @@ type Options struct {
 	RecordSigner, CheckpointSigner *evidence.Signer
 	// WrapSender, if set, intercepts the operations of transactions. The stall benchmark uses it to
 	// stop a coordinator in the middle of its commits.
-	WrapSender func(protocol.Sender) protocol.Sender
+	WrapSender func(protocol.QueueingSender) protocol.QueueingSender
 	// SignatureBatchSize is the most records under one signature. Zero selects the default.
 	SignatureBatchSize int
 }
@@ -70,7 +70,7 @@ func New(options Options) *Core {
 	core.witness = liveness.NewGatewayWitness(core.Router.GetOwner(), options.Network.Send)
 	core.Oracle = oracle.NewClient(loop, core.Router)
 	batchSize := cmp.Or(options.SignatureBatchSize, defaultSignatureBatchSize)
-	var sender protocol.Sender = core.Router
+	var sender protocol.QueueingSender = core.Router
 	if options.WrapSender != nil {
 		sender = options.WrapSender(sender)
 	}

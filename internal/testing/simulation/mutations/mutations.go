@@ -118,8 +118,8 @@ var mutations = []mutation{
 	},
 	{
 		"inexact_refusal", "internal/kv/txn", "",
-		"if refusal.Reason != 0 {",
-		"if refusal.Reason == 0 && err == nil && a.transaction.Put == nil { refusal.Reason, refusal.AccountID = ReasonBelowMinimum, rejected[0].getAccountID() }\nif refusal.Reason != 0 {",
+		"if err == nil && a.findRefusingRow() != nil {",
+		"if a.findRefusingRow() == nil && a.transaction.Put == nil { rejected[0].reason = ReasonBelowMinimum }\nif err == nil && a.findRefusingRow() != nil {",
 	},
 	{
 		"unknown_reported_as_not_attempted", "internal/kv/txn", "",

@@ -1,0 +1,84 @@
+package mvcc
+
+// writeQueue is a leader's view of the prewrites that it has accepted and not applied. It is not
+// replicated. Their attempts may already have commit timestamps, so a read first waits for those of its
+// key that preceded it, and only then for locks.
+type writeQueue struct {
+	// prewrites is in log order, and releasedCount elements have been removed from its front.
+	prewrites     []queuedPrewrite
+	releasedCount int
+	// newestIndexes maps a key's hash to the index of its newest prewrite, plus releasedCount.
+	newestIndexes map[uint64]int
+}
+
+type queuedPrewrite struct {
+	keyHash, sequence uint64
+	reads             []*deferredRead
+}
+
+// findPrewrite returns the newest prewrite of key, or nil. The pointer is valid until the queue changes.
+func (q *writeQueue) findPrewrite(key []byte) *queuedPrewrite {
+	if index, isQueued := q.newestIndexes[hashKey(key)]; isQueued {
+		return &q.prewrites[index-q.releasedCount]
+	}
+	return nil
+}
+
+// getNewestPrewrite is findPrewrite for all keys.
+func (q *writeQueue) getNewestPrewrite() *queuedPrewrite {
+	if len(q.prewrites) == 0 {
+		return nil
+	}
+	return &q.prewrites[len(q.prewrites)-1]
+}
+
+// ObserveQueued implements multiraft.QueueObserver.
+func (m *Machine) ObserveQueued(operation []byte, sequence uint64) {
+	operationCode, key, _ := cutOperation(operation)
+	if !operationCode.isPrewrite() {
+		return
+	}
+	q, added := &m.queue, queuedPrewrite{keyHash: hashKey(key), sequence: sequence}
+	if q.newestIndexes == nil {
+		q.newestIndexes = make(map[uint64]int)
+	}
+	q.newestIndexes[added.keyHash] = q.releasedCount + len(q.prewrites)
+	q.prewrites = append(q.prewrites, added)
+}
+
+// ReleaseQueued implements multiraft.QueueObserver.
+func (m *Machine) ReleaseQueued(sequence uint64) {
+	for q := &m.queue; len(q.prewrites) > 0 && q.prewrites[0].sequence <= sequence; {
+		released := q.prewrites[0]
+		if q.newestIndexes[released.keyHash] == q.releasedCount {
+			delete(q.newestIndexes, released.keyHash)
+		}
+		q.prewrites[0].reads = nil
+		q.prewrites, q.releasedCount = q.prewrites[1:], q.releasedCount+1
+		for _, read := range released.reads {
+			m.resumeRead(read)
+		}
+	}
+}
+
+// blockOnQueue reports whether the query must wait for queued, which may be nil.
+func (w *lockWait) blockOnQueue(queued *queuedPrewrite) bool {
+	if w == nil || w.hasPassedQueue {
+		return false
+	}
+	w.queued = queued
+	return queued != nil
+}
+
+// resumeRead answers a read whose prewrites are applied or dropped, or attaches it to a lock.
+func (m *Machine) resumeRead(read *deferredRead) {
+	wait := &m.wait
+	*wait = lockWait{hasPassedQueue: true}
+	if m.valueBuffer = m.executeQuery(read.operation, m.valueBuffer[:0], wait); wait.blocker != nil {
+		wait.attachRead(read)
+		return
+	}
+	if m.deferredCount--; !m.detachScan(read.ticket) {
+		m.host.CompleteRead(read.ticket, m.valueBuffer)
+	}
+}
