@@ -37,6 +37,7 @@ var groups = [][]fault{{
 	{"partial_partition", hasCapability[Network], selectCluster, (*Injector).cutRandomLinks},
 	{"disconnect", hasCapability[Network], (*Injector).DrawNode, (*Injector).closeConnection},
 	{"gateway_stall", hasCapability[Network], (*Injector).drawGateway, (*Injector).stallGateway},
+	{"duplicate_requests", hasCapability[Internals], (*Injector).drawGateway, (*Injector).duplicateRequests},
 }, {
 	{"clock_jump", hasCapability[Clocks], (*Injector).drawProcess, (*Injector).jumpClock},
 	{"time_source_step", hasCapability[Clocks], (*Injector).DrawNode, (*Injector).stepTimeSource},

@@ -168,6 +168,8 @@ type Devices interface {
 type Internals interface {
 	// MoveReplicas moves a range of node to random nodes. It competes with the scheduler, and ignores racks.
 	MoveReplicas(node string) bool
+	// DuplicateRequests delivers each request frame of gateway several times, and loses half of the responses.
+	DuplicateRequests(gateway string, duration time.Duration)
 	// HasLeaderBelowFloor reports whether a replica on node knows a leader while it lacks entries that it has lost.
 	HasLeaderBelowFloor(node string) bool
 	// PrepareForeignDirectory returns nil, or a function that starts the stopped node on the data directory of another

@@ -84,3 +84,9 @@ func (i *Injector) stallGateway(target string) bool {
 		i.cutLinks(endTime-i.options.Loop.Now(), true, func(from, _ string) bool { return from == target })
 	})
 }
+
+// duplicateRequests often gives target the acknowledgement of one copy of a prewrite and the result of another.
+func (i *Injector) duplicateRequests(target string) bool {
+	i.internals.DuplicateRequests(target, i.DrawFaultDuration())
+	return true
+}

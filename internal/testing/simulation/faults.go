@@ -127,6 +127,10 @@ func (t faultTarget) SetPaused(name string, isPaused bool) {
 	process.SetPaused(isPaused)
 }
 
+func (t faultTarget) DuplicateRequests(gateway string, duration time.Duration) {
+	t.network.duplicationEndTimes[t.findProcess(gateway).GetName()] = t.World.Now() + duration
+}
+
 func (t faultTarget) CutLinks(duration time.Duration, holdsFrames bool, isCut func(from, to string) bool) {
 	processes := slices.Concat(t.ListNodes(), t.ListGateways())
 	for _, from := range processes {

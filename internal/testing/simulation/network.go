@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -19,6 +21,8 @@ type network struct {
 	lossRate, duplicationRate, delayRate float64
 	isHealed                             bool
 	cuts                                 map[link]cut
+	// duplicationEndTimes holds, by gateway, the end of the fault duplicate_requests.
+	duplicationEndTimes map[string]time.Duration
 }
 
 type link struct{ from, to string }
@@ -45,7 +49,9 @@ func (n *network) routeFrame(from, to string, frame []byte) []time.Duration {
 		return []time.Duration{delay + active.endTime - n.world.Now()}
 	}
 	switch draw := random.Float64(); {
-	case draw < n.lossRate:
+	case n.duplicationEndTimes[from] > n.world.Now() && bytes.HasPrefix(frame, []byte{protocol.FrameRequest}):
+		return []time.Duration{delay, delay + n.world.DrawDuration(0, 10*time.Millisecond), delay + n.world.DrawDuration(0, 50*time.Millisecond)}
+	case n.duplicationEndTimes[to] > n.world.Now() && bytes.HasPrefix(frame, []byte{protocol.FrameResponse}) && draw >= 0.5, draw < n.lossRate:
 		return nil
 	case draw < n.lossRate+n.duplicationRate:
 		return []time.Duration{delay, delay + n.drawLongDelay()}

@@ -79,7 +79,7 @@ func newRun(world *simworld.World, scenario Scenario, logOutput io.Writer) (r *r
 		pauseEndTimes: map[*simworld.Process]time.Duration{}, expectedStores: map[*Node]protocol.StoreID{},
 	}
 	r.network = &network{
-		world: world, latency: scenario.Latency, isHealed: true, cuts: map[link]cut{},
+		world: world, latency: scenario.Latency, isHealed: true, cuts: map[link]cut{}, duplicationEndTimes: map[string]time.Duration{},
 		lossRate: scenario.LossRate, duplicationRate: scenario.DuplicationRate, delayRate: scenario.DelayRate,
 	}
 	world.Route, world.PreserveOrder = r.network.routeFrame, scenario.PreserveOrder

@@ -44,7 +44,7 @@ func init() {
 			"true {",
 		},
 		{
-			"duplicate_confirms_acknowledgement", "internal/kv/txn", "",
+			"duplicate_confirms_acknowledgement", "internal/kv/txn", "duplicate_requests",
 			"position == row.position && position.Sequence != 0 {",
 			"position.RangeID == row.position.RangeID && position.Term == row.position.Term && position.Sequence != 0 {",
 		},
