@@ -39,6 +39,7 @@ func TestTransferThatSpendsALaterCreditIsCarriedForward(t *testing.T) {
 			h.World.RunFor(timestampRequestTime)
 			standby.Process.SetPaused(true)
 			waitForNextHead()
+			h.World.RunFor(50 * time.Millisecond) // The gateway prefetches start timestamps above the bound.
 			credit := h.waitForOutcome(h.startTransfer(active, "funding", "alice"), kaldenv1.Outcome_COMMITTED)
 			h.World.RunFor(20 * time.Millisecond) // The credit's secondary commits.
 			standby.Process.SetPaused(false)

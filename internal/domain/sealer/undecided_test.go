@@ -19,7 +19,7 @@ import (
 
 // crashingSender loses every commit of a secondary lock, except that of one account.
 type crashingSender struct {
-	protocol.Sender
+	protocol.QueueingSender
 	committedAccountID string
 }
 

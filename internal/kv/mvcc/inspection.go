@@ -9,7 +9,7 @@ import (
 // The reads in this file wait for no lock, so they also answer while a primary is unavailable.
 
 // AppendReadLock encodes a read of one attempt's lock on an account or evidence key. It yields StatusLocked
-// with the lock's value, or StatusNotFound.
+// with the lock's value, or StatusNotFound. It waits for the queued prewrites of key.
 func AppendReadLock(buffer, key []byte, startTimestamp uint64) []byte {
 	return codec.AppendUint64(beginOperation(buffer, codeReadLock, key), startTimestamp)
 }
@@ -21,7 +21,7 @@ func AppendReadWithoutWaiting(buffer, read []byte) []byte {
 	return append(beginOperation(buffer, codeReadWithoutWaiting, key), read...)
 }
 
-func (m *Machine) inspectRow(operationCode code, key, arguments, result []byte) []byte {
+func (m *Machine) inspectRow(operationCode code, key, arguments, result []byte, wait *lockWait) []byte {
 	if operationCode == codeReadWithoutWaiting {
 		readCode, readKey, readArguments := cutOperation(arguments)
 		if readCode != codeReadAccount && readCode != codeReadEntries || !bytes.Equal(readKey, key) {
@@ -33,6 +33,8 @@ func (m *Machine) inspectRow(operationCode code, key, arguments, result []byte) 
 	switch held := m.findSecondaryLock(key, reader.ReadUint64()); {
 	case reader.Finish() != nil:
 		return appendStatus(result, StatusMalformed)
+	case held == nil && wait.blockOnQueue(m.queue.findPrewrite(key)):
+		return result
 	case held == nil:
 		return appendStatus(result, StatusNotFound)
 	default:

@@ -84,3 +84,12 @@ func TestRejectionIsProvenOnlyIfNoLockCanChangeIt(t *testing.T) {
 	f.prewriteAdd(mvcc.StatusRejected, 12, -150)
 	f.prewriteAdd(mvcc.StatusInsufficient, 13, -151)
 }
+
+// A backup concludes from an absent lock that its attempt has no commit below the current timestamp.
+func TestLockInspectionWaitsForQueuedPrewrite(t *testing.T) {
+	f := newFundedFixture(t, 100)
+	apply := f.enqueueAdd(10, 1)
+	read := f.startRead(accountKey, mvcc.AppendReadLock(nil, accountKey, 10))
+	apply()
+	f.requireAnswer(mvcc.StatusLocked, read)
+}

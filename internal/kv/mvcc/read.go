@@ -96,7 +96,7 @@ func (m *Machine) executeQuery(operation, result []byte, wait *lockWait) []byte 
 		return appendStatus(result, StatusMalformed)
 	}
 	if operationCode == codeReadLock || operationCode == codeReadWithoutWaiting {
-		return m.inspectRow(operationCode, key, arguments, result)
+		return m.inspectRow(operationCode, key, arguments, result, wait)
 	}
 	return m.table.executeQuery(operationCode, key, arguments, result, wait)
 }
