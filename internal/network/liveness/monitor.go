@@ -139,6 +139,9 @@ func (m *Monitor) Watch(address string) *Peer {
 // Unwatch undoes one Watch.
 func (m *Monitor) Unwatch(peer *Peer) { peer.watchCount-- }
 
+// IsPeer reports whether heartbeats are exchanged with address.
+func (m *Monitor) IsPeer(address string) bool { return m.byAddress[address] != nil }
+
 // AreAllPeersUp reports whether every watched peer is up.
 func (m *Monitor) AreAllPeersUp() bool {
 	return !slices.ContainsFunc(m.peers, func(peer *Peer) bool { return peer.watchCount > 0 && !peer.isUp })

@@ -48,6 +48,11 @@ func (w *witnessMessage) encodeFrame() []byte {
 	return frame
 }
 
+// IsWitnessReport reports whether frame is a protocol.FrameWitness that is not an answer.
+func IsWitnessReport(frame []byte) bool {
+	return frame[0] == protocol.FrameWitness && len(frame) > 1 && frame[1] == 0
+}
+
 func readWitnessMessage(reader *codec.Reader) witnessMessage {
 	message := witnessMessage{
 		isAnswer:    reader.ReadBool(),

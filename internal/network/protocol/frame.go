@@ -18,6 +18,8 @@ const (
 	FramePeer byte = 3
 	// FrameWitness carries a sync counter between stores. Package liveness defines its contents.
 	FrameWitness byte = 4
+	// FrameForwarded carries a frame through a third node. Package forwarding defines its contents.
+	FrameForwarded byte = 8
 	// FrameClock carries the ledger clock between the oracle's replicas. Package oracle defines its contents.
 	FrameClock byte = 9
 )

@@ -17,8 +17,10 @@ const (
 	// unacknowledgedTimeout, before scaling, is how long sent data may go unacknowledged before the
 	// connection is closed. A new connection recovers from a partition without TCP's backoff.
 	unacknowledgedTimeout = time.Second
-	// A connection is closed after a whole idleTimeout, before scaling, without a frame either way.
-	idleTimeout = time.Minute
+	// A connection is closed after a whole idleTimeout without a frame either way, or after
+	// scaledIdleTimeout if scaling makes that longer. It spans three heartbeats of idle stores.
+	idleTimeout       = time.Minute
+	scaledIdleTimeout = 3 * time.Second
 )
 
 // connection is one authenticated TCP connection.

@@ -87,7 +87,7 @@ func New(options Options) *TLSNetwork {
 		watcher:        watcher,
 		options:        options,
 		tlsConfig:      newTLSConfig(options.TLS),
-		idleTimeout:    options.Timing.Apply(idleTimeout),
+		idleTimeout:    max(idleTimeout, options.Timing.Apply(scaledIdleTimeout)),
 		inbound:        inbound.NewLimiter(min(maxInboundCount, inbound.GetDescriptorLimit()/2)),
 		unhandledBytes: semaphore.NewWeighted(maxUnhandledBytes),
 		warnings:       rate.Sometimes{First: 5, Interval: 5 * time.Second},

@@ -1,6 +1,9 @@
 package devcluster
 
 import (
+	"io"
+	"net"
+	"net/netip"
 	"os/exec"
 	"syscall"
 	"time"
@@ -11,6 +14,15 @@ import (
 func getProcessAttributes() *syscall.SysProcAttr { return nil }
 
 func startCommand(command *exec.Cmd, _ time.Duration) error { return command.Start() }
+
+// bindPort only checks that nothing listens at address: here, a bound socket would keep the process from listening.
+func bindPort(address netip.AddrPort) (io.Closer, error) {
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
+	if err != nil {
+		return nil, err
+	}
+	return io.NopCloser(nil), listener.Close()
+}
 
 // getMachineMemory returns the bytes of physical memory.
 func getMachineMemory() (int64, error) {

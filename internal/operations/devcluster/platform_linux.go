@@ -1,6 +1,9 @@
 package devcluster
 
 import (
+	"errors"
+	"io"
+	"net/netip"
 	"os"
 	"os/exec"
 	"runtime"
@@ -26,6 +29,21 @@ func startCommand(command *exec.Cmd, timerSlack time.Duration) error {
 	err := command.Start()
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0)
 	return err
+}
+
+// bindPort binds a TCP socket to the IPv4 address without listening, and fails if a process listens there.
+// The kernel then gives the port to no outgoing connection, while a process can still listen on it.
+func bindPort(address netip.AddrPort) (io.Closer, error) {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	socket, bound := os.NewFile(uintptr(descriptor), "tcp"), &unix.SockaddrInet4{Port: int(address.Port())}
+	copy(bound.Addr[:], address.Addr().AsSlice())
+	if err := errors.Join(unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), unix.Bind(descriptor, bound)); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	return socket, nil
 }
 
 // getMachineMemory returns the bytes of physical memory, or the container's limit if that is lower.

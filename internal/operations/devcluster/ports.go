@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"strconv"
 	"time"
 
@@ -13,17 +14,18 @@ import (
 )
 
 // Listening ports come from below the ephemeral ranges of Linux (from 32768, on some systems
-// 16384) and macOS (from 49152), so that an outgoing connection cannot take the port of a process
+// 16000) and macOS (from 49152), so that an outgoing connection cannot take the port of a process
 // that is down.
 const (
 	firstPort = 10000
-	portCount = 16384 - firstPort
+	portCount = 16000 - firstPort
 )
 
 const reclaimTimeout = 3 * time.Second
 
 // portReservations keeps other local clusters off this one's ports. A reservation is a UDP socket
 // with the same port number: it does not block the TCP listener, and it ends with this process.
+// bindPort keeps outgoing connections off them, also where the ephemeral range includes them.
 type portReservations []io.Closer
 
 // reserveAddress fails if address is in use or reserved.
@@ -32,13 +34,13 @@ func (r *portReservations) reserveAddress(address string) error {
 	if err != nil {
 		return fmt.Errorf("address=%s belongs to another running cluster: %w", address, err)
 	}
-	listener, err := net.Listen("tcp", address)
+	binding, err := bindPort(netip.MustParseAddrPort(reservation.LocalAddr().String()))
 	if err != nil {
 		reservation.Close()
 		return fmt.Errorf("address=%s is in use: %w", address, err)
 	}
-	*r = append(*r, reservation)
-	return listener.Close()
+	*r = append(*r, reservation, binding)
+	return nil
 }
 
 // reclaimAddresses is reserveAddress for a reopened cluster, whose killed processes may not have exited yet.

@@ -13,12 +13,16 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/durable"
+	"github.com/kalden/kalden/internal/network/forwarding"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
 // concurrentWriteCount overlaps the syncs of many small files.
 const concurrentWriteCount = 32
+
+// In a cluster of up to MaxDirectNodeCount nodes, none has forwarders.
+const MaxDirectNodeCount = 64
 
 func forEachMember(members []Member, visit func(index int, member Member) error) error {
 	var group errgroup.Group
@@ -154,7 +158,17 @@ func (d *Directory) createGateway(member Member, checkpointSigner *evidence.Sign
 }
 
 func (d *Directory) writeNodeConfig(member Member) error {
-	return config.WriteJSON(GetConfigFile(d.GetNodeDirectory(member.Name)), d.topology.newNodeConfig(member), config.PublicMode)
+	var rackAddresses []string
+	for _, other := range d.topology.Nodes {
+		if other.Rack == member.Rack {
+			rackAddresses = append(rackAddresses, other.Address)
+		}
+	}
+	settings := d.topology.newNodeConfig(member)
+	if len(d.topology.Nodes) > MaxDirectNodeCount {
+		settings.Forwarders = forwarding.ChooseForwarders(member.Address, rackAddresses)
+	}
+	return config.WriteJSON(GetConfigFile(d.GetNodeDirectory(member.Name)), settings, config.PublicMode)
 }
 
 func (d *Directory) writeGatewayConfig(member Member) error {

@@ -11,6 +11,9 @@ func (s *Store) GetReplicaCount() int { return len(s.replicas) }
 // IsHealthy reports whether the store has passed its restart handshake and its disk is not stalled.
 func (s *Store) IsHealthy() bool { return s.handshake.hasJoined && !s.logWriter.isDiskStalled }
 
+// IsPeer reports whether the store exchanges heartbeats with the node at address.
+func (s *Store) IsPeer(address string) bool { return s.monitor.IsPeer(address) }
+
 // IsOwnerAlive reports whether owner is connected to this store and has sent a frame recently.
 func (s *Store) IsOwnerAlive(owner protocol.OwnerID) bool { return s.owners.IsAlive(owner) }
 

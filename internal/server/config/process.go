@@ -43,6 +43,8 @@ type Node struct {
 	// AnchorDirectory holds the anchor, which reveals an old copy of DataDirectory. Default: the
 	// flag --anchor-directory, or the directory of this file.
 	AnchorDirectory string `json:"anchor_directory,omitempty"`
+	// Forwarders are the addresses of the nodes that carry this one's reports, in order of preference.
+	Forwarders []string `json:"forwarders,omitempty"`
 	// MemoryMiB sizes all caches and buffers.
 	MemoryMiB int64 `json:"memory_mib"`
 	// MonitoringAddress is the host:port of the metrics and health endpoints. Empty disables them.
@@ -116,6 +118,9 @@ func (n *Node) Validate() error {
 	}
 	if n.MonitoringAddress != "" {
 		problems = append(problems, validateListenAddress("monitoring_address", n.MonitoringAddress))
+	}
+	for index, forwarder := range n.Forwarders {
+		problems = append(problems, ValidateAddress(fmt.Sprintf("forwarders[%d]", index), forwarder))
 	}
 	return errors.Join(problems...)
 }

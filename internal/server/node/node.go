@@ -15,6 +15,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/router"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/forwarding"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/replication/multiraft"
@@ -47,7 +48,9 @@ type Options struct {
 
 	Name, Rack, Address string
 	// Seeds are the addresses of nodes that are asked for routes when no other node is known.
-	Seeds         []string
+	Seeds []string
+	// Forwarders is passed to forwarding.Options.
+	Forwarders    []string
 	DataDirectory string
 	Timing        protocol.Timing
 	// Provenance and HasSharedAnchor are passed to multiraft.Options.
@@ -67,7 +70,7 @@ type Options struct {
 type Node struct {
 	Store    *multiraft.Store
 	Clock    *oracle.Clock
-	network  transport.Network
+	network  *forwarding.Network
 	router   *router.Router
 	resolver *txn.Resolver
 	agent    *placement.Agent
@@ -79,9 +82,15 @@ func Open(options Options) (*Node, error) {
 	if !slices.Contains(seeds, options.Address) {
 		seeds = append(slices.Clip(seeds), options.Address)
 	}
-	n := &Node{network: options.Network, router: router.New(router.Options{
+	n := &Node{}
+	n.network = forwarding.New(forwarding.Options{
+		Loop: options.Loop, Direct: options.Network, Timing: options.Timing, Address: options.Address, Forwarders: options.Forwarders,
+		ShouldForward: n.isReport, OnFrame: n.dispatchFrame, OnDisconnect: n.handleLostRequests,
+	})
+	options.Network = n.network
+	n.router = router.New(router.Options{
 		Loop: options.Loop, Network: options.Network, Timing: options.Timing, Seeds: seeds, IsBackground: true,
-	})}
+	})
 	n.Clock = oracle.NewClock(oracle.ClockOptions{Loop: options.Loop, Network: options.Network, Timing: options.Timing, Logger: options.Logger})
 	accounts := mvcc.NewCache(options.MemoryBytes / accountCacheDivisor)
 	store, err := multiraft.Open(multiraft.Options{
@@ -126,8 +135,24 @@ func Open(options Options) (*Node, error) {
 	return n, nil
 }
 
+// isReport selects the frames that all nodes send to the same few, unless a connection exists anyway.
+func (n *Node) isReport(destination string, frameType byte) bool {
+	if n.Store.IsPeer(destination) {
+		return false
+	}
+	route, isKnown := n.router.GetRoute(keyspace.TablePlacement.GetStartKey())
+	return frameType == protocol.FrameWitness || !isKnown ||
+		slices.ContainsFunc(route.Descriptor.Replicas, func(host protocol.Replica) bool { return host.Address == destination })
+}
+
 // HandleFrame implements transport.Handler.
 func (n *Node) HandleFrame(peer string, frame []byte) {
+	if !transport.IsNode(peer) || !n.network.HandleFrame(peer, frame) {
+		n.dispatchFrame(peer, frame)
+	}
+}
+
+func (n *Node) dispatchFrame(peer string, frame []byte) {
 	if frame[0] == protocol.FrameRecovery && !transport.IsNode(peer) {
 		n.answerRecoveryQuery(peer, frame)
 		return
@@ -148,6 +173,16 @@ func (n *Node) HandleFrame(peer string, frame []byte) {
 // HandleDisconnect implements transport.Handler.
 func (n *Node) HandleDisconnect(peer string) {
 	n.Store.HandleDisconnect(peer)
+	n.network.HandleDisconnect(peer)
+	if n.network.IsForwarded(peer) {
+		n.router.HandleDisconnect(peer)
+	} else {
+		n.handleLostRequests(peer)
+	}
+}
+
+// handleLostRequests is called when the path that carries the requests from and to peer has failed.
+func (n *Node) handleLostRequests(peer string) {
 	n.router.HandleDisconnect(peer)
 	n.agent.HandleDisconnect(peer)
 }

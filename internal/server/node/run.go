@@ -70,7 +70,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 		Loop: loop, Network: network, FS: vfs.Default, Logger: slog.Default(), Fail: stopProcess,
 		Name: settings.Name, Rack: settings.Rack, Address: settings.Address, Seeds: settings.Seeds,
 		DataDirectory: settings.DataDirectory, Timing: settings.GetTiming(), MemoryBytes: memoryBytes,
-		Provenance: anchors, HasSharedAnchor: hasSharedAnchor,
+		Provenance: anchors, HasSharedAnchor: hasSharedAnchor, Forwarders: settings.Forwarders,
 		Placement: settings.Placement.GetSettings(),
 		GetDiskUsage: func() (uint64, uint64, error) {
 			usage, err := vfs.Default.GetDiskUsage(settings.DataDirectory)

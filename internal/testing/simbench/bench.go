@@ -14,6 +14,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/testing/simulation"
 	"github.com/kalden/kalden/internal/testing/simworld"
 	"github.com/kalden/kalden/internal/testing/workload"
@@ -64,6 +65,7 @@ func Start(options Options) (*Bench, error) {
 	b.Cluster, err = simulation.NewCluster(world, cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), simulation.ClusterOptions{
 		NodeCount: options.NodeCount, MachineCount: options.MachineCount, Bootstrap: options.Bootstrap, Placement: options.Placement,
 		MemoryBytes: nodeMemoryBytes, SyncTime: options.SyncTime, ExcludesPowerLoss: true,
+		OmitsForwarders: options.NodeCount <= provision.MaxDirectNodeCount,
 	})
 	if err != nil {
 		return nil, err

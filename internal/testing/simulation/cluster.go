@@ -15,6 +15,7 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/forwarding"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/operations/provision"
@@ -46,6 +47,8 @@ type ClusterOptions struct {
 	SyncTime time.Duration
 	// ExcludesPowerLoss selects faster disks, which keep no copy of their synced content.
 	ExcludesPowerLoss bool
+	// Unless OmitsForwarders is set, even a small cluster has forwarders, so that every fault meets them.
+	OmitsForwarders bool
 }
 
 // Cluster is the nodes and gateways of one world.
@@ -159,7 +162,7 @@ func (c *Cluster) startNode(n *Node) {
 		opened, err := node.Open(node.Options{
 			Loop: process, Network: process, FS: n.disk.mountFiles(), Logger: c.logger.With("process", n.Name), Fail: process.Fail,
 			Name: n.Name, Rack: n.Rack, Address: n.Address, Seeds: c.seeds, DataDirectory: dataDirectory,
-			Provenance:  n.getProvenance(),
+			Provenance: n.getProvenance(), Forwarders: c.chooseForwarders(n),
 			MemoryBytes: c.options.MemoryBytes, Placement: c.options.Placement, IsDeterministic: true,
 		})
 		if err != nil {
@@ -167,6 +170,19 @@ func (c *Cluster) startNode(n *Node) {
 		}
 		n.opened, n.Store, process.Handler = opened, opened.Store.GetID(), opened
 	})
+}
+
+func (c *Cluster) chooseForwarders(n *Node) []string {
+	if c.options.OmitsForwarders {
+		return nil
+	}
+	var rackAddresses []string
+	for _, other := range c.Nodes {
+		if other.Rack == n.Rack {
+			rackAddresses = append(rackAddresses, other.Address)
+		}
+	}
+	return forwarding.ChooseForwarders(n.Address, rackAddresses)
 }
 
 // GetStore returns the store of the node, or nil while the node is down or starting.
