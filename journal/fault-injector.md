@@ -32,3 +32,4 @@ commands, a backup and a restore, which is most of the 680 lines of `localcluste
   retry was not enough. The stage now keeps changing that leader until the move is complete.
 - The simulation once lacked one method of a capability, and so the whole capability. That showed at once, because a run refuses
   the name of a fault that its cluster does not support.
+- A copy of a real backup first consisted of hard links. Its writer then held the original's lock too, and the original never attached again.

@@ -3,9 +3,9 @@
 package chaos
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -146,7 +146,9 @@ func Run(ctx context.Context, cluster *client.Client, local *devcluster.Cluster,
 		events.addStage("restoring the backup, if there is one")
 		err = target.RestoreBackup()
 	}
-	err = cmp.Or(context.Cause(ctx), err)
+	if cause := context.Cause(ctx); !errors.Is(err, cause) {
+		err = errors.Join(cause, err)
+	}
 	events.mutex.Lock()
 	defer events.mutex.Unlock()
 	report.IsPassed, report.Timeline = err == nil, measured.timeline.ListIntervals()

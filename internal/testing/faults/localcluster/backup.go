@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence/tiles"
@@ -66,10 +67,16 @@ func (c *Cluster) StartWriter() faults.Command {
 	return c.startBackupCommand("run", c.getPath(backupDirectory))
 }
 
-// StartCopyWriter implements faults.Backups. Writers only replace files, so the copy consists of links.
+// copyBackup links tiles and segments, which never change in place. A link to the lock file would
+// let the writer of destination exclude that of source.
+func copyBackup(source, destination string) error {
+	return copyDirectory(source, destination, func(path string) bool { return strings.Contains(path, "/") })
+}
+
+// StartCopyWriter implements faults.Backups.
 func (c *Cluster) StartCopyWriter() faults.Command {
 	directory := c.getPath(backupDirectory + "-copy")
-	c.reportFailure(copyDirectory(c.getPath(backupDirectory), directory, func(string) bool { return true }))
+	c.reportFailure(copyBackup(c.getPath(backupDirectory), directory))
 	return c.startBackupCommand("run", directory, "--no-attach")
 }
 
