@@ -1,23 +1,20 @@
 package localcluster
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/kalden/kalden/internal/operations/backup"
 )
 
-func TestCopyOfBackupHasItsOwnLock(t *testing.T) {
-	runLocked := func(directory string, body func() error) error {
-		store, err := backup.OpenStore(t.Context(), directory, backup.S3Options{})
-		require.NoError(t, err)
-		return backup.RunAsOnlyWriter(store, func(backup.Store) error { return body() })
-	}
+func TestCopyOfBackupHasItsOwnLockFile(t *testing.T) {
 	source, destination := t.TempDir(), filepath.Join(t.TempDir(), "copy")
-	require.NoError(t, runLocked(source, func() error {
-		require.NoError(t, copyBackup(source, destination))
-		return runLocked(destination, func() error { return nil })
-	}))
+	require.NoError(t, os.WriteFile(filepath.Join(source, "lock"), nil, 0o600))
+	require.NoError(t, copyBackup(source, destination))
+	original, err := os.Stat(filepath.Join(source, "lock"))
+	require.NoError(t, err)
+	copied, err := os.Stat(filepath.Join(destination, "lock"))
+	require.NoError(t, err)
+	require.False(t, os.SameFile(original, copied))
 }

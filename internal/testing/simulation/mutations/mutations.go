@@ -53,7 +53,7 @@ var mutations = []mutation{
 	},
 	{
 		"any_voter_confirms", "internal/replication/multiraft", "half_open_connections",
-		"case r.canConfirm(request.Claim):",
+		"case q.canConfirm(request.Claim):",
 		"case true:",
 	},
 	{
