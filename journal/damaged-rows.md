@@ -31,6 +31,9 @@ Without that floor the simulation fails within 17 seeds.
 - **Checking the markers suffices.** Pebble takes a damaged last manifest record for a torn write, and deletes the
   sstables that it added. Deletions now wait until the Raft log has confirmed the rows.
 - **Every flipped bit is detected.** The footer of our table format has about 30 bytes of unchecked, unused padding.
+- **A lost file is a lost store.** Pebble refuses to open without an sstable, and an unreadable sector ended the process after
+  every restart. Both now count as corruption of that sstable. Pebble cannot list its sstables while one is missing, so the file
+  numbers come from the text of its error.
 - **The metadata is a small target.** It shared an sstable, and so an index block, with rows. It now has its own.
 
 ## Scrubber

@@ -3,12 +3,15 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -97,7 +100,11 @@ func scrubTables(engine *Engine) {
 func TestBitFlipAnywhereInTableIsFoundAndExcised(t *testing.T) {
 	intact := newDamageFixture(t)
 	const dataBytes, footerBytes = damageRangeCount * damageRowCount * 500, 53
-	for offset, size := int64(0), int64(intact.table.SizeBytes); offset < size; offset += 1 + (size-offset)/3 {
+	content := intact.readTable(t)
+	// The footer has a checksum type, two block handles that zeros pad to 40 bytes, a version and a magic number.
+	paddingEnd := int64(len(content) - footerBytes + 41)
+	paddingStart := int64(len(bytes.TrimRight(content[:paddingEnd], "\x00")))
+	for offset, size := int64(0), int64(len(content)); offset < size; offset += 1 + max(size-footerBytes-offset, 0)/3 {
 		t.Run(fmt.Sprint(offset), func(t *testing.T) {
 			f := intact.cloneFiles()
 			f.flipBit(t, f.table.path, offset)
@@ -105,21 +112,77 @@ func TestBitFlipAnywhereInTableIsFoundAndExcised(t *testing.T) {
 			scrubTables(engine)
 			damage, err := engine.LocateDamage(nil)
 			require.NoError(t, err)
-			require.True(t, len(damage) > 0 || offset >= size-footerBytes, "only the footer has padding")
+			require.Equal(t, offset >= paddingStart && offset < paddingEnd, len(damage) == 0, "only a flip in the padding is not found")
 			if damagedCount := requireRowsOutside(t, engine, damage); offset < dataBytes {
 				require.LessOrEqual(t, damagedCount, 2)
 			}
-			isDone, err := engine.ExciseDamage(damage)
-			require.NoError(t, err)
-			require.True(t, isDone)
-			scrubTables(engine)
-			require.False(t, engine.HasSuspectTables())
-			requireRowsOutside(t, engine, damage)
-			flushDamageRows(t, engine)
-			require.NoError(t, engine.Compact())
-			require.NoError(t, engine.Close())
+			requireRepair(t, engine, damage)
 		})
 	}
+}
+
+func requireRepair(t *testing.T, engine *Engine, damage Damage) {
+	require.NoError(t, engine.LinkSpan("/damaged", []byte{0}, []byte{1}))
+	isDone, err := engine.ExciseDamage(damage)
+	require.NoError(t, err)
+	require.True(t, isDone)
+	scrubTables(engine)
+	require.False(t, engine.HasSuspectTables())
+	requireRowsOutside(t, engine, damage)
+	flushDamageRows(t, engine)
+	require.NoError(t, engine.Compact())
+	require.NoError(t, engine.Close())
+}
+
+func (f damageFixture) readTable(t *testing.T) []byte {
+	file, err := f.files.Open(f.table.path)
+	require.NoError(t, err)
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	require.NoError(t, err)
+	return content
+}
+
+func TestMissingOrResizedTableDamagesOnlyItsRanges(t *testing.T) {
+	intact := newDamageFixture(t)
+	content := intact.readTable(t)
+	for name, changed := range map[string][]byte{"missing": nil, "truncated": content[:30_000], "extended": slices.Concat(content, make([]byte, 100))} {
+		t.Run(name, func(t *testing.T) {
+			f := intact.cloneFiles()
+			require.NoError(t, f.files.Remove(f.table.path))
+			if changed != nil {
+				file, err := f.files.Create(f.table.path, vfs.WriteCategoryUnspecified)
+				require.NoError(t, err)
+				_, err = file.Write(changed)
+				require.NoError(t, err)
+				require.NoError(t, file.Close())
+			}
+			engine := f.openEngine(t)
+			require.True(t, engine.HasSuspectTables())
+			require.ErrorIs(t, CatchCorruption(func() { engine.OpenRange(getDamageSpan(0)).Get(ColumnData, []byte{0, 50}) }), ErrCorrupt)
+			damage, err := engine.LocateDamage(nil)
+			require.NoError(t, err)
+			require.Equal(t, damageRangeCount, requireRowsOutside(t, engine, damage))
+			require.False(t, damage.Overlaps(getDamageSpan(damageRangeCount)))
+			requireRepair(t, engine, damage)
+		})
+	}
+}
+
+func TestUnreadableSectorDamagesOnlyItsRange(t *testing.T) {
+	f := newDamageFixture(t)
+	engine, err := Open(Options{Directory: "/rows", IsDeterministic: true, FS: errorfs.Wrap(f.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && operation.Path == f.table.path && operation.Offset > 10_000 && operation.Offset < 25_000 {
+			return syscall.EIO
+		}
+		return nil
+	}))})
+	require.NoError(t, err)
+	require.ErrorIs(t, CatchCorruption(func() { engine.OpenRange(getDamageSpan(0)).Get(ColumnData, []byte{0, 50}) }), ErrCorrupt)
+	damage, err := engine.LocateDamage(nil)
+	require.NoError(t, err)
+	require.Equal(t, 1, requireRowsOutside(t, engine, damage))
+	requireRepair(t, engine, damage)
 }
 
 func TestReadAndCompactionReportDamage(t *testing.T) {

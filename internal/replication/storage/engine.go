@@ -105,13 +105,13 @@ func Open(options Options) (*Engine, error) {
 		return nil, err
 	}
 	files := &retainingFS{FS: options.FS, isRetaining: options.RetainsFiles}
-	options.FS = yieldingFS{files}
+	options.FS = yieldingFS{badSectorFS{files}}
 	engine := &Engine{
 		options: options, files: files, scanSlots: make(chan struct{}, backgroundScanCount),
 		compactionEnded: make(chan struct{}, 1), closing: make(chan struct{}),
 	}
 	pebbleOptions := engine.newPebbleOptions()
-	database, err := pebble.Open(options.Directory, pebbleOptions)
+	database, err := engine.openDatabase(pebbleOptions)
 	if err != nil {
 		return nil, fmt.Errorf("open storage directory=%q: %w", options.Directory, classifyOpenError(err))
 	}
@@ -139,10 +139,14 @@ func classifyError(err error) error {
 
 // classifyOpenError also covers missing and truncated files, which pebble.Open does not mark.
 func classifyOpenError(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "size mismatch") {
+	if isLostFile(err) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return classifyError(err)
+}
+
+func isLostFile(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "size mismatch")
 }
 
 func (e *Engine) reportFailure(err error) {

@@ -233,8 +233,6 @@ func overwriteBytes(t *testing.T, fileSystem vfs.FS, path string, offset int64) 
 
 func TestOpenReportsDamagedFiles(t *testing.T) {
 	for name, damage := range map[string]func(fileSystem vfs.FS, tablePath string){
-		"missing sstable": func(fileSystem vfs.FS, tablePath string) { require.NoError(t, fileSystem.Remove(tablePath)) },
-		"resized sstable": func(fileSystem vfs.FS, tablePath string) { overwriteBytes(t, fileSystem, tablePath, 1<<20) },
 		"missing manifest": func(fileSystem vfs.FS, _ string) {
 			require.NoError(t, fileSystem.Remove("store/rows/MANIFEST-000001"))
 		},
