@@ -58,6 +58,8 @@ type testNode struct {
 	process      *simworld.Process
 	store        *multiraft.Store
 	failureCause error
+	// listedRangeIDs stands for the ranges that placement lists for the store.
+	listedRangeIDs []protocol.RangeID
 }
 
 // clusterOptions.logBytes defaults to twice bufferBytes, and voterCount to three.
@@ -161,8 +163,7 @@ func (c *testCluster) startNode(node *testNode) {
 	require.NoError(c.t, err)
 	node.store, node.process.Handler = store, store
 	store.Start()
-	// There is no placement that could list a range which the store lacks.
-	eventloop.Repeat(node.process, 10*time.Millisecond, func() { store.ConfirmRanges(nil) })
+	eventloop.Repeat(node.process, 10*time.Millisecond, func() { store.ConfirmRanges(node.listedRangeIDs) })
 }
 
 // crashNode kills node and drops a random part of its unsynced writes.

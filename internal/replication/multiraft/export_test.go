@@ -1,6 +1,9 @@
 package multiraft
 
-import "github.com/kalden/kalden/internal/network/protocol"
+import (
+	"github.com/kalden/kalden/internal/network/liveness"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
 
 // MaxRoundBytes is the size of an entry that fills a round.
 const MaxRoundBytes = maxRoundBytes
@@ -64,6 +67,9 @@ func (s *Store) GetFlushSequence() uint64 { return s.flusher.sequence }
 
 // ListWaits returns what the store reports to its witnesses.
 func (s *Store) ListWaits() []protocol.Wait { return s.listWaits() }
+
+// ForgetWitnessedCounters makes the store a witness that knows nothing.
+func (s *Store) ForgetWitnessedCounters() { *s.logWriter.witnesses = *liveness.NewWitnesses() }
 
 // GetIncarnation returns the number that identifies this run of the store.
 func (s *Store) GetIncarnation() uint64 { return s.monitor.GetIncarnation() }

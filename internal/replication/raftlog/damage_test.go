@@ -58,6 +58,17 @@ func TestDamageWithinOnePageLosesOnlyItsContent(t *testing.T) {
 	}
 }
 
+// The first sector has the layout, the manifest, the body and a stamp.
+func TestDamageToAnyByteOfLastBatchIsNotATornWrite(t *testing.T) {
+	for offset := firstBatchOffset + minBatchBytes; offset < firstBatchOffset+minBatchBytes+sectorBytes; offset++ {
+		fileSystem, batches := createLog(t, 2, 0)
+		overwriteFile(t, fileSystem, getSegmentPath(1), int64(offset), []byte{^readSegmentFile(t, fileSystem, 1)[offset]})
+		_, replayed, err := openLog(fileSystem)
+		require.NoError(t, err, "offset=%d", offset)
+		require.Equal(t, [][]byte{batches[0], lostBody}, replayed, "offset=%d", offset)
+	}
+}
+
 func TestLargeManifestSurvivesLossOfAnyPage(t *testing.T) {
 	for _, manifestBytes := range []int{0, pageContentBytes - layoutBytes, pageContentBytes - layoutBytes + 1, 10_000} {
 		manifest, body := bytes.Repeat([]byte{7}, manifestBytes), bytes.Repeat([]byte{9}, 600)
