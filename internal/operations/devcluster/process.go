@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
@@ -68,6 +69,8 @@ func (p *Process) Start() error {
 	}
 	defer logFile.Close()
 	command := exec.Command(p.Command[0], p.Command[1:]...)
+	// A node must not leave a second anchor in the user's home directory.
+	command.Env = append(os.Environ(), "XDG_STATE_HOME="+filepath.Dir(p.LogFile))
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, getProcessAttributes()
 	if err := startCommand(command, p.timerSlack); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)

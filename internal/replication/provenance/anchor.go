@@ -1,10 +1,12 @@
 package provenance
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -72,8 +74,7 @@ type Anchor struct {
 	fs        vfs.FS
 	directory string
 	options   Options
-	paths     []string
-	files     []vfs.File
+	files     map[string]vfs.File
 	hasOwner  bool
 	// latest has the Store and OwnerFile that Write records.
 	latest record
@@ -82,10 +83,7 @@ type Anchor struct {
 // Open fails with ErrForeignDirectory, having changed no file, unless directory can be that of
 // options.Owner. hasStore tells whether it holds a store. If not, Open assigns it to the owner.
 func Open(fs vfs.FS, directory string, hasStore bool, options Options) (_ *Anchor, err error) {
-	a := &Anchor{fs: fs, directory: directory, options: options, paths: []string{options.AnchorFile}}
-	if options.MirrorFile != "" {
-		a.paths = append(a.paths, options.MirrorFile)
-	}
+	a := &Anchor{fs: fs, directory: directory, options: options, files: make(map[string]vfs.File)}
 	if a.hasOwner, err = checkOwner(fs, directory, options.Owner); err != nil {
 		return nil, err
 	}
@@ -123,7 +121,7 @@ func (a *Anchor) HasOwner() bool { return a.hasOwner }
 // It fails with ErrOldCopy if they prove the store old. Otherwise it returns why the store may be
 // old, or "" if it is trusted.
 func (a *Anchor) CheckStore(store protocol.StoreID, counter uint64) (distrustReason string, err error) {
-	for _, path := range a.paths {
+	for _, path := range []string{a.options.AnchorFile, cmp.Or(a.options.MirrorFile, a.options.AnchorFile)} {
 		if stored := readRecord(a.fs, path); stored.Store == store && stored.Counter > counter {
 			return "", fmt.Errorf("%w: anchor %s has sync counter %d, but the log ends at %d", ErrOldCopy, path, stored.Counter, counter)
 		}
@@ -151,25 +149,34 @@ func (a *Anchor) Write(counter uint64, isTrusted bool) error {
 		}
 	}
 	a.latest.Counter, a.latest.IsTrusted = counter, isTrusted
-	for _, path := range a.paths[len(a.files):] {
+	if a.options.MirrorFile != "" {
+		// An outdated mirror proves nothing, so its device cannot stop the node.
+		if err := a.writeSector(a.options.MirrorFile); err != nil {
+			slog.Warn("the anchor has no mirror until the next start", "error", err)
+			a.options.MirrorFile = ""
+		}
+	}
+	if err := a.writeSector(a.options.AnchorFile); err != nil {
+		return fmt.Errorf("write %s, whose directory anchor_directory sets: %w", a.options.AnchorFile, err)
+	}
+	return nil
+}
+
+func (a *Anchor) writeSector(path string) error {
+	if a.files[path] == nil {
 		// The file is overwritten in place: after a truncation, a crash could leave no anchor.
 		file, err := createFile(a.fs, path, func(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 			return a.fs.OpenReadWrite(path, category)
 		})
 		if err != nil {
-			return fmt.Errorf("open %s, whose directory anchor_directory sets: %w", path, err)
-		}
-		a.files = append(a.files, file)
-	}
-	for _, file := range a.files {
-		if _, err := file.WriteAt(a.latest.encodeSector(), 0); err != nil {
 			return err
 		}
-		if err := file.SyncData(); err != nil {
-			return err
-		}
+		a.files[path] = file
 	}
-	return nil
+	if _, err := a.files[path].WriteAt(a.latest.encodeSector(), 0); err != nil {
+		return err
+	}
+	return a.files[path].SyncData()
 }
 
 // Close releases the files.
@@ -177,6 +184,6 @@ func (a *Anchor) Close() (err error) {
 	for _, file := range a.files {
 		err = errors.Join(err, file.Close())
 	}
-	a.files = nil
+	clear(a.files)
 	return err
 }

@@ -41,6 +41,16 @@ func TestEachAnchorProvesAStoreOld(t *testing.T) {
 	}
 }
 
+func TestUnwritableMirrorIsIgnored(t *testing.T) {
+	directory, options := newTrustedDirectory(t)
+	options.MirrorFile = t.TempDir()
+	anchor, err := Open(vfs.Default, directory, true, options)
+	require.NoError(t, err)
+	require.NoError(t, anchor.Write(testCounter+1, true))
+	require.NoError(t, anchor.Close())
+	require.EqualValues(t, testCounter+1, readRecord(vfs.Default, options.AnchorFile).Counter)
+}
+
 func TestStoreIsTrustedOnlyWithItsAnchorAndFiles(t *testing.T) {
 	for name, test := range map[string]struct {
 		changeFiles    func(ownerFile string, options Options) error
