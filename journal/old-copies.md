@@ -27,6 +27,7 @@ An explicit-state model of one range (three voters, 86 million states, 27 remova
 | Dropping frames of an earlier incarnation | A list of superseded incarnations: they are random, so a delayed frame could supersede the live one forever | A challenge that changes with the peer's incarnation |
 | Excluding a store forever | A record in placement, which can be the group that waits | The highest possible witnessed counter: persistence and retirement existed already |
 | Cluster ID | A configuration field, which upgraded clusters lack; the CA's fingerprint, which a rotation changes | An attribute of the CA that a rotation passes on, derived from the key of an older CA |
+| A directory of format 1, which has no owner | Converting it before the witnesses answer, which changes a foreign one; undoing that under running compactions | Reading it through hard links, and restarting once it is recognized |
 | Status | Asking 1,000 nodes | The oracle's hosts already get a report from each store every second |
 
 ## What was wrong at first

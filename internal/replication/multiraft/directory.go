@@ -19,6 +19,7 @@ const (
 	manifestName      = "bootstrap.json"
 	formatPrefix      = "format-"
 	retiredPrefix     = "retired-"
+	probeName         = "probe"
 	storeName         = "store"
 	rowsName          = "rows"
 	logName           = "log"

@@ -45,6 +45,8 @@ type handshake struct {
 	// log, and isTrusted from that of its anchor.
 	isConfirmed, hasCaughtUp, isTrusted bool
 	unrecognizedTickCount               int
+	// probeDescriptor is nil, or the stored descriptor of the witnesses' range (see unowned.go).
+	probeDescriptor *protocol.Descriptor
 }
 
 // checkStore decides, after the log has been replayed, whether the store is trusted.
@@ -81,6 +83,7 @@ func (h *handshake) startHandshake() {
 	h.witnessGroup = liveness.NewWitnessGroup(s.monitor, s.options.Seeds, s.options.Network.Send, func() liveness.StoreStatus {
 		return liveness.StoreStatus{Waits: s.listWaits(), HasSharedAnchor: s.options.HasSharedAnchor}
 	})
+	h.witnessGroup.ObserveDescriptor(h.probeDescriptor)
 	h.tickHandshake()
 }
 
@@ -113,7 +116,9 @@ func (h *handshake) joinIfConfirmed() {
 		return
 	}
 	h.canWrite = h.isNew || s.options.WitnessKey == nil || h.witnessGroup.HasQuorumAnswered() && !h.witnessGroup.MayBeForeign()
-	if h.canWrite {
+	if h.canWrite && h.mayBeForeign() {
+		h.adoptDirectory()
+	} else if h.canWrite {
 		h.syncBatch(h.writeAnchor)
 	}
 }

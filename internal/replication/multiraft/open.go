@@ -36,6 +36,9 @@ func Open(options Options) (*Store, error) {
 			return nil, err
 		}
 	}
+	if probe, err := openProbe(options, anchor); probe != nil || err != nil {
+		return probe, err
+	}
 	s, err := recoverStore(options, anchor)
 	if isDamage(err) || errors.Is(err, provenance.ErrOldCopy) {
 		options.Logger.Error("retiring damaged or old store", "error", err)

@@ -94,15 +94,20 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	return group.Wait()
 }
 
-// stopProcess exits. A retired store restarts in place instead, to rejoin as a new one unattended.
+// stopProcess exits. A retired or adopted store restarts in place instead, to rejoin unattended.
 func stopProcess(cause error) {
-	slog.Error("node stops", "error", cause)
-	if errors.Is(cause, multiraft.ErrStoreRetired) {
+	isAdopted := errors.Is(cause, multiraft.ErrDirectoryAdopted)
+	if isAdopted {
+		slog.Info("node restarts", "reason", cause)
+	} else {
+		slog.Error("node stops", "error", cause)
+	}
+	if isAdopted || errors.Is(cause, multiraft.ErrStoreRetired) {
 		executable, err := os.Executable()
 		if err == nil {
 			err = syscall.Exec(executable, os.Args, os.Environ())
 		}
-		slog.Error("restart as a new store", "error", err)
+		slog.Error("restart in place", "error", err)
 	}
 	os.Exit(1)
 }

@@ -56,7 +56,7 @@ func (r *run) handleNodeFailure(n *Node, cause error) {
 	if isRetired {
 		r.counts["store_retired"]++
 	}
-	if !errors.Is(cause, errInjected) && (!isRetired || !slices.Contains(r.lostStores, n.Store)) {
+	if !errors.Is(cause, errInjected) && !errors.Is(cause, multiraft.ErrDirectoryAdopted) && (!isRetired || !slices.Contains(r.lostStores, n.Store)) {
 		r.reportFailure(fmt.Errorf("%s stopped without an injected cause: %w", n.Name, cause))
 	}
 	if n.poweredOffFiles == nil {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -244,12 +245,17 @@ func TestUnownedDirectoryOfOtherClusterOrNodeIsRefused(t *testing.T) {
 			ownFiles := mistaken.disk.files
 			var refusal error
 			mistaken.disk.files, c.OnNodeFailure = foreignFiles, func(_ *Node, cause error) { refusal = cause }
+			expectedFiles, err := readAllFiles(foreignFiles)
+			require.NoError(t, err)
 			for range 2 {
 				refusal = nil
 				c.startNodes(mistaken)
 				require.ErrorIs(t, refusal, provenance.ErrForeignDirectory)
 				require.ErrorContains(t, refusal, expectedMessage)
 				c.stopNodes(mistaken)
+				actualFiles, err := readAllFiles(mistaken.disk.files)
+				require.NoError(t, err)
+				require.True(t, maps.Equal(expectedFiles, actualFiles), "the directory has changed")
 			}
 			for _, n := range c.Nodes[:2] {
 				require.Equal(t, replicaCount, n.opened.Store.GetReplicaCount())
