@@ -161,7 +161,9 @@ func (a *Agent) sendReport() {
 	nodeReport.StartTime, nodeReport.LoopDelay, nodeReport.Locks = a.startTime, a.loopDelay, a.options.GetLockStatus()
 	nodeReport.AvailableBytes, nodeReport.TotalBytes = a.availableBytes, a.totalBytes
 	nodeReport.IsIdle, nodeReport.AvoidDuration = a.isIdle, a.feedback.AvoidDuration
-	nodeReport.RecoveringCount, nodeReport.IsUntrusted, nodeReport.NeedsRangeList = a.store.CountRecoveringReplicas(), !a.store.IsTrusted(), a.store.NeedsRangeList()
+	nodeReport.RecoveringCount, nodeReport.IsUntrusted = a.store.CountRecoveringReplicas(), !a.store.IsTrusted()
+	// A directory that lacks a split which the store has skipped would omit the other side from the list.
+	nodeReport.NeedsRangeList = a.store.NeedsRangeList() && a.ranges.changed.Len() == 0
 	for _, descriptor := range a.store.ListStoppedRanges() {
 		nodeReport.StoppedRanges = append(nodeReport.StoppedRanges, stoppedRange{descriptor.ID, descriptor.StartKey})
 	}
