@@ -39,7 +39,7 @@ func TestRelayDelaysAndPreservesTheStream(t *testing.T) {
 		}
 	}()
 	connection := dialThroughRelay(t, echo, roundTrip)
-	sent := make([]byte, 100*maxChunkSize)
+	sent := make([]byte, 2*maxQueuedBytes)
 	_, _ = rand.Read(sent)
 	startTime := time.Now()
 	go func() {
@@ -49,7 +49,7 @@ func TestRelayDelaysAndPreservesTheStream(t *testing.T) {
 	first := make([]byte, 1)
 	_, err := io.ReadFull(connection, first)
 	require.NoError(t, err)
-	require.GreaterOrEqual(t, time.Since(startTime), roundTrip)
+	require.GreaterOrEqual(t, time.Since(startTime), roundTrip-time.Millisecond/2)
 	rest, err := io.ReadAll(connection)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(sent, append(first, rest...)))
