@@ -106,7 +106,7 @@ func (c *Cluster) startCluster(ctx context.Context) error {
 	if err := os.RemoveAll(c.GetClusterFile()); err != nil {
 		return err
 	}
-	if err := errors.Join(c.startRelays(), StartProcesses(c.ListProcesses())); err != nil {
+	if err := errors.Join(c.startRelays(), c.startInOrder(ctx)); err != nil {
 		return err
 	}
 	wait := c.WaitUntilReady // A node of an older cluster may be decommissioned or under repair.

@@ -26,7 +26,7 @@ const (
 	gcPercent      = 50
 	ballastDivisor = 16
 	// minHeapLimitBytes keeps the garbage collector from running continuously under a tiny setting.
-	// A placement replica has a connection from every node, and 1,000 of them take about 40 MiB.
+	// Without forwarders, a placement replica has a connection from every node, and 1,000 of them take about 40 MiB.
 	minHeapLimitBytes = 160 << 20
 )
 
