@@ -47,7 +47,7 @@ Quiet; each row includes those above it.
 **The targets are missed.**
 
 **Confirming the leader from the gateway** saves two round trips per transfer and per balance read.
-[docs/transactions.md](../docs/transactions.md#confirming-the-leader) has the protocol, and three deliberate bugs
+[docs/reads.md](../docs/reads.md#confirming-the-leader) has the protocol, and three deliberate bugs
 check it. The gateway sends and receives three times the messages for a read, and the nodes exchange none; that has not
 been measured on separate machines. Three simpler rules are wrong:
 

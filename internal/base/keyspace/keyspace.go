@@ -58,6 +58,9 @@ func AppendAccountKey(buffer []byte, accountID string) []byte {
 	return append(buffer, 0)
 }
 
+// GetAccountHash returns the hash of the ID in an account key.
+func GetAccountHash(accountKey []byte) uint32 { return binary.BigEndian.Uint32(accountKey[1:]) }
+
 // CutAccountKey splits a key of TableAccount into the key of the account row and the rest. It
 // returns false if key is shorter than a complete account key.
 func CutAccountKey(key []byte) (accountKey, suffix []byte, ok bool) {

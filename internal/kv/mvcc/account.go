@@ -41,7 +41,10 @@ type account struct {
 	balance             int64
 	debitSum, creditSum uint64
 	locks               lockList
+	lockCount           int
 	reservation         *lock
+	// decided holds the locks with isDecided, ordered by queuedCommit.
+	decided []*lock
 
 	// entries and then backlog are a suffix of the committed entries, in commit order. The first
 	// numberedCount are numbered. unsavedCount counts the unnumbered entries without isStored.
@@ -121,6 +124,7 @@ func (a *account) countEntriesUpTo(timestamp uint64) int {
 
 func (a *account) attachLock(added *lock) {
 	a.locks.pushLock(added, scopeAccount)
+	a.lockCount++
 	switch added.kind {
 	case lockReservation:
 		a.reservation = added
@@ -132,6 +136,10 @@ func (a *account) attachLock(added *lock) {
 
 func (a *account) detachLock(removed *lock) {
 	a.locks.removeLock(removed, scopeAccount)
+	if a.lockCount--; removed.isDecided {
+		index := slices.Index(a.decided, removed)
+		a.decided = slices.Delete(a.decided, index, index+1)
+	}
 	switch removed.kind {
 	case lockReservation:
 		a.reservation = nil

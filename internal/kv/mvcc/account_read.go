@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -49,13 +48,6 @@ func getHistorySplit(boundary, accountKey []byte) uint64 {
 	return getDescending(boundary)
 }
 
-// blockOnAccount reports whether a read of target at timestamp must wait. Every lock and
-// queued prewrite commits above the newest numbered entry, so a read at or below that entry never waits.
-func (t *accountTable) blockOnAccount(wait *lockWait, target *account, timestamp, ignoredStart uint64) bool {
-	return timestamp > target.head.commitTimestamp && (wait.blockOnQueue(t.queue.findPrewrite(target.key)) ||
-		wait.blockOnList(target.locks, lockFilter{scope: scopeAccount, maxStart: timestamp, ignoredStart: ignoredStart}))
-}
-
 // findHead returns the state of the account at timestamp if its entries in memory determine it.
 func (a *account) findHead(timestamp uint64) (head, bool) {
 	a.drainBacklog(timestamp)
@@ -74,21 +66,25 @@ func (a *account) findHead(timestamp uint64) (head, bool) {
 	for index := count; index < len(a.entries); index++ {
 		state.balance -= a.entries[index].Amount
 	}
+	for _, queued := range a.getQueuedCommits(0, timestamp) {
+		state.sequenceNumber, state.balance = state.sequenceNumber+1, state.balance+queued.amount
+	}
 	return state, true
 }
 
 func (t *accountTable) readAccount(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
 	timestamp, ignoredStart := reader.ReadUint64(), reader.ReadUvarint()
+	policy := readWaitPolicy(reader)
 	if reader.Finish() != nil {
 		return appendStatus(result, StatusMalformed)
 	}
 	target := t.acquireAccount(key)
 	defer t.releaseAccount(target)
-	if t.blockOnAccount(wait, target, timestamp, ignoredStart) {
-		return result
+	if t.blockOnAccount(wait, target, timestamp, ignoredStart, policy.bound) {
+		return policy.deferRead(result, wait)
 	}
 	if !target.isPresent() || target.openTimestamp > timestamp {
-		return appendStatus(result, StatusNotFound)
+		return policy.finishResult(appendStatus(result, StatusNotFound), target)
 	}
 	state, isInMemory := target.findHead(timestamp)
 	if !isInMemory {
@@ -96,10 +92,10 @@ func (t *accountTable) readAccount(key []byte, reader *codec.Reader, result []by
 	}
 	needsHistory := state.sequenceNumber == 0 && getHistorySplit(t.span.EndKey, key) != 0
 	result = binary.AppendVarint(codec.AppendBool(appendStatus(result, StatusOK), needsHistory), state.balance)
-	return append(codec.AppendUvarint(result, state.sequenceNumber), target.row...)
+	return policy.finishResult(append(codec.AppendUvarint(result, state.sequenceNumber), target.row...), target)
 }
 
-// visitUnnumbered visits the unnumbered entries that committed in [low, high], with the sequence
+// visitUnnumbered visits the unnumbered entries and queued commits in [low, high], with the sequence
 // numbers and balances that they will get. No lock may still commit at or below high.
 func (a *account) visitUnnumbered(low, high uint64, isDescending bool, visit func(Entry) bool) bool {
 	low = max(low, a.head.commitTimestamp+1)
@@ -107,22 +103,20 @@ func (a *account) visitUnnumbered(low, high uint64, isDescending bool, visit fun
 		return true
 	}
 	a.drainBacklog(high)
-	entries := a.entries[a.countEntriesUpTo(low-1):a.countEntriesUpTo(high)]
+	merger := entryMerger{a.entries[a.countEntriesUpTo(low-1):a.countEntriesUpTo(high)], a.getQueuedCommits(low-1, high), isDescending}
+	origin := low - 1
 	if isDescending {
-		state, _ := a.findHead(high)
-		for _, entry := range slices.Backward(entries) {
+		origin = high
+	}
+	for state, _ := a.findHead(origin); merger.hasEntry(); {
+		entry := merger.takeEntry()
+		if isDescending {
 			entry.SequenceNumber, entry.Balance = state.sequenceNumber, state.balance
 			state.sequenceNumber, state.balance = state.sequenceNumber-1, state.balance-entry.Amount
-			if !visit(entry.Entry) {
-				return false
-			}
+		} else {
+			state = state.numberEntry(&entry)
 		}
-		return true
-	}
-	state, _ := a.findHead(low - 1)
-	for _, entry := range entries {
-		state = state.numberEntry(&entry.Entry)
-		if !visit(entry.Entry) {
+		if !visit(entry) {
 			return false
 		}
 	}
@@ -134,6 +128,7 @@ func (a *account) visitUnnumbered(low, high uint64, isDescending bool, visit fun
 func (t *accountTable) readEntries(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
 	accountKey, first := key[:len(key)-timestampSize], getDescending(key)
 	last, limit := reader.ReadUint64(), reader.ReadUvarint()
+	policy := readWaitPolicy(reader)
 	low, high, isDescending := min(first, last), max(first, last), first > last
 	if reader.Finish() != nil || limit == 0 || limit > MaxEntryLimit || high > maxTimestamp {
 		return appendStatus(result, StatusMalformed)
@@ -142,9 +137,11 @@ func (t *accountTable) readEntries(key []byte, reader *codec.Reader, result []by
 	if t.span.ContainsKey(accountKey) {
 		target = t.acquireAccount(accountKey)
 		defer t.releaseAccount(target)
-		if t.blockOnAccount(wait, target, high, 0) {
-			return result
+		if t.blockOnAccount(wait, target, high, 0, policy.bound) {
+			return policy.deferRead(result, wait)
 		}
+	} else if policy.isSpeculative {
+		return policy.deferRead(result, wait)
 	}
 	result = appendStatus(result, StatusOK)
 	resumeOffset := len(result)
@@ -171,5 +168,5 @@ func (t *accountTable) readEntries(key []byte, reader *codec.Reader, result []by
 	if limit > 0 && low <= resume && resume <= high {
 		binary.BigEndian.PutUint64(result[resumeOffset:], resume)
 	}
-	return result
+	return policy.finishResult(result, target)
 }

@@ -62,6 +62,11 @@ type lock struct {
 	reads   []*deferredRead
 	// isStored means that storage has a row for the lock, and isSaved that the row is current.
 	isStored, isSaved bool
+	// isDecided means that a leader has queued the commit or rollback. queuedCommit is the commit
+	// timestamp, or zero if the lock adds no entry. sequence is the queue number of the prewrite, or zero
+	// unless this replica was leading then. These three are not replicated, and only reads use them.
+	isDecided              bool
+	queuedCommit, sequence uint64
 	// createdAt and retryAt are local times that only the resolver uses.
 	createdAt, retryAt time.Duration
 }
@@ -136,6 +141,7 @@ func (m *Machine) insertLock(content lockContent, key, value []byte, lockedAccou
 	*added = lock{}
 	added.object, added.block, added.valueBuffer = added, block, valueBuffer
 	added.lockContent, added.account, added.createdAt = content, lockedAccount, m.host.GetTime()
+	added.sequence = m.queue.currentSequence
 	added.key = append(added.inlineBytes[:0], key...)
 	if len(key)+len(value) <= len(added.inlineBytes) {
 		added.value = append(added.key[len(key):], value...)
@@ -160,9 +166,7 @@ func (m *Machine) removeLock(removed *lock) {
 	if removed.isStored {
 		m.rows.Delete(storage.ColumnLock, m.buildLockKey(removed))
 	}
-	for _, read := range removed.reads {
-		m.advanceRead(read, removed)
-	}
+	m.releaseReads(removed)
 	m.locks.removeLock(removed, scopeRange)
 	m.countLocks(removed.Owner, -1)
 	m.index.removeLink(&removed.indexLink)

@@ -142,7 +142,7 @@ func (m *Machine) SetLeader(isLeader bool) {
 		return
 	}
 	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
-		held.reads = nil
+		held.reads, held.sequence = nil, 0 // Another leader can give a copy of the prewrite a lower number.
 	}
 	m.deferredCount, m.queue = 0, writeQueue{}
 }

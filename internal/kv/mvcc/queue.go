@@ -1,5 +1,7 @@
 package mvcc
 
+import "github.com/kalden/kalden/internal/base/codec"
+
 // writeQueue is a leader's view of the prewrites that it has accepted and not applied. It is not
 // replicated. Their attempts may already have commit timestamps, so a read first waits for those of its
 // key that preceded it, and only then for locks.
@@ -9,11 +11,15 @@ type writeQueue struct {
 	releasedCount int
 	// newestIndexes maps a key's hash to the index of its newest prewrite, plus releasedCount.
 	newestIndexes map[uint64]int
+	// currentSequence is the number of the request that is being applied, or zero.
+	currentSequence uint64
 }
 
 type queuedPrewrite struct {
-	keyHash, sequence uint64
-	reads             []*deferredRead
+	keyHash, sequence, startTimestamp uint64
+	// olderIndex is the value of newestIndexes that this prewrite has replaced, or -1.
+	olderIndex int
+	reads      []*deferredRead
 }
 
 // findPrewrite returns the newest prewrite of key, or nil. The pointer is valid until the queue changes.
@@ -22,6 +28,18 @@ func (q *writeQueue) findPrewrite(key []byte) *queuedPrewrite {
 		return &q.prewrites[index-q.releasedCount]
 	}
 	return nil
+}
+
+// findBoundedPrewrite is findPrewrite without the newest prewrites that bound excludes.
+func (q *writeQueue) findBoundedPrewrite(key []byte, bound CommitBound) *queuedPrewrite {
+	queued := q.findPrewrite(key)
+	for count := 0; queued != nil && count < maxSkippedLockCount && bound.excludesLock(queued.sequence, queued.startTimestamp); count++ {
+		if queued.olderIndex < q.releasedCount {
+			return nil
+		}
+		queued = &q.prewrites[queued.olderIndex-q.releasedCount]
+	}
+	return queued
 }
 
 // getNewestPrewrite is findPrewrite for all keys.
@@ -34,11 +52,17 @@ func (q *writeQueue) getNewestPrewrite() *queuedPrewrite {
 
 // ObserveQueued implements multiraft.QueueObserver.
 func (m *Machine) ObserveQueued(operation []byte, sequence uint64) {
-	operationCode, key, _ := cutOperation(operation)
+	operationCode, key, arguments := cutOperation(operation)
 	if !operationCode.isPrewrite() {
+		m.table.observeWrite(operationCode, key, arguments)
+		m.completeReadyReads()
 		return
 	}
-	q, added := &m.queue, queuedPrewrite{keyHash: hashKey(key), sequence: sequence}
+	reader := codec.NewReader(arguments) // Every prewrite begins with its start timestamp.
+	q, added := &m.queue, queuedPrewrite{keyHash: hashKey(key), sequence: sequence, startTimestamp: reader.ReadUint64(), olderIndex: -1}
+	if index, isQueued := q.newestIndexes[added.keyHash]; isQueued {
+		added.olderIndex = index
+	}
 	if q.newestIndexes == nil {
 		q.newestIndexes = make(map[uint64]int)
 	}
@@ -46,8 +70,12 @@ func (m *Machine) ObserveQueued(operation []byte, sequence uint64) {
 	q.prewrites = append(q.prewrites, added)
 }
 
+// BeginApplying implements multiraft.QueueObserver.
+func (m *Machine) BeginApplying(sequence uint64) { m.queue.currentSequence = sequence }
+
 // ReleaseQueued implements multiraft.QueueObserver.
 func (m *Machine) ReleaseQueued(sequence uint64) {
+	m.queue.currentSequence = 0
 	for q := &m.queue; len(q.prewrites) > 0 && q.prewrites[0].sequence <= sequence; {
 		released := q.prewrites[0]
 		if q.newestIndexes[released.keyHash] == q.releasedCount {

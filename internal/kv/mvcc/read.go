@@ -14,6 +14,7 @@ const maxDeferredReadCount = 1 << 16
 type lockFilter struct {
 	scope                            scope
 	minStart, maxStart, ignoredStart uint64
+	bound                            CommitBound
 }
 
 // findBlocker returns the first selected lock from candidate toward the older ones.
@@ -22,7 +23,8 @@ func (f lockFilter) findBlocker(candidate *lock) *lock {
 		return nil
 	}
 	for ; candidate != nil; candidate = candidate.links[f.scope].older {
-		if start := candidate.StartTimestamp; f.minStart <= start && start <= f.maxStart && start != f.ignoredStart {
+		if start := candidate.StartTimestamp; f.minStart <= start && start <= f.maxStart && start != f.ignoredStart &&
+			!candidate.isDecided && !f.bound.excludesLock(candidate.sequence, start) {
 			return candidate
 		}
 	}
@@ -110,13 +112,16 @@ func (m *Machine) detachScan(ticket multiraft.ReadTicket) bool {
 	return scan != nil
 }
 
-// advanceRead moves read from a lock that is being removed to its next blocker.
-func (m *Machine) advanceRead(read *deferredRead, removed *lock) {
-	if blocker := read.filter.findBlocker(removed.links[read.filter.scope].older); blocker != nil {
-		blocker.reads = append(blocker.reads, read)
-	} else {
-		m.readyReads = append(m.readyReads, read)
+// releaseReads moves each read from a lock that is decided, or being removed, to its next blocker.
+func (m *Machine) releaseReads(resolved *lock) {
+	for _, read := range resolved.reads {
+		if blocker := read.filter.findBlocker(resolved.links[read.filter.scope].older); blocker != nil {
+			blocker.reads = append(blocker.reads, read)
+		} else {
+			m.readyReads = append(m.readyReads, read)
+		}
 	}
+	resolved.reads = nil
 }
 
 // completeReadyReads answers the reads whose last blocker the current operation has removed.

@@ -48,7 +48,7 @@ func (t *requestTable) executeQuery(operationCode code, key, arguments, result [
 	}
 }
 
-func (t *requestTable) prefetchWrite(operationCode code, key, arguments []byte) uint64 {
+func (t *requestTable) prefetchWrite(operationCode code, key, _ []byte) uint64 {
 	if operationCode == codePrewriteRequest {
 		t.rows.PrefetchFilter(key)
 	}

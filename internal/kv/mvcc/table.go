@@ -15,6 +15,8 @@ type table interface {
 	applyWrite(operationCode code, key, arguments, result []byte) []byte
 	// executeQuery is like applyWrite for a read. It appends nothing if it blocks on wait.
 	executeQuery(operationCode code, key, arguments, result []byte, wait *lockWait) []byte
+	// observeWrite shows a leader a write other than a prewrite, which is queued and may never be applied.
+	observeWrite(operationCode code, key, arguments []byte)
 	// prefetchWrite starts to load what a write will use, and returns the hash of its lock.
 	prefetchWrite(operationCode code, key, arguments []byte) (lockHash uint64)
 	// alignSplitKey returns the valid split key that is closest to key.
@@ -59,8 +61,10 @@ func (baseTable) executeQuery(_ code, _, _, result []byte, _ *lockWait) []byte {
 	return appendStatus(result, StatusMalformed)
 }
 
+func (baseTable) observeWrite(code, []byte, []byte) {}
+
 // prefetchWrite relies on the start timestamp being the first argument of a write to a secondary lock.
-func (baseTable) prefetchWrite(operationCode code, key, arguments []byte) uint64 {
+func (baseTable) prefetchWrite(_ code, _, arguments []byte) uint64 {
 	reader := codec.NewReader(arguments)
 	return reader.ReadUint64()
 }

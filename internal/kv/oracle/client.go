@@ -1,16 +1,12 @@
 package oracle
 
 import (
-	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/base/prefetch"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -47,28 +43,14 @@ func (f WaiterFunc) HandleTimestamp(timestamp uint64, err error) { f(timestamp, 
 type Client struct {
 	loop   eventloop.Loop
 	sender protocol.Sender
-	// unsent holds the callers that no batch includes yet.
-	unsent                       []caller
-	inFlight, free               []*batch
+	// Callers join the last element of unsent.
+	unsent, inFlight, free       []*batch
 	scheduleFlush, scheduleSweep func()
 	// lastClock is the latest reading of a set clock, and lastClockUptime the Loop.GetUptime of its arrival.
 	lastClock       ClockStatus
 	lastClockUptime time.Duration
 	// unsetError is the outcome of the latest batch that the oracle answered, if that wraps ErrClockUnset.
 	unsetError error
-}
-
-// caller is one GetTimestamp call. In a batch, a nil waiter has timed out.
-type caller struct {
-	waiter   Waiter
-	deadline time.Duration
-}
-
-// batch is the protocol.Operation that allocates one timestamp for each of its callers. No caller
-// is added after Send, so every execution, retries included, starts after all callers asked.
-type batch struct {
-	client  *Client
-	callers []caller
 }
 
 // NewClient returns a Client that reaches the oracle through sender.
@@ -83,8 +65,35 @@ func NewClient(loop eventloop.Loop, sender protocol.Sender) *Client {
 // timestamp delivered in any process before this call. If there is none by deadline, on the scale
 // of Loop.Now, the error wraps protocol.ErrDeadlineExceeded.
 func (c *Client) GetTimestamp(deadline time.Duration, waiter Waiter) {
-	c.unsent = append(c.unsent, caller{waiter, deadline})
+	c.addCaller(deadline, waiter)
+}
+
+// GetCommitTimestamp is GetTimestamp for a transaction that changes the keys of writes, which it copies.
+// Reads rely on every commit timestamp coming from this method, after all of those keys are locked.
+func (c *Client) GetCommitTimestamp(writes []Write, deadline time.Duration, waiter Waiter) {
+	joined := c.addCaller(deadline, waiter)
+	for _, write := range writes {
+		joined.writes.addWrite(len(joined.callers)-1, write)
+	}
+}
+
+// GetReadTimestamp is GetTimestamp, and also completes watches before it passes waiter a timestamp. After
+// an error it can still change them.
+func (c *Client) GetReadTimestamp(watches []Watch, deadline time.Duration, waiter Waiter) {
+	joined := c.addCaller(deadline, waiter)
+	for index := range watches {
+		joined.addWatch(&watches[index])
+	}
+}
+
+func (c *Client) addCaller(deadline time.Duration, waiter Waiter) *batch {
+	if len(c.unsent) == 0 || c.unsent[len(c.unsent)-1].isFull() {
+		c.unsent = append(c.unsent, c.allocateBatch())
+	}
+	joined := c.unsent[len(c.unsent)-1]
+	joined.callers, joined.latestDeadline = append(joined.callers, caller{waiter, deadline}), max(joined.latestDeadline, deadline)
 	c.scheduleFlush()
+	return joined
 }
 
 // IsUnavailable is protocol.Sender.IsUnavailable for the oracle's range.
@@ -95,16 +104,9 @@ func (c *Client) CheckClock() error { return c.unsetError }
 
 func (c *Client) sendBatches() {
 	for len(c.unsent) > 0 && len(c.inFlight) < maxBatchesInFlight {
-		next := c.allocateBatch()
-		count := min(len(c.unsent), maxBatchSize)
-		next.callers = append(next.callers, c.unsent[:count]...)
-		c.unsent = slices.Delete(c.unsent, 0, count)
-		c.inFlight = append(c.inFlight, next)
-		var latestDeadline time.Duration
-		for _, member := range next.callers {
-			latestDeadline = max(latestDeadline, member.deadline)
-		}
-		c.sender.Send(protocol.KindRead, latestDeadline, next)
+		next := c.unsent[0]
+		c.unsent, c.inFlight = slices.Delete(c.unsent, 0, 1), append(c.inFlight, next)
+		c.sender.Send(protocol.KindRead, next.latestDeadline, next)
 		c.scheduleSweep()
 	}
 }
@@ -135,60 +137,11 @@ func (c *Client) expireCallers() {
 		expireCallers(sent.callers)
 		c.scheduleSweep()
 	}
-	expireCallers(c.unsent)
-	c.unsent = slices.DeleteFunc(c.unsent, func(member caller) bool { return member.waiter == nil })
+	c.unsent = slices.DeleteFunc(c.unsent, func(waiting *batch) bool {
+		expireCallers(waiting.callers)
+		return waiting.latestDeadline <= now
+	})
 	for _, waiter := range expired {
 		waiter.HandleTimestamp(0, errDeadlineExceeded)
 	}
-}
-
-// GetKey implements protocol.Operation.
-func (*batch) GetKey() []byte { return oracleKey }
-
-// AppendTo implements protocol.Operation.
-func (b *batch) AppendTo(buffer []byte) []byte {
-	return codec.AppendUvarint(append(buffer, operationAllocate), len(b.callers))
-}
-
-// Complete implements protocol.Operation.
-func (b *batch) Complete(result []byte, err error) {
-	first, err := decodeAllocation(result, err, len(b.callers))
-	if err == nil || errors.Is(err, ErrClockUnset) {
-		b.client.unsetError = err
-	}
-	for index, member := range b.callers {
-		prefetch.ForBatch(b.callers, index, func(next *caller) any { return next.waiter })
-		switch {
-		case member.waiter == nil:
-		case err != nil:
-			member.waiter.HandleTimestamp(0, err)
-		default:
-			member.waiter.HandleTimestamp(first+uint64(index), nil)
-		}
-	}
-	clear(b.callers)
-	b.callers = b.callers[:0]
-	client := b.client
-	client.inFlight = slices.DeleteFunc(client.inFlight, func(other *batch) bool { return other == b })
-	client.free = append(client.free, b)
-	if len(client.unsent) > 0 {
-		client.scheduleFlush()
-	}
-}
-
-// decodeAllocation rejects count timestamps that include zero, which means none, or exceed an int64.
-func decodeAllocation(result []byte, sendErr error, count int) (first uint64, err error) {
-	if sendErr != nil {
-		return 0, fmt.Errorf("get timestamp from the oracle: %w", sendErr)
-	}
-	reader := codec.NewReader(result)
-	resultType := reader.ReadUint8()
-	if resultType == resultClockUnset {
-		return 0, fmt.Errorf("%w: %s", ErrClockUnset, reader.ReadRest())
-	}
-	first = reader.ReadUint64()
-	if resultType != resultOK || reader.Finish() != nil || first == 0 || first-1 > math.MaxInt64-uint64(count) {
-		return 0, fmt.Errorf("get timestamp from the oracle: result=%x: %w", result, codec.ErrMalformed)
-	}
-	return first, nil
 }

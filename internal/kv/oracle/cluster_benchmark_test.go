@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -83,11 +84,18 @@ type closedLoopCaller struct {
 	generator  *loadGenerator
 	callTime   time.Duration
 	lowerBound uint64
+	watches    [1]oracle.Watch
 }
 
 func (c *closedLoopCaller) requestTimestamp(now time.Duration) {
 	c.callTime, c.lowerBound = now, c.generator.highestTimestamp
-	c.generator.client.GetTimestamp(now+callTimeout, c)
+	if rand.IntN(3) == 0 {
+		writes := []oracle.Write{{Hash: rand.Uint32(), Sequence: c.lowerBound}, {Hash: rand.Uint32(), Sequence: c.lowerBound - rand.Uint64N(1<<25)}}
+		c.generator.client.GetCommitTimestamp(writes, now+callTimeout, c)
+		return
+	}
+	c.watches[0].Hash = rand.Uint32()
+	c.generator.client.GetReadTimestamp(c.watches[:], now+callTimeout, c)
 }
 
 func (c *closedLoopCaller) HandleTimestamp(timestamp uint64, err error) {
@@ -210,7 +218,9 @@ func runTrial(b *testing.B, signal os.Signal) (total clientReport) {
 
 // BenchmarkCluster runs 5 node processes and 8 client processes over loopback TLS, each with
 // GOMAXPROCS=2. Each client has 512 closed-loop callers that take one timestamp per call and check
-// its order within the process. An iteration is one trial on a new cluster; the worst is reported.
+// its order within the process. A third of the calls commit on two random accounts, and the others
+// read one, so a transfer with two reads takes three timestamps.
+// An iteration is one trial on a new cluster; the worst is reported.
 func BenchmarkCluster(b *testing.B) {
 	for _, fault := range []struct {
 		name   string

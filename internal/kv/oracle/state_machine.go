@@ -7,6 +7,7 @@
 package oracle
 
 import (
+	"bytes"
 	"math"
 	"time"
 
@@ -27,8 +28,11 @@ const (
 	operationReadClock byte = 4
 	// operationStepClock is a read, followed by the operator's time as 8 bytes.
 	operationStepClock byte = 5
+	// operationAllocateForKeys is operationAllocate, followed by the length-prefixed hashes of its
+	// Watches and of its Writes, and by writeList.details. Its result ends with the answers to the Watches.
+	operationAllocateForKeys byte = 6
 	// operationLimit is the lowest unknown value.
-	operationLimit byte = 6
+	operationLimit byte = 7
 
 	// resultOK is followed, for an allocation, by the first of its consecutive timestamps as 8 bytes,
 	// and for the other reads by a ClockStatus in JSON.
@@ -74,6 +78,7 @@ type stateMachine struct {
 // leaderState exists for one term of leadership.
 type leaderState struct {
 	lastTimestamp uint64
+	commits       commitTable
 	proposedLimit uint64
 	proposalTime  time.Duration
 	// deferred lists the allocations that wait for the clock or a higher limit. deferredCount sums their counts.
@@ -87,9 +92,10 @@ type leaderState struct {
 }
 
 type allocation struct {
-	ticket      multiraft.ReadTicket
-	count       uint64
-	arrivalTime time.Duration
+	ticket                                     multiraft.ReadTicket
+	count                                      uint64
+	watchedHashes, writtenHashes, writeDetails []byte
+	arrivalTime                                time.Duration
 	// clockTime is read once, so the limit proposed then suffices however slowly it commits. It is
 	// zero while the clock is not set.
 	clockTime int64
@@ -144,10 +150,13 @@ func (*stateMachine) IsUnknownWrite(operation []byte) bool {
 // Read implements multiraft.StateMachine.
 func (m *stateMachine) Read(operation, result []byte, ticket multiraft.ReadTicket) []byte {
 	reader := codec.NewReader(operation)
-	switch reader.ReadUint8() {
-	case operationAllocate:
-		if count := reader.ReadUvarint(); reader.Finish() == nil && count > 0 && count <= maxBatchSize {
-			request := allocation{ticket: ticket, count: count, arrivalTime: m.host.GetTime()}
+	switch operationType := reader.ReadUint8(); operationType {
+	case operationAllocate, operationAllocateForKeys:
+		request := allocation{ticket: ticket, count: reader.ReadUvarint(), arrivalTime: m.host.GetTime()}
+		if operationType == operationAllocateForKeys {
+			request.watchedHashes, request.writtenHashes, request.writeDetails = readHashes(&reader), readHashes(&reader), reader.ReadRest()
+		}
+		if reader.Finish() == nil && request.count > 0 && request.count <= maxBatchSize {
 			result = m.allocateTimestamps(&request, result)
 			m.raiseLimit(request.clockTime)
 			return result
@@ -174,11 +183,17 @@ func (m *stateMachine) allocateTimestamps(request *allocation, result []byte) []
 		first := max(leader.lastTimestamp+1, m.timeline.convertToTimestamp(request.clockTime))
 		if last := first + request.count - 1; last <= m.limit {
 			leader.lastTimestamp = last
-			return codec.AppendUint64(append(result, resultOK), first)
+			// The writes come first, because a read must see the commits below it in its own batch.
+			if !leader.commits.recordWrites(request.writtenHashes, request.writeDetails, first, request.count) {
+				return append(result, resultMalformed)
+			}
+			return leader.commits.appendWatches(codec.AppendUint64(append(result, resultOK), first), request.watchedHashes, first)
 		}
 	} else if m.host.GetTime()-request.arrivalTime > m.clock.options.Timing.Apply(maxUnsetDelay) {
 		return append(append(result, resultClockUnset), m.getUnsetReason()...)
 	}
+	request.watchedHashes, request.writtenHashes = bytes.Clone(request.watchedHashes), bytes.Clone(request.writtenHashes)
+	request.writeDetails = bytes.Clone(request.writeDetails)
 	leader.deferred = append(leader.deferred, *request)
 	leader.deferredCount += request.count
 	return result
@@ -222,6 +237,7 @@ func (m *stateMachine) SetLeader(isLeader bool) {
 	m.leader = nil
 	if isLeader {
 		m.leader = &leaderState{lastTimestamp: m.limit}
+		m.leader.commits = commitTable{floor: m.limit}
 		m.raiseLimit(m.clock.readTime())
 		m.maintainEpoch(0)
 	}

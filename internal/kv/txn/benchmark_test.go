@@ -35,6 +35,14 @@ func (c *immediateCluster) GetTimestamp(_ time.Duration, waiter oracle.Waiter) {
 	c.waiters = append(c.waiters, waiter)
 }
 
+func (c *immediateCluster) GetCommitTimestamp(_ []oracle.Write, deadline time.Duration, waiter oracle.Waiter) {
+	c.GetTimestamp(deadline, waiter)
+}
+
+func (c *immediateCluster) GetReadTimestamp(_ []oracle.Watch, deadline time.Duration, waiter oracle.Waiter) {
+	c.GetTimestamp(deadline, waiter)
+}
+
 func (c *immediateCluster) Send(_ protocol.Kind, deadline time.Duration, operation protocol.Operation) {
 	c.SendLazily(deadline, operation)
 }

@@ -18,6 +18,8 @@ const retryDelay = 10 * time.Millisecond
 type Oracle interface {
 	GetTimestamp(deadline time.Duration, waiter oracle.Waiter)
 	GetBlock(count int, deadline time.Duration, waiter oracle.Waiter)
+	GetCommitTimestamp(writes []oracle.Write, deadline time.Duration, waiter oracle.Waiter)
+	GetReadTimestamp(watches []oracle.Watch, deadline time.Duration, waiter oracle.Waiter)
 	IsUnavailable() bool
 }
 
@@ -46,7 +48,9 @@ type Client struct {
 	highestTimestamp uint64
 	starts           *startPool
 	unsigned         []*attempt
-	triggerSigning   func()
+	// writes is the buffer of attempt.requestTimestamp.
+	writes         []oracle.Write
+	triggerSigning func()
 }
 
 // NewClient returns a Client.
@@ -73,7 +77,7 @@ func (c *Client) GetTimestamp(deadline time.Duration, done func(uint64, error)) 
 var errOracleUnavailable = fmt.Errorf("timestamp oracle: %w", ErrUnavailable)
 
 func (c *Client) chooseSnapshot(requested uint64, deadline time.Duration, done func(uint64, error)) {
-	new(snapshotChoice).chooseTimestamp(c, requested, deadline, oracle.WaiterFunc(done))
+	new(snapshotChoice).chooseTimestamp(c, requested, nil, deadline, oracle.WaiterFunc(done))
 }
 
 // snapshotChoice yields a fresh timestamp if requested is zero, and otherwise requested, provided
@@ -84,13 +88,16 @@ type snapshotChoice struct {
 	next      oracle.Waiter
 }
 
-func (s *snapshotChoice) chooseTimestamp(client *Client, requested uint64, deadline time.Duration, next oracle.Waiter) {
+// chooseTimestamp completes watches only for a fresh timestamp.
+func (s *snapshotChoice) chooseTimestamp(client *Client, requested uint64, watches []oracle.Watch, deadline time.Duration, next oracle.Waiter) {
 	*s = snapshotChoice{client: client, requested: requested, next: next}
 	switch {
 	case requested != 0 && requested <= client.highestTimestamp:
 		next.HandleTimestamp(requested, nil)
 	case client.options.Oracle.IsUnavailable():
 		next.HandleTimestamp(0, errOracleUnavailable)
+	case requested == 0:
+		client.options.Oracle.GetReadTimestamp(watches, deadline, s)
 	default:
 		client.options.Oracle.GetTimestamp(deadline, s)
 	}

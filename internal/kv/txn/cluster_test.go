@@ -52,12 +52,15 @@ type cluster struct {
 	resolver             *Resolver
 	lastTimestamp        uint64
 	tailCount            int
+	// commits is the commit table of the oracle, by hash of account.
+	commits     map[uint32]oracle.Watch
+	oracleFloor uint64
 }
 
 func newCluster(t *testing.T, seed uint64, tailCount int) *cluster {
 	c := &cluster{
 		Store: mvcctest.NewStore(t, 1<<20), follower: mvcctest.NewStore(t, 0), t: t, world: simworld.New(seed),
-		isUnavailable: func([]byte) bool { return false }, tailCount: tailCount,
+		isUnavailable: func([]byte) bool { return false }, tailCount: tailCount, commits: map[uint32]oracle.Watch{},
 	}
 	t.Cleanup(c.world.Close)
 	c.route, c.GetTime = c.routeReliably, c.world.Now
@@ -178,7 +181,11 @@ func (s *testSender) Send(kind protocol.Kind, deadline time.Duration, operation 
 			require.Equal(c.t, result, c.follower.Apply(key, payload), "replicas disagree on operation %x", payload)
 			handleResult(result)
 		})
-		apply()
+		if (message{sent: operation}).isResolution() {
+			c.world.After(c.drawReplicationDelay(), apply)
+		} else {
+			apply()
+		}
 	}, func() { operation.Complete(nil, protocol.ErrDeadlineExceeded) })
 }
 
@@ -214,24 +221,6 @@ func (s *testSender) SendLazily(deadline time.Duration, operation protocol.Opera
 
 func (s *testSender) IsUnavailable(key []byte) bool { return s.cluster.isUnavailable(key) }
 func (s *testSender) GetOwner() protocol.OwnerID    { return s.owner }
-
-type testOracle struct{ sender *testSender }
-
-func (o testOracle) IsUnavailable() bool {
-	return o.sender.IsUnavailable(keyspace.TableOracle.GetStartKey())
-}
-
-func (o testOracle) GetTimestamp(deadline time.Duration, waiter oracle.Waiter) {
-	o.GetBlock(1, deadline, waiter)
-}
-
-func (o testOracle) GetBlock(count int, deadline time.Duration, waiter oracle.Waiter) {
-	o.sender.exchangeMessage(message{sender: o.sender, key: keyspace.TableOracle.GetStartKey()}, deadline, func(respond func(func())) {
-		timestamp := o.sender.cluster.lastTimestamp + 1
-		o.sender.cluster.lastTimestamp += uint64(count)
-		respond(func() { waiter.HandleTimestamp(timestamp, nil) })
-	}, func() { waiter.HandleTimestamp(0, protocol.ErrDeadlineExceeded) })
-}
 
 // gateway is a Client with its process.
 type gateway struct {

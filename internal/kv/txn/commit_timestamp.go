@@ -1,6 +1,10 @@
 package txn
 
-import "github.com/kalden/kalden/internal/network/protocol"
+import (
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
 
 // A commit timestamp must be issued after all locks of its attempt are visible to reads. A prewrite is
 // visible from its queue acknowledgement on, so the timestamp is fetched while the prewrites replicate.
@@ -73,7 +77,12 @@ func (a *attempt) observeResult(row *visibility, position protocol.QueuePosition
 
 func (a *attempt) requestTimestamp() {
 	a.final.state, a.final.floor = timestampRequested, max(a.transaction.client.highestTimestamp, a.identity.StartTimestamp)
-	a.getOptions().Oracle.GetTimestamp(a.deadline, a)
+	client, rows := a.transaction.client, a.getAccountRows()
+	client.writes = client.writes[:0]
+	for index := range rows {
+		client.writes = append(client.writes, oracle.Write{Hash: keyspace.GetAccountHash(rows[index].key), Sequence: rows[index].position.Sequence})
+	}
+	client.options.Oracle.GetCommitTimestamp(client.writes, a.deadline, a)
 }
 
 // awaitTimestamp follows the last result, after which a timestamp can no longer be revoked.

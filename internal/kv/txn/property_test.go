@@ -113,6 +113,8 @@ func (e *execution) takeStep() {
 		e.startCall(g, newCall(fmt.Sprint(e.random.Uint32()), &Put{"late", testGuard, 0}))
 	case choice < 61:
 		e.stallGateway(g)
+	case choice < 62:
+		e.changeOracleLeader()
 	case choice < 90:
 		read := drawElement(e, []func(*eventloop.Task, *gateway){
 			e.readSnapshot, e.readSnapshot, e.readStatement, e.readStatement, e.readRequest, e.scanEvidence, e.scanAccountsAndEntries,
@@ -187,27 +189,30 @@ func (e *execution) readSnapshot(task *eventloop.Task, g *gateway) {
 
 func (e *execution) readStatement(task *eventloop.Task, g *gateway) {
 	query := StatementQuery{
-		AccountID: drawElement(e, accountIDs), Timestamp: e.drawPastTimestamp(), IsDescending: e.random.IntN(2) == 0, Limit: 1 + e.random.IntN(30),
+		AccountID: drawElement(e, accountIDs), Timestamp: drawElement(e, []uint64{0, e.drawPastTimestamp()}),
+		IsDescending: e.random.IntN(2) == 0, Limit: 1 + e.random.IntN(30),
 		MinTimestamp: drawElement(e, []uint64{0, 0, e.drawPastTimestamp()}), MaxTimestamp: drawElement(e, []uint64{0, 0, e.drawPastTimestamp()}),
 	}
 	var entries []Entry
-	isMissing := false
+	isMissing, before := false, e.lastTimestamp
+	var timestamp uint64
 	for next := &query; next != nil; {
 		page, err := eventloop.Await(task, func(done func(StatementPage, error)) { g.ReadStatement(*next, g.getDeadline(), done) })
 		if isMissing = errors.Is(err, ErrNotFound); err != nil && !isMissing {
 			return
 		}
-		entries, next = append(entries, page.Entries...), page.Next
+		entries, next, timestamp = append(entries, page.Entries...), page.Next, page.Timestamp
 	}
 	if query.IsDescending {
 		slices.Reverse(entries)
 	}
 	e.checks = append(e.checks, func(m *model, _ map[Digest]RequestRow) {
-		high := query.Timestamp
+		require.True(e.t, timestamp == query.Timestamp || query.Timestamp == 0 && timestamp > before)
+		high := timestamp
 		if query.MaxTimestamp != 0 {
 			high = min(high, query.MaxTimestamp)
 		}
-		require.Equal(e.t, !m.getAccount(query.AccountID, query.Timestamp).Exists, isMissing, "query=%+v", query)
+		require.Equal(e.t, !m.getAccount(query.AccountID, timestamp).Exists, isMissing, "query=%+v", query)
 		require.Equal(e.t, m.getEntries(query.AccountID, query.MinTimestamp, high), entries, "query=%+v", query)
 	})
 }

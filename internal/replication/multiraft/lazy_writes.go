@@ -38,6 +38,7 @@ func (p *proposer) queueWrite(request *clientRequest) {
 func (p *proposer) setWaitingReads(hasWaitingReads bool) {
 	if p.hasWaitingReads = hasWaitingReads; hasWaitingReads {
 		p.releaseWrites()
+		p.scheduleObservation()
 	}
 }
 

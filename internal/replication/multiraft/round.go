@@ -114,6 +114,7 @@ func (a *applier) applyWrite(write committedWrite) {
 	for _, request := range write.requests {
 		var results []byte
 		if isCurrent {
+			a.beginApplying(request)
 			results = a.collectResults(request, func(_ int, results []byte) []byte {
 				extended := r.machine.Apply(operations.readOperation(), results)
 				if usesOutcomes {

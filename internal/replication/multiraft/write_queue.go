@@ -19,6 +19,8 @@ type QueueObserver interface {
 	// ObserveQueued shows a serving leader an operation of the request with sequence, at most once and in order. The
 	// operation may be malformed, or belong to the other side of a split.
 	ObserveQueued(operation []byte, sequence uint64)
+	// BeginApplying precedes the operations of the request with sequence, and ReleaseQueued follows them.
+	BeginApplying(sequence uint64)
 	// ReleaseQueued reports that all requests up to sequence have been applied or dropped.
 	ReleaseQueued(sequence uint64)
 }
@@ -43,8 +45,16 @@ func (p *proposer) numberWrite(request *clientRequest) {
 	}
 	p.lastSequence = max(p.lastSequence+1, request.MinSequence)
 	request.position = protocol.QueuePosition{RangeID: request.RangeID, Term: r.log.term, Sequence: p.lastSequence}
+	p.scheduleObservation()
 	if request.MinSequence != 0 {
 		r.store.frameSender.sendResponse(request, &protocol.Response{RequestID: request.ID, Status: protocol.StatusQueued, Position: request.position})
+	}
+}
+
+// scheduleObservation starts a round if a waiting read may need a write that has not been shown.
+func (p *proposer) scheduleObservation() {
+	if p.hasWaitingReads && p.observedSequence < p.lastSequence {
+		p.replica.store.executor.executable.addReplica(p.replica)
 	}
 }
 
@@ -85,13 +95,14 @@ func (a *applier) prepareQueueUpdate() {
 	a.releasedSequence, a.unobserved = p.lastSequence, clearSlice(a.unobserved)
 	for request := range p.iterateUnapplied {
 		sequence := request.position.Sequence
-		if a.releasedSequence = min(a.releasedSequence, sequence-1); len(a.reads) == 0 {
+		if a.releasedSequence = min(a.releasedSequence, sequence-1); len(a.reads) == 0 && !p.hasWaitingReads {
 			break
 		}
 		if sequence > p.observedSequence {
 			a.unobserved, p.observedSequence = append(a.unobserved, request), sequence
 		}
 	}
+	p.observedSequence = max(p.observedSequence, a.releasedSequence)
 }
 
 // deliverQueueUpdate runs in the round.
@@ -105,6 +116,12 @@ func (a *applier) deliverQueueUpdate() {
 		}
 	}
 	a.unobserved = clearSlice(a.unobserved)
+}
+
+func (a *applier) beginApplying(request *clientRequest) {
+	if observer, isObserver := a.replica.machine.(QueueObserver); isObserver {
+		observer.BeginApplying(request.position.Sequence)
+	}
 }
 
 // releaseApplied follows the operations of request, so that a read that waited for them does not also

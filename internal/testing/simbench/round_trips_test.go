@@ -35,14 +35,14 @@ var countedCalls = []struct {
 	buildRequest              func(sampleIndex int) proto.Message
 }{
 	{"transfer", 5, 3, kaldenv1.Outcome_COMMITTED, func(index int) proto.Message { return newTransfer("pay", index, "bank", "alice", 1) }},
-	{"refusal", 5, 3, kaldenv1.Outcome_REFUSED, func(index int) proto.Message { return newTransfer("overdraw", index, "alice", "bank", 1000) }},
+	{"refusal", 5, 2, kaldenv1.Outcome_REFUSED, func(index int) proto.Message { return newTransfer("overdraw", index, "alice", "bank", 1000) }},
 	{"retry", 3, 1, kaldenv1.Outcome_COMMITTED, func(index int) proto.Message { return newTransfer("pay", index, "bank", "alice", 1) }},
 
 	{"lookup", 2, 0, kaldenv1.Outcome_COMMITTED, func(index int) proto.Message {
 		return &kaldenv1.GetRequestRequest{RequestKey: fmt.Sprint("pay", index)}
 	}},
-	{"balance", 3, 0, 0, func(int) proto.Message { return &kaldenv1.ReadBalancesRequest{AccountIds: []string{"alice"}} }},
-	{"statement", 3, 0, 0, func(int) proto.Message {
+	{"balance", 2, 0, 0, func(int) proto.Message { return &kaldenv1.ReadBalancesRequest{AccountIds: []string{"alice"}} }},
+	{"statement", 2, 0, 0, func(int) proto.Message {
 		return &kaldenv1.ListEntriesRequest{Id: "alice", PageSize: 10, Descending: true}
 	}},
 }

@@ -38,6 +38,7 @@ func (s *Store) applyQueued(write queuedWrite) {
 	if write.host == s.hosts[s.findIndex(write.key)] {
 		position.Sequence = write.sequence
 	}
+	s.GetMachine(write.key).BeginApplying(position.Sequence)
 	result := s.Apply(write.key, write.operation)
 	s.GetMachine(write.key).ReleaseQueued(position.Sequence)
 	write.done(result, position)

@@ -15,7 +15,7 @@ func init() {
 		},
 		{
 			"read_ignores_queue", "internal/kv/mvcc", "slow_disk",
-			"wait.blockOnQueue(t.queue.findPrewrite(target.key))",
+			"wait.blockOnQueue(t.queue.findBoundedPrewrite(target.key, bound))",
 			"false",
 		},
 		{

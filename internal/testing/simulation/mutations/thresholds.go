@@ -15,6 +15,8 @@ var lowThresholds = []mutation{
 	newThreshold("maxFollowerJobCount", 1),
 	newThreshold("fullEntryBytes      ", 32),
 	newThreshold("maxRoundBytes", 2<<10),
+	{directory: "internal/kv/mvcc", original: "maxDecidedCount = 512", replacement: "maxDecidedCount = 2"},
+	{directory: "internal/kv/mvcc", original: "maxSkippedLockCount = 2048", replacement: "maxSkippedLockCount = 2"},
 }
 
 func newThreshold(constant string, value int) mutation {

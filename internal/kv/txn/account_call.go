@@ -1,0 +1,93 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// readBufferSize holds the key and the operation of a read, for an account ID of up to 30 bytes.
+const readBufferSize = 120
+
+// accountQuery is what an accountCall reads.
+type accountQuery interface {
+	// buildOperation returns the key and the operation of the read at timestamp. It may append both to accountKey.
+	buildOperation(accountKey []byte, timestamp uint64) (key, operation []byte)
+	replyHandler
+}
+
+// accountCall obtains the reply to an accountQuery at a snapshot's timestamp. While a fresh timestamp is
+// being fetched, it reads the account's latest state speculatively. It uses that reply if it is provably
+// the one at the timestamp, and otherwise reads again. See docs/reads.md.
+type accountCall struct {
+	call
+	query      accountQuery
+	accountKey []byte
+	// knownTimestamp was issued before the speculative read was sent, so that read has met the lock or
+	// the entry of every commit up to it.
+	knownTimestamp uint64
+	// timestamp is zero until readAt. watch is zero unless the timestamp is fresh.
+	timestamp uint64
+	watch     oracle.Watch
+	// speculativeReply is kept from its arrival, which hasSpeculativeReply marks, until readAt.
+	speculativeReply                   reply
+	isSpeculating, hasSpeculativeReply bool
+	// isKnownToExist means that the speculative read has shown the account to be open at timestamp.
+	isKnownToExist bool
+	buffer         [readBufferSize]byte
+}
+
+func (c *accountCall) prepareCall(client *Client, accountID string, deadline time.Duration, query accountQuery) {
+	c.call = call{client: client, kind: protocol.KindRead, deadline: deadline}
+	c.query, c.accountKey = query, keyspace.AppendAccountKey(c.buffer[:0], accountID)
+}
+
+// startSpeculation sends the speculative read. The timestamp must then be requested with the result.
+func (c *accountCall) startSpeculation() oracle.Watch {
+	key, operation := c.query.buildOperation(c.accountKey, mvcc.LatestTimestamp)
+	c.isSpeculating, c.knownTimestamp = true, c.client.highestTimestamp
+	c.key, c.payload, c.handler = key, mvcc.AppendSpeculation(operation), c
+	c.startCall()
+	return oracle.Watch{Hash: keyspace.GetAccountHash(c.accountKey)}
+}
+
+// handleReply receives the reply to the speculative read.
+func (c *accountCall) handleReply(answer reply) {
+	if c.timestamp != 0 {
+		c.finishSpeculation(answer)
+		return
+	}
+	answer.payload = append(c.payload[:0], answer.payload...)
+	c.speculativeReply, c.hasSpeculativeReply = answer, true
+}
+
+// readAt passes the query its reply at timestamp.
+func (c *accountCall) readAt(timestamp uint64, watch oracle.Watch) {
+	switch c.timestamp, c.watch = timestamp, watch; {
+	case !c.isSpeculating:
+		c.sendRead()
+	case c.hasSpeculativeReply:
+		c.finishSpeculation(c.speculativeReply)
+	}
+}
+
+func (c *accountCall) finishSpeculation(answer reply) {
+	payload, seen, isAnswered := mvcc.CutSpeculation(answer.payload)
+	hasAllCommits := c.watch.LatestCommit <= max(c.knownTimestamp, seen.AppliedCommit)
+	if !isAnswered || !hasAllCommits || seen.HighestCommit > c.timestamp {
+		c.sendRead()
+		return
+	}
+	answer.payload, c.isKnownToExist = payload, seen.AppliedCommit != 0
+	c.query.handleReply(answer)
+}
+
+func (c *accountCall) sendRead() {
+	c.key, c.payload = c.query.buildOperation(c.accountKey, c.timestamp)
+	bound := mvcc.CommitBound{HighestSequence: c.watch.HighestSequence, Floor: c.watch.Floor}
+	c.payload, c.handler = bound.AppendTo(c.payload), c.query
+	c.startCall()
+}

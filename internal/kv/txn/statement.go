@@ -1,0 +1,121 @@
+package txn
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/oracle"
+)
+
+// MaxStatementLimit is the largest page of a statement.
+const MaxStatementLimit = 10_000
+
+// minEntrySize is a lower bound on the encoding of an entry, which sizes the decoded page.
+const minEntrySize = 12
+
+// ReadStatement reads a page of an account's entries. It fails with ErrNotFound if the account was
+// not open in the snapshot.
+func (c *Client) ReadStatement(query StatementQuery, deadline time.Duration, done func(StatementPage, error)) {
+	if query.Limit < 1 || query.Limit > MaxStatementLimit {
+		done(StatementPage{}, fmt.Errorf("statement limit=%d must be from 1 to %d", query.Limit, MaxStatementLimit))
+		return
+	}
+	r := &statementRead{query: query, done: done}
+	// One more entry than requested shows whether, and where, a next page starts.
+	r.read = entriesRead{
+		low: query.MinTimestamp, high: cmp.Or(query.MaxTimestamp, mvcc.LatestTimestamp),
+		isDescending: query.IsDescending, limit: query.Limit + 1, done: r.finishPage,
+	}
+	r.read.call.prepareCall(c, query.AccountID, deadline, &r.read)
+	if query.Timestamp == 0 {
+		r.watches[0] = r.read.call.startSpeculation()
+	}
+	r.choice.chooseTimestamp(c, query.Timestamp, r.watches[:], deadline, r)
+}
+
+// statementRead is one call of ReadStatement.
+type statementRead struct {
+	choice  snapshotChoice
+	query   StatementQuery
+	done    func(StatementPage, error)
+	watches [1]oracle.Watch
+	read    entriesRead
+}
+
+// HandleTimestamp implements oracle.Waiter.
+func (r *statementRead) HandleTimestamp(timestamp uint64, err error) {
+	if r.query.Timestamp = timestamp; err != nil || r.read.low > min(r.read.high, timestamp) {
+		r.finishPage(nil, err)
+	} else {
+		r.read.call.readAt(timestamp, r.watches[0])
+	}
+}
+
+func (r *statementRead) finishPage(entries []Entry, err error) {
+	if err != nil || len(entries) > 0 || r.read.call.isKnownToExist {
+		r.done(buildStatementPage(r.query, entries), err)
+		return
+	}
+	// This read distinguishes an account without matching entries from a missing one.
+	r.choice.client.ReadAccounts([]string{r.query.AccountID}, r.query.Timestamp, r.read.call.deadline, func(snapshot Snapshot, err error) {
+		if err == nil && !snapshot.Accounts[0].Exists {
+			err = fmt.Errorf("account %q at timestamp %d: %w", r.query.AccountID, r.query.Timestamp, ErrNotFound)
+		}
+		r.done(StatementPage{Timestamp: r.query.Timestamp}, err)
+	})
+}
+
+func buildStatementPage(query StatementQuery, entries []Entry) StatementPage {
+	if len(entries) <= query.Limit {
+		return StatementPage{Timestamp: query.Timestamp, Entries: entries}
+	}
+	next := query
+	if query.IsDescending {
+		next.MaxTimestamp = entries[query.Limit].CommitTimestamp
+	} else {
+		next.MinTimestamp = entries[query.Limit].CommitTimestamp
+	}
+	return StatementPage{Timestamp: query.Timestamp, Entries: entries[:query.Limit], Next: &next}
+}
+
+// entriesRead is the accountQuery for at most limit entries that committed in [low, high]. It follows the
+// history across ranges.
+type entriesRead struct {
+	call         accountCall
+	low, high    uint64
+	isDescending bool
+	limit        int
+	entries      []Entry
+	done         func([]Entry, error)
+}
+
+func (r *entriesRead) buildOperation(accountKey []byte, timestamp uint64) (key, operation []byte) {
+	first, last := r.low, min(r.high, timestamp)
+	if r.isDescending {
+		first, last = last, first
+	}
+	key = keyspace.AppendDescending(accountKey, first)
+	return key, mvcc.AppendReadEntries(key[len(key):], key, last, r.limit-len(r.entries))
+}
+
+func (r *entriesRead) handleReply(answer reply) {
+	if answer.err != nil {
+		r.done(nil, answer.err)
+		return
+	}
+	entries, resumeTimestamp, err := mvcc.DecodeEntries(slices.Grow(r.entries, min(r.limit, len(answer.payload)/minEntrySize)), answer.payload)
+	if err != nil || resumeTimestamp == 0 {
+		r.done(entries, err)
+		return
+	}
+	if r.entries = entries; r.isDescending {
+		r.high = resumeTimestamp
+	} else {
+		r.low = resumeTimestamp
+	}
+	r.call.sendRead()
+}
