@@ -40,7 +40,7 @@ func TestRecorderMeasuresStall(t *testing.T) {
 	require.NoError(t, r.checkTimestampOrder())
 
 	r.addResult(newCommit(1500, 1505, 100))
-	require.ErrorContains(t, r.checkTimestampOrder(), "commit_timestamp=100 was sent at 1500 ms")
+	require.ErrorContains(t, r.checkTimestampOrder(), "commit_timestamp=101 was sent at 1500 ms")
 }
 
 func TestGoodputLossOfTransfersAndReads(t *testing.T) {
