@@ -24,7 +24,7 @@ func newLocalClusterFlags(options *devcluster.Options) *pflag.FlagSet {
 	flags.IntVar(&options.GatewayCPUCount, "gateway-cpus", 0, "GOMAXPROCS of each gateway (0: fit the machine)")
 	flags.Float64Var(&options.TimeoutScale, "timeout-scale", 0, "factor on all failure-detection intervals (0: fit the machine)")
 	flags.IntVar(&options.EvidenceTailCount, "evidence-tails", 0, "number of evidence tails of a new cluster (0: 1)")
-	flags.IntVar(&options.RangesPerTable, "ranges", 0, "account ranges, and request ranges, of a new cluster (0: about one per node)")
+	flags.IntVar(&options.RangesPerTable, "ranges", 0, "account ranges, and request ranges, of a new cluster (0: about one per node that holds them)")
 	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "delay added to each round trip between processes, clients included")
 	return flags
 }

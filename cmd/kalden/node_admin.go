@@ -133,9 +133,9 @@ func printDryRun(command *cobra.Command, names []string, response *kaldenv1.Chan
 
 func printNodes(command *cobra.Command, listed *kaldenv1.ListNodesResponse) error {
 	return printResult(command, listed, func(output io.Writer) {
-		fmt.Fprintln(output, "NODE\tRACK\tADDRESS\tLIVE\tSTATE\tREPLICAS\tLEADERS\tCOPYSETS\tOPERATIONS/S\tFREE")
+		fmt.Fprintln(output, "NODE\tRACK\tADDRESS\tLIVE\tSTATE\tROLE\tREPLICAS\tLEADERS\tCOPYSETS\tOPERATIONS/S\tFREE")
 		for _, node := range listed.Nodes {
-			fmt.Fprintf(output, "%s\t%s\t%s\t%t\t%s\t%d\t%d\t%d\t%d\t%.1f GiB\n", node.Name, node.Rack, node.Address, node.IsLive, node.State,
+			fmt.Fprintf(output, "%s\t%s\t%s\t%t\t%s\t%s\t%d\t%d\t%d\t%d\t%.1f GiB\n", node.Name, node.Rack, node.Address, node.IsLive, node.State, node.Role,
 				node.ReplicaCount, node.LeaderCount, node.CopysetCount, node.OperationsPerSecond, float64(node.AvailableBytes)/(1<<30))
 		}
 	})

@@ -1793,7 +1793,10 @@ type NodeInfo struct {
 	AvailableBytes      uint64 `protobuf:"varint,11,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	TotalBytes          uint64 `protobuf:"varint,12,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	// The node's clock when its process started, in nanoseconds since the Unix epoch. Zero unless is_live.
-	StartTime     uint64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	StartTime uint64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// The ranges that placement gives the node. "hot-leader" and "hot-follower": accounts, requests and the oracle.
+	// "cold": ranges that no transfer writes. "tail": those and an evidence tail. "mixed": all, in a small cluster.
+	Role          string `protobuf:"bytes,20,opt,name=role,proto3" json:"role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1917,6 +1920,13 @@ func (x *NodeInfo) GetStartTime() uint64 {
 		return x.StartTime
 	}
 	return 0
+}
+
+func (x *NodeInfo) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
 }
 
 type ChangeNodesRequest struct {
@@ -2186,7 +2196,7 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\"\x12\n" +
 	"\x10ListNodesRequest\">\n" +
 	"\x11ListNodesResponse\x12)\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x13.kalden.v1.NodeInfoR\x05nodes\"\xa0\x03\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x13.kalden.v1.NodeInfoR\x05nodes\"\xb4\x03\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x18\n" +
@@ -2203,7 +2213,8 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\f \x01(\x04R\n" +
 	"totalBytes\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\r \x01(\x04R\tstartTime\"C\n" +
+	"start_time\x18\r \x01(\x04R\tstartTime\x12\x12\n" +
+	"\x04role\x18\x14 \x01(\tR\x04role\"C\n" +
 	"\x12ChangeNodesRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xbb\x01\n" +

@@ -56,9 +56,11 @@ type cacheShard struct {
 	mutex     sync.Mutex
 	slots     []cacheSlot
 	usedCount int
+	// writeCount counts the calls of putSlot, and evictionCount those that replaced another account.
+	writeCount, evictionCount uint64
 	// evictedEpoch is the highest epoch among the slots that were evicted.
 	evictedEpoch uint16
-	_            [22]byte // Pads the shard to one cache line.
+	_            [6]byte // Pads the shard to one cache line.
 }
 
 // Cache holds the rows and heads of recently used accounts for all ranges of a store, in a hash
@@ -80,6 +82,27 @@ func NewCache(budgetBytes int64) *Cache {
 	var salt [8]byte
 	_, _ = rand.Read(salt[:]) // Documented never to fail. No slot's position depends on the salt.
 	return &Cache{maxSlotCount: int(budgetBytes / cacheSlotBytes >> shardBits), salt: binary.LittleEndian.Uint64(salt[:])}
+}
+
+// CacheStatistics describes a Cache since its creation.
+type CacheStatistics struct {
+	// SlotCount is the capacity. A slot stays used after its range has left the store.
+	SlotCount, UsedSlotCount  uint64
+	WriteCount, EvictionCount uint64
+}
+
+// GetStatistics returns the sums over all shards.
+func (c *Cache) GetStatistics() CacheStatistics {
+	statistics := CacheStatistics{SlotCount: uint64(c.maxSlotCount) << shardBits}
+	for index := range c.shards {
+		shard := &c.shards[index]
+		shard.mutex.Lock()
+		statistics.UsedSlotCount += uint64(shard.usedCount)
+		statistics.WriteCount += shard.writeCount
+		statistics.EvictionCount += shard.evictionCount
+		shard.mutex.Unlock()
+	}
+	return statistics
 }
 
 func (c *Cache) computeID(lineage uint64, accountKey []byte) cacheID {
@@ -171,6 +194,8 @@ func (c *Cache) storeSlot(id cacheID, row []byte, newest head, snapshotEpoch uin
 		if epoch = snapshotEpoch - 1; shard.evictedEpoch > epoch || slot.rowSize != 0 && (slot.id == id || slot.epoch > epoch) {
 			return
 		}
+	} else if shard.writeCount++; slot.rowSize != 0 && slot.id != id {
+		shard.evictionCount++
 	}
 	shard.claimSlot(slot, id)
 	slot.head, slot.epoch, slot.rowSize = newest, epoch, uint8(copy(slot.row[:], row))

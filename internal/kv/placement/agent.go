@@ -18,6 +18,7 @@ const scanPeriod = 25
 type LocalStore interface {
 	GetID() protocol.StoreID
 	GetStatistics() multiraft.Statistics
+	EstimateBytes(startKey, endKey []byte) uint64
 	IsHealthy() bool
 	IsIdle() bool
 	IsRecovering() bool
@@ -41,7 +42,12 @@ type AgentOptions struct {
 	Timing   protocol.Timing
 	Settings Settings
 
-	Name, Rack, Address string
+	Name, Rack, Machine, Address string
+	// CPUCount is the number of CPUs that the node may use. Zero means any number.
+	CPUCount        int
+	BlockCacheBytes int64
+	// GetCacheStatistics describes the account cache.
+	GetCacheStatistics func() mvcc.CacheStatistics
 	// GetLockStatus describes the locks of the ranges that the node leads.
 	GetLockStatus func() mvcc.LockStatus
 	// GetDiskUsage runs outside the loop. If it is nil, the disk never counts as full.
@@ -61,15 +67,16 @@ type Agent struct {
 	// machine is the latest replica of the placement group on this node, or nil.
 	machine *stateMachine
 
-	startTime                  uint64
-	tickCount                  int
-	tickEndTime, loopDelay     time.Duration
-	availableBytes, totalBytes uint64
-	feedback                   reportFeedback
-	lastReportErr              error
-	newTails                   []*protocol.Descriptor
-	isReporting, isSplitting   bool
-	isMeasuringDisk            bool
+	startTime                uint64
+	tickCount                int
+	tickEndTime, loopDelay   time.Duration
+	disk                     diskMeasurement
+	cache                    cacheMeter
+	feedback                 reportFeedback
+	lastReportErr            error
+	newTails                 []*protocol.Descriptor
+	isReporting, isSplitting bool
+	isMeasuringDisk          bool
 	// scannedStopCount is Statistics.ReplicaStopCount at the last scan of all replicas.
 	scannedStopCount uint64
 	// isIdle selects the interval until the next tick.
@@ -78,6 +85,7 @@ type Agent struct {
 
 // NewAgent returns an agent that is idle until Start.
 func NewAgent(options AgentOptions) *Agent {
+	options.CPUCount = cmp.Or(options.CPUCount, maxUsefulCPUCount)
 	return &Agent{options: options, environment: environment{
 		loop: options.Loop, sender: options.Sender, timing: options.Timing, settings: options.Settings.applyDefaults(),
 		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
@@ -93,7 +101,7 @@ func (a *Agent) OpenStateMachine(host multiraft.Host, state []byte) multiraft.St
 // Start begins to report on store.
 func (a *Agent) Start(store LocalStore) {
 	a.store, a.startTime = store, uint64(a.loop.GetWallTime().UnixNano())
-	a.node = Node{Name: a.options.Name, Rack: a.options.Rack, Address: a.options.Address, Store: store.GetID()}
+	a.node = Node{Name: a.options.Name, Rack: a.options.Rack, Machine: a.options.Machine, Address: a.options.Address, Store: store.GetID()}
 	a.ranges.store = store.GetID()
 	a.loop.Post(a.handleTick)
 }
@@ -111,6 +119,9 @@ func (a *Agent) handleTick() {
 	a.ranges.applyChanges(a.store, a.loop.Now(), a.timing)
 	isScanDue := a.tickCount%scanPeriod == 0
 	if stopCount := a.store.GetStatistics().ReplicaStopCount; isScanDue && !a.isIdle || stopCount != a.scannedStopCount {
+		if stopCount != a.scannedStopCount {
+			a.cache.restartWindow()
+		}
 		a.scannedStopCount = stopCount
 		a.ranges.scanReplicas(a.store)
 	}
@@ -119,6 +130,7 @@ func (a *Agent) handleTick() {
 	}
 	if isScanDue {
 		a.measureDisk()
+		a.cache.addSample(a.options.GetCacheStatistics())
 	}
 	a.tickCount++
 	// A store with a stalled disk stays silent, and so counts as down.
@@ -130,28 +142,6 @@ func (a *Agent) handleTick() {
 	a.loop.After(a.timing.Apply(getReportInterval(a.isIdle)), a.handleTick)
 }
 
-// GetDiskUsage returns the latest measurement, or zeros before the first.
-func (a *Agent) GetDiskUsage() (availableBytes, totalBytes uint64) {
-	return a.availableBytes, a.totalBytes
-}
-
-func (a *Agent) measureDisk() {
-	if a.options.GetDiskUsage == nil || a.isMeasuringDisk {
-		return
-	}
-	a.isMeasuringDisk = true
-	var availableBytes, totalBytes uint64
-	var err error
-	a.loop.Go(func() { availableBytes, totalBytes, err = a.options.GetDiskUsage() }, func() {
-		a.isMeasuringDisk = false
-		if err != nil {
-			a.logger.Warn("could not measure disk usage", "error", err)
-			return
-		}
-		a.availableBytes, a.totalBytes = availableBytes, totalBytes
-	})
-}
-
 func (a *Agent) sendReport() {
 	if a.isReporting {
 		return
@@ -159,7 +149,7 @@ func (a *Agent) sendReport() {
 	a.isReporting = true
 	nodeReport := a.ranges.buildReport(a.feedback.IsSampleRequested)
 	nodeReport.StartTime, nodeReport.LoopDelay, nodeReport.Locks = a.startTime, a.loopDelay, a.options.GetLockStatus()
-	nodeReport.AvailableBytes, nodeReport.TotalBytes = a.availableBytes, a.totalBytes
+	nodeReport.AvailableBytes, nodeReport.TotalBytes, nodeReport.Usage = a.disk.available, a.disk.total, a.computeUsage(nodeReport.Load)
 	nodeReport.IsIdle, nodeReport.AvoidDuration = a.isIdle, a.feedback.AvoidDuration
 	nodeReport.RecoveringCount, nodeReport.IsUntrusted = a.store.CountRecoveringReplicas(), !a.store.IsTrusted()
 	// A directory that lacks a split which the store has skipped would omit the other side from the list.

@@ -29,7 +29,10 @@ func BenchmarkTenYearsOfData(b *testing.B) {
 	for b.Loop() {
 		heapBefore := measureHeap()
 		m := openModel(b, vfs.Default, b.TempDir(), protocol.Timing{Scale: 30})
-		m.bootstrapCluster(makeNodes(*benchmarkNodeCount, 3), BootstrapOptions{RangesPerTable: *benchmarkNodeCount * targetCopysetCount / 2}, splitFactor)
+		m.machine.settings.MinHotCopysets = *benchmarkNodeCount // That much data needs every node.
+		m.bootstrapCluster(makeNodes(*benchmarkNodeCount, 3), BootstrapOptions{
+			RangesPerTable: *benchmarkNodeCount * targetCopysetCount / 2, MinHotCopysets: *benchmarkNodeCount,
+		}, splitFactor)
 		m.runUntilIdle()
 		b.ReportMetric(100*m.getDoubleFailureChance(), "initial-fatal-pairs-%")
 		m.copyCount = 0
@@ -48,7 +51,7 @@ func BenchmarkTenYearsOfData(b *testing.B) {
 		lowest, highest := m.getExtremes(getDataReplicaCount)
 		b.ReportMetric(float64(lowest), "min-replicas")
 		b.ReportMetric(float64(highest), "max-replicas")
-		_, highest = m.getExtremes((*storeState).getCopysetCount)
+		_, highest = m.getExtremes(getMaxCopysetCount)
 		b.ReportMetric(float64(highest), "max-copysets")
 		b.ReportMetric(float64(m.getSummary().RangeCount), "ranges")
 		b.ReportMetric(measureMicroseconds(100, func() { m.machine.leader.planStep() })/1000, "ms/idle-scheduler-run")

@@ -19,6 +19,8 @@ const (
 	maxRangesPerTable = 1 << 16
 	// minDefaultRangeCount lets a very small cluster apply ranges on several cores.
 	minDefaultRangeCount = 4
+	// restoredRangesPerCopyset bounds the data of a hot copyset in a cluster that starts with rows, whose disks are unknown.
+	restoredRangesPerCopyset = 256
 )
 
 // BootstrapOptions shapes the initial ranges. A zero field selects its default.
@@ -26,8 +28,11 @@ type BootstrapOptions struct {
 	// TailCount is the number of evidence tails, up to 256. Default: 1.
 	TailCount int
 	// RangesPerTable is the number of account ranges and of request ranges, up to 65,536. More
-	// ranges mean smaller batches. Default: the lowest multiple of the node count that is at least 4.
+	// ranges mean smaller batches. Default: the lowest multiple of the number of nodes that
+	// hold them that is at least 4.
 	RangesPerTable int
+	// MinHotCopysets is that of Settings.
+	MinHotCopysets int
 	// SplitKeys are further range boundaries, for a cluster that starts with rows.
 	SplitKeys [][]byte
 }
@@ -41,23 +46,29 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 	if tailCount < 1 || tailCount > maxTailCount {
 		return nil, fmt.Errorf("tail count %d must be from 1 to %d", tailCount, maxTailCount)
 	}
-	rangeCount := cmp.Or(options.RangesPerTable, (minDefaultRangeCount+len(nodes)-1)/len(nodes)*len(nodes))
-	if rangeCount < 1 || rangeCount > maxRangesPerTable {
-		return nil, fmt.Errorf("ranges per table %d must be from 1 to %d", rangeCount, maxRangesPerTable)
-	}
-
-	plan := bootstrapPlan{random: random, splitKeys: options.SplitKeys}
+	plan := bootstrapPlan{random: random, splitKeys: options.SplitKeys, machineCounts: make(map[string]int)}
 	manifests := make([]multiraft.Manifest, len(nodes))
 	rackSizes := make(map[string]int)
 	for index, node := range nodes {
 		rackSizes[node.Rack]++
 		manifests[index].Store = node.Store
-		plan.nodes = append(plan.nodes, &bootstrapNode{Node: node, manifest: &manifests[index]})
+		plan.nodes = append(plan.nodes, &bootstrapNode{Node: node, machine: node.getMachine(), manifest: &manifests[index]})
 	}
-	for _, table := range []keyspace.Table{keyspace.TablePlacement, keyspace.TableOracle} {
-		plan.addRange(table.GetStartKey(), table.GetEndKey(), plan.drawCopyset(getSystemVoterCount(rackSizes)))
+	hotCount := max(getMinHotCopysetCount(cmp.Or(options.MinHotCopysets, defaultMinHotCopysets), tailCount), len(options.SplitKeys)/restoredRangesPerCopyset)
+	hotNodes, coldNodes := plan.nodes, plan.nodes
+	if hasRoomForCopysets(rackSizes, formationFactor*hotCount) {
+		hotNodes, coldNodes = plan.drawHotCopysets(hotCount)
 	}
-	plan.drawDataCopysets()
+	rangeCount := cmp.Or(options.RangesPerTable, divideRoundingUp(minDefaultRangeCount, len(hotNodes))*len(hotNodes))
+	if rangeCount < 1 || rangeCount > maxRangesPerTable {
+		return nil, fmt.Errorf("ranges per table %d must be from 1 to %d", rangeCount, maxRangesPerTable)
+	}
+	plan.addSystemRange(keyspace.TablePlacement, getSystemVoterCount(rackSizes), coldNodes)
+	plan.addSystemRange(keyspace.TableOracle, getSystemVoterCount(rackSizes), hotNodes)
+	for _, node := range slices.Concat(plan.hotCopysets...) {
+		node.leaderCount = 0 // The oracle must not displace a leader of a hashed range.
+	}
+	plan.drawDataCopysets(coldNodes)
 	for _, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableRequest} {
 		plan.addTable(table, rangeCount, func(index int) []byte {
 			return binary.BigEndian.AppendUint16(nil, uint16(index*maxRangesPerTable/rangeCount))
@@ -92,34 +103,47 @@ type bootstrapNode struct {
 	manifest     *multiraft.Manifest
 	copysetCount int
 	leaderCount  int
+	machine      string
+	// isExcluded makes the node the last choice in its rack.
+	isExcluded bool
 }
 
 type bootstrapPlan struct {
-	random       *rand.Rand
-	nodes        []*bootstrapNode
-	dataCopysets [][]*bootstrapNode
-	splitKeys    [][]byte
-	rangeCount   int
+	random *rand.Rand
+	nodes  []*bootstrapNode
+	// hotCopysets, if there are any, take the hashed ranges in turn, and dataCopysets all others.
+	hotCopysets, dataCopysets [][]*bootstrapNode
+	// machineCounts counts the members of hotCopysets per machine.
+	machineCounts map[string]int
+	splitKeys     [][]byte
+	rangeCount    int
 	// slotCount is the position in dataCopysets, in which each copyset has one slot per member.
 	slotCount int
 }
 
-// drawCopyset returns size nodes in as many racks as possible, preferring nodes in few copysets.
-// Consecutive copysets therefore partition the nodes.
-func (p *bootstrapPlan) drawCopyset(size int) []*bootstrapNode {
+// drawCopyset returns size nodes in as many racks as possible, from pool if it has them, preferring
+// nodes in few copysets. Consecutive copysets therefore partition pool.
+func (p *bootstrapPlan) drawCopyset(size int, pool []*bootstrapNode) []*bootstrapNode {
+	for _, node := range p.nodes {
+		node.isExcluded = true
+	}
+	for _, node := range pool {
+		node.isExcluded = false
+	}
 	candidates := slices.Clone(p.nodes)
 	p.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	var members []*bootstrapNode
 	memberCounts, unusedCounts := make(map[string]int), make(map[string]int)
-	lowestCount := slices.MinFunc(candidates, func(a, b *bootstrapNode) int { return a.copysetCount - b.copysetCount }).copysetCount
-	for _, node := range candidates {
+	lowestCount := slices.MinFunc(pool, func(a, b *bootstrapNode) int { return a.copysetCount - b.copysetCount }).copysetCount
+	for _, node := range pool {
 		if node.copysetCount == lowestCount {
 			unusedCounts[node.Rack]++
 		}
 	}
 	for range size {
 		member := slices.MinFunc(candidates, func(a, b *bootstrapNode) int {
-			return cmp.Or(memberCounts[a.Rack]-memberCounts[b.Rack], a.copysetCount-b.copysetCount, unusedCounts[b.Rack]-unusedCounts[a.Rack])
+			return cmp.Or(memberCounts[a.Rack]-memberCounts[b.Rack], compareBool(a.isExcluded, b.isExcluded), a.copysetCount-b.copysetCount,
+				unusedCounts[b.Rack]-unusedCounts[a.Rack], p.machineCounts[a.machine]-p.machineCounts[b.machine])
 		})
 		candidates = slices.DeleteFunc(candidates, func(node *bootstrapNode) bool { return node == member })
 		memberCounts[member.Rack]++
@@ -129,18 +153,35 @@ func (p *bootstrapPlan) drawCopyset(size int) []*bootstrapNode {
 	return members
 }
 
-func (p *bootstrapPlan) drawDataCopysets() {
-	for _, node := range p.nodes {
+// drawHotCopysets draws count disjoint copysets, and returns their members and the other nodes.
+func (p *bootstrapPlan) drawHotCopysets(count int) (hotNodes, coldNodes []*bootstrapNode) {
+	coldNodes = slices.Clone(p.nodes)
+	for range count {
+		members := p.drawCopyset(dataVoterCount, coldNodes)
+		for _, member := range members {
+			p.machineCounts[member.machine]++
+		}
+		p.hotCopysets, hotNodes = append(p.hotCopysets, members), append(hotNodes, members...)
+		coldNodes = slices.DeleteFunc(coldNodes, func(node *bootstrapNode) bool { return slices.Contains(members, node) })
+	}
+	return hotNodes, coldNodes
+}
+
+func (p *bootstrapPlan) drawDataCopysets(pool []*bootstrapNode) {
+	for _, node := range pool {
 		node.copysetCount = 0
 	}
-	for slices.ContainsFunc(p.nodes, func(node *bootstrapNode) bool { return node.copysetCount < targetCopysetCount }) {
-		p.dataCopysets = append(p.dataCopysets, p.drawCopyset(min(dataVoterCount, len(p.nodes))))
+	for slices.ContainsFunc(pool, func(node *bootstrapNode) bool { return node.copysetCount < targetCopysetCount }) {
+		p.dataCopysets = append(p.dataCopysets, p.drawCopyset(min(dataVoterCount, len(pool)), pool))
 	}
 }
 
+func (p *bootstrapPlan) addSystemRange(table keyspace.Table, voterCount int, pool []*bootstrapNode) {
+	p.addRange(table.GetStartKey(), table.GetEndKey(), p.drawCopyset(voterCount, pool))
+}
+
 // addTable adds rangeCount ranges, divided further at splitKeys. getBoundary returns the start key of a range after the first,
-// without the table byte. A copyset takes one account or request range per member in a row, so that
-// each member leads one. Tails get a copyset each.
+// without the table byte.
 func (p *bootstrapPlan) addTable(table keyspace.Table, rangeCount int, getBoundary func(index int) []byte) {
 	endKeys := [][]byte{table.GetEndKey()}
 	for index := 1; index < rangeCount; index++ {
@@ -154,14 +195,22 @@ func (p *bootstrapPlan) addTable(table keyspace.Table, rangeCount int, getBounda
 	slices.SortFunc(endKeys, bytes.Compare)
 	startKey := table.GetStartKey()
 	for _, endKey := range slices.CompactFunc(endKeys, bytes.Equal) {
-		copysetSize := len(p.dataCopysets[0])
-		if table == keyspace.TableEvidence || table == keyspace.TableJournal {
-			p.slotCount += copysetSize - 1
-		}
-		p.addRange(startKey, endKey, p.dataCopysets[p.slotCount/copysetSize%len(p.dataCopysets)])
-		p.slotCount++
+		p.addRange(startKey, endKey, p.takeCopyset(&protocol.Descriptor{StartKey: startKey, EndKey: endKey}))
 		startKey = endKey
 	}
+}
+
+// takeCopyset returns the copyset of the next range, which has the given bounds. One of dataCopysets takes an
+// account or request range per member in a row, so that each member leads one. Tails get a copyset each.
+func (p *bootstrapPlan) takeCopyset(bounds *protocol.Descriptor) []*bootstrapNode {
+	copysetSize := len(p.dataCopysets[0])
+	if getRangeClass(bounds) != classHashed {
+		p.slotCount += copysetSize - 1
+	} else if len(p.hotCopysets) > 0 {
+		return p.hotCopysets[p.rangeCount%len(p.hotCopysets)]
+	}
+	p.slotCount++
+	return p.dataCopysets[(p.slotCount-1)/copysetSize%len(p.dataCopysets)]
 }
 
 // addRange adds a range on members. Its first replica is on the member that leads the fewest ranges.

@@ -31,7 +31,9 @@ func TestBootstrapCoversKeySpaceAndSpreadsLeaders(t *testing.T) {
 				}
 			}
 			require.LessOrEqual(t, len(peers), 2*targetCopysetCount+2*systemVoterCount)
-			leaderCounts = append(leaderCounts, leaderCount)
+			if slices.ContainsFunc(manifest.Descriptors, func(descriptor *protocol.Descriptor) bool { return getRangeClass(descriptor) == classHashed }) {
+				leaderCounts = append(leaderCounts, leaderCount)
+			}
 		}
 		require.LessOrEqual(t, slices.Max(leaderCounts)-slices.Min(leaderCounts), 2, "node count %d", nodeCount)
 

@@ -13,6 +13,12 @@ type clusterState struct {
 	directory    *directory
 	runningMoves []*move
 	newTails     []newTail
+	// clock is that of the leader, and hotReplaceAfter is scaled by its timing.
+	clock, hotReplaceAfter time.Duration
+	// The scheduler updates hotSet and the histories, and the leader keeps the results.
+	hotSet                   hotSet
+	loadHistory, dataHistory demandHistory
+	hotCopysets              []*hotCopyset
 	// isLivenessKnown is false while a new leader still awaits the first report of some store.
 	isLivenessKnown bool
 	// nodeCount counts the stores for which isMember holds. hasSeveralRacks also covers decommissioned nodes.
@@ -34,6 +40,11 @@ type storeState struct {
 	isLive           bool
 	isStable         bool
 	isHeld           bool
+	// machine is the result of getMachine.
+	machine string
+	role    NodeRole
+	// hotCopyset is nil unless the store is in the hot set.
+	hotCopyset *hotCopyset
 	// isAvoided is set while the loop delay of the store is too high, and for some time after an overload.
 	isOverloaded, isAvoided bool
 	// loopDelay is that of the report, and at least minSignificantDelay.
@@ -41,8 +52,7 @@ type storeState struct {
 	// imbalancedRunCount is that of the observation.
 	imbalancedRunCount int
 	copysets           []*copysetState
-	// dataReplicaCount excludes replicas of system ranges.
-	dataReplicaCount int
+	replicaCounts      [classCount]int
 	// isReportCurrent is false if the report is too old, precedes a closed connection, or contradicts the registration.
 	isReportCurrent bool
 	// voterCount counts the ranges in which the directory gives the store a role other than learner.
@@ -56,8 +66,7 @@ type storeState struct {
 type copysetState struct {
 	copyset
 	// stores is parallel to template.Replicas.
-	stores   []*storeState
-	isSystem bool
+	stores []*storeState
 	// isSettled is false during a membership change.
 	isSettled bool
 	// isSurplus is set by the scheduler on a copyset that it is emptying.
@@ -65,8 +74,8 @@ type copysetState struct {
 }
 
 func (s *clusterState) addCopyset(set copyset) {
-	added := &copysetState{copyset: set, isSystem: isSystemKey(set.template.StartKey), isSettled: true}
-	added.rangeCount = 0
+	added := &copysetState{copyset: set, isSettled: true}
+	added.rangeCount, added.weight = 0, 0
 	for _, member := range set.template.Replicas {
 		store := s.storesByID[member.Store]
 		store.copysets = append(store.copysets, added)
@@ -76,22 +85,22 @@ func (s *clusterState) addCopyset(set copyset) {
 		}
 		added.isSettled = added.isSettled && member.Role == protocol.RoleVoter
 	}
-	added.addRanges(set.rangeCount)
+	added.addRanges(set.rangeCount, set.weight)
 	s.copysets = append(s.copysets, added)
 	s.copysetsByID[set.id] = added
 }
 
-func (c *copysetState) addRanges(count int) {
-	c.rangeCount += count
-	if !c.isSystem {
-		for _, store := range c.stores {
-			store.dataReplicaCount += count
-		}
+func (c *copysetState) addRanges(count int, weight int64) {
+	c.rangeCount, c.weight = c.rangeCount+count, c.weight+weight
+	for _, store := range c.stores {
+		store.replicaCounts[c.class] += count
 	}
 }
 
-// holdsData reports whether the copyset counts toward the copyset limit of its stores.
-func (c *copysetState) holdsData() bool { return !c.isSystem && c.isSettled && c.rangeCount > 0 }
+// holdsRanges reports whether the copyset counts toward the limit of its stores on copysets of class.
+func (c *copysetState) holdsRanges(class rangeClass) bool {
+	return c.class == class && c.isSettled && c.rangeCount > 0
+}
 
 // listVoters returns the voters of the configuration that the copyset has or is entering.
 func (c *copysetState) listVoters() (voters []*storeState) {
@@ -103,7 +112,20 @@ func (c *copysetState) listVoters() (voters []*storeState) {
 	return voters
 }
 
-func (s *storeState) getCopysetCount() int { return countFunc(s.copysets, (*copysetState).holdsData) }
+func (s *storeState) getCopysetCount(class rangeClass) int {
+	return countFunc(s.copysets, func(set *copysetState) bool { return set.holdsRanges(class) })
+}
+
+// countPeerSets returns the number of distinct sets of stores with which the store shares data.
+func (s *storeState) countPeerSets() int {
+	var distinct []*copysetState
+	for _, set := range s.copysets {
+		if set.isSettled && !set.class.isSystem() && !slices.ContainsFunc(distinct, func(other *copysetState) bool { return slices.Equal(other.stores, set.stores) }) {
+			distinct = append(distinct, set)
+		}
+	}
+	return len(distinct)
+}
 
 // isMember reports whether the store is the current one of a node that is still in the cluster.
 func (s *storeState) isMember() bool {
@@ -132,8 +154,8 @@ func (s *clusterState) listNodes() (nodes []NodeStatus) {
 			continue
 		}
 		node := NodeStatus{
-			Node: store.Node, State: store.State, Revision: store.Revision, IsLive: store.isLive, Downtime: store.downtime,
-			CopysetCount: store.getCopysetCount(), LeaderCount: store.report.LeaderCount, Load: store.report.Load,
+			Node: store.Node, State: store.State, Role: store.role, Revision: store.Revision, IsLive: store.isLive, Downtime: store.downtime,
+			CopysetCount: store.countPeerSets(), LeaderCount: store.report.LeaderCount, Load: store.report.Load,
 			AvailableBytes: store.report.AvailableBytes, TotalBytes: store.report.TotalBytes, StartTime: store.report.StartTime,
 		}
 		for _, set := range store.copysets {

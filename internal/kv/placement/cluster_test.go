@@ -214,8 +214,8 @@ func TestBalancedClusterMakesNoMovesAfterOperatorTransfers(t *testing.T) {
 	require.Equal(t, descriptors, c.listDescriptors())
 }
 
-func TestHotRangeSplitsOnceBetweenTwoHotAccounts(t *testing.T) {
-	c := startCluster(t, 3, placement.Settings{SplitOperationRate: 50})
+func TestHotRangeSplitsOnceBetweenTwoHotAccountsOfABusyNode(t *testing.T) {
+	c := startCluster(t, 3, placement.Settings{SplitOperationRate: 50, NodeOperationRate: 200})
 	merchantKey := keyspace.AppendAccountKey(nil, merchantID)
 	parent, rangeCount := c.describeRange(merchantKey).Descriptor, len(c.listDescriptors())
 	neighbourID := merchantID
@@ -223,15 +223,17 @@ func TestHotRangeSplitsOnceBetweenTwoHotAccounts(t *testing.T) {
 		neighbourID = fmt.Sprint("neighbour-", index)
 	}
 	runCall(c, ledger.NewOpenAccountCall("test", &kaldenv1.OpenAccountRequest{Id: neighbourID, Currency: "EUR"}))
-	readFor := func(duration time.Duration) {
-		for deadline := c.world.Now() + duration; c.world.Now() < deadline; c.world.RunFor(10 * time.Millisecond) {
+	readFor := func(duration, interval time.Duration) {
+		for deadline := c.world.Now() + duration; c.world.Now() < deadline; c.world.RunFor(interval) {
 			runCall(c, ledger.NewReadBalancesCall(&kaldenv1.ReadBalancesRequest{AccountIds: []string{merchantID, neighbourID}}))
 			runCall(c, ledger.NewGetAccountCall(&kaldenv1.GetAccountRequest{Id: merchantID}))
 		}
 	}
-	readFor(8 * time.Second)
+	readFor(25*time.Second, 40*time.Millisecond)
+	require.Len(t, c.listDescriptors(), rangeCount, "the node is far from its limit")
+	readFor(8*time.Second, 10*time.Millisecond)
 	require.Len(t, c.listDescriptors(), rangeCount, "a short burst does not split")
-	readFor(25 * time.Second)
+	readFor(25*time.Second, 10*time.Millisecond)
 	require.False(t, c.describeRange(merchantKey).Descriptor.ContainsKey(keyspace.AppendAccountKey(nil, neighbourID)))
 	require.Len(t, c.listDescriptors(), rangeCount+1, "a single account cannot be divided")
 }

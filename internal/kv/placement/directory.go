@@ -18,10 +18,12 @@ import (
 
 // The second byte of a row key gives the type of the row.
 const (
-	// rowCopyset maps a copysetID to its range count and template.
+	// rowCopyset maps a copysetID to its range count, weight and template.
 	rowCopyset byte = 'c'
 	// rowDescriptor maps an end key to a descriptor.
 	rowDescriptor byte = 'd'
+	// rowHotSet is the hotSet.
+	rowHotSet byte = 'h'
 	// rowRangeID maps a range ID to a start key.
 	rowRangeID byte = 'i'
 	// rowCopysetRange maps a copysetID and a hash of a range ID to a start key.
@@ -43,28 +45,32 @@ func assertRowDecoded(rowKey []byte, err error) {
 
 type copysetID uint64
 
-// copyset stands for all ranges that have the same members in the same roles. Status and
+// copyset stands for all ranges of one class that have the same members in the same roles. Status and
 // scheduling work on copysets, so their cost does not depend on the number of ranges.
 type copyset struct {
 	id copysetID
-	// template holds the members, in store order. Its start key tells system ranges from others.
+	// template holds the members, in store order. Its start key is the class.
 	template   *protocol.Descriptor
+	class      rangeClass
 	rangeCount int
+	// weight is the sum of getRangeWeight.
+	weight int64
 }
 
 func isSystemKey(key []byte) bool { return keyspace.GetTable(key).IsSystem() }
 
 // newCopyset returns the copyset of descriptor, without ranges.
 func newCopyset(descriptor *protocol.Descriptor) *copyset {
-	template := &protocol.Descriptor{StartKey: keyspace.TableAccount.GetStartKey(), Replicas: slices.Clone(descriptor.Replicas)}
-	if isSystemKey(descriptor.StartKey) {
-		template.StartKey = keyspace.TablePlacement.GetStartKey()
-	}
+	template := &protocol.Descriptor{StartKey: []byte{byte(getRangeClass(descriptor))}, Replicas: slices.Clone(descriptor.Replicas)}
 	for index := range template.Replicas {
 		template.Replicas[index].ID = 0
 	}
 	slices.SortFunc(template.Replicas, func(a, b protocol.Replica) int { return cmp.Compare(a.Store, b.Store) })
-	return &copyset{id: copysetID(hashBytes(template.AppendTo(nil))), template: template}
+	return newCopysetOfTemplate(template)
+}
+
+func newCopysetOfTemplate(template *protocol.Descriptor) *copyset {
+	return &copyset{id: copysetID(hashBytes(template.AppendTo(nil))), template: template, class: rangeClass(template.StartKey[0])}
 }
 
 func hashBytes(data []byte) uint64 {
@@ -86,14 +92,39 @@ func openDirectory(rows *storage.Range, boundaryHash uint64) *directory {
 	d := &directory{rows: rows, boundaryHash: boundaryHash}
 	rows.Scan(storage.ColumnData, makeRowKey(rowCopyset), makeRowKey(rowCopyset+1), func(key, value []byte) bool {
 		reader := codec.NewReader(value)
-		rangeCount, template := int(reader.ReadUvarint()), protocol.ReadDescriptor(&reader)
+		rangeCount, weight, template := int(reader.ReadUvarint()), int64(reader.ReadUvarint()), protocol.ReadDescriptor(&reader)
 		assertRowDecoded(key, reader.Finish())
-		set := newCopyset(template)
-		set.rangeCount = rangeCount
+		set := newCopysetOfTemplate(template)
+		set.rangeCount, set.weight = rangeCount, weight
 		d.copysets.Set(set.id, set)
 		return true
 	})
 	return d
+}
+
+// rebuildCopysetRows derives the rows of the copysets from the descriptors, for a state that was saved
+// before ranges had classes. Those rows depend on nothing else, so replicas that do this at different log
+// indexes still agree. They are flushed atomically with the state, so a crash only repeats it.
+func rebuildCopysetRows(rows *storage.Range) {
+	var obsoleteKeys [][]byte
+	for _, rowType := range []byte{rowCopyset, rowCopysetRange} {
+		rows.Scan(storage.ColumnData, makeRowKey(rowType), makeRowKey(rowType+1), func(key, _ []byte) bool {
+			obsoleteKeys = append(obsoleteKeys, bytes.Clone(key))
+			return true
+		})
+	}
+	for _, key := range obsoleteKeys {
+		rows.Delete(storage.ColumnData, key)
+	}
+	var descriptors []*protocol.Descriptor
+	rebuilt := &directory{rows: rows}
+	rebuilt.scanDescriptors(nil, func(descriptor *protocol.Descriptor) bool {
+		descriptors = append(descriptors, descriptor)
+		return true
+	})
+	for _, descriptor := range descriptors {
+		rebuilt.updateRows(descriptor, 1)
+	}
 }
 
 // isComplete reports whether the descriptors cover the whole key space.
@@ -185,6 +216,7 @@ func (d *directory) updateRows(descriptor *protocol.Descriptor, countChange int)
 		set = existing
 	}
 	set.rangeCount += countChange
+	set.weight += int64(countChange) * getRangeWeight(descriptor)
 	if set.rangeCount > 0 {
 		d.copysets.Set(set.id, set)
 	} else {
@@ -202,7 +234,8 @@ func (d *directory) updateRows(descriptor *protocol.Descriptor, countChange int)
 	// Multiplication by an odd number permutes the IDs, which mixes the tables of bootstrap ranges.
 	const rangeIDMultiplier = 0x9e3779b97f4a7c15
 	indexKey := codec.AppendUint64(codec.AppendUint64(makeRowKey(rowCopysetRange), set.id), descriptor.ID*rangeIDMultiplier)
-	writeRow(set.rangeCount > 0, codec.AppendUint64(makeRowKey(rowCopyset), set.id), set.template.AppendTo(codec.AppendUvarint(nil, set.rangeCount)))
+	totals := codec.AppendUvarint(codec.AppendUvarint(nil, set.rangeCount), uint64(set.weight))
+	writeRow(set.rangeCount > 0, codec.AppendUint64(makeRowKey(rowCopyset), set.id), set.template.AppendTo(totals))
 	writeRow(countChange > 0, makeRowKey(rowDescriptor, descriptor.EndKey...), descriptor.AppendTo(nil))
 	writeRow(countChange > 0, codec.AppendUint64(makeRowKey(rowRangeID), descriptor.ID), descriptor.StartKey)
 	writeRow(countChange > 0, indexKey, descriptor.StartKey)

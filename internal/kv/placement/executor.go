@@ -42,6 +42,11 @@ func (l *leader) planStep() []*move {
 	state := l.getClusterState()
 	result := planMoves(state)
 	l.newTails, l.meanLoad = nil, result.meanLoad
+	l.loadHistory, l.dataHistory = state.loadHistory, state.dataHistory
+	if next := state.hotSet; next.Revision != l.hotSet.Revision {
+		l.logger.Info("changing hot set", "copysets", next.Copysets, "copyset_count", next.CopysetCount, "load_copyset_count", next.LoadCopysetCount)
+		l.host.Propose(protocol.EncodeJSON(request{Version: formatVersion, Action: actionSetHotSet, HotSet: &next}))
+	}
 	for storeID, observed := range l.observations {
 		store := state.storesByID[storeID]
 		observed.hasSurplusVoters = store != nil && observed.report.VoterCount > store.voterCount

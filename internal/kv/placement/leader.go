@@ -43,13 +43,14 @@ type leader struct {
 	*stateMachine
 	// clock measures silence. It starts at the election and advances only when a report arrives, by
 	// at most one report interval, so a leader that was paused or partitioned suspects no store.
-	clock           time.Duration
-	lastArrivalTime time.Duration
-	observations    map[protocol.StoreID]*observation
-	meanLoad        float64
-	newTails        []newTail
-	runningMoves    btree.Map[protocol.RangeID, *move]
-	announcements   btree.Map[string, announcement]
+	clock                    time.Duration
+	lastArrivalTime          time.Duration
+	observations             map[protocol.StoreID]*observation
+	meanLoad                 float64
+	loadHistory, dataHistory demandHistory
+	newTails                 []newTail
+	runningMoves             btree.Map[protocol.RangeID, *move]
+	announcements            btree.Map[string, announcement]
 
 	checkCount      int
 	checkCountReset time.Duration
@@ -169,6 +170,11 @@ func (l *leader) getClusterState() *clusterState {
 		directory:       l.directory,
 		runningMoves:    l.runningMoves.Values(),
 		newTails:        l.newTails,
+		clock:           l.clock,
+		hotReplaceAfter: l.timing.Apply(hotReplaceAfter),
+		hotSet:          l.hotSet,
+		loadHistory:     l.loadHistory,
+		dataHistory:     l.dataHistory,
 		isLivenessKnown: true,
 		storesByID:      make(map[protocol.StoreID]*storeState, l.registry.stores.Len()),
 		copysetsByID:    make(map[copysetID]*copysetState, l.directory.copysets.Len()),
@@ -196,11 +202,12 @@ func (l *leader) getClusterState() *clusterState {
 		return true
 	})
 	state.nodeCount = countFunc(state.stores, (*storeState).isMember)
+	state.assignRoles()
 	return state
 }
 
 func (l *leader) addStore(state *clusterState, entry registration) {
-	store := &storeState{registration: entry, downtime: l.clock, isHeld: l.host.GetTime() < l.holdDeadlines[entry.Store]}
+	store := &storeState{registration: entry, machine: entry.getMachine(), downtime: l.clock, isHeld: l.host.GetTime() < l.holdDeadlines[entry.Store]}
 	observed := l.observations[entry.Store]
 	switch {
 	case l.isLive(entry.Store) && !entry.IsSuperseded:

@@ -8,7 +8,7 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// formatVersion is the version of placement's operations and rows.
+// formatVersion is the version of placement's operations.
 const formatVersion = 1
 
 type action string
@@ -19,6 +19,7 @@ const (
 	actionRecordRanges action = "record_ranges"
 	actionChangeNodes  action = "change_nodes"
 	actionHoldLeaders  action = "hold_leaders"
+	actionSetHotSet    action = "set_hot_set"
 	// actionSetNodeState occurs only in the logs of storage format 1.
 	actionSetNodeState action = "set_node_state"
 )
@@ -51,6 +52,7 @@ type request struct {
 	Key      []byte             `json:"key,omitempty"`
 	RangeID  protocol.RangeID   `json:"range_id,omitempty"`
 	Limit    int                `json:"limit,omitempty"`
+	HotSet   *hotSet            `json:"hot_set,omitempty"`
 	Report   *report            `json:"report,omitempty"`
 	Gateway  Gateway            `json:"gateway,omitzero"`
 	// Descriptors is a sequence of binary descriptors.
@@ -96,7 +98,8 @@ type report struct {
 	// VoterCount counts the running replicas that are not learners and know a leader.
 	VoterCount int `json:"voter_count,omitempty"`
 	// Load is the operations per second of the ranges that the node leads.
-	Load float64 `json:"load,omitempty"`
+	Load  float64 `json:"load,omitempty"`
+	Usage usage   `json:"usage,omitzero"`
 	// LoopDelay is the average lateness of the node's timers.
 	LoopDelay time.Duration `json:"loop_delay,omitempty"`
 	// AvoidDuration passes that of the latest feedback on to a new leader.
@@ -165,6 +168,7 @@ const (
 type NodeStatus struct {
 	Node
 	State NodeState `json:"state"`
+	Role  NodeRole  `json:"role"`
 	// Revision increases when Store or State changes.
 	Revision uint64 `json:"revision"`
 	IsLive   bool   `json:"is_live"`

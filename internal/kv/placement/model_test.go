@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -36,6 +35,11 @@ type model struct {
 	schedulerTime time.Duration
 	stepCount     int
 	nextRangeID   protocol.RangeID
+	// totalLoad, once it has been positive, is divided among the leaders of the hashed ranges by their weights.
+	totalLoad    float64
+	hasTotalLoad bool
+	// totalUsage is divided among the replicas of the hashed ranges.
+	totalUsage usage
 }
 
 type modelNode struct {
@@ -47,7 +51,12 @@ type modelNode struct {
 	leaders []leaderReport
 }
 
-const modelDiskBytes = 1 << 40
+const (
+	modelDiskBytes     = 1 << 40
+	modelOperationRate = 100_000
+	// totalWeight is the sum of getRangeWeight.
+	totalWeight = 3 << 32
+)
 
 func (m *model) GetRows() *storage.Range { return m.rows }
 func (m *model) GetTime() time.Duration  { return m.world.Now() }
@@ -81,10 +90,13 @@ func openModel(t testing.TB, fileSystem vfs.FS, directory string, timing protoco
 }
 
 // newModel returns a bootstrapped model in which each account and request range has split into
-// splitFactor ranges.
+// splitFactor ranges. If that is above 1, all nodes hold them.
 func newModel(t testing.TB, nodes []Node, splitFactor int) *model {
 	m := openModel(t, vfs.NewMem(), "/rows", protocol.Timing{Scale: 30})
-	m.bootstrapCluster(nodes, BootstrapOptions{}, splitFactor)
+	if splitFactor > 1 {
+		m.machine.settings.MinHotCopysets = len(nodes)
+	}
+	m.bootstrapCluster(nodes, BootstrapOptions{MinHotCopysets: m.machine.settings.MinHotCopysets}, splitFactor)
 	return m
 }
 
@@ -122,7 +134,7 @@ func (m *model) recordSplit(descriptor *protocol.Descriptor, count int) (last *p
 			part.ID = m.nextRangeID
 		}
 		if index < count {
-			part.EndKey = binary.BigEndian.AppendUint64(slices.Concat(descriptor.StartKey, []byte{0, 0})[:3], uint64(m.nextRangeID+1))
+			part.EndKey = fmt.Appendf(slices.Concat(descriptor.StartKey, []byte{0, 0})[:3], "%08x", m.nextRangeID+1)
 		}
 		m.machine.directory.recordDescriptor(&part)
 		startKey, last = part.EndKey, &part
@@ -178,10 +190,17 @@ func (m *model) runStep() bool {
 	state := leader.getClusterState()
 	for _, node := range m.nodes {
 		if !node.isDown {
+			m.divideLoad(node)
 			nodeReport := &report{LeaderCount: len(node.leaders), Leaders: slices.Clone(node.leaders), AvailableBytes: node.availableBytes, TotalBytes: modelDiskBytes, LoopDelay: node.loopDelay}
 			nodeReport.VoterCount = state.storesByID[node.Store].voterCount
 			for _, led := range node.leaders {
 				nodeReport.Load += led.Load
+			}
+			nodeReport.Usage.Load = nodeReport.Load / modelOperationRate
+			for _, set := range state.storesByID[node.Store].copysets {
+				share := float64(set.weight) / totalWeight / dataVoterCount
+				nodeReport.Usage.Disk += share * m.totalUsage.Disk
+				nodeReport.Usage.Memory += share * m.totalUsage.Memory
 			}
 			if _, err := leader.handleReport(node.Node, nodeReport, nil); err != nil {
 				m.t.Fatal(err)
@@ -192,6 +211,22 @@ func (m *model) runStep() bool {
 	moves := leader.planStep()
 	m.schedulerTime, m.stepCount = m.schedulerTime+time.Since(startTime), m.stepCount+1
 	return len(moves) > 0
+}
+
+func (m *model) divideLoad(node *modelNode) {
+	if m.hasTotalLoad = m.hasTotalLoad || m.totalLoad > 0; m.hasTotalLoad {
+		for index, led := range node.leaders {
+			node.leaders[index].Load = m.totalLoad * float64(getRangeWeight(m.machine.directory.findRange(led.StartKey))) / totalWeight
+		}
+	}
+}
+
+// rotateTail splits tail, and returns the new one after its move.
+func (m *model) rotateTail(tail *protocol.Descriptor) *protocol.Descriptor {
+	tail = m.recordSplit(tail, 2)
+	m.machine.leader.newTails = []newTail{{descriptor: tail, leader: tail.Replicas[0].Store}}
+	m.runSteps(2)
+	return m.machine.directory.findRange(tail.StartKey)
 }
 
 func (m *model) applyMove(running *move) {
@@ -262,18 +297,24 @@ func (m *model) getSummary() *Summary {
 	return m.executeRead(request{Action: actionGetSummary}).Summary
 }
 
-// getExtremes returns the lowest and highest value among the live stores.
+// getExtremes returns the lowest and highest value among the live stores outside the hot set.
 func (m *model) getExtremes(getValue func(*storeState) int) (lowest, highest int) {
 	var values []int
 	for _, store := range m.machine.leader.getClusterState().stores {
-		if store.isLive {
+		if store.isLive && store.hotCopyset == nil {
 			values = append(values, getValue(store))
 		}
 	}
 	return slices.Min(values), slices.Max(values)
 }
 
-func getDataReplicaCount(store *storeState) int { return store.dataReplicaCount }
+func getDataReplicaCount(store *storeState) int {
+	return store.replicaCounts[classHashed] + store.replicaCounts[classTail] + store.replicaCounts[classCold]
+}
+
+func getMaxCopysetCount(store *storeState) int {
+	return max(store.getCopysetCount(classHashed), store.getCopysetCount(classCold))
+}
 
 // requireHealthy checks that every range has all voters, on live stores in rackCount racks.
 func (m *model) requireHealthy(rackCount int) {

@@ -9,7 +9,7 @@ import (
 // busy machine. Operation counts reveal neither. Intervals are before protocol.Timing is applied.
 const (
 	// A store is overloaded once its delay has exceeded minOverloadDelay, and overloadDelayFactor
-	// times the median of all stores, for imbalanceRunCount scheduler runs.
+	// times the median of the hot set, or else of all stores, for imbalanceRunCount scheduler runs.
 	minOverloadDelay    = 2 * time.Millisecond
 	overloadDelayFactor = 3
 	// A new tail avoids a store whose delay is tailDelayFactor times that of another voter. Delays
@@ -35,7 +35,7 @@ func (a *Agent) measureLoopDelay() {
 func (l *leader) detectOverload() {
 	var delays []time.Duration
 	for store, observed := range l.observations {
-		if l.isLive(store) {
+		if l.isLive(store) && (len(l.hotSet.Copysets) == 0 || l.hotSet.hasMember(store)) {
 			delays = append(delays, observed.report.LoopDelay)
 		}
 	}

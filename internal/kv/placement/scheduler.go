@@ -14,6 +14,9 @@ const (
 	maxBalancingCount = 32
 	// stableUptime is how long a store must have been live before balancing involves it.
 	stableUptime = 3 * time.Second
+	// hotReplaceAfter stands for Settings.ReplaceAfter in the ranges that transfers write, if other
+	// nodes stand by. It outlasts the restart of a process.
+	hotReplaceAfter = 5 * time.Second
 
 	// A store is full below fullFraction of free space. It is nearly full below nearlyFullFraction,
 	// if it also has less than half the mean fraction, since otherwise no move would help.
@@ -29,6 +32,8 @@ const (
 	reasonDiskSpace  moveReason = "disk space"
 	reasonBalance    moveReason = "replica balance"
 	reasonCopysets   moveReason = "copyset limit"
+	reasonHotSet     moveReason = "hot set"
+	reasonRole       moveReason = "node role"
 	reasonNewTail    moveReason = "new tail"
 	reasonDrain      moveReason = "drain"
 	reasonLeaders    moveReason = "leader balance"
@@ -49,7 +54,7 @@ type move struct {
 
 // getTarget returns a descriptor with the voters of the move.
 func (m *move) getTarget() *protocol.Descriptor {
-	target := &protocol.Descriptor{StartKey: m.descriptor.StartKey}
+	target := &protocol.Descriptor{StartKey: m.descriptor.StartKey, EndKey: m.descriptor.EndKey}
 	for _, voter := range m.voters {
 		target.Replicas = append(target.Replicas, protocol.Replica{Location: voter})
 	}
@@ -65,8 +70,10 @@ type newTail struct {
 type storePlan struct {
 	// needsReplacement is set if the replicas of the store have to be rebuilt elsewhere.
 	needsReplacement bool
-	isFull           bool
-	isNearlyFull     bool
+	// isLost is set if that holds for the ranges that transfers write.
+	isLost       bool
+	isFull       bool
+	isNearlyFull bool
 	// receiveCount and sendCount count the moves that add a replica to the store, and the moves of
 	// ranges that it holds.
 	receiveCount int
@@ -114,18 +121,24 @@ func planMoves(state *clusterState) schedule {
 	for _, running := range state.runningMoves {
 		s.projectMove(running, cmp.Or(state.directory.findRange(running.descriptor.StartKey), running.descriptor))
 	}
-	s.markSurplusCopysets()
+	isHotSetDecided := s.planHotSet()
+	for _, class := range s.listSpreadClasses() {
+		s.markSurplusCopysets(class)
+	}
 	for _, tail := range state.newTails {
 		s.planNewTail(tail)
 	}
 	isRepairing := s.planRepairs()
-	if state.directory.isComplete() && !isRepairing {
+	if isHotSetDecided && !isRepairing {
 		s.planRackSpread()
-		s.planLowDiskMoves()
-		s.planReplicaBalance()
+		s.planHotRanges()
+		s.planEvictions()
+		for _, class := range s.listSpreadClasses() {
+			s.planReplicaBalance(class)
+		}
 		s.planCopysetLimit()
 	}
-	s.planLeaders(!isRepairing)
+	s.planLeaders()
 	return s.schedule
 }
 
@@ -141,7 +154,7 @@ func (s *scheduler) classifyStores() {
 	var meanFreeFraction float64
 	liveCount := countFunc(s.stores, isStoreLive)
 	for _, store := range s.stores {
-		if store.Rack != "" && !store.IsSuperseded && len(store.copysets) > 0 {
+		if store.Rack != "" && store.isMember() {
 			memberCounts[store.Rack]++
 		}
 		if store.isLive {
@@ -160,6 +173,9 @@ func (s *scheduler) classifyStores() {
 		if store.needsReplacement {
 			continue
 		}
+		// A drained node is expected back, and so is one that went down together with its whole rack.
+		hasFailedAlone := memberCounts[store.Rack] <= 1 || 2*rackUptimes[store.Rack] > store.downtime && store.downtime-rackUptimes[store.Rack] < s.hotReplaceAfter
+		store.isLost = s.hasHotSet() && store.downtime >= s.hotReplaceAfter && store.State == StateActive && hasFailedAlone
 		s.remainingCount++
 		s.remainingRackSizes[store.Rack]++
 		freeFraction := store.getFreeFraction()
@@ -184,6 +200,12 @@ func (s *storeState) isPreferred() bool {
 	return s.canReceive() && s.State == StateActive && !s.isNearlyFull
 }
 
+// isOutOfSpace reports whether replicas should leave the store. That starts at half the free space at
+// which it stops receiving, so that the two rules do not alternate.
+func (s *storeState) isOutOfSpace() bool {
+	return s.isNearlyFull && s.getFreeFraction() < nearlyFullFraction/2
+}
+
 func countRack(stores []*storeState, rack string) int {
 	return countFunc(stores, func(store *storeState) bool { return store.Rack == rack })
 }
@@ -204,10 +226,10 @@ func containsAll(stores, subset []*storeState) bool {
 	return !slices.ContainsFunc(subset, func(store *storeState) bool { return !slices.Contains(stores, store) })
 }
 
-// findCopyset returns the copyset of data ranges that has exactly these voters, or nil.
-func findCopyset(voters []*storeState) *copysetState {
+// findCopyset returns the copyset of class that has exactly these voters, or nil.
+func findCopyset(class rangeClass, voters []*storeState) *copysetState {
 	for _, set := range voters[len(voters)-1].copysets {
-		if set.holdsData() && len(set.stores) == len(voters) && containsAll(set.stores, voters) {
+		if set.holdsRanges(class) && len(set.stores) == len(voters) && containsAll(set.stores, voters) {
 			return set
 		}
 	}
@@ -274,7 +296,7 @@ func (s *scheduler) projectMove(planned *move, current *protocol.Descriptor) {
 	}
 	s.replicaMoveCount++
 	if source := s.copysetsByID[newCopyset(current).id]; source != nil {
-		source.addRanges(-1)
+		source.addRanges(-1, -getRangeWeight(current))
 		for _, store := range source.stores {
 			store.sendCount++
 		}
@@ -292,5 +314,5 @@ func (s *scheduler) projectMove(planned *move, current *protocol.Descriptor) {
 	if s.copysetsByID[set.id] == nil {
 		s.addCopyset(*set)
 	}
-	s.copysetsByID[set.id].addRanges(1)
+	s.copysetsByID[set.id].addRanges(1, getRangeWeight(current))
 }

@@ -1,11 +1,6 @@
 package placement
 
-import (
-	"cmp"
-	"slices"
-
-	"github.com/kalden/kalden/internal/network/protocol"
-)
+import "slices"
 
 const (
 	// Two stores are balanced if their replica counts differ by at most the larger of these.
@@ -15,15 +10,21 @@ const (
 	balancingWidth = 16
 )
 
-func getReplicaTolerance(store *storeState) int {
-	return max(minReplicaTolerance, int(replicaToleranceFraction*float64(store.dataReplicaCount)))
+// listSpreadClasses returns the classes whose replicas are spread evenly over all suited stores.
+func (s *scheduler) listSpreadClasses() []rangeClass {
+	if s.hasHotSet() {
+		return []rangeClass{classCold}
+	}
+	return []rangeClass{classHashed, classCold}
 }
 
-func compareReplicaCounts(a, b *storeState) int { return a.dataReplicaCount - b.dataReplicaCount }
+func getReplicaTolerance(class rangeClass, store *storeState) int {
+	return max(minReplicaTolerance, int(replicaToleranceFraction*float64(store.replicaCounts[class])))
+}
 
-func sumReplicaCounts(stores []*storeState) (sum int) {
+func sumReplicaCounts(class rangeClass, stores []*storeState) (sum int) {
 	for _, store := range stores {
-		sum += store.dataReplicaCount
+		sum += store.replicaCounts[class]
 	}
 	return sum
 }
@@ -33,29 +34,35 @@ func countCopies(source, voters []*storeState) int {
 	return countFunc(voters, func(store *storeState) bool { return !slices.Contains(source, store) })
 }
 
+// canBalance reports whether balancing may add a replica of class to the store.
+func (s *storeState) canBalance(class rangeClass) bool {
+	return s.isPreferred() && s.isStable && s.isSuitedTo(class)
+}
+
 // isDestination reports whether a range may move from source to voters to improve balance.
 func isDestination(source *copysetState, voters []*storeState) bool {
 	return len(voters) == len(source.stores) && countRackPairs(voters) <= countRackPairs(source.stores) &&
 		!slices.ContainsFunc(voters, func(store *storeState) bool {
-			return (!store.isPreferred() || !store.isStable) && !slices.Contains(source.stores, store)
+			return !store.canBalance(source.class) && !slices.Contains(source.stores, store)
 		})
 }
 
 // isCopysetAllowed reports whether voters is a copyset that stays, or may become one.
-func isCopysetAllowed(voters []*storeState) bool {
-	if set := findCopyset(voters); set != nil {
+func isCopysetAllowed(class rangeClass, voters []*storeState) bool {
+	if set := findCopyset(class, voters); set != nil {
 		return !set.isSurplus
 	}
-	return slices.ContainsFunc(voters, func(store *storeState) bool { return store.getCopysetCount() < targetCopysetCount }) ||
-		!slices.ContainsFunc(voters, func(store *storeState) bool { return store.getCopysetCount() >= maxCopysetCount })
+	return slices.ContainsFunc(voters, func(store *storeState) bool { return store.getCopysetCount(class) < targetCopysetCount }) ||
+		!slices.ContainsFunc(voters, func(store *storeState) bool { return store.getCopysetCount(class) >= maxCopysetCount })
 }
 
 // planReplicaBalance moves ranges from the fullest to the emptiest stores. Each move lowers the
 // sum of the squared replica counts, so balancing ends and never reverts a move of its own.
-func (s *scheduler) planReplicaBalance() {
+func (s *scheduler) planReplicaBalance(class rangeClass) {
+	compareReplicaCounts := func(a, b *storeState) int { return a.replicaCounts[class] - b.replicaCounts[class] }
 	var donors, receivers []*storeState
 	for _, rack := range s.racks {
-		stores := slices.DeleteFunc(slices.Clone(rack), func(store *storeState) bool { return !store.isPreferred() || !store.isStable })
+		stores := slices.DeleteFunc(slices.Clone(rack), func(store *storeState) bool { return !store.canBalance(class) })
 		slices.SortStableFunc(stores, compareReplicaCounts)
 		receivers = append(receivers, stores[:min(len(stores), balancingWidth)]...)
 		donors = append(donors, stores[max(0, len(stores)-balancingWidth):]...)
@@ -67,25 +74,25 @@ func (s *scheduler) planReplicaBalance() {
 			if s.replicaMoveCount >= maxBalancingCount || receiver.receiveCount >= s.settings.MovesPerNode {
 				break
 			}
-			if donor.dataReplicaCount-receiver.dataReplicaCount > getReplicaTolerance(donor) {
-				s.balancePair(donor, receiver)
+			if compareReplicaCounts(donor, receiver) > getReplicaTolerance(class, donor) {
+				s.balancePair(class, donor, receiver)
 			}
 		}
 	}
 }
 
 // balancePair plans the best move that takes a replica from donor and gives one to receiver.
-func (s *scheduler) balancePair(donor, receiver *storeState) {
+func (s *scheduler) balancePair(class rangeClass, donor, receiver *storeState) {
 	var bestSource *copysetState
 	var bestVoters []*storeState
 	var bestScore float64
 	consider := func(source *copysetState, voters []*storeState) {
-		gain := sumReplicaCounts(source.stores) - sumReplicaCounts(voters)
-		if gain <= getReplicaTolerance(donor) || !isDestination(source, voters) || !isCopysetAllowed(voters) {
+		gain := sumReplicaCounts(class, source.stores) - sumReplicaCounts(class, voters)
+		if gain <= getReplicaTolerance(class, donor) || !isDestination(source, voters) || !isCopysetAllowed(class, voters) {
 			return
 		}
 		score := float64(gain) / float64(countCopies(source.stores, voters))
-		if findCopyset(voters) == nil && receiver.getCopysetCount() >= targetCopysetCount {
+		if findCopyset(class, voters) == nil && receiver.getCopysetCount(class) >= targetCopysetCount {
 			// A further copyset has the lowest priority: this is below the score of any existing one.
 			score = 1 - 1/score
 		}
@@ -94,7 +101,7 @@ func (s *scheduler) balancePair(donor, receiver *storeState) {
 		}
 	}
 	for _, source := range donor.copysets {
-		if source.isSystem || !source.isMovable() || slices.Contains(source.stores, receiver) {
+		if source.class != class || !source.isMovable() || slices.Contains(source.stores, receiver) {
 			continue
 		}
 		swapped := append(removeStore(source.stores, donor), receiver)
@@ -103,44 +110,27 @@ func (s *scheduler) balancePair(donor, receiver *storeState) {
 		}
 		consider(source, swapped)
 		for _, destination := range receiver.copysets {
-			if destination.holdsData() && !slices.Contains(destination.stores, donor) {
+			if destination.holdsRanges(class) && !slices.Contains(destination.stores, donor) {
 				consider(source, destination.stores)
 			}
 		}
 	}
 	if bestSource != nil {
-		s.moveRange(reasonBalance, bestSource, bestVoters, func(descriptor *protocol.Descriptor) bool {
-			// Load balancing would move a hot range back from a busier store. A tail is cheaper to
-			// copy once it has stopped growing.
-			leader, load := s.findHotLeader(bestSource, descriptor)
-			return leader == nil || receiver.report.Load+load <= leader.report.Load && !isEvidenceKey(descriptor.StartKey)
-		})
+		s.moveRange(reasonBalance, bestSource, bestVoters, bestSource.isAtRest)
 	}
-}
-
-// findHotLeader returns the leader and load of a range that is hot enough to be moved for its load.
-func (s *scheduler) findHotLeader(set *copysetState, descriptor *protocol.Descriptor) (*storeState, float64) {
-	for _, store := range set.stores {
-		for _, led := range store.report.Leaders {
-			if led.ID == descriptor.ID && s.isHot(led) {
-				return store, led.Load
-			}
-		}
-	}
-	return nil, 0
 }
 
 // markSurplusCopysets marks the smallest copyset of each store that has too many. It spares a
 // copyset that some member needs, which balancing would only create again.
-func (s *scheduler) markSurplusCopysets() {
+func (s *scheduler) markSurplusCopysets(class rangeClass) {
 	for _, store := range s.stores {
-		if store.getCopysetCount() <= maxCopysetCount {
+		if store.getCopysetCount(class) <= maxCopysetCount {
 			continue
 		}
 		var smallest *copysetState
 		for _, set := range store.copysets {
-			isNeeded := slices.ContainsFunc(set.stores, func(member *storeState) bool { return member.getCopysetCount() <= targetCopysetCount })
-			if set.holdsData() && !isNeeded && (smallest == nil || set.rangeCount < smallest.rangeCount) {
+			isNeeded := slices.ContainsFunc(set.stores, func(member *storeState) bool { return member.getCopysetCount(class) <= targetCopysetCount })
+			if set.holdsRanges(class) && !isNeeded && (smallest == nil || set.rangeCount < smallest.rangeCount) {
 				smallest = set
 			}
 		}
@@ -160,77 +150,20 @@ func (s *scheduler) planCopysetLimit() {
 		for _, member := range source.stores {
 			neighbours = append(neighbours, member.copysets...)
 		}
-		if voters := findEmptiestCopyset(source, neighbours); voters != nil {
-			s.moveRange(reasonCopysets, source, voters, func(descriptor *protocol.Descriptor) bool {
-				leader, _ := s.findHotLeader(source, descriptor)
-				return leader == nil
-			})
+		if voters := findCheapestCopyset(source, source.class, neighbours, func(a, b []*storeState) int {
+			return sumReplicaCounts(source.class, a) - sumReplicaCounts(source.class, b)
+		}); voters != nil {
+			s.moveRange(reasonCopysets, source, voters, source.isAtRest)
 		}
 	}
 }
 
-// findEmptiestCopyset returns the stores of the destination for source with the fewest replicas, or nil.
-func findEmptiestCopyset(source *copysetState, candidates []*copysetState) (best []*storeState) {
+// findCheapestCopyset returns the stores of the first destination for source in the order of compare, or nil.
+func findCheapestCopyset(source *copysetState, class rangeClass, candidates []*copysetState, compare func(a, b []*storeState) int) (best []*storeState) {
 	for _, set := range candidates {
-		if set.holdsData() && !set.isSurplus && (best == nil || sumReplicaCounts(set.stores) < sumReplicaCounts(best)) &&
-			isDestination(source, set.stores) && !slices.ContainsFunc(set.stores, func(store *storeState) bool { return !store.isPreferred() }) {
+		if set.holdsRanges(class) && !set.isSurplus && (best == nil || compare(set.stores, best) < 0) && isDestination(source, set.stores) &&
+			!slices.ContainsFunc(set.stores, func(store *storeState) bool { return !store.isPreferred() || !store.isSuitedTo(class) }) {
 			best = set.stores
-		}
-	}
-	return best
-}
-
-// planNewTail gives an evidence tail that is still empty to the emptiest copyset, and its
-// leadership to another store. Nothing is copied, so no limit applies.
-func (s *scheduler) planNewTail(tail newTail) {
-	source := s.copysetsByID[newCopyset(tail.descriptor).id]
-	if source == nil || !source.isSettled || s.isMoving[tail.descriptor.ID] {
-		return
-	}
-	var created []*storeState
-	for range source.stores {
-		if candidate := s.findTailCandidate(created); candidate != nil {
-			created = append(created, candidate)
-		}
-	}
-	voters := findEmptiestCopyset(source, s.copysets)
-	if isDestination(source, created) && (voters == nil || sumReplicaCounts(created) <= sumReplicaCounts(voters)) {
-		voters = created
-	}
-	planned := &move{reason: reasonNewTail, descriptor: tail.descriptor, oldLeader: tail.leader}
-	if voters == nil || countCopies(source.stores, voters) == 0 {
-		voters = source.stores
-	} else {
-		planned.voters = getLocations(voters)
-	}
-	if newLeader := findTailLeader(voters, tail.leader); newLeader != nil {
-		planned.newLeader = newLeader.GetLocation()
-	}
-	if planned.newLeader.Store != 0 || len(planned.voters) > 0 {
-		s.addMove(planned)
-	}
-}
-
-// findTailLeader returns the voter that should take a new tail from oldLeader, or nil if it should stay.
-// Every transfer waits for the tail, so it does not leave a healthy store for a slow or restarted one.
-func findTailLeader(voters []*storeState, oldLeader protocol.StoreID) *storeState {
-	healthy := slices.DeleteFunc(slices.Clone(voters), func(store *storeState) bool { return !store.canTakeLeader() })
-	if len(healthy) == 0 {
-		return findLightestLeader(voters, oldLeader)
-	}
-	fastest := slices.MinFunc(healthy, func(a, b *storeState) int { return cmp.Compare(a.loopDelay, b.loopDelay) })
-	healthy = slices.DeleteFunc(healthy, func(store *storeState) bool { return store.loopDelay > tailDelayFactor*fastest.loopDelay })
-	// Tails fill together, and a store that is held may have received one whose load has not begun.
-	unheld := slices.DeleteFunc(slices.Clone(healthy), func(store *storeState) bool { return store.isHeld })
-	return cmp.Or(findLightestLeader(unheld, oldLeader), findLightestLeader(healthy, oldLeader))
-}
-
-// findTailCandidate returns the emptiest store with too few copysets in a rack that voters lack.
-func (s *scheduler) findTailCandidate(voters []*storeState) (best *storeState) {
-	for _, store := range s.stores {
-		if store.isPreferred() && store.isStable && countRack(voters, store.Rack) == 0 && store.getCopysetCount() < targetCopysetCount &&
-			(best == nil || cmp.Or(compareReplicaCounts(store, best), cmp.Compare(store.leaderWeight, best.leaderWeight)) < 0) {
-			best = store
 		}
 	}
 	return best

@@ -28,9 +28,14 @@ const imbalanceRunCount = 40
 
 func (s *scheduler) computeLeaderWeights() {
 	liveCount, leaderCount := max(1, countFunc(s.stores, isStoreLive)), 0
+	leadingCount := countFunc(s.stores, func(store *storeState) bool {
+		return store.isLive && (store.role == RoleMixed || store.role == RoleHotLeader)
+	})
 	for _, store := range s.stores {
 		leaderCount += store.report.LeaderCount
-		s.meanLoad += store.report.Load / float64(liveCount)
+		if store.isSuitedTo(classHashed) {
+			s.meanLoad += store.report.Load / float64(max(1, leadingCount))
+		}
 	}
 	s.idleLeaderWeight = min(maxIdleLeaderWeight, maxIdleStoreWeight*float64(liveCount)/float64(max(1, leaderCount)))
 	for _, store := range s.stores {
@@ -49,11 +54,15 @@ func isEvidenceKey(key []byte) bool {
 
 func (s *storeState) canTakeLeader() bool { return s.isStable && !s.isAvoided }
 
+// compareAsLeaders orders stores by preference for a further leader.
+func compareAsLeaders(a, b *storeState) int {
+	return cmp.Or(compareBool(a.isAvoided, b.isAvoided), compareBool(a.role == RoleHotFollower, b.role == RoleHotFollower), cmp.Compare(a.leaderWeight, b.leaderWeight))
+}
+
 // findLightestLeader returns the store, other than excluded, that should take a leader, or nil.
 func findLightestLeader(stores []*storeState, excluded protocol.StoreID) (best *storeState) {
 	for _, store := range stores {
-		if store.Store != excluded && store.isLive && store.State == StateActive &&
-			(best == nil || cmp.Or(compareBool(store.isAvoided, best.isAvoided), cmp.Compare(store.leaderWeight, best.leaderWeight)) < 0) {
+		if store.Store != excluded && store.isLive && store.State == StateActive && (best == nil || compareAsLeaders(store, best) < 0) {
 			best = store
 		}
 	}
@@ -65,25 +74,18 @@ func findLightestLeader(stores []*storeState, excluded protocol.StoreID) (best *
 func (s *scheduler) improvesBalance(from, to *storeState, load float64) bool {
 	lastingWeight := from.leaderWeight - from.tailLoad
 	margin := max(minLeaderMargin, leaderMarginFraction*lastingWeight)
-	return to != nil && to.canTakeLeader() && lastingWeight-to.leaderWeight > load+s.idleLeaderWeight+margin
-}
-
-// isHot reports whether the load of a range justifies copying it. Ranges that are small against the
-// load of a store can be balanced by leader transfers alone.
-func (s *scheduler) isHot(led leaderReport) bool {
-	return led.Load >= max(s.settings.SplitOperationRate, s.meanLoad/2)
+	return to != nil && to.canTakeLeader() && to.role != RoleHotFollower && lastingWeight-to.leaderWeight > load+s.idleLeaderWeight+margin
 }
 
 // hasTooManyLeaders reports whether store has a much higher leader weight than a store that could take one of its leaders.
 func (s *scheduler) hasTooManyLeaders(store *storeState) bool {
-	return store.report.Load > overloadFactor*s.meanLoad && slices.ContainsFunc(store.report.Leaders, s.isHot) ||
-		slices.ContainsFunc(store.copysets, func(set *copysetState) bool {
-			return set.holdsData() && s.improvesBalance(store, findLightestLeader(set.stores, store.Store), 0)
-		})
+	return slices.ContainsFunc(store.copysets, func(set *copysetState) bool {
+		return (set.holdsRanges(classHashed) || set.holdsRanges(classCold)) && s.improvesBalance(store, findLightestLeader(set.stores, store.Store), 0)
+	})
 }
 
 // planLeaders drains the leaders of stores that are not active and balances those of the others.
-func (s *scheduler) planLeaders(canMoveReplicas bool) {
+func (s *scheduler) planLeaders() {
 	for _, store := range s.stores {
 		switch {
 		case !store.isLive || store.Name == "":
@@ -94,9 +96,9 @@ func (s *scheduler) planLeaders(canMoveReplicas bool) {
 			s.relieveOverload(store)
 		case store.isStable:
 			s.separateSystemLeaders(store)
-			if !s.spreadTails(store) && s.hasTooManyLeaders(store) {
+			if !s.spreadTails(store) && !s.relieveFollower(store) && s.hasTooManyLeaders(store) {
 				s.sampledStores = append(s.sampledStores, store.Store)
-				s.balanceLeaders(store, canMoveReplicas)
+				s.balanceLeaders(store)
 			}
 		}
 	}
@@ -175,9 +177,33 @@ func (s *scheduler) spreadTails(store *storeState) bool {
 	return false
 }
 
-// balanceLeaders moves at most one leader of store. If no other member is light enough to take a
-// hot range, the store's replica moves to the lightest store of its rack, with the leadership.
-func (s *scheduler) balanceLeaders(store *storeState, canMoveReplicas bool) {
+// relieveFollower reports whether store is a hot follower that leads active hashed ranges, as after a
+// failover, and moves those leaders once this has lasted.
+func (s *scheduler) relieveFollower(store *storeState) (isLeading bool) {
+	if store.role != RoleHotFollower {
+		return false
+	}
+	for _, led := range store.report.Leaders {
+		descriptor, set := s.findLedRange(led)
+		if set == nil || !set.holdsRanges(classHashed) {
+			continue
+		}
+		target := findLightestLeader(set.stores, store.Store)
+		if target == nil || target.role != RoleHotLeader || !target.canTakeLeader() {
+			continue
+		}
+		if isLeading = true; !store.isHeld && !target.isHeld && store.imbalancedRunCount >= imbalanceRunCount {
+			s.moveLeader(&move{reason: reasonRole, descriptor: descriptor}, store, target, led.Load)
+		}
+	}
+	if isLeading {
+		s.imbalancedStores = append(s.imbalancedStores, store.Store)
+	}
+	return isLeading
+}
+
+// balanceLeaders moves at most one leader of store.
+func (s *scheduler) balanceLeaders(store *storeState) {
 	isImbalanced := false
 	for _, led := range store.report.Leaders {
 		// Every transfer needs the oracle and the tail, so their load alone does not move them.
@@ -193,9 +219,6 @@ func (s *scheduler) balanceLeaders(store *storeState, canMoveReplicas bool) {
 			planned.reason = reasonLoad
 		}
 		target := findLightestLeader(set.stores, store.Store)
-		if !s.improvesBalance(store, target, led.Load) && s.isHot(led) && canMoveReplicas && set.isMovable() && s.replicaMoveCount < maxBalancingCount {
-			target, planned.voters = s.findRelocation(set, store)
-		}
 		if !s.improvesBalance(store, target, led.Load) {
 			continue
 		}
@@ -210,18 +233,4 @@ func (s *scheduler) balanceLeaders(store *storeState, canMoveReplicas bool) {
 	if isImbalanced {
 		s.imbalancedStores = append(s.imbalancedStores, store.Store)
 	}
-}
-
-// findRelocation returns the lightest store that can take the replica of member, and the new voters.
-func (s *scheduler) findRelocation(set *copysetState, member *storeState) (best *storeState, locations []protocol.Location) {
-	for _, store := range s.stores {
-		if store.Rack != member.Rack || store.isHeld || store.isAvoided || slices.Contains(set.stores, store) || best != nil && store.leaderWeight >= best.leaderWeight {
-			continue
-		}
-		voters := append(removeStore(set.stores, member), store)
-		if isDestination(set, voters) && isCopysetAllowed(voters) && s.hasCapacity(set, voters) {
-			best, locations = store, getLocations(voters)
-		}
-	}
-	return best, locations
 }

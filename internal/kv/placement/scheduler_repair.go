@@ -3,6 +3,8 @@ package placement
 import (
 	"cmp"
 	"slices"
+
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // planRepairs replaces stores that must be vacated, grows ranges that have too few voters, and
@@ -10,14 +12,14 @@ import (
 func (s *scheduler) planRepairs() (isRepairing bool) {
 	var damaged []*copysetState
 	for _, set := range s.copysets {
-		isDamaged := !set.isSettled || len(set.stores) != s.getVoterCount(set) ||
-			slices.ContainsFunc(set.stores, func(store *storeState) bool { return store.needsReplacement })
+		isDamaged := !set.isSettled || len(set.stores) != s.getVoterCount(set) || slices.ContainsFunc(set.stores, set.mustVacate)
 		if isDamaged && set.rangeCount > 0 && s.hasQuorum(set) {
 			damaged = append(damaged, set)
 		}
 	}
 	slices.SortStableFunc(damaged, func(a, b *copysetState) int {
-		return cmp.Or(compareBool(b.isSystem, a.isSystem), countFunc(a.listVoters(), isStoreLive)-countFunc(b.listVoters(), isStoreLive))
+		return cmp.Or(compareBool(b.class.isSystem(), a.class.isSystem()),
+			countFunc(a.listVoters(), isStoreLive)-countFunc(b.listVoters(), isStoreLive), cmp.Compare(a.class, b.class))
 	})
 	for _, set := range damaged {
 		if s.replicaMoveCount >= maxRepairCount {
@@ -35,10 +37,14 @@ func (s *scheduler) planRepairs() (isRepairing bool) {
 	return isRepairing || slices.ContainsFunc(s.runningMoves, func(running *move) bool { return running.reason == reasonRepair })
 }
 
+func (c *copysetState) mustVacate(store *storeState) bool {
+	return store.needsReplacement || store.isLost && (c.class.belongsOnHotSet() || c.class == classTail)
+}
+
 // getVoterCount returns the number of voters that set should have. It never shrinks below three.
 func (s *scheduler) getVoterCount(set *copysetState) int {
 	count := min(dataVoterCount, s.remainingCount)
-	if set.isSystem {
+	if set.class.isSystem() {
 		count = getSystemVoterCount(s.remainingRackSizes)
 	}
 	if count >= dataVoterCount {
@@ -52,7 +58,7 @@ func (s *scheduler) getVoterCount(set *copysetState) int {
 func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 	var voters, vacating []*storeState
 	for _, store := range set.listVoters() {
-		if store.needsReplacement {
+		if set.mustVacate(store) {
 			vacating = append(vacating, store)
 		} else {
 			voters = append(voters, store)
@@ -65,7 +71,7 @@ func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 		}))
 	}
 	for len(voters) < voterCount {
-		candidate := s.findCandidate(voters, set.stores, voterCount)
+		candidate := s.findCandidate(set.class, voters, set.stores, voterCount)
 		if candidate == nil {
 			break
 		}
@@ -77,25 +83,34 @@ func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 
 // findCandidate returns the best store to add to voters, or nil. holders already have a copy.
 // Draining stores may stop at any time, so they stay a minority of the final voterCount.
-func (s *scheduler) findCandidate(voters, holders []*storeState, voterCount int) *storeState {
+func (s *scheduler) findCandidate(class rangeClass, voters, holders []*storeState, voterCount int) *storeState {
 	allowsDraining := countFunc(voters, func(store *storeState) bool { return store.State == StateDraining }) < (voterCount-1)/2
 	var completingStores []*storeState
 	if len(voters) > 0 {
 		for _, set := range voters[0].copysets {
-			if set.holdsData() && containsAll(set.stores, voters) {
+			if set.holdsRanges(class) && containsAll(set.stores, voters) {
 				completingStores = append(completingStores, set.stores...)
 			}
 		}
+	}
+	if hot := findHotCopyset(voters); hot != nil && class == classHashed {
+		completingStores = hot.stores
+	}
+	var machineCounts map[string]int
+	if class == classTail {
+		machineCounts = s.countBusyNodes()
 	}
 	compare := func(a, b *storeState) int {
 		return cmp.Or(
 			compareBool(b.isPreferred(), a.isPreferred()),
 			compareBool(slices.Contains(holders, b), slices.Contains(holders, a)),
+			compareBool(b.isSuitedTo(class), a.isSuitedTo(class)),
+			machineCounts[a.machine]-machineCounts[b.machine],
 			compareBool(slices.Contains(completingStores, b), slices.Contains(completingStores, a)),
 			// The copysets of a failed store go to different stores, which repair in parallel.
 			compareBool(a.receiveCount > 0, b.receiveCount > 0),
-			a.getCopysetCount()-b.getCopysetCount(),
-			a.dataReplicaCount-b.dataReplicaCount,
+			a.getCopysetCount(class)-b.getCopysetCount(class),
+			a.replicaCounts[class]-b.replicaCounts[class],
 		)
 	}
 	var best *storeState
@@ -131,16 +146,19 @@ func (s *scheduler) planRackSpread() {
 		if countRackPairs(set.stores) == 0 || !set.isMovable() {
 			continue
 		}
+		if hot := findHotCopyset(set.stores); set.class == classHashed && hot != nil && countRackPairs(hot.stores) < countRackPairs(set.stores) && isDestination(set, hot.stores) {
+			continue // planHotRanges moves them.
+		}
 		var best []*storeState
 		members := slices.Clone(set.stores)
-		slices.SortStableFunc(members, func(a, b *storeState) int { return b.dataReplicaCount - a.dataReplicaCount })
+		slices.SortStableFunc(members, func(a, b *storeState) int { return b.replicaCounts[set.class] - a.replicaCounts[set.class] })
 		for _, member := range members {
 			kept := removeStore(set.stores, member)
 			if !slices.ContainsFunc(s.racks, func(rack []*storeState) bool { return countRack(kept, rack[0].Rack) < countRack(kept, member.Rack) }) {
 				continue
 			}
 			voters := s.replaceMember(set, member)
-			if voters != nil && countRackPairs(voters) < countRackPairs(set.stores) && (best == nil || findCopyset(voters) != nil) {
+			if voters != nil && countRackPairs(voters) < countRackPairs(set.stores) && (best == nil || findCopyset(set.class, voters) != nil) {
 				best = voters
 			}
 		}
@@ -154,27 +172,39 @@ func (s *scheduler) planRackSpread() {
 // nil if only a repair could use that candidate.
 func (s *scheduler) replaceMember(set *copysetState, member *storeState) []*storeState {
 	kept := removeStore(set.stores, member)
-	candidate := s.findCandidate(kept, nil, len(set.stores))
+	candidate := s.findCandidate(set.class, kept, nil, len(set.stores))
 	if candidate == nil || candidate == member || !candidate.isPreferred() || !candidate.isStable {
 		return nil
 	}
 	return append(kept, candidate)
 }
 
-// planLowDiskMoves moves replicas off nearly full stores. It starts at half the free space at which
-// a store stops receiving, so that the two rules do not alternate.
-func (s *scheduler) planLowDiskMoves() {
-	for _, store := range s.stores {
-		if !store.isNearlyFull || store.getFreeFraction() >= nearlyFullFraction/2 {
+// planEvictions moves replicas off stores that are out of space or whose role excludes them. The hot
+// set does so for its hashed ranges by replacing the member.
+func (s *scheduler) planEvictions() {
+	for _, set := range s.copysets {
+		if set.class == classHashed && s.hasHotSet() {
 			continue
 		}
-		for _, set := range store.copysets {
-			if set.isSystem || !set.isMovable() || s.replicaMoveCount >= maxBalancingCount {
+		for _, member := range set.stores {
+			isOutOfSpace := member.isOutOfSpace() && !set.class.isSystem()
+			if !isOutOfSpace && member.isSuitedTo(set.class) || !set.isMovable() || s.replicaMoveCount >= maxBalancingCount {
 				continue
 			}
-			if voters := s.replaceMember(set, store); voters != nil && countRackPairs(voters) <= countRackPairs(set.stores) {
+			switch voters := s.replaceMember(set, member); {
+			case voters == nil || countRackPairs(voters) > countRackPairs(set.stores):
+			case isOutOfSpace:
 				s.moveRange(reasonDiskSpace, set, voters, nil)
+			case isDestination(set, voters):
+				s.moveRange(reasonRole, set, voters, set.isAtRest)
 			}
 		}
 	}
+}
+
+// isAtRest reports whether a range of the copyset is not an evidence range that still grows or is being sealed.
+func (c *copysetState) isAtRest(descriptor *protocol.Descriptor) bool {
+	return !isEvidenceKey(descriptor.StartKey) || !slices.ContainsFunc(c.stores, func(store *storeState) bool {
+		return slices.ContainsFunc(store.report.Leaders, func(led leaderReport) bool { return led.ID == descriptor.ID && led.Load > maxIdleLeaderWeight })
+	})
 }

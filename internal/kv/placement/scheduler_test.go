@@ -79,7 +79,7 @@ func TestDeathsAndJoinsKeepBalanceAndCopysetLimit(t *testing.T) {
 		m.runUntilIdle()
 		lowest, highest := m.getExtremes(getDataReplicaCount)
 		require.LessOrEqual(t, highest-lowest, 9, "the mean is 90")
-		_, copysetCount := m.getExtremes((*storeState).getCopysetCount)
+		_, copysetCount := m.getExtremes(getMaxCopysetCount)
 		require.LessOrEqual(t, copysetCount, maxCopysetCount+1)
 	}
 }
@@ -136,7 +136,7 @@ func TestNearlyFullDiskShedsReplicasUnlessAllAre(t *testing.T) {
 	for _, node := range m.nodes[1:] {
 		node.availableBytes = modelDiskBytes / 2
 	}
-	getReplicaCount := func() int { return m.machine.leader.getClusterState().storesByID[1].dataReplicaCount }
+	getReplicaCount := func() int { return getDataReplicaCount(m.machine.leader.getClusterState().storesByID[1]) }
 	before := getReplicaCount()
 	m.runSteps(5)
 	m.nodes[0].availableBytes = modelDiskBytes / 15
@@ -146,7 +146,7 @@ func TestNearlyFullDiskShedsReplicasUnlessAllAre(t *testing.T) {
 	m.requireHealthy(3)
 }
 
-func TestHotLeadersSpreadBeyondTheirCopysetAndStay(t *testing.T) {
+func TestHotLeadersSpreadOverTheirCopysetAndStay(t *testing.T) {
 	const hotCount, load = 6, 10_000
 	m := newModel(t, makeNodes(12, 3), 20)
 	busiest := m.machine.leader.getClusterState().stores[0]
@@ -158,8 +158,8 @@ func TestHotLeadersSpreadBeyondTheirCopysetAndStay(t *testing.T) {
 	require.Empty(t, m.moveCounts, "a burst moves nothing")
 	m.runUntilIdle()
 	_, highestLoad := m.getExtremes(func(store *storeState) int { return int(store.report.Load) })
-	require.Equal(t, load, highestLoad)
-	require.LessOrEqual(t, m.moveCounts[reasonLoad], 2*hotCount)
+	require.Equal(t, hotCount*load/dataVoterCount, highestLoad)
+	require.Equal(t, hotCount-hotCount/dataVoterCount, m.moveCounts[reasonLoad])
 	m.requireHealthy(3)
 }
 
@@ -178,16 +178,13 @@ func TestNewTailsFillStoresEvenlyWithoutCopies(t *testing.T) {
 	m := newModel(t, makeNodes(30, 3), 1)
 	tail := m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey())
 	for range 600 {
-		tail = m.recordSplit(tail, 2)
-		m.machine.leader.newTails = []newTail{{descriptor: tail, leader: tail.Replicas[0].Store}}
-		m.runSteps(2)
-		tail = m.machine.directory.findRange(tail.StartKey)
+		tail = m.rotateTail(tail)
 	}
 	require.Equal(t, 600, m.moveCounts[reasonNewTail])
 	require.LessOrEqual(t, m.moveCounts[reasonBalance], 600/20)
 	lowest, highest := m.getExtremes(getDataReplicaCount)
 	require.LessOrEqual(t, highest-lowest, 6)
-	_, copysetCount := m.getExtremes((*storeState).getCopysetCount)
+	_, copysetCount := m.getExtremes(getMaxCopysetCount)
 	require.LessOrEqual(t, copysetCount, maxCopysetCount)
 	m.requireHealthy(3)
 }

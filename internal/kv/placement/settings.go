@@ -7,6 +7,7 @@ package placement
 
 import (
 	"cmp"
+	"net"
 	"time"
 
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -27,6 +28,13 @@ type Settings struct {
 	SplitOperationRate float64
 	// MovesPerNode limits the replicas that a node receives at one time. Default: 2.
 	MovesPerNode int
+	// MinHotCopysets is the smallest number of copysets of the hot set. Default: 3.
+	MinHotCopysets int
+	// NodeOperationRate is the operations per second that a node leads with slack. Default: 25,000
+	// for each of up to eight CPUs.
+	NodeOperationRate float64
+	// ShrinkAfter is the period to whose peak demand the hot set shrinks. Default: a week.
+	ShrinkAfter time.Duration
 }
 
 func (s Settings) applyDefaults() Settings {
@@ -35,14 +43,18 @@ func (s Settings) applyDefaults() Settings {
 	s.MaxRangeBytes = cmp.Or(s.MaxRangeBytes, 256<<20)
 	s.SplitOperationRate = cmp.Or(s.SplitOperationRate, 2500)
 	s.MovesPerNode = cmp.Or(s.MovesPerNode, 2)
+	s.MinHotCopysets = cmp.Or(s.MinHotCopysets, defaultMinHotCopysets)
+	s.ShrinkAfter = cmp.Or(s.ShrinkAfter, 7*24*time.Hour)
 	return s
 }
 
 const (
 	dataVoterCount   = 3
 	systemVoterCount = 5
+	// defaultMinHotCopysets carry a step from idle to 100,000 transfers/s, which no move could follow in time.
+	defaultMinHotCopysets = 3
 
-	// A node acquires copysets until it has targetCopysetCount, which sets the parallelism of its
+	// A node acquires copysets of a class until it has targetCopysetCount, which sets the parallelism of its
 	// repair. Above maxCopysetCount its smallest copyset is emptied.
 	targetCopysetCount = 4
 	maxCopysetCount    = 8
@@ -80,6 +92,13 @@ type Node struct {
 	Rack    string           `json:"rack"`
 	Address string           `json:"address"`
 	Store   protocol.StoreID `json:"store"`
+	// Machine names the server that runs the node. Default: the host of Address.
+	Machine string `json:"machine,omitempty"`
+}
+
+func (n *Node) getMachine() string {
+	host, _, _ := net.SplitHostPort(n.Address)
+	return cmp.Or(n.Machine, host, n.Address)
 }
 
 // GetLocation returns the store and address of the node.

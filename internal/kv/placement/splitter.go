@@ -14,9 +14,11 @@ const (
 	// checks, if an operation stores estimatedOperationBytes.
 	sizeCheckFraction       = 16
 	estimatedOperationBytes = 256
-	// A range splits by load after it has had overloadFactor times the mean load of a whole node
-	// for overloadTickCount ticks. Below that, moving leaders is enough and keeps batches large.
-	overloadFactor    = 1.5
+	// A range splits by load after its node's usage has been splitUsage, and its own load splitLoadFraction
+	// of the mean of the leading nodes, for overloadTickCount ticks. Each further range makes batches
+	// smaller, and a range below that fraction is small enough to be balanced by moving it.
+	splitUsage        = 0.8
+	splitLoadFraction = 0.75
 	overloadTickCount = 50
 	// tailLeadTime is how far ahead of its keys the tail splits. The scheduler moves the new,
 	// empty tail in that time.
@@ -32,7 +34,8 @@ func (a *Agent) startSplit() {
 	if a.tickCount%scanPeriod == 0 {
 		checkThreshold = 1 // Operations can be far larger than the estimate.
 	}
-	leaders, _ := a.ranges.listActiveLeaders()
+	leaders, load := a.ranges.listActiveLeaders()
+	isNearLimit := a.computeUsage(load).Load >= splitUsage
 	for _, local := range leaders {
 		table := keyspace.GetTable(local.status.Descriptor.StartKey)
 		if table.IsSystem() {
@@ -44,7 +47,7 @@ func (a *Agent) startSplit() {
 		}
 		// All appends to evidence and journals would go to one side of a split.
 		isDivisible := table == keyspace.TableAccount || table == keyspace.TableRequest
-		if !isDivisible || local.load < max(a.settings.SplitOperationRate, overloadFactor*a.feedback.MeanLoad) {
+		if !isDivisible || !isNearLimit || local.load < max(a.settings.SplitOperationRate, splitLoadFraction*a.feedback.MeanLoad) {
 			local.overloadedTickCount = 0
 		} else if local.overloadedTickCount++; local.overloadedTickCount >= overloadTickCount {
 			overloaded = local

@@ -17,6 +17,9 @@ import (
 )
 
 const (
+	// stateVersion is the version of the saved state and the rows. Version 1 had no range classes.
+	stateVersion = 2
+
 	maxRouteCount        = 1000
 	operatorHoldDuration = 10 * time.Minute
 )
@@ -42,6 +45,7 @@ type stateMachine struct {
 	host      multiraft.Host
 	registry  *registry
 	directory *directory
+	hotSet    hotSet
 	// holdDeadlines suspends leader balancing per store. It is a hint that is not saved.
 	holdDeadlines map[protocol.StoreID]time.Duration
 	// leader is nil unless this replica leads.
@@ -52,8 +56,12 @@ func openStateMachine(env *environment, host multiraft.Host, state []byte) *stat
 	var boundaryHash uint64
 	if len(state) > 0 {
 		reader := codec.NewReader(state)
-		if version := reader.ReadUint8(); version != formatVersion {
-			invariant.Failf("placement state has version=%d, expected %d", version, formatVersion)
+		switch version := reader.ReadUint8(); version {
+		case stateVersion:
+		case 1:
+			rebuildCopysetRows(host.GetRows())
+		default:
+			invariant.Failf("placement state has version=%d, expected at most %d", version, stateVersion)
 		}
 		boundaryHash = reader.ReadUint64()
 		assertRowDecoded(nil, reader.Finish())
@@ -63,6 +71,7 @@ func openStateMachine(env *environment, host multiraft.Host, state []byte) *stat
 		host:          host,
 		registry:      openRegistry(host.GetRows()),
 		directory:     openDirectory(host.GetRows(), boundaryHash),
+		hotSet:        readHotSet(host.GetRows()),
 		holdDeadlines: make(map[protocol.StoreID]time.Duration),
 	}
 }
@@ -113,6 +122,9 @@ func (m *stateMachine) applyWrite(write request) (response, error) {
 		return response{}, m.registry.setState(write.Node.Name, write.State, write.Revision)
 	case write.Action == actionRecordRanges:
 		return response{}, m.recordRanges(write.Descriptors)
+	case write.Action == actionSetHotSet && write.HotSet != nil:
+		m.writeHotSet(*write.HotSet)
+		return response{}, nil
 	case write.Action == actionHoldLeaders:
 		for _, store := range write.Stores {
 			m.holdLeaders(store, m.host.GetTime()+operatorHoldDuration)
@@ -204,7 +216,7 @@ func (m *stateMachine) listRoutes(key []byte, limit int) (encoded []byte) {
 
 // Save implements multiraft.StateMachine.
 func (m *stateMachine) Save() []byte {
-	return codec.AppendUint64([]byte{formatVersion}, m.directory.boundaryHash)
+	return codec.AppendUint64([]byte{stateVersion}, m.directory.boundaryHash)
 }
 
 // SetLeader implements multiraft.StateMachine.

@@ -100,9 +100,12 @@ func planManifests(topology *Topology, splitKeys [][]byte) ([]multiraft.Manifest
 	}
 	nodes := make([]placement.Node, len(topology.Nodes))
 	for index, member := range topology.Nodes {
-		nodes[index] = placement.Node{Name: member.Name, Rack: member.Rack, Address: member.Address, Store: protocol.StoreID(rand.Uint64())}
+		nodes[index] = placement.Node{Name: member.Name, Rack: member.Rack, Machine: member.Machine, Address: member.Address, Store: protocol.StoreID(rand.Uint64())}
 	}
-	options := placement.BootstrapOptions{TailCount: topology.EvidenceTailCount, RangesPerTable: topology.RangesPerTable, SplitKeys: splitKeys}
+	options := placement.BootstrapOptions{
+		TailCount: topology.EvidenceTailCount, RangesPerTable: topology.RangesPerTable, SplitKeys: splitKeys,
+		MinHotCopysets: topology.Settings.Placement.MinHotCopysets,
+	}
 	manifests, err := placement.PlanBootstrap(nodes, options, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err != nil || len(topology.Seeds) > 0 {
 		return manifests, err

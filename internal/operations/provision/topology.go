@@ -19,6 +19,8 @@ type Member struct {
 	Name string `json:"name"`
 	// Rack is empty for a gateway.
 	Rack string `json:"rack,omitempty"`
+	// Machine names the server of a node. Default: the host of Address.
+	Machine string `json:"machine,omitempty"`
 	// Address is the host:port at which the process is reached.
 	Address string `json:"address"`
 	// ListenAddress is the host:port that the process binds. Default: Address.
@@ -103,7 +105,7 @@ func (t *Topology) newProcessConfig(member Member, cpuCount int) config.Process 
 func (t *Topology) newNodeConfig(member Member) *config.Node {
 	return &config.Node{
 		Process: t.newProcessConfig(member, t.Settings.NodeCPUCount),
-		Rack:    member.Rack, Address: member.Address, DataDirectory: dataDirectory, MonitoringAddress: member.MonitoringAddress,
+		Rack:    member.Rack, Machine: member.Machine, Address: member.Address, DataDirectory: dataDirectory, MonitoringAddress: member.MonitoringAddress,
 		MemoryMiB: cmp.Or(t.Settings.MemoryMiB, DefaultMemoryMiB), Placement: t.Settings.Placement,
 	}
 }

@@ -104,6 +104,11 @@ func (s *Store) GetStatistics() Statistics {
 	return statistics
 }
 
+// EstimateBytes estimates the flushed size of [startKey, endKey). It is safe on any goroutine.
+func (s *Store) EstimateBytes(startKey, endKey []byte) uint64 {
+	return s.engine.EstimateBytes(startKey, endKey)
+}
+
 func getStatuses(replicas []*replica) []protocol.RangeStatus {
 	var statuses []protocol.RangeStatus
 	for _, r := range replicas {

@@ -27,6 +27,9 @@ type Placement struct {
 	MaxRangeMiB        uint64   `json:"max_range_mib,omitempty"`
 	SplitOperationRate float64  `json:"split_operation_rate,omitempty"`
 	MovesPerNode       int      `json:"moves_per_node,omitempty"`
+	MinHotCopysets     int      `json:"min_hot_copysets,omitempty"`
+	NodeOperationRate  float64  `json:"node_operation_rate,omitempty"`
+	ShrinkAfter        Duration `json:"shrink_after,omitempty"`
 }
 
 // GetSettings converts the file form.
@@ -37,6 +40,9 @@ func (p Placement) GetSettings() placement.Settings {
 		MaxRangeBytes:      p.MaxRangeMiB << 20,
 		SplitOperationRate: p.SplitOperationRate,
 		MovesPerNode:       p.MovesPerNode,
+		MinHotCopysets:     p.MinHotCopysets,
+		NodeOperationRate:  p.NodeOperationRate,
+		ShrinkAfter:        time.Duration(p.ShrinkAfter),
 	}
 }
 
@@ -47,5 +53,8 @@ func (p Placement) validateFields() error {
 		validateMiB("placement.max_range_mib", p.MaxRangeMiB),
 		validateMinimum("placement.split_operation_rate", p.SplitOperationRate, 0),
 		validateMinimum("placement.moves_per_node", p.MovesPerNode, 0),
+		validateMinimum("placement.min_hot_copysets", p.MinHotCopysets, 0),
+		validateMinimum("placement.node_operation_rate", p.NodeOperationRate, 0),
+		validateMinimum("placement.shrink_after", time.Duration(p.ShrinkAfter), 0),
 	)
 }

@@ -37,6 +37,8 @@ type Process struct {
 type Node struct {
 	Process
 	Rack string `json:"rack"`
+	// Machine names the server that runs the node. Default: the host of Address.
+	Machine string `json:"machine,omitempty"`
 	// Address is the host:port at which other processes reach the node.
 	Address       string `json:"address"`
 	DataDirectory string `json:"data_directory"`
@@ -115,6 +117,9 @@ func (n *Node) Validate() error {
 		n.validateFields(), ValidateName("rack", n.Rack), ValidateAddress("address", n.Address),
 		validatePresent("data_directory", n.DataDirectory), validateMinimum("memory_mib", n.MemoryMiB, MinMemoryMiB),
 		validateMiB("memory_mib", n.MemoryMiB), n.Placement.validateFields(),
+	}
+	if n.Machine != "" {
+		problems = append(problems, ValidateName("machine", n.Machine))
 	}
 	if n.MonitoringAddress != "" {
 		problems = append(problems, validateListenAddress("monitoring_address", n.MonitoringAddress))

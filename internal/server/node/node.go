@@ -46,7 +46,7 @@ type Options struct {
 	// error is multiraft.ErrStoreRetired, the next Open starts with an empty store.
 	Fail func(error)
 
-	Name, Rack, Address string
+	Name, Rack, Machine, Address string
 	// Seeds are the addresses of nodes that are asked for routes when no other node is known.
 	Seeds []string
 	// Forwarders is passed to forwarding.Options.
@@ -60,7 +60,8 @@ type Options struct {
 	// snapshots frequent.
 	MemoryBytes int64
 	Placement   placement.Settings
-	// GetDiskUsage is passed to placement.AgentOptions.
+	// CPUCount and GetDiskUsage are passed to placement.AgentOptions.
+	CPUCount     int
 	GetDiskUsage func() (availableBytes, totalBytes uint64, err error)
 	// IsDeterministic is set by the simulation.
 	IsDeterministic bool
@@ -125,7 +126,8 @@ func Open(options Options) (*Node, error) {
 	n.resolver = txn.StartResolver(options.Loop, n.router, store, options.Timing)
 	n.agent = placement.NewAgent(placement.AgentOptions{
 		Loop: options.Loop, Sender: n.router, Logger: options.Logger, Timing: options.Timing, Settings: options.Placement,
-		Name: options.Name, Rack: options.Rack, Address: options.Address,
+		Name: options.Name, Rack: options.Rack, Machine: options.Machine, Address: options.Address,
+		CPUCount: options.CPUCount, BlockCacheBytes: options.MemoryBytes / blockCacheDivisor, GetCacheStatistics: accounts.GetStatistics,
 		GetLockStatus:    n.resolver.GetLockStatus,
 		GetDiskUsage:     options.GetDiskUsage,
 		PredictTimestamp: oracle.NewClient(options.Loop, n.router).PredictTimestamp,

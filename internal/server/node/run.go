@@ -68,10 +68,10 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	})
 	options := Options{
 		Loop: loop, Network: network, FS: vfs.Default, Logger: slog.Default(), Fail: stopProcess,
-		Name: settings.Name, Rack: settings.Rack, Address: settings.Address, Seeds: settings.Seeds,
+		Name: settings.Name, Rack: settings.Rack, Machine: settings.Machine, Address: settings.Address, Seeds: settings.Seeds,
 		DataDirectory: settings.DataDirectory, Timing: settings.GetTiming(), MemoryBytes: memoryBytes,
 		Provenance: anchors, HasSharedAnchor: hasSharedAnchor, Forwarders: settings.Forwarders,
-		Placement: settings.Placement.GetSettings(),
+		Placement: settings.Placement.GetSettings(), CPUCount: runtime.GOMAXPROCS(0),
 		GetDiskUsage: func() (uint64, uint64, error) {
 			usage, err := vfs.Default.GetDiskUsage(settings.DataDirectory)
 			return usage.AvailBytes, usage.TotalBytes, err

@@ -27,7 +27,7 @@ func buildNodeInfos(nodes []placement.NodeStatus) (infos []*kaldenv1.NodeInfo) {
 		infos = append(infos, &kaldenv1.NodeInfo{
 			Name: node.Name, Rack: node.Rack, Address: node.Address, StoreId: uint64(node.Store), State: describeNodeState(node), IsLive: node.IsLive,
 			ReplicaCount: uint32(node.ReplicaCount), LeaderCount: uint32(node.LeaderCount), CopysetCount: uint32(node.CopysetCount),
-			OperationsPerSecond: uint32(node.Load), AvailableBytes: node.AvailableBytes, TotalBytes: node.TotalBytes, StartTime: node.StartTime,
+			OperationsPerSecond: uint32(node.Load), AvailableBytes: node.AvailableBytes, TotalBytes: node.TotalBytes, StartTime: node.StartTime, Role: string(node.Role),
 		})
 	}
 	return infos

@@ -1,0 +1,107 @@
+package placement
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// Frames and syncs per transfer grow with the number of nodes that transfers write to. A large cluster
+// therefore keeps its hashed ranges and the oracle on a few nodes, the hot set (journal/hot-set.md).
+// A tail is placed on other nodes while it is empty and stays there, so evidence is never copied.
+
+// hotSet is the replicated choice of those nodes. It is the scheduler's goal, which the ranges trail.
+type hotSet struct {
+	// Revision increases by one with each change. A write with any other revision has no effect.
+	Revision uint64 `json:"revision"`
+	// Copysets are disjoint. There are none if the cluster is too small for CopysetCount of them.
+	Copysets [][]protocol.StoreID `json:"copysets"`
+	// CopysetCount is the number of copysets that load, disks and memory need. LoadCopysetCount is the
+	// number that the load alone needs if all members lead.
+	CopysetCount     int `json:"copyset_count"`
+	LoadCopysetCount int `json:"load_copyset_count"`
+}
+
+// NodeRole says which ranges placement gives to a node.
+type NodeRole string
+
+// Node roles.
+const (
+	// RoleMixed is the role of every node of a cluster without a hot set.
+	RoleMixed       NodeRole = "mixed"
+	RoleHotLeader   NodeRole = "hot-leader"
+	RoleHotFollower NodeRole = "hot-follower"
+	// RoleCold nodes hold the ranges that no transfer writes, and stand by. RoleTail nodes also hold a tail.
+	RoleCold NodeRole = "cold"
+	RoleTail NodeRole = "tail"
+)
+
+func readHotSet(rows *storage.Range) (stored hotSet) {
+	if value, found := rows.Get(storage.ColumnData, makeRowKey(rowHotSet)); found {
+		assertRowDecoded(makeRowKey(rowHotSet), json.Unmarshal(value, &stored))
+	}
+	return stored
+}
+
+func (m *stateMachine) writeHotSet(next hotSet) {
+	if next.Revision == m.hotSet.Revision+1 {
+		m.hotSet = next
+		m.host.GetRows().Set(storage.ColumnData, makeRowKey(rowHotSet), protocol.EncodeJSON(next))
+	}
+}
+
+func (h *hotSet) hasMember(store protocol.StoreID) bool {
+	return slices.ContainsFunc(h.Copysets, func(members []protocol.StoreID) bool { return slices.Contains(members, store) })
+}
+
+// hotCopyset is one element of hotSet.Copysets.
+type hotCopyset struct {
+	// stores lacks a member that has left the cluster.
+	stores []*storeState
+	// weight is set by the scheduler: the getRangeWeight of all ranges that have a majority here.
+	weight int64
+}
+
+// assignRoles derives hotCopysets and the role of each store from hotSet.
+func (s *clusterState) assignRoles() {
+	s.hotCopysets = nil
+	for _, store := range s.stores {
+		switch store.hotCopyset = nil; {
+		case len(s.hotSet.Copysets) == 0:
+			store.role = RoleMixed
+		case store.replicaCounts[classTail] > 0:
+			store.role = RoleTail
+		default:
+			store.role = RoleCold
+		}
+	}
+	for index, members := range s.hotSet.Copysets {
+		// Copysets that only disks or memory need add few leaders. Being one leader short is
+		// accepted, as it saves one in every copyset.
+		leaderCount := divideRoundingUp(dataVoterCount*s.hotSet.LoadCopysetCount-1, len(s.hotSet.Copysets))
+		hot := new(hotCopyset)
+		for offset := range members {
+			// Members are in rack order, so the rotation spreads single leaders over the racks.
+			store := s.storesByID[members[(index+offset)%len(members)]]
+			if store == nil {
+				continue
+			}
+			hot.stores, store.hotCopyset, store.role = append(hot.stores, store), hot, RoleHotFollower
+			if leaderCount > 0 && (store.canTakeLeader() && store.State == StateActive || leaderCount >= len(members)-offset) {
+				store.role, leaderCount = RoleHotLeader, leaderCount-1
+			}
+		}
+		s.hotCopysets = append(s.hotCopysets, hot)
+	}
+}
+
+func (s *clusterState) hasHotSet() bool { return len(s.hotCopysets) > 0 }
+
+// isSuitedTo reports whether the role of the store includes ranges of class.
+func (s *storeState) isSuitedTo(class rangeClass) bool {
+	return s.role == RoleMixed || class.belongsOnHotSet() == (s.hotCopyset != nil)
+}
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

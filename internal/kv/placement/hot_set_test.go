@@ -1,0 +1,289 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// makeSharedNodes returns nodes in three racks, nodesPerMachine to a host.
+func makeSharedNodes(nodeCount, nodesPerMachine int) []Node {
+	nodes := makeNodes(nodeCount, 3)
+	for index := range nodes {
+		nodes[index].Address = fmt.Sprintf("host-%d:%d", index%(nodeCount/nodesPerMachine), 7400+index)
+	}
+	return nodes
+}
+
+func (m *model) listRole(roles ...NodeRole) (nodes []*modelNode) {
+	for _, status := range m.executeRead(request{Action: actionListNodes}).Nodes {
+		if slices.Contains(roles, status.Role) {
+			nodes = append(nodes, m.nodes[status.Store-1])
+		}
+	}
+	return nodes
+}
+
+// requireHotSet checks that the hashed ranges are in copysetCount disjoint copysets, that every range is
+// on nodes of its role, and that the hot nodes are on machineCount machines.
+func (m *model) requireHotSet(copysetCount, machineCount int) {
+	m.t.Helper()
+	m.requireHealthy(3)
+	machines, stores, hashedCount := make(map[string]bool), make(map[*storeState]bool), 0
+	for _, set := range m.machine.leader.getClusterState().copysets {
+		for _, store := range set.stores {
+			require.Equal(m.t, set.class.belongsOnHotSet(), store.hotCopyset != nil, "class=%d on %s", set.class, store.Name)
+			if set.class == classHashed {
+				machines[store.machine], stores[store], hashedCount = true, true, hashedCount+1
+			}
+		}
+	}
+	require.Equal(m.t, copysetCount*dataVoterCount, hashedCount)
+	require.Len(m.t, stores, hashedCount)
+	require.Len(m.t, machines, machineCount)
+}
+
+func TestRangeClassFollowsBounds(t *testing.T) {
+	account := keyspace.AppendAccountKey(nil, "merchant")
+	getEntryKey := func(timestamp uint64) []byte { return keyspace.AppendDescending(slices.Clone(account), timestamp) }
+	for name, test := range map[string]struct {
+		startKey, endKey []byte
+		expected         rangeClass
+	}{
+		"row and newest entries":    {account, getEntryKey(9), classHashed},
+		"older entries":             {getEntryKey(9), getEntryKey(5), classCold},
+		"oldest entries and others": {getEntryKey(5), keyspace.TableAccount.GetEndKey(), classHashed},
+		"full evidence":             {keyspace.TableEvidence.GetStartKey(), keyspace.AppendEvidenceKey(nil, 0, 7), classCold},
+		"first of two tails":        {keyspace.AppendEvidenceKey(nil, 0, 7), append(keyspace.TableEvidence.GetStartKey(), 1), classTail},
+		"last tail":                 {keyspace.AppendEvidenceKey(nil, 1, 7), keyspace.TableEvidence.GetEndKey(), classTail},
+	} {
+		require.Equal(t, test.expected, getRangeClass(&protocol.Descriptor{StartKey: test.startKey, EndKey: test.endKey}), name)
+	}
+}
+
+func TestNewLargeClusterStartsOnNineMachines(t *testing.T) {
+	for _, test := range []struct{ nodeCount, nodesPerMachine, machineCount int }{{18, 1, 9}, {72, 8, 9}, {48, 8, 6}, {600, 8, 9}} {
+		m := newModel(t, makeSharedNodes(test.nodeCount, test.nodesPerMachine), 1)
+		m.totalLoad = 3 * modelOperationRate
+		m.runUntilIdle()
+		require.Empty(t, m.moveCounts)
+		require.Equal(t, 22, m.getSummary().RangeCount)
+		require.Len(t, m.listRole(RoleHotLeader), 9)
+		require.Len(t, m.listRole(RoleTail), 3)
+		m.requireHotSet(3, test.machineCount)
+	}
+}
+
+// newScatteredModel returns a cluster that starts with hashed ranges on every node.
+func newScatteredModel(t *testing.T, nodes []Node) *model {
+	m := openModel(t, vfs.NewMem(), "/rows", protocol.Timing{Scale: 30})
+	m.bootstrapCluster(nodes, BootstrapOptions{MinHotCopysets: len(nodes)}, 1)
+	return m
+}
+
+func TestScatteredRangesConvergeUnderLoad(t *testing.T) {
+	m := newScatteredModel(t, makeSharedNodes(120, 8))
+	m.totalLoad = 3 * modelOperationRate
+	m.runSteps(10)
+	m.reopenMachine()
+	m.runUntilIdle()
+	m.requireHotSet(3, 9)
+	require.LessOrEqual(t, m.moveCounts[reasonHotSet], 240, "no range moves twice")
+	for _, node := range m.listRole(RoleHotLeader) {
+		require.InDelta(t, 1.0/3, m.machine.leader.observations[node.Store].report.Usage.Load, 0.12)
+	}
+}
+
+func TestHotSetFormsAndEndsWithTheClusterSize(t *testing.T) {
+	m := newModel(t, makeNodes(15, 3), 1)
+	require.Len(t, m.listRole(RoleMixed), 15)
+	for _, node := range makeNodes(18, 3)[15:] {
+		m.addNode(node)
+	}
+	m.runUntilIdle()
+	m.requireHotSet(3, 9)
+
+	decommission := func(names ...string) {
+		require.True(t, m.commitChange(StateDecommissioning, m.checkChange(StateDecommissioning, names...).Check, names...))
+		m.runUntilIdle()
+	}
+	decommission("node-16", "node-17", "node-18")
+	m.requireHotSet(3, 9)
+	decommission("node-12", "node-13", "node-14", "node-15")
+	require.Len(t, m.listRole(RoleMixed), 18)
+	m.requireHealthy(3)
+}
+
+func TestHotSetGrowsWithLoadAndShrinksAfterAQuietPeriod(t *testing.T) {
+	m := newScatteredModel(t, makeNodes(60, 3))
+	m.machine.settings.ShrinkAfter = time.Hour
+	m.runUntilIdle()
+	const peakLoad = 18 * modelOperationRate
+	m.totalLoad = peakLoad
+	m.runSteps(imbalanceRunCount - 1)
+	m.requireHotSet(3, 9)
+	m.runUntilIdle()
+	m.requireHotSet(8, 24)
+	for _, node := range m.listRole(RoleHotLeader) {
+		require.LessOrEqual(t, m.machine.leader.observations[node.Store].report.Usage.Load, 1.0)
+	}
+
+	m.copyCount = 0
+	for range 4 {
+		m.totalLoad = 0
+		m.runFor(40 * time.Minute)
+		m.totalLoad = peakLoad * 2 / 3
+		m.runFor(10 * time.Minute)
+	}
+	require.Zero(t, m.copyCount, "a cycle that is shorter than shrink_after moves nothing")
+
+	m.totalLoad = modelOperationRate
+	m.runFor(3 * m.machine.settings.ShrinkAfter)
+	m.runUntilIdle()
+	m.requireHotSet(3, 9)
+}
+
+func TestLoadOfMostNodesSpreadsOverAll(t *testing.T) {
+	m := newScatteredModel(t, makeNodes(24, 3))
+	m.runUntilIdle()
+	m.totalLoad = 20 * modelOperationRate
+	m.runUntilIdle()
+	require.Len(t, m.listRole(RoleMixed), 24)
+	lowestLoad, highestLoad := m.getExtremes(func(store *storeState) int { return int(store.report.Load) })
+	require.Positive(t, lowestLoad)
+	require.LessOrEqual(t, highestLoad, modelOperationRate*3/2)
+}
+
+func TestHotSetGrowsWithDataAndKeepsFewLeaders(t *testing.T) {
+	for _, total := range []usage{{Disk: 21}, {Memory: 21}} {
+		m := newScatteredModel(t, makeNodes(90, 3))
+		m.totalLoad, m.totalUsage = 3*modelOperationRate, total
+		m.runUntilIdle()
+		m.requireHotSet(9, 27)
+		requireFewLeaders := func() {
+			require.Len(t, m.listRole(RoleHotLeader), 9)
+			for _, node := range m.listRole(RoleHotFollower) {
+				require.Zero(t, m.machine.leader.observations[node.Store].report.Load)
+			}
+		}
+		requireFewLeaders()
+		drained := m.listRole(RoleHotLeader)[0].Name
+		require.True(t, m.commitChange(StateDraining, m.checkChange(StateDraining, drained).Check, drained))
+		m.runUntilIdle()
+		requireFewLeaders()
+	}
+}
+
+func TestDeadHotOrTailNodeIsReplacedAtOnce(t *testing.T) {
+	m := newModel(t, makeSharedNodes(60, 4), 1)
+	m.machine.settings.ReplaceAfter, m.machine.settings.ReplaceRackAfter = 1000*time.Hour, 1000*time.Hour
+	for _, role := range []NodeRole{RoleHotLeader, RoleTail, RoleHotLeader} {
+		dead := m.listRole(role)[0]
+		counts := m.machine.leader.getClusterState().storesByID[dead.Store].replicaCounts
+		dead.isDown, m.copyCount = true, 0
+		m.runSteps(int(hotReplaceAfter/reportInterval) - 1)
+		require.Zero(t, m.copyCount, "a restart moves nothing")
+		m.runSteps(10)
+		expectedCount := counts[classHashed] + counts[classOracle] + counts[classTail]
+		require.Equal(t, expectedCount, m.copyCount)
+		dead.isDown = false
+		m.runUntilIdle()
+		require.Equal(t, expectedCount, m.copyCount, "its return moves nothing")
+		require.Contains(t, m.listRole(RoleCold), dead)
+		m.requireHotSet(3, 9)
+	}
+}
+
+func TestHotSetAwaitsRackAndDrainedNode(t *testing.T) {
+	m := newModel(t, makeNodes(30, 3), 1)
+	m.machine.settings.ReplaceAfter = 20 * time.Minute
+	member := m.listRole(RoleHotLeader)[0]
+	for _, node := range m.nodes {
+		node.isDown = node.Rack == member.Rack
+	}
+	m.runFor(10 * time.Minute)
+	for _, node := range m.nodes {
+		node.isDown = node == member
+	}
+	m.runFor(10 * time.Minute)
+	member.isDown = false
+	m.runUntilIdle()
+	require.True(t, m.commitChange(StateDraining, m.checkChange(StateDraining, member.Name).Check, member.Name))
+	member.isDown = true
+	m.runFor(10 * time.Minute)
+	require.Zero(t, m.copyCount)
+}
+
+func TestHotSetLeavesLostRackAndReturns(t *testing.T) {
+	m := newModel(t, makeNodes(30, 3), 1)
+	for _, rackCount := range []int{2, 3} {
+		for _, node := range m.nodes {
+			node.isDown = rackCount == 2 && node.Rack == "b"
+		}
+		m.copyCount = 0
+		m.runFor(m.machine.settings.ReplaceRackAfter)
+		m.runUntilIdle()
+		m.requireHealthy(rackCount)
+		require.LessOrEqual(t, m.copyCount, 30, "about one replica of each range")
+	}
+	m.requireHotSet(3, 9)
+}
+
+func TestHotNodeWithoutSpaceIsReplaced(t *testing.T) {
+	m := newModel(t, makeNodes(30, 3), 1)
+	full := m.listRole(RoleHotLeader)[0]
+	full.availableBytes = modelDiskBytes / 25
+	m.runUntilIdle()
+	require.Contains(t, m.listRole(RoleCold), full)
+	m.requireHotSet(3, 9)
+}
+
+func TestNewTailsAvoidHotMachines(t *testing.T) {
+	m := newModel(t, makeSharedNodes(60, 4), 1)
+	tail := m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey())
+	for range 40 {
+		machines := make(map[string]bool)
+		for _, node := range m.listRole(RoleHotLeader, RoleTail) {
+			machines[node.getMachine()] = true
+		}
+		require.Len(t, machines, 12)
+		tail = m.rotateTail(tail)
+	}
+}
+
+func TestColdRangesStayOffTheHotSetThroughRepairAndGrowth(t *testing.T) {
+	m := newScatteredModel(t, makeNodes(30, 3))
+	tail := m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey())
+	for range 100 {
+		tail = m.rotateTail(tail)
+	}
+	m.listRole(RoleCold)[0].isDown = true
+	m.totalUsage.Disk = 3*dataVoterCount + 0.1
+	m.runUntilIdle()
+	m.requireHotSet(4, 12)
+}
+
+func TestCacheMeterIgnoresTheAccountsOfStoppedReplicas(t *testing.T) {
+	var meter cacheMeter
+	sample := mvcc.CacheStatistics{SlotCount: 1000, UsedSlotCount: 400}
+	runWindow := func(evictionCount uint64) float64 {
+		sample.WriteCount, sample.EvictionCount = sample.WriteCount+2000, sample.EvictionCount+evictionCount
+		meter.addSample(sample)
+		return meter.getUsage()
+	}
+	require.InDelta(t, 0.4, runWindow(0), 0.001)
+	sample.UsedSlotCount = sample.SlotCount
+	require.InDelta(t, 1, runWindow(20), 0.001)
+	require.InDelta(t, 1.25, runWindow(400), 0.001)
+	meter.restartWindow()
+	require.InDelta(t, 1, runWindow(400), 0.001)
+	require.InDelta(t, 2, runWindow(1900), 0.001)
+}

@@ -1,0 +1,71 @@
+package placement
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// rangeClass selects the rules that place a range. It follows from the range's bounds, and is stored.
+type rangeClass byte
+
+const (
+	classPlacement rangeClass = iota
+	classOracle
+	// classHashed ranges hold accounts or requests, over which hashes spread the transfers evenly.
+	classHashed
+	// classTail is the last range of an evidence tail.
+	classTail
+	// classCold ranges are written by no transfer: full evidence ranges, older entries of one account, and journals.
+	classCold
+	classCount
+)
+
+// tailPrefixSize is the length of the table byte and the tail index of an evidence key.
+const tailPrefixSize = 2
+
+func getRangeClass(descriptor *protocol.Descriptor) rangeClass {
+	switch keyspace.GetTable(descriptor.StartKey) {
+	case keyspace.TablePlacement:
+		return classPlacement
+	case keyspace.TableOracle:
+		return classOracle
+	case keyspace.TableRequest:
+		return classHashed
+	case keyspace.TableAccount:
+		// A split leaves the newest entries of an account with its row.
+		if accountKey, suffix, _ := keyspace.CutAccountKey(descriptor.StartKey); len(suffix) == 0 || !bytes.HasPrefix(descriptor.EndKey, accountKey) {
+			return classHashed
+		}
+	case keyspace.TableEvidence:
+		if len(descriptor.EndKey) <= tailPrefixSize {
+			return classTail
+		}
+	}
+	return classCold
+}
+
+func (c rangeClass) isSystem() bool { return c == classPlacement || c == classOracle }
+
+func (c rangeClass) belongsOnHotSet() bool { return c == classHashed || c == classOracle }
+
+// getRangeWeight returns the expected share of a hashed range in the operations and the stored bytes: the
+// number of 32-bit hash prefixes that it covers, doubled for accounts because a transfer writes two.
+// Unlike a measured load it never changes, so balancing by it ends.
+func getRangeWeight(descriptor *protocol.Descriptor) int64 {
+	if getRangeClass(descriptor) != classHashed {
+		return 0
+	}
+	getPosition := func(key []byte) int64 {
+		var padded [8]byte
+		copy(padded[3:], key) // The table byte, which is one higher in the table's end key, and the prefix.
+		return int64(binary.BigEndian.Uint64(padded[:]))
+	}
+	weight := max(1, getPosition(descriptor.EndKey)-getPosition(descriptor.StartKey))
+	if keyspace.GetTable(descriptor.StartKey) == keyspace.TableAccount {
+		return 2 * weight
+	}
+	return weight
+}

@@ -1,0 +1,113 @@
+package placement
+
+import (
+	"math"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+)
+
+const (
+	// A leader carries operationRatePerCPU with slack on each of up to maxUsefulCPUCount CPUs. Its one
+	// event loop limits it beyond those.
+	operationRatePerCPU = 25_000
+	maxUsefulCPUCount   = 8
+	// maxDelayFactor bounds how much slower than that late timers can show a machine to be.
+	maxDelayFactor = 4
+	// hashedDiskFraction leaves the rest of a disk for compactions and for the time that growth takes.
+	hashedDiskFraction = 0.6
+	// requestBytesPerFilterByte is the ratio of a request row to its 10 bits in a Bloom filter.
+	requestBytesPerFilterByte = 40
+	// An eviction ratio below minEvictionRatio is that of dormant accounts, which no cache holds.
+	minEvictionRatio, maxEvictionRatio = 0.05, 0.5
+)
+
+// usage holds the fractions that a node uses of what it carries with slack.
+type usage struct {
+	// Load is that of all ranges that the node leads. Disk and Memory are those of its hashed replicas.
+	Load   float64 `json:"load,omitempty"`
+	Disk   float64 `json:"disk,omitempty"`
+	Memory float64 `json:"memory,omitempty"`
+}
+
+// diskMeasurement is in bytes.
+type diskMeasurement struct {
+	available, total uint64
+	// stored covers all rows of the store. Unlike total it excludes other users of the disk.
+	stored, accounts, requests uint64
+}
+
+// GetDiskUsage returns the latest measurement, or zeros before the first.
+func (a *Agent) GetDiskUsage() (availableBytes, totalBytes uint64) {
+	return a.disk.available, a.disk.total
+}
+
+func (a *Agent) measureDisk() {
+	if a.options.GetDiskUsage == nil || a.isMeasuringDisk {
+		return
+	}
+	a.isMeasuringDisk = true
+	var disk diskMeasurement
+	var err error
+	estimateBytes := func(first, last keyspace.Table) uint64 {
+		return a.store.EstimateBytes(first.GetStartKey(), last.GetEndKey())
+	}
+	a.loop.Go(func() {
+		disk.available, disk.total, err = a.options.GetDiskUsage()
+		disk.stored = estimateBytes(keyspace.TablePlacement, keyspace.TableJournal)
+		disk.accounts = estimateBytes(keyspace.TableAccount, keyspace.TableAccount)
+		disk.requests = estimateBytes(keyspace.TableRequest, keyspace.TableRequest)
+	}, func() {
+		a.isMeasuringDisk = false
+		if err != nil {
+			a.logger.Warn("could not measure disk usage", "error", err)
+			return
+		}
+		a.disk = disk
+	})
+}
+
+// cacheMeter estimates the accounts in use as a multiple of the capacity of the account cache.
+type cacheMeter struct {
+	// A window lasts for as many writes as the cache has slots.
+	windowStart, latest mvcc.CacheStatistics
+	// isWarm is false in the first window after a replica has stopped, which evicts that replica's accounts.
+	isWarm        bool
+	evictionRatio float64
+}
+
+func (m *cacheMeter) addSample(sample mvcc.CacheStatistics) {
+	m.latest = sample
+	if writeCount := sample.WriteCount - m.windowStart.WriteCount; writeCount > sample.SlotCount {
+		if m.isWarm {
+			m.evictionRatio = float64(sample.EvictionCount-m.windowStart.EvictionCount) / float64(writeCount)
+		}
+		m.windowStart, m.isWarm = sample, true
+	}
+}
+
+func (m *cacheMeter) restartWindow() { *m = cacheMeter{windowStart: m.latest, latest: m.latest} }
+
+func (m *cacheMeter) getUsage() float64 {
+	if m.evictionRatio >= minEvictionRatio {
+		return 1 / (1 - min(m.evictionRatio, maxEvictionRatio))
+	}
+	return float64(m.latest.UsedSlotCount) / float64(max(1, m.latest.SlotCount))
+}
+
+// computeUsage returns the usage of the node if it leads load operations per second. CPU time would not do
+// as a measure: the loop spins at a low load, and its batches grow as it gets busier.
+func (a *Agent) computeUsage(load float64) usage {
+	operationRate := a.settings.NodeOperationRate
+	if operationRate == 0 {
+		operationRate = operationRatePerCPU * float64(min(a.options.CPUCount, maxUsefulCPUCount))
+	}
+	delayFactor := min(max(1, float64(a.loopDelay)/float64(a.timing.Apply(minOverloadDelay))), maxDelayFactor)
+	filterUsage := float64(a.disk.requests) / requestBytesPerFilterByte / float64(max(1, a.options.BlockCacheBytes))
+	roundFraction := func(fraction float64) float64 { return math.Round(fraction*1e4) / 1e4 }
+	return usage{
+		Load:   roundFraction(delayFactor * load / operationRate),
+		Disk:   roundFraction(float64(a.disk.accounts+a.disk.requests) / hashedDiskFraction / float64(max(1, a.disk.stored+a.disk.available))),
+		Memory: roundFraction(max(a.cache.getUsage(), filterUsage)),
+	}
+}
