@@ -21,8 +21,8 @@ type observation struct {
 	arrivalTime time.Duration
 	// node is the sender, whose new rack or address the registry may lack.
 	node Node
-	// isDisconnected is set if the connection to node has closed since the report.
-	isDisconnected bool
+	// awaitedReportCount counts the reports that must arrive, after a closed connection, to show that node runs.
+	awaitedReportCount int
 	// proposedDescriptors are those of the report that were new to the directory.
 	proposedDescriptors []*protocol.Descriptor
 	hasSurplusVoters    bool
@@ -74,7 +74,10 @@ func (l *leader) getSilenceTimeout(observed *observation) time.Duration {
 
 func (l *leader) handleDisconnect(address string) {
 	for _, observed := range l.observations {
-		observed.isDisconnected = observed.isDisconnected || observed.node.Address == address
+		if observed.node.Address == address {
+			// A node has one report in flight, which may have been received and not yet executed.
+			observed.awaitedReportCount = 2
+		}
 	}
 }
 
@@ -93,8 +96,11 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 		*observed = observation{liveSince: l.clock, avoidDeadline: observed.avoidDeadline}
 		l.observations[node.Store] = observed
 	}
+	if observed.report != nil && observed.report.StartTime != nodeReport.StartTime {
+		observed.awaitedReportCount = 0
+	}
 	observed.report, observed.lastReportTime, observed.arrivalTime = nodeReport, l.clock, now
-	observed.node, observed.isDisconnected = node, false
+	observed.node, observed.awaitedReportCount = node, max(0, observed.awaitedReportCount-1)
 	for _, descriptor := range nodeReport.NewTails {
 		if descriptor != nil && len(descriptor.StartKey) > 0 {
 			l.newTails = append(l.newTails, newTail{descriptor: descriptor, leader: node.Store})
@@ -212,7 +218,7 @@ func (l *leader) addStore(state *clusterState, entry registration) {
 	switch {
 	case l.isLive(entry.Store) && !entry.IsSuperseded:
 		store.isLive, store.downtime, store.report = true, 0, *observed.report
-		store.isReportCurrent = observed.node == entry.Node && !observed.isDisconnected && l.host.GetTime()-observed.arrivalTime < l.getSilenceTimeout(observed)
+		store.isReportCurrent = observed.node == entry.Node && observed.awaitedReportCount == 0 && l.host.GetTime()-observed.arrivalTime < l.getSilenceTimeout(observed)
 		store.unrecordedRangeCount = countFunc(observed.proposedDescriptors, func(descriptor *protocol.Descriptor) bool {
 			_, isNewest := l.directory.findOverlaps(descriptor)
 			return isNewest

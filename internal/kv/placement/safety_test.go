@@ -38,6 +38,10 @@ func TestUnconfirmedReplicaIsUnderReplicatedAndBlocksDrains(t *testing.T) {
 		"recovering replica":            func(m *model) { m.amendReport(0, func(amended *report) { amended.RecoveringCount++ }) },
 		"untrusted store":               func(m *model) { m.amendReport(0, func(amended *report) { amended.IsUntrusted = true }) },
 		"closed connection":             func(m *model) { m.machine.leader.handleDisconnect(m.nodes[0].Address) },
+		"report that is executed after its connection has closed": func(m *model) {
+			m.machine.leader.handleDisconnect(m.nodes[0].Address)
+			m.amendReport(0, func(*report) {})
+		},
 		"unregistered change of rack": func(m *model) {
 			m.nodes[0].Rack = "b"
 			m.runStep()

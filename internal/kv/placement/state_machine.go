@@ -110,7 +110,7 @@ func (*stateMachine) IsUnknownWrite(operation []byte) bool {
 }
 
 // writeActions are the cases of applyWrite.
-var writeActions = []action{actionChangeNodes, actionRegister, actionSetNodeState, actionRecordRanges, actionHoldLeaders}
+var writeActions = []action{actionChangeNodes, actionRegister, actionSetNodeState, actionRecordRanges, actionHoldLeaders, actionSetHotSet}
 
 func (m *stateMachine) applyWrite(write request) (response, error) {
 	switch {
