@@ -34,6 +34,7 @@ func main() {
 	flags.StringVar(&options.Binary, "binary", "./kalden", "the kalden executable")
 	flags.Float64Var(&options.Rate, "rate", 25_000, "transfers per second of the mixed workload")
 	flags.IntVar(&options.LoadPercent, "load-percent", 0, "search for the highest sustained rate, and use this share of it instead of --rate")
+	flags.IntVar(&options.NodeCount, "nodes", 0, "number of nodes (0: that of the scenario)")
 	flags.IntVar(&options.AccountCount, "accounts", 100_000, "number of funded accounts")
 	flags.IntVar(&options.TrialCount, "trials", 10, "trials of each scenario")
 	flags.DurationVar(&options.PreloadTime, "preload-time", 0, "length of the load before the first trial on each cluster, besides the warm-up")

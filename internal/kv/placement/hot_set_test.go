@@ -287,3 +287,11 @@ func TestCacheMeterIgnoresTheAccountsOfStoppedReplicas(t *testing.T) {
 	require.InDelta(t, 1, runWindow(400), 0.001)
 	require.InDelta(t, 2, runWindow(1900), 0.001)
 }
+
+func TestUsageIsRelativeToTheNodesOwnLimits(t *testing.T) {
+	agent := NewAgent(AgentOptions{CPUCount: 4, BlockCacheBytes: 10})
+	agent.disk = diskMeasurement{total: 1 << 40, available: 500, stored: 500, accounts: 100, requests: 200}
+	require.Equal(t, usage{Load: 0.3, Disk: 0.5, Memory: 0.5}, agent.computeUsage(30_000))
+	agent.loopDelay = time.Second
+	require.InDelta(t, 0.3*maxDelayFactor, agent.computeUsage(30_000).Load, 0.001)
+}

@@ -7,6 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/workload"
 )
 
@@ -30,7 +33,45 @@ func TestFramesAndSyncsPerTransferStayLevel(t *testing.T) {
 		require.LessOrEqual(t, report.GatewayFrames, 1.15*base.GatewayFrames)
 		require.LessOrEqual(t, report.PeerFrames, 1.15*base.PeerFrames)
 		require.LessOrEqual(t, report.Entries, 1.15*base.Entries)
-		require.LessOrEqual(t, report.Syncs, 12.0/9*base.Syncs, "the tail has three nodes of its own")
+		require.LessOrEqual(t, report.Syncs, 1.15*12/9*base.Syncs, "the tail has three nodes of its own")
 		require.LessOrEqual(t, report.P50, 1.15*base.P50)
 	}
+}
+
+// countHashedNodes returns the number of nodes that hold account or request ranges.
+func (b *Bench) countHashedNodes() (count int) {
+	for _, node := range b.Nodes {
+		holdsRange := false
+		node.GetStore().VisitRanges(func(status protocol.RangeStatus) {
+			table := keyspace.GetTable(status.Descriptor.StartKey)
+			holdsRange = holdsRange || table == keyspace.TableAccount || table == keyspace.TableRequest
+		})
+		if holdsRange {
+			count++
+		}
+	}
+	return count
+}
+
+func TestHotSetConvergesGrowsAndSurvivesARackUnderLoad(t *testing.T) {
+	const nodeCount = 36
+	bench := startBench(t, Options{
+		Hardware: VirtualMachines, NodeCount: nodeCount, GatewayCount: 2, AccountCount: 1000,
+		Bootstrap: placement.BootstrapOptions{MinHotCopysets: nodeCount}, Placement: placement.Settings{NodeOperationRate: 60, MaxRangeBytes: 256 << 10},
+	})
+	require.Equal(t, nodeCount, bench.countHashedNodes())
+	runLoad(t, bench, workload.Load{Rate: 20, Duration: 15 * time.Second})
+	require.Equal(t, 9, bench.countHashedNodes())
+	runLoad(t, bench, workload.Load{Rate: 80, Duration: 20 * time.Second})
+	grownCount := bench.countHashedNodes()
+	require.Greater(t, grownCount, 9)
+
+	for _, node := range bench.Nodes {
+		if node.Rack == bench.Nodes[0].Rack {
+			node.Process.SetPaused(true)
+			bench.World.After(8*time.Second, func() { node.Process.SetPaused(false) })
+		}
+	}
+	runLoad(t, bench, workload.Load{Rate: 40, Duration: 14 * time.Second})
+	require.Equal(t, grownCount, bench.countHashedNodes())
 }

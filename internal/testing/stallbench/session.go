@@ -37,6 +37,8 @@ type Options struct {
 	// Binary is the kalden executable.
 	Binary string
 	devcluster.Resources
+	// NodeCount, if set, replaces that of the scenario.
+	NodeCount int
 	// Rate is the transfers per second.
 	Rate float64
 	// LoadPercent, if set, replaces Rate by this share of the highest rate that the cluster sustains.
@@ -106,6 +108,9 @@ func (s *Scenario) runOnCluster(ctx context.Context, options Options, directory 
 	defer abort(nil)
 	current, shape := &session{ctx: ctx, options: options}, s.cluster
 	shape.Directory, shape.Binary, shape.Resources = directory, options.Binary, options.Resources
+	if options.NodeCount > 0 {
+		shape.NodeCount = options.NodeCount
+	}
 	shape.OnExit = func(_ *devcluster.Process, cause error) { abort(cause) }
 	if current.cluster, err = devcluster.Start(ctx, shape); err != nil {
 		return err
