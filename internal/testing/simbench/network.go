@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
@@ -63,7 +64,7 @@ type network struct {
 	machines    map[string]*machine
 	connections map[[2]string]*connection
 
-	gatewayFrameCount, peerFrameCount uint64
+	gatewayFrameCount, peerFrameCount, raftFrameCount uint64
 }
 
 func newNetwork(world *simworld.World, hardware Hardware) *network {
@@ -96,6 +97,9 @@ func (n *network) transmitFrame(from, to string, frame []byte, deliver func()) {
 		n.peerFrameCount++
 	} else {
 		n.gatewayFrameCount++
+	}
+	if frame[0] == protocol.FramePeer {
+		n.raftFrameCount++
 	}
 	n.occupyLoop(from, len(frame))
 	n.transmitBytes(from, to, len(frame), func() {

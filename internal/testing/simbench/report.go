@@ -16,15 +16,17 @@ type Report struct {
 	// These are per offered transfer, background work included. GatewayFrames counts both directions
 	// between gateways and nodes, Entries counts each Raft entry once, and Syncs those of all Raft logs.
 	GatewayFrames, PeerFrames, Entries, Syncs float64
+	// RaftFrames is PeerFrames without the nodes' periodic reports, which do not depend on the load.
+	RaftFrames float64
 }
 
 type counters struct {
-	gatewayFrameCount, peerFrameCount uint64
-	stores                            map[*multiraft.Store]multiraft.Statistics
+	gatewayFrameCount, peerFrameCount, raftFrameCount uint64
+	stores                                            map[*multiraft.Store]multiraft.Statistics
 }
 
 func (b *Bench) readCounters() counters {
-	current := counters{b.network.gatewayFrameCount, b.network.peerFrameCount, map[*multiraft.Store]multiraft.Statistics{}}
+	current := counters{b.network.gatewayFrameCount, b.network.peerFrameCount, b.network.raftFrameCount, map[*multiraft.Store]multiraft.Statistics{}}
 	for _, node := range b.Nodes {
 		if store := node.GetStore(); store != nil {
 			current.stores[store] = store.GetStatistics()
@@ -45,6 +47,7 @@ func newReport(calls *workload.Report, first, last counters) *Report {
 		Report:        calls,
 		GatewayFrames: float64(last.gatewayFrameCount-first.gatewayFrameCount) / transferCount,
 		PeerFrames:    float64(last.peerFrameCount-first.peerFrameCount) / transferCount,
+		RaftFrames:    float64(last.raftFrameCount-first.raftFrameCount) / transferCount,
 		Entries:       float64(entryCount) / transferCount,
 		Syncs:         float64(syncCount) / transferCount,
 	}
