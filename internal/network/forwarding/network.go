@@ -30,7 +30,7 @@ type Options struct {
 	// Forwarders are tried in order. A node without any still forwards for others.
 	Forwarders []string
 	// ShouldForward selects among the frames of type protocol.FrameRequest and protocol.FrameWitness.
-	ShouldForward func(destination string, frameType byte) bool
+	ShouldForward func(destination string, frame []byte) bool
 	// OnFrame receives a forwarded frame. OnDisconnect reports that the forwarded path to peer has failed.
 	OnFrame      func(peer string, frame []byte)
 	OnDisconnect func(peer string)
@@ -83,7 +83,7 @@ func getReplyType(frame []byte) byte {
 // Send implements transport.Network.
 func (n *Network) Send(peer string, frame []byte) {
 	if getReplyType(frame) != 0 {
-		if n.shouldForward(peer, frame[0]) {
+		if n.shouldForward(peer, frame) {
 			n.sendRequest(n.getPath(peer), frame)
 			return
 		}
@@ -94,10 +94,10 @@ func (n *Network) Send(peer string, frame []byte) {
 	n.options.Direct.Send(peer, frame)
 }
 
-func (n *Network) shouldForward(peer string, frameType byte) bool {
+func (n *Network) shouldForward(peer string, frame []byte) bool {
 	options := &n.options
 	return len(options.Forwarders) > 0 && transport.IsNode(peer) && peer != options.Address &&
-		!slices.Contains(options.Forwarders, peer) && options.ShouldForward(peer, frameType)
+		!slices.Contains(options.Forwarders, peer) && options.ShouldForward(peer, frame)
 }
 
 func (n *Network) getPath(destination string) *path {

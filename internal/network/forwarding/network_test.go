@@ -47,7 +47,7 @@ func newFixture(t *testing.T) *fixture {
 		e := &echoNode{process: f.world.NewProcess(address), received: map[byte]bool{}}
 		e.process.Handler, e.network = e, New(Options{
 			Loop: e.process, Direct: e.process, Address: address, Forwarders: forwarders, OnFrame: e.recordFrame,
-			ShouldForward: func(string, byte) bool { return true },
+			ShouldForward: func(string, []byte) bool { return true },
 			OnDisconnect:  func(peer string) { e.disconnects = append(e.disconnects, peer) },
 		})
 		return e

@@ -72,6 +72,7 @@ type Node struct {
 	Store    *multiraft.Store
 	Clock    *oracle.Clock
 	network  *forwarding.Network
+	seeds    []string
 	router   *router.Router
 	resolver *txn.Resolver
 	agent    *placement.Agent
@@ -83,10 +84,10 @@ func Open(options Options) (*Node, error) {
 	if !slices.Contains(seeds, options.Address) {
 		seeds = append(slices.Clip(seeds), options.Address)
 	}
-	n := &Node{}
+	n := &Node{seeds: options.Seeds}
 	n.network = forwarding.New(forwarding.Options{
 		Loop: options.Loop, Direct: options.Network, Timing: options.Timing, Address: options.Address, Forwarders: options.Forwarders,
-		ShouldForward: n.isReport, OnFrame: n.dispatchFrame, OnDisconnect: n.handleLostRequests,
+		ShouldForward: n.shouldForward, OnFrame: n.dispatchFrame, OnDisconnect: n.handleLostRequests,
 	})
 	options.Network = n.network
 	n.router = router.New(router.Options{
@@ -135,16 +136,6 @@ func Open(options Options) (*Node, error) {
 	store.Start()
 	n.agent.Start(store)
 	return n, nil
-}
-
-// isReport selects the frames that all nodes send to the same few, unless a connection exists anyway.
-func (n *Node) isReport(destination string, frameType byte) bool {
-	if n.Store.IsPeer(destination) {
-		return false
-	}
-	route, isKnown := n.router.GetRoute(keyspace.TablePlacement.GetStartKey())
-	return frameType == protocol.FrameWitness || !isKnown ||
-		slices.ContainsFunc(route.Descriptor.Replicas, func(host protocol.Replica) bool { return host.Address == destination })
 }
 
 // HandleFrame implements transport.Handler.
