@@ -23,7 +23,7 @@ func (rp *replicator) isCaughtUp(replicaID protocol.ReplicaID) bool {
 	rp.visitProgress(func(m *member, progress tracker.Progress) {
 		if m.ID == replicaID {
 			isCaughtUp = m.isUp() && !m.needsSnapshot() && progress.State == tracker.StateReplicate &&
-				progress.Match >= rp.replica.election.termStartIndex && rp.getUsableIndex(m, progress.Match)+maxCaughtUpLag >= rp.replica.applied.index
+				progress.Match >= rp.replica.election.termStartIndex && rp.getUsableIndex(m, progress.Match)+rp.getCaughtUpLag() >= rp.replica.applied.index
 		}
 	})
 	return isCaughtUp

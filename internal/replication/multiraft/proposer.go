@@ -14,6 +14,8 @@ type proposer struct {
 	queued  []*clientRequest
 	// proposals has one element for each write entry of this term whose round has not begun.
 	proposals [][]*clientRequest
+	// proposedBytes is the size of the operations in proposals.
+	proposedBytes int
 	// ownWrites holds the operations of Host.Propose until the next dispatch.
 	ownWrites [][]byte
 	// hasWaitingReads is set if the last round left a read waiting, possibly for a lazy write.
@@ -71,19 +73,24 @@ func (p *proposer) proposeWrites() {
 			return
 		}
 		r.shard.proposedEntryCount++
+		p.proposedBytes += len(operations)
 		r.store.requestRouter.queuedBytes.Add(-int64(len(operations)))
 		p.proposals = append(p.proposals, slices.Clone(p.queued[:count]))
 		p.queued = slices.Delete(p.queued, 0, count)
 	}
 }
 
+// canPropose reports whether the queued writes are worth an entry. By Little's law, proposedBytes is
+// what arrives during one replication. An entry of 1/pipelineDepth of that therefore gathers for that
+// fraction of a replication at any rate and round trip, and grows with both (journal/pipelining.md).
+// No timer is needed: a write that waits is reconsidered whenever a proposal ends.
 func (p *proposer) canPropose() bool {
-	if len(p.proposals) < maxProposalCount {
+	if len(p.proposals) < minProposalCount {
 		return true
 	}
-	byteCount := 0
-	for index := 0; len(p.proposals) < maxFullProposalCount && index < len(p.queued); index++ {
-		if byteCount += len(p.queued[index].Operations); byteCount >= fullEntryBytes {
+	byteCount, requiredBytes := 0, min(p.proposedBytes/pipelineDepth, fullEntryBytes)
+	for index := 0; len(p.proposals) < maxProposalCount && index < len(p.queued); index++ {
+		if byteCount += len(p.queued[index].Operations); byteCount >= requiredBytes {
 			return true
 		}
 	}
@@ -93,6 +100,9 @@ func (p *proposer) canPropose() bool {
 // takeProposal returns the requests of the oldest proposal, whose round begins.
 func (p *proposer) takeProposal() []*clientRequest {
 	requests := p.proposals[0]
+	for _, request := range requests {
+		p.proposedBytes -= len(request.Operations)
+	}
 	p.proposals = slices.Delete(p.proposals, 0, 1)
 	p.replica.scheduleDispatch()
 	return requests
@@ -102,7 +112,7 @@ func (p *proposer) redirectProposals() {
 	for _, requests := range p.proposals {
 		p.replica.redirectAll(requests)
 	}
-	p.proposals = nil
+	p.proposals, p.proposedBytes = nil, 0
 }
 
 func (p *proposer) dropOwnWrites() { p.ownWrites = nil }

@@ -21,9 +21,12 @@ const (
 	maxDiskLagTickCount = 5
 )
 
-// maxHealthyLag is the number of applied entries that a healthy member may lack: under load, those of
-// about a second. If another voter stopped, the range would stall until the member had them.
-const maxHealthyLag = 256
+// A healthy member may lack maxHealthyLag applied entries, or those of healthyLagTickCount ticks. If
+// another voter stopped, the range would stall until the member had them.
+const (
+	maxHealthyLag       = 256
+	healthyLagTickCount = 8
+)
 
 // maxProbeBytes is the size of the entries that an append may carry to a follower under probing.
 const maxProbeBytes = 4 << 10
@@ -47,6 +50,8 @@ type replicator struct {
 	eagerTickCount int
 	// diskLagTickCount rises at each tick at which the local disk holds up the range, and falls at others.
 	diskLagTickCount int
+	// entriesPerTick is the number of entries applied between the last two ticks, up to appliedIndexAtTick.
+	entriesPerTick, appliedIndexAtTick uint64
 }
 
 // followerState is what a leader tracks about a member, besides the library's Progress.
@@ -127,6 +132,7 @@ func (rp *replicator) handleTick() {
 		r.runOnLoop(r.tickAdmin)
 	}
 	rp.yieldIfDiskLags()
+	rp.measureEntryRate()
 	status := r.raft.BasicStatus()
 	lastIndex := r.log.getLastIndex()
 	isWaiting := status.LeadTransferee != 0 || len(r.readQueue.batches) > 0
@@ -168,11 +174,23 @@ func (rp *replicator) handleTick() {
 	}
 }
 
+func (rp *replicator) measureEntryRate() {
+	r := rp.replica
+	if rp.entriesPerTick = 0; r.election.isServing {
+		rp.entriesPerTick = r.applied.index - max(rp.appliedIndexAtTick, r.election.termStartIndex)
+	}
+	rp.appliedIndexAtTick = r.applied.index
+}
+
+// getCaughtUpLag extends maxCaughtUpLag to the entries of half a tick. A busy range commits many
+// through a near follower during one round trip to a distant one.
+func (rp *replicator) getCaughtUpLag() uint64 { return max(maxCaughtUpLag, rp.entriesPerTick/2) }
+
 func (rp *replicator) updateLag(m *member, matchIndex uint64) {
 	r := rp.replica
-	limit := uint64(maxHealthyLag)
+	limit := max(maxHealthyLag, healthyLagTickCount*rp.entriesPerTick)
 	if m.isLagging {
-		limit = maxCaughtUpLag
+		limit = rp.getCaughtUpLag()
 	}
 	mayBeBelowFloor := r.election.isServing && matchIndex < r.election.termStartIndex
 	if isLagging := mayBeBelowFloor || matchIndex+limit < r.applied.index; isLagging != m.isLagging {
@@ -182,7 +200,7 @@ func (rp *replicator) updateLag(m *member, matchIndex uint64) {
 }
 
 // yieldIfDiskLags moves the leadership to a follower if the others keep committing entries that the
-// local disk is slow to write, because the leader can apply only what it has stored. If all disks
+// local disk is slow to write, because each commit then waits for the slower follower. If all disks
 // are equally slow, nothing commits ahead of the leader, and it stays.
 func (rp *replicator) yieldIfDiskLags() {
 	r := rp.replica

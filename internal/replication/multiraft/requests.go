@@ -7,14 +7,15 @@ import (
 )
 
 const (
-	// maxProposalCount and maxReadBatchCount bound the rounds in flight per range. Requests that
-	// arrive meanwhile share the next round, so batches grow with the load, with no fixed delay.
-	maxProposalCount  = 2
+	// Under steady load, a range has about pipelineDepth entries in flight. Up to minProposalCount may have any size.
+	minProposalCount = 2
+	pipelineDepth    = 16
+	maxProposalCount = 2 * pipelineDepth
+	// maxReadBatchCount bounds the quorum rounds in flight for the reads of a range that no sender confirms.
 	maxReadBatchCount = 2
-	// An entry of fullEntryBytes gains nothing from waiting, and may be one of maxFullProposalCount.
-	fullEntryBytes       = 32 << 10
-	maxFullProposalCount = 16
-	maxEntryBytes        = 1 << 20
+	// An entry of fullEntryBytes gains nothing from waiting.
+	fullEntryBytes = 32 << 10
+	maxEntryBytes  = 1 << 20
 	// maxEntryOperationCount bounds the time to apply an entry whose rows are not cached.
 	maxEntryOperationCount = 2048
 	// maxQueuedBytes bounds the requests that wait for a round, over all ranges but the system ones.

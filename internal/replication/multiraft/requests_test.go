@@ -9,21 +9,22 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-func TestOnlyFullEntriesExceedTwoInFlight(t *testing.T) {
-	for operationBytes, expectedEntryCount := range map[int]int{1000: 2, 33 << 10: 16} {
+// Of the 32 entries of small operations, 17 have one, 8 have two, 6 have three and the last has four.
+func TestEntriesInFlightAreBounded(t *testing.T) {
+	for operationBytes, expectedOperationCount := range map[int]int{5000: 55, 33 << 10: 32} {
 		c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 3, rangeCount: 1, bufferBytes: 4 << 20})
 		c.writeKeys(1)
 		c.nodes[1].process.Silence()
 		c.nodes[2].process.Silence()
 		previousBytes := c.nodes[0].store.GetStatistics().LogWrittenBytes
-		for index := range 20 {
+		for index := range 70 {
 			key := c.newKey()
 			for len(key) < operationBytes {
 				key = append(key, byte(c.world.GetRandom().Uint32()))
 			}
-			c.world.After(time.Duration(index)*3*time.Millisecond, func() { c.sendOperation(protocol.KindWrite, key, time.Second, func([]byte, error) {}) })
+			c.world.After(time.Duration(index)*time.Millisecond, func() { c.sendOperation(protocol.KindWrite, key, time.Second, func([]byte, error) {}) })
 		}
 		c.world.RunFor(150 * time.Millisecond)
-		require.Equal(t, expectedEntryCount, int(c.nodes[0].store.GetStatistics().LogWrittenBytes-previousBytes)/operationBytes)
+		require.Equal(t, expectedOperationCount, int(c.nodes[0].store.GetStatistics().LogWrittenBytes-previousBytes)/operationBytes)
 	}
 }
