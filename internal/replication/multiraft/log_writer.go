@@ -60,14 +60,16 @@ type logBatchPart struct {
 
 func (b *logBatch) getPart(log *rangeLog) *logBatchPart { return &b.parts[getShardIndex(log.rangeID)] }
 
-// holdResponses keeps responses until the batch is durable. A follower's are handled now, while the
-// replica is in the CPU cache: its acknowledgements wait in encoded form, and the library may take
-// its entries for stable. That only lets it apply committed entries which the log may yet lose.
+// holdResponses keeps votes and acknowledgements, a leader's own included, until the batch is durable.
+// A follower's acknowledgements are encoded now, while the replica is in the CPU cache.
+//
+// The library may take the entries for stable at once. That only lets it apply committed entries which
+// this log may yet lose, so a leader whose followers form a quorum answers without waiting for its disk.
 func (b *logBatch) holdResponses(held heldResponses) {
 	r, part := held.replica, b.getPart(held.replica.log)
 	held.messages = slices.DeleteFunc(held.messages, func(message *raftpb.Message) bool {
 		switch {
-		case r.election.leaderID == 0 || r.isLeader():
+		case r.election.leaderID == 0:
 			return false
 		case message.GetType() == raftpb.MsgStorageAppendResp:
 			_ = r.raft.Step(message) // handleReady schedules what this makes applicable.

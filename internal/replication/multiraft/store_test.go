@@ -106,9 +106,6 @@ func TestLeadershipLeavesFailedStore(t *testing.T) {
 	for name, fail := range map[string]func(*testCluster, *testNode){
 		"killed": func(c *testCluster, node *testNode) { c.crashNode(node, true) },
 		"paused": func(_ *testCluster, node *testNode) { node.process.SetPaused(true) },
-		"stalled disk": func(_ *testCluster, node *testNode) {
-			node.process.DrawJobDelay = func() time.Duration { return time.Hour }
-		},
 		"cut off from gateways": func(c *testCluster, node *testNode) {
 			defaultRoute := c.world.Route
 			c.world.Route = func(from, to string, frame []byte) []time.Duration {

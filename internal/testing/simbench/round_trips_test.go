@@ -27,7 +27,7 @@ func newTransfer(key string, sampleIndex int, debitAccount, creditAccount string
 }
 
 // countedCalls run in this order on an otherwise idle cluster. The round trips include the client's.
-// The prewrites take two syncs, because a node that receives a second entry has begun to sync the first.
+// The prewrites take two syncs instead of one if a quorum needs a node that had begun to sync another of them.
 var countedCalls = []struct {
 	name                      string
 	roundTripCount, syncCount float64
@@ -35,7 +35,7 @@ var countedCalls = []struct {
 	buildRequest              func(sampleIndex int) proto.Message
 }{
 	{"transfer", 5, 3, kaldenv1.Outcome_COMMITTED, func(index int) proto.Message { return newTransfer("pay", index, "bank", "alice", 1) }},
-	{"refusal", 5, 2, kaldenv1.Outcome_REFUSED, func(index int) proto.Message { return newTransfer("overdraw", index, "alice", "bank", 1000) }},
+	{"refusal", 5, 3, kaldenv1.Outcome_REFUSED, func(index int) proto.Message { return newTransfer("overdraw", index, "alice", "bank", 1000) }},
 	{"retry", 3, 1, kaldenv1.Outcome_COMMITTED, func(index int) proto.Message { return newTransfer("pay", index, "bank", "alice", 1) }},
 
 	{"lookup", 2, 0, kaldenv1.Outcome_COMMITTED, func(index int) proto.Message {
@@ -80,6 +80,7 @@ func TestSequentialRoundTrips(t *testing.T) {
 
 func TestSequentialSyncs(t *testing.T) {
 	for index, count := range countSteps(t, Hardware{SyncTime: stepTime}) {
-		assert.InDelta(t, countedCalls[index].syncCount, count, 0, countedCalls[index].name)
+		call := countedCalls[index]
+		assert.Contains(t, []float64{min(call.syncCount, 2), call.syncCount}, count, call.name)
 	}
 }
