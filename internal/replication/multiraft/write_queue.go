@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
@@ -27,8 +29,9 @@ type QueueObserver interface {
 
 // queueNumbers is the part of a proposer that numbers its writes.
 type queueNumbers struct {
-	// lastSequence is the highest number that was given, and observedSequence the highest that was shown.
-	lastSequence, observedSequence uint64
+	lastSequence uint64
+	// unobservedWrites holds, in order, the numbered writes that no round has shown or released.
+	unobservedWrites []*clientRequest
 }
 
 // queueUpdate is what one round tells the QueueObserver between its writes and its reads.
@@ -45,6 +48,7 @@ func (p *proposer) numberWrite(request *clientRequest) {
 	}
 	p.lastSequence = max(p.lastSequence+1, request.MinSequence)
 	request.position = protocol.QueuePosition{RangeID: request.RangeID, Term: r.log.term, Sequence: p.lastSequence}
+	p.unobservedWrites = append(p.unobservedWrites, request)
 	p.scheduleObservation()
 	if request.MinSequence != 0 {
 		r.store.frameSender.sendResponse(request, &protocol.Response{RequestID: request.ID, Status: protocol.StatusQueued, Position: request.position})
@@ -53,7 +57,7 @@ func (p *proposer) numberWrite(request *clientRequest) {
 
 // scheduleObservation starts a round if a waiting read may need a write that has not been shown.
 func (p *proposer) scheduleObservation() {
-	if p.hasWaitingReads && p.observedSequence < p.lastSequence {
+	if p.hasWaitingReads && len(p.unobservedWrites) > 0 {
 		p.replica.store.executor.executable.addReplica(p.replica)
 	}
 }
@@ -61,6 +65,7 @@ func (p *proposer) scheduleObservation() {
 // revokePositions ends a term. Its queued writes can still be proposed in a later one, but another
 // leader may meanwhile have served reads that did not see them.
 func (p *proposer) revokePositions() {
+	p.unobservedWrites = nil
 	for _, request := range p.queued {
 		request.position = protocol.QueuePosition{}
 	}
@@ -74,35 +79,32 @@ func (c *clientRequest) getAcknowledgedPosition() protocol.QueuePosition {
 	return c.position
 }
 
-// iterateUnapplied yields, in order, the numbered writes whose round has not begun.
-func (p *proposer) iterateUnapplied(yield func(*clientRequest) bool) {
+// findReleasedSequence returns the number before that of the oldest write that awaits its round.
+func (p *proposer) findReleasedSequence() uint64 {
 	for index := range len(p.proposals) + 1 {
 		requests := p.queued
 		if index < len(p.proposals) {
 			requests = p.proposals[index]
 		}
 		for _, request := range requests {
-			if request.position.Sequence != 0 && !yield(request) {
-				return
+			if request.position.Sequence != 0 {
+				return request.position.Sequence - 1
 			}
 		}
 	}
+	return p.lastSequence
 }
 
 // prepareQueueUpdate completes beginRound. A range without reads never pays for the view.
 func (a *applier) prepareQueueUpdate() {
-	p := &a.replica.proposer
-	a.releasedSequence, a.unobserved = p.lastSequence, clearSlice(a.unobserved)
-	for request := range p.iterateUnapplied {
-		sequence := request.position.Sequence
-		if a.releasedSequence = min(a.releasedSequence, sequence-1); len(a.reads) == 0 && !p.hasWaitingReads {
-			break
-		}
-		if sequence > p.observedSequence {
-			a.unobserved, p.observedSequence = append(a.unobserved, request), sequence
-		}
+	p, count := &a.replica.proposer, 0
+	a.releasedSequence, a.unobserved = p.findReleasedSequence(), clearSlice(a.unobserved)
+	for count < len(p.unobservedWrites) && p.unobservedWrites[count].position.Sequence <= a.releasedSequence {
+		count++
 	}
-	p.observedSequence = max(p.observedSequence, a.releasedSequence)
+	if p.unobservedWrites = slices.Delete(p.unobservedWrites, 0, count); len(a.reads) > 0 || p.hasWaitingReads {
+		a.unobserved, p.unobservedWrites = p.unobservedWrites, a.unobserved
+	}
 }
 
 // deliverQueueUpdate runs in the round.

@@ -127,7 +127,7 @@ var mutations = []mutation{
 		"transaction.finishUnattempted(err)",
 	},
 	{
-		"sealer_does_not_close_tail", "internal/kv/mvcc", "gateway_pause",
+		"sealer_does_not_close_tail", "internal/kv/mvcc", "gateway_pause,gateway_stall,partial_partition",
 		"if start <= t.closedBound {",
 		"if false {",
 	},
