@@ -5,6 +5,13 @@ import "time"
 // WitnessDelay lets every peer witness, and persist, that a copy of a disk is old.
 const WitnessDelay = 700 * time.Millisecond
 
+const (
+	// anchorWriteCount writes make an anchor newer than a copy. The first may have begun before the copy,
+	// and the next two may record the copy's last two batches.
+	anchorWriteCount     = 4
+	anchorSampleInterval = 120 * time.Millisecond
+)
+
 // CopyKind is a way in which an old copy replaces a node's files.
 type CopyKind string
 
@@ -76,17 +83,24 @@ func (i *Injector) restoreUnwitnessedCopy(target string) bool {
 		return false
 	}
 	old, lagDuration := i.CopyDisk(target), i.drawDuration(0, i.options.MaxDuration/3)
+	anchors := map[string]bool{string(old.anchor): true}
 	if kind == CopyOfDataDevice {
-		// The anchor trails the log, but it is newer than a copy from before the latest start.
-		i.KillProcesses(0, target)
-		lagDuration += time.Second
+		lagDuration = (anchorWriteCount + 1) * anchorSampleInterval
+		for index := range time.Duration(anchorWriteCount) {
+			i.options.Loop.After((index+1)*anchorSampleInterval, func() {
+				if i.canLoseDisk(target) {
+					anchors[string(i.readAnchor(target))] = true
+				}
+			})
+		}
 	}
 	i.causeLag(lagDuration+time.Millisecond, lagging)
 	i.options.Loop.After(lagDuration, func() {
 		defer old.image.Discard()
-		// With an unchanged anchor, a copy of the device would be one of the machine.
-		if i.canLoseDisk(target) && (kind != CopyOfDataDevice || string(old.anchor) != string(i.readAnchor(target))) {
-			i.isolateNodes(i.drawDuration(time.Second, 3*time.Second), target, lagging)
+		// Without a newer anchor, a copy of the device would be one of the machine.
+		if i.canLoseDisk(target) && (kind != CopyOfDataDevice || len(anchors) > anchorWriteCount) {
+			// A copy that is wrongly trusted waits for 1 s before it votes.
+			i.isolateNodes(i.drawDuration(2*time.Second, 3*time.Second), target, lagging)
 			i.ChangeDisk(target, i.DrawFaultDuration()/8, func(string) { i.RestoreDisk(target, old, kind) })
 			i.KillProcesses(0, i.cluster.ListGateways()...) // They forget the sync counters that they have witnessed.
 		}
