@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"bytes"
 	"math"
 	"math/bits"
 	"slices"
@@ -42,7 +41,9 @@ type account struct {
 	debitSum, creditSum uint64
 	locks               lockList
 	lockCount           int
-	reservation         *lock
+	// reservations is ordered by start timestamp. waiters is nil if it would be empty.
+	reservations []reservation
+	waiters      *admissionWaiters
 	// decided holds the locks with isDecided, ordered by queuedCommit.
 	decided []*lock
 
@@ -127,7 +128,7 @@ func (a *account) attachLock(added *lock) {
 	a.lockCount++
 	switch added.kind {
 	case lockReservation:
-		a.reservation = added
+		a.attachReservation(added)
 	case lockAdd:
 		a.changeEscrow(added.amount, bits.Add64)
 	default:
@@ -142,77 +143,11 @@ func (a *account) detachLock(removed *lock) {
 	}
 	switch removed.kind {
 	case lockReservation:
-		a.reservation = nil
+		a.detachReservation(removed)
 	case lockAdd:
 		a.changeEscrow(removed.amount, bits.Sub64)
 	default:
 	}
-}
-
-func (t *accountTable) prewriteAdd(key []byte, reader *codec.Reader) Status {
-	content := lockContent{Attempt: readAttempt(reader), kind: lockAdd, amount: reader.ReadVarint(), priority: reader.ReadUvarint()}
-	guard := reader.ReadRest()
-	if reader.Err() != nil {
-		return StatusMalformed
-	}
-	own := t.findSecondaryLock(key, content.StartTimestamp)
-	if own != nil && own.kind != lockReservation {
-		return StatusOK
-	}
-	target := t.acquireAccount(key)
-	defer t.releaseAccount(target)
-	switch {
-	case !target.isPresent() && target.locks.oldest == nil:
-		return StatusNotFound
-	case !target.isPresent():
-		return StatusRejected
-	case !bytes.Equal(guard, target.guard):
-		return StatusGuardMismatch
-	case content.amount < 0:
-		return t.admitDebit(target, content, own)
-	}
-	// The differences of two int64 values below are exact in uint64.
-	if uint64(content.amount) > uint64(math.MaxInt64-target.balance)-target.creditSum {
-		return StatusRejected
-	}
-	t.createLock(content, key, nil, target)
-	return StatusOK
-}
-
-// admitDebit locks target if the debit is covered whichever other locks commit, and leaves room for
-// a reservation that has precedence. own is the attempt's reservation, or nil.
-func (t *accountTable) admitDebit(target *account, content lockContent, own *lock) Status {
-	magnitude, available := uint64(-content.amount), uint64(target.balance-target.minimum)
-	unlocked := available - target.debitSum
-	reservation := target.reservation
-	mustYield := reservation != nil && reservation != own && (content.priority == 0 || reservation.priority <= content.priority)
-	if mustYield {
-		unlocked -= min(unlocked, uint64(-reservation.amount))
-	}
-	switch {
-	case magnitude <= unlocked:
-		if own != nil {
-			t.removeAccountLock(own)
-		}
-		t.createLock(content, target.key, nil, target)
-		return StatusOK
-	case magnitude > available || content.priority == 0 || mustYield:
-		if own != nil {
-			t.removeAccountLock(own)
-		}
-		// Without a minimum the reason is an overflow, which the coordinator finds by a read.
-		if magnitude > available && magnitude-available > target.creditSum && target.minimum != math.MinInt64 {
-			return StatusInsufficient
-		}
-		return StatusRejected
-	case own == nil:
-		if reservation != nil {
-			t.removeAccountLock(reservation)
-		}
-		content.kind = lockReservation
-		t.createLock(content, target.key, nil, target)
-	}
-	return StatusReserved
 }
 
 func (t *accountTable) prewritePut(key []byte, reader *codec.Reader) Status {
@@ -251,6 +186,7 @@ func (t *accountTable) resolveAccountLock(held *lock, commit uint64) {
 	}
 	t.removeAccountLock(held)
 	target.assertEscrow()
+	t.answerWaiters(target)
 	t.releaseAccount(target)
 }
 

@@ -30,10 +30,14 @@ func (t *accountTable) applyWrite(operationCode code, key, arguments, result []b
 	switch {
 	case operationCode == codeResolveLock:
 		return appendStatus(result, t.resolveLock(key, &reader, t.resolveAccountLock))
+	case operationCode == codeReleaseDebit:
+		return appendStatus(result, t.resolveLock(key, &reader, t.releaseDebit))
+	case operationCode == codeDropReservation:
+		return appendStatus(result, t.resolveLock(key, &reader, t.dropReservation))
 	case !isAccountKey(key, 0):
 		return appendStatus(result, StatusMalformed)
-	case operationCode == codePrewriteAdd:
-		return appendStatus(result, t.prewriteAdd(key, &reader))
+	case operationCode == codePrewriteAdd, operationCode == codePrewriteAddFormat1:
+		return appendStatus(result, t.prewriteAdd(operationCode, key, &reader))
 	case operationCode == codePrewritePut:
 		return appendStatus(result, t.prewritePut(key, &reader))
 	default:
@@ -49,6 +53,8 @@ func (t *accountTable) executeQuery(operationCode code, key, arguments, result [
 		return t.readAccount(key, &reader, result, wait)
 	case operationCode == codeReadEntries && isAccountKey(key, timestampSize):
 		return t.readEntries(key, &reader, result, wait)
+	case operationCode == codeAwaitAdmission && isAccountKey(key, 0):
+		return t.awaitAdmission(key, &reader, result, wait)
 	case operationCode == codeReadLoad:
 		return t.readLoad(&reader, result)
 	case operationCode == codeScan:

@@ -18,11 +18,13 @@ func TestEscrowCountsLockedDebitsAndCommittedCredits(t *testing.T) {
 	f.prewriteAdd(mvcc.StatusOK, 10, -60)
 	f.prewriteAdd(mvcc.StatusOK, 10, -60)
 	f.prewriteAdd(mvcc.StatusOK, 11, 500)
-	f.prewriteAdd(mvcc.StatusRejected, 12, -41)
+	f.prewriteAdd(mvcc.StatusContended, 12, -41)
+	f.dropReservation(12)
 	f.prewriteAdd(mvcc.StatusOK, 13, -40)
 	f.resolveLock(accountKey, 11, 20)
 	f.Reopen(accountKey)
-	f.prewriteAdd(mvcc.StatusRejected, 21, -501)
+	f.prewriteAdd(mvcc.StatusContended, 21, -501)
+	f.dropReservation(21)
 	f.prewriteAdd(mvcc.StatusOK, 22, -500)
 	f.resolveLock(accountKey, 10, 0)
 	f.prewriteAdd(mvcc.StatusOK, 23, -60)
@@ -35,7 +37,7 @@ func TestEscrowAtInt64Limits(t *testing.T) {
 	f.prewriteAdd(mvcc.StatusOK, 10, math.MaxInt64)
 	f.prewriteAdd(mvcc.StatusRejected, 11, 1)
 	f.prewriteAdd(mvcc.StatusOK, 12, math.MinInt64)
-	f.prewriteAdd(mvcc.StatusRejected, 13, -1)
+	f.prewriteAdd(mvcc.StatusContended, 13, -1)
 	f.resolveLock(accountKey, 12, 14)
 	f.prewriteAdd(mvcc.StatusOK, 15, math.MaxInt64)
 	f.prewriteAdd(mvcc.StatusOK, 16, 1)
@@ -45,25 +47,6 @@ func TestEscrowAtInt64Limits(t *testing.T) {
 	}
 	f.requireBalance(math.MaxInt64, f.startAccountRead(30))
 	f.requireBalance(math.MinInt64, f.startAccountRead(14))
-}
-
-func TestReservationExcludesLaterDebitsAndYieldsToOlderOne(t *testing.T) {
-	f := newFundedFixture(t, 100)
-	f.prewriteAdd(mvcc.StatusOK, 10, -20)
-	f.prewriteWithPriority(mvcc.StatusInsufficient, 11, -101, 5)
-	f.prewriteWithPriority(mvcc.StatusReserved, 12, -90, 8)
-	f.Reopen(accountKey)
-	f.prewriteAdd(mvcc.StatusRejected, 13, -1)
-	f.prewriteWithPriority(mvcc.StatusRejected, 14, -90, 9)
-	f.prewriteWithPriority(mvcc.StatusReserved, 15, -95, 7)
-	f.prewriteWithPriority(mvcc.StatusRejected, 12, -90, 8)
-	f.resolveLock(accountKey, 10, 0)
-	f.prewriteAdd(mvcc.StatusRejected, 16, -6)
-	f.prewriteAdd(mvcc.StatusOK, 17, -5)
-	f.prewriteWithPriority(mvcc.StatusOK, 15, -95, 7)
-	f.resolveLock(accountKey, 15, 20)
-	f.resolveLock(accountKey, 17, 21)
-	f.requireBalance(0, f.startAccountRead(30))
 }
 
 func TestDuplicatePrewriteAfterHistorySplitDoesNotPostTwice(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 const maxDecidedCount = 512
 
 func (t *accountTable) observeWrite(operationCode code, key, arguments []byte) {
-	if operationCode == codeResolveLock {
+	if operationCode == codeResolveLock || operationCode == codeReleaseDebit {
 		reader := codec.NewReader(arguments)
 		t.resolveLock(key, &reader, t.decideLock)
 	}
@@ -32,6 +32,7 @@ func (t *accountTable) decideLock(held *lock, commit uint64) {
 	}
 	target.decided = slices.Insert(target.decided, target.countDecidedUpTo(held.queuedCommit), held)
 	t.releaseReads(held)
+	t.answerWaiters(target)
 }
 
 // hasCommit reports whether addEntry would drop an entry with commit as a duplicate.

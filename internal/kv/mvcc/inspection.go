@@ -30,7 +30,11 @@ func (m *Machine) inspectRow(operationCode code, key, arguments, result []byte, 
 		return m.table.executeQuery(readCode, key, readArguments, result, nil)
 	}
 	reader := codec.NewReader(arguments)
-	switch held := m.findSecondaryLock(key, reader.ReadUint64()); {
+	held := m.findSecondaryLock(key, reader.ReadUint64())
+	if held != nil && held.kind == lockReservation {
+		held = nil
+	}
+	switch {
 	case reader.Finish() != nil:
 		return appendStatus(result, StatusMalformed)
 	case held == nil && wait.blockOnQueue(m.queue.findPrewrite(key)):

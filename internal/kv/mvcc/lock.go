@@ -18,7 +18,7 @@ const (
 	lockEvidence
 	lockPut
 	lockAdd
-	// lockReservation is a debit that is not admitted yet, and that later debits must leave room for.
+	// lockReservation is a debit that waits for its next attempt. See reservation.go.
 	lockReservation
 )
 

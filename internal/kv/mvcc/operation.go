@@ -18,9 +18,9 @@ const (
 	codeCommitRequest
 	codeRefuseRequest
 	codeCheckRequest
-	// codeCancelWithoutLock occurs only in the logs of storage format 1.
+	// codeCancelWithoutLock and codePrewriteAddFormat1 occur only in the logs of storage format 1.
 	codeCancelWithoutLock
-	codePrewriteAdd
+	codePrewriteAddFormat1
 	codePrewritePut
 	codePrewriteEvidence
 	codeResolveLock
@@ -37,6 +37,10 @@ const (
 	codeRecordUncommitted
 	codeReadLock
 	codeReadWithoutWaiting
+	codePrewriteAdd
+	codeReleaseDebit
+	codeDropReservation
+	codeAwaitAdmission
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
@@ -67,8 +71,9 @@ const (
 	// StatusRejected means that the account, the journal or the closed bound does not allow the
 	// operation now.
 	StatusRejected
-	// StatusReserved means that the prewrite holds the account's reservation and should be repeated.
-	StatusReserved
+	// StatusContended means that the locks and reservations of other transactions decide whether an Add
+	// can apply. A debit may have left a reservation.
+	StatusContended
 	StatusNotFound
 	// StatusExpired means that a read stopped waiting for a lock and should be repeated.
 	StatusExpired
@@ -157,8 +162,8 @@ func AppendCancelRequest(buffer, key []byte, timestamp uint64) []byte {
 }
 
 // AppendPrewriteAdd encodes the write that takes an escrow lock. It yields StatusOK, StatusRejected,
-// StatusNotFound, StatusGuardMismatch or StatusInsufficient. A debit with a nonzero priority can also
-// yield StatusReserved; the lowest priority value wins the reservation.
+// StatusContended, StatusNotFound, StatusGuardMismatch or StatusInsufficient. priority is zero, or the start
+// timestamp of the transaction's first rejected attempt, which must have ended.
 func AppendPrewriteAdd(buffer, key []byte, attempt *Attempt, amount int64, guard string, priority uint64) []byte {
 	buffer = binary.AppendVarint(attempt.appendTo(beginOperation(buffer, codePrewriteAdd, key)), amount)
 	return append(codec.AppendUvarint(buffer, priority), guard...)

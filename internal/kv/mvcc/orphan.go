@@ -16,6 +16,8 @@ type OrphanPolicy struct {
 	ElectionGrace time.Duration
 	// AgeLimit is the age at which the lock of a live owner becomes an orphan.
 	AgeLimit time.Duration
+	// ReservationAgeLimit is AgeLimit for a reservation. It is at most AgeLimit.
+	ReservationAgeLimit time.Duration
 	// RetryInterval is the time after which a lock that is still present is returned again.
 	RetryInterval time.Duration
 	// ReadTimeout is the time after which a waiting read gets StatusExpired. It exceeds AgeLimit.
@@ -27,6 +29,8 @@ type Orphan struct {
 	Attempt
 	// Key is nil for a primary lock, which the check itself removes.
 	Key []byte
+	// IsReservation means that the lock can be dropped without a check.
+	IsReservation bool
 }
 
 // CollectOrphans appends the orphan locks of the range to orphans, oldest first, until it has
@@ -42,15 +46,17 @@ func (m *Machine) CollectOrphans(orphans []Orphan, maxCount int, now time.Durati
 		}
 	}
 	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
-		isOld := now-held.createdAt >= policy.AgeLimit
+		age, isReservation := now-held.createdAt, held.kind == lockReservation
+		if age < policy.ReservationAgeLimit && len(deadOwners) == 0 {
+			break
+		}
+		isOld := age >= policy.AgeLimit || isReservation && age >= policy.ReservationAgeLimit
 		if isOld {
 			m.expireReads(held, now-policy.ReadTimeout)
-		} else if len(deadOwners) == 0 {
-			break
 		}
 		if len(orphans) < maxCount && now >= held.retryAt && (isOld || slices.Contains(deadOwners, held.Owner)) {
 			held.retryAt = now + policy.RetryInterval
-			orphan := Orphan{Attempt: held.Attempt}
+			orphan := Orphan{Attempt: held.Attempt, IsReservation: isReservation}
 			if held.kind != lockPrimary {
 				orphan.Key = bytes.Clone(held.key)
 			}

@@ -81,7 +81,7 @@ func TestRejectionIsProvenOnlyIfNoLockCanChangeIt(t *testing.T) {
 	f.commitAdd(3, 4, 100)
 	f.prewriteAdd(mvcc.StatusOK, 10, 50)
 	f.prewriteAdd(mvcc.StatusOK, 11, -30)
-	f.prewriteAdd(mvcc.StatusRejected, 12, -150)
+	f.prewriteAdd(mvcc.StatusContended, 12, -150)
 	f.prewriteAdd(mvcc.StatusInsufficient, 13, -151)
 }
 

@@ -24,7 +24,7 @@ func (f lockFilter) findBlocker(candidate *lock) *lock {
 	}
 	for ; candidate != nil; candidate = candidate.links[f.scope].older {
 		if start := candidate.StartTimestamp; f.minStart <= start && start <= f.maxStart && start != f.ignoredStart &&
-			!candidate.isDecided && !f.bound.excludesLock(candidate.sequence, start) {
+			candidate.kind != lockReservation && !candidate.isDecided && !f.bound.excludesLock(candidate.sequence, start) {
 			return candidate
 		}
 	}
@@ -37,6 +37,9 @@ type lockWait struct {
 	queued  *queuedPrewrite
 	blocker *lock
 	filter  lockFilter
+	// contended is the account that waiter waits for, or nil.
+	contended *account
+	waiter    admissionWaiter
 	// hasPassedQueue means that all queued prewrites arrived after the query.
 	hasPassedQueue bool
 }
@@ -80,14 +83,18 @@ func (m *Machine) Read(operation, result []byte, ticket multiraft.ReadTicket) []
 	wait := &m.wait
 	*wait = lockWait{}
 	result = m.executeQuery(operation, result, wait)
-	if wait.blocker == nil && wait.queued == nil {
+	if wait.blocker == nil && wait.queued == nil && wait.contended == nil {
 		m.detachScan(ticket)
 		return result
 	}
 	if m.deferredCount >= maxDeferredReadCount {
 		return appendStatus(result, StatusExpired)
 	}
-	m.deferredCount++
+	if m.deferredCount++; wait.contended != nil {
+		wait.waiter.ticket = ticket
+		wait.contended.insertWaiter(wait.waiter)
+		return result
+	}
 	wait.attachRead(&deferredRead{ticket: ticket, operation: bytes.Clone(operation), arrivedAt: m.host.GetTime()})
 	return result
 }

@@ -22,11 +22,13 @@ const (
 
 // attempt is one try of a transaction, under one start timestamp: a state machine (attemptState) whose
 // events are timestamps and the results of operations. This file has the path to a commit, in order, and
-// the abort; commit_timestamp.go and refusal.go have the rest. An attempt is also the
+// the abort; commit_timestamp.go, evaluation.go and refusal.go have the rest. An attempt is also the
 // protocol.QueuedOperation for its primary and the oracle.Waiter for its timestamps.
 type attempt struct {
 	transaction *Transaction
 	identity    mvcc.Attempt
+	// priority is that of the transaction when the attempt began.
+	priority uint64
 	// commitTimestamp is the verdict for the secondaries: zero, which rolls them back, until the
 	// primary is known to have committed.
 	commitTimestamp uint64
@@ -36,10 +38,12 @@ type attempt struct {
 	state attemptState
 	// primaryStatus is the answer to the primary prewrite. It is zero if there is none.
 	primaryStatus mvcc.Status
-	// pendingCount counts unanswered prewrites, and nextIndex the secondaries that have been started.
-	pendingCount, nextIndex int32
-	final                   finalTimestamp
-	primary                 visibility
+	// isRefusalProven means that the result of a prewrite has proved a reason.
+	isRefusalProven bool
+	// pendingCount counts unanswered prewrites.
+	pendingCount int32
+	final        finalTimestamp
+	primary      visibility
 	// cause is the error of a failed step.
 	cause error
 
@@ -56,10 +60,6 @@ func (a *attempt) getOptions() *Options { return &a.transaction.client.options }
 func (a *attempt) getCleanupDeadline() time.Duration {
 	return a.transaction.client.getCleanupDeadline()
 }
-
-// isRetry reports whether the attempt locks the primary, then each ordered mutation in account order,
-// then the rest. Two such attempts cannot keep rejecting each other, as parallel ones can.
-func (a *attempt) isRetry() bool { return a != &a.transaction.first }
 
 // HandleTimestamp implements oracle.Waiter.
 func (a *attempt) HandleTimestamp(timestamp uint64, err error) {
@@ -104,7 +104,7 @@ func (a *attempt) Complete(result []byte, err error) {
 }
 
 func (a *attempt) beginAttempt(transaction *Transaction) {
-	a.transaction = transaction
+	a.transaction, a.priority = transaction, transaction.priority
 	a.buildSecondaries()
 	switch options := a.getOptions(); {
 	case options.Loop.Now() >= transaction.Deadline:
@@ -160,12 +160,13 @@ func (a *attempt) startPrewrites(startTimestamp uint64) {
 	}
 	a.enterState(statePrewriting)
 	a.deadline = min(transaction.Deadline, options.Loop.Now()+timeout)
-	a.pendingCount, a.nextIndex, a.final.invisibleCount = 2, 1, int32(1+len(a.secondaries))
+	a.pendingCount = int32(1 + len(a.secondaries))
+	a.final.invisibleCount = a.pendingCount
 	transaction.startFloor = startTimestamp
 	transaction.client.enqueueSigning(a) // First, so that its trigger precedes the sender's flush.
 	options.Sender.SendQueued(a.deadline, startTimestamp, a)
-	if !a.isRetry() {
-		a.prewriteNextAccounts()
+	for index := range a.getAccountRows() {
+		a.getAccountRows()[index].sendPrewrite()
 	}
 }
 
@@ -177,19 +178,6 @@ func (a *attempt) isAnyRangeUnavailable() bool {
 		}
 	}
 	return sender.IsUnavailable(a.primaryKey)
-}
-
-// prewriteNextAccounts starts the next ordered mutation of a retry, or else all remaining accounts.
-func (a *attempt) prewriteNextAccounts() {
-	for int(a.nextIndex) < len(a.secondaries) {
-		next := &a.secondaries[a.nextIndex]
-		a.nextIndex++
-		a.pendingCount++
-		next.sendPrewrite()
-		if a.isRetry() && next.getAccountMutation().isOrdered() {
-			return
-		}
-	}
 }
 
 func (a *attempt) handlePrimaryPrewrite(answer reply) {
@@ -208,19 +196,17 @@ func (a *attempt) handleSecondaryPrewrite(row *secondary, answer reply) {
 	row.state = secondaryLocked
 	if answer.status != mvcc.StatusOK {
 		row.recordRejection(answer.status)
+		a.isRefusalProven = a.isRefusalProven || row.reason != 0
 	}
-	switch options := a.getOptions(); {
+	switch {
 	case answer.status == mvcc.StatusOK && a.state == statePrewriting:
 	case answer.err != nil || a.state == stateAborting || a.getEvidenceRow().state == secondaryRejected:
 		a.abortAttempt(answer.err)
-	case row.state == secondaryRejected || a.state == stateRejected:
+	case a.state == stateRejected && !a.needsLock(row):
+		row.resolveLock()
+	default:
 		a.enterState(stateRejected)
 		a.resolveUnneededLocks()
-	case answer.status == mvcc.StatusReserved && options.Loop.Now() < a.deadline:
-		options.Loop.After(options.Timing.Apply(reservationInterval), row.sendPrewrite)
-		return
-	default:
-		a.abortAttempt(protocol.ErrDeadlineExceeded)
 	}
 	a.finishPrewrite()
 }
@@ -235,8 +221,6 @@ func (a *attempt) finishPrewrite() {
 		a.finishAbort()
 	case a.state == stateRejected:
 		a.evaluateRejection()
-	case int(a.nextIndex) < len(a.secondaries):
-		a.prewriteNextAccounts()
 	default:
 		a.enterState(stateLocked)
 		a.awaitTimestamp()
@@ -317,6 +301,7 @@ func (a *attempt) abortAttempt(cause error) {
 
 func (a *attempt) finishAbort() {
 	a.enterState(stateEnded)
+	a.dropReservations()
 	transaction := a.transaction
 	if a.getEvidenceRow().state == secondaryRejected {
 		transaction.client.starts.discardBlock(a.identity.StartTimestamp)

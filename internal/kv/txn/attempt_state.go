@@ -19,7 +19,7 @@ const (
 	stateRejected
 	// stateRefusable has results that prove a refusal, and waits for its timestamp.
 	stateRefusable
-	// stateEvaluating waits for a snapshot of the rejecting accounts.
+	// stateEvaluating waits until the rejecting accounts justify a refusal, or would admit a retry.
 	stateEvaluating
 	// stateRefusing waits for the refusal to be stored in the primary.
 	stateRefusing
@@ -38,7 +38,7 @@ var nextStates = [stateEnded + 1]uint16{
 	stateCommitting: 1 << stateEnded,
 	stateRejected:   1<<stateRejected | 1<<stateRefusable | 1<<stateEvaluating | 1<<stateAborting,
 	stateRefusable:  1<<stateRefusing | 1<<stateAborting,
-	stateEvaluating: 1<<stateRefusing | 1<<stateEnded,
+	stateEvaluating: 1<<stateRefusable | 1<<stateRefusing | 1<<stateEnded,
 	stateRefusing:   1 << stateEnded,
 	stateAborting:   1<<stateAborting | 1<<stateEnded,
 }

@@ -66,7 +66,12 @@ func (a *attempt) observeResult(row *visibility, position protocol.QueuePosition
 	if a.markVisible(row, position) || position == row.position && position.Sequence != 0 {
 		return
 	}
-	switch row.position = position; a.final.state {
+	row.position = position
+	a.discardTimestamp()
+}
+
+func (a *attempt) discardTimestamp() {
+	switch a.final.state {
 	case timestampRequested:
 		a.final.state = timestampRevoked
 	case timestampReceived:

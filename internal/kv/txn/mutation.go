@@ -18,9 +18,6 @@ type mutation interface {
 type accountMutation interface {
 	mutation
 	getAccountID() string
-	// isOrdered reports whether locks of this mutation can reject each other although either would
-	// succeed alone. A retry takes such locks one by one, in account order.
-	isOrdered() bool
 	// findReason returns why the mutation cannot apply to account, or 0 if it can.
 	findReason(account *Account) Reason
 	// getProvenReason returns the reason that a prewrite's status proves without a read, or 0.
@@ -35,11 +32,10 @@ func (e *evidenceMutation) appendPrewrite(buffer, key []byte, holder *attempt) [
 }
 
 func (a *Add) appendPrewrite(buffer, key []byte, holder *attempt) []byte {
-	return mvcc.AppendPrewriteAdd(buffer, key, &holder.identity, a.Amount, a.Guard, holder.transaction.priority)
+	return mvcc.AppendPrewriteAdd(buffer, key, &holder.identity, a.Amount, a.Guard, holder.priority)
 }
 
 func (a *Add) getAccountID() string { return a.AccountID }
-func (a *Add) isOrdered() bool      { return a.Amount < 0 }
 
 func (a *Add) findReason(account *Account) Reason {
 	switch {
@@ -80,7 +76,6 @@ func (p *Put) appendPrewrite(buffer, key []byte, holder *attempt) []byte {
 }
 
 func (p *Put) getAccountID() string { return p.AccountID }
-func (*Put) isOrdered() bool        { return false }
 
 func (*Put) findReason(account *Account) Reason {
 	if account.Exists {

@@ -1,50 +1,9 @@
 package txn
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
-
-// evaluateRejection refuses at once if the result of every rejected prewrite proves its reason. Otherwise
-// it reads the rejecting accounts at a fresh timestamp: the cause may be a debit that will roll back, or
-// an acknowledged credit or opening that is still a lock.
-func (a *attempt) evaluateRejection() {
-	if !slices.ContainsFunc(a.secondaries, func(row secondary) bool { return row.state == secondaryRejected && row.reason == 0 }) {
-		a.enterState(stateRefusable)
-		a.awaitTimestamp()
-		return
-	}
-	a.enterState(stateEvaluating)
-	var accountIDs []string
-	var rejected []*secondary
-	for index := range a.secondaries {
-		if row := &a.secondaries[index]; row.state == secondaryRejected {
-			accountIDs, rejected = append(accountIDs, row.getAccountMutation().getAccountID()), append(rejected, row)
-		}
-	}
-	a.transaction.client.readSnapshot(accountIDs, 0, a.identity.StartTimestamp, a.transaction.Deadline, func(snapshot Snapshot, err error) {
-		a.handleSnapshot(rejected, snapshot, err)
-	})
-}
-
-// handleSnapshot stores a refusal if one holds in snapshot, which has the account of each of rejected.
-func (a *attempt) handleSnapshot(rejected []*secondary, snapshot Snapshot, err error) {
-	for index := range snapshot.Accounts {
-		rejected[index].reason = rejected[index].getAccountMutation().findReason(&snapshot.Accounts[index])
-	}
-	if err == nil && a.findRefusingRow() != nil {
-		a.storeRefusal(snapshot.Timestamp)
-		return
-	}
-	a.enterState(stateEnded)
-	a.resolveUnneededLocks()
-	a.releasePrimary()
-	a.transaction.priority = cmp.Or(a.transaction.priority, a.identity.StartTimestamp)
-	a.transaction.finishOrRetry(&mvcc.Request{}, 0, err)
-}
 
 // findRefusingRow returns the first row with the reason of the highest precedence, or nil.
 func (a *attempt) findRefusingRow() (refusing *secondary) {

@@ -15,8 +15,10 @@ const (
 	resolverTickInterval = 25 * time.Millisecond
 	electionGrace        = 250 * time.Millisecond
 	lockAgeLimit         = 2 * time.Second
-	resolutionTimeout    = time.Second
-	deferredReadTimeout  = 3 * time.Second
+	// reservationAgeLimit bounds the time for which a debit that waits for a stuck lock delays others.
+	reservationAgeLimit = 500 * time.Millisecond
+	resolutionTimeout   = time.Second
+	deferredReadTimeout = 3 * time.Second
 )
 
 // maxOrphansPerTick bounds the work of one tick. Locks whose primary is unreachable are offered
@@ -46,11 +48,12 @@ type Resolver struct {
 // StartResolver starts resolving locks whose owner is down or that have passed the age limit.
 func StartResolver(loop eventloop.Loop, sender protocol.Sender, store Store, timing protocol.Timing) *Resolver {
 	resolver := &Resolver{loop: loop, sender: sender, store: store, policy: mvcc.OrphanPolicy{
-		IsOwnerAlive:  store.IsOwnerAlive,
-		ElectionGrace: timing.Apply(electionGrace),
-		AgeLimit:      timing.Apply(lockAgeLimit),
-		RetryInterval: timing.Apply(resolutionTimeout),
-		ReadTimeout:   timing.Apply(deferredReadTimeout),
+		IsOwnerAlive:        store.IsOwnerAlive,
+		ElectionGrace:       timing.Apply(electionGrace),
+		AgeLimit:            timing.Apply(lockAgeLimit),
+		ReservationAgeLimit: timing.Apply(reservationAgeLimit),
+		RetryInterval:       timing.Apply(resolutionTimeout),
+		ReadTimeout:         timing.Apply(deferredReadTimeout),
 	}}
 	resolver.scheduleTick = eventloop.NewDelayedTrigger(loop, timing.Apply(resolverTickInterval), resolver.handleTick)
 	store.SetBusyHandler(resolver.scheduleTick)
@@ -81,6 +84,10 @@ func (r *Resolver) resolveOrphans(stateMachine multiraft.StateMachine) {
 	orphans := machine.CollectOrphans(nil, maxOrphansPerTick-r.orphanCount, now, &r.policy)
 	r.orphanCount += len(orphans)
 	for _, orphan := range orphans {
+		if orphan.IsReservation {
+			dropReservation(r.sender, now+r.policy.RetryInterval, orphan.Key, orphan.StartTimestamp)
+			continue
+		}
 		checkPrimary(r.sender, now+r.policy.RetryInterval, &orphan.Attempt, func(request *mvcc.Request) {
 			if orphan.Key != nil {
 				r.sender.Send(protocol.KindWrite, r.loop.Now()+r.policy.RetryInterval, newResolution(orphan.Key, &orphan.Attempt, request))

@@ -2,17 +2,12 @@ package txn
 
 import (
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/base/prefetch"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
-
-// reservationInterval is the pause between the prewrites of a debit that holds a reservation.
-const reservationInterval = time.Millisecond
 
 type secondaryState uint8
 
@@ -35,6 +30,9 @@ type secondary struct {
 	state secondaryState
 	// reason is not zero if the result of the prewrite, or a snapshot, proves a refusal.
 	reason Reason
+	// isContended means that other transactions caused the rejection. mayBeReserved means that the
+	// rejection or the rollback of a debit can leave a reservation.
+	isContended, mayBeReserved bool
 }
 
 // buildSecondaries creates the keys and the secondaries. The evidence key is a placeholder until there
@@ -55,9 +53,6 @@ func (a *attempt) buildSecondaries() {
 	if transaction.Put != nil {
 		addSecondary(keyspace.AppendAccountKey(keys, transaction.Put.AccountID), transaction.Put)
 	}
-	if a.isRetry() {
-		slices.SortFunc(a.getAccountRows(), compareLockOrder)
-	}
 }
 
 func (a *attempt) getEvidenceRow() *secondary  { return &a.secondaries[0] }
@@ -69,15 +64,9 @@ func (s *secondary) getAccountMutation() accountMutation {
 	return change
 }
 
-func compareLockOrder(firstRow, secondRow secondary) int {
-	switch first, second := firstRow.getAccountMutation(), secondRow.getAccountMutation(); {
-	case first.isOrdered() == second.isOrdered():
-		return strings.Compare(first.getAccountID(), second.getAccountID())
-	case first.isOrdered():
-		return -1
-	default:
-		return 1
-	}
+func (s *secondary) isDebit() bool {
+	add, isAdd := s.mutation.(*Add)
+	return isAdd && add.Amount < 0
 }
 
 // sendPrewrite sends a prewrite that attempt.pendingCount already includes.
@@ -99,7 +88,8 @@ func (s *secondary) recordRejection(status mvcc.Status) {
 	if change := s.getAccountMutation(); change != nil {
 		s.reason = change.getProvenReason(status)
 	}
-	if s.reason != 0 || status == mvcc.StatusRejected {
+	s.isContended = status == mvcc.StatusContended
+	if s.mayBeReserved = s.isContended && s.isDebit(); s.reason != 0 || s.isContended || status == mvcc.StatusRejected {
 		s.state = secondaryRejected
 	}
 }
@@ -113,6 +103,7 @@ func (s *secondary) resolveLock() {
 	if a := s.attempt; a.commitTimestamp != 0 {
 		a.getOptions().Sender.SendLazily(a.getCleanupDeadline(), s)
 	} else {
+		s.mayBeReserved = a.state == stateRejected && !a.isRefusalProven && s.isDebit()
 		a.getOptions().Sender.Send(protocol.KindWrite, a.getCleanupDeadline(), s)
 	}
 }
@@ -122,6 +113,9 @@ func (s *secondary) GetKey() []byte { return s.key }
 
 // AppendTo implements protocol.Operation.
 func (s *secondary) AppendTo(buffer []byte) []byte {
+	if s.state == secondaryResolving && s.mayBeReserved {
+		return mvcc.AppendReleaseDebit(buffer, s.key, s.attempt.identity.StartTimestamp)
+	}
 	if s.state == secondaryResolving {
 		return mvcc.AppendResolveLock(buffer, s.key, s.attempt.identity.StartTimestamp, s.attempt.commitTimestamp)
 	}

@@ -28,8 +28,8 @@ type Transaction struct {
 	// hasTimedOut means that an attempt has exceeded its own deadline.
 	hasTimedOut    bool
 	signDelayCount uint8
-	// priority is the start timestamp of the first attempt that was rejected although the balances
-	// sufficed. Once it is set, debits may take reservations.
+	// priority is the start timestamp of the first attempt that an account has rejected, or zero. It
+	// identifies the reservations of the transaction, and gives it precedence over later ones.
 	priority uint64
 	// startFloor is the timestamp that a prefetched start timestamp must exceed.
 	startFloor uint64

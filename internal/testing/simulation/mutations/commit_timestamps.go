@@ -50,8 +50,8 @@ func init() {
 		},
 		{
 			"refusal_ignores_locked_credits", "internal/kv/mvcc", "",
-			" && magnitude-available > target.creditSum",
-			"",
+			"case magnitude <= highest:",
+			"case magnitude <= f.available:",
 		},
 		{
 			"refusal_ignores_locked_opening", "internal/kv/mvcc", "",

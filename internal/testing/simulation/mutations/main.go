@@ -73,7 +73,8 @@ func checkMutations(ctx context.Context) (err error) {
 			return nil
 		})
 	}
-	return errors.Join(group.Wait(), errors.Join(failures...), checkLowThresholds(ctx, filepath.Join(directory, "low_thresholds")))
+	return errors.Join(group.Wait(), errors.Join(failures...), checkProgressMutations(ctx, directory, selection),
+		checkLowThresholds(ctx, filepath.Join(directory, "low_thresholds")))
 }
 
 // findSource returns the file that holds the original text.
@@ -114,6 +115,10 @@ func (m mutation) requireDetection(ctx context.Context, binary, baseline string)
 
 // buildSimulation writes the test binary with changes, each of which must be in a different file.
 func buildSimulation(ctx context.Context, binary string, changes ...mutation) error {
+	return buildTest(ctx, "internal/testing/simulation", binary, changes...)
+}
+
+func buildTest(ctx context.Context, packageDirectory, binary string, changes ...mutation) error {
 	replacedPaths := map[string]string{}
 	for index, m := range changes {
 		path, source, err := m.findSource()
@@ -132,7 +137,7 @@ func buildSimulation(ctx context.Context, binary string, changes ...mutation) er
 	if err := errors.Join(err, os.WriteFile(binary+".json", overlay, 0o600)); err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", binary+".json", "-o", binary, "./internal/testing/simulation")
+	command := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", binary+".json", "-o", binary, "./"+packageDirectory)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("build: %w\n%s", err, output)
 	}

@@ -117,11 +117,6 @@ var mutations = []mutation{
 		"unlocked := available",
 	},
 	{
-		"inexact_refusal", "internal/kv/txn", "",
-		"if err == nil && a.findRefusingRow() != nil {",
-		"if a.findRefusingRow() == nil && a.transaction.Put == nil { rejected[0].reason = ReasonBelowMinimum }\nif err == nil && a.findRefusingRow() != nil {",
-	},
-	{
 		"unknown_reported_as_not_attempted", "internal/kv/txn", "",
 		"transaction.finishTransaction(Result{Outcome: OutcomeUnknown, Err: err})",
 		"transaction.finishUnattempted(err)",

@@ -1,0 +1,120 @@
+package mvcc
+
+import (
+	"bytes"
+	"math"
+	"math/bits"
+
+	"github.com/kalden/kalden/internal/base/codec"
+)
+
+// maxClaimFactor bounds the queue of an account: a credit waits while the debits before it claim more than
+// this multiple of all the money. That money stays in the account for some round trips, so steady credits
+// would keep every waiting debit from being refused. A lower factor shortens the queue, but refuses debits
+// that the delayed credits would have covered (journal/contention.md).
+const maxClaimFactor = 8
+
+// funds is an account as one Add finds it. All fields are magnitudes; the difference of two int64 values
+// is exact in uint64.
+type funds struct {
+	// available is the distance of the balance from the minimum, and headroom that from math.MaxInt64.
+	available, headroom uint64
+	debitSum, creditSum uint64
+	// reservedSum covers the reservations that have precedence over the Add. It saturates.
+	reservedSum uint64
+	hasMinimum  bool
+	// claimFactor is maxClaimFactor, or 1 if the account is running out of reservations.
+	claimFactor uint64
+}
+
+// getFunds leaves reservedSum zero.
+func (a *account) getFunds() funds {
+	found := funds{
+		available: uint64(a.balance - a.minimum), headroom: uint64(math.MaxInt64 - a.balance),
+		debitSum: a.debitSum, creditSum: a.creditSum, hasMinimum: a.minimum != math.MinInt64, claimFactor: maxClaimFactor,
+	}
+	if len(a.reservations) >= maxReservationCount/2 {
+		found.claimFactor = 1
+	}
+	return found
+}
+
+func addSaturating(first, second uint64) uint64 {
+	sum, carry := bits.Add64(first, second, 0)
+	return sum | -carry
+}
+
+// isCovered reports whether the committed balance suffices for amount.
+func (f *funds) isCovered(amount int64) bool { return amount >= 0 || uint64(-amount) <= f.available }
+
+// checkAdmission returns StatusOK if an Add of amount may lock the account: the balance stays within its
+// bounds whichever locks commit, and the reservations keep their room.
+func (f *funds) checkAdmission(amount int64) Status {
+	claimed, highest := addSaturating(f.debitSum, f.reservedSum), f.available+f.creditSum
+	switch magnitude := uint64(-amount); {
+	case amount >= 0 && uint64(amount) > f.headroom-f.creditSum:
+		return StatusRejected
+	case amount > 0 && claimed/f.claimFactor > highest+uint64(amount):
+		return StatusContended
+	case amount >= 0 || magnitude <= f.available-min(f.available, claimed):
+		return StatusOK
+	case magnitude <= highest:
+		return StatusContended
+	case f.hasMinimum:
+		return StatusInsufficient
+	default:
+		return StatusRejected // The coordinator finds the overflow by a read.
+	}
+}
+
+func (t *accountTable) prewriteAdd(operationCode code, key []byte, reader *codec.Reader) Status {
+	content := lockContent{Attempt: readAttempt(reader), kind: lockAdd, amount: reader.ReadVarint(), priority: reader.ReadUvarint()}
+	guard := reader.ReadRest()
+	if reader.Err() != nil {
+		return StatusMalformed
+	}
+	own := t.findSecondaryLock(key, content.StartTimestamp)
+	if own != nil && own.kind != lockReservation {
+		return StatusOK
+	}
+	target := t.acquireAccount(key)
+	defer t.releaseAccount(target)
+	switch {
+	case !target.isPresent() && target.locks.oldest == nil:
+		return StatusNotFound
+	case !target.isPresent():
+		return StatusRejected
+	case !bytes.Equal(guard, target.guard):
+		return StatusGuardMismatch
+	case operationCode == codePrewriteAddFormat1:
+		return t.admitAddFormat1(target, content, own)
+	default:
+		return t.admitAdd(target, content, own)
+	}
+}
+
+// admitAdd replaces what the transaction has left on target by a lock, a reservation or nothing. own is
+// the reservation that another copy of the prewrite has left, or nil.
+func (t *accountTable) admitAdd(target *account, content lockContent, own *lock) Status {
+	if own != nil {
+		t.removeAccountLock(own)
+	}
+	if content.priority != 0 {
+		// That attempt has ended. It still has its lock if this prewrite has overtaken the release.
+		if earlier := t.findSecondaryLock(target.key, content.priority); earlier != nil {
+			t.removeAccountLock(earlier)
+		}
+	}
+	found := target.getFunds()
+	found.addReservations(target.reservations, content.getFirstTimestamp())
+	status := found.checkAdmission(content.amount)
+	switch {
+	case status == StatusOK:
+		t.createLock(content, target.key, nil, target)
+	case status == StatusContended && (content.priority != 0 || found.isCovered(content.amount)):
+		// A first attempt beyond the balance is usually refused, and would meanwhile delay all other debits.
+		t.createReservation(target, content)
+	}
+	t.answerWaiters(target)
+	return status
+}
