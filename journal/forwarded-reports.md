@@ -25,6 +25,18 @@ While a host is down every path to it fails, so nodes dial it directly and may r
 were closed after a minute times `timeout_scale`, or 21 minutes; that is now about one minute at any scale.
 A cluster whose configuration files have no `forwarders` keeps its direct connections.
 
+## Results
+
+| Most sockets of one node | |
+|---|---|
+| 150 nodes started in any order: those that started before a host dialed it directly | 110 |
+| 200 nodes, seeds and forwarders first: when ready; after load, when nodes had asked the seeds for routes | 61; 103 |
+| The same, with those requests forwarded too | 58; 60 |
+| 1,000 nodes after load, with the hot set, in three runs | 49, 80, 48 |
+
+Those 1,000 nodes served `mixed` at 10,000/s with a p99 of 22 to 23 ms. We suspected their timer slack of 5 ms, but 0.2 ms only
+lowered the p50 from 11 to 9 ms, for 29% more CPU time, so it stays.
+
 ## The race for a port
 
 `kalden dev --nodes 300` once failed because a port was taken. Ports were tested and released before their processes started, and

@@ -14,6 +14,14 @@ two between runs, and 600 nodes need 75 of them.
 | A relay process with two goroutines and a `timerfd` per direction | Built first (`656215c`). Each packet woke two threads. |
 | **A relay process with a few polling threads** | Chosen. They poll every 50 µs while they hold data, and subtract their cycle time from the delay. |
 
+Three alternating runs of `mixed` on 32 vCPUs, with the protocol of five round trips:
+
+| Load | Goroutines: p50 (ms); relay's cores | Polling threads |
+|---|---|---|
+| 20/s at 10 ms, where the round trips alone take 50 ms | 56.5, 56.5, 55.4; 0.3 | 54.3, 54.3, 53.8; 1.0 |
+| 25,000/s on nine nodes at 3 ms | 46, 43, 41; 5.8 | 38, 34, 32; 3.8 |
+| 100,000/s on three nodes at 3 ms | 77, 52, 49; 3.6 | 43, 45, 37; 2.4 |
+
 The relay accepts connections for a process that is down, so a peer sees a failed handshake instead of a refusal, and redials after
 up to 0.5 s instead of 20 ms. Do not time restarts through it. The relay for macOS, which uses goroutines, has only been compiled.
 

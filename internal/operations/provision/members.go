@@ -21,7 +21,7 @@ import (
 // concurrentWriteCount overlaps the syncs of many small files.
 const concurrentWriteCount = 32
 
-// In a cluster of up to MaxDirectNodeCount nodes, none has forwarders.
+// MaxDirectNodeCount is the size of the largest cluster whose nodes get no forwarders.
 const MaxDirectNodeCount = 64
 
 func forEachMember(members []Member, visit func(index int, member Member) error) error {
