@@ -80,7 +80,7 @@ func (s *Scenario) Run(ctx context.Context, options Options) (*Report, error) {
 	if options.LoadPercent < 0 || options.LoadPercent > 100 {
 		return nil, fmt.Errorf("load-percent=%d must be from 0 to 100", options.LoadPercent)
 	}
-	report := &Report{Scenario: s.Name, NodeCount: s.cluster.NodeCount}
+	report := &Report{Scenario: s.Name, NodeCount: cmp.Or(options.NodeCount, s.cluster.NodeCount)}
 	clusterCount, trialCount := 1, options.TrialCount
 	if s.isSoak {
 		trialCount = 1
@@ -108,9 +108,7 @@ func (s *Scenario) runOnCluster(ctx context.Context, options Options, directory 
 	defer abort(nil)
 	current, shape := &session{ctx: ctx, options: options}, s.cluster
 	shape.Directory, shape.Binary, shape.Resources = directory, options.Binary, options.Resources
-	if options.NodeCount > 0 {
-		shape.NodeCount = options.NodeCount
-	}
+	shape.NodeCount = report.NodeCount
 	shape.OnExit = func(_ *devcluster.Process, cause error) { abort(cause) }
 	if current.cluster, err = devcluster.Start(ctx, shape); err != nil {
 		return err
