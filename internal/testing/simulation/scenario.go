@@ -62,16 +62,20 @@ func drawScenario(random *rand.Rand) Scenario {
 			scenario.Faults = append(scenario.Faults, name)
 		}
 	}
-	drawHotSet(random, &scenario.Cluster)
+	drawHotSet(random, &scenario)
 	return scenario
 }
 
 // drawHotSet gives some clusters a hot set, and limits under which it grows, ends and shrinks within a run.
-func drawHotSet(random *rand.Rand, cluster *ClusterOptions) {
-	cluster.Placement.NodeOperationRate = faults.DrawElement(random, 0, 200, 400.0)
+func drawHotSet(random *rand.Rand, scenario *Scenario) {
+	cluster := &scenario.Cluster
+	cluster.Placement.NodeOperationRate = faults.DrawElement(random, 0, 50, 100, 200.0)
 	if cluster.NodeCount == 6 || random.IntN(8) == 0 {
 		cluster.NodeCount = faults.DrawElement(random, 6, 7, 9, 9)
 		cluster.Bootstrap.MinHotCopysets, cluster.Placement.MinHotCopysets = faults.DrawElement(random, 0, 1), 1
 		cluster.Placement.ShrinkAfter = faults.DrawElement(random, 0, 10*time.Second)
+		if scenario.FaultInterval >= 200*time.Millisecond {
+			scenario.FaultDuration += 8 * time.Second // Growth waits for that long.
+		}
 	}
 }

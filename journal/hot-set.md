@@ -1,0 +1,64 @@
+# The hot set: 600 nodes as fast as nine
+
+## Problem
+
+Account and request ranges were spread over every node. With four gateways and `mixed` at 25,000/s on separate machines,
+nine nodes had p50 45 ms, 75 had 91, and 600 collapsed to 10,000 and 17,900/s. The more nodes a gateway writes to, the
+fewer operations share a packet, and the fewer entries share a sync.
+
+## Options
+
+A study before this work compared these for 600 nodes. S is simulated, and M measured once on 75 machines.
+
+| Option | p50, p99 (ms) |
+|---|---|
+| No change | 158, 210 (S) |
+| One copyset and one leader per three nodes, on all nodes | 147, 226 (S) |
+| 24 gateways instead of 12; 17 relays between gateways and nodes | 93, 132; 49, 70, with 11 syncs per transfer (S) |
+| 18 ranges anywhere, without load splits | 39, 75 (M). Size splits would scatter them again, and load splits raised p50 to 93. |
+| 24 fixed nodes, of which 8 lead, with paced flushes | 45, 82 against 49, 91 on nine nodes (M) |
+
+The last was built, with these differences:
+
+| Question | Choice | Alternative, not built |
+|---|---|---|
+| Smallest size | Nine nodes that all lead, which is the cluster to be matched | 24 nodes cost twice the syncs. Three leaders instead of eight gained only 1 ms (S), and leave less slack for a step in load. |
+| Tail | It goes to cold nodes while empty, and stays | On the hot set, each full range must be sent to three cold nodes: about 75 MB/s at 100,000/s, above a node's snapshot rate. |
+| Small clusters | No roles below 18 nodes | Disjoint copysets would leave two of five nodes unused, with no standby. |
+| Measure of load | Operations per CPU, multiplied by the lateness of timers | CPU time says little, as the loop spins when nearly idle and batches more when busy. Lateness alone also rises beside a busy neighbour. |
+| Balance between copysets | Share of the hash space | A measured load changes by the hour, and each reversal copies data. The cost: several very busy accounts in one copyset have only its three nodes. |
+| Shrinking | To twice the peak of a week | A shorter period would copy data every night or weekend. |
+
+25,000 operations/s per CPU is an estimate: three nodes of 8 vCPUs had p99 122 ms at 33,000.
+
+## Results
+
+Simulated `mixed` at 25,000/s, before and after this change alone, one seed each:
+
+| Nodes | p50, p99 (ms) before | After | Syncs per transfer before | After |
+|---|---|---|---|---|
+| 3 | 25, 35 | 24, 48 | 0.06 | 0.06 |
+| 9 | 25, 33 | 25, 38 | 0.20 | 0.20 |
+| 75 | 38, 57 | 25, 38 | 1.64 | 0.25 |
+| 600 | 194, 266 | 25, 40 | 6.26 | 0.25 |
+
+In four longer runs, p99 was 36 to 41 ms before and 38 to 43 after on three nodes, and 38 to 44 and 38 to 43 on nine.
+600 nodes went from idle to 100,000/s without an error. With rates and limits divided by 500, a step to a million
+transfers/s on 150 nodes grew the set to 45 within 10 s, and 18 ranges to 56 within 40 s, without an error.
+
+Real processes on one 32-vCPU virtual machine that other work saturated:
+
+| Run | Result |
+|---|---|
+| 90 nodes, `mixed` at 5,000/s, two alternating pairs | p50, p99 of 155, 342 and 158, 406 ms before; 20, 55 and 12, 40 after |
+| 3 and 9 nodes at 15,000/s, three pairs each | No conclusion: p50 varied tenfold within each version |
+| 45 nodes created by `bfd9a3f`, at 2,000/s | All 90 ranges were on nine nodes after 37 s; no error, and the audit passed |
+| 36 nodes of 16 MiB with 300,000 accounts | Evictions from the account cache grew the set to 18 nodes, of which 12 led; no error |
+| 45 nodes at 5,000/s: oracle killed; orphan locks; tail split; node destroyed; rack cut off | Stalls of 82, 70, 70, 181 and 283 ms; no error, also when the rack returned |
+
+## Wrong guesses
+
+- The first test of level frames subtracted the frames of an idle second. Reports come in bursts that dominate so short
+  a window, so it now counts Raft frames by their type.
+- The first upgrade of 45 nodes seemed to fail because few nodes share a range with the oracle's hosts. The cause was that
+  the log's conversion dropped the counters by which nodes know each other's stores, which no cluster of five nodes needs.
