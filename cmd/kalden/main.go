@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/kalden/kalden/internal/base/logqueue"
 )
 
 // rootCommand is `kalden`. Each file adds its subcommands from an init function.
@@ -37,6 +39,11 @@ func main() {
 
 func exitWithError(err error) {
 	fmt.Fprintln(standardError, "kalden:", statusPrefix.ReplaceAllString(err.Error(), "$1: "))
+	exitWithFailure()
+}
+
+func exitWithFailure() {
+	logqueue.StandardError.Flush()
 	os.Exit(1)
 }
 

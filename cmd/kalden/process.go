@@ -5,11 +5,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kalden/kalden/internal/base/logqueue"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway"
 	"github.com/kalden/kalden/internal/server/monitoring"
@@ -53,6 +53,8 @@ func newProcessCommand(name, summary string, run func(ctx context.Context, confi
 	command.Flags().TextVar(&level, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	format := command.Flags().String("log-format", "text", "`FORMAT` of the log: text (key=value) or json")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		standardError.Output = logqueue.StandardError
+		defer logqueue.StandardError.Flush()
 		options := &slog.HandlerOptions{Level: level}
 		switch *format {
 		case "text":
@@ -66,7 +68,7 @@ func newProcessCommand(name, summary string, run func(ctx context.Context, confi
 		if err != nil && *format == "json" {
 			// The line that main prints would not be JSON.
 			slog.Error("process failed", "error", err)
-			os.Exit(1)
+			exitWithFailure()
 		}
 		return err
 	}

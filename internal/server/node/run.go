@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kalden/kalden/internal/base/ballast"
+	"github.com/kalden/kalden/internal/base/logqueue"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/server/config"
@@ -105,9 +106,11 @@ func stopProcess(cause error) {
 	if isAdopted || errors.Is(cause, multiraft.ErrStoreRetired) {
 		executable, err := os.Executable()
 		if err == nil {
+			logqueue.StandardError.Flush()
 			err = syscall.Exec(executable, os.Args, os.Environ())
 		}
 		slog.Error("restart in place", "error", err)
 	}
+	logqueue.StandardError.Flush()
 	os.Exit(1)
 }
