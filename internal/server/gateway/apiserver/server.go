@@ -59,6 +59,7 @@ type Server struct {
 	reads  *admission.Queue[*item]
 
 	credentialsFile string
+	watchdog        loopWatchdog
 }
 
 // Options configures a Server.
@@ -85,6 +86,7 @@ func New(options Options) *Server {
 	s.admin.StartAnnouncements(s.checkReadiness)
 	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing)
 	s.adaptBatchInterval(options.Loop)
+	s.watchdog.post = options.Loop.Post
 	s.memory.PublishMetrics(options.Registry)
 	s.writes.PublishMetrics(options.Registry, "writes")
 	s.reads.PublishMetrics(options.Registry, "reads")

@@ -131,7 +131,7 @@ func (t *itemStream) serveItems(rpc grpc.ServerStream) error {
 		if len(batch) > 0 || isHeartbeatDue {
 			heartbeat.Reset(heartbeatInterval)
 		}
-		if len(batch) > 0 || isHeartbeatDue && isWriterIdle {
+		if len(batch) > 0 || isHeartbeatDue && isWriterIdle && t.server.watchdog.isLoopResponsive() {
 			if err := t.encodeBatch(batch); err != nil {
 				return err
 			}
