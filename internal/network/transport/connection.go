@@ -25,6 +25,8 @@ const (
 
 // connection is one authenticated TCP connection.
 type connection struct {
+	progress
+
 	socket  *bufferedSocket
 	secured *tls.Conn
 	// identity comes from the peer's verified certificate.

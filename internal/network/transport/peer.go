@@ -2,7 +2,6 @@ package transport
 
 import (
 	"fmt"
-	"net"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/wait"
@@ -16,8 +15,6 @@ const (
 	// refused connection and usually mean a wrong certificate, slowRedialInterval applies instead.
 	maxQuickHandshakeFailures = 3
 	slowRedialInterval        = 500 * time.Millisecond
-	// connectTimeout, before scaling, is below TCP's first SYN retransmission after 1 s.
-	connectTimeout = 500 * time.Millisecond
 	// simultaneousDialWindow, before scaling, is the time within which two connections in opposite
 	// directions count as a simultaneous dial and not as a replacement.
 	simultaneousDialWindow = time.Second
@@ -34,6 +31,9 @@ type peer struct {
 	isDialing             bool
 	nextDialTime          time.Time
 	handshakeFailureCount int
+	// ipAddresses and hasDialFailed belong to the goroutine that dials.
+	ipAddresses   []string
+	hasDialFailed bool
 }
 
 func (n *TLSNetwork) getPeerLocked(name string) *peer {
@@ -65,12 +65,14 @@ func (n *TLSNetwork) enqueueLocked(remote *peer, frame []byte) {
 func (n *TLSNetwork) serveOutbound(remote *peer, delay time.Duration) {
 	wait.Sleep(n.ctx, delay)
 	startTime := time.Now()
-	dialer := net.Dialer{Timeout: n.options.Timing.Apply(connectTimeout)}
-	socket, dialErr := dialer.DialContext(n.ctx, "tcp", remote.name)
+	socket, dialErr := n.dialPeer(remote)
 	var link *connection
 	if dialErr == nil {
 		link = n.openConnection(n.ctx, socket, remote.name)
+	} else if !remote.hasDialFailed && n.ctx.Err() == nil {
+		n.options.Logger.Info("cannot connect", "peer", remote.name, "error", dialErr)
 	}
+	remote.hasDialFailed = dialErr != nil
 
 	n.mutex.Lock()
 	remote.isDialing, remote.nextDialTime = false, startTime.Add(redialInterval)
@@ -116,6 +118,7 @@ func (n *TLSNetwork) serveInbound(accepted *inbound.Connection) {
 // attachLocked makes link the current connection, because a peer that dials again has lost the
 // previous one. After a simultaneous dial, both sides keep the one dialed by the lower name.
 func (n *TLSNetwork) attachLocked(remote *peer, link *connection) {
+	n.connections[link] = remote
 	previous := remote.current
 	if previous != nil && previous.isOutbound != link.isOutbound &&
 		previous.isOutbound == (n.options.Name < remote.name) &&
@@ -138,6 +141,7 @@ func (n *TLSNetwork) serveConnection(remote *peer, link *connection) {
 	link.close()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	delete(n.connections, link)
 	if remote.current == link {
 		n.disconnectLocked(remote)
 	}

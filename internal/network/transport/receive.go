@@ -27,12 +27,15 @@ type frameReader struct {
 
 // readFrame returns the next frame of source. After errWouldBlock it can be called again.
 func (r *frameReader) readFrame(source io.Reader) ([]byte, error) {
-	if r.frame == nil {
+	for r.frame == nil {
 		if err := r.fillBuffer(source, r.header[:]); err != nil {
 			return nil, err
 		}
-		size := int(binary.BigEndian.Uint32(r.header[:]))
-		if err := checkFrameSize(size); err != nil {
+		size := binary.BigEndian.Uint32(r.header[:])
+		if size == acknowledgementHeader {
+			continue
+		}
+		if err := checkFrameSize(int(size)); err != nil {
 			return nil, err
 		}
 		r.frame = make([]byte, size)
@@ -56,7 +59,7 @@ func (r *frameReader) fillBuffer(source io.Reader, buffer []byte) error {
 // readFrames passes the frames of link to deliver until it would block. It closes link on failure.
 func (n *TLSNetwork) readFrames(peerName string, link *connection, deliver func(frame []byte)) {
 	for link.ctx.Err() == nil {
-		frame, err := link.reader.readFrame(link.secured)
+		frame, err := link.reader.readFrame(link)
 		switch {
 		case err == nil:
 			link.hasTraffic.Store(true)

@@ -96,8 +96,14 @@ func (c *connection) writeBatch(frames [][]byte, write func([]byte) (int, error)
 	defer recordWriters.Put(records)
 	defer records.Reset(nil)
 	// A bufio.Writer keeps its first error, and Flush returns it.
-	for _, frame := range frames {
+	if c.isAcknowledgementDue.Swap(false) {
+		_, _ = records.Write(binary.BigEndian.AppendUint32(records.AvailableBuffer(), acknowledgementHeader))
+	}
+	if len(frames) > 0 {
 		c.hasTraffic.Store(true)
+		c.hasSent.Store(true)
+	}
+	for _, frame := range frames {
 		_, _ = records.Write(binary.BigEndian.AppendUint32(records.AvailableBuffer(), uint32(len(frame))))
 		for piece := range slices.Chunk(frame, maxWriteSize) {
 			if err := c.socket.flushOutput(maxWriteSize, write); err != nil {

@@ -62,7 +62,8 @@ type TLSNetwork struct {
 	warnings       rate.Sometimes
 	goroutines     sync.WaitGroup
 	// watcher is the loop, if that can read sockets itself.
-	watcher socketWatcher
+	watcher    socketWatcher
+	lookUpHost func(ctx context.Context, host string) ([]string, error)
 
 	// mutex guards the fields below and those of every peer. ctx and handler are set once, by Run,
 	// before any goroutine starts.
@@ -70,6 +71,8 @@ type TLSNetwork struct {
 	ctx     context.Context // Send starts dials that must end with Run.
 	handler Handler
 	peers   map[string]*peer
+	// connections has the peer of every open connection.
+	connections map[*connection]*peer
 	// earlySends holds the Send calls made before Run.
 	earlySends   []func()
 	gatewayCount uint64
@@ -92,6 +95,8 @@ func New(options Options) *TLSNetwork {
 		unhandledBytes: semaphore.NewWeighted(maxUnhandledBytes),
 		warnings:       rate.Sometimes{First: 5, Interval: 5 * time.Second},
 		peers:          make(map[string]*peer),
+		connections:    make(map[*connection]*peer),
+		lookUpHost:     net.DefaultResolver.LookupHost,
 	}
 }
 
@@ -106,6 +111,7 @@ func (n *TLSNetwork) Run(ctx context.Context, handler Handler) (err error) {
 	}
 	n.earlySends = nil
 	n.mutex.Unlock()
+	n.options.Loop.Post(func() { eventloop.Repeat(n.options.Loop, n.options.Timing.Apply(progressInterval), n.checkProgress) })
 
 	if listener := n.options.Listener; listener != nil {
 		n.goroutines.Go(func() {
