@@ -121,6 +121,10 @@ func (pr *peerRouter) findRecipient(peer *liveness.Peer, header envelope) (*repl
 		}
 		return nil, nil
 	case !r.isRunning() || header.to < r.id:
+		// A follower grants no vote until it has forgotten its leader, also if that one has been removed.
+		if header.kind == messageCheckLeader {
+			s.frameSender.sendMessage(peer, header.newReply(messageNotLeader), nil)
+		}
 		return nil, nil
 	case header.to > r.id:
 		// A store holds one member of a range, so this one was removed before the other was added.
