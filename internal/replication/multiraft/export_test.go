@@ -73,3 +73,10 @@ func (s *Store) ForgetWitnessedCounters() { *s.logWriter.witnesses = *liveness.N
 
 // GetIncarnation returns the number that identifies this run of the store.
 func (s *Store) GetIncarnation() uint64 { return s.monitor.GetIncarnation() }
+
+// SuspendFlushing makes the store act as if a flush never ended. It returns false while a real one runs.
+func (s *Store) SuspendFlushing() bool {
+	wasRunning := s.flusher.isRunning
+	s.flusher.isRunning, s.flusher.startTick = true, s.tickCount
+	return !wasRunning
+}

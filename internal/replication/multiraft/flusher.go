@@ -26,6 +26,9 @@ type flusher struct {
 	earlyBytes int
 	// dirty replicas have unflushed state; blocked ones have entries to apply once the buffers have room.
 	dirty, blocked replicaList
+	// These describe the running flush: see detectStall.
+	startTick, blockedTickCount int
+	isStalled                   bool
 }
 
 // storageJob writes metadata atomically with ingestion or, if that is nil, with spans.
@@ -109,19 +112,21 @@ func (f *flusher) startStorageJob() {
 	s := f.store
 	isFlushDue := f.dirty.hasReplicas() && (f.bufferedBytes >= s.options.BufferBytes-f.earlyBytes ||
 		f.unflushedLogBytes >= 2*s.options.BufferBytes || s.tickCount-f.lastTick >= flushTickCount)
+	// A store that applies nothing still logs the counters that it witnesses, and only a flush truncates the log.
+	isFlushDue = isFlushDue || s.tickCount-f.lastTick >= flushTickCount && s.handshake.hasJoined && s.logWriter.segment > s.logWriter.markSegment
 	if f.isRunning || len(f.jobs) == 0 && !isFlushDue {
 		return
 	}
 	jobs, hasReplicas := f.jobs, isFlushDue || f.hasUnflushedSplit
 	flush, flushedLogs := f.beginFlush(hasReplicas)
-	f.jobs, f.isRunning = nil, true
+	f.jobs, f.isRunning, f.startTick = nil, true, s.tickCount
 	s.options.Loop.Go(func() {
 		s.checkIO("flush rows", flush.Write())
 		f.writeStorageJobs(jobs)
 	}, func() {
 		s.executor.joinAll()
 		flush.Finish()
-		f.isRunning = false
+		f.isRunning, f.isStalled, f.blockedTickCount = false, false, 0
 		f.sequence++
 		for _, flushed := range flushedLogs {
 			flushed.log.flushedIndex = flushed.index

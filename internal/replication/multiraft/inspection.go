@@ -9,7 +9,7 @@ func (s *Store) GetID() protocol.StoreID { return s.id }
 func (s *Store) GetReplicaCount() int { return len(s.replicas) }
 
 // IsHealthy reports whether the store has passed its restart handshake and its disk is not stalled.
-func (s *Store) IsHealthy() bool { return s.handshake.hasJoined && !s.logWriter.isDiskStalled }
+func (s *Store) IsHealthy() bool { return s.handshake.hasJoined && !s.isDiskStalled() }
 
 // IsPeer reports whether the store exchanges heartbeats with the node at address.
 func (s *Store) IsPeer(address string) bool { return s.monitor.IsPeer(address) }

@@ -129,7 +129,7 @@ func (f *frameSender) sendOutboxes() {
 // silent, and replace it as they would a dead one.
 func (f *frameSender) sendFrame(frame outgoingFrame) {
 	s := f.store
-	if s.logWriter.isDiskStalled {
+	if s.isDiskStalled() {
 		return
 	}
 	data, to := make([]byte, 0, 1+liveness.HeaderSize+frame.byteCount), frame.first.destination

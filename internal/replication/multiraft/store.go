@@ -171,6 +171,7 @@ func (s *Store) handleTick() {
 	s.tickCount++
 	s.now = s.options.Loop.Now()
 	s.logWriter.detectStall()
+	s.flusher.detectStall()
 	s.logWriter.recordCommitIndexes()
 	s.owners.Tick()
 	s.monitor.Tick(s.tickCount)

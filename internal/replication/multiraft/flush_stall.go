@@ -1,0 +1,54 @@
+package multiraft
+
+import (
+	"slices"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// A flush that does not end fills the buffers, after which the store applies nothing, although its log
+// and its heartbeats still work. The first two limits count the ticks since then.
+const (
+	// From flushHandoverTickCount on, leaders that cannot apply their entries are transferred.
+	flushHandoverTickCount = 10
+	// From flushStallTickCount on the store is silent, which also removes the leaders that cannot be transferred.
+	flushStallTickCount = 60
+	// flushTimeoutTickCount makes the store silent even if its buffers have room. It counts from the start of the flush.
+	flushTimeoutTickCount = 2400
+)
+
+func (s *Store) isDiskStalled() bool { return s.logWriter.isDiskStalled || s.flusher.isStalled }
+
+// detectStall runs at every tick.
+func (f *flusher) detectStall() {
+	s := f.store
+	if !f.isRunning || f.isStalled {
+		return
+	}
+	if f.blocked.hasReplicas() {
+		f.blockedTickCount++
+		s.ticker.markActive()
+	}
+	if f.blockedTickCount >= flushStallTickCount || s.tickCount-f.startTick >= flushTimeoutTickCount {
+		f.isStalled = true
+		s.options.Logger.Warn("disk is stalled; the store is silent until the flush of its rows returns")
+	} else if f.blockedTickCount >= flushHandoverTickCount {
+		f.transferBlockedLeaders()
+	}
+}
+
+// transferBlockedLeaders moves each leader at most once if all stores are blocked, because a successor
+// does not serve until it has applied an entry.
+func (f *flusher) transferBlockedLeaders() {
+	for _, r := range f.store.byStartKey.Values() {
+		if !r.isRunning() || r.isSystem() || !r.election.isServing || len(r.applier.committed) == 0 || r.raft.BasicStatus().LeadTransferee != 0 {
+			continue
+		}
+		successors := slices.DeleteFunc(slices.Clone(r.membership.members), func(m *member) bool {
+			return m.Role != protocol.RoleVoter || !r.replicator.isCaughtUp(m.ID)
+		})
+		if len(successors) > 0 {
+			r.membership.transferLeader(successors[int(r.rangeID)%len(successors)].ID)
+		}
+	}
+}
