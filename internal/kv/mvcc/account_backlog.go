@@ -11,6 +11,18 @@ import (
 // shifting without a limit takes quadratic time (journal/scale.md).
 const maxShiftedEntryCount = 128
 
+// maxUnnumberedCount bounds the entries that wait in memory behind a lock whose primary is unreachable.
+// At the bound the account admits no further lock. Replicas must agree on it.
+const maxUnnumberedCount = 1 << 17
+
+func (a *account) countUnnumbered() int {
+	count := len(a.entries) - a.numberedCount
+	if a.backlog != nil {
+		count += a.backlog.byCommitTimestamp.Len()
+	}
+	return count
+}
+
 // backlog holds the unnumbered entries of a hot account that committed after all of account.entries.
 // They return to account.entries when they are numbered or read, after which nothing commits below them.
 type backlog struct {

@@ -88,6 +88,8 @@ func (t *accountTable) prewriteAdd(operationCode code, key []byte, reader *codec
 		return StatusGuardMismatch
 	case operationCode == codePrewriteAddFormat1:
 		return t.admitAddFormat1(target, content, own)
+	case target.countUnnumbered() >= maxUnnumberedCount:
+		return StatusRejected // The coordinator's read waits for the oldest lock.
 	default:
 		return t.admitAdd(target, content, own)
 	}
