@@ -75,6 +75,7 @@ func (f *Flush) addRange(member *Range) {
 
 // Write stores the buffers and the metadata atomically. It runs outside the loop.
 func (f *Flush) Write() error {
+	f.engine.waitForCompactions()
 	groups := f.groupBuffers()
 	writers := make([]tableWriter, len(groups))
 	var tasks errgroup.Group

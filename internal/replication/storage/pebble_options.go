@@ -28,7 +28,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		MaxOpenFiles:       10_000,
 
 		L0CompactionThreshold:       32,
-		L0StopWritesThreshold:       1000,
+		L0StopWritesThreshold:       stopSublevelCount,
 		L0CompactionFileThreshold:   2000,
 		LBaseMaxBytes:               1 << 30,
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
