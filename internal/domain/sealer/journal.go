@@ -1,6 +1,7 @@
 package sealer
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -40,12 +41,32 @@ type Head struct {
 	PartialBundle []uint64 `json:"partial_bundle"`
 	// RevokedKeys lists the checkpoint keys whose revocation is in the tree.
 	RevokedKeys []evidence.KeyID `json:"revoked_keys"`
+	// ActiveKeys has the fingerprint of each certificate in the tree whose revocation is not. It lacks those
+	// that were sealed under storage format 1.
+	ActiveKeys map[evidence.KeyID][]byte `json:"active_keys"`
 	// UncommittedFrom is the timestamp from which the evidence table has every refusal and cancellation.
 	// Storage format 1 wrote none there. In its heads this is zero, and the next round sets it for good.
 	UncommittedFrom uint64 `json:"uncommitted_from"`
 
 	// version is that of the journal. It is zero, like every field, before the first append.
 	version uint64
+}
+
+func (h *Head) hasActiveKey(signer *evidence.Signer) bool {
+	return bytes.Equal(h.ActiveKeys[signer.GetKeyID()], ComputeKeyChangeFingerprint(signer.GetCertificate()))
+}
+
+// applyKeyChange may be called only before h is shared.
+func (h *Head) applyKeyChange(change *evidence.KeyChange) {
+	keyID := change.GetKeyID()
+	if change.Action == evidence.ActionCertify {
+		h.ActiveKeys[keyID] = ComputeKeyChangeFingerprint(change)
+		return
+	}
+	delete(h.ActiveKeys, keyID)
+	if change.Purpose == evidence.PurposeCheckpoints {
+		h.RevokedKeys = append(h.RevokedKeys, keyID)
+	}
 }
 
 func decodeHead(stored txn.JournalHead) (*Head, error) {

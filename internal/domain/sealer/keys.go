@@ -35,11 +35,15 @@ func (s *Sealer) HasRevokedCheckpointKey() bool {
 }
 
 // maintainKeys records the gateway's certificates, then extends its permission to sign until its
-// key is revoked.
+// key is revoked. While the request rows of a sealed key are unavailable, the head of the log takes
+// their place: it proves that the key was not revoked at the head's timestamp.
 func (s *Sealer) maintainKeys(task *eventloop.Task) {
 	for _, signer := range []*evidence.Signer{s.options.CheckpointSigner, s.options.RecordSigner} {
 		certificate := signer.GetCertificate()
 		s.retryUntilSuccess(task, "record a key certificate", func() error {
+			if s.head.hasActiveKey(signer) {
+				return nil
+			}
 			_, err := s.commitKeyChange(task, certificate, certificate.Name, s.getDeadline())
 			return err
 		})
@@ -48,6 +52,7 @@ func (s *Sealer) maintainKeys(task *eventloop.Task) {
 	logCheckpointRevocation := sync.OnceFunc(func() {
 		s.options.Logger.Error("checkpoint key is revoked: restart the gateway with a new one", "key_id", s.options.CheckpointSigner.GetKeyID())
 	})
+	wasActive := false
 	for {
 		if s.HasRevokedCheckpointKey() {
 			logCheckpointRevocation()
@@ -57,16 +62,20 @@ func (s *Sealer) maintainKeys(task *eventloop.Task) {
 		if err == nil {
 			revocation, err = s.lookUpKeyChange(task, evidence.ActionRevoke, keyID, s.getDeadline())
 		}
+		isActive := s.head.hasActiveKey(s.options.RecordSigner)
 		switch {
-		case err != nil:
-			s.options.Logger.Warn("cannot check for a revocation", "key_id", keyID, "error", err)
-		case revocation.Outcome == txn.OutcomeNotFound:
-			s.maxSignableTimestamp = timestamp + evidence.RevocationDelay
-		case revocation.Outcome == txn.OutcomeCommitted:
+		case err == nil && revocation.Outcome == txn.OutcomeCommitted, wasActive && !isActive:
 			s.maxSignableTimestamp = 0
 			s.options.Logger.Error("signing key is revoked: restart the gateway with a new one", "key_id", keyID)
 			return
+		case err == nil && revocation.Outcome == txn.OutcomeNotFound:
+			s.maxSignableTimestamp = timestamp + evidence.RevocationDelay
+		case err != nil && isActive:
+			s.maxSignableTimestamp = max(s.maxSignableTimestamp, s.head.Timestamp+evidence.RevocationDelay)
+		case err != nil:
+			s.options.Logger.Warn("cannot check for a revocation", "key_id", keyID, "error", err)
 		}
+		wasActive = isActive
 		task.Sleep(s.options.Timing.Apply(revocationPollInterval))
 	}
 }

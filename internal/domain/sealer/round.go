@@ -3,6 +3,7 @@ package sealer
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -17,8 +18,8 @@ type pendingRecord struct {
 	startTimestamp  uint64
 	commitTimestamp uint64
 	hash            tlog.Hash
-	// revokedKey is not zero if the record revokes a checkpoint key.
-	revokedKey evidence.KeyID
+	// keyChange is nil unless the record is one.
+	keyChange *evidence.KeyChange
 }
 
 // sealRound extends the log from head toward bound. isBehind reports that it stopped earlier.
@@ -77,9 +78,8 @@ func hashPendingRecords(rows []txn.Evidence, sealedTimestamp uint64) []pendingRe
 		record := pendingRecord{startTimestamp: row.StartTimestamp, commitTimestamp: row.CommitTimestamp, hash: tlog.RecordHash(leaf)}
 		if evidence.IsKeyChange(row.Value) {
 			// A malformed row has committed like any other, so it is sealed, and the verifier reports it.
-			if _, parsed, err := evidence.ParseStored(row.Value); err == nil &&
-				parsed.KeyChange.Action == evidence.ActionRevoke && parsed.KeyChange.Purpose == evidence.PurposeCheckpoints {
-				record.revokedKey = parsed.KeyID
+			if _, parsed, err := evidence.ParseStored(slices.Clone(row.Value)); err == nil {
+				record.keyChange = parsed.KeyChange
 			}
 		}
 		records = append(records, record)
@@ -96,8 +96,9 @@ func extendHead(head *Head, records []pendingRecord, bound uint64) (next *Head, 
 	next = &Head{
 		Format: journalFormat, RootKey: head.RootKey, TailCount: head.TailCount, IsIdle: len(records) == 0,
 		Tree: head.Tree.Clone(), Timestamp: bound, RescanTimestamp: bound + 1, RevokedKeys: slices.Clone(head.RevokedKeys),
-		UncommittedFrom: head.UncommittedFrom,
+		UncommittedFrom: head.UncommittedFrom, ActiveKeys: map[evidence.KeyID][]byte{},
 	}
+	maps.Copy(next.ActiveKeys, head.ActiveKeys)
 	current := bundle{transferIDs: slices.Clone(head.PartialBundle)}
 	collectHash := func(height int, hash tlog.Hash) {
 		if height >= evidence.BundleHeight {
@@ -113,8 +114,8 @@ func extendHead(head *Head, records []pendingRecord, bound uint64) (next *Head, 
 			}
 			continue
 		}
-		if record.revokedKey != 0 {
-			next.RevokedKeys = append(next.RevokedKeys, record.revokedKey)
+		if record.keyChange != nil {
+			next.applyKeyChange(record.keyChange)
 		}
 		next.Tree.AppendSubtree(0, record.hash, collectHash)
 		if current.transferIDs = append(current.transferIDs, record.startTimestamp); len(current.transferIDs) == evidence.BundleSize {
