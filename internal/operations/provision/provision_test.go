@@ -169,3 +169,21 @@ func TestClientCertificateIsNotTrustedByNodes(t *testing.T) {
 		require.Equal(t, isTrusted, verifyLeaf(pair.certificate, authorities, "", x509.ExtKeyUsageClientAuth) == nil, caFile)
 	}
 }
+
+func TestNodeRefusesAnotherNodesCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		layout := createCluster(t)
+		node, err := config.LoadNode(GetConfigFile(layout.GetNodeDirectory("n1")))
+		require.NoError(t, err)
+		other, err := config.LoadNode(GetConfigFile(layout.GetNodeDirectory("n2")))
+		require.NoError(t, err)
+		running, err := node.LoadClusterTLS()
+		require.NoError(t, err)
+		require.NoError(t, os.Rename(other.ClusterTLS.CertificateFile, node.ClusterTLS.CertificateFile))
+
+		time.Sleep(time.Second)
+		require.Equal(t, node.Address, getLeaf(t, running).Subject.CommonName)
+		_, err = node.LoadClusterTLS()
+		require.ErrorContains(t, err, `CN="n2.example:7400", expected address="10.0.0.1:7400"`)
+	})
+}

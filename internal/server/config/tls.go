@@ -27,22 +27,32 @@ func (f TLSFiles) validateFields(field string) error {
 // LoadClusterTLS returns the mutual TLS settings of the node protocol, for both accepting and
 // dialing. The certificate and key are read again when their files change.
 func (p *Process) LoadClusterTLS() (*tls.Config, error) {
-	return p.ClusterTLS.loadConfig(tls.RequireAndVerifyClientCert, tls.VersionTLS13)
+	return p.ClusterTLS.loadConfig(tls.RequireAndVerifyClientCert, tls.VersionTLS13, "")
+}
+
+// LoadClusterTLS also refuses the certificate of another process, with which the node would take
+// that one's place among its peers.
+func (n *Node) LoadClusterTLS() (*tls.Config, error) {
+	return n.ClusterTLS.loadConfig(tls.RequireAndVerifyClientCert, tls.VersionTLS13, n.Address)
 }
 
 // LoadAPITLS returns the server settings of the API. A client certificate is optional, and is
 // verified if present. The certificate and key are read again when their files change.
 func (g *Gateway) LoadAPITLS() (*tls.Config, error) {
-	return g.APITLS.loadConfig(tls.VerifyClientCertIfGiven, tls.VersionTLS12)
+	return g.APITLS.loadConfig(tls.VerifyClientCertIfGiven, tls.VersionTLS12, "")
 }
 
-func (f TLSFiles) loadConfig(clientAuth tls.ClientAuthType, minVersion uint16) (*tls.Config, error) {
+// loadConfig accepts any common name if nodeAddress is empty.
+func (f TLSFiles) loadConfig(clientAuth tls.ClientAuthType, minVersion uint16, nodeAddress string) (*tls.Config, error) {
 	authorities, err := LoadCertificatePool(f.CAFile)
 	if err != nil {
 		return nil, err
 	}
 	certificate, err := newReloader(func() (*tls.Certificate, error) {
 		pair, err := tls.LoadX509KeyPair(f.CertificateFile, f.KeyFile)
+		if err == nil && nodeAddress != "" && pair.Leaf.Subject.CommonName != nodeAddress {
+			err = fmt.Errorf("the certificate belongs to another process: it has CN=%q, expected address=%q", pair.Leaf.Subject.CommonName, nodeAddress)
+		}
 		return &pair, err
 	}, f.CertificateFile, f.KeyFile)
 	if err != nil {
