@@ -72,6 +72,10 @@ func (r *Router) sweepRequest(batch *request, now time.Duration) {
 		r.expireInFlight(batch, now)
 	}
 	entry, age := batch.entry, now-batch.sendTime
+	if batch.unansweredCount == 0 && !batch.isAcknowledged {
+		// Calls that are rare, and shorter than leaderPollInterval, would otherwise never find a successor.
+		r.pollLeader(entry, batch.target, now)
+	}
 	isLate := age >= r.timing.Apply(leaderPollInterval)
 	isResendDue := age >= r.timing.Apply(resendAfter)<<min(len(batch.ids)-1, maxResendDoublings)
 	hasOtherLeader := entry.hasLiveLeader() && entry.leader != batch.target
