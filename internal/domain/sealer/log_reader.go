@@ -37,6 +37,22 @@ func (s *Sealer) newLogReader(task *eventloop.Task, minimumSize uint64, deadline
 	}, nil
 }
 
+// maxSharedBundleCount bounds Sealer.proofReader to about 10 MiB.
+const maxSharedBundleCount = 1024
+
+// getProofReader is newLogReader for a receipt. Receipts under one checkpoint share what they load: all
+// need the right edge of the tree, and those of recent transfers are in a few bundles.
+func (s *Sealer) getProofReader(task *eventloop.Task, treeSize uint64, deadline time.Duration) (*logReader, error) {
+	if shared := s.proofReader; shared != nil && shared.head.Tree.Size >= treeSize && len(shared.bundles) < maxSharedBundleCount {
+		reader := *shared
+		reader.task, reader.deadline = task, deadline
+		return &reader, nil
+	}
+	reader, err := s.newLogReader(task, treeSize, deadline)
+	s.proofReader = reader
+	return reader, err
+}
+
 // loadBundles reads, in one round trip, those of the bundles that the reader does not have yet.
 func (r *logReader) loadBundles(bundleIndexes ...uint64) error {
 	missing := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(bundleIndexes))), func(index uint64) bool {
@@ -50,7 +66,10 @@ func (r *logReader) loadBundles(bundleIndexes ...uint64) error {
 		r.transactions.ReadJournalItems(journalID, missing, r.deadline, done)
 	})
 	for position := 0; err == nil && position < len(items); position++ {
-		r.bundles[missing[position]], err = decodeBundle(items[position])
+		var decoded bundle
+		if decoded, err = decodeBundle(items[position]); err == nil {
+			r.bundles[missing[position]] = decoded
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("read bundles %d: %w", missing, err)

@@ -107,21 +107,40 @@ func (s *Sealer) ProveConsistency(task *eventloop.Task, oldSize, newSize uint64,
 // BuildReceipt waits until the record of transferID is under a released checkpoint and returns its receipt. It fails
 // with txn.ErrNotFound if no such record has committed.
 func (s *Sealer) BuildReceipt(task *eventloop.Task, transferID uint64, deadline time.Duration) ([]byte, error) {
-	row, record, err := s.readRecord(task, transferID, deadline)
+	record, err := s.WaitForRecord(task, transferID, deadline)
 	if err != nil {
 		return nil, err
+	}
+	return s.ProveRecord(task, record, deadline)
+}
+
+// ReleasedRecord is a record, and a release that covers it.
+type ReleasedRecord struct {
+	row         txn.Evidence
+	certificate *evidence.KeyChange
+	release     Release
+}
+
+// WaitForRecord is the part of BuildReceipt that waits. It causes little work, however long it takes.
+func (s *Sealer) WaitForRecord(task *eventloop.Task, transferID uint64, deadline time.Duration) (ReleasedRecord, error) {
+	row, record, err := s.readRecord(task, transferID, deadline)
+	if err != nil {
+		return ReleasedRecord{}, err
 	}
 	var certificate *evidence.KeyChange
 	if record.Type != evidence.TypeKeyChange {
 		if certificate, err = s.ReadCertificate(task, record.KeyID, deadline); err != nil {
-			return nil, err
+			return ReleasedRecord{}, err
 		}
 	}
 	release, err := s.WaitForRelease(task, row.CommitTimestamp, deadline)
-	if err != nil {
-		return nil, err
-	}
-	reader, err := s.newLogReader(task, release.TreeSize, deadline)
+	return ReleasedRecord{row: row, certificate: certificate, release: release}, err
+}
+
+// ProveRecord is the part of BuildReceipt that reads and hashes the record's bundle.
+func (s *Sealer) ProveRecord(task *eventloop.Task, record ReleasedRecord, deadline time.Duration) ([]byte, error) {
+	row, certificate, release := record.row, record.certificate, record.release
+	reader, err := s.getProofReader(task, release.TreeSize, deadline)
 	if err != nil {
 		return nil, err
 	}

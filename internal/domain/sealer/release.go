@@ -45,6 +45,7 @@ func (s *Sealer) WaitForRelease(task *eventloop.Task, timestamp uint64, deadline
 		if err != nil {
 			return Release{}, cmp.Or(backupErr, err)
 		}
+		s.releasedTimestamp = release.Timestamp
 		if release.Timestamp >= timestamp {
 			return release, nil
 		}
@@ -53,11 +54,44 @@ func (s *Sealer) WaitForRelease(task *eventloop.Task, timestamp uint64, deadline
 			backupErr = fmt.Errorf("%w: it has stored the log up to timestamp %d, not yet %d; check that `kalden backup run` is running, and read its log",
 				ErrBackupBehind, release.Timestamp, timestamp)
 		}
-		if head.Timestamp >= timestamp {
-			if s.options.Loop.Now()+waitPollInterval >= deadline {
-				return Release{}, backupErr
-			}
-			task.Sleep(waitPollInterval)
+		if head.Timestamp >= timestamp && !s.waitForReleasePoll(task, timestamp, deadline) {
+			return Release{}, backupErr
+		}
+	}
+}
+
+// releaseWaiter is a suspended call of waitForReleasePoll.
+type releaseWaiter struct {
+	timestamp uint64
+	deadline  time.Duration
+	resume    func(shouldRead bool, _ error)
+}
+
+// waitForReleasePoll returns true once another caller has seen a release of timestamp, or this one is
+// to read the release for all. Waiting callers thus cause one read per waitPollInterval, however many
+// they are. It returns false shortly before deadline.
+func (s *Sealer) waitForReleasePoll(task *eventloop.Task, timestamp uint64, deadline time.Duration) bool {
+	if s.options.Loop.Now()+waitPollInterval >= deadline {
+		return false
+	}
+	shouldRead, _ := eventloop.Await(task, func(resume func(bool, error)) { s.addReleaseWaiter(releaseWaiter{timestamp, deadline, resume}) })
+	return shouldRead
+}
+
+func (s *Sealer) addReleaseWaiter(waiter releaseWaiter) {
+	if s.releaseWaiters = append(s.releaseWaiters, waiter); len(s.releaseWaiters) == 1 {
+		s.options.Loop.After(waitPollInterval, s.resumeReleaseWaiters)
+	}
+}
+
+func (s *Sealer) resumeReleaseWaiters() {
+	waiters, nextPollTime := s.releaseWaiters, s.options.Loop.Now()+waitPollInterval
+	s.releaseWaiters = nil
+	for index, waiter := range waiters {
+		if shouldRead := index == 0 || waiter.timestamp <= s.releasedTimestamp; shouldRead || nextPollTime >= waiter.deadline {
+			waiter.resume(shouldRead, nil)
+		} else {
+			s.addReleaseWaiter(waiter)
 		}
 	}
 }

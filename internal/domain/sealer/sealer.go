@@ -68,6 +68,11 @@ type Sealer struct {
 	headChangeTime time.Duration
 	// headReadTime is the loop time at which the last read of the head started.
 	headReadTime time.Duration
+	// releasedTimestamp is that of the release read last. It only tells releaseWaiters when to read again.
+	releasedTimestamp uint64
+	releaseWaiters    []releaseWaiter
+	// proofReader has the bundles and hashes that recent receipts needed. It may be nil.
+	proofReader *logReader
 	// samples is ordered by time, and holds at most one sample that is older than boundAge.
 	samples []timestampSample
 	// carried holds, if carriedVersion is the head's version, every record that started at or
