@@ -104,7 +104,8 @@ func (o *Options) applyDefaults() error {
 }
 
 func (o *Options) loadTLS() (*tls.Config, error) {
-	settings := &tls.Config{MinVersion: tls.VersionTLS12}
+	// A gateway gives connections that offer grpc-exp to its faster server. A proxy selects h2.
+	settings := &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "grpc-exp"}}
 	if o.CAFile != "" {
 		content, err := os.ReadFile(o.CAFile)
 		if err != nil {

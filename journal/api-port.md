@@ -24,3 +24,5 @@ Python's `grpcio` 1.83 (the C core), and Go's `net/http` and gRPC.
 
 - The first HTTP/2 request of a connection waits for the acknowledgement, at most one round trip.
 - One connection cannot mix the two protocols. A proxy in front needs a separate pool for each.
+
+That last cost ended this design: see [unary-calls.md](unary-calls.md).

@@ -39,6 +39,12 @@ type Call[R any] interface {
 	GetResult() (R, error)
 }
 
+// Query is a Call that reads or cancels a request key. A read that has timed out may be started again.
+type Query interface {
+	// HasTimedOut may be called after done.
+	HasTimedOut() bool
+}
+
 // Run starts call and passes its result to done, all on the loop.
 func Run[R any](ledger *Ledger, call Call[R], deadline time.Duration, done func(R, error)) {
 	call.Start(ledger, deadline, func() { done(call.GetResult()) })
@@ -76,6 +82,8 @@ func (c *queryCall[V, R]) Start(ledger *Ledger, deadline time.Duration, done fun
 }
 
 func (c *queryCall[V, R]) GetResult() (R, error) { return c.convert(c.value, c.err) }
+
+func (c *queryCall[V, R]) HasTimedOut() bool { return errors.Is(c.err, protocol.ErrDeadlineExceeded) }
 
 // convertError gives a gRPC status to an error of package txn that the request did not cause.
 func convertError(err error) error {

@@ -129,7 +129,7 @@ func (c *Cluster) prepareDirectory(ctx context.Context) (isNew bool, err error) 
 		return false, err
 	}
 	for _, member := range slices.Concat(topology.Nodes, topology.Gateways) {
-		if err := c.ports.reclaimAddresses(ctx, member.Address, member.ListenAddress, member.MonitoringAddress); err != nil {
+		if err := c.ports.reclaimAddresses(ctx, member.Address, member.ListenAddress, member.GRPCListenAddress, member.MonitoringAddress); err != nil {
 			return false, fmt.Errorf("reopen directory=%q: %s may still be running: %w", c.layout, member.Name, err)
 		}
 	}
@@ -198,7 +198,9 @@ func (c *Cluster) planMembers(nodeCount, gatewayCount int) (nodes, gateways []pr
 	}
 	for index := len(c.Gateways); index < gatewayCount && err == nil; index++ {
 		member := provision.Member{Name: fmt.Sprint("gateway-", index+1)}
-		err = c.assignAddresses(&member)
+		if err = c.assignAddresses(&member); err == nil {
+			member.GRPCListenAddress, err = c.ports.reserveFreeAddress()
+		}
 		gateways = append(gateways, member)
 	}
 	return nodes, gateways, err

@@ -25,6 +25,8 @@ type Member struct {
 	Address string `json:"address"`
 	// ListenAddress is the host:port that the process binds. Default: Address.
 	ListenAddress string `json:"listen_address,omitempty"`
+	// GRPCListenAddress is the host:port at which a gateway serves only gRPC. Default: see getGRPCListenAddress.
+	GRPCListenAddress string `json:"grpc_listen_address,omitempty"`
 	// MonitoringAddress is the host:port of a node's metrics and health endpoints. Default: none.
 	MonitoringAddress string `json:"monitoring_address,omitempty"`
 	// Hosts are further names in a gateway's server certificate, such as that of a load balancer.
@@ -114,6 +116,7 @@ func (t *Topology) newGatewayConfig(member Member) *config.Gateway {
 	return &config.Gateway{
 		Process:           t.newProcessConfig(member, t.Settings.GatewayCPUCount),
 		EvidenceTailCount: cmp.Or(t.EvidenceTailCount, 1),
+		GRPCListenAddress: member.getGRPCListenAddress(),
 		APITLS:            config.TLSFiles{CAFile: apiCAFile, CertificateFile: apiKeyPairFile, KeyFile: apiKeyPairFile},
 		CredentialsFile:   credentialsFile,
 		SigningKeyFile:    signingKeyFile, CheckpointKeyFile: checkpointKeyFile, EvidenceKeyFile: evidenceKeyFile,

@@ -79,17 +79,17 @@ func TestCredentialsFollowTheFile(t *testing.T) {
 		writeCredentials(byToken, byCertificate)
 		credentials, err := OpenCredentials(path)
 		require.NoError(t, err)
-		require.Equal(t, &byToken, requireResult(credentials.FindToken("token")))
-		require.Equal(t, &byCertificate, requireResult(credentials.FindCertificate(certificate)))
-		require.Nil(t, requireResult(credentials.FindToken("other")))
-		require.Nil(t, requireResult(credentials.FindToken(string(certificate.Raw))), "a certificate is public, so it must not work as a token")
+		require.Equal(t, &byToken, requireResult(credentials.FindCredential(NewTokenKey("token"))))
+		require.Equal(t, &byCertificate, requireResult(credentials.FindCredential(NewCertificateKey(certificate))))
+		require.Nil(t, requireResult(credentials.FindCredential(NewTokenKey("other"))))
+		require.Nil(t, requireResult(credentials.FindCredential(NewTokenKey(string(certificate.Raw)))), "a certificate is public, so it must not work as a token")
 
 		writeCredentials(byCertificate)
-		require.Nil(t, requireResult(credentials.FindToken("token")))
+		require.Nil(t, requireResult(credentials.FindCredential(NewTokenKey("token"))))
 
 		byToken.Roles = []Role{"superuser"}
 		writeCredentials(byToken)
-		_, err = credentials.FindCertificate(certificate)
+		_, err = credentials.FindCredential(NewCertificateKey(certificate))
 		require.ErrorContains(t, err, `"superuser"`, "an invalid file must not leave a removed credential in use")
 		_, err = OpenCredentials(path)
 		require.ErrorContains(t, err, `"superuser"`)

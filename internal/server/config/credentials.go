@@ -95,12 +95,13 @@ func LoadCredentialsFile(path string) (*CredentialsFile, error) {
 	return file, nil
 }
 
-type credentialKey struct {
+// CredentialKey is the digest of what a client presented.
+type CredentialKey struct {
 	isCertificate bool
 	digest        [sha256.Size]byte
 }
 
-type credentialIndex map[credentialKey]*Credential
+type credentialIndex map[CredentialKey]*Credential
 
 // Credentials authenticates clients against a credentials file, which it reads again after a
 // change. While it cannot, every method fails: the change may be a revocation. It is safe for concurrent use.
@@ -122,7 +123,7 @@ func loadCredentialIndex(path string) (*credentialIndex, error) {
 	}
 	index := credentialIndex{}
 	for _, credential := range file.Credentials {
-		key := credentialKey{isCertificate: credential.CertificateSHA256 != ""}
+		key := CredentialKey{isCertificate: credential.CertificateSHA256 != ""}
 		if _, err := hex.Decode(key.digest[:], []byte(credential.TokenSHA256+credential.CertificateSHA256)); err != nil {
 			return nil, fmt.Errorf("decode the digest of name=%q: %w", credential.Name, err)
 		}
@@ -143,17 +144,18 @@ func (c *Credentials) ListCredentials() ([]*Credential, error) {
 	return slices.Collect(maps.Values(*index)), nil
 }
 
-// FindToken returns the credential of a bearer token, or nil.
-func (c *Credentials) FindToken(token string) (*Credential, error) {
-	return c.findCredential(credentialKey{digest: sha256.Sum256([]byte(token))})
+// NewTokenKey returns the key of a bearer token.
+func NewTokenKey(token string) CredentialKey {
+	return CredentialKey{digest: sha256.Sum256([]byte(token))}
 }
 
-// FindCertificate returns the credential of a client certificate that TLS has verified, or nil.
-func (c *Credentials) FindCertificate(certificate *x509.Certificate) (*Credential, error) {
-	return c.findCredential(credentialKey{isCertificate: true, digest: sha256.Sum256(certificate.Raw)})
+// NewCertificateKey returns the key of a client certificate that TLS has verified.
+func NewCertificateKey(certificate *x509.Certificate) CredentialKey {
+	return CredentialKey{isCertificate: true, digest: sha256.Sum256(certificate.Raw)}
 }
 
-func (c *Credentials) findCredential(key credentialKey) (*Credential, error) {
+// FindCredential returns the credential of key, or nil.
+func (c *Credentials) FindCredential(key CredentialKey) (*Credential, error) {
 	index, err := c.index.getValue()
 	if err != nil {
 		return nil, err

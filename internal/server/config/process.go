@@ -57,6 +57,8 @@ type Node struct {
 // Gateway is the configuration file of `kalden gateway`.
 type Gateway struct {
 	Process
+	// GRPCListenAddress, if set, is a further host:port that serves only gRPC, with less CPU time per call.
+	GRPCListenAddress string `json:"grpc_listen_address,omitempty"`
 	// EvidenceTailCount is the number of evidence tails. It is fixed when the cluster is created.
 	EvidenceTailCount int `json:"evidence_tail_count"`
 	// SignatureBatchSize is the most records under one signature. Zero selects the default. 1 signs
@@ -132,8 +134,12 @@ func (n *Node) Validate() error {
 
 // Validate returns an error for each field with an unusable value.
 func (g *Gateway) Validate() error {
+	var addressErr error
+	if g.GRPCListenAddress != "" {
+		addressErr = validateListenAddress("grpc_listen_address", g.GRPCListenAddress)
+	}
 	return errors.Join(
-		g.validateFields(), g.APITLS.validateFields("api_tls"),
+		g.validateFields(), addressErr, g.APITLS.validateFields("api_tls"),
 		validateMinimum("evidence_tail_count", g.EvidenceTailCount, 1),
 		validateSignatureBatchSize(g.SignatureBatchSize),
 		validatePresent("credentials_file", g.CredentialsFile),

@@ -45,6 +45,13 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 		return fmt.Errorf("listen on listen_address=%q: %w", settings.ListenAddress, err)
 	}
 	defer listener.Close()
+	var grpcListener net.Listener
+	if address := settings.GRPCListenAddress; address != "" {
+		if grpcListener, err = new(net.ListenConfig).Listen(ctx, "tcp", address); err != nil {
+			return fmt.Errorf("listen on grpc_listen_address=%q: %w", address, err)
+		}
+		defer grpcListener.Close()
+	}
 	debug.SetGCPercent(gcPercent)
 	defer runtime.KeepAlive(ballast.AllocateUntouched(ballastBytes))
 
@@ -66,7 +73,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	group.Go(func() error { return network.Run(coreCtx, logic) })
 	group.Go(func() error {
 		defer stopCore()
-		return server.ServeAPI(apiCtx, listener, apiTLS)
+		return server.ServeAPI(apiCtx, listener, grpcListener, apiTLS)
 	})
 	loop.Run(coreCtx)
 	return group.Wait()

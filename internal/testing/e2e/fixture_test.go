@@ -36,25 +36,30 @@ type fixture struct {
 	layout  provision.Layout
 	// admin has every role.
 	admin client.Options
+	// grpcAddress is the address of the first gateway that gRPC clients dial, and prefix keeps its accounts apart.
+	grpcAddress, prefix string
 }
 
 // TestAPI runs its subtests in order; those that inject faults come last.
 func TestAPI(t *testing.T) {
 	cluster := devclustertest.Start(t, devcluster.Options{})
 	f := &fixture{cluster: cluster, layout: provision.Layout(filepath.Dir(cluster.GetClusterFile())), admin: loadOptions(t, cluster.GetClusterFile())}
+	f.grpcAddress = cluster.Gateways[0].Address
 	t.Run("HTTP calls", f.testHTTPCalls)
 	t.Run("HTTP bad input", f.testHTTPBadInput)
 	t.Run("HTTP batches", f.testHTTPBatches)
 	t.Run("HTTP versions", f.testHTTPVersions)
 	t.Run("operational endpoints", f.testOperationalEndpoints)
-	t.Run("gRPC calls", func(t *testing.T) {
-		testLedgerCalls(attachToken(t.Context(), f.admin), t, "grpc", f.dialGRPC(t, f.admin))
-	})
 	t.Run("client calls", func(t *testing.T) { testLedgerCalls(t.Context(), t, "client", openClient(t, f.admin).Ledger) })
-	t.Run("stream", f.testStream)
-	t.Run("slow reader", f.testSlowReader)
-	t.Run("response sizes", f.testResponseSizes)
-	t.Run("memory share", f.testMemoryShare)
+	t.Run("gRPC", f.testGRPC)
+	t.Run("gRPC-only address", func(t *testing.T) {
+		topology, err := f.layout.ReadTopology()
+		require.NoError(t, err)
+		other := *f
+		other.grpcAddress, other.prefix = topology.Gateways[0].GRPCListenAddress, "only-"
+		other.testGRPC(t)
+	})
+	t.Run("both protocols on one connection", f.testSharedConnection)
 	t.Run("roles", f.testRoles)
 	t.Run("client certificate", f.testClientCertificate)
 	t.Run("metrics", f.testMetrics)
@@ -64,6 +69,17 @@ func TestAPI(t *testing.T) {
 	t.Run("gateway failover", f.testGatewayFailover)
 	t.Run("deadlines", f.testDeadlines)
 	t.Run("status without a majority", f.testStatusWithoutMajority)
+}
+
+func (f *fixture) testGRPC(t *testing.T) {
+	t.Run("calls", func(t *testing.T) {
+		testLedgerCalls(attachToken(t.Context(), f.admin), t, f.prefix+"grpc", f.dialGRPC(t, f.admin))
+	})
+	t.Run("refusals", f.testGRPCRefusals)
+	t.Run("stream", f.testStream)
+	t.Run("slow reader", f.testSlowReader)
+	t.Run("response sizes", f.testResponseSizes)
+	t.Run("memory share", f.testMemoryShare)
 }
 
 func loadOptions(t *testing.T, clusterFile string) client.Options {
@@ -102,7 +118,7 @@ func loadTLS(t *testing.T, options client.Options) *tls.Config {
 
 // dialGRPC returns a stock gRPC client of the first gateway.
 func (f *fixture) dialGRPC(t *testing.T, options client.Options) kaldenv1.LedgerClient {
-	connection, err := grpc.NewClient(f.cluster.Gateways[0].Address, grpc.WithTransportCredentials(credentials.NewTLS(loadTLS(t, options))))
+	connection, err := grpc.NewClient(f.grpcAddress, grpc.WithTransportCredentials(credentials.NewTLS(loadTLS(t, options))))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, connection.Close()) })
 	return kaldenv1.NewLedgerClient(connection)

@@ -69,12 +69,12 @@ func (f *fixture) testResponseSizes(t *testing.T) {
 
 // testMemoryShare has one identity leave results unread until it is refused.
 func (f *fixture) testMemoryShare(t *testing.T) {
-	options := f.createCredential(t, "not-reading", "not-reading", config.RoleRead, false)
+	options := f.createCredential(t, f.prefix+"not-reading", "not-reading", config.RoleRead, false)
 	waitUntilAccepted(t, options)
 	getReservedMiB := func() float64 {
 		return getMetricValues(t, f.scrapeMetrics(t), "kalden_gateway_reserved_bytes")[0] / (1 << 20)
 	}
-	connection, err := grpc.NewClient(f.cluster.Gateways[0].Address, grpc.WithTransportCredentials(credentials.NewTLS(loadTLS(t, options))), grpc.WithStaticStreamWindowSize(64<<10))
+	connection, err := grpc.NewClient(f.grpcAddress, grpc.WithTransportCredentials(credentials.NewTLS(loadTLS(t, options))), grpc.WithStaticStreamWindowSize(64<<10))
 	require.NoError(t, err)
 	defer connection.Close()
 	ctx, ledger := attachToken(t.Context(), options), kaldenv1.NewLedgerClient(connection)

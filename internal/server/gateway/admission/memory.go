@@ -14,6 +14,8 @@ import (
 // little is refused last, and no quota needs configuring.
 const shareFactor = 3
 
+func exceedsShare(held, free int) bool { return held > shareFactor*free }
+
 // ErrMemoryExhausted refuses work for which an identity may reserve no more memory.
 var ErrMemoryExhausted = status.Error(codes.ResourceExhausted, "the identity's unfinished calls and unread results fill its share of the gateway's memory; retry after a delay")
 
@@ -68,7 +70,7 @@ func (r *Reservation) ReserveWithHeadroom(byteCount, headroomBytes int) error {
 	b, neededBytes := r.budget, byteCount+headroomBytes
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if r.isReleased || b.bytesByIdentity[r.identity]+neededBytes > shareFactor*(b.totalBytes-b.reservedBytes-neededBytes) {
+	if r.isReleased || exceedsShare(b.bytesByIdentity[r.identity]+neededBytes, b.totalBytes-b.reservedBytes-neededBytes) {
 		return ErrMemoryExhausted
 	}
 	r.adjustLocked(byteCount)

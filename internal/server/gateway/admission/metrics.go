@@ -26,6 +26,6 @@ func (q *Queue[I]) PublishMetrics(registry prometheus.Registerer, name string) {
 		queued.Set(float64(q.queuedCost))
 		inFlight.Set(float64(q.inFlightCost))
 		stalled.Set(float64(q.inFlightCost - q.active.total))
-		window.Set(float64(q.getWindowCost()))
+		window.Set(float64(q.window.getCost()))
 	})
 }

@@ -17,6 +17,10 @@ type admissionModel struct {
 	world *simworld.World
 	loop  *simworld.Process
 	queue *Queue[*item]
+	// class, keyHash and isAbandoned apply to the submitted jobs.
+	class       Class
+	keyHash     uint32
+	isAbandoned bool
 	// reads drives the other queue. cluster is the model whose fields describe the cluster that serves queue.
 	reads, cluster *admissionModel
 	capacity       int
@@ -45,18 +49,28 @@ const (
 type item struct {
 	cost     int
 	deadline time.Duration
+	keyHash  uint32
 }
 
 func (i *item) GetCost() int               { return i.cost }
 func (i *item) GetDeadline() time.Duration { return i.deadline }
 
+func (i *item) GetKeyHash() uint32 { return i.keyHash }
+
+// blockedKeyHash marks items that get no answer before their deadline.
+const blockedKeyHash = 7
+
 func newAdmissionModel(t *testing.T, capacity int) *admissionModel {
+	return newModelWithProcessors(t, capacity, 2)
+}
+
+func newModelWithProcessors(t *testing.T, capacity, processorCount int) *admissionModel {
 	world := simworld.New(1)
 	t.Cleanup(world.Close)
 	loop := world.NewProcess("gateway")
 	m := &admissionModel{world: world, loop: loop, capacity: capacity, latency: modelLatency}
 	m.cluster, m.reads = m, &admissionModel{world: world, loop: loop, cluster: m}
-	m.queue, m.reads.queue = NewQueues[*item](loop, protocol.Timing{})
+	m.queue, m.reads.queue = NewQueues[*item](loop, protocol.Timing{}, processorCount)
 	return m
 }
 
@@ -69,8 +83,9 @@ func (m *admissionModel) submitItems(itemCount int) {
 			m.latencies = append(m.latencies, now-arrivalTime)
 		}
 	}}
+	submitted.Class, submitted.IsAbandoned = m.class, func() bool { return m.isAbandoned }
 	for range itemCount {
-		submitted.Items = append(submitted.Items, &item{cost: 1, deadline: arrivalTime + defaultTimeout})
+		submitted.Items = append(submitted.Items, &item{cost: 1, deadline: arrivalTime + defaultTimeout, keyHash: m.keyHash})
 	}
 	m.loop.Post(func() {
 		m.queue.SubmitJob(submitted)
@@ -80,7 +95,7 @@ func (m *admissionModel) submitItems(itemCount int) {
 
 func (m *admissionModel) startItem(started *item, done func()) {
 	now := m.loop.Now()
-	if m.startedCount++; m.stuckInterval > 0 && m.startedCount%m.stuckInterval == 0 {
+	if m.startedCount++; started.keyHash == blockedKeyHash || m.stuckInterval > 0 && m.startedCount%m.stuckInterval == 0 {
 		m.loop.After(started.GetDeadline()-now, done)
 		return
 	}
@@ -126,8 +141,12 @@ func (m *admissionModel) resetResults() { m.latencies, m.refusalDelays = nil, ni
 
 func (m *admissionModel) requireDrained(t *testing.T) {
 	m.world.RunFor(defaultTimeout + time.Second)
-	require.Empty(t, m.queue.jobs)
-	require.Equal(t, []int{0, 0, 0, 0}, []int{m.queue.queuedCost, m.queue.waitingCost, m.queue.inFlightCost, m.queue.active.total})
+	require.Empty(t, m.queue.backlogged)
+	for _, drained := range m.queue.flows {
+		require.Empty(t, drained.jobs)
+		require.Equal(t, []int{0, 0, 0, 0}, []int{drained.queuedCost, drained.waitingCost, drained.inFlightCost, drained.active.total})
+	}
+	require.Equal(t, []int{0, 0, 0, 0}, []int{m.queue.queuedCost, m.queue.activeBulk.total, m.queue.inFlightCost, m.queue.active.total})
 }
 
 func TestAdmissionAtThreeTimesCapacity(t *testing.T) {
@@ -257,7 +276,7 @@ func TestAdmissionFeedsFullBatchAndInterleavesOtherJobs(t *testing.T) {
 	m.loop.Post(func() {
 		m.queue.SubmitJob(&Job[*item]{
 			Items: []*item{{cost: 1, deadline: m.loop.Now() + defaultTimeout}}, ArrivalTime: m.loop.Now(), Start: m.startItem,
-			Finish: func(_ *item, refusal error) { isFinished = refusal == nil },
+			Finish: func(_ *item, refusal error) { isFinished = refusal == nil }, IsAbandoned: func() bool { return false },
 		})
 	})
 	m.world.RunFor(500 * time.Millisecond)

@@ -44,6 +44,10 @@ var evidenceRoles = map[string]config.Role{
 // runEvidenceTask is core.RunTask with the errors of packages sealer and txn mapped to status codes.
 func runEvidenceTask[T any](ctx context.Context, s *Server, body func(task *eventloop.Task, deadline time.Duration) (T, error)) (T, error) {
 	value, err := core.RunTask(ctx, s.core, body)
+	return value, convertEvidenceError(err)
+}
+
+func convertEvidenceError(err error) error {
 	switch {
 	case errors.Is(err, sealer.ErrInvalidArgument), errors.Is(err, txn.ErrFutureTimestamp):
 		err = status.Error(codes.InvalidArgument, err.Error())
@@ -54,7 +58,7 @@ func runEvidenceTask[T any](ctx context.Context, s *Server, body func(task *even
 	case errors.Is(err, txn.ErrUnavailable), errors.Is(err, sealer.ErrBackupBehind):
 		err = status.Error(codes.Unavailable, err.Error())
 	}
-	return value, err
+	return err
 }
 
 func newSignedCheckpoint(release sealer.Release) *kaldenv1.SignedCheckpoint {
@@ -62,7 +66,7 @@ func newSignedCheckpoint(release sealer.Release) *kaldenv1.SignedCheckpoint {
 }
 
 func (s *evidenceService) GetCheckpoint(ctx context.Context, request *kaldenv1.GetCheckpointRequest) (*kaldenv1.SignedCheckpoint, error) {
-	release, err := runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (sealer.Release, error) {
+	release, err := waitForEvidence(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (sealer.Release, error) {
 		if request.Wait {
 			return s.core.Sealer.WaitForCurrentRelease(task, deadline)
 		}
@@ -86,13 +90,6 @@ func (s *evidenceService) GetConsistencyProof(ctx context.Context, request *kald
 		response.Hashes = append(response.Hashes, hash[:])
 	}
 	return response, nil
-}
-
-func (s *evidenceService) GetReceipt(ctx context.Context, request *kaldenv1.GetReceiptRequest) (*kaldenv1.TransferReceipt, error) {
-	return runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.TransferReceipt, error) {
-		receipt, err := s.core.Sealer.BuildReceipt(task, request.TransferId, deadline)
-		return &kaldenv1.TransferReceipt{Receipt: string(receipt)}, err
-	})
 }
 
 func (s *evidenceService) ListSealedRecords(ctx context.Context, request *kaldenv1.ListSealedRecordsRequest) (*kaldenv1.ListSealedRecordsResponse, error) {

@@ -5,9 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
-
-	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -23,9 +20,12 @@ const (
 	// messageHeaderBytes is a compression flag and a 32-bit length.
 	messageHeaderBytes = 5
 	// receiveCopyCount counts the copies of a message before decoding: its frames, and their concatenation.
-	receiveCopyCount  = 2
-	discardChunkBytes = 16 << 10
+	receiveCopyCount = 2
+	maxPooledBytes   = 1 << 20
 )
+
+// messageBuffers has tiers for single calls and for batches. The decoder copies what it keeps.
+var messageBuffers = mem.NewTieredBufferPool(256, 1<<10, 4<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, maxPooledBytes)
 
 // apiMessage is a message of package kaldenv1.
 type apiMessage interface {
@@ -35,22 +35,21 @@ type apiMessage interface {
 	UnmarshalVT(encoded []byte) error
 }
 
-// messageSource is gRPC's transport stream. RecvMsg buffers a whole message before any hook learns
-// its length, so calls could hold maxRequestBytes each without a reservation.
-type messageSource interface {
-	ReadMessageHeader(header []byte) error
-	Read(byteCount int) (mem.BufferSlice, error)
-}
-
-func getMessageSource(ctx context.Context) messageSource {
-	return grpc.ServerTransportStreamFromContext(ctx).(messageSource)
+// getRequestBody returns the length-prefixed request messages of the gRPC call of ctx.
+func getRequestBody(ctx context.Context) io.Reader {
+	if call, isHTTP := ctx.Value(httpCallKey{}).(*httpCall); isHTTP {
+		return call.body
+	}
+	return getTransportReader(ctx)
 }
 
 // receiveMessageLength waits for the next message of the gRPC call of ctx. It returns io.EOF after the last.
 func receiveMessageLength(ctx context.Context) (int, error) {
 	var header [messageHeaderBytes]byte
-	if err := getMessageSource(ctx).ReadMessageHeader(header[:]); err != nil {
+	if _, err := io.ReadFull(getRequestBody(ctx), header[:]); errors.Is(err, io.EOF) {
 		return 0, err
+	} else if err != nil {
+		return 0, errIncompleteBody
 	}
 	length := binary.BigEndian.Uint32(header[1:])
 	if header[0] != 0 {
@@ -68,36 +67,26 @@ func receiveMessage(ctx context.Context, reservation *admission.Reservation, len
 		return 0, err
 	}
 	defer reservation.AdjustBytes(-receiveCopyCount * length)
-	frames, err := getMessageSource(ctx).Read(length)
-	if err != nil {
+	pool := messageBuffers
+	if length > maxPooledBytes {
+		pool = mem.NopBufferPool{}
+	}
+	buffer := pool.Get(length)
+	defer pool.Put(buffer)
+	if _, err := io.ReadFull(getRequestBody(ctx), *buffer); err != nil {
 		return 0, errIncompleteBody
 	}
-	defer frames.Free()
-	measured := &measuredMessage{reservation: reservation, message: message}
-	err = kaldenv1.Codec{}.Unmarshal(frames, measured)
-	return measured.decodedBytes, err
-}
-
-// measuredMessage reserves the memory of message before it decodes it.
-type measuredMessage struct {
-	reservation  *admission.Reservation
-	message      apiMessage
-	decodedBytes int
-}
-
-// UnmarshalVT is called by kaldenv1.Codec.
-func (m *measuredMessage) UnmarshalVT(encoded []byte) (err error) {
-	descriptor := m.message.ProtoReflect().Descriptor()
-	if m.decodedBytes, err = requestsize.MeasureProtobuf(descriptor, encoded); err != nil {
-		return err
+	descriptor := message.ProtoReflect().Descriptor()
+	if decodedBytes, err = requestsize.MeasureProtobuf(descriptor, *buffer); err != nil {
+		return 0, err
 	}
-	if err := m.reservation.ReserveBytes(m.decodedBytes); err != nil {
-		return err
+	if err := reservation.ReserveBytes(decodedBytes); err != nil {
+		return 0, err
 	}
-	if err := m.message.UnmarshalVT(encoded); err != nil {
-		return status.Errorf(codes.InvalidArgument, "the message is not a valid %s: %v", descriptor.Name(), err)
+	if err := message.UnmarshalVT(*buffer); err != nil {
+		return decodedBytes, status.Errorf(codes.InvalidArgument, "the message is not a valid %s: %v", descriptor.Name(), err)
 	}
-	return nil
+	return decodedBytes, nil
 }
 
 // receiveOnlyMessage reads the request of a unary call, and the end of the stream.
@@ -106,48 +95,38 @@ func receiveOnlyMessage(ctx context.Context, reservation *admission.Reservation,
 	if err == nil {
 		_, err = receiveMessage(ctx, reservation, length, message)
 	}
-	if errors.Is(err, io.EOF) || err == nil && !errors.Is(getMessageSource(ctx).ReadMessageHeader(make([]byte, 1)), io.EOF) {
-		return status.Error(codes.InvalidArgument, "a unary call needs exactly one request message")
+	if err == nil {
+		if _, err := receiveMessageLength(ctx); errors.Is(err, io.EOF) {
+			return nil
+		} else if errors.Is(err, errIncompleteBody) {
+			return err
+		}
+	} else if !errors.Is(err, io.EOF) {
+		return err
 	}
-	return err
+	return status.Error(codes.InvalidArgument, "a unary call needs exactly one request message")
 }
 
-// discardMessages reads the call of ctx to its end, so that gRPC buffers nothing for it.
-func discardMessages(ctx context.Context) {
-	for source := getMessageSource(ctx); ; {
-		frames, err := source.Read(discardChunkBytes)
-		if err != nil {
-			return
-		}
-		frames.Free()
-	}
-}
+// discardMessages reads the call of ctx to its end, so that the server buffers nothing for it.
+func discardMessages(ctx context.Context) { _, _ = io.Copy(io.Discard, getRequestBody(ctx)) }
 
-// wrapUnaryMethods returns a copy of service whose unary methods account for the memory of their messages.
-func (s *Server) wrapUnaryMethods(service grpc.ServiceDesc) *grpc.ServiceDesc {
-	service.Methods = slices.Clone(service.Methods)
-	for index, method := range service.Methods {
-		service.Methods[index].Handler = func(implementation any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-			call := &unaryCall{Server: s, reservation: s.newReservation(ctx)}
-			defer call.reservation.Release()
-			response, err := method.Handler(implementation, ctx, func(request any) error {
-				if call.receiveErr = call.reservation.ReserveBytes(callOverheadBytes); call.receiveErr == nil {
-					call.receiveErr = receiveOnlyMessage(ctx, call.reservation, request.(apiMessage))
-				}
-				return nil
-			}, call.interceptCall)
-			if err != nil {
-				return nil, err
-			}
-			fitBatchResponse(response)
-			encoded, err := response.(apiMessage).MarshalVT()
-			if err != nil {
-				return nil, err
-			}
-			return s.reserveResponse(ctx, encoded), nil
+// serveGRPC receives the request of a unary call, executes it, and returns a result of reserveResponse.
+func (c *unaryCall) serveGRPC(ctx context.Context, implementation any, handler grpc.MethodHandler) (mem.Buffer, error) {
+	response, err := handler(implementation, ctx, func(request any) error {
+		if c.receiveErr = c.reservation.ReserveBytes(callOverheadBytes); c.receiveErr == nil {
+			c.receiveErr = receiveOnlyMessage(ctx, c.reservation, request.(apiMessage))
 		}
+		return nil
+	}, c.interceptCall)
+	if err != nil {
+		return nil, err
 	}
-	return &service
+	fitBatchResponse(response)
+	encoded, err := response.(apiMessage).MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	return c.reserveResponse(ctx, encoded), nil
 }
 
 // reserveResponse counts encoded against the caller until gRPC has written or dropped it, which for a
@@ -173,12 +152,4 @@ type responseOwner struct {
 func (o *responseOwner) Put(*[]byte) {
 	o.stopWatching()
 	o.reservation.Release()
-}
-
-// encodedResponseCodec sends the results of reserveResponse.
-type encodedResponseCodec struct{ kaldenv1.Codec }
-
-// Marshal implements encoding.CodecV2.
-func (encodedResponseCodec) Marshal(value any) (mem.BufferSlice, error) {
-	return mem.BufferSlice{value.(mem.Buffer)}, nil
 }

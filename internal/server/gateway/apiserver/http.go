@@ -34,19 +34,21 @@ const messageTimeout = 30 * time.Second
 type httpAPI struct {
 	*Server
 	marshaler        runtime.Marshaler
-	isRefusingWrites func() bool
+	isRefusingWrites func(admission.Class) bool
 	// methodsByRoute maps a result of getHTTPRoute to the full method name.
 	methodsByRoute map[string]string
 	// handlers maps a full method name to a function that decodes the request and calls the method.
-	handlers map[string]func(ctx context.Context, decode func(any) error) (any, error)
+	handlers map[string]methodHandler
 }
+
+type methodHandler func(ctx context.Context, call *unaryCall, decode func(any) error) (any, error)
 
 type httpRequestKey struct{}
 
 func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
 	h := &httpAPI{
 		Server: s, marshaler: newJSONMarshaler(), isRefusingWrites: s.writes.IsRefusing,
-		methodsByRoute: map[string]string{}, handlers: map[string]func(context.Context, func(any) error) (any, error){},
+		methodsByRoute: map[string]string{}, handlers: map[string]methodHandler{},
 	}
 	calls := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, h.marshaler),
@@ -68,8 +70,7 @@ func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
 			}
 			fullName := "/" + registered.descriptor.ServiceName + "/" + method.MethodName
 			h.methodsByRoute[route] = fullName
-			h.handlers[fullName] = func(ctx context.Context, decode func(any) error) (any, error) {
-				call := &unaryCall{Server: s, reservation: ctx.Value(reservationKey{}).(*admission.Reservation)}
+			h.handlers[fullName] = func(ctx context.Context, call *unaryCall, decode func(any) error) (any, error) {
 				return method.Handler(registered.implementation, ctx, decode, call.interceptCall)
 			}
 		}
@@ -80,7 +81,7 @@ func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
 
 	mux := http.NewServeMux()
 	// A browser that holds a client certificate for the console also presents it for other sites' forms.
-	mux.Handle("/v1/", http.NewCrossOriginProtection().Handler(h.requireCredential(authentication.AnyRole, calls)))
+	mux.Handle("/v1/", http.NewCrossOriginProtection().Handler(h.requireCredential(authentication.AnyRole, h.routeTransfers(calls))))
 	mux.Handle("GET "+console.Path, console.NewHandler())
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
 	mux.HandleFunc("GET /openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
@@ -143,7 +144,8 @@ func (h *httpAPI) Invoke(ctx context.Context, method string, request, response a
 	if err := checkQuery(ctx, request.(proto.Message)); err != nil {
 		return err
 	}
-	result, err := h.handlers[method](ctx, func(decoded any) error {
+	call := &unaryCall{Server: h.Server, reservation: ctx.Value(reservationKey{}).(*admission.Reservation)}
+	result, err := h.handlers[method](ctx, call, func(decoded any) error {
 		moveFields(decoded.(proto.Message), request.(proto.Message))
 		return nil
 	})

@@ -50,27 +50,33 @@ func getHTTPRoute(service, method string) (string, error) {
 	return http.MethodPost + " " + rule.GetPost(), nil
 }
 
-// admitRequest is a runtime.Middleware. It authorizes a routed request before it keeps any of the
-// body, and holds the memory of the call until the response is written.
+// admitRequest is a runtime.Middleware.
 func (h *httpAPI) admitRequest(next runtime.HandlerFunc) runtime.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request, parameters map[string]string) {
-		ctx := request.Context()
-		pattern, _ := runtime.HTTPPattern(ctx)
+		pattern, _ := runtime.HTTPPattern(request.Context())
 		method := h.methodsByRoute[request.Method+" "+strings.ReplaceAll(pattern.String(), "=*}", "}")]
-		reservation := h.newReservation(ctx)
-		defer reservation.Release()
-		body, err := h.receiveBody(request, method, reservation)
-		if err != nil {
-			// Clients lose a response that arrives while they are still sending.
-			_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
-			h.metrics.recordCall(method, status.Code(err), 0)
-			h.writeError(writer, request, err)
-			return
-		}
-		request = request.WithContext(context.WithValue(ctx, reservationKey{}, reservation))
-		request.Body = io.NopCloser(bytes.NewReader(body))
-		next(writer, request, parameters)
+		h.serveBody(writer, request, method, func(body []byte, reservation *admission.Reservation) {
+			request = request.WithContext(context.WithValue(request.Context(), reservationKey{}, reservation))
+			request.Body = io.NopCloser(bytes.NewReader(body))
+			next(writer, request, parameters)
+		})
 	}
+}
+
+// serveBody authorizes a call of method before it keeps any of the body, and holds the memory of the
+// call until respond has written the response.
+func (h *httpAPI) serveBody(writer http.ResponseWriter, request *http.Request, method string, respond func([]byte, *admission.Reservation)) {
+	reservation := h.newReservation(request.Context())
+	defer reservation.Release()
+	body, err := h.receiveBody(request, method, reservation)
+	if err != nil {
+		// Clients lose a response that arrives while they are still sending.
+		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
+		h.metrics.recordCall(method, status.Code(err), 0)
+		h.writeError(writer, request, err)
+		return
+	}
+	respond(body, reservation)
 }
 
 // receiveBody returns the body of request if the caller may call method and has the memory to decode it.
@@ -85,11 +91,7 @@ func (h *httpAPI) receiveBody(request *http.Request, method string, reservation 
 	if err != nil {
 		return nil, err
 	}
-	// Decoding the items of a batch and encoding their refusals would cost about a fifth of the CPU time of executing them.
-	if method == kaldenv1.Ledger_BatchPostTransfers_FullMethodName && h.isRefusingWrites() {
-		for range min(bytes.Count(body, []byte(`"postings"`)), ledger.MaxBatchSize) {
-			h.metrics.recordTransfer(kaldenv1.Outcome_NOT_ATTEMPTED, 0)
-		}
+	if method == kaldenv1.Ledger_BatchPostTransfers_FullMethodName && h.refuseBatch(request.Context(), body) {
 		return nil, admission.ErrOverloaded
 	}
 	decodedBytes, err := requestsize.MeasureJSON(body)
@@ -97,6 +99,19 @@ func (h *httpAPI) receiveBody(request *http.Request, method string, reservation 
 		return nil, err
 	}
 	return body, reservation.ReserveBytes(decodedBytes)
+}
+
+// refuseBatch reports whether admission control would refuse the batch in body, and if so counts its transfers.
+// Decoding them and encoding their refusals would cost about a fifth of the CPU time of executing them.
+func (h *httpAPI) refuseBatch(ctx context.Context, body []byte) bool {
+	transferCount := min(bytes.Count(body, []byte(`postings"`)), ledger.MaxBatchSize)
+	if !h.isRefusingWrites(admission.Class{Identity: authentication.GetCaller(ctx).Identity, IsBulk: transferCount >= minBulkBatchCost}) {
+		return false
+	}
+	for range transferCount {
+		h.metrics.recordTransfer(kaldenv1.Outcome_NOT_ATTEMPTED, 0)
+	}
+	return true
 }
 
 // readBody reserves each part of the body, with the decoder's copies, before it reads it.

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"strings"
 	"time"
@@ -26,10 +27,15 @@ func writeResponseHeader(ctx context.Context, writer http.ResponseWriter, respon
 
 func writeHeader(writer http.ResponseWriter, httpStatus int) {
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(messageTimeout)) // Both HTTP versions support it.
+	writeJSONHeader(writer, httpStatus)
+}
+
+// jsonHeader shares its values with all responses.
+var jsonHeader = http.Header{"Content-Type": {"application/json"}, "Cache-Control": {"no-store"}, "X-Content-Type-Options": {"nosniff"}}
+
+func writeJSONHeader(writer http.ResponseWriter, httpStatus int) {
 	header := writer.Header()
-	header.Set("Content-Type", "application/json")
-	header.Set("Cache-Control", "no-store")
-	header.Set("X-Content-Type-Options", "nosniff")
+	maps.Copy(header, jsonHeader)
 	if httpStatus == http.StatusTooManyRequests {
 		header.Set("Retry-After", "1")
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -30,6 +31,16 @@ const (
 	itemAbandoned
 )
 
+const (
+	// A read costs 1, and 1 more for every rowsPerCost rows or entriesPerCost consecutive entries.
+	rowsPerCost    = 4
+	entriesPerCost = 16
+	// A read from minBulkReadCost on is bulk work, and so is a batch from minBulkBatchCost on, which no
+	// single transfer reaches.
+	minBulkReadCost  = 32
+	minBulkBatchCost = ledger.MaxPostingCount + 1
+)
+
 // item is one ledger call on its way through admission control.
 type item struct {
 	// call is a ledger.Call. It is nil if the request was rejected before admission.
@@ -37,15 +48,19 @@ type item struct {
 		Start(target *ledger.Ledger, deadline time.Duration, done func())
 	}
 	// err is why the call has not been started.
-	err      error
-	cost     int
+	err  error
+	cost int
+	// isCancellation marks the one ledger.Query that writes.
+	isCancellation bool
+	// keyHash is set for a read of one account.
+	keyHash  uint32
 	deadline time.Duration
 	// requestKey is set for transfers.
-	requestKey string
-	state      atomic.Int32
-	// id and arrivalTime are set for the items of a stream.
-	id          uint64
+	requestKey  string
+	state       atomic.Int32
 	arrivalTime time.Duration
+	// id is set for the items of a stream.
+	id uint64
 	// reservedBytes is the memory that a stream frees with the item, and resultBytes the part of it for a large result.
 	reservedBytes, resultBytes int
 }
@@ -55,6 +70,11 @@ func (i *item) GetCost() int { return i.cost }
 
 // GetDeadline implements admission.Item.
 func (i *item) GetDeadline() time.Duration { return i.deadline }
+
+// GetKeyHash implements admission.Item.
+func (i *item) GetKeyHash() uint32 { return i.keyHash }
+
+func hashKey(key string) uint32 { return uint32(xxhash.Sum64String(key)) }
 
 func (i *item) setTransfer(identity string, transfer *kaldenv1.TransferRequest) {
 	i.requestKey = transfer.GetRequestKey()
@@ -73,15 +93,18 @@ func (i *item) setRequest(identity string, request any) {
 	case *kaldenv1.OpenAccountRequest:
 		i.call = ledger.NewOpenAccountCall(identity, request)
 	case *kaldenv1.CancelRequestRequest:
-		i.call = ledger.NewCancelRequestCall(identity, request)
+		i.call, i.isCancellation = ledger.NewCancelRequestCall(identity, request), true
 	case *kaldenv1.GetAccountRequest:
-		i.call = ledger.NewGetAccountCall(request)
+		i.call, i.keyHash = ledger.NewGetAccountCall(request), hashKey(request.GetId())
 	case *kaldenv1.ReadBalancesRequest:
 		i.call = ledger.NewReadBalancesCall(request)
-		i.cost += min(len(request.GetAccountIds()), ledger.MaxBatchSize) / 4
+		i.cost += min(len(request.GetAccountIds()), ledger.MaxBatchSize) / rowsPerCost
+		if len(request.GetAccountIds()) == 1 {
+			i.keyHash = hashKey(request.AccountIds[0])
+		}
 	case *kaldenv1.ListEntriesRequest:
-		i.call = ledger.NewListEntriesCall(request)
-		i.cost += min(max(int(request.GetPageSize()), 0), ledger.MaxPageSize) / 16
+		i.call, i.keyHash = ledger.NewListEntriesCall(request), hashKey(request.GetId())
+		i.cost += min(max(int(request.GetPageSize()), 0), ledger.MaxPageSize) / entriesPerCost
 	case *kaldenv1.GetRequestRequest:
 		i.call = ledger.NewGetRequestCall(identity, request)
 	case *kaldenv1.GetEvidenceRequest:
@@ -89,13 +112,15 @@ func (i *item) setRequest(identity string, request any) {
 	}
 }
 
-// startCall runs on the loop.
-func (i *item) startCall(target *ledger.Ledger, done func()) {
-	if i.call == nil {
+// startCall runs on the loop. ctx ends when the caller leaves.
+func (i *item) startCall(ctx context.Context, c *core.Core, done func()) {
+	if read, isQuery := i.call.(ledger.Query); isQuery && !i.isCancellation && i.deadline-i.arrivalTime > core.DefaultTimeout {
+		i.startRead(ctx, c, read, core.DefaultTimeout, done)
+	} else if i.call != nil {
+		i.call.Start(c.Ledger, i.deadline, done)
+	} else {
 		done()
-		return
 	}
-	i.call.Start(target, i.deadline, done)
 }
 
 // setRefusal records why admission control did not start the item. Rejected input takes precedence.
@@ -152,9 +177,10 @@ func (s *Server) executeItems(ctx context.Context, queue *admission.Queue[*item]
 	submitted := &admission.Job[*item]{
 		Items:       make([]*item, len(items)),
 		ArrivalTime: s.core.Loop.Now(),
+		IsAbandoned: func() bool { return ctx.Err() != nil },
 		Start: func(started *item, done func()) {
 			if started.state.CompareAndSwap(itemQueued, itemStarted) {
-				started.startCall(s.core.Ledger, done)
+				started.startCall(ctx, s.core, done)
 			} else {
 				done()
 			}
@@ -167,10 +193,14 @@ func (s *Server) executeItems(ctx context.Context, queue *admission.Queue[*item]
 			}
 		},
 	}
-	deadline := s.core.GetLoopDeadline(ctx)
+	deadline, cost := s.core.GetLoopDeadline(ctx), 0
 	for index := range items {
-		items[index].deadline = deadline
+		items[index].arrivalTime, items[index].deadline = submitted.ArrivalTime, deadline
 		submitted.Items[index] = &items[index]
+		cost += items[index].cost
+	}
+	submitted.Class = admission.Class{
+		Identity: authentication.GetCaller(ctx).Identity, IsBulk: cost >= minBulkBatchCost || queue == s.reads && cost >= minBulkReadCost,
 	}
 	s.core.Loop.Post(func() { queue.SubmitJob(submitted) })
 	select {

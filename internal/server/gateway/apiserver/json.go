@@ -38,8 +38,7 @@ func (*jsonMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
 		if err != nil {
 			return err
 		}
-		// Editors on Windows start a UTF-8 file with a byte order mark.
-		if content = bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\uFEFF"))); len(content) == 0 {
+		if content = trimBody(content); len(content) == 0 {
 			return io.EOF
 		}
 		decodeMessage(content, value.(proto.Message))
@@ -47,7 +46,13 @@ func (*jsonMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
 	})
 }
 
+// trimBody also removes the byte order mark with which editors on Windows start a UTF-8 file.
+func trimBody(body []byte) []byte { return bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\uFEFF"))) }
+
 func decodeMessage(content []byte, message proto.Message) {
+	if decodeTransfers(content, message) {
+		return
+	}
 	err := checkJSONIntegers(gjson.ParseBytes(content), message.ProtoReflect().Descriptor())
 	if err == nil {
 		err = protojson.Unmarshal(content, message)

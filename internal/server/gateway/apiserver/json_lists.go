@@ -15,11 +15,11 @@ import (
 // jsonExpansion estimates the size of a message in JSON from its size in protobuf.
 const jsonExpansion = 5
 
-// Marshal implements runtime.Marshaler. The responses with long lists bypass protojson, which
+// Marshal implements runtime.Marshaler. Transfer results and long lists bypass protojson, which
 // takes as long to encode a transfer's result as the gateway takes to coordinate the transfer.
 func (m *jsonMarshaler) Marshal(value any) ([]byte, error) {
 	switch value.(type) {
-	case *kaldenv1.BatchPostTransfersResponse, *kaldenv1.ListEntriesResponse, *kaldenv1.ReadBalancesResponse:
+	case *kaldenv1.TransferResult, *kaldenv1.BatchPostTransfersResponse, *kaldenv1.ListEntriesResponse, *kaldenv1.ReadBalancesResponse:
 		message := value.(proto.Message)
 		return appendJSONMessage(make([]byte, 0, jsonExpansion*proto.Size(message)), message.ProtoReflect()), nil
 	default:

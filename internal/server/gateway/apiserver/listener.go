@@ -1,24 +1,17 @@
 package apiserver
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
-	"google.golang.org/grpc/credentials"
-
 	"github.com/kalden/kalden/internal/network/inbound"
+	"github.com/kalden/kalden/internal/server/gateway/pacing"
 )
 
 const (
@@ -26,36 +19,15 @@ const (
 	maxConnectionCount = 10_000
 	handshakeTimeout   = 10 * time.Second
 	// idleTimeout closes a connection that sends no request.
-	idleTimeout = 2 * time.Minute
-	// maxPrefixBytes bounds what a client sends up to its first request header and the
-	// acknowledgement of the server's settings. The initial HTTP/2 window allows 64 KiB of data.
-	maxPrefixBytes   = 256 << 10
-	maxHeaderBytes   = 64 << 10
-	acceptRetryDelay = 50 * time.Millisecond
-	frameHeaderBytes = 9
-	hpackTableBytes  = 4096
+	idleTimeout                  = 2 * time.Minute
+	maxHeaderBytes               = 64 << 10
+	protocolHTTP1, protocolHTTP2 = "http/1.1", "h2"
+	acceptRetryDelay             = 50 * time.Millisecond
+	// protocolGRPC is the name by which a client promises in ALPN to send only gRPC. The Go client offers it.
+	protocolGRPC = "grpc-exp"
 )
 
-// apiConnection is an established TLS connection whose first bytes can be read again.
-type apiConnection struct {
-	net.Conn
-	// socket is the connection beneath TLS.
-	socket   *inbound.Connection
-	prefix   []byte
-	tlsState tls.ConnectionState
-}
-
-func (c *apiConnection) Read(buffer []byte) (int, error) {
-	if len(c.prefix) == 0 {
-		c.prefix = nil
-		return c.Conn.Read(buffer)
-	}
-	byteCount := copy(buffer, c.prefix)
-	c.prefix = c.prefix[byteCount:]
-	return byteCount, nil
-}
-
-// connectionQueue is a net.Listener that returns the connections of one protocol.
+// connectionQueue is the net.Listener of one server. Accept returns an *apiConnection, and fails only after Close.
 type connectionQueue struct {
 	address     net.Addr
 	connections chan net.Conn
@@ -83,12 +55,30 @@ func (q *connectionQueue) Close() error {
 
 func (q *connectionQueue) Addr() net.Addr { return q.address }
 
-// splitConnections accepts TLS connections until listener is closed, and assigns each to gRPC or
-// to HTTP by its first request. gRPC's own server is several times faster than gRPC over net/http.
-func splitConnections(ctx context.Context, listener net.Listener, settings *tls.Config, grpcQueue, httpQueue *connectionQueue) {
-	listener = inbound.LimitListener(listener, min(maxConnectionCount, inbound.GetDescriptorLimit()/2))
-	settings = settings.Clone()
-	settings.NextProtos = []string{http2.NextProtoTLS, "http/1.1"}
+// acceptor is what the listeners of a gateway share.
+type acceptor struct {
+	settings *tls.Config
+	pacer    *pacing.Pacer
+	// grpcQueue receives the connections that carry only gRPC, and httpQueue all others.
+	grpcQueue, httpQueue *connectionQueue
+	// mutex serializes the calls of limiter.AddConnection.
+	mutex   sync.Mutex
+	limiter *inbound.Limiter
+}
+
+func newAcceptor(address net.Addr, settings *tls.Config, pacer *pacing.Pacer) *acceptor {
+	return &acceptor{
+		settings: settings, pacer: pacer, grpcQueue: newConnectionQueue(address), httpQueue: newConnectionQueue(address),
+		limiter: inbound.NewLimiter(min(maxConnectionCount, inbound.GetDescriptorLimit()/2)),
+	}
+}
+
+// acceptConnections accepts TLS connections until listener is closed, and assigns each to a server.
+func (a *acceptor) acceptConnections(ctx context.Context, listener net.Listener, isGRPCOnly bool) {
+	settings := a.settings.Clone()
+	if settings.NextProtos = []string{protocolGRPC, protocolHTTP2}; !isGRPCOnly {
+		settings.NextProtos = append(settings.NextProtos, protocolHTTP1)
+	}
 	for {
 		raw, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -98,99 +88,55 @@ func splitConnections(ctx context.Context, listener net.Listener, settings *tls.
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
+		a.mutex.Lock()
+		socket := a.limiter.AddConnection(context.Background(), raw)
+		a.mutex.Unlock()
 		go func() {
-			stopClosing := context.AfterFunc(ctx, func() { _ = raw.Close() })
-			connection, isGRPC, err := establishConnection(tls.Server(raw, settings))
-			stopClosing()
+			connection, err := a.establishConnection(ctx, socket, settings)
 			if err != nil {
-				slog.Debug("establish an API connection", "peer", raw.RemoteAddr(), "error", err)
-				_ = raw.Close()
+				slog.Debug("establish an API connection", "peer", socket.RemoteAddr(), "error", err)
+				_ = socket.Close()
 				return
 			}
-			queue := httpQueue
-			if isGRPC {
-				queue = grpcQueue
+			queue := a.httpQueue
+			if isGRPCOnly || connection.tlsState.NegotiatedProtocol == protocolGRPC {
+				queue = a.grpcQueue
 			}
 			select {
 			case queue.connections <- connection:
 			case <-queue.closed:
-				_ = raw.Close()
+				_ = socket.Close()
 			}
 		}()
 	}
 }
 
-func establishConnection(secured *tls.Conn) (connection *apiConnection, isGRPC bool, err error) {
-	// SetDeadline fails only on a closed connection, which the next read reports.
-	_ = secured.SetDeadline(time.Now().Add(handshakeTimeout))
-	if err := secured.Handshake(); err != nil {
+func (a *acceptor) establishConnection(ctx context.Context, socket *inbound.Connection, settings *tls.Config) (*apiConnection, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	paced := a.pacer.PaceReads(socket)
+	secured := tls.Server(paced, settings)
+	if err := secured.HandshakeContext(ctx); err != nil {
 		if plaintext, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext && plaintext.Conn != nil {
 			_, _ = io.WriteString(plaintext.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nThe gateway requires TLS: use https://.\n")
 		}
-		return nil, false, err
+		return nil, err
 	}
-	connection = &apiConnection{Conn: secured, socket: secured.NetConn().(*inbound.Connection), tlsState: secured.ConnectionState()}
-	if connection.tlsState.NegotiatedProtocol == http2.NextProtoTLS {
-		_ = secured.SetDeadline(time.Now().Add(idleTimeout))
-		connection.prefix, isGRPC, err = readFirstRequest(secured)
+	connection := &apiConnection{Conn: secured, socket: socket, paced: paced, tlsState: secured.ConnectionState()}
+	if protocol := connection.tlsState.NegotiatedProtocol; protocol == protocolHTTP2 || protocol == protocolGRPC {
+		connection.Conn = paced.EnableMultiplexing(secured)
 	}
-	_ = secured.SetDeadline(time.Time{})
-	return connection, isGRPC, err
+	return connection, nil
 }
 
-// readFirstRequest reads an HTTP/2 connection past its first request header, and returns the bytes
-// that the connection's server must see. ALPN cannot tell the protocols apart: some JSON clients
-// offer only h2, and some gRPC clients offer http/1.1 too.
-//
-// gRPC clients send no request before they have the server's settings, so it sends empty settings,
-// and removes their acknowledgement, which the server would not expect.
-func readFirstRequest(connection io.ReadWriter) (prefix []byte, isGRPC bool, err error) {
-	var received bytes.Buffer
-	reader := io.TeeReader(io.LimitReader(connection, maxPrefixBytes), &received)
-	framer := http2.NewFramer(connection, reader)
-	framer.ReadMetaHeaders = hpack.NewDecoder(hpackTableBytes, nil)
-	framer.MaxHeaderListSize = maxHeaderBytes
-	framer.SetMaxReadFrameSize(maxHeaderBytes)
-	if err := framer.WriteSettings(); err != nil {
-		return nil, false, fmt.Errorf("write HTTP/2 settings: %w", err)
-	}
-	if _, err := io.CopyN(io.Discard, reader, int64(len(http2.ClientPreface))); err != nil {
-		return nil, false, fmt.Errorf("read the HTTP/2 preface: %w", err)
-	}
-	for hasHeader, hasAcknowledgement := false, false; !hasHeader || !hasAcknowledgement; {
-		frame, err := framer.ReadFrame()
-		if err != nil {
-			return nil, false, fmt.Errorf("read an HTTP/2 frame: %w", err)
-		}
-		switch frame := frame.(type) {
-		case *http2.SettingsFrame:
-			if frame.IsAck() {
-				hasAcknowledgement = true
-				received.Truncate(received.Len() - frameHeaderBytes)
-			}
-		case *http2.MetaHeadersFrame:
-			if !hasHeader {
-				hasHeader = true
-				isGRPC = slices.ContainsFunc(frame.Fields, func(field hpack.HeaderField) bool {
-					return field.Name == "content-type" && strings.HasPrefix(field.Value, "application/grpc")
-				})
-			}
-		}
-	}
-	return received.Bytes(), isGRPC, nil
+// apiConnection is an established TLS connection.
+type apiConnection struct {
+	net.Conn
+	// paced is the connection beneath TLS, and socket the one beneath that.
+	paced    *pacing.Connection
+	socket   *inbound.Connection
+	tlsState tls.ConnectionState
 }
-
-// establishedTLS gives the gRPC server the state of a handshake that has already taken place.
-type establishedTLS struct {
-	credentials.TransportCredentials
-}
-
-func (establishedTLS) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return connection, connection.(*apiConnection), nil
-}
-
-// AuthType implements credentials.AuthInfo.
-func (*apiConnection) AuthType() string { return "tls" }
 
 type connectionKey struct{}
 

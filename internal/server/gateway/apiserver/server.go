@@ -1,4 +1,4 @@
-// Package apiserver serves the public API over gRPC and HTTP/JSON on one port. It implements the
+// Package apiserver serves the public API over gRPC and HTTP/JSON. It implements the
 // Ledger, Evidence and Backup services.
 package apiserver
 
@@ -9,21 +9,19 @@ import (
 	"log/slog"
 	"maps"
 	"net"
-	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/keepalive"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/admin"
 	"github.com/kalden/kalden/internal/server/gateway/admission"
 	"github.com/kalden/kalden/internal/server/gateway/core"
+	"github.com/kalden/kalden/internal/server/gateway/pacing"
 )
 
 const (
@@ -34,13 +32,20 @@ const (
 	secondaryCommitDelay = 50 * time.Millisecond
 	// flowControlBytes is the HTTP/2 window of a gRPC stream. A fixed window disables bandwidth probes.
 	flowControlBytes = 1 << 20
-	// maxCallsPerConnection also bounds the finished gRPC calls whose responses a client has not read.
-	maxCallsPerConnection = 1 << 14
+	// connectionWindowBytes is the largest window of a connection that net/http allows.
+	connectionWindowBytes = 4<<20 - 1
+	maxFrameBytes         = 16 << 10
+	// A client holds back the calls beyond maxCallsPerConnection, which costs the gateway nothing. It
+	// bounds the age of the calls in an unread socket, and the responses that a client has not read.
+	maxCallsPerConnection     = 1024
+	pingInterval, pingTimeout = 30 * time.Second, 20 * time.Second
 	// From busyCost in flight on, the loop's batches are intervalPerCost times that cost apart, up to
 	// maxBatchInterval. Fewer frames then reach the nodes (journal/latency.md).
 	busyCost         = 1024
 	intervalPerCost  = 250 * time.Nanosecond
 	maxBatchInterval = time.Millisecond
+	// pacedBatchInterval applies while unary calls are paced. It keeps the loop from spinning.
+	pacedBatchInterval = 500 * time.Microsecond
 )
 
 // Server is the state that the handlers share.
@@ -49,6 +54,7 @@ type Server struct {
 	roles       map[string]config.Role
 	metrics     *metrics
 	memory      *admission.MemoryBudget
+	pacer       *pacing.Pacer
 	isDraining  atomic.Bool
 	admin       *admin.Service
 
@@ -79,12 +85,13 @@ func New(options Options) *Server {
 		roles:       map[string]config.Role{},
 		metrics:     newMetrics(options.Registry),
 		memory:      admission.NewMemoryBudget(memoryBudgetBytes),
+		pacer:       pacing.NewPacer(),
 		core:        options.Core,
 	}
 	s.credentialsFile = options.Settings.CredentialsFile
 	s.admin = admin.NewService(s.core, options.Settings, s)
 	s.admin.StartAnnouncements(s.checkReadiness)
-	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing)
+	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing, runtime.GOMAXPROCS(0))
 	s.adaptBatchInterval(options.Loop)
 	s.watchdog.post = options.Loop.Post
 	s.memory.PublishMetrics(options.Registry)
@@ -94,42 +101,51 @@ func New(options Options) *Server {
 	return s
 }
 
-// adaptBatchInterval spaces the loop's batches while many calls are in flight.
+// adaptBatchInterval spaces the loop's batches while many calls arrive or are in flight.
 func (s *Server) adaptBatchInterval(loop *eventloop.Runner) {
 	eventloop.Repeat(loop, admission.TickInterval, func() {
-		if cost := s.writes.GetActiveCost() + s.reads.GetActiveCost(); cost >= busyCost {
-			loop.SetMinBatchInterval(min(time.Duration(cost)*intervalPerCost, maxBatchInterval))
-		} else {
-			loop.SetMinBatchInterval(0)
+		var interval time.Duration
+		if s.pacer.SampleLoad(admission.TickInterval) {
+			interval = pacedBatchInterval
 		}
+		if cost := s.writes.GetActiveCost() + s.reads.GetActiveCost(); cost >= busyCost {
+			interval = max(interval, min(time.Duration(cost)*intervalPerCost, maxBatchInterval))
+		}
+		loop.SetMinBatchInterval(interval)
 	})
 }
 
-// ServeAPI serves until ctx is done, and lets calls in progress finish.
-func (s *Server) ServeAPI(ctx context.Context, listener net.Listener, apiTLS *tls.Config) error {
+// ServeAPI serves until ctx is done, and lets calls in progress finish. Any connection of listener
+// carries both protocols. grpcListener, which may be nil, serves only gRPC, with less CPU time per call.
+func (s *Server) ServeAPI(ctx context.Context, listener, grpcListener net.Listener, apiTLS *tls.Config) error {
 	services := s.listServices()
-	grpcServer := s.newGRPCServer()
 	for _, registered := range services {
-		grpcServer.RegisterService(s.wrapUnaryMethods(*registered.descriptor), registered.implementation)
 		maps.Copy(s.roles, registered.roles)
 	}
 	handler, err := s.newHTTPHandler(services)
 	if err != nil {
 		return err
 	}
-	httpServer := newHTTPServer(handler)
+	httpServer, grpcServer := newHTTPServer(s.routeGRPC(services, handler)), s.newGRPCServer(services)
+	if err := installWriteScheduler(httpServer); err != nil {
+		return err
+	}
 
 	// Both servers return only when they are stopped: a connectionQueue has no other error.
-	grpcQueue, httpQueue := newConnectionQueue(listener.Addr()), newConnectionQueue(listener.Addr())
+	connections := newAcceptor(listener.Addr(), apiTLS, s.pacer)
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { _ = grpcServer.Serve(grpcQueue) })
-	goroutines.Go(func() { _ = httpServer.Serve(httpQueue) })
-	goroutines.Go(func() { splitConnections(ctx, listener, apiTLS, grpcQueue, httpQueue) })
+	goroutines.Go(func() { _ = httpServer.Serve(connections.httpQueue) })
+	goroutines.Go(func() { _ = grpcServer.Serve(connections.grpcQueue) })
+	for _, accepting := range []net.Listener{listener, grpcListener} {
+		if accepting != nil {
+			context.AfterFunc(ctx, func() { _ = accepting.Close() })
+			goroutines.Go(func() { connections.acceptConnections(ctx, accepting, accepting == grpcListener) })
+		}
+	}
 	slog.Info("gateway is listening", "address", listener.Addr().String())
 
 	<-ctx.Done()
 	s.isDraining.Store(true)
-	_ = listener.Close()
 	drainCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
 	context.AfterFunc(drainCtx, grpcServer.Stop)
@@ -140,47 +156,6 @@ func (s *Server) ServeAPI(ctx context.Context, listener net.Listener, apiTLS *tl
 	goroutines.Wait()
 	time.Sleep(secondaryCommitDelay)
 	return nil
-}
-
-func (s *Server) newGRPCServer() *grpc.Server {
-	return grpc.NewServer(
-		grpc.Creds(establishedTLS{credentials.NewTLS(nil)}),
-		grpc.InTapHandle(s.authenticateGRPC),
-		grpc.ForceServerCodecV2(encodedResponseCodec{}),
-		grpc.MaxSendMsgSize(maxResponseBytes),
-		grpc.MaxConcurrentStreams(maxCallsPerConnection),
-		grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.StaticStreamWindowSize(flowControlBytes),
-		grpc.StaticConnWindowSize(8*flowControlBytes),
-		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: 30 * time.Second, Timeout: 20 * time.Second}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-	)
-}
-
-func newHTTPServer(handler http.Handler) *http.Server {
-	// An apiConnection is already decrypted, so net/http sees its HTTP/2 as unencrypted.
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	protocols.SetUnencryptedHTTP2(true)
-	return &http.Server{
-		// A few bytes of HTTP/2 start a request, whose goroutine stays while the client does not read.
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			getConnection(request.Context()).socket.ChargeBytes(streamOverheadBytes)
-			handler.ServeHTTP(writer, request)
-		}),
-		ConnState: func(connection net.Conn, state http.ConnState) {
-			if established, isEstablished := connection.(*apiConnection); isEstablished && state == http.StateIdle {
-				established.socket.ClearCharge()
-			}
-		},
-		Protocols:         &protocols,
-		ConnContext:       storeConnection,
-		ReadHeaderTimeout: handshakeTimeout,
-		ReadTimeout:       messageTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
-	}
 }
 
 // checkReadiness runs on the loop, and returns why the gateway cannot post transfers.

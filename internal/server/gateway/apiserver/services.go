@@ -6,9 +6,7 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/server/config"
@@ -70,6 +68,7 @@ func (s *Server) authorizeMethod(credential *config.Credential, method string) e
 func (s *Server) authenticateCaller(ctx context.Context, authorization []string) (context.Context, error) {
 	connection := getConnection(ctx)
 	ctx, err := authentication.AuthenticateCaller(ctx, s.credentials, authorization, &connection.tlsState)
+	connection.paced.RecordCall(authentication.GetIdentity(ctx))
 	if err != nil {
 		s.metrics.authenticationFailureCount.Inc()
 		return ctx, err
@@ -78,14 +77,13 @@ func (s *Server) authenticateCaller(ctx context.Context, authorization []string)
 	return ctx, nil
 }
 
-// authenticateGRPC is a tap.ServerInHandle. It refuses a call before gRPC buffers any of its messages.
-func (s *Server) authenticateGRPC(ctx context.Context, info *tap.Info) (context.Context, error) {
-	client, _ := peer.FromContext(ctx)
-	ctx, err := s.authenticateCaller(storeConnection(ctx, client.AuthInfo.(*apiConnection)), info.Header.Get("authorization"))
-	// gRPC refuses an unknown method, and StreamTransfers needs its role from its first message on.
-	if _, isListed := s.roles[info.FullMethodName]; err == nil && isListed {
-		if err = s.authorizeMethod(authentication.GetCaller(ctx).Credential, info.FullMethodName); err != nil {
-			s.metrics.recordCall(info.FullMethodName, status.Code(err), 0)
+// authorizeGRPC returns ctx with the caller, or refuses a gRPC call before any of its messages is read.
+func (s *Server) authorizeGRPC(ctx context.Context, method string, authorization []string) (context.Context, error) {
+	ctx, err := s.authenticateCaller(ctx, authorization)
+	// The server refuses an unknown method, and StreamTransfers needs its role from its first message on.
+	if _, isListed := s.roles[method]; err == nil && isListed {
+		if err = s.authorizeMethod(authentication.GetCaller(ctx).Credential, method); err != nil {
+			s.metrics.recordCall(method, status.Code(err), 0)
 		}
 	}
 	return ctx, err

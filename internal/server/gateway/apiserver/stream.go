@@ -48,6 +48,7 @@ type itemStream struct {
 	// reserved. If getRefusal gives an error, it only sets that on the items.
 	receiveItems  func() (items []item, decodedBytes int, err error)
 	buildResponse func([]*item) apiMessage
+	identity      string
 	reservation   *admission.Reservation
 
 	// finishedOnLoop belongs to the loop.
@@ -81,7 +82,7 @@ func signalWakeup(wakeup chan struct{}) {
 
 func (t *itemStream) serveItems(rpc grpc.ServerStream) error {
 	ctx := rpc.Context()
-	t.reservation = t.server.newReservation(ctx)
+	t.identity, t.reservation = authentication.GetCaller(ctx).Identity, t.server.newReservation(ctx)
 	defer t.reservation.Release()
 	if t.reservation.ReserveBytes(streamOverheadBytes) != nil {
 		return errStreamOutOfMemory

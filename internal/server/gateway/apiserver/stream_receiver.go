@@ -29,11 +29,20 @@ func (t *itemStream) receiveJobs(ctx context.Context) error {
 		clear(t.finishedOnLoop)
 		t.finishedOnLoop = t.finishedOnLoop[:0]
 	})
-	start := func(started *item, done func()) { started.startCall(t.server.core.Ledger, done) }
+	start := func(started *item, done func()) { started.startCall(ctx, t.server.core, done) }
+	isAbandoned := func() bool { return ctx.Err() != nil }
 	finish := func(ended *item, refusal error) {
 		ended.setRefusal(refusal)
 		t.finishedOnLoop = append(t.finishedOnLoop, ended)
 		scheduleHandover()
+	}
+	submitItems := func(items []*item, isBulk bool) {
+		if len(items) > 0 {
+			t.submitJob(&admission.Job[*item]{
+				Class: admission.Class{Identity: t.identity, IsBulk: isBulk},
+				Items: items, Start: start, Finish: finish, IsAbandoned: isAbandoned, ArrivalTime: loop.Now(),
+			})
+		}
 	}
 	for {
 		items, decodedBytes, err := t.receiveItems()
@@ -46,12 +55,31 @@ func (t *itemStream) receiveJobs(ctx context.Context) error {
 		for len(items) > 0 {
 			reserved := t.reserveJob(items, partBytes)
 			items = items[len(reserved):]
-			t.submitJob(&admission.Job[*item]{Items: reserved, Start: start, Finish: finish, ArrivalTime: loop.Now()})
+			online, bulk := t.separateBulk(reserved)
+			submitItems(online, false)
+			submitItems(bulk, true)
 			if err := t.waitForBacklog(ctx); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// separateBulk moves the large reads out of items. Each item of a stream is a call of its own, so the
+// others are online however many share a message.
+func (t *itemStream) separateBulk(items []*item) (online, bulk []*item) {
+	if t.queue != t.server.reads {
+		return items, nil
+	}
+	online = items[:0]
+	for _, current := range items {
+		if current.cost >= minBulkReadCost {
+			bulk = append(bulk, current)
+		} else {
+			online = append(online, current)
+		}
+	}
+	return online, bulk
 }
 
 // reserveJob returns a prefix of items. It reserves the memory of their calls, or else refuses them.
@@ -120,7 +148,7 @@ func (t *itemStream) waitForBacklog(ctx context.Context) error {
 
 // getRefusal returns the error for items that arrive now, or nil if they may be admitted.
 func (t *itemStream) getRefusal() error {
-	if t.queue.IsRefusing() {
+	if t.queue.IsRefusing(admission.Class{Identity: t.identity}) {
 		return admission.ErrOverloaded
 	}
 	return nil
@@ -145,7 +173,9 @@ func (t *itemStream) receiveStreamMessage(ctx context.Context, message apiMessag
 	if decodedBytes, err = receiveMessage(ctx, t.reservation, length, message); err != nil {
 		return nil, 0, err
 	}
-	getConnection(ctx).socket.RecordUse(authentication.GetCaller(ctx).Identity)
+	connection := getConnection(ctx)
+	connection.socket.RecordUse(authentication.GetCaller(ctx).Identity)
+	connection.paced.RecordStreamMessage()
 	credential, err = t.server.authorizeCaller(ctx, method)
 	return credential, decodedBytes, cmp.Or(err, checkFields(message))
 }

@@ -26,6 +26,8 @@ type unaryCall struct {
 	*Server
 	// reservation covers the request. The protocol releases it.
 	reservation *admission.Reservation
+	// deadline is that of the header Grpc-Timeout, or zero if the context has it.
+	deadline time.Time
 	// receiveErr is why the request was not decoded.
 	receiveErr error
 }
@@ -57,8 +59,8 @@ func (c *unaryCall) executeCall(ctx context.Context, request proto.Message, meth
 	}
 
 	timeout := core.DefaultTimeout
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = min(time.Until(deadline), maxTimeout)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline || !c.deadline.IsZero() {
+		timeout = min(time.Until(cmp.Or(c.deadline, deadline)), maxTimeout)
 	}
 	ctx, cancel := context.WithTimeout(ctx, core.SubtractMargin(timeout))
 	defer cancel()

@@ -30,7 +30,7 @@ type Caller struct {
 	Credential *config.Credential
 
 	credentials *config.Credentials
-	token       string
+	key         config.CredentialKey
 	certificate *x509.Certificate
 	expiry      time.Time
 }
@@ -60,13 +60,15 @@ func AuthenticateCaller(ctx context.Context, credentials *config.Credentials, au
 	switch {
 	case len(authorization) > 0:
 		scheme, token, _ := strings.Cut(authorization[0], " ")
-		presented.token = strings.TrimSpace(token)
-		if len(authorization) > 1 || !strings.EqualFold(scheme, "Bearer") || presented.token == "" {
+		token = strings.TrimSpace(token)
+		presented.key = config.NewTokenKey(token)
+		if len(authorization) > 1 || !strings.EqualFold(scheme, "Bearer") || token == "" {
 			return ctx, status.Error(codes.Unauthenticated, "the Authorization header must occur once, as: Bearer TOKEN")
 		}
 	case len(connection.VerifiedChains) > 0:
 		chain := connection.VerifiedChains[0]
 		presented.certificate, presented.expiry = chain[0], transport.GetChainExpiry(chain)
+		presented.key = config.NewCertificateKey(chain[0])
 	default:
 		return ctx, status.Error(codes.Unauthenticated, "the call needs an Authorization header with a bearer token, or a client certificate")
 	}
@@ -79,15 +81,11 @@ func AuthenticateCaller(ctx context.Context, credentials *config.Credentials, au
 }
 
 // FindCredential returns the current entry of the credentials file for what the client presented.
-func (c *Caller) FindCredential() (credential *config.Credential, err error) {
-	switch {
-	case c.certificate == nil:
-		credential, err = c.credentials.FindToken(c.token)
-	case time.Now().After(c.expiry):
+func (c *Caller) FindCredential() (*config.Credential, error) {
+	if c.certificate != nil && time.Now().After(c.expiry) {
 		return nil, status.Errorf(codes.Unauthenticated, "the client certificate of %q expired at %s", c.certificate.Subject.CommonName, c.expiry.UTC().Format(time.RFC3339))
-	default:
-		credential, err = c.credentials.FindCertificate(c.certificate)
 	}
+	credential, err := c.credentials.FindCredential(c.key)
 	switch {
 	case err != nil:
 		return nil, ErrCredentialsUnavailable

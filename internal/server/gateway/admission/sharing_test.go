@@ -1,0 +1,131 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// addClient returns a model that submits jobs of class to the queue and the cluster of m.
+func (m *admissionModel) addClient(class Class) *admissionModel {
+	return &admissionModel{world: m.world, loop: m.loop, queue: m.queue, cluster: m.cluster, class: class}
+}
+
+// offerLoadBeside offers rate from m, and calls submitOther every 5 ms.
+func (m *admissionModel) offerLoadBeside(rate int, duration time.Duration, submitOther func()) {
+	for range duration / (5 * time.Millisecond) {
+		submitOther()
+		m.offerLoad(rate, 5*time.Millisecond)
+	}
+}
+
+func (m *admissionModel) getP99() time.Duration {
+	return slices.Sorted(slices.Values(m.latencies))[len(m.latencies)*99/100]
+}
+
+func TestBulkWorkUsesWhatOnlineCallsLeave(t *testing.T) {
+	for _, capacity := range []int{20_000, 100_000} {
+		for _, bulkIdentity := range []string{"", "payroll"} {
+			m := newAdmissionModel(t, capacity)
+			m.latency = 30 * time.Millisecond
+			m.offerLoad(2_000, time.Second)
+			usualP99 := m.getP99()
+			m.resetResults()
+			bulk, submittedCount := m.addClient(Class{Identity: bulkIdentity, IsBulk: true}), 0
+			m.offerLoadBeside(2_000, 8*time.Second, func() {
+				if submittedCount-len(bulk.latencies) < 20_000 {
+					bulk.submitItems(10_000)
+					submittedCount += 10_000
+				}
+			})
+			t.Logf("capacity=%d usualP99=%s p99=%s bulkRate=%d", capacity, usualP99, m.getP99(), len(bulk.latencies)/8)
+			require.Zero(t, len(m.refusalDelays)+len(bulk.refusalDelays))
+			require.LessOrEqual(t, m.getP99(), 2*usualP99)
+			require.Greater(t, len(bulk.latencies)/8, (capacity-2_000)*70/100)
+			m.requireDrained(t)
+		}
+	}
+}
+
+func TestOverloadOfOneIdentitySparesAnother(t *testing.T) {
+	m := newAdmissionModel(t, 20_000)
+	m.latency = 30 * time.Millisecond
+	other := m.addClient(Class{Identity: "other"})
+	overload := func() { other.submitItems(300) }
+	m.offerLoad(2_000, time.Second)
+	usualP99 := m.getP99()
+	m.offerLoadBeside(2_000, 4*time.Second, overload)
+	require.Empty(t, m.refusalDelays)
+	m.resetResults()
+	other.resetResults()
+	m.offerLoadBeside(2_000, 6*time.Second, overload)
+	t.Logf("usualP99=%s p99=%s otherRate=%d", usualP99, m.getP99(), len(other.latencies)/6)
+	require.Empty(t, m.refusalDelays)
+	require.LessOrEqual(t, m.getP99(), 2*usualP99)
+	require.Greater(t, len(other.latencies)/6, 18_000*80/100)
+
+	normalLoad := func() { other.submitItems(75) }
+	m.offerLoadBeside(2_000, 2*time.Second, normalLoad)
+	other.resetResults()
+	m.offerLoadBeside(2_000, 3*time.Second, normalLoad)
+	require.Empty(t, other.refusalDelays, "the overload ends by itself")
+	m.requireDrained(t)
+}
+
+func TestOverloadedIdentitiesGetEqualThroughput(t *testing.T) {
+	m := newAdmissionModel(t, 10_000)
+	other := m.addClient(Class{Identity: "other"})
+	m.offerLoadBeside(8_000, 5*time.Second, func() { other.submitItems(250) })
+	m.resetResults()
+	other.resetResults()
+	m.offerLoadBeside(8_000, 4*time.Second, func() { other.submitItems(250) })
+	require.InDelta(t, 5_000, len(m.latencies)/4, 500)
+	require.InDelta(t, 5_000, len(other.latencies)/4, 500)
+	m.requireDrained(t)
+	require.Empty(t, m.queue.flows)
+}
+
+func TestItemsOfABlockedKeyHoldNoWindow(t *testing.T) {
+	m := newAdmissionModel(t, 100_000)
+	blocked := m.addClient(m.class)
+	blocked.keyHash = blockedKeyHash
+	m.offerLoadBeside(200, time.Second, func() { blocked.submitItems(50) })
+	require.Empty(t, m.refusalDelays)
+	m.resetResults()
+	m.offerLoadBeside(200, 7*time.Second, func() { blocked.submitItems(50) })
+	require.Empty(t, m.refusalDelays)
+	require.Less(t, slices.Max(m.latencies), 2*modelLatency)
+	m.requireDrained(t)
+	require.Zero(t, m.queue.keyBuckets[blockedKeyHash].inFlightCost)
+}
+
+func TestAbandonedJobStartsNoFurtherItem(t *testing.T) {
+	m := newAdmissionModel(t, 3_000)
+	m.submitItems(10_000)
+	m.world.RunFor(time.Second)
+	m.isAbandoned = true
+	startedCount := m.startedCount
+	m.requireDrained(t)
+	require.Equal(t, startedCount, m.startedCount)
+	require.Len(t, m.refusalDelays, 10_000-startedCount)
+}
+
+func TestStepFromIdleCausesNoRefusal(t *testing.T) {
+	for _, latency := range []time.Duration{30, 100, 200, 240} {
+		m := newAdmissionModel(t, 60_000)
+		m.latency = latency * time.Millisecond
+		m.offerLoad(25_000, 5*time.Second)
+		m.requireDrained(t)
+		require.Zero(t, len(m.refusalDelays), "latency=%s", m.latency)
+	}
+}
+
+func TestLargestWindowFollowsTheProcessorCount(t *testing.T) {
+	m := newModelWithProcessors(t, 400_000, 8)
+	m.latency = 80 * time.Millisecond
+	m.offerLoad(200_000, 3*time.Second)
+	m.requireDrained(t)
+	require.Zero(t, len(m.refusalDelays))
+}

@@ -1,0 +1,48 @@
+package apiserver
+
+import (
+	"log/slog"
+	"net"
+	"net/http"
+)
+
+func newHTTPServer(handler http.Handler) *http.Server {
+	// An apiConnection is already decrypted, so net/http sees its HTTP/2 as unencrypted.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		// A few bytes of HTTP/2 start a request, whose goroutine stays while the client does not read.
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			getConnection(request.Context()).socket.ChargeBytes(streamOverheadBytes)
+			growStack(0)
+			handler.ServeHTTP(writer, request)
+		}),
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if established, isEstablished := connection.(*apiConnection); isEstablished && state == http.StateIdle {
+				established.socket.ClearCharge()
+			}
+		},
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxCallsPerConnection, MaxReadFrameSize: maxFrameBytes,
+			MaxReceiveBufferPerStream: flowControlBytes, MaxReceiveBufferPerConnection: connectionWindowBytes,
+			SendPingTimeout: pingInterval, PingTimeout: pingTimeout,
+		},
+		Protocols:         &protocols,
+		ConnContext:       storeConnection,
+		ReadHeaderTimeout: handshakeTimeout,
+		ReadTimeout:       messageTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+	}
+}
+
+// growStack gives a new goroutine the stack that a handler needs, while there are few frames to move.
+// The index keeps the compiler from removing the array.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [10 << 10]byte
+	return frame[index]
+}

@@ -1,0 +1,130 @@
+package pacing
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxOutputBytes is one TLS record.
+	maxOutputBytes = 16 << 10
+	closeTimeout   = time.Second
+)
+
+// Connection is a socket whose reads a Pacer schedules. Calls of Read must not overlap.
+type Connection struct {
+	net.Conn
+	pacer    *Pacer
+	released chan struct{}
+	// identity is the string of the first authenticated call.
+	identity atomic.Value
+	// isStreaming is set while the latest input was a stream's message, which is a batch already.
+	isStreaming atomic.Bool
+
+	// These fields belong to Read. hasMoreInput means that the last read filled its buffer.
+	isMultiplexed, hasMoreInput bool
+	lastReadBytes               int
+}
+
+// PaceReads returns socket with scheduled reads.
+func (p *Pacer) PaceReads(socket net.Conn) *Connection {
+	return &Connection{Conn: socket, pacer: p, released: make(chan struct{}, 1)}
+}
+
+// RecordCall notes the start of a call. identity is empty if the call is not authenticated.
+func (c *Connection) RecordCall(identity string) {
+	c.pacer.callCount.Add(1)
+	c.isStreaming.Store(false)
+	if identity != "" && c.identity.Load() == nil {
+		c.identity.Store(identity)
+	}
+}
+
+// RecordStreamMessage exempts the connection from pacing until its next call.
+func (c *Connection) RecordStreamMessage() { c.isStreaming.Store(true) }
+
+func (c *Connection) isPaced() bool { return c.pacer.isActive.Load() && !c.isStreaming.Load() }
+
+// Read implements net.Conn. A multiplexed connection waits before it reads, so that one read returns
+// several calls. Any other is idle most of the time, and waits once it has input.
+func (c *Connection) Read(buffer []byte) (byteCount int, err error) {
+	var chargedBytes int
+	if c.isMultiplexed {
+		chargedBytes = c.waitForTurn()
+	}
+	byteCount, err = c.Conn.Read(buffer)
+	if c.lastReadBytes = byteCount; !c.isMultiplexed && byteCount > 0 {
+		chargedBytes = c.waitForTurn()
+	}
+	if c.hasMoreInput = byteCount == len(buffer); c.isPaced() {
+		c.pacer.availableBytes.Add(int64(chargedBytes - byteCount))
+	}
+	return byteCount, err
+}
+
+func (c *Connection) waitForTurn() (chargedBytes int) {
+	if !c.isPaced() || c.hasMoreInput && c.pacer.availableBytes.Load() > 0 {
+		return 0
+	}
+	return c.pacer.waitForTurn(c)
+}
+
+// EnableMultiplexing notes that c carries concurrent calls. It returns secured, the TLS connection
+// above c, with the writes of each tick joined into one. Call it between two reads.
+func (c *Connection) EnableMultiplexing(secured net.Conn) net.Conn {
+	c.isMultiplexed = true
+	return &bufferedConnection{Conn: secured, socket: c}
+}
+
+var outputBuffers = sync.Pool{New: func() any { return new([maxOutputBytes]byte) }}
+
+type bufferedConnection struct {
+	net.Conn
+	socket *Connection
+
+	// mutex is held during each write. While output is not nil, a flush is scheduled.
+	mutex  sync.Mutex
+	output []byte
+}
+
+// Write implements net.Conn. If a delayed write fails, the socket is closed.
+func (b *bufferedConnection) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.output)+len(data) > maxOutputBytes {
+		b.flushLocked()
+	} else if b.output == nil && b.socket.isPaced() && b.socket.pacer.scheduleFlush(b) {
+		b.output = outputBuffers.Get().(*[maxOutputBytes]byte)[:0]
+	}
+	if b.output == nil {
+		return b.Conn.Write(data)
+	}
+	b.output = append(b.output, data...)
+	return len(data), nil
+}
+
+func (b *bufferedConnection) flushOutput() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.flushLocked()
+}
+
+func (b *bufferedConnection) flushLocked() {
+	if b.output == nil {
+		return
+	}
+	if _, err := b.Conn.Write(b.output); err != nil {
+		_ = b.socket.Close()
+	}
+	outputBuffers.Put((*[maxOutputBytes]byte)(b.output[:maxOutputBytes]))
+	b.output = nil
+}
+
+// Close implements net.Conn. It waits up to closeTimeout for the delayed output to be written.
+func (b *bufferedConnection) Close() error {
+	defer time.AfterFunc(closeTimeout, func() { _ = b.socket.Close() }).Stop()
+	b.flushOutput()
+	return b.Conn.Close()
+}
