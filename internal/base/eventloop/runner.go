@@ -76,7 +76,7 @@ func (r *Runner) Run(ctx context.Context) {
 	for batchTime := r.Now(); ctx.Err() == nil; {
 		r.runBatch()
 		if delay := batchTime + r.minBatchInterval - r.Now(); delay > 0 {
-			sleepThread(delay)
+			r.spin.sleepBetweenBatches(delay)
 		}
 		waitTime := r.Now()
 		r.waitForWork(ctx, waitTime)

@@ -21,13 +21,27 @@ const (
 type spinPolicy struct {
 	isAllowed bool
 	// isPinned means that no other thread can use the time that the loop does not spin.
-	isPinned          bool
+	isPinned bool
+	// isSharing means that other goroutines need the processor while the loop has no work.
+	isSharing         bool
 	score             int
 	meanBatchDuration time.Duration
 }
 
 func (p *spinPolicy) shouldSpin(waitDuration time.Duration) bool {
-	return p.isAllowed && p.score >= minSpinScore && (p.isPinned || p.meanBatchDuration <= maxSpinBatchDuration) && waitDuration < maxSpinDuration
+	return p.isAllowed && !p.isSharing && p.score >= minSpinScore && (p.isPinned || p.meanBatchDuration <= maxSpinBatchDuration) && waitDuration < maxSpinDuration
+}
+
+// ShareProcessor sets whether the loop gives up its processor whenever it waits. Call it on the loop.
+func (r *Runner) ShareProcessor(isSharing bool) { r.spin.isSharing = isSharing }
+
+func (p *spinPolicy) sleepBetweenBatches(delay time.Duration) {
+	// A sleeping thread keeps its processor until the runtime takes it away, which can take 10 ms.
+	if p.isSharing {
+		time.Sleep(delay)
+	} else {
+		sleepThread(delay)
+	}
 }
 
 func (p *spinPolicy) recordCycle(batchDuration, waitDuration time.Duration) {

@@ -67,7 +67,12 @@ func (h *httpAPI) admitRequest(next runtime.HandlerFunc) runtime.HandlerFunc {
 // call until respond has written the response.
 func (h *httpAPI) serveBody(writer http.ResponseWriter, request *http.Request, method string, respond func([]byte, *admission.Reservation)) {
 	reservation := h.newReservation(request.Context())
-	defer reservation.Release()
+	if request.ProtoMajor == 2 {
+		// net/http writes the last 4 KiB after the handler has returned, and then ends the context.
+		defer context.AfterFunc(request.Context(), reservation.Release)
+	} else {
+		defer reservation.Release()
+	}
 	body, err := h.receiveBody(request, method, reservation)
 	if err != nil {
 		// Clients lose a response that arrives while they are still sending.

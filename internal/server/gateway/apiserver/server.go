@@ -44,7 +44,7 @@ const (
 	busyCost         = 1024
 	intervalPerCost  = 250 * time.Nanosecond
 	maxBatchInterval = time.Millisecond
-	// pacedBatchInterval applies while unary calls are paced. It keeps the loop from spinning.
+	// pacedBatchInterval applies while unary calls are paced.
 	pacedBatchInterval = 500 * time.Microsecond
 )
 
@@ -105,7 +105,8 @@ func New(options Options) *Server {
 func (s *Server) adaptBatchInterval(loop *eventloop.Runner) {
 	eventloop.Repeat(loop, admission.TickInterval, func() {
 		var interval time.Duration
-		if s.pacer.SampleLoad(admission.TickInterval) {
+		isPaced := s.pacer.SampleLoad(admission.TickInterval)
+		if loop.ShareProcessor(isPaced); isPaced {
 			interval = pacedBatchInterval
 		}
 		if cost := s.writes.GetActiveCost() + s.reads.GetActiveCost(); cost >= busyCost {
