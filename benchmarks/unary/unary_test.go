@@ -169,9 +169,8 @@ func (g *gateway) measureLoad(b *testing.B, callRate, batchSize int, run call) {
 	latencies, itemCount := offerLoad(callRate, loadDuration, run)
 	after, err := g.cluster.ReadCPU()
 	require.NoError(b, err)
-	name := g.cluster.Gateways[0].Name
 	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64((after[name]-before[name]).Microseconds())/float64(itemCount), "cpu-µs")
+	b.ReportMetric(float64((after["gateways"]-before["gateways"]).Microseconds())/float64(itemCount), "cpu-µs")
 	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
 	b.ReportMetric(float64(batchSize*len(latencies)-itemCount), "failures")

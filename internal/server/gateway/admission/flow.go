@@ -46,6 +46,9 @@ type flow[I Item] struct {
 	isRefusing atomic.Bool
 	// isYielding means that the flow is limited to its part of the yield window.
 	isYielding bool
+	// usualCost is the mean of active while the flow had no backlog. An online flow that yields keeps twice that,
+	// or else yielding could keep it overloaded at its usual load.
+	usualCost int
 
 	lastArrivalTick, lastEmptyTick, lastRefusalTick int
 	overloadEndTick                                 int
@@ -138,6 +141,9 @@ func (f *flow[I]) beginTick(now time.Duration) {
 	q := f.queue
 	if q.tick-f.lastEmptyTick > overloadTickCount && f.lastRefusalTick > f.lastEmptyTick {
 		f.overloadEndTick = q.tick + recoveryTickCount
+	}
+	if len(f.jobs) == 0 && !f.isOverloaded() {
+		f.usualCost += (f.active.total - f.usualCost) / historyTickCount
 	}
 	nextTickTime := now + q.tickInterval
 	f.jobs = slices.DeleteFunc(f.jobs, func(waiting *Job[I]) bool {

@@ -169,7 +169,7 @@ func (q *Queue[I]) canStartItem(starting *flow[I]) bool {
 	if len(starting.jobs) == 0 || exceedsShare(starting.inFlightCost, MaxInFlightCost-q.inFlightCost) {
 		return false
 	}
-	if starting.isYielding && activeCost*q.yieldingCount >= q.share.yield.getCost() && (starting.IsBulk || activeCost >= q.unyieldingCost) {
+	if starting.isYielding && activeCost*q.yieldingCount >= q.share.yield.getCost() && (starting.IsBulk || activeCost >= max(q.unyieldingCost, 2*starting.usualCost)) {
 		q.share.yield.isLimiting = true
 		return false
 	}

@@ -25,6 +25,8 @@ type admissionModel struct {
 	reads, cluster *admissionModel
 	capacity       int
 	latency        time.Duration
+	// latencyPerItem is added to latency for each item in flight, as larger batches do.
+	latencyPerItem time.Duration
 	// busyUntil is when the cluster will have served every started item.
 	busyUntil time.Duration
 	// Every stuckInterval-th item gets no answer before its deadline.
@@ -106,7 +108,7 @@ func (m *admissionModel) startItem(started *item, done func()) {
 		return
 	}
 	m.busyUntil = max(m.busyUntil, now) + time.Second/time.Duration(m.capacity)
-	serviceTime := m.busyUntil - now + m.latency
+	serviceTime := m.busyUntil - now + m.latency + time.Duration(m.queue.inFlightCost)*m.latencyPerItem
 	m.maxServiceTime = max(m.maxServiceTime, serviceTime)
 	m.loop.After(serviceTime, done)
 }

@@ -129,3 +129,16 @@ func TestLargestWindowFollowsTheProcessorCount(t *testing.T) {
 	m.requireDrained(t)
 	require.Zero(t, len(m.refusalDelays))
 }
+
+func TestYieldingDoesNotProlongAnOverload(t *testing.T) {
+	m := newAdmissionModel(t, 100_000)
+	m.latency, m.latencyPerItem = 10*time.Millisecond, 15*time.Microsecond
+	m.reads.class.Identity = "other"
+	m.offerMixedLoad(48_000, 200, 4*time.Second)
+	m.offerMixedLoad(100_000, 200, 4*time.Second)
+	require.NotEmpty(t, m.refusalDelays)
+	m.offerMixedLoad(48_000, 200, 3*time.Second)
+	m.resetResults()
+	m.offerMixedLoad(48_000, 200, 4*time.Second)
+	require.Zero(t, len(m.refusalDelays))
+}
