@@ -36,7 +36,7 @@ const (
 const (
 	nodeCount        = 5
 	clientCount      = 8
-	callersPerClient = 512
+	callersPerClient = 4096
 	warmupDuration   = time.Second
 	measuredDuration = 3 * time.Second
 	callTimeout      = 10 * time.Second
@@ -62,6 +62,7 @@ func runNode(configFile string) error {
 	if err != nil {
 		return err
 	}
+	settings.AnchorDirectory = filepath.Dir(configFile)
 	return node.Run(context.Background(), settings)
 }
 
@@ -121,7 +122,7 @@ func runClient(configFile string) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	loop := eventloop.NewRunner()
-	network := transport.New(transport.Options{Loop: loop, TLS: tlsConfig})
+	network := transport.New(transport.Options{Loop: loop, TLS: tlsConfig, Name: settings.Name})
 	sender := router.New(router.Options{Loop: loop, Network: network, Seeds: settings.Seeds})
 	generator := &loadGenerator{loop: loop, client: oracle.NewClient(loop, sender)}
 	loop.Post(func() {
@@ -217,7 +218,7 @@ func runTrial(b *testing.B, signal os.Signal) (total clientReport) {
 }
 
 // BenchmarkCluster runs 5 node processes and 8 client processes over loopback TLS, each with
-// GOMAXPROCS=2. Each client has 512 closed-loop callers that take one timestamp per call and check
+// GOMAXPROCS=2. Each client has 4,096 closed-loop callers that take one timestamp per call and check
 // its order within the process. A third of the calls commit on two random accounts, and the others
 // read one, so a transfer with two reads takes three timestamps.
 // An iteration is one trial on a new cluster; the worst is reported.

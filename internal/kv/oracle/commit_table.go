@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/prefetch"
@@ -97,7 +98,7 @@ func (t *commitTable) getBucket(hash []byte) *bucket {
 func (t *commitTable) appendWatches(result, hashes []byte, first uint64) []byte {
 	if len(hashes) > 0 {
 		t.prefetchBuckets(hashes)
-		result = codec.AppendUint64(result, t.floor)
+		result = slices.Grow(codec.AppendUint64(result, t.floor), len(hashes)/hashSize*2*binary.MaxVarintLen64)
 	}
 	for ; len(hashes) > 0; hashes = hashes[hashSize:] {
 		var watched bucket
