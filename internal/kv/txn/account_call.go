@@ -12,6 +12,20 @@ import (
 // readBufferSize holds the key and the operation of a read, for an account ID of up to 30 bytes.
 const readBufferSize = 120
 
+// After a speculative read has failed, its account gets none for speculationBackoff, before scaling. Those of a busy
+// account would all fail, and are over a third of the speculative reads of Zipf-distributed traffic.
+const speculationBackoff = 100 * time.Millisecond
+
+// busyAccounts is a direct-mapped cache of the accounts in speculationBackoff, by hash.
+type busyAccounts [1024]busyAccount
+
+type busyAccount struct {
+	hash       uint32
+	expiryTime time.Duration
+}
+
+func (b *busyAccounts) getSlot(hash uint32) *busyAccount { return &b[hash%uint32(len(b))] }
+
 // accountQuery is what an accountCall reads.
 type accountQuery interface {
 	// buildOperation returns the key and the operation of the read at timestamp. It may append both to accountKey.
@@ -45,13 +59,18 @@ func (c *accountCall) prepareCall(client *Client, accountID string, deadline tim
 	c.query, c.accountKey = query, keyspace.AppendAccountKey(c.buffer[:0], accountID)
 }
 
-// startSpeculation sends the speculative read. The timestamp must then be requested with the result.
+// startSpeculation sends the speculative read, unless the account is busy. The timestamp must then be
+// requested with the result.
 func (c *accountCall) startSpeculation() oracle.Watch {
+	watch := oracle.Watch{Hash: keyspace.GetAccountHash(c.accountKey)}
+	if busy := c.client.busyAccounts.getSlot(watch.Hash); busy.hash == watch.Hash && c.client.options.Loop.Now() < busy.expiryTime {
+		return watch
+	}
 	key, operation := c.query.buildOperation(c.accountKey, mvcc.LatestTimestamp)
 	c.isSpeculating, c.knownTimestamp = true, c.client.highestTimestamp
 	c.key, c.payload, c.handler = key, mvcc.AppendSpeculation(operation), c
 	c.startCall()
-	return oracle.Watch{Hash: keyspace.GetAccountHash(c.accountKey)}
+	return watch
 }
 
 // handleReply receives the reply to the speculative read.
@@ -78,6 +97,8 @@ func (c *accountCall) finishSpeculation(answer reply) {
 	payload, seen, isAnswered := mvcc.CutSpeculation(answer.payload)
 	hasAllCommits := c.watch.LatestCommit <= max(c.knownTimestamp, seen.AppliedCommit)
 	if !isAnswered || !hasAllCommits || seen.HighestCommit > c.timestamp {
+		options := &c.client.options
+		*c.client.busyAccounts.getSlot(c.watch.Hash) = busyAccount{c.watch.Hash, options.Loop.Now() + options.Timing.Apply(speculationBackoff)}
 		c.sendRead()
 		return
 	}

@@ -48,6 +48,7 @@ type Client struct {
 	highestTimestamp uint64
 	starts           *startPool
 	unsigned         []*attempt
+	busyAccounts     busyAccounts
 	// writes is the buffer of attempt.requestTimestamp.
 	writes         []oracle.Write
 	triggerSigning func()

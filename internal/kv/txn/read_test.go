@@ -82,3 +82,25 @@ func scanAll[T any](g *gateway, method func(Scan, time.Duration, func(Page[T], e
 	}
 	return items
 }
+
+func TestSpeculationPausesAfterAFailure(t *testing.T) {
+	c, g := newFundedCluster(t)
+	readCount := 0
+	c.holdMessages(func(sent message) bool {
+		if read, isCall := sent.sent.(*call); isCall && !sent.isResult {
+			if _, isSpeculative := read.handler.(*accountCall); isSpeculative {
+				readCount++
+			}
+		}
+		return false
+	})
+	c.lastTimestamp++
+	c.changeOracleLeader()
+	g.requireBalances(100, 0, 0)
+	g.requireBalances(100, 0, 0)
+	require.Equal(t, 3, readCount)
+	c.world.RunFor(speculationBackoff)
+	g.requireBalances(100, 0, 0)
+	g.requireBalances(100, 0, 0)
+	require.Equal(t, 9, readCount)
+}
