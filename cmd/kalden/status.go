@@ -30,6 +30,9 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 		for _, stopped := range status.StoppedReplicas {
 			fmt.Fprintf(output, "Stopped\t%s has stopped ranges %v on a violated invariant: see its log\n", stopped.Node, stopped.RangeIds)
 		}
+		for _, degraded := range status.DegradedNodes {
+			fmt.Fprintf(output, "Degraded\t%s hands over its leaders: %s\n", degraded.Node, degraded.Cause)
+		}
 		if status.GatewayProblem != "" {
 			fmt.Fprintf(output, "Gateway not ready\t%s\n", status.GatewayProblem)
 		}

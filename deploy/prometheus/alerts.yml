@@ -53,6 +53,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has stopped a replica on a violated invariant."}
 
+      - alert: KaldenNodeDegraded
+        expr: kalden_node_degraded > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is worse than its peers ({{ $labels.cause }}), and hands over its leaders."}
+
       - alert: KaldenDiskDamaged
         expr: increase(kalden_node_damaged_replicas_total[1h]) > 0 or kalden_node_rebuilding_replicas > 0
         labels: {severity: warning}

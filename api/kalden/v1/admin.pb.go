@@ -104,8 +104,10 @@ type ClusterStatus struct {
 	BackupLagMs uint32 `protobuf:"varint,16,opt,name=backup_lag_ms,json=backupLagMs,proto3" json:"backup_lag_ms,omitempty"`
 	// Replicas that have stopped on a violated invariant, by node. The node's log names the invariant.
 	StoppedReplicas []*StoppedReplicas `protobuf:"bytes,70,rep,name=stopped_replicas,json=stoppedReplicas,proto3" json:"stopped_replicas,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Live nodes that are worse than their peers, and have handed over their leaders.
+	DegradedNodes []*DegradedNode `protobuf:"bytes,90,rep,name=degraded_nodes,json=degradedNodes,proto3" json:"degraded_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -306,6 +308,66 @@ func (x *ClusterStatus) GetStoppedReplicas() []*StoppedReplicas {
 	return nil
 }
 
+func (x *ClusterStatus) GetDegradedNodes() []*DegradedNode {
+	if x != nil {
+		return x.DegradedNodes
+	}
+	return nil
+}
+
+type DegradedNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// network_delay, packet_loss, slow_disk, starved_cpu or unreachable_from_gateway.
+	Cause         string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DegradedNode) Reset() {
+	*x = DegradedNode{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DegradedNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DegradedNode) ProtoMessage() {}
+
+func (x *DegradedNode) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DegradedNode.ProtoReflect.Descriptor instead.
+func (*DegradedNode) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DegradedNode) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *DegradedNode) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
 type StoppedReplicas struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -317,7 +379,7 @@ type StoppedReplicas struct {
 
 func (x *StoppedReplicas) Reset() {
 	*x = StoppedReplicas{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	mi := &file_kalden_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +391,7 @@ func (x *StoppedReplicas) String() string {
 func (*StoppedReplicas) ProtoMessage() {}
 
 func (x *StoppedReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	mi := &file_kalden_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +404,7 @@ func (x *StoppedReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedReplicas.ProtoReflect.Descriptor instead.
 func (*StoppedReplicas) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoppedReplicas) GetNode() string {
@@ -376,7 +438,7 @@ type WaitingRanges struct {
 
 func (x *WaitingRanges) Reset() {
 	*x = WaitingRanges{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	mi := &file_kalden_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +450,7 @@ func (x *WaitingRanges) String() string {
 func (*WaitingRanges) ProtoMessage() {}
 
 func (x *WaitingRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	mi := &file_kalden_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +463,7 @@ func (x *WaitingRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRanges.ProtoReflect.Descriptor instead.
 func (*WaitingRanges) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WaitingRanges) GetNode() string {
@@ -442,7 +504,7 @@ type AcceptDataLossRequest struct {
 
 func (x *AcceptDataLossRequest) Reset() {
 	*x = AcceptDataLossRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	mi := &file_kalden_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +516,7 @@ func (x *AcceptDataLossRequest) String() string {
 func (*AcceptDataLossRequest) ProtoMessage() {}
 
 func (x *AcceptDataLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	mi := &file_kalden_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +529,7 @@ func (x *AcceptDataLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptDataLossRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AcceptDataLossRequest) GetName() string {
@@ -486,7 +548,7 @@ type AcceptDataLossResponse struct {
 
 func (x *AcceptDataLossResponse) Reset() {
 	*x = AcceptDataLossResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[5]
+	mi := &file_kalden_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +560,7 @@ func (x *AcceptDataLossResponse) String() string {
 func (*AcceptDataLossResponse) ProtoMessage() {}
 
 func (x *AcceptDataLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[5]
+	mi := &file_kalden_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +573,7 @@ func (x *AcceptDataLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptDataLossResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AcceptDataLossResponse) GetEndedWaits() []*WaitingRanges {
@@ -529,7 +591,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[6]
+	mi := &file_kalden_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +603,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[6]
+	mi := &file_kalden_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +616,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 // If placement does not answer, only the first four fields are set.
@@ -582,7 +644,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[7]
+	mi := &file_kalden_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +656,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[7]
+	mi := &file_kalden_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +669,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Overview) GetGateway() string {
@@ -684,7 +746,7 @@ type OutcomeStatistics struct {
 
 func (x *OutcomeStatistics) Reset() {
 	*x = OutcomeStatistics{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[8]
+	mi := &file_kalden_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +758,7 @@ func (x *OutcomeStatistics) String() string {
 func (*OutcomeStatistics) ProtoMessage() {}
 
 func (x *OutcomeStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[8]
+	mi := &file_kalden_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +771,7 @@ func (x *OutcomeStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeStatistics.ProtoReflect.Descriptor instead.
 func (*OutcomeStatistics) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OutcomeStatistics) GetOutcome() Outcome {
@@ -744,7 +806,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	mi := &file_kalden_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +818,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	mi := &file_kalden_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +831,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LatencyBucket) GetUpperBoundMs() float64 {
@@ -798,7 +860,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	mi := &file_kalden_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +872,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	mi := &file_kalden_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +885,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HotAccount) GetAccountId() string {
@@ -868,7 +930,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	mi := &file_kalden_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +942,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	mi := &file_kalden_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +955,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockInfo) GetNode() string {
@@ -955,7 +1017,7 @@ type LookUpRequestRequest struct {
 
 func (x *LookUpRequestRequest) Reset() {
 	*x = LookUpRequestRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[12]
+	mi := &file_kalden_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1029,7 @@ func (x *LookUpRequestRequest) String() string {
 func (*LookUpRequestRequest) ProtoMessage() {}
 
 func (x *LookUpRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[12]
+	mi := &file_kalden_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1042,7 @@ func (x *LookUpRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpRequestRequest.ProtoReflect.Descriptor instead.
 func (*LookUpRequestRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LookUpRequestRequest) GetIdentity() string {
@@ -1008,7 +1070,7 @@ type RangeLeader struct {
 
 func (x *RangeLeader) Reset() {
 	*x = RangeLeader{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	mi := &file_kalden_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1082,7 @@ func (x *RangeLeader) String() string {
 func (*RangeLeader) ProtoMessage() {}
 
 func (x *RangeLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	mi := &file_kalden_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1095,7 @@ func (x *RangeLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLeader.ProtoReflect.Descriptor instead.
 func (*RangeLeader) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RangeLeader) GetRangeId() uint64 {
@@ -1066,7 +1128,7 @@ type RangeSelector struct {
 
 func (x *RangeSelector) Reset() {
 	*x = RangeSelector{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[14]
+	mi := &file_kalden_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1140,7 @@ func (x *RangeSelector) String() string {
 func (*RangeSelector) ProtoMessage() {}
 
 func (x *RangeSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[14]
+	mi := &file_kalden_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1153,7 @@ func (x *RangeSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeSelector.ProtoReflect.Descriptor instead.
 func (*RangeSelector) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RangeSelector) GetRangeId() uint64 {
@@ -1147,7 +1209,7 @@ type RangeInfo struct {
 
 func (x *RangeInfo) Reset() {
 	*x = RangeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[15]
+	mi := &file_kalden_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1221,7 @@ func (x *RangeInfo) String() string {
 func (*RangeInfo) ProtoMessage() {}
 
 func (x *RangeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[15]
+	mi := &file_kalden_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1234,7 @@ func (x *RangeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeInfo.ProtoReflect.Descriptor instead.
 func (*RangeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RangeInfo) GetRangeId() uint64 {
@@ -1256,7 +1318,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[16]
+	mi := &file_kalden_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1330,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[16]
+	mi := &file_kalden_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1343,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListRangesRequest) GetPageSize() uint32 {
@@ -1309,7 +1371,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[17]
+	mi := &file_kalden_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1383,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[17]
+	mi := &file_kalden_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1396,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeInfo {
@@ -1360,7 +1422,7 @@ type GetRangeRequest struct {
 
 func (x *GetRangeRequest) Reset() {
 	*x = GetRangeRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[18]
+	mi := &file_kalden_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1434,7 @@ func (x *GetRangeRequest) String() string {
 func (*GetRangeRequest) ProtoMessage() {}
 
 func (x *GetRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[18]
+	mi := &file_kalden_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1447,7 @@ func (x *GetRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRangeRequest.ProtoReflect.Descriptor instead.
 func (*GetRangeRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetRangeRequest) GetSelector() *RangeSelector {
@@ -1407,7 +1469,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[19]
+	mi := &file_kalden_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1481,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[19]
+	mi := &file_kalden_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1494,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SplitRangeRequest) GetSelector() *RangeSelector {
@@ -1459,7 +1521,7 @@ type SplitRangeResponse struct {
 
 func (x *SplitRangeResponse) Reset() {
 	*x = SplitRangeResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[20]
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1533,7 @@ func (x *SplitRangeResponse) String() string {
 func (*SplitRangeResponse) ProtoMessage() {}
 
 func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[20]
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1546,7 @@ func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeResponse.ProtoReflect.Descriptor instead.
 func (*SplitRangeResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SplitRangeResponse) GetLeft() *RangeInfo {
@@ -1512,7 +1574,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1586,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1599,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TransferLeaderRequest) GetSelector() *RangeSelector {
@@ -1562,7 +1624,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	mi := &file_kalden_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1636,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	mi := &file_kalden_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1649,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 type ListGatewaysResponse struct {
@@ -1601,7 +1663,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[23]
+	mi := &file_kalden_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1675,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[23]
+	mi := &file_kalden_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1688,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*GatewayInfo {
@@ -1654,7 +1716,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[24]
+	mi := &file_kalden_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1728,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[24]
+	mi := &file_kalden_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1741,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -1704,7 +1766,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[25]
+	mi := &file_kalden_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1778,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[25]
+	mi := &file_kalden_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1791,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type ListNodesResponse struct {
@@ -1741,7 +1803,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[26]
+	mi := &file_kalden_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1815,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[26]
+	mi := &file_kalden_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1828,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListNodesResponse) GetNodes() []*NodeInfo {
@@ -1803,7 +1865,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[27]
+	mi := &file_kalden_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1877,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[27]
+	mi := &file_kalden_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1890,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -1940,7 +2002,7 @@ type ChangeNodesRequest struct {
 
 func (x *ChangeNodesRequest) Reset() {
 	*x = ChangeNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[28]
+	mi := &file_kalden_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2014,7 @@ func (x *ChangeNodesRequest) String() string {
 func (*ChangeNodesRequest) ProtoMessage() {}
 
 func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[28]
+	mi := &file_kalden_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2027,7 @@ func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeNodesRequest) GetNames() []string {
@@ -1998,7 +2060,7 @@ type ChangeNodesResponse struct {
 
 func (x *ChangeNodesResponse) Reset() {
 	*x = ChangeNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[29]
+	mi := &file_kalden_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2072,7 @@ func (x *ChangeNodesResponse) String() string {
 func (*ChangeNodesResponse) ProtoMessage() {}
 
 func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[29]
+	mi := &file_kalden_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2085,7 @@ func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeNodesResponse) GetRefusal() string {
@@ -2059,7 +2121,7 @@ var File_kalden_v1_admin_proto protoreflect.FileDescriptor
 const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x16kalden/v1/ledger.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xa4\t\n" +
+	"\x10GetStatusRequest\"\xe4\t\n" +
 	"\rClusterStatus\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
 	"\tplacement\x18\x02 \x01(\v2\x16.kalden.v1.RangeLeaderR\tplacement\x12;\n" +
@@ -2089,8 +2151,12 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x12is_backup_attached\x18< \x01(\bH\x00R\x10isBackupAttached\x88\x01\x01\x122\n" +
 	"\x15backup_scan_timestamp\x18= \x01(\x04R\x13backupScanTimestamp\x12\"\n" +
 	"\rbackup_lag_ms\x18\x10 \x01(\rR\vbackupLagMs\x12E\n" +
-	"\x10stopped_replicas\x18F \x03(\v2\x1a.kalden.v1.StoppedReplicasR\x0fstoppedReplicasB\x15\n" +
-	"\x13_is_backup_attached\"B\n" +
+	"\x10stopped_replicas\x18F \x03(\v2\x1a.kalden.v1.StoppedReplicasR\x0fstoppedReplicas\x12>\n" +
+	"\x0edegraded_nodes\x18Z \x03(\v2\x17.kalden.v1.DegradedNodeR\rdegradedNodesB\x15\n" +
+	"\x13_is_backup_attached\"8\n" +
+	"\fDegradedNode\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\"B\n" +
 	"\x0fStoppedReplicas\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\trange_ids\x18\x02 \x03(\x04R\brangeIds\"}\n" +
@@ -2256,103 +2322,105 @@ func file_kalden_v1_admin_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_admin_proto_rawDescData
 }
 
-var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_kalden_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),       // 0: kalden.v1.GetStatusRequest
 	(*ClusterStatus)(nil),          // 1: kalden.v1.ClusterStatus
-	(*StoppedReplicas)(nil),        // 2: kalden.v1.StoppedReplicas
-	(*WaitingRanges)(nil),          // 3: kalden.v1.WaitingRanges
-	(*AcceptDataLossRequest)(nil),  // 4: kalden.v1.AcceptDataLossRequest
-	(*AcceptDataLossResponse)(nil), // 5: kalden.v1.AcceptDataLossResponse
-	(*GetOverviewRequest)(nil),     // 6: kalden.v1.GetOverviewRequest
-	(*Overview)(nil),               // 7: kalden.v1.Overview
-	(*OutcomeStatistics)(nil),      // 8: kalden.v1.OutcomeStatistics
-	(*LatencyBucket)(nil),          // 9: kalden.v1.LatencyBucket
-	(*HotAccount)(nil),             // 10: kalden.v1.HotAccount
-	(*LockInfo)(nil),               // 11: kalden.v1.LockInfo
-	(*LookUpRequestRequest)(nil),   // 12: kalden.v1.LookUpRequestRequest
-	(*RangeLeader)(nil),            // 13: kalden.v1.RangeLeader
-	(*RangeSelector)(nil),          // 14: kalden.v1.RangeSelector
-	(*RangeInfo)(nil),              // 15: kalden.v1.RangeInfo
-	(*ListRangesRequest)(nil),      // 16: kalden.v1.ListRangesRequest
-	(*ListRangesResponse)(nil),     // 17: kalden.v1.ListRangesResponse
-	(*GetRangeRequest)(nil),        // 18: kalden.v1.GetRangeRequest
-	(*SplitRangeRequest)(nil),      // 19: kalden.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),     // 20: kalden.v1.SplitRangeResponse
-	(*TransferLeaderRequest)(nil),  // 21: kalden.v1.TransferLeaderRequest
-	(*ListGatewaysRequest)(nil),    // 22: kalden.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),   // 23: kalden.v1.ListGatewaysResponse
-	(*GatewayInfo)(nil),            // 24: kalden.v1.GatewayInfo
-	(*ListNodesRequest)(nil),       // 25: kalden.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 26: kalden.v1.ListNodesResponse
-	(*NodeInfo)(nil),               // 27: kalden.v1.NodeInfo
-	(*ChangeNodesRequest)(nil),     // 28: kalden.v1.ChangeNodesRequest
-	(*ChangeNodesResponse)(nil),    // 29: kalden.v1.ChangeNodesResponse
-	(*LedgerClock)(nil),            // 30: kalden.v1.LedgerClock
-	(Outcome)(0),                   // 31: kalden.v1.Outcome
-	(*StepClockRequest)(nil),       // 32: kalden.v1.StepClockRequest
-	(*TransferResult)(nil),         // 33: kalden.v1.TransferResult
+	(*DegradedNode)(nil),           // 2: kalden.v1.DegradedNode
+	(*StoppedReplicas)(nil),        // 3: kalden.v1.StoppedReplicas
+	(*WaitingRanges)(nil),          // 4: kalden.v1.WaitingRanges
+	(*AcceptDataLossRequest)(nil),  // 5: kalden.v1.AcceptDataLossRequest
+	(*AcceptDataLossResponse)(nil), // 6: kalden.v1.AcceptDataLossResponse
+	(*GetOverviewRequest)(nil),     // 7: kalden.v1.GetOverviewRequest
+	(*Overview)(nil),               // 8: kalden.v1.Overview
+	(*OutcomeStatistics)(nil),      // 9: kalden.v1.OutcomeStatistics
+	(*LatencyBucket)(nil),          // 10: kalden.v1.LatencyBucket
+	(*HotAccount)(nil),             // 11: kalden.v1.HotAccount
+	(*LockInfo)(nil),               // 12: kalden.v1.LockInfo
+	(*LookUpRequestRequest)(nil),   // 13: kalden.v1.LookUpRequestRequest
+	(*RangeLeader)(nil),            // 14: kalden.v1.RangeLeader
+	(*RangeSelector)(nil),          // 15: kalden.v1.RangeSelector
+	(*RangeInfo)(nil),              // 16: kalden.v1.RangeInfo
+	(*ListRangesRequest)(nil),      // 17: kalden.v1.ListRangesRequest
+	(*ListRangesResponse)(nil),     // 18: kalden.v1.ListRangesResponse
+	(*GetRangeRequest)(nil),        // 19: kalden.v1.GetRangeRequest
+	(*SplitRangeRequest)(nil),      // 20: kalden.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),     // 21: kalden.v1.SplitRangeResponse
+	(*TransferLeaderRequest)(nil),  // 22: kalden.v1.TransferLeaderRequest
+	(*ListGatewaysRequest)(nil),    // 23: kalden.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),   // 24: kalden.v1.ListGatewaysResponse
+	(*GatewayInfo)(nil),            // 25: kalden.v1.GatewayInfo
+	(*ListNodesRequest)(nil),       // 26: kalden.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 27: kalden.v1.ListNodesResponse
+	(*NodeInfo)(nil),               // 28: kalden.v1.NodeInfo
+	(*ChangeNodesRequest)(nil),     // 29: kalden.v1.ChangeNodesRequest
+	(*ChangeNodesResponse)(nil),    // 30: kalden.v1.ChangeNodesResponse
+	(*LedgerClock)(nil),            // 31: kalden.v1.LedgerClock
+	(Outcome)(0),                   // 32: kalden.v1.Outcome
+	(*StepClockRequest)(nil),       // 33: kalden.v1.StepClockRequest
+	(*TransferResult)(nil),         // 34: kalden.v1.TransferResult
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
-	13, // 0: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
-	13, // 1: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
-	13, // 2: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
-	30, // 3: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
-	3,  // 4: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
-	2,  // 5: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
-	3,  // 6: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
-	8,  // 7: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
-	1,  // 8: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
-	27, // 9: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
-	15, // 10: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
-	15, // 11: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
-	10, // 12: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
-	11, // 13: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
-	31, // 14: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
-	9,  // 15: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
-	13, // 16: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
-	15, // 17: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
-	14, // 18: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	14, // 19: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	15, // 20: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
-	15, // 21: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
-	14, // 22: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
-	24, // 23: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
-	27, // 24: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
-	15, // 25: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
-	0,  // 26: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
-	6,  // 27: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
-	12, // 28: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
-	32, // 29: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
-	16, // 30: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
-	18, // 31: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
-	19, // 32: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
-	21, // 33: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
-	25, // 34: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
-	22, // 35: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
-	28, // 36: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	28, // 37: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
-	4,  // 38: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
-	28, // 39: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	1,  // 40: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	7,  // 41: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
-	33, // 42: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
-	30, // 43: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
-	17, // 44: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	15, // 45: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	20, // 46: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	15, // 47: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	26, // 48: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	23, // 49: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
-	29, // 50: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	29, // 51: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	5,  // 52: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
-	29, // 53: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	40, // [40:54] is the sub-list for method output_type
-	26, // [26:40] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	14, // 0: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
+	14, // 1: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
+	14, // 2: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
+	31, // 3: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
+	4,  // 4: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
+	3,  // 5: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
+	2,  // 6: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
+	4,  // 7: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
+	9,  // 8: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
+	1,  // 9: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
+	28, // 10: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
+	16, // 11: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
+	16, // 12: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
+	11, // 13: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
+	12, // 14: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
+	32, // 15: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
+	10, // 16: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
+	14, // 17: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
+	16, // 18: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
+	15, // 19: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	15, // 20: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	16, // 21: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
+	16, // 22: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
+	15, // 23: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
+	25, // 24: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
+	28, // 25: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
+	16, // 26: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
+	0,  // 27: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
+	7,  // 28: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
+	13, // 29: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
+	33, // 30: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
+	17, // 31: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
+	19, // 32: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
+	20, // 33: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
+	22, // 34: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
+	26, // 35: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
+	23, // 36: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
+	29, // 37: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	29, // 38: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
+	5,  // 39: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
+	29, // 40: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	1,  // 41: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	8,  // 42: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	34, // 43: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	31, // 44: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
+	18, // 45: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	16, // 46: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	21, // 47: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	16, // 48: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	27, // 49: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	24, // 50: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
+	30, // 51: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	30, // 52: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	6,  // 53: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
+	30, // 54: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	41, // [41:55] is the sub-list for method output_type
+	27, // [27:41] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_admin_proto_init() }
@@ -2369,7 +2437,7 @@ func file_kalden_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_admin_proto_rawDesc), len(file_kalden_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

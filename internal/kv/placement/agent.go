@@ -7,6 +7,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
@@ -81,6 +82,9 @@ type Agent struct {
 	scannedStopCount uint64
 	// isIdle selects the interval until the next tick.
 	isIdle bool
+	health health.Status
+	// load is that of the latest report.
+	load float64
 }
 
 // NewAgent returns an agent that is idle until Start.
@@ -150,6 +154,7 @@ func (a *Agent) sendReport() {
 	nodeReport := a.ranges.buildReport(a.feedback.IsSampleRequested)
 	nodeReport.StartTime, nodeReport.LoopDelay, nodeReport.Locks = a.startTime, a.loopDelay, a.options.GetLockStatus()
 	nodeReport.AvailableBytes, nodeReport.TotalBytes, nodeReport.Usage = a.disk.available, a.disk.total, a.computeUsage(nodeReport.Load)
+	nodeReport.Health, a.load = a.health, nodeReport.Load
 	nodeReport.IsIdle, nodeReport.AvoidDuration = a.isIdle, a.feedback.AvoidDuration
 	nodeReport.RecoveringCount, nodeReport.IsUntrusted = a.store.CountRecoveringReplicas(), !a.store.IsTrusted()
 	// A directory that lacks a split which the store has skipped would omit the other side from the list.
@@ -176,7 +181,7 @@ func (a *Agent) sendReport() {
 
 func (a *Agent) handleFeedback(feedback reportFeedback, reported []*protocol.Descriptor) {
 	a.feedback = feedback
-	a.store.SetSlow(feedback.AvoidDuration > 0)
+	a.updateCampaignOrder()
 	a.ranges.confirmReported(reported, feedback.Confirmed)
 	for _, descriptor := range feedback.Newer {
 		a.store.ObserveDescriptor(descriptor)

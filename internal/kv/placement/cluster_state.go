@@ -45,8 +45,10 @@ type storeState struct {
 	role    NodeRole
 	// hotCopyset is nil unless the store is in the hot set.
 	hotCopyset *hotCopyset
-	// isAvoided is set while the loop delay of the store is too high, and for some time after an overload.
+	// isAvoided is set while the loop delay of the store is too high or it is degraded, and for some time after either.
 	isOverloaded, isAvoided bool
+	// staysDegraded is set after degradedReplaceAfter.
+	staysDegraded bool
 	// loopDelay is that of the report, and at least minSignificantDelay.
 	loopDelay time.Duration
 	// imbalancedRunCount is that of the observation.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -108,6 +109,9 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 	}
 
 	feedback := &reportFeedback{IsSampleRequested: observed.isSampleRequested, MeanLoad: l.meanLoad, AvoidDuration: max(observed.avoidDeadline-l.clock, 0)}
+	if entry, found := l.registry.stores.Get(node.Store); found {
+		feedback.IsDraining = entry.State != StateActive
+	}
 	feedback.HasSurplusVoters = observed.hasSurplusVoters
 	feedback.DescriptorLimit = descriptorCheckLimit / max(l.registry.byName.Len(), len(l.observations))
 	if nodeReport.NeedsRangeList && l.directory.isComplete() {
@@ -228,7 +232,8 @@ func (l *leader) addStore(state *clusterState, entry registration) {
 		store.isStable = store.uptime >= l.timing.Apply(stableUptime)
 		store.loopDelay = max(observed.report.LoopDelay, l.timing.Apply(minSignificantDelay))
 		store.isOverloaded = observed.delayedRunCount >= imbalanceRunCount
-		store.isAvoided = observed.delayedRunCount > 0 || l.clock < observed.avoidDeadline
+		store.isAvoided = observed.delayedRunCount > 0 || l.clock < observed.avoidDeadline || store.report.Health.Severity > health.SeverityNone
+		store.staysDegraded = store.report.Health.Duration >= l.timing.Apply(degradedReplaceAfter)
 	case observed != nil:
 		store.downtime -= observed.lastReportTime
 	case !entry.IsSuperseded && l.clock < l.timing.Apply(silenceTimeout):

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -98,8 +99,9 @@ type report struct {
 	// VoterCount counts the running replicas that are not learners and know a leader.
 	VoterCount int `json:"voter_count,omitempty"`
 	// Load is the operations per second of the ranges that the node leads.
-	Load  float64 `json:"load,omitempty"`
-	Usage usage   `json:"usage,omitzero"`
+	Load   float64       `json:"load,omitempty"`
+	Usage  usage         `json:"usage,omitzero"`
+	Health health.Status `json:"health,omitzero"`
 	// LoopDelay is the average lateness of the node's timers.
 	LoopDelay time.Duration `json:"loop_delay,omitempty"`
 	// AvoidDuration passes that of the latest feedback on to a new leader.
@@ -139,6 +141,8 @@ type reportFeedback struct {
 	MeanLoad               float64 `json:"mean_load,omitempty"`
 	// HasSurplusVoters asks the node to check its replicas against the directory at every report.
 	HasSurplusVoters bool `json:"has_surplus_voters,omitempty"`
+	// IsDraining is set unless the node is in StateActive.
+	IsDraining bool `json:"is_draining,omitempty"`
 	// AvoidDuration is the rest of overloadAvoidDuration.
 	AvoidDuration time.Duration `json:"avoid_duration,omitempty"`
 	// DescriptorLimit is the node's share of the descriptors that the leader checks per interval.
@@ -202,6 +206,7 @@ type Summary struct {
 	// StoppedReplicas maps the name of a node to some of its report.StoppedRanges.
 	StoppedReplicas map[string][]protocol.RangeID `json:"stopped_replicas,omitempty"`
 	UnreadyGateways []Gateway                     `json:"unready_gateways,omitempty"`
+	DegradedNodes   map[string]health.Cause       `json:"degraded_nodes,omitempty"`
 }
 
 func decodeDescriptors(encoded []byte) ([]*protocol.Descriptor, error) {

@@ -65,7 +65,7 @@ func (s *scheduler) relieveOverload(store *storeState) {
 			continue
 		}
 		target := findLightestLeader(slices.DeleteFunc(slices.Clone(set.stores), func(other *storeState) bool {
-			return !other.isStable || other.isOverloaded || other.isHeld
+			return !other.isStable || other.isOverloaded || other.isHeld || other.report.Health.IsDegraded()
 		}), store.Store)
 		// If the load overloads one store after another, the last must not be left with all of it.
 		if target == nil || target.isAvoided && target.leaderWeight+led.Load >= store.leaderWeight {

@@ -84,7 +84,9 @@ func (h *hotSelection) replaceMembers(members []*storeState) {
 	for index, member := range members {
 		others, hasFailed := removeStore(members, member), member.isLost || member.isOutOfSpace()
 		h.setMember(member, false)
-		if member.needsReplacement || hasFailed || countRack(others, member.Rack)+h.machineCounts[member.machine] > 0 {
+		if standby := h.findDegradedReplacement(member, others); standby != nil {
+			members[index] = standby
+		} else if member.needsReplacement || hasFailed || countRack(others, member.Rack)+h.machineCounts[member.machine] > 0 {
 			standby := h.findStandby(others)
 			if standby != nil && (member.needsReplacement || h.compareSpread(standby, member, others) < 0 ||
 				hasFailed && countRack(others, standby.Rack) <= countRack(others, member.Rack)) {

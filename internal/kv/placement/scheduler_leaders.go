@@ -56,7 +56,8 @@ func (s *storeState) canTakeLeader() bool { return s.isStable && !s.isAvoided }
 
 // compareAsLeaders orders stores by preference for a further leader.
 func compareAsLeaders(a, b *storeState) int {
-	return cmp.Or(compareBool(a.isAvoided, b.isAvoided), compareBool(a.role == RoleHotFollower, b.role == RoleHotFollower), cmp.Compare(a.leaderWeight, b.leaderWeight))
+	return cmp.Or(cmp.Compare(a.report.Health.Severity, b.report.Health.Severity), compareBool(a.isAvoided, b.isAvoided),
+		compareBool(a.role == RoleHotFollower, b.role == RoleHotFollower), cmp.Compare(a.leaderWeight, b.leaderWeight))
 }
 
 // findLightestLeader returns the store, other than excluded, that should take a leader, or nil.

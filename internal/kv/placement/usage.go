@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -95,18 +96,18 @@ func (m *cacheMeter) getUsage() float64 {
 	return float64(m.latest.UsedSlotCount) / float64(max(1, m.latest.SlotCount))
 }
 
+func (a *Agent) getOperationRate() float64 {
+	return cmp.Or(a.settings.NodeOperationRate, operationRatePerCPU*float64(min(a.options.CPUCount, maxUsefulCPUCount)))
+}
+
 // computeUsage returns the usage of the node if it leads load operations per second. CPU time would not do
 // as a measure: the loop spins at a low load, and its batches grow as it gets busier.
 func (a *Agent) computeUsage(load float64) usage {
-	operationRate := a.settings.NodeOperationRate
-	if operationRate == 0 {
-		operationRate = operationRatePerCPU * float64(min(a.options.CPUCount, maxUsefulCPUCount))
-	}
 	delayFactor := min(max(1, float64(a.loopDelay)/float64(a.timing.Apply(minOverloadDelay))), maxDelayFactor)
 	filterUsage := float64(a.disk.requests) / requestBytesPerFilterByte / float64(max(1, a.options.BlockCacheBytes))
 	roundFraction := func(fraction float64) float64 { return math.Round(fraction*1e4) / 1e4 }
 	return usage{
-		Load:   roundFraction(delayFactor * load / operationRate),
+		Load:   roundFraction(delayFactor * load / a.getOperationRate()),
 		Disk:   roundFraction(float64(a.disk.accounts+a.disk.requests) / hashedDiskFraction / float64(max(1, a.disk.stored+a.disk.available))),
 		Memory: roundFraction(max(a.cache.getUsage(), filterUsage)),
 	}

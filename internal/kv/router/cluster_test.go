@@ -117,6 +117,9 @@ func (c *fakeCluster) splitRange(key []byte) {
 func (*fakeNode) HandleDisconnect(string) {}
 
 func (n *fakeNode) HandleFrame(_ string, frame []byte) {
+	if frame[0] == protocol.FrameHealth {
+		return
+	}
 	reader := codec.NewReader(frame[1:])
 	reader.ReadUint64()
 	if reader.Len() == 0 {

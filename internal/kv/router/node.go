@@ -122,6 +122,7 @@ func (r *Router) checkNodes() {
 		return !target.isActive
 	})
 	if len(r.activeNodes) > 0 {
+		r.reportUnreachableNodes()
 		r.scheduleHeartbeat()
 	}
 }

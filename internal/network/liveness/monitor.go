@@ -142,6 +142,16 @@ func (m *Monitor) Unwatch(peer *Peer) { peer.watchCount-- }
 // IsPeer reports whether heartbeats are exchanged with address.
 func (m *Monitor) IsPeer(address string) bool { return m.byAddress[address] != nil }
 
+// ListLivePeers returns the addresses of the watched peers that are up.
+func (m *Monitor) ListLivePeers() (addresses []string) {
+	for _, peer := range m.peers {
+		if peer.watchCount > 0 && peer.isUp {
+			addresses = append(addresses, peer.Address)
+		}
+	}
+	return addresses
+}
+
 // AreAllPeersUp reports whether every watched peer is up.
 func (m *Monitor) AreAllPeersUp() bool {
 	return !slices.ContainsFunc(m.peers, func(peer *Peer) bool { return peer.watchCount > 0 && !peer.isUp })

@@ -22,6 +22,8 @@ const (
 	FrameForwarded byte = 8
 	// FrameClock carries the ledger clock between the oracle's replicas. Package oracle defines its contents.
 	FrameClock byte = 9
+	// FrameHealth carries a probe of package health between nodes, or the nodes that a gateway cannot reach.
+	FrameHealth byte = 10
 )
 
 // Kind tells a node how to execute the operations of a request.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/cpu"
@@ -28,6 +29,8 @@ type logWriter struct {
 	isPreparing   bool
 	isDiskStalled bool
 	startTick     int
+	// startTime is that of the latest write, and writeTime the total duration of the finished ones.
+	startTime, writeTime time.Duration
 	// syncedSequence is the sequence number of the last durable batch, and segment its segment.
 	syncedSequence uint64
 	segment        uint64
@@ -166,7 +169,7 @@ func (w *logWriter) startLogWrite() {
 	if w.isWriting || !s.handshake.canWrite || !raisesCounter && w.open.truncateSegment == 0 && !isWitnessDue {
 		return
 	}
-	w.isWriting, w.startTick = true, s.tickCount
+	w.isWriting, w.startTick, w.startTime = true, s.tickCount, s.options.Loop.Now()
 	w.open, w.writing = w.writing, w.open
 	w.open.sequence = w.writing.sequence + 1
 	counter, truncateSegment := w.counter, w.writing.truncateSegment
@@ -204,6 +207,7 @@ func (w *logWriter) finishLogWrite() {
 	w.isWriting, w.syncedSequence, w.isDiskStalled = false, batch.sequence, false
 	s.monitor.SetCounter(w.counter)
 	s.statistics.LogSyncCount++
+	w.writeTime += s.options.Loop.Now() - w.startTime
 	for index := range batch.parts {
 		part, h := &batch.parts[index], &s.shards[index]
 		h.synced = append(h.synced, part.responses...)

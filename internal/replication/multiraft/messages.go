@@ -30,8 +30,6 @@ const (
 	messageChecksumRequest
 	// messageOutcomes has a log index and one byte per operation.
 	messageOutcomes
-	// messageMisdirected tells a leader that a gateway has sent requests to a follower.
-	messageMisdirected
 	// messageApplyLag has the length-prefixed applied index of a follower that is behind with applying.
 	messageApplyLag
 )

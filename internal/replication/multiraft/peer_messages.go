@@ -229,8 +229,6 @@ func (pr *peerRouter) handleMessage(peer *liveness.Peer, header envelope, body [
 		r.handlePositionAnswer(m, body)
 	case messageConflict:
 		r.stopForConflict(m)
-	case messageMisdirected:
-		r.reachability.handleMisdirected(m)
 	case messageApplyLag:
 		r.replicator.handleApplyLag(m, body)
 	case messageNotLeader:

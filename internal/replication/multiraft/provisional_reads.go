@@ -35,7 +35,6 @@ func (q *readQueue) startProvisionalRead(request *clientRequest) bool {
 		return false
 	}
 	q.batches = append(q.batches, readBatch{requests: []*clientRequest{request}, index: status.GetCommit()})
-	r.reachability.observeGateway()
 	r.store.executor.executable.addReplica(r)
 	return true
 }

@@ -41,15 +41,14 @@ type replica struct {
 	operationCount uint64
 
 	// Each part owns the state of one concern. They are values, so that one prefetch loads them all.
-	membership   membership
-	election     election
-	replicator   replicator
-	reachability reachability
-	proposer     proposer
-	readQueue    readQueue
-	applier      applier
-	splitter     splitter
-	checksummer  checksummer
+	membership  membership
+	election    election
+	replicator  replicator
+	proposer    proposer
+	readQueue   readQueue
+	applier     applier
+	splitter    splitter
+	checksummer checksummer
 }
 
 // reserveReplica registers a stopped replica without rows.
@@ -58,7 +57,7 @@ func (s *Store) reserveReplica(descriptor *protocol.Descriptor) *replica {
 	r := &replica{store: s, shard: s.getShard(descriptor.ID), id: self.ID, descriptor: descriptor}
 	r.rangeID, r.isSystemTable = descriptor.ID, keyspace.GetTable(descriptor.StartKey).IsSystem()
 	r.membership = membership{replica: r, members: r.membership.memberArray[:0]}
-	r.election.replica, r.replicator.replica, r.reachability.replica, r.proposer.replica = r, r, r, r
+	r.election.replica, r.replicator.replica, r.proposer.replica = r, r, r
 	r.readQueue.replica, r.applier.replica, r.splitter.replica, r.checksummer.replica = r, r, r, r
 	s.replicas[descriptor.ID] = r
 	s.byStartKey.Set(string(descriptor.StartKey), r)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/transport"
 )
 
 // requestRouter passes the requests that a store receives to its replicas, or redirects them.
@@ -79,9 +78,6 @@ func (rr *requestRouter) queueRequest(h *shard, request *clientRequest) {
 		r.proposer.queueWrite(request)
 	} else {
 		r.readQueue.queueRead(request)
-	}
-	if !transport.IsNode(request.peer) {
-		r.reachability.observeGateway()
 	}
 	r.scheduleDispatch()
 }

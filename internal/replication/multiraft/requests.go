@@ -76,7 +76,6 @@ func (r *replica) dispatchRequests() {
 	case status.Lead != uint64(r.election.leaderID):
 		// The next Ready reports the change, and makes the replica pending again.
 	case r.election.leaderID != 0 && !r.isLeader():
-		r.reachability.reportMisdirectedRequests()
 		r.election.checkLeader()
 		r.redirectQueued()
 	}

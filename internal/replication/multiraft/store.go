@@ -104,6 +104,7 @@ type Store struct {
 	// hasUnsettledLeader is set by each leader that has work in progress at two ticks in a row.
 	hasUnsettledLeader atomic.Bool
 	onBusyLeader       func()
+	onTick             func()
 	isSlow             bool
 }
 
@@ -115,6 +116,7 @@ func newStore(options Options) *Store {
 		logs:         make(map[protocol.RangeID]*rangeLog),
 		tombstones:   make(map[protocol.RangeID]protocol.ReplicaID),
 		onBusyLeader: func() {},
+		onTick:       func() {},
 	}
 	s.scheduler = scheduler{store: s, deferStep: eventloop.NewTrigger(options.Loop, s.scheduler.runStep)}
 	s.logWriter = logWriter{store: s, witnesses: liveness.NewWitnesses(), open: &logBatch{sequence: 1}, writing: &logBatch{}}
@@ -180,6 +182,7 @@ func (s *Store) handleTick() {
 	s.activeLeaderCount = s.ticking.countReplicas()
 	s.scheduler.runShards(func(h *shard) int { return s.ticking.countInShard(h) }, s.scheduler.tickShard)
 	s.repairer.handleTick()
+	s.onTick()
 	s.snapshotSender.tickSnapshots()
 	s.snapshotReceiver.expireIncomingSnapshots(snapshotTimeoutTickCount)
 	if s.hasUnsettledLeader.Swap(false) || !s.handshake.hasJoined || s.snapshotSender.isSending() || s.snapshotReceiver.isReceiving() {

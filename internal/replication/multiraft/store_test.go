@@ -107,6 +107,7 @@ func TestLeadershipLeavesFailedStore(t *testing.T) {
 		"killed": func(c *testCluster, node *testNode) { c.crashNode(node, true) },
 		"paused": func(_ *testCluster, node *testNode) { node.process.SetPaused(true) },
 		"cut off from gateways": func(c *testCluster, node *testNode) {
+			c.startHealthMonitors()
 			defaultRoute := c.world.Route
 			c.world.Route = func(from, to string, frame []byte) []time.Duration {
 				if from == c.client.GetName() && to == node.address {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/inbound"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/server/monitoring"
@@ -33,6 +34,7 @@ type sample struct {
 	multiraft.Statistics
 	time                       time.Time
 	isHealthy                  bool
+	degradedCause              health.Cause
 	replicaCount               int
 	locks                      mvcc.LockStatus
 	availableBytes, totalBytes uint64
@@ -44,7 +46,7 @@ func (s *sample) isReady() bool { return s.isLive() && s.isHealthy }
 
 func (n *Node) takeSample() *sample {
 	current := &sample{
-		Statistics: n.Store.GetStatistics(), time: time.Now(),
+		Statistics: n.Store.GetStatistics(), time: time.Now(), degradedCause: n.Health.GetStatus().Cause,
 		isHealthy: n.Store.IsHealthy(), replicaCount: n.Store.GetReplicaCount(), locks: n.resolver.GetLockStatus(),
 	}
 	current.availableBytes, current.totalBytes = n.agent.GetDiskUsage()
@@ -110,4 +112,9 @@ func registerMetrics(factory promauto.Factory, getSample func() *sample) {
 	addGauge("ready", "1 if /readyz succeeds.", func(s *sample) float64 { return monitoring.ConvertBool(s.isReady()) })
 	addGauge("disk_available_bytes", "Free space of the data directory's file system.", func(s *sample) float64 { return float64(s.availableBytes) })
 	addGauge("disk_size_bytes", "Size of that file system.", func(s *sample) float64 { return float64(s.totalBytes) })
+	for _, cause := range health.Causes {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kalden_node_degraded", Help: "1 while the node hands over its leaders for this cause.", ConstLabels: prometheus.Labels{"cause": string(cause)},
+		}, func() float64 { return monitoring.ConvertBool(getSample().degradedCause == cause) })
+	}
 }

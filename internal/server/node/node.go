@@ -16,6 +16,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/router"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/forwarding"
+	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/replication/multiraft"
@@ -71,6 +72,7 @@ type Options struct {
 type Node struct {
 	Store    *multiraft.Store
 	Clock    *oracle.Clock
+	Health   *health.Monitor
 	network  *forwarding.Network
 	seeds    []string
 	router   *router.Router
@@ -89,6 +91,7 @@ func Open(options Options) (*Node, error) {
 		Loop: options.Loop, Direct: options.Network, Timing: options.Timing, Address: options.Address, Forwarders: options.Forwarders,
 		ShouldForward: n.shouldForward, OnFrame: n.dispatchFrame, OnDisconnect: n.handleLostRequests,
 	})
+	direct := options.Network
 	options.Network = n.network
 	n.router = router.New(router.Options{
 		Loop: options.Loop, Network: options.Network, Timing: options.Timing, Seeds: seeds, IsBackground: true,
@@ -135,6 +138,7 @@ func Open(options Options) (*Node, error) {
 	})
 	store.Start()
 	n.agent.Start(store)
+	n.startHealthMonitor(options, direct)
 	return n, nil
 }
 
@@ -158,6 +162,8 @@ func (n *Node) dispatchFrame(peer string, frame []byte) {
 		n.router.HandleFrame(peer, frame)
 	case frame[0] == protocol.FrameClock && transport.IsNode(peer):
 		n.Clock.HandleFrame(peer, frame)
+	case frame[0] == protocol.FrameHealth:
+		n.Health.HandleFrame(peer, frame)
 	default:
 		n.Store.HandleFrame(peer, frame)
 	}

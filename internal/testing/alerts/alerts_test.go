@@ -82,6 +82,10 @@ var causes = []cause{
 		f.injectFaults(nodeFaults{SyncDelay: 30 * time.Millisecond}, f.Nodes...)
 		f.startTransfers()
 	}, expected: []string{"KaldenTransferLatencyHigh"}},
+	{name: "one_slow_disk", start: func(f *fixture) {
+		f.injectFaults(nodeFaults{SyncDelay: 75 * time.Millisecond}, f.Nodes[1])
+		f.startTransfers()
+	}, expected: []string{`KaldenNodeDegraded instance="node-2",cause="slow_disk"`}},
 	{name: "stalled_disk", start: func(f *fixture) { f.injectFaults(nodeFaults{SyncDelay: time.Hour}, f.Nodes[2]) }, expected: []string{
 		`KaldenProcessNotReady instance="node-3"`, "KaldenNodesDown", "KaldenRangesUnderReplicated",
 	}},

@@ -35,6 +35,8 @@ var groups = [][]fault{{
 	{"isolation", hasCapability[Network], (*Injector).drawProcess, (*Injector).isolateProcess},
 	{"half_open_connections", hasCapability[Network], (*Injector).DrawNode, (*Injector).resetPeers},
 	{"partial_partition", hasCapability[Network], selectCluster, (*Injector).cutRandomLinks},
+	{"rack_cut", hasCapability[Network], (*Injector).DrawNode, (*Injector).cutRacks},
+	{"slow_links", hasCapability[Network], (*Injector).DrawNode, (*Injector).delayLinks},
 	{"disconnect", hasCapability[Network], (*Injector).DrawNode, (*Injector).closeConnection},
 	{"gateway_stall", hasCapability[Network], (*Injector).drawGateway, (*Injector).stallGateway},
 	{"duplicate_requests", hasCapability[Internals], (*Injector).drawGateway, (*Injector).duplicateRequests},

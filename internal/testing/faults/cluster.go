@@ -133,6 +133,8 @@ type Network interface {
 	// CutLinks replaces the cut of each direction of each link for which isCut returns true. Frames
 	// are dropped for duration or, with holdsFrames, delivered after it.
 	CutLinks(duration time.Duration, holdsFrames bool, isCut func(from, to string) bool)
+	// DelayLinks replaces the cut of each such direction by a delay.
+	DelayLinks(duration, delay time.Duration, isDelayed func(from, to string) bool)
 	// CloseConnection closes the connection at both ends, and ResetConnection only at process.
 	CloseConnection(process, peer string)
 	ResetConnection(process, peer string)

@@ -55,21 +55,25 @@ type connection struct {
 	// outgoing and incoming are the latest packets in the queues of source and of target.
 	outgoing, incoming *packet
 	lastArrivalTime    time.Duration
+	// These count segments.
+	sentCount, retransmittedCount uint32
 }
 
 // network delivers every frame in order, through the interfaces of both machines.
 type network struct {
 	Hardware
-	world       *simworld.World
-	machines    map[string]*machine
-	connections map[[2]string]*connection
+	world         *simworld.World
+	machines      map[string]*machine
+	connections   map[[2]string]*connection
+	getImpairment func(from, to string) Impairment
 
 	gatewayFrameCount, peerFrameCount, raftFrameCount uint64
 }
 
 func newNetwork(world *simworld.World, hardware Hardware) *network {
 	n := &network{Hardware: hardware, world: world, machines: map[string]*machine{}, connections: map[[2]string]*connection{}}
-	world.Transmit = n.transmitFrame
+	n.getImpairment = func(_, _ string) Impairment { return Impairment{} }
+	world.Transmit, world.CountSegments = n.transmitFrame, n.countSegments
 	return n
 }
 
@@ -126,8 +130,13 @@ func (n *network) transmitBytes(from, to string, byteCount int, deliveries ...fu
 		return
 	}
 	n.enqueuePacket(link.source, &link.outgoing, sent, func() {
+		impairment := n.getImpairment(from, to)
+		if impairment.IsCut {
+			return
+		}
 		meanDelay := float64(n.RoundTrip / 2)
 		delay := time.Duration(meanDelay*(1-n.JitterShare)) + n.drawExponential(meanDelay*n.JitterShare)
+		delay += impairment.Delay + n.drawRetransmissionDelay(link, impairment.LossRate)
 		link.lastArrivalTime = max(link.lastArrivalTime, n.world.Now()+delay)
 		n.world.After(link.lastArrivalTime-n.world.Now(), func() {
 			received := &packet{byteCount: sent.byteCount, deliveries: sent.deliveries}

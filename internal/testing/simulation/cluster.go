@@ -16,6 +16,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/forwarding"
+	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/operations/provision"
@@ -72,6 +73,8 @@ type Node struct {
 	placement.Node
 	// Process is the latest incarnation.
 	Process *simworld.Process
+	// ExtraSyncTime adds to ClusterOptions.SyncTime, if that is set.
+	ExtraSyncTime time.Duration
 
 	// opened is nil while the node is down or starting.
 	opened *node.Node
@@ -155,7 +158,7 @@ func (c *Cluster) startNode(n *Node) {
 	}
 	n.Process = process
 	if syncTime := c.options.SyncTime; syncTime > 0 {
-		n.disk.onSync = func() { process.AddJobTime(syncTime) }
+		n.disk.onSync = func() { process.AddJobTime(syncTime + n.ExtraSyncTime) }
 	}
 	process.OnFail = func(cause error) { c.OnNodeFailure(n, cause) }
 	process.Post(func() {
@@ -192,6 +195,9 @@ func (n *Node) GetStore() *multiraft.Store {
 	}
 	return n.opened.Store
 }
+
+// GetHealth returns the status of the node, which must be running.
+func (n *Node) GetHealth() health.Status { return n.opened.Health.GetStatus() }
 
 // killProcess stops the node. Its unsynced writes stay in the page cache.
 func (n *Node) killProcess(closesConnections bool) (err error) {

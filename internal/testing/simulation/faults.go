@@ -132,11 +132,19 @@ func (t faultTarget) DuplicateRequests(gateway string, duration time.Duration) {
 }
 
 func (t faultTarget) CutLinks(duration time.Duration, holdsFrames bool, isCut func(from, to string) bool) {
+	t.replaceCuts(cut{endTime: t.World.Now() + duration, holdsFrames: holdsFrames}, isCut)
+}
+
+func (t faultTarget) DelayLinks(duration, delay time.Duration, isDelayed func(from, to string) bool) {
+	t.replaceCuts(cut{endTime: t.World.Now() + duration, delay: delay}, isDelayed)
+}
+
+func (t faultTarget) replaceCuts(replacement cut, isCut func(from, to string) bool) {
 	processes := slices.Concat(t.ListNodes(), t.ListGateways())
 	for _, from := range processes {
 		for _, to := range processes {
 			if isCut(from, to) {
-				t.network.cuts[link{t.findProcess(from).GetName(), t.findProcess(to).GetName()}] = cut{t.World.Now() + duration, holdsFrames}
+				t.network.cuts[link{t.findProcess(from).GetName(), t.findProcess(to).GetName()}] = replacement
 			}
 		}
 	}

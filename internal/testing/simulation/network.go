@@ -32,6 +32,8 @@ type cut struct {
 	endTime time.Duration
 	// holdsFrames delivers the frames at endTime, as TCP does if the connection survives.
 	holdsFrames bool
+	// delay, if set, lets each frame pass that much later.
+	delay time.Duration
 }
 
 func (n *network) routeFrame(from, to string, frame []byte) []time.Duration {
@@ -43,6 +45,9 @@ func (n *network) routeFrame(from, to string, frame []byte) []time.Duration {
 		return []time.Duration{delay}
 	}
 	if active := n.cuts[link{from, to}]; active.endTime > n.world.Now() {
+		if active.delay > 0 {
+			return []time.Duration{delay + active.delay}
+		}
 		if !active.holdsFrames {
 			return nil
 		}

@@ -23,6 +23,8 @@ type World struct {
 	PreserveOrder bool
 	// Transmit, if set, replaces Route and PreserveOrder. It calls deliver when the frame arrives.
 	Transmit func(from, to string, frame []byte, deliver func())
+	// CountSegments, if set, backs Process.CountSegments.
+	CountSegments func(from, to string) (sentCount, retransmittedCount uint32)
 
 	now           time.Duration
 	random        *rand.Rand

@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
@@ -75,6 +76,7 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 		RackDependentRangeCount:   uint32(underReplicatedCount - damagedCount),
 		MovingRangeCount:          uint32(summary.MovingRangeCount),
 		StoppedReplicas:           listStoppedReplicas(summary.StoppedReplicas),
+		DegradedNodes:             listDegradedNodes(summary.DegradedNodes),
 		LockCount:                 uint32(summary.LockCount),
 		OldestLockAgeMs:           convertToMilliseconds(summary.OldestLockAge),
 		WaitingRanges:             probed.waits,
@@ -176,6 +178,13 @@ func listStoppedReplicas(rangesByNode map[string][]protocol.RangeID) (list []*ka
 			stopped.RangeIds = append(stopped.RangeIds, uint64(rangeID))
 		}
 		list = append(list, stopped)
+	}
+	return list
+}
+
+func listDegradedNodes(causesByNode map[string]health.Cause) (list []*kaldenv1.DegradedNode) {
+	for _, node := range slices.Sorted(maps.Keys(causesByNode)) {
+		list = append(list, &kaldenv1.DegradedNode{Node: node, Cause: string(causesByNode[node])})
 	}
 	return list
 }

@@ -1,0 +1,134 @@
+package health
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/transport"
+	"github.com/kalden/kalden/internal/testing/simworld"
+)
+
+var testAddresses = []string{"a", "b", "c"}
+
+// testNode writes its log 100 times a second, for 1 ms each.
+type testNode struct {
+	*Monitor
+	process                 *simworld.Process
+	isLoadHigh, wasDegraded bool
+}
+
+func (*testNode) HandleDisconnect(string) {}
+func (*testNode) IsIdle() bool            { return false }
+
+func (n *testNode) ListLivePeers() []string {
+	return slices.DeleteFunc(slices.Clone(testAddresses), func(address string) bool { return address == n.process.GetName() })
+}
+
+func (n *testNode) MeasureLogWrites() (writeCount uint64, writeTime time.Duration) {
+	return uint64(n.process.Now() / (10 * time.Millisecond)), n.process.Now() / 10
+}
+
+type testCluster struct {
+	*simworld.World
+	nodes      []*testNode
+	sendDelays map[string]time.Duration
+}
+
+func startCluster() *testCluster {
+	c := &testCluster{World: simworld.New(1), sendDelays: map[string]time.Duration{}}
+	c.Route = func(from, to string, _ []byte) []time.Duration {
+		return []time.Duration{c.DrawDuration(time.Millisecond, 3*time.Millisecond) + c.sendDelays[from] + c.sendDelays[from+to]}
+	}
+	for _, address := range testAddresses {
+		node := &testNode{process: c.NewProcess(address)}
+		node.Monitor = NewMonitor(Options{
+			Loop: node.process, Network: node.process, Logger: slog.New(slog.DiscardHandler), Store: node,
+			IsLoadHigh: func() bool { return node.isLoadHigh },
+			OnPeriod:   func(status Status) { node.wasDegraded = node.wasDegraded || status.IsDegraded() },
+		})
+		node.process.Handler, c.nodes = node, append(c.nodes, node)
+		eventloop.Repeat(node.process, protocol.Timing{}.GetHeartbeatInterval(), node.HandleTick)
+	}
+	c.RunFor(time.Second)
+	return c
+}
+
+func (c *testCluster) pauseFirstNode(count int, pauseTime, runTime time.Duration) {
+	for range count {
+		c.nodes[0].process.SetPaused(true)
+		c.RunFor(pauseTime)
+		c.nodes[0].process.SetPaused(false)
+		c.RunFor(runTime)
+	}
+}
+
+func (c *testCluster) reportFirstNodeUnreachable(duration time.Duration) {
+	for range duration / (50 * time.Millisecond) {
+		c.nodes[1].HandleFrame(transport.GatewayPrefix+"1", protocol.EncodeUnreachableNodes([]string{"a"}))
+		c.RunFor(50 * time.Millisecond)
+	}
+}
+
+func TestOnlyLastingFaultOfOneNodeDegradesIt(t *testing.T) {
+	stealCPU := func(c *testCluster) { c.pauseFirstNode(50, 40*time.Millisecond, 3*time.Millisecond) }
+	for name, test := range map[string]struct {
+		inject     func(*testCluster)
+		isDegraded bool
+	}{
+		"delay":                {func(c *testCluster) { c.sendDelays["a"] = 10 * time.Millisecond }, true},
+		"delay of one link":    {func(c *testCluster) { c.sendDelays["ab"] = 50 * time.Millisecond }, false},
+		"pauses of 0.3 s":      {func(c *testCluster) { c.pauseFirstNode(20, 300*time.Millisecond, 2*time.Second) }, false},
+		"pauses of 5 s":        {func(c *testCluster) { c.pauseFirstNode(20, 5*time.Second, 2*time.Second) }, false},
+		"stolen CPU":           {stealCPU, true},
+		"own load":             {func(c *testCluster) { c.nodes[0].isLoadHigh = true; stealCPU(c) }, false},
+		"unreachable":          {func(c *testCluster) { c.reportFirstNodeUnreachable(500 * time.Millisecond) }, true},
+		"gateway reconnection": {func(c *testCluster) { c.reportFirstNodeUnreachable(150 * time.Millisecond) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster()
+			test.inject(c)
+			c.RunFor(10 * time.Second)
+			require.Equal(t, []bool{test.isDegraded, false, false}, []bool{c.nodes[0].wasDegraded, c.nodes[1].wasDegraded, c.nodes[2].wasDegraded})
+		})
+	}
+}
+
+func TestRelapseDoublesHoldTime(t *testing.T) {
+	c := startCluster()
+	for relapseCount := range maxRelapseCount + 2 {
+		c.sendDelays["a"] = 25 * time.Millisecond
+		c.RunFor(2 * time.Second)
+		clear(c.sendDelays)
+		startTime := c.Now()
+		require.True(t, c.RunUntil(time.Hour, func() bool { return c.nodes[0].GetStatus().Severity == SeverityProbation }))
+		require.InDelta(t, minHoldTime<<min(relapseCount, maxRelapseCount), c.Now()-startTime, float64(time.Second))
+	}
+}
+
+func TestOnlyMinorityIsDegraded(t *testing.T) {
+	c := startCluster()
+	for _, address := range testAddresses[:2] {
+		c.sendDelays = map[string]time.Duration{address: 25 * time.Millisecond}
+		c.RunFor(3 * time.Second)
+	}
+	require.False(t, c.nodes[1].wasDegraded)
+	c.RunFor(minHoldTime)
+	require.Equal(t, CauseDelay, c.nodes[1].GetStatus().Cause)
+}
+
+func TestDrainingPeerIsNoSuccessor(t *testing.T) {
+	c := startCluster()
+	c.sendDelays["a"] = 25 * time.Millisecond
+	c.nodes[1].SetDraining(true)
+	c.RunFor(2 * time.Second)
+	for address, isExpected := range map[string]bool{"b": false, "c": true} {
+		_, isFitter := c.nodes[0].RankSuccessor(address)
+		require.Equal(t, isExpected, isFitter, address)
+	}
+}

@@ -1,0 +1,225 @@
+package simbench
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/health"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/simulation"
+	"github.com/kalden/kalden/internal/testing/workload"
+)
+
+const (
+	recoveryTime     = 2 * time.Second
+	maxLatencyFactor = 1.25
+)
+
+var faultRate = flag.Float64("fault-rate", 1000, "transfers per second of the tests with degraded nodes")
+
+type degradation struct {
+	name          string
+	expectedCause health.Cause
+	inject        func(*Bench, *simulation.Node)
+}
+
+func impairNode(sent, received Impairment) func(*Bench, *simulation.Node) {
+	return func(b *Bench, target *simulation.Node) {
+		b.ImpairLinks(func(from, to string) Impairment {
+			switch target.Address {
+			case from:
+				return sent
+			case to:
+				return received
+			}
+			return Impairment{}
+		})
+	}
+}
+
+// limitDisk assumes three operations for a write with a sync.
+func limitDisk(operationsPerSecond time.Duration) func(*Bench, *simulation.Node) {
+	return func(_ *Bench, target *simulation.Node) { target.ExtraSyncTime = 3 * time.Second / operationsPerSecond }
+}
+
+// stealCPU lets target run for 3 ms at a time, which adds about 12 ms to its mean round trip.
+func stealCPU(b *Bench, target *simulation.Node) {
+	target.Process.SetPaused(true)
+	b.World.After(b.World.DrawDuration(15*time.Millisecond, 35*time.Millisecond), func() {
+		target.Process.SetPaused(false)
+		b.World.After(3*time.Millisecond, func() { stealCPU(b, target) })
+	})
+}
+
+// cutRacks separates the rack of target from the next one. The gateways are in the racks of the first nodes.
+func cutRacks(b *Bench, target *simulation.Node) {
+	racks := map[string]string{}
+	for index, node := range b.Nodes {
+		if racks[node.Address] = node.Rack; index < len(b.Gateways) {
+			racks[b.Gateways[index].Process.GetName()] = node.Rack
+		}
+	}
+	otherRack := b.Nodes[(slices.Index(b.Nodes, target)+1)%len(b.Nodes)].Rack
+	b.ImpairLinks(func(from, to string) Impairment {
+		return Impairment{IsCut: racks[from] == target.Rack && racks[to] == otherRack || racks[from] == otherRack && racks[to] == target.Rack}
+	})
+}
+
+func cutResponsesToOneGateway(b *Bench, target *simulation.Node) {
+	b.ImpairLinks(func(from, to string) Impairment {
+		return Impairment{IsCut: from == target.Address && to == b.Gateways[0].Process.GetName()}
+	})
+}
+
+var sendLate = impairNode(Impairment{Delay: 25 * time.Millisecond}, Impairment{})
+
+var degradations = []degradation{
+	{"sends_late", health.CauseDelay, sendLate},
+	{"receives_late", health.CauseDelay, impairNode(Impairment{}, Impairment{Delay: 12 * time.Millisecond})},
+	{"loses_sent_packets", health.CauseLoss, impairNode(Impairment{LossRate: 0.02}, Impairment{})},
+	{"loses_received_packets", health.CauseLoss, impairNode(Impairment{}, Impairment{LossRate: 0.02})},
+	{"disk_150_iops", health.CauseDisk, limitDisk(150)},
+	{"disk_40_iops", health.CauseDisk, limitDisk(40)},
+	{"cpu_steal", health.CauseCPU, stealCPU},
+	{"racks_cut", health.CauseUnreachable, cutRacks},
+	{"responses_to_one_gateway_cut", health.CauseUnreachable, cutResponsesToOneGateway},
+}
+
+func startStableBench(t *testing.T, nodeCount int) *Bench {
+	bench := startBench(t, Options{Hardware: loadOptions.Hardware, Seed: loadOptions.Seed, NodeCount: nodeCount, GatewayCount: 3, AccountCount: loadOptions.AccountCount})
+	bench.World.RunFor(6 * time.Second)
+	return bench
+}
+
+func countRanges(node *simulation.Node, matches func(protocol.RangeStatus) bool) (count int) {
+	node.GetStore().VisitRanges(func(status protocol.RangeStatus) {
+		if matches(status) {
+			count++
+		}
+	})
+	return count
+}
+
+func isLeader(status protocol.RangeStatus) bool { return status.IsLeader }
+
+func (b *Bench) findLeader(table keyspace.Table) *simulation.Node {
+	return b.Nodes[slices.IndexFunc(b.Nodes, func(node *simulation.Node) bool {
+		return countRanges(node, func(status protocol.RangeStatus) bool {
+			return status.IsLeader && keyspace.GetTable(status.Descriptor.StartKey) == table
+		}) > 0
+	})]
+}
+
+func (b *Bench) countElections() (count uint64) {
+	for _, node := range b.Nodes {
+		count += node.GetStore().GetStatistics().ElectionCount
+	}
+	return count
+}
+
+// requireRecovery compares the latency from recoveryTime after the fault began with that before it.
+func requireRecovery(t *testing.T, bench *Bench, target *simulation.Node, fault degradation) {
+	normal := runLoad(t, bench, workload.Load{Rate: *faultRate, Warmup: 500 * time.Millisecond, Duration: 2 * time.Second})
+	fault.inject(bench, target)
+	var handoverTime time.Duration
+	for elapsed := time.Duration(0); elapsed < 2*recoveryTime; elapsed += 50 * time.Millisecond {
+		bench.World.After(elapsed, func() {
+			if countRanges(target, isLeader) > 0 {
+				handoverTime = elapsed + 50*time.Millisecond
+			}
+		})
+	}
+	degraded := runLoad(t, bench, workload.Load{Rate: *faultRate, Warmup: recoveryTime, Duration: 2 * time.Second})
+	assert.Equal(t, fault.expectedCause, target.GetHealth().Cause)
+	t.Logf("handover=%s", handoverTime)
+	assert.LessOrEqual(t, handoverTime, recoveryTime)
+	assert.LessOrEqual(t, degraded.Reads.P99, maxLatencyFactor*normal.Reads.P99)
+	assert.LessOrEqual(t, degraded.P50, maxLatencyFactor*normal.P50)
+	assert.LessOrEqual(t, degraded.P99, maxLatencyFactor*normal.P99)
+}
+
+func TestLatencyRecoversWhileNodeIsDegraded(t *testing.T) {
+	for index, fault := range degradations {
+		t.Run(fault.name, func(t *testing.T) {
+			t.Parallel()
+			bench := startStableBench(t, 9)
+			roles := []keyspace.Table{keyspace.TableEvidence, keyspace.TableOracle, keyspace.TableAccount}
+			requireRecovery(t, bench, bench.findLeader(roles[(index+int(loadOptions.Seed))%len(roles)]), fault)
+		})
+	}
+}
+
+func TestDegradedNodeHandsOverWhilePlacementIsDown(t *testing.T) {
+	t.Parallel()
+	bench := startStableBench(t, 24)
+	pausedCount := 0
+	for _, node := range bench.Nodes {
+		countTables := func(tables ...keyspace.Table) int {
+			return countRanges(node, func(status protocol.RangeStatus) bool {
+				return slices.Contains(tables, keyspace.GetTable(status.Descriptor.StartKey))
+			})
+		}
+		if countTables(keyspace.TablePlacement) > 0 && countTables(keyspace.TableAccount, keyspace.TableEvidence) == 0 {
+			node.Process.SetPaused(true)
+			pausedCount++
+		}
+	}
+	require.GreaterOrEqual(t, pausedCount, 3)
+	requireRecovery(t, bench, bench.findLeader(keyspace.TableEvidence), degradations[0])
+}
+
+func TestNoLeaderMovesIfEveryNodeIsSlow(t *testing.T) {
+	t.Parallel()
+	bench := startStableBench(t, 9)
+	load := workload.Load{Rate: 100, Duration: 20 * time.Second}
+	runLoad(t, bench, load) // Placement balances the leaders.
+	electionCount := bench.countElections()
+	bench.ImpairLinks(func(_, _ string) Impairment { return Impairment{Delay: 10 * time.Millisecond} })
+	for _, node := range bench.Nodes {
+		limitDisk(150)(bench, node)
+		stealCPU(bench, node)
+	}
+	runLoad(t, bench, load)
+	for _, node := range bench.Nodes {
+		require.Zero(t, node.GetHealth(), node.Name)
+	}
+	require.Equal(t, electionCount, bench.countElections())
+}
+
+func TestRecoveredNodeLeadsAgainOnlyAfterProbation(t *testing.T) {
+	t.Parallel()
+	bench := startStableBench(t, 3)
+	target := bench.findLeader(keyspace.TableOracle)
+	sendLate(bench, target)
+	runLoad(t, bench, workload.Load{Rate: 100, Duration: recoveryTime})
+	electionCount := target.GetStore().GetStatistics().ElectionCount
+	impairNode(Impairment{}, Impairment{})(bench, target)
+	runLoad(t, bench, workload.Load{Rate: 100, Duration: 15 * time.Second})
+	bench.World.RunFor(40 * time.Second)
+	require.Equal(t, health.Status{Severity: health.SeverityProbation}, target.GetHealth())
+	require.Zero(t, countRanges(target, isLeader))
+	require.Equal(t, electionCount, target.GetStore().GetStatistics().ElectionCount)
+	bench.World.RunFor(time.Minute)
+	require.Positive(t, countRanges(target, isLeader))
+}
+
+func TestHotNodeThatStaysDegradedIsReplaced(t *testing.T) {
+	t.Parallel()
+	bench := startStableBench(t, 18)
+	target := bench.findLeader(keyspace.TableAccount)
+	isAccountRange := func(status protocol.RangeStatus) bool {
+		return keyspace.GetTable(status.Descriptor.StartKey) == keyspace.TableAccount
+	}
+	sendLate(bench, target)
+	runLoad(t, bench, workload.Load{Rate: 50, Duration: 55 * time.Second})
+	require.Positive(t, countRanges(target, isAccountRange))
+	runLoad(t, bench, workload.Load{Rate: 50, Duration: 20 * time.Second})
+	require.Zero(t, countRanges(target, isAccountRange))
+	require.Equal(t, 9, bench.countHashedNodes())
+}
