@@ -12,7 +12,7 @@ const (
 	roundTripFactor, roundTripMargin = 2, 5 * time.Millisecond
 	// A flush or compaction slows the log of a healthy disk, so this limit is wider.
 	logWriteFactor, logWriteMargin = 4, 10 * time.Millisecond
-	lossFactor, lossMarginPPM      = 4, 7500
+	lossFactor, lossMarginPPM      = 4, 5000
 	// A long duration is attributed to the CPU if late timers explain 1/timerDelayDivisor of it.
 	timerDelayDivisor = 8
 	// Timers that run later than maxTimerDelay under a high load show a saturated loop.
