@@ -10,13 +10,18 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/testing/workload"
 )
 
-// bank is the index of the account that may be negative.
-const bank = -1
+const (
+	// bank is the index of the account that may be negative.
+	bank       = -1
+	retryDelay = 100 * time.Millisecond
+)
 
 // cluster is a real or a simulated cluster, with an event loop that runs during waitUntil.
 type cluster interface {
@@ -39,7 +44,7 @@ type run struct {
 	keyCount, pendingCount int
 	startTime, endTime     time.Duration
 	latencies              []time.Duration
-	// failureCount counts the transfers that were neither committed nor refused for insufficient funds.
+	// failureCount counts the calls that ended without a final outcome.
 	refusalCount, failureCount int
 }
 
@@ -64,7 +69,11 @@ func (r *run) postTransfer(done func(isCommitted bool), postings ...*kaldenv1.Po
 }
 
 func (r *run) sendRequest(request *kaldenv1.TransferRequest, done func(isCommitted bool)) {
-	require.NoError(r.t, r.PostTransferAsync(request, func(result *kaldenv1.TransferResult) {
+	repeatRequest := func() {
+		r.failureCount++
+		r.scheduleCallback(retryDelay, func() { r.sendRequest(request, done) })
+	}
+	err := r.PostTransferAsync(request, func(result *kaldenv1.TransferResult) {
 		r.scheduleCallback(0, func() {
 			isCommitted := result.GetOutcome() == kaldenv1.Outcome_COMMITTED
 			if isCommitted {
@@ -74,15 +83,18 @@ func (r *run) sendRequest(request *kaldenv1.TransferRequest, done func(isCommitt
 				}
 			} else if result.GetReason() != kaldenv1.Reason_INSUFFICIENT_FUNDS {
 				require.Contains(r.t, []kaldenv1.Outcome{kaldenv1.Outcome_NOT_ATTEMPTED, kaldenv1.Outcome_UNKNOWN}, result.GetOutcome(), "result=%v", result)
-				r.failureCount++
-				r.sendRequest(request, done)
+				repeatRequest()
 				return
 			}
 			if r.pendingCount--; done != nil {
 				done(isCommitted)
 			}
 		})
-	}))
+	})
+	if err != nil {
+		require.Equal(r.t, codes.ResourceExhausted, status.Code(err), "error=%v", err)
+		repeatRequest()
+	}
 }
 
 // timeTransfer is postTransfer that records the time from dueTime to the outcome.
