@@ -113,8 +113,8 @@ var mutations = []mutation{
 	},
 	{
 		"debit_ignores_other_debits", "internal/kv/mvcc", "",
-		"unlocked := available - target.debitSum",
-		"unlocked := available",
+		"addSaturating(f.debitSum, f.reservedSum)",
+		"f.reservedSum",
 	},
 	{
 		"unknown_reported_as_not_attempted", "internal/kv/txn", "",
