@@ -11,7 +11,7 @@ import (
 
 const (
 	maxIncomingWeight = 2 * maxOutgoingWeight
-	// A snapshot of up to maxHeldChunkCount chunks stays in memory, and shares its sstables and syncs
+	// A snapshot of up to maxHeldChunkCount full chunks stays in memory, and shares its sstables and syncs
 	// with the others that are installed at the same time.
 	maxHeldChunkCount = 4
 )
@@ -32,6 +32,7 @@ type incomingSnapshot struct {
 	weight   int
 	// chunks holds the rows until ingestion is set.
 	chunks    [][]byte
+	heldBytes int
 	ingestion *storage.Ingestion
 	// The parts after stagedSequence, up to acceptedSequence, are being staged or installed.
 	acceptedSequence, stagedSequence uint64
@@ -70,6 +71,7 @@ func (sr *snapshotReceiver) handleSnapshotPart(peer *liveness.Peer, header envel
 	case sequence == in.acceptedSequence+1 && sequence <= in.stagedSequence+snapshotWindow && !in.hasLastPart && reader.Len() > 0:
 		chunk, isLast := reader.ReadFixed(reader.Len()-1), reader.ReadBool()
 		in.acceptedSequence, in.hasLastPart = sequence, isLast
+		reply(snapshotDelivered)
 		sr.stageChunk(in, chunk, func() {
 			if isLast {
 				sr.installSnapshot(in, reply)
@@ -86,7 +88,8 @@ func (sr *snapshotReceiver) handleSnapshotPart(peer *liveness.Peer, header envel
 func (sr *snapshotReceiver) stageChunk(in *incomingSnapshot, chunk []byte, done func()) {
 	s := sr.store
 	if in.chunks = append(in.chunks, chunk); in.ingestion == nil {
-		if len(in.chunks) <= min(in.weight+1, maxHeldChunkCount) {
+		if in.heldBytes < min(in.weight+1, maxHeldChunkCount)*s.getChunkBytes() {
+			in.heldBytes += len(chunk)
 			done()
 			return
 		}

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math/bits"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -20,6 +21,8 @@ const (
 	snapshotContinue snapshotStatus = iota + 1
 	snapshotRejected
 	snapshotInstalled
+	// snapshotDelivered precedes the staging of a part, and has that part's number.
+	snapshotDelivered
 )
 
 const (
@@ -30,8 +33,8 @@ const (
 	maxOutgoingWeight = 4 * maxSnapshotWeight
 	// snapshotWindow is the number of parts that may await a reply, once part 0 has had one.
 	snapshotWindow = 4
-	// Parts without a reply are sent again after snapshotResendTickCount. Both sides abandon a
-	// transfer that has not advanced for snapshotTimeoutTickCount.
+	// Parts without a reply are sent again after snapshotResendTickCount, and whenever that time has doubled.
+	// Both sides abandon a transfer that has not advanced for snapshotTimeoutTickCount.
 	snapshotResendTickCount  = 6
 	snapshotTimeoutTickCount = 200
 )
@@ -40,6 +43,7 @@ const (
 type snapshotSender struct {
 	store            *Store
 	queued, outgoing []*outgoingSnapshot
+	window           congestionWindow
 }
 
 type outgoingSnapshot struct {
@@ -49,8 +53,9 @@ type outgoingSnapshot struct {
 	id, index uint64
 	weight    int
 	rows      *storage.Snapshot
-	// unanswered holds the parts that have been sent, from number answeredCount on.
-	unanswered    [][]byte
+	// unanswered holds the parts that have been sent, from number answeredCount on, and unsent the next ones.
+	unanswered    []sentPart
+	unsent        [][]byte
 	answeredCount uint64
 	progressTick  int
 	// A snapshotJob owns rows while isReading is set.
@@ -110,7 +115,7 @@ func (o *outgoingSnapshot) sendPart(part []byte) {
 	if len(o.unanswered) == 0 {
 		o.progressTick = o.replica.store.tickCount
 	}
-	o.unanswered = append(o.unanswered, part)
+	o.unanswered = append(o.unanswered, sentPart{body: part, sendTime: o.replica.store.options.Loop.Now()})
 	o.replica.sendMessage(o.member, messageSnapshot, part)
 }
 
@@ -120,26 +125,31 @@ func (ss *snapshotSender) handleSnapshotReply(m *member, body []byte) {
 		return
 	}
 	switch sequence, status := reader.ReadUvarint(), snapshotStatus(reader.ReadUint8()); {
-	case status != snapshotContinue:
+	case status != snapshotContinue && status != snapshotDelivered:
 		ss.endSnapshot(o, status == snapshotInstalled)
 		ss.startSnapshots()
-	case sequence >= o.answeredCount && sequence < o.getSentCount():
+	case sequence < o.answeredCount || sequence >= o.getSentCount():
+	case status == snapshotDelivered:
+		ss.recordDelivery(&o.unanswered[sequence-o.answeredCount])
+	default:
 		o.unanswered = slices.Delete(o.unanswered, 0, int(sequence+1-o.answeredCount))
 		o.answeredCount, o.progressTick = sequence+1, ss.store.tickCount
 		ss.readNextPart(o)
 	}
+	ss.fillWindow()
 }
 
 func (ss *snapshotSender) readNextPart(o *outgoingSnapshot) {
 	s := ss.store
-	if o.isReading || o.hasReadAll || len(o.unanswered) >= snapshotWindow {
+	if o.isReading || o.hasReadAll || len(o.unanswered)+len(o.unsent) >= snapshotWindow {
 		return
 	}
 	o.isReading = true
-	part, isLast, isIntact := beginSnapshotMessage(o.id, o.getSentCount()), false, false
+	chunkBytes := min(s.getChunkBytes(), ss.window.getSize()/snapshotWindow)
+	part, isLast, isIntact := beginSnapshotMessage(o.id, o.getSentCount()+uint64(len(o.unsent))), false, false
 	s.snapshotJobs.enqueueSnapshotJob(snapshotJob{work: func() int {
 		var err error
-		part, isLast, err = o.rows.AppendChunk(part, s.getChunkBytes())
+		part, isLast, err = o.rows.AppendChunk(part, chunkBytes)
 		isIntact = s.checkRead("read snapshot", err)
 		return len(part)
 	}, done: func() {
@@ -151,7 +161,8 @@ func (ss *snapshotSender) readNextPart(o *outgoingSnapshot) {
 			ss.endSnapshot(o, false)
 			return
 		}
-		o.sendPart(codec.AppendBool(part, isLast))
+		o.unsent = append(o.unsent, codec.AppendBool(part, isLast))
+		ss.fillWindow()
 		ss.readNextPart(o)
 	}})
 }
@@ -189,13 +200,17 @@ func (ss *snapshotSender) tickSnapshots() {
 		switch idleTickCount := ss.store.tickCount - o.progressTick; {
 		case !o.isNeeded() || !o.member.isUp() || len(o.unanswered) > 0 && idleTickCount >= snapshotTimeoutTickCount:
 			ss.endSnapshot(o, false)
-		case idleTickCount > 0 && idleTickCount%snapshotResendTickCount == 0:
+			ss.window = congestionWindow{}
+		case idleTickCount%snapshotResendTickCount == 0 && bits.OnesCount(uint(idleTickCount/snapshotResendTickCount)) == 1:
 			for _, part := range o.unanswered {
-				o.replica.sendMessage(o.member, messageSnapshot, part)
+				o.replica.sendMessage(o.member, messageSnapshot, part.body)
 			}
 		}
 	}
-	ss.startSnapshots()
+	if ss.startSnapshots(); !ss.isSending() {
+		ss.window = congestionWindow{}
+	}
+	ss.fillWindow()
 }
 
 func (ss *snapshotSender) isSending() bool { return len(ss.queued)+len(ss.outgoing) > 0 }

@@ -55,3 +55,23 @@ func TestSnapshotKeepsRateLimit(t *testing.T) {
 	})
 	require.Greater(t, duration, (snapshotPartCount-1)*chunkDuration)
 }
+
+func TestSnapshotOverSlowLinkTakesAboutAsLongAsItsBytes(t *testing.T) {
+	const keyCount, rowBytes, bytesPerSecond = 20_000, 120, 500_000
+	c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 4, rangeCount: 1, bufferBytes: 1 << 20})
+	keys := c.writeKeys(keyCount)
+	var linkIdleTime time.Duration
+	c.world.Route = func(_, to string, frame []byte) []time.Duration {
+		if to != c.nodes[3].address {
+			return []time.Duration{time.Millisecond}
+		}
+		linkIdleTime = max(linkIdleTime, c.world.Now()) + time.Duration(len(frame))*time.Second/bytesPerSecond
+		return []time.Duration{linkIdleTime - c.world.Now()}
+	}
+	targets := []protocol.Location{c.nodes[0].getLocation(), c.nodes[1].getLocation(), c.nodes[3].getLocation()}
+	c.pollAdmin(protocol.AdminRequest{Action: protocol.ActionSetReplicas, Key: keys[0], Targets: targets}, c.client.Now()+time.Minute, func(protocol.AdminResponse, error) {})
+	const transmissionTime = keyCount * rowBytes * time.Second / bytesPerSecond
+	require.True(t, c.world.RunUntil(transmissionTime*3/2, func() bool { return c.nodes[3].store.GetReplicaCount() > 0 }))
+	c.world.RunFor(2 * time.Second)
+	require.Equal(t, 3, c.requireEqualReplicas())
+}
