@@ -17,3 +17,9 @@ func (r *Router) ProbeNodes(key []byte, rangeCount int) {
 
 // AddNode makes address one of the nodes that are asked for routes, like a seed.
 func (r *Router) AddNode(address string) { r.getNode(address) }
+
+// IsNodeDown reports whether the node at address has been silent or disconnected since its last response.
+func (r *Router) IsNodeDown(address string) bool {
+	target := r.nodesByAddress[address]
+	return target != nil && target.isDown
+}

@@ -31,6 +31,10 @@ type Options struct {
 	Forwarders []string
 	// ShouldForward selects among the frames of type protocol.FrameRequest and protocol.FrameWitness.
 	ShouldForward func(destination string, frame []byte) bool
+	// IsSilent reports whether destination has stopped answering requests. ListLivePeers returns, in a new
+	// slice, the candidates for a detour.
+	IsSilent      func(destination string) bool
+	ListLivePeers func() []string
 	// OnFrame receives a forwarded frame. OnDisconnect reports that the forwarded path to peer has failed.
 	OnFrame      func(peer string, frame []byte)
 	OnDisconnect func(peer string)
@@ -42,6 +46,8 @@ type Network struct {
 	lastSequence uint64
 	// paths is the state of the node as an origin, by destination.
 	paths map[string]*path
+	// detours has the forwarder for each destination without a working direct link.
+	detours map[string]string
 	// returnPaths is its state as a destination: the forwarder of each origin's latest request.
 	returnPaths map[returnKey]string
 	// partners is its state as a forwarder: the nodes that must learn of the disconnect of each node.
@@ -65,7 +71,8 @@ type returnKey struct {
 func New(options Options) *Network {
 	return &Network{
 		options: options, lastSequence: uint64(options.Loop.GetWallTime().UnixNano()),
-		paths: map[string]*path{}, returnPaths: map[returnKey]string{}, partners: map[string]map[string]bool{},
+		detours: map[string]string{},
+		paths:   map[string]*path{}, returnPaths: map[returnKey]string{}, partners: map[string]map[string]bool{},
 	}
 }
 
@@ -85,6 +92,9 @@ func (n *Network) Send(peer string, frame []byte) {
 	if getReplyType(frame) != 0 {
 		if n.shouldForward(peer, frame) {
 			n.sendRequest(n.getPath(peer), frame)
+			return
+		}
+		if frame[0] == protocol.FrameRequest && n.sendByDetour(peer, frame) {
 			return
 		}
 	} else if forwarder := n.returnPaths[returnKey{peer, frame[0]}]; forwarder != "" {
@@ -178,6 +188,7 @@ func (n *Network) addPartner(address, partner string) {
 }
 
 func (n *Network) handleEnvelope(forwarder string, received envelope) {
+	n.updateDetour(forwarder, received)
 	switch received.kind {
 	case kindRequest:
 		n.sendEnvelope(forwarder, envelope{kind: kindAcknowledgement, destination: received.origin, sequence: received.sequence})

@@ -16,6 +16,8 @@ type echoNode struct {
 	network     *Network
 	received    map[byte]bool
 	disconnects []string
+	// isDestinationSilent is cleared by any frame.
+	isDestinationSilent bool
 }
 
 func (e *echoNode) HandleFrame(peer string, frame []byte) {
@@ -27,6 +29,7 @@ func (e *echoNode) HandleFrame(peer string, frame []byte) {
 func (e *echoNode) HandleDisconnect(peer string) { e.network.HandleDisconnect(peer) }
 
 func (e *echoNode) recordFrame(peer string, frame []byte) {
+	e.isDestinationSilent = false
 	if e.received[frame[1]] = true; frame[0] == protocol.FrameRequest {
 		e.network.Send(peer, []byte{protocol.FrameResponse, frame[1]})
 	}
@@ -48,6 +51,8 @@ func newFixture(t *testing.T) *fixture {
 		e.process.Handler, e.network = e, New(Options{
 			Loop: e.process, Direct: e.process, Address: address, Forwarders: forwarders, OnFrame: e.recordFrame,
 			ShouldForward: func(string, []byte) bool { return true },
+			IsSilent:      func(string) bool { return e.isDestinationSilent },
+			ListLivePeers: func() []string { return []string{"destination", "first"} },
 			OnDisconnect:  func(peer string) { e.disconnects = append(e.disconnects, peer) },
 		})
 		return e
@@ -115,4 +120,19 @@ func TestBothEndsLearnOfAFailedPath(t *testing.T) {
 	f.origin.process.Kill(true)
 	f.world.RunFor(5 * time.Millisecond)
 	require.Equal(t, []string{"origin", "origin"}, f.destination.disconnects)
+}
+
+func TestDetourLastsUntilTheDirectLinkReturns(t *testing.T) {
+	for _, cutLink := range [][2]string{{"second", "destination"}, {"destination", "second"}} {
+		f := newFixture(t)
+		f.origin, f.cutLink, f.second.isDestinationSilent = f.second, cutLink, true
+		for range 3 {
+			f.requireEcho(t, 10*time.Millisecond)
+			require.True(t, f.origin.network.HasDetour("destination"))
+		}
+		f.cutLink = [2]string{}
+		f.requireEcho(t, 10*time.Millisecond)
+		f.first.process.SetPaused(true)
+		f.requireEcho(t, 10*time.Millisecond)
+	}
 }

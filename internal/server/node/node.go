@@ -90,6 +90,8 @@ func Open(options Options) (*Node, error) {
 	n.network = forwarding.New(forwarding.Options{
 		Loop: options.Loop, Direct: options.Network, Timing: options.Timing, Address: options.Address, Forwarders: options.Forwarders,
 		ShouldForward: n.shouldForward, OnFrame: n.dispatchFrame, OnDisconnect: n.handleLostRequests,
+		IsSilent:      func(address string) bool { return n.router.IsNodeDown(address) },
+		ListLivePeers: func() []string { return n.Store.ListLivePeers() },
 	})
 	direct := options.Network
 	options.Network = n.network
@@ -173,10 +175,11 @@ func (n *Node) dispatchFrame(peer string, frame []byte) {
 func (n *Node) HandleDisconnect(peer string) {
 	n.Store.HandleDisconnect(peer)
 	n.network.HandleDisconnect(peer)
-	if n.network.IsForwarded(peer) {
+	if !n.network.HasDetour(peer) {
 		n.router.HandleDisconnect(peer)
-	} else {
-		n.handleLostRequests(peer)
+	}
+	if !n.network.IsForwarded(peer) {
+		n.agent.HandleDisconnect(peer)
 	}
 }
 
