@@ -126,5 +126,6 @@ func TestRollingRestartStopsBeforeItWouldCauseAnOutage(t *testing.T) {
 
 	local.Nodes[2].Kill()
 	waitUntil(t, "node-3 counts as down", func() bool { return runKaldenJSON(t, "status")["live_node_count"] == 2.0 })
-	requireKaldenFailure(t, "for full replication", "rolling-restart", "--command", "false", "--wait", "1ms")
+	// Without a name, the wait for the list of gateways would time out first if node-3 led placement.
+	requireKaldenFailure(t, "for full replication", "rolling-restart", "--command", "false", "--wait", "1ms", "node-1")
 }
