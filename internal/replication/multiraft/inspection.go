@@ -136,6 +136,3 @@ func (r *replica) getStatus() protocol.RangeStatus {
 	}
 	return status
 }
-
-// ListLivePeers returns the addresses of the stores that share a range with this one and are up.
-func (s *Store) ListLivePeers() []string { return s.monitor.ListLivePeers() }
