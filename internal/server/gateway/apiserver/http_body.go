@@ -69,7 +69,7 @@ func (h *httpAPI) serveBody(writer http.ResponseWriter, request *http.Request, m
 	reservation := h.newReservation(request.Context())
 	if request.ProtoMajor == 2 {
 		// net/http writes the last 4 KiB after the handler has returned, and then ends the context.
-		defer context.AfterFunc(request.Context(), reservation.Release)
+		defer func() { context.AfterFunc(request.Context(), reservation.Release) }()
 	} else {
 		defer reservation.Release()
 	}

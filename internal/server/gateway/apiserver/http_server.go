@@ -15,7 +15,6 @@ func newHTTPServer(handler http.Handler) *http.Server {
 		// A few bytes of HTTP/2 start a request, whose goroutine stays while the client does not read.
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			getConnection(request.Context()).socket.ChargeBytes(streamOverheadBytes)
-			growStack(0)
 			handler.ServeHTTP(writer, request)
 		}),
 		ConnState: func(connection net.Conn, state http.ConnState) {
@@ -36,13 +35,4 @@ func newHTTPServer(handler http.Handler) *http.Server {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
-}
-
-// growStack gives a new goroutine the stack that a handler needs, while there are few frames to move.
-// The index keeps the compiler from removing the array.
-//
-//go:noinline
-func growStack(index int) byte {
-	var frame [10 << 10]byte
-	return frame[index]
 }

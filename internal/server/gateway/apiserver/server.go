@@ -44,8 +44,6 @@ const (
 	busyCost         = 1024
 	intervalPerCost  = 250 * time.Nanosecond
 	maxBatchInterval = time.Millisecond
-	// pacedBatchInterval applies while unary calls are paced.
-	pacedBatchInterval = 500 * time.Microsecond
 )
 
 // Server is the state that the handlers share.
@@ -104,15 +102,16 @@ func New(options Options) *Server {
 // adaptBatchInterval spaces the loop's batches while many calls arrive or are in flight.
 func (s *Server) adaptBatchInterval(loop *eventloop.Runner) {
 	eventloop.Repeat(loop, admission.TickInterval, func() {
-		var interval time.Duration
 		isPaced := s.pacer.SampleLoad(admission.TickInterval)
-		if loop.ShareProcessor(isPaced); isPaced {
-			interval = pacedBatchInterval
+		loop.ShareProcessor(isPaced)
+		switch cost := s.writes.GetActiveCost() + s.reads.GetActiveCost(); {
+		case isPaced:
+			loop.SetMinBatchInterval(maxBatchInterval)
+		case cost >= busyCost:
+			loop.SetMinBatchInterval(min(time.Duration(cost)*intervalPerCost, maxBatchInterval))
+		default:
+			loop.SetMinBatchInterval(0)
 		}
-		if cost := s.writes.GetActiveCost() + s.reads.GetActiveCost(); cost >= busyCost {
-			interval = max(interval, min(time.Duration(cost)*intervalPerCost, maxBatchInterval))
-		}
-		loop.SetMinBatchInterval(interval)
 	})
 }
 

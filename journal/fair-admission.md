@@ -1,0 +1,49 @@
+# Sharing a gateway between identities
+
+## Problem
+
+[Admission control](admission-control.md) had one queue for writes and one for reads, so any backlog was everyone's:
+
+- One call of 10,000 items got 36 to 80% of another identity's small calls refused, and bulk jobs raised the online p99 to 518 ms.
+- Reads behind one lock filled the window. Abandoned ones with a deadline of an hour filled the limit of work in flight.
+- 7,000 requests for receipts, behind a stopped backup, each polled the cluster 20 times per second, and transfers failed.
+- The window ended at 8,192 on any machine, and grew too slowly for a step from idle.
+
+## Choice
+
+Each queue has a *flow* per identity and class (online or bulk), with its own waiting time and overload state.
+
+| Part | Rule | Rejected on paper |
+|---|---|---|
+| Order | The flow with the least cost in flight starts next. Each has a part of the minimum window. | Deficit round robin: more state for the same result |
+| Yielding | Bulk flows, and overloaded ones beside another identity, get a second window that grows until latency rises by half. | Priority in the gateway's queue alone: the delay arises in the cluster's queues. A fixed bulk window: capacities differ a hundredfold. |
+| Blocked reads | Reads of an account on which 64 units of work have stalled start without counting. | Holding them in the gateway: a read of that account's history could have succeeded. |
+| Abandoned reads | Attempts of 5, 10, 20 s and so on, repeated while the caller waits | Cancelling through `txn`, the router and the node protocol, which adds work to every transfer |
+| Receipts | Waiters share one poll. Only the proof is admitted, as bulk work. | Admitting the wait, which would hold capacity |
+| Step from idle | A job may wait 2 s while the window grows by half per second. | A large initial window: 4 s of latency on a slow cluster |
+
+## Results in the model
+
+`sharing_test.go` has 2,000 online calls/s at a usual p99 of 30 ms.
+
+| Beside | Online p99 | The other's part of the idle capacity |
+|---|---|---|
+| Batches of 10,000, at a capacity of 20,000/s; of 100,000/s | 48 ms; 48 ms | 95%; 88% |
+| Another identity at three times capacity | 48 ms | 96% |
+
+## Wrong guesses
+
+- Growing the yield window by a quarter per tick overshot, because latency answers a round trip later: p99 was 68 ms. It now grows
+  by 1/32 once latency has begun to rise.
+- Of two identities that wanted 8,000/s and 50,000/s of 10,000/s, the first got 7,500, since only the second counted as overloaded. A
+  yielding online flow now keeps as much as any other has in flight.
+- Where latency rises with load, yielding held an identity below its normal rate, so its overload never ended. It now keeps twice its
+  usual work in flight.
+- As bulk work, only 865 of 7,000 receipts were built in 45 s, each from hundreds of rows. Proofs now share the bundles that they load.
+
+## What remains
+
+- Nodes do not know identities, and a gateway without online calls does not yield to those of another.
+- An online flow yields only once it is refused, after about 2 s. Yielding sooner would slow the recovery from every failover.
+- A read of 10,000 balances is one item, and delays the loop and the nodes as a whole.
+- Exports, audits and backups do not pass admission control.

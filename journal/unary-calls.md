@@ -1,0 +1,66 @@
+# Unary calls: one connection for both protocols, and their CPU time
+
+## Problem
+
+Most services send one transfer per call. At 20,000/s that cost a gateway 145 to 173 µs of CPU time per call; the targets are 70 for
+gRPC and 100 for HTTP. Above the gateway's capacity, goodput fell to a quarter, and after an outage retries kept it at zero.
+The first request also [fixed a connection's protocol](api-port.md), which breaks proxies.
+
+## Servers
+
+Prototypes on `bfd9a3f` gave these costs in µs. They ran on a busy machine, where that commit cost 96 to 124 by gRPC.
+
+| Option | Cost | Verdict |
+|---|---|---|
+| An HTTP/2 server of our own on `http2.Framer` | 45 to 63 | Rejected: we would own flow control and flood defences, to save about one core. |
+| fasthttp for HTTP/1.1 | 57 to 67 | Rejected: a second HTTP stack, on which every limit has to be repeated. |
+| `grpc.Server.ServeHTTP` | 129 to 191 | Rejected: it also reads request bodies without flow control. |
+| gRPC framing in a `net/http` handler | 130 to 144, for a trivial service | **Chosen for `listen_address`.** It reads message lengths from `Request.Body`. |
+| grpc-go's transport | 65 to 100 | **Chosen for `grpc_listen_address`.** |
+| Decoding with protojson; `encoding/json/v2`; by hand | 5.3; 1.1; 0.5 | **v2**, into the generated structs. Whatever it refuses goes to protojson, which words the errors. |
+
+Three things went wrong with `net/http`, or stayed wrong:
+
+- It queues a stream's `WINDOW_UPDATE` behind data that waits for flow control, so a client that sends before it reads deadlocked
+  after 1 MiB. A write scheduler fixes that. Its API is deprecated, and `x/net` drops its own server from Go 1.27 on, unless
+  built with the tag `http2legacy`. The test "slow reader" hangs without it.
+- The Go client's streams at 20,000/s cost 80 and 96 µs per transfer instead of 60 and 67 (busy machine). The client now offers
+  `grpc-exp` in ALPN, which gives it grpc-go on the same address.
+- grpc-go has no documented way to learn a message's length before it buffers the message. Reserving the largest length would allow
+  six concurrent calls, and a small limit would refuse batches. One undocumented method remains, in `transportReader`.
+
+## Pacing
+
+No function dominates the profile; wake-ups, system calls and cache misses do. Above 4,000 calls/s, package `pacing` reads sockets
+every 2 ms and joins the HTTP/2 writes in between, and the loop stops spinning. Three alternating runs on a quiet machine, with 4 vCPUs
+for the gateway and three nodes. The generator wrote one call per socket write at Poisson times, on 16 HTTP/2 or 600 HTTP/1.1 connections.
+
+| Variant | CPU time (µs) | p50 (ms) |
+|---|---|---|
+| gRPC before | 149, 145, 149 | 7.6, 6.7, 6.4 |
+| gRPC-only address, with stream workers and one hash of the token | 141, 141, 153 | 7.4, 6.0, 6.2 |
+| Paced | 117, 108, 114 | 8.3, 7.4, 7.8 |
+| And the loop's batches 0.5 ms apart | 101, 97, 95 | 9.2, 8.6, 8.5 |
+| **1 ms apart** | 101, 84, 89 | 10.1, 7.9, 9.8 |
+| HTTP/1.1 before | 167, 166, 173 | 8.9, 9.0, 8.0 |
+| Direct handler, JSON v2, batches 0.5 ms apart | 137, 140, 136 | 6.3, 6.4, 6.1 |
+| And paced | 125, 129, 123 | 7.4, 6.3, 6.8 |
+| The same for JSON over HTTP/2 | 138, 134, 135 | 9.3, 7.5, 8.6 |
+| And each handler's stack grown at its start (removed) | 139, 134, 137 | 9.2, 8.9, 8.9 |
+| gRPC through `net/http` | 143, 139, 141 | 8.7, 8.7, 8.9 |
+
+Both targets are missed. Not built: taking the sockets out of Go's poller, which saved the prototypes 10 to 25 µs, but needs a
+`net.Conn` of our own with deadlines.
+
+The first version slept between batches in `nanosleep`, which keeps the goroutine's processor. A gateway with one CPU then
+served 570 calls/s instead of 5,100.
+
+## Overload
+
+A refused unary call costs nearly as much as an executed one. With thousands of runnable handlers the loop waited for a processor in
+every round trip, admission control took that for a slow cluster, and the CPU went to refusals. A budget of refusals per connection
+was rejected on paper: all connections would pause together. Instead, a tick reads nothing while more than 32 goroutines per processor
+are runnable. Work that has begun thus has priority, and refusals get only spare CPU time.
+
+The excess waits in the sockets, and ages there. The limit of 1,024 streams bounds that to a fraction of a second per connection.
+A client that overloads a gateway through very many connections, with short deadlines, can still have its calls expire unread.
