@@ -145,3 +145,24 @@ func TestContentionStuckLockDelaysOthersOnlyUntilReservationsExpire(t *testing.T
 	c.requireOutcome(OutcomeCommitted, credit)
 	c.requireOutcome(OutcomeCommitted, debit)
 }
+
+// A read may skip a lock without a commit timestamp. If the snapshots of the waiting debits did, each
+// would retry when its reservation expires, and their overlapping reservations would never end.
+func TestContentionStuckLockWithoutCommitTimestampRenewsNoReservation(t *testing.T) {
+	c, g := newTimedCluster(t)
+	crashed := c.newGateway()
+	stuck := crashed.startCall(newTransfer("stuck", "a", "b", 60))
+	c.waitUntil(func() bool { return stuck.first.state == statePrewriting })
+	c.holdMessages(func(sent message) bool { return slices.Equal(sent.key, stuck.first.primaryKey) })
+	c.waitUntil(func() bool { return c.getLockCount() == 4 })
+	require.Equal(t, timestampAbsent, stuck.first.final.state)
+	crashed.process.Kill(true)
+	for index := range 40 {
+		g.startCall(newTransfer(fmt.Sprint(index), "a", "b", 50))
+		c.world.RunFor(reservationAgeLimit / 40)
+	}
+	debit, credit := g.startCall(newTransfer("debit", "a", "b", 1)), g.startCall(newTransfer("credit", "mint", "a", 1))
+	require.Less(t, c.countRoundTrips(debit, credit), 1.2*float64(reservationAgeLimit/testRoundTrip))
+	c.requireOutcome(OutcomeCommitted, debit)
+	c.requireOutcome(OutcomeCommitted, credit)
+}

@@ -17,7 +17,7 @@ import (
 const (
 	// stepTime is the round trip or the sync time. Computing takes a call less than half of it.
 	stepTime    = 10 * time.Millisecond
-	sampleCount = 15
+	sampleCount = 31
 )
 
 func newTransfer(key string, sampleIndex int, debitAccount, creditAccount string, amount int64) proto.Message {
@@ -27,15 +27,14 @@ func newTransfer(key string, sampleIndex int, debitAccount, creditAccount string
 }
 
 // countedCalls run in this order on an otherwise idle cluster. The round trips include the client's.
-// The prewrites take two syncs instead of one if a quorum needs a node that had begun to sync another of them.
 var countedCalls = []struct {
 	name                      string
 	roundTripCount, syncCount float64
 	outcome                   kaldenv1.Outcome
 	buildRequest              func(sampleIndex int) proto.Message
 }{
-	{"transfer", 5, 3, kaldenv1.Outcome_COMMITTED, func(index int) proto.Message { return newTransfer("pay", index, "bank", "alice", 1) }},
-	{"refusal", 5, 3, kaldenv1.Outcome_REFUSED, func(index int) proto.Message { return newTransfer("overdraw", index, "alice", "bank", 1000) }},
+	{"transfer", 5, 2, kaldenv1.Outcome_COMMITTED, func(index int) proto.Message { return newTransfer("pay", index, "bank", "alice", 1) }},
+	{"refusal", 5, 2, kaldenv1.Outcome_REFUSED, func(index int) proto.Message { return newTransfer("overdraw", index, "alice", "bank", 1000) }},
 	{"retry", 3, 1, kaldenv1.Outcome_COMMITTED, func(index int) proto.Message { return newTransfer("pay", index, "bank", "alice", 1) }},
 
 	{"lookup", 2, 0, kaldenv1.Outcome_COMMITTED, func(index int) proto.Message {
@@ -47,8 +46,8 @@ var countedCalls = []struct {
 	}},
 }
 
-// countSteps returns the median latency of each of countedCalls in units of stepTime, rounded down to a half.
-func countSteps(t *testing.T, hardware Hardware) (counts []float64) {
+// countSteps returns the sorted latencies of each of countedCalls in units of stepTime, rounded down to a half.
+func countSteps(t *testing.T, hardware Hardware) (counts [][]float64) {
 	t.Helper()
 	bench := startBench(t, Options{Hardware: hardware, NodeCount: 9, GatewayCount: 1, AccountCount: 100})
 	for _, id := range []string{"bank", "alice"} {
@@ -56,31 +55,34 @@ func countSteps(t *testing.T, hardware Hardware) (counts []float64) {
 		require.NoError(t, err)
 	}
 	for _, call := range countedCalls {
-		var latencies []time.Duration
+		var samples []float64
 		for index := range sampleCount {
 			bench.World.RunFor(bench.World.DrawDuration(8*stepTime, 9*stepTime))
 			response, latency, err := bench.MeasureCall(call.buildRequest(index))
 			require.NoError(t, err, call.name)
 			result, _ := response.(*kaldenv1.TransferResult)
 			require.Equal(t, call.outcome, result.GetOutcome(), call.name)
-			latencies = append(latencies, latency)
+			samples = append(samples, math.Floor(2*float64(latency)/float64(stepTime))/2)
 		}
-		slices.Sort(latencies)
-		t.Logf("%s: median=%s maximum=%s", call.name, latencies[sampleCount/2], latencies[sampleCount-1])
-		counts = append(counts, math.Floor(2*float64(latencies[sampleCount/2])/float64(stepTime))/2)
+		slices.Sort(samples)
+		t.Logf("%s: %v", call.name, samples)
+		counts = append(counts, samples)
 	}
 	return counts
 }
 
 func TestSequentialRoundTrips(t *testing.T) {
-	for index, count := range countSteps(t, Hardware{RoundTrip: stepTime}) {
-		assert.InDelta(t, countedCalls[index].roundTripCount, count, 0, countedCalls[index].name)
+	for index, samples := range countSteps(t, Hardware{RoundTrip: stepTime}) {
+		assert.InDelta(t, countedCalls[index].roundTripCount, samples[sampleCount/2], 0, countedCalls[index].name)
 	}
 }
 
+// An entry also waits for a sync that has already begun, which about half of the transfers meet in their own
+// prewrites. That only adds time, so the minimum is the protocol's count, and a call below it has skipped a sync.
 func TestSequentialSyncs(t *testing.T) {
-	for index, count := range countSteps(t, Hardware{SyncTime: stepTime}) {
+	for index, samples := range countSteps(t, Hardware{SyncTime: stepTime}) {
 		call := countedCalls[index]
-		assert.Contains(t, []float64{min(call.syncCount, 2), call.syncCount}, count, call.name)
+		assert.InDelta(t, call.syncCount, samples[0], 0, call.name)
+		assert.LessOrEqual(t, samples[sampleCount/2], math.Floor(1.5*call.syncCount), call.name)
 	}
 }

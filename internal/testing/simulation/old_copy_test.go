@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,8 +28,7 @@ type oldCopyTest struct {
 	absent, restored, lagging *Node
 }
 
-// newOldCopyTest returns after all nodes have stopped, and restored has got a copy from before the transfers.
-func newOldCopyTest(t *testing.T, kind faults.CopyKind) *oldCopyTest {
+func startOldCopyCluster(t *testing.T) *oldCopyTest {
 	r := newFixtureRun(t, 1)
 	c := &oldCopyTest{run: r, t: t, absent: r.Nodes[0], restored: r.Nodes[1], lagging: r.Nodes[2]}
 	r.AddGateway()
@@ -37,13 +37,19 @@ func newOldCopyTest(t *testing.T, kind faults.CopyKind) *oldCopyTest {
 		callGateway[*kaldenv1.Account](t, r, buildFixtureOpening(index))
 	}
 	require.NoError(t, r.waitForRepair())
+	return c
+}
+
+// newOldCopyTest returns after all nodes have stopped, and restored has got a copy from before the transfers.
+func newOldCopyTest(t *testing.T, kind faults.CopyKind) *oldCopyTest {
+	c := startOldCopyCluster(t)
 	c.stopNodes(c.lagging, c.restored)
-	old := r.injector.CopyDisk(c.restored.Name)
+	old := c.injector.CopyDisk(c.restored.Name)
 	c.startNodes(c.restored)
 	c.postTransfers(false)
-	r.World.RunFor(2 * time.Second)
+	c.World.RunFor(2 * time.Second)
 	c.stopNodes(c.absent, c.restored)
-	r.injector.RestoreDisk(c.restored.Name, old, kind)
+	c.injector.RestoreDisk(c.restored.Name, old, kind)
 	return c
 }
 
@@ -138,6 +144,41 @@ func TestOldCopyWaitsForAbsentVoter(t *testing.T) {
 			c.startNodes(c.restored)
 			require.Zero(t, c.countLeaders(), "a restart must not make the copy trusted")
 			require.Equal(t, []string{expectedWait}, c.listWaits())
+
+			c.startNodes(c.absent)
+			c.postTransfers(true)
+			c.requireRepair()
+		})
+	}
+}
+
+// The lagging node is a leader that has answered without syncing. It loses the transfers, and also the
+// sync counters that it has witnessed meanwhile.
+func TestOldCopyFormsNoMajorityWithLeaderThatHadNotSynced(t *testing.T) {
+	for _, kind := range []faults.CopyKind{faults.CopyOfDataFiles, faults.CopyOfDataDevice, faults.CopyOnNewMachine, faults.CopyOfNodeFiles} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			c := startOldCopyCluster(t)
+			findTailLeader := func() (leader *Node) {
+				c.visitReplicas(func(n *Node, status protocol.RangeStatus) {
+					if status.IsLeader && keyspace.GetTable(status.Descriptor.StartKey) == keyspace.TableEvidence {
+						leader = n
+					}
+				})
+				return leader
+			}
+			index := slices.Index(c.Nodes, findTailLeader())
+			c.lagging, c.restored, c.absent = c.Nodes[index], c.Nodes[(index+1)%3], c.Nodes[(index+2)%3]
+			c.lagging.Process.DrawJobDelay = func() time.Duration { return time.Hour }
+			old := c.injector.CopyDisk(c.restored.Name)
+			c.postTransfers(false)
+			require.Same(t, c.lagging, findTailLeader())
+			c.World.RunFor(300 * time.Millisecond) // The anchor trails the log by 100 ms.
+			c.stopNodes(c.Nodes...)
+			c.injector.RestoreDisk(c.restored.Name, old, kind)
+			c.restartGateways()
+			c.startNodes(c.restored, c.lagging)
+			require.Zero(t, c.countLeaders())
 
 			c.startNodes(c.absent)
 			c.postTransfers(true)
