@@ -31,12 +31,13 @@ func (t faultTarget) ReadNodeStatus(node string, done func(placement.NodeStatus)
 	})
 }
 
-// changeNode drops a command that a paused gateway reads after its timeout.
+// changeNode counts the timeout from now, also if a paused gateway reads the command later. A drain could
+// otherwise take effect after the injector has found the node active, and never be undone.
 func (t faultTarget) changeNode(change func(placement.Client)) {
 	deadline := t.World.Now() + faults.CommandTimeout
 	t.runOperator(faults.CommandTimeout, func(_ *Gateway, admin placement.Client) {
-		if t.World.Now() < deadline {
-			change(admin)
+		if timeout := deadline - t.World.Now(); timeout > 0 {
+			change(admin.WithTimeout(timeout))
 		}
 	})
 }
