@@ -123,16 +123,11 @@ func TestCauseFiresExactlyItsAlerts(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, c.nodeCount)
+			f.expectsSlowTransfers.Store(slices.Contains(c.expected, "KaldenTransferLatencyHigh"))
 			baseline := f.scrapeProcesses()
 			c.start(f)
 			require.NoError(t, wait.PollUntilSuccess(t.Context(), time.Millisecond, testTimeout, func() error {
-				f.slowTransferCount.Store(0)
-				scrapes, observed := f.recordScrapes(), c
-				// A busy host is a real cause of latency, so that alert must be silent only if the client saw none.
-				if f.slowTransferCount.Load() > 0 && !slices.Contains(c.expected, "KaldenTransferLatencyHigh") {
-					observed.ignored += "|KaldenTransferLatencyHigh"
-				}
-				err := evaluateRules(t, baseline, scrapes, observed)
+				err := evaluateRules(t, baseline, f.recordScrapes(), c)
 				if err != nil {
 					t.Log(err)
 				}

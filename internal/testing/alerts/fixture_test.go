@@ -40,8 +40,10 @@ type fixture struct {
 	token      string
 	transport  *http.Transport
 	background sync.WaitGroup
-	// slowTransferCount counts the transfers that took over latencyLimit, as measured by the client.
-	slowTransferCount atomic.Int64
+	// slowTransferCount counts the transfers that took over latencyLimit, as measured by the client,
+	// unless expectsSlowTransfers.
+	slowTransferCount    atomic.Int64
+	expectsSlowTransfers atomic.Bool
 }
 
 func newFixture(t *testing.T, nodeCount int) *fixture {
@@ -117,7 +119,7 @@ func (f *fixture) postTransfer(gateway *devcluster.Process, index int) {
 	_, _ = f.sendRequest("https://"+gateway.Address+"/v1/transfers", f.token, fmt.Sprintf(
 		`{"request_key": %q, "postings": [{"debit_account_id": %q, "credit_account_id": %q, "amount": %d, "currency": "EUR"}]}`,
 		rand.Text(), getAccountID(index), getAccountID(index+1), accountCount-index%accountCount))
-	if time.Since(startTime) > latencyLimit {
+	if time.Since(startTime) > latencyLimit && !f.expectsSlowTransfers.Load() {
 		f.slowTransferCount.Add(1)
 	}
 }
