@@ -10,7 +10,7 @@ The figures are single runs on a busy 32-core machine, with real processes unles
 | Standard error is not read | All transfers stop | 34 of 34 commit | A bounded queue that drops |
 | A link is cut, and a gateway dies | 360 locks after 45 s | None | Requests take a third node |
 | Request ranges are down, and four gateways restart | 2 to 4 commit nothing | All commit | Active keys in the head of the log |
-| A rebuild of 54 MB at 20 Mbit/s | Never ends | 31 s, of which the link needs 22 | A window that follows the delivery time |
+| A rebuild of 54 MB at 20 Mbit/s | Never ends | 26 and 31 s, of which the link needs 22 | A window that follows the delivery time |
 
 ## Options
 

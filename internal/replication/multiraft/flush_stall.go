@@ -1,10 +1,6 @@
 package multiraft
 
-import (
-	"slices"
-
-	"github.com/kalden/kalden/internal/network/protocol"
-)
+import "slices"
 
 // A flush that does not end fills the buffers, after which the store applies nothing, although its log
 // and its heartbeats still work. The first two limits count the ticks since then.
@@ -40,15 +36,6 @@ func (f *flusher) detectStall() {
 // transferBlockedLeaders moves each leader at most once if all stores are blocked, because a successor
 // does not serve until it has applied an entry.
 func (f *flusher) transferBlockedLeaders() {
-	for _, r := range f.store.byStartKey.Values() {
-		if !r.isRunning() || r.isSystem() || !r.election.isServing || len(r.applier.committed) == 0 || r.raft.BasicStatus().LeadTransferee != 0 {
-			continue
-		}
-		successors := slices.DeleteFunc(slices.Clone(r.membership.members), func(m *member) bool {
-			return m.Role != protocol.RoleVoter || !r.replicator.isCaughtUp(m.ID)
-		})
-		if len(successors) > 0 {
-			r.membership.transferLeader(successors[int(r.rangeID)%len(successors)].ID)
-		}
-	}
+	blocked := slices.DeleteFunc(f.store.byStartKey.Values(), func(r *replica) bool { return r.isSystem() || len(r.applier.committed) == 0 })
+	f.store.handOverAmong(blocked, func(string) (int, bool) { return 0, true })
 }

@@ -30,8 +30,12 @@ func (s *Store) MeasureLogWrites() (writeCount uint64, writeTime time.Duration) 
 // HandOverLeaders transfers leaders, the most urgent first, each to the eligible voter with the lowest
 // rank that has caught up. The caller repeats it for those that remain.
 func (s *Store) HandOverLeaders(rankSuccessor func(address string) (rank int, isEligible bool)) {
+	s.handOverAmong(s.byStartKey.Values(), rankSuccessor)
+}
+
+func (s *Store) handOverAmong(replicas []*replica, rankSuccessor func(address string) (rank int, isEligible bool)) {
 	s.ticker.markActive()
-	leaders := slices.DeleteFunc(s.byStartKey.Values(), func(r *replica) bool {
+	leaders := slices.DeleteFunc(replicas, func(r *replica) bool {
 		return !r.isRunning() || !r.election.isServing || r.raft.BasicStatus().LeadTransferee != 0
 	})
 	slices.SortStableFunc(leaders, func(a, b *replica) int { return b.getHandoverPriority() - a.getHandoverPriority() })
