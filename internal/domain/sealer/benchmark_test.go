@@ -1,0 +1,148 @@
+package sealer_test
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/mvcc/mvcctest"
+	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/simworld"
+)
+
+const (
+	benchmarkDuration  = 8 * time.Second
+	storedRecordBytes  = 280
+	linkBytesPerSecond = 100 << 20
+)
+
+// modelledGateway is the loop, the sender and the oracle of one sealer, over real state machines. Each
+// operation takes latency, its result then queues for the gateway's link, and a job takes its real duration.
+// It never answers a transaction, so the sealer records no certificate.
+type modelledGateway struct {
+	protocol.QueueingSender
+	txn.Oracle
+	process *simworld.Process
+	store   *mvcctest.Store
+	latency time.Duration
+
+	linkIdleTime, maxLinkDelay time.Duration
+	receivedBytes              int
+}
+
+type timedJobLoop struct{ *simworld.Process }
+
+func (l timedJobLoop) Go(work, done func()) {
+	startTime := time.Now()
+	work()
+	l.After(time.Since(startTime), done)
+}
+
+type modelledSender struct{ *modelledGateway }
+
+func (modelledSender) IsUnavailable(key []byte) bool {
+	return keyspace.GetTable(key) == keyspace.TableRequest
+}
+
+func (g *modelledGateway) GetOwner() protocol.OwnerID                                 { return 1 }
+func (g *modelledGateway) SendQueued(time.Duration, uint64, protocol.QueuedOperation) {}
+func (g *modelledGateway) SendLazily(time.Duration, protocol.Operation)               {}
+func (g *modelledGateway) IsUnavailable() bool                                        { return false }
+func (g *modelledGateway) GetBlock(int, time.Duration, oracle.Waiter)                 {}
+
+func (g *modelledGateway) GetTimestamp(_ time.Duration, waiter oracle.Waiter) {
+	timestamp := uint64(g.process.Now() + g.latency/2)
+	g.process.After(g.latency, func() { waiter.HandleTimestamp(timestamp, nil) })
+}
+
+func (g *modelledGateway) GetReadTimestamp(_ []oracle.Watch, deadline time.Duration, waiter oracle.Waiter) {
+	g.GetTimestamp(deadline, waiter)
+}
+
+func (g *modelledGateway) Send(kind protocol.Kind, _ time.Duration, operation protocol.Operation) {
+	sendResult := func(result []byte) {
+		now := g.process.Now()
+		g.linkIdleTime = max(g.linkIdleTime, now) + time.Duration(len(result))*time.Second/linkBytesPerSecond
+		g.maxLinkDelay, g.receivedBytes = max(g.maxLinkDelay, g.linkIdleTime-now), g.receivedBytes+len(result)
+		g.process.After(g.linkIdleTime-now, func() { operation.Complete(result, nil) })
+	}
+	g.process.After(g.latency, func() {
+		if kind == protocol.KindRead {
+			g.store.Read(operation.GetKey(), operation.AppendTo(nil), sendResult)
+		} else {
+			sendResult(bytes.Clone(g.store.Apply(operation.GetKey(), operation.AppendTo(nil))))
+		}
+	})
+}
+
+// fillTails commits a record every interval. Each takes from 20 to 100 ms to commit.
+func fillTails(store *mvcctest.Store, tailCount int, interval uint64) (commitTimestamps []uint64) {
+	value := make([]byte, storedRecordBytes)
+	value[0] = byte(evidence.SchemeEd25519)
+	windowSize := uint64(40*time.Millisecond) / interval
+	var key, operation []byte
+	for index := range uint64(benchmarkDuration) / interval {
+		start := (index + 1) * interval
+		start += index%uint64(tailCount) - start%uint64(tailCount)
+		commit := (index-index%windowSize+index*7919%windowSize+windowSize*3/2)*interval + interval/2
+		key = keyspace.AppendEvidenceKey(key[:0], keyspace.GetTailIndex(start, tailCount), start)
+		operation = mvcc.AppendPrewriteEvidence(operation[:0], key, &mvcc.Attempt{StartTimestamp: start}, value)
+		store.Apply(key, operation)
+		store.Apply(key, mvcc.AppendResolveLock(operation[:0], key, start, commit))
+		if commitTimestamps = append(commitTimestamps, commit); len(commitTimestamps)%500_000 == 0 {
+			store.Flush()
+		}
+	}
+	return commitTimestamps
+}
+
+// BenchmarkSealingLag reports the lag after benchmarkDuration of simulated load, and the longest
+// time for which the sealer's results occupied the gateway's link.
+func BenchmarkSealingLag(b *testing.B) {
+	for _, load := range []struct{ rate, tailCount int }{{100_000, 1}, {250_000, 1}, {1_200_000, 8}} {
+		for _, latency := range []time.Duration{10 * time.Millisecond, 40 * time.Millisecond} {
+			b.Run(fmt.Sprintf("rate=%d,tails=%d,latency=%s", load.rate, load.tailCount, latency), func(b *testing.B) {
+				for b.Loop() {
+					measureSealingLag(b, load.rate, load.tailCount, latency)
+				}
+			})
+		}
+	}
+}
+
+func measureSealingLag(b *testing.B, rate, tailCount int, latency time.Duration) {
+	world, rootKey := simworld.New(1), evidence.DeriveKey("root")
+	defer world.Close()
+	g := &modelledGateway{process: world.NewProcess("gateway"), store: mvcctest.NewStore(b, 1<<20), latency: latency}
+	commitTimestamps := fillTails(g.store, tailCount, uint64(time.Second)/uint64(rate))
+	service := sealer.Start(sealer.Options{
+		Loop: timedJobLoop{g.process}, Logger: slog.New(slog.DiscardHandler),
+		Transactions:     txn.NewClient(txn.Options{Loop: g.process, Sender: modelledSender{g}, Oracle: g, TailCount: tailCount}),
+		RecordSigner:     evidence.CertifyKey(rootKey, evidence.DeriveKey("records"), evidence.PurposeRecords, "records"),
+		CheckpointSigner: evidence.CertifyKey(rootKey, evidence.DeriveKey("checkpoints"), evidence.PurposeCheckpoints, "checkpoints"),
+	})
+	var maxLag time.Duration
+	for world.RunFor(benchmarkDuration - time.Second); world.Now() < benchmarkDuration; world.RunFor(10 * time.Millisecond) {
+		maxLag = max(maxLag, g.process.Now()-time.Duration(service.GetLastHead().Timestamp))
+	}
+	head, expectedSize := service.GetLastHead(), uint64(0)
+	for _, timestamp := range commitTimestamps {
+		if timestamp <= head.Timestamp {
+			expectedSize++
+		}
+	}
+	require.Equal(b, expectedSize, head.Tree.Size)
+	b.ReportMetric(maxLag.Seconds(), "lag-s")
+	b.ReportMetric(g.maxLinkDelay.Seconds()*1000, "link-delay-ms")
+	b.ReportMetric(float64(g.receivedBytes)/float64(expectedSize), "B/record")
+}
