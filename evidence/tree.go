@@ -64,6 +64,11 @@ func ComputeRoot(leafHashes []tlog.Hash) tlog.Hash { return new(Tree).ComputeRoo
 // hashLeaf is tlog.RecordHash without an allocation for a typical leaf.
 func hashLeaf(leaf []byte) tlog.Hash { return sha256.Sum256(append(make([]byte, 1, 512), leaf...)) }
 
+// HashStored returns the RFC 6962 hash of the leaf that AppendLeaf builds from its arguments.
+func HashStored(commitTimestamp uint64, stored []byte) tlog.Hash {
+	return sha256.Sum256(AppendLeaf(make([]byte, 1, 512), commitTimestamp, stored))
+}
+
 // HashLeaves returns the RFC 6962 hash of each leaf.
 func HashLeaves(leaves [][]byte) []tlog.Hash {
 	hashes := make([]tlog.Hash, len(leaves))

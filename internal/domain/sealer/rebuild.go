@@ -26,10 +26,18 @@ func NewRebuilder(checkpoint evidence.Checkpoint, signedCheckpoint []byte, tailC
 // after the write for the last record, and needs at least one write, which may have no records.
 func (r *Rebuilder) AddRecords(rows []txn.Evidence) txn.JournalAppend {
 	version := r.head.version
-	next, items, _ := extendHead(r.head, hashPendingRecords(rows, 0), r.timestamp)
+	next, items, _ := extendHead(r.head, computeLeaves(rows), r.timestamp)
 	next.SignedCheckpoint, next.version = r.signedCheckpoint, version+1
 	r.head = next
 	return txn.JournalAppend{JournalID: journalID, ExpectedVersion: version, HeadValue: protocol.EncodeJSON(next), Items: items}
+}
+
+func computeLeaves(rows []txn.Evidence) []txn.Leaf {
+	leaves := make([]txn.Leaf, len(rows))
+	for index, row := range rows {
+		leaves[index] = row.ComputeLeaf()
+	}
+	return leaves
 }
 
 // GetTree returns the tree of the records added so far.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -13,86 +14,112 @@ import (
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
-// pendingRecord is what the log needs of a committed record that it does not hold yet.
-type pendingRecord struct {
-	startTimestamp  uint64
-	commitTimestamp uint64
-	hash            tlog.Hash
-	// keyChange is nil unless the record is one.
-	keyChange *evidence.KeyChange
+// backgroundAppend is the second half of a round, which runs while the next round scans.
+type backgroundAppend struct {
+	bound uint64
+	// head is nil unless the append has succeeded.
+	head *Head
+	// notify, if set, is called when the append ends.
+	notify func()
+}
+
+func (s *Sealer) getScanEndTime() time.Duration {
+	return s.options.Loop.Now() + s.options.Timing.Apply(maxScanDuration)
 }
 
 // sealRound extends the log from head toward bound. isBehind reports that it stopped earlier.
 func (s *Sealer) sealRound(task *eventloop.Task, head *Head, bound uint64) (isBehind bool, err error) {
-	query := txn.EvidenceQuery{MinTimestamp: head.RescanTimestamp, MaxTimestamp: bound, ShouldClose: true}
-	var carried []pendingRecord
+	scan := roundScan{sealer: s, nextTimestamp: head.RescanTimestamp, maxTimestamp: bound, sealedTimestamp: head.Timestamp}
+	var carried []txn.Leaf
 	if s.carriedVersion == head.version {
-		query.MinTimestamp, carried = head.Timestamp+1, s.carried
+		scan.nextTimestamp, carried = head.Timestamp+1, s.carried
 	}
-	scans := s.scanTails(task, head, query)
-	recordLists := [][]pendingRecord{carried}
-	for tailIndex, scan := range scans {
-		if scan.err != nil {
-			return false, fmt.Errorf("scan evidence tail %d up to timestamp %d: %w", tailIndex, query.MaxTimestamp, scan.err)
-		}
-		bound, recordLists = min(bound, scan.bound), append(recordLists, scan.records)
+	// A standby takes over with the first page, because others may be trying the same.
+	if head.SealerID == s.sealerID {
+		scan.endTime = s.getScanEndTime()
 	}
-	var next *Head
-	var items [][]byte
-	task.RunBlocking(func() {
-		records := slices.Concat(recordLists...)
-		next, items, carried = extendHead(head, records, bound)
-		if err = checkOrder(head, records, bound); err != nil {
-			return
-		}
-		// This process obtained MaxTimestamp, so it follows all timestamps of an older binary.
-		next.SealerID, next.UncommittedFrom = s.sealerID, cmp.Or(next.UncommittedFrom, query.MaxTimestamp)
-		next.SignedCheckpoint = s.options.CheckpointSigner.SignCheckpoint(next.Tree.Size, next.Tree.ComputeRoot(nil), bound)
-	})
+	result, err := scan.scanTails(task)
 	if err != nil {
 		return false, err
 	}
+	return s.finishRound(task, head, carried, result)
+}
+
+// sealOverlappingRound is sealRound for the head that previous will store. The result of a scan does not
+// depend on the head, so only the append waits for previous. If that fails, the result is discarded.
+func (s *Sealer) sealOverlappingRound(task *eventloop.Task, previous *backgroundAppend, bound uint64) (isBehind bool, err error) {
+	if bound <= previous.bound {
+		return false, nil
+	}
+	scan := roundScan{sealer: s, nextTimestamp: previous.bound + 1, maxTimestamp: bound, sealedTimestamp: previous.bound, endTime: s.getScanEndTime()}
+	result, err := scan.scanTails(task)
+	if s.runningAppend != nil {
+		task.Wait(func(done func()) { previous.notify = done })
+	}
+	if err != nil || previous.head == nil {
+		return false, err
+	}
+	return s.finishRound(task, previous.head, s.carried, result)
+}
+
+// finishRound appends carried and result to head. It waits for that in a takeover, which often fails, and
+// if either head is idle, because the new head then decides when the next round starts.
+func (s *Sealer) finishRound(task *eventloop.Task, head *Head, carried []txn.Leaf, result scanResult) (isBehind bool, err error) {
+	result.pages = append(result.pages, carried)
+	hasLeaves := slices.ContainsFunc(result.pages, func(page []txn.Leaf) bool { return len(page) > 0 })
+	if !hasLeaves || head.IsIdle || head.SealerID != s.sealerID {
+		_, err = s.appendLeaves(task, head, result)
+	} else {
+		running := &backgroundAppend{bound: result.bound}
+		s.runningAppend = running
+		eventloop.Spawn(s.options.Loop, func(task *eventloop.Task) {
+			next, err := s.appendLeaves(task, head, result)
+			s.logRoundFailure(err)
+			if running.head, s.runningAppend = next, nil; running.notify != nil {
+				s.options.Loop.Post(running.notify)
+			}
+		})
+	}
+	return err == nil && result.bound < result.maxTimestamp, err
+}
+
+// appendLeaves signs and stores the successor of head. result must have every unsealed leaf that started by its bound.
+func (s *Sealer) appendLeaves(task *eventloop.Task, head *Head, result scanResult) (next *Head, err error) {
+	var items [][]byte
+	var carried []txn.Leaf
+	task.RunBlocking(func() {
+		records := slices.Concat(result.pages...)
+		next, items, carried = extendHead(head, records, result.bound)
+		if err = checkOrder(head, records, result.bound); err != nil {
+			return
+		}
+		// This process obtained maxTimestamp, so it follows all timestamps of an older binary.
+		next.SealerID, next.UncommittedFrom = s.sealerID, cmp.Or(next.UncommittedFrom, result.maxTimestamp)
+		next.SignedCheckpoint = s.options.CheckpointSigner.SignCheckpoint(next.Tree.Size, next.Tree.ComputeRoot(nil), result.bound)
+	})
+	if err != nil {
+		return nil, err
+	}
 	if keyID := s.options.CheckpointSigner.GetKeyID(); slices.Contains(next.RevokedKeys, keyID) {
 		s.isCheckpointKeyRevoked = true
-		return false, fmt.Errorf("checkpoint key %s is revoked: restart the gateway with a new one", keyID)
+		return nil, fmt.Errorf("checkpoint key %s is revoked: restart the gateway with a new one", keyID)
 	}
 	if err := s.appendHead(task, head.version, next, items); err != nil {
-		return false, err
+		return nil, err
 	}
 	if head.SealerID != s.sealerID {
 		s.options.Logger.Info("took over sealing", "tree_size", next.Tree.Size)
 	}
 	s.carried, s.carriedVersion = carried, next.version
-	return bound < query.MaxTimestamp, nil
-}
-
-// hashPendingRecords returns the rows that committed after sealedTimestamp.
-func hashPendingRecords(rows []txn.Evidence, sealedTimestamp uint64) []pendingRecord {
-	records := make([]pendingRecord, 0, len(rows))
-	var leaf []byte
-	for _, row := range rows {
-		if row.CommitTimestamp <= sealedTimestamp {
-			continue
-		}
-		leaf = evidence.AppendLeaf(leaf[:0], row.CommitTimestamp, row.Value)
-		record := pendingRecord{startTimestamp: row.StartTimestamp, commitTimestamp: row.CommitTimestamp, hash: tlog.RecordHash(leaf)}
-		if evidence.IsKeyChange(row.Value) {
-			// A malformed row has committed like any other, so it is sealed, and the verifier reports it.
-			if _, parsed, err := evidence.ParseStored(slices.Clone(row.Value)); err == nil {
-				record.keyChange = parsed.KeyChange
-			}
-		}
-		records = append(records, record)
-	}
-	return records
+	return next, nil
 }
 
 // extendHead appends the records that committed by bound, in commit order. records, which it
 // reorders, must hold every unsealed record that started by bound. It returns the new head without
 // its checkpoint, the items of the completed bundles, and the records that started by bound but
 // committed after it.
-func extendHead(head *Head, records []pendingRecord, bound uint64) (next *Head, items [][]byte, carried []pendingRecord) {
-	slices.SortFunc(records, func(left, right pendingRecord) int { return cmp.Compare(left.commitTimestamp, right.commitTimestamp) })
+func extendHead(head *Head, records []txn.Leaf, bound uint64) (next *Head, items [][]byte, carried []txn.Leaf) {
+	slices.SortFunc(records, func(left, right txn.Leaf) int { return cmp.Compare(left.CommitTimestamp, right.CommitTimestamp) })
 	next = &Head{
 		Format: journalFormat, RootKey: head.RootKey, TailCount: head.TailCount, IsIdle: len(records) == 0,
 		Tree: head.Tree.Clone(), Timestamp: bound, RescanTimestamp: bound + 1, RevokedKeys: slices.Clone(head.RevokedKeys),
@@ -107,19 +134,19 @@ func extendHead(head *Head, records []pendingRecord, bound uint64) (next *Head, 
 	}
 	for index := range records {
 		record := &records[index]
-		if record.commitTimestamp > bound {
-			if record.startTimestamp <= bound {
+		if record.CommitTimestamp > bound {
+			if record.StartTimestamp <= bound {
 				carried = append(carried, *record)
-				next.RescanTimestamp = min(next.RescanTimestamp, record.startTimestamp)
+				next.RescanTimestamp = min(next.RescanTimestamp, record.StartTimestamp)
 			}
 			continue
 		}
-		if record.keyChange != nil {
-			next.applyKeyChange(record.keyChange)
+		if record.KeyChange != nil {
+			next.applyKeyChange(record.KeyChange)
 		}
-		next.Tree.AppendSubtree(0, record.hash, collectHash)
-		if current.transferIDs = append(current.transferIDs, record.startTimestamp); len(current.transferIDs) == evidence.BundleSize {
-			current.lastCommitTimestamp = record.commitTimestamp
+		next.Tree.AppendSubtree(0, record.Hash, collectHash)
+		if current.transferIDs = append(current.transferIDs, record.StartTimestamp); len(current.transferIDs) == evidence.BundleSize {
+			current.lastCommitTimestamp = record.CommitTimestamp
 			items = append(items, current.encodeBundle())
 			current.hashes, current.transferIDs = current.hashes[:0], current.transferIDs[:0]
 		}

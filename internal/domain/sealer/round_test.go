@@ -10,7 +10,7 @@ import (
 )
 
 func FuzzDecodeBundle(f *testing.F) {
-	_, items, _ := extendHead(&Head{}, hashPendingRecords(newRows(2*evidence.BundleSize), 0), 1<<62)
+	_, items, _ := extendHead(&Head{}, computeLeaves(newRows(2*evidence.BundleSize)), 1<<62)
 	f.Add(items[1])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, err := decodeBundle(encoded); err == nil {
@@ -22,13 +22,13 @@ func FuzzDecodeBundle(f *testing.F) {
 }
 
 func TestRecordsOutOfTimestampOrderAreNotSealed(t *testing.T) {
-	head, valid := &Head{Timestamp: 10}, pendingRecord{startTimestamp: 9, commitTimestamp: 12}
-	require.NoError(t, checkOrder(head, []pendingRecord{valid}, 20))
+	head, valid := &Head{Timestamp: 10}, txn.Leaf{StartTimestamp: 9, CommitTimestamp: 12}
+	require.NoError(t, checkOrder(head, []txn.Leaf{valid}, 20))
 	require.ErrorContains(t, checkOrder(head, nil, 9), "bound=9")
-	for name, records := range map[string][]pendingRecord{
+	for name, records := range map[string][]txn.Leaf{
 		"duplicate":       {valid, valid},
-		"already sealed":  {{startTimestamp: 9, commitTimestamp: 10}},
-		"commit at start": {{startTimestamp: 15, commitTimestamp: 15}},
+		"already sealed":  {{StartTimestamp: 9, CommitTimestamp: 10}},
+		"commit at start": {{StartTimestamp: 15, CommitTimestamp: 15}},
 	} {
 		require.Error(t, checkOrder(head, records, 20), name)
 	}
@@ -48,7 +48,7 @@ func newRows(count int) []txn.Evidence {
 func BenchmarkSealRecords(b *testing.B) {
 	rows := newRows(100_000)
 	for b.Loop() {
-		extendHead(&Head{}, hashPendingRecords(rows, 0), 1<<62)
+		extendHead(&Head{}, computeLeaves(rows), 1<<62)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(rows)), "ns/record")
 }

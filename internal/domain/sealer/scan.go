@@ -1,126 +1,151 @@
 package sealer
 
 import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
 const (
-	// One page per round trip cannot keep up with a busy tail, and concurrent pages delay its writes.
-	// A round therefore reads concurrentPageCount pages at once only while more than
-	// concurrentScanBacklog of timestamps remain.
-	concurrentPageCount   = 8
-	concurrentScanBacklog = 400 * time.Millisecond
-	// Intervals that together yield fewer records, about one page, are too short.
-	minConcurrentRecordCount = 4096
+	// One page per round trip cannot keep up with a busy tail, but concurrent pages delay the transfers
+	// that share their links. Concurrency therefore grows with the backlog, and at fullConcurrencyBacklog
+	// reaches maxPagesPerTail or, over all tails, maxPageCount.
+	maxPagesPerTail        = 8
+	maxPageCount           = 48
+	fullConcurrencyBacklog = time.Second
+	// targetRowCount is the expected number of rows of one tail in an interval. It leaves room in the page for a rising rate.
+	targetRowCount = mvcc.MaxScannedRowCount * 3 / 4
+	// minIntervalCount intervals fit in a full round.
+	minIntervalCount = 8
 	// A round requests no page after maxScanDuration, before scaling. A round that took longer than
 	// takeoverDelay would make every standby scan the same records, and slow each other down.
 	maxScanDuration = takeoverDelay / 2
 )
 
-// tailScan is the result of scanning an interval of one evidence tail.
-type tailScan struct {
-	records []pendingRecord
-	// bound is the start timestamp up to which records is complete.
-	bound uint64
-	// pageSpan is the difference of the last and first start timestamps of the last page.
-	pageSpan uint64
-	err      error
+// roundScan reads the unsealed leaves that started from nextTimestamp to maxTimestamp, or those of a
+// prefix of that time. It divides the time into consecutive intervals of about one page per tail, and
+// reads several at once. Start timestamps choose tails evenly, so all tails share the intervals.
+type roundScan struct {
+	sealer *Sealer
+	// nextTimestamp is the start of the next interval.
+	nextTimestamp, maxTimestamp uint64
+	// sealedTimestamp, which is below maxTimestamp, is the timestamp of the head that the round extends.
+	sealedTimestamp uint64
+	// endTime is the loop time after which the round is full. If it is zero, the round ends as early as it can.
+	endTime time.Duration
+
+	intervals []*scannedInterval
+	leafCount int
+	err       error
 }
 
-// scanConcurrently returns the result of scan for each index in [0, count).
-func (s *Sealer) scanConcurrently(task *eventloop.Task, count int, scan func(task *eventloop.Task, index int) tailScan) []tailScan {
-	scans := make([]tailScan, count)
+type scannedInterval struct {
+	minTimestamp, maxTimestamp uint64
+	// bound is the start timestamp up to which pages has the leaves of every tail.
+	bound uint64
+	pages [][]txn.Leaf
+}
+
+// scanResult has every unsealed leaf of a roundScan that started by bound, and possibly later ones.
+type scanResult struct {
+	pages [][]txn.Leaf
+	// bound is above the sealedTimestamp of the scan, and at most its maxTimestamp.
+	bound, maxTimestamp uint64
+}
+
+// runConcurrently runs body as one task for each index in [0, count), and waits for all.
+func (s *Sealer) runConcurrently(task *eventloop.Task, count int, body func(task *eventloop.Task, index int)) {
 	task.Wait(func(done func()) {
 		remainingCount := count
-		for index := range scans {
-			eventloop.Spawn(s.options.Loop, func(scanTask *eventloop.Task) {
-				scans[index] = scan(scanTask, index)
+		for index := range count {
+			eventloop.Spawn(s.options.Loop, func(childTask *eventloop.Task) {
+				body(childTask, index)
 				if remainingCount--; remainingCount == 0 {
 					s.options.Loop.Post(done)
 				}
 			})
 		}
 	})
-	return scans
 }
 
-func (s *Sealer) scanTails(task *eventloop.Task, head *Head, query txn.EvidenceQuery) []tailScan {
-	return s.scanConcurrently(task, head.TailCount, func(tailTask *eventloop.Task, tailIndex int) tailScan {
-		tailQuery := query
-		tailQuery.TailIndex = byte(tailIndex)
-		return s.scanTail(tailTask, head, tailQuery)
+// scanTails closes the ranges that it reads up to maxTimestamp, so its result can never change.
+func (r *roundScan) scanTails(task *eventloop.Task) (scanResult, error) {
+	r.sealer.runConcurrently(task, r.chooseConcurrency(), func(task *eventloop.Task, _ int) {
+		for r.nextTimestamp <= r.maxTimestamp && r.shouldRead(r.nextTimestamp) {
+			r.scanNextInterval(task)
+		}
+	})
+	result := scanResult{maxTimestamp: r.maxTimestamp}
+	for _, interval := range r.intervals {
+		result.pages, result.bound = append(result.pages, interval.pages...), interval.bound
+		// The intervals after an incomplete one leave a gap, so the next round reads them again.
+		if interval.bound < interval.maxTimestamp {
+			break
+		}
+	}
+	return result, r.err
+}
+
+// chooseConcurrency returns the number of intervals to read at once, which is at least 1.
+func (r *roundScan) chooseConcurrency() int {
+	limit := min(maxPagesPerTail, maxPageCount/float64(r.sealer.options.Transactions.GetTailCount()))
+	return int(math.Ceil(limit * min(1, float64(r.maxTimestamp-r.sealedTimestamp)/float64(fullConcurrencyBacklog))))
+}
+
+// shouldRead reports whether to request a page that starts at timestamp. A full round reads on until
+// it has passed sealedTimestamp, because the timestamps of heads must increase.
+func (r *roundScan) shouldRead(timestamp uint64) bool {
+	options := &r.sealer.options
+	isFull := r.leafCount >= options.MaxRoundSize || options.Loop.Now() >= r.endTime
+	return r.err == nil && (!isFull || timestamp <= r.sealedTimestamp+1)
+}
+
+func (r *roundScan) scanNextInterval(task *eventloop.Task) {
+	length := min(r.maxTimestamp-r.nextTimestamp, cmp.Or(r.sealer.intervalLength, math.MaxUint64))
+	interval := &scannedInterval{minTimestamp: r.nextTimestamp, maxTimestamp: r.nextTimestamp + length, bound: r.nextTimestamp + length}
+	r.intervals, r.nextTimestamp = append(r.intervals, interval), interval.maxTimestamp+1
+	r.sealer.runConcurrently(task, r.sealer.options.Transactions.GetTailCount(), func(task *eventloop.Task, tailIndex int) {
+		tailBound := r.scanTail(task, interval, byte(tailIndex))
+		interval.bound = min(interval.bound, tailBound)
 	})
 }
 
-// scanTail closes one tail, and hashes its records that committed after the head's timestamp.
-func (s *Sealer) scanTail(task *eventloop.Task, head *Head, query txn.EvidenceQuery) (total tailScan) {
-	endTime := s.options.Loop.Now()
-	// A standby takes over with the first page, because others may be trying the same.
-	if head.SealerID == s.sealerID {
-		endTime += s.options.Timing.Apply(maxScanDuration)
-	}
+// scanTail adds at least one page of a tail to interval, and returns the start timestamp that it has reached.
+func (r *roundScan) scanTail(task *eventloop.Task, interval *scannedInterval, tailIndex byte) (bound uint64) {
+	s := r.sealer
+	query := txn.EvidenceQuery{TailIndex: tailIndex, MinTimestamp: interval.minTimestamp, MaxTimestamp: interval.maxTimestamp, CloseTimestamp: r.maxTimestamp}
 	for {
-		intervals := divideQuery(query, total.pageSpan)
-		scans := s.scanConcurrently(task, len(intervals), func(pageTask *eventloop.Task, index int) tailScan {
-			return s.scanPage(pageTask, head, intervals[index])
+		page, err := eventloop.Await(task, func(done func(txn.EvidencePage, error)) {
+			s.options.Transactions.ScanEvidence(query, s.getDeadline(), done)
 		})
-		// The pages after an incomplete interval leave a gap, so they are read again.
-		recordCount := len(total.records)
-		for index, scan := range scans {
-			if scan.err != nil {
-				return scan
-			}
-			total.records, total.bound = append(total.records, scan.records...), scan.bound
-			if scan.bound < intervals[index].MaxTimestamp {
-				total.pageSpan = scan.pageSpan
-				break
-			}
-			if index == len(scans)-1 && len(total.records)-recordCount < minConcurrentRecordCount {
-				total.pageSpan = 0
-			}
+		if err != nil {
+			r.err = cmp.Or(r.err, fmt.Errorf("scan evidence tail %d up to timestamp %d: %w", tailIndex, query.MaxTimestamp, err))
+			return 0
 		}
-		isFull := len(total.records)*head.TailCount >= s.options.MaxRoundSize || s.options.Loop.Now() >= endTime
-		if isFull && total.bound > head.Timestamp || total.bound >= query.MaxTimestamp {
-			return total
+		leaves := slices.DeleteFunc(page.Leaves, func(leaf txn.Leaf) bool { return leaf.CommitTimestamp <= r.sealedTimestamp })
+		interval.pages, r.leafCount = append(interval.pages, leaves), r.leafCount+len(leaves)
+		if bound = query.MaxTimestamp; page.Next != nil {
+			bound = max(page.Next.MinTimestamp, 1) - 1
 		}
-		query.MinTimestamp = total.bound + 1
+		// The last page of a round can be too short to show the density of rows.
+		if bound < r.maxTimestamp {
+			s.intervalLength = s.estimateIntervalLength(bound+1-query.MinTimestamp, page.ScannedRowCount)
+		}
+		if page.Next == nil || !r.shouldRead(bound+1) {
+			return bound
+		}
+		query = *page.Next
 	}
 }
 
-// divideQuery returns query, or consecutive intervals from its start that are each expected to fill
-// half a page. pageSpan is zero if the density of records is unknown.
-func divideQuery(query txn.EvidenceQuery, pageSpan uint64) (intervals []txn.EvidenceQuery) {
-	if pageSpan == 0 || query.MaxTimestamp-query.MinTimestamp < uint64(concurrentScanBacklog) {
-		return []txn.EvidenceQuery{query}
-	}
-	for len(intervals) < concurrentPageCount && query.MinTimestamp <= query.MaxTimestamp {
-		interval := query
-		interval.MaxTimestamp = min(query.MinTimestamp+pageSpan/2, query.MaxTimestamp)
-		intervals, query.MinTimestamp = append(intervals, interval), interval.MaxTimestamp+1
-	}
-	return intervals
-}
-
-// scanPage reads and hashes the first page of query that has records.
-func (s *Sealer) scanPage(task *eventloop.Task, head *Head, query txn.EvidenceQuery) tailScan {
-	scan := tailScan{bound: query.MaxTimestamp}
-	page := txn.EvidencePage{Next: &query}
-	for page.Next != nil && len(page.Records) == 0 && scan.err == nil {
-		next := *page.Next
-		page, scan.err = eventloop.Await(task, func(done func(txn.EvidencePage, error)) {
-			s.options.Transactions.ScanEvidence(next, s.getDeadline(), done)
-		})
-	}
-	if scan.err != nil || len(page.Records) == 0 {
-		return scan
-	}
-	task.RunBlocking(func() { scan.records = hashPendingRecords(page.Records, head.Timestamp) })
-	if page.Next != nil {
-		scan.bound = page.Records[len(page.Records)-1].StartTimestamp
-		scan.pageSpan = scan.bound - page.Records[0].StartTimestamp
-	}
-	return scan
+// estimateIntervalLength returns the time in which a tail gets the rows of one interval, if it got rowCount in pageLength.
+func (s *Sealer) estimateIntervalLength(pageLength uint64, rowCount int) uint64 {
+	intervalRowCount := min(targetRowCount, s.options.MaxRoundSize/minIntervalCount)
+	return min(pageLength, math.MaxUint64/targetRowCount) * uint64(intervalRowCount) / uint64(max(rowCount, 1))
 }

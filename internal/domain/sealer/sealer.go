@@ -37,8 +37,8 @@ const (
 	operationTimeout = 4 * time.Second
 )
 
-// defaultMaxRoundSize keeps a round of a catch-up at about 6 MB, and shorter than takeoverDelay.
-const defaultMaxRoundSize = 1 << 17
+// defaultMaxRoundSize keeps a round of a catch-up at about 15 MB, and shorter than takeoverDelay.
+const defaultMaxRoundSize = 1 << 18
 
 // Options configures a Sealer.
 type Options struct {
@@ -77,8 +77,12 @@ type Sealer struct {
 	samples []timestampSample
 	// carried holds, if carriedVersion is the head's version, every record that started at or
 	// before the head's timestamp and committed after it.
-	carried        []pendingRecord
+	carried        []txn.Leaf
 	carriedVersion uint64
+	// runningAppend is nil unless an append runs in the background. No other append starts meanwhile.
+	runningAppend *backgroundAppend
+	// intervalLength is the span of start timestamps to request in one page, or zero while it is unknown.
+	intervalLength uint64
 	// isCheckpointKeyRevoked is set by a round that reaches the revocation of CheckpointSigner.
 	isCheckpointKeyRevoked bool
 	// maxSignableTimestamp is the highest start or commit timestamp of a record of RecordSigner.
@@ -125,12 +129,16 @@ func (s *Sealer) runSealing(task *eventloop.Task) {
 	for {
 		startTime := s.options.Loop.Now()
 		isBehind, err := s.runStep(task, s.options.Timing.Apply(takeoverDelay+jitter))
-		if err != nil && !errors.Is(err, txn.ErrJournalConflict) {
-			s.options.Logger.Warn("sealing round failed", "tree_size", s.head.Tree.Size, "error", err)
-		}
+		s.logRoundFailure(err)
 		if !isBehind {
 			task.Sleep(max(0, startTime+s.getInterval()-s.options.Loop.Now()))
 		}
+	}
+}
+
+func (s *Sealer) logRoundFailure(err error) {
+	if err != nil && !errors.Is(err, txn.ErrJournalConflict) {
+		s.options.Logger.Warn("sealing round failed", "tree_size", s.head.Tree.Size, "error", err)
 	}
 }
 
@@ -180,6 +188,9 @@ func (s *Sealer) runStep(task *eventloop.Task, overdueLimit time.Duration) (isBe
 	bound, err := s.chooseBound(task)
 	if err != nil {
 		return false, err
+	}
+	if s.runningAppend != nil {
+		return s.sealOverlappingRound(task, s.runningAppend, bound)
 	}
 	head, err := s.ReadHead(task, s.getDeadline())
 	if err != nil {

@@ -117,6 +117,9 @@ func (t *evidenceTable) scanRows(key []byte, reader *codec.Reader, result []byte
 	rows := t.rows.NewScanSnapshot(key, scan.EndKey)
 	t.detachedScan = func() []byte {
 		defer rows.Close()
+		if scan.Kind == ScanEvidence || scan.Kind == ScanClosedEvidence {
+			return t.scanLeaves(scan, rows.Scan)
+		}
 		s := t.newScanner(scan, nil, selectEvidenceRow)
 		rows.Scan(s.visitRow)
 		s.addLockedKeys(lockedKeys)
@@ -126,7 +129,7 @@ func (t *evidenceTable) scanRows(key []byte, reader *codec.Reader, result []byte
 }
 
 func selectEvidenceRow(s *scanner, key, row []byte) bool {
-	if s.Kind == ScanAttempts || isUncommittedRow(row) == (s.Kind == ScanUncommitted) {
+	if s.Kind == ScanAttempts || isUncommittedRow(row) {
 		s.addRow(GetEvidenceTimestamp(key), key, row)
 	}
 	return true

@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/replication/storage"
@@ -76,14 +78,10 @@ func TestClosedBoundIsInheritedAndScanWaitsForLocksBelowIt(t *testing.T) {
 	pointRead := f.startRead(getEvidenceKey(10), mvcc.AppendReadEvidence(nil, getEvidenceKey(10)))
 	require.Nil(t, read.result)
 	f.resolveLock(getEvidenceKey(10), 10, 25)
-	var records []mvcc.Evidence
-	resumeKey, err := mvcc.DecodeRows(f.requireAnswer(mvcc.StatusOK, read), func(key, row []byte) error {
-		record, err := mvcc.DecodeEvidence(key, row)
-		records = append(records, record)
-		return err
-	})
+	page, resumeKey, err := mvcc.DecodeLeafPage(f.requireAnswer(mvcc.StatusOK, read))
 	require.NoError(t, err)
-	require.Equal(t, []mvcc.Evidence{{StartTimestamp: 10, CommitTimestamp: 25, Value: []byte("first")}}, records)
+	expectedHash := tlog.RecordHash(evidence.AppendLeaf(nil, 25, []byte("first")))
+	require.Equal(t, []mvcc.Leaf{{StartTimestamp: 10, CommitTimestamp: 25, Hash: expectedHash}}, page.Leaves)
 	require.Equal(t, getEvidenceKey(15), resumeKey)
 	f.requireAnswer(mvcc.StatusOK, pointRead)
 }

@@ -251,7 +251,7 @@ const (
 	ScanRequests
 	// ScanUncommittedByDigest is ScanRequests without the committed rows, for DecodeUncommitted.
 	ScanUncommittedByDigest
-	// ScanEvidence returns evidence rows, for DecodeEvidence. Its bounds apply to start timestamps.
+	// ScanEvidence returns the committed rows, for DecodeLeafPage. Its bounds apply to start timestamps.
 	ScanEvidence
 	// ScanClosedEvidence is ScanEvidence that yields StatusRejected unless the range is closed up
 	// to MaxTimestamp.
@@ -272,7 +272,7 @@ type Scan struct {
 	MinTimestamp, MaxTimestamp uint64
 }
 
-// AppendTo encodes the scan. It yields StatusOK with a payload for DecodeRows.
+// AppendTo encodes the scan. It yields StatusOK with a payload for DecodeRows, or for DecodeLeafPage.
 func (s *Scan) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBytes(append(beginOperation(buffer, codeScan, s.StartKey), byte(s.Kind)), s.EndKey)
 	return codec.AppendUint64(codec.AppendUint64(buffer, s.MinTimestamp), s.MaxTimestamp)

@@ -10,7 +10,7 @@ import (
 
 // Limits of one scan operation, which delays the writes of its store while it runs.
 const (
-	maxScannedRowCount = 4096
+	MaxScannedRowCount = 4096
 	maxScanResultBytes = 1 << 20
 	// maxSkippedRowCount is the number of consecutive entries after which a seek to the next
 	// account is cheaper than stepping. A seek counts as that many rows.
@@ -75,7 +75,7 @@ func (s *scanner) finishResult() []byte {
 }
 
 func (s *scanner) visitRow(key, row []byte) bool {
-	if s.scannedRowCount >= maxScannedRowCount || len(s.result) >= s.resultLimit {
+	if s.scannedRowCount >= MaxScannedRowCount || len(s.result) >= s.resultLimit {
 		s.resumeKey = bytes.Clone(key)
 		return false
 	}

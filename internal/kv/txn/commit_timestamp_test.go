@@ -61,7 +61,7 @@ func TestResentDebitCommitsAfterCreditThatAdmittedIt(t *testing.T) {
 
 func TestClosedBlockCostsOneRetry(t *testing.T) {
 	c, g := newFundedCluster(t)
-	query := EvidenceQuery{MaxTimestamp: c.lastTimestamp, ShouldClose: true}
+	query := EvidenceQuery{MaxTimestamp: c.lastTimestamp, CloseTimestamp: c.lastTimestamp}
 	requireCall(g, g.ScanEvidence, query)
 	first, second := newTransfer("first", "a", "b", 1), newTransfer("second", "a", "b", 1)
 	require.Greater(t, g.runCall(OutcomeCommitted, first).StartTimestamp, query.MaxTimestamp)

@@ -36,14 +36,14 @@ func (c *Client) ReadEvidenceBatch(startTimestamps []uint64, deadline time.Durat
 	}, done)
 }
 
-// ScanEvidence reads a page of at most about 1 MiB, after the locks within the query's bounds are
-// resolved. It fails with ErrFutureTimestamp if the oracle has not reached query.MaxTimestamp.
+// ScanEvidence reads a page of leaves, after the locks within the query's bounds are
+// resolved. It fails with ErrFutureTimestamp if the oracle has not reached the timestamps of query.
 func (c *Client) ScanEvidence(query EvidenceQuery, deadline time.Duration, done func(EvidencePage, error)) {
 	if query.MaxTimestamp == 0 || query.MinTimestamp > query.MaxTimestamp {
 		done(EvidencePage{}, nil)
 		return
 	}
-	c.chooseSnapshot(query.MaxTimestamp, deadline, func(_ uint64, err error) {
+	c.chooseSnapshot(max(query.MaxTimestamp, query.CloseTimestamp), deadline, func(_ uint64, err error) {
 		if err != nil {
 			done(EvidencePage{}, err)
 			return
@@ -59,12 +59,16 @@ func (c *Client) scanEvidenceRange(query EvidenceQuery, deadline time.Duration, 
 		EndKey:       keyspace.AppendEvidenceKey(nil, query.TailIndex, query.MaxTimestamp+1),
 		MinTimestamp: query.MinTimestamp, MaxTimestamp: query.MaxTimestamp,
 	}
-	if query.ShouldClose {
+	if query.CloseTimestamp != 0 {
 		scan.Kind = mvcc.ScanClosedEvidence
 	}
-	c.sendScan(&scan, deadline, func(answer reply) {
-		records, resumeKey, err := decodeRows(answer, mvcc.DecodeEvidence)
-		page := EvidencePage{Records: records}
+	c.sendScan(&scan, max(query.MaxTimestamp, query.CloseTimestamp), deadline, func(answer reply) {
+		if answer.err != nil {
+			done(EvidencePage{}, answer.err)
+			return
+		}
+		leaves, resumeKey, err := mvcc.DecodeLeafPage(answer.payload)
+		page := EvidencePage{LeafPage: leaves}
 		if len(resumeKey) > 0 {
 			query.MinTimestamp = mvcc.GetEvidenceTimestamp(resumeKey)
 			page.Next = &query

@@ -103,12 +103,12 @@ func (m *model) getAllEntries(low, high uint64) (entries []AccountEntry) {
 }
 
 // getEvidence returns the records of query, in start timestamp order.
-func (m *model) getEvidence(query EvidenceQuery, tailCount int) (records []Evidence) {
+func (m *model) getEvidence(query EvidenceQuery, tailCount int) (records []Leaf) {
 	for _, record := range m.evidence {
 		if start := record.StartTimestamp; start%uint64(tailCount) == uint64(query.TailIndex) && query.MinTimestamp <= start && start <= query.MaxTimestamp {
-			records = append(records, record)
+			records = append(records, record.ComputeLeaf())
 		}
 	}
-	slices.SortFunc(records, func(first, second Evidence) int { return cmp.Compare(first.StartTimestamp, second.StartTimestamp) })
+	slices.SortFunc(records, func(first, second Leaf) int { return cmp.Compare(first.StartTimestamp, second.StartTimestamp) })
 	return records
 }

@@ -231,14 +231,15 @@ func (e *execution) readRequest(task *eventloop.Task, g *gateway) {
 }
 
 func (e *execution) scanEvidence(task *eventloop.Task, g *gateway) {
-	query := EvidenceQuery{TailIndex: byte(e.random.IntN(e.tailCount)), MinTimestamp: drawElement(e, []uint64{0, e.drawPastTimestamp()}), MaxTimestamp: e.drawPastTimestamp(), ShouldClose: true}
-	var records []Evidence
+	query := EvidenceQuery{TailIndex: byte(e.random.IntN(e.tailCount)), MinTimestamp: drawElement(e, []uint64{0, e.drawPastTimestamp()}), MaxTimestamp: e.drawPastTimestamp()}
+	query.CloseTimestamp = query.MaxTimestamp
+	var records []Leaf
 	for next := &query; next != nil; {
 		page, err := eventloop.Await(task, func(done func(EvidencePage, error)) { g.ScanEvidence(*next, g.getDeadline(), done) })
 		if err != nil {
 			return
 		}
-		records, next = append(records, page.Records...), page.Next
+		records, next = append(records, page.Leaves...), page.Next
 	}
 	e.checks = append(e.checks, func(m *model, _ map[Digest]RequestRow) {
 		require.Equal(e.t, m.getEvidence(query, e.tailCount), records, "query=%+v", query)

@@ -16,7 +16,9 @@ func TestReadsRefuseFutureTimestampAndMissingRows(t *testing.T) {
 	future := c.lastTimestamp + 1000
 	_, err := awaitCall(g, g.readAccountsAt(future), []string{"a"})
 	require.ErrorIs(t, err, ErrFutureTimestamp)
-	_, err = awaitCall(g, g.ScanEvidence, EvidenceQuery{MaxTimestamp: future, ShouldClose: true})
+	_, err = awaitCall(g, g.ScanEvidence, EvidenceQuery{MaxTimestamp: 1, CloseTimestamp: future})
+	require.ErrorIs(t, err, ErrFutureTimestamp)
+	_, err = awaitCall(g, g.ScanEvidence, EvidenceQuery{MaxTimestamp: future, CloseTimestamp: future})
 	require.ErrorIs(t, err, ErrFutureTimestamp)
 	require.False(t, requireCall(g, g.readAccountsAt(1), []string{"a"}).Accounts[0].Exists)
 	_, err = awaitCall(g, g.ReadStatement, StatementQuery{AccountID: "missing", Limit: 1})

@@ -22,19 +22,19 @@ func decodeRows[T any](answer reply, decode func(key, row []byte) (T, error)) (i
 	return items, resumeKey, err
 }
 
-// sendScan executes scan. If its kind needs a closed range and the range is not, it closes it first.
-func (c *Client) sendScan(scan *mvcc.Scan, deadline time.Duration, done func(reply)) {
+// sendScan executes scan. If its kind needs a closed range and the range is not, it first closes it up to closeTimestamp.
+func (c *Client) sendScan(scan *mvcc.Scan, closeTimestamp uint64, deadline time.Duration, done func(reply)) {
 	c.sendOperation(protocol.KindRead, deadline, scan.StartKey, scan.AppendTo(nil), func(answer reply) {
 		if answer.status != mvcc.StatusRejected {
 			done(answer)
 			return
 		}
-		c.sendOperation(protocol.KindWrite, deadline, scan.StartKey, mvcc.AppendCloseRange(nil, scan.StartKey, scan.MaxTimestamp), func(answer reply) {
+		c.sendOperation(protocol.KindWrite, deadline, scan.StartKey, mvcc.AppendCloseRange(nil, scan.StartKey, closeTimestamp), func(answer reply) {
 			if answer.err != nil {
 				done(answer)
 				return
 			}
-			c.sendScan(scan, deadline, done)
+			c.sendScan(scan, closeTimestamp, deadline, done)
 		})
 	})
 }
@@ -57,7 +57,7 @@ func scanPage[T any](c *Client, kind mvcc.ScanKind, scan Scan, deadline time.Dur
 			return
 		}
 		operation := mvcc.Scan{Kind: kind, StartKey: scan.StartKey, EndKey: scan.EndKey, MinTimestamp: scan.MinTimestamp, MaxTimestamp: scan.Timestamp}
-		c.sendScan(&operation, deadline, func(answer reply) {
+		c.sendScan(&operation, scan.Timestamp, deadline, func(answer reply) {
 			items, resumeKey, err := decodeRows(answer, decode)
 			page := Page[T]{Items: items}
 			if len(resumeKey) > 0 {

@@ -243,7 +243,7 @@ func TestAttemptBelowClosedBoundIsRepeated(t *testing.T) {
 	release := c.holdMessages(func(sent message) bool { return sent.sender == g.testSender && sent.isForTable(keyspace.TableEvidence) })
 	started := g.startCall(newTransfer("key", "a", "b", 10))
 	c.world.RunFor(10 * time.Millisecond)
-	query := EvidenceQuery{MaxTimestamp: c.lastTimestamp, ShouldClose: true}
+	query := EvidenceQuery{MaxTimestamp: c.lastTimestamp, CloseTimestamp: c.lastTimestamp}
 	expected := requireCall(sealer, sealer.ScanEvidence, query)
 	release()
 	require.Greater(t, c.requireOutcome(OutcomeCommitted, started).StartTimestamp, query.MaxTimestamp)

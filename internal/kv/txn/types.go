@@ -34,6 +34,8 @@ type (
 	Entry = mvcc.Entry
 	// Evidence is a committed evidence row.
 	Evidence = mvcc.Evidence
+	// Leaf is what the sealed log needs of a committed evidence row.
+	Leaf = mvcc.Leaf
 	// JournalHead is the head row of a journal.
 	JournalHead = mvcc.JournalHead
 )
@@ -166,15 +168,16 @@ type EvidenceQuery struct {
 	TailIndex byte
 	// MinTimestamp and MaxTimestamp bound the start timestamps, inclusively.
 	MinTimestamp, MaxTimestamp uint64
-	// ShouldClose first closes each visited range up to MaxTimestamp, so that the result can never
-	// change. Without it, the result has at least the rows that committed by MaxTimestamp.
-	ShouldClose bool
+	// CloseTimestamp is zero, or at least MaxTimestamp. A visited range that is open at MaxTimestamp is first
+	// closed up to it, so that the result can never change. With zero, the result has at least the rows
+	// that committed by MaxTimestamp.
+	CloseTimestamp uint64
 }
 
 // EvidencePage is a part of the result of an EvidenceQuery, in start timestamp order.
 type EvidencePage struct {
-	Records []Evidence
-	// Next selects the remaining rows. It is nil after the last page; Records may be empty before.
+	mvcc.LeafPage
+	// Next selects the remaining rows. It is nil after the last page; Leaves may be empty before.
 	Next *EvidenceQuery
 }
 

@@ -128,8 +128,8 @@ var mutations = []mutation{
 	},
 	{
 		"sealer_drops_carried_records", "internal/domain/sealer", "",
-		"query.MinTimestamp, carried = head.Timestamp+1, s.carried",
-		"query.MinTimestamp = head.Timestamp + 1",
+		"scan.nextTimestamp, carried = head.Timestamp+1, s.carried",
+		"scan.nextTimestamp = head.Timestamp + 1",
 	},
 	{
 		"no_lock_resolution", "internal/kv/txn", "gateway_crash",
