@@ -1,13 +1,17 @@
+//go:build linux
+
 package sealer_test
 
 import (
 	"bytes"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -21,13 +25,13 @@ import (
 )
 
 const (
-	benchmarkDuration  = 8 * time.Second
+	benchmarkDuration  = 12 * time.Second
 	storedRecordBytes  = 280
 	linkBytesPerSecond = 100 << 20
 )
 
 // modelledGateway is the loop, the sender and the oracle of one sealer, over real state machines. Each
-// operation takes latency, its result then queues for the gateway's link, and a job takes its real duration.
+// operation takes latency, its result then queues for the gateway's link, and a job takes its CPU time.
 // It never answers a transaction, so the sealer records no certificate.
 type modelledGateway struct {
 	protocol.QueueingSender
@@ -40,12 +44,19 @@ type modelledGateway struct {
 	receivedBytes              int
 }
 
-type timedJobLoop struct{ *simworld.Process }
+type timedJobLoop struct {
+	*simworld.Process
+	b *testing.B
+}
 
 func (l timedJobLoop) Go(work, done func()) {
-	startTime := time.Now()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var start, end unix.Timespec
+	require.NoError(l.b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start))
 	work()
-	l.After(time.Since(startTime), done)
+	require.NoError(l.b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
+	l.After(time.Duration(end.Nano()-start.Nano()), done)
 }
 
 type modelledSender struct{ *modelledGateway }
@@ -126,7 +137,7 @@ func measureSealingLag(b *testing.B, rate, tailCount int, latency time.Duration)
 	g := &modelledGateway{process: world.NewProcess("gateway"), store: mvcctest.NewStore(b, 1<<20), latency: latency}
 	commitTimestamps := fillTails(g.store, tailCount, uint64(time.Second)/uint64(rate))
 	service := sealer.Start(sealer.Options{
-		Loop: timedJobLoop{g.process}, Logger: slog.New(slog.DiscardHandler),
+		Loop: timedJobLoop{g.process, b}, Logger: slog.New(slog.DiscardHandler),
 		Transactions:     txn.NewClient(txn.Options{Loop: g.process, Sender: modelledSender{g}, Oracle: g, TailCount: tailCount}),
 		RecordSigner:     evidence.CertifyKey(rootKey, evidence.DeriveKey("records"), evidence.PurposeRecords, "records"),
 		CheckpointSigner: evidence.CertifyKey(rootKey, evidence.DeriveKey("checkpoints"), evidence.PurposeCheckpoints, "checkpoints"),

@@ -19,6 +19,9 @@ const (
 	maxPagesPerTail        = 8
 	maxPageCount           = 48
 	fullConcurrencyBacklog = time.Second
+	// pageSpacing, the time of a page at 1 Gbit/s, separates a round's first requests, so that their
+	// results do not queue on the gateway's link. It describes a network, so it is not scaled.
+	pageSpacing = time.Millisecond
 	// targetRowCount is the expected number of rows of one tail in an interval. It leaves room in the page for a rising rate.
 	targetRowCount = mvcc.MaxScannedRowCount * 3 / 4
 	// minIntervalCount intervals fit in a full round.
@@ -76,8 +79,11 @@ func (s *Sealer) runConcurrently(task *eventloop.Task, count int, body func(task
 
 // scanTails closes the ranges that it reads up to maxTimestamp, so its result can never change.
 func (r *roundScan) scanTails(task *eventloop.Task) (scanResult, error) {
-	r.sealer.runConcurrently(task, r.chooseConcurrency(), func(task *eventloop.Task, _ int) {
-		for r.nextTimestamp <= r.maxTimestamp && r.shouldRead(r.nextTimestamp) {
+	r.sealer.runConcurrently(task, r.chooseConcurrency(), func(task *eventloop.Task, index int) {
+		if index > 0 && r.hasNextInterval() {
+			task.Sleep(time.Duration(index*r.sealer.options.Transactions.GetTailCount()) * pageSpacing)
+		}
+		for r.hasNextInterval() {
 			r.scanNextInterval(task)
 		}
 	})
@@ -90,6 +96,10 @@ func (r *roundScan) scanTails(task *eventloop.Task) (scanResult, error) {
 		}
 	}
 	return result, r.err
+}
+
+func (r *roundScan) hasNextInterval() bool {
+	return r.nextTimestamp <= r.maxTimestamp && r.shouldRead(r.nextTimestamp)
 }
 
 // chooseConcurrency returns the number of intervals to read at once, which is at least 1.
