@@ -3,9 +3,7 @@
 package sealer_test
 
 import (
-	"bytes"
 	"fmt"
-	"log/slog"
 	"runtime"
 	"testing"
 	"time"
@@ -15,35 +13,17 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/mvcc/mvcctest"
-	"github.com/kalden/kalden/internal/kv/oracle"
-	"github.com/kalden/kalden/internal/kv/txn"
-	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
 const (
-	benchmarkDuration  = 12 * time.Second
-	storedRecordBytes  = 280
-	linkBytesPerSecond = 100 << 20
+	benchmarkDuration = 12 * time.Second
+	storedRecordBytes = 280
 )
 
-// modelledGateway is the loop, the sender and the oracle of one sealer, over real state machines. Each
-// operation takes latency, its result then queues for the gateway's link, and a job takes its CPU time.
-// It never answers a transaction, so the sealer records no certificate.
-type modelledGateway struct {
-	protocol.QueueingSender
-	txn.Oracle
-	process *simworld.Process
-	store   *mvcctest.Store
-	latency time.Duration
-
-	linkIdleTime, maxLinkDelay time.Duration
-	receivedBytes              int
-}
-
+// timedJobLoop delays each job by its CPU time.
 type timedJobLoop struct {
 	*simworld.Process
 	b *testing.B
@@ -57,43 +37,6 @@ func (l timedJobLoop) Go(work, done func()) {
 	work()
 	require.NoError(l.b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
 	l.After(time.Duration(end.Nano()-start.Nano()), done)
-}
-
-type modelledSender struct{ *modelledGateway }
-
-func (modelledSender) IsUnavailable(key []byte) bool {
-	return keyspace.GetTable(key) == keyspace.TableRequest
-}
-
-func (g *modelledGateway) GetOwner() protocol.OwnerID                                 { return 1 }
-func (g *modelledGateway) SendQueued(time.Duration, uint64, protocol.QueuedOperation) {}
-func (g *modelledGateway) SendLazily(time.Duration, protocol.Operation)               {}
-func (g *modelledGateway) IsUnavailable() bool                                        { return false }
-func (g *modelledGateway) GetBlock(int, time.Duration, oracle.Waiter)                 {}
-
-func (g *modelledGateway) GetTimestamp(_ time.Duration, waiter oracle.Waiter) {
-	timestamp := uint64(g.process.Now() + g.latency/2)
-	g.process.After(g.latency, func() { waiter.HandleTimestamp(timestamp, nil) })
-}
-
-func (g *modelledGateway) GetReadTimestamp(_ []oracle.Watch, deadline time.Duration, waiter oracle.Waiter) {
-	g.GetTimestamp(deadline, waiter)
-}
-
-func (g *modelledGateway) Send(kind protocol.Kind, _ time.Duration, operation protocol.Operation) {
-	sendResult := func(result []byte) {
-		now := g.process.Now()
-		g.linkIdleTime = max(g.linkIdleTime, now) + time.Duration(len(result))*time.Second/linkBytesPerSecond
-		g.maxLinkDelay, g.receivedBytes = max(g.maxLinkDelay, g.linkIdleTime-now), g.receivedBytes+len(result)
-		g.process.After(g.linkIdleTime-now, func() { operation.Complete(result, nil) })
-	}
-	g.process.After(g.latency, func() {
-		if kind == protocol.KindRead {
-			g.store.Read(operation.GetKey(), operation.AppendTo(nil), sendResult)
-		} else {
-			sendResult(bytes.Clone(g.store.Apply(operation.GetKey(), operation.AppendTo(nil))))
-		}
-	})
 }
 
 // fillTails commits a record every interval. Each takes from 20 to 100 ms to commit.
@@ -132,16 +75,11 @@ func BenchmarkSealingLag(b *testing.B) {
 }
 
 func measureSealingLag(b *testing.B, rate, tailCount int, latency time.Duration) {
-	world, rootKey := simworld.New(1), evidence.DeriveKey("root")
+	world := simworld.New(1)
 	defer world.Close()
 	g := &modelledGateway{process: world.NewProcess("gateway"), store: mvcctest.NewStore(b, 1<<20), latency: latency}
 	commitTimestamps := fillTails(g.store, tailCount, uint64(time.Second)/uint64(rate))
-	service := sealer.Start(sealer.Options{
-		Loop: timedJobLoop{g.process, b}, Logger: slog.New(slog.DiscardHandler),
-		Transactions:     txn.NewClient(txn.Options{Loop: g.process, Sender: modelledSender{g}, Oracle: g, TailCount: tailCount}),
-		RecordSigner:     evidence.CertifyKey(rootKey, evidence.DeriveKey("records"), evidence.PurposeRecords, "records"),
-		CheckpointSigner: evidence.CertifyKey(rootKey, evidence.DeriveKey("checkpoints"), evidence.PurposeCheckpoints, "checkpoints"),
-	})
+	service := g.startSealer(timedJobLoop{g.process, b}, tailCount, 0)
 	var maxLag time.Duration
 	for world.RunFor(benchmarkDuration - time.Second); world.Now() < benchmarkDuration; world.RunFor(10 * time.Millisecond) {
 		maxLag = max(maxLag, g.process.Now()-time.Duration(service.GetLastHead().Timestamp))

@@ -50,6 +50,8 @@ type ClusterOptions struct {
 	ExcludesPowerLoss bool
 	// Unless OmitsForwarders is set, even a small cluster has forwarders, so that every fault meets them.
 	OmitsForwarders bool
+	// MaxSealingRoundSize, if small, gives a low rate the concurrent intervals and full rounds of a high one.
+	MaxSealingRoundSize int
 }
 
 // Cluster is the nodes and gateways of one world.
@@ -223,6 +225,7 @@ func (c *Cluster) startGateway(g *Gateway) {
 	g.Core = core.New(core.Options{
 		Loop: g.Process, Network: g.Process, Logger: c.logger.With("process", g.name), Seeds: c.seeds,
 		TailCount: c.options.Bootstrap.TailCount, RecordSigner: g.RecordSigner, CheckpointSigner: c.checkpointSigner,
+		MaxSealingRoundSize: c.options.MaxSealingRoundSize,
 	})
 	g.Process.Handler = g.Core
 }

@@ -94,6 +94,7 @@ func newRun(world *simworld.World, scenario Scenario, logOutput io.Writer) (r *r
 func Run(seed uint64, options Options) (result Result, err error) {
 	world := simworld.New(seed)
 	result.Scenario = drawScenario(world.GetRandom())
+	result.Scenario.Cluster.MaxSealingRoundSize = []int{0, 24, 0, 200}[seed%4]
 	if len(options.Faults) > 0 {
 		result.Scenario.Faults = options.Faults
 	}

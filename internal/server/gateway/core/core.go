@@ -39,6 +39,8 @@ type Options struct {
 	WrapSender func(protocol.QueueingSender) protocol.QueueingSender
 	// SignatureBatchSize is the most records under one signature. Zero selects the default.
 	SignatureBatchSize int
+	// MaxSealingRoundSize is sealer.Options.MaxRoundSize.
+	MaxSealingRoundSize int
 }
 
 // Core is the logic of a gateway without its API server. It is deterministic, so the simulation
@@ -82,7 +84,7 @@ func New(options Options) *Core {
 	})
 	core.Sealer = sealer.Start(sealer.Options{
 		Loop: loop, Timing: timing, Logger: options.Logger, Transactions: core.Transactions,
-		RecordSigner: options.RecordSigner, CheckpointSigner: options.CheckpointSigner,
+		RecordSigner: options.RecordSigner, CheckpointSigner: options.CheckpointSigner, MaxRoundSize: options.MaxSealingRoundSize,
 	})
 	core.Ledger = ledger.New(core.Transactions, options.RecordSigner.GetKeyID())
 	return core
