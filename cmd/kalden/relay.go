@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"net"
+	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/kalden/kalden/internal/network/relay"
 )
+
+// relayGCPercent spaces the collections of a tiny live heap, each of which delays all forwarded data.
+const relayGCPercent = 2000
 
 func init() { rootCommand.AddCommand(newRelayCommand()) }
 
@@ -21,6 +25,7 @@ func newRelayCommand() *cobra.Command {
 	}
 	roundTrip := command.Flags().Duration("round-trip", 0, "sum of the delays of both directions")
 	command.RunE = func(command *cobra.Command, routes []string) error {
+		debug.SetGCPercent(relayGCPercent)
 		group, ctx := errgroup.WithContext(command.Context())
 		for _, route := range routes {
 			group.Go(func() error {
