@@ -5,13 +5,6 @@ import (
 	"sync"
 )
 
-// Rounds share a thread until they cost jobCostBytes. Less than maxInlineCostBytes runs on the loop,
-// because waking a thread would take longer than the work.
-const (
-	jobCostBytes       = 8 << 10
-	maxInlineCostBytes = 2 << 10
-)
-
 // maxFollowerJobCount is the number of jobs in a shard from which a follower's round waits. After a
 // restart all replicas have a backlog, and the loop would wait for a processor behind thousands of jobs.
 const maxFollowerJobCount = 8
@@ -109,10 +102,6 @@ func (e *executor) startJobs() {
 			}
 		}
 		jobs.unstarted = clearSlice(jobs.unstarted)
-	}
-	if costBytes > maxInlineCostBytes {
-		e.startJobGroup(group)
-		return
 	}
 	for _, job := range group {
 		job.collectResults()

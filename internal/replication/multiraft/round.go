@@ -10,6 +10,10 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
+// Rounds share a thread until they cost jobCostBytes. The remainder of a step runs on the loop,
+// because waking a thread would take longer than the work.
+const jobCostBytes = 8 << 10
+
 // round is one turn of a state machine: some write entries, and then the reads that are due. It is
 // all that runRound may change.
 type round struct {

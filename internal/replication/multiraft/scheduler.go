@@ -15,8 +15,8 @@ func (sc *scheduler) triggerStep() {
 	}
 }
 
-// runStep sends replication traffic before it executes, so that both overlap. It starts one
-// bounded round per replica and then yields, so that a long catch-up cannot delay heartbeats.
+// runStep starts one bounded round per replica and then yields, so that a long catch-up cannot delay
+// heartbeats. It sends only at its end: the rounds that run on the loop cost less than a second frame.
 func (sc *scheduler) runStep() {
 	s := sc.store
 	s.now = s.options.Loop.Now()
@@ -24,6 +24,7 @@ func (sc *scheduler) runStep() {
 	s.executor.startJobs()
 	s.executor.executeOnLoop()
 	sc.processPending()
+	s.frameSender.sendOutboxes()
 	s.flusher.startStorageJob()
 	if s.busy.hasReplicas() {
 		s.ticker.markActive()
@@ -43,7 +44,6 @@ func (sc *scheduler) processPending() {
 	}
 	s.requestRouter.scheduleWriteRelease()
 	s.logWriter.startLogWrite()
-	s.frameSender.sendOutboxes()
 }
 
 func (sc *scheduler) countShardEvents(h *shard) int {

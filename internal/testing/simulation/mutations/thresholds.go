@@ -14,6 +14,7 @@ var lowThresholds = []mutation{
 	newThreshold("minLazyLeaderCount", 0),
 	newThreshold("maxFollowerJobCount", 1),
 	newThreshold("fullEntryBytes", 32),
+	newThreshold("jobCostBytes", 1<<10),
 	newThreshold("maxRoundBytes", 2<<10),
 	{directory: "internal/kv/mvcc", original: "maxDecidedCount = 512", replacement: "maxDecidedCount = 2"},
 	{directory: "internal/kv/mvcc", original: "maxSkippedLockCount = 2048", replacement: "maxSkippedLockCount = 2"},
