@@ -10,7 +10,7 @@ import (
 const (
 	// A period with a cause adds outlierScore, and any other subtracts one. A node is degraded at
 	// degradedScore: after four such periods in a row, or later if they are over a third of all.
-	// A single pause, however long, affects at most two.
+	// A single pause, however long, affects at most three.
 	outlierScore  = 2
 	degradedScore = 8
 	// A node stays degraded for minHoldTime after the last observation, and is then on probation until

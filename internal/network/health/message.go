@@ -25,6 +25,9 @@ type message struct {
 	measurements
 	severity   Severity
 	isDraining bool
+	// linkRoundTrip is what the sender has measured to the recipient. A node that runs only in bursts
+	// cannot measure that itself: it sends its probes, and gets their answers, within one burst.
+	linkRoundTrip time.Duration
 	// sentLossPPM is the share of its segments to the recipient that the sender has retransmitted.
 	sentLossPPM uint32
 	// unreachableCount counts the gateways that reach the sender and not the recipient.
@@ -37,7 +40,7 @@ func (m *message) encodeFrame() []byte {
 		frame = codec.AppendBool(frame, flag)
 	}
 	for _, value := range [...]uint64{
-		uint64(m.probeTime), uint64(m.roundTrip), uint64(m.logWriteTime),
+		uint64(m.probeTime), uint64(m.roundTrip), uint64(m.logWriteTime), uint64(m.linkRoundTrip),
 		uint64(m.lossPPM), uint64(m.sentLossPPM), uint64(m.severity), uint64(m.unreachableCount),
 	} {
 		frame = codec.AppendUvarint(frame, value)
@@ -48,6 +51,7 @@ func (m *message) encodeFrame() []byte {
 func readMessage(reader *codec.Reader) (m message) {
 	m.isAnswer, m.isBusy, m.isDraining = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	m.probeTime, m.roundTrip, m.logWriteTime = time.Duration(reader.ReadUvarint()), time.Duration(reader.ReadUvarint()), time.Duration(reader.ReadUvarint())
+	m.linkRoundTrip = time.Duration(reader.ReadUvarint())
 	m.lossPPM, m.sentLossPPM = uint32(reader.ReadUvarint()), uint32(reader.ReadUvarint())
 	m.severity, m.unreachableCount = Severity(reader.ReadUvarint()), uint16(reader.ReadUvarint())
 	return m

@@ -115,7 +115,7 @@ func (m *Monitor) sendMessage(address string, outgoing message) {
 	outgoing.measurements, outgoing.severity, outgoing.isDraining = m.own, m.GetStatus().Severity, m.isDraining
 	outgoing.unreachableCount = m.countUnreachableGateways(address)
 	if peer := m.links[address]; peer != nil {
-		outgoing.sentLossPPM = peer.loss.getLossPPM()
+		outgoing.linkRoundTrip, outgoing.sentLossPPM = peer.roundTrip, peer.loss.getLossPPM()
 	}
 	m.options.Network.Send(address, outgoing.encodeFrame())
 }
@@ -169,7 +169,7 @@ func (m *Monitor) endPeriod(now time.Duration, addresses []string) {
 		if counter, isCounted := m.options.Network.(transport.SegmentCounter); isCounted {
 			peer.loss.addCounters(counter.CountSegments(address))
 		}
-		busyPeers, roundTrips = append(busyPeers, peer.latest.measurements), append(roundTrips, peer.roundTrip)
+		busyPeers, roundTrips = append(busyPeers, peer.latest.measurements), append(roundTrips, max(peer.roundTrip, peer.latest.linkRoundTrip))
 		if peer.loss.hasEstimate() {
 			losses = append(losses, max(peer.loss.getLossPPM(), peer.latest.sentLossPPM))
 		}

@@ -126,6 +126,9 @@ func (b *Bench) countElections() (count uint64) {
 // requireRecovery compares the latency from recoveryTime after the fault began with that before it.
 func requireRecovery(t *testing.T, bench *Bench, target *simulation.Node, fault degradation) {
 	normal := runLoad(t, bench, workload.Load{Rate: *faultRate, Warmup: 500 * time.Millisecond, Duration: 2 * time.Second})
+	for _, node := range bench.Nodes {
+		require.Zero(t, node.GetHealth(), node.Name)
+	}
 	fault.inject(bench, target)
 	var handoverTime time.Duration
 	for elapsed := time.Duration(0); elapsed < 2*recoveryTime; elapsed += 50 * time.Millisecond {

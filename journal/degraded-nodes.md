@@ -1,0 +1,59 @@
+# Degraded nodes
+
+## Problem
+
+Heartbeats pass through most faults of a cheap server. On separate machines, one node that sent 25 ms late raised the
+cluster's p50 from 38 to 142 ms. A disk with 150 operations/s raised p99 from 68 to as much as 305 ms, and 2% packet loss
+from 60 to over 200 ms. Two racks that could not reach each other failed calls for as long as that lasted.
+About one virtual machine in nine has a round trip of 16 ms instead of 4, from CPU steal, without any injected fault.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Fixed timeouts | TiKV's 100 ms for a disk and 1 s for a link miss a steady 25 ms, and it acts after 21 to 60 s. Tight ones would fire on every node under load. |
+| Placement compares the nodes' reports | Its overload rule takes 8 s and sees only late timers. It fails with placement, and in a cut it hears only one side. |
+| Timestamps in the header of every Raft frame | No extra frames, but work on the transfer path. Not built. |
+| Probes between peers; each node judges itself | **Chosen.** 80 small frames a second per busy link, and none when idle. |
+
+A node's figure is the lower median of its links, so its slow neighbour does not raise it. It is compared with the upper median
+of its busy peers, so idle nodes set no standard. CockroachDB's leases cycled with a threshold 10% above the mean; ours is at least 100%.
+
+Loss comes from the kernel's retransmission counters. TCP repairs most losses in about a round trip, and 20 probes a
+second would rarely meet the stall of 200 ms that sets p99.
+
+## Results
+
+Nine simulated virtual machines, 1,000 transfers/s of `mixed`, from 2 to 4 s after the fault began. Normal is 19/29 to 19/34 ms.
+Run `go test ./internal/testing/simbench -v -run TestLatencyRecovers`.
+
+| Fault of one node | p50/p99 without the monitor | With it | Leaders gone after |
+|---|---|---|---|
+| Sends 25 ms late | 69/80 | 20/32 | 1.1 s |
+| Receives 12 ms late | 29/71 | 19/32 | 1.05 s |
+| CPU steal | 55/79 | 19/29 | 1.1 s |
+| Loses 2% of sent packets | 19/123 | 19/31 | 1.25 s |
+| Loses 2% of received packets | 19/35 | 19/32 | 1.3 s |
+| Disk with 150 operations/s | 19/31 | 19/31 | 1 s |
+| Disk with 40 operations/s | 19/37 | 19/32 | 1 s |
+| Two racks cut | not run | 19/30 | 0.75 s |
+
+With `-fault-rate 25000`, normal is 21/40 ms, and every row ends within 1.25 times that. A slow disk gains little,
+because a leader already answers once its followers have synced.
+
+On real processes of a busy host at 3,000/s, a node that was stopped for 30 of every 40 ms raised p50 from 22 to 55 ms.
+It was degraded after 2.1 s, and p50 returned to 22 ms. Delay and loss were not tried on real processes.
+
+Two simulated runs of 3 minutes, with pairs' round trips from 3.5 to 7.5 ms and much jitter, degraded no node.
+
+## Wrong guesses
+
+- **A node can measure its own round trips.** A starved process sends a probe and receives its answer within one time slice: it measured
+  3 ms, and its peers 24 ms. The simulation's slices were too short to show that. A link now counts the larger figure of its two ends.
+- **A link without enough segments has no loss.** Quiet links to the oracle's voters then made the median zero, and detection took 3.75 s. They are now left out.
+- **Three periods are quick enough for an unreachable node.** A gateway refuses calls after 1 s without an answer, and 381 failed. It is now checked at every tick.
+
+## What stayed separate
+
+Placement's overload rule remains for a node that its own leaders saturate, because those must move one at a time.
+A leader whose log write hangs still yields after 300 ms, before its store goes silent at 700 ms.
