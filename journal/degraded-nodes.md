@@ -52,6 +52,7 @@ Two simulated runs of 3 minutes, with pairs' round trips from 3.5 to 7.5 ms and 
   3 ms, and its peers 24 ms. The simulation's slices were too short to show that. A link now counts the larger figure of its two ends.
 - **A link without enough segments has no loss.** Quiet links to the oracle's voters then made the median zero, and detection took 3.75 s. They are now left out.
 - **Three periods are quick enough for an unreachable node.** A gateway refuses calls after 1 s without an answer, and 381 failed. It is now checked at every tick.
+- **Gateways reconnect as quickly as peers.** A restarted node was once degraded as unreachable, probably during a redial interval of 500 ms. It now ignores reports for its first 1.5 s.
 
 ## What stayed separate
 

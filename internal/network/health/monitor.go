@@ -47,6 +47,7 @@ type Options struct {
 // Monitor measures one node and its links. All methods run on the loop.
 type Monitor struct {
 	options        Options
+	startTime      time.Duration
 	links          map[string]*link
 	gatewayReports map[string]gatewayReport
 	own            measurements
@@ -67,7 +68,7 @@ type Monitor struct {
 func NewMonitor(options Options) *Monitor {
 	return &Monitor{
 		options: options, links: make(map[string]*link), gatewayReports: make(map[string]gatewayReport),
-		hysteresis: hysteresis{timing: options.Timing},
+		hysteresis: hysteresis{timing: options.Timing}, startTime: options.Loop.Now(),
 	}
 }
 

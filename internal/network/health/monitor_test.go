@@ -81,15 +81,16 @@ func TestOnlyLastingFaultOfOneNodeDegradesIt(t *testing.T) {
 		inject     func(*testCluster)
 		isDegraded bool
 	}{
-		"delay":                {func(c *testCluster) { c.sendDelays["a"] = 10 * time.Millisecond }, true},
-		"delay of one link":    {func(c *testCluster) { c.sendDelays["ab"] = 50 * time.Millisecond }, false},
-		"pauses of 0.3 s":      {func(c *testCluster) { c.pauseFirstNode(20, 300*time.Millisecond, 2*time.Second) }, false},
-		"pauses of 5 s":        {func(c *testCluster) { c.pauseFirstNode(20, 5*time.Second, 2*time.Second) }, false},
-		"stolen CPU":           {stealCPU, true},
-		"stolen time slices":   {func(c *testCluster) { c.pauseFirstNode(25, 55*time.Millisecond, 25*time.Millisecond) }, true},
-		"own load":             {func(c *testCluster) { c.nodes[0].isLoadHigh = true; stealCPU(c) }, false},
-		"unreachable":          {func(c *testCluster) { c.reportFirstNodeUnreachable(500 * time.Millisecond) }, true},
-		"gateway reconnection": {func(c *testCluster) { c.reportFirstNodeUnreachable(150 * time.Millisecond) }, false},
+		"delay":                  {func(c *testCluster) { c.sendDelays["a"] = 10 * time.Millisecond }, true},
+		"delay of one link":      {func(c *testCluster) { c.sendDelays["ab"] = 50 * time.Millisecond }, false},
+		"pauses of 0.3 s":        {func(c *testCluster) { c.pauseFirstNode(20, 300*time.Millisecond, 2*time.Second) }, false},
+		"pauses of 5 s":          {func(c *testCluster) { c.pauseFirstNode(20, 5*time.Second, 2*time.Second) }, false},
+		"stolen CPU":             {stealCPU, true},
+		"stolen time slices":     {func(c *testCluster) { c.pauseFirstNode(25, 55*time.Millisecond, 25*time.Millisecond) }, true},
+		"own load":               {func(c *testCluster) { c.nodes[0].isLoadHigh = true; stealCPU(c) }, false},
+		"unreachable":            {func(c *testCluster) { c.RunFor(startupTime); c.reportFirstNodeUnreachable(500 * time.Millisecond) }, true},
+		"unreachable at startup": {func(c *testCluster) { c.reportFirstNodeUnreachable(500 * time.Millisecond) }, false},
+		"gateway reconnection":   {func(c *testCluster) { c.RunFor(startupTime); c.reportFirstNodeUnreachable(150 * time.Millisecond) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster()

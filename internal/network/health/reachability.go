@@ -10,7 +10,9 @@ import (
 const (
 	// maxGatewayReportAge, before scaling, is how long a report counts at each of its two recipients.
 	maxGatewayReportAge = 120 * time.Millisecond
-	// minUnreachableTickCount outlasts the reports about a node that has just returned. It leaves time for
+	// startupTime, before scaling, covers a connect timeout and the redial interval of a gateway.
+	startupTime = 1500 * time.Millisecond
+	// minUnreachableTickCount outlasts the reports about a node that has just resumed. It leaves time for
 	// a handover within the second after which a gateway refuses the calls that need a silent range.
 	minUnreachableTickCount = 8
 )
@@ -41,7 +43,7 @@ func (m *Monitor) updateReachability(now time.Duration) {
 			gatewayCount = max(gatewayCount, peer.latest.unreachableCount)
 		}
 	}
-	if gatewayCount == 0 {
+	if gatewayCount == 0 || now-m.startTime < m.options.Timing.Apply(startupTime) {
 		m.unreachableTickCount, m.unreachableCount = 0, 0
 	} else if m.unreachableTickCount++; m.unreachableTickCount >= minUnreachableTickCount {
 		m.unreachableCount = gatewayCount

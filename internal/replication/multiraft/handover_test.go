@@ -2,6 +2,7 @@ package multiraft_test
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -37,4 +38,5 @@ func (c *testCluster) startHealthMonitors() {
 		node.store.SetTickHandler(monitor.HandleTick)
 		node.process.Handler = monitoredHandler{node.process.Handler, monitor}
 	}
+	c.world.RunFor(2 * time.Second) // A new monitor ignores the reports of gateways.
 }
