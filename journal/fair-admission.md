@@ -39,7 +39,9 @@ Each queue has a *flow* per identity and class (online or bulk), with its own wa
   yielding online flow now keeps as much as any other has in flight.
 - Where latency rises with load, yielding held an identity below its normal rate, so its overload never ended. It now keeps twice its
   usual work in flight.
-- As bulk work, only 865 of 7,000 receipts were built in 45 s, each from hundreds of rows. Proofs now share the bundles that they load.
+- As bulk work, only 865 of 7,000 receipts were built in 45 s, each from hundreds of rows. Sharing the loaded bundles
+  within one head gave 7,000 in one run and 2,004 in another: an overloaded flow let only two proofs wait. Bulk flows now keep a long
+  queue, and full bundles outlive the head.
 
 ## What remains
 

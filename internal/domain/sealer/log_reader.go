@@ -43,12 +43,22 @@ const maxSharedBundleCount = 1024
 // getProofReader is newLogReader for a receipt. Receipts under one checkpoint share what they load: all
 // need the right edge of the tree, and those of recent transfers are in a few bundles.
 func (s *Sealer) getProofReader(task *eventloop.Task, treeSize uint64, deadline time.Duration) (*logReader, error) {
-	if shared := s.proofReader; shared != nil && shared.head.Tree.Size >= treeSize && len(shared.bundles) < maxSharedBundleCount {
+	shared := s.proofReader
+	canShare := shared != nil && len(shared.bundles) < maxSharedBundleCount
+	if canShare && shared.head.Tree.Size >= treeSize {
 		reader := *shared
 		reader.task, reader.deadline = task, deadline
 		return &reader, nil
 	}
 	reader, err := s.newLogReader(task, treeSize, deadline)
+	if err == nil && canShare {
+		for index, loaded := range shared.bundles {
+			// Full bundles never change.
+			if index < shared.head.Tree.Size/evidence.BundleSize {
+				reader.bundles[index], reader.leafHashes[index] = loaded, shared.leafHashes[index]
+			}
+		}
+	}
 	s.proofReader = reader
 	return reader, err
 }

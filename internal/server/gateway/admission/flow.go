@@ -18,6 +18,9 @@ const (
 	maxOverloadedWaitTickCount = 2
 	// Under overload, jobs are refused on arrival while more than this fraction of the window waits.
 	overloadedQueueDivisor = 6
+	// A bulk flow needs throughput rather than short waits, and its capacity comes in bursts. Under overload
+	// it keeps the ordinary wait, and up to maxWaitingBulkCost.
+	maxWaitingBulkCost = 1 << 14
 	// turnCost is how much of one job starts before the next job gets a turn.
 	turnCost = 512
 	// A flow is forgotten idleTickCount ticks after its last job arrived.
@@ -62,7 +65,7 @@ func (f *flow[I]) isIdle() bool {
 
 func (f *flow[I]) hasWaitedTooLong(waiting *Job[I], now time.Duration) bool {
 	q, tickCount := f.queue, maxWaitTickCount
-	if f.isOverloaded() {
+	if f.isOverloaded() && !f.IsBulk {
 		tickCount = maxOverloadedWaitTickCount
 	} else if q.window.isGrowing {
 		tickCount = maxGrowingWaitTickCount
@@ -129,7 +132,11 @@ func (f *flow[I]) updateRefusal() {
 	if len(f.jobs) == 0 {
 		f.lastEmptyTick = q.tick
 	}
-	isShedding := f.isOverloaded() && f.waitingCost > q.window.getCost()/overloadedQueueDivisor
+	maxWaitingCost := q.window.getCost() / overloadedQueueDivisor
+	if f.IsBulk {
+		maxWaitingCost = maxWaitingBulkCost
+	}
+	isShedding := f.isOverloaded() && f.waitingCost > maxWaitingCost
 	if isShedding {
 		f.overloadEndTick = q.tick + recoveryTickCount
 	}
