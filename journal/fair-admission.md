@@ -31,6 +31,10 @@ Each queue has a *flow* per identity and class (online or bulk), with its own wa
 | Batches of 10,000, at a capacity of 20,000/s; of 100,000/s | 48 ms; 48 ms | 95%; 88% |
 | Another identity at three times capacity | 48 ms | 96% |
 
+On a real cluster, at a round trip of 5 ms, batches raised the online p99 from 35 to 41 ms, but got only 34 to 41% of their 116,000/s in
+a run of 4 s. The target is 70%. The probable causes are the window's slow start, and a latency that rises well before capacity. A larger
+allowance, of two thirds, gave 54 ms in the model, and has not been tried on a real cluster.
+
 ## Wrong guesses
 
 - Growing the yield window by a quarter per tick overshot, because latency answers a round trip later: p99 was 68 ms. It now grows

@@ -49,6 +49,10 @@ for the gateway and three nodes. The generator wrote one call per socket write a
 | And each handler's stack grown at its start (removed) | 139, 134, 137 | 9.2, 8.9, 8.9 |
 | gRPC through `net/http` | 143, 139, 141 | 8.7, 8.7, 8.9 |
 
+In three later runs the chosen variant cost 94, 87 and 88. Ticks of 4 ms gave 80, 76 and 82, but added up to 3 ms to p50, which is not worth a
+fifth of a core. Huge pages (91, 90, 92) and 256 stream workers instead of 1,024 (90, 83, 91) changed nothing.
+Of the public generators, `ghz` measured 70 µs at 34,600/s, and `vegeta` 133 at 20,000/s over HTTP/1.1 and 191 at 13,200/s over HTTP/2.
+
 Both targets are missed. Not built: taking the sockets out of Go's poller, which saved the prototypes 10 to 25 µs, but needs a
 `net.Conn` of our own with deadlines.
 
@@ -61,6 +65,9 @@ A refused unary call costs nearly as much as an executed one. With thousands of 
 every round trip, admission control took that for a slow cluster, and the CPU went to refusals. A budget of refusals per connection
 was rejected on paper: all connections would pause together. Instead, a tick reads nothing while more than 32 goroutines per processor
 are runnable. Work that has begun thus has priority, and refusals get only spare CPU time.
+
+A gateway of 2 vCPUs that was offered 100,000/s committed 37,000 to 44,000/s by gRPC on 1 to 64 connections, and 19,000 to 21,000/s by JSON
+on 16 to 4,000 (14,000 on one). It spent less CPU time per transfer than below its capacity. That generator never cancels a call.
 
 The excess waits in the sockets, and ages there. The limit of 1,024 streams bounds that to a fraction of a second per connection.
 A client that overloads a gateway through very many connections, with short deadlines, can still have its calls expire unread.
