@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
@@ -75,4 +76,53 @@ func TestStoppedBackupIsNamedAsTheCauseAtAnyDeadline(t *testing.T) {
 			return err
 		}), sealer.ErrBackupBehind, "timeout=%s", timeout)
 	}
+}
+
+// One gateway pauses at each step of an attachment in turn, while another releases a newer checkpoint.
+func TestPausedAttachmentKeepsLaterRelease(t *testing.T) {
+	r := newFixtureRun(t, 1)
+	r.AddGateway()
+	r.AddGateway()
+	require.NoError(t, r.WaitUntilReady(stageTimeout))
+	attaching := r.Gateways[1]
+	callBackup := func(request proto.Message) (response proto.Message) {
+		require.NoError(t, runTask(r, defaultCallTimeout, func(g *Gateway, admin placement.Client) (err error) {
+			response, err = callBackupService(admin.Task, g.Sealer, request, admin.Deadline)
+			return err
+		}))
+		return response
+	}
+	getReleasedTimestamp := func() uint64 {
+		return callGateway[*kaldenv1.SignedCheckpoint](t, r, &kaldenv1.GetCheckpointRequest{}).Timestamp
+	}
+	const pauseDuration = 3 * time.Second
+	advanceCount := 0
+	for delay, isSweepComplete := time.Duration(0), false; !isSweepComplete; delay += r.scenario.Latency / 2 {
+		epoch := callBackup(&kaldenv1.PrepareBackupRequest{BackupId: 1}).(*kaldenv1.PrepareBackupResponse).Epoch
+		isFinished, attachErr := false, error(nil)
+		attaching.Process.Post(func() {
+			eventloop.Spawn(attaching.Process, func(task *eventloop.Task) {
+				request := &kaldenv1.PrepareBackupRequest{BackupId: 1, Epoch: epoch, Attach: true}
+				_, attachErr = attaching.Sealer.PrepareBackup(task, request, attaching.Process.Now()+stageTimeout)
+				isFinished = true
+			})
+		})
+		r.World.RunFor(delay)
+		isSweepComplete = isFinished
+		attaching.Process.SetPaused(true)
+		initialTimestamp := getReleasedTimestamp()
+		r.World.RunFor(pauseDuration)
+		releasedTimestamp := getReleasedTimestamp()
+		if releasedTimestamp > initialTimestamp {
+			advanceCount++
+		}
+		attaching.Process.SetPaused(false)
+		require.True(t, r.World.RunUntil(stageTimeout, func() bool { return isFinished }))
+		require.NoError(t, attachErr)
+		require.GreaterOrEqual(t, getReleasedTimestamp(), releasedTimestamp, "delay=%s", delay)
+
+		epoch = callBackup(&kaldenv1.PrepareBackupRequest{BackupId: 1}).(*kaldenv1.PrepareBackupResponse).Epoch
+		callBackup(&kaldenv1.DetachBackupRequest{Epoch: epoch})
+	}
+	require.Greater(t, advanceCount, 1, "the release must advance during pauses that precede the attachment's write")
 }

@@ -1,14 +1,5 @@
 package main
 
-import (
-	"context"
-	"errors"
-	"fmt"
-	"os/exec"
-	"path/filepath"
-	"regexp"
-)
-
 // These bugs are in what follows a rejected prewrite.
 func init() {
 	mutations = append(mutations, []mutation{
@@ -98,25 +89,4 @@ var progressMutations = []mutation{
 		" || isReservation && age >= policy.ReservationAgeLimit",
 		"",
 	},
-}
-
-var testFailurePattern = regexp.MustCompile(`--- FAIL: (\w+)`)
-
-func checkProgressMutations(ctx context.Context, directory string, selection *regexp.Regexp) (failure error) {
-	binary := filepath.Join(directory, "progress")
-	for _, bug := range progressMutations {
-		if !selection.MatchString(bug.name) {
-			continue
-		}
-		if err := buildTest(ctx, "internal/kv/txn", binary, bug); err != nil {
-			return errors.Join(failure, fmt.Errorf("mutation %s: %w", bug.name, err))
-		}
-		output, err := exec.CommandContext(ctx, binary, "-test.run=^TestContention", "-test.failfast").CombinedOutput()
-		if match := testFailurePattern.FindSubmatch(output); err != nil && match != nil {
-			fmt.Printf("%-34s %s\n", bug.name, match[1])
-		} else {
-			failure = errors.Join(failure, fmt.Errorf("mutation %s: no test failed:\n%s", bug.name, output))
-		}
-	}
-	return failure
 }

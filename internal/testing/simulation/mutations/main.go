@@ -1,7 +1,7 @@
 // Command mutations proves that the simulation can fail. It compiles each deliberate bug into the
 // simulation's test binary through a build overlay, so the bugs never exist in the source, and
-// requires a seed that fails with the bug and passes without it. It then runs seeds with
-// lowThresholds, which must pass. Run it in the repository root.
+// requires a seed that fails with the bug and passes without it, or a failure of its entry in targetedTests.
+// It then runs seeds with lowThresholds, which must pass. Run it in the repository root.
 package main
 
 import (
@@ -22,6 +22,7 @@ import (
 )
 
 const (
+	simulationDirectory = "internal/testing/simulation"
 	// seedParallelism is the number of seeds that run at a time for one mutation.
 	seedParallelism = 2
 	maxReasonLength = 140
@@ -73,8 +74,7 @@ func checkMutations(ctx context.Context) (err error) {
 			return nil
 		})
 	}
-	return errors.Join(group.Wait(), errors.Join(failures...), checkProgressMutations(ctx, directory, selection),
-		checkLowThresholds(ctx, filepath.Join(directory, "low_thresholds")))
+	return errors.Join(group.Wait(), errors.Join(failures...), checkLowThresholds(ctx, filepath.Join(directory, "low_thresholds")))
 }
 
 // findSource returns the file that holds the original text.
@@ -95,6 +95,9 @@ func (m mutation) findSource() (path, source string, err error) {
 }
 
 func (m mutation) requireDetection(ctx context.Context, binary, baseline string) error {
+	if test, isTargeted := targetedTests[m.name]; isTargeted {
+		return m.requireTestFailure(ctx, binary, test)
+	}
 	if err := buildSimulation(ctx, binary, m); err != nil {
 		return err
 	}
@@ -115,7 +118,7 @@ func (m mutation) requireDetection(ctx context.Context, binary, baseline string)
 
 // buildSimulation writes the test binary with changes, each of which must be in a different file.
 func buildSimulation(ctx context.Context, binary string, changes ...mutation) error {
-	return buildTest(ctx, "internal/testing/simulation", binary, changes...)
+	return buildTest(ctx, simulationDirectory, binary, changes...)
 }
 
 func buildTest(ctx context.Context, packageDirectory, binary string, changes ...mutation) error {
