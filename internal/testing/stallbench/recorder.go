@@ -6,11 +6,19 @@ import (
 	"sync"
 	"time"
 
+	"github.com/DataDog/sketches-go/ddsketch"
+
 	"github.com/kalden/kalden/internal/testing/workload"
 )
 
 // percentileWindow is the period, in milliseconds, over which p99 is compared with workload.LatencyTarget.
 const percentileWindow = 500
+
+// A sketch holds the latencies of sketchWindow milliseconds, with a relative error of sketchAccuracy.
+const (
+	sketchWindow   = 100
+	sketchAccuracy = 0.005
+)
 
 // slot holds one millisecond of a run.
 type slot struct {
@@ -29,6 +37,7 @@ type recorder struct {
 	startTime time.Time
 	mutex     sync.Mutex
 	slots     []slot
+	sketches  []*ddsketch.DDSketch
 }
 
 // window is a period of a run, in milliseconds from its start.
@@ -41,6 +50,27 @@ func (r *recorder) getSlot(index int) *slot {
 		r.slots = append(r.slots, slot{})
 	}
 	return &r.slots[index]
+}
+
+// getSketch returns the sketch of the transfers that were scheduled at offset, in microseconds.
+func (r *recorder) getSketch(offset int) *ddsketch.DDSketch {
+	for len(r.sketches) <= offset/sketchWindow {
+		sketch, _ := ddsketch.NewDefaultDDSketch(sketchAccuracy) // It fails only for an invalid accuracy.
+		r.sketches = append(r.sketches, sketch)
+	}
+	return r.sketches[offset/sketchWindow]
+}
+
+// getP99 returns the 99th percentile of the transfers of period, in microseconds, or 0 if there are none.
+func (r *recorder) getP99(period window) int {
+	merged := r.getSketch(period.start).Copy()
+	for offset := period.start + sketchWindow; offset < period.end; offset += sketchWindow {
+		_ = merged.MergeWith(r.getSketch(offset)) // It fails only for another accuracy.
+	}
+	if p99, err := merged.GetValueAtQuantile(0.99); err == nil {
+		return int(p99)
+	}
+	return 0
 }
 
 func (r *recorder) addResult(result workload.Result) {
@@ -59,6 +89,7 @@ func (r *recorder) addResult(result workload.Result) {
 		return
 	}
 	scheduled.transferCount++
+	_ = r.getSketch(int(result.Scheduled.Milliseconds())).Add(float64(latency.Microseconds())) // It fails only for infinities.
 	scheduled.maxLatency = max(scheduled.maxLatency, latency)
 	if result.IsMiss || latency > workload.LatencyTarget {
 		scheduled.lateCount++

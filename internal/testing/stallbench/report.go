@@ -14,6 +14,7 @@ const (
 	metricMaxLatency      = "max_latency_ms"
 	metricMaxReadLatency  = "max_read_latency_ms"
 	metricRecovery        = "p99_recovery_ms"
+	metricP99Percent      = "p99_percent_of_normal"
 	metricErrors          = "error_count"
 	metricCommitRate      = "commits_per_second"
 	metricReadRate        = "reads_per_second"

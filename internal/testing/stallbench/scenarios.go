@@ -46,6 +46,7 @@ func ListScenarios() []Scenario {
 	smallRanges := devcluster.Options{NodeCount: 5, Placement: config.Placement{MaxRangeMiB: 16}}
 	recovery, split := Metrics{metricRecovery: recoveryLimit}, Metrics{metricStall: 100, metricErrors: 0}
 	deadline := Metrics{metricMaxLatency: deadlineLimit, metricMaxReadLatency: deadlineLimit}
+	background := Metrics{metricP99Percent: 125, metricErrors: 0}
 	return []Scenario{
 		{Name: "oracle-killed", cluster: five, runTrial: failLeader(selectOracle, kill), targets: Metrics{metricStall: 150, metricRecovery: recoveryLimit}},
 		{Name: "oracle-silent", cluster: five, runTrial: failLeader(selectOracle, pause), targets: Metrics{metricStall: 500, metricRecovery: recoveryLimit}},
@@ -73,6 +74,13 @@ func ListScenarios() []Scenario {
 		{Name: "nodes-added", cluster: devcluster.Options{NodeCount: 6, RangesPerTable: 12}, needsNewCluster: true, runTrial: addNodes, targets: recovery},
 		{Name: "empty-disk", cluster: three, needsNewCluster: true, runTrial: replaceDisk(false)},
 		{Name: "old-disk", cluster: three, needsNewCluster: true, runTrial: replaceDisk(true)},
+		{Name: "background-none", cluster: five, runTrial: compareWithNormal(observeLoad), targets: background},
+		{Name: "background-audit", cluster: five, runTrial: compareWithNormal(runCommand("audit", "--no-wait", "--concurrency=8", "--rate=100000000")), targets: background},
+		{Name: "background-export", cluster: five, runTrial: compareWithNormal(runCommand("evidence", "export", "--no-wait", "--output", "")), targets: background},
+		{Name: "background-backup", cluster: five, runTrial: compareWithNormal(runCommand("backup", "run", "--once", "")), targets: background},
+		{Name: "background-catch-up", cluster: five, runTrial: compareWithNormal(returnNode(false)), targets: background},
+		{Name: "background-rebuild", cluster: five, runTrial: compareWithNormal(returnNode(true)), targets: background},
+		{Name: "background-balancing", cluster: devcluster.Options{NodeCount: 6, RangesPerTable: 12}, needsNewCluster: true, runTrial: compareWithNormal(addNodes), targets: background},
 		{Name: "majority-lost", cluster: devcluster.Options{NodeCount: 9}, runTrial: stopMajority("request"), targets: deadline},
 		{Name: "oracle-down", cluster: five, runTrial: stopMajority("oracle"), targets: deadline},
 		{Name: "placement-down", cluster: sparse, runTrial: stopMajority("placement"), targets: Metrics{metricErrors: 0}},

@@ -41,6 +41,8 @@ type Options struct {
 	NodeCount int
 	// Rate is the transfers per second.
 	Rate float64
+	// RoundTrip is devcluster.Options.RoundTrip.
+	RoundTrip time.Duration
 	// LoadPercent, if set, replaces Rate by this share of the highest rate that the cluster sustains.
 	LoadPercent              int
 	AccountCount, TrialCount int
@@ -69,7 +71,9 @@ type session struct {
 type trial struct {
 	// returned starts when the fault is undone. It can be empty.
 	faulted, returned window
-	metrics           Metrics
+	// normal, unless it is empty, has the p99 with which that of faulted is compared.
+	normal  window
+	metrics Metrics
 }
 
 // Run runs the trials of the scenario on a temporary cluster, whose logs are kept after an error.
@@ -108,7 +112,7 @@ func (s *Scenario) runOnCluster(ctx context.Context, options Options, directory 
 	defer abort(nil)
 	current, shape := &session{ctx: ctx, options: options}, s.cluster
 	shape.Directory, shape.Binary, shape.Resources = directory, options.Binary, options.Resources
-	shape.NodeCount = report.NodeCount
+	shape.NodeCount, shape.RoundTrip = report.NodeCount, options.RoundTrip
 	shape.OnExit = func(_ *devcluster.Process, cause error) { abort(cause) }
 	if current.cluster, err = devcluster.Start(ctx, shape); err != nil {
 		return err
@@ -207,6 +211,10 @@ func (s *session) measureTrial(finished trial) Metrics {
 	warmupEnd := int((s.options.PreloadTime + warmupTime).Milliseconds())
 	metrics["baseline_late_permille"] = s.recorder.getLatePermille(window{warmupEnd / 2, warmupEnd})
 	metrics["late_permille"] = s.recorder.getLatePermille(window{finished.faulted.start + recoveryLimit, finished.faulted.end})
+	if finished.normal.end > 0 {
+		p99, normalP99 := s.recorder.getP99(finished.faulted), s.recorder.getP99(finished.normal)
+		metrics["p99_us"], metrics["normal_p99_us"], metrics[metricP99Percent] = p99, normalP99, 100*p99/max(1, normalP99)
+	}
 	if finished.returned.end > 0 {
 		returned := s.recorder.measureWindow(finished.returned)
 		for _, name := range []string{metricStall, metricMaxLatency, metricErrors, metricRecovery} {
