@@ -2120,7 +2120,7 @@ var File_kalden_v1_admin_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x16kalden/v1/ledger.proto\"\x12\n" +
+	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x16kalden/v1/ledger.proto\x1a\x15kalden/v1/trace.proto\"\x12\n" +
 	"\x10GetStatusRequest\"\xe4\t\n" +
 	"\rClusterStatus\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
@@ -2288,12 +2288,13 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x19\n" +
 	"\bcan_stop\x18\x02 \x01(\bR\acanStop\x120\n" +
 	"\x14blocking_range_count\x18\x03 \x01(\rR\x12blockingRangeCount\x12=\n" +
-	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\x9c\v\n" +
+	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\x94\f\n" +
 	"\x05Admin\x12V\n" +
 	"\tGetStatus\x12\x1b.kalden.v1.GetStatusRequest\x1a\x18.kalden.v1.ClusterStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12W\n" +
 	"\vGetOverview\x12\x1d.kalden.v1.GetOverviewRequest\x1a\x13.kalden.v1.Overview\"\x14\x82\xd3\xe4\x93\x02\x0e\x12\f/v1/overview\x12i\n" +
-	"\rLookUpRequest\x12\x1f.kalden.v1.LookUpRequestRequest\x1a\x19.kalden.v1.TransferResult\"\x1c\x82\xd3\xe4\x93\x02\x16\x12\x14/v1/requests:look-up\x12[\n" +
+	"\rLookUpRequest\x12\x1f.kalden.v1.LookUpRequestRequest\x1a\x19.kalden.v1.TransferResult\"\x1c\x82\xd3\xe4\x93\x02\x16\x12\x14/v1/requests:look-up\x12v\n" +
+	"\x10ListSlowRequests\x12\".kalden.v1.ListSlowRequestsRequest\x1a#.kalden.v1.ListSlowRequestsResponse\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/slow-requests\x12[\n" +
 	"\tStepClock\x12\x1b.kalden.v1.StepClockRequest\x1a\x16.kalden.v1.LedgerClock\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/clock:step\x12]\n" +
 	"\n" +
 	"ListRanges\x12\x1c.kalden.v1.ListRangesRequest\x1a\x1d.kalden.v1.ListRangesResponse\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
@@ -2324,41 +2325,43 @@ func file_kalden_v1_admin_proto_rawDescGZIP() []byte {
 
 var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_kalden_v1_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),       // 0: kalden.v1.GetStatusRequest
-	(*ClusterStatus)(nil),          // 1: kalden.v1.ClusterStatus
-	(*DegradedNode)(nil),           // 2: kalden.v1.DegradedNode
-	(*StoppedReplicas)(nil),        // 3: kalden.v1.StoppedReplicas
-	(*WaitingRanges)(nil),          // 4: kalden.v1.WaitingRanges
-	(*AcceptDataLossRequest)(nil),  // 5: kalden.v1.AcceptDataLossRequest
-	(*AcceptDataLossResponse)(nil), // 6: kalden.v1.AcceptDataLossResponse
-	(*GetOverviewRequest)(nil),     // 7: kalden.v1.GetOverviewRequest
-	(*Overview)(nil),               // 8: kalden.v1.Overview
-	(*OutcomeStatistics)(nil),      // 9: kalden.v1.OutcomeStatistics
-	(*LatencyBucket)(nil),          // 10: kalden.v1.LatencyBucket
-	(*HotAccount)(nil),             // 11: kalden.v1.HotAccount
-	(*LockInfo)(nil),               // 12: kalden.v1.LockInfo
-	(*LookUpRequestRequest)(nil),   // 13: kalden.v1.LookUpRequestRequest
-	(*RangeLeader)(nil),            // 14: kalden.v1.RangeLeader
-	(*RangeSelector)(nil),          // 15: kalden.v1.RangeSelector
-	(*RangeInfo)(nil),              // 16: kalden.v1.RangeInfo
-	(*ListRangesRequest)(nil),      // 17: kalden.v1.ListRangesRequest
-	(*ListRangesResponse)(nil),     // 18: kalden.v1.ListRangesResponse
-	(*GetRangeRequest)(nil),        // 19: kalden.v1.GetRangeRequest
-	(*SplitRangeRequest)(nil),      // 20: kalden.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),     // 21: kalden.v1.SplitRangeResponse
-	(*TransferLeaderRequest)(nil),  // 22: kalden.v1.TransferLeaderRequest
-	(*ListGatewaysRequest)(nil),    // 23: kalden.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),   // 24: kalden.v1.ListGatewaysResponse
-	(*GatewayInfo)(nil),            // 25: kalden.v1.GatewayInfo
-	(*ListNodesRequest)(nil),       // 26: kalden.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 27: kalden.v1.ListNodesResponse
-	(*NodeInfo)(nil),               // 28: kalden.v1.NodeInfo
-	(*ChangeNodesRequest)(nil),     // 29: kalden.v1.ChangeNodesRequest
-	(*ChangeNodesResponse)(nil),    // 30: kalden.v1.ChangeNodesResponse
-	(*LedgerClock)(nil),            // 31: kalden.v1.LedgerClock
-	(Outcome)(0),                   // 32: kalden.v1.Outcome
-	(*StepClockRequest)(nil),       // 33: kalden.v1.StepClockRequest
-	(*TransferResult)(nil),         // 34: kalden.v1.TransferResult
+	(*GetStatusRequest)(nil),         // 0: kalden.v1.GetStatusRequest
+	(*ClusterStatus)(nil),            // 1: kalden.v1.ClusterStatus
+	(*DegradedNode)(nil),             // 2: kalden.v1.DegradedNode
+	(*StoppedReplicas)(nil),          // 3: kalden.v1.StoppedReplicas
+	(*WaitingRanges)(nil),            // 4: kalden.v1.WaitingRanges
+	(*AcceptDataLossRequest)(nil),    // 5: kalden.v1.AcceptDataLossRequest
+	(*AcceptDataLossResponse)(nil),   // 6: kalden.v1.AcceptDataLossResponse
+	(*GetOverviewRequest)(nil),       // 7: kalden.v1.GetOverviewRequest
+	(*Overview)(nil),                 // 8: kalden.v1.Overview
+	(*OutcomeStatistics)(nil),        // 9: kalden.v1.OutcomeStatistics
+	(*LatencyBucket)(nil),            // 10: kalden.v1.LatencyBucket
+	(*HotAccount)(nil),               // 11: kalden.v1.HotAccount
+	(*LockInfo)(nil),                 // 12: kalden.v1.LockInfo
+	(*LookUpRequestRequest)(nil),     // 13: kalden.v1.LookUpRequestRequest
+	(*RangeLeader)(nil),              // 14: kalden.v1.RangeLeader
+	(*RangeSelector)(nil),            // 15: kalden.v1.RangeSelector
+	(*RangeInfo)(nil),                // 16: kalden.v1.RangeInfo
+	(*ListRangesRequest)(nil),        // 17: kalden.v1.ListRangesRequest
+	(*ListRangesResponse)(nil),       // 18: kalden.v1.ListRangesResponse
+	(*GetRangeRequest)(nil),          // 19: kalden.v1.GetRangeRequest
+	(*SplitRangeRequest)(nil),        // 20: kalden.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),       // 21: kalden.v1.SplitRangeResponse
+	(*TransferLeaderRequest)(nil),    // 22: kalden.v1.TransferLeaderRequest
+	(*ListGatewaysRequest)(nil),      // 23: kalden.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),     // 24: kalden.v1.ListGatewaysResponse
+	(*GatewayInfo)(nil),              // 25: kalden.v1.GatewayInfo
+	(*ListNodesRequest)(nil),         // 26: kalden.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 27: kalden.v1.ListNodesResponse
+	(*NodeInfo)(nil),                 // 28: kalden.v1.NodeInfo
+	(*ChangeNodesRequest)(nil),       // 29: kalden.v1.ChangeNodesRequest
+	(*ChangeNodesResponse)(nil),      // 30: kalden.v1.ChangeNodesResponse
+	(*LedgerClock)(nil),              // 31: kalden.v1.LedgerClock
+	(Outcome)(0),                     // 32: kalden.v1.Outcome
+	(*ListSlowRequestsRequest)(nil),  // 33: kalden.v1.ListSlowRequestsRequest
+	(*StepClockRequest)(nil),         // 34: kalden.v1.StepClockRequest
+	(*TransferResult)(nil),           // 35: kalden.v1.TransferResult
+	(*ListSlowRequestsResponse)(nil), // 36: kalden.v1.ListSlowRequestsResponse
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
 	14, // 0: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
@@ -2391,33 +2394,35 @@ var file_kalden_v1_admin_proto_depIdxs = []int32{
 	0,  // 27: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
 	7,  // 28: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
 	13, // 29: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
-	33, // 30: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
-	17, // 31: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
-	19, // 32: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
-	20, // 33: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
-	22, // 34: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
-	26, // 35: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
-	23, // 36: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
-	29, // 37: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	29, // 38: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
-	5,  // 39: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
-	29, // 40: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	1,  // 41: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	8,  // 42: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
-	34, // 43: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
-	31, // 44: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
-	18, // 45: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	16, // 46: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	21, // 47: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	16, // 48: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	27, // 49: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	24, // 50: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
-	30, // 51: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	30, // 52: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	6,  // 53: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
-	30, // 54: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	41, // [41:55] is the sub-list for method output_type
-	27, // [27:41] is the sub-list for method input_type
+	33, // 30: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
+	34, // 31: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
+	17, // 32: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
+	19, // 33: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
+	20, // 34: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
+	22, // 35: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
+	26, // 36: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
+	23, // 37: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
+	29, // 38: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	29, // 39: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
+	5,  // 40: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
+	29, // 41: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	1,  // 42: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	8,  // 43: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	35, // 44: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	36, // 45: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
+	31, // 46: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
+	18, // 47: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	16, // 48: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	21, // 49: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	16, // 50: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	27, // 51: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	24, // 52: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
+	30, // 53: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	30, // 54: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	6,  // 55: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
+	30, // 56: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	42, // [42:57] is the sub-list for method output_type
+	27, // [27:42] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
@@ -2430,6 +2435,7 @@ func file_kalden_v1_admin_proto_init() {
 	}
 	file_kalden_v1_clock_proto_init()
 	file_kalden_v1_ledger_proto_init()
+	file_kalden_v1_trace_proto_init()
 	file_kalden_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -22,6 +22,7 @@ const (
 	Admin_GetStatus_FullMethodName         = "/kalden.v1.Admin/GetStatus"
 	Admin_GetOverview_FullMethodName       = "/kalden.v1.Admin/GetOverview"
 	Admin_LookUpRequest_FullMethodName     = "/kalden.v1.Admin/LookUpRequest"
+	Admin_ListSlowRequests_FullMethodName  = "/kalden.v1.Admin/ListSlowRequests"
 	Admin_StepClock_FullMethodName         = "/kalden.v1.Admin/StepClock"
 	Admin_ListRanges_FullMethodName        = "/kalden.v1.Admin/ListRanges"
 	Admin_GetRange_FullMethodName          = "/kalden.v1.Admin/GetRange"
@@ -47,6 +48,8 @@ type AdminClient interface {
 	GetOverview(ctx context.Context, in *GetOverviewRequest, opts ...grpc.CallOption) (*Overview, error)
 	// Looks up the request key of any client identity. It needs the role monitor.
 	LookUpRequest(ctx context.Context, in *LookUpRequestRequest, opts ...grpc.CallOption) (*TransferResult, error)
+	// Returns the recent slow calls of the gateway that answers, and their causes. It needs the role monitor.
+	ListSlowRequests(ctx context.Context, in *ListSlowRequestsRequest, opts ...grpc.CallOption) (*ListSlowRequestsResponse, error)
 	// Sets the ledger clock to the wall time that a majority of the oracle's voters agrees on. It is
 	// refused unless that is within two minutes of current_time.
 	StepClock(ctx context.Context, in *StepClockRequest, opts ...grpc.CallOption) (*LedgerClock, error)
@@ -107,6 +110,16 @@ func (c *adminClient) LookUpRequest(ctx context.Context, in *LookUpRequestReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TransferResult)
 	err := c.cc.Invoke(ctx, Admin_LookUpRequest_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListSlowRequests(ctx context.Context, in *ListSlowRequestsRequest, opts ...grpc.CallOption) (*ListSlowRequestsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSlowRequestsResponse)
+	err := c.cc.Invoke(ctx, Admin_ListSlowRequests_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -235,6 +248,8 @@ type AdminServer interface {
 	GetOverview(context.Context, *GetOverviewRequest) (*Overview, error)
 	// Looks up the request key of any client identity. It needs the role monitor.
 	LookUpRequest(context.Context, *LookUpRequestRequest) (*TransferResult, error)
+	// Returns the recent slow calls of the gateway that answers, and their causes. It needs the role monitor.
+	ListSlowRequests(context.Context, *ListSlowRequestsRequest) (*ListSlowRequestsResponse, error)
 	// Sets the ledger clock to the wall time that a majority of the oracle's voters agrees on. It is
 	// refused unless that is within two minutes of current_time.
 	StepClock(context.Context, *StepClockRequest) (*LedgerClock, error)
@@ -279,6 +294,9 @@ func (UnimplementedAdminServer) GetOverview(context.Context, *GetOverviewRequest
 }
 func (UnimplementedAdminServer) LookUpRequest(context.Context, *LookUpRequestRequest) (*TransferResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method LookUpRequest not implemented")
+}
+func (UnimplementedAdminServer) ListSlowRequests(context.Context, *ListSlowRequestsRequest) (*ListSlowRequestsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSlowRequests not implemented")
 }
 func (UnimplementedAdminServer) StepClock(context.Context, *StepClockRequest) (*LedgerClock, error) {
 	return nil, status.Error(codes.Unimplemented, "method StepClock not implemented")
@@ -384,6 +402,24 @@ func _Admin_LookUpRequest_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).LookUpRequest(ctx, req.(*LookUpRequestRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListSlowRequests_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSlowRequestsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListSlowRequests(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListSlowRequests_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListSlowRequests(ctx, req.(*ListSlowRequestsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -604,6 +640,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LookUpRequest",
 			Handler:    _Admin_LookUpRequest_Handler,
+		},
+		{
+			MethodName: "ListSlowRequests",
+			Handler:    _Admin_ListSlowRequests_Handler,
 		},
 		{
 			MethodName: "StepClock",

@@ -32,6 +32,7 @@ type Runner struct {
 	poller     *poller
 	batchCount atomic.Uint64
 	spin       spinPolicy
+	pauses     pauseDetector
 	// minBatchInterval belongs to the loop.
 	minBatchInterval time.Duration
 	// idleWorkers hands a job of Go to a goroutine whose stack has already grown.
@@ -79,8 +80,10 @@ func (r *Runner) Run(ctx context.Context) {
 			r.spin.sleepBetweenBatches(delay)
 		}
 		waitTime := r.Now()
+		r.pauses.checkInterval(batchTime, waitTime, true)
 		r.waitForWork(ctx, waitTime)
 		nextBatchTime := r.Now()
+		r.pauses.checkInterval(max(waitTime, r.timers.getNextDueTime()), nextBatchTime, false)
 		r.spin.recordCycle(waitTime-batchTime, nextBatchTime-waitTime)
 		batchTime = nextBatchTime
 	}

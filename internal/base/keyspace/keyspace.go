@@ -28,6 +28,13 @@ const (
 	TableJournal Table = 6
 )
 
+var tableNames = map[Table]string{
+	TablePlacement: "placement", TableOracle: "oracle", TableAccount: "account",
+	TableEvidence: "evidence", TableRequest: "request", TableJournal: "journal",
+}
+
+func (t Table) String() string { return tableNames[t] }
+
 // DigestSize is the length of a request digest.
 const DigestSize = 16
 

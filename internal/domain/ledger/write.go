@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
@@ -28,6 +29,9 @@ func (c *writeCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
 	c.header.KeyID, c.transaction.Deadline, c.done = ledger.keyID, deadline, done
 	ledger.transactions.Execute(&c.transaction)
 }
+
+// GetTimeline returns the phases of a finished call.
+func (c *writeCall) GetTimeline() *slowtrace.Timeline { return &c.transaction.Timeline }
 
 // Finish implements txn.Handler.
 func (c *writeCall) Finish(result txn.Result) {

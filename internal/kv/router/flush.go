@@ -87,6 +87,7 @@ func (r *Router) flushRange(entry *cachedRange, now time.Duration) {
 		r.searchLeader(entry, now)
 		return
 	}
+	r.traceSearch(entry, now)
 	entry.search = nil
 	if now < entry.overloadedUntil {
 		r.blockRange(entry, now, entry.overloadedUntil)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -18,6 +19,7 @@ const (
 // node is the router's view of one node process.
 type node struct {
 	address string
+	traceID slowtrace.NodeID
 	// frame collects the requests of the loop's current batch.
 	frame    []byte
 	requests []*request
@@ -35,7 +37,7 @@ type node struct {
 func (r *Router) getNode(address string) *node {
 	target := r.nodesByAddress[address]
 	if target == nil {
-		target = &node{address: address}
+		target = &node{address: address, traceID: r.trace.RegisterNode(address)}
 		r.nodesByAddress[address] = target
 		r.knownNodes = append(r.knownNodes, target)
 	}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -38,6 +39,8 @@ type request struct {
 	earliestDeadline time.Duration
 	// sendTime is that of the latest transmission, plus the time for which the leader may hold it.
 	sendTime time.Duration
+	// firstSendTime is the first sendTime. queuedTime is that of the first StatusQueued, or zero.
+	firstSendTime, queuedTime time.Duration
 	// isAcknowledged is set once the latest transmission, or an earlier one since, got StatusOK.
 	isAcknowledged bool
 	// targetIndex is the index in target.requests.
@@ -123,6 +126,9 @@ func (r *Router) transmitRequest(sent transmission, encoded []byte, now time.Dur
 	if batch.sendTime, batch.isAcknowledged = now, false; message.Kind == protocol.KindLazyWrite {
 		batch.sendTime += r.timing.Apply(protocol.MaxLazyDelay)
 	}
+	if len(batch.ids) == 1 {
+		batch.firstSendTime = batch.sendTime
+	}
 }
 
 func (r *Router) allocateRequest() *request {
@@ -138,6 +144,7 @@ func (r *Router) allocateRequest() *request {
 // finishRequest routes the unanswered operations of batch again and frees it. It moves the last
 // element of batch.target.requests to the index of batch.
 func (r *Router) finishRequest(batch *request) {
+	r.traceRequest(batch)
 	if batch.unansweredCount > 0 {
 		r.enqueueAll(batch.kind, batch.operations)
 	}
@@ -166,6 +173,7 @@ func (r *Router) HandleFrame(peer string, frame []byte) {
 	}
 	r.recordResponse(source)
 	now := r.loop.Now()
+	r.trace.SetSource(now, source.traceID)
 	for reader.Len() > 0 {
 		response := protocol.ReadResponse(&reader)
 		if reader.Err() != nil {
@@ -187,6 +195,7 @@ func (r *Router) handleResponse(sent transmission, response *protocol.Response) 
 	switch response.Status {
 	case protocol.StatusQueued:
 		// A leader without a quorum sends this too, so it does not count as an answer of the range.
+		batch.queuedTime = cmp.Or(batch.queuedTime, r.trace.GetSourceTime())
 		reportQueued(batch, response.Position)
 		return
 	case protocol.StatusOK:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
 )
@@ -83,6 +84,7 @@ type Router struct {
 	transmissions map[uint64]transmission
 	freeRequests  []*request
 	encodeBuffer  []byte
+	trace         slowtrace.Trace
 
 	scheduleFlush, scheduleLazyFlush, scheduleSweep, scheduleHeartbeat func()
 }

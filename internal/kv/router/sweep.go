@@ -27,6 +27,7 @@ const (
 // sweepOperations enforces deadlines and retransmits. It runs every sweepInterval while operations are pending.
 func (r *Router) sweepOperations() {
 	now := r.loop.Now()
+	r.trace.SetSource(now, 0)
 	for _, target := range r.activeNodes {
 		// Descending order tolerates the removal of the current request.
 		for _, batch := range slices.Backward(target.requests) {

@@ -106,8 +106,11 @@ func (a *attempt) Complete(result []byte, err error) {
 func (a *attempt) beginAttempt(transaction *Transaction) {
 	a.transaction, a.priority = transaction, transaction.priority
 	a.buildSecondaries()
-	switch options := a.getOptions(); {
-	case options.Loop.Now() >= transaction.Deadline:
+	options := a.getOptions()
+	now := options.Loop.Now()
+	transaction.Timeline.StartPhases(now)
+	switch {
+	case now >= transaction.Deadline:
 		a.endUnattempted(protocol.ErrDeadlineExceeded)
 	case options.Oracle.IsUnavailable():
 		a.endUnattempted(errOracleUnavailable)

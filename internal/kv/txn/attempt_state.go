@@ -1,6 +1,9 @@
 package txn
 
-import "github.com/kalden/kalden/internal/base/invariant"
+import (
+	"github.com/kalden/kalden/internal/base/invariant"
+	"github.com/kalden/kalden/internal/base/slowtrace"
+)
 
 // attemptState tells what an attempt waits for. docs/transactions.md has the same states.
 type attemptState uint8
@@ -48,5 +51,21 @@ func (a *attempt) enterState(next attemptState) {
 	if nextStates[a.state]&(1<<next) == 0 {
 		invariant.Failf("attempt with start_timestamp=%d cannot go from state=%d to state=%d", a.identity.StartTimestamp, a.state, next)
 	}
+	a.transaction.Timeline.EndPhase(a.getOptions().Trace, a.state.getPhase())
 	a.state = next
+}
+
+func (s attemptState) getPhase() slowtrace.Phase {
+	switch s {
+	case stateStarting:
+		return slowtrace.PhaseStartTimestamp
+	case statePrewriting:
+		return slowtrace.PhaseLocks
+	case stateLocked:
+		return slowtrace.PhaseCommitTimestamp
+	case stateCommitting:
+		return slowtrace.PhaseCommit
+	default:
+		return slowtrace.PhaseConflict
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -25,6 +26,8 @@ type Oracle interface {
 
 // Options configures a Client.
 type Options struct {
+	// Trace, which may be nil, supplies the times and nodes of Transaction.Timeline.
+	Trace  *slowtrace.Trace
 	Loop   eventloop.Loop
 	Sender protocol.QueueingSender
 	Oracle Oracle

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
@@ -23,6 +24,8 @@ type Transaction struct {
 	Handler  Handler
 	// IsPresigned bypasses Options.CanSign and Options.SignRecords.
 	IsPresigned bool
+	// Timeline is complete when Handler.Finish is called.
+	Timeline slowtrace.Timeline
 
 	isFinished bool
 	// hasTimedOut means that an attempt has exceeded its own deadline.
@@ -45,10 +48,14 @@ func (c *Client) Execute(transaction *Transaction) {
 	transaction.first.beginAttempt(transaction)
 }
 
-func (t *Transaction) retryAttempt() { new(attempt).beginAttempt(t) }
+func (t *Transaction) retryAttempt() {
+	t.Timeline.EndPhase(t.client.options.Trace, slowtrace.PhaseConflict)
+	new(attempt).beginAttempt(t)
+}
 
 func (t *Transaction) finishTransaction(result Result) {
 	t.isFinished = true
+	t.Timeline.EndPhase(t.client.options.Trace, slowtrace.PhaseConflict)
 	t.Handler.Finish(result)
 }
 

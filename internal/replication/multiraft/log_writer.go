@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/raftlog"
@@ -31,6 +32,7 @@ type logWriter struct {
 	startTick     int
 	// startTime is that of the latest write, and writeTime the total duration of the finished ones.
 	startTime, writeTime time.Duration
+	slowWriteFilter      slowtrace.LogFilter
 	// syncedSequence is the sequence number of the last durable batch, and segment its segment.
 	syncedSequence uint64
 	segment        uint64
@@ -207,7 +209,10 @@ func (w *logWriter) finishLogWrite() {
 	w.isWriting, w.syncedSequence, w.isDiskStalled = false, batch.sequence, false
 	s.monitor.SetCounter(w.counter)
 	s.statistics.LogSyncCount++
-	w.writeTime += s.options.Loop.Now() - w.startTime
+	duration := s.options.Loop.Now() - w.startTime
+	if w.writeTime += duration; w.slowWriteFilter.ShouldLog(w.startTime+duration, duration) {
+		s.options.Logger.Info("slow log write", "duration", duration)
+	}
 	for index := range batch.parts {
 		part, h := &batch.parts[index], &s.shards[index]
 		h.synced = append(h.synced, part.responses...)

@@ -15,7 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kalden/kalden/internal/base/ballast"
+	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/logqueue"
+	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/server/config"
@@ -90,6 +92,12 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	if settings.MonitoringAddress != "" {
 		group.Go(func() error { return serveMonitoring(ctx, settings.MonitoringAddress, tlsConfig, loop, node) })
 	}
+	var pauseFilter slowtrace.LogFilter
+	loop.ReportPauses(func(pause eventloop.Pause) {
+		if pauseFilter.ShouldLog(loop.Now(), pause.Duration) {
+			slog.Info("event loop paused", "duration", pause.Duration, "detail", pause.String())
+		}
+	})
 	go writeProfilesOnSignal(ctx, settings.DataDirectory)
 	loop.Run(ctx)
 	return group.Wait()

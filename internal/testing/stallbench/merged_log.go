@@ -8,6 +8,9 @@ import (
 	"slices"
 	"time"
 
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/operations/slowrequests"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -18,7 +21,7 @@ const (
 	logTimeLayout = "time=2006-01-02T15:04:05.000Z07:00"
 )
 
-// writeLog merges the logs of all processes with the trials and the client's timeline, by time.
+// writeLog merges the logs of all processes with the trials, the slow requests and the client's timeline, by time.
 func (s *session) writeLog(path string, trials []trial) error {
 	var lines [][]byte
 	addLine := func(offset int, format string, arguments ...any) {
@@ -41,6 +44,18 @@ func (s *session) writeLog(path string, trials []trial) error {
 			return err
 		}
 		lines = slices.AppendSeq(lines, bytes.Lines(content))
+	}
+	options, err := client.LoadOptions(s.cluster.GetClusterFile())
+	if err != nil {
+		return err
+	}
+	events, err := slowrequests.FetchEvents(s.ctx, options, &kaldenv1.ListSlowRequestsRequest{})
+	if err != nil {
+		return err
+	}
+	for _, event := range events {
+		lines = append(lines, fmt.Appendf(nil, "time=%s msg=slow_%s process=%s duration_ms=%.1f count=%d detail=%q\n",
+			event.StartTime, event.Kind, event.Gateway, event.DurationMs, event.MergedCount, slowrequests.DescribeEvent(event)))
 	}
 	slices.SortFunc(lines, bytes.Compare)
 	if err := os.MkdirAll(filepath.Dir(path), config.DirectoryMode); err != nil {

@@ -21,6 +21,7 @@ var Roles = map[string]config.Role{
 	kaldenv1.Admin_GetStatus_FullMethodName:         authentication.AnyRole,
 	kaldenv1.Admin_GetOverview_FullMethodName:       config.RoleMonitor,
 	kaldenv1.Admin_LookUpRequest_FullMethodName:     config.RoleMonitor,
+	kaldenv1.Admin_ListSlowRequests_FullMethodName:  config.RoleMonitor,
 	kaldenv1.Admin_StepClock_FullMethodName:         config.RoleAdmin,
 	kaldenv1.Admin_ListRanges_FullMethodName:        config.RoleAdmin,
 	kaldenv1.Admin_GetRange_FullMethodName:          config.RoleAdmin,

@@ -87,7 +87,7 @@ func (s *Service) listHotAccounts(client placement.Client, ranges []placement.Ho
 func (s *Service) describeOldestLock(client placement.Client, details *placement.Details) *kaldenv1.LockInfo {
 	key, attempt := details.Locks.OldestKey, details.Locks.OldestAttempt
 	info := &kaldenv1.LockInfo{
-		Node: details.OldestLockNode, AgeMs: convertToMilliseconds(details.Locks.OldestAge), Table: tableNames[keyspace.GetTable(key)],
+		Node: details.OldestLockNode, AgeMs: convertToMilliseconds(details.Locks.OldestAge), Table: keyspace.GetTable(key).String(),
 		StartTimestamp: attempt.StartTimestamp, Primary: hex.EncodeToString(attempt.Primary[:]),
 		PrimaryRange: s.buildRangeLeader(s.probeRange(client, keyspace.AppendRequestKey(nil, attempt.Primary))),
 	}

@@ -30,11 +30,6 @@ const (
 	timestampTimeout  = 500 * time.Millisecond
 )
 
-var tableNames = map[keyspace.Table]string{
-	keyspace.TablePlacement: "placement", keyspace.TableOracle: "oracle", keyspace.TableAccount: "account",
-	keyspace.TableEvidence: "evidence", keyspace.TableRequest: "request", keyspace.TableJournal: "journal",
-}
-
 // getCurrentTimestamp returns a new timestamp, or an estimate if the oracle does not answer.
 func (s *Service) getCurrentTimestamp(client placement.Client) uint64 {
 	timestamp, err := eventloop.Await(client.Task, func(done func(uint64, error)) {
@@ -57,11 +52,11 @@ func (s *Service) findSelectedKey(client placement.Client, selector *kaldenv1.Ra
 		return nil, status.Errorf(codes.InvalidArgument, "selector.tail_index=%d must be below the tail count %d", tailIndex, tailCount)
 	case accountID != "":
 		return keyspace.AppendAccountKey(nil, accountID), ledger.ValidateAccountID("selector.account_id", accountID)
-	case table == tableNames[keyspace.TableEvidence]:
+	case table == keyspace.TableEvidence.String():
 		return keyspace.AppendEvidenceKey(nil, byte(tailIndex), s.getCurrentTimestamp(client)), nil
-	case table == tableNames[keyspace.TableOracle]:
+	case table == keyspace.TableOracle.String():
 		return keyspace.TableOracle.GetStartKey(), nil
-	case table == tableNames[keyspace.TablePlacement]:
+	case table == keyspace.TablePlacement.String():
 		return keyspace.TablePlacement.GetStartKey(), nil
 	case table != "":
 		return nil, status.Errorf(codes.InvalidArgument, `selector.table=%.100q must be "evidence", "oracle" or "placement"`, table)
@@ -83,7 +78,7 @@ func (s *Service) buildRangeInfos(client placement.Client, ranges ...protocol.Ra
 	for index, described := range ranges {
 		descriptor := described.Descriptor
 		info := &kaldenv1.RangeInfo{
-			RangeId: uint64(descriptor.ID), Leader: s.getLeaderName(described), Table: tableNames[keyspace.GetTable(descriptor.StartKey)],
+			RangeId: uint64(descriptor.ID), Leader: s.getLeaderName(described), Table: keyspace.GetTable(descriptor.StartKey).String(),
 			StartKey: hex.EncodeToString(descriptor.StartKey), EndKey: hex.EncodeToString(descriptor.EndKey),
 			SizeBytes: described.SizeBytes, Generation: descriptor.Generation,
 		}
@@ -202,7 +197,7 @@ func (s *Service) describeSelectedRange(client placement.Client, selector *kalde
 func (s *Service) chooseSplitKey(client placement.Client, descriptor *protocol.Descriptor) (key []byte, tailTimestamp uint64, err error) {
 	table := keyspace.GetTable(descriptor.StartKey)
 	if table.IsSystem() {
-		return nil, 0, status.Errorf(codes.FailedPrecondition, "range %d holds the %s table, which never splits", descriptor.ID, tableNames[table])
+		return nil, 0, status.Errorf(codes.FailedPrecondition, "range %d holds the %s table, which never splits", descriptor.ID, table.String())
 	}
 	if table == keyspace.TableEvidence {
 		tailTimestamp = s.getCurrentTimestamp(client) + uint64(client.Timing.Apply(tailSplitLeadTime))

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -72,6 +73,9 @@ type Job[I Item] struct {
 // its backlog here instead of in the cluster. A job that has begun is refused only at its deadline.
 // The flow with the least work in flight starts next, which gives backlogged flows equal throughput.
 type Queue[I Item] struct {
+	// OnSlowItem, if set, is called before Job.Finish for a started item that took slowtrace.MinCallDuration or longer.
+	OnSlowItem func(ended I, arrivalTime, startTime, endTime time.Duration)
+
 	loop          eventloop.Loop
 	tickInterval  time.Duration
 	scheduleStart func()
@@ -220,6 +224,9 @@ func (q *Queue[I]) startItem(owner *flow[I], job *Job[I], started I, startTime t
 	job.Start(started, func() {
 		q.addStartedCost(owner, -cost, startTick, isActive && q.tick-startTick < stallTickCount)
 		q.recordCompletion(started, startTick, startTime)
+		if q.completionTime-job.ArrivalTime >= slowtrace.MinCallDuration && q.OnSlowItem != nil {
+			q.OnSlowItem(started, job.ArrivalTime, startTime, q.completionTime)
+		}
 		job.Finish(started, nil)
 	})
 	q.isStarting = false

@@ -91,6 +91,7 @@ func New(options Options) *Server {
 	s.admin.StartAnnouncements(s.checkReadiness)
 	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing, runtime.GOMAXPROCS(0))
 	s.adaptBatchInterval(options.Loop)
+	s.startTracing(options.Loop)
 	s.watchdog.post = options.Loop.Post
 	s.memory.PublishMetrics(options.Registry)
 	s.writes.PublishMetrics(options.Registry, "writes")
