@@ -1,7 +1,7 @@
 package main
 
 // mutation is a deliberate bug: original, which must occur exactly once in the package in
-// directory, becomes replacement.
+// directory and inside a function body, becomes replacement.
 type mutation struct {
 	name, directory string
 	// faults, if not empty, are the only faults to inject. They expose the bug within fewer seeds.

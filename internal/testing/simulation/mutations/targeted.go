@@ -3,10 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
-	"os/exec"
 	"regexp"
-	"strconv"
 )
 
 // targetedTest selects the tests of the package in directory whose names match pattern.
@@ -30,18 +27,13 @@ func init() {
 	}
 }
 
-// requireTestFailure requires test to fail with the mutation. `go test ./...` requires it to pass without.
-func (m mutation) requireTestFailure(ctx context.Context, binary string, test targetedTest) error {
-	if err := buildTest(ctx, test.directory, binary, m); err != nil {
-		return err
-	}
-	command := exec.CommandContext(ctx, binary, "-test.run="+test.pattern, "-test.timeout=10m", "-test.failfast")
-	command.Dir, command.Env = test.directory, append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(seedParallelism))
-	output, err := command.CombinedOutput()
-	failure := testFailurePattern.FindSubmatch(output)
+// requireTestFailure requires the targeted test of bug to fail with it. `go test ./...` requires it to pass without.
+func (r *runner) requireTestFailure(ctx context.Context, bug mutation) (evidence string, err error) {
+	test := targetedTests[bug.name]
+	output, err := runTest(ctx, r.binaries[test.directory], test.directory, bug.name, 2, "-test.run="+test.pattern, "-test.timeout=10m", "-test.failfast")
+	failure := testFailurePattern.FindStringSubmatch(output)
 	if err == nil || failure == nil {
-		return fmt.Errorf("no test with pattern=%q failed:\n%s", test.pattern, output)
+		return "", fmt.Errorf("no test with pattern=%q failed:\n%s", test.pattern, output)
 	}
-	fmt.Printf("%-34s %s\n", m.name, failure[1])
-	return os.Remove(binary)
+	return failure[1], nil
 }

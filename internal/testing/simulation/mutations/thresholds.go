@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"strconv"
 )
 
 // lowThresholds make a simulated cluster use the code for hundreds of replicas and for large entries,
@@ -24,13 +23,22 @@ func newThreshold(constant string, value int) mutation {
 	return mutation{directory: "internal/replication/multiraft", original: constant + " = ", replacement: fmt.Sprintf("%s = %d // ", constant, value)}
 }
 
-func checkLowThresholds(ctx context.Context, binary string) error {
-	if err := buildSimulation(ctx, binary, lowThresholds...); err != nil {
+func checkLowThresholds(ctx context.Context, temporaryDirectory string) error {
+	if *lowThresholdSeedCount == 0 {
+		return nil
+	}
+	files, err := newUnconditionalOverlay(lowThresholds)
+	if err != nil {
 		return fmt.Errorf("low thresholds: %w", err)
 	}
-	if output, err := runSeeds(ctx, binary, "", strconv.Itoa(*firstSeed), *lowThresholdSeedCount, runtime.GOMAXPROCS(0)); err != nil {
+	binary, err := files.buildTest(ctx, temporaryDirectory, simulationDirectory)
+	if err != nil {
+		return fmt.Errorf("low thresholds: %w", err)
+	}
+	seeds := seedRange{first: *firstSeed, count: *lowThresholdSeedCount}
+	if output, err := seeds.runSeeds(ctx, binary, "", runtime.GOMAXPROCS(0), 1); err != nil {
 		return fmt.Errorf("low thresholds: %w\n%s", err, output)
 	}
-	fmt.Printf("seed_count=%d passed with low thresholds\n", *lowThresholdSeedCount)
+	fmt.Printf("seed_count=%d passed with low thresholds\n", seeds.count)
 	return nil
 }
