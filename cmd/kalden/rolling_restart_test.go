@@ -126,6 +126,14 @@ func TestRollingRestartStopsBeforeItWouldCauseAnOutage(t *testing.T) {
 
 	local.Nodes[2].Kill()
 	waitUntil(t, "node-3 counts as down", func() bool { return runKaldenJSON(t, "status")["live_node_count"] == 2.0 })
-	// Without a name, the wait for the list of gateways would time out first if node-3 led placement.
 	requireKaldenFailure(t, "for full replication", "rolling-restart", "--command", "false", "--wait", "1ms", "node-1")
+	// If node-3 led placement, the new leader's gateway list and status are partial at first. Every attempt
+	// must be refused, and the refusal must remain once both are complete.
+	waitUntil(t, "the missing replicas are the only cause of the refusal", func() bool {
+		_, stderr, err := captureKalden(t, "rolling-restart", "--command", "false", "--wait", "1ms")
+		require.EqualError(t, err, "exit status 1")
+		require.Regexp(t, "wait up to 1ms for (the list of gateways|full replication)", stderr)
+		return strings.Contains(stderr, "for full replication: status has is_partial=false unavailable_range_count=0")
+	})
+	require.NotContains(t, runKalden(t, "node", "list"), "drain")
 }
