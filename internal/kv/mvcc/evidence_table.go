@@ -114,7 +114,7 @@ func (t *evidenceTable) scanRows(key []byte, reader *codec.Reader, result []byte
 		return result
 	}
 	// The sealer reads every record, which would take a third of the tail's only thread.
-	rows := t.rows.NewScanSnapshot(key, scan.EndKey)
+	rows := t.rows.NewScanSnapshot(storage.ColumnData, key, scan.EndKey)
 	t.detachedScan = func() []byte {
 		defer rows.Close()
 		if scan.Kind == ScanEvidence || scan.Kind == ScanClosedEvidence {

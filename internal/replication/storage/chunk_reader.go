@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/kalden/kalden/internal/base/codec"
 )
@@ -30,7 +31,7 @@ func (c *chunkReader) readChunk(chunk []byte, visit func(column Column, pebbleKe
 			return err
 		}
 		isAscending := c.lastKey == nil || column > Column(c.lastKey[0]) || column == Column(c.lastKey[0]) && bytes.Compare(key, c.lastKey[1:]) > 0
-		if !isAscending || column < ColumnData || column >= columnMetadata || bytes.Compare(key, c.startKey) < 0 || bytes.Compare(key, c.endKey) >= 0 {
+		if !isAscending || !slices.Contains(rangeColumns[:], column) || bytes.Compare(key, c.startKey) < 0 || bytes.Compare(key, c.endKey) >= 0 {
 			return fmt.Errorf("%w: column=%d key=%x is out of order or outside the span", codec.ErrMalformed, column, key)
 		}
 		c.lastKey = appendPebbleKey(c.lastKey[:0], column, key)

@@ -26,7 +26,7 @@ func (d Damage) overlapsInterval(other keyInterval) bool {
 }
 
 func getColumnIntervals(startKey, endKey []byte) (intervals []keyInterval) {
-	for column := ColumnData; column < columnMetadata; column++ {
+	for _, column := range rangeColumns {
 		intervals = append(intervals, keyInterval{appendPebbleKey(nil, column, startKey), appendPebbleKey(nil, column, endKey)})
 	}
 	return intervals

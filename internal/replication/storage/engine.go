@@ -30,8 +30,17 @@ const (
 	ColumnLock
 	// columnMetadata holds the store's metadata, which belongs to no range.
 	columnMetadata
+	// ColumnOdd alternates with ColumnData, so that one can be cleared while the other is written.
+	ColumnOdd
+	// ColumnRetained holds the rows that outlive the clearing of those two.
+	ColumnRetained
+	columnLimit
+)
 
-	columnCount = int(columnMetadata - ColumnData)
+// rangeColumns are the columns of a range, and dataColumns those that count toward its size.
+var (
+	rangeColumns = [...]Column{ColumnData, ColumnLock, ColumnOdd, ColumnRetained}
+	dataColumns  = [...]Column{ColumnData, ColumnOdd, ColumnRetained}
 )
 
 const (
@@ -210,7 +219,8 @@ func (e *Engine) Close() error {
 func (e *Engine) ScanMetadata(visit func(key, value []byte) error) error {
 	iterator := e.newIterator()
 	defer closeIterator(iterator)
-	for isValid := iterator.SeekGE([]byte{byte(columnMetadata)}); isValid; isValid = iterator.Next() {
+	iterator.SetBounds([]byte{byte(columnMetadata)}, []byte{byte(columnMetadata + 1)})
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		if err != nil {
 			break
@@ -227,8 +237,15 @@ func (e *Engine) ScanMetadata(visit func(key, value []byte) error) error {
 
 // EstimateBytes estimates the flushed size of [startKey, endKey). It is safe on any goroutine,
 // and returns 0 if an index block is damaged.
-func (e *Engine) EstimateBytes(startKey, endKey []byte) uint64 {
-	size, err := e.database.EstimateDiskUsage(appendPebbleKey(nil, ColumnData, startKey), appendPebbleKey(nil, ColumnData, endKey))
+func (e *Engine) EstimateBytes(startKey, endKey []byte) (byteCount uint64) {
+	for _, column := range dataColumns {
+		byteCount += e.estimateColumnBytes(column, startKey, endKey)
+	}
+	return byteCount
+}
+
+func (e *Engine) estimateColumnBytes(column Column, startKey, endKey []byte) uint64 {
+	size, err := e.database.EstimateDiskUsage(appendPebbleKey(nil, column, startKey), appendPebbleKey(nil, column, endKey))
 	if err != nil && !pebble.IsCorruptionError(err) {
 		e.reportFailure(fmt.Errorf("estimate size of startKey=%x endKey=%x: %w", startKey, endKey, err))
 	}
@@ -237,7 +254,7 @@ func (e *Engine) EstimateBytes(startKey, endKey []byte) uint64 {
 
 // Compact rewrites all flushed rows into the last level, which minimizes their size. It blocks.
 func (e *Engine) Compact() error {
-	err := e.database.Compact(context.Background(), []byte{byte(ColumnData)}, []byte{byte(columnMetadata + 1)}, !e.options.IsDeterministic)
+	err := e.database.Compact(context.Background(), []byte{byte(ColumnData)}, []byte{byte(columnLimit)}, !e.options.IsDeterministic)
 	e.invalidateIterators()
 	e.waitForFileDeletions()
 	if err != nil {
@@ -246,7 +263,7 @@ func (e *Engine) Compact() error {
 	return nil
 }
 
-// ingestFiles atomically and durably adds staged sstables, which must be disjoint and in key order.
+// ingestFiles atomically and durably adds staged sstables, which must be disjoint.
 func (e *Engine) ingestFiles(paths []string) error {
 	err := e.database.Ingest(context.Background(), paths)
 	if pebble.IsCorruptionError(err) {

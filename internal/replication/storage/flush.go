@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -29,8 +30,10 @@ type Flush struct {
 
 type frozenBuffer struct {
 	*buffer
-	column   Column
-	startKey []byte
+	column           Column
+	startKey, endKey []byte
+	// isCleared means that the rows replace those of the span. Only then can buffer be empty.
+	isCleared bool
 	// hasTree means that the buffer's tree was complete, and so immutable, when it was frozen.
 	hasTree bool
 }
@@ -57,9 +60,10 @@ func (e *Engine) BeginFlush(ranges []*Range, metadata []MetadataWrite) *Flush {
 		}
 		flush.addRange(source)
 		for index := range source.columns {
-			if active := source.columns[index].active; active != nil {
-				source.columns[index] = layers{frozen: active, scanCredit: max(source.columns[index].scanCredit-1, 0)}
-				flush.buffers = append(flush.buffers, frozenBuffer{active, ColumnData + Column(index), source.startKey, active.isOrdered()})
+			if old := source.columns[index]; old.active != nil || old.needsClear {
+				source.columns[index] = layers{frozen: old.active, scanCredit: max(old.scanCredit-1, 0), hidesStored: old.needsClear}
+				rows := cmp.Or(old.active, &buffer{})
+				flush.buffers = append(flush.buffers, frozenBuffer{rows, Column(index), source.startKey, source.endKey, old.needsClear, rows.isOrdered()})
 			}
 		}
 	}
@@ -121,8 +125,8 @@ func (f *Flush) groupBuffers() [][]frozenBuffer {
 	start, groupBytes := 0, 0
 	for index, frozen := range f.buffers {
 		isLarge := frozen.byteCount >= separateFileBytes
-		// A large group ends with its column, so that it does not span the keys between columns.
-		if index > start && (isLarge || groupBytes >= separateFileBytes && frozen.column != f.buffers[start].column) {
+		// A large group ends with its column, so that it does not span the keys between columns. None spans the metadata.
+		if index > start && (isLarge || (groupBytes >= separateFileBytes || frozen.column > columnMetadata) && frozen.column != f.buffers[start].column) {
 			groups, start, groupBytes = append(groups, f.buffers[start:index]), index, 0
 		}
 		if groupBytes += frozen.byteCount; isLarge || groupBytes >= targetFileBytes {
@@ -138,6 +142,11 @@ func writeGroup(writer *tableWriter, group []frozenBuffer, metadata []MetadataWr
 	var pebbleKey []byte
 	hasSought := false
 	for _, frozen := range group {
+		if frozen.isCleared {
+			if err := writer.deleteRange(frozen.column, frozen.startKey, frozen.endKey); err != nil {
+				return err
+			}
+		}
 		items := frozen.listItems()
 		for index, location := range items {
 			frozen.prefetchRecord(items[min(index+prefetchDistance, len(items)-1)])
@@ -154,7 +163,7 @@ func writeGroup(writer *tableWriter, group []frozenBuffer, metadata []MetadataWr
 					continue
 				}
 			}
-			if writer.isFileFull() {
+			if writer.isFileFull() && !frozen.isCleared {
 				if err := writer.finishFile(); err != nil {
 					return err
 				}
@@ -176,7 +185,8 @@ func (f *Flush) Finish() {
 	for _, member := range f.ranges {
 		member.flush = nil
 		for index := range member.columns {
-			member.columns[index].frozen = nil
+			layers := &member.columns[index]
+			layers.frozen, layers.hidesStored = nil, layers.needsClear
 		}
 	}
 	f.ranges, f.buffers, f.metadata = nil, nil, nil

@@ -69,6 +69,9 @@ func (i *Ingestion) finishFile(endKey []byte) error {
 
 func (i *Ingestion) advanceToColumn(column Column) error {
 	for ; i.column < column; i.column, i.fileStartKey = i.column+1, i.startKey {
+		if i.column == columnMetadata {
+			continue
+		}
 		if err := i.finishFile(i.endKey); err != nil {
 			return err
 		}
@@ -91,7 +94,7 @@ func (i *Ingestion) ingestFiles(metadata []MetadataWrite) error {
 	if i.failure != nil {
 		return i.failure
 	}
-	if err := i.advanceToColumn(columnMetadata); err != nil {
+	if err := i.advanceToColumn(columnLimit); err != nil {
 		return err
 	}
 	if err := errors.Join(i.writer.addMetadata(metadata), i.writer.finishFile()); err != nil {

@@ -24,11 +24,15 @@ const (
 	filterBudgetDivisor = 4
 )
 
-// keyFilter is a Bloom filter of all keys that a range has in ColumnData. It rejects an absent key
+// keyFilter is a Bloom filter of all keys that a range has in one column. It rejects an absent key
 // with one memory access, where Pebble takes several for each level and level-0 sublevel.
 type keyFilter struct {
 	words    []uint64
 	keyCount int
+}
+
+func newKeyFilter(keyCount int) *keyFilter {
+	return &keyFilter{words: make([]uint64, max(2*keyCount/maxKeysPerWord, minFilterWords))}
 }
 
 func (f *keyFilter) locate(hash uint64) (word *uint64, mask uint64) {
@@ -51,7 +55,8 @@ type filterBuild struct {
 	laterHashes []uint64
 }
 
-// filterState is the filter of a Range, which has one only while it looks up absent keys.
+// filterState is the filter of one column of a Range, which has one only while it looks up absent keys.
+// A nil filterState rejects no key.
 type filterState struct {
 	filter *keyFilter
 	build  *filterBuild
@@ -63,93 +68,116 @@ type filterState struct {
 	isUsed        bool
 }
 
-// filterRegistry lists the ranges that hold a part of an engine's filter budget.
+// filterRegistry lists the filters that hold a part of an engine's filter budget.
 type filterRegistry struct {
 	mutex         sync.Mutex
-	ranges        []*Range
+	states        []*filterState
 	reservedBytes int64
 }
 
-// isAbsent reports whether the filter proves that ColumnData lacks key.
-func (r *Range) isAbsent(key []byte) bool {
-	r.isUsed = true
-	if r.build != nil {
-		if built := r.build.result.Load(); built != nil {
-			r.filter, r.unaddedHashes, r.build = built, r.build.laterHashes, nil
-		}
-	}
-	if r.filter == nil {
+// isAbsent reports whether the filter proves that the column lacks key.
+func (f *filterState) isAbsent(key []byte) bool {
+	if f == nil {
 		return false
 	}
-	if len(r.unaddedHashes) > 0 {
-		r.filter.addHashes(r.unaddedHashes)
-		r.unaddedHashes = r.unaddedHashes[:0]
+	f.isUsed = true
+	if f.build != nil {
+		if built := f.build.result.Load(); built != nil {
+			f.filter, f.unaddedHashes, f.build = built, f.build.laterHashes, nil
+		}
 	}
-	word, mask := r.filter.locate(xxhash.Sum64(key))
+	if f.filter == nil {
+		return false
+	}
+	if len(f.unaddedHashes) > 0 {
+		f.filter.addHashes(f.unaddedHashes)
+		f.unaddedHashes = f.unaddedHashes[:0]
+	}
+	word, mask := f.filter.locate(xxhash.Sum64(key))
 	return *word&mask != mask
 }
 
-// PrefetchFilter prepares a Get of key in ColumnData.
+// PrefetchFilter prepares a Get of key in any column.
 func (r *Range) PrefetchFilter(key []byte) {
-	if r.filter != nil {
-		word, _ := r.filter.locate(xxhash.Sum64(key))
-		prefetch.ForWrite(word)
+	for _, state := range r.filters {
+		if state != nil && state.filter != nil {
+			word, _ := state.filter.locate(xxhash.Sum64(key))
+			prefetch.ForWrite(word)
+		}
 	}
 }
 
-func (r *Range) addToFilter(key []byte) {
-	if r.filter != nil {
-		r.unaddedHashes = append(r.unaddedHashes, xxhash.Sum64(key))
+func (f *filterState) addKey(key []byte) {
+	if f != nil && f.filter != nil {
+		f.unaddedHashes = append(f.unaddedHashes, xxhash.Sum64(key))
 	}
-	if r.build != nil {
-		r.build.laterHashes = append(r.build.laterHashes, xxhash.Sum64(key))
+	if f != nil && f.build != nil {
+		f.build.laterHashes = append(f.build.laterHashes, xxhash.Sum64(key))
+	}
+}
+
+// clearKeys sizes the filter for as many keys as it had, so that a column that is filled again needs no build.
+func (f *filterState) clearKeys() {
+	if f != nil {
+		if f.build, f.unaddedHashes = nil, nil; f.filter != nil {
+			f.filter = newKeyFilter(min(f.filter.keyCount, len(f.filter.words)*maxKeysPerWord/2))
+		}
 	}
 }
 
 // recordMiss counts a lookup that found nothing in Pebble, and starts a build once it would pay.
-func (r *Range) recordMiss() {
-	if r.build != nil || r.filter != nil && r.filter.keyCount < maxKeysPerWord*len(r.filter.words) {
+func (r *Range) recordMiss(column Column) {
+	if r.filters[column] == nil {
+		r.filters[column] = &filterState{}
+	}
+	f := r.filters[column]
+	if f.build != nil || f.filter != nil && f.filter.keyCount < maxKeysPerWord*len(f.filter.words) {
 		return
 	}
-	if r.missCount++; r.missCount < minMissCount || r.missCount&(r.missCount-1) != 0 {
+	if f.missCount++; f.missCount < minMissCount || f.missCount&(f.missCount-1) != 0 {
 		return
 	}
-	storedBytes := r.EstimateBytes()
+	storedBytes := r.EstimateColumnBytes(column)
 	// A filter takes 2 bytes per key, and no row takes less than 16.
-	if (r.filter != nil || int64(r.missCount)*storedBytesPerMiss >= storedBytes) && r.reserveFilter(storedBytes/8+8*minFilterWords) {
-		r.startFilterBuild()
+	if (f.filter != nil || int64(f.missCount)*storedBytesPerMiss >= storedBytes) && r.engine.reserveFilter(f, storedBytes/8+8*minFilterWords) {
+		r.startFilterBuild(column)
 	}
 }
 
-func (r *Range) reserveFilter(byteCount int64) bool {
-	registry := &r.engine.filters
+func (e *Engine) reserveFilter(f *filterState, byteCount int64) bool {
+	registry := &e.filters
 	registry.mutex.Lock()
 	defer registry.mutex.Unlock()
-	total := registry.reservedBytes - r.reservedBytes + byteCount
-	if total > r.engine.options.CacheBytes/filterBudgetDivisor {
+	total := registry.reservedBytes - f.reservedBytes + byteCount
+	if total > e.options.CacheBytes/filterBudgetDivisor {
 		return false
 	}
-	if r.reservedBytes == 0 {
-		registry.ranges = append(registry.ranges, r)
+	if f.reservedBytes == 0 {
+		registry.states = append(registry.states, f)
 	}
-	registry.reservedBytes, r.reservedBytes = total, byteCount
+	registry.reservedBytes, f.reservedBytes = total, byteCount
 	return true
 }
 
-// inheritFilter copies the filter of the range that r was split from, which covers its keys.
-func (r *Range) inheritFilter(parent *Range) {
-	if parent.filter != nil && r.reserveFilter(8*int64(len(parent.filter.words))) {
-		r.filter = &keyFilter{words: slices.Clone(parent.filter.words), keyCount: parent.filter.keyCount}
-		r.unaddedHashes, r.isUsed = slices.Clone(parent.unaddedHashes), true
+// inheritFilters copies the filters of the range that r was split from, which cover its keys.
+func (r *Range) inheritFilters(parent *Range) {
+	for column, source := range parent.filters {
+		if source == nil || source.filter == nil {
+			continue
+		}
+		if f := (&filterState{isUsed: true}); r.engine.reserveFilter(f, 8*int64(len(source.filter.words))) {
+			f.filter = &keyFilter{words: slices.Clone(source.filter.words), keyCount: source.filter.keyCount}
+			f.unaddedHashes, r.filters[column] = slices.Clone(source.unaddedHashes), f
+		}
 	}
 }
 
-func (r *Range) startFilterBuild() {
+func (r *Range) startFilterBuild(column Column) {
 	build := &filterBuild{}
-	r.build, r.missCount = build, 0
+	r.filters[column].build, r.filters[column].missCount = build, 0
 	var hashes []uint64
-	r.ScanInBackground(func(key, _ []byte) { hashes = append(hashes, xxhash.Sum64(key)) }, func() {
-		built := &keyFilter{words: make([]uint64, max(2*len(hashes)/maxKeysPerWord, minFilterWords))}
+	r.scanColumnInBackground(column, func(key, _ []byte) { hashes = append(hashes, xxhash.Sum64(key)) }, func() {
+		built := newKeyFilter(len(hashes))
 		built.addHashes(hashes)
 		build.result.Store(built)
 	})
@@ -159,11 +187,11 @@ func (r *Range) startFilterBuild() {
 // Range may be in progress.
 func (e *Engine) dropUnusedFilters() {
 	registry := &e.filters
-	registry.ranges = slices.DeleteFunc(registry.ranges, func(r *Range) bool {
-		isUnused := !r.isUsed
-		if r.isUsed = false; isUnused {
-			registry.reservedBytes -= r.reservedBytes
-			r.filterState = filterState{}
+	registry.states = slices.DeleteFunc(registry.states, func(f *filterState) bool {
+		isUnused := !f.isUsed
+		if f.isUsed = false; isUnused {
+			registry.reservedBytes -= f.reservedBytes
+			*f = filterState{}
 		}
 		return isUnused
 	})

@@ -22,14 +22,14 @@ func TestKeyFilterNeverHidesARow(t *testing.T) {
 				_, found = rows.Get(ColumnData, getKey(written))
 				require.True(t, found, "index=%d written=%d", index, written)
 			}
-			if hadFilter = hadFilter || rows.filter != nil; index%3000 == 0 {
+			if hadFilter = hadFilter || rows.filters[ColumnData].filter != nil; index%3000 == 0 {
 				flushRanges(t, engine, nil, rows)
 			}
 		}
 		require.True(t, hadFilter)
 		flushRanges(t, engine, nil, rows)
 		flushRanges(t, engine, nil, rows)
-		require.Nil(t, rows.filter, "an unused filter is dropped")
+		require.Nil(t, rows.filters[ColumnData].filter, "an unused filter is dropped")
 		require.Zero(t, engine.filters.reservedBytes)
 		require.NoError(t, engine.Close())
 	}
@@ -44,7 +44,7 @@ func TestSplitKeepsTheKeyFilterOnBothSides(t *testing.T) {
 		left.Set(ColumnData, getKey(index), []byte("value"))
 	}
 	right := left.Split(getKey(1000))
-	require.NotNil(t, right.filter)
+	require.NotNil(t, right.filters[ColumnData].filter)
 	for index := range 2000 {
 		_, found := []*Range{left, right}[index/1000].Get(ColumnData, getKey(index))
 		require.True(t, found, "index=%d", index)

@@ -62,7 +62,7 @@ func openEngine(t testing.TB, fileSystem vfs.FS, isDeterministic bool) *Engine {
 
 func readAllRows(t testing.TB, engine *Engine) rowModel {
 	rows := rowModel{}
-	for _, column := range []Column{ColumnData, ColumnLock} {
+	for _, column := range rangeColumns {
 		engine.OpenRange(nil, []byte{0xff}).Scan(column, nil, nil, func(key, value []byte) bool {
 			rows[string(appendPebbleKey(nil, column, key))] = string(value)
 			return true
@@ -240,10 +240,15 @@ func (m *modelTest) crashAndReopen() {
 }
 
 func (m *modelTest) runStep() {
-	column, key := Column(1+m.random.IntN(columnCount)), m.drawKey()
+	column, key := rangeColumns[m.random.IntN(len(rangeColumns))], m.drawKey()
 	index := m.findRange(key)
 	source := m.ranges[index]
 	switch choice := m.random.IntN(200); {
+	case choice < 3:
+		source.ClearColumn(column)
+		maps.DeleteFunc(m.visible, func(key, _ string) bool {
+			return Column(key[0]) == column && key[1:] >= string(source.startKey) && key[1:] < string(source.endKey)
+		})
 	case choice < 80:
 		m.writeRows(column)
 	case choice < 110:

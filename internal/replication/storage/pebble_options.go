@@ -63,7 +63,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	options.Experimental.SpanPolicyFunc = func(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
 		if len(startKey) > 1 && Column(startKey[0]) == ColumnData {
 			endKey = appendPebbleKey(nil, ColumnData, keyspace.GetTable(startKey[1:]).GetEndKey())
-		} else if len(startKey) > 0 && Column(startKey[0]) < columnMetadata {
+		} else if len(startKey) > 0 && Column(startKey[0]) < columnLimit {
 			endKey = []byte{startKey[0] + 1}
 		}
 		return policy, endKey, nil

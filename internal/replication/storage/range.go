@@ -13,9 +13,9 @@ import (
 type Range struct {
 	engine           *Engine
 	startKey, endKey []byte
-	columns          [columnCount]layers
+	columns          [columnLimit]layers
 	lineage          uint64
-	filterState
+	filters          [columnLimit]*filterState
 	// flush owns the frozen buffers, if any.
 	flush *Flush
 	// getSlot and scanSlot are shared with other ranges.
@@ -40,14 +40,14 @@ func (r *Range) GetLineage() uint64 { return r.lineage }
 
 // Get returns the value of key, which is valid until the next call on r. It is fast for absent keys.
 func (r *Range) Get(column Column, key []byte) (value []byte, found bool) {
-	if column == ColumnData && r.isAbsent(key) {
+	if r.filters[column].isAbsent(key) {
 		return nil, false
 	}
-	layers := r.columns[column-ColumnData]
+	layers := r.columns[column]
 	if value, found = layers.active.getValue(key); !found {
 		value, found = layers.frozen.getValue(key)
 	}
-	if found {
+	if found || layers.hidesStored {
 		return value, value != nil
 	}
 	r.encodedKeys = appendPebbleKey(r.encodedKeys[:0], column, key)
@@ -65,8 +65,8 @@ func (r *Range) Get(column Column, key []byte) (value []byte, found bool) {
 	if err != nil {
 		r.engine.abortRead(fmt.Errorf("get column=%d key=%x: %w", column, r.encodedKeys[1:], err))
 	}
-	if !found && column == ColumnData {
-		r.recordMiss()
+	if !found && column != ColumnLock {
+		r.recordMiss(column)
 	}
 	return value, found
 }
@@ -77,14 +77,18 @@ func (r *Range) Set(column Column, key, value []byte) { r.putRow(column, key, va
 // Delete removes key.
 func (r *Range) Delete(column Column, key []byte) { r.putRow(column, key, nil, true) }
 
+// ClearColumn removes all rows of column in constant time. The next flush of r makes that durable.
+func (r *Range) ClearColumn(column Column) {
+	r.columns[column] = layers{scanCredit: r.columns[column].scanCredit, needsClear: true, hidesStored: true}
+	r.filters[column].clearKeys()
+}
+
 func (r *Range) putRow(column Column, key, value []byte, isTombstone bool) {
 	if bytes.Compare(key, r.startKey) < 0 || bytes.Compare(key, r.endKey) >= 0 {
 		invariant.Failf("key=%x is outside startKey=%x endKey=%x", string(key), r.startKey, r.endKey)
 	}
-	if column == ColumnData {
-		r.addToFilter(key)
-	}
-	layers := &r.columns[column-ColumnData]
+	r.filters[column].addKey(key)
+	layers := &r.columns[column]
 	if layers.active == nil {
 		layers.active = &buffer{}
 	}
@@ -148,13 +152,13 @@ func (r *Range) scanRows(column Column, startKey, endKey []byte, mode scanMode, 
 	}
 	r.encodedKeys = appendPebbleKey(appendPebbleKey(r.encodedKeys[:0], column, startKey), column, endKey)
 	lower, upper := r.encodedKeys[:1+len(startKey)], r.encodedKeys[1+len(startKey):]
-	r.columns[column-ColumnData].scanCredit = maxScanCredit
+	r.columns[column].scanCredit = maxScanCredit
 	var iterator acquiredIterator
 	if mode != scanBuffers {
 		iterator = r.scanSlot.acquireIterator(r.engine)
 		defer r.scanSlot.releaseIterator(iterator)
 	}
-	err := r.columns[column-ColumnData].scanRows(iterator.Iterator, lower, upper, mode == scanBackward, visit)
+	err := r.columns[column].scanRows(iterator.Iterator, lower, upper, mode == scanBackward, visit)
 	if err != nil {
 		r.engine.abortRead(fmt.Errorf("scan column=%d startKey=%x endKey=%x: %w", column, lower[1:], upper[1:], err))
 	}
@@ -172,8 +176,23 @@ func (r *Range) GetBufferedBytes() int {
 }
 
 // EstimateBytes estimates the size of the rows, flushed and buffered.
-func (r *Range) EstimateBytes() int64 {
-	return int64(r.engine.EstimateBytes(r.startKey, r.endKey)) + int64(r.GetBufferedBytes())
+func (r *Range) EstimateBytes() (byteCount int64) {
+	for _, column := range dataColumns {
+		byteCount += r.EstimateColumnBytes(column)
+	}
+	return byteCount
+}
+
+// EstimateColumnBytes is EstimateBytes of one column. The result differs between replicas.
+func (r *Range) EstimateColumnBytes(column Column) (byteCount int64) {
+	layers := r.columns[column]
+	if !layers.hidesStored {
+		byteCount = int64(r.engine.estimateColumnBytes(column, r.startKey, r.endKey))
+	}
+	if layers.active != nil {
+		byteCount += int64(layers.active.byteCount)
+	}
+	return byteCount
 }
 
 // Split shrinks r to end at key, and returns the rest, with its buffered rows, as a new Range.
@@ -183,7 +202,7 @@ func (r *Range) Split(key []byte) *Range {
 	for index := range r.columns {
 		left := &r.columns[index]
 		side := &right.columns[index]
-		side.scanCredit = left.scanCredit
+		side.scanCredit, side.needsClear, side.hidesStored = left.scanCredit, left.needsClear, left.hidesStored
 		left.active, side.active = left.active.splitAt(key)
 		if left.frozen != nil && left.frozen.isOrdered() {
 			side.frozen = left.frozen.newOrderedView(key, right.endKey)
@@ -191,7 +210,7 @@ func (r *Range) Split(key []byte) *Range {
 			side.frozen = left.frozen.newView()
 		}
 	}
-	right.inheritFilter(r)
+	right.inheritFilters(r)
 	if r.flush != nil {
 		r.flush.addRange(right)
 	}
@@ -203,10 +222,10 @@ func (r *Range) Split(key []byte) *Range {
 func (r *Range) Fork() *Range {
 	forked := &Range{engine: r.engine, startKey: r.startKey, endKey: r.endKey}
 	for index, source := range r.columns {
-		forked.columns[index].active = source.active.newView()
+		forked.columns[index] = layers{active: source.active.newView(), needsClear: source.needsClear}
 	}
 	return forked
 }
 
 // Close discards the buffer. A flush that has begun is unaffected.
-func (r *Range) Close() { r.columns = [columnCount]layers{} }
+func (r *Range) Close() { r.columns = [columnLimit]layers{} }

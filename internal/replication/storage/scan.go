@@ -15,6 +15,8 @@ type layers struct {
 	// scanCredit is the number of further flushes after which active is ordered with each write.
 	// A range that is being scanned would otherwise stall for a large catch-up.
 	scanCredit int
+	// needsClear means that the next flush deletes the rows in Pebble. hidesStored is set until it has.
+	needsClear, hidesStored bool
 }
 
 // scanRows merges the layers with iterator over [lower, upper), which are Pebble keys of one
@@ -25,6 +27,9 @@ func (l layers) scanRows(iterator *pebble.Iterator, lower, upper []byte, isRever
 	var hasStoredRow bool
 	if isReverse {
 		seekKey, direction = endKey, -1
+	}
+	if l.hidesStored {
+		iterator = nil
 	}
 	if iterator != nil {
 		iterator.SetBounds(lower, upper)

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,7 +19,9 @@ type Snapshot struct {
 	engine           *Engine
 	iterator         *pebble.Iterator
 	startKey, endKey []byte
-	columns          [columnCount]layers
+	columns          [columnLimit]layers
+	// scanColumn is the column that Scan reads.
+	scanColumn Column
 
 	// The next chunk starts at nextKey of nextColumn. Before the first chunk nextColumn is zero.
 	nextColumn Column
@@ -27,20 +30,20 @@ type Snapshot struct {
 
 // NewSnapshot returns an immutable view of all rows, buffered ones included. It does no I/O.
 func (r *Range) NewSnapshot() *Snapshot {
-	return r.newSnapshot(r.startKey, r.endKey, (*buffer).newView)
+	return r.newSnapshot(rangeColumns[:], r.startKey, r.endKey, (*buffer).newView)
 }
 
-// NewScanSnapshot returns an immutable view of the rows in [startKey, endKey), clipped to the span,
+// NewScanSnapshot returns an immutable view of the rows of column in [startKey, endKey), clipped to the span,
 // for a Scan outside the range's own work. It costs time in proportion to the buffered rows in it.
-func (r *Range) NewScanSnapshot(startKey, endKey []byte) *Snapshot {
+func (r *Range) NewScanSnapshot(column Column, startKey, endKey []byte) *Snapshot {
 	startKey, endKey = r.clipBounds(bytes.Clone(startKey), bytes.Clone(endKey))
-	r.columns[0].scanCredit = maxScanCredit
-	return r.newSnapshot(startKey, endKey, func(source *buffer) *buffer { return source.newOrderedView(startKey, endKey) })
+	r.columns[column].scanCredit = maxScanCredit
+	return r.newSnapshot([]Column{column}, startKey, endKey, func(source *buffer) *buffer { return source.newOrderedView(startKey, endKey) })
 }
 
-// Scan is Range.Scan of all rows of ColumnData in the view.
+// Scan is Range.Scan of all rows in a view from NewScanSnapshot.
 func (s *Snapshot) Scan(visit func(key, value []byte) bool) {
-	if err := s.scanRows(ColumnData, s.startKey, visit); err != nil {
+	if err := s.scanRows(s.scanColumn, s.startKey, visit); err != nil {
 		s.engine.abortRead(err)
 	}
 }
@@ -48,7 +51,11 @@ func (s *Snapshot) Scan(visit func(key, value []byte) bool) {
 // ScanInBackground calls visit for each present row of ColumnData, and then finish, on any goroutine.
 // It omits finish if the rows are damaged.
 func (r *Range) ScanInBackground(visit func(key, value []byte), finish func()) {
-	engine, rows := r.engine, r.NewSnapshot()
+	r.scanColumnInBackground(ColumnData, visit, finish)
+}
+
+func (r *Range) scanColumnInBackground(column Column, visit func(key, value []byte), finish func()) {
+	engine, rows := r.engine, r.newSnapshot([]Column{column}, r.startKey, r.endKey, (*buffer).newView)
 	engine.runInBackground(func() {
 		engine.scanSlots <- struct{}{}
 		err := CatchCorruption(func() {
@@ -64,10 +71,11 @@ func (r *Range) ScanInBackground(visit func(key, value []byte), finish func()) {
 	})
 }
 
-func (r *Range) newSnapshot(startKey, endKey []byte, newView func(*buffer) *buffer) *Snapshot {
-	snapshot := &Snapshot{engine: r.engine, iterator: r.engine.newIterator(), startKey: startKey, endKey: endKey}
-	for index, source := range r.columns {
-		snapshot.columns[index] = layers{active: newView(source.active), frozen: newView(source.frozen)}
+func (r *Range) newSnapshot(columns []Column, startKey, endKey []byte, newView func(*buffer) *buffer) *Snapshot {
+	snapshot := &Snapshot{engine: r.engine, iterator: r.engine.newIterator(), startKey: startKey, endKey: endKey, scanColumn: columns[0]}
+	for _, column := range columns {
+		source := r.columns[column]
+		snapshot.columns[column] = layers{active: newView(source.active), frozen: newView(source.frozen), hidesStored: source.hidesStored}
 	}
 	r.engine.resources.Store(snapshot, func() {
 		closeIterator(snapshot.iterator)
@@ -81,7 +89,7 @@ func (s *Snapshot) scanRows(column Column, startKey []byte, visit func(key, valu
 	err := pebble.ErrClosed
 	if s.iterator != nil {
 		lower, upper := appendPebbleKey(nil, column, startKey), appendPebbleKey(nil, column, s.endKey)
-		err = s.columns[column-ColumnData].scanRows(s.iterator, lower, upper, false, newYieldingVisitor(visit))
+		err = s.columns[column].scanRows(s.iterator, lower, upper, false, newYieldingVisitor(visit))
 	}
 	if err != nil {
 		return fmt.Errorf("read snapshot column=%d startKey=%x: %w", column, startKey, classifyError(err))
@@ -97,7 +105,10 @@ func (s *Snapshot) AppendChunk(buffer []byte, maxBytes int) (extended []byte, is
 		buffer = append(buffer, snapshotVersion)
 		s.nextColumn, s.nextKey = ColumnData, s.startKey
 	}
-	for ; s.nextColumn < columnMetadata; s.nextColumn, s.nextKey = s.nextColumn+1, s.startKey {
+	for ; s.nextColumn < columnLimit; s.nextColumn, s.nextKey = s.nextColumn+1, s.startKey {
+		if s.nextColumn == columnMetadata {
+			continue
+		}
 		isFull := false
 		err := s.scanRows(s.nextColumn, s.nextKey, func(key, value []byte) bool {
 			if isFull = len(buffer)-offset >= max(maxBytes, 1); isFull {
@@ -114,30 +125,59 @@ func (s *Snapshot) AppendChunk(buffer []byte, maxBytes int) (extended []byte, is
 	return buffer, true, nil
 }
 
-// FindMedianKey returns the key of ColumnData that halves its bytes, or nil if it has under two
-// rows. The result is never the first key.
-func (s *Snapshot) FindMedianKey() ([]byte, error) {
-	totalBytes := 0
-	err := s.scanRows(ColumnData, s.startKey, func(key, value []byte) bool {
-		totalBytes += len(key) + len(value)
+// medianSampleCount bounds the keys of one column among which FindMedianKey chooses.
+const medianSampleCount = 4096
+
+// keySample stands for byteCount bytes of consecutive rows, which start at key.
+type keySample struct {
+	key       []byte
+	byteCount int
+}
+
+// sampleColumn returns samples of about equal size that cover all rows of column.
+func (s *Snapshot) sampleColumn(column Column) (samples []keySample, err error) {
+	sampleBytes := 0
+	err = s.scanRows(column, s.startKey, func(key, value []byte) bool {
+		if len(samples) == medianSampleCount {
+			for index := range medianSampleCount / 2 {
+				samples[index] = keySample{samples[2*index].key, samples[2*index].byteCount + samples[2*index+1].byteCount}
+			}
+			samples, sampleBytes = samples[:medianSampleCount/2], max(2*sampleBytes, len(key)+len(value))
+		}
+		if len(samples) == 0 || samples[len(samples)-1].byteCount >= sampleBytes {
+			samples = append(samples, keySample{key: bytes.Clone(key)})
+		}
+		samples[len(samples)-1].byteCount += len(key) + len(value)
 		return true
 	})
-	if err != nil {
-		return nil, err
+	return samples, err
+}
+
+// FindMedianKey returns a key that about halves the bytes of all columns but ColumnLock, or nil if
+// they have under two keys. The result is never the first key.
+func (s *Snapshot) FindMedianKey() (median []byte, err error) {
+	var samples []keySample
+	for _, column := range dataColumns {
+		columnSamples, err := s.sampleColumn(column)
+		if err != nil {
+			return nil, err
+		}
+		samples = append(samples, columnSamples...)
 	}
-	var median []byte
-	precedingBytes := 0
-	err = s.scanRows(ColumnData, s.startKey, func(key, value []byte) bool {
-		if precedingBytes > 0 {
-			median = append(median[:0], key...)
-			if 2*precedingBytes >= totalBytes {
-				return false
+	slices.SortFunc(samples, func(a, b keySample) int { return bytes.Compare(a.key, b.key) })
+	totalBytes, precedingBytes := 0, 0
+	for _, sample := range samples {
+		totalBytes += sample.byteCount
+	}
+	for _, sample := range samples {
+		if !bytes.Equal(sample.key, samples[0].key) {
+			if median = sample.key; 2*precedingBytes >= totalBytes {
+				break
 			}
 		}
-		precedingBytes += len(key) + len(value)
-		return true
-	})
-	return median, err
+		precedingBytes += sample.byteCount
+	}
+	return median, nil
 }
 
 // Close releases the view in the background. Releasing the last reference to compacted sstables

@@ -16,7 +16,7 @@ type Span struct {
 // one sstable per column, so the number of syncs does not depend on their number. The rules of
 // Ingestion.Commit apply.
 func (e *Engine) ReplaceSpans(spans []Span, metadata []MetadataWrite) error {
-	var writers [columnCount + 1]tableWriter
+	var writers [columnLimit]tableWriter
 	for index := range writers {
 		writers[index].engine = e
 	}
@@ -29,14 +29,14 @@ func (e *Engine) ReplaceSpans(spans []Span, metadata []MetadataWrite) error {
 	return nil
 }
 
-// ingestSpans takes a writer for each column, and then one for the metadata.
-func (e *Engine) ingestSpans(writers *[columnCount + 1]tableWriter, spans []Span, metadata []MetadataWrite) error {
+// ingestSpans takes a writer for each column.
+func (e *Engine) ingestSpans(writers *[columnLimit]tableWriter, spans []Span, metadata []MetadataWrite) error {
 	for _, span := range slices.SortedFunc(slices.Values(spans), func(a, b Span) int { return bytes.Compare(a.StartKey, b.StartKey) }) {
-		if err := writeSpan(writers[:columnCount], span); err != nil {
+		if err := writeSpan(writers[:], span); err != nil {
 			return fmt.Errorf("startKey=%x endKey=%x: %w", span.StartKey, span.EndKey, err)
 		}
 	}
-	if err := writers[columnCount].addMetadata(metadata); err != nil {
+	if err := writers[columnMetadata].addMetadata(metadata); err != nil {
 		return err
 	}
 	var paths []string
@@ -50,15 +50,15 @@ func (e *Engine) ingestSpans(writers *[columnCount + 1]tableWriter, spans []Span
 }
 
 func writeSpan(writers []tableWriter, span Span) error {
-	for index := range writers {
-		if err := writers[index].deleteRange(ColumnData+Column(index), span.StartKey, span.EndKey); err != nil {
+	for _, column := range rangeColumns {
+		if err := writers[column].deleteRange(column, span.StartKey, span.EndKey); err != nil {
 			return err
 		}
 	}
 	reader := chunkReader{startKey: span.StartKey, endKey: span.EndKey}
 	for _, chunk := range span.Chunks {
 		if err := reader.readChunk(chunk, func(column Column, pebbleKey, value []byte) error {
-			return writers[column-ColumnData].addRow(pebbleKey, value)
+			return writers[column].addRow(pebbleKey, value)
 		}); err != nil {
 			return err
 		}

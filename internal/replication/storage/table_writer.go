@@ -68,7 +68,7 @@ func (w *tableWriter) finishFile() error {
 	return file.Close()
 }
 
-// addMetadata adds the writes, which sort after the rows of all ranges. They start a new sstable,
+// addMetadata adds the writes in a new sstable,
 // because damage to theirs retires the store.
 func (w *tableWriter) addMetadata(metadata []MetadataWrite) error {
 	if err := w.finishFile(); err != nil {

@@ -25,7 +25,7 @@ func TestSortCompactionAndScanYield(t *testing.T) {
 	}
 	for range 2 {
 		fillRange(target, rowModel{}, rowCount, strings.Repeat("v", rowBytes))
-		requireYields("sort", func() { target.columns[0].active.sortItems() })
+		requireYields("sort", func() { target.columns[ColumnData].active.sortItems() })
 		flushRanges(t, engine, nil, target)
 	}
 	requireYields("compaction", func() { require.NoError(t, engine.Compact()) })
