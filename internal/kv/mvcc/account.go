@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
-	"sync"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -32,7 +31,8 @@ type account struct {
 	// row is empty if the account does not exist. profile aliases it.
 	row []byte
 	profile
-	head                head
+	head head
+	// isCached means that the cache has had row and head since they last changed.
 	isCached, isIndexed bool
 
 	// balance includes the unnumbered entries. debitSum and creditSum are the magnitudes of the Add
@@ -58,31 +58,6 @@ type account struct {
 	inlineKey     [40]byte
 	inlineRow     [cachedRowCapacity]byte
 	inlineEntries [1]recentEntry
-}
-
-var accountBlocks = sync.Pool{New: func() any { return new(arenaBlock[account]) }}
-
-// acquireAccount returns the account of key, which may not exist. Pass it to releaseAccount.
-func (t *accountTable) acquireAccount(key []byte) *account {
-	hash := hashKey(key)
-	if locked := t.accounts.findObject(hash, key); locked != nil {
-		return locked
-	}
-	loaded, block := t.accountArena.allocateObject(&accountBlocks)
-	*loaded = account{}
-	loaded.object, loaded.block, loaded.cacheID = loaded, block, t.cache.computeID(t.id, key)
-	loaded.hash, loaded.key = hash, append(loaded.inlineKey[:0], key...)
-	loaded.row, loaded.entries = loaded.inlineRow[:0], loaded.inlineEntries[:0]
-	if slot, found := t.cache.getSlot(loaded.cacheID); found {
-		loaded.setRow(slot.row[:slot.rowSize])
-		loaded.head, loaded.isCached = slot.head, true
-	} else if row, exists := t.rows.Get(storage.ColumnData, key); exists {
-		loaded.setRow(row)
-		loaded.head = t.loadHead(key, maxTimestamp)
-		t.recordCacheMiss()
-	}
-	loaded.balance = loaded.head.balance
-	return loaded
 }
 
 // releaseAccount keeps an account that has locks in t.accounts, and moves any other to the cache.
@@ -159,7 +134,7 @@ func (t *accountTable) prewritePut(key []byte, reader *codec.Reader) Status {
 	if t.findSecondaryLock(key, content.StartTimestamp) != nil {
 		return StatusOK
 	}
-	target := t.acquireAccount(key)
+	target := t.acquirePrewritten(key, true)
 	defer t.releaseAccount(target)
 	if target.isPresent() {
 		return StatusExists
@@ -180,6 +155,7 @@ func (t *accountTable) resolveAccountLock(held *lock, commit uint64) {
 		opened := profile{openTimestamp: commit, minimum: held.amount, guard: held.value}
 		t.valueBuffer = opened.appendTo(t.valueBuffer[:0])
 		target.setRow(t.valueBuffer)
+		target.isCached = false
 		t.rows.Set(storage.ColumnData, target.key, target.row)
 	case held.kind == lockAdd:
 		target.addEntry(Entry{StartTimestamp: held.StartTimestamp, CommitTimestamp: commit, Amount: held.amount})

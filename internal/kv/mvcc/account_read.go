@@ -13,14 +13,13 @@ import (
 const MaxEntryLimit = 1 << 14
 
 // scanEntries visits the range's entry rows of an account that committed in [low, high].
-func (t *accountTable) scanEntries(accountKey []byte, low, high uint64, isDescending bool, visit func(Entry) bool) {
-	keys := keyspace.AppendDescending(append(t.keyBuffer[:0], accountKey...), high)
+func scanEntries(rows *storage.Range, accountKey []byte, low, high uint64, isDescending bool, visit func(Entry) bool) {
+	keys := keyspace.AppendDescending(append(make([]byte, 0, 2*(len(accountKey)+timestampSize)+1), accountKey...), high)
 	startSize := len(keys)
 	keys = append(keyspace.AppendDescending(append(keys, accountKey...), low), 0)
-	t.keyBuffer = keys
-	scan := t.rows.ScanReverse
+	scan := rows.ScanReverse
 	if isDescending {
-		scan = t.rows.ScanPrepended
+		scan = rows.ScanPrepended
 	}
 	scan(storage.ColumnData, keys[:startSize], keys[startSize:], func(key, row []byte) bool {
 		reader := codec.NewReader(row)
@@ -31,12 +30,20 @@ func (t *accountTable) scanEntries(accountKey []byte, low, high uint64, isDescen
 }
 
 // loadHead returns the range's newest entry row of an account at timestamp, or the zero head.
-func (t *accountTable) loadHead(accountKey []byte, timestamp uint64) (newest head) {
-	t.scanEntries(accountKey, 0, timestamp, true, func(entry Entry) bool {
+func loadHead(rows *storage.Range, accountKey []byte, timestamp uint64) (newest head) {
+	scanEntries(rows, accountKey, 0, timestamp, true, func(entry Entry) bool {
 		newest = entry.getHead()
 		return false
 	})
 	return newest
+}
+
+// loadAccount reads the row and the head of target. It changes nothing else.
+func (t *accountTable) loadAccount(rows *storage.Range, target *account, _ bool) {
+	if row, exists := rows.Get(storage.ColumnData, target.key); exists {
+		target.setRow(row)
+		target.head = loadHead(rows, target.key, maxTimestamp)
+	}
 }
 
 // getHistorySplit returns the commit timestamp at which boundary divides the history of the
@@ -88,7 +95,7 @@ func (t *accountTable) readAccount(key []byte, reader *codec.Reader, result []by
 	}
 	state, isInMemory := target.findHead(timestamp)
 	if !isInMemory {
-		state = t.loadHead(key, timestamp)
+		state = loadHead(t.rows, key, timestamp)
 	}
 	needsHistory := state.sequenceNumber == 0 && getHistorySplit(t.span.EndKey, key) != 0
 	result = binary.AppendVarint(codec.AppendBool(appendStatus(result, StatusOK), needsHistory), state.balance)
@@ -154,11 +161,11 @@ func (t *accountTable) readEntries(key []byte, reader *codec.Reader, result []by
 	var resume uint64
 	if isDescending {
 		if target == nil || target.visitUnnumbered(low, high, true, visit) {
-			t.scanEntries(accountKey, low, high, true, visit)
+			scanEntries(t.rows, accountKey, low, high, true, visit)
 		}
 		resume = getHistorySplit(t.span.EndKey, accountKey)
 	} else {
-		t.scanEntries(accountKey, low, high, false, visit)
+		scanEntries(t.rows, accountKey, low, high, false, visit)
 		if target == nil {
 			resume = getHistorySplit(t.span.StartKey, accountKey) + 1
 		} else if limit > 0 {

@@ -15,9 +15,10 @@ import (
 type accountTable struct {
 	baseTable
 	// accounts holds the accounts that have locks.
-	accounts       hashIndex[account]
-	accountArena   arena[account]
-	cacheMissCount int
+	accounts     hashIndex[account]
+	accountArena arena[account]
+	// prepared holds the accounts that readAhead has loaded and no operation has used.
+	prepared hashIndex[account]
 }
 
 func isAccountKey(key []byte, suffixSize int) bool {
@@ -76,7 +77,7 @@ func (t *accountTable) alignSplitKey(key []byte) []byte {
 	if !ok || len(suffix) == 0 {
 		return key
 	}
-	return t.alignInSequence(key, accountKey, 1, func() uint64 { return t.loadHead(accountKey, maxTimestamp).commitTimestamp })
+	return t.alignInSequence(key, accountKey, 1, func() uint64 { return loadHead(t.rows, accountKey, maxTimestamp).commitTimestamp })
 }
 
 // iterateLockedAccounts yields each account that has locks once.
@@ -93,8 +94,8 @@ func (t *accountTable) saveMemory() {
 	for locked := range t.iterateLockedAccounts {
 		t.saveUnnumberedEntries(locked)
 	}
-	if !t.IsBusy() {
-		t.accounts = hashIndex[account]{}
+	if t.dropPrepared(); !t.IsBusy() {
+		t.accounts, t.prepared = hashIndex[account]{}, hashIndex[account]{}
 	}
 }
 

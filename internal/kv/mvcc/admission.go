@@ -77,7 +77,7 @@ func (t *accountTable) prewriteAdd(operationCode code, key []byte, reader *codec
 	if own != nil && own.kind != lockReservation {
 		return StatusOK
 	}
-	target := t.acquireAccount(key)
+	target := t.acquirePrewritten(key, false)
 	defer t.releaseAccount(target)
 	switch {
 	case !target.isPresent() && target.locks.oldest == nil:

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
 	"sync"
 	"sync/atomic"
 
@@ -15,10 +14,10 @@ import (
 const (
 	shardBits = 8
 	// An account is in one of the probeCount slots from its position on.
-	probeCount     = 128
+	probeCount     = 32
 	cacheSlotBytes = 64
 	// cachedRowCapacity is the size of the largest account row that fits in a slot.
-	cachedRowCapacity = 21
+	cachedRowCapacity = 22
 )
 
 // cacheID identifies an account within one lineage of rows, in a fixed size whatever its key.
@@ -46,10 +45,10 @@ type head struct {
 type cacheSlot struct {
 	id   cacheID
 	head head
-	// epoch is the cache's epoch at the latest write.
-	epoch   uint16
-	rowSize uint8
-	row     [cachedRowCapacity]byte
+	// isReferenced is set by a hit, and protects the slot from one eviction.
+	isReferenced bool
+	rowSize      uint8
+	row          [cachedRowCapacity]byte
 }
 
 type cacheShard struct {
@@ -58,9 +57,7 @@ type cacheShard struct {
 	usedCount int
 	// writeCount counts the calls of putSlot, and evictionCount those that replaced another account.
 	writeCount, evictionCount uint64
-	// evictedEpoch is the highest epoch among the slots that were evicted.
-	evictedEpoch uint16
-	_            [6]byte // Pads the shard to one cache line.
+	_                         [8]byte // Pads the shard to one cache line.
 }
 
 // Cache holds the rows and heads of recently used accounts for all ranges of a store, in a hash
@@ -71,9 +68,7 @@ type Cache struct {
 	tables       [1 << shardBits]atomic.Pointer[[]cacheSlot]
 	maxSlotCount int
 	salt         uint64
-	// epoch counts the calls of beginEpoch.
-	epoch  atomic.Uint32
-	closed closedLocks
+	closed       closedLocks
 }
 
 // NewCache returns a cache that uses at most budgetBytes. An account takes 64 bytes, and misses
@@ -127,88 +122,72 @@ func (c *Cache) prefetchSlot(position uint32) {
 	}
 }
 
-// findSlot returns the slot that has id, else the first empty one, else one with the lowest epoch.
-// It returns nil if the shard has no slots.
-func (s *cacheShard) findSlot(id cacheID) (oldest *cacheSlot) {
+// findSlot returns the slot that has id, else the first empty one, else nil.
+func (s *cacheShard) findSlot(id cacheID) *cacheSlot {
 	index := getFirstSlotIndex(len(s.slots), id.position)
 	for range min(probeCount, len(s.slots)) {
-		slot := &s.slots[index]
-		if slot.rowSize == 0 || slot.id == id {
+		if slot := &s.slots[index]; slot.rowSize == 0 || slot.id == id {
 			return slot
-		}
-		if oldest == nil || slot.epoch < oldest.epoch {
-			oldest = slot
 		}
 		if index++; index == len(s.slots) {
 			index = 0
 		}
 	}
-	return oldest
+	return nil
+}
+
+// chooseVictim returns a slot that id may replace, by the second-chance rule. It starts at a varying
+// offset, so that new accounts do not only replace each other.
+func (s *cacheShard) chooseVictim(id cacheID) *cacheSlot {
+	firstIndex := getFirstSlotIndex(len(s.slots), id.position)
+	s.evictionCount++
+	for offset := s.evictionCount; ; offset++ {
+		slot := &s.slots[(firstIndex+int(offset%probeCount))%len(s.slots)]
+		if !slot.isReferenced {
+			return slot
+		}
+		slot.isReferenced = false
+	}
 }
 
 func (c *Cache) getSlot(id cacheID) (cacheSlot, bool) {
 	shard := &c.shards[getShardIndex(id.position)]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if slot := shard.findSlot(id); slot != nil && slot.rowSize != 0 && slot.id == id {
+	if slot := shard.findSlot(id); slot != nil && slot.rowSize != 0 {
+		slot.isReferenced = true
 		return *slot, true
 	}
 	return cacheSlot{}, false
 }
 
-// putSlot stores the current state of an account.
+// putSlot replaces the state of an account. If row is too large for a slot, it removes the account.
 func (c *Cache) putSlot(id cacheID, row []byte, newest head) {
-	c.storeSlot(id, row, newest, 0)
-}
-
-// beginEpoch returns the epoch for storeSlot of a snapshot that is taken now, or 0 if none is left.
-func (c *Cache) beginEpoch() uint16 {
-	for epoch := c.epoch.Load(); epoch < math.MaxUint16; epoch = c.epoch.Load() {
-		if c.epoch.CompareAndSwap(epoch, epoch+1) {
-			return uint16(epoch + 1)
-		}
-	}
-	return 0
-}
-
-// storeSlot is putSlot if snapshotEpoch is 0. Otherwise the state is that of a snapshot. If the
-// account has changed since, it has a slot, or is about to get one, or a slot of that epoch or a
-// later one has been evicted; the state is stored in no other case but the second.
-//
-// An account row never changes, so a row that is too large for a slot leaves no stale slot behind.
-func (c *Cache) storeSlot(id cacheID, row []byte, newest head, snapshotEpoch uint16) {
-	if len(row) > cachedRowCapacity || c.maxSlotCount <= 0 {
+	if c.maxSlotCount <= 0 {
 		return
 	}
 	shardIndex := getShardIndex(id.position)
 	shard := &c.shards[shardIndex]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	slot, epoch := shard.findSlot(id), uint16(c.epoch.Load())
-	if len(shard.slots) < c.maxSlotCount && (2*shard.usedCount >= len(shard.slots) || slot.rowSize != 0 && slot.id != id) {
+	slot := shard.findSlot(id)
+	if len(row) > cachedRowCapacity {
+		if slot != nil {
+			slot.id.digest, slot.isReferenced = [12]byte{}, false // An empty slot would hide those after it.
+		}
+		return
+	}
+	if len(shard.slots) < c.maxSlotCount && (2*shard.usedCount >= len(shard.slots) || slot == nil) {
 		// Shards start at different sizes, so that they do not all double at once.
 		c.resizeShard(shardIndex, min(max(2*len(shard.slots), 16+int(shardIndex)/16), c.maxSlotCount))
 		slot = shard.findSlot(id)
 	}
-	if snapshotEpoch != 0 {
-		if epoch = snapshotEpoch - 1; shard.evictedEpoch > epoch || slot.rowSize != 0 && (slot.id == id || slot.epoch > epoch) {
-			return
-		}
-	} else if shard.writeCount++; slot.rowSize != 0 && slot.id != id {
-		shard.evictionCount++
+	if shard.writeCount++; slot == nil {
+		slot = shard.chooseVictim(id)
+	} else if slot.rowSize == 0 {
+		shard.usedCount++
 	}
-	shard.claimSlot(slot, id)
-	slot.head, slot.epoch, slot.rowSize = newest, epoch, uint8(copy(slot.row[:], row))
-}
-
-// claimSlot gives id the result of findSlot.
-func (s *cacheShard) claimSlot(slot *cacheSlot, id cacheID) {
-	if slot.rowSize == 0 {
-		s.usedCount++
-	} else if slot.id != id {
-		s.evictedEpoch = max(s.evictedEpoch, slot.epoch)
-	}
-	slot.id = id
+	slot.id, slot.head, slot.rowSize = id, newest, uint8(copy(slot.row[:], row))
 }
 
 func (c *Cache) resizeShard(shardIndex uint32, slotCount int) {
@@ -217,9 +196,10 @@ func (c *Cache) resizeShard(shardIndex uint32, slotCount int) {
 	shard.slots, shard.usedCount = slots, 0
 	for index := range oldSlots {
 		if moved := &oldSlots[index]; moved.rowSize != 0 {
-			slot := shard.findSlot(moved.id)
-			shard.claimSlot(slot, moved.id)
-			*slot = *moved
+			if slot := shard.findSlot(moved.id); slot != nil {
+				*slot = *moved
+				shard.usedCount++
+			}
 		}
 	}
 	c.tables[shardIndex].Store(&slots)

@@ -36,11 +36,11 @@ func TestCacheStaysWithinBudgetAndEvictsIdleRanges(t *testing.T) {
 	fill(1)
 	require.Greater(t, countHits(1), accountCount*99/100)
 	var group sync.WaitGroup
-	for lineage := range uint64(6) {
+	for lineage := range uint64(8) {
 		group.Go(func() { fill(lineage + 2) })
 	}
 	group.Wait()
-	require.Less(t, countHits(1), accountCount*35/1000) // Within one epoch the replacement is random, and leaves 3%.
+	require.Less(t, countHits(1), accountCount*35/1000)
 	usedBytes := 0
 	for index := range cache.shards {
 		usedBytes += len(cache.shards[index].slots) * cacheSlotBytes
@@ -48,81 +48,32 @@ func TestCacheStaysWithinBudgetAndEvictsIdleRanges(t *testing.T) {
 	require.LessOrEqual(t, usedBytes, budgetBytes)
 }
 
-func TestSnapshotNeverStoresAnOutdatedAccount(t *testing.T) {
-	const accountCount = 100_000
-	// The small cache evicts most of the changed accounts before the snapshot's rows arrive.
-	for _, budgetBytes := range []int64{1 << 20, 64 << 20} {
-		cache := NewCache(budgetBytes)
-		for index := range accountCount {
-			cache.putSlot(getTestID(cache, 9, index), []byte{1}, head{})
-		}
-		epoch := cache.beginEpoch()
-		for index := range accountCount / 10 {
-			cache.putSlot(getTestID(cache, 1, index), []byte{1}, head{balance: 2})
-		}
-		for index := range accountCount / 10 {
-			cache.putSlot(getTestID(cache, 2, index), []byte{1}, head{})
-		}
-		cache.beginEpoch()
-		for index := range accountCount / 10 {
-			cache.storeSlot(getTestID(cache, 1, index), []byte{1}, head{balance: 1}, epoch)
-			if slot, found := cache.getSlot(getTestID(cache, 1, index)); found {
-				require.EqualValues(t, 2, slot.head.balance)
-			}
-		}
-	}
-}
-
-// The slots that an account can use may hold older epochs although its own slot was evicted.
-func TestSnapshotDoesNotRestoreAnEvictedAccount(t *testing.T) {
-	const slotCount, changedCount = 1 << 17, 1 << 13
-	cache := NewCache(slotCount * cacheSlotBytes)
-	putAccounts := func(lineage uint64, count int) {
-		for index := range count {
-			cache.putSlot(getTestID(cache, lineage, index), []byte{1}, head{balance: 2})
-		}
-	}
-	putAccounts(9, 2*slotCount)
-	epoch := cache.beginEpoch()
-	putAccounts(1, changedCount)
-	cache.beginEpoch()
-	putAccounts(2, slotCount-changedCount)
-	evictedCount := 0
-	for index := range changedCount {
-		id := getTestID(cache, 1, index)
-		cache.storeSlot(id, []byte{1}, head{balance: 1}, epoch)
-		if slot, found := cache.getSlot(id); found {
-			require.EqualValues(t, 2, slot.head.balance, "index=%d", index)
-		} else {
-			evictedCount++
-		}
-	}
-	require.Positive(t, evictedCount)
-}
-
-func TestPreloadStoresNewestEntryOfEachAccountInAFullCache(t *testing.T) {
+func TestCacheForgetsAnAccountWhoseRowOutgrowsItsSlot(t *testing.T) {
+	const accountCount = 5000
 	cache := NewCache(1 << 20)
-	for index := range 100_000 {
-		cache.putSlot(getTestID(cache, 9, index), []byte{1}, head{})
+	for index := range accountCount {
+		cache.putSlot(getTestID(cache, 1, index), []byte{1}, head{})
 	}
-	loader := preloader{cache: cache, lineage: 1, epoch: cache.beginEpoch()}
-	visitEntries := func(index, count int) {
-		for sequenceNumber := uint64(count); sequenceNumber > 0; sequenceNumber-- {
-			entry := Entry{SequenceNumber: sequenceNumber, StartTimestamp: 1, CommitTimestamp: 10 * sequenceNumber, Balance: int64(index)}
-			loader.visitRow(keyspace.AppendDescending(keyspace.AppendAccountKey(nil, strconv.Itoa(index)), entry.CommitTimestamp), entry.appendRow(nil))
+	for index := 0; index < accountCount; index += 2 {
+		cache.putSlot(getTestID(cache, 1, index), make([]byte, cachedRowCapacity+1), head{balance: 1})
+	}
+	for index := range accountCount {
+		_, found := cache.getSlot(getTestID(cache, 1, index))
+		require.Equal(t, index%2 == 1, found, "index=%d", index)
+	}
+}
+
+func TestCacheKeepsFrequentAccountsAmongRareOnes(t *testing.T) {
+	const slotCount, frequentCount = 1 << 14, 1 << 12
+	cache, hitCount := NewCache(slotCount*cacheSlotBytes), 0
+	for index := range 10 * slotCount {
+		cache.putSlot(getTestID(cache, 2, index), []byte{1}, head{})
+		frequent := getTestID(cache, 1, index%frequentCount)
+		if _, found := cache.getSlot(frequent); found {
+			hitCount++
+		} else {
+			cache.putSlot(frequent, []byte{1}, head{})
 		}
 	}
-	visitEntries(0, 2) // The older history of an account whose row is in the preceding range.
-	expected := map[int]head{1: {}, 2: {30, 3, 2}, 3: {10, 1, 3}, 4: {}}
-	for index := 1; index <= len(expected); index++ {
-		loader.visitRow(keyspace.AppendAccountKey(nil, strconv.Itoa(index)), []byte{byte(index)})
-		visitEntries(index, int(expected[index].sequenceNumber))
-	}
-	loader.storeAccount(head{})
-	for index := range len(expected) + 1 {
-		slot, found := cache.getSlot(getTestID(cache, 1, index))
-		require.Equal(t, index > 0, found, "index=%d", index)
-		require.Equal(t, expected[index], slot.head)
-		require.EqualValues(t, index, slot.row[0])
-	}
+	require.Greater(t, hitCount, 9*slotCount)
 }

@@ -59,6 +59,7 @@ type Machine struct {
 
 	// isKnownToSucceed is set while ApplyOutcome applies an operation that gave StatusOK.
 	isKnownToSucceed bool
+	storageReads
 
 	keyBuffer, valueBuffer, ignoredResult []byte
 }
@@ -122,17 +123,6 @@ func (m *Machine) Apply(operation, result []byte) []byte {
 		m.completeReadyReads()
 	}
 	return result
-}
-
-// UsesOutcomes implements multiraft.OutcomeFollower.
-func (m *Machine) UsesOutcomes() bool { return m.tableID == keyspace.TableRequest }
-
-// ApplyOutcome implements multiraft.OutcomeFollower. A primary prewrite that succeeded on the leader
-// needs no lookup of its row, which is the only read from storage that a transfer always makes.
-func (m *Machine) ApplyOutcome(operation []byte, outcome byte) {
-	m.isKnownToSucceed = Status(outcome) == StatusOK
-	m.ignoredResult = m.Apply(operation, m.ignoredResult[:0])
-	m.isKnownToSucceed = false
 }
 
 // SetLeader implements multiraft.StateMachine.

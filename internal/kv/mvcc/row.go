@@ -72,6 +72,16 @@ func readProfile(reader *codec.Reader) profile {
 	}
 }
 
+// appendAccountState appends all state of an account without locks. row is empty if it does not exist.
+func appendAccountState(buffer []byte, newest head, row []byte) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, newest.commitTimestamp), newest.sequenceNumber)
+	return append(binary.AppendVarint(buffer, newest.balance), row...)
+}
+
+func readHead(reader *codec.Reader) head {
+	return head{commitTimestamp: reader.ReadUvarint(), sequenceNumber: reader.ReadUvarint(), balance: reader.ReadVarint()}
+}
+
 // Account is the result of a read of an account.
 type Account struct {
 	OpenTimestamp uint64

@@ -19,6 +19,8 @@ type table interface {
 	observeWrite(operationCode code, key, arguments []byte)
 	// prefetchWrite starts to load what a write will use, and returns the hash of its lock.
 	prefetchWrite(operationCode code, key, arguments []byte) (lockHash uint64)
+	// readAhead implements Machine.ReadAhead.
+	readAhead(batches [][]byte)
 	// alignSplitKey returns the valid split key that is closest to key.
 	alignSplitKey(key []byte) []byte
 	// saveMemory writes what the table keeps in memory besides locks to storage.ColumnLock.
@@ -68,6 +70,8 @@ func (baseTable) prefetchWrite(_ code, _, arguments []byte) uint64 {
 	reader := codec.NewReader(arguments)
 	return reader.ReadUint64()
 }
+
+func (baseTable) readAhead([][]byte) {}
 
 func (baseTable) alignSplitKey(key []byte) []byte { return key }
 

@@ -43,8 +43,7 @@ type applier struct {
 	applyResponses []*raftpb.Message
 	// delayedBytes is the size of the entries for which a follower has not scheduled a round.
 	delayedBytes int
-	// outcomes are the leader's, for entries whose round has not begun.
-	outcomes []entryOutcomes
+	outcomeExchange
 	// confirmedAdmin holds admin requests, which run on the loop after the current round.
 	confirmedAdmin []*clientRequest
 	// job owns the replica's round, machine and rows while it is not nil.

@@ -66,6 +66,8 @@ type testNode struct {
 type clusterOptions struct {
 	nodeCount, voterCount, rangeCount, bufferBytes, logBytes int
 	hasWaitingReads                                          bool
+	// openMachine, if set, replaces keySet.
+	openMachine func(node *testNode, host multiraft.Host) multiraft.StateMachine
 }
 
 type testCluster struct {
@@ -153,6 +155,9 @@ func (c *testCluster) startNode(node *testNode) {
 		Fail: node.process.Fail, IsDeterministic: true,
 		Provenance: provenancetest.NewOptions(node.address),
 		OpenStateMachine: func(host multiraft.Host, _ []byte) multiraft.StateMachine {
+			if c.openMachine != nil {
+				return c.openMachine(node, host)
+			}
 			if c.hasWaitingReads {
 				return waitingKeySet{keySet{host}, map[string]multiraft.ReadTicket{}}
 			}

@@ -154,6 +154,8 @@ func (e *executor) beginRounds(h *shard) {
 			s.flusher.blocked.addReplica(r)
 		case !r.isLeader() && len(h.jobs.unstarted)+len(h.jobs.running) >= maxFollowerJobCount:
 			e.delayed.addReplica(r)
+		case len(r.applier.committed) > 0 && r.applier.isAwaitingOutcomes(r.applier.committed[0].GetIndex()):
+			e.delayed.addReplica(r)
 		case s.hasManyReplicas():
 			h.addRound(r, r.applier.beginRound()+sparseRoundCostBytes)
 		default:

@@ -28,10 +28,12 @@ const (
 	messageChecksum
 	// messageChecksumRequest asks for the latest messageChecksum again.
 	messageChecksumRequest
-	// messageOutcomes has a log index and one byte per operation.
+	// messageOutcomes has a log index and a length-prefixed outcome per operation.
 	messageOutcomes
 	// messageApplyLag has the length-prefixed applied index of a follower that is behind with applying.
 	messageApplyLag
+	// messageOutcomeRequest asks the leader for the outcomes of all entries.
+	messageOutcomeRequest
 )
 
 type envelope struct {

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
 )
@@ -11,12 +12,30 @@ const (
 	minOutcomeCount = 4
 	// maxOutcomeEntryCount bounds the outcomes that a follower holds for entries it has not applied.
 	maxOutcomeEntryCount = 256
+	// A follower repeats its request for outcomes every outcomeRequestInterval. The leader then sends
+	// those of every entry for outcomeRequestLifetime.
+	outcomeRequestInterval = 250 * time.Millisecond
+	outcomeRequestLifetime = 4 * outcomeRequestInterval
+	// outcomeTimeout is how long after the latest outcomes a follower waits for the next ones.
+	outcomeTimeout = 100 * time.Millisecond
 )
 
-// entryOutcomes holds the first result byte of each operation of the committed entry at index.
+// entryOutcomes holds the length-prefixed outcome of each operation of the committed entry at index.
 type entryOutcomes struct {
 	index    uint64
 	outcomes []byte
+}
+
+// outcomeExchange is a replica's state as a receiver and as a sender of outcomes.
+type outcomeExchange struct {
+	// outcomes are the leader's, for entries whose round has not begun.
+	outcomes []entryOutcomes
+	// The entries after latestOutcomeIndex wait for their outcomes until outcomeDeadline.
+	latestOutcomeIndex     uint64
+	outcomeDeadline        time.Duration
+	nextOutcomeRequestTime time.Duration
+	// outcomeRequestExpiry is the time until which a follower has asked this replica for outcomes.
+	outcomeRequestExpiry time.Duration
 }
 
 func (a *applier) sendOutcomes() {
@@ -32,9 +51,16 @@ func (a *applier) sendOutcomes() {
 func (a *applier) handleOutcomes(body []byte) {
 	reader := codec.NewReader(body)
 	received := entryOutcomes{index: reader.ReadUvarint(), outcomes: reader.ReadRest()}
+	if received.index > a.latestOutcomeIndex {
+		a.latestOutcomeIndex, a.outcomeDeadline = received.index, a.replica.store.now+outcomeTimeout
+	}
 	if received.index > a.replica.applied.index && len(a.outcomes) < maxOutcomeEntryCount {
 		a.outcomes = append(a.outcomes, received)
 	}
+}
+
+func (a *applier) handleOutcomeRequest() {
+	a.outcomeRequestExpiry = a.replica.store.now + outcomeRequestLifetime
 }
 
 // takeOutcomes returns the outcomes of the entry at index, or nil, and drops those of earlier entries.
@@ -46,4 +72,26 @@ func (a *applier) takeOutcomes(index uint64) (outcomes []byte) {
 		return held.index <= index
 	})
 	return outcomes
+}
+
+// isMissingCache requires that the replica has no job.
+func (a *applier) isMissingCache() bool {
+	reader, isReader := a.replica.machine.(StorageReader)
+	return isReader && reader.IsMissingCache()
+}
+
+// requestOutcomes asks the leader for outcomes, unless this replica leads or has asked recently.
+func (a *applier) requestOutcomes() {
+	r := a.replica
+	if leader := r.membership.findMember(r.election.leaderID); leader != nil && r.store.now >= a.nextOutcomeRequestTime {
+		a.nextOutcomeRequestTime = r.store.now + outcomeRequestInterval
+		r.sendMessage(leader, messageOutcomeRequest, nil)
+	}
+}
+
+// isAwaitingOutcomes reports whether a follower should postpone the entry at index, because it would
+// read from storage what the leader is about to send.
+func (a *applier) isAwaitingOutcomes(index uint64) bool {
+	r := a.replica
+	return index > a.latestOutcomeIndex && r.store.now < a.outcomeDeadline && !r.isLeader() && a.isMissingCache()
 }

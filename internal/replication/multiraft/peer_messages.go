@@ -237,6 +237,8 @@ func (pr *peerRouter) handleMessage(peer *liveness.Peer, header envelope, body [
 		pr.store.snapshotSender.handleSnapshotReply(m, body)
 	case messageOutcomes:
 		r.applier.handleOutcomes(body)
+	case messageOutcomeRequest:
+		r.applier.handleOutcomeRequest()
 	case messageChecksumRequest:
 		r.sendMessage(m, messageChecksum, r.checksummer.report)
 	case messageChecksum:

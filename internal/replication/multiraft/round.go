@@ -22,6 +22,8 @@ type round struct {
 	// responses tell the raft library of the applied entries.
 	responses []*raftpb.Message
 	startTime time.Duration
+	// readsAhead and areOutcomesRequested hold from the beginning of the round.
+	readsAhead, areOutcomesRequested bool
 	queueUpdate
 
 	executedCount  int
@@ -61,6 +63,9 @@ func (a *applier) beginRound() (costBytes int) {
 	lastIndex, count := r.applied.index, 0
 	for ; count < len(a.committed) && !isControl(a.committed[count]) && costBytes < maxRoundBytes; count++ {
 		write := committedWrite{entry: a.committed[count]}
+		if a.isAwaitingOutcomes(write.entry.GetIndex()) {
+			break
+		}
 		if write.outcomes = a.takeOutcomes(write.entry.GetIndex()); a.isOwnEntry(write.entry) {
 			write.requests = r.proposer.takeProposal()
 		}
@@ -81,7 +86,11 @@ func (a *applier) beginRound() (costBytes int) {
 		}
 	}
 	a.prepareQueueUpdate()
-	a.startTime = r.store.now
+	a.startTime, a.areOutcomesRequested = r.store.now, r.store.now < a.outcomeRequestExpiry
+	if a.readsAhead = a.isMissingCache(); a.readsAhead {
+		a.requestOutcomes()
+		return max(costBytes, jobCostBytes)
+	}
 	return costBytes
 }
 
@@ -94,6 +103,13 @@ func (a *applier) executeOperations() {
 		a.applyWrite(write)
 	}
 	a.deliverQueueUpdate()
+	if a.readsAhead && len(a.reads) > 0 {
+		batches := make([][]byte, len(a.reads))
+		for index, request := range a.reads {
+			batches[index] = request.Operations
+		}
+		a.replica.machine.(StorageReader).ReadAhead(batches)
+	}
 	for _, request := range a.reads {
 		a.runReads(request)
 	}
@@ -106,6 +122,9 @@ func (a *applier) applyWrite(write committedWrite) {
 	isCurrent := epoch == r.descriptor.Epoch
 	operations := newOperationReader(block, r.machine)
 	defer operations.releaseReader()
+	if a.readsAhead && isCurrent && write.outcomes == nil {
+		r.machine.(StorageReader).ReadAhead([][]byte{operations.decoded})
+	}
 	if write.requests == nil {
 		if isCurrent {
 			a.applyAsFollower(operations, write.outcomes)
@@ -113,24 +132,26 @@ func (a *applier) applyWrite(write committedWrite) {
 		return
 	}
 	var outcomes []byte
+	outcomeCount := 0
 	follower, usesOutcomes := r.machine.(OutcomeFollower)
-	usesOutcomes = usesOutcomes && follower.UsesOutcomes()
+	usesOutcomes = usesOutcomes && (a.areOutcomesRequested || follower.UsesOutcomes())
 	for _, request := range write.requests {
 		var results []byte
 		if isCurrent {
 			a.beginApplying(request)
 			results = a.collectResults(request, func(_ int, results []byte) []byte {
-				extended := r.machine.Apply(operations.readOperation(), results)
-				if usesOutcomes {
-					outcomes = append(outcomes, extended[len(results)])
+				if !usesOutcomes {
+					return r.machine.Apply(operations.readOperation(), results)
 				}
+				extended, outcome := follower.ApplyRecording(operations.readOperation(), results)
+				outcomes, outcomeCount = codec.AppendBytes(outcomes, outcome), outcomeCount+1
 				return extended
 			})
 			a.releaseApplied(request)
 		}
 		a.answers = append(a.answers, answer{request: request, results: results})
 	}
-	if len(outcomes) >= minOutcomeCount {
+	if outcomeCount >= minOutcomeCount || a.areOutcomesRequested {
 		a.unsentOutcomes = append(a.unsentOutcomes, entryOutcomes{write.entry.GetIndex(), outcomes})
 	}
 }
@@ -138,9 +159,9 @@ func (a *applier) applyWrite(write committedWrite) {
 func (a *applier) applyAsFollower(operations *operationReader, outcomes []byte) {
 	follower, _ := a.replica.machine.(OutcomeFollower)
 	result := make([]byte, 0, 64)
-	for index := 0; operations.hasOperation(); index++ {
-		if index < len(outcomes) {
-			follower.ApplyOutcome(operations.readOperation(), outcomes[index])
+	for remaining := codec.NewReader(outcomes); operations.hasOperation(); {
+		if remaining.Len() > 0 {
+			follower.ApplyOutcome(operations.readOperation(), remaining.ReadBytes())
 		} else {
 			result = a.replica.machine.Apply(operations.readOperation(), result[:0])
 		}

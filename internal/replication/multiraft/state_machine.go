@@ -60,13 +60,26 @@ type Prefetcher interface {
 	Prefetch(operations [][]byte)
 }
 
-// OutcomeFollower is a StateMachine that applies an operation more cheaply if it knows the outcome
-// on the leader. Followers get outcomes only as a hint, and otherwise call Apply.
+// OutcomeFollower is a StateMachine that applies an operation more cheaply if it knows its outcome: what
+// the leader read for it. Followers get outcomes only as a hint, and otherwise call Apply.
 type OutcomeFollower interface {
-	// UsesOutcomes reports whether the leader should send them.
+	// UsesOutcomes reports whether the leader should send them although no follower has asked.
 	UsesOutcomes() bool
-	// ApplyOutcome has the effect of Apply, whose result is known to start with the byte outcome.
-	ApplyOutcome(operation []byte, outcome byte)
+	// ApplyRecording is Apply that also returns the outcome, which is valid until the next call.
+	ApplyRecording(operation, result []byte) (extended, outcome []byte)
+	// ApplyOutcome has the effect of Apply.
+	ApplyOutcome(operation, outcome []byte)
+}
+
+// StorageReader is an OutcomeFollower whose operations read from storage what its cache lacks. While they
+// do, its rounds never run on the loop, and as a follower it asks for outcomes and waits for them.
+type StorageReader interface {
+	OutcomeFollower
+	// IsMissingCache reports whether recent operations did, or would have without their outcomes.
+	IsMissingCache() bool
+	// ReadAhead is shown the next writes or reads, as batches of length-prefixed operations. It may
+	// block, and must have no visible effect.
+	ReadAhead(batches [][]byte)
 }
 
 // Host is what a store provides to the state machine of one range. Every StateMachine method may

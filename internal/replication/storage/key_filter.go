@@ -127,6 +127,9 @@ func (f *filterState) clearKeys() {
 
 // recordMiss counts a lookup that found nothing in Pebble, and starts a build once it would pay.
 func (r *Range) recordMiss(column Column) {
+	if r.isReadView {
+		return
+	}
 	if r.filters[column] == nil {
 		r.filters[column] = &filterState{}
 	}

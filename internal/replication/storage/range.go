@@ -18,6 +18,8 @@ type Range struct {
 	filters          [columnLimit]*filterState
 	// flush owns the frozen buffers, if any.
 	flush *Flush
+	// isReadView marks a copy that ReadConcurrently has made.
+	isReadView bool
 	// getSlot and scanSlot are shared with other ranges.
 	getSlot, scanSlot *iteratorSlot
 	// encodedKeys and storedValue are reused between calls.

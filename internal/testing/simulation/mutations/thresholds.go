@@ -15,6 +15,7 @@ var lowThresholds = []mutation{
 	newThreshold("fullEntryBytes", 32),
 	newThreshold("jobCostBytes", 1<<10),
 	newThreshold("maxRoundBytes", 2<<10),
+	{directory: "internal/kv/mvcc", original: "cacheSlotBytes = 64", replacement: "cacheSlotBytes = 1024"}, // The smaller nodes then have no account cache.
 	{directory: "internal/kv/mvcc", original: "maxDecidedCount = 512", replacement: "maxDecidedCount = 2"},
 	{directory: "internal/kv/mvcc", original: "maxSkippedLockCount = 2048", replacement: "maxSkippedLockCount = 2"},
 }

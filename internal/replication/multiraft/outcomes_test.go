@@ -1,0 +1,61 @@
+package multiraft_test
+
+import (
+	"bytes"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/invariant"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+)
+
+// uncachedKeySet is a keySet that always misses its cache. The outcome of a write is its key.
+type uncachedKeySet struct {
+	keySet
+	readAheadCount *atomic.Int64
+}
+
+func (uncachedKeySet) UsesOutcomes() bool   { return false }
+func (uncachedKeySet) IsMissingCache() bool { return true }
+func (k uncachedKeySet) ReadAhead([][]byte) { k.readAheadCount.Add(1) }
+
+func (k uncachedKeySet) ApplyRecording(key, result []byte) (extended, outcome []byte) {
+	return k.Apply(key, result), key
+}
+
+func (k uncachedKeySet) ApplyOutcome(key, outcome []byte) {
+	if !bytes.Equal(key, outcome) {
+		invariant.Failf("key=%q has outcome=%q", key, outcome)
+	}
+	k.Apply(key, nil)
+}
+
+func TestOnlyTheLeaderReadsForWrites(t *testing.T) {
+	const writeCount = 200
+	var readAheadCounts [3]atomic.Int64
+	options := clusterOptions{nodeCount: 3, rangeCount: 1, bufferBytes: 1 << 20}
+	options.openMachine = func(node *testNode, host multiraft.Host) multiraft.StateMachine {
+		return uncachedKeySet{keySet{host}, &readAheadCounts[node.address[len(node.address)-1]-'0']}
+	}
+	c := startClusterWithOptions(t, 1, options)
+	keys := c.writeKeys(40) // Meanwhile the followers ask for outcomes.
+	c.world.RunFor(20 * time.Millisecond)
+	for index := range readAheadCounts {
+		readAheadCounts[index].Store(0)
+	}
+	for range writeCount {
+		keys = append(keys, c.writeKeys(1)...)
+		c.world.RunFor(10 * time.Millisecond)
+	}
+	require.EqualValues(t, writeCount, readAheadCounts[0].Load())
+	require.Zero(t, readAheadCounts[1].Load()+readAheadCounts[2].Load())
+
+	c.crashNode(c.nodes[0], true)
+	c.requireKeys(append(keys, c.writeKeys(10)...))
+	c.startNode(c.nodes[0])
+	c.world.RunFor(time.Second)
+	require.Equal(t, 3, c.requireEqualReplicas())
+}
