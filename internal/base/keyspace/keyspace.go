@@ -24,7 +24,8 @@ const (
 	// TableRequest keys are a request digest.
 	TableRequest Table = 5
 	// TableJournal holds append-only sequences, such as the sealed log. A key is a journal ID
-	// byte, which is the head row; items follow, suffixed with the complement of their index.
+	// byte, which is the head row; items follow, suffixed with the complement of their index. The
+	// highest journal ID is the prefix of the archive.
 	TableJournal Table = 6
 )
 

@@ -30,7 +30,7 @@ type Machine struct {
 	// id separates this machine's cache slots from those of rows that a snapshot has replaced.
 	id uint64
 
-	// The next four fields form the Save state.
+	// The next five fields form the Save state.
 
 	// lastArrival is the arrival number of the newest lock ever created.
 	lastArrival uint64
@@ -41,6 +41,8 @@ type Machine struct {
 	highestEvidence uint64
 	// highestUncommitted is an upper bound of the timestamps of the refusals and cancellations.
 	highestUncommitted uint64
+	// periods is the zero value unless the table is an archivedTable. A cold range saves its coverage instead.
+	periods Periods
 
 	locks  lockList
 	index  hashIndex[lock]
@@ -54,6 +56,8 @@ type Machine struct {
 	detachedScan  func() []byte
 	readyReads    []*deferredRead
 	load          loadSampler
+	// estimatedBytes is the size that GetPeriods measured at estimateOperationCount.
+	estimatedBytes, estimateOperationCount uint64
 	// wait belongs to the current call of Read. A local variable would escape through table.
 	wait lockWait
 
@@ -72,7 +76,7 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 		host: host, rows: host.GetRows(), span: span, tableID: keyspace.GetTable(span.StartKey),
 		cache: c, id: host.GetRows().GetLineage(),
 	}
-	hasLocks := false
+	hasLocks, archiveState := false, []byte(nil)
 	if len(state) > 0 {
 		reader := codec.NewReader(state)
 		if version := reader.ReadUint8(); version != formatVersion {
@@ -80,10 +84,11 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 		}
 		m.lastArrival, m.closedBound, m.highestEvidence = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 		m.highestUncommitted = reader.ReadUvarint()
-		hasLocks = reader.ReadBool()
+		hasLocks, archiveState = reader.ReadBool(), reader.ReadRest()
 		assertRowDecoded(reader.Finish(), span.StartKey)
 	}
-	if m.table = newTable(m); hasLocks {
+	m.table = newTable(m)
+	if m.restoreArchiveState(archiveState); hasLocks {
 		m.table.restoreMemory(m.loadLockRows())
 	}
 	return m
@@ -103,7 +108,7 @@ func (m *Machine) Save() []byte {
 	}
 	state := codec.AppendUvarint([]byte{formatVersion}, m.lastArrival)
 	state = codec.AppendUvarint(codec.AppendUvarint(state, m.closedBound), m.highestEvidence)
-	return codec.AppendBool(codec.AppendUvarint(state, m.highestUncommitted), m.index.count > 0)
+	return m.appendArchiveState(codec.AppendBool(codec.AppendUvarint(state, m.highestUncommitted), m.index.count > 0))
 }
 
 func appendStatus(result []byte, status Status) []byte { return append(result, byte(status)) }
@@ -116,6 +121,9 @@ func (m *Machine) Apply(operation, result []byte) []byte {
 	operationCode, key, arguments := cutOperation(operation)
 	if !m.span.ContainsKey(key) {
 		return appendStatus(result, StatusMalformed)
+	}
+	if operationCode == codeFreezePeriod || operationCode == codeAdvanceCursor || operationCode == codePurgePeriod {
+		return appendStatus(result, m.applyPassStep(operationCode, key, arguments))
 	}
 	m.load.observeKey(key)
 	result = m.table.applyWrite(operationCode, key, arguments, result)

@@ -41,7 +41,7 @@ func TestRaisedMarkDoesNotDecideLockHolder(t *testing.T) {
 			continue
 		}
 		f.requireStatus(mvcc.StatusOK, requestKey, commit)
-		for _, operation := range [][]byte{check, commit, mvcc.AppendCancelRequest(nil, requestKey, 30)} {
+		for _, operation := range [][]byte{check, commit, mvcc.AppendCancelRequest(nil, requestKey, 30, 0)} {
 			request, err := mvcc.DecodeRequest(f.requireStatus(mvcc.StatusFinal, requestKey, operation))
 			require.NoError(t, err)
 			require.Equal(t, mvcc.Request{
@@ -56,7 +56,7 @@ func TestCancelRemovesPrimaryLockAndWakesReader(t *testing.T) {
 	f.prewriteRequest(mvcc.StatusOK, 10)
 	f.requireAnswer(mvcc.StatusLocked, f.startRead(requestKey, mvcc.AppendReadRequest(nil, requestKey, false)))
 	read := f.startRead(requestKey, mvcc.AppendReadRequest(nil, requestKey, true))
-	row := f.requireStatus(mvcc.StatusFinal, requestKey, mvcc.AppendCancelRequest(nil, requestKey, 11))
+	row := f.requireStatus(mvcc.StatusFinal, requestKey, mvcc.AppendCancelRequest(nil, requestKey, 11, 0))
 	require.Equal(t, row, f.requireAnswer(mvcc.StatusFinal, read))
 	require.Equal(t, row, f.requireStatus(mvcc.StatusFinal, requestKey, mvcc.AppendCommitRequest(nil, requestKey, 10, 12)))
 	require.False(t, f.GetMachine(requestKey).IsBusy())
@@ -160,7 +160,7 @@ func FuzzOperations(f *testing.F) {
 		mvcc.AppendCommitRequest(nil, requestKey, 10, 12),
 		mvcc.AppendRefuseRequest(nil, requestKey, 10, 12, []byte("reason")),
 		mvcc.AppendCheckRequest(nil, requestKey, 10),
-		mvcc.AppendCancelRequest(nil, requestKey, 12),
+		mvcc.AppendCancelRequest(nil, requestKey, 12, 0),
 		mvcc.AppendPrewriteAdd(nil, accountKey, newAttempt(20), -100, testGuard, 1),
 		mvcc.AppendPrewritePut(nil, keyspace.AppendAccountKey(nil, "new"), newAttempt(20), 0, testGuard),
 		mvcc.AppendPrewriteEvidence(nil, getEvidenceKey(20), newAttempt(20), []byte("value")),

@@ -41,6 +41,12 @@ const (
 	codeReleaseDebit
 	codeDropReservation
 	codeAwaitAdmission
+	codeFreezePeriod
+	codeReadFrozenRows
+	codeAdvanceCursor
+	codePurgePeriod
+	codeArchiveRows
+	codeReadArchived
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
@@ -83,6 +89,9 @@ const (
 	StatusInsufficient
 	StatusGuardMismatch
 	StatusExists
+	// StatusArchived means that the attempt can no longer change its request row, and that the archive may
+	// have its outcome. It has a payload for DecodePurgedCount.
+	StatusArchived
 )
 
 // CutStatus splits a non-empty result into its status and its payload.
@@ -128,15 +137,15 @@ func beginOperation(buffer []byte, operationCode code, key []byte) []byte {
 	return codec.AppendBytes(append(buffer, byte(operationCode)), key)
 }
 
-// AppendPrewriteRequest encodes the write that takes the primary lock. It yields StatusOK,
-// StatusFinal, StatusLocked or StatusRolledBack.
+// AppendPrewriteRequest encodes the write that takes the primary lock. It yields StatusOK with a payload
+// for DecodePurgedCount, StatusFinal, StatusLocked or StatusRolledBack.
 func AppendPrewriteRequest(buffer, key []byte, attempt *Attempt, fingerprint []byte) []byte {
 	buffer = codec.AppendUint64(beginOperation(buffer, codePrewriteRequest, key), attempt.StartTimestamp)
 	return append(codec.AppendUint64(buffer, attempt.Owner), fingerprint...)
 }
 
 // AppendCommitRequest encodes the write that commits an attempt. It yields StatusOK, StatusFinal
-// (also for a duplicate) or StatusRolledBack.
+// (also for a duplicate), StatusRolledBack or StatusArchived.
 func AppendCommitRequest(buffer, key []byte, startTimestamp, commitTimestamp uint64) []byte {
 	buffer = codec.AppendUint64(beginOperation(buffer, codeCommitRequest, key), startTimestamp)
 	return codec.AppendUvarint(buffer, commitTimestamp-startTimestamp)
@@ -149,16 +158,17 @@ func AppendRefuseRequest(buffer, key []byte, startTimestamp, timestamp uint64, r
 }
 
 // AppendCheckRequest encodes the write that rolls an attempt back unless the request has a final
-// outcome. It yields StatusFinal or StatusRolledBack.
+// outcome. It yields StatusFinal, StatusRolledBack or StatusArchived.
 func AppendCheckRequest(buffer, key []byte, startTimestamp uint64) []byte {
 	return codec.AppendUint64(beginOperation(buffer, codeCheckRequest, key), startTimestamp)
 }
 
 // AppendCancelRequest encodes the write that cancels a request unless it has a final outcome. The
-// sender must have locked the evidence key of timestamp. It yields StatusFinal, or StatusRejected if
-// that lock may have been rolled back.
-func AppendCancelRequest(buffer, key []byte, timestamp uint64) []byte {
-	return codec.AppendUint64(beginOperation(buffer, codeCancelRequest, key), timestamp)
+// sender must have locked the evidence key of timestamp, and know that the first purgedCount periods have
+// no outcome. It yields StatusFinal, StatusArchived, or StatusRejected if that lock may have been rolled
+// back or more periods are purged.
+func AppendCancelRequest(buffer, key []byte, timestamp, purgedCount uint64) []byte {
+	return appendPurgedCount(codec.AppendUint64(beginOperation(buffer, codeCancelRequest, key), timestamp), purgedCount)
 }
 
 // AppendPrewriteAdd encodes the write that takes an escrow lock. It yields StatusOK, StatusRejected,
@@ -208,7 +218,8 @@ func AppendJournalAppend(buffer, key []byte, writeID, expectedVersion uint64, he
 }
 
 // AppendReadRequest encodes a read of a request row, which first waits for the removal of the
-// present lock if shouldWait is set. It yields StatusFinal, StatusLocked or StatusNotFound.
+// present lock if shouldWait is set. It yields StatusFinal, or StatusLocked or StatusNotFound with a payload
+// for DecodePurgedCount.
 func AppendReadRequest(buffer, key []byte, shouldWait bool) []byte {
 	return codec.AppendBool(beginOperation(buffer, codeReadRequest, key), shouldWait)
 }
@@ -272,7 +283,8 @@ type Scan struct {
 	MinTimestamp, MaxTimestamp uint64
 }
 
-// AppendTo encodes the scan. It yields StatusOK with a payload for DecodeRows, or for DecodeLeafPage.
+// AppendTo encodes the scan. It yields StatusOK with a payload for DecodeRows, or for DecodeLeafPage. If
+// Kind.HasArchivedRows, CutPurgedCount precedes DecodeRows.
 func (s *Scan) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBytes(append(beginOperation(buffer, codeScan, s.StartKey), byte(s.Kind)), s.EndKey)
 	return codec.AppendUint64(codec.AppendUint64(buffer, s.MinTimestamp), s.MaxTimestamp)

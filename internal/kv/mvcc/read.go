@@ -107,6 +107,9 @@ func (m *Machine) executeQuery(operation, result []byte, wait *lockWait) []byte 
 	if operationCode == codeReadLock || operationCode == codeReadWithoutWaiting {
 		return m.inspectRow(operationCode, key, arguments, result, wait)
 	}
+	if operationCode == codeReadFrozenRows {
+		return m.readFrozenRows(key, arguments, result)
+	}
 	return m.table.executeQuery(operationCode, key, arguments, result, wait)
 }
 

@@ -4,14 +4,16 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/replication/storage"
 )
 
 // requestTable holds one row per request key, which is the primary of all its attempts.
 //
 // Invariants of a request row: it has no lock once it is final, and removing a lock either makes
 // it final or raises the rollback mark to the lock's start timestamp. An attempt that has lost the
-// primary lock therefore never regains it.
+// primary lock therefore never regains it. A purge drops marks, and the purged bound replaces them.
+//
+// A key whose outcome is purged can be locked again. Only the holder of the lock, or a cancellation, which
+// removes it, can make the row final, so one lookup in the archive is valid for as long as the lock is held.
 type requestTable struct{ baseTable }
 
 func (t *requestTable) applyWrite(operationCode code, key, arguments, result []byte) []byte {
@@ -61,7 +63,7 @@ func (t *requestTable) findPrimaryLock(key []byte) *lock {
 
 // loadRequest returns the stored row, which is valid until the next use of t.rows.
 func (t *requestTable) loadRequest(key []byte) Request {
-	row, found := t.rows.Get(storage.ColumnData, key)
+	row, found := t.getPeriodRow(key)
 	if !found {
 		return Request{}
 	}
@@ -75,7 +77,7 @@ func (t *requestTable) storeRequest(key []byte, request *Request) {
 		invariant.Failf("request key=%x has timestamp=%d below start_timestamp=%d", string(key), request.Timestamp, request.StartTimestamp)
 	}
 	t.valueBuffer = request.appendTo(t.valueBuffer[:0])
-	t.rows.Set(storage.ColumnData, key, t.valueBuffer)
+	t.setPeriodRow(key, t.valueBuffer)
 	if request.State > RequestCommitted {
 		t.highestUncommitted = max(t.highestUncommitted, request.Timestamp)
 	}
@@ -83,6 +85,11 @@ func (t *requestTable) storeRequest(key []byte, request *Request) {
 
 func appendFinal(result []byte, request *Request) []byte {
 	return request.appendTo(appendStatus(result, StatusFinal))
+}
+
+// appendProvisional appends a status that holds only if the purged periods have no outcome of the key.
+func (t *requestTable) appendProvisional(result []byte, status Status) []byte {
+	return appendPurgedCount(appendStatus(result, status), t.periods.PurgedCount)
 }
 
 func (t *requestTable) prewriteRequest(key []byte, reader *codec.Reader, result []byte) []byte {
@@ -93,7 +100,7 @@ func (t *requestTable) prewriteRequest(key []byte, reader *codec.Reader, result 
 	}
 	if held := t.findPrimaryLock(key); held != nil {
 		if held.StartTimestamp == attempt.StartTimestamp {
-			return appendStatus(result, StatusOK)
+			return t.appendProvisional(result, StatusOK)
 		}
 		return appendStatus(result, StatusLocked)
 	}
@@ -107,8 +114,11 @@ func (t *requestTable) prewriteRequest(key []byte, reader *codec.Reader, result 
 	if attempt.StartTimestamp <= stored.StartTimestamp {
 		return appendStatus(result, StatusRolledBack)
 	}
+	if attempt.StartTimestamp <= t.periods.PurgedBound {
+		return appendStatus(result, StatusRolledBack)
+	}
 	t.createLock(lockContent{Attempt: attempt, kind: lockPrimary}, key, fingerprint, nil)
-	return appendStatus(result, StatusOK)
+	return t.appendProvisional(result, StatusOK)
 }
 
 // finishRequest stores a commit or a refusal if the attempt holds the primary lock.
@@ -143,17 +153,19 @@ func (t *requestTable) rollBackRequest(key []byte, start uint64, result []byte) 
 	if stored.State.IsFinal() {
 		return appendFinal(result, &stored)
 	}
-	if start > stored.StartTimestamp {
+	if start > max(stored.StartTimestamp, t.periods.PurgedBound) {
 		t.storeRequest(key, &Request{StartTimestamp: start})
 	}
 	if held := t.findPrimaryLock(key); held != nil && held.StartTimestamp == start {
 		t.removeLock(held)
+	} else if start <= t.periods.PurgedBound {
+		return t.appendProvisional(result, StatusArchived)
 	}
 	return appendStatus(result, StatusRolledBack)
 }
 
 func (t *requestTable) cancelRequest(key []byte, operationCode code, reader *codec.Reader, result []byte) []byte {
-	timestamp := readTimestamp(reader)
+	timestamp, checkedCount := readTimestamp(reader), readPurgedCount(reader)
 	if reader.Finish() != nil {
 		return appendStatus(result, StatusMalformed)
 	}
@@ -163,7 +175,10 @@ func (t *requestTable) cancelRequest(key []byte, operationCode code, reader *cod
 		if operationCode == codeCancelWithoutLock {
 			rejectedBound = t.closedBound
 		}
-		if timestamp <= rejectedBound {
+		if timestamp <= t.periods.PurgedBound {
+			return t.appendProvisional(result, StatusArchived) // An earlier copy may have been applied.
+		}
+		if timestamp <= rejectedBound || checkedCount < t.periods.PurgedCount {
 			return appendStatus(result, StatusRejected)
 		}
 		stored = Request{State: RequestCancelled, StartTimestamp: timestamp, Timestamp: timestamp}
@@ -184,15 +199,15 @@ func (t *requestTable) readRequest(key []byte, reader *codec.Reader, result []by
 		if shouldWait && wait.blockOn(held) {
 			return result
 		}
-		return appendStatus(result, StatusLocked)
+		return t.appendProvisional(result, StatusLocked)
 	}
 	if stored := t.loadRequest(key); stored.State.IsFinal() {
 		return appendFinal(result, &stored)
 	}
 	if t.queue.findPrewrite(key) != nil {
-		return appendStatus(result, StatusLocked) // Its attempt may already have a commit timestamp.
+		return t.appendProvisional(result, StatusLocked) // Its attempt may already have a commit timestamp.
 	}
-	return appendStatus(result, StatusNotFound)
+	return t.appendProvisional(result, StatusNotFound)
 }
 
 func (t *requestTable) scanRows(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
@@ -218,3 +233,13 @@ func selectRequestRow(s *scanner, key, row []byte) bool {
 	}
 	return true
 }
+
+// getArchivedRow omits rollback marks.
+func (*requestTable) getArchivedRow(_, row []byte) []byte {
+	if !RequestState(row[0]).IsFinal() {
+		return nil
+	}
+	return row
+}
+
+func (*requestTable) retainRows(_, _ []byte) {}

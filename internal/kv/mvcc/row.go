@@ -188,3 +188,15 @@ func DecodeRows(payload []byte, visit func(key, row []byte) error) (resumeKey []
 		}
 	}
 }
+
+// Row is a row of a scan.
+type Row struct{ Key, Value []byte }
+
+// ListRows is DecodeRows into a slice.
+func ListRows(payload []byte) (rows []Row, resumeKey []byte, err error) {
+	resumeKey, err = DecodeRows(payload, func(key, row []byte) error {
+		rows = append(rows, Row{key, row})
+		return nil
+	})
+	return rows, resumeKey, err
+}

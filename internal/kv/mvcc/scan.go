@@ -24,7 +24,7 @@ type scanner struct {
 	selectRow                     func(s *scanner, key, row []byte) bool
 	machine                       *Machine
 	result                        []byte
-	resultLimit                   int
+	resultLimit, rowLimit         int
 	scannedRowCount, skippedCount int
 	// seekKey restarts the scan within this operation; resumeKey ends the operation.
 	seekKey, resumeKey []byte
@@ -44,17 +44,32 @@ func (k ScanKind) GetTable() keyspace.Table {
 	}
 }
 
+// HasArchivedRows reports whether the archive can hold rows that the kind selects.
+func (k ScanKind) HasArchivedRows() bool {
+	return k == ScanEntries || k.GetTable() == keyspace.TableRequest
+}
+
 // decodeScan decodes the arguments of a scan that starts at key.
 func (m *Machine) decodeScan(key []byte, reader *codec.Reader) (scan Scan, isValid bool) {
 	scan = Scan{
 		StartKey: key, Kind: ScanKind(reader.ReadUint8()), EndKey: reader.ReadBytes(),
 		MinTimestamp: reader.ReadUint64(), MaxTimestamp: reader.ReadUint64(),
 	}
-	return scan, reader.Finish() == nil && scan.Kind.GetTable() == m.tableID && bytes.Compare(key, scan.EndKey) < 0
+	return scan, reader.Finish() == nil && m.acceptsScanKind(scan.Kind) && bytes.Compare(key, scan.EndKey) < 0
+}
+
+func (m *Machine) acceptsScanKind(kind ScanKind) bool {
+	if keyspace.IsArchiveKey(m.span.StartKey) {
+		return kind.HasArchivedRows()
+	}
+	return kind.GetTable() == m.tableID
 }
 
 func (m *Machine) newScanner(scan Scan, result []byte, selectRow func(s *scanner, key, row []byte) bool) *scanner {
-	return &scanner{Scan: scan, selectRow: selectRow, machine: m, result: appendStatus(result, StatusOK), resultLimit: len(result) + maxScanResultBytes}
+	if result = appendStatus(result, StatusOK); scan.Kind.HasArchivedRows() {
+		result = codec.AppendUvarint(result, m.periods.countPurgedSince(scan.MinTimestamp))
+	}
+	return &scanner{Scan: scan, selectRow: selectRow, machine: m, result: result, resultLimit: len(result) + maxScanResultBytes, rowLimit: MaxScannedRowCount}
 }
 
 // scanStoredRows completes the result from the range's current rows.
@@ -62,9 +77,19 @@ func (s *scanner) scanStoredRows() []byte {
 	for s.seekKey = s.StartKey; s.seekKey != nil && bytes.Compare(s.seekKey, s.EndKey) < 0 && s.machine.span.ContainsKey(s.seekKey); {
 		startKey := s.seekKey
 		s.seekKey = nil
-		s.machine.rows.Scan(storage.ColumnData, startKey, s.EndKey, s.visitRow)
+		s.machine.scanPeriods(startKey, s.EndKey, s.visitRow)
 	}
 	return s.finishResult()
+}
+
+// detachScanner answers the current read with the rows of column from startKey on, outside the range's own work.
+func (m *Machine) detachScanner(s *scanner, column storage.Column, startKey []byte) {
+	rows := m.rows.NewScanSnapshot(column, startKey, s.EndKey)
+	m.detachedScan = func() []byte {
+		defer rows.Close()
+		rows.Scan(s.visitRow)
+		return s.finishResult()
+	}
 }
 
 func (s *scanner) finishResult() []byte {
@@ -75,7 +100,7 @@ func (s *scanner) finishResult() []byte {
 }
 
 func (s *scanner) visitRow(key, row []byte) bool {
-	if s.scannedRowCount >= MaxScannedRowCount || len(s.result) >= s.resultLimit {
+	if s.scannedRowCount >= s.rowLimit || len(s.result) >= s.resultLimit {
 		s.resumeKey = bytes.Clone(key)
 		return false
 	}

@@ -40,6 +40,9 @@ func newTable(m *Machine) table {
 	case keyspace.TableRequest:
 		return &requestTable{base}
 	case keyspace.TableJournal:
+		if keyspace.IsArchiveKey(m.span.StartKey) {
+			return &archiveTable{baseTable: base}
+		}
 		return &journalTable{base}
 	default:
 		return base

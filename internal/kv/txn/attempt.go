@@ -96,11 +96,33 @@ func (a *attempt) CompleteQueued(result []byte, position protocol.QueuePosition)
 
 // Complete implements protocol.Operation.
 func (a *attempt) Complete(result []byte, err error) {
-	if a.state == stateCommitting {
-		a.handleCommit(decodeReply(result, err))
+	if answer := decodeReply(result, err); answer.isProvisional() {
+		a.consultArchive(answer)
 	} else {
-		a.handlePrimaryPrewrite(decodeReply(result, err))
+		a.handlePrimaryReply(answer)
 	}
+}
+
+func (a *attempt) handlePrimaryReply(answer reply) {
+	if a.state == stateCommitting {
+		a.handleCommit(answer)
+	} else {
+		a.handlePrimaryPrewrite(answer)
+	}
+}
+
+// consultArchive extends the primary prewrite or commit by a lookup in the archive.
+func (a *attempt) consultArchive(provisional reply) {
+	deadline, isPrewrite := a.transaction.Deadline, a.state != stateCommitting
+	if isPrewrite {
+		deadline = a.deadline
+	}
+	completeFromArchive(a.getOptions().Sender, deadline, a.identity.Primary, provisional, func(answer reply) {
+		if isPrewrite && answer.status == mvcc.StatusFinal {
+			a.releasePrimary() // Unlike a hot row, an archived one has not prevented the lock.
+		}
+		a.handlePrimaryReply(answer)
+	})
 }
 
 func (a *attempt) beginAttempt(transaction *Transaction) {

@@ -14,8 +14,10 @@ type cancellation struct {
 	client      *Client
 	identity    mvcc.Attempt
 	evidenceKey []byte
-	deadline    time.Duration
-	done        func(Result, error)
+	// checkedCount is that of the lookup. A cancellation takes no primary lock that would keep it valid.
+	checkedCount uint64
+	deadline     time.Duration
+	done         func(Result, error)
 }
 
 // CancelRequest yields the final outcome of a request: the existing one, else OutcomeCancelled.
@@ -23,12 +25,15 @@ type cancellation struct {
 // The lookup also shows that the request range is available. A write to an unavailable one would leave
 // the evidence lock undecided, which stops sealing.
 func (c *Client) CancelRequest(digest Digest, deadline time.Duration, done func(Result, error)) {
-	c.LookUpRequest(digest, deadline, func(result Result, err error) {
-		if err != nil || result.Outcome <= OutcomeCancelled {
+	c.readRequest(digest, deadline, func(answer reply) {
+		if result, err := decodeResult(answer); err != nil || result.Outcome <= OutcomeCancelled {
 			done(result, err)
 			return
 		}
-		started := &cancellation{client: c, identity: mvcc.Attempt{Primary: digest, Owner: c.options.Sender.GetOwner()}, deadline: deadline, done: done}
+		started := &cancellation{
+			client: c, identity: mvcc.Attempt{Primary: digest, Owner: c.options.Sender.GetOwner()},
+			checkedCount: answer.checkedCount, deadline: deadline, done: done,
+		}
 		c.GetTimestamp(deadline, started.lockEvidence)
 	})
 }
@@ -46,7 +51,7 @@ func (c *cancellation) lockEvidence(timestamp uint64, err error) {
 			return
 		}
 		key := keyspace.AppendRequestKey(nil, c.identity.Primary)
-		c.client.sendOperation(protocol.KindWrite, c.deadline, key, mvcc.AppendCancelRequest(nil, key, timestamp), c.handleCancellation)
+		c.client.sendRequestOperation(protocol.KindWrite, c.deadline, key, mvcc.AppendCancelRequest(nil, key, timestamp, c.checkedCount), c.handleCancellation)
 	})
 }
 
@@ -55,7 +60,8 @@ func (c *cancellation) handleCancellation(answer reply) {
 	c.finishTry(&request, err)
 }
 
-// finishTry starts again if the sealer has closed the evidence key or a resolver has rolled the try back.
+// finishTry starts again if the sealer has closed the evidence key, a resolver has rolled the try back, or
+// a period has been purged since the lookup.
 func (c *cancellation) finishTry(request *mvcc.Request, err error) {
 	switch {
 	case err != nil:

@@ -127,6 +127,8 @@ type reply struct {
 	err     error
 	// isUnsent means that err arose before the operation was sent, so a write can never apply.
 	isUnsent bool
+	// checkedCount is the number of purged periods that are known to lack the request row.
+	checkedCount uint64
 }
 
 var errMalformedOperation = fmt.Errorf("range rejected an operation: %w", codec.ErrMalformed)

@@ -24,7 +24,7 @@ func (a *attempt) storeRefusal(timestamp uint64) {
 	transaction, start := a.transaction, a.identity.StartTimestamp
 	reason := append([]byte{byte(refusal.Reason)}, refusal.AccountID...)
 	operation := mvcc.AppendRefuseRequest(nil, a.primaryKey, start, refusal.Timestamp, reason)
-	transaction.client.sendOperation(protocol.KindWrite, transaction.Deadline, a.primaryKey, operation, func(answer reply) {
+	transaction.client.sendRequestOperation(protocol.KindWrite, transaction.Deadline, a.primaryKey, operation, func(answer reply) {
 		a.enterState(stateEnded)
 		evidenceKey := a.getEvidenceRow().key
 		if answer.status == mvcc.StatusOK {

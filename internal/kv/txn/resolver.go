@@ -103,9 +103,11 @@ func checkPrimary(sender protocol.Sender, deadline time.Duration, checked *mvcc.
 	sender.Send(protocol.KindWrite, deadline, &protocol.EncodedOperation{
 		Key: key, Payload: mvcc.AppendCheckRequest(newOperationBuffer(key), key, checked.StartTimestamp),
 		Done: func(result []byte, err error) {
-			if request, err := decodeRequest(decodeReply(result, err)); err == nil {
-				done(&request)
-			}
+			completeFromArchive(sender, deadline, Digest(key[1:]), decodeReply(result, err), func(answer reply) {
+				if request, err := decodeRequest(answer); err == nil {
+					done(&request)
+				}
+			})
 		},
 	})
 }

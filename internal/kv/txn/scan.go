@@ -10,18 +10,6 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-func decodeRows[T any](answer reply, decode func(key, row []byte) (T, error)) (items []T, resumeKey []byte, err error) {
-	if answer.err != nil {
-		return nil, nil, answer.err
-	}
-	resumeKey, err = mvcc.DecodeRows(answer.payload, func(key, row []byte) error {
-		item, err := decode(key, row)
-		items = append(items, item)
-		return err
-	})
-	return items, resumeKey, err
-}
-
 // sendScan executes scan. If its kind needs a closed range and the range is not, it first closes it up to closeTimestamp.
 func (c *Client) sendScan(scan *mvcc.Scan, closeTimestamp uint64, deadline time.Duration, done func(reply)) {
 	c.sendOperation(protocol.KindRead, deadline, scan.StartKey, scan.AppendTo(nil), func(answer reply) {
@@ -57,11 +45,15 @@ func scanPage[T any](c *Client, kind mvcc.ScanKind, scan Scan, deadline time.Dur
 			return
 		}
 		operation := mvcc.Scan{Kind: kind, StartKey: scan.StartKey, EndKey: scan.EndKey, MinTimestamp: scan.MinTimestamp, MaxTimestamp: scan.Timestamp}
-		c.sendScan(&operation, scan.Timestamp, deadline, func(answer reply) {
-			items, resumeKey, err := decodeRows(answer, decode)
-			page := Page[T]{Items: items}
-			if len(resumeKey) > 0 {
-				scan.StartKey = resumeKey
+		c.scanRows(&operation, deadline, func(scanned rowPage, err error) {
+			page := Page[T]{Items: make([]T, len(scanned.rows))}
+			for index := 0; index < len(page.Items) && err == nil; index++ {
+				page.Items[index], err = decode(scanned.rows[index].Key, scanned.rows[index].Value)
+			}
+			if err != nil {
+				page.Items = nil
+			} else if len(scanned.resumeKey) > 0 {
+				scan.StartKey = scanned.resumeKey
 				page.Next = &scan
 			}
 			done(page, err)

@@ -145,8 +145,10 @@ func decodeResult(answer reply) (Result, error) {
 
 // LookUpRequest yields the final outcome of a request, OutcomePending or OutcomeNotFound.
 func (c *Client) LookUpRequest(digest Digest, deadline time.Duration, done func(Result, error)) {
+	c.readRequest(digest, deadline, func(answer reply) { done(decodeResult(answer)) })
+}
+
+func (c *Client) readRequest(digest Digest, deadline time.Duration, done func(reply)) {
 	key := keyspace.AppendRequestKey(make([]byte, 0, 1+len(digest)), digest)
-	c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadRequest(newOperationBuffer(key), key, false), func(answer reply) {
-		done(decodeResult(answer))
-	})
+	c.sendRequestOperation(protocol.KindRead, deadline, key, mvcc.AppendReadRequest(newOperationBuffer(key), key, false), done)
 }

@@ -95,7 +95,7 @@ func (b *batch) addUncommitted(request *kaldenv1.UncommittedRequest, maxTimestam
 	b.addWrites(keyspace.TableRequest, mvcc.AppendPrewriteRequest(nil, key, &mvcc.Attempt{StartTimestamp: start}, row.Fingerprint))
 	if request.Cancelled {
 		row.State = mvcc.RequestCancelled
-		b[keyspace.TableRequest] = append(b[keyspace.TableRequest], operation{mvcc.AppendCancelRequest(nil, key, row.Timestamp), mvcc.StatusFinal})
+		b[keyspace.TableRequest] = append(b[keyspace.TableRequest], operation{mvcc.AppendCancelRequest(nil, key, row.Timestamp, 0), mvcc.StatusFinal})
 	} else {
 		b.addWrites(keyspace.TableRequest, mvcc.AppendRefuseRequest(nil, key, start, row.Timestamp, row.Reason))
 	}

@@ -47,6 +47,27 @@ func (s *Store) VisitBusyLeaders(visit func(StateMachine)) {
 	}
 }
 
+// VisitLeaders calls visit for each range that this store serves and that starts in [startKey, endKey), in
+// key order. It waits for a range that is executing, so it suits only rare calls.
+func (s *Store) VisitLeaders(startKey, endKey []byte, visit func(*protocol.Descriptor, StateMachine)) {
+	var leaders []*replica
+	s.byStartKey.Ascend(string(startKey), func(key string, r *replica) bool {
+		if key < string(endKey) && r.isRunning() && r.election.isServing {
+			leaders = append(leaders, r)
+		}
+		return key < string(endKey)
+	})
+	for _, r := range leaders {
+		if r.applier.job != nil {
+			r.applier.joinExecution()
+			s.scheduler.triggerStep()
+		}
+		if r.isRunning() && r.election.isServing {
+			r.applier.runGuarded(func() { visit(r.descriptor, r.machine) })
+		}
+	}
+}
+
 func (a *applier) requestVisit(visit func(StateMachine)) {
 	if a.pendingVisit = visit; a.job == nil {
 		a.updateBusyState()

@@ -52,6 +52,7 @@ type Node struct {
 	// MonitoringAddress is the host:port of the metrics and health endpoints. Empty disables them.
 	MonitoringAddress string    `json:"monitoring_address,omitempty"`
 	Placement         Placement `json:"placement"`
+	Archive           Archive   `json:"archive,omitzero"`
 }
 
 // Gateway is the configuration file of `kalden gateway`.
@@ -118,7 +119,7 @@ func (n *Node) Validate() error {
 	problems := []error{
 		n.validateFields(), ValidateName("rack", n.Rack), ValidateAddress("address", n.Address),
 		validatePresent("data_directory", n.DataDirectory), validateMinimum("memory_mib", n.MemoryMiB, MinMemoryMiB),
-		validateMiB("memory_mib", n.MemoryMiB), n.Placement.validateFields(),
+		validateMiB("memory_mib", n.MemoryMiB), n.Placement.validateFields(), n.Archive.validateFields(),
 	}
 	if n.Machine != "" {
 		problems = append(problems, ValidateName("machine", n.Machine))

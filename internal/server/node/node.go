@@ -10,6 +10,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/placement"
@@ -61,6 +62,7 @@ type Options struct {
 	// snapshots frequent.
 	MemoryBytes int64
 	Placement   placement.Settings
+	Archive     archive.Settings
 	// CPUCount and GetDiskUsage are passed to placement.AgentOptions.
 	CPUCount     int
 	GetDiskUsage func() (availableBytes, totalBytes uint64, err error)
@@ -73,6 +75,7 @@ type Node struct {
 	Store    *multiraft.Store
 	Clock    *oracle.Clock
 	Health   *health.Monitor
+	Archiver *archive.Archiver
 	network  *forwarding.Network
 	seeds    []string
 	router   *router.Router
@@ -130,13 +133,18 @@ func Open(options Options) (*Node, error) {
 		placement.LookupRoutes(n.router, deadline, key, done)
 	})
 	n.resolver = txn.StartResolver(options.Loop, n.router, store, options.Timing)
+	timestamps := oracle.NewClient(options.Loop, n.router)
+	n.Archiver = archive.Start(archive.Options{
+		Loop: options.Loop, Sender: n.router, Store: store, Logger: options.Logger, Timing: options.Timing, Settings: options.Archive,
+		Oracle: timestamps, GetRoute: n.router.GetRoute,
+	})
 	n.agent = placement.NewAgent(placement.AgentOptions{
 		Loop: options.Loop, Sender: n.router, Logger: options.Logger, Timing: options.Timing, Settings: options.Placement,
 		Name: options.Name, Rack: options.Rack, Machine: options.Machine, Address: options.Address,
 		CPUCount: options.CPUCount, BlockCacheBytes: options.MemoryBytes / blockCacheDivisor, GetCacheStatistics: accounts.GetStatistics,
 		GetLockStatus:    n.resolver.GetLockStatus,
 		GetDiskUsage:     options.GetDiskUsage,
-		PredictTimestamp: oracle.NewClient(options.Loop, n.router).PredictTimestamp,
+		PredictTimestamp: timestamps.PredictTimestamp,
 	})
 	store.Start()
 	n.agent.Start(store)

@@ -74,7 +74,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 		Name: settings.Name, Rack: settings.Rack, Machine: settings.Machine, Address: settings.Address, Seeds: settings.Seeds,
 		DataDirectory: settings.DataDirectory, Timing: settings.GetTiming(), MemoryBytes: memoryBytes,
 		Provenance: anchors, HasSharedAnchor: hasSharedAnchor, Forwarders: settings.Forwarders,
-		Placement: settings.Placement.GetSettings(), CPUCount: runtime.GOMAXPROCS(0),
+		Placement: settings.Placement.GetSettings(), Archive: settings.Archive.GetSettings(), CPUCount: runtime.GOMAXPROCS(0),
 		GetDiskUsage: func() (uint64, uint64, error) {
 			usage, err := vfs.Default.GetDiskUsage(settings.DataDirectory)
 			return usage.AvailBytes, usage.TotalBytes, err

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"math"
 	"math/rand/v2"
@@ -20,6 +21,8 @@ type Options struct {
 	RootKey ed25519.PublicKey
 	// ContentionRate is the fraction of transfers between nearly empty or nearly overflowing accounts.
 	ContentionRate float64
+	// OldKeyRate is the fraction of transfers beside which any earlier key is retried, looked up or cancelled. Default: 0.01.
+	OldKeyRate float64
 	// HasHiddenRetries means that Environment.Send can repeat a request, so that a call can be told
 	// that its own outcome is a replay.
 	HasHiddenRetries bool
@@ -107,7 +110,7 @@ func (t *Traffic) StartTransfer() {
 	for t.drawChance(min(0.02+t.options.ContentionRate/2, 0.5)) {
 		t.scheduleCallback(t.drawDelay(50*time.Millisecond), func() { t.revisitKey(key) })
 	}
-	if t.drawChance(0.01) {
+	if t.drawChance(cmp.Or(t.options.OldKeyRate, 0.01)) {
 		t.revisitKey(t.random.Uint32N(key + 1))
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/forwarding"
 	"github.com/kalden/kalden/internal/network/health"
@@ -39,6 +40,7 @@ type ClusterOptions struct {
 	NodeCount   int
 	Bootstrap   placement.BootstrapOptions
 	Placement   placement.Settings
+	Archive     archive.Settings
 	MemoryBytes int64
 	// ReadInitialRange, if not nil, supplies the content of a restored cluster.
 	ReadInitialRange multiraft.ReadInitialRange
@@ -168,7 +170,7 @@ func (c *Cluster) startNode(n *Node) {
 			Loop: process, Network: process, FS: n.disk.mountFiles(), Logger: c.logger.With("process", n.Name), Fail: process.Fail,
 			Name: n.Name, Rack: n.Rack, Address: n.Address, Seeds: c.seeds, DataDirectory: dataDirectory,
 			Provenance: n.getProvenance(), Forwarders: c.chooseForwarders(n),
-			MemoryBytes: c.options.MemoryBytes, Placement: c.options.Placement, IsDeterministic: true,
+			MemoryBytes: c.options.MemoryBytes, Placement: c.options.Placement, Archive: c.options.Archive, IsDeterministic: true,
 		})
 		if err != nil {
 			process.Fail(err)

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/testing/faults"
 )
@@ -16,6 +17,8 @@ type Scenario struct {
 
 	AccountCount   int
 	ContentionRate float64
+	// OldKeyRate is that of checker.Options.
+	OldKeyRate float64
 	// BurstSize is the largest number of calls that start together.
 	BurstSize int
 	// ShortTimeoutRate is the fraction of calls whose deadline is below one second.
@@ -63,6 +66,7 @@ func drawScenario(random *rand.Rand) Scenario {
 		}
 	}
 	drawHotSet(random, &scenario)
+	drawArchive(random, &scenario)
 	return scenario
 }
 
@@ -77,5 +81,20 @@ func drawHotSet(random *rand.Rand, scenario *Scenario) {
 		if scenario.FaultInterval >= 200*time.Millisecond {
 			scenario.FaultDuration += 8 * time.Second // Growth waits for that long.
 		}
+	}
+}
+
+// drawArchive gives most clusters periods of a few rows, so that purges overtake calls, locks and delayed messages.
+func drawArchive(random *rand.Rand, scenario *Scenario) {
+	if random.IntN(5) == 0 {
+		return
+	}
+	scenario.OldKeyRate = faults.DrawElement(random, 0.05, 0.3)
+	scenario.Cluster.Archive = archive.Settings{
+		PeriodBytes:    faults.DrawElement[uint64](random, 64, 1<<10, 8<<10),
+		PeriodDuration: faults.DrawElement(random, 0, 2*time.Second),
+		PurgeDelay:     faults.DrawElement(random, time.Microsecond, 50*time.Millisecond, 500*time.Millisecond),
+		PageRowCount:   faults.DrawElement(random, 5, 50, 0),
+		CheckInterval:  faults.DrawElement(random, 50*time.Millisecond, 300*time.Millisecond),
 	}
 }

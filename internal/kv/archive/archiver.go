@@ -1,0 +1,163 @@
+// Package archive moves the history of hot ranges to cold ranges. docs/archive.md specifies the protocol.
+//
+// An Archiver only chooses when to send the operations of a pass. The ranges validate each of them, so any
+// number of archivers may run, stop or repeat a pass.
+package archive
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+)
+
+// Settings configures archiving. A zero field selects its default.
+type Settings struct {
+	// PeriodBytes is the size at which a hot range freezes its first periods. Default: 32 MiB.
+	PeriodBytes uint64
+	// PeriodDuration is the age at which it freezes a smaller one. Default: a day.
+	PeriodDuration time.Duration
+	// PurgeDelay is the least time from the choice of a purged bound to the purge. Attempts that started
+	// below the bound and are still running then retry. Default: 10 s.
+	PurgeDelay time.Duration
+	// PageRowCount is the number of rows that are copied at a time. Default: 4,096.
+	PageRowCount int
+	// CheckInterval is the time between two checks of the hot ranges. Default: 1 s.
+	CheckInterval time.Duration
+}
+
+func (s Settings) applyDefaults() Settings {
+	s.PeriodBytes = cmp.Or(s.PeriodBytes, 32<<20)
+	s.PeriodDuration = cmp.Or(s.PeriodDuration, 24*time.Hour)
+	s.PurgeDelay = cmp.Or(s.PurgeDelay, 10*time.Second)
+	s.PageRowCount = cmp.Or(s.PageRowCount, mvcc.MaxScannedRowCount)
+	s.CheckInterval = cmp.Or(s.CheckInterval, time.Second)
+	return s
+}
+
+// A pass writes to every cold range of its span, so periods grow with the archive: by PeriodBytes after each
+// periodsPerGrowthStep of them, up to maxGrowthFactor times that size.
+const (
+	periodsPerGrowthStep = 256
+	maxGrowthFactor      = 16
+)
+
+func (s Settings) getPeriodBytes(period uint64) uint64 {
+	return s.PeriodBytes * min(1+period/periodsPerGrowthStep, maxGrowthFactor)
+}
+
+// Store is the part of *multiraft.Store that an Archiver uses.
+type Store interface {
+	VisitLeaders(startKey, endKey []byte, visit func(*protocol.Descriptor, multiraft.StateMachine))
+}
+
+// Oracle issues fresh timestamps. *oracle.Client implements it.
+type Oracle interface {
+	GetTimestamp(deadline time.Duration, waiter oracle.Waiter)
+}
+
+// Options configures an Archiver.
+type Options struct {
+	Loop     eventloop.Loop
+	Sender   protocol.Sender
+	Store    Store
+	Logger   *slog.Logger
+	Timing   protocol.Timing
+	Settings Settings
+	Oracle   Oracle
+	// GetRoute returns the cached route of key. It lets a write omit the rows of the following ranges.
+	GetRoute func(key []byte) (protocol.Route, bool)
+}
+
+// Status describes the hot ranges that one node leads.
+type Status struct {
+	// PurgedBoundAge is the highest age of a purged bound, among the ranges that have rows to archive. A range
+	// that has never purged counts from the time at which the node first saw such rows.
+	PurgedBoundAge time.Duration `json:"purged_bound_age,omitempty"`
+	// FrozenAge is the longest time for which a frozen period has waited for its purge.
+	FrozenAge time.Duration `json:"frozen_age,omitempty"`
+}
+
+// Merge adds the ranges of other to s.
+func (s *Status) Merge(other Status) {
+	s.PurgedBoundAge, s.FrozenAge = max(s.PurgedBoundAge, other.PurgedBoundAge), max(s.FrozenAge, other.FrozenAge)
+}
+
+// Statistics are counters since the start of an Archiver.
+type Statistics struct{ PurgeCount, FailedPassCount, CopiedRowCount uint64 }
+
+// Archiver runs the passes of the hot ranges that one node leads. It copies one page at a time.
+type Archiver struct {
+	Options
+	ranges     map[protocol.RangeID]*hotRange
+	status     Status
+	statistics Statistics
+	isCopying  bool
+	// hasColdRange means that the archive is known to be split from the journals.
+	hasColdRange bool
+}
+
+// hotRange is what an Archiver remembers of a range for as long as it leads it.
+type hotRange struct {
+	// firstRowTime is the time at which the range first had rows, and passTime that at which its latest pass began.
+	firstRowTime, passTime time.Duration
+	isInPass               bool
+}
+
+// Start starts an Archiver.
+func Start(options Options) *Archiver {
+	options.Settings = options.Settings.applyDefaults()
+	a := &Archiver{Options: options}
+	eventloop.Repeat(a.Loop, a.Settings.CheckInterval, a.checkRanges)
+	return a
+}
+
+// GetStatus returns the status as of the latest check.
+func (a *Archiver) GetStatus() Status { return a.status }
+
+// GetStatistics returns the current statistics.
+func (a *Archiver) GetStatistics() Statistics { return a.statistics }
+
+// checkRanges starts the pass of the due range whose latest pass is the oldest, so that a range whose
+// cold ranges are unavailable delays no other.
+func (a *Archiver) checkRanges() {
+	previous, now := a.ranges, a.Loop.Now()
+	a.ranges, a.status = make(map[protocol.RangeID]*hotRange, len(previous)), Status{}
+	var next *pass
+	a.Store.VisitLeaders(keyspace.TableAccount.GetStartKey(), keyspace.TableJournal.GetStartKey(), func(span *protocol.Descriptor, machine multiraft.StateMachine) {
+		periods, isArchived := machine.(*mvcc.Machine).GetPeriods()
+		if !isArchived || periods.ActiveBytes == 0 && !periods.HasFrozen() {
+			return
+		}
+		hot := cmp.Or(previous[span.ID], &hotRange{firstRowTime: now})
+		a.ranges[span.ID] = hot
+		activeAge := a.getAge(periods.FreezeTimestamp, hot)
+		status := Status{PurgedBoundAge: a.getAge(periods.PurgedBound, hot)}
+		if periods.HasFrozen() {
+			status.FrozenAge = activeAge
+		}
+		a.status.Merge(status)
+		isDue := periods.HasFrozen() || periods.ActiveBytes >= a.Settings.getPeriodBytes(periods.Active) || activeAge >= a.Settings.PeriodDuration
+		if isDue && !hot.isInPass && (next == nil || hot.passTime < next.hot.passTime) {
+			next = &pass{Archiver: a, hot: hot, span: span, period: periods.PurgedCount, cursor: periods.Cursor}
+		}
+	})
+	if next != nil && !a.isCopying {
+		next.hot.passTime = now
+		eventloop.Spawn(a.Loop, next.runPass)
+	}
+}
+
+// getAge compares a timestamp with the node's wall clock, which is accurate enough to schedule and to alert.
+func (a *Archiver) getAge(timestamp uint64, hot *hotRange) time.Duration {
+	if timestamp == 0 {
+		return a.Loop.Now() - hot.firstRowTime
+	}
+	return max(0, a.Loop.GetWallTime().Sub(time.Unix(0, int64(timestamp))))
+}

@@ -1,0 +1,174 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// Unscaled durations of a pass.
+const (
+	operationTimeout  = 5 * time.Second
+	splitPollInterval = 20 * time.Millisecond
+)
+
+// errSuperseded ends a pass whose range has split or has been advanced by another archiver.
+var errSuperseded = errors.New("the range is not at this step of the pass")
+
+// pass archives one period of one hot range. It continues where an earlier pass has stopped.
+type pass struct {
+	*Archiver
+	task   *eventloop.Task
+	hot    *hotRange
+	span   *protocol.Descriptor
+	period uint64
+	cursor []byte
+	// bound becomes the purged bound, no earlier than purgeTime.
+	bound     uint64
+	purgeTime time.Duration
+}
+
+func (p *pass) runPass(task *eventloop.Task) {
+	p.task, p.hot.isInPass, p.isCopying = task, true, true
+	err := p.copyPeriod()
+	if p.isCopying = false; err == nil {
+		p.Loop.Post(p.checkRanges)
+		err = p.purgePeriod()
+	}
+	if p.hot.isInPass = false; err != nil && !errors.Is(err, errSuperseded) {
+		p.statistics.FailedPassCount++
+		p.Logger.Warn("could not archive range", "range_id", p.span.ID, "period", p.period, "error", err)
+	}
+}
+
+func (p *pass) copyPeriod() error {
+	if err := p.createColdRange(); err != nil {
+		return fmt.Errorf("create the first cold range: %w", err)
+	}
+	if err := p.freezePeriod(); err != nil {
+		return fmt.Errorf("freeze: %w", err)
+	}
+	if bytes.Compare(p.cursor, p.span.StartKey) < 0 {
+		p.cursor = p.span.StartKey
+	}
+	for bytes.Compare(p.cursor, p.span.EndKey) < 0 {
+		if err := p.copyPage(); err != nil {
+			return fmt.Errorf("copy rows from key=%x: %w", p.cursor, err)
+		}
+	}
+	return nil
+}
+
+func (p *pass) createColdRange() error {
+	for deadline := p.getDeadline(); !p.hasColdRange; {
+		response, err := eventloop.Await(p.task, func(done func(protocol.AdminResponse, error)) {
+			protocol.SendAdmin(p.Sender, deadline, protocol.AdminRequest{Action: protocol.ActionSplit, Key: keyspace.GetArchiveStartKey()}, done)
+		})
+		if err != nil {
+			return err
+		}
+		if p.hasColdRange = response.IsDone; !response.IsDone {
+			p.task.Sleep(p.Timing.Apply(splitPollInterval))
+		}
+	}
+	return nil
+}
+
+// freezePeriod also chooses the bound. Transfers commit until the freeze is applied, so it must be issued afterwards.
+func (p *pass) freezePeriod() error {
+	timestamp, err := p.fetchTimestamp()
+	if err != nil {
+		return err
+	}
+	if _, err = p.execute(protocol.KindWrite, p.span.StartKey, mvcc.AppendFreezePeriod(nil, p.span.StartKey, p.period, timestamp)); err != nil {
+		return err
+	}
+	p.bound, err = p.fetchTimestamp()
+	p.purgeTime = p.Loop.Now() + p.Settings.PurgeDelay
+	return err
+}
+
+func (p *pass) copyPage() error {
+	payload, err := p.execute(protocol.KindRead, p.cursor, mvcc.AppendReadFrozenRows(nil, p.cursor, p.span.EndKey, p.period, p.Settings.PageRowCount))
+	if err != nil {
+		return err
+	}
+	rows, endKey, err := mvcc.ListRows(payload)
+	if len(endKey) == 0 {
+		endKey = p.span.EndKey
+	}
+	if err == nil {
+		err = p.writeColdRows(rows, keyspace.AppendArchiveKey(nil, p.cursor), keyspace.AppendArchiveKey(nil, endKey))
+	}
+	if err == nil {
+		_, err = p.execute(protocol.KindWrite, p.cursor, mvcc.AppendAdvanceCursor(nil, p.cursor, endKey, p.period))
+	}
+	if err == nil {
+		p.cursor = endKey
+		p.statistics.CopiedRowCount += uint64(len(rows))
+	}
+	return err
+}
+
+// writeColdRows writes to each cold range in [startKey, endKey), also to one that gets no row.
+func (p *pass) writeColdRows(rows []mvcc.Row, startKey, endKey []byte) error {
+	countRowsBelow := func(archiveKey []byte) int {
+		count, _ := slices.BinarySearchFunc(rows, keyspace.GetHotKey(archiveKey), func(row mvcc.Row, key []byte) int { return bytes.Compare(row.Key, key) })
+		return count
+	}
+	for bytes.Compare(startKey, endKey) < 0 {
+		writeEndKey := endKey
+		if route, isCached := p.GetRoute(startKey); isCached && bytes.Compare(route.Descriptor.EndKey, endKey) < 0 {
+			writeEndKey = route.Descriptor.EndKey
+		}
+		storedEndKey, err := p.execute(protocol.KindWrite, startKey, mvcc.AppendArchiveRows(nil, startKey, writeEndKey, p.period, rows[:countRowsBelow(writeEndKey)]))
+		if err != nil {
+			return fmt.Errorf("write to the cold range of key=%x: %w", startKey, err)
+		}
+		rows, startKey = rows[countRowsBelow(storedEndKey):], storedEndKey
+	}
+	return nil
+}
+
+// purgePeriod leaves the right side of a split to that range's own pass.
+func (p *pass) purgePeriod() error {
+	p.task.Sleep(max(0, p.purgeTime-p.Loop.Now()))
+	if _, err := p.execute(protocol.KindWrite, p.span.StartKey, mvcc.AppendPurgePeriod(nil, p.span.StartKey, p.period, p.bound)); err != nil {
+		return fmt.Errorf("purge: %w", err)
+	}
+	p.statistics.PurgeCount++
+	p.Logger.Info("archived period", "range_id", p.span.ID, "period", p.period, "purged_bound", p.bound)
+	return nil
+}
+
+func (p *pass) getDeadline() time.Duration { return p.Loop.Now() + p.Timing.Apply(operationTimeout) }
+
+func (p *pass) fetchTimestamp() (uint64, error) {
+	return eventloop.Await(p.task, func(done func(uint64, error)) { p.Oracle.GetTimestamp(p.getDeadline(), oracle.WaiterFunc(done)) })
+}
+
+// execute returns the payload of an operation that yields StatusOK.
+func (p *pass) execute(kind protocol.Kind, key, operation []byte) ([]byte, error) {
+	result, err := eventloop.Await(p.task, func(done func([]byte, error)) {
+		p.Sender.Send(kind, p.getDeadline(), &protocol.EncodedOperation{Key: key, Payload: operation, Done: done})
+	})
+	if err != nil {
+		return nil, err
+	}
+	switch status, payload := mvcc.CutStatus(result); status {
+	case mvcc.StatusOK:
+		return payload, nil
+	case mvcc.StatusRejected:
+		return nil, errSuperseded
+	default:
+		return nil, fmt.Errorf("range answered with status=%d", status)
+	}
+}

@@ -1,0 +1,138 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// archiveTable is a cold range: copies of hot rows under their archive keys. It has no locks, and its rows
+// never change. A read names the number of periods that it needs, so its result is valid on any replica.
+type archiveTable struct {
+	baseTable
+	coverage coverage
+}
+
+// AppendArchiveRows encodes the write of all rows of period in the span [startKey, endKey) of archive keys,
+// in ascending order of their hot keys. It yields StatusOK with the archive key up to which the range has stored them.
+func AppendArchiveRows(buffer, startKey, endKey []byte, period uint64, rows []Row) []byte {
+	buffer = codec.AppendBytes(codec.AppendUvarint(beginOperation(buffer, codeArchiveRows, startKey), period), endKey)
+	var previousKey []byte
+	for _, row := range rows {
+		sharedLength := 0
+		for sharedLength < min(len(previousKey), len(row.Key)) && previousKey[sharedLength] == row.Key[sharedLength] {
+			sharedLength++
+		}
+		buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendUvarint(buffer, sharedLength), row.Key[sharedLength:]), row.Value)
+		previousKey = row.Key
+	}
+	return buffer
+}
+
+// AppendReadArchived encodes read, whose key is an archive key, such that it yields StatusRejected unless
+// the range has the first purgedCount periods. read is the output of AppendReadRequest or Scan.AppendTo.
+func AppendReadArchived(buffer, read []byte, purgedCount uint64) []byte {
+	_, key, _ := cutOperation(read)
+	return append(codec.AppendUvarint(beginOperation(buffer, codeReadArchived, key), purgedCount), read...)
+}
+
+// visitArchivedRows decodes the rows of a write, until visit returns false.
+func (t *archiveTable) visitArchivedRows(encoded []byte, visit func(key, row []byte) bool) (isComplete bool) {
+	reader, key := codec.NewReader(encoded), keyspace.AppendArchiveKey(t.keyBuffer[:0], nil)
+	for prefixLength := len(key); reader.Len() > 0; t.keyBuffer = key {
+		sharedLength, suffix, row := reader.ReadUvarint(), reader.ReadBytes(), reader.ReadBytes()
+		if reader.Err() != nil || sharedLength > uint64(len(key)-prefixLength) {
+			return false
+		}
+		if key = append(key[:prefixLength+int(sharedLength)], suffix...); !visit(key, row) {
+			return false
+		}
+	}
+	return true
+}
+
+// getArchivedTimestamp returns the timestamp by which scans select a row, and false if it is malformed.
+func getArchivedTimestamp(hotKey, row []byte) (timestamp uint64, isValid bool) {
+	if len(hotKey) == requestKeySize && keyspace.GetTable(hotKey) == keyspace.TableRequest {
+		request, err := DecodeRequest(row)
+		return request.Timestamp, err == nil && request.State.IsFinal()
+	}
+	_, entry, err := DecodeEntry(hotKey, row)
+	return entry.CommitTimestamp, err == nil && keyspace.GetTable(hotKey) == keyspace.TableAccount
+}
+
+func (t *archiveTable) applyWrite(operationCode code, startKey, arguments, result []byte) []byte {
+	reader := codec.NewReader(arguments)
+	period, endKey, rows := reader.ReadUvarint(), reader.ReadBytes(), reader.ReadRest()
+	isValidRow := func(key, row []byte) bool {
+		_, isValid := getArchivedTimestamp(keyspace.GetHotKey(key), row)
+		return isValid && bytes.Compare(startKey, key) <= 0 && bytes.Compare(key, endKey) < 0
+	}
+	if operationCode != codeArchiveRows || reader.Err() != nil || bytes.Compare(startKey, endKey) >= 0 || !t.visitArchivedRows(rows, isValidRow) {
+		return appendStatus(result, StatusMalformed)
+	}
+	endKey = getLowerKey(endKey, t.span.EndKey)
+	if t.coverage.getLowestCount(startKey, endKey) <= period {
+		t.visitArchivedRows(rows, func(key, row []byte) bool {
+			if t.span.ContainsKey(key) {
+				t.rows.Set(storage.ColumnData, key, row)
+			}
+			return true
+		})
+		t.coverage = t.coverage.raiseCount(startKey, endKey, period+1).clipTo(t.span)
+	}
+	return append(appendStatus(result, StatusOK), endKey...)
+}
+
+func (t *archiveTable) executeQuery(operationCode code, key, arguments, result []byte, _ *lockWait) []byte {
+	reader := codec.NewReader(arguments)
+	purgedCount := reader.ReadUvarint()
+	readCode, readKey, readArguments := cutOperation(reader.ReadRest())
+	if operationCode != codeReadArchived || !bytes.Equal(readKey, key) {
+		return appendStatus(result, StatusMalformed)
+	}
+	reader = codec.NewReader(readArguments)
+	switch readCode {
+	case codeReadRequest:
+		return t.readArchivedRequest(key, purgedCount, result)
+	case codeScan:
+		return t.scanArchivedRows(key, purgedCount, &reader, result)
+	default:
+		return appendStatus(result, StatusMalformed)
+	}
+}
+
+func (t *archiveTable) readArchivedRequest(key []byte, purgedCount uint64, result []byte) []byte {
+	if t.coverage.getCount(key) < purgedCount {
+		return appendStatus(result, StatusRejected)
+	}
+	if row, found := t.rows.Get(storage.ColumnData, key); found {
+		return append(appendStatus(result, StatusFinal), row...)
+	}
+	return appendStatus(result, StatusNotFound)
+}
+
+// scanArchivedRows returns rows under their hot keys. Only the key that resumes the scan is an archive key.
+func (t *archiveTable) scanArchivedRows(key []byte, purgedCount uint64, reader *codec.Reader, result []byte) []byte {
+	scan, isValid := t.decodeScan(key, reader)
+	if !isValid {
+		return appendStatus(result, StatusMalformed)
+	}
+	if t.coverage.getLowestCount(key, scan.EndKey) < purgedCount {
+		return appendStatus(result, StatusRejected)
+	}
+	scan.StartKey, scan.EndKey = nil, bytes.Clone(scan.EndKey)
+	t.detachScanner(t.newScanner(scan, nil, selectArchivedRow), storage.ColumnData, key)
+	return result
+}
+
+func selectArchivedRow(s *scanner, key, row []byte) bool {
+	hotKey := keyspace.GetHotKey(key)
+	timestamp, _ := getArchivedTimestamp(hotKey, row)
+	if keyspace.GetTable(hotKey) == s.Kind.GetTable() && (s.Kind != ScanUncommittedByDigest || RequestState(row[0]) != RequestCommitted) {
+		s.addRow(timestamp, hotKey, row)
+	}
+	return true
+}

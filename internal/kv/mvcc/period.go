@@ -1,0 +1,156 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// mergeBatchSize is the number of frozen rows that scanPeriods holds in memory.
+const mergeBatchSize = 128
+
+// archivedTable is a table whose history moves to cold ranges (docs/archive.md). It stores its rows with
+// setPeriodRow. A row that is archived must never change.
+type archivedTable interface {
+	// getArchivedRow returns the copy of a frozen row, or nil to omit it. It runs outside the range's own work.
+	getArchivedRow(key, row []byte) []byte
+	// retainRows runs on every replica, once the archive has the frozen rows in [startKey, endKey). It writes
+	// what must outlive them to storage.ColumnRetained. The spans of one period are ascending and adjacent.
+	retainRows(startKey, endKey []byte)
+}
+
+// Periods is the replicated archive state of a hot range. Both sides of a split inherit it.
+//
+// Rows belong to the period that was active when they were written. Invariant: a row of an archivedTable
+// that the range no longer has is in the archive, unless getArchivedRow omits it, and its timestamp is at most PurgedBound.
+type Periods struct {
+	// Active is the number of the period that takes writes. It equals PurgedCount, or is one higher while the
+	// period with the number PurgedCount is frozen.
+	Active, PurgedCount uint64
+	PurgedBound         uint64
+	// FreezeTimestamp tells about when the active period began. It is zero in period 0.
+	FreezeTimestamp uint64
+	// ActiveBytes counts the writes of the active period, from period 1 on: replicas of storage format 1 begin
+	// period 0 at different log indexes. A split does not divide it.
+	ActiveBytes uint64
+	// Cursor is the key below which the archive has all frozen rows. It can lie outside the span.
+	Cursor []byte
+}
+
+// HasFrozen reports whether a period waits for its purge.
+func (p *Periods) HasFrozen() bool { return p.Active > p.PurgedCount }
+
+func getPeriodColumn(period uint64) storage.Column {
+	if period%2 == 0 {
+		return storage.ColumnData
+	}
+	return storage.ColumnOdd
+}
+
+func (p *Periods) getActiveColumn() storage.Column { return getPeriodColumn(p.Active) }
+
+func (p *Periods) getFrozenColumn() (column storage.Column, exists bool) {
+	return getPeriodColumn(p.PurgedCount), p.HasFrozen()
+}
+
+// countPurgedSince returns PurgedCount, or 0 if no purged row has a timestamp of at least minTimestamp.
+func (p *Periods) countPurgedSince(minTimestamp uint64) uint64 {
+	if minTimestamp > p.PurgedBound {
+		return 0
+	}
+	return p.PurgedCount
+}
+
+// appendArchiveState appends nothing for a range that no pass has visited, as in storage format 1.
+func (m *Machine) appendArchiveState(state []byte) []byte {
+	if cold, isCold := m.table.(*archiveTable); isCold {
+		return cold.coverage.appendTo(state)
+	}
+	if p := &m.periods; p.Active > 0 {
+		for _, field := range []uint64{p.Active, p.PurgedCount, p.PurgedBound, p.FreezeTimestamp, p.ActiveBytes} {
+			state = codec.AppendUvarint(state, field)
+		}
+		return append(state, p.Cursor...)
+	}
+	return state
+}
+
+func (m *Machine) restoreArchiveState(state []byte) {
+	reader := codec.NewReader(state)
+	if cold, isCold := m.table.(*archiveTable); isCold {
+		cold.coverage = readCoverage(&reader, m.span)
+	} else if len(state) > 0 {
+		m.periods = Periods{
+			Active: reader.ReadUvarint(), PurgedCount: reader.ReadUvarint(), PurgedBound: reader.ReadUvarint(),
+			FreezeTimestamp: reader.ReadUvarint(), ActiveBytes: reader.ReadUvarint(), Cursor: bytes.Clone(reader.ReadRest()),
+		}
+	}
+	assertRowDecoded(reader.Finish(), m.span.StartKey)
+}
+
+// getPeriodRow is storage.Range.Get in the active period, and then in the frozen one.
+func (m *Machine) getPeriodRow(key []byte) (row []byte, found bool) {
+	row, found = m.rows.Get(m.periods.getActiveColumn(), key)
+	if column, exists := m.periods.getFrozenColumn(); exists && !found {
+		return m.rows.Get(column, key)
+	}
+	return row, found
+}
+
+func (m *Machine) setPeriodRow(key, row []byte) {
+	if m.periods.Active > 0 {
+		m.periods.ActiveBytes += uint64(len(key) + len(row))
+	}
+	m.rows.Set(m.periods.getActiveColumn(), key, row)
+}
+
+// scanPeriods is storage.Range.Scan of both periods. An active row hides the frozen row of its key.
+func (m *Machine) scanPeriods(startKey, endKey []byte, visit func(key, row []byte) bool) {
+	frozenColumn, hasFrozen := m.periods.getFrozenColumn()
+	if !hasFrozen {
+		m.rows.Scan(m.periods.getActiveColumn(), startKey, endKey, visit)
+		return
+	}
+	// A visitor must not use the rows, so the two columns take turns. Many scans end after a row or two.
+	for batchSize, needsMore := 2, true; needsMore && startKey != nil; batchSize = min(4*batchSize, mergeBatchSize) {
+		var frozen []storedRow
+		var nextKey []byte
+		batchEndKey := endKey
+		m.rows.Scan(frozenColumn, startKey, endKey, func(key, row []byte) bool {
+			if len(frozen) == batchSize {
+				nextKey = bytes.Clone(key)
+				batchEndKey = nextKey
+				return false
+			}
+			frozen = append(frozen, storedRow{bytes.Clone(key), bytes.Clone(row)})
+			return true
+		})
+		m.rows.Scan(m.periods.getActiveColumn(), startKey, batchEndKey, func(key, row []byte) bool {
+			for ; needsMore && len(frozen) > 0 && bytes.Compare(frozen[0].key, key) <= 0; frozen = frozen[1:] {
+				needsMore = bytes.Equal(frozen[0].key, key) || visit(frozen[0].key, frozen[0].value)
+			}
+			needsMore = needsMore && visit(key, row)
+			return needsMore
+		})
+		for ; needsMore && len(frozen) > 0; frozen = frozen[1:] {
+			needsMore = visit(frozen[0].key, frozen[0].value)
+		}
+		startKey = nextKey
+	}
+}
+
+// GetPeriods returns the archive state, in which ActiveBytes is an estimate during period 0. It returns
+// false if the table is not archived.
+func (m *Machine) GetPeriods() (Periods, bool) {
+	_, isArchived := m.table.(archivedTable)
+	periods := m.periods
+	if isArchived && periods.Active == 0 {
+		// An estimate can read from disk, so an idle range keeps its last one.
+		if count := m.load.operationCount + 1; count != m.estimateOperationCount {
+			m.estimateOperationCount, m.estimatedBytes = count, uint64(m.rows.EstimateBytes())
+		}
+		periods.ActiveBytes = m.estimatedBytes
+	}
+	return periods, isArchived
+}

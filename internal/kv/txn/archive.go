@@ -1,0 +1,133 @@
+package txn
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// A reader asks the hot range first, and then the archive for the periods that the hot range had purged.
+// A row that moves in between is therefore seen once or twice, and never missed (docs/archive.md).
+
+var errArchiveBehind = fmt.Errorf("a cold range lacks a purged period: %w", ErrUnavailable)
+
+// readArchive executes read, whose key is the archive key coldKey, on the first purgedCount periods.
+func readArchive(sender protocol.Sender, deadline time.Duration, coldKey, read []byte, purgedCount uint64, done func(reply)) {
+	if sender.IsUnavailable(coldKey) {
+		done(reply{err: ErrUnavailable})
+		return
+	}
+	sender.Send(protocol.KindRead, deadline, &protocol.EncodedOperation{
+		Key: coldKey, Payload: mvcc.AppendReadArchived(nil, read, purgedCount),
+		Done: func(result []byte, err error) {
+			answer := decodeReply(result, err)
+			if answer.status == mvcc.StatusRejected {
+				answer = reply{err: errArchiveBehind}
+			}
+			done(answer)
+		},
+	})
+}
+
+// findArchivedRequest yields StatusFinal, an error, or StatusNotFound if the first purgedCount periods have no row of digest.
+func findArchivedRequest(sender protocol.Sender, deadline time.Duration, digest Digest, purgedCount uint64, done func(reply)) {
+	key := keyspace.AppendRequestKey(keyspace.GetArchiveStartKey(), digest)
+	readArchive(sender, deadline, key, mvcc.AppendReadRequest(nil, key, false), purgedCount, done)
+}
+
+// isProvisional reports whether an answer about a request row holds only if the archive has no such row.
+func (r reply) isProvisional() bool { return len(r.payload) > 0 && r.status != mvcc.StatusFinal }
+
+// completeFromArchive passes on an answer about the request row of digest, unless it is provisional and the
+// archive has that row or fails. StatusArchived becomes StatusRolledBack.
+func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest Digest, answer reply, done func(reply)) {
+	if !answer.isProvisional() {
+		done(answer)
+		return
+	}
+	purgedCount, err := mvcc.DecodePurgedCount(answer.payload)
+	if err != nil {
+		done(reply{err: err})
+		return
+	}
+	findArchivedRequest(sender, deadline, digest, purgedCount, func(archived reply) {
+		switch {
+		case archived.status != mvcc.StatusNotFound:
+			done(archived)
+		case answer.status == mvcc.StatusArchived:
+			done(reply{status: mvcc.StatusRolledBack})
+		default:
+			done(reply{status: answer.status, checkedCount: purgedCount})
+		}
+	})
+}
+
+// sendRequestOperation is sendOperation for the request row of digest, whether it is hot or archived.
+func (c *Client) sendRequestOperation(kind protocol.Kind, deadline time.Duration, key, payload []byte, done func(reply)) {
+	c.sendOperation(kind, deadline, key, payload, func(answer reply) {
+		completeFromArchive(c.options.Sender, deadline, Digest(key[1:]), answer, done)
+	})
+}
+
+// rowPage is a decoded result of a scan. resumeKey is empty after the last page.
+type rowPage struct {
+	rows      []mvcc.Row
+	resumeKey []byte
+}
+
+func decodeRowPage(kind mvcc.ScanKind, answer reply) (page rowPage, purgedCount uint64, err error) {
+	payload, err := answer.payload, answer.err
+	if err == nil && kind.HasArchivedRows() {
+		purgedCount, payload, err = mvcc.CutPurgedCount(payload)
+	}
+	if err == nil {
+		page.rows, page.resumeKey, err = mvcc.ListRows(payload)
+	}
+	return page, purgedCount, err
+}
+
+// scanRows executes one page of scan on the hot range, and merges it with the archived rows of its keys.
+func (c *Client) scanRows(scan *mvcc.Scan, deadline time.Duration, done func(rowPage, error)) {
+	c.sendScan(scan, scan.MaxTimestamp, deadline, func(answer reply) {
+		hot, purgedCount, err := decodeRowPage(scan.Kind, answer)
+		if err != nil || purgedCount == 0 {
+			done(hot, err)
+			return
+		}
+		coldScan := *scan
+		if len(hot.resumeKey) > 0 {
+			coldScan.EndKey = hot.resumeKey
+		}
+		coldScan.StartKey, coldScan.EndKey = keyspace.AppendArchiveKey(nil, scan.StartKey), keyspace.AppendArchiveKey(nil, coldScan.EndKey)
+		readArchive(c.options.Sender, deadline, coldScan.StartKey, coldScan.AppendTo(nil), purgedCount, func(answer reply) {
+			cold, _, err := decodeRowPage(scan.Kind, answer)
+			done(mergePages(hot, cold), err)
+		})
+	})
+}
+
+// mergePages returns the rows of both pages, once each, up to the lower resume key, which is that of cold if it has one.
+func mergePages(hot, cold rowPage) rowPage {
+	merged := rowPage{rows: make([]mvcc.Row, 0, len(hot.rows)+len(cold.rows)), resumeKey: hot.resumeKey}
+	isCut := len(cold.resumeKey) > 0
+	if isCut {
+		merged.resumeKey = keyspace.GetHotKey(cold.resumeKey)
+	}
+	for _, row := range hot.rows {
+		if isCut && bytes.Compare(row.Key, merged.resumeKey) >= 0 {
+			break
+		}
+		for ; len(cold.rows) > 0 && bytes.Compare(cold.rows[0].Key, row.Key) <= 0; cold.rows = cold.rows[1:] {
+			if !bytes.Equal(cold.rows[0].Key, row.Key) {
+				merged.rows = append(merged.rows, cold.rows[0])
+			}
+		}
+		merged.rows = append(merged.rows, row)
+	}
+	merged.rows = append(merged.rows, cold.rows...)
+	return merged
+}
