@@ -281,3 +281,13 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Fix:** an installed snapshot restarts the sender's campaign. The seed runs identically up to that point, and then has a leader
   after 14 ms. `TestElectionFollowsSnapshotWithoutBackoff`.
 - **Not examined:** the snapshot of the left side, which had to come first, took 3.3 s on that seed's reordering network.
+
+## One response could exceed the frame limit
+
+- **Found:** while tracing why `TestAPI/gRPC/response_sizes` failed under the race detector. It would cost time, but no answer.
+- **Root cause:** a node answered all reads of a request in one response. A request is limited to 512 KiB, but a read of evidence
+  returns a thousand times its size. The transport drops a frame above 64 MiB, and would drop every repetition too.
+  Admission control kept that test at 512 reads per request; no run on real processes has reached the limit.
+- **Fix:** responses end at 256 KiB. `TestLargeResultsOfOneRequestArriveInBoundedFrames`.
+- **Wrong guess:** that this also caused the test's failure. With the race detector, 512 such reads take 0.5 s before and after the fix,
+  and a range that answers nothing for 1 s counts as unavailable. That test now scales the timeouts of a binary with the race detector.

@@ -39,6 +39,9 @@ func (k keySet) Apply(key, result []byte) []byte {
 }
 
 func (k keySet) Read(key, result []byte, _ multiraft.ReadTicket) []byte {
+	if bytes.HasSuffix(key, []byte(largeResultSuffix)) {
+		return append(result, bytes.Repeat(key, largeResultRepeatCount)...)
+	}
 	if _, found := k.host.GetRows().Get(storage.ColumnData, key); found {
 		return append(result, 1)
 	}

@@ -1,6 +1,7 @@
 package multiraft_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -27,4 +28,32 @@ func TestEntriesInFlightAreBounded(t *testing.T) {
 		c.world.RunFor(150 * time.Millisecond)
 		require.Equal(t, expectedOperationCount, int(c.nodes[0].store.GetStatistics().LogWrittenBytes-previousBytes)/operationBytes)
 	}
+}
+
+// A read of a key that ends with largeResultSuffix returns largeResultRepeatCount copies of the key.
+const (
+	largeResultSuffix      = "/large"
+	largeResultRepeatCount = 1000
+)
+
+// The transport drops a frame above its size limit, and would drop every repetition of it too.
+func TestLargeResultsOfOneRequestArriveInBoundedFrames(t *testing.T) {
+	const readCount, frameLimitBytes = 400, 1 << 20
+	c := startCluster(t, 1, 3)
+	c.writeKeys(1)
+	route := c.world.Route
+	c.world.Route = func(from, to string, frame []byte) []time.Duration {
+		require.LessOrEqual(t, len(frame), frameLimitBytes)
+		return route(from, to, frame)
+	}
+	completedCount := 0
+	for range readCount {
+		key := append(c.newKey(), largeResultSuffix...)
+		c.sendOperation(protocol.KindRead, key, time.Second, func(result []byte, err error) {
+			require.NoError(t, err)
+			require.Equal(t, bytes.Repeat(key, largeResultRepeatCount), result)
+			completedCount++
+		})
+	}
+	require.True(t, c.world.RunUntil(time.Minute, func() bool { return completedCount == readCount }))
 }

@@ -169,16 +169,24 @@ func (a *applier) applyAsFollower(operations *operationReader, outcomes []byte) 
 	}
 }
 
+// runReads answers request in parts of about maxFrameBytes. Results can be thousands of times as large as
+// their operations, and the transport drops a frame above its size limit.
 func (a *applier) runReads(request *clientRequest) {
 	operations := codec.NewReader(request.Operations)
-	results := a.collectResults(request, func(index int, results []byte) []byte {
+	part := answer{request: request, results: make([]byte, 0, 32+8*request.operationCount)}
+	for index := range request.operationCount {
+		if len(part.results) >= maxFrameBytes {
+			a.answers = append(a.answers, part)
+			part.index, part.results = index, make([]byte, 0, len(part.results))
+		}
+		results, offset := codec.BeginBytes(part.results)
 		extended := a.replica.machine.Read(operations.ReadBytes(), results, ReadTicket{request, index})
 		if len(extended) == len(results) {
 			request.deferredCount++
 		}
-		return extended
-	})
-	a.answers = append(a.answers, answer{request: request, results: results})
+		part.results = codec.EndBytes(extended, offset)
+	}
+	a.answers, a.executedCount = append(a.answers, part), a.executedCount+request.operationCount
 	if request.deferredCount > 0 {
 		a.deferred = append(a.deferred, request)
 	}
