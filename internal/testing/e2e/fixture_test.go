@@ -3,11 +3,14 @@ package e2e
 import (
 	"context"
 	"crypto/tls"
+	"debug/buildinfo"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,6 +31,9 @@ import (
 // testTimeout bounds calls and conditions that are expected to succeed.
 const testTimeout = 30 * time.Second
 
+// raceTimeoutScale is the factor by which the race detector slows the processes.
+const raceTimeoutScale = 5
+
 func TestMain(m *testing.M) { devclustertest.RunTests(m) }
 
 // fixture is the cluster that all tests share.
@@ -40,9 +46,20 @@ type fixture struct {
 	grpcAddress, prefix string
 }
 
+// getTimeoutScale returns 0, which fits the machine, unless the binary has the race detector. That makes one round of
+// the largest reads take half of the second after which a gateway reports their range as unavailable.
+func getTimeoutScale(t *testing.T) float64 {
+	build, err := buildinfo.ReadFile(devclustertest.GetBinary(t))
+	require.NoError(t, err)
+	if slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return raceTimeoutScale
+	}
+	return 0
+}
+
 // TestAPI runs its subtests in order; those that inject faults come last.
 func TestAPI(t *testing.T) {
-	cluster := devclustertest.Start(t, devcluster.Options{})
+	cluster := devclustertest.Start(t, devcluster.Options{Resources: devcluster.Resources{TimeoutScale: getTimeoutScale(t)}})
 	f := &fixture{cluster: cluster, layout: provision.Layout(filepath.Dir(cluster.GetClusterFile())), admin: loadOptions(t, cluster.GetClusterFile())}
 	f.grpcAddress = cluster.Gateways[0].Address
 	t.Run("HTTP calls", f.testHTTPCalls)
