@@ -10,12 +10,18 @@ import (
 type targetedTest struct{ directory, pattern string }
 
 // targetedTests maps the name of a mutation to the test that must fail with it, in place of a seed.
-// A bug belongs here if few seeds expose it: any commit changes all seeds, and could let it survive them.
+// A bug belongs here if under 1 seed in 30 exposes it: any commit changes all seeds, and could let it survive them.
 var targetedTests = map[string]targetedTest{
-	"anchor_ignored":                      {simulationDirectory, "^TestOldCopyWaitsForAbsentVoter$/data_device"},
-	"backup_attaches_with_old_checkpoint": {simulationDirectory, "^TestPausedAttachmentKeepsLaterRelease$"},
-	"floor_is_not_durable":                {"internal/replication/multiraft", "^TestDamagedLogDoesNotElectLaggingReplica$"},
-	"old_disk_votes":                      {simulationDirectory, "^TestOldDiskDoesNotVoteWithLaggingReplica$"},
+	"anchor_ignored":                        {simulationDirectory, "^TestOldCopyWaitsForAbsentVoter$/data_device"},
+	"backup_attaches_with_old_checkpoint":   {simulationDirectory, "^TestPausedAttachmentKeepsLaterRelease$"},
+	"campaign_below_floor":                  {"internal/replication/multiraft", "^TestDamagedLogDoesNotElectLaggingReplica$"},
+	"clock_not_copied_at_restart":           {simulationDirectory, "^TestOneRunningVoterKeepsTheLedgerClock$"},
+	"floor_is_not_durable":                  {"internal/replication/multiraft", "^TestDamagedLogDoesNotElectLaggingReplica$"},
+	"missing_anchor_is_trusted":             {simulationDirectory, "^TestOldCopyWaitsForAbsentVoter$/new_machine"},
+	"old_disk_votes":                        {simulationDirectory, "^TestOldDiskDoesNotVoteWithLaggingReplica$"},
+	"sealer_does_not_close_tail":            {"internal/kv/mvcc", "^TestClosedBoundIsInheritedAndScanWaitsForLocksBelowIt$"},
+	"sealer_overlap_skips_unread_intervals": {sealerDirectory, "^TestEveryHeadIsThePrefixAtItsTimestamp$"},
+	"single_segment_header":                 {"internal/replication/raftlog", "^TestDamageWithinOnePageLosesOnlyItsContent$"},
 }
 
 var testFailurePattern = regexp.MustCompile(`--- FAIL: (\w+)`)
