@@ -9,8 +9,9 @@ golangci_lint_version := v2.15.0
 # Packages that run on one goroutine in the simulation gain little from the race detector, and
 # take ten times as long under it. Of those, only the tests that start goroutines run.
 race_packages := ./client/... ./evidence/... \
-	./internal/{base/eventloop,network/transport,replication/{raftlog,storage},server/{config,gateway}}/... \
-	./internal/{operations/{devcluster,provision},testing/{chaos,workload}}/...
+	./internal/{base/eventloop,network/transport,replication/storage,server/config}/... \
+	./internal/{operations/{devcluster,provision},testing/{chaos,workload}}/... \
+	$$(go list ./internal/server/gateway/... | grep -v '/admission$$')
 
 # These steps do not depend on elapsed time, so they may saturate the processors.
 build_steps := mutations generated-code lint build build-race build-static format modules debian-packages
@@ -71,7 +72,7 @@ test:
 race:
 	$(report_result)
 	go test -count=1 -race $(race_packages)
-	go test -count=1 -race -run 'TestConcurrentShards|TestCache' ./internal/{replication/multiraft,kv/mvcc}
+	go test -count=1 -race -run 'TestConcurrentShards|TestCache|TestPrepareRunsBesideAppend' ./internal/{replication/{multiraft,raftlog},kv/mvcc}
 
 # GOFLAGS also reaches the build of the node and gateway binary; a race ends the process, which fails the test.
 race-cluster:
