@@ -49,7 +49,7 @@ allowance, of two thirds, gave 54 ms in the model, and has not been tried on a r
 
 ## What remains
 
-- Nodes do not know identities, and a gateway without online calls does not yield to those of another.
+- Nodes do not know identities. Exports, audits and backups [yield on nodes](background-work.md), but the batches of a gateway without
+  online calls do not yield to those of another.
 - An online flow yields only once it is refused, after about 2 s. Yielding sooner would slow the recovery from every failover.
 - A read of 10,000 balances is one item, and delays the loop and the nodes as a whole.
-- Exports, audits and backups do not pass admission control.

@@ -83,10 +83,10 @@ func (s *Sealer) ScanUncommittedRequests(
 	}
 	uncommittedFrom := cmp.Or(s.head.UncommittedFrom, math.MaxUint64)
 	scan := txn.Scan{StartKey: request.PageToken, MinTimestamp: max(request.MinTimestamp, 1), Timestamp: request.MaxTimestamp}
-	scanTable, response := s.options.Transactions.ScanUncommitted, &kaldenv1.ScanUncommittedRequestsResponse{}
+	scanTable, response := s.options.Transactions.GetBackgroundClient().ScanUncommitted, &kaldenv1.ScanUncommittedRequestsResponse{}
 	isByDigest := scan.MinTimestamp < uncommittedFrom && (len(scan.StartKey) == 0 || keyspace.GetTable(scan.StartKey) == keyspace.TableRequest)
 	if isByDigest {
-		scanTable, scan.Timestamp = s.options.Transactions.ScanUncommittedByDigest, min(scan.Timestamp, uncommittedFrom-1)
+		scanTable, scan.Timestamp = s.options.Transactions.GetBackgroundClient().ScanUncommittedByDigest, min(scan.Timestamp, uncommittedFrom-1)
 		response.NextPageToken = keyspace.TableEvidence.GetStartKey()
 	} else if err := validateEvidenceToken(scan); err != nil {
 		return nil, err
@@ -147,7 +147,7 @@ func (s *Sealer) readAttempts(task *eventloop.Task, request *kaldenv1.ScanUnseal
 		return page, err
 	}
 	return eventloop.Await(task, func(done func(txn.Page[mvcc.AttemptRow], error)) {
-		s.options.Transactions.ScanAttempts(scan, deadline, done)
+		s.options.Transactions.GetBackgroundClient().ScanAttempts(scan, deadline, done)
 	})
 }
 

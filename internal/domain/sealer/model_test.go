@@ -69,7 +69,7 @@ func (g *modelledGateway) Send(kind protocol.Kind, _ time.Duration, operation pr
 		g.process.After(g.linkIdleTime-now, func() { operation.Complete(result, nil) })
 	}
 	g.process.After(g.latency, func() {
-		if kind == protocol.KindRead {
+		if kind&^protocol.KindBackground == protocol.KindRead {
 			g.store.Read(operation.GetKey(), operation.AppendTo(nil), sendResult)
 		} else {
 			sendResult(bytes.Clone(g.store.Apply(operation.GetKey(), operation.AppendTo(nil))))

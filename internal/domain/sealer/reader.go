@@ -58,6 +58,7 @@ func (s *Sealer) ReadLeaves(task *eventloop.Task, startIndex uint64, count int, 
 	if err != nil {
 		return LeafPage{}, err
 	}
+	reader.transactions = reader.transactions.GetBackgroundClient()
 	treeSize := reader.head.Tree.Size
 	if startIndex > treeSize {
 		return LeafPage{}, fmt.Errorf("%w: start_index=%d exceeds tree_size=%d", ErrInvalidArgument, startIndex, treeSize)

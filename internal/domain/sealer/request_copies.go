@@ -50,7 +50,7 @@ func (s *Sealer) ScanRequestCopies(task *eventloop.Task, request *kaldenv1.Audit
 		return page, err
 	}
 	return eventloop.Await(task, func(done func(txn.Page[txn.UncommittedRequest], error)) {
-		s.options.Transactions.ScanUncommitted(scan, deadline, done)
+		s.options.Transactions.GetBackgroundClient().ScanUncommitted(scan, deadline, done)
 	})
 }
 

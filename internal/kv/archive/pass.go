@@ -97,7 +97,7 @@ func (p *pass) freezePeriod() error {
 }
 
 func (p *pass) copyPage() error {
-	payload, err := p.execute(protocol.KindRead, p.cursor, mvcc.AppendReadFrozenRows(nil, p.cursor, p.span.EndKey, p.period, p.Settings.PageRowCount))
+	payload, err := p.execute(protocol.KindRead|protocol.KindBackground, p.cursor, mvcc.AppendReadFrozenRows(nil, p.cursor, p.span.EndKey, p.period, p.Settings.PageRowCount))
 	if err != nil {
 		return err
 	}
@@ -129,7 +129,8 @@ func (p *pass) writeColdRows(rows []mvcc.Row, startKey, endKey []byte) error {
 		if route, isCached := p.GetRoute(startKey); isCached && bytes.Compare(route.Descriptor.EndKey, endKey) < 0 {
 			writeEndKey = route.Descriptor.EndKey
 		}
-		storedEndKey, err := p.execute(protocol.KindWrite, startKey, mvcc.AppendArchiveRows(nil, startKey, writeEndKey, p.period, rows[:countRowsBelow(writeEndKey)]))
+		storedEndKey, err := p.execute(protocol.KindWrite|protocol.KindBackground, startKey,
+			mvcc.AppendArchiveRows(nil, startKey, writeEndKey, p.period, rows[:countRowsBelow(writeEndKey)]))
 		if err != nil {
 			return fmt.Errorf("write to the cold range of key=%x: %w", startKey, err)
 		}

@@ -43,7 +43,7 @@ type cachedRange struct {
 	// isDirty, isLazy and isBlocked record membership in the Router's lists of those names.
 	isDirty, isLazy, isBlocked bool
 	isProbing                  bool
-	queues                     [protocol.KindAdmin]operationQueue
+	queues                     [len(queueKinds)]operationQueue
 
 	route protocol.Route
 	// replicaNodes parallels route.Descriptor.Replicas. It is nil after a change of descriptor.
@@ -70,12 +70,22 @@ type cachedRange struct {
 }
 
 func (c *cachedRange) getQueue(kind protocol.Kind) *operationQueue {
-	return &c.queues[kind-protocol.KindWrite]
+	return &c.queues[getQueueIndex(kind)]
 }
 
-func getQueueKind(queueIndex int) protocol.Kind {
-	return protocol.KindWrite + protocol.Kind(queueIndex)
+// queueKinds has the kind of each queue of a range.
+var queueKinds = [...]protocol.Kind{
+	protocol.KindWrite, protocol.KindRead, protocol.KindAdmin, protocol.KindWrite | protocol.KindBackground, protocol.KindRead | protocol.KindBackground,
 }
+
+func getQueueIndex(kind protocol.Kind) int {
+	if kind&protocol.KindBackground != 0 {
+		kind = kind&^protocol.KindBackground + protocol.KindAdmin
+	}
+	return int(kind - protocol.KindWrite)
+}
+
+func getQueueKind(queueIndex int) protocol.Kind { return queueKinds[queueIndex] }
 
 // findQueuedKey returns the key of any queued operation, or nil if all queues are empty.
 func (c *cachedRange) findQueuedKey() []byte {

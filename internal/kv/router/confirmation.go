@@ -56,7 +56,7 @@ func (c *confirmation) isQuorum(replicaBits uint64) bool {
 func (r *Router) beginConfirmation(batch *request, now time.Duration) (claim protocol.Claim, isProvisional bool) {
 	entry := batch.entry
 	descriptor := entry.route.Descriptor
-	if batch.kind != protocol.KindRead || r.isBackground || now < entry.nextProvisionalTime ||
+	if batch.kind&^protocol.KindBackground != protocol.KindRead || r.isBackground || now < entry.nextProvisionalTime ||
 		len(descriptor.Replicas) > maxConfirmedReplicaCount || keyspace.GetTable(descriptor.StartKey) == keyspace.TablePlacement {
 		return claim, false
 	}

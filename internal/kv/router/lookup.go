@@ -29,7 +29,7 @@ type miss struct {
 	gap string
 	// key is the key of the latest lookup.
 	key       []byte
-	queues    [protocol.KindAdmin][]pendingOperation
+	queues    [len(queueKinds)][]pendingOperation
 	startTime time.Duration
 	// isAskingDirectory is set while a Directory call is outstanding.
 	isAskingDirectory bool
@@ -61,7 +61,7 @@ func (r *Router) addMiss(kind protocol.Kind, pending pendingOperation) {
 		r.loop.Defer(func() { r.lookUpMiss(lookup, true) })
 		r.scheduleSweep()
 	}
-	index := kind - protocol.KindWrite
+	index := getQueueIndex(kind)
 	lookup.queues[index] = append(lookup.queues[index], pending)
 }
 

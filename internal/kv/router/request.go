@@ -33,6 +33,8 @@ type request struct {
 	// response that is merely slow still completes its operations.
 	ids             []uint64
 	unansweredCount int
+	// byteCount is the size of the operations.
+	byteCount int
 	// minSequence is the highest one of the operations.
 	minSequence uint64
 	// earliestDeadline is a lower bound on the deadlines of the unanswered operations.
@@ -79,7 +81,7 @@ func (r *Router) startRequest(
 		batch.operations, batch.minSequence = append(batch.operations, pending), max(batch.minSequence, pending.minSequence)
 		batch.earliestDeadline = min(batch.earliestDeadline, pending.deadline)
 	}
-	batch.unansweredCount = len(batch.operations)
+	batch.unansweredCount, batch.byteCount = len(batch.operations), len(encoded)
 	if batch.unansweredCount == 0 {
 		r.finishRequest(batch)
 	} else {
@@ -109,7 +111,8 @@ func appendOperation(buffer []byte, operation protocol.Operation) []byte {
 func (r *Router) transmitRequest(sent transmission, encoded []byte, now time.Duration) {
 	batch := sent.request
 	descriptor := batch.entry.route.Descriptor
-	message := protocol.Request{RangeID: descriptor.ID, Epoch: descriptor.Epoch, Kind: batch.kind, MinSequence: batch.minSequence, Operations: encoded}
+	message := protocol.Request{RangeID: descriptor.ID, Epoch: descriptor.Epoch, MinSequence: batch.minSequence, Operations: encoded}
+	message.Kind, message.IsBackground = batch.kind&^protocol.KindBackground, batch.kind&protocol.KindBackground != 0
 	if len(batch.ids) == 0 {
 		if message.Claim, sent.isProvisional = r.beginConfirmation(batch, now); sent.isProvisional {
 			message.Kind = protocol.KindProvisionalRead
@@ -201,6 +204,7 @@ func (r *Router) handleResponse(sent transmission, response *protocol.Response) 
 	case protocol.StatusOK:
 		r.recordAnswer(batch)
 		batch.isAcknowledged, entry.overloadCount = true, 0
+		r.reportToPacer(batch, response)
 		completeOperations(sent, response)
 		if batch.unansweredCount > 0 {
 			return

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalden/kalden/internal/base/background"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -42,6 +43,8 @@ type Options struct {
 	// IsBackground suits a process that holds no locks and serves no clients, of which a cluster
 	// has many. It sends heartbeats only while a request is unanswered, and searches few nodes at a time.
 	IsBackground bool
+	// Pacer, if set, paces the operations with protocol.KindBackground by the latency of the writes.
+	Pacer *background.Pacer
 }
 
 // Router implements protocol.QueueingSender, and transport.Handler for FrameResponse.
@@ -53,7 +56,8 @@ type Router struct {
 	owner     protocol.OwnerID
 	cache     *rangeCache
 
-	isBackground bool
+	isBackground    bool
+	backgroundPacer *background.Pacer
 
 	// dirtyRanges are flushed at the end of the loop's batch, and lazyRanges after lazyDelay.
 	// blockedRanges had operations left in their queues after a flush.
@@ -93,17 +97,18 @@ type Router struct {
 func New(options Options) *Router {
 	loop := options.Loop
 	r := &Router{
-		loop:           loop,
-		network:        options.Network,
-		timing:         options.Timing,
-		directory:      options.Directory,
-		isBackground:   options.IsBackground,
-		owner:          protocol.OwnerID(loop.GetRandom().Uint64() | 1),
-		lastRequestID:  loop.GetRandom().Uint64(),
-		cache:          newRangeCache(maxCachedRanges),
-		missesByGap:    make(map[string]*miss),
-		nodesByAddress: make(map[string]*node),
-		transmissions:  make(map[uint64]transmission),
+		loop:            loop,
+		network:         options.Network,
+		timing:          options.Timing,
+		directory:       options.Directory,
+		isBackground:    options.IsBackground,
+		backgroundPacer: options.Pacer,
+		owner:           protocol.OwnerID(loop.GetRandom().Uint64() | 1),
+		lastRequestID:   loop.GetRandom().Uint64(),
+		cache:           newRangeCache(maxCachedRanges),
+		missesByGap:     make(map[string]*miss),
+		nodesByAddress:  make(map[string]*node),
+		transmissions:   make(map[uint64]transmission),
 	}
 	r.scheduleFlush = eventloop.NewTrigger(loop, r.flushOperations)
 	r.scheduleLazyFlush = eventloop.NewDelayedTrigger(loop, r.timing.Apply(lazyDelay), r.releaseLazyWrites)
@@ -121,8 +126,12 @@ func (r *Router) SetDirectory(directory Directory) { r.directory = directory }
 // GetOwner implements protocol.Sender.
 func (r *Router) GetOwner() protocol.OwnerID { return r.owner }
 
-// Send implements protocol.Sender. kind is KindWrite, KindRead or KindAdmin.
+// Send implements protocol.Sender. kind is one of queueKinds.
 func (r *Router) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
+	if kind&protocol.KindBackground != 0 && r.backgroundPacer != nil {
+		r.paceOperation(kind, pendingOperation{operation: operation, deadline: deadline})
+		return
+	}
 	r.enqueueOperation(kind, pendingOperation{operation: operation, deadline: deadline})
 }
 
@@ -231,7 +240,7 @@ func (r *Router) enqueueOperation(kind protocol.Kind, pending pendingOperation) 
 	queue.isReleased, queue.isLazy = true, false
 	r.markDirty(entry)
 	// A read may have to wait for a lock that a lazy write removes.
-	if writes := entry.getQueue(protocol.KindWrite); kind == protocol.KindRead && len(writes.operations) > 0 {
+	if writes := entry.getQueue(protocol.KindWrite); kind&^protocol.KindBackground == protocol.KindRead && len(writes.operations) > 0 {
 		writes.isReleased = true
 	}
 }

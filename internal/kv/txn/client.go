@@ -55,6 +55,8 @@ type Client struct {
 	// writes is the buffer of attempt.requestTimestamp.
 	writes         []oracle.Write
 	triggerSigning func()
+	// background is the result of GetBackgroundClient, or nil.
+	background *Client
 }
 
 // NewClient returns a Client.

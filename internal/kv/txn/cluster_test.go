@@ -173,7 +173,7 @@ func (s *testSender) Send(kind protocol.Kind, deadline time.Duration, operation 
 				})
 			}
 		}
-		if kind == protocol.KindRead {
+		if kind&^protocol.KindBackground == protocol.KindRead {
 			c.Read(key, payload, handleResult)
 			return
 		}

@@ -50,6 +50,10 @@ const (
 	KindLazyWrite
 )
 
+// KindBackground is added to KindRead or KindWrite in Sender.Send for an operation that no transfer waits for. The
+// gateway and the node each delay it by up to background.MaxDelay while that protects the latency of transfers.
+const KindBackground Kind = 0x80
+
 // MaxLazyDelay is the longest time that a leader holds a KindLazyWrite, before scaling.
 const MaxLazyDelay = 50 * time.Millisecond
 
@@ -69,7 +73,9 @@ type Request struct {
 	RangeID RangeID
 	Epoch   uint64
 	Kind    Kind
-	Claim   Claim
+	// IsBackground is encoded as KindBackground.
+	IsBackground bool
+	Claim        Claim
 	// MinSequence, if not zero, asks for a StatusQueued response to a KindWrite, with at least this sequence.
 	MinSequence uint64
 	// Operations is a sequence of codec.AppendBytes values.
@@ -86,7 +92,11 @@ func (r *Request) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint64(buffer, r.ID)
 	buffer = codec.AppendUvarint(buffer, r.RangeID)
 	buffer = codec.AppendUvarint(buffer, r.Epoch)
-	if buffer = append(buffer, byte(r.Kind)); r.Kind.HasClaim() {
+	kind := r.Kind
+	if r.IsBackground {
+		kind |= KindBackground
+	}
+	if buffer = append(buffer, byte(kind)); r.Kind.HasClaim() {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, r.Claim.Leader), r.Claim.Term), r.Claim.Generation)
 	} else if r.Kind == KindWrite {
 		buffer = codec.AppendUvarint(buffer, r.MinSequence)
@@ -102,6 +112,7 @@ func ReadRequest(reader *codec.Reader) Request {
 		Epoch:   reader.ReadUvarint(),
 		Kind:    Kind(reader.ReadUint8()),
 	}
+	request.Kind, request.IsBackground = request.Kind&^KindBackground, request.Kind&KindBackground != 0
 	if request.Kind.HasClaim() {
 		request.Claim = Claim{Leader: ReplicaID(reader.ReadUvarint()), Term: reader.ReadUvarint(), Generation: reader.ReadUvarint()}
 	} else if request.Kind == KindWrite {

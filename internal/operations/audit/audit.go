@@ -148,7 +148,7 @@ func (r *Report) addRange(checksums *kaldenv1.RangeChecksums) {
 
 // computeChecksums allows for hashing whole ranges, which can exceed the default deadline.
 func (a *auditor) computeChecksums(ctx context.Context, request *kaldenv1.ComputeChecksumsRequest) (*kaldenv1.ComputeChecksumsResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
 	defer cancel()
 	return a.Client.ComputeChecksums(ctx, request)
 }

@@ -3,19 +3,26 @@ package multiraft
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"hash"
 	"slices"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/storage"
 )
 
-// checksumTickCount bounds the wait for a member that skipped the entry or restarted.
-const checksumTickCount = 600
+// The wait for a member that skipped the entry or restarted ends checksumTickCount after the leader has
+// hashed its own rows, plus checksumSlowdown times the time that this took, because a member may be busier.
+const (
+	checksumTickCount = 600
+	checksumSlowdown  = 8
+)
 
 // checksumRound collects the digests of all replicas at one log index.
 type checksumRound struct {
-	tickets   []ReadTicket
-	startTick int
+	tickets []ReadTicket
+	// progressTick is when the leader last hashed a chunk.
+	startTick, progressTick int
 	// index is zero until the leader has applied the entry.
 	index   uint64
 	digests map[protocol.StoreID]string
@@ -37,7 +44,7 @@ func (c *checksummer) startChecksum(ticket ReadTicket) {
 			r.answerAdmin(ticket, protocol.AdminResponse{})
 			return
 		}
-		c.checksum = &checksumRound{startTick: r.store.tickCount, digests: make(map[protocol.StoreID]string)}
+		c.checksum = &checksumRound{startTick: r.store.tickCount, progressTick: r.store.tickCount, digests: make(map[protocol.StoreID]string)}
 		r.replicator.announceCommits(2)
 	}
 	c.checksum.tickets = append(c.checksum.tickets, ticket)
@@ -53,30 +60,40 @@ func (c *checksummer) applyChecksum(isOwnEntry bool) {
 	if !isIntact {
 		return
 	}
-	chunk := metadata.appendTo(nil)
-	report, rows := codec.AppendUvarint(nil, r.applied.index), r.rows.NewSnapshot()
-	r.store.options.Loop.Go(func() {
-		hash := sha256.New()
-		hash.Write(chunk)
-		for isLast := false; isIntact && !isLast; {
-			var err error
-			chunk, isLast, err = rows.AppendChunk(chunk[:0], maxSnapshotChunkBytes)
-			isIntact = r.store.checkRead("hash rows", err)
-			hash.Write(chunk)
+	digest := sha256.New()
+	digest.Write(metadata.appendTo(nil))
+	c.hashRows(r.rows.NewSnapshot(), digest, r.applied.index, nil)
+}
+
+// hashRows adds the remaining chunks of rows to digest, and reports it for index. chunk is a buffer.
+func (c *checksummer) hashRows(rows *storage.Snapshot, digest hash.Hash, index uint64, chunk []byte) {
+	r := c.replica
+	var isLast, isIntact bool
+	r.store.verificationJobs.enqueueJob(pacedJob{work: func() int {
+		var err error
+		chunk, isLast, err = rows.AppendChunk(chunk[:0], maxSnapshotChunkBytes)
+		isIntact = r.store.checkRead("hash rows", err)
+		digest.Write(chunk)
+		return len(chunk) / checksumCostDivisor
+	}, done: func() {
+		if round := c.checksum; round != nil && round.index == index {
+			round.progressTick = r.store.tickCount
 		}
-		report = hash.Sum(report)
-	}, func() {
-		if rows.Close(); !isIntact {
+		if isIntact && !isLast && r.isRunning() {
+			c.hashRows(rows, digest, index, chunk)
 			return
 		}
-		c.report = report
+		if rows.Close(); !isIntact || !isLast {
+			return
+		}
+		c.report = digest.Sum(codec.AppendUvarint(nil, index))
 		if leader := r.membership.findMember(r.election.leaderID); leader != nil {
-			r.sendMessage(leader, messageChecksum, report)
+			r.sendMessage(leader, messageChecksum, c.report)
 		} else {
-			c.handleChecksum(r.store.id, report)
+			c.handleChecksum(r.store.id, c.report)
 			c.requestChecksums() // A report that arrived before the leader applied the entry was dropped.
 		}
-	})
+	}})
 }
 
 func (c *checksummer) handleChecksum(storeID protocol.StoreID, report []byte) {
@@ -106,7 +123,7 @@ func (c *checksummer) finishChecksum() {
 	isDone := round.digests[r.store.id] != "" && !slices.ContainsFunc(r.membership.members, func(m *member) bool {
 		return m.isUp() && !m.needsSnapshot() && round.digests[m.Store] == ""
 	})
-	if isDone || r.store.tickCount-round.startTick >= checksumTickCount {
+	if isDone || r.store.tickCount-round.progressTick >= checksumTickCount+checksumSlowdown*(round.progressTick-round.startTick) {
 		c.checksum = nil
 		for _, ticket := range round.tickets {
 			r.answerAdmin(ticket, protocol.AdminResponse{IsDone: isDone, Checksums: round.digests})

@@ -166,7 +166,7 @@ func (c *testCluster) startNode(node *testNode) {
 			}
 			return keySet{host}
 		},
-		CacheBytes: 1 << 20, BufferBytes: c.bufferBytes, LogBytes: cmp.Or(c.logBytes, 2*c.bufferBytes), SnapshotBytesPerSecond: 8 << 20,
+		CacheBytes: 1 << 20, BufferBytes: c.bufferBytes, LogBytes: cmp.Or(c.logBytes, 2*c.bufferBytes),
 	})
 	require.NoError(c.t, err)
 	node.store, node.process.Handler = store, store

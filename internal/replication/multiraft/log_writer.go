@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/cpu"
 
+	"github.com/kalden/kalden/internal/base/background"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/network/liveness"
@@ -210,6 +211,7 @@ func (w *logWriter) finishLogWrite() {
 	s.monitor.SetCounter(w.counter)
 	s.statistics.LogSyncCount++
 	duration := s.options.Loop.Now() - w.startTime
+	s.pacer.RecordLatency(background.SignalLogWrite, duration, 0)
 	if w.writeTime += duration; w.slowWriteFilter.ShouldLog(w.startTime+duration, duration) {
 		s.options.Logger.Info("slow log write", "duration", duration)
 	}

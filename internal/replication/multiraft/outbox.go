@@ -94,6 +94,9 @@ func (f *frameSender) sendResponse(request *clientRequest, response *protocol.Re
 		box := f.getOutbox(request.RangeID, destination{address: request.peer})
 		box.body = response.AppendTo(box.body)
 	}
+	if request.IsBackground {
+		f.store.getShard(request.RangeID).backgroundResultBytes += len(response.Results)
+	}
 }
 
 // sendOutboxes concatenates the outboxes of all shards by destination.

@@ -63,6 +63,8 @@ type followerState struct {
 	// isLagging is set from maxHealthyLag until the member is within maxCaughtUpLag, and while it lacks termStartIndex.
 	isLagging bool
 	applyLag  applyLagReport
+	// pacedIndex is that of the last acknowledgement that went to the pacer.
+	pacedIndex uint64
 	// missingTick is the store tick, plus one, at which the member reported that it does not exist.
 	missingTick int
 	// snapshot is the queued or running transfer to the member.

@@ -21,8 +21,8 @@ func (rr *requestRouter) handleRequestFrame(peer string, reader *codec.Reader) {
 	if reader.Len() == 0 {
 		s.frameSender.getOutbox(0, destination{address: peer})
 	}
-	for reader.Len() > 0 {
-		request := &clientRequest{Request: protocol.ReadRequest(reader), peer: peer, arrivalTick: s.tickCount}
+	for now := s.options.Loop.Now(); reader.Len() > 0; {
+		request := &clientRequest{Request: protocol.ReadRequest(reader), peer: peer, arrivalTick: s.tickCount, arrivalTime: now}
 		if reader.Err() == nil && !rr.acceptRequest(request) {
 			reader.Fail()
 		}
@@ -50,9 +50,12 @@ func (rr *requestRouter) acceptRequest(request *clientRequest) bool {
 			return true
 		}
 	}
+	if rr.queuedBytes.Add(int64(len(request.Operations))); request.IsBackground {
+		rr.paceRequest(request)
+		return true
+	}
 	h := s.getShard(request.RangeID)
 	h.requests = append(h.requests, request)
-	rr.queuedBytes.Add(int64(len(request.Operations)))
 	return true
 }
 

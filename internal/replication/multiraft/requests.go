@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -44,6 +46,7 @@ type clientRequest struct {
 	// deferredCount is the number of operations that were started and are not yet answered.
 	deferredCount int
 	arrivalTick   int
+	arrivalTime   time.Duration
 	// isHeld is set while the request is a heldWrite.
 	isHeld bool
 	// position is zero unless the request is a write that arrived in the term that its replica serves.

@@ -68,6 +68,7 @@ func (a *applier) beginRound() (costBytes int) {
 		}
 		if write.outcomes = a.takeOutcomes(write.entry.GetIndex()); a.isOwnEntry(write.entry) {
 			write.requests = r.proposer.takeProposal()
+			r.shard.sampleWrites(write.requests, r.store.now)
 		}
 		a.writes, lastIndex = append(a.writes, write), write.entry.GetIndex()
 		costBytes += measureOperations(write.entry)

@@ -117,6 +117,7 @@ func (sc *scheduler) runShards(countEvents func(*shard) int, run func(*shard)) b
 	for index := range s.shards {
 		h := &s.shards[index]
 		s.flusher.countShardBytes(h)
+		h.reportToPacer(s.pacer)
 		for _, callback := range h.loopCallbacks {
 			if r := callback.replica; r != nil {
 				r.isSuspended = false

@@ -45,8 +45,11 @@ func (sc *scrubber) scrubNextTable() {
 	table := sc.remaining[0]
 	sc.remaining = sc.remaining[1:]
 	nextTime := loop.Now() + time.Duration(max(table.SizeBytes, minScrubCostBytes))*time.Second/scrubBytesPerSecond
-	loop.Go(func() { s.engine.ScrubTable(table) }, func() {
+	s.verificationJobs.enqueueJob(pacedJob{work: func() int {
+		s.engine.ScrubTable(table)
+		return int(table.SizeBytes / scrubCostDivisor)
+	}, done: func() {
 		s.statistics.ScrubbedBytes += table.SizeBytes
 		loop.After(max(nextTime-loop.Now(), 0), sc.scrubNextTable)
-	})
+	}})
 }

@@ -35,8 +35,11 @@ type shard struct {
 	// bufferedBytes and logBytes have yet to be added to the counts of the flusher.
 	bufferedBytes, logBytes int
 	proposedEntryCount      uint64
-	outboxes                outboxSet
-	loopCallbacks           []loopCallback
+	// writeSamples and backgroundResultBytes have yet to be reported to the pacer.
+	writeSamples          []writeSample
+	backgroundResultBytes int
+	outboxes              outboxSet
+	loopCallbacks         []loopCallback
 	// message is reused for each replication message.
 	message         decodedMessage
 	prefetched      []*replica

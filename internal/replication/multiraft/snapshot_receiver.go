@@ -97,11 +97,12 @@ func (sr *snapshotReceiver) stageChunk(in *incomingSnapshot, chunk []byte, done 
 	}
 	chunks := in.chunks
 	in.chunks = nil
-	s.snapshotJobs.enqueueSnapshotJob(snapshotJob{work: func() int {
+	s.snapshotJobs.enqueueJob(pacedJob{work: func() (costBytes int) {
 		for _, chunk := range chunks {
 			s.checkIO("stage snapshot", in.ingestion.AddChunk(chunk))
+			costBytes += len(chunk)
 		}
-		return 0
+		return costBytes
 	}, done: done})
 }
 

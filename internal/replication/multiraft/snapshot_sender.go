@@ -37,6 +37,8 @@ const (
 	// Both sides abandon a transfer that has not advanced for snapshotTimeoutTickCount.
 	snapshotResendTickCount  = 6
 	snapshotTimeoutTickCount = 200
+	// A delivered part can wait for the receiver's pacer, and is not sent again before stagingTickCount.
+	stagingTickCount = 4 * snapshotResendTickCount
 )
 
 // snapshotSender streams the rows of a store's replicas to the members that need them.
@@ -58,7 +60,7 @@ type outgoingSnapshot struct {
 	unsent        [][]byte
 	answeredCount uint64
 	progressTick  int
-	// A snapshotJob owns rows while isReading is set.
+	// A pacedJob owns rows while isReading is set.
 	isReading, hasReadAll, hasEnded bool
 }
 
@@ -147,7 +149,7 @@ func (ss *snapshotSender) readNextPart(o *outgoingSnapshot) {
 	o.isReading = true
 	chunkBytes := min(s.getChunkBytes(), ss.window.getSize()/snapshotWindow)
 	part, isLast, isIntact := beginSnapshotMessage(o.id, o.getSentCount()+uint64(len(o.unsent))), false, false
-	s.snapshotJobs.enqueueSnapshotJob(snapshotJob{work: func() int {
+	s.snapshotJobs.enqueueJob(pacedJob{work: func() int {
 		var err error
 		part, isLast, err = o.rows.AppendChunk(part, chunkBytes)
 		isIntact = s.checkRead("read snapshot", err)
@@ -203,7 +205,9 @@ func (ss *snapshotSender) tickSnapshots() {
 			ss.window = congestionWindow{}
 		case idleTickCount%snapshotResendTickCount == 0 && bits.OnesCount(uint(idleTickCount/snapshotResendTickCount)) == 1:
 			for _, part := range o.unanswered {
-				o.replica.sendMessage(o.member, messageSnapshot, part.body)
+				if !part.isDelivered || idleTickCount >= stagingTickCount {
+					o.replica.sendMessage(o.member, messageSnapshot, part.body)
+				}
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kalden/kalden/internal/base/background"
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/liveness"
@@ -49,8 +50,6 @@ type Options struct {
 	BufferBytes int
 	// LogBytes is the memory for applied entries, from which lagging followers catch up.
 	LogBytes int
-	// SnapshotBytesPerSecond limits the sum of all outgoing snapshots.
-	SnapshotBytesPerSecond int
 }
 
 // Store holds the replicas of one data directory. All methods run on the loop.
@@ -63,6 +62,7 @@ type Store struct {
 	engine  *storage.Engine
 	monitor *liveness.Monitor
 	owners  *liveness.Owners
+	pacer   *background.Pacer
 
 	replicas   map[protocol.RangeID]*replica
 	byStartKey spanIndex
@@ -77,20 +77,20 @@ type Store struct {
 	shards                [shardCount]shard
 
 	// Each part owns the state of one concern.
-	scheduler        scheduler
-	ticker           ticker
-	handshake        handshake
-	requestRouter    requestRouter
-	peerRouter       peerRouter
-	frameSender      frameSender
-	executor         executor
-	logWriter        logWriter
-	flusher          flusher
-	snapshotSender   snapshotSender
-	snapshotReceiver snapshotReceiver
-	snapshotJobs     snapshotJobQueue
-	repairer         repairer
-	scrubber         scrubber
+	scheduler                      scheduler
+	ticker                         ticker
+	handshake                      handshake
+	requestRouter                  requestRouter
+	peerRouter                     peerRouter
+	frameSender                    frameSender
+	executor                       executor
+	logWriter                      logWriter
+	flusher                        flusher
+	snapshotSender                 snapshotSender
+	snapshotReceiver               snapshotReceiver
+	snapshotJobs, verificationJobs pacedJobQueue
+	repairer                       repairer
+	scrubber                       scrubber
 
 	// recoveries belong to the replicas that have not caught up since they were opened.
 	recoveries []*recovery
@@ -112,6 +112,7 @@ func newStore(options Options) *Store {
 	s := &Store{
 		options:      options,
 		owners:       liveness.NewOwners(),
+		pacer:        background.NewPacer(options.Loop),
 		replicas:     make(map[protocol.RangeID]*replica),
 		logs:         make(map[protocol.RangeID]*rangeLog),
 		tombstones:   make(map[protocol.RangeID]protocol.ReplicaID),
@@ -123,7 +124,8 @@ func newStore(options Options) *Store {
 	s.frameSender = frameSender{store: s, frameIndexes: make(map[destination]int)}
 	s.ticker.store, s.handshake.store, s.requestRouter.store, s.peerRouter.store, s.executor.store = s, s, s, s, s
 	s.repairer.store, s.scrubber.store = s, s
-	s.flusher.store, s.snapshotSender.store, s.snapshotReceiver.store, s.snapshotJobs.store = s, s, s, s
+	s.flusher.store, s.snapshotSender.store, s.snapshotReceiver.store = s, s, s
+	s.snapshotJobs, s.verificationJobs = pacedJobQueue{store: s, class: background.ClassReplication}, pacedJobQueue{store: s, class: background.ClassVerification}
 	s.executor.triggerDelayedRounds = eventloop.NewDelayedTrigger(options.Loop, followerRoundDelay, s.executor.startDelayedRounds)
 	s.requestRouter.triggerWriteRelease = eventloop.NewDelayedTrigger(options.Loop, options.Timing.Apply(lazyReleaseInterval), s.requestRouter.releaseDueWrites)
 	for index, list := range []*replicaList{

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/kalden/kalden/internal/base/background"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/health"
@@ -32,6 +33,7 @@ const (
 // sample is the state of a node, copied on the loop for the HTTP handlers.
 type sample struct {
 	multiraft.Statistics
+	pacer                      background.Statistics
 	time                       time.Time
 	isHealthy                  bool
 	degradedCause              health.Cause
@@ -46,7 +48,7 @@ func (s *sample) isReady() bool { return s.isLive() && s.isHealthy }
 
 func (n *Node) takeSample() *sample {
 	current := &sample{
-		Statistics: n.Store.GetStatistics(), time: time.Now(), degradedCause: n.Health.GetStatus().Cause,
+		Statistics: n.Store.GetStatistics(), pacer: n.Store.GetPacerStatistics(), time: time.Now(), degradedCause: n.Health.GetStatus().Cause,
 		isHealthy: n.Store.IsHealthy(), replicaCount: n.Store.GetReplicaCount(), locks: n.resolver.GetLockStatus(),
 	}
 	current.availableBytes, current.totalBytes = n.agent.GetDiskUsage()
@@ -112,6 +114,12 @@ func registerMetrics(factory promauto.Factory, getSample func() *sample) {
 	addGauge("ready", "1 if /readyz succeeds.", func(s *sample) float64 { return monitoring.ConvertBool(s.isReady()) })
 	addGauge("disk_available_bytes", "Free space of the data directory's file system.", func(s *sample) float64 { return float64(s.availableBytes) })
 	addGauge("disk_size_bytes", "Size of that file system.", func(s *sample) float64 { return float64(s.totalBytes) })
+	addGauge("background_limit_bytes_per_second", "Rate to which background work is paced, or 0 for no limit.", func(s *sample) float64 { return s.pacer.BytesPerSecond })
+	for class := range background.ClassCount {
+		factory.NewCounterFunc(prometheus.CounterOpts{
+			Name: "kalden_node_background_bytes_total", Help: "Cost of background work, by class.", ConstLabels: prometheus.Labels{"class": class.String()},
+		}, func() float64 { return float64(getSample().pacer.ChargedBytes[class]) })
+	}
 	for _, cause := range health.Causes {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kalden_node_degraded", Help: "1 while the node hands over its leaders for this cause.", ConstLabels: prometheus.Labels{"cause": string(cause)},

@@ -33,10 +33,7 @@ const (
 	bufferDivisor       = 24
 )
 
-const (
-	maxBufferBytes         = 256 << 20
-	snapshotBytesPerSecond = 64 << 20
-)
+const maxBufferBytes = 256 << 20
 
 // Options configures a Node.
 type Options struct {
@@ -106,11 +103,10 @@ func Open(options Options) (*Node, error) {
 	store, err := multiraft.Open(multiraft.Options{
 		Loop: options.Loop, Network: options.Network, FS: options.FS, Directory: options.DataDirectory,
 		Logger: options.Logger, Timing: options.Timing, Fail: options.Fail, IsDeterministic: options.IsDeterministic,
-		CacheBytes:             options.MemoryBytes / blockCacheDivisor,
-		BufferBytes:            int(min(options.MemoryBytes/bufferDivisor, maxBufferBytes)),
-		LogBytes:               int(options.MemoryBytes / logDivisor),
-		SnapshotBytesPerSecond: snapshotBytesPerSecond,
-		GetCachedRoute:         n.router.GetRoute,
+		CacheBytes:     options.MemoryBytes / blockCacheDivisor,
+		BufferBytes:    int(min(options.MemoryBytes/bufferDivisor, maxBufferBytes)),
+		LogBytes:       int(options.MemoryBytes / logDivisor),
+		GetCachedRoute: n.router.GetRoute,
 		// No call succeeds without a majority of the oracle's hosts, so waiting for them fails no further call.
 		WitnessKey: keyspace.TableOracle.GetStartKey(), Seeds: options.Seeds,
 		Provenance: options.Provenance, HasSharedAnchor: options.HasSharedAnchor,

@@ -34,6 +34,15 @@ func runBackupCall[Request, Response any](
 	})
 }
 
+// readBackupPage is runBackupCall for a call that passes admission control.
+func readBackupPage[Request, Response any](
+	ctx context.Context, s *backupService, request Request, method func(*eventloop.Task, Request, time.Duration) (Response, error),
+) (Response, error) {
+	return runBulkTask(ctx, s.Server, pageCost, func(task *eventloop.Task, deadline time.Duration) (Response, error) {
+		return method(task, request, deadline)
+	})
+}
+
 func (s *backupService) PrepareBackup(ctx context.Context, request *kaldenv1.PrepareBackupRequest) (*kaldenv1.PrepareBackupResponse, error) {
 	response, err := runBackupCall(ctx, s, request, s.core.Sealer.PrepareBackup)
 	if err != nil {
@@ -47,15 +56,15 @@ func (s *backupService) PrepareBackup(ctx context.Context, request *kaldenv1.Pre
 }
 
 func (s *backupService) ReadBackupLeaves(ctx context.Context, request *kaldenv1.ReadBackupLeavesRequest) (*kaldenv1.ReadBackupLeavesResponse, error) {
-	return runBackupCall(ctx, s, request, s.core.Sealer.ReadBackupLeaves)
+	return readBackupPage(ctx, s, request, s.core.Sealer.ReadBackupLeaves)
 }
 
 func (s *backupService) ScanUncommittedRequests(ctx context.Context, request *kaldenv1.ScanUncommittedRequestsRequest) (*kaldenv1.ScanUncommittedRequestsResponse, error) {
-	return runBackupCall(ctx, s, request, s.core.Sealer.ScanUncommittedRequests)
+	return readBackupPage(ctx, s, request, s.core.Sealer.ScanUncommittedRequests)
 }
 
 func (s *backupService) ScanUnsealed(ctx context.Context, request *kaldenv1.ScanUnsealedRequest) (*kaldenv1.ScanUnsealedResponse, error) {
-	return runBackupCall(ctx, s, request, s.core.Sealer.ScanUnsealed)
+	return readBackupPage(ctx, s, request, s.core.Sealer.ScanUnsealed)
 }
 
 func (s *backupService) ConfirmBackup(ctx context.Context, request *kaldenv1.ConfirmBackupRequest) (*kaldenv1.ConfirmBackupResponse, error) {

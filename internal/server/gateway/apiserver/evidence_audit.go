@@ -77,9 +77,11 @@ func scanTable[T any](ctx context.Context, s *evidenceService, table keyspace.Ta
 	if err != nil {
 		return nil, nil, err
 	}
-	page, err := runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (txn.Page[T], error) {
+	page, err := runBulkTask(ctx, s.Server, pageCost, func(task *eventloop.Task, deadline time.Duration) (txn.Page[T], error) {
 		s.core.Router.ProbeNodes(query.StartKey, core.AuditRangeCount)
-		return eventloop.Await(task, func(done func(txn.Page[T], error)) { scan(s.core.Transactions, query, deadline, done) })
+		return eventloop.Await(task, func(done func(txn.Page[T], error)) {
+			scan(s.core.Transactions.GetBackgroundClient(), query, deadline, done)
+		})
 	})
 	if page.Next != nil {
 		nextPageToken = page.Next.StartKey

@@ -27,7 +27,7 @@ func (s *evidenceService) ScanRequestCopies(ctx context.Context, request *kalden
 	if err := validateSegment(request); err != nil {
 		return nil, err
 	}
-	page, err := runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (txn.Page[txn.UncommittedRequest], error) {
+	page, err := runBulkTask(ctx, s.Server, pageCost, func(task *eventloop.Task, deadline time.Duration) (txn.Page[txn.UncommittedRequest], error) {
 		return s.core.Sealer.ScanRequestCopies(task, request, deadline)
 	})
 	if err != nil {

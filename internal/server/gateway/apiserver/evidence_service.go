@@ -112,7 +112,7 @@ func (s *evidenceService) ListSealedRecords(ctx context.Context, request *kalden
 			return s.core.Sealer.ReadAfterCursor(task, *cursor, count, deadline)
 		}
 	}
-	page, err := runEvidenceTask(ctx, s.Server, readPage)
+	page, err := runBulkTask(ctx, s.Server, pageCost, readPage)
 	if err != nil {
 		return nil, err
 	}

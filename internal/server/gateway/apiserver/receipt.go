@@ -7,7 +7,6 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
-	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/domain/sealer"
 )
 
@@ -22,26 +21,8 @@ func (s *evidenceService) GetReceipt(ctx context.Context, request *kaldenv1.GetR
 	if err != nil {
 		return nil, err
 	}
-	items := []item{{cost: proofCost, call: &proofCall{server: s.Server, record: record}}}
-	s.executeItems(ctx, s.reads, items)
-	return takeResult[*kaldenv1.TransferReceipt](&items[0])
-}
-
-// proofCall is the ledger.Call that builds a receipt.
-type proofCall struct {
-	server  *Server
-	record  sealer.ReleasedRecord
-	receipt []byte
-	err     error
-}
-
-func (c *proofCall) Start(_ *ledger.Ledger, deadline time.Duration, done func()) {
-	eventloop.Spawn(c.server.core.Loop, func(task *eventloop.Task) {
-		c.receipt, c.err = c.server.core.Sealer.ProveRecord(task, c.record, deadline)
-		done()
+	return runBulkTask(ctx, s.Server, proofCost, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.TransferReceipt, error) {
+		receipt, err := s.core.Sealer.ProveRecord(task, record, deadline)
+		return &kaldenv1.TransferReceipt{Receipt: string(receipt)}, err
 	})
-}
-
-func (c *proofCall) GetResult() (*kaldenv1.TransferReceipt, error) {
-	return &kaldenv1.TransferReceipt{Receipt: string(c.receipt)}, convertEvidenceError(c.err)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/background"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/domain/sealer"
@@ -63,7 +64,7 @@ func New(options Options) *Core {
 	loop, timing := options.Loop, options.Timing
 	core := &Core{Loop: loop, Timing: timing}
 	core.Router = router.New(router.Options{
-		Loop: loop, Network: options.Network, Timing: timing, Seeds: options.Seeds,
+		Loop: loop, Network: options.Network, Timing: timing, Seeds: options.Seeds, Pacer: background.NewPacer(loop),
 		Directory: func(key []byte, deadline time.Duration, done func([]protocol.Route, error)) {
 			placement.LookupRoutes(core.Router, deadline, key, done)
 		},

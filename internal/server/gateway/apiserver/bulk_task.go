@@ -1,0 +1,37 @@
+package apiserver
+
+import (
+	"context"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/ledger"
+)
+
+// pageCost is for a page of an audit, an export or a backup. The pacers spread its work over time, so
+// admission control only bounds the pages in flight and shares them between identities.
+const pageCost = minBulkReadCost
+
+// runBulkTask is runEvidenceTask for a read that passes admission control with cost.
+func runBulkTask[T any](ctx context.Context, s *Server, cost int, body func(task *eventloop.Task, deadline time.Duration) (T, error)) (T, error) {
+	items := []item{{cost: cost, call: &taskCall[T]{loop: s.core.Loop, body: body}}}
+	s.executeItems(ctx, s.reads, items)
+	return takeResult[T](&items[0])
+}
+
+// taskCall is a ledger.Call that runs sequential logic.
+type taskCall[T any] struct {
+	loop  eventloop.Loop
+	body  func(task *eventloop.Task, deadline time.Duration) (T, error)
+	value T
+	err   error
+}
+
+func (c *taskCall[T]) Start(_ *ledger.Ledger, deadline time.Duration, done func()) {
+	eventloop.Spawn(c.loop, func(task *eventloop.Task) {
+		c.value, c.err = c.body(task, deadline)
+		done()
+	})
+}
+
+func (c *taskCall[T]) GetResult() (T, error) { return c.value, convertEvidenceError(c.err) }
