@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kalden/kalden/internal/base/fastexit"
 	"github.com/kalden/kalden/internal/base/logqueue"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway"
@@ -63,6 +64,9 @@ func newProcessCommand(name, summary string, run func(ctx context.Context, confi
 			slog.SetDefault(slog.New(slog.NewJSONHandler(standardError, options)))
 		default:
 			return fmt.Errorf(`log-format=%q must be "text" or "json"`, *format)
+		}
+		if err := fastexit.StartMemoryHolder(); err != nil {
+			slog.Warn("peers will notice a crash of this process only after the kernel has freed its memory", "error", err)
 		}
 		err := run(command.Context(), *configPath)
 		if err != nil && *format == "json" {

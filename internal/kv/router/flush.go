@@ -58,6 +58,10 @@ func (r *Router) flushOperations() {
 	if r.postponeFlush(now) {
 		return
 	}
+	if r.hasNewLeaders {
+		r.hasNewLeaders = false
+		r.rerouteLateRequests(now)
+	}
 	if r.hasNewRanges {
 		r.hasNewRanges = false
 		r.resolveMisses()

@@ -64,7 +64,7 @@ type Router struct {
 	dirtyRanges, lazyRanges, blockedRanges []*cachedRange
 	misses                                 []*miss
 	missesByGap                            map[string]*miss
-	hasNewRanges                           bool
+	hasNewRanges, hasNewLeaders            bool
 	expired                                []protocol.Operation
 
 	nodesByAddress map[string]*node
@@ -216,7 +216,11 @@ func (r *Router) addRoute(route protocol.Route) {
 		isChanged = true
 	}
 	if isChanged {
-		entry.leader = entry.findHintedLeader()
+		previous := entry.leader
+		if entry.leader = entry.findHintedLeader(); entry.leader != nil && entry.leader != previous && entry.isUnanswered {
+			r.hasNewLeaders = true
+			r.scheduleFlush()
+		}
 		r.releaseQueues(entry)
 	}
 	for _, old := range superseded {

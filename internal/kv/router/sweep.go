@@ -59,6 +59,25 @@ func (r *Router) sweepOperations() {
 	}
 }
 
+// rerouteLateRequests moves the requests to a silent leader's successor without waiting for the next sweep.
+func (r *Router) rerouteLateRequests(now time.Duration) {
+	for _, target := range r.activeNodes {
+		for index := 0; index < len(target.requests); {
+			if batch := target.requests[index]; r.hasOtherLeader(batch, now) {
+				r.finishRequest(batch)
+			} else {
+				index++
+			}
+		}
+	}
+}
+
+// hasOtherLeader reports whether batch is late, or its target silent, and another node leads its range.
+func (r *Router) hasOtherLeader(batch *request, now time.Duration) bool {
+	return batch.entry.hasLiveLeader() && batch.entry.leader != batch.target &&
+		(now-batch.sendTime >= r.timing.Apply(leaderPollInterval) || batch.target.silentCount > 0)
+}
+
 func (r *Router) removeExpired(operations []pendingOperation, now time.Duration) []pendingOperation {
 	return slices.DeleteFunc(operations, func(pending pendingOperation) bool {
 		if pending.deadline <= now {
@@ -77,11 +96,9 @@ func (r *Router) sweepRequest(batch *request, now time.Duration) {
 		// Calls that are rare, and shorter than leaderPollInterval, would otherwise never find a successor.
 		r.pollLeader(entry, batch.target, now)
 	}
-	isLate := age >= r.timing.Apply(leaderPollInterval)
 	isResendDue := age >= r.timing.Apply(resendAfter)<<min(len(batch.ids)-1, maxResendDoublings)
-	hasOtherLeader := entry.hasLiveLeader() && entry.leader != batch.target
 	switch {
-	case batch.unansweredCount == 0, isLate && hasOtherLeader, isResendDue && (entry.isRemoved || !entry.hasLiveLeader()):
+	case batch.unansweredCount == 0, r.hasOtherLeader(batch, now), isResendDue && (entry.isRemoved || !entry.hasLiveLeader()):
 		r.finishRequest(batch)
 	case isResendDue:
 		r.resendRequest(batch, now)

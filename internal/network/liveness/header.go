@@ -6,7 +6,7 @@ import (
 )
 
 // HeaderSize is the length of the header that starts every frame between two stores.
-const HeaderSize = 6*8 + 3
+const HeaderSize = 6*8 + 4
 
 // pace is the rate of heartbeats that a store asks of a peer.
 type pace byte
@@ -32,7 +32,9 @@ type header struct {
 	isReceiving bool
 	// isWatching asks the recipient for heartbeats.
 	isWatching bool
-	pace       pace
+	// isProbe asks for a frame at once.
+	isProbe bool
+	pace    pace
 }
 
 func (h *header) appendTo(buffer []byte) []byte {
@@ -41,7 +43,7 @@ func (h *header) appendTo(buffer []byte) []byte {
 	} {
 		buffer = codec.AppendUint64(buffer, value)
 	}
-	return append(codec.AppendBool(codec.AppendBool(buffer, h.isReceiving), h.isWatching), byte(h.pace))
+	return append(codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, h.isReceiving), h.isWatching), h.isProbe), byte(h.pace))
 }
 
 func readHeader(reader *codec.Reader) header {
@@ -54,6 +56,7 @@ func readHeader(reader *codec.Reader) header {
 		witnessedCounter: reader.ReadUint64(),
 		isReceiving:      reader.ReadBool(),
 		isWatching:       reader.ReadBool(),
+		isProbe:          reader.ReadBool(),
 		pace:             pace(reader.ReadUint8()),
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/eventloop"
@@ -28,6 +29,7 @@ type Peer struct {
 	silentTickCount int
 	hasSent         bool
 	isUp            bool
+	suspicion
 }
 
 // IsUp reports whether frames currently pass in both directions and the peer has confirmed that
@@ -46,8 +48,9 @@ func (p *Peer) getPace() pace {
 
 // Options configures a Monitor.
 type Options struct {
-	Loop  eventloop.Loop
-	Store protocol.StoreID
+	Loop   eventloop.Loop
+	Timing protocol.Timing
+	Store  protocol.StoreID
 	// Counter is the sync counter that the store recovered from its disk.
 	Counter   uint64
 	Witnesses *Witnesses
@@ -58,6 +61,8 @@ type Options struct {
 	SendHeartbeat func(peer *Peer)
 	// OnChange is called when peer.IsUp has changed. A restart appears as down and then up.
 	OnChange func(peer *Peer)
+	// OnSuspicion is called when peer.IsSuspected has become true.
+	OnSuspicion func(peer *Peer)
 	// OnRollback is called when a peer proves that the local disk went back. It does not return.
 	OnRollback func(error)
 	// OnAbandon is called after an operator has given up another store.
@@ -82,11 +87,14 @@ type Monitor struct {
 	isActive    bool
 	// idleTick is the latest tick that counted for the peers at paceIdle.
 	idleTick int
+	// checkTime is that of the latest checkQuietPeers.
+	checkTime     time.Duration
+	scheduleCheck func()
 }
 
 // NewMonitor returns a Monitor with no peers.
 func NewMonitor(options Options) *Monitor {
-	return &Monitor{
+	m := &Monitor{
 		options:      options,
 		incarnation:  options.Loop.GetRandom().Uint64() | 1,
 		counter:      options.Counter,
@@ -94,6 +102,8 @@ func NewMonitor(options Options) *Monitor {
 		byAddress:    make(map[string]*Peer),
 		hasAnswered:  make(map[protocol.StoreID]bool),
 	}
+	m.scheduleCheck = eventloop.NewDelayedTrigger(options.Loop, options.Timing.Apply(suspicionCheckInterval), m.checkQuietPeers)
+	return m
 }
 
 // SetCounter records that the log batch with counter is durable.
@@ -197,8 +207,10 @@ func (m *Monitor) AppendHeader(buffer []byte, peer *Peer) []byte {
 		witnessedCounter: m.options.Witnesses.counters[peer.Store],
 		isReceiving:      peer.isReceiving(),
 		isWatching:       peer.watchCount > 0,
+		isProbe:          peer.isProbeDue,
 		pace:             m.getPace(peer),
 	}
+	peer.isProbeDue = false
 	if m.mayBeForeign {
 		outgoing.counter = 0
 	} else if m.hasAnswered[peer.Store] {
@@ -221,7 +233,7 @@ func (m *Monitor) ReadHeader(address string, reader *codec.Reader) *Peer {
 		m.setUp(peer, false)
 	}
 	isAnswer := incoming.echoedChallenge == peer.challenge
-	if incoming.challenge != peer.last.challenge || !isAnswer || !peer.isReceiving() || incoming.pace > peer.last.pace {
+	if incoming.challenge != peer.last.challenge || !isAnswer || !peer.isReceiving() || incoming.pace > peer.last.pace || incoming.isProbe {
 		m.options.SendHeartbeat(peer)
 	}
 	peer.Store, peer.last, peer.silentTickCount = incoming.store, incoming, 0
@@ -234,6 +246,7 @@ func (m *Monitor) ReadHeader(address string, reader *codec.Reader) *Peer {
 	if m.setUp(peer, incoming.isReceiving); !peer.isUp {
 		return nil
 	}
+	m.recordFrame(peer, reader.Len() > 0)
 	return peer
 }
 
@@ -306,7 +319,7 @@ func (m *Monitor) newChallenge() uint64 {
 
 func (m *Monitor) setUp(peer *Peer, isUp bool) {
 	if peer.isUp != isUp {
-		peer.isUp = isUp
+		peer.isUp, peer.isSuspected = isUp, false
 		m.options.OnChange(peer)
 	}
 }

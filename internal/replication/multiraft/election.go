@@ -25,7 +25,7 @@ const (
 const slowStoreRank = 10
 
 // election tracks the leader of a replica's range. The raft library's own election timer is never used: a
-// replica campaigns exactly while it knows no leader, and forgets a leader whose store is down.
+// replica campaigns exactly while it knows no leader, and forgets a leader whose store is suspected or down.
 type election struct {
 	replica *replica
 	// leaderID is zero while no leader is known.
@@ -43,6 +43,7 @@ type election struct {
 	campaignCount    int
 	// leaderCheckTick is the store tick at which messageCheckLeader was last sent.
 	leaderCheckTick int
+	failover
 }
 
 func (r *replica) isLeader() bool { return r.election.leaderID == r.id }
@@ -57,7 +58,8 @@ func (e *election) setLeader(leaderID protocol.ReplicaID) {
 		e.endTerm()
 	}
 	if leaderID != 0 {
-		e.hasCampaignTimer, e.campaignCount = false, 0
+		e.hasCampaignTimer, e.campaignCount, e.failedTerm, e.earlyPreVote = false, 0, 0, nil
+		e.announceLeader()
 	}
 	if r.isLeader() {
 		e.logBaseIndex, e.termStartIndex = r.log.base.index, r.log.getLastIndex()
@@ -107,6 +109,8 @@ func (e *election) forgetLeader(m *member) {
 	_ = r.raft.ForgetLeader() // Step fails only for a nil message or a dropped proposal.
 	r.store.pending.addReplica(r)
 	e.restartCampaign(m.ID)
+	e.failedTerm = r.raft.BasicStatus().GetTerm()
+	e.replayEarlyPreVote()
 }
 
 // SetSlow selects whether the store's replicas campaign after the other voters when a leader fails.
@@ -117,7 +121,8 @@ func (s *Store) SetSlow(isSlow bool) { s.isSlow = isSlow }
 func (e *election) restartCampaign(excludedID protocol.ReplicaID) {
 	r := e.replica
 	rank := e.getRank(func(listed protocol.Replica) bool { return listed.ID != excludedID && r.membership.isUp(listed) })
-	if r.applier.hasApplyLag(r.log.commit) {
+	hasApplyLag := r.applier.hasApplyLag(r.log.commit)
+	if e.isPreferred = !hasApplyLag && !r.store.isSlow; hasApplyLag {
 		rank += len(r.descriptor.Replicas)
 	}
 	if r.store.isSlow {
@@ -184,6 +189,9 @@ func (e *election) ensureCampaignTimer() {
 
 func (e *election) startElection() {
 	r := e.replica
+	if e.campaignCount > 1 {
+		e.failedTerm = 0
+	}
 	switch {
 	case r.isPassive:
 		return
@@ -197,7 +205,7 @@ func (e *election) startElection() {
 				r.store.snapshotSender.requestSnapshot(r, m)
 			}
 		}
-	case r.store.logWriter.isLogSynced(r.log): // Otherwise a vote is still being written: let it finish.
+	case e.isFirstElection() || r.store.logWriter.isLogSynced(r.log): // Otherwise a vote is still being written: let it finish.
 		_ = r.raft.Campaign() // Step fails only for a nil message or a dropped proposal.
 		r.store.pending.addReplica(r)
 	}
@@ -251,6 +259,9 @@ func (e *election) observeMessage(m *member, message *raftpb.Message) {
 			e.forgetLeader(m)
 		default:
 			e.checkLeader()
+			if r.raft.BasicStatus().Lead != 0 {
+				e.earlyPreVote, e.earlyPreVoteTick = message, r.store.tickCount
+			}
 		}
 	}
 }

@@ -71,6 +71,9 @@ func (rr *requestRouter) queueRequest(h *shard, request *clientRequest) {
 		h.runOnLoop(func() { rr.redirectRequest(request, rr.store.replicas[request.RangeID]) })
 		return
 	}
+	if r.election.leaderID == 0 {
+		r.election.addWaiter(request.peer)
+	}
 	if request.Kind.HasClaim() {
 		rr.queuedBytes.Add(-int64(len(request.Operations)))
 		r.readQueue.acceptClaim(request)
@@ -118,6 +121,9 @@ func (rr *requestRouter) redirectRequest(request *clientRequest, r *replica) {
 	s := rr.store
 	s.ticker.markActive()
 	response := protocol.Response{RequestID: request.ID, Status: protocol.StatusRedirect}
+	if r != nil {
+		r.election.addWaiter(request.peer)
+	}
 	for r != nil && r.log != nil && len(response.Routes) < maxRedirectRouteCount {
 		response.Routes = append(response.Routes, r.getRoute())
 		if request.Epoch == response.Routes[0].Descriptor.Epoch {

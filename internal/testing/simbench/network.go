@@ -102,7 +102,7 @@ func (n *network) transmitFrame(from, to string, frame []byte, deliver func()) {
 	} else {
 		n.gatewayFrameCount++
 	}
-	if frame[0] == protocol.FramePeer {
+	if len(frame) > 0 && frame[0] == protocol.FramePeer {
 		n.raftFrameCount++
 	}
 	n.occupyLoop(from, len(frame))
