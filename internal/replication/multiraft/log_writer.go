@@ -152,9 +152,11 @@ func (w *logWriter) addRecord(log *rangeLog, entries []*raftpb.Entry) {
 func (w *logWriter) recordCommitIndexes() {
 	if s := w.store; s.tickCount%witnessTickCount == 0 && !s.monitor.AreAllPeersUp() {
 		s.byStartKey.Scan(func(_ string, r *replica) bool {
-			// An unsynced record would delay the campaign of a replica without a leader.
 			if r.election.leaderID != 0 && r.log.commit > max(r.log.recordedCommit, r.log.flushedIndex) {
+				// No vote or acknowledgement depends on this record, so none waits for it.
+				lastBatch := r.log.lastBatch
 				w.addRecord(r.log, nil)
+				r.log.lastBatch = lastBatch
 			}
 			return true
 		})
