@@ -91,7 +91,7 @@ func newBenchCommand() *cobra.Command {
 		return runWithTemporaryCluster(command.Context(), local, func(cluster *devcluster.Cluster) error {
 			fmt.Fprintf(standardError, "local cluster: %s\n", describeLocalCluster(cluster))
 			if runtime.GOOS == "linux" {
-				settings.load.ReadCPU = cluster.ReadCPU
+				settings.load.ReadCPU, settings.load.ReadNodeUsage = cluster.ReadCPU, cluster.ReadNodeUsage
 			}
 			return runBench(command, cluster.GetClusterFile(), settings)
 		})
@@ -195,6 +195,12 @@ func (r *benchResult) printText(output io.Writer) {
 	}
 	for _, role := range slices.Sorted(maps.Keys(r.CPUPerTransfer)) {
 		fmt.Fprintf(output, "CPU, %s\t%.1f µs per transfer\n", role, r.CPUPerTransfer[role])
+	}
+	if r.DiskBytesPerTransfer > 0 {
+		fmt.Fprintf(output, "Disk writes\t%.0f bytes per transfer\n", r.DiskBytesPerTransfer)
+	}
+	if r.PeakNodeMiB > 0 {
+		fmt.Fprintf(output, "Peak node memory\t%d MiB\n", r.PeakNodeMiB)
 	}
 	fmt.Fprintf(output, "Verified\t%t\n", r.IsVerified)
 	if v := r.Verification; v != nil {

@@ -59,9 +59,9 @@ func (b *buffer) updateIndexes() {
 
 // newReadView returns a Range that shares the buffers of r, but no iterator, key filter or scratch memory.
 func (r *Range) newReadView(readerIndex int) *Range {
-	slotIndex := 2 * (r.lineage*maxReaderCount + uint64(readerIndex)) % iteratorSlotCount
+	slotIndex := 2 * (r.lineage*maxReaderCount + uint64(readerIndex)) % viewSlotCount
 	return &Range{
 		engine: r.engine, startKey: r.startKey, endKey: r.endKey, columns: r.columns, isReadView: true,
-		getSlot: &r.engine.iteratorSlots[slotIndex], scanSlot: &r.engine.iteratorSlots[slotIndex+1],
+		getSlot: &r.engine.viewSlots[slotIndex], scanSlot: &r.engine.viewSlots[slotIndex+1],
 	}
 }

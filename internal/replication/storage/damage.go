@@ -16,13 +16,20 @@ type Damage []keyInterval
 
 // Overlaps reports whether the range with the span [startKey, endKey) has lost rows.
 func (d Damage) Overlaps(startKey, endKey []byte) bool {
-	return slices.ContainsFunc(getColumnIntervals(startKey, endKey), d.overlapsInterval)
+	return slices.ContainsFunc(getColumnIntervals(startKey, endKey), d.overlapsInterval) || slices.ContainsFunc(d, func(damaged keyInterval) bool {
+		if _, keys, isInOneRun := cutRunInterval(damaged); isInOneRun {
+			return keys.overlapsInterval(keyInterval{startKey, endKey})
+		}
+		return damaged.overlapsRuns()
+	})
 }
 
 func (d Damage) overlapsInterval(other keyInterval) bool {
-	return slices.ContainsFunc(d, func(damaged keyInterval) bool {
-		return bytes.Compare(damaged.start, other.end) < 0 && bytes.Compare(other.start, damaged.end) < 0
-	})
+	return slices.ContainsFunc(d, other.overlapsInterval)
+}
+
+func (i keyInterval) overlapsInterval(other keyInterval) bool {
+	return bytes.Compare(i.start, other.end) < 0 && bytes.Compare(other.start, i.end) < 0
 }
 
 func getColumnIntervals(startKey, endKey []byte) (intervals []keyInterval) {
@@ -103,7 +110,7 @@ func (e *Engine) LocateDamage(known Damage) (Damage, error) {
 		switch damaged, err := e.findDamagedInterval(table); {
 		case isDamage(err):
 			e.options.Logger.Error("sstable is damaged", "path", table.path, "error", err)
-			intervals = append(intervals, damaged)
+			intervals = append(intervals, damaged.alignToPrefixes())
 		case err != nil && !e.wasCompacted(table, err):
 			return nil, classifyOpenError(err)
 		}
@@ -126,21 +133,28 @@ func (e *Engine) wasCompacted(table Table, readErr error) bool {
 // Pebble drops the rest of an sstable, without an error, if the block at which it cuts is damaged.
 // In that case nothing is deleted, isDone is false, and LocateDamage will return wider intervals.
 func (e *Engine) ExciseDamage(damage Damage) (isDone bool, err error) {
+	return e.exciseIntervals(damage)
+}
+
+func (e *Engine) exciseIntervals(intervals []keyInterval) (isDone bool, err error) {
+	if len(intervals) == 0 {
+		return true, nil
+	}
 	for _, table := range e.ListTables() {
-		for _, damaged := range damage {
-			if e.checkBoundary(table, damaged.start, true) != nil || e.checkBoundary(table, damaged.end, false) != nil {
+		for _, excised := range intervals {
+			if e.checkBoundary(table, excised.start, true) != nil || e.checkBoundary(table, excised.end, false) != nil {
 				e.suspectPaths.Store(table.path, nil)
 				return false, nil
 			}
 		}
 	}
 	defer e.waitForFileDeletions()
-	defer e.invalidateIterators()
-	for _, damaged := range damage {
-		if err := e.database.Excise(context.Background(), pebble.KeyRange{Start: damaged.start, End: damaged.end}); pebble.IsCorruptionError(err) {
+	defer e.invalidateViews()
+	for _, excised := range intervals {
+		if err := e.database.Excise(context.Background(), pebble.KeyRange{Start: excised.start, End: excised.end}); pebble.IsCorruptionError(err) {
 			return false, nil
 		} else if err != nil {
-			return false, fmt.Errorf("excise start=%x end=%x: %w", damaged.start, damaged.end, err)
+			return false, fmt.Errorf("excise start=%x end=%x: %w", excised.start, excised.end, err)
 		}
 	}
 	return true, nil
@@ -149,8 +163,16 @@ func (e *Engine) ExciseDamage(damage Damage) (isDone bool, err error) {
 // LinkSpan makes directory a database of hard links to the sstables that overlap [startKey, endKey).
 // It blocks.
 func (e *Engine) LinkSpan(directory string, startKey, endKey []byte) error {
+	e.commitMutex.Lock()
+	defer e.commitMutex.Unlock()
 	spans := []pebble.CheckpointSpan{{Start: []byte{byte(columnMetadata)}, End: []byte{byte(columnMetadata + 1)}}}
-	for _, interval := range getColumnIntervals(startKey, endKey) {
+	intervals := getColumnIntervals(startKey, endKey)
+	for _, f := range e.runs.Load().iterateFamilies {
+		for _, r := range f.runs {
+			intervals = append(intervals, keyInterval{appendRunKey(nil, r.id, startKey), appendRunKey(nil, r.id, endKey)})
+		}
+	}
+	for _, interval := range intervals {
 		spans = append(spans, pebble.CheckpointSpan{Start: interval.start, End: interval.end})
 	}
 	defer e.waitForFileDeletions()

@@ -17,6 +17,9 @@ import (
 
 const damageRangeCount, damageRowCount = 8, 100
 
+// firstDamageKey starts the keys of the fixture. It is above all tables, at whose bounds a flush ends an sstable.
+const firstDamageKey = 0x10
+
 // damageFixture is a closed database of damageRangeCount ranges, of about three blocks each, in one sstable.
 type damageFixture struct {
 	files *vfs.MemFS
@@ -24,13 +27,13 @@ type damageFixture struct {
 }
 
 func newDamageRow(rangeIndex, rowIndex int) (key, value []byte) {
-	key, value = []byte{byte(rangeIndex), byte(rowIndex)}, make([]byte, 500)
+	key, value = []byte{firstDamageKey + byte(rangeIndex), byte(rowIndex)}, make([]byte, 500)
 	_, _ = rand.NewChaCha8([32]byte{key[0], key[1]}).Read(value)
 	return key, value
 }
 
 func getDamageSpan(rangeIndex int) (startKey, endKey []byte) {
-	return []byte{byte(rangeIndex)}, []byte{byte(rangeIndex + 1)}
+	return []byte{firstDamageKey + byte(rangeIndex)}, []byte{firstDamageKey + byte(rangeIndex+1)}
 }
 
 func newDamageFixture(t *testing.T) damageFixture {
@@ -43,7 +46,7 @@ func newDamageFixture(t *testing.T) damageFixture {
 }
 
 func flushDamageRows(t *testing.T, engine *Engine) {
-	rows := engine.OpenRange([]byte{0}, []byte{damageRangeCount})
+	rows := engine.OpenRange([]byte{firstDamageKey}, []byte{firstDamageKey + damageRangeCount})
 	for index := range damageRangeCount * damageRowCount {
 		key, value := newDamageRow(index/damageRowCount, index%damageRowCount)
 		rows.Set(ColumnData, key, value)
@@ -122,7 +125,7 @@ func TestBitFlipAnywhereInTableIsFoundAndExcised(t *testing.T) {
 }
 
 func requireRepair(t *testing.T, engine *Engine, damage Damage) {
-	require.NoError(t, engine.LinkSpan("/damaged", []byte{0}, []byte{1}))
+	require.NoError(t, engine.LinkSpan("/damaged", []byte{firstDamageKey}, []byte{firstDamageKey + 1}))
 	isDone, err := engine.ExciseDamage(damage)
 	require.NoError(t, err)
 	require.True(t, isDone)
@@ -159,7 +162,7 @@ func TestMissingOrResizedTableDamagesOnlyItsRanges(t *testing.T) {
 			}
 			engine := f.openEngine(t)
 			require.True(t, engine.HasSuspectTables())
-			require.ErrorIs(t, CatchCorruption(func() { engine.OpenRange(getDamageSpan(0)).Get(ColumnData, []byte{0, 50}) }), ErrCorrupt)
+			require.ErrorIs(t, CatchCorruption(func() { engine.OpenRange(getDamageSpan(0)).Get(ColumnData, []byte{firstDamageKey, 50}) }), ErrCorrupt)
 			damage, err := engine.LocateDamage(nil)
 			require.NoError(t, err)
 			require.Equal(t, damageRangeCount, requireRowsOutside(t, engine, damage))
@@ -178,7 +181,7 @@ func TestUnreadableSectorDamagesOnlyItsRange(t *testing.T) {
 		return nil
 	}))})
 	require.NoError(t, err)
-	require.ErrorIs(t, CatchCorruption(func() { engine.OpenRange(getDamageSpan(0)).Get(ColumnData, []byte{0, 50}) }), ErrCorrupt)
+	require.ErrorIs(t, CatchCorruption(func() { engine.OpenRange(getDamageSpan(0)).Get(ColumnData, []byte{firstDamageKey, 50}) }), ErrCorrupt)
 	damage, err := engine.LocateDamage(nil)
 	require.NoError(t, err)
 	require.Equal(t, 1, requireRowsOutside(t, engine, damage))
@@ -190,7 +193,7 @@ func TestReadAndCompactionReportDamage(t *testing.T) {
 	f.flipBit(t, f.table.path, 25_000)
 	for name, access := range map[string]func(*Engine) error{
 		"get": func(engine *Engine) error {
-			return CatchCorruption(func() { engine.OpenRange(getDamageSpan(0)).Get(ColumnData, []byte{0, 50}) })
+			return CatchCorruption(func() { engine.OpenRange(getDamageSpan(0)).Get(ColumnData, []byte{firstDamageKey, 50}) })
 		},
 		"compaction": func(engine *Engine) error {
 			flushDamageRows(t, engine)
@@ -212,17 +215,17 @@ func TestWritesSucceedAboveDamagedBlock(t *testing.T) {
 	for name, write := range map[string]func(*Engine, *Range) error{
 		"flush": func(engine *Engine, rows *Range) error { return engine.BeginFlush([]*Range{rows}, nil).Write() },
 		"snapshot": func(engine *Engine, _ *Range) error {
-			chunk := []byte{snapshotVersion, byte(ColumnData), 2, 0, 50, 3, 'n', 'e', 'w'}
-			return engine.ReplaceSpans([]Span{{[]byte{0, 50}, []byte{0, 52}, [][]byte{chunk}}}, nil)
+			chunk := []byte{snapshotVersion, byte(ColumnData), 2, firstDamageKey, 50, 3, 'n', 'e', 'w'}
+			return engine.ReplaceSpans([]Span{{[]byte{firstDamageKey, 50}, []byte{firstDamageKey, 52}, [][]byte{chunk}}}, nil)
 		},
 	} {
 		engine := f.cloneFiles().openEngine(t)
 		rows := engine.OpenRange(getDamageSpan(0))
-		rows.Set(ColumnData, []byte{0, 50}, []byte("new"))
-		rows.Delete(ColumnData, []byte{0, 51})
+		rows.Set(ColumnData, []byte{firstDamageKey, 50}, []byte("new"))
+		rows.Delete(ColumnData, []byte{firstDamageKey, 51})
 		require.NoError(t, write(engine, rows), name)
 		require.True(t, engine.HasSuspectTables(), name)
-		value, _ := engine.OpenRange(getDamageSpan(0)).Get(ColumnData, []byte{1, 0})
+		value, _ := engine.OpenRange(getDamageSpan(0)).Get(ColumnData, []byte{firstDamageKey + 1, 0})
 		require.Len(t, value, 500, name)
 		damage, err := engine.LocateDamage(nil)
 		require.NoError(t, err)
@@ -231,9 +234,9 @@ func TestWritesSucceedAboveDamagedBlock(t *testing.T) {
 		// With the bit restored, the write is visible.
 		damageFixture{files: engine.files.FS.(*vfs.MemFS)}.flipBit(t, f.table.path, 25_000)
 		rows = engine.OpenRange(getDamageSpan(0))
-		value, _ = rows.Get(ColumnData, []byte{0, 50})
+		value, _ = rows.Get(ColumnData, []byte{firstDamageKey, 50})
 		require.Equal(t, "new", string(value), name)
-		_, found := rows.Get(ColumnData, []byte{0, 51})
+		_, found := rows.Get(ColumnData, []byte{firstDamageKey, 51})
 		require.False(t, found, name)
 		require.NoError(t, engine.Close())
 	}

@@ -1,6 +1,7 @@
 // Package storage keeps the rows of all ranges of a store in Pebble, behind a write-back buffer
 // per range. Pebble has no write-ahead log: the Raft log replays whatever was not flushed. Every
-// write is one atomic ingestion of sstables, so Pebble's memtable is always empty.
+// write is one atomic ingestion of sstables, so Pebble's memtable is always empty. Rows with random
+// keys are flushed to runs, which the package merges itself; docs/storage.md has the layout.
 package storage
 
 import (
@@ -70,18 +71,25 @@ type Options struct {
 // Engine is the Pebble database of a store. Flush.Write, Ingestion.Commit and ReplaceSpans block,
 // are durable when they return, and are never called concurrently with each other.
 type Engine struct {
-	options       Options
-	database      *pebble.DB
-	files         *retainingFS
-	writerOptions sstable.WriterOptions
-	readerOptions sstable.ReaderOptions
+	options  Options
+	database *pebble.DB
+	files    *retainingFS
+	// writerOptions is for the base, and runWriterOptions for runs.
+	writerOptions, runWriterOptions sstable.WriterOptions
+	readerOptions                   sstable.ReaderOptions
 	// suspectPaths has a key for each sstable that LocateDamage has yet to examine.
 	suspectPaths sync.Map
 
-	iteratorSlots    [iteratorSlotCount]iteratorSlot
+	viewSlots        [viewSlotCount]viewSlot
 	openedRangeCount atomic.Uint64
 	stagedFileCount  atomic.Uint64
 	writeCount       int
+
+	// commitMutex serializes the changes of runs, with their ingestions, and guards merger.
+	commitMutex sync.Mutex
+	runs        atomic.Pointer[runList]
+	lastRunID   atomic.Uint64
+	merger      merger
 
 	filters filterRegistry
 	// scanSlots is the semaphore of ScanInBackground.
@@ -98,7 +106,7 @@ type Engine struct {
 }
 
 // MetadataWrite sets a key of the store's metadata, which is outside all columns. A nil Value
-// deletes the key. Of several writes to one key, the last applies.
+// deletes the key. Of several writes to one key, the last applies. Key must not start with 0xff.
 type MetadataWrite struct{ Key, Value []byte }
 
 func appendPebbleKey(buffer []byte, column Column, key []byte) []byte {
@@ -114,10 +122,10 @@ func Open(options Options) (*Engine, error) {
 		return nil, err
 	}
 	files := &retainingFS{FS: options.FS, isRetaining: options.RetainsFiles}
-	options.FS = yieldingFS{badSectorFS{files}}
+	options.FS = yieldingFS{badSectorFS{markerFS{files}}}
 	engine := &Engine{
 		options: options, files: files, scanSlots: make(chan struct{}, backgroundScanCount),
-		compactionEnded: make(chan struct{}, 1), closing: make(chan struct{}),
+		merger: merger{hasGarbage: true}, compactionEnded: make(chan struct{}, 1), closing: make(chan struct{}),
 	}
 	pebbleOptions := engine.newPebbleOptions()
 	database, err := engine.openDatabase(pebbleOptions)
@@ -126,7 +134,12 @@ func Open(options Options) (*Engine, error) {
 	}
 	engine.database = database
 	engine.writerOptions = pebbleOptions.MakeWriterOptions(0, database.TableFormat())
+	engine.runWriterOptions = engine.writerOptions
+	engine.runWriterOptions.BlockSize, engine.runWriterOptions.IndexBlockSize = runBlockBytes, runIndexBlockBytes
 	engine.readerOptions = pebbleOptions.MakeReaderOptions()
+	if err := engine.loadRunList(); err != nil {
+		return nil, fmt.Errorf("open storage directory=%q: %w", options.Directory, errors.Join(err, database.Close()))
+	}
 	staging := options.FS.PathJoin(options.Directory, stagingDirectoryName)
 	if err := errors.Join(options.FS.RemoveAll(staging), options.FS.MkdirAll(staging, 0o700)); err != nil {
 		return nil, fmt.Errorf("reset staging directory=%q: %w", staging, errors.Join(err, database.Close()))
@@ -170,7 +183,7 @@ func (e *Engine) watchCompactions() {
 	for {
 		select {
 		case <-e.compactionEnded:
-			e.invalidateIterators()
+			e.invalidateViews()
 		case <-e.closing:
 			return
 		}
@@ -208,7 +221,7 @@ func (e *Engine) Close() error {
 	for resource := range e.resources.Range {
 		e.releaseResource(resource)
 	}
-	e.invalidateIterators()
+	e.invalidateViews()
 	if err := e.database.Close(); err != nil {
 		return fmt.Errorf("close storage directory=%q: %w", e.options.Directory, err)
 	}
@@ -217,9 +230,13 @@ func (e *Engine) Close() error {
 
 // ScanMetadata calls visit for each metadata key, in order. The arguments are valid during the call.
 func (e *Engine) ScanMetadata(visit func(key, value []byte) error) error {
+	return e.scanMetadata(nil, runListKey, visit)
+}
+
+func (e *Engine) scanMetadata(startKey, endKey []byte, visit func(key, value []byte) error) error {
 	iterator := e.newIterator()
 	defer closeIterator(iterator)
-	iterator.SetBounds([]byte{byte(columnMetadata)}, []byte{byte(columnMetadata + 1)})
+	iterator.SetBounds(appendPebbleKey(nil, columnMetadata, startKey), appendPebbleKey(nil, columnMetadata, endKey))
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		if err != nil {
@@ -245,17 +262,27 @@ func (e *Engine) EstimateBytes(startKey, endKey []byte) (byteCount uint64) {
 }
 
 func (e *Engine) estimateColumnBytes(column Column, startKey, endKey []byte) uint64 {
-	size, err := e.database.EstimateDiskUsage(appendPebbleKey(nil, column, startKey), appendPebbleKey(nil, column, endKey))
+	byteCount := e.estimateStoredBytes(appendPebbleKey(nil, column, startKey), appendPebbleKey(nil, column, endKey))
+	for _, s := range e.runs.Load().appendSegments(nil, column, startKey, endKey) {
+		for _, r := range s.runs {
+			byteCount += e.estimateStoredBytes(appendRunKey(nil, r.id, s.start), appendRunKey(nil, r.id, s.end))
+		}
+	}
+	return byteCount
+}
+
+func (e *Engine) estimateStoredBytes(lower, upper []byte) uint64 {
+	size, err := e.database.EstimateDiskUsage(lower, upper)
 	if err != nil && !pebble.IsCorruptionError(err) {
-		e.reportFailure(fmt.Errorf("estimate size of startKey=%x endKey=%x: %w", startKey, endKey, err))
+		e.reportFailure(fmt.Errorf("estimate size of lower=%x upper=%x: %w", lower, upper, err))
 	}
 	return size
 }
 
-// Compact rewrites all flushed rows into the last level, which minimizes their size. It blocks.
+// Compact rewrites the base into the last level, which minimizes their size. It blocks.
 func (e *Engine) Compact() error {
 	err := e.database.Compact(context.Background(), []byte{byte(ColumnData)}, []byte{byte(columnLimit)}, !e.options.IsDeterministic)
-	e.invalidateIterators()
+	e.invalidateViews()
 	e.waitForFileDeletions()
 	if err != nil {
 		return fmt.Errorf("compact: %w", classifyError(err))
@@ -272,8 +299,15 @@ func (e *Engine) ingestFiles(paths []string) error {
 	if err != nil {
 		return fmt.Errorf("ingest fileCount=%d: %w", len(paths), classifyError(err))
 	}
-	e.invalidateIterators()
-	e.waitForFileDeletions()
+	return nil
+}
+
+// writeFiles is commitFiles for a flush or a replacement, after which it starts the background work that is due.
+func (e *Engine) writeFiles(paths []string, metadata []MetadataWrite, change func(*runList) bool) error {
+	if err := e.commitFiles(paths, metadata, change); err != nil {
+		return err
+	}
+	e.maintainRuns()
 	if e.writeCount++; e.options.IsDeterministic && e.writeCount%deterministicCompactionInterval == 0 {
 		if err := e.Compact(); !errors.Is(err, ErrCorrupt) {
 			return err

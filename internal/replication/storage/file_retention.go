@@ -28,6 +28,23 @@ func checkMarkers(files vfs.FS, directory string) error {
 	return nil
 }
 
+// markerFS syncs the directory before it creates a marker. Pebble syncs it only afterwards, so a power
+// loss could keep the marker of a new manifest and lose the manifest's name.
+type markerFS struct{ vfs.FS }
+
+func (f markerFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
+		directory, err := f.OpenDir(f.PathDir(name))
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
+			return nil, err
+		}
+	}
+	return f.FS.Create(name, category)
+}
+
 // retainingFS postpones the deletion of sstables and manifests. Pebble takes a damaged manifest
 // record for the end of the manifest, and deletes the sstables that the later records added.
 type retainingFS struct {

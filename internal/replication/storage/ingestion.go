@@ -97,10 +97,8 @@ func (i *Ingestion) ingestFiles(metadata []MetadataWrite) error {
 	if err := i.advanceToColumn(columnLimit); err != nil {
 		return err
 	}
-	if err := errors.Join(i.writer.addMetadata(metadata), i.writer.finishFile()); err != nil {
-		return err
-	}
-	return i.writer.engine.ingestFiles(i.writer.paths)
+	engine := i.writer.engine
+	return engine.writeFiles(i.writer.paths, metadata, engine.maskSpans(Span{StartKey: i.startKey, EndKey: i.endKey}))
 }
 
 // Abort deletes the staged files. It does nothing after Commit.

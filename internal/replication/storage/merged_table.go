@@ -30,7 +30,7 @@ func (e *Engine) ingestMerged(paths []string) error {
 			})
 		}
 	}
-	if err := errors.Join(err, writer.addRow([]byte{byte(columnLimit)}, nil), writer.finishFile()); err != nil {
+	if err := errors.Join(err, writer.addRow([]byte{runColumn + 1}, nil), writer.finishFile()); err != nil {
 		return err
 	}
 	err = e.database.Ingest(context.Background(), writer.paths)

@@ -105,7 +105,7 @@ type modelTest struct {
 
 // drawKey returns keys that often share their first eight bytes, or differ only by trailing zeros.
 func (m *modelTest) drawKey() []byte {
-	key := []byte{byte(1 + m.random.IntN(3))}
+	key := []byte([]string{"\x02", "\x03", "\x03", "\x04", "\x05", "\x06", "\x06\xff\x03"}[m.random.IntN(7)])
 	if m.random.IntN(2) == 0 {
 		key = append(key, "common-prefix"...)
 	}
@@ -140,6 +140,9 @@ func (m *modelTest) writeRows(column Column) {
 			continue
 		}
 		m.visible[pebbleKey] = strings.Repeat(fmt.Sprint(m.random.Uint32()), m.random.IntN(20))
+		if m.random.IntN(8) == 0 {
+			m.visible[pebbleKey] = "\x00" + m.visible[pebbleKey]
+		}
 		target.Set(column, key, []byte(m.visible[pebbleKey]))
 	}
 }
@@ -158,6 +161,8 @@ func (m *modelTest) checkScan(source *Range, column Column) {
 	startKey, endKey, isReverse, limit := m.drawKey(), m.drawKey(), m.random.IntN(2) == 0, 2<<m.random.IntN(10)
 	if m.random.IntN(2) == 0 {
 		startKey, endKey = nil, []byte{9}
+	} else if length := measureAccountKey(startKey); length > 0 {
+		endKey = append(slices.Clone(startKey[:length]), 200)
 	}
 	scan := source.Scan
 	if isReverse {
@@ -235,7 +240,7 @@ func (m *modelTest) crashAndReopen() {
 	}
 	m.engine = openEngine(m.t, m.fileSystem, m.isDeterministic)
 	require.Equal(m.t, m.durable, readAllRows(m.t, m.engine))
-	m.ranges = []*Range{m.engine.OpenRange([]byte{1}, []byte{4})}
+	m.ranges = []*Range{m.engine.OpenRange([]byte{1}, []byte{7})}
 	m.visible, m.flush, m.flushed, m.snapshot = maps.Clone(m.durable), nil, nil, nil
 }
 

@@ -15,11 +15,15 @@ import (
 // targetFileBytes is the size at which flushes, snapshots and compactions start a new sstable.
 const targetFileBytes = 16 << 20
 
+// Runs serve the point lookups, each of which reads one block of each kind.
+const runBlockBytes, runIndexBlockBytes = 4 << 10, 16 << 10
+
 // newPebbleOptions returns the tuning that journal/storage-engine.md explains.
 func (e *Engine) newPebbleOptions() *pebble.Options {
 	isDeterministic := e.options.IsDeterministic
 	options := &pebble.Options{
 		FS:                 e.options.FS,
+		Comparer:           newComparer(),
 		CacheSize:          e.options.CacheBytes,
 		Logger:             pebbleLogger{e},
 		FormatMajorVersion: pebble.FormatValueSeparation,
@@ -27,7 +31,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		MemTableSize:       64 << 10,
 		MaxOpenFiles:       10_000,
 
-		L0CompactionThreshold:       32,
+		L0CompactionThreshold:       16,
 		L0StopWritesThreshold:       stopSublevelCount,
 		L0CompactionFileThreshold:   2000,
 		LBaseMaxBytes:               1 << 30,
@@ -61,9 +65,11 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	// An sstable that spanned two tables would keep new evidence out of the last level.
 	// One that spanned two columns would expose the metadata to damage in the rows.
 	options.Experimental.SpanPolicyFunc = func(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
-		if len(startKey) > 1 && Column(startKey[0]) == ColumnData {
+		if runID, _, isRunKey := cutRunKey(startKey); isRunKey {
+			endKey = appendRunKey(nil, runID+1, nil)
+		} else if len(startKey) > 1 && Column(startKey[0]) == ColumnData {
 			endKey = appendPebbleKey(nil, ColumnData, keyspace.GetTable(startKey[1:]).GetEndKey())
-		} else if len(startKey) > 0 && Column(startKey[0]) < columnLimit {
+		} else if len(startKey) > 0 && startKey[0] < runColumn {
 			endKey = []byte{startKey[0] + 1}
 		}
 		return policy, endKey, nil

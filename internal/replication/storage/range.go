@@ -21,18 +21,18 @@ type Range struct {
 	// isReadView marks a copy that ReadConcurrently has made.
 	isReadView bool
 	// getSlot and scanSlot are shared with other ranges.
-	getSlot, scanSlot *iteratorSlot
-	// encodedKeys and storedValue are reused between calls.
-	encodedKeys, storedValue []byte
+	getSlot, scanSlot *viewSlot
+	// storedValue is reused between calls.
+	storedValue []byte
 }
 
 // OpenRange returns the rows in [startKey, endKey), with an empty buffer. It does no I/O.
 func (e *Engine) OpenRange(startKey, endKey []byte) *Range {
 	number := e.openedRangeCount.Add(1)
-	index := 2 * number % iteratorSlotCount
+	index := 2 * number % viewSlotCount
 	return &Range{
 		engine: e, lineage: number, startKey: bytes.Clone(startKey), endKey: bytes.Clone(endKey),
-		getSlot: &e.iteratorSlots[index], scanSlot: &e.iteratorSlots[index+1],
+		getSlot: &e.viewSlots[index], scanSlot: &e.viewSlots[index+1],
 	}
 }
 
@@ -52,20 +52,15 @@ func (r *Range) Get(column Column, key []byte) (value []byte, found bool) {
 	if found || layers.hidesStored {
 		return value, value != nil
 	}
-	r.encodedKeys = appendPebbleKey(r.encodedKeys[:0], column, key)
-	iterator := r.getSlot.acquireIterator(r.engine)
-	// Unlike DB.Get, a prefix seek uses the bloom filters of the last level.
-	var err error
-	if found = iterator.SeekPrefixGE(r.encodedKeys); found {
-		value, err = iterator.ValueAndErr()
+	stored := r.getSlot.acquireView(r.engine)
+	value, err := stored.getValue(column, key)
+	if found = value != nil; found {
 		r.storedValue = append(r.storedValue[:0], value...)
 		value = r.storedValue
-	} else {
-		err = iterator.Error()
 	}
-	r.getSlot.releaseIterator(iterator)
+	r.getSlot.releaseView(stored)
 	if err != nil {
-		r.engine.abortRead(fmt.Errorf("get column=%d key=%x: %w", column, r.encodedKeys[1:], err))
+		r.engine.abortRead(fmt.Errorf("get column=%d key=%x: %w", column, string(key), err))
 	}
 	if !found && column != ColumnLock {
 		r.recordMiss(column)
@@ -107,7 +102,7 @@ func (r *Range) Scan(column Column, startKey, endKey []byte, visit func(key, val
 }
 
 // ScanPrepended is Scan of keys that are written in descending order. It reads Pebble only if the
-// buffers, which hold the lowest of them, do not satisfy visit.
+// buffers, which hold the lowest of them, do not satisfy visit, and then only as many runs as visit needs.
 func (r *Range) ScanPrepended(column Column, startKey, endKey []byte, visit func(key, value []byte) bool) {
 	var lastKey []byte
 	needsMore := true
@@ -119,7 +114,7 @@ func (r *Range) ScanPrepended(column Column, startKey, endKey []byte, visit func
 		if lastKey != nil {
 			startKey = append(slices.Clip(lastKey), 0)
 		}
-		r.Scan(column, startKey, endKey, visit)
+		r.scanRows(column, startKey, endKey, scanNewestFirst, visit)
 	}
 }
 
@@ -130,6 +125,8 @@ const (
 	scanBackward
 	// scanBuffers is scanForward without Pebble.
 	scanBuffers
+	// scanNewestFirst continues a scanBuffers of ScanPrepended.
+	scanNewestFirst
 )
 
 // ScanReverse is Scan in descending order.
@@ -152,17 +149,20 @@ func (r *Range) scanRows(column Column, startKey, endKey []byte, mode scanMode, 
 	if bytes.Compare(startKey, endKey) >= 0 {
 		return
 	}
-	r.encodedKeys = appendPebbleKey(appendPebbleKey(r.encodedKeys[:0], column, startKey), column, endKey)
-	lower, upper := r.encodedKeys[:1+len(startKey)], r.encodedKeys[1+len(startKey):]
 	r.columns[column].scanCredit = maxScanCredit
-	var iterator acquiredIterator
+	var stored *view
 	if mode != scanBuffers {
-		iterator = r.scanSlot.acquireIterator(r.engine)
-		defer r.scanSlot.releaseIterator(iterator)
+		stored = r.scanSlot.acquireView(r.engine)
+		defer r.scanSlot.releaseView(stored)
 	}
-	err := r.columns[column].scanRows(iterator.Iterator, lower, upper, mode == scanBackward, visit)
+	var err error
+	if mode == scanNewestFirst {
+		err = r.columns[column].scanPrepended(stored, column, startKey, endKey, visit)
+	} else {
+		err = r.columns[column].scanRows(stored, column, startKey, endKey, mode == scanBackward, visit)
+	}
 	if err != nil {
-		r.engine.abortRead(fmt.Errorf("scan column=%d startKey=%x endKey=%x: %w", column, lower[1:], upper[1:], err))
+		r.engine.abortRead(fmt.Errorf("scan column=%d startKey=%x endKey=%x: %w", column, string(startKey), string(endKey), err))
 	}
 }
 

@@ -2,8 +2,7 @@ package storage
 
 import (
 	"bytes"
-
-	"github.com/cockroachdb/pebble/v2"
+	"slices"
 )
 
 const maxScanCredit = 2
@@ -19,21 +18,60 @@ type layers struct {
 	needsClear, hidesStored bool
 }
 
-// scanRows merges the layers with iterator over [lower, upper), which are Pebble keys of one
-// column. It passes keys without the column to visit. iterator may be nil.
-func (l layers) scanRows(iterator *pebble.Iterator, lower, upper []byte, isReverse bool, visit func(key, value []byte) bool) error {
-	startKey, endKey := lower[1:], upper[1:]
+// scanRows merges the layers with stored over [startKey, endKey) of column. stored may be nil.
+func (l layers) scanRows(stored *view, column Column, startKey, endKey []byte, isReverse bool, visit func(key, value []byte) bool) error {
+	if stored == nil || l.hidesStored {
+		_, err := l.scanSegment(&storedCursor{}, startKey, endKey, isReverse, visit)
+		return err
+	}
+	segments := stored.runs.appendSegments(make([]segment, 0, 2), column, startKey, endKey)
+	if isReverse {
+		slices.Reverse(segments)
+	}
+	for _, scanned := range segments {
+		if needsMore, err := l.scanSegment(stored.openCursor(scanned, column, isReverse), scanned.start, scanned.end, isReverse, visit); !needsMore {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanPrepended requires that the buffers have no row in [startKey, endKey). It reads one run at a time,
+// the newest first, and each from beyond the last key of the previous one.
+func (l layers) scanPrepended(stored *view, column Column, startKey, endKey []byte, visit func(key, value []byte) bool) error {
+	runs, limit := stored.runs.findRuns(column, startKey)
+	if l.hidesStored || len(runs) == 0 || !bytes.Equal(limitKey(endKey, limit), endKey) {
+		return l.scanRows(stored, column, startKey, endKey, false, visit)
+	}
+	stored.resumeKey = append(stored.resumeKey[:0], startKey...)
+	for index := 0; index <= len(runs) && bytes.Compare(stored.resumeKey, endKey) < 0; index++ {
+		scanned, baseColumn := segment{keyInterval{stored.resumeKey, endKey}, nil}, column
+		if index < len(runs) {
+			scanned.runs, baseColumn = runs[index:index+1], 0
+		}
+		rows, needsMore := stored.openCursor(scanned, baseColumn, false), true
+		for needsMore && rows.isValid() {
+			stored.resumeKey = append(append(stored.resumeKey[:0], rows.getKey()...), 0)
+			if value := rows.readValue(); value != nil {
+				needsMore = visit(rows.getKey(), value)
+			}
+			if needsMore {
+				rows.advanceRow()
+			}
+		}
+		if rows.closeCursor(); !needsMore || rows.err != nil {
+			return rows.err
+		}
+	}
+	return nil
+}
+
+// scanSegment closes stored. needsMore is false if visit has ended the scan, or after an error.
+func (l layers) scanSegment(stored *storedCursor, startKey, endKey []byte, isReverse bool, visit func(key, value []byte) bool) (needsMore bool, err error) {
+	defer stored.closeCursor()
 	seekKey, direction := startKey, 1
-	var hasStoredRow bool
 	if isReverse {
 		seekKey, direction = endKey, -1
-	}
-	if l.hidesStored {
-		iterator = nil
-	}
-	if iterator != nil {
-		iterator.SetBounds(lower, upper)
-		hasStoredRow = isReverse && iterator.Last() || !isReverse && iterator.First()
 	}
 	// The cursors are in ascending order of precedence.
 	cursors := [...]cursor{l.frozen.seekCursor(seekKey, isReverse), l.active.seekCursor(seekKey, isReverse)}
@@ -42,10 +80,10 @@ func (l layers) scanRows(iterator *pebble.Iterator, lower, upper []byte, isRever
 		// sources has a bit for each source that is positioned at key.
 		const storedSource = 1 << len(cursors)
 		sources := 0
-		if hasStoredRow {
-			key, sources = iterator.Key()[1:], storedSource
-		} else if iterator != nil && iterator.Error() != nil {
-			return iterator.Error()
+		if stored.isValid() {
+			key, sources = stored.getKey(), storedSource
+		} else if stored.err != nil {
+			return false, stored.err
 		}
 		for index := range cursors {
 			if !cursors[index].isValid() {
@@ -59,16 +97,13 @@ func (l layers) scanRows(iterator *pebble.Iterator, lower, upper []byte, isRever
 			}
 		}
 
-		switch {
-		case sources == storedSource:
-			storedValue, err := iterator.ValueAndErr()
-			if err != nil || !visit(key, storedValue) {
-				return err
-			}
-		case sources == 0, isReverse && bytes.Compare(key, startKey) < 0, !isReverse && bytes.Compare(key, endKey) >= 0:
-			return nil
-		case value != nil && !visit(key, value):
-			return nil
+		if sources == storedSource {
+			value = stored.readValue()
+		} else if sources == 0 || isReverse && bytes.Compare(key, startKey) < 0 || !isReverse && bytes.Compare(key, endKey) >= 0 {
+			return true, nil
+		}
+		if value != nil && !visit(key, value) {
+			return false, nil
 		}
 
 		for index := range cursors {
@@ -77,11 +112,7 @@ func (l layers) scanRows(iterator *pebble.Iterator, lower, upper []byte, isRever
 			}
 		}
 		if sources&storedSource != 0 {
-			if isReverse {
-				hasStoredRow = iterator.Prev()
-			} else {
-				hasStoredRow = iterator.Next()
-			}
+			stored.advanceRow()
 		}
 	}
 }

@@ -17,7 +17,7 @@ const snapshotVersion = 1
 // Snapshot is an immutable view of a range. One goroutine at a time may use it, outside the loop.
 type Snapshot struct {
 	engine           *Engine
-	iterator         *pebble.Iterator
+	stored           *view
 	startKey, endKey []byte
 	columns          [columnLimit]layers
 	// scanColumn is the column that Scan reads.
@@ -72,14 +72,14 @@ func (r *Range) scanColumnInBackground(column Column, visit func(key, value []by
 }
 
 func (r *Range) newSnapshot(columns []Column, startKey, endKey []byte, newView func(*buffer) *buffer) *Snapshot {
-	snapshot := &Snapshot{engine: r.engine, iterator: r.engine.newIterator(), startKey: startKey, endKey: endKey, scanColumn: columns[0]}
+	snapshot := &Snapshot{engine: r.engine, stored: r.engine.newView(), startKey: startKey, endKey: endKey, scanColumn: columns[0]}
 	for _, column := range columns {
 		source := r.columns[column]
 		snapshot.columns[column] = layers{active: newView(source.active), frozen: newView(source.frozen), hidesStored: source.hidesStored}
 	}
 	r.engine.resources.Store(snapshot, func() {
-		closeIterator(snapshot.iterator)
-		snapshot.iterator = nil
+		snapshot.stored.closeView()
+		snapshot.stored = nil
 		snapshot.engine.waitForFileDeletions()
 	})
 	return snapshot
@@ -87,9 +87,8 @@ func (r *Range) newSnapshot(columns []Column, startKey, endKey []byte, newView f
 
 func (s *Snapshot) scanRows(column Column, startKey []byte, visit func(key, value []byte) bool) error {
 	err := pebble.ErrClosed
-	if s.iterator != nil {
-		lower, upper := appendPebbleKey(nil, column, startKey), appendPebbleKey(nil, column, s.endKey)
-		err = s.columns[column].scanRows(s.iterator, lower, upper, false, newYieldingVisitor(visit))
+	if s.stored != nil {
+		err = s.columns[column].scanRows(s.stored, column, startKey, s.endKey, false, newYieldingVisitor(visit))
 	}
 	if err != nil {
 		return fmt.Errorf("read snapshot column=%d startKey=%x: %w", column, startKey, classifyError(err))

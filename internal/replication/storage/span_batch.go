@@ -36,9 +36,6 @@ func (e *Engine) ingestSpans(writers *[columnLimit]tableWriter, spans []Span, me
 			return fmt.Errorf("startKey=%x endKey=%x: %w", span.StartKey, span.EndKey, err)
 		}
 	}
-	if err := writers[columnMetadata].addMetadata(metadata); err != nil {
-		return err
-	}
 	var paths []string
 	for index := range writers {
 		if err := writers[index].finishFile(); err != nil {
@@ -46,7 +43,7 @@ func (e *Engine) ingestSpans(writers *[columnLimit]tableWriter, spans []Span, me
 		}
 		paths = append(paths, writers[index].paths...)
 	}
-	return e.ingestFiles(paths)
+	return e.writeFiles(paths, metadata, e.maskSpans(spans...))
 }
 
 func writeSpan(writers []tableWriter, span Span) error {

@@ -13,10 +13,16 @@ import (
 // tableWriter stages ascending rows in a sequence of sstables.
 type tableWriter struct {
 	engine *Engine
-	paths  []string
+	// isRun selects the block sizes of a run.
+	isRun, omitsFilters bool
+	paths               []string
 	// file is nil between sstables. fileBytes is the uncompressed size of its rows.
 	file      *sstable.Writer
 	fileBytes int
+	// writtenBytes is the size of the finished sstables.
+	writtenBytes uint64
+	// These are reused between rows.
+	pebbleKey, pebbleValue []byte
 }
 
 func (w *tableWriter) ensureFile() error {
@@ -32,7 +38,14 @@ func (w *tableWriter) ensureFile() error {
 	w.paths = append(w.paths, path)
 	// Incremental writeback keeps the final sync from delaying the Raft log's.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
-	w.file = sstable.NewWriter(objstorageprovider.NewFileWritable(file), w.engine.writerOptions)
+	writerOptions := w.engine.writerOptions
+	if w.isRun {
+		writerOptions = w.engine.runWriterOptions
+	}
+	if w.omitsFilters {
+		writerOptions.FilterPolicy = nil
+	}
+	w.file = sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions)
 	return nil
 }
 
@@ -46,6 +59,12 @@ func (w *tableWriter) addRow(pebbleKey, value []byte) error {
 		return w.file.Delete(pebbleKey)
 	}
 	return w.file.Set(pebbleKey, value)
+}
+
+// addRunRow is addRow for a row of a run.
+func (w *tableWriter) addRunRow(runID uint64, key, value []byte) error {
+	w.pebbleKey = appendRunKey(w.pebbleKey[:0], runID, key)
+	return w.addRow(w.pebbleKey, encodeRunValue(&w.pebbleValue, value))
 }
 
 // deleteRange hides the rows of [startKey, endKey) in column that precede the ingestion.
@@ -65,15 +84,18 @@ func (w *tableWriter) finishFile() error {
 	}
 	file := w.file
 	w.file, w.fileBytes = nil, 0
-	return file.Close()
-}
-
-// addMetadata adds the writes in a new sstable,
-// because damage to theirs retires the store.
-func (w *tableWriter) addMetadata(metadata []MetadataWrite) error {
-	if err := w.finishFile(); err != nil {
+	if err := file.Close(); err != nil {
 		return err
 	}
+	properties, err := file.Metadata()
+	if err == nil {
+		w.writtenBytes += properties.Size
+	}
+	return err
+}
+
+// addMetadata adds the writes as an sstable of their own, because damage to it retires the store.
+func (w *tableWriter) addMetadata(metadata []MetadataWrite) error {
 	metadata = slices.Clone(metadata)
 	slices.SortStableFunc(metadata, func(a, b MetadataWrite) int { return bytes.Compare(a.Key, b.Key) })
 	var pebbleKey []byte
@@ -86,7 +108,7 @@ func (w *tableWriter) addMetadata(metadata []MetadataWrite) error {
 			return err
 		}
 	}
-	return nil
+	return w.finishFile()
 }
 
 // removeFiles deletes the staged files.

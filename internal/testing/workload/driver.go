@@ -48,7 +48,7 @@ func (d *Driver) SendCalls(scheduled time.Duration) { d.generator.sendCalls(sche
 
 // BuildReport describes the results of the run so far. It also returns an error if one was wrong.
 func (d *Driver) BuildReport() (*Report, error) {
-	report := d.generator.buildReport(&d.generator.statistics, nil, nil)
+	report := d.generator.buildReport(&d.generator.statistics, resourceUsage{}, resourceUsage{})
 	report.Workload, report.AccountCount = d.options.Workload, d.options.AccountCount
 	if d.history.violationCount > 0 {
 		return report, fmt.Errorf("%d results are wrong; the first: %s", d.history.violationCount, d.history.violations[0])

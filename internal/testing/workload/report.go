@@ -37,7 +37,10 @@ type Report struct {
 	LongestMerchantGapMilliseconds int64 `json:"longest_merchant_gap_ms,omitempty"`
 	// CPUPerTransfer has microseconds by role, and their "total".
 	CPUPerTransfer map[string]float64 `json:"cpu_us_per_transfer,omitempty"`
-	Timeline       []Interval         `json:"timeline,omitempty"`
+	// DiskBytesPerTransfer is what all nodes wrote, and PeakNodeMiB the highest resident memory of one since it started.
+	DiskBytesPerTransfer float64    `json:"disk_bytes_per_transfer,omitempty"`
+	PeakNodeMiB          uint64     `json:"peak_node_mib,omitempty"`
+	Timeline             []Interval `json:"timeline,omitempty"`
 	// Probes are the runs of a search, in order.
 	Probes []Probe `json:"probes,omitempty"`
 }
@@ -53,7 +56,7 @@ type Interval struct {
 
 func divideRounded(amount, divisor float64) float64 { return math.Round(amount/divisor*10) / 10 }
 
-func (r *run) buildReport(total *statistics, startCPU, endCPU map[string]time.Duration) *Report {
+func (r *run) buildReport(total *statistics, startUsage, endUsage resourceUsage) *Report {
 	seconds := r.load.Duration.Seconds()
 	report := &Report{
 		Rate: r.load.Rate, DurationSeconds: seconds,
@@ -74,17 +77,26 @@ func (r *run) buildReport(total *statistics, startCPU, endCPU map[string]time.Du
 	if total.reads.count > 0 {
 		report.Reads = new(total.reads.summarizeLatencies())
 	}
-	if endCPU != nil && total.transfers.answeredCount > 0 {
+	if endUsage.cpu != nil && total.transfers.answeredCount > 0 {
 		report.CPUPerTransfer = map[string]float64{}
 		var sum time.Duration
-		for role, end := range endCPU {
-			sum += end - startCPU[role]
-			report.CPUPerTransfer[role] = divideRounded(float64((end - startCPU[role]).Microseconds()), float64(total.transfers.answeredCount))
+		for role, end := range endUsage.cpu {
+			sum += end - startUsage.cpu[role]
+			report.CPUPerTransfer[role] = divideRounded(float64((end - startUsage.cpu[role]).Microseconds()), float64(total.transfers.answeredCount))
 		}
 		report.CPUPerTransfer["total"] = divideRounded(float64(sum.Microseconds()), float64(total.transfers.answeredCount))
 	}
+	if report.PeakNodeMiB = endUsage.peakResidentBytes >> 20; endUsage.writtenBytes > startUsage.writtenBytes && total.transfers.answeredCount > 0 {
+		report.DiskBytesPerTransfer = divideRounded(float64(endUsage.writtenBytes-startUsage.writtenBytes), float64(total.transfers.answeredCount))
+	}
 	report.Timeline = total.summarizeTimeline(&r.load)
 	return report
+}
+
+// resourceUsage holds the results of Load.ReadCPU and Load.ReadNodeUsage.
+type resourceUsage struct {
+	cpu                             map[string]time.Duration
+	writtenBytes, peakResidentBytes uint64
 }
 
 func (s *statistics) summarizeTimeline(load *Load) (intervals []Interval) {

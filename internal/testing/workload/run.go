@@ -74,6 +74,8 @@ type Load struct {
 	ShouldStop func() bool
 	// ReadCPU, if set, returns the CPU time used so far by each role, for Report.CPUPerTransfer.
 	ReadCPU func() (map[string]time.Duration, error)
+	// ReadNodeUsage, if set, returns the bytes that all nodes have written to disk so far, and the highest resident memory that one has had.
+	ReadNodeUsage func() (writtenBytes, peakResidentBytes uint64, err error)
 }
 
 // Validate returns an error that names the first unusable field. Search ignores Rate, so zero is valid.
@@ -157,20 +159,23 @@ func (r *run) executeLoad(ctx context.Context, stopOnFailure bool, onProgress fu
 	}
 
 	stage := fmt.Sprintf("sending %.0f transfers/s", r.load.Rate)
-	// waitUntil supervises the run until offset, and then reads the CPU times.
-	waitUntil := func(offset time.Duration) (map[string]time.Duration, error) {
+	// waitUntil supervises the run until offset, and then reads the resources used so far.
+	waitUntil := func(offset time.Duration) (usage resourceUsage, err error) {
 		for elapsed := time.Since(r.startTime); elapsed < offset && !r.isStopped.Load(); elapsed = time.Since(r.startTime) {
 			onProgress(stage, int64(elapsed/time.Second), int64((r.load.getEnd()+time.Second-1)/time.Second))
 			time.Sleep(min(progressInterval, offset-elapsed))
 			r.isStopped.Store(ctx.Err() != nil || (r.load.ShouldStop != nil && r.load.ShouldStop()) || (stopOnFailure && r.hasFailed(generators)))
 		}
-		if r.load.ReadCPU == nil {
-			return nil, nil
+		if r.load.ReadCPU != nil {
+			usage.cpu, err = r.load.ReadCPU()
 		}
-		return r.load.ReadCPU()
+		if r.load.ReadNodeUsage != nil && err == nil {
+			usage.writtenBytes, usage.peakResidentBytes, err = r.load.ReadNodeUsage()
+		}
+		return usage, err
 	}
-	startCPU, startErr := waitUntil(r.load.Warmup)
-	endCPU, endErr := waitUntil(r.load.getEnd())
+	startUsage, startErr := waitUntil(r.load.Warmup)
+	endUsage, endErr := waitUntil(r.load.getEnd())
 	schedulers.Wait()
 
 	total := newStatistics()
@@ -181,7 +186,7 @@ func (r *run) executeLoad(ctx context.Context, stopOnFailure bool, onProgress fu
 	if err := errors.Join(ctx.Err(), startErr, endErr); err != nil {
 		return nil, err
 	}
-	return r.buildReport(&total, startCPU, endCPU), nil
+	return r.buildReport(&total, startUsage, endUsage), nil
 }
 
 // hasFailed reports whether more than 1% of the transfers that the run measures are late already.

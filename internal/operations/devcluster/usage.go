@@ -35,3 +35,26 @@ func (c *Cluster) ReadCPU() (map[string]time.Duration, error) {
 	}
 	return usage, nil
 }
+
+// ReadNodeUsage returns the bytes that the running nodes have written to disk so far, and the highest
+// resident memory that one of them has had. It needs Linux's /proc. writtenBytes is zero if the kernel does not count them.
+func (c *Cluster) ReadNodeUsage() (writtenBytes, peakResidentBytes uint64, err error) {
+	for _, node := range c.Nodes {
+		if !node.IsRunning() {
+			continue
+		}
+		process, err := procfs.NewProc(node.GetPID())
+		if err != nil {
+			return 0, 0, fmt.Errorf("read the memory of pid=%d: %w", node.GetPID(), err)
+		}
+		status, err := process.NewStatus()
+		if err != nil {
+			return 0, 0, fmt.Errorf("read the memory of pid=%d: %w", process.PID, err)
+		}
+		if counters, err := process.IO(); err == nil {
+			writtenBytes += counters.WriteBytes
+		}
+		peakResidentBytes = max(peakResidentBytes, status.VmHWM)
+	}
+	return writtenBytes, peakResidentBytes, nil
+}

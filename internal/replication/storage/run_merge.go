@@ -1,0 +1,194 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// mergeFanIn runs of one tier merge into one of the next, so a row is written once more per 16-fold growth.
+	mergeFanIn              = 16
+	deterministicMergeFanIn = 3
+	// The inputs of a merge are at most maxMergeBytes, and a fraction of the free disk space.
+	maxMergeBytes    = 128 << 30
+	freeSpaceDivisor = 4
+	// The rows of ColumnRetained are overwritten. All its runs merge once they are retainedGrowthFactor times the oldest.
+	retainedGrowthFactor = 4
+	// minUnfilteredTier is the tier from which archived runs have no Bloom filters. A rare lookup
+	// reads less without them, because Pebble loads the filter of an sstable whole.
+	minUnfilteredTier = 2
+)
+
+var errClosing = errors.New("engine is closing")
+
+// merger is the state of the background work on runs. Engine.commitMutex guards it.
+type merger struct {
+	// merges has at most one for each tier, so a long merge never delays the newer runs.
+	merges []*merge
+	// hasGarbage means that a run may have been replaced or masked since the last collection began.
+	hasGarbage, isCollecting bool
+}
+
+// merge rewrites consecutive runs, newest first, as one.
+type merge struct {
+	family familyID
+	inputs []run
+}
+
+func (m *merge) getTier() uint64 { return m.inputs[len(m.inputs)-1].tier }
+
+func (m *merger) isMerging(r run) bool {
+	return slices.ContainsFunc(m.merges, func(running *merge) bool { return containsRun(running.inputs, r.id) })
+}
+
+func sumRunBytes(runs []run) (byteCount uint64) {
+	for _, r := range runs {
+		byteCount += r.byteCount
+	}
+	return byteCount
+}
+
+// listCandidates returns the sequences of runs that are due for a merge of at most maxBytes.
+func listCandidates(column Column, runs []run, fanIn int, maxBytes uint64) (candidates [][]run) {
+	if column == ColumnRetained && len(runs) >= fanIn {
+		if totalBytes := sumRunBytes(runs); totalBytes <= maxBytes && totalBytes >= retainedGrowthFactor*runs[len(runs)-1].byteCount {
+			candidates = append(candidates, runs)
+		}
+	}
+	for end := len(runs); end >= fanIn; end-- {
+		inputs := runs[end-fanIn : end]
+		if slices.ContainsFunc(inputs, func(r run) bool { return r.tier != inputs[0].tier || r.byteCount > maxBytes/2 }) {
+			continue
+		}
+		for sumRunBytes(inputs) > maxBytes {
+			inputs = inputs[1:]
+		}
+		candidates, end = append(candidates, inputs), end-fanIn+1
+	}
+	return candidates
+}
+
+// startMerge registers and returns a merge that is due, or nil.
+func (e *Engine) startMerge() *merge {
+	fanIn, maxBytes := mergeFanIn, uint64(maxMergeBytes)
+	if e.options.IsDeterministic {
+		fanIn = deterministicMergeFanIn
+	} else if usage, err := e.options.FS.GetDiskUsage(e.options.Directory); err == nil {
+		maxBytes = min(maxBytes, usage.AvailBytes/freeSpaceDivisor)
+	}
+	e.commitMutex.Lock()
+	defer e.commitMutex.Unlock()
+	for id, f := range e.runs.Load().iterateFamilies {
+		for _, inputs := range listCandidates(id.column, f.runs, fanIn, maxBytes) {
+			started := &merge{id, inputs}
+			isTierBusy := slices.ContainsFunc(e.merger.merges, func(running *merge) bool { return running.getTier() == started.getTier() })
+			if !isTierBusy && !slices.ContainsFunc(inputs, e.merger.isMerging) {
+				e.merger.merges = append(e.merger.merges, started)
+				return started
+			}
+		}
+	}
+	return nil
+}
+
+// maintainRuns starts the merges and the garbage collection that are due. A deterministic engine completes them.
+func (e *Engine) maintainRuns() {
+	for started := e.startMerge(); started != nil; started = e.startMerge() {
+		isFailed := false
+		if e.options.IsDeterministic {
+			isFailed = !e.runMerge(started)
+		} else {
+			e.background.Go(func() {
+				if e.runMerge(started) {
+					e.maintainRuns()
+				}
+			})
+		}
+		if isFailed || e.HasSuspectTables() {
+			break
+		}
+	}
+	e.startCollection()
+}
+
+// runMerge reports whether it has replaced the inputs. A merge that finds damage is repeated after a later flush.
+func (e *Engine) runMerge(m *merge) bool {
+	writer := tableWriter{engine: e, isRun: true, omitsFilters: m.family.region == archiveRegion && m.getTier()+1 >= minUnfilteredTier}
+	output := run{id: e.lastRunID.Add(1), sequence: m.inputs[0].sequence, tier: m.getTier() + 1}
+	if m.inputs[0].tier != m.getTier() {
+		output.tier = m.getTier()
+	}
+	err := e.writeMergedRun(m, &writer, output.id)
+	if err == nil {
+		err = e.commitFiles(writer.paths, nil, func(list *runList) bool {
+			output.byteCount, e.merger.hasGarbage = writer.writtenBytes, true
+			list.getFamily(m.family).replaceRuns(m.inputs, output)
+			return true
+		})
+	}
+	if err != nil {
+		writer.removeFiles()
+	}
+	e.commitMutex.Lock()
+	e.merger.merges = slices.DeleteFunc(e.merger.merges, func(running *merge) bool { return running == m })
+	e.commitMutex.Unlock()
+	e.checkBackgroundError(fmt.Sprintf("merge run_count=%d", len(m.inputs)), err)
+	return err == nil
+}
+
+// checkBackgroundError stops the process unless the engine is closing, or damage has made an sstable suspect.
+func (e *Engine) checkBackgroundError(action string, err error) {
+	if err != nil && !errors.Is(err, errClosing) && !pebble.IsCorruptionError(err) {
+		e.reportFailure(fmt.Errorf("%s: %w", action, err))
+	}
+}
+
+func (e *Engine) isClosing() bool {
+	select {
+	case <-e.closing:
+		return true
+	default:
+		return false
+	}
+}
+
+// writeMergedRun omits the masked rows. It keeps tombstones, which may hide rows of older runs or of the base.
+func (e *Engine) writeMergedRun(m *merge, writer *tableWriter, runID uint64) error {
+	source := e.newView()
+	defer source.closeView()
+	region := regions[m.family.region]
+	for _, merged := range source.runs.appendSegments(nil, m.family.column, region.start, region.end) {
+		merged.runs = slices.DeleteFunc(slices.Clone(merged.runs), func(r run) bool { return !containsRun(m.inputs, r.id) })
+		if err := e.copyRows(source.openCursor(merged, 0, false), writer, runID); err != nil {
+			return err
+		}
+		// Ranges are cleared one at a time, and only whole sstables are deleted.
+		if writer.fileBytes >= separateFileBytes {
+			if err := writer.finishFile(); err != nil {
+				return err
+			}
+		}
+	}
+	return writer.finishFile()
+}
+
+func (e *Engine) copyRows(rows *storedCursor, writer *tableWriter, runID uint64) error {
+	defer rows.closeCursor()
+	for ; rows.isValid(); rows.advanceRow() {
+		if writer.isFileFull() {
+			if e.isClosing() {
+				return errClosing
+			}
+			if err := writer.finishFile(); err != nil {
+				return err
+			}
+		}
+		if err := writer.addRunRow(runID, rows.getKey(), rows.readValue()); err != nil {
+			return err
+		}
+	}
+	return rows.err
+}

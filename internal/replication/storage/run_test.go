@@ -1,0 +1,259 @@
+package storage
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+)
+
+func openTable(engine *Engine, table keyspace.Table) *Range {
+	return engine.OpenRange(table.GetStartKey(), table.GetEndKey())
+}
+
+// setRandomRows writes rowCount incompressible rows with random keys, and records them in rows.
+func setRandomRows(target *Range, rows rowModel, random *rand.ChaCha8, rowCount int) {
+	for range rowCount {
+		row := make([]byte, 64)
+		_, _ = random.Read(row)
+		row[0] = target.startKey[0]
+		target.Set(ColumnData, row[:16], row[16:])
+		rows[string(appendPebbleKey(nil, ColumnData, row[:16]))] = string(row[16:])
+	}
+}
+
+func listRuns(engine *Engine, table keyspace.Table) []run {
+	region, _ := findRegion(ColumnData, table.GetStartKey())
+	return engine.runs.Load().families[ColumnData][region].runs
+}
+
+func countRunTables(engine *Engine) (tableCount int) {
+	for _, table := range engine.ListTables() {
+		if table.bounds.overlapsRuns() {
+			tableCount++
+		}
+	}
+	return tableCount
+}
+
+func TestRowsAreWrittenOncePerTierAndNeverCompacted(t *testing.T) {
+	engine, random, expected := openEngine(t, vfs.NewMem(), true), rand.NewChaCha8([32]byte{}), rowModel{}
+	rows := openTable(engine, keyspace.TableRequest)
+	const flushCount, rowCount = deterministicMergeFanIn * deterministicMergeFanIn * deterministicMergeFanIn, 1000
+	for range flushCount {
+		setRandomRows(rows, expected, random, rowCount)
+		flushRanges(t, engine, nil, rows)
+	}
+	runs := listRuns(engine, keyspace.TableRequest)
+	require.Len(t, runs, 1)
+	require.EqualValues(t, 3, runs[0].tier)
+	require.Equal(t, 1, countRunTables(engine))
+	total := engine.database.Metrics().Total()
+	require.InEpsilon(t, 4*runs[0].byteCount, total.TableBytesIngested, 0.1)
+	require.Less(t, total.TableBytesCompacted, runs[0].byteCount/100)
+	require.InEpsilon(t, runs[0].byteCount, rows.EstimateBytes(), 0.1)
+	require.True(t, maps.Equal(expected, readAllRows(t, engine)))
+	require.NoError(t, engine.Close())
+}
+
+func TestClearingAColumnDeletesItsTablesAndRewritesNone(t *testing.T) {
+	engine, random := openEngine(t, vfs.NewMem(), true), rand.NewChaCha8([32]byte{})
+	left := openTable(engine, keyspace.TableRequest)
+	setRandomRows(left, rowModel{}, random, 4*separateFileBytes/100)
+	right := left.Split([]byte{byte(keyspace.TableRequest), 0x80})
+	flushRanges(t, engine, nil, left, right)
+	ingestedBytes := engine.database.Metrics().Total().TableBytesIngested
+	for index, cleared := range []*Range{left, right} {
+		cleared.ClearColumn(ColumnData)
+		flushRanges(t, engine, nil, cleared)
+		require.Equal(t, 1-index, countRunTables(engine))
+	}
+	require.Less(t, engine.database.Metrics().Total().TableBytesIngested-ingestedBytes, uint64(16<<10))
+	require.Empty(t, listRuns(engine, keyspace.TableRequest))
+	require.Empty(t, engine.runs.Load().families[ColumnData][1].masks)
+	require.NoError(t, engine.Close())
+}
+
+func TestSpanThatIsClearedDuringAMergeStaysEmpty(t *testing.T) {
+	engine, random := openEngine(t, vfs.NewMem(), false), rand.NewChaCha8([32]byte{})
+	rows := openTable(engine, keyspace.TableRequest)
+	// A registered merge of tier 0 keeps the engine from starting its own.
+	running := &merge{family: familyID{ColumnData, 1}, inputs: []run{{}}}
+	engine.merger.merges = []*merge{running}
+	for range 2 {
+		setRandomRows(rows, rowModel{}, random, 10)
+		flushRanges(t, engine, nil, rows)
+	}
+	engine.commitMutex.Lock()
+	running.inputs = listRuns(engine, keyspace.TableRequest)
+	engine.commitMutex.Unlock()
+	writer, output := tableWriter{engine: engine, isRun: true}, run{id: engine.lastRunID.Add(1), sequence: running.inputs[0].sequence}
+	require.NoError(t, engine.writeMergedRun(running, &writer, output.id))
+
+	rows.ClearColumn(ColumnData)
+	flushRanges(t, engine, nil, rows)
+	_, err := engine.collectGarbage()
+	require.NoError(t, err)
+	require.NoError(t, engine.commitFiles(writer.paths, nil, func(list *runList) bool {
+		list.getFamily(running.family).replaceRuns(running.inputs, output)
+		return true
+	}))
+	require.Empty(t, readAllRows(t, engine))
+	require.NoError(t, engine.Close())
+}
+
+// A store of format 1 has all rows in the base and no run list, as a snapshot leaves them.
+func TestBaseRowsSurviveACrashAtEveryWriteOfFlushesMergesAndDeletions(t *testing.T) {
+	memory, random, expected := vfs.NewCrashableMem(), rand.NewChaCha8([32]byte{}), rowModel{}
+	source := openEngine(t, vfs.NewMem(), true)
+	rows, target := openTable(source, keyspace.TableRequest), openEngine(t, memory, true)
+	setRandomRows(rows, expected, random, 20)
+	require.NoError(t, stageSnapshot(t, rows.NewSnapshot(), target, 100).Commit(nil))
+	require.Zero(t, *target.runs.Load())
+	require.NoError(t, source.Close())
+	require.NoError(t, target.Close())
+
+	var mutex sync.Mutex
+	var clones []*vfs.MemFS
+	engine := openEngine(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			mutex.Lock()
+			defer mutex.Unlock()
+			clones = append(clones, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (len(clones) % 3), RNG: rand.New(random)}))
+		}
+		return nil
+	})), true)
+	rows = openTable(engine, keyspace.TableRequest)
+	for flushIndex := range deterministicMergeFanIn + 1 {
+		before := maps.Clone(expected)
+		if flushIndex == deterministicMergeFanIn {
+			rows.ClearColumn(ColumnData)
+			clear(expected)
+		}
+		setRandomRows(rows, expected, random, 5)
+		flushRanges(t, engine, nil, rows)
+		clones = append(clones, memory.CrashClone(vfs.CrashCloneCfg{}))
+		for index, clone := range clones {
+			recovered := openEngine(t, clone, true)
+			found := readAllRows(t, recovered)
+			require.True(t, maps.Equal(found, expected) || index < len(clones)-1 && maps.Equal(found, before), "flush=%d crash_point=%d", flushIndex, index)
+			flushRanges(t, recovered, nil)
+			require.Equal(t, len(listRuns(recovered, keyspace.TableRequest)), countRunTables(recovered), "obsolete runs are deleted after a restart")
+			require.Equal(t, found, readAllRows(t, recovered))
+			require.NoError(t, recovered.Close())
+		}
+		clones = nil
+	}
+	require.NoError(t, engine.Close())
+}
+
+func TestScanPrependedReadsOnlyTheNewestRunOfAnAccount(t *testing.T) {
+	engine, err := Open(Options{FS: vfs.NewMem(), Directory: "rows", CacheBytes: 1 << 20})
+	require.NoError(t, err)
+	rows := openTable(engine, keyspace.TableAccount)
+	getKey := func(account int, timestamp uint64) []byte {
+		return keyspace.AppendDescending(keyspace.AppendAccountKey(nil, fmt.Sprint(account)), timestamp)
+	}
+	const flushCount = 10
+	for timestamp := uint64(1); timestamp <= flushCount; timestamp++ {
+		for account := range 1000 {
+			if account != 7 || timestamp <= 3 {
+				rows.Set(ColumnData, getKey(account, timestamp), fmt.Append(nil, timestamp))
+			}
+		}
+		flushRanges(t, engine, nil, rows)
+	}
+	readEntries := func(limit int) (values []string) {
+		rows.ScanPrepended(ColumnData, getKey(7, 100), getKey(7, 0), func(_, value []byte) bool {
+			values = append(values, string(value))
+			return len(values) < limit
+		})
+		return values
+	}
+	require.Equal(t, []string{"3"}, readEntries(1))
+	require.Equal(t, pebbleFilterCounts{rejected: flushCount - 3, matched: 1}, getFilterCounts(engine))
+	require.Equal(t, []string{"3", "2", "1"}, readEntries(10))
+	require.NoError(t, engine.Close())
+}
+
+type pebbleFilterCounts struct{ rejected, matched int64 }
+
+func getFilterCounts(engine *Engine) pebbleFilterCounts {
+	metrics := engine.database.Metrics().Filter
+	return pebbleFilterCounts{metrics.Hits, metrics.Misses}
+}
+
+func TestDamageInARunIsLimitedToItsRangeAndBlocksNoLaterMerge(t *testing.T) {
+	f := damageFixture{files: vfs.NewCrashableMem()}
+	engine := f.openEngine(t)
+	left := openTable(engine, keyspace.TableAccount)
+	right := left.Split([]byte{byte(keyspace.TableAccount), 0x80})
+	flushEntries := func(timestamp uint64) {
+		for account := range 400 {
+			key := keyspace.AppendDescending(keyspace.AppendAccountKey(nil, fmt.Sprint(account)), timestamp)
+			_, value := newDamageRow(account, account>>8)
+			[]*Range{left, right}[key[1]>>7].Set(ColumnData, key, value)
+		}
+		flushRanges(t, engine, nil, left, right)
+	}
+	flushEntries(1)
+	for _, table := range engine.ListTables() {
+		if table.bounds.overlapsRuns() {
+			f.flipBit(t, table.path, 20_000)
+		}
+	}
+	countRows := func(source *Range) (rowCount int) {
+		source.Scan(ColumnData, nil, nil, func(_, _ []byte) bool { rowCount++; return true })
+		return rowCount
+	}
+	rightCount := countRows(right)
+	for timestamp := range uint64(deterministicMergeFanIn - 1) {
+		flushEntries(timestamp + 2)
+	}
+	damage, err := engine.LocateDamage(nil)
+	require.NoError(t, err)
+	require.True(t, damage.Overlaps(left.startKey, left.endKey), "the merge has found the damage")
+	require.False(t, damage.Overlaps(right.startKey, right.endKey))
+	require.NoError(t, engine.LinkSpan("/damaged", left.startKey, left.endKey))
+	require.Len(t, listFiles(t, f.files, "/damaged", ".sst"), len(engine.ListTables()))
+	require.NoError(t, engine.ReplaceSpans([]Span{{StartKey: left.startKey, EndKey: left.endKey}}, nil))
+	isDone, err := engine.ExciseDamage(damage)
+	require.True(t, isDone && err == nil, "error=%v", err)
+	require.Len(t, listRuns(engine, keyspace.TableAccount), 1)
+	require.Zero(t, countRows(left))
+	require.Equal(t, deterministicMergeFanIn*rightCount, countRows(right))
+	require.NoError(t, engine.Close())
+}
+
+func TestMergesRespectTheSizeLimit(t *testing.T) {
+	for _, test := range []struct {
+		column Column
+		// Sizes are newest first.
+		sizes, expected string
+	}{
+		{ColumnData, "1 1", ""}, {ColumnData, "1 2 3 4", "2 3 4"}, {ColumnData, "40 40 40", "40 40"}, {ColumnData, "1 1 60", ""},
+		{ColumnRetained, "5 5 5 5", "5 5 5 5"},
+	} {
+		var runs []run
+		for field := range strings.FieldsSeq(test.sizes) {
+			var added run
+			_, _ = fmt.Sscan(field, &added.byteCount)
+			runs = append(runs, added)
+		}
+		var sizes []string
+		if candidates := listCandidates(test.column, runs, 3, 100); len(candidates) > 0 {
+			for _, input := range candidates[0] {
+				sizes = append(sizes, fmt.Sprint(input.byteCount))
+			}
+		}
+		require.Equal(t, test.expected, strings.Join(sizes, " "), test.sizes)
+	}
+}

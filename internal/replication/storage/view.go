@@ -1,0 +1,121 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// viewSlotCount bounds the cached views of an Engine, however many ranges it has.
+const viewSlotCount = 512
+
+// view is the flushed rows at one moment: an iterator, which pins a set of sstables, and the runs among them.
+// One goroutine at a time may use it.
+type view struct {
+	iterator *pebble.Iterator
+	runs     *runList
+	// generation is that of the slot from which the view was acquired.
+	generation uint64
+	// The remaining fields are reused between calls.
+	cursor               storedCursor
+	pebbleKey, resumeKey []byte
+}
+
+// newView relies on a run being ingested before a list names it, and deleted only after a list omits it.
+func (e *Engine) newView() *view {
+	for {
+		runs := e.runs.Load()
+		iterator := e.newIterator()
+		if e.runs.Load() == runs {
+			return &view{iterator: iterator, runs: runs}
+		}
+		closeIterator(iterator)
+	}
+}
+
+func (v *view) closeView() { closeIterator(v.iterator) }
+
+// getValue returns nil if the row is absent. The value is valid until the next use of v, whose iterator must have no bounds.
+func (v *view) getValue(column Column, key []byte) ([]byte, error) {
+	runs, _ := v.runs.findRuns(column, key)
+	for _, r := range runs {
+		v.pebbleKey = appendRunKey(v.pebbleKey[:0], r.id, key)
+		if value, found, err := v.seekExactly(); found || err != nil {
+			return decodeRunValue(value), err
+		}
+	}
+	v.pebbleKey = appendPebbleKey(v.pebbleKey[:0], column, key)
+	value, found, err := v.seekExactly()
+	if found && value == nil {
+		value = []byte{}
+	}
+	return value, err
+}
+
+// seekExactly looks up v.pebbleKey. Unlike DB.Get, a prefix seek uses the Bloom filters of the last level.
+func (v *view) seekExactly() (value []byte, found bool, err error) {
+	if !v.iterator.SeekPrefixGE(v.pebbleKey) || !bytes.Equal(v.iterator.Key(), v.pebbleKey) {
+		return nil, false, v.iterator.Error()
+	}
+	value, err = v.iterator.ValueAndErr()
+	return value, err == nil, err
+}
+
+// viewSlot caches one view, which keeps its sstables open between reads. Every change to the set of
+// sstables empties all slots.
+type viewSlot struct {
+	mutex      sync.Mutex
+	view       *view
+	generation uint64
+}
+
+// acquireView takes the view out of its slot while it is in use.
+func (s *viewSlot) acquireView(engine *Engine) *view {
+	s.mutex.Lock()
+	result, generation := s.view, s.generation
+	s.view = nil
+	s.mutex.Unlock()
+	if result == nil {
+		result = engine.newView()
+		result.generation = generation
+	}
+	return result
+}
+
+func (s *viewSlot) releaseView(acquired *view) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.view == nil && s.generation == acquired.generation {
+		s.view = acquired
+	} else {
+		acquired.closeView()
+	}
+}
+
+func (e *Engine) newIterator() *pebble.Iterator {
+	iterator, err := e.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		e.reportFailure(fmt.Errorf("create iterator: %w", err))
+	}
+	return iterator
+}
+
+// closeIterator discards the result of Close, which repeats an error that a read has reported.
+func closeIterator(iterator *pebble.Iterator) { _ = iterator.Close() }
+
+// invalidateViews makes later reads see the current files, and unpins obsolete ones.
+func (e *Engine) invalidateViews() {
+	for index := range e.viewSlots {
+		slot := &e.viewSlots[index]
+		slot.mutex.Lock()
+		cached := slot.view
+		slot.view = nil
+		slot.generation++
+		slot.mutex.Unlock()
+		if cached != nil {
+			cached.closeView()
+		}
+	}
+}
