@@ -213,7 +213,7 @@ func TestShortLivedRowsNeverReachPebble(t *testing.T) {
 	require.NoError(t, engine.Close())
 }
 
-// createStore returns a closed store, and the path of its only sstable.
+// createStore returns a closed store, and the path of the sstable of its ColumnData.
 func createStore(t *testing.T) (fileSystem vfs.FS, tablePath string) {
 	fileSystem = vfs.NewMem()
 	engine := openEngine(t, fileSystem, true)
@@ -221,7 +221,7 @@ func createStore(t *testing.T) (fileSystem vfs.FS, tablePath string) {
 	fillRange(rows, rowModel{}, 5000, "value")
 	flushRanges(t, engine, nil, rows)
 	require.NoError(t, engine.Close())
-	return fileSystem, "store/rows/" + listFiles(t, fileSystem, "store/rows", ".sst")[0]
+	return fileSystem, "store/rows/" + slices.Min(listFiles(t, fileSystem, "store/rows", ".sst"))
 }
 
 func overwriteBytes(t *testing.T, fileSystem vfs.FS, path string, offset int64) {
