@@ -115,7 +115,8 @@ func (c *cluster) waitUntil(condition func() bool) {
 }
 
 func (c *cluster) requireEqualReplicas() {
-	require.Equal(c.t, c.follower.Dump(storage.ColumnData, storage.ColumnLock), c.Dump(storage.ColumnData, storage.ColumnLock))
+	columns := []storage.Column{storage.ColumnData, storage.ColumnOdd, storage.ColumnRetained, storage.ColumnLock}
+	require.Equal(c.t, c.follower.Dump(columns...), c.Dump(columns...))
 }
 
 // testSender implements protocol.Sender and Oracle for one process.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -47,6 +49,13 @@ func TestRandomExecutionsMatchModel(t *testing.T) {
 			}
 			e.startCall(e.gateways[0], newOpening("mint", math.MinInt64))
 			e.enableFaults(float64(seed%5) * 0.03)
+			// Two archivers stand for a leader and its predecessor.
+			for range seed % 4 % 3 {
+				e.startArchiver(archive.Settings{
+					PeriodBytes: drawElement(e, []uint64{1, 500}), PurgeDelay: drawElement(e, []time.Duration{1, 20 * time.Millisecond}),
+					CheckInterval: 10 * time.Millisecond, PageRowCount: drawElement(e, []int{3, 100}),
+				})
+			}
 			for range stepCount {
 				e.takeStep()
 				e.world.RunFor(e.world.DrawDuration(0, time.Duration(1+seed%3*6)*time.Millisecond))
@@ -87,6 +96,18 @@ func (e *execution) drawPastTimestamp() uint64 {
 }
 
 func (e *execution) drawKey() []byte {
+	if e.random.IntN(4) == 0 {
+		return keyspace.AppendArchiveKey(nil, e.drawHotKey())
+	}
+	return e.drawHotKey()
+}
+
+// drawCall returns one of the latest recentCount calls or, as often, any call, whose outcome may be archived.
+func (e *execution) drawCall(recentCount int) *testCall {
+	return e.calls[max(0, len(e.calls)-1-e.random.IntN(drawElement(e, []int{recentCount, len(e.calls)})))]
+}
+
+func (e *execution) drawHotKey() []byte {
 	switch e.random.IntN(5) {
 	case 0:
 		return keyspace.AppendRequestKey(nil, drawElement(e, e.calls).Digest)
@@ -105,7 +126,7 @@ func (e *execution) takeStep() {
 	case choice < 45:
 		e.startCall(g, e.drawTransfer(fmt.Sprint(e.random.Uint32())))
 	case choice < 55:
-		previous := e.calls[max(0, len(e.calls)-1-e.random.IntN(5))]
+		previous := e.drawCall(5)
 		e.startCall(g, newCall(string(previous.Digest[:]), previous.Put, previous.Adds...))
 	case choice < 57:
 		e.startCall(g, e.drawTransfer(string(e.calls[len(e.calls)-1].Digest[:])))
@@ -117,7 +138,7 @@ func (e *execution) takeStep() {
 		e.changeOracleLeader()
 	case choice < 90:
 		read := drawElement(e, []func(*eventloop.Task, *gateway){
-			e.readSnapshot, e.readSnapshot, e.readStatement, e.readStatement, e.readRequest, e.scanEvidence, e.scanAccountsAndEntries,
+			e.readSnapshot, e.readSnapshot, e.readStatement, e.readStatement, e.readRequest, e.scanEvidence, e.scanAccountsAndEntries, e.scanRequests,
 		})
 		g.process.Post(func() { eventloop.Spawn(g.process, func(task *eventloop.Task) { read(task, g) }) })
 	case choice < 92:
@@ -219,7 +240,7 @@ func (e *execution) readStatement(task *eventloop.Task, g *gateway) {
 
 // readRequest looks up or cancels a recent request.
 func (e *execution) readRequest(task *eventloop.Task, g *gateway) {
-	target, method := e.calls[max(0, len(e.calls)-1-e.random.IntN(3))], g.LookUpRequest
+	target, method := e.drawCall(3), g.LookUpRequest
 	if target.Put == nil && e.random.IntN(2) == 0 {
 		method = g.CancelRequest
 	}
@@ -263,6 +284,20 @@ func (e *execution) scanAccountsAndEntries(task *eventloop.Task, g *gateway) {
 		e.checks = append(e.checks, func(m *model, _ map[Digest]RequestRow) {
 			require.Equal(e.t, m.getAllEntries(scan.MinTimestamp, scan.Timestamp), entries, "scan=%+v", scan)
 			require.ElementsMatch(e.t, m.getAllAccounts(scan.Timestamp), accounts, "scan=%+v", scan)
+		})
+	}
+}
+
+// scanRequests omits cancellations, which are complete only up to a sealed timestamp.
+func (e *execution) scanRequests(task *eventloop.Task, g *gateway) {
+	scan := Scan{Timestamp: e.drawPastTimestamp(), MinTimestamp: drawElement(e, []uint64{0, e.drawPastTimestamp()})}
+	scanned, err := scanInTask(task, g, g.ScanRequests, scan)
+	isOmitted := func(row RequestRow) bool {
+		return row.Outcome == OutcomeCancelled || row.Timestamp < scan.MinTimestamp || row.Timestamp > scan.Timestamp
+	}
+	if err == nil {
+		e.checks = append(e.checks, func(_ *model, rows map[Digest]RequestRow) {
+			require.ElementsMatch(e.t, slices.DeleteFunc(slices.Collect(maps.Values(rows)), isOmitted), slices.DeleteFunc(scanned, isOmitted), "scan=%+v", scan)
 		})
 	}
 }
