@@ -82,11 +82,14 @@ type Status struct {
 	PurgedBoundAge time.Duration `json:"purged_bound_age,omitempty"`
 	// FrozenAge is the longest time for which a frozen period has waited for its purge.
 	FrozenAge time.Duration `json:"frozen_age,omitempty"`
+	// FrozenCount is the number of such periods.
+	FrozenCount int `json:"frozen_count,omitempty"`
 }
 
 // Merge adds the ranges of other to s.
 func (s *Status) Merge(other Status) {
 	s.PurgedBoundAge, s.FrozenAge = max(s.PurgedBoundAge, other.PurgedBoundAge), max(s.FrozenAge, other.FrozenAge)
+	s.FrozenCount += other.FrozenCount
 }
 
 // Statistics are counters since the start of an Archiver.
@@ -140,7 +143,7 @@ func (a *Archiver) checkRanges() {
 		activeAge := a.getAge(periods.FreezeTimestamp, hot)
 		status := Status{PurgedBoundAge: a.getAge(periods.PurgedBound, hot)}
 		if periods.HasFrozen() {
-			status.FrozenAge = activeAge
+			status.FrozenAge, status.FrozenCount = activeAge, 1
 		}
 		a.status.Merge(status)
 		isDue := periods.HasFrozen() || periods.ActiveBytes >= a.Settings.getPeriodBytes(periods.Active) || activeAge >= a.Settings.PeriodDuration

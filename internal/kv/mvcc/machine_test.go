@@ -153,7 +153,7 @@ func TestOpenRefusesNewerFormat(t *testing.T) {
 // FuzzOperations executes arbitrary operations on ranges that have rows and locks. No operation may
 // panic, a malformed one may change nothing, and the saved rows must reopen to the same state.
 func FuzzOperations(f *testing.F) {
-	evidenceKey, journalKey := getEvidenceKey(10), keyspace.AppendJournalKey(nil, 1)
+	evidenceKey, journalKey, coldKey := getEvidenceKey(10), keyspace.AppendJournalKey(nil, 1), getColdKey(requestKey)
 	for _, operation := range [][]byte{
 		{},
 		mvcc.AppendPrewriteRequest(nil, requestKey, newAttempt(11), []byte("other")),
@@ -176,6 +176,13 @@ func FuzzOperations(f *testing.F) {
 		mvcc.AppendReadEntries(nil, getEntryKey(9), 0, 5),
 		mvcc.AppendReadEvidence(nil, evidenceKey),
 		mvcc.AppendReadJournal(nil, journalKey),
+		mvcc.AppendFreezePeriod(nil, requestStartKey, 0, 20),
+		mvcc.AppendReadFrozenRows(nil, requestStartKey, requestEndKey, 0, 1),
+		mvcc.AppendAdvanceCursor(nil, requestStartKey, requestEndKey, 0),
+		mvcc.AppendPurgePeriod(nil, requestStartKey, 0, 20),
+		mvcc.AppendArchiveRows(nil, coldKey, getColdKey(requestEndKey), 0, []mvcc.Row{{Key: requestKey, Value: []byte{4, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0}}}),
+		mvcc.AppendReadArchived(nil, mvcc.AppendReadRequest(nil, coldKey, false), 1),
+		mvcc.AppendReadArchived(nil, buildRequestScan(coldKey, getColdKey(requestEndKey)), 0),
 		(&mvcc.Scan{Kind: mvcc.ScanEntries, StartKey: accountKey, EndKey: evidenceKey, MaxTimestamp: 20}).AppendTo(nil),
 	} {
 		f.Add(operation, operation[:len(operation)/2])
@@ -186,7 +193,8 @@ func FuzzOperations(f *testing.F) {
 		store.commitAdd(11, 12, 5)
 		store.prewriteRequest(mvcc.StatusOK, 10)
 		store.prewriteEvidence(mvcc.StatusOK, 10, "value")
-		for _, key := range [][]byte{accountKey, evidenceKey, requestKey, journalKey} {
+		store.Split(keyspace.GetArchiveStartKey())
+		for _, key := range [][]byte{accountKey, evidenceKey, requestKey, journalKey, coldKey} {
 			for _, operation := range [][]byte{first, second} {
 				before := store.Dump(storage.ColumnData, storage.ColumnLock)
 				store.startRead(key, operation)

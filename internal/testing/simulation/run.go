@@ -54,6 +54,7 @@ type run struct {
 	failure  error
 	monitor  statusMonitor
 
+	requestScans  []requestScan
 	isReadingOut  bool
 	pauseEndTimes map[*simworld.Process]time.Duration
 	// lostStores holds the stores whose disks were erased, restored or corrupted.
@@ -146,6 +147,7 @@ func (r *run) runStages() (*checker.History, error) {
 		return nil, err
 	}
 	r.injector.SaveDisks()
+	r.repeatRequestScans()
 	r.runLoad(faults.WitnessDelay, 2*callInterval)
 	r.runFaults()
 	r.runLoad(recoveryDuration, 20*callInterval)
@@ -161,7 +163,7 @@ func (r *run) runStages() (*checker.History, error) {
 	if history == nil {
 		return nil, err
 	}
-	return history, errors.Join(err, r.waitForRepair(), r.runMaintenance(), r.checkBackup())
+	return history, errors.Join(err, r.waitForRepair(), r.checkArchive(len(history.Log)), r.runMaintenance(), r.checkBackup())
 }
 
 // checkHistory returns no history if the read-out fails.

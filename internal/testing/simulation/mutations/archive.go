@@ -1,0 +1,51 @@
+package main
+
+// These bugs each remove a rule or a step of docs/archive.md.
+func init() {
+	const archive, mvcc, txn = "internal/kv/archive", "internal/kv/mvcc", "internal/kv/txn"
+	mutations = append(mutations, []mutation{
+		{"attempt_ignores_archive", txn, "", "answer.isProvisional() {\n\t\ta.consultArchive", "answer.status == mvcc.StatusArchived {\n\t\ta.consultArchive"},
+		{"not_found_ignores_archive", mvcc, "", "t.appendProvisional(result, StatusNotFound)", "appendStatus(result, StatusNotFound)"},
+		{"lookup_ignores_frozen_period", mvcc, "", "exists && !found {", "exists && false {"},
+		{"purge_clears_active_period", mvcc, "", "m.rows.ClearColumn(getPeriodColumn(period))", "m.rows.ClearColumn(p.getActiveColumn())"},
+		{"scan_ignores_archive", txn, "", "if err != nil || purgedCount == 0 {", "if err != nil || purgedCount < 1<<60 {"},
+	}...)
+	addTargeted := func(test targetedTest, bugs ...mutation) {
+		for _, bug := range bugs {
+			mutations, targetedTests[bug.name] = append(mutations, bug), test
+		}
+	}
+	addTargeted(targetedTest{txn, "^TestScanListsEachRequestOnceDuringPasses$"},
+		mutation{"scan_repeats_copied_row", txn, "", "if !bytes.Equal(cold.rows[0].Key, row.Key) {", "if true {"},
+		mutation{"scan_passes_cold_page", txn, "", "isCut := len(cold.resumeKey) > 0", "isCut := false"},
+		mutation{"page_skips_next_cold_range", archive, "", "rows[countRowsBelow(storedEndKey):], storedEndKey", "rows[countRowsBelow(writeEndKey)+0*len(storedEndKey):], storedEndKey"},
+	)
+	addTargeted(targetedTest{mvcc, "^TestColdRangeAnswersOnlyForCoveredPeriods$"},
+		mutation{"cold_lookup_ignores_coverage", mvcc, "", "if t.coverage.getCount(key) < purgedCount {", "if false {"},
+		mutation{"cold_scan_ignores_coverage", mvcc, "", "if t.coverage.getLowestCount(key, scan.EndKey) < purgedCount {", "if t.coverage.getCount(key) < purgedCount {"},
+	)
+	addTargeted(targetedTest{mvcc, "^TestPassStepsApplyOnlyInOrder$"},
+		mutation{"purge_precedes_copy", mvcc, "", " || bytes.Compare(p.Cursor, m.span.EndKey) < 0 {", " {"},
+		mutation{"cursor_skips_rows", mvcc, "", " || bytes.Compare(startKey, cursor) > 0 {", " {"},
+		mutation{"step_of_old_period_applies", mvcc, "", "p.HasFrozen() && period == p.PurgedCount", "p.HasFrozen()"},
+	)
+	addTargeted(targetedTest{txn, "^TestArchivedOutcomesAreFinal$"},
+		mutation{"archived_key_stays_locked", txn, "", "if isPrewrite && answer.status == mvcc.StatusFinal {", "if false {"},
+	)
+	addTargeted(targetedTest{txn, "^TestArchivedOutcomeHidesLockOfRetry$"},
+		mutation{"pending_ignores_archive", mvcc, "", "return t.appendProvisional(result, StatusLocked)\n", "return appendStatus(result, StatusLocked)\n"},
+	)
+	addTargeted(targetedTest{txn, "^TestCancellationRepeatsLookupAfterPurge$"},
+		mutation{"cancellation_uses_old_lookup", mvcc, "", "checkedCount < t.periods.PurgedCount", "checkedCount > t.periods.PurgedCount"},
+	)
+	addTargeted(targetedTest{txn, "^TestPurgedRollbackMarkStillRejectsAttempt$"},
+		mutation{"prewrite_below_purged_bound", mvcc, "", "if attempt.StartTimestamp <= t.periods.PurgedBound {", "if false {"},
+	)
+	addTargeted(targetedTest{txn, "^TestResolverCommitsLocksOfArchivedPrimary$"},
+		mutation{"check_ignores_archive", mvcc, "", "} else if start <= t.periods.PurgedBound {", "} else if false {"},
+		mutation{"purged_bound_precedes_freeze", archive, "", "p.bound, err = p.fetchTimestamp()", "p.bound = timestamp"},
+	)
+	addTargeted(targetedTest{txn, "^TestResentDecisionFindsArchivedOutcome$"},
+		mutation{"resent_cancellation_is_rejected", mvcc, "", "return t.appendProvisional(result, StatusArchived) // An", "return appendStatus(result, StatusRejected) // An"},
+	)
+}
