@@ -76,7 +76,7 @@ func (l Layout) CreateWithContent(topology Topology, content Content) error {
 		if err := directory.createNode(member); err != nil {
 			return err
 		}
-		path, owner := GetDataDirectory(l.GetNodeDirectory(member.Name)), provenance.Owner{Cluster: string(directory.getClusterID()), Address: member.Address}
+		path, owner := GetDataDirectory(l.GetNodeDirectory(member.Name)), provenance.Owner{Cluster: string(directory.getClusterID()), Address: member.Address, Name: member.Name}
 		return errors.Join(provenance.WriteOwner(vfs.Default, path, owner), content.WriteStore(path, manifests[index]))
 	})
 	if err != nil {

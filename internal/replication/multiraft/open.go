@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -47,6 +49,14 @@ func Open(options Options) (*Store, error) {
 		}
 	}
 	return s, err
+}
+
+// RetireStore makes the next Open of directory move its store aside, and create a new one.
+func RetireStore(fs vfs.FS, directory string, cause error) error {
+	if located := (dataDirectory{fs, directory}); located.hasStore() {
+		return located.markRetired(cause)
+	}
+	return nil
 }
 
 func recoverStore(options Options, anchor *provenance.Anchor) (_ *Store, err error) {

@@ -14,7 +14,7 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// ownerFileName is written once and never replaced, so its FileID also identifies the directory.
+// ownerFileName is replaced only together with the store, so its FileID also identifies the directory.
 const ownerFileName = "owner.json"
 
 // ErrForeignDirectory reports a data directory of another cluster or node.
@@ -25,6 +25,8 @@ type Owner struct {
 	Cluster string `json:"cluster"`
 	// Address is the advertised address, which certificates and range descriptors also name.
 	Address string `json:"address"`
+	// Name, if set, identifies the node after a change of its address.
+	Name string `json:"name,omitempty"`
 }
 
 // WriteOwner assigns directory to owner.
@@ -42,6 +44,17 @@ func WriteOwner(fs vfs.FS, directory string, owner Owner) error {
 		return err
 	}
 	return syncDirectory(fs, directory)
+}
+
+// FindPreviousAddress returns the address in the owner file if only that differs from expected, and otherwise "".
+func FindPreviousAddress(fs vfs.FS, directory string, expected Owner) string {
+	var actual Owner
+	content, err := readFile(fs, fs.PathJoin(directory, ownerFileName))
+	// Open reports an unreadable file.
+	if err != nil || json.Unmarshal(content, &actual) != nil || actual.Cluster != expected.Cluster || actual.Name != expected.Name || actual.Address == expected.Address {
+		return ""
+	}
+	return actual.Address
 }
 
 // checkOwner reports whether directory has an owner file, and fails if that does not name expected.

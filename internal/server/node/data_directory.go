@@ -64,7 +64,7 @@ func locateAnchors(settings *config.Node) (options provenance.Options, isShared 
 	}
 	name := fmt.Sprintf("%s-%s.anchor", settings.Name, cluster)
 	options = provenance.Options{
-		Owner: provenance.Owner{Cluster: string(cluster), Address: settings.Address}, AllowsUnowned: cluster.IsDerived(),
+		Owner: provenance.Owner{Cluster: string(cluster), Address: settings.Address, Name: settings.Name}, AllowsUnowned: cluster.IsDerived(),
 		AnchorFile: filepath.Join(settings.AnchorDirectory, name), GetFileID: provenance.ReadFileID,
 	}
 	if getDevice(settings.AnchorDirectory) != getDevice(settings.DataDirectory) {

@@ -62,6 +62,9 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	if err != nil {
 		return err
 	}
+	if err := adoptNewAddress(ctx, settings, tlsConfig, anchors.Owner); err != nil {
+		return fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err)
+	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen_address: %w", err)
