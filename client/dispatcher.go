@@ -35,8 +35,8 @@ type streamProtocol[Request, Result any] interface {
 	getSize(request Request) int
 	// buildMessage returns the request message for calls, whose item IDs count up from firstID.
 	buildMessage(calls []*call[Request, Result], firstID uint64, now time.Duration) any
-	// receiveMessage appends the results of the stream's next message.
-	receiveMessage(stream grpc.ClientStream, results []itemResult[Result]) ([]itemResult[Result], error)
+	// receiveMessage appends the results of the stream's next message, and reports whether its gateway is not ready.
+	receiveMessage(stream grpc.ClientStream, results []itemResult[Result]) (_ []itemResult[Result], isUnready bool, err error)
 	classifyResult(result Result) attemptStatus
 	// buildFailure returns the result of a call that ends without a final result from a gateway.
 	buildFailure(failed *call[Request, Result]) Result
@@ -115,9 +115,9 @@ func startDispatcher[Request, Result any](ctx context.Context, c *Client, protoc
 // caller must then pass the call to startCall. A refusal allocates and retains nothing: refusals that
 // waited for a goroutine of the client would have no bound.
 func (d *dispatcher[Request, Result]) admitCall() (*stream[Request, Result], error) {
-	s := d.selectStream(-1)
+	s := d.selectStream(-1, false)
 	if s != nil && !s.throttle.admitCall() {
-		if s = d.selectStream(s.gatewayIndex); s != nil && !s.throttle.admitCall() {
+		if s = d.selectStream(s.gatewayIndex, true); s != nil && !s.throttle.admitCall() {
 			return nil, errThrottled
 		}
 	}
@@ -181,22 +181,33 @@ func subtractMargin(timeout time.Duration) time.Duration {
 	return timeout - min(timeout/8, max(timeout/50, 2*tickInterval), maxDeadlineMargin)
 }
 
-// selectStream returns an open stream, to another gateway than avoidedGatewayIndex if there is one, or nil.
-func (d *dispatcher[Request, Result]) selectStream(avoidedGatewayIndex int) *stream[Request, Result] {
-	var fallback *stream[Request, Result]
+// selectStream returns an open stream, or nil. It prefers a ready gateway, and then another than
+// avoidedGatewayIndex. If that one is overloaded, it prefers even an unready one to it.
+func (d *dispatcher[Request, Result]) selectStream(avoidedGatewayIndex int, isOverloaded bool) *stream[Request, Result] {
 	for range d.streams {
 		number := d.callNumber.Add(1)
 		s := d.streams[number/runLength%uint64(len(d.streams))]
-		if s.isOpen.Load() && s.gatewayIndex != avoidedGatewayIndex {
+		if s.isOpen.Load() && !s.isUnready.Load() && s.gatewayIndex != avoidedGatewayIndex {
 			return s
 		}
 		// Skipping the rest of the run spreads a dead gateway's share over all the others.
 		d.callNumber.CompareAndSwap(number, number+runLength-1-number%runLength)
 	}
 	// Concurrent callers can make the loop above miss a stream.
-	for _, s := range d.streams {
-		if s.isOpen.Load() && (fallback == nil || s.gatewayIndex != avoidedGatewayIndex) {
-			fallback = s
+	var fallback *stream[Request, Result]
+	bestScore, offset := -1, int(rand.Int32N(math.MaxInt16))
+	for index := range d.streams {
+		s, score := d.streams[(offset+index)%len(d.streams)], 0
+		if !s.isUnready.Load() {
+			score += 2
+		}
+		if s.gatewayIndex != avoidedGatewayIndex {
+			if score++; isOverloaded {
+				score += 2
+			}
+		}
+		if s.isOpen.Load() && score > bestScore {
+			fallback, bestScore = s, score
 		}
 	}
 	return fallback
@@ -207,7 +218,7 @@ func (d *dispatcher[Request, Result]) assignStream(c *call[Request, Result]) boo
 	if c.attemptCount > 0 {
 		avoidedGatewayIndex = c.lastGatewayIndex
 	}
-	s := d.selectStream(avoidedGatewayIndex)
+	s := d.selectStream(avoidedGatewayIndex, c.lastStatus == attemptOverloaded)
 	return s != nil && s.enqueueCall(c)
 }
 
@@ -322,16 +333,23 @@ func (d *dispatcher[Request, Result]) runTimers(ctx context.Context) {
 	}
 }
 
-// detectSilence ends each silent stream whose calls can move to a responsive gateway. It counts
-// ticks instead of elapsed time, so a client that was itself paused does not suspect its gateways.
+// detectSilence ends each stream whose calls can move to a better gateway: a silent one, and an unready one that
+// finishes none of them. It counts ticks instead of elapsed time, so a client that was itself paused does not suspect its gateways.
 func (d *dispatcher[Request, Result]) detectSilence() {
 	tickLimit := int64(d.client.options.SilenceTimeout / tickInterval)
 	for _, s := range d.streams {
-		if s.isOpen.Load() && s.silentTickCount.Add(1) > tickLimit && slices.ContainsFunc(d.streams, func(other *stream[Request, Result]) bool {
-			return other.gatewayIndex != s.gatewayIndex && other.isOpen.Load() && other.silentTickCount.Load() <= tickLimit/2
+		isSilent := s.isOpen.Load() && s.silentTickCount.Add(1) > tickLimit
+		isStuck := s.countStuckTick() > tickLimit
+		if !isSilent && !isStuck || !slices.ContainsFunc(d.streams, func(other *stream[Request, Result]) bool {
+			return other.gatewayIndex != s.gatewayIndex && other.isOpen.Load() && other.silentTickCount.Load() <= tickLimit/2 && (isSilent || !other.isUnready.Load())
 		}) {
-			s.session.Load().cancel(status.Errorf(codes.Unavailable, "gateway %s sent nothing for SilenceTimeout=%s", s.getURL(), d.client.options.SilenceTimeout))
+			continue
 		}
+		problem := "sent nothing"
+		if !isSilent {
+			problem = "is not ready, and finished no call"
+		}
+		s.session.Load().cancel(status.Errorf(codes.Unavailable, "gateway %s %s for SilenceTimeout=%s", s.getURL(), problem, d.client.options.SilenceTimeout))
 	}
 }
 

@@ -67,7 +67,7 @@ func (c *Client) invokeUnary(ctx context.Context, method string, request, respon
 	lastErr := errNoResponse
 	for {
 		delay := tickInterval
-		if s := c.reads.selectStream(lastGatewayIndex); s != nil {
+		if s := c.reads.selectStream(lastGatewayIndex, status.Code(lastErr) == codes.ResourceExhausted); s != nil {
 			attemptCount, lastGatewayIndex = attemptCount+1, s.gatewayIndex
 			lastErr = invokeInSession(ctx, s.session.Load(), c.connections[s.gatewayIndex], method, request, response)
 			if !c.shouldRetry(status.Code(lastErr), attemptCount) {

@@ -34,13 +34,13 @@ var getTestCertificate = sync.OnceValue(func() tls.Certificate {
 // an error ends the stream.
 type mockGateway struct {
 	kaldenv1.UnimplementedLedgerServer
-	answerTransfer func(*kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error)
-	openAccounts   func(context.Context, *kaldenv1.BatchOpenAccountsRequest) *kaldenv1.BatchOpenAccountsResponse
-	isSilent       atomic.Bool
-	itemCount      atomic.Int64
-	messageCount   atomic.Int64
-	address        string
-	server         *grpc.Server
+	answerTransfer      func(*kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error)
+	openAccounts        func(context.Context, *kaldenv1.BatchOpenAccountsRequest) *kaldenv1.BatchOpenAccountsResponse
+	isSilent, isUnready atomic.Bool
+	itemCount           atomic.Int64
+	messageCount        atomic.Int64
+	address             string
+	server              *grpc.Server
 }
 
 func answerWith(outcome kaldenv1.Outcome, reason kaldenv1.Reason) func(*kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error) {
@@ -95,6 +95,9 @@ func serveMockStream[Request, Response any](g *mockGateway, rpc grpc.BidiStreami
 		case <-heartbeat.C:
 		case err := <-failure:
 			return err
+		}
+		if transfers, isTransferStream := any(response).(*kaldenv1.StreamTransfersResponse); isTransferStream {
+			transfers.IsGatewayUnready = g.isUnready.Load()
 		}
 		if !g.isSilent.Load() {
 			_ = rpc.Send(response) // A failure also ends Recv.

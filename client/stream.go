@@ -37,7 +37,11 @@ type stream[Request, Result any] struct {
 	openErr atomic.Pointer[error]
 	// silentTickCount counts the ticks for which the receiver has been waiting for a message.
 	silentTickCount atomic.Int64
-	throttle        throttle
+	// isUnready is from the latest message. stuckTickCount counts the ticks for which it has been set,
+	// and calls have been in flight without a final result.
+	isUnready      atomic.Bool
+	stuckTickCount atomic.Int64
+	throttle       throttle
 
 	// encodeMutex is held while requests are being encoded. No such call may finish meanwhile,
 	// because its caller could then modify the request. It is acquired before mutex.
@@ -98,8 +102,9 @@ func (s *stream[Request, Result]) runSession(ctx context.Context) {
 	defer cancel(nil)
 	d := s.dispatcher
 	rpc, err := d.client.connections[s.gatewayIndex].NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, d.protocol.getMethod())
+	isUnready := false
 	if err == nil {
-		_, err = d.protocol.receiveMessage(rpc, nil)
+		_, isUnready, err = d.protocol.receiveMessage(rpc, nil)
 	}
 	if err != nil {
 		err = s.describeError(err)
@@ -107,6 +112,7 @@ func (s *stream[Request, Result]) runSession(ctx context.Context) {
 		return
 	}
 	s.openErr.Store(nil)
+	s.isUnready.Store(isUnready)
 	s.session.Store(&session{ctx: ctx, cancel: cancel})
 	s.silentTickCount.Store(0)
 	s.mutex.Lock()
@@ -195,11 +201,13 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 	var results []itemResult[Result]
 	var calls []*call[Request, Result]
 	for {
+		var isUnready bool
 		var err error
 		s.silentTickCount.Store(0)
-		if results, err = d.protocol.receiveMessage(rpc, results[:0]); err != nil {
+		if results, isUnready, err = d.protocol.receiveMessage(rpc, results[:0]); err != nil {
 			return err
 		}
+		s.isUnready.Store(isUnready)
 		s.silentTickCount.Store(math.MinInt64) // Time spent in callbacks is not silence.
 		calls = calls[:0]
 		s.mutex.Lock()
@@ -215,12 +223,26 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 			}
 		}
 		finalCount := counts[attemptFinal]
+		if finalCount > 0 {
+			s.stuckTickCount.Store(0)
+		}
 		s.throttle.recordResults(finalCount, counts[attemptOverloaded])
 		d.budget.addTokens(finalCount)
 		d.outageBudget.addTokens(finalCount * outageTokensPerFinal)
 		clear(calls)
 		clear(results)
 	}
+}
+
+// countStuckTick updates and returns stuckTickCount.
+func (s *stream[Request, Result]) countStuckTick() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isUnready.Load() || s.inFlight.callCount == 0 {
+		s.stuckTickCount.Store(0)
+		return 0
+	}
+	return s.stuckTickCount.Add(1)
 }
 
 // returnCalls closes the stream and hands its calls back to the dispatcher for an immediate retry.

@@ -124,13 +124,13 @@ func (transferProtocol) buildMessage(calls []*transferCall, firstID uint64, now 
 	return message
 }
 
-func (transferProtocol) receiveMessage(rpc grpc.ClientStream, results []itemResult[*kaldenv1.TransferResult]) ([]itemResult[*kaldenv1.TransferResult], error) {
+func (transferProtocol) receiveMessage(rpc grpc.ClientStream, results []itemResult[*kaldenv1.TransferResult]) (_ []itemResult[*kaldenv1.TransferResult], isUnready bool, err error) {
 	var message kaldenv1.StreamTransfersResponse
-	err := rpc.RecvMsg(&message)
+	err = rpc.RecvMsg(&message)
 	for _, item := range message.Results {
 		results = append(results, itemResult[*kaldenv1.TransferResult]{id: item.ItemId, result: item.Result})
 	}
-	return results, err
+	return results, message.IsGatewayUnready, err
 }
 
 func (transferProtocol) classifyResult(result *kaldenv1.TransferResult) attemptStatus {

@@ -57,10 +57,11 @@ func newChaosCommand() *cobra.Command {
 	localFlags := newLocalClusterFlags(&local)
 	localFlags.DurationVar(&options.FaultInterval, "fault-interval", 5*time.Second, "mean time between the faults of each schedule")
 	localFlags.StringSliceVar(&options.Faults, "faults", nil, "inject only the faults with these `NAMES`")
+	localFlags.BoolVar(&local.IsInstrumented, "instrument", false, "also inject link, sync and clock faults, through a relay and wrapped system calls (Linux)")
 	flags.AddFlagSet(localFlags)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := options.Validate(); err != nil {
+		if err := options.Validate(local.IsInstrumented); err != nil {
 			return err
 		}
 		if options.Seed == 0 {

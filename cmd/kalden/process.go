@@ -21,6 +21,10 @@ var defaultAnchorDirectory string
 
 // nodeCommand is `kalden node`. Its subcommands administer the nodes of a running cluster.
 var nodeCommand = newProcessCommand("node", "Run a node, or administer the nodes of a cluster", func(ctx context.Context, path string) error {
+	return runNode(ctx, path)
+})
+
+func runNode(ctx context.Context, path string, overrides ...func(*node.Options)) error {
 	settings, err := config.LoadNode(path)
 	if err != nil {
 		return err
@@ -30,8 +34,8 @@ var nodeCommand = newProcessCommand("node", "Run a node, or administer the nodes
 		return err
 	}
 	logProcessStart(&settings.Process)
-	return node.Run(ctx, settings)
-})
+	return node.Run(ctx, settings, overrides...)
+}
 
 func init() {
 	nodeCommand.Flags().StringVar(&defaultAnchorDirectory, "anchor-directory", "",

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"runtime/debug"
@@ -10,12 +11,24 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kalden/kalden/internal/network/relay"
+	"github.com/kalden/kalden/internal/testing/faults/instrument"
 )
 
 // relayGCPercent spaces the collections of a tiny live heap, each of which delays all forwarded data.
 const relayGCPercent = 2000
 
-func init() { rootCommand.AddCommand(newRelayCommand()) }
+func init() { rootCommand.AddCommand(newRelayCommand(), newInstrumentedNodeCommand()) }
+
+// newInstrumentedNodeCommand returns the node of a local cluster whose disk and clock take injected faults.
+func newInstrumentedNodeCommand() *cobra.Command {
+	var faultsFile string
+	command := newProcessCommand("instrumented-node", "Run a node with injected faults", func(ctx context.Context, path string) error {
+		return runNode(ctx, path, instrument.NewNodeOverride(ctx, faultsFile))
+	})
+	command.Hidden = true
+	command.Flags().StringVar(&faultsFile, "faults-file", "", "`FILE` with the faults of the nodes")
+	return command
+}
 
 // newRelayCommand returns the process that a local cluster starts for --round-trip.
 func newRelayCommand() *cobra.Command {
@@ -24,9 +37,13 @@ func newRelayCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1), Hidden: true,
 	}
 	roundTrip := command.Flags().Duration("round-trip", 0, "sum of the delays of both directions")
+	faultsFile := command.Flags().String("faults-file", "", "`FILE` with the faults of the links")
 	command.RunE = func(command *cobra.Command, routes []string) error {
 		debug.SetGCPercent(relayGCPercent)
 		group, ctx := errgroup.WithContext(command.Context())
+		if *faultsFile != "" {
+			instrument.ImpairRelay(ctx, *faultsFile)
+		}
 		for _, route := range routes {
 			group.Go(func() error {
 				listenAddress, targetAddress, isValid := strings.Cut(route, "=")

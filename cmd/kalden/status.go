@@ -33,6 +33,9 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 		for _, degraded := range status.DegradedNodes {
 			fmt.Fprintf(output, "Degraded\t%s hands over its leaders: %s\n", degraded.Node, degraded.Cause)
 		}
+		for _, link := range status.DegradedLinks {
+			fmt.Fprintf(output, "Degraded link\t%s to %s: %s\n", link.Node, link.Peer, link.Cause)
+		}
 		if status.GatewayProblem != "" {
 			fmt.Fprintf(output, "Gateway not ready\t%s\n", status.GatewayProblem)
 		}

@@ -59,6 +59,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is worse than its peers ({{ $labels.cause }}), and hands over its leaders."}
 
+      - alert: KaldenGatewayDegraded
+        expr: kalden_gateway_degraded > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is worse than the other gateways ({{ $labels.cause }}), and sends its clients away."}
+
+      - alert: KaldenLinkDegraded
+        expr: kalden_node_degraded_link > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "The link between {{ $labels.instance }} and {{ $labels.peer }} is faulty ({{ $labels.cause }})."}
+
       - alert: KaldenDiskDamaged
         expr: increase(kalden_node_damaged_replicas_total[1h]) > 0 or kalden_node_rebuilding_replicas > 0
         labels: {severity: warning}

@@ -106,6 +106,8 @@ type ClusterStatus struct {
 	StoppedReplicas []*StoppedReplicas `protobuf:"bytes,70,rep,name=stopped_replicas,json=stoppedReplicas,proto3" json:"stopped_replicas,omitempty"`
 	// Live nodes that are worse than their peers, and have handed over their leaders.
 	DegradedNodes []*DegradedNode `protobuf:"bytes,90,rep,name=degraded_nodes,json=degradedNodes,proto3" json:"degraded_nodes,omitempty"`
+	// Up to 20 links that are worse than the others of both their ends.
+	DegradedLinks []*DegradedLink `protobuf:"bytes,91,rep,name=degraded_links,json=degradedLinks,proto3" json:"degraded_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,10 +317,79 @@ func (x *ClusterStatus) GetDegradedNodes() []*DegradedNode {
 	return nil
 }
 
+func (x *ClusterStatus) GetDegradedLinks() []*DegradedLink {
+	if x != nil {
+		return x.DegradedLinks
+	}
+	return nil
+}
+
+type DegradedLink struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// A node or a gateway.
+	Peer string `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	// network_delay, packet_loss or cut, in either direction.
+	Cause         string `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DegradedLink) Reset() {
+	*x = DegradedLink{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DegradedLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DegradedLink) ProtoMessage() {}
+
+func (x *DegradedLink) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DegradedLink.ProtoReflect.Descriptor instead.
+func (*DegradedLink) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DegradedLink) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *DegradedLink) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *DegradedLink) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
 type DegradedNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// network_delay, packet_loss, slow_disk, starved_cpu or unreachable_from_gateway.
+	// network_delay, packet_loss, slow_disk, starved_cpu, unreachable_from_gateway, slow_gateway_link or slow_quorum_links.
 	Cause         string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -326,7 +397,7 @@ type DegradedNode struct {
 
 func (x *DegradedNode) Reset() {
 	*x = DegradedNode{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	mi := &file_kalden_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +409,7 @@ func (x *DegradedNode) String() string {
 func (*DegradedNode) ProtoMessage() {}
 
 func (x *DegradedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	mi := &file_kalden_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +422,7 @@ func (x *DegradedNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DegradedNode.ProtoReflect.Descriptor instead.
 func (*DegradedNode) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DegradedNode) GetNode() string {
@@ -379,7 +450,7 @@ type StoppedReplicas struct {
 
 func (x *StoppedReplicas) Reset() {
 	*x = StoppedReplicas{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	mi := &file_kalden_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +462,7 @@ func (x *StoppedReplicas) String() string {
 func (*StoppedReplicas) ProtoMessage() {}
 
 func (x *StoppedReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	mi := &file_kalden_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +475,7 @@ func (x *StoppedReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedReplicas.ProtoReflect.Descriptor instead.
 func (*StoppedReplicas) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoppedReplicas) GetNode() string {
@@ -438,7 +509,7 @@ type WaitingRanges struct {
 
 func (x *WaitingRanges) Reset() {
 	*x = WaitingRanges{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	mi := &file_kalden_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +521,7 @@ func (x *WaitingRanges) String() string {
 func (*WaitingRanges) ProtoMessage() {}
 
 func (x *WaitingRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	mi := &file_kalden_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +534,7 @@ func (x *WaitingRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRanges.ProtoReflect.Descriptor instead.
 func (*WaitingRanges) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WaitingRanges) GetNode() string {
@@ -504,7 +575,7 @@ type AcceptDataLossRequest struct {
 
 func (x *AcceptDataLossRequest) Reset() {
 	*x = AcceptDataLossRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[5]
+	mi := &file_kalden_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +587,7 @@ func (x *AcceptDataLossRequest) String() string {
 func (*AcceptDataLossRequest) ProtoMessage() {}
 
 func (x *AcceptDataLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[5]
+	mi := &file_kalden_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +600,7 @@ func (x *AcceptDataLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptDataLossRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AcceptDataLossRequest) GetName() string {
@@ -548,7 +619,7 @@ type AcceptDataLossResponse struct {
 
 func (x *AcceptDataLossResponse) Reset() {
 	*x = AcceptDataLossResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[6]
+	mi := &file_kalden_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +631,7 @@ func (x *AcceptDataLossResponse) String() string {
 func (*AcceptDataLossResponse) ProtoMessage() {}
 
 func (x *AcceptDataLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[6]
+	mi := &file_kalden_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +644,7 @@ func (x *AcceptDataLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptDataLossResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AcceptDataLossResponse) GetEndedWaits() []*WaitingRanges {
@@ -591,7 +662,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[7]
+	mi := &file_kalden_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +674,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[7]
+	mi := &file_kalden_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +687,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 // If placement does not answer, only the first four fields are set.
@@ -644,7 +715,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[8]
+	mi := &file_kalden_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +727,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[8]
+	mi := &file_kalden_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +740,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Overview) GetGateway() string {
@@ -746,7 +817,7 @@ type OutcomeStatistics struct {
 
 func (x *OutcomeStatistics) Reset() {
 	*x = OutcomeStatistics{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	mi := &file_kalden_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +829,7 @@ func (x *OutcomeStatistics) String() string {
 func (*OutcomeStatistics) ProtoMessage() {}
 
 func (x *OutcomeStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	mi := &file_kalden_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +842,7 @@ func (x *OutcomeStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeStatistics.ProtoReflect.Descriptor instead.
 func (*OutcomeStatistics) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OutcomeStatistics) GetOutcome() Outcome {
@@ -806,7 +877,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	mi := &file_kalden_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +889,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	mi := &file_kalden_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +902,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LatencyBucket) GetUpperBoundMs() float64 {
@@ -860,7 +931,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	mi := &file_kalden_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +943,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	mi := &file_kalden_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +956,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HotAccount) GetAccountId() string {
@@ -930,7 +1001,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[12]
+	mi := &file_kalden_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1013,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[12]
+	mi := &file_kalden_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1026,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockInfo) GetNode() string {
@@ -1017,7 +1088,7 @@ type LookUpRequestRequest struct {
 
 func (x *LookUpRequestRequest) Reset() {
 	*x = LookUpRequestRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	mi := &file_kalden_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1100,7 @@ func (x *LookUpRequestRequest) String() string {
 func (*LookUpRequestRequest) ProtoMessage() {}
 
 func (x *LookUpRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	mi := &file_kalden_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1113,7 @@ func (x *LookUpRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpRequestRequest.ProtoReflect.Descriptor instead.
 func (*LookUpRequestRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LookUpRequestRequest) GetIdentity() string {
@@ -1070,7 +1141,7 @@ type RangeLeader struct {
 
 func (x *RangeLeader) Reset() {
 	*x = RangeLeader{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[14]
+	mi := &file_kalden_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1153,7 @@ func (x *RangeLeader) String() string {
 func (*RangeLeader) ProtoMessage() {}
 
 func (x *RangeLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[14]
+	mi := &file_kalden_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1166,7 @@ func (x *RangeLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLeader.ProtoReflect.Descriptor instead.
 func (*RangeLeader) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RangeLeader) GetRangeId() uint64 {
@@ -1128,7 +1199,7 @@ type RangeSelector struct {
 
 func (x *RangeSelector) Reset() {
 	*x = RangeSelector{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[15]
+	mi := &file_kalden_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1211,7 @@ func (x *RangeSelector) String() string {
 func (*RangeSelector) ProtoMessage() {}
 
 func (x *RangeSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[15]
+	mi := &file_kalden_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1224,7 @@ func (x *RangeSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeSelector.ProtoReflect.Descriptor instead.
 func (*RangeSelector) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RangeSelector) GetRangeId() uint64 {
@@ -1209,7 +1280,7 @@ type RangeInfo struct {
 
 func (x *RangeInfo) Reset() {
 	*x = RangeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[16]
+	mi := &file_kalden_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1292,7 @@ func (x *RangeInfo) String() string {
 func (*RangeInfo) ProtoMessage() {}
 
 func (x *RangeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[16]
+	mi := &file_kalden_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1305,7 @@ func (x *RangeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeInfo.ProtoReflect.Descriptor instead.
 func (*RangeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RangeInfo) GetRangeId() uint64 {
@@ -1318,7 +1389,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[17]
+	mi := &file_kalden_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1401,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[17]
+	mi := &file_kalden_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1414,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRangesRequest) GetPageSize() uint32 {
@@ -1371,7 +1442,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[18]
+	mi := &file_kalden_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1454,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[18]
+	mi := &file_kalden_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1467,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeInfo {
@@ -1422,7 +1493,7 @@ type GetRangeRequest struct {
 
 func (x *GetRangeRequest) Reset() {
 	*x = GetRangeRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[19]
+	mi := &file_kalden_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1505,7 @@ func (x *GetRangeRequest) String() string {
 func (*GetRangeRequest) ProtoMessage() {}
 
 func (x *GetRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[19]
+	mi := &file_kalden_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1518,7 @@ func (x *GetRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRangeRequest.ProtoReflect.Descriptor instead.
 func (*GetRangeRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetRangeRequest) GetSelector() *RangeSelector {
@@ -1469,7 +1540,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[20]
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1552,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[20]
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1565,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SplitRangeRequest) GetSelector() *RangeSelector {
@@ -1521,7 +1592,7 @@ type SplitRangeResponse struct {
 
 func (x *SplitRangeResponse) Reset() {
 	*x = SplitRangeResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1604,7 @@ func (x *SplitRangeResponse) String() string {
 func (*SplitRangeResponse) ProtoMessage() {}
 
 func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1617,7 @@ func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeResponse.ProtoReflect.Descriptor instead.
 func (*SplitRangeResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SplitRangeResponse) GetLeft() *RangeInfo {
@@ -1574,7 +1645,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	mi := &file_kalden_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1657,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	mi := &file_kalden_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1670,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransferLeaderRequest) GetSelector() *RangeSelector {
@@ -1624,7 +1695,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[23]
+	mi := &file_kalden_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1707,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[23]
+	mi := &file_kalden_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1720,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type ListGatewaysResponse struct {
@@ -1663,7 +1734,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[24]
+	mi := &file_kalden_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1746,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[24]
+	mi := &file_kalden_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1759,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*GatewayInfo {
@@ -1716,7 +1787,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[25]
+	mi := &file_kalden_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1799,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[25]
+	mi := &file_kalden_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1812,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -1766,7 +1837,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[26]
+	mi := &file_kalden_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1849,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[26]
+	mi := &file_kalden_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1862,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type ListNodesResponse struct {
@@ -1803,7 +1874,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[27]
+	mi := &file_kalden_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1886,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[27]
+	mi := &file_kalden_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1899,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListNodesResponse) GetNodes() []*NodeInfo {
@@ -1865,7 +1936,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[28]
+	mi := &file_kalden_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1948,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[28]
+	mi := &file_kalden_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1961,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -2002,7 +2073,7 @@ type ChangeNodesRequest struct {
 
 func (x *ChangeNodesRequest) Reset() {
 	*x = ChangeNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[29]
+	mi := &file_kalden_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2085,7 @@ func (x *ChangeNodesRequest) String() string {
 func (*ChangeNodesRequest) ProtoMessage() {}
 
 func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[29]
+	mi := &file_kalden_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2098,7 @@ func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeNodesRequest) GetNames() []string {
@@ -2060,7 +2131,7 @@ type ChangeNodesResponse struct {
 
 func (x *ChangeNodesResponse) Reset() {
 	*x = ChangeNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[30]
+	mi := &file_kalden_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2143,7 @@ func (x *ChangeNodesResponse) String() string {
 func (*ChangeNodesResponse) ProtoMessage() {}
 
 func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[30]
+	mi := &file_kalden_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2156,7 @@ func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChangeNodesResponse) GetRefusal() string {
@@ -2121,7 +2192,8 @@ var File_kalden_v1_admin_proto protoreflect.FileDescriptor
 const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x16kalden/v1/ledger.proto\x1a\x15kalden/v1/trace.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xe4\t\n" +
+	"\x10GetStatusRequest\"\xa4\n" +
+	"\n" +
 	"\rClusterStatus\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
 	"\tplacement\x18\x02 \x01(\v2\x16.kalden.v1.RangeLeaderR\tplacement\x12;\n" +
@@ -2152,8 +2224,13 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x15backup_scan_timestamp\x18= \x01(\x04R\x13backupScanTimestamp\x12\"\n" +
 	"\rbackup_lag_ms\x18\x10 \x01(\rR\vbackupLagMs\x12E\n" +
 	"\x10stopped_replicas\x18F \x03(\v2\x1a.kalden.v1.StoppedReplicasR\x0fstoppedReplicas\x12>\n" +
-	"\x0edegraded_nodes\x18Z \x03(\v2\x17.kalden.v1.DegradedNodeR\rdegradedNodesB\x15\n" +
-	"\x13_is_backup_attached\"8\n" +
+	"\x0edegraded_nodes\x18Z \x03(\v2\x17.kalden.v1.DegradedNodeR\rdegradedNodes\x12>\n" +
+	"\x0edegraded_links\x18[ \x03(\v2\x17.kalden.v1.DegradedLinkR\rdegradedLinksB\x15\n" +
+	"\x13_is_backup_attached\"L\n" +
+	"\fDegradedLink\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
+	"\x04peer\x18\x02 \x01(\tR\x04peer\x12\x14\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"8\n" +
 	"\fDegradedNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\"B\n" +
@@ -2323,109 +2400,111 @@ func file_kalden_v1_admin_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_admin_proto_rawDescData
 }
 
-var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_kalden_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: kalden.v1.GetStatusRequest
 	(*ClusterStatus)(nil),            // 1: kalden.v1.ClusterStatus
-	(*DegradedNode)(nil),             // 2: kalden.v1.DegradedNode
-	(*StoppedReplicas)(nil),          // 3: kalden.v1.StoppedReplicas
-	(*WaitingRanges)(nil),            // 4: kalden.v1.WaitingRanges
-	(*AcceptDataLossRequest)(nil),    // 5: kalden.v1.AcceptDataLossRequest
-	(*AcceptDataLossResponse)(nil),   // 6: kalden.v1.AcceptDataLossResponse
-	(*GetOverviewRequest)(nil),       // 7: kalden.v1.GetOverviewRequest
-	(*Overview)(nil),                 // 8: kalden.v1.Overview
-	(*OutcomeStatistics)(nil),        // 9: kalden.v1.OutcomeStatistics
-	(*LatencyBucket)(nil),            // 10: kalden.v1.LatencyBucket
-	(*HotAccount)(nil),               // 11: kalden.v1.HotAccount
-	(*LockInfo)(nil),                 // 12: kalden.v1.LockInfo
-	(*LookUpRequestRequest)(nil),     // 13: kalden.v1.LookUpRequestRequest
-	(*RangeLeader)(nil),              // 14: kalden.v1.RangeLeader
-	(*RangeSelector)(nil),            // 15: kalden.v1.RangeSelector
-	(*RangeInfo)(nil),                // 16: kalden.v1.RangeInfo
-	(*ListRangesRequest)(nil),        // 17: kalden.v1.ListRangesRequest
-	(*ListRangesResponse)(nil),       // 18: kalden.v1.ListRangesResponse
-	(*GetRangeRequest)(nil),          // 19: kalden.v1.GetRangeRequest
-	(*SplitRangeRequest)(nil),        // 20: kalden.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),       // 21: kalden.v1.SplitRangeResponse
-	(*TransferLeaderRequest)(nil),    // 22: kalden.v1.TransferLeaderRequest
-	(*ListGatewaysRequest)(nil),      // 23: kalden.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),     // 24: kalden.v1.ListGatewaysResponse
-	(*GatewayInfo)(nil),              // 25: kalden.v1.GatewayInfo
-	(*ListNodesRequest)(nil),         // 26: kalden.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 27: kalden.v1.ListNodesResponse
-	(*NodeInfo)(nil),                 // 28: kalden.v1.NodeInfo
-	(*ChangeNodesRequest)(nil),       // 29: kalden.v1.ChangeNodesRequest
-	(*ChangeNodesResponse)(nil),      // 30: kalden.v1.ChangeNodesResponse
-	(*LedgerClock)(nil),              // 31: kalden.v1.LedgerClock
-	(Outcome)(0),                     // 32: kalden.v1.Outcome
-	(*ListSlowRequestsRequest)(nil),  // 33: kalden.v1.ListSlowRequestsRequest
-	(*StepClockRequest)(nil),         // 34: kalden.v1.StepClockRequest
-	(*TransferResult)(nil),           // 35: kalden.v1.TransferResult
-	(*ListSlowRequestsResponse)(nil), // 36: kalden.v1.ListSlowRequestsResponse
+	(*DegradedLink)(nil),             // 2: kalden.v1.DegradedLink
+	(*DegradedNode)(nil),             // 3: kalden.v1.DegradedNode
+	(*StoppedReplicas)(nil),          // 4: kalden.v1.StoppedReplicas
+	(*WaitingRanges)(nil),            // 5: kalden.v1.WaitingRanges
+	(*AcceptDataLossRequest)(nil),    // 6: kalden.v1.AcceptDataLossRequest
+	(*AcceptDataLossResponse)(nil),   // 7: kalden.v1.AcceptDataLossResponse
+	(*GetOverviewRequest)(nil),       // 8: kalden.v1.GetOverviewRequest
+	(*Overview)(nil),                 // 9: kalden.v1.Overview
+	(*OutcomeStatistics)(nil),        // 10: kalden.v1.OutcomeStatistics
+	(*LatencyBucket)(nil),            // 11: kalden.v1.LatencyBucket
+	(*HotAccount)(nil),               // 12: kalden.v1.HotAccount
+	(*LockInfo)(nil),                 // 13: kalden.v1.LockInfo
+	(*LookUpRequestRequest)(nil),     // 14: kalden.v1.LookUpRequestRequest
+	(*RangeLeader)(nil),              // 15: kalden.v1.RangeLeader
+	(*RangeSelector)(nil),            // 16: kalden.v1.RangeSelector
+	(*RangeInfo)(nil),                // 17: kalden.v1.RangeInfo
+	(*ListRangesRequest)(nil),        // 18: kalden.v1.ListRangesRequest
+	(*ListRangesResponse)(nil),       // 19: kalden.v1.ListRangesResponse
+	(*GetRangeRequest)(nil),          // 20: kalden.v1.GetRangeRequest
+	(*SplitRangeRequest)(nil),        // 21: kalden.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),       // 22: kalden.v1.SplitRangeResponse
+	(*TransferLeaderRequest)(nil),    // 23: kalden.v1.TransferLeaderRequest
+	(*ListGatewaysRequest)(nil),      // 24: kalden.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),     // 25: kalden.v1.ListGatewaysResponse
+	(*GatewayInfo)(nil),              // 26: kalden.v1.GatewayInfo
+	(*ListNodesRequest)(nil),         // 27: kalden.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 28: kalden.v1.ListNodesResponse
+	(*NodeInfo)(nil),                 // 29: kalden.v1.NodeInfo
+	(*ChangeNodesRequest)(nil),       // 30: kalden.v1.ChangeNodesRequest
+	(*ChangeNodesResponse)(nil),      // 31: kalden.v1.ChangeNodesResponse
+	(*LedgerClock)(nil),              // 32: kalden.v1.LedgerClock
+	(Outcome)(0),                     // 33: kalden.v1.Outcome
+	(*ListSlowRequestsRequest)(nil),  // 34: kalden.v1.ListSlowRequestsRequest
+	(*StepClockRequest)(nil),         // 35: kalden.v1.StepClockRequest
+	(*TransferResult)(nil),           // 36: kalden.v1.TransferResult
+	(*ListSlowRequestsResponse)(nil), // 37: kalden.v1.ListSlowRequestsResponse
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
-	14, // 0: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
-	14, // 1: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
-	14, // 2: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
-	31, // 3: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
-	4,  // 4: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
-	3,  // 5: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
-	2,  // 6: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
-	4,  // 7: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
-	9,  // 8: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
-	1,  // 9: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
-	28, // 10: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
-	16, // 11: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
-	16, // 12: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
-	11, // 13: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
-	12, // 14: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
-	32, // 15: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
-	10, // 16: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
-	14, // 17: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
-	16, // 18: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
-	15, // 19: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	15, // 20: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	16, // 21: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
-	16, // 22: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
-	15, // 23: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
-	25, // 24: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
-	28, // 25: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
-	16, // 26: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
-	0,  // 27: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
-	7,  // 28: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
-	13, // 29: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
-	33, // 30: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
-	34, // 31: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
-	17, // 32: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
-	19, // 33: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
-	20, // 34: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
-	22, // 35: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
-	26, // 36: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
-	23, // 37: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
-	29, // 38: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	29, // 39: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
-	5,  // 40: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
-	29, // 41: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	1,  // 42: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	8,  // 43: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
-	35, // 44: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
-	36, // 45: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
-	31, // 46: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
-	18, // 47: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	16, // 48: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	21, // 49: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	16, // 50: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	27, // 51: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	24, // 52: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
-	30, // 53: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	30, // 54: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	6,  // 55: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
-	30, // 56: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	42, // [42:57] is the sub-list for method output_type
-	27, // [27:42] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	15, // 0: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
+	15, // 1: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
+	15, // 2: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
+	32, // 3: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
+	5,  // 4: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
+	4,  // 5: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
+	3,  // 6: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
+	2,  // 7: kalden.v1.ClusterStatus.degraded_links:type_name -> kalden.v1.DegradedLink
+	5,  // 8: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
+	10, // 9: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
+	1,  // 10: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
+	29, // 11: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
+	17, // 12: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
+	17, // 13: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
+	12, // 14: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
+	13, // 15: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
+	33, // 16: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
+	11, // 17: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
+	15, // 18: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
+	17, // 19: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
+	16, // 20: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	16, // 21: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	17, // 22: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
+	17, // 23: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
+	16, // 24: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
+	26, // 25: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
+	29, // 26: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
+	17, // 27: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
+	0,  // 28: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
+	8,  // 29: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
+	14, // 30: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
+	34, // 31: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
+	35, // 32: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
+	18, // 33: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
+	20, // 34: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
+	21, // 35: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
+	23, // 36: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
+	27, // 37: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
+	24, // 38: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
+	30, // 39: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	30, // 40: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
+	6,  // 41: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
+	30, // 42: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	1,  // 43: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	9,  // 44: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	36, // 45: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	37, // 46: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
+	32, // 47: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
+	19, // 48: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	17, // 49: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	22, // 50: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	17, // 51: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	28, // 52: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	25, // 53: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
+	31, // 54: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	31, // 55: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	7,  // 56: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
+	31, // 57: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	43, // [43:58] is the sub-list for method output_type
+	28, // [28:43] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_admin_proto_init() }
@@ -2443,7 +2522,7 @@ func file_kalden_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_admin_proto_rawDesc), len(file_kalden_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

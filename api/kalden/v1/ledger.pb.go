@@ -1754,10 +1754,12 @@ func (x *StreamTransfersRequest) GetItems() []*TransferItem {
 }
 
 type StreamTransfersResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*TransferItemResult  `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*TransferItemResult  `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// Set while /readyz fails. The gateway still takes items, but a client should prefer another.
+	IsGatewayUnready bool `protobuf:"varint,2,opt,name=is_gateway_unready,json=isGatewayUnready,proto3" json:"is_gateway_unready,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StreamTransfersResponse) Reset() {
@@ -1795,6 +1797,13 @@ func (x *StreamTransfersResponse) GetResults() []*TransferItemResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *StreamTransfersResponse) GetIsGatewayUnready() bool {
+	if x != nil {
+		return x.IsGatewayUnready
+	}
+	return false
 }
 
 type ReadItem struct {
@@ -2145,10 +2154,12 @@ func (x *StreamReadsRequest) GetItems() []*ReadItem {
 }
 
 type StreamReadsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*ReadItemResult      `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*ReadItemResult      `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// As in StreamTransfersResponse.
+	IsGatewayUnready bool `protobuf:"varint,2,opt,name=is_gateway_unready,json=isGatewayUnready,proto3" json:"is_gateway_unready,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StreamReadsResponse) Reset() {
@@ -2186,6 +2197,13 @@ func (x *StreamReadsResponse) GetResults() []*ReadItemResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *StreamReadsResponse) GetIsGatewayUnready() bool {
+	if x != nil {
+		return x.IsGatewayUnready
+	}
+	return false
 }
 
 var File_kalden_v1_ledger_proto protoreflect.FileDescriptor
@@ -2318,9 +2336,10 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x121\n" +
 	"\x06result\x18\x02 \x01(\v2\x19.kalden.v1.TransferResultR\x06result\"G\n" +
 	"\x16StreamTransfersRequest\x12-\n" +
-	"\x05items\x18\x01 \x03(\v2\x17.kalden.v1.TransferItemR\x05items\"R\n" +
+	"\x05items\x18\x01 \x03(\v2\x17.kalden.v1.TransferItemR\x05items\"\x80\x01\n" +
 	"\x17StreamTransfersResponse\x127\n" +
-	"\aresults\x18\x01 \x03(\v2\x1d.kalden.v1.TransferItemResultR\aresults\"\x9e\x03\n" +
+	"\aresults\x18\x01 \x03(\v2\x1d.kalden.v1.TransferItemResultR\aresults\x12,\n" +
+	"\x12is_gateway_unready\x18\x02 \x01(\bR\x10isGatewayUnready\"\x9e\x03\n" +
 	"\bReadItem\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x12\x1d\n" +
 	"\n" +
@@ -2344,9 +2363,10 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\bresponse\"?\n" +
 	"\x12StreamReadsRequest\x12)\n" +
-	"\x05items\x18\x01 \x03(\v2\x13.kalden.v1.ReadItemR\x05items\"J\n" +
+	"\x05items\x18\x01 \x03(\v2\x13.kalden.v1.ReadItemR\x05items\"x\n" +
 	"\x13StreamReadsResponse\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.kalden.v1.ReadItemResultR\aresults*\x96\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.kalden.v1.ReadItemResultR\aresults\x12,\n" +
+	"\x12is_gateway_unready\x18\x02 \x01(\bR\x10isGatewayUnready*\x96\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +

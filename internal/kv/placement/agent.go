@@ -81,8 +81,9 @@ type Agent struct {
 	// scannedStopCount is Statistics.ReplicaStopCount at the last scan of all replicas.
 	scannedStopCount uint64
 	// isIdle selects the interval until the next tick.
-	isIdle bool
-	health health.Status
+	isIdle        bool
+	health        health.Status
+	degradedLinks map[string]health.Cause
 	// load is that of the latest report.
 	load float64
 }
@@ -154,7 +155,7 @@ func (a *Agent) sendReport() {
 	nodeReport := a.ranges.buildReport(a.feedback.IsSampleRequested)
 	nodeReport.StartTime, nodeReport.LoopDelay, nodeReport.Locks = a.startTime, a.loopDelay, a.options.GetLockStatus()
 	nodeReport.AvailableBytes, nodeReport.TotalBytes, nodeReport.Usage = a.disk.available, a.disk.total, a.computeUsage(nodeReport.Load)
-	nodeReport.Health, a.load = a.health, nodeReport.Load
+	nodeReport.Health, nodeReport.DegradedLinks, a.load = a.health, a.degradedLinks, nodeReport.Load
 	nodeReport.IsIdle, nodeReport.AvoidDuration = a.isIdle, a.feedback.AvoidDuration
 	nodeReport.RecoveringCount, nodeReport.IsUntrusted = a.store.CountRecoveringReplicas(), !a.store.IsTrusted()
 	// A directory that lacks a split which the store has skipped would omit the other side from the list.

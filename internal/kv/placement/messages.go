@@ -102,6 +102,8 @@ type report struct {
 	Load   float64       `json:"load,omitempty"`
 	Usage  usage         `json:"usage,omitzero"`
 	Health health.Status `json:"health,omitzero"`
+	// DegradedLinks is the result of health.Monitor.ListDegradedLinks.
+	DegradedLinks map[string]health.Cause `json:"degraded_links,omitempty"`
 	// LoopDelay is the average lateness of the node's timers.
 	LoopDelay time.Duration `json:"loop_delay,omitempty"`
 	// AvoidDuration passes that of the latest feedback on to a new leader.
@@ -207,6 +209,7 @@ type Summary struct {
 	StoppedReplicas map[string][]protocol.RangeID `json:"stopped_replicas,omitempty"`
 	UnreadyGateways []Gateway                     `json:"unready_gateways,omitempty"`
 	DegradedNodes   map[string]health.Cause       `json:"degraded_nodes,omitempty"`
+	DegradedLinks   []DegradedLink                `json:"degraded_links,omitempty"`
 }
 
 func decodeDescriptors(encoded []byte) ([]*protocol.Descriptor, error) {

@@ -124,7 +124,6 @@ func (r *Router) checkNodes() {
 		return !target.isActive
 	})
 	if len(r.activeNodes) > 0 {
-		r.reportUnreachableNodes()
 		r.scheduleHeartbeat()
 	}
 }

@@ -75,7 +75,8 @@ type Router struct {
 	activeNodes, framedNodes []*node
 
 	// busyCount rises with each heartbeat interval in which the router had work, and falls with others.
-	busyCount int
+	busyCount      int
+	operationCount uint64
 
 	// unaskedReads holds the provisional reads of the current flush. unhedgedReads holds the request IDs
 	// of those that have asked only a bare quorum, and is visited at nextHedgeTime.
@@ -234,6 +235,7 @@ func (r *Router) addRoute(route protocol.Route) {
 
 // enqueueOperation routes pending by its key and schedules its transmission.
 func (r *Router) enqueueOperation(kind protocol.Kind, pending pendingOperation) {
+	r.operationCount++
 	entry := r.cache.findRange(pending.operation.GetKey())
 	if entry == nil {
 		r.addMiss(kind, pending)

@@ -26,19 +26,30 @@ func getLowerMedian[T cmp.Ordered](values []T) (median T) {
 	return median
 }
 
-// isOutlier uses the upper median, so a node with two peers must be worse than both.
-func isOutlier[T time.Duration | uint32](own measurements, peers []measurements, getValue func(measurements) T, factor, margin T) bool {
-	slices.SortFunc(peers, func(a, b measurements) int { return cmp.Compare(getValue(a), getValue(b)) })
-	median := getValue(peers[len(peers)/2])
-	return getValue(own) > max(factor*median, median+margin)
+// getUpperMedians returns the upper median of each field, so a process with two peers must be worse than both.
+func getUpperMedians(peers []measurements) measurements {
+	if len(peers) == 0 {
+		return measurements{}
+	}
+	return measurements{
+		isBusy:       true,
+		roundTrip:    getUpperMedian(peers, func(peer measurements) time.Duration { return peer.roundTrip }),
+		logWriteTime: getUpperMedian(peers, func(peer measurements) time.Duration { return peer.logWriteTime }),
+		lossPPM:      getUpperMedian(peers, func(peer measurements) uint32 { return peer.lossPPM }),
+	}
 }
 
-// findCause compares the last period with that of the busy peers, and returns "" if it was normal.
-func (m *Monitor) findCause(peers []measurements, timerDelay time.Duration) Cause {
-	if !m.own.isBusy || len(peers) == 0 {
-		return ""
-	}
-	timing := m.options.Timing
+func getUpperMedian[T cmp.Ordered](peers []measurements, getValue func(measurements) T) T {
+	slices.SortFunc(peers, func(a, b measurements) int { return cmp.Compare(getValue(a), getValue(b)) })
+	return getValue(peers[len(peers)/2])
+}
+
+func isOutlier[T time.Duration | uint32](value, normal, factor, margin T) bool {
+	return value > max(factor*normal, normal+margin)
+}
+
+// findCause returns in what actual is worse than normal, or "".
+func (p *prober) findCause(actual, normal measurements, timerDelay time.Duration) Cause {
 	attributeDuration := func(duration time.Duration, cause Cause) Cause {
 		if timerDelay > duration/timerDelayDivisor {
 			return CauseCPU
@@ -46,15 +57,23 @@ func (m *Monitor) findCause(peers []measurements, timerDelay time.Duration) Caus
 		return cause
 	}
 	switch {
-	case timerDelay > timing.Apply(maxTimerDelay) && m.options.IsLoadHigh():
-		// Its leaders would saturate the next node too. Placement moves them one at a time.
+	case !actual.isBusy || !normal.isBusy:
 		return ""
-	case isOutlier(m.own, peers, func(node measurements) uint32 { return node.lossPPM }, lossFactor, lossMarginPPM):
+	case isOutlier(actual.lossPPM, normal.lossPPM, lossFactor, lossMarginPPM):
 		return CauseLoss
-	case isOutlier(m.own, peers, func(node measurements) time.Duration { return node.roundTrip }, roundTripFactor, timing.Apply(roundTripMargin)):
-		return attributeDuration(m.own.roundTrip, CauseDelay)
-	case isOutlier(m.own, peers, func(node measurements) time.Duration { return node.logWriteTime }, logWriteFactor, timing.Apply(logWriteMargin)):
-		return attributeDuration(m.own.logWriteTime, CauseDisk)
+	case isOutlier(actual.roundTrip, normal.roundTrip, roundTripFactor, p.Timing.Apply(roundTripMargin)):
+		return attributeDuration(actual.roundTrip, CauseDelay)
+	case isOutlier(actual.logWriteTime, normal.logWriteTime, logWriteFactor, p.Timing.Apply(logWriteMargin)):
+		return attributeDuration(actual.logWriteTime, CauseDisk)
 	}
 	return ""
+}
+
+// findLinkCause compares a link with the median links of both its ends, so a slow process has no slow link.
+// It uses the least round trip, because a large frame ahead of a probe is no fault.
+func (p *prober) findLinkCause(peer *link) Cause {
+	actual := measurements{isBusy: peer.latest.isBusy, roundTrip: max(peer.minRoundTrip, peer.latest.linkMinRoundTrip), lossPPM: peer.getLossPPM()}
+	return p.findCause(actual, measurements{
+		isBusy: p.own.isBusy && peer.latest.roundTrip > 0, roundTrip: max(p.own.roundTrip, peer.latest.roundTrip), lossPPM: max(p.own.lossPPM, peer.latest.lossPPM),
+	}, 0)
 }

@@ -24,6 +24,7 @@ const (
 // hysteresis derives a Status, which changes rarely, from the observations of single periods.
 type hysteresis struct {
 	timing       protocol.Timing
+	cutCause     Cause
 	status       Status
 	score        int
 	relapseCount int
@@ -32,7 +33,8 @@ type hysteresis struct {
 }
 
 // addPeriod takes the result of findCause. Unless mayDegrade is set, that cannot begin a degradation.
-func (h *hysteresis) addPeriod(now time.Duration, cause Cause, mayDegrade bool, unreachableCount uint16) {
+// A cutCount above zero degrades at once, and adds to the severity.
+func (h *hysteresis) addPeriod(now time.Duration, cause Cause, mayDegrade bool, cutCount int) {
 	if cause == "" {
 		h.score = max(h.score-1, 0)
 	} else {
@@ -40,8 +42,8 @@ func (h *hysteresis) addPeriod(now time.Duration, cause Cause, mayDegrade bool, 
 	}
 	holdTime := h.timing.Apply(minHoldTime) << h.relapseCount
 	switch {
-	case unreachableCount > 0:
-		h.recordCause(now, CauseUnreachable, SeverityDegraded+Severity(unreachableCount))
+	case cutCount > 0:
+		h.recordCause(now, h.cutCause, SeverityDegraded+Severity(cutCount))
 	case h.score == degradedScore && (mayDegrade || h.status.IsDegraded()):
 		h.recordCause(now, cause, SeverityDegraded)
 	case now-h.lastTime < holdTime:

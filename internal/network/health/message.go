@@ -7,11 +7,14 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// measurements describe one node during one period.
+// maxListedPeerCount bounds each list of a message.
+const maxListedPeerCount = 1024
+
+// measurements describe one process during one period.
 type measurements struct {
-	// isBusy is set if the node wrote its log often. The other fields are compared only then.
+	// isBusy is set if a node wrote its log often, or a gateway sent many operations. The other fields are compared only then.
 	isBusy bool
-	// roundTrip and lossPPM are the lower medians of the node's links, so one bad peer does not raise them.
+	// roundTrip and lossPPM are the lower medians of the process's links, so one bad peer does not raise them.
 	roundTrip, logWriteTime time.Duration
 	lossPPM                 uint32
 }
@@ -21,38 +24,72 @@ type message struct {
 	isAnswer bool
 	// probeTime is on the clock of the probe's sender.
 	probeTime time.Duration
-	// measurements, severity and isDraining describe the sender of the message.
+	// measurements, severity and isDraining describe the sender of the message. A draining gateway sends its clients away.
 	measurements
 	severity   Severity
 	isDraining bool
-	// linkRoundTrip is what the sender has measured to the recipient. A node that runs only in bursts
-	// cannot measure that itself: it sends its probes, and gets their answers, within one burst.
-	linkRoundTrip time.Duration
+	// linkRoundTrip and linkMinRoundTrip are what the sender has measured to the recipient. A node that runs only
+	// in bursts cannot measure that itself: it sends its probes, and gets their answers, within one burst.
+	linkRoundTrip, linkMinRoundTrip time.Duration
 	// sentLossPPM is the share of its segments to the recipient that the sender has retransmitted.
 	sentLossPPM uint32
-	// unreachableCount counts the gateways that reach the sender and not the recipient.
-	unreachableCount uint16
+	// silentNodes lists, in a probe, the nodes that its sender cannot reach. The answer keeps those that are alive.
+	silentNodes []string
+	// cutGateways lists the gateways that reach the sender and not the recipient.
+	cutGateways []string
+	// In an answer to a gateway, hasHealthyGateway is set if most of the others are healthy, so only a minority
+	// can send its clients away. otherGateway then has the medians of the busy ones.
+	hasHealthyGateway bool
+	otherGateway      measurements
 }
 
-func (m *message) encodeFrame() []byte {
-	frame := append(make([]byte, 0, 48), protocol.FrameHealth)
-	for _, flag := range [...]bool{m.isAnswer, m.isBusy, m.isDraining} {
-		frame = codec.AppendBool(frame, flag)
-	}
-	for _, value := range [...]uint64{
-		uint64(m.probeTime), uint64(m.roundTrip), uint64(m.logWriteTime), uint64(m.linkRoundTrip),
-		uint64(m.lossPPM), uint64(m.sentLossPPM), uint64(m.severity), uint64(m.unreachableCount),
-	} {
+func (m *measurements) appendTo(frame []byte) []byte {
+	frame = codec.AppendBool(frame, m.isBusy)
+	for _, value := range [...]uint64{uint64(m.roundTrip), uint64(m.logWriteTime), uint64(m.lossPPM)} {
 		frame = codec.AppendUvarint(frame, value)
 	}
 	return frame
 }
 
-func readMessage(reader *codec.Reader) (m message) {
-	m.isAnswer, m.isBusy, m.isDraining = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
-	m.probeTime, m.roundTrip, m.logWriteTime = time.Duration(reader.ReadUvarint()), time.Duration(reader.ReadUvarint()), time.Duration(reader.ReadUvarint())
-	m.linkRoundTrip = time.Duration(reader.ReadUvarint())
-	m.lossPPM, m.sentLossPPM = uint32(reader.ReadUvarint()), uint32(reader.ReadUvarint())
-	m.severity, m.unreachableCount = Severity(reader.ReadUvarint()), uint16(reader.ReadUvarint())
-	return m
+func readMeasurements(reader *codec.Reader) measurements {
+	return measurements{isBusy: reader.ReadBool(), roundTrip: readDuration(reader), logWriteTime: readDuration(reader), lossPPM: uint32(reader.ReadUvarint())}
+}
+
+func readDuration(reader *codec.Reader) time.Duration { return time.Duration(reader.ReadUvarint()) }
+
+func appendPeers(frame []byte, peers []string) []byte {
+	peers = peers[:min(len(peers), maxListedPeerCount)]
+	frame = codec.AppendUvarint(frame, uint64(len(peers)))
+	for _, peer := range peers {
+		frame = codec.AppendBytes(frame, []byte(peer))
+	}
+	return frame
+}
+
+func readPeers(reader *codec.Reader) (peers []string) {
+	for range min(reader.ReadUvarint(), maxListedPeerCount) {
+		peers = append(peers, string(reader.ReadBytes()))
+	}
+	return peers
+}
+
+func (m *message) encodeFrame() []byte {
+	frame := append(make([]byte, 0, 64), protocol.FrameHealth)
+	for _, flag := range [...]bool{m.isAnswer, m.isDraining, m.hasHealthyGateway} {
+		frame = codec.AppendBool(frame, flag)
+	}
+	for _, value := range [...]uint64{uint64(m.probeTime), uint64(m.linkRoundTrip), uint64(m.linkMinRoundTrip), uint64(m.sentLossPPM), uint64(m.severity)} {
+		frame = codec.AppendUvarint(frame, value)
+	}
+	return appendPeers(appendPeers(m.otherGateway.appendTo(m.appendTo(frame)), m.silentNodes), m.cutGateways)
+}
+
+func decodeFrame(frame []byte) (m message, err error) {
+	reader := codec.NewReader(frame[1:])
+	m.isAnswer, m.isDraining, m.hasHealthyGateway = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
+	m.probeTime, m.linkRoundTrip, m.linkMinRoundTrip = readDuration(&reader), readDuration(&reader), readDuration(&reader)
+	m.sentLossPPM, m.severity = uint32(reader.ReadUvarint()), Severity(reader.ReadUvarint())
+	m.measurements, m.otherGateway = readMeasurements(&reader), readMeasurements(&reader)
+	m.silentNodes, m.cutGateways = readPeers(&reader), readPeers(&reader)
+	return m, reader.Err()
 }

@@ -1,194 +1,181 @@
-// Package health finds a node that is alive but worse than its peers: in delay, packet loss, disk or
-// CPU, or because a gateway cannot reach it. Each node judges itself from what its peers measure and
-// relay, so the result needs no coordinator (journal/degraded-nodes.md). It affects only where leaders are.
+// Package health finds a node, gateway or link that is alive but worse than its peers: in delay, packet
+// loss, disk or CPU, or because it is cut. Each process judges itself from what its peers measure and relay, so the
+// result needs no coordinator (journal/degraded-nodes.md). It affects only where leaders and clients are.
 package health
 
 import (
-	"log/slog"
-	"maps"
+	"cmp"
+	"slices"
 	"time"
 
-	"github.com/kalden/kalden/internal/base/codec"
-	"github.com/kalden/kalden/internal/base/eventloop"
-	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
 )
 
-// Durations are before protocol.Timing is applied.
-const (
-	// period is the time between two comparisons.
-	period = 250 * time.Millisecond
-	// A peer's message counts for maxMessageAge.
-	maxMessageAge = 2 * period
-	// A node is busy in a period with minBusyWriteCount log writes, or with writes during half of it.
-	minBusyWriteCount = 5
-)
+// A node is busy in a period with minBusyWriteCount log writes, or with writes during half of it.
+const minBusyWriteCount = 5
 
 // Store is the part of multiraft.Store that a Monitor uses.
 type Store interface {
 	IsIdle() bool
 	ListLivePeers() []string
+	ListSilentPeers() []string
+	NeedsPeerForQuorum(isSelected func(address string) bool) bool
 	MeasureLogWrites() (writeCount uint64, writeTime time.Duration)
 }
 
 // Options configures a Monitor.
 type Options struct {
-	Loop    eventloop.Loop
-	Network transport.Network
-	Timing  protocol.Timing
-	Logger  *slog.Logger
-	Store   Store
+	Environment
+	Store Store
 	// IsLoadHigh reports whether the node's own leaders can explain a late event loop.
 	IsLoadHigh func() bool
 	// OnPeriod is called after each comparison.
 	OnPeriod func(Status)
 }
 
-// Monitor measures one node and its links. All methods run on the loop.
+// Monitor judges one node and its links. All methods run on the loop.
 type Monitor struct {
-	options        Options
-	startTime      time.Duration
-	links          map[string]*link
-	gatewayReports map[string]gatewayReport
-	own            measurements
-	hysteresis     hysteresis
-	isDraining     bool
-	// unreachableTickCount counts the consecutive ticks at which a gateway could not reach this node.
-	// unreachableCount is the number of such gateways, from minUnreachableTickCount on.
-	unreachableTickCount int
-	unreachableCount     uint16
+	prober
+	options    Options
+	startTime  time.Duration
+	isDraining bool
+	// livePeers is from the latest tick.
+	livePeers []string
+	// gateways holds the peer names of the connected gateways that have ever sent a probe.
+	gateways []string
+	// cutTickCount counts the consecutive ticks at which a gateway could not reach this node.
+	// cutGateways names such gateways, from minCutTickCount on.
+	cutTickCount int
+	cutGateways  []string
+	// cutNodes holds the peers that, in the current period, only other nodes could reach.
+	cutNodes map[string]bool
+	// linkStates has an entry, by peer name, for each link that has recently had a cause.
+	linkStates map[string]*hysteresis
 
-	// These describe the current period. The log's counters are those at its start.
-	periodStartTime, logWriteTime time.Duration
-	logWriteCount                 uint64
-	tickCount                     int
+	// These are the log's counters at the start of the current period.
+	logWriteTime  time.Duration
+	logWriteCount uint64
 }
 
 // NewMonitor returns the Monitor of a healthy node.
 func NewMonitor(options Options) *Monitor {
 	return &Monitor{
-		options: options, links: make(map[string]*link), gatewayReports: make(map[string]gatewayReport),
-		hysteresis: hysteresis{timing: options.Timing}, startTime: options.Loop.Now(),
+		prober: newProber(options.Environment, CauseUnreachable), options: options, startTime: options.Loop.Now(),
+		cutNodes: make(map[string]bool), linkStates: make(map[string]*hysteresis),
 	}
 }
-
-// GetStatus returns the status of the local node.
-func (m *Monitor) GetStatus() Status { return m.hysteresis.status }
 
 // SetDraining selects whether peers must hand no leaders to the local node.
 func (m *Monitor) SetDraining(isDraining bool) { m.isDraining = isDraining }
 
 // RankSuccessor reports whether the peer at address is fitter to lead than the local node. A lower rank is better.
 func (m *Monitor) RankSuccessor(address string) (rank int, isFitter bool) {
-	peer := m.findCurrentLink(address)
-	if peer == nil {
+	peer := m.links[address]
+	if peer == nil || !m.isRecent(peer.arrivalTime, maxMessageAge) {
 		return 0, false
 	}
 	return int(peer.latest.severity), !peer.latest.isDraining && peer.latest.severity < m.GetStatus().Severity
 }
 
-func (m *Monitor) findCurrentLink(address string) *link {
-	if peer := m.links[address]; peer != nil && m.options.Loop.Now()-peer.arrivalTime <= m.options.Timing.Apply(maxMessageAge) {
-		return peer
-	}
-	return nil
-}
-
 // HandleTick must be called at each tick of the store. An idle, healthy node sends nothing.
 func (m *Monitor) HandleTick() {
-	now, addresses := m.options.Loop.Now(), m.options.Store.ListLivePeers()
-	m.updateReachability(now)
-	m.tickCount++
-	isPeriodOver := now-m.periodStartTime >= m.options.Timing.Apply(period) || m.unreachableTickCount == minUnreachableTickCount
-	if isPeriodOver {
-		m.endPeriod(now, addresses)
+	m.livePeers = m.options.Store.ListLivePeers()
+	m.updateCutGateways()
+	var silentNodes []string
+	if m.countTick() || m.cutTickCount == minCutTickCount {
+		m.endPeriod()
+		silentNodes = m.options.Store.ListSilentPeers()
 	}
-	isProbing := m.own.isBusy || m.GetStatus().IsDegraded()
-	for _, address := range addresses {
-		peer := m.links[address]
-		if isProbing && (isPeriodOver || peer != nil && peer.latest.isBusy) || m.countUnreachableGateways(address) > 0 {
-			m.sendMessage(address, message{probeTime: now})
+	reports := m.collectGatewayReports()
+	for _, address := range m.livePeers {
+		if m.isProbeDue(address) || len(reports[address]) > 0 {
+			m.sendMessage(address, message{probeTime: m.Loop.Now(), isDraining: m.isDraining, silentNodes: silentNodes, cutGateways: reports[address]})
 		}
 	}
-}
-
-func (m *Monitor) sendMessage(address string, outgoing message) {
-	outgoing.measurements, outgoing.severity, outgoing.isDraining = m.own, m.GetStatus().Severity, m.isDraining
-	outgoing.unreachableCount = m.countUnreachableGateways(address)
-	if peer := m.links[address]; peer != nil {
-		outgoing.linkRoundTrip, outgoing.sentLossPPM = peer.roundTrip, peer.loss.getLossPPM()
-	}
-	m.options.Network.Send(address, outgoing.encodeFrame())
 }
 
 // HandleFrame handles a protocol.FrameHealth, and ignores a malformed one.
 func (m *Monitor) HandleFrame(sender string, frame []byte) {
-	now, reader := m.options.Loop.Now(), codec.NewReader(frame[1:])
-	if !transport.IsNode(sender) {
-		if addresses := protocol.ReadUnreachableNodes(&reader); reader.Err() == nil {
-			m.gatewayReports[sender] = gatewayReport{addresses, now}
+	peer := m.receiveMessage(sender, frame)
+	if peer == nil {
+		return
+	}
+	if peer.latest.isAnswer {
+		for _, address := range peer.latest.silentNodes {
+			m.cutNodes[address] = true
 		}
 		return
 	}
-	incoming := readMessage(&reader)
-	if reader.Err() != nil {
-		return
+	answer := message{isAnswer: true, probeTime: peer.latest.probeTime, isDraining: m.isDraining}
+	for _, address := range peer.latest.silentNodes {
+		if slices.Contains(m.livePeers, address) {
+			answer.silentNodes = append(answer.silentNodes, address)
+		}
 	}
-	peer := m.links[sender]
-	if peer == nil {
-		peer = new(link)
-		m.links[sender] = peer
+	if transport.IsNode(sender) {
+		answer.cutGateways = m.collectGatewayReports()[sender]
+	} else {
+		answer.hasHealthyGateway, answer.otherGateway = m.describeOtherGateways(sender)
 	}
-	if peer.latest, peer.arrivalTime = incoming, now; !incoming.isAnswer {
-		m.sendMessage(sender, message{isAnswer: true, probeTime: incoming.probeTime})
-	} else if incoming.probeTime <= now { // Otherwise an earlier process sent the probe.
-		peer.roundTripSum += now - incoming.probeTime
-		peer.answerCount++
-	}
+	m.sendMessage(sender, answer)
 }
 
-func (m *Monitor) endPeriod(now time.Duration, addresses []string) {
-	elapsed := now - m.periodStartTime
-	timerDelay := elapsed/time.Duration(m.tickCount) - m.options.Timing.GetHeartbeatInterval()
-	m.periodStartTime, m.tickCount = now, 0
-	m.measureDisk(elapsed)
-	maps.DeleteFunc(m.links, func(address string, _ *link) bool { return m.findCurrentLink(address) == nil })
+// HandleDisconnect must be called when the connection to peer has closed.
+func (m *Monitor) HandleDisconnect(peer string) {
+	m.gateways = slices.DeleteFunc(m.gateways, func(name string) bool { return name == peer })
+}
 
-	var busyPeers []measurements
-	var roundTrips []time.Duration
-	var losses []uint32
+// describeOtherGateways returns the fields of an answer to the gateway sender. While that is
+// degraded, the idle gateways are probed, because they could take its clients too.
+func (m *Monitor) describeOtherGateways(sender string) (hasHealthyGateway bool, medians measurements) {
+	m.gateways = insertName(m.gateways, sender)
+	var busy []measurements
+	healthyMargin := 0
+	for _, name := range m.gateways {
+		if getLinkName(name) == getLinkName(sender) {
+			continue
+		}
+		peer := m.links[name]
+		if m.links[sender].latest.severity >= SeverityDegraded && (peer == nil || !m.isRecent(peer.arrivalTime, period/2)) {
+			m.sendMessage(name, message{probeTime: m.Loop.Now()})
+		}
+		switch {
+		case peer == nil || !m.isRecent(peer.arrivalTime, maxMessageAge):
+		case peer.latest.severity >= SeverityDegraded:
+			healthyMargin--
+		default:
+			if healthyMargin++; peer.latest.isBusy && peer.latest.roundTrip > 0 {
+				busy = append(busy, peer.latest.measurements)
+			}
+		}
+	}
+	return healthyMargin > 0, getUpperMedians(busy)
+}
+
+func (m *Monitor) endPeriod() {
+	busyNodes, elapsed, timerDelay := m.measureLinks()
+	m.measureDisk(elapsed)
+	var peers []measurements
 	degradedCount := 0
-	for _, address := range addresses {
-		peer := m.links[address]
-		if peer == nil {
-			continue
-		}
-		peer.endPeriod()
-		if !peer.latest.isBusy || peer.roundTrip == 0 {
-			continue
-		}
-		if counter, isCounted := m.options.Network.(transport.SegmentCounter); isCounted {
-			peer.loss.addCounters(counter.CountSegments(address))
-		}
-		busyPeers, roundTrips = append(busyPeers, peer.latest.measurements), append(roundTrips, max(peer.roundTrip, peer.latest.linkRoundTrip))
-		if peer.loss.hasEstimate() {
-			losses = append(losses, max(peer.loss.getLossPPM(), peer.latest.sentLossPPM))
-		}
-		if peer.latest.severity >= SeverityDegraded {
+	for _, peer := range busyNodes {
+		if peers = append(peers, peer.latest.measurements); peer.latest.severity >= SeverityDegraded {
 			degradedCount++
 		}
 	}
-	m.own.roundTrip, m.own.lossPPM = getLowerMedian(roundTrips), getLowerMedian(losses)
+	cause := cmp.Or(m.findCause(m.own, getUpperMedians(peers), timerDelay), m.judgeLinks())
+	if timerDelay > m.Timing.Apply(maxTimerDelay) && m.options.IsLoadHigh() {
+		cause = "" // Its leaders would saturate the next node too. Placement moves them one at a time.
+	}
 
 	// Only a minority may be degraded, or the load that one node sheds could evict the others in turn.
 	previous := m.GetStatus()
-	m.hysteresis.addPeriod(now, m.findCause(busyPeers, timerDelay), 2*degradedCount < len(busyPeers), m.unreachableCount)
+	m.hysteresis.addPeriod(m.Loop.Now(), cause, 2*degradedCount < len(peers), len(m.cutGateways))
 	status := m.GetStatus()
 	if status.IsDegraded() && !previous.IsDegraded() {
-		m.options.Logger.Warn("node is degraded; handing over its leaders", "cause", status.Cause, "round_trip", m.own.roundTrip,
-			"log_write_time", m.own.logWriteTime, "loss_ppm", m.own.lossPPM, "timer_delay", timerDelay, "unreachable_gateway_count", m.unreachableCount)
+		m.Logger.Warn("node is degraded; handing over its leaders", "cause", status.Cause, "round_trip", m.own.roundTrip,
+			"log_write_time", m.own.logWriteTime, "loss_ppm", m.own.lossPPM, "timer_delay", timerDelay, "cut_gateways", m.cutGateways)
 	} else if previous.IsDegraded() && !status.IsDegraded() {
-		m.options.Logger.Info("node is no longer degraded")
+		m.Logger.Info("node is no longer degraded")
 	}
 	m.options.OnPeriod(status)
 }

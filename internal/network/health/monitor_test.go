@@ -23,8 +23,10 @@ type testNode struct {
 	isLoadHigh, wasDegraded bool
 }
 
-func (*testNode) HandleDisconnect(string) {}
-func (*testNode) IsIdle() bool            { return false }
+func (*testNode) HandleDisconnect(string)                   {}
+func (*testNode) ListSilentPeers() []string                 { return nil }
+func (*testNode) NeedsPeerForQuorum(func(string) bool) bool { return true }
+func (*testNode) IsIdle() bool                              { return false }
 
 func (n *testNode) ListLivePeers() []string {
 	return slices.DeleteFunc(slices.Clone(testAddresses), func(address string) bool { return address == n.process.GetName() })
@@ -48,7 +50,7 @@ func startCluster() *testCluster {
 	for _, address := range testAddresses {
 		node := &testNode{process: c.NewProcess(address)}
 		node.Monitor = NewMonitor(Options{
-			Loop: node.process, Network: node.process, Logger: slog.New(slog.DiscardHandler), Store: node,
+			Environment: Environment{Loop: node.process, Network: node.process, Logger: slog.New(slog.DiscardHandler)}, Store: node,
 			IsLoadHigh: func() bool { return node.isLoadHigh },
 			OnPeriod:   func(status Status) { node.wasDegraded = node.wasDegraded || status.IsDegraded() },
 		})
@@ -70,7 +72,7 @@ func (c *testCluster) pauseFirstNode(count int, pauseTime, runTime time.Duration
 
 func (c *testCluster) reportFirstNodeUnreachable(duration time.Duration) {
 	for range duration / (50 * time.Millisecond) {
-		c.nodes[1].HandleFrame(transport.GatewayPrefix+"1", protocol.EncodeUnreachableNodes([]string{"a"}))
+		c.nodes[1].HandleFrame(transport.GatewayPrefix+"1", (&message{silentNodes: []string{"a"}}).encodeFrame())
 		c.RunFor(50 * time.Millisecond)
 	}
 }

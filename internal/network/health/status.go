@@ -2,7 +2,7 @@ package health
 
 import "time"
 
-// Cause says in what a node is worse than its peers.
+// Cause says in what a node, gateway or link is worse than its peers.
 type Cause string
 
 // Causes.
@@ -12,10 +12,17 @@ const (
 	CauseDisk        Cause = "slow_disk"
 	CauseCPU         Cause = "starved_cpu"
 	CauseUnreachable Cause = "unreachable_from_gateway"
+	CauseGatewayLink Cause = "slow_gateway_link"
+	CauseQuorumLinks Cause = "slow_quorum_links"
+	// CauseCut applies to a link, or to a gateway whose links are cut.
+	CauseCut Cause = "cut"
 )
 
-// Causes lists every Cause.
-var Causes = []Cause{CauseDelay, CauseLoss, CauseDisk, CauseCPU, CauseUnreachable}
+// NodeCauses and GatewayCauses list the causes that each kind of process can have.
+var (
+	NodeCauses    = []Cause{CauseDelay, CauseLoss, CauseDisk, CauseCPU, CauseUnreachable, CauseGatewayLink, CauseQuorumLinks}
+	GatewayCauses = []Cause{CauseDelay, CauseLoss, CauseCPU, CauseCut}
+)
 
 // Severity orders nodes by their fitness to lead. A leader is handed over only to a lower severity.
 type Severity uint32
@@ -29,7 +36,7 @@ const (
 	SeverityDegraded
 )
 
-// Status is the result of a node's comparison with its peers.
+// Status is the result of a process's comparison with its peers.
 type Status struct {
 	Severity Severity `json:"severity,omitempty"`
 	// Cause is set from SeverityDegraded on. Duration is the time from its first to its latest observation.
@@ -37,5 +44,5 @@ type Status struct {
 	Duration time.Duration `json:"duration,omitempty"`
 }
 
-// IsDegraded reports whether the node hands over its leaders.
+// IsDegraded reports whether a node hands over its leaders, or a gateway is worse than the others.
 func (s Status) IsDegraded() bool { return s.Severity >= SeverityDegraded }

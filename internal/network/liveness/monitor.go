@@ -36,6 +36,9 @@ type Peer struct {
 // the local store is not an old copy. Raft messages are exchanged only with such a peer.
 func (p *Peer) IsUp() bool { return p.isUp }
 
+// IsWatched reports whether a local replica shares its range with the peer.
+func (p *Peer) IsWatched() bool { return p.watchCount > 0 }
+
 func (p *Peer) isReceiving() bool { return p.silentTickCount < protocol.SilentHeartbeatLimit }
 
 // getPace returns the pace that the peer asks for. The request of a silent peer lapses.
@@ -156,6 +159,16 @@ func (m *Monitor) IsPeer(address string) bool { return m.byAddress[address] != n
 func (m *Monitor) ListLivePeers() (addresses []string) {
 	for _, peer := range m.peers {
 		if peer.watchCount > 0 && peer.isUp {
+			addresses = append(addresses, peer.Address)
+		}
+	}
+	return addresses
+}
+
+// ListSilentPeers returns the addresses of the watched peers that are not up.
+func (m *Monitor) ListSilentPeers() (addresses []string) {
+	for _, peer := range m.peers {
+		if peer.watchCount > 0 && !peer.isUp {
 			addresses = append(addresses, peer.Address)
 		}
 	}

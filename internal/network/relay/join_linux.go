@@ -37,9 +37,12 @@ type poller struct {
 
 // flow is one direction of a connection.
 type flow struct {
-	source      int
-	reverse     *flow
-	delay       time.Duration
+	source  int
+	reverse *flow
+	delay   time.Duration
+	// connection is nil in the direction towards the source.
+	connection  *Connection
+	impairment  Impairment
 	chunks      []chunk
 	queuedBytes int
 	// hasReadEnd and hasWrittenEnd concern the end of the stream.
@@ -67,7 +70,7 @@ var getPollers = sync.OnceValues(func() (pollers []*poller, err error) {
 })
 
 // joinConnections passes duplicates of both sockets to a poller, and returns at once.
-func joinConnections(connections [2]*net.TCPConn, delay time.Duration) error {
+func joinConnections(connections [2]*net.TCPConn, accepted Connection, delay time.Duration) error {
 	pollers, err := getPollers()
 	if err != nil {
 		return err
@@ -78,6 +81,10 @@ func joinConnections(connections [2]*net.TCPConn, delay time.Duration) error {
 		descriptor, duplicateErr := duplicateSocket(connection)
 		flows[index], err = flow{source: descriptor, reverse: &flows[1-index], delay: delay}, errors.Join(err, duplicateErr)
 	}
+	selectorMutex.Lock()
+	defer selectorMutex.Unlock()
+	sent, received := selector(accepted)
+	flows[0].connection, err = &accepted, errors.Join(err, flows[0].setImpairment(sent), flows[1].setImpairment(received))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.flows[int32(flows[0].source)], p.flows[int32(flows[1].source)] = &flows[0], &flows[1]
@@ -100,7 +107,11 @@ func duplicateSocket(connection *net.TCPConn) (int, error) {
 
 // updateWatch makes the poller read f unless its stream has ended or its queue is full.
 func (p *poller) updateWatch(f *flow) error {
-	shouldWatch, operation := !f.hasReadEnd && f.queuedBytes < maxQueuedBytes, unix.EPOLL_CTL_DEL
+	limit := maxQueuedBytes
+	if f.impairment.BitsPerSecond > 0 {
+		limit = maxLimitedBytes
+	}
+	shouldWatch, operation := !f.hasReadEnd && f.queuedBytes < limit, unix.EPOLL_CTL_DEL
 	if shouldWatch == f.isWatched {
 		return nil
 	}
@@ -158,12 +169,19 @@ func (p *poller) readChunk(f *flow, arrivalTime time.Time) {
 		p.pending = append(p.pending, f)
 	}
 	data := bytes.Clone(p.buffer[:max(byteCount, 0)])
-	f.chunks, f.queuedBytes, f.hasReadEnd = append(f.chunks, chunk{data, arrivalTime.Add(f.delay)}), f.queuedBytes+len(data), len(data) == 0
+	dueTime := arrivalTime.Add(f.delay + f.impairment.Delay)
+	if rate := f.impairment.BitsPerSecond; rate > 0 {
+		if len(f.chunks) > 0 && f.chunks[len(f.chunks)-1].dueTime.After(dueTime) {
+			dueTime = f.chunks[len(f.chunks)-1].dueTime
+		}
+		dueTime = dueTime.Add(time.Duration(float64(8*len(data)) / rate * float64(time.Second)))
+	}
+	f.chunks, f.queuedBytes, f.hasReadEnd = append(f.chunks, chunk{data, dueTime}), f.queuedBytes+len(data), len(data) == 0
 }
 
 // writeDueChunks leaves to the next cycle what a full socket does not accept.
 func (f *flow) writeDueChunks(now time.Time) error {
-	for len(f.chunks) > 0 && !f.chunks[0].dueTime.After(now) {
+	for len(f.chunks) > 0 && !f.impairment.IsHeld && !f.chunks[0].dueTime.After(now) {
 		next := &f.chunks[0]
 		if len(next.data) == 0 {
 			f.chunks, f.hasWrittenEnd = nil, true

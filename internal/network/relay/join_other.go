@@ -4,13 +4,17 @@ package relay
 
 import (
 	"bytes"
+	"errors"
 	"net"
 	"sync"
 	"time"
 )
 
+// SetImpairments needs Linux.
+func SetImpairments(Selector) error { return errors.ErrUnsupported }
+
 // joinConnections uses the runtime's timers, which on Linux would fire up to 1 ms late.
-func joinConnections(connections [2]*net.TCPConn, delay time.Duration) error {
+func joinConnections(connections [2]*net.TCPConn, _ Connection, delay time.Duration) error {
 	var directions sync.WaitGroup
 	for index, source := range connections {
 		directions.Go(func() { copyDelayed(connections[1-index], source, delay) })

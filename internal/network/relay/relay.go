@@ -1,5 +1,5 @@
 // Package relay forwards TCP connections with a delay, which gives a cluster on one machine the round
-// trip of a real network. The processes behind it run unchanged.
+// trip of a real network, and the faults of one. The processes behind it run unchanged.
 package relay
 
 import (
@@ -34,12 +34,13 @@ func Serve(ctx context.Context, listener net.Listener, targetAddress string, rou
 
 func relayConnection(ctx context.Context, source net.Conn, targetAddress string, delay time.Duration) {
 	defer source.Close()
+	connection := Connection{SourcePort: source.RemoteAddr().(*net.TCPAddr).Port, ListenAddress: source.LocalAddr().String(), OpenTime: time.Now()}
 	target, err := new(net.Dialer).DialContext(ctx, "tcp", targetAddress)
 	if err != nil {
 		return
 	}
 	defer target.Close()
-	if err := joinConnections([2]*net.TCPConn{source.(*net.TCPConn), target.(*net.TCPConn)}, delay); err != nil {
+	if err := joinConnections([2]*net.TCPConn{source.(*net.TCPConn), target.(*net.TCPConn)}, connection, delay); err != nil {
 		slog.Warn("cannot relay a connection", "target", targetAddress, "error", err)
 	}
 }

@@ -49,6 +49,8 @@ type Options struct {
 	// RoundTrip is added to the round trip of every connection to a node or gateway. A reopened cluster
 	// accepts one only if it was created with one.
 	RoundTrip time.Duration
+	// IsInstrumented runs the relay, also without a RoundTrip, and makes it and the nodes follow GetFaultsFile.
+	IsInstrumented bool
 	// OnExit, if set, is called from any goroutine when a process ends other than by Kill or Stop.
 	OnExit func(process *Process, cause error)
 }
@@ -219,6 +221,9 @@ func (c *Cluster) addProcesses(nodes, gateways []provision.Member) {
 		directory := c.layout.GetNodeDirectory(member.Name)
 		process := c.newProcess("node", member, directory)
 		process.DataDirectory = provision.GetDataDirectory(directory)
+		if c.options.IsInstrumented {
+			process.Command = []string{c.options.Binary, "instrumented-node", "--config", provision.GetConfigFile(directory), "--faults-file", c.GetFaultsFile()}
+		}
 		c.Nodes = append(c.Nodes, process)
 	}
 	for _, member := range gateways {

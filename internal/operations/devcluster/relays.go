@@ -22,7 +22,7 @@ func (c *Cluster) resolveRelay(existing provision.Topology) error {
 	if roundTrip < 0 || roundTrip > maxRoundTrip {
 		return fmt.Errorf("round trip=%s must be from 0 to %s", roundTrip, maxRoundTrip)
 	}
-	if c.isRelayed = roundTrip > 0; len(existing.Nodes) == 0 {
+	if c.isRelayed = roundTrip > 0 || c.options.IsInstrumented; len(existing.Nodes) == 0 {
 		return nil
 	}
 	if c.isRelayed = existing.Nodes[0].ListenAddress != ""; roundTrip > 0 && !c.isRelayed {
@@ -36,7 +36,7 @@ func (c *Cluster) addRelay(members []provision.Member) {
 	if !c.isRelayed || len(members) == 0 {
 		return
 	}
-	command := []string{c.options.Binary, "relay", "--round-trip", c.options.RoundTrip.String()}
+	command := []string{c.options.Binary, "relay", "--round-trip", c.options.RoundTrip.String(), "--faults-file", c.GetFaultsFile()}
 	for _, member := range members {
 		command = append(command, member.Address+"="+member.ListenAddress)
 	}
@@ -57,3 +57,11 @@ func (c *Cluster) startRelays() error {
 
 // GetRoundTrip returns the delay that the cluster adds to each round trip.
 func (c *Cluster) GetRoundTrip() time.Duration { return c.options.RoundTrip }
+
+// GetFaultsFile returns the path of the instrument.State of an instrumented cluster, and otherwise "".
+func (c *Cluster) GetFaultsFile() string {
+	if !c.options.IsInstrumented {
+		return ""
+	}
+	return filepath.Join(string(c.layout), "faults.json")
+}

@@ -18,6 +18,16 @@ func (s *Store) SetTickHandler(handler func()) { s.onTick = handler }
 // ListLivePeers returns the addresses of the stores that share a range with this one and are up.
 func (s *Store) ListLivePeers() []string { return s.monitor.ListLivePeers() }
 
+// ListSilentPeers returns the addresses of the stores that share a range with this one and are not up.
+func (s *Store) ListSilentPeers() []string { return s.monitor.ListSilentPeers() }
+
+// NeedsPeerForQuorum reports whether the store leads a range that has no quorum without the selected peers.
+func (s *Store) NeedsPeerForQuorum(isSelected func(address string) bool) bool {
+	return slices.ContainsFunc(s.byStartKey.Values(), func(r *replica) bool {
+		return r.isRunning() && r.election.isServing && !r.descriptor.HasQuorum(func(member protocol.Replica) bool { return !isSelected(member.Address) })
+	})
+}
+
 // MeasureLogWrites returns the number of finished log writes, and the time spent in those and in a running one.
 func (s *Store) MeasureLogWrites() (writeCount uint64, writeTime time.Duration) {
 	w := &s.logWriter

@@ -11,7 +11,9 @@ import (
 
 type monitoredHandler struct {
 	transport.Handler
-	monitor *health.Monitor
+	monitor interface {
+		HandleFrame(peer string, frame []byte)
+	}
 }
 
 func (h monitoredHandler) HandleFrame(peer string, frame []byte) {
@@ -22,12 +24,12 @@ func (h monitoredHandler) HandleFrame(peer string, frame []byte) {
 	}
 }
 
-// startHealthMonitors connects each store to a health.Monitor, as package node does.
+// startHealthMonitors connects each store and the client to a monitor, as packages node and core do.
 func (c *testCluster) startHealthMonitors() {
 	for _, node := range c.nodes {
 		var monitor *health.Monitor
 		monitor = health.NewMonitor(health.Options{
-			Loop: node.process, Network: node.process, Logger: slog.New(slog.DiscardHandler), Store: node.store,
+			Environment: health.Environment{Loop: node.process, Network: node.process, Logger: slog.New(slog.DiscardHandler)}, Store: node.store,
 			IsLoadHigh: func() bool { return false },
 			OnPeriod: func(status health.Status) {
 				if status.IsDegraded() {
@@ -38,5 +40,9 @@ func (c *testCluster) startHealthMonitors() {
 		node.store.SetTickHandler(monitor.HandleTick)
 		node.process.Handler = monitoredHandler{node.process.Handler, monitor}
 	}
+	c.client.Handler = monitoredHandler{c.client.Handler, health.StartGatewayMonitor(health.GatewayOptions{
+		Environment: health.Environment{Loop: c.client, Network: c.client, Logger: slog.New(slog.DiscardHandler)},
+		Router:      c.router, CanServe: func() bool { return true },
+	})}
 	c.world.RunFor(2 * time.Second) // A new monitor ignores the reports of gateways.
 }

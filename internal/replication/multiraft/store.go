@@ -198,7 +198,10 @@ func (s *Store) handlePeerChange(peer *liveness.Peer) {
 	if !s.handshake.hasJoined {
 		return
 	}
-	s.options.Logger.Info("peer changed state", "peer", peer.Address, "is_up", peer.IsUp())
+	// Heartbeats end with the last shared range, which is no failure.
+	if peer.IsWatched() {
+		s.options.Logger.Info("peer changed state", "peer", peer.Address, "is_up", peer.IsUp())
+	}
 	s.peerRouter.dropMessages(peer)
 	for _, r := range s.byStartKey.Values() {
 		if r.isRunning() {

@@ -8,9 +8,10 @@ import (
 // startHealthMonitor takes the network without forwarding, because a probe must measure the link itself.
 func (n *Node) startHealthMonitor(options Options, direct transport.Network) {
 	n.Health = health.NewMonitor(health.Options{
-		Loop: options.Loop, Network: direct, Timing: options.Timing, Logger: options.Logger, Store: n.Store, IsLoadHigh: n.agent.IsLoadHigh,
+		Environment: health.Environment{Loop: options.Loop, Network: direct, Timing: options.Timing, Logger: options.Logger},
+		Store:       n.Store, IsLoadHigh: n.agent.IsLoadHigh,
 		OnPeriod: func(status health.Status) {
-			n.agent.SetHealth(status)
+			n.agent.SetHealth(status, n.Health.ListDegradedLinks())
 			n.Health.SetDraining(n.agent.IsDraining())
 			if status.IsDegraded() {
 				n.Store.HandOverLeaders(n.Health.RankSuccessor)

@@ -37,6 +37,7 @@ type sample struct {
 	time                       time.Time
 	isHealthy                  bool
 	degradedCause              health.Cause
+	degradedLinks              map[string]health.Cause
 	replicaCount               int
 	locks                      mvcc.LockStatus
 	availableBytes, totalBytes uint64
@@ -49,7 +50,8 @@ func (s *sample) isReady() bool { return s.isLive() && s.isHealthy }
 func (n *Node) takeSample() *sample {
 	current := &sample{
 		Statistics: n.Store.GetStatistics(), pacer: n.Store.GetPacerStatistics(), time: time.Now(), degradedCause: n.Health.GetStatus().Cause,
-		isHealthy: n.Store.IsHealthy(), replicaCount: n.Store.GetReplicaCount(), locks: n.resolver.GetLockStatus(),
+		degradedLinks: n.Health.ListDegradedLinks(),
+		isHealthy:     n.Store.IsHealthy(), replicaCount: n.Store.GetReplicaCount(), locks: n.resolver.GetLockStatus(),
 	}
 	current.availableBytes, current.totalBytes = n.agent.GetDiskUsage()
 	return current
@@ -61,7 +63,7 @@ func serveMonitoring(ctx context.Context, address string, clusterTLS *tls.Config
 	latest.Store(&sample{time: time.Now()})
 	loop.Post(func() { eventloop.Repeat(loop, sampleInterval, func() { latest.Store(node.takeSample()) }) })
 	registry := monitoring.NewRegistry(map[string]*tls.Config{"cluster": clusterTLS})
-	registerMetrics(promauto.With(registry), latest.Load)
+	registerMetrics(registry, latest.Load)
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
@@ -87,7 +89,8 @@ func newCheckHandler(check func() bool) http.HandlerFunc {
 	}
 }
 
-func registerMetrics(factory promauto.Factory, getSample func() *sample) {
+func registerMetrics(registry prometheus.Registerer, getSample func() *sample) {
+	factory := promauto.With(registry)
 	addCounter := func(name, help string, getValue func(*sample) uint64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: "kalden_node_" + name, Help: help},
 			func() float64 { return float64(getValue(getSample())) })
@@ -120,9 +123,17 @@ func registerMetrics(factory promauto.Factory, getSample func() *sample) {
 			Name: "kalden_node_background_bytes_total", Help: "Cost of background work, by class.", ConstLabels: prometheus.Labels{"class": class.String()},
 		}, func() float64 { return float64(getSample().pacer.ChargedBytes[class]) })
 	}
-	for _, cause := range health.Causes {
+	for _, cause := range health.NodeCauses {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kalden_node_degraded", Help: "1 while the node hands over its leaders for this cause.", ConstLabels: prometheus.Labels{"cause": string(cause)},
 		}, func() float64 { return monitoring.ConvertBool(getSample().degradedCause == cause) })
 	}
+	link := prometheus.NewDesc("kalden_node_degraded_link", "1 while the link to peer is worse than the others of both its ends.", []string{"peer", "cause"}, nil)
+	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		for peer, cause := range getSample().degradedLinks {
+			if metric, err := prometheus.NewConstMetric(link, prometheus.GaugeValue, 1, peer, string(cause)); err == nil {
+				metrics <- metric
+			}
+		}
+	}))
 }

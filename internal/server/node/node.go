@@ -178,6 +178,7 @@ func (n *Node) dispatchFrame(peer string, frame []byte) {
 // HandleDisconnect implements transport.Handler.
 func (n *Node) HandleDisconnect(peer string) {
 	n.Store.HandleDisconnect(peer)
+	n.Health.HandleDisconnect(peer)
 	n.network.HandleDisconnect(peer)
 	if !n.network.HasDetour(peer) {
 		n.router.HandleDisconnect(peer)

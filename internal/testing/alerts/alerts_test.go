@@ -20,8 +20,9 @@ import (
 type cause struct {
 	name string
 	// nodeCount is 3 by default.
-	nodeCount int
-	start     func(*fixture)
+	nodeCount      int
+	isInstrumented bool
+	start          func(*fixture)
 	// expected lists every alert that fires, as its name and then any labels. All others must stay silent.
 	expected []string
 	// ignored matches the names of alerts that depend on the random layout of the cluster.
@@ -86,6 +87,12 @@ var causes = []cause{
 		f.injectFaults(nodeFaults{SyncDelay: 75 * time.Millisecond}, f.Nodes[1])
 		f.startTransfers()
 	}, expected: []string{`KaldenNodeDegraded instance="node-2",cause="slow_disk"`}},
+	{name: "late_gateway", isInstrumented: true, start: func(f *fixture) { f.delayGatewayLinks(f.Nodes...) }, expected: []string{
+		`KaldenGatewayDegraded instance="gateway-2",cause="network_delay"`, `KaldenProcessNotReady instance="gateway-2"`,
+	}, ignored: "KaldenTransferLatencyHigh"},
+	{name: "late_gateway_link", isInstrumented: true, start: func(f *fixture) { f.delayGatewayLinks(f.Nodes[0]) }, expected: []string{
+		`KaldenLinkDegraded instance="node-1",peer="gateway/gateway-2",cause="network_delay"`, `KaldenNodeDegraded instance="node-1",cause="slow_gateway_link"`,
+	}},
 	{name: "stalled_disk", start: func(f *fixture) { f.injectFaults(nodeFaults{SyncDelay: time.Hour}, f.Nodes[2]) }, expected: []string{
 		`KaldenProcessNotReady instance="node-3"`, "KaldenNodesDown", "KaldenRangesUnderReplicated",
 	}},
@@ -122,7 +129,7 @@ func TestCauseFiresExactlyItsAlerts(t *testing.T) {
 	for _, c := range causes {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t, c.nodeCount)
+			f := newFixture(t, c)
 			f.expectsSlowTransfers.Store(slices.Contains(c.expected, "KaldenTransferLatencyHigh"))
 			baseline := f.scrapeProcesses()
 			c.start(f)

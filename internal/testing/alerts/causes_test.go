@@ -21,11 +21,13 @@ import (
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/internal/base/durable"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/relay"
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/replication/storage"
 	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/testing/faults/instrument"
 )
 
 const (
@@ -81,6 +83,18 @@ func (f *fixture) isolateGateway(gateway *devcluster.Process) {
 	require.NoError(f.t, config.WriteJSON(path, settings, config.PublicMode))
 	require.NoError(f.t, gateway.Restart())
 	f.waitForScrape(func(current scrape) bool { return current.getValue("up", gateway) == 1 })
+}
+
+// delayGatewayLinks delays what the second gateway sends to nodes, under load.
+func (f *fixture) delayGatewayLinks(nodes ...*devcluster.Process) {
+	gateway := f.Gateways[1]
+	state := instrument.State{PIDs: map[string]int{gateway.Name: gateway.GetPID()}, Addresses: map[string]string{}}
+	for _, node := range nodes {
+		state.Addresses[node.Address] = node.Name
+		state.Links = append(state.Links, instrument.LinkFault{From: gateway.Name, To: node.Name, Impairment: relay.Impairment{Delay: 60 * time.Millisecond}})
+	}
+	require.NoError(f.t, config.WriteJSON(f.GetFaultsFile(), state, config.PublicMode))
+	f.startTransfers()
 }
 
 // killRequestRange kills two voters of a request range and then restarts the gateways, which leaves

@@ -46,10 +46,10 @@ type fixture struct {
 	expectsSlowTransfers atomic.Bool
 }
 
-func newFixture(t *testing.T, nodeCount int) *fixture {
+func newFixture(t *testing.T, c cause) *fixture {
 	f := &fixture{t: t, layout: provision.Layout(t.TempDir())}
 	f.Cluster = devclustertest.Start(t, devcluster.Options{
-		Directory: string(f.layout), NodeCount: nodeCount,
+		Directory: string(f.layout), NodeCount: c.nodeCount, IsInstrumented: c.isInstrumented,
 		Resources: devcluster.Resources{MemoryMiB: 16, NodeCPUCount: 2, GatewayCPUCount: 2, TimeoutScale: 1},
 	})
 	options, err := client.LoadOptions(f.GetClusterFile())

@@ -55,7 +55,7 @@ type Options struct {
 }
 
 // Validate returns an error that names the first unusable option.
-func (o *Options) Validate() error {
+func (o *Options) Validate(isInstrumented bool) error {
 	switch {
 	case !(o.Rate > 0 && o.Rate <= maxRate):
 		return fmt.Errorf("rate=%v must be above 0 and at most %d", o.Rate, maxRate)
@@ -66,7 +66,11 @@ func (o *Options) Validate() error {
 	case o.Duration <= 0 || o.RecoveryTime < 0 || o.FaultInterval <= 0:
 		return fmt.Errorf("duration=%s and fault interval=%s must be positive, and recovery=%s must not be negative", o.Duration, o.FaultInterval, o.RecoveryTime)
 	}
-	return faults.CheckNames(&localcluster.Cluster{}, o.Faults)
+	err := faults.CheckNames(&localcluster.Instrumented{}, o.Faults)
+	if err == nil && !isInstrumented && faults.CheckNames(&localcluster.Cluster{}, o.Faults) != nil {
+		return fmt.Errorf("faults=%v need --instrument", o.Faults)
+	}
+	return err
 }
 
 // Report is the result of a run.
@@ -87,7 +91,7 @@ type Report struct {
 // into local, or none if local is nil. The report is partial if the error is not a violation, and
 // nil if the load did not start.
 func Run(ctx context.Context, cluster *client.Client, local *devcluster.Cluster, options Options) (*Report, error) {
-	if err := options.Validate(); err != nil {
+	if err := options.Validate(local != nil && local.GetFaultsFile() != ""); err != nil {
 		return nil, err
 	}
 	ctx, abort := context.WithCancelCause(ctx)
@@ -164,7 +168,7 @@ func injectFaults(ctx context.Context, target *localcluster.Cluster, local *devc
 	wait.Sleep(ctx, local.GetTimeout(faults.WitnessDelay))
 	target.CallInjector(func(injector *faults.Injector) {
 		injector.BeginFaults(options.Duration)
-		for _, names := range faults.ListGroups(target, options.Faults) {
+		for _, names := range injector.ListGroups(options.Faults) {
 			injector.StartSchedule(names, options.FaultInterval)
 		}
 	})

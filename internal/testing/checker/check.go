@@ -95,7 +95,7 @@ func (c *checker) addViolation(check, format string, arguments ...any) {
 }
 
 func (c *checker) requiresProgress(call Call) bool {
-	return call.Start >= c.Progress.Start && call.Start < c.Progress.End
+	return call.Start >= c.Progress.Start && call.Start < c.Progress.End && (call.Start >= c.Excused.End || call.End < c.Excused.Start)
 }
 
 // checkStatus counts call, and reports whether it has an answer to check: OK or one of errorCodes.

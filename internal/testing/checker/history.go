@@ -36,6 +36,8 @@ type History struct {
 	// Progress is the period in which every call that starts must get a definite answer. It is
 	// empty if there is no such period.
 	Progress Span
+	// Excused exempts the calls that overlap it from Progress.
+	Excused Span
 
 	Accounts Table[Account]
 	Keys     Table[Key]

@@ -94,6 +94,13 @@ func (t *Traffic) RequireProgress() {
 	t.history.Progress = Span{Start: t.environment.Now(), End: math.MaxInt64}
 }
 
+// ExcuseCalls lets the calls that are in flight within duration end without an answer. Call it at most once.
+func (t *Traffic) ExcuseCalls(duration time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.history.Excused = Span{Start: t.environment.Now(), End: t.environment.Now() + duration}
+}
+
 func (t *Traffic) drawChance(probability float64) bool { return t.random.Float64() < probability }
 
 func (t *Traffic) drawDelay(maximum time.Duration) time.Duration {

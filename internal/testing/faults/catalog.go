@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -31,19 +32,19 @@ var groups = [][]fault{{
 	{"gateway_pause", hasCapability[Processes], (*Injector).drawGateway, (*Injector).pauseGateway},
 	{"gateway_crash", hasCapability[Processes], (*Injector).drawGateway, (*Injector).crashGateway},
 }, {
-	{"partition", hasCapability[Network], (*Injector).DrawNode, (*Injector).partitionNetwork},
-	{"isolation", hasCapability[Network], (*Injector).drawProcess, (*Injector).isolateProcess},
+	{"partition", hasCapability[Links], (*Injector).DrawNode, (*Injector).partitionNetwork},
+	{"isolation", hasCapability[Links], (*Injector).drawProcess, (*Injector).isolateProcess},
 	{"half_open_connections", hasCapability[Network], (*Injector).DrawNode, (*Injector).resetPeers},
-	{"partial_partition", hasCapability[Network], selectCluster, (*Injector).cutRandomLinks},
-	{"rack_cut", hasCapability[Network], (*Injector).DrawNode, (*Injector).cutRacks},
-	{"slow_links", hasCapability[Network], (*Injector).DrawNode, (*Injector).delayLinks},
+	{"partial_partition", hasCapability[Links], selectCluster, (*Injector).cutRandomLinks},
+	{"rack_cut", hasCapability[Links], (*Injector).DrawNode, (*Injector).cutRacks},
+	{"slow_links", hasCapability[Links], (*Injector).DrawNode, (*Injector).delayLinks},
 	{"disconnect", hasCapability[Network], (*Injector).DrawNode, (*Injector).closeConnection},
-	{"gateway_stall", hasCapability[Network], (*Injector).drawGateway, (*Injector).stallGateway},
+	{"gateway_stall", hasCapability[Links], (*Injector).drawGateway, (*Injector).stallGateway},
 	{"duplicate_requests", hasCapability[Internals], (*Injector).drawGateway, (*Injector).duplicateRequests},
 }, {
-	{"clock_jump", hasCapability[Clocks], (*Injector).drawProcess, (*Injector).jumpClock},
+	{"clock_jump", hasCapability[ClockOffsets], (*Injector).drawProcess, (*Injector).jumpClock},
 	{"time_source_step", hasCapability[Clocks], (*Injector).DrawNode, (*Injector).stepTimeSource},
-	{"hardware_clock", hasCapability[Clocks], (*Injector).DrawNode, (*Injector).offsetHardwareClock},
+	{"hardware_clock", hasCapability[ClockOffsets], (*Injector).DrawNode, (*Injector).offsetHardwareClock},
 	{"frozen_machine", hasCapability[Clocks], (*Injector).DrawNode, (*Injector).freezeMachine},
 }, {
 	{"slow_disk", hasCapability[SlowDisks], (*Injector).DrawNode, (*Injector).delayDisk},
@@ -71,7 +72,20 @@ var groups = [][]fault{{
 	{"maintenance", hasCapability[Internals], selectCluster, (*Injector).startStatusMonitor},
 }, {
 	{"backup", hasCapability[Backups], selectCluster, (*Injector).runBackup},
-}}
+}, buildDegradationGroup()}
+
+// ListDegradations returns the sorted keys of Degradations.
+func ListDegradations() []string { return slices.Sorted(maps.Keys(Degradations)) }
+
+func buildDegradationGroup() (group []fault) {
+	isSupported := func(cluster Cluster) bool { return hasCapability[Links](cluster) && hasCapability[Syncs](cluster) }
+	for _, name := range ListDegradations() {
+		group = append(group, fault{name, isSupported, (*Injector).DrawNode, func(i *Injector, target string) bool {
+			return Degradations[name](i, i.drawLastingDuration(), target)
+		}})
+	}
+	return group
+}
 
 // ListNames returns the names of all faults.
 func ListNames() (names []string) {
@@ -83,7 +97,7 @@ func ListNames() (names []string) {
 
 // CheckNames fails unless cluster supports each of the named faults.
 func CheckNames(cluster Cluster, names []string) error {
-	supported := slices.Concat(ListGroups(cluster, ListNames())...)
+	supported := slices.Concat(listGroups(cluster, ListNames())...)
 	for _, name := range names {
 		if !slices.Contains(supported, name) {
 			return fmt.Errorf("fault=%q must be one of %s", name, strings.Join(supported, ", "))
@@ -92,8 +106,10 @@ func CheckNames(cluster Cluster, names []string) error {
 	return nil
 }
 
-// ListGroups returns those of names that cluster supports, by topic.
-func ListGroups(cluster Cluster, names []string) [][]string {
+// ListGroups returns those of names that the cluster supports, by topic.
+func (i *Injector) ListGroups(names []string) [][]string { return listGroups(i.cluster, names) }
+
+func listGroups(cluster Cluster, names []string) [][]string {
 	selected := make([][]string, len(groups))
 	for index, group := range groups {
 		for _, listed := range group {

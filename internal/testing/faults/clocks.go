@@ -16,11 +16,11 @@ func (i *Injector) drawClockError() time.Duration {
 
 // jumpClock leaves the clock of a gateway wrong until it restarts.
 func (i *Injector) jumpClock(target string) bool {
-	i.clocks.SetClockOffset(target, i.drawDuration(-8*time.Hour, 8*time.Hour)>>DrawElement(i.options.Random, 0, 12, 16))
+	isApplied := i.clockOffsets.SetClockOffset(target, i.drawDuration(-8*time.Hour, 8*time.Hour)>>DrawElement(i.options.Random, 0, 12, 16))
 	if i.isNode(target) {
-		i.ScheduleUndo(i.DrawFaultDuration(), func() { i.clocks.SetClockOffset(target, 0) })
+		i.ScheduleUndo(i.DrawFaultDuration(), func() { i.clockOffsets.SetClockOffset(target, 0) })
 	}
-	return true
+	return isApplied
 }
 
 // stepTimeSource gives many nodes the same wrong time, often for the rest of the run.
@@ -42,8 +42,8 @@ func (i *Injector) offsetHardwareClock(target string) bool {
 		i.wrongClockNodes = append(i.wrongClockNodes, target)
 	}
 	// The node's index keeps any two wrong clocks from agreeing.
-	i.clocks.SetClockOffset(target, i.drawClockError().Truncate(time.Hour)+time.Duration(1+slices.Index(i.wrongClockNodes, target))*time.Minute)
-	i.ScheduleUndo(i.getRemainingTime(), func() { i.clocks.SetClockOffset(target, 0) })
+	i.clockOffsets.SetClockOffset(target, i.drawClockError().Truncate(time.Hour)+time.Duration(1+slices.Index(i.wrongClockNodes, target))*time.Minute)
+	i.ScheduleUndo(i.getRemainingTime(), func() { i.clockOffsets.SetClockOffset(target, 0) })
 	return true
 }
 

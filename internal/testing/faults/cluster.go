@@ -11,7 +11,7 @@ import (
 )
 
 // Cluster is what every fault may use. Processes are identified by name. A cluster may also implement
-// the capabilities Network, Clocks, SlowDisks, Devices and Internals, without which their faults are
+// the capabilities Links, Network, ClockOffsets, Clocks, Syncs, SlowDisks, Devices and Internals, without which their faults are
 // omitted. All methods and callbacks run on the injector's loop, and a cluster reports its own errors.
 type Cluster interface {
 	Processes
@@ -128,27 +128,51 @@ type Backups interface {
 	StartDetach(isLost bool) Command
 }
 
-// Network is the capability to interrupt links.
-type Network interface {
-	// CutLinks replaces the cut of each direction of each link for which isCut returns true. Frames
-	// are dropped for duration or, with holdsFrames, delivered after it.
+// Impairment is a fault of one direction of a link, through which frames still pass.
+type Impairment struct {
+	Delay time.Duration
+	// LossRate is the share of packets that TCP must retransmit. BitsPerSecond, if set, limits the throughput.
+	LossRate, BitsPerSecond float64
+}
+
+// Links is the capability to interrupt and impair links. Each method replaces the fault of each
+// direction of each link for which its last parameter returns true.
+type Links interface {
+	// CutLinks drops frames for duration or, with holdsFrames, delivers them after it.
 	CutLinks(duration time.Duration, holdsFrames bool, isCut func(from, to string) bool)
-	// DelayLinks replaces the cut of each such direction by a delay.
-	DelayLinks(duration, delay time.Duration, isDelayed func(from, to string) bool)
+	ImpairLinks(duration time.Duration, impairment Impairment, isImpaired func(from, to string) bool)
+	// StallConnections makes the established connections deliver nothing, while new ones work.
+	StallConnections(duration time.Duration, isStalled func(from, to string) bool)
+}
+
+// Network is the capability to close connections too.
+type Network interface {
+	Links
 	// CloseConnection closes the connection at both ends, and ResetConnection only at process.
 	CloseConnection(process, peer string)
 	ResetConnection(process, peer string)
 }
 
-// Clocks is the capability to change the clocks of single processes.
+// ClockOffsets is the capability to step the clocks of single processes.
+type ClockOffsets interface {
+	// SetClockOffset sets the error of the hardware clock, which a restarted node inherits. It reports whether it applied.
+	SetClockOffset(process string, offset time.Duration) bool
+}
+
+// Clocks is the capability to change their time source and their monotonic clocks.
 type Clocks interface {
-	// SetClockOffset sets the error of the hardware clock, which a restarted node inherits.
-	SetClockOffset(process string, offset time.Duration)
 	// StepTimeSource lasts until undo or a restart. It returns nil for a node without the ledger clock: if
 	// such nodes formed a majority, nothing could tell their time from the true one.
 	StepTimeSource(node string, step time.Duration) (undo func())
 	// LoseUptime makes the monotonic clock miss duration.
 	LoseUptime(node string, duration time.Duration)
+}
+
+// Syncs is the capability to delay the syncs of a node's files.
+type Syncs interface {
+	DelaySyncs(node string, duration, delay time.Duration)
+	// HangRowSyncs blocks the syncs of sstables, while the log works.
+	HangRowSyncs(node string, duration time.Duration)
 }
 
 // SlowDisks is the capability to delay the I/O of a running node.

@@ -42,11 +42,14 @@ type Injector struct {
 	options Options
 	cluster Cluster
 	// Each of these is nil unless cluster has the capability.
-	network   Network
-	clocks    Clocks
-	slowDisks SlowDisks
-	devices   Devices
-	internals Internals
+	links        Links
+	clockOffsets ClockOffsets
+	syncs        Syncs
+	network      Network
+	clocks       Clocks
+	slowDisks    SlowDisks
+	devices      Devices
+	internals    Internals
 
 	isInjecting bool
 	endTime     time.Duration
@@ -72,6 +75,9 @@ func NewInjector(cluster Cluster, options Options) *Injector {
 		options: options, cluster: cluster, pauseIDs: map[string]int{}, witnessedCopies: map[string]DiskCopy{},
 		nodeStates: map[string]placement.NodeState{}, pendingStates: map[string]placement.NodeState{},
 	}
+	i.links, _ = cluster.(Links)
+	i.clockOffsets, _ = cluster.(ClockOffsets)
+	i.syncs, _ = cluster.(Syncs)
 	i.network, _ = cluster.(Network)
 	i.clocks, _ = cluster.(Clocks)
 	i.slowDisks, _ = cluster.(SlowDisks)

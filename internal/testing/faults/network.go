@@ -6,7 +6,7 @@ import (
 )
 
 func (i *Injector) cutLinks(duration time.Duration, holdsFrames bool, isCut func(from, to string) bool) {
-	i.network.CutLinks(min(duration, i.getRemainingTime()), holdsFrames, isCut)
+	i.links.CutLinks(min(duration, i.getRemainingTime()), holdsFrames, isCut)
 }
 
 // cutNetwork is cutLinks with a random duration and kind.

@@ -1,6 +1,7 @@
 package simbench
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -38,7 +39,7 @@ type gatewayStreams struct {
 	requests, responses stream
 }
 
-// client implements workload.AsyncClient. It sends each call to a random gateway.
+// client implements workload.AsyncClient. It sends each call to a random gateway, a ready one if possible.
 type client struct {
 	network      *network
 	gateways     []*gatewayStreams
@@ -53,8 +54,20 @@ func (c *client) addGateway(gateway *simulation.Gateway) {
 	})
 }
 
+func (c *client) selectGateway() *gatewayStreams {
+	random := c.network.world.GetRandom()
+	target := c.gateways[random.IntN(len(c.gateways))]
+	isUnready := func(streams *gatewayStreams) bool { return streams.gateway.CheckReadiness() != nil }
+	if isUnready(target) {
+		if ready := slices.DeleteFunc(slices.Clone(c.gateways), isUnready); len(ready) > 0 {
+			return ready[random.IntN(len(ready))]
+		}
+	}
+	return target
+}
+
 func sendCall[Response proto.Message](c *client, request proto.Message, done func(Response, error)) {
-	target := c.gateways[c.network.world.GetRandom().IntN(len(c.gateways))]
+	target := c.selectGateway()
 	c.pendingCount++
 	target.requests.sendMessage(func() {
 		target.gateway.StartCall(caller, request, callTimeout, func(message proto.Message, err error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/simulation"
+	"github.com/kalden/kalden/internal/testing/simworld"
 	"github.com/kalden/kalden/internal/testing/workload"
 )
 
@@ -48,14 +49,16 @@ func limitDisk(operationsPerSecond time.Duration) func(*Bench, *simulation.Node)
 	return func(_ *Bench, target *simulation.Node) { target.ExtraSyncTime = 3 * time.Second / operationsPerSecond }
 }
 
-// stealCPU lets target run for 3 ms at a time, which adds about 12 ms to its mean round trip.
-func stealCPU(b *Bench, target *simulation.Node) {
-	target.Process.SetPaused(true)
+// stealProcessCPU lets process run for 3 ms at a time, which adds about 12 ms to its mean round trip.
+func stealProcessCPU(b *Bench, process *simworld.Process) {
+	process.SetPaused(true)
 	b.World.After(b.World.DrawDuration(15*time.Millisecond, 35*time.Millisecond), func() {
-		target.Process.SetPaused(false)
-		b.World.After(3*time.Millisecond, func() { stealCPU(b, target) })
+		process.SetPaused(false)
+		b.World.After(3*time.Millisecond, func() { stealProcessCPU(b, process) })
 	})
 }
+
+func stealCPU(b *Bench, target *simulation.Node) { stealProcessCPU(b, target.Process) }
 
 // cutRacks separates the rack of target from the next one. The gateways are in the racks of the first nodes.
 func cutRacks(b *Bench, target *simulation.Node) {
@@ -71,9 +74,41 @@ func cutRacks(b *Bench, target *simulation.Node) {
 	})
 }
 
-func cutResponsesToOneGateway(b *Bench, target *simulation.Node) {
+// impairLink impairs only what source sends to destination.
+func (b *Bench) impairLink(source, destination string, impairment Impairment) {
 	b.ImpairLinks(func(from, to string) Impairment {
-		return Impairment{IsCut: from == target.Address && to == b.Gateways[0].Process.GetName()}
+		if from == source && to == destination {
+			return impairment
+		}
+		return Impairment{}
+	})
+}
+
+func impairResponsesToOneGateway(impairment Impairment) func(*Bench, *simulation.Node) {
+	return func(b *Bench, target *simulation.Node) {
+		b.impairLink(target.Address, b.Gateways[0].Process.GetName(), impairment)
+	}
+}
+
+func impairRequestsOfOneGateway(impairment Impairment) func(*Bench, *simulation.Node) {
+	return func(b *Bench, target *simulation.Node) {
+		b.impairLink(b.Gateways[0].Process.GetName(), target.Address, impairment)
+	}
+}
+
+// delayFollowers delays what target sends to the other voters of the tail, which it leads.
+func delayFollowers(b *Bench, target *simulation.Node) {
+	var members []protocol.Replica
+	target.GetStore().VisitRanges(func(status protocol.RangeStatus) {
+		if status.IsLeader && keyspace.GetTable(status.Descriptor.StartKey) == keyspace.TableEvidence {
+			members = status.Descriptor.Replicas
+		}
+	})
+	b.ImpairLinks(func(from, to string) Impairment {
+		if from == target.Address && slices.ContainsFunc(members, func(member protocol.Replica) bool { return member.Address == to }) {
+			return Impairment{Delay: 25 * time.Millisecond}
+		}
+		return Impairment{}
 	})
 }
 
@@ -88,7 +123,9 @@ var degradations = []degradation{
 	{"disk_40_iops", health.CauseDisk, limitDisk(40)},
 	{"cpu_steal", health.CauseCPU, stealCPU},
 	{"racks_cut", health.CauseUnreachable, cutRacks},
-	{"responses_to_one_gateway_cut", health.CauseUnreachable, cutResponsesToOneGateway},
+	{"responses_to_one_gateway_cut", health.CauseUnreachable, impairResponsesToOneGateway(Impairment{IsCut: true})},
+	{"responses_to_one_gateway_late", health.CauseGatewayLink, impairResponsesToOneGateway(Impairment{Delay: 25 * time.Millisecond})},
+	{"requests_of_one_gateway_lost", health.CauseGatewayLink, impairRequestsOfOneGateway(Impairment{LossRate: 0.05})},
 }
 
 func startStableBench(t *testing.T, nodeCount int) *Bench {
@@ -140,6 +177,9 @@ func requireRecovery(t *testing.T, bench *Bench, target *simulation.Node, fault 
 	}
 	degraded := runLoad(t, bench, workload.Load{Rate: *faultRate, Warmup: recoveryTime, Duration: 2 * time.Second})
 	assert.Equal(t, fault.expectedCause, target.GetHealth().Cause)
+	for _, gateway := range bench.Gateways {
+		assert.NoError(t, gateway.CheckReadiness())
+	}
 	t.Logf("handover=%s", handoverTime)
 	assert.LessOrEqual(t, handoverTime, recoveryTime)
 	assert.LessOrEqual(t, degraded.Reads.P99, maxLatencyFactor*normal.Reads.P99)
@@ -156,6 +196,12 @@ func TestLatencyRecoversWhileNodeIsDegraded(t *testing.T) {
 			requireRecovery(t, bench, bench.findLeader(roles[(index+int(loadOptions.Seed))%len(roles)]), fault)
 		})
 	}
+}
+
+func TestLeaderLeavesSlowLinksToItsFollowers(t *testing.T) {
+	t.Parallel()
+	bench := startStableBench(t, 9)
+	requireRecovery(t, bench, bench.findLeader(keyspace.TableEvidence), degradation{expectedCause: health.CauseQuorumLinks, inject: delayFollowers})
 }
 
 func TestDegradedNodeHandsOverWhilePlacementIsDown(t *testing.T) {
@@ -191,6 +237,10 @@ func TestNoLeaderMovesIfEveryNodeIsSlow(t *testing.T) {
 	runLoad(t, bench, load)
 	for _, node := range bench.Nodes {
 		require.Zero(t, node.GetHealth(), node.Name)
+		require.Empty(t, node.ListDegradedLinks(), node.Name)
+	}
+	for _, gateway := range bench.Gateways {
+		require.Zero(t, gateway.Health.GetStatus())
 	}
 	require.Equal(t, electionCount, bench.countElections())
 }

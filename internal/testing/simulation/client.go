@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -43,14 +44,19 @@ func (c client) Send(callerIndex int, request proto.Message, done func(proto.Mes
 		target = c.Gateways[c.random.IntN(len(c.Gateways))]
 	}
 	timeout := defaultCallTimeout
-	if c.injector.IsInjecting() && c.drawChance(c.scenario.ShortTimeoutRate) {
+	if c.isDegraded {
+		target = cmp.Or(c.selectReadyGateway(), target)
+	} else if c.injector.IsInjecting() && c.drawChance(c.scenario.ShortTimeoutRate) {
 		timeout = c.World.DrawDuration(0, time.Second) >> c.random.IntN(8)
 	}
 	core, process, startTime := target.Core, target.Process, c.World.Now()
 	isAnswered, isFinished := false, false
+	c.pendingCallCount++
 	finishCall := func(response proto.Message, err error) {
 		if !isFinished {
-			isFinished = true
+			if isFinished = true; startTime >= c.degradedCallTime {
+				c.pendingCallCount--
+			}
 			c.backup.observeResponse(callers[callerIndex], response)
 			done(response, err, c.Now())
 		}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,8 +78,8 @@ type Node struct {
 	placement.Node
 	// Process is the latest incarnation.
 	Process *simworld.Process
-	// ExtraSyncTime adds to ClusterOptions.SyncTime, if that is set.
-	ExtraSyncTime time.Duration
+	// ExtraSyncTime adds to ClusterOptions.SyncTime. No sstable is synced before rowSyncResumeTime.
+	ExtraSyncTime, rowSyncResumeTime time.Duration
 
 	// opened is nil while the node is down or starting.
 	opened *node.Node
@@ -161,8 +162,11 @@ func (c *Cluster) startNode(n *Node) {
 		process.ClockOffset = n.Process.ClockOffset
 	}
 	n.Process = process
-	if syncTime := c.options.SyncTime; syncTime > 0 {
-		n.disk.onSync = func() { process.AddJobTime(syncTime + n.ExtraSyncTime) }
+	n.disk.onSync = func(path string) {
+		process.AddJobTime(c.options.SyncTime + n.ExtraSyncTime)
+		if strings.HasSuffix(path, ".sst") {
+			process.AddJobTime(max(n.rowSyncResumeTime-c.World.Now(), 0))
+		}
 	}
 	process.OnFail = func(cause error) { c.OnNodeFailure(n, cause) }
 	process.Post(func() {
@@ -202,6 +206,11 @@ func (n *Node) GetStore() *multiraft.Store {
 
 // GetHealth returns the status of the node, which must be running.
 func (n *Node) GetHealth() health.Status { return n.opened.Health.GetStatus() }
+
+// ListDegradedLinks is that of the running node's health.Monitor.
+func (n *Node) ListDegradedLinks() map[string]health.Cause {
+	return n.opened.Health.ListDegradedLinks()
+}
 
 // killProcess stops the node. Its unsynced writes stay in the page cache.
 func (n *Node) killProcess(closesConnections bool) (err error) {

@@ -31,7 +31,7 @@ type disk struct {
 	// isSelected chooses the operations that count.
 	isSelected func(errorfs.Op) bool
 	isFull     bool
-	onSync     func()
+	onSync     func(path string)
 }
 
 func newDisk() *disk { return &disk{files: vfs.NewCrashableMem()} }
@@ -56,7 +56,7 @@ func (d *disk) injectFault(operation errorfs.Op) error {
 		return nil
 	}
 	if d.onSync != nil && isSync(operation) {
-		d.onSync()
+		d.onSync(operation.Path)
 	}
 	if d.isFull && needsSpace(operation) && isRecoverable(operation) {
 		return errInjected

@@ -11,6 +11,8 @@ import (
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
+const stallTimeout = 1500 * time.Millisecond
+
 // faultTarget implements faults.Cluster and all its capabilities.
 type faultTarget struct{ *run }
 
@@ -135,8 +137,18 @@ func (t faultTarget) CutLinks(duration time.Duration, holdsFrames bool, isCut fu
 	t.replaceCuts(cut{endTime: t.World.Now() + duration, holdsFrames: holdsFrames}, isCut)
 }
 
-func (t faultTarget) DelayLinks(duration, delay time.Duration, isDelayed func(from, to string) bool) {
-	t.replaceCuts(cut{endTime: t.World.Now() + duration, delay: delay}, isDelayed)
+func (t faultTarget) ImpairLinks(duration time.Duration, impairment faults.Impairment, isImpaired func(from, to string) bool) {
+	t.replaceCuts(cut{endTime: t.World.Now() + duration, Impairment: impairment}, isImpaired)
+}
+
+// StallConnections also stands in for the transport, which closes a connection after stallTimeout.
+func (t faultTarget) StallConnections(duration time.Duration, isStalled func(from, to string) bool) {
+	t.CutLinks(min(duration, stallTimeout), false, func(from, to string) bool {
+		if isStalled(from, to) && from < to {
+			t.World.After(min(duration, stallTimeout), func() { t.CloseConnection(from, to) })
+		}
+		return isStalled(from, to)
+	})
 }
 
 func (t faultTarget) replaceCuts(replacement cut, isCut func(from, to string) bool) {
@@ -159,8 +171,9 @@ func (t faultTarget) ResetConnection(name, peer string) {
 	process.Post(func() { process.Handler.HandleDisconnect(t.findProcess(peer).GetName()) })
 }
 
-func (t faultTarget) SetClockOffset(process string, offset time.Duration) {
+func (t faultTarget) SetClockOffset(process string, offset time.Duration) bool {
 	t.findProcess(process).ClockOffset = offset
+	return true
 }
 
 func (t faultTarget) StepTimeSource(node string, step time.Duration) (undo func()) {

@@ -20,6 +20,15 @@ func (t faultTarget) DelayDisk(node string, duration time.Duration) (undo func()
 	return func() {}
 }
 
+func (t faultTarget) DelaySyncs(node string, duration, delay time.Duration) {
+	t.findNode(node).ExtraSyncTime = delay
+	t.injector.ScheduleUndo(duration, func() { t.findNode(node).ExtraSyncTime = 0 })
+}
+
+func (t faultTarget) HangRowSyncs(node string, duration time.Duration) {
+	t.findNode(node).rowSyncResumeTime = t.World.Now() + duration
+}
+
 func (t faultTarget) CutPower(trigger string, nodes ...string) bool {
 	return t.interruptOperation(t.findNode(trigger), func(random *rand.Rand) {
 		for _, node := range nodes {

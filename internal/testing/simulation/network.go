@@ -6,11 +6,15 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/faults"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
 // maxSentBytes ends a message storm, in which simulated time would hardly advance.
 const maxSentBytes = 256 << 20
+
+// retransmissionTimeout is the minimum of Linux.
+const retransmissionTimeout = 200 * time.Millisecond
 
 // network drops, duplicates or delays each frame.
 type network struct {
@@ -32,8 +36,23 @@ type cut struct {
 	endTime time.Duration
 	// holdsFrames delivers the frames at endTime, as TCP does if the connection survives.
 	holdsFrames bool
-	// delay, if set, lets each frame pass that much later.
-	delay time.Duration
+	// Impairment, if set, lets the frames pass. idleTime is when a link of limited throughput has sent the last.
+	faults.Impairment
+	idleTime time.Duration
+}
+
+// drawImpairmentDelay returns how much later a frame of byteCount bytes passes the impaired link.
+func (n *network) drawImpairmentDelay(impaired link, byteCount int) time.Duration {
+	active, now := n.cuts[impaired], n.world.Now()
+	delay := active.Delay
+	if active.LossRate > 0 && n.world.GetRandom().Float64() < active.LossRate {
+		delay += retransmissionTimeout
+	}
+	if active.BitsPerSecond > 0 {
+		active.idleTime = max(active.idleTime, now) + time.Duration(float64(8*byteCount)/active.BitsPerSecond*float64(time.Second))
+		n.cuts[impaired], delay = active, delay+active.idleTime-now
+	}
+	return delay
 }
 
 func (n *network) routeFrame(from, to string, frame []byte) []time.Duration {
@@ -45,8 +64,8 @@ func (n *network) routeFrame(from, to string, frame []byte) []time.Duration {
 		return []time.Duration{delay}
 	}
 	if active := n.cuts[link{from, to}]; active.endTime > n.world.Now() {
-		if active.delay > 0 {
-			return []time.Duration{delay + active.delay}
+		if active.Impairment != (faults.Impairment{}) {
+			return []time.Duration{delay + n.drawImpairmentDelay(link{from, to}, len(frame))}
 		}
 		if !active.holdsFrames {
 			return nil

@@ -54,9 +54,13 @@ type run struct {
 	failure  error
 	monitor  statusMonitor
 
-	requestScans  []requestScan
-	isReadingOut  bool
-	pauseEndTimes map[*simworld.Process]time.Duration
+	requestScans []requestScan
+	// isDegraded is set from the start of Scenario.Degradation on.
+	isReadingOut, isDegraded bool
+	// pendingCallCount counts the unfinished calls that have started since degradedCallTime.
+	pendingCallCount int
+	degradedCallTime time.Duration
+	pauseEndTimes    map[*simworld.Process]time.Duration
 	// lostStores holds the stores whose disks were erased, restored or corrupted.
 	lostStores []protocol.StoreID
 	// damagedLogNode is the latest node whose log was damaged.
@@ -99,6 +103,7 @@ func Run(seed uint64, options Options) (result Result, err error) {
 	if len(options.Faults) > 0 {
 		result.Scenario.Faults = options.Faults
 	}
+	result.Scenario.Degradation = selectDegradation(seed, options.Faults)
 	r, err := newRun(world, result.Scenario, options.LogOutput)
 	if err != nil {
 		return result, err
@@ -159,6 +164,9 @@ func (r *run) runStages() (*checker.History, error) {
 		}
 	}
 	r.runLoad(progressDuration, callInterval)
+	if err := r.runDegradation(); err != nil {
+		return nil, err
+	}
 	history, err := r.checkHistory()
 	if history == nil {
 		return nil, err

@@ -31,6 +31,8 @@ type Scenario struct {
 	// Faults names the enabled faults. One starts about every FaultInterval.
 	Faults                       []string
 	FaultInterval, FaultDuration time.Duration
+	// Degradation, if set, is the key in faults.Degradations of a fault that follows those.
+	Degradation string
 }
 
 func drawScenario(random *rand.Rand) Scenario {
@@ -61,7 +63,7 @@ func drawScenario(random *rand.Rand) Scenario {
 	}
 	enabledRate := faults.DrawElement(random, 0.15, 0.4, 0.8)
 	for _, name := range faults.ListNames() {
-		if random.Float64() < enabledRate {
+		if faults.Degradations[name] == nil && random.Float64() < enabledRate {
 			scenario.Faults = append(scenario.Faults, name)
 		}
 	}

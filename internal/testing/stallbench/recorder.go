@@ -61,14 +61,14 @@ func (r *recorder) getSketch(offset int) *ddsketch.DDSketch {
 	return r.sketches[offset/sketchWindow]
 }
 
-// getP99 returns the 99th percentile of the transfers of period, in microseconds, or 0 if there are none.
-func (r *recorder) getP99(period window) int {
+// getQuantile returns a quantile of the latencies of the transfers of period, in microseconds, or 0 if there are none.
+func (r *recorder) getQuantile(period window, quantile float64) int {
 	merged := r.getSketch(period.start).Copy()
 	for offset := period.start + sketchWindow; offset < period.end; offset += sketchWindow {
 		_ = merged.MergeWith(r.getSketch(offset)) // It fails only for another accuracy.
 	}
-	if p99, err := merged.GetValueAtQuantile(0.99); err == nil {
-		return int(p99)
+	if value, err := merged.GetValueAtQuantile(quantile); err == nil {
+		return int(value)
 	}
 	return 0
 }

@@ -14,6 +14,8 @@ const (
 	metricMaxLatency      = "max_latency_ms"
 	metricMaxReadLatency  = "max_read_latency_ms"
 	metricRecovery        = "p99_recovery_ms"
+	metricDegraded        = "degraded_node_count"
+	metricP50Percent      = "p50_percent_of_normal"
 	metricP99Percent      = "p99_percent_of_normal"
 	metricErrors          = "error_count"
 	metricCommitRate      = "commits_per_second"

@@ -47,7 +47,7 @@ func ListScenarios() []Scenario {
 	recovery, split := Metrics{metricRecovery: recoveryLimit}, Metrics{metricStall: 100, metricErrors: 0}
 	deadline := Metrics{metricMaxLatency: deadlineLimit, metricMaxReadLatency: deadlineLimit}
 	background := Metrics{metricP99Percent: 125, metricErrors: 0}
-	return []Scenario{
+	return append([]Scenario{
 		{Name: "oracle-killed", cluster: five, runTrial: failLeader(selectOracle, kill), targets: Metrics{metricStall: 150, metricRecovery: recoveryLimit}},
 		{Name: "oracle-silent", cluster: five, runTrial: failLeader(selectOracle, pause), targets: Metrics{metricStall: 500, metricRecovery: recoveryLimit}},
 		{Name: "tail-killed", cluster: five, runTrial: failLeader(selectTail, kill), targets: Metrics{metricStall: 150, metricRecovery: recoveryLimit}},
@@ -93,5 +93,5 @@ func ListScenarios() []Scenario {
 				metricReadGoodputLoss: goodputLossLimit, finalPrefix + metricReadGoodputLoss: goodputLossLimit,
 			},
 		},
-	}
+	}, listDegradationScenarios()...)
 }

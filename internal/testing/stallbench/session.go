@@ -71,9 +71,10 @@ type session struct {
 type trial struct {
 	// returned starts when the fault is undone. It can be empty.
 	faulted, returned window
-	// normal, unless it is empty, has the p99 with which that of faulted is compared.
-	normal  window
-	metrics Metrics
+	// normal, unless it is empty, has the latencies with which those of faulted are compared, from adaptationTime on.
+	normal         window
+	adaptationTime int
+	metrics        Metrics
 }
 
 // Run runs the trials of the scenario on a temporary cluster, whose logs are kept after an error.
@@ -212,8 +213,11 @@ func (s *session) measureTrial(finished trial) Metrics {
 	metrics["baseline_late_permille"] = s.recorder.getLatePermille(window{warmupEnd / 2, warmupEnd})
 	metrics["late_permille"] = s.recorder.getLatePermille(window{finished.faulted.start + recoveryLimit, finished.faulted.end})
 	if finished.normal.end > 0 {
-		p99, normalP99 := s.recorder.getP99(finished.faulted), s.recorder.getP99(finished.normal)
-		metrics["p99_us"], metrics["normal_p99_us"], metrics[metricP99Percent] = p99, normalP99, 100*p99/max(1, normalP99)
+		compared := window{finished.faulted.start + finished.adaptationTime, finished.faulted.end}
+		for name, quantile := range map[string]float64{"p50": 0.5, "p99": 0.99} {
+			actual, normal := s.recorder.getQuantile(compared, quantile), s.recorder.getQuantile(finished.normal, quantile)
+			metrics[name+"_us"], metrics["normal_"+name+"_us"], metrics[name+"_percent_of_normal"] = actual, normal, 100*actual/max(1, normal)
+		}
 	}
 	if finished.returned.end > 0 {
 		returned := s.recorder.measureWindow(finished.returned)

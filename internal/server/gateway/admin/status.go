@@ -77,6 +77,7 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 		MovingRangeCount:          uint32(summary.MovingRangeCount),
 		StoppedReplicas:           listStoppedReplicas(summary.StoppedReplicas),
 		DegradedNodes:             listDegradedNodes(summary.DegradedNodes),
+		DegradedLinks:             listDegradedLinks(summary.DegradedLinks),
 		LockCount:                 uint32(summary.LockCount),
 		OldestLockAgeMs:           convertToMilliseconds(summary.OldestLockAge),
 		WaitingRanges:             probed.waits,
@@ -178,6 +179,13 @@ func listStoppedReplicas(rangesByNode map[string][]protocol.RangeID) (list []*ka
 			stopped.RangeIds = append(stopped.RangeIds, uint64(rangeID))
 		}
 		list = append(list, stopped)
+	}
+	return list
+}
+
+func listDegradedLinks(links []placement.DegradedLink) (list []*kaldenv1.DegradedLink) {
+	for _, link := range links {
+		list = append(list, &kaldenv1.DegradedLink{Node: link.Node, Peer: link.Peer, Cause: string(link.Cause)})
 	}
 	return list
 }

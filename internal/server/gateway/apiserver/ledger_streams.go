@@ -40,7 +40,7 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 	stream.buildResponse = func(items []*item) apiMessage {
 		now := l.core.Loop.Now()
 		results := make([]kaldenv1.TransferItemResult, len(items))
-		message := &kaldenv1.StreamTransfersResponse{Results: make([]*kaldenv1.TransferItemResult, len(items))}
+		message := &kaldenv1.StreamTransfersResponse{Results: make([]*kaldenv1.TransferItemResult, len(items)), IsGatewayUnready: l.isUnready.Load()}
 		for index, finished := range items {
 			result, err := getResult[*kaldenv1.TransferResult](finished)
 			if err != nil {
@@ -78,7 +78,7 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 	stream.buildResponse = func(items []*item) apiMessage {
 		now := l.core.Loop.Now()
 		results := make([]kaldenv1.ReadItemResult, len(items))
-		message := &kaldenv1.StreamReadsResponse{Results: make([]*kaldenv1.ReadItemResult, len(items))}
+		message := &kaldenv1.StreamReadsResponse{Results: make([]*kaldenv1.ReadItemResult, len(items)), IsGatewayUnready: l.isUnready.Load()}
 		for index, finished := range items {
 			err := setReadResponse(&results[index], finished)
 			if err != nil {

@@ -5,7 +5,6 @@ package apiserver
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"maps"
 	"net"
@@ -54,7 +53,9 @@ type Server struct {
 	memory      *admission.MemoryBudget
 	pacer       *pacing.Pacer
 	isDraining  atomic.Bool
-	admin       *admin.Service
+	// isUnready is the result of checkReadiness at the latest sample.
+	isUnready atomic.Bool
+	admin     *admin.Service
 
 	// These fields are used only on the loop. Writes and reads are admitted separately: reads wait
 	// for locks and are cheaper, so neither says anything about the capacity for the other.
@@ -92,6 +93,7 @@ func New(options Options) *Server {
 	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing, runtime.GOMAXPROCS(0))
 	s.adaptBatchInterval(options.Loop)
 	s.startTracing(options.Loop)
+	s.publishReadiness(options.Registry)
 	s.watchdog.post = options.Loop.Post
 	s.memory.PublishMetrics(options.Registry)
 	s.writes.PublishMetrics(options.Registry, "writes")
@@ -157,22 +159,4 @@ func (s *Server) ServeAPI(ctx context.Context, listener, grpcListener net.Listen
 	goroutines.Wait()
 	time.Sleep(secondaryCommitDelay)
 	return nil
-}
-
-// checkReadiness runs on the loop, and returns why the gateway cannot post transfers.
-func (s *Server) checkReadiness() error {
-	switch {
-	case s.isDraining.Load():
-		return errShuttingDown
-	case s.core.Oracle.CheckClock() != nil:
-		return s.core.Oracle.CheckClock()
-	case !s.core.Sealer.IsReady():
-		return errors.New("the gateway's signing key is not yet in the evidence log, or is revoked")
-	case s.core.Sealer.HasRevokedCheckpointKey():
-		return errors.New("the gateway's checkpoint key is revoked, so it cannot seal")
-	case s.core.Oracle.IsUnavailable():
-		return errors.New("the oracle is unreachable")
-	default:
-		return nil
-	}
 }

@@ -3,6 +3,7 @@ package core
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/router"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
@@ -22,6 +24,9 @@ import (
 
 // defaultSignatureBatchSize balances signing time against proof bytes (journal/batch-signatures.md).
 const defaultSignatureBatchSize = 16
+
+// defaultCPUCount is that of the simulated gateways.
+const defaultCPUCount = 4
 
 // Options configures a Core.
 type Options struct {
@@ -38,6 +43,8 @@ type Options struct {
 	// WrapSender, if set, intercepts the operations of transactions. The stall benchmark uses it to
 	// stop a coordinator in the middle of its commits.
 	WrapSender func(protocol.QueueingSender) protocol.QueueingSender
+	// CPUCount is health.GatewayOptions.CPUCount. Zero selects the default.
+	CPUCount int
 	// SignatureBatchSize is the most records under one signature. Zero selects the default.
 	SignatureBatchSize int
 	// MaxSealingRoundSize is sealer.Options.MaxRoundSize.
@@ -55,6 +62,7 @@ type Core struct {
 	Sealer       *sealer.Sealer
 	Ledger       *ledger.Ledger
 	Recovery     *RecoveryClient
+	Health       *health.GatewayMonitor
 
 	witness *liveness.GatewayWitness
 }
@@ -88,7 +96,30 @@ func New(options Options) *Core {
 		RecordSigner: options.RecordSigner, CheckpointSigner: options.CheckpointSigner, MaxRoundSize: options.MaxSealingRoundSize,
 	})
 	core.Ledger = ledger.New(core.Transactions, options.RecordSigner.GetKeyID())
+	core.Health = health.StartGatewayMonitor(health.GatewayOptions{
+		Environment: health.Environment{Loop: loop, Network: options.Network, Timing: timing, Logger: options.Logger},
+		Router:      core.Router, CPUCount: cmp.Or(options.CPUCount, defaultCPUCount), CanServe: func() bool { return core.checkService() == nil },
+	})
 	return core
+}
+
+// CheckReadiness returns why clients should use another gateway, or nil.
+func (c *Core) CheckReadiness() error { return cmp.Or(c.checkService(), c.Health.CheckHealth()) }
+
+// checkService returns why the gateway cannot post transfers, or nil.
+func (c *Core) checkService() error {
+	switch {
+	case c.Oracle.CheckClock() != nil:
+		return c.Oracle.CheckClock()
+	case !c.Sealer.IsReady():
+		return errors.New("the gateway's signing key is not yet in the evidence log, or is revoked")
+	case c.Sealer.HasRevokedCheckpointKey():
+		return errors.New("the gateway's checkpoint key is revoked, so it cannot seal")
+	case c.Oracle.IsUnavailable():
+		return errors.New("the oracle is unreachable")
+	default:
+		return nil
+	}
 }
 
 // HandleFrame implements transport.Handler.
@@ -98,6 +129,8 @@ func (c *Core) HandleFrame(peer string, frame []byte) {
 		c.Router.HandleFrame(peer, frame)
 	case protocol.FrameWitness:
 		c.witness.HandleFrame(peer, frame)
+	case protocol.FrameHealth:
+		c.Health.HandleFrame(peer, frame)
 	case protocol.FrameRecovery:
 		c.Recovery.handleFrame(peer, frame)
 	}

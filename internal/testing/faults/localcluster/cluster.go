@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/testing/faults"
+	"github.com/kalden/kalden/internal/testing/faults/instrument"
 )
 
 // maxFaultDuration exceeds the default deadline of a call.
@@ -54,7 +55,11 @@ func Start(ctx context.Context, local *devcluster.Cluster, connection *client.Cl
 		StartTransfers: func() {}, // The load is continuous.
 		OnFault:        options.OnFault, OnStep: options.OnStep, OnFailure: options.OnFailure,
 	}
-	c.injector = faults.NewInjector(c, c.options)
+	var capable faults.Cluster = c
+	if local.GetFaultsFile() != "" {
+		capable = &Instrumented{Cluster: c, nodeFaults: map[string]instrument.NodeFaults{}}
+	}
+	c.injector = faults.NewInjector(capable, c.options)
 	// The loop outlasts ctx, so that Close can undo the faults.
 	ctx, c.stopLoop = context.WithCancel(context.WithoutCancel(ctx))
 	go c.loop.Run(ctx)

@@ -1,0 +1,178 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+)
+
+const (
+	// A gateway is busy from minBusyOperationRate operations per second on, about 20 transfers.
+	minBusyOperationRate = 200
+	// From highOperationRatePerCPU on, a gateway uses about half of its capacity, so the others may have no room for its clients.
+	highOperationRatePerCPU = 75_000
+	// A link is cut once the node has been silent for minSilentTickCount ticks, and another node reaches it.
+	// That is less than minCutTickCount, so a gateway that is cut off withdraws its report in time.
+	minSilentTickCount = 4
+	// cutMemory, before scaling, is how long such a link counts, so that links which fail in turn add up.
+	cutMemory = 5 * time.Second
+)
+
+// Router is the part of router.Router that a GatewayMonitor uses.
+type Router interface {
+	ListActiveNodes() (live, silent []string)
+	KeepNodesActive()
+	CountOperations() uint64
+	IsBlockedBy(addresses []string) bool
+}
+
+// GatewayOptions configures a GatewayMonitor.
+type GatewayOptions struct {
+	Environment
+	Router   Router
+	CPUCount int
+	// CanServe is false while the gateway is not ready for another reason than its health.
+	CanServe func() bool
+}
+
+// GatewayMonitor compares a gateway with the others, through the nodes. All methods run on the loop.
+type GatewayMonitor struct {
+	prober
+	options GatewayOptions
+	// operationCount is the router's counter at the start of the current period.
+	operationCount uint64
+	// hasHealthyPeer is set if another gateway could take the clients.
+	hasHealthyPeer bool
+	// normal is from the latest period in which another gateway was busy.
+	normal measurements
+	// silentTickCounts counts the consecutive ticks at which a node was silent, and reached by another.
+	// cutTimes has the latest time at which that count was at least minSilentTickCount.
+	silentTickCounts map[string]int
+	cutTimes         map[string]time.Duration
+}
+
+// StartGatewayMonitor starts the monitor of a healthy gateway. It sends nothing while that is idle.
+func StartGatewayMonitor(options GatewayOptions) *GatewayMonitor {
+	m := &GatewayMonitor{prober: newProber(options.Environment, CauseCut), options: options, cutTimes: make(map[string]time.Duration)}
+	m.isGateway = true
+	eventloop.Repeat(m.Loop, m.Timing.GetHeartbeatInterval(), m.handleTick)
+	return m
+}
+
+// GetCause returns why clients should use another gateway, or "". That needs a healthy one.
+func (m *GatewayMonitor) GetCause() Cause {
+	if m.hasHealthyPeer {
+		return m.GetStatus().Cause
+	}
+	return ""
+}
+
+// CheckHealth returns GetCause as an error, or nil.
+func (m *GatewayMonitor) CheckHealth() error {
+	if cause := m.GetCause(); cause != "" {
+		return fmt.Errorf("the gateway is worse than the other gateways: cause=%s", cause)
+	}
+	return nil
+}
+
+// HandleFrame handles a protocol.FrameHealth, and ignores a malformed one.
+func (m *GatewayMonitor) HandleFrame(sender string, frame []byte) {
+	if probe, err := decodeFrame(frame); err == nil && !probe.isAnswer {
+		answer := m.describeGateway()
+		answer.isAnswer, answer.probeTime = true, probe.probeTime
+		m.sendMessage(sender, answer)
+	} else {
+		m.receiveMessage(sender, frame)
+	}
+}
+
+func (m *GatewayMonitor) describeGateway() message {
+	outgoing := message{isDraining: m.GetCause() != ""}
+	if !m.options.CanServe() {
+		outgoing.severity = SeverityDegraded
+	}
+	return outgoing
+}
+
+func (m *GatewayMonitor) handleTick() {
+	if m.GetStatus().IsDegraded() {
+		m.options.Router.KeepNodesActive()
+	}
+	live, silent := m.options.Router.ListActiveNodes()
+	cutCount := m.countCutLinks(silent, len(live)+len(silent))
+	if m.countTick() || cutCount > 0 && !m.GetStatus().IsDegraded() {
+		m.endPeriod(cutCount)
+	}
+	probe := m.describeGateway()
+	probe.probeTime, probe.silentNodes = m.Loop.Now(), silent
+	for _, address := range live {
+		if m.isProbeDue(address) || len(silent) > 0 {
+			m.sendMessage(address, probe)
+		}
+	}
+}
+
+// countCutLinks returns zero unless moving leaders is no remedy: most links are cut, or a range has stayed
+// behind a cut for a second. The gateway then remains degraded while any link is cut.
+func (m *GatewayMonitor) countCutLinks(silent []string, activeCount int) int {
+	var cutNodes []string
+	tickCounts := make(map[string]int)
+	for _, address := range silent {
+		for _, peer := range m.links {
+			if m.isRecent(peer.arrivalTime, maxMessageAge) && slices.Contains(peer.latest.silentNodes, address) {
+				tickCounts[address] = m.silentTickCounts[address] + 1
+			}
+		}
+		if tickCounts[address] >= minSilentTickCount {
+			cutNodes, m.cutTimes[address] = append(cutNodes, address), m.Loop.Now()
+		}
+	}
+	m.silentTickCounts = tickCounts
+	maps.DeleteFunc(m.cutTimes, func(_ string, cutTime time.Duration) bool { return !m.isRecent(cutTime, cutMemory) })
+	// Most of the silent nodes may share no range with a live one, which therefore cannot confirm them.
+	isMostlyCut := 2*max(len(m.cutTimes), len(silent)) > activeCount
+	if len(cutNodes) > 0 && (isMostlyCut || m.GetStatus().Cause == CauseCut || m.options.Router.IsBlockedBy(cutNodes)) {
+		return len(cutNodes)
+	}
+	return 0
+}
+
+func (m *GatewayMonitor) endPeriod(cutCount int) {
+	_, elapsed, timerDelay := m.measureLinks()
+	operationCount := m.options.Router.CountOperations()
+	operationRate := float64(operationCount-m.operationCount) / elapsed.Seconds()
+	m.operationCount = operationCount
+	previous := m.GetStatus()
+	m.own.isBusy = operationRate >= minBusyOperationRate || previous.IsDegraded()
+	if m.own.roundTrip > 0 {
+		// No node probes a gateway, so only its timers show how long a frame waits for its CPU.
+		m.own.roundTrip += max(timerDelay, 0)
+	}
+	var others []measurements
+	// Without any answer, a degraded gateway knows nothing new of the others.
+	m.hasHealthyPeer = m.hasHealthyPeer && len(m.links) == 0 && previous.IsDegraded()
+	for _, peer := range m.links {
+		m.hasHealthyPeer = m.hasHealthyPeer || peer.latest.hasHealthyGateway
+		if peer.latest.hasHealthyGateway && peer.latest.otherGateway.isBusy {
+			others = append(others, peer.latest.otherGateway)
+		}
+	}
+	var cause Cause
+	if operationRate < float64(highOperationRatePerCPU*m.options.CPUCount) {
+		m.normal = cmp.Or(getUpperMedians(others), m.normal)
+		if len(others) > 0 || previous.IsDegraded() && m.hasHealthyPeer {
+			cause = m.findCause(m.own, m.normal, timerDelay)
+		}
+	}
+	m.hysteresis.addPeriod(m.Loop.Now(), cause, true, cutCount)
+	if status := m.GetStatus(); status.IsDegraded() && !previous.IsDegraded() {
+		m.Logger.Warn("gateway is degraded", "cause", status.Cause, "round_trip", m.own.roundTrip, "loss_ppm", m.own.lossPPM,
+			"timer_delay", timerDelay, "cut_link_count", cutCount, "has_healthy_peer", m.hasHealthyPeer)
+	} else if previous.IsDegraded() && !status.IsDegraded() {
+		m.Logger.Info("gateway is no longer degraded")
+	}
+}

@@ -1,0 +1,121 @@
+package health
+
+import (
+	"log/slog"
+	"maps"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/transport"
+)
+
+// Durations are before protocol.Timing is applied.
+const (
+	// period is the time between two comparisons.
+	period = 250 * time.Millisecond
+	// A peer's message counts for maxMessageAge.
+	maxMessageAge = 2 * period
+)
+
+// Environment is what the monitors of both kinds of process use.
+type Environment struct {
+	Loop    eventloop.Loop
+	Network transport.Network
+	Timing  protocol.Timing
+	Logger  *slog.Logger
+}
+
+// prober measures the links of a node or gateway.
+type prober struct {
+	Environment
+	links      map[string]*link
+	own        measurements
+	hysteresis hysteresis
+	isGateway  bool
+	// periodStartTime and tickCount describe the current period.
+	periodStartTime time.Duration
+	tickCount       int
+}
+
+func newProber(environment Environment, cutCause Cause) prober {
+	return prober{
+		Environment: environment, links: make(map[string]*link),
+		hysteresis: hysteresis{timing: environment.Timing, cutCause: cutCause}, periodStartTime: environment.Loop.Now(),
+	}
+}
+
+// GetStatus returns the status of the local process.
+func (p *prober) GetStatus() Status { return p.hysteresis.status }
+
+func (p *prober) isRecent(eventTime, maxAge time.Duration) bool {
+	return p.Loop.Now()-eventTime <= p.Timing.Apply(maxAge)
+}
+
+// countTick reports whether the tick ends a period.
+func (p *prober) countTick() (isPeriodOver bool) {
+	p.tickCount++
+	return p.Loop.Now()-p.periodStartTime >= p.Timing.Apply(period)
+}
+
+// isProbeDue selects each tick for a busy peer, and one per period for any other.
+func (p *prober) isProbeDue(address string) bool {
+	peer := p.links[address]
+	return (p.own.isBusy || p.GetStatus().IsDegraded()) && (p.tickCount == 0 || peer != nil && peer.latest.isBusy)
+}
+
+// sendMessage adds the measurements to outgoing.
+func (p *prober) sendMessage(address string, outgoing message) {
+	outgoing.measurements, outgoing.severity = p.own, max(outgoing.severity, p.GetStatus().Severity)
+	if peer := p.links[address]; peer != nil {
+		outgoing.linkRoundTrip, outgoing.linkMinRoundTrip, outgoing.sentLossPPM = peer.roundTrip, peer.minRoundTrip, peer.loss.getLossPPM()
+	}
+	p.Network.Send(address, outgoing.encodeFrame())
+}
+
+// receiveMessage records frame in the link of sender. It returns nil if frame is malformed.
+func (p *prober) receiveMessage(sender string, frame []byte) *link {
+	incoming, err := decodeFrame(frame)
+	if err != nil {
+		return nil
+	}
+	peer, now := p.links[sender], p.Loop.Now()
+	if peer == nil {
+		peer = new(link)
+		p.links[sender] = peer
+	}
+	// A later probeTime is that of an earlier process.
+	if peer.latest, peer.arrivalTime = incoming, now; incoming.isAnswer && incoming.probeTime <= now {
+		peer.addRoundTrip(now - incoming.probeTime)
+	}
+	return peer
+}
+
+// measureLinks ends the period, updates the medians, and returns the measured links to busy nodes.
+func (p *prober) measureLinks() (busyNodes []*link, elapsed, timerDelay time.Duration) {
+	now := p.Loop.Now()
+	elapsed = now - p.periodStartTime
+	timerDelay = elapsed/time.Duration(p.tickCount) - p.Timing.GetHeartbeatInterval()
+	p.periodStartTime, p.tickCount = now, 0
+	maps.DeleteFunc(p.links, func(_ string, peer *link) bool { return !p.isRecent(peer.arrivalTime, maxMessageAge) })
+	var roundTrips []time.Duration
+	var losses []uint32
+	for address, peer := range p.links {
+		peer.endPeriod()
+		if counter, isCounted := p.Network.(transport.SegmentCounter); isCounted {
+			// A degraded gateway has no traffic but its probes, which would otherwise hide its loss at once.
+			isSparse := p.GetStatus().IsDegraded() && p.isGateway || !transport.IsNode(address) && peer.latest.isDraining
+			sentCount, retransmittedCount := counter.CountSegments(address)
+			peer.loss.addCounters(sentCount, retransmittedCount, isSparse)
+		}
+		if !peer.latest.isBusy || peer.roundTrip == 0 || !transport.IsNode(address) {
+			continue
+		}
+		busyNodes, roundTrips = append(busyNodes, peer), append(roundTrips, max(peer.roundTrip, peer.latest.linkRoundTrip))
+		if peer.loss.hasEstimate() {
+			losses = append(losses, peer.getLossPPM())
+		}
+	}
+	p.own.roundTrip, p.own.lossPPM = getLowerMedian(roundTrips), getLowerMedian(losses)
+	return busyNodes, elapsed, timerDelay
+}
