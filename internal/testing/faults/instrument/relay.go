@@ -63,7 +63,7 @@ func (s *linkSelector) readSources() error {
 			}
 		}
 	}
-	sockets, err := files.NetTCP()
+	sockets, err := files.NetTCP() //nolint:staticcheck // Netlink is faster, but this runs only when a fault or a connection begins.
 	for _, socket := range sockets {
 		if name := owners[fmt.Sprintf("socket:[%d]", socket.Inode)]; name != "" {
 			s.sources[fmt.Sprintf("%d %s:%d", socket.LocalPort, socket.RemAddr, socket.RemPort)] = name
