@@ -24,6 +24,8 @@ const (
 	FrameClock byte = 9
 	// FrameHealth carries a probe of package health between nodes, or the nodes that a gateway cannot reach.
 	FrameHealth byte = 10
+	// FrameKeyIndex copies a key index between nodes. Package keyindex defines its contents.
+	FrameKeyIndex byte = 12
 )
 
 // Kind tells a node how to execute the operations of a request.

@@ -1,0 +1,218 @@
+package keyindex
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+const (
+	// pageTimeout, before scaling, bounds the wait for one page of a peer.
+	pageTimeout = time.Second
+	// maxPageAttemptCount lets a long copy survive a lost frame or an election.
+	maxPageAttemptCount = 3
+	// peerRoundCount is the number of times that the peers are asked before the cold ranges, whose rows are
+	// about 40 times larger. A peer may be starting, or storing the period.
+	peerRoundCount   = 3
+	archivedRowBytes = 64
+)
+
+// The byte after protocol.FrameKeyIndex gives the type of the message, and a request ID of 8 bytes follows.
+const (
+	// messageRequest has a coverage as four uvarints, and asks for its first page.
+	messageRequest byte = iota + 1
+	// messagePage has the page's end, its period count and the differences of its prefixes, as uvarints.
+	messagePage
+	messageRefusal
+)
+
+var (
+	errNotCovered = errors.New("the peer's key index does not cover the page")
+	errNoSource   = errors.New("no peer has served the missing part; lookups use the cold ranges")
+)
+
+// copier fills the gaps that the local replicas cannot: the periods that they have purged or never had.
+type copier struct {
+	index *Index
+	// waiters holds the unanswered requests by ID.
+	waiters map[uint64]func(page, error)
+	// replicaCursor makes the replicas take turns.
+	replicaCursor int
+}
+
+func (c *copier) findStep() step {
+	x := c.index
+	for range x.replicas {
+		c.replicaCursor = (c.replicaCursor + 1) % len(x.replicas)
+		replica := x.replicas[c.replicaCursor]
+		for gap := range x.getPartitions().listGaps(replica.span, replica.purgedCount) {
+			isScanned := slices.ContainsFunc(x.periods, func(scanned *run) bool {
+				return scanned.firstPeriod == gap.firstPeriod && scanned.containsSpan(gap.span)
+			})
+			if !isScanned && replica.scanCount == 0 && replica.span.containsSpan(gap.span) && !gap.overlapsSpan(x.dividedSpan) {
+				return func(task *eventloop.Task) error { return c.fillGap(task, replica, gap) }
+			}
+		}
+	}
+	return nil
+}
+
+func (c *copier) fillGap(task *eventloop.Task, replica *Replica, gap coverage) error {
+	x := c.index
+	request := runRequest{coverage: gap, isResident: true}
+	if request.periodCount = math.MaxUint64; gap.firstPeriod == 0 { // A peer may cover more periods than are needed.
+		request.maxBlockCount = x.getMaxPartitionBlockCount() / 2
+		request.isResident = x.hasSpareMemory(request.maxBlockCount)
+	}
+	for _, address := range x.options.ListPeers(replica.rangeID) {
+		source := c.newPeerSource(address, gap)
+		if _, err := source(task, span{gap.start, gap.start + 1}); err != nil {
+			continue
+		}
+		if request.source = retryPages(source); x.addRun(task, request) == nil {
+			x.statistics.PeerCopyCount++
+			replica.failedCopyCount = 0
+			return nil
+		}
+	}
+	if replica.failedCopyCount++; replica.failedCopyCount < peerRoundCount {
+		return fmt.Errorf("range_id=%d: %w", replica.rangeID, errNoSource)
+	}
+	request.source = retryPages(c.newArchiveSource(gap.periodCount))
+	if err := x.addRun(task, request); err != nil {
+		return fmt.Errorf("range_id=%d: build from the cold ranges: %w", replica.rangeID, err)
+	}
+	x.statistics.ArchiveCopyCount++
+	// A later gap of the replica asks the peers as often again.
+	if !x.hasGap(replica) {
+		replica.failedCopyCount = 0
+	}
+	return nil
+}
+
+func retryPages(source pageSource) pageSource {
+	return func(task *eventloop.Task, selected span) (result page, err error) {
+		for range maxPageAttemptCount {
+			if result, err = source(task, selected); err == nil {
+				break
+			}
+		}
+		return result, err
+	}
+}
+
+func (c *copier) newArchiveSource(periodCount uint64) pageSource {
+	return func(task *eventloop.Task, selected span) (page, error) {
+		keys, err := eventloop.Await(task, func(done func(KeyPage, error)) {
+			c.index.options.ScanArchive(getLowestKey(selected.start), getLowestKey(selected.end), periodCount, done)
+		})
+		result := page{end: selected.end, periodCount: periodCount, costBytes: len(keys.Keys) * archivedRowBytes}
+		for _, key := range keys.Keys {
+			result.prefixes = append(result.prefixes, getPrefix(key))
+		}
+		// The rest of the resume key's prefix is skipped, so that prefix must match.
+		if keys.ResumeKey != nil && getPrefix(keys.ResumeKey) < selected.end {
+			result.prefixes, result.end = append(result.prefixes, getPrefix(keys.ResumeKey)), getPrefix(keys.ResumeKey)+1
+		}
+		return result, err
+	}
+}
+
+func beginMessage(messageType byte, requestID uint64) []byte {
+	return codec.AppendUint64([]byte{protocol.FrameKeyIndex, messageType}, requestID)
+}
+
+func (c *copier) newPeerSource(address string, gap coverage) pageSource {
+	options := &c.index.options
+	return func(task *eventloop.Task, selected span) (page, error) {
+		requestID := options.Loop.GetRandom().Uint64()
+		frame := beginMessage(messageRequest, requestID)
+		for _, field := range []uint64{selected.start, selected.end, gap.firstPeriod, gap.periodCount} {
+			frame = codec.AppendUvarint(frame, field)
+		}
+		options.Network.Send(address, frame)
+		options.Loop.After(options.Timing.Apply(pageTimeout), func() { c.completeRequest(requestID, page{}, protocol.ErrDeadlineExceeded) })
+		received, err := eventloop.Await(task, func(done func(page, error)) { c.waiters[requestID] = done })
+		if err == nil && (received.end <= selected.start || received.end > selected.end || received.periodCount < gap.periodCount ||
+			len(received.prefixes) > 0 && received.prefixes[0] < selected.start) {
+			err = codec.ErrMalformed
+		}
+		return received, err
+	}
+}
+
+func (c *copier) completeRequest(requestID uint64, received page, err error) {
+	if done, isWaiting := c.waiters[requestID]; isWaiting {
+		delete(c.waiters, requestID)
+		done(received, err)
+	}
+}
+
+// HandleFrame handles a protocol.FrameKeyIndex from another node, and ignores a malformed one.
+func (x *Index) HandleFrame(peer string, frame []byte) {
+	reader := codec.NewReader(frame[1:])
+	switch messageType, requestID := reader.ReadUint8(), reader.ReadUint64(); messageType {
+	case messageRequest:
+		requested := coverage{span{reader.ReadUvarint(), reader.ReadUvarint()}, reader.ReadUvarint(), reader.ReadUvarint()}
+		if reader.Finish() == nil && !requested.isEmpty() && requested.firstPeriod < requested.periodCount {
+			x.servePage(peer, requestID, requested)
+		}
+	case messagePage:
+		var received page
+		var err error
+		x.options.Loop.Go(func() { received, err = decodePage(&reader) }, func() { x.copier.completeRequest(requestID, received, err) })
+	case messageRefusal:
+		x.copier.completeRequest(requestID, page{}, errNotCovered)
+	}
+}
+
+func (x *Index) servePage(peer string, requestID uint64, requested coverage) {
+	frame := beginMessage(messageRefusal, requestID)
+	runs := x.getPartitions().findPartition(requested.start)
+	if runs == nil || runs.getPeriodCount() < requested.periodCount {
+		x.options.Network.Send(peer, frame)
+		return
+	}
+	for runs[0].periodCount <= requested.firstPeriod {
+		runs = runs[1:]
+	}
+	var err error
+	x.options.Loop.Go(func() {
+		var served page
+		if served, err = readPage(runs, requested.span); err == nil {
+			frame = served.appendTo(beginMessage(messagePage, requestID))
+		}
+	}, func() {
+		if x.options.Network.Send(peer, frame); err != nil {
+			x.scheduleWork()
+		}
+	})
+}
+
+func (p *page) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, p.end), p.periodCount)
+	previous := uint64(0)
+	for _, prefix := range p.prefixes {
+		buffer, previous = codec.AppendUvarint(buffer, prefix-previous), prefix
+	}
+	return buffer
+}
+
+func decodePage(reader *codec.Reader) (page, error) {
+	decoded := page{end: reader.ReadUvarint(), periodCount: reader.ReadUvarint()}
+	for prefix := uint64(0); reader.Len() > 0; {
+		difference := reader.ReadUvarint()
+		if difference >= decoded.end-prefix {
+			reader.Fail()
+		}
+		prefix += difference
+		decoded.prefixes = append(decoded.prefixes, prefix)
+	}
+	return decoded, reader.Finish()
+}

@@ -1,0 +1,238 @@
+// Package keyindex proves that a request key is not among the archived ones, with at most one disk read.
+// Each store derives it for its own hot request replicas, from their frozen periods (replica.go), from
+// a peer or from the cold ranges (copy.go). It is not replicated, and losing any part of it only costs time.
+// docs/key-index.md has the design and the formats.
+package keyindex
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/transport"
+)
+
+const (
+	// maxPartitionBytes bounds the work of one merge or copy.
+	maxPartitionBytes = 256 << 20
+	// bytesPerSecond bounds the rate of each worker.
+	bytesPerSecond = 32 << 20
+	// workDelay lets both sides of a split open before the workers look at the replicas.
+	workDelay = 5 * time.Millisecond
+	// retryDelay, before scaling, follows a failed step of a worker.
+	retryDelay = time.Second
+)
+
+// Options configures an Index.
+type Options struct {
+	Loop    eventloop.Loop
+	Network transport.Network
+	Logger  *slog.Logger
+	Timing  protocol.Timing
+	FS      vfs.FS
+	// Directory is inside that of the store. Files of another StoreID are deleted.
+	Directory string
+	StoreID   protocol.StoreID
+	// MemoryBytes bounds the fences and the resident blocks. Less memory causes more merges.
+	MemoryBytes int64
+	// ListPeers returns the addresses of the other replicas of a local range.
+	ListPeers func(rangeID protocol.RangeID) []string
+	// ScanArchive yields a page of the archived request keys in [startKey, endKey), of at least the first
+	// periodCount periods.
+	ScanArchive func(startKey, endKey []byte, periodCount uint64, done func(KeyPage, error))
+}
+
+// KeyPage holds ascending request keys. ResumeKey starts the next page, and is nil in the last.
+type KeyPage struct {
+	Keys      [][]byte
+	ResumeKey []byte
+}
+
+// Index is the key index of one store. Its methods run on the loop unless they state otherwise.
+type Index struct {
+	options   Options
+	directory directory
+	// partitions is replaced by the loop, and read by any goroutine.
+	partitions atomic.Pointer[partitionList]
+	isLoaded   bool
+
+	replicas []*Replica
+	// periods holds the scanned periods, oldest first, until they are stored or cannot be used.
+	periods []*run
+	// dividedSpan belongs to the partition that is being divided, and accepts no new run.
+	dividedSpan span
+	copier      copier
+
+	workers []worker
+	// scheduleWork follows every change that may give a worker something to do.
+	scheduleWork func()
+
+	absentCount, matchCount, uncoveredCount, readCount atomic.Uint64
+	statistics                                         Statistics
+}
+
+// worker runs steps, one at a time, until findStep returns nil.
+type worker struct {
+	name      string
+	findStep  func() step
+	isRunning bool
+}
+
+type step func(task *eventloop.Task) error
+
+// Statistics are counters since the index was opened, and current sizes.
+type Statistics struct {
+	// Each lookup ends as absent, as a match, or as uncovered. The last two go to a cold range.
+	AbsentCount, MatchCount, UncoveredCount uint64
+	// ReadCount is the number of lookups that have read a block.
+	ReadCount, WrittenBytes, DamagedFileCount uint64
+	// PeerCopyCount and ArchiveCopyCount count the runs that were copied from a peer, and built from cold ranges.
+	PeerCopyCount, ArchiveCopyCount uint64
+	StoredBytes, ResidentBytes      int64
+	// IncompleteReplicaCount is the number of replicas with purged periods that the index does not fully cover.
+	IncompleteReplicaCount int
+}
+
+// Open returns an empty index, and loads its files in the background. Call it on the loop, or before the loop runs.
+func Open(options Options) *Index {
+	x := &Index{options: options, directory: directory{options.FS, options.Directory, uint64(options.StoreID)}}
+	x.copier = copier{index: x, waiters: make(map[uint64]func(page, error))}
+	x.setPartitions(nil)
+	x.workers = []worker{{name: "store", findStep: x.findStoreStep}, {name: "merge", findStep: x.findMergeStep}, {name: "copy", findStep: x.copier.findStep}}
+	x.scheduleWork = eventloop.NewDelayedTrigger(options.Loop, workDelay, x.startWorkers)
+	options.Loop.Post(func() { eventloop.Spawn(options.Loop, x.loadFiles) })
+	return x
+}
+
+func (x *Index) getPartitions() partitionList { return *x.partitions.Load() }
+
+func (x *Index) setPartitions(partitions partitionList) { x.partitions.Store(&partitions) }
+
+func (x *Index) getMaxPartitionBlockCount() int {
+	return int(max(2, min(maxPartitionBytes, x.options.MemoryBytes/4)/blockSize))
+}
+
+// hasSpareMemory reports whether a base of blockCount blocks should become resident.
+func (x *Index) hasSpareMemory(blockCount int) bool {
+	_, residentBytes := x.getPartitions().measureBytes()
+	return residentBytes+int64(blockCount)*blockSize <= x.options.MemoryBytes*3/4
+}
+
+func (x *Index) startWorkers() {
+	for index := range x.workers {
+		if started := &x.workers[index]; x.isLoaded && !started.isRunning {
+			started.isRunning = true
+			eventloop.Spawn(x.options.Loop, func(task *eventloop.Task) { x.runWorker(task, started) })
+		}
+	}
+}
+
+func (x *Index) runWorker(task *eventloop.Task, w *worker) {
+	for runStep := w.findStep(); runStep != nil; runStep = w.findStep() {
+		err := runStep(task)
+		if x.scheduleWork(); err != nil {
+			x.options.Logger.Warn("key index step failed", "worker", w.name, "error", err)
+			task.Sleep(x.options.Timing.Apply(retryDelay))
+		}
+	}
+	w.isRunning = false
+}
+
+// pageSource returns the first page of selected, and may suspend task.
+type pageSource func(task *eventloop.Task, selected span) (page, error)
+
+func newRunSource(runs ...*run) pageSource {
+	return func(task *eventloop.Task, selected span) (result page, err error) {
+		task.RunBlocking(func() { result, err = readPage(runs, selected) })
+		return result, err
+	}
+}
+
+// runRequest describes a run to write.
+type runRequest struct {
+	// coverage.periodCount is lowered to the lowest one of the pages.
+	coverage
+	source     pageSource
+	isResident bool
+	// maxBlockCount, unless zero, ends the run's span after the page that reaches it.
+	maxBlockCount int
+}
+
+// writeRun stores a run durably, at a limited rate.
+func (x *Index) writeRun(task *eventloop.Task, request runRequest) (written *run, err error) {
+	writer := x.directory.newRunWriter(x.options.Loop.GetRandom().Uint64(), request.isResident)
+	task.RunBlocking(func() { err = writer.createFile() })
+	covered := request.coverage
+	for covered.end = covered.start; err == nil && covered.end < request.end && (request.maxBlockCount == 0 || writer.blockCount < request.maxBlockCount); {
+		var next page
+		if next, err = request.source(task, span{covered.end, request.end}); err == nil {
+			previousCount := writer.blockCount
+			task.RunBlocking(func() { err = writer.writePrefixes(next.prefixes) })
+			covered.end, covered.periodCount = next.end, min(covered.periodCount, next.periodCount)
+			task.Sleep(time.Duration(next.costBytes+(writer.blockCount-previousCount)*blockSize) * time.Second / bytesPerSecond)
+		}
+	}
+	task.RunBlocking(func() {
+		if err == nil {
+			written, err = writer.finishFile(covered)
+		}
+		if err != nil {
+			err = errors.Join(err, writer.discardFile())
+		}
+	})
+	x.statistics.WrittenBytes += uint64(writer.blockCount)*(blockSize+fenceSize) + footerSize
+	return written, err
+}
+
+// addRun writes a run and adds it to its partition, unless another worker has made it useless meanwhile.
+func (x *Index) addRun(task *eventloop.Task, request runRequest) error {
+	added, err := x.writeRun(task, request)
+	if err != nil {
+		return err
+	}
+	extended := x.getPartitions().extendPartition(added)
+	if extended == nil || added.overlapsSpan(x.dividedSpan) || len(extended) > 1 && !added.isResident() {
+		return x.removeRuns(task, added)
+	}
+	x.setPartitions(x.getPartitions().replaceSpan(added.span, extended))
+	return nil
+}
+
+func (x *Index) removeRuns(task *eventloop.Task, runs ...*run) (err error) {
+	task.RunBlocking(func() { err = x.directory.removeFiles(runs) })
+	return err
+}
+
+// GetStatistics returns the current statistics.
+func (x *Index) GetStatistics() Statistics {
+	statistics := x.statistics
+	statistics.AbsentCount, statistics.MatchCount = x.absentCount.Load(), x.matchCount.Load()
+	statistics.UncoveredCount, statistics.ReadCount = x.uncoveredCount.Load(), x.readCount.Load()
+	statistics.StoredBytes, statistics.ResidentBytes = x.getPartitions().measureBytes()
+	for _, replica := range x.replicas {
+		if x.hasGap(replica) {
+			statistics.IncompleteReplicaCount++
+		}
+	}
+	return statistics
+}
+
+func (x *Index) hasGap(replica *Replica) bool {
+	for range x.getPartitions().listGaps(replica.span, replica.purgedCount) {
+		return true
+	}
+	return false
+}
+
+// Close releases the files. The loop and its jobs must have stopped.
+func (x *Index) Close() {
+	for _, member := range slices.Concat(x.getPartitions()...) {
+		member.file.closeHandle()
+	}
+}

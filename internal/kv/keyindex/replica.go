@@ -1,0 +1,89 @@
+package keyindex
+
+import (
+	"slices"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// Replica tells the index of one local hot request replica. Its methods are safe on any goroutine.
+type Replica struct {
+	index   *Index
+	rangeID protocol.RangeID
+	span    span
+
+	// The remaining fields belong to the loop.
+	purgedCount uint64
+	// scanCount is the number of unfinished scans.
+	scanCount int
+	// failedCopyCount is the number of consecutive copies that no peer could serve.
+	failedCopyCount int
+}
+
+// postChange runs change on the loop.
+func (x *Index) postChange(change func()) {
+	x.options.Loop.Post(func() {
+		change()
+		x.scheduleWork()
+	})
+}
+
+// AddReplica makes the index cover a range until Replica.Close.
+func (x *Index) AddReplica(descriptor *protocol.Descriptor) *Replica {
+	added := &Replica{index: x, rangeID: descriptor.ID, span: newSpan(descriptor.StartKey, descriptor.EndKey)}
+	x.postChange(func() { x.replicas = append(x.replicas, added) })
+	return added
+}
+
+// SetPurgedCount reports that lookups need the first purgedCount periods.
+func (r *Replica) SetPurgedCount(purgedCount uint64) {
+	r.index.postChange(func() { r.purgedCount = purgedCount })
+}
+
+// BeginScan returns the functions that receive the keys of all final rows of a frozen period, in ascending
+// order, and then the end of the scan. If the scan fails, finish is not called, and the replica must be closed.
+func (r *Replica) BeginScan(period uint64) (addKey func(key []byte), finish func()) {
+	x, encoder := r.index, &runEncoder{}
+	x.postChange(func() { r.scanCount++ })
+	addKey = func(key []byte) {
+		if prefix := getPrefix(key); r.span.containsPrefix(prefix) {
+			encoder.addPrefix(prefix)
+		}
+	}
+	return addKey, func() {
+		scanned := encoder.finishRun(coverage{r.span, period, period + 1})
+		x.postChange(func() {
+			r.scanCount--
+			x.periods = append(x.periods, scanned)
+		})
+	}
+}
+
+// Close ends the need for the range. Its files remain for a while, because a split or a snapshot opens it again.
+func (r *Replica) Close() {
+	x := r.index
+	x.postChange(func() { x.replicas = slices.DeleteFunc(x.replicas, func(other *Replica) bool { return other == r }) })
+}
+
+// findStoreStep stores a part of a scanned period. A period that waits for a copy or a division of its
+// partition is kept, unless one that is far newer shows that a copy has to replace it.
+func (x *Index) findStoreStep() (found step) {
+	const maxWaitingPeriodCount = 4
+	x.periods = slices.DeleteFunc(x.periods, func(scanned *run) bool {
+		isNeeded := false
+		for _, replica := range x.replicas {
+			for gap := range x.getPartitions().listGaps(replica.span.intersectSpan(scanned.span), scanned.periodCount) {
+				isUsable := gap.firstPeriod == scanned.firstPeriod && scanned.containsSpan(gap.span) && !gap.overlapsSpan(x.dividedSpan)
+				isNeeded = isNeeded || isUsable || replica.purgedCount < scanned.periodCount+maxWaitingPeriodCount
+				if isUsable && found == nil {
+					found = func(task *eventloop.Task) error {
+						return x.addRun(task, runRequest{coverage: gap, source: newRunSource(scanned), isResident: true})
+					}
+				}
+			}
+		}
+		return !isNeeded
+	})
+	return found
+}
