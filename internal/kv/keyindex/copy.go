@@ -67,7 +67,7 @@ func (c *copier) fillGap(task *eventloop.Task, replica *Replica, gap coverage) e
 	x := c.index
 	request := runRequest{coverage: gap, isResident: true}
 	if request.periodCount = math.MaxUint64; gap.firstPeriod == 0 { // A peer may cover more periods than are needed.
-		request.maxBlockCount = x.getMaxPartitionBlockCount() / 2
+		request.maxBlockCount = x.maxPartitionBlockCount / 2
 		request.isResident = x.hasSpareMemory(request.maxBlockCount)
 	}
 	for _, address := range x.options.ListPeers(replica.rangeID) {

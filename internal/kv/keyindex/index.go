@@ -61,6 +61,8 @@ type Index struct {
 	// partitions is replaced by the loop, and read by any goroutine.
 	partitions atomic.Pointer[partitionList]
 	isLoaded   bool
+	// maxPartitionBlockCount is the size above which a merge halves a partition.
+	maxPartitionBlockCount int
 
 	replicas []*Replica
 	// periods holds the scanned periods, oldest first, until they are stored or cannot be used.
@@ -103,6 +105,7 @@ type Statistics struct {
 func Open(options Options) *Index {
 	x := &Index{options: options, directory: directory{options.FS, options.Directory, uint64(options.StoreID)}}
 	x.copier = copier{index: x, waiters: make(map[uint64]func(page, error))}
+	x.maxPartitionBlockCount = int(max(2, min(maxPartitionBytes, options.MemoryBytes/4)/blockSize))
 	x.setPartitions(nil)
 	x.workers = []worker{{name: "store", findStep: x.findStoreStep}, {name: "merge", findStep: x.findMergeStep}, {name: "copy", findStep: x.copier.findStep}}
 	x.scheduleWork = eventloop.NewDelayedTrigger(options.Loop, workDelay, x.startWorkers)
@@ -113,10 +116,6 @@ func Open(options Options) *Index {
 func (x *Index) getPartitions() partitionList { return *x.partitions.Load() }
 
 func (x *Index) setPartitions(partitions partitionList) { x.partitions.Store(&partitions) }
-
-func (x *Index) getMaxPartitionBlockCount() int {
-	return int(max(2, min(maxPartitionBytes, x.options.MemoryBytes/4)/blockSize))
-}
 
 // hasSpareMemory reports whether a base of blockCount blocks should become resident.
 func (x *Index) hasSpareMemory(blockCount int) bool {

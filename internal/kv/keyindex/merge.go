@@ -111,7 +111,7 @@ func (x *Index) removePartition(task *eventloop.Task, removed partition) error {
 // mergeRuns replaces the runs of merged from firstIndex on by one. Runs that are added meanwhile remain.
 func (x *Index) mergeRuns(task *eventloop.Task, merged partition, firstIndex int, isResident bool) error {
 	whole, inputs := merged.getSpan(), merged[firstIndex:]
-	if blockCount, _ := merged.countBlocks(); firstIndex == 0 && blockCount > x.getMaxPartitionBlockCount() && whole.end-whole.start > 1 {
+	if blockCount, _ := merged.countBlocks(); firstIndex == 0 && blockCount > x.maxPartitionBlockCount && whole.end-whole.start > 1 {
 		middle := (whole.start + whole.end) / 2
 		return x.dividePartition(task, merged, []span{{whole.start, middle}, {middle, whole.end}}, isResident)
 	}

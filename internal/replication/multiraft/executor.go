@@ -19,6 +19,7 @@ type executor struct {
 	// delayed replicas are followers that gather entries for a larger round.
 	delayed              replicaList
 	triggerDelayedRounds func()
+	refinementJobCount   int
 }
 
 // executionJob runs the rounds of some replicas of one shard outside the loop, which meanwhile goes on

@@ -5,6 +5,21 @@ import "github.com/kalden/kalden/internal/network/protocol"
 // GetID returns the ID of the store.
 func (s *Store) GetID() protocol.StoreID { return s.id }
 
+// GetDirectory returns the directory that is discarded with the store.
+func (s *Store) GetDirectory() string { return s.options.FS.PathJoin(s.options.Directory, storeName) }
+
+// ListOtherMembers returns the addresses of the other replicas of a range that the store holds.
+func (s *Store) ListOtherMembers(rangeID protocol.RangeID) (addresses []string) {
+	if r := s.replicas[rangeID]; r != nil && r.isRunning() {
+		for _, member := range r.descriptor.Replicas {
+			if member.Store != s.id {
+				addresses = append(addresses, member.Address)
+			}
+		}
+	}
+	return addresses
+}
+
 // GetReplicaCount returns the number of replicas on the store.
 func (s *Store) GetReplicaCount() int { return len(s.replicas) }
 

@@ -50,6 +50,8 @@ type answer struct {
 	index   int
 	// results is nil for a redirect.
 	results []byte
+	// refine, if set, blocks to compute better results.
+	refine func() []byte
 }
 
 type detachedRead struct {
@@ -150,7 +152,7 @@ func (a *applier) applyWrite(write committedWrite) {
 			})
 			a.releaseApplied(request)
 		}
-		a.answers = append(a.answers, answer{request: request, results: results})
+		a.answers = append(a.answers, a.refineAnswer(answer{request: request, results: results}))
 	}
 	if outcomeCount >= minOutcomeCount || a.areOutcomesRequested {
 		a.unsentOutcomes = append(a.unsentOutcomes, entryOutcomes{write.entry.GetIndex(), outcomes})
@@ -177,7 +179,7 @@ func (a *applier) runReads(request *clientRequest) {
 	part := answer{request: request, results: make([]byte, 0, 32+8*request.operationCount)}
 	for index := range request.operationCount {
 		if len(part.results) >= maxFrameBytes {
-			a.answers = append(a.answers, part)
+			a.answers = append(a.answers, a.refineAnswer(part))
 			part.index, part.results = index, make([]byte, 0, len(part.results))
 		}
 		results, offset := codec.BeginBytes(part.results)
@@ -187,7 +189,7 @@ func (a *applier) runReads(request *clientRequest) {
 		}
 		part.results = codec.EndBytes(extended, offset)
 	}
-	a.answers, a.executedCount = append(a.answers, part), a.executedCount+request.operationCount
+	a.answers, a.executedCount = append(a.answers, a.refineAnswer(part)), a.executedCount+request.operationCount
 	if request.deferredCount > 0 {
 		a.deferred = append(a.deferred, request)
 	}
@@ -247,10 +249,15 @@ func (a *applier) sendAnswers() {
 			a.replica.redirectAll([]*clientRequest{unsent.request})
 			continue
 		}
-		a.replica.store.frameSender.sendResponse(unsent.request, &protocol.Response{
+		response := protocol.Response{
 			RequestID: unsent.request.ID, Status: protocol.StatusOK, FirstIndex: unsent.index, Results: unsent.results,
 			Position: unsent.request.getAcknowledgedPosition(),
-		})
+		}
+		if unsent.refine == nil {
+			a.replica.store.frameSender.sendResponse(unsent.request, &response)
+		} else {
+			a.replica.store.executor.scheduleRefinement(a.replica, unsent, response)
+		}
 	}
 	// Tens of thousands of reads can wait for a lock that is in doubt, and they expire one by one.
 	if a.unprunedAnswerCount += len(a.answers); 4*a.unprunedAnswerCount >= len(a.deferred) {
@@ -266,7 +273,7 @@ func (a *applier) pruneDeferred() {
 
 func (a *applier) completeRead(ticket ReadTicket, result []byte) {
 	ticket.request.deferredCount--
-	if a.answers = append(a.answers, answer{ticket.request, ticket.index, codec.AppendBytes(nil, result)}); a.job == nil {
+	if a.answers = append(a.answers, answer{request: ticket.request, index: ticket.index, results: codec.AppendBytes(nil, result)}); a.job == nil {
 		a.sendAnswers()
 	}
 }

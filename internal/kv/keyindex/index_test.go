@@ -1,0 +1,274 @@
+package keyindex
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+var seedCount = flag.Uint64("seeds", 8, "number of seeds of TestRandomFaults")
+
+const (
+	smallMemoryBytes = 32 << 10
+	largeMemoryBytes = 64 << 20
+)
+
+func TestOwnPeriodsNeedNoOtherNode(t *testing.T) {
+	for _, memoryBytes := range []int64{smallMemoryBytes, largeMemoryBytes} {
+		c := newTestCluster(t, 1, 1, memoryBytes)
+		n := c.nodes[0]
+		c.runPasses(12, 3000)
+		c.advanceRange(c.ranges[0], 3000)
+		c.splitRange(0)
+		c.runPasses(5, 2000)
+		c.requireComplete(n)
+		statistics := n.index.GetStatistics()
+		require.Zero(t, statistics.ArchiveCopyCount+statistics.PeerCopyCount)
+		require.Equal(t, memoryBytes == smallMemoryBytes, statistics.ReadCount > 0)
+		for _, member := range n.index.getPartitions() {
+			require.LessOrEqual(t, len(member), 5)
+		}
+
+		c.restartNode(n, nil)
+		c.world.RunFor(time.Second)
+		c.requireComplete(n)
+		require.Zero(t, n.index.GetStatistics().ArchiveCopyCount)
+	}
+}
+
+func TestIndexThatIsBehindProvesNothing(t *testing.T) {
+	c := newTestCluster(t, 1, 1, largeMemoryBytes)
+	key := c.drawKey(c.ranges[0])
+	require.False(t, isAbsent(c.nodes[0].index, key, 1))
+	c.runPasses(2, 100)
+	require.True(t, isAbsent(c.nodes[0].index, key, 2))
+	require.False(t, isAbsent(c.nodes[0].index, key, 3))
+}
+
+func TestEmptyStoreCopiesFromPeer(t *testing.T) {
+	c := newTestCluster(t, 1, 3, smallMemoryBytes)
+	c.runPasses(10, 3000)
+	c.nodes[1].process.SetPaused(true)
+	c.restartNode(c.nodes[0], vfs.NewCrashableMem())
+	c.world.RunFor(time.Minute)
+	c.requireComplete(c.nodes[0])
+	require.Zero(t, c.nodes[0].index.GetStatistics().ArchiveCopyCount)
+}
+
+func TestOldIndexCopiesOnlyMissingPeriods(t *testing.T) {
+	c := newTestCluster(t, 1, 2, largeMemoryBytes)
+	c.runPasses(1, 100_000)
+	oldFiles := c.nodes[0].files.CrashClone(vfs.CrashCloneCfg{})
+	c.runPasses(3, 1000)
+	c.restartNode(c.nodes[0], oldFiles)
+	c.world.RunFor(time.Second)
+	c.requireComplete(c.nodes[0])
+	statistics := c.nodes[0].index.GetStatistics()
+	require.Less(t, statistics.WrittenBytes, uint64(statistics.StoredBytes/10))
+}
+
+func TestLastCopyIsBuiltFromColdRanges(t *testing.T) {
+	c := newTestCluster(t, 1, 2, smallMemoryBytes)
+	c.runPasses(5, 4000)
+	for _, n := range c.nodes {
+		c.restartNode(n, vfs.NewCrashableMem())
+	}
+	c.world.RunFor(10 * time.Second)
+	for _, n := range c.nodes {
+		c.requireComplete(n)
+	}
+	require.NotZero(t, c.nodes[0].index.GetStatistics().ArchiveCopyCount)
+}
+
+// A period that is newer than the next missing one must not hide the gap.
+func TestSkippedPeriodStaysUncovered(t *testing.T) {
+	c := newTestCluster(t, 1, 1, largeMemoryBytes)
+	n := c.nodes[0]
+	c.runPasses(1, 100)
+	oldFiles := n.files.CrashClone(vfs.CrashCloneCfg{})
+	c.runPasses(1, 100)
+	c.advanceRange(c.ranges[0], 100)
+	c.restartNode(n, oldFiles)
+	c.world.RunFor(time.Second)
+	c.requireNoFalseAbsence(n, 1)
+	c.world.RunFor(10 * time.Second)
+	c.requireComplete(n)
+}
+
+func TestLostMiddleFileStaysUncovered(t *testing.T) {
+	c := newTestCluster(t, 1, 1, largeMemoryBytes)
+	n := c.nodes[0]
+	for _, keyCount := range []int{20_000, 5000, 100} {
+		c.runPasses(1, keyCount)
+	}
+	runs := n.index.getPartitions()[0]
+	require.Len(t, runs, 3)
+	files := n.files.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, files.Remove(runs[1].file.path))
+	c.restartNode(n, files)
+	c.world.RunFor(time.Second)
+	c.requireNoFalseAbsence(n, 1)
+}
+
+func TestDamageIsDetectedAndRepaired(t *testing.T) {
+	damages := map[string]func(content []byte){
+		"high part": func(content []byte) { content[3] ^= 1 },
+		"low part":  func(content []byte) { content[blockSize-100] ^= 1 },
+		"zeros":     func(content []byte) { clear(content[:blockSize]) },
+		"misplaced": func(content []byte) { copy(content, content[blockSize:2*blockSize]) },
+		"fence":     func(content []byte) { content[len(content)-footerSize-fenceSize] ^= 0x10 },
+		"period":    func(content []byte) { content[len(content)-5] ^= 2 },
+	}
+	for name, damage := range damages {
+		t.Run(name, func(t *testing.T) {
+			for _, isRunning := range []bool{true, false} {
+				c := newTestCluster(t, 1, 2, smallMemoryBytes)
+				n := c.nodes[0]
+				c.runPasses(1, 20_000)
+				c.changeFile(n, n.listFiles()[0], damage)
+				if isRunning {
+					c.requireNoFalseAbsence(n, 1)
+					c.world.RunFor(time.Second)
+				}
+				if !isRunning || n.index.GetStatistics().DamagedFileCount == 0 { // The footer is read only at the start.
+					c.restartNode(n, nil)
+					c.world.RunFor(time.Second)
+				}
+				c.requireNoFalseAbsence(n, 1)
+				c.world.RunFor(time.Second)
+				c.requireComplete(n)
+				require.EqualValues(t, 1, n.index.GetStatistics().DamagedFileCount)
+			}
+		})
+	}
+}
+
+func TestFilesOfAnotherStoreAreDeleted(t *testing.T) {
+	foreign := newTestCluster(t, 1, 1, largeMemoryBytes)
+	foreign.runPasses(3, 100)
+	c := newTestCluster(t, 2, 1, largeMemoryBytes)
+	c.runPasses(2, 100)
+	c.nodes[0].storeID++
+	c.restartNode(c.nodes[0], foreign.nodes[0].files)
+	c.world.RunFor(10 * time.Second)
+	c.requireComplete(c.nodes[0])
+}
+
+// A power loss at any file operation of merges and divisions costs no stored period.
+func TestPowerLossKeepsStoredPeriods(t *testing.T) {
+	c := newTestCluster(t, 1, 1, smallMemoryBytes)
+	n := c.nodes[0]
+	c.runPasses(3, 1500)
+	var images []*vfs.MemFS
+	n.injectFault = func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpRemove {
+			images = append(images, n.files.CrashClone(vfs.CrashCloneCfg{}), n.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: c.random}))
+		}
+		return nil
+	}
+	c.advanceRange(c.ranges[0], 3000)
+	c.splitRange(0)
+	c.world.RunFor(time.Second)
+	require.Greater(t, len(images), 20)
+	for _, image := range images {
+		c.restartNode(n, image)
+		c.world.RunFor(10 * time.Second)
+		c.requireComplete(n)
+		require.Zero(t, n.index.GetStatistics().ArchiveCopyCount)
+	}
+}
+
+func TestFilesOfRemovedReplicaExpire(t *testing.T) {
+	c := newTestCluster(t, 1, 1, largeMemoryBytes)
+	n := c.nodes[0]
+	c.runPasses(2, 100)
+	n.replicas[c.ranges[0]].Close()
+	c.world.RunFor(unusedRetention / 2)
+	require.NotEmpty(t, n.listFiles())
+	c.world.RunFor(unusedRetention)
+	require.Empty(t, n.listFiles())
+}
+
+func TestRandomFaults(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, seed, 3, smallMemoryBytes<<(seed%4))
+			deliver := c.world.Route
+			c.world.Route = func(from, to string, frame []byte) []time.Duration {
+				return [][]time.Duration{nil, {0, time.Second}, deliver(from, to, frame)}[min(2, c.random.IntN(20))]
+			}
+			for range 120 {
+				n := c.nodes[c.random.IntN(len(c.nodes))]
+				c.injectRandomEvent(n)
+				c.world.RunFor(c.world.DrawDuration(0, time.Millisecond<<c.random.IntN(11)))
+				c.requireNoFalseAbsence(n, 50)
+			}
+			c.world.Route = deliver
+			for range 2 {
+				for _, n := range c.nodes {
+					n.injectFault = nil
+					c.requireNoFalseAbsence(n, 1) // It also finds all damage.
+				}
+				c.world.RunFor(time.Minute)
+			}
+			for _, n := range c.nodes {
+				c.restartNode(n, nil) // It deletes the files whose removal has failed.
+				c.world.RunFor(time.Minute)
+				c.requireNoFalseAbsence(n, 1)
+				c.world.RunFor(time.Minute)
+				c.requireComplete(n)
+			}
+		})
+	}
+}
+
+func (c *testCluster) injectRandomEvent(n *testNode) {
+	rangeIndex := c.random.IntN(len(c.ranges))
+	switch choice := c.random.IntN(30); {
+	case choice == 0:
+		c.splitRange(rangeIndex)
+	case choice == 1:
+		c.restartNode(n, vfs.NewCrashableMem())
+	case choice <= 4:
+		c.restartNode(n, nil)
+	case choice <= 6:
+		if paths := n.listFiles(); len(paths) > 0 {
+			c.changeFile(n, paths[c.random.IntN(len(paths))], func(content []byte) {
+				if len(content) > 0 {
+					content[c.random.IntN(len(content))] ^= 1 << c.random.IntN(8)
+				}
+			})
+		}
+	case choice == 7:
+		countdown := c.random.IntN(30)
+		n.injectFault = func(errorfs.Op) error {
+			if countdown--; countdown == 0 {
+				return errors.New("injected I/O error")
+			}
+			return nil
+		}
+	default:
+		c.advanceRange(c.ranges[rangeIndex], c.random.IntN(1<<c.random.IntN(13)))
+	}
+}
+
+func FuzzHandleFrame(f *testing.F) {
+	f.Add(append(beginMessage(messageRequest, 1), 0, 9, 0, 1)[1:])
+	f.Add((&page{prefixes: []uint64{1, 5}, end: 9, periodCount: 1}).appendTo(beginMessage(messagePage, 1))[1:])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		c := newTestCluster(t, 1, 1, smallMemoryBytes)
+		c.runPasses(2, 10)
+		c.nodes[0].HandleFrame("peer", append([]byte{protocol.FrameKeyIndex}, body...))
+		c.world.RunFor(time.Second)
+		c.requireComplete(c.nodes[0])
+	})
+}
