@@ -35,6 +35,7 @@ func newAgedIndex(b *testing.B, dayCount int) *agedIndex {
 	a := &agedIndex{world: simworld.New(1), random: newRandom(1)}
 	a.Index = Open(Options{
 		Loop: a.world.NewProcess("node"), Logger: slog.Default(), FS: vfs.Default, Directory: b.TempDir(), MemoryBytes: sliceMemoryBytes,
+		ListPeers: func(protocol.RangeID) ([]string, bool) { return nil, true },
 	})
 	b.Cleanup(a.Close)
 	a.maxPartitionBlockCount = 32 << 20 / blockSize

@@ -3,6 +3,7 @@ package keyindex
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -15,7 +16,6 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/testing/faults"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -87,13 +87,13 @@ func (c *testCluster) startNode(n *testNode) {
 	n.index = Open(Options{
 		Loop: n.process, Network: n.process, Logger: slog.New(slog.DiscardHandler), FS: files, Directory: testDirectory,
 		StoreID: n.storeID, MemoryBytes: c.memoryBytes,
-		ListPeers: func(protocol.RangeID) (addresses []string) {
+		ListPeers: func(protocol.RangeID) (addresses []string, isRunning bool) {
 			for _, other := range c.nodes {
 				if other != n {
 					addresses = append(addresses, other.name)
 				}
 			}
-			return addresses
+			return addresses, true
 		},
 		ScanArchive: func(startKey, endKey []byte, periodCount uint64, done func(KeyPage, error)) {
 			n.process.After(time.Millisecond, func() { done(c.scanArchive(startKey, endKey, periodCount), nil) })
@@ -252,11 +252,11 @@ func (n *testNode) listFiles() []string {
 
 // changeFile also changes what an open handle reads.
 func (c *testCluster) changeFile(n *testNode, path string, change func(content []byte)) {
-	content, err := faults.ReadFile(n.files, path)
-	require.NoError(c.t, err)
-	change(content)
 	file, err := n.files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	require.NoError(c.t, err)
+	content, err := io.ReadAll(file)
+	require.NoError(c.t, err)
+	change(content)
 	_, err = file.WriteAt(content, 0)
 	require.NoError(c.t, err)
 	require.NoError(c.t, file.Sync())

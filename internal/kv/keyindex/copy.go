@@ -70,7 +70,8 @@ func (c *copier) fillGap(task *eventloop.Task, replica *Replica, gap coverage) e
 		request.maxBlockCount = x.maxPartitionBlockCount / 2
 		request.isResident = x.hasSpareMemory(request.maxBlockCount)
 	}
-	for _, address := range x.options.ListPeers(replica.rangeID) {
+	addresses, _ := x.options.ListPeers(replica.rangeID)
+	for _, address := range addresses {
 		source := c.newPeerSource(address, gap)
 		if _, err := source(task, span{gap.start, gap.start + 1}); err != nil {
 			continue

@@ -41,8 +41,8 @@ type Options struct {
 	StoreID   protocol.StoreID
 	// MemoryBytes bounds the fences and the resident blocks. Less memory causes more merges.
 	MemoryBytes int64
-	// ListPeers returns the addresses of the other replicas of a local range.
-	ListPeers func(rangeID protocol.RangeID) []string
+	// ListPeers returns the addresses of the other replicas of a range, if the store still runs one.
+	ListPeers func(rangeID protocol.RangeID) (addresses []string, isRunning bool)
 	// ScanArchive yields a page of the archived request keys in [startKey, endKey), of at least the first
 	// periodCount periods.
 	ScanArchive func(startKey, endKey []byte, periodCount uint64, done func(KeyPage, error))
@@ -99,6 +99,7 @@ type Statistics struct {
 	StoredBytes, ResidentBytes      int64
 	// IncompleteReplicaCount is the number of replicas with purged periods that the index does not fully cover.
 	IncompleteReplicaCount int
+	ReplicaCount           int
 }
 
 // Open returns an empty index, and loads its files in the background. Call it on the loop, or before the loop runs.
@@ -124,6 +125,10 @@ func (x *Index) hasSpareMemory(blockCount int) bool {
 }
 
 func (x *Index) startWorkers() {
+	x.replicas = slices.DeleteFunc(x.replicas, func(replica *Replica) bool {
+		_, isRunning := x.options.ListPeers(replica.rangeID)
+		return !isRunning
+	})
 	for index := range x.workers {
 		if started := &x.workers[index]; x.isLoaded && !started.isRunning {
 			started.isRunning = true
@@ -214,6 +219,7 @@ func (x *Index) GetStatistics() Statistics {
 	statistics.AbsentCount, statistics.MatchCount = x.absentCount.Load(), x.matchCount.Load()
 	statistics.UncoveredCount, statistics.ReadCount = x.uncoveredCount.Load(), x.readCount.Load()
 	statistics.StoredBytes, statistics.ResidentBytes = x.getPartitions().measureBytes()
+	statistics.ReplicaCount = len(x.replicas)
 	for _, replica := range x.replicas {
 		if x.hasGap(replica) {
 			statistics.IncompleteReplicaCount++

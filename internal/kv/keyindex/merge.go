@@ -21,7 +21,9 @@ func (x *Index) findMergeStep() step {
 	}
 	for _, member := range partitions {
 		if parts := x.divideAtReplicas(member.getSpan()); len(parts) != 1 || parts[0] != member.getSpan() {
-			return func(task *eventloop.Task) error { return x.dividePartition(task, member, parts, member[0].isResident()) }
+			return func(task *eventloop.Task) error {
+				return x.dividePartition(task, member, parts, member[0].isResident())
+			}
 		}
 	}
 	if _, residentBytes := partitions.measureBytes(); residentBytes > x.options.MemoryBytes {

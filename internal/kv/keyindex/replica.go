@@ -29,10 +29,13 @@ func (x *Index) postChange(change func()) {
 	})
 }
 
-// AddReplica makes the index cover a range until Replica.Close.
+// AddReplica makes the index cover a range until Replica.Close. A replica that has failed is not closed,
+// so this also ends when an overlapping one is added, or when Options.ListPeers no longer knows it.
 func (x *Index) AddReplica(descriptor *protocol.Descriptor) *Replica {
 	added := &Replica{index: x, rangeID: descriptor.ID, span: newSpan(descriptor.StartKey, descriptor.EndKey)}
-	x.postChange(func() { x.replicas = append(x.replicas, added) })
+	x.postChange(func() {
+		x.replicas = append(slices.DeleteFunc(x.replicas, func(other *Replica) bool { return other.span.overlapsSpan(added.span) }), added)
+	})
 	return added
 }
 
@@ -42,7 +45,7 @@ func (r *Replica) SetPurgedCount(purgedCount uint64) {
 }
 
 // BeginScan returns the functions that receive the keys of all final rows of a frozen period, in ascending
-// order, and then the end of the scan. If the scan fails, finish is not called, and the replica must be closed.
+// order, and then the end of the scan. If the scan fails, finish is not called, and a new replica must replace this one.
 func (r *Replica) BeginScan(period uint64) (addKey func(key []byte), finish func()) {
 	x, encoder := r.index, &runEncoder{}
 	x.postChange(func() { r.scanCount++ })

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/base/prefetch"
+	"github.com/kalden/kalden/internal/kv/keyindex"
 )
 
 const (
@@ -69,6 +70,8 @@ type Cache struct {
 	maxSlotCount int
 	salt         uint64
 	closed       closedLocks
+	// keyIndex may be nil.
+	keyIndex *keyindex.Index
 }
 
 // NewCache returns a cache that uses at most budgetBytes. An account takes 64 bytes, and misses

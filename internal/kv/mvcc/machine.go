@@ -7,6 +7,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/keyindex"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/storage"
@@ -27,6 +28,8 @@ type Machine struct {
 	tableID keyspace.Table
 	table   table
 	cache   *Cache
+	// indexedReplica is nil outside the request table.
+	indexedReplica *keyindex.Replica
 	// id separates this machine's cache slots from those of rows that a snapshot has replaced.
 	id uint64
 
@@ -91,6 +94,7 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 	if m.restoreArchiveState(archiveState); hasLocks {
 		m.table.restoreMemory(m.loadLockRows())
 	}
+	m.openKeyIndex()
 	return m
 }
 
@@ -154,5 +158,6 @@ func (m *Machine) IsBusy() bool { return m.index.count > 0 }
 // Close implements multiraft.StateMachine.
 func (m *Machine) Close() {
 	m.SetLeader(false)
+	m.closeKeyIndex()
 	m.cache.closed = m.listClosedLocks()
 }

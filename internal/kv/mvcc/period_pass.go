@@ -49,10 +49,12 @@ func readPurgedCount(reader *codec.Reader) uint64 {
 }
 
 // DecodePurgedCount returns the number of periods in which the archive must be searched for a request row.
-func DecodePurgedCount(payload []byte) (uint64, error) {
+// isAbsent means that the leader's key index has made that search unnecessary.
+func DecodePurgedCount(payload []byte) (purgedCount uint64, isAbsent bool, err error) {
 	reader := codec.NewReader(payload)
-	purgedCount := readPurgedCount(&reader)
-	return purgedCount, reader.Finish()
+	purgedCount = readPurgedCount(&reader)
+	isAbsent = reader.Len() > 0 && reader.ReadBool()
+	return purgedCount, isAbsent, reader.Finish()
 }
 
 // CutPurgedCount splits the payload of a scan into the number of periods in which the archive must be
@@ -93,6 +95,7 @@ func (m *Machine) freezePeriod(period, timestamp uint64) Status {
 	}
 	if !p.HasFrozen() {
 		p.Active, p.FreezeTimestamp, p.ActiveBytes = period+1, timestamp, 0
+		m.updateKeyIndex()
 	}
 	return StatusOK
 }
@@ -119,6 +122,7 @@ func (m *Machine) purgePeriod(period, bound uint64) Status {
 	}
 	m.rows.ClearColumn(getPeriodColumn(period))
 	p.PurgedCount, p.PurgedBound, p.Cursor = period+1, max(p.PurgedBound, bound), nil
+	m.updateKeyIndex()
 	return StatusOK
 }
 

@@ -3,9 +3,11 @@ package txn
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/keyindex"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
@@ -49,9 +51,13 @@ func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest 
 		done(answer)
 		return
 	}
-	purgedCount, err := mvcc.DecodePurgedCount(answer.payload)
+	purgedCount, isAbsent, err := mvcc.DecodePurgedCount(answer.payload)
 	if err != nil {
 		done(reply{err: err})
+		return
+	}
+	if isAbsent {
+		done(reply{status: answer.status, checkedCount: purgedCount})
 		return
 	}
 	findArchivedRequest(sender, deadline, digest, purgedCount, func(archived reply) {
@@ -107,6 +113,25 @@ func (c *Client) scanRows(scan *mvcc.Scan, deadline time.Duration, done func(row
 			cold, _, err := decodeRowPage(scan.Kind, answer)
 			done(mergePages(hot, cold), err)
 		})
+	})
+}
+
+// ScanArchivedKeys yields a page of the request keys in [startKey, endKey) that the cold ranges hold, among
+// them all of the first periodCount periods.
+func ScanArchivedKeys(sender protocol.Sender, deadline time.Duration, startKey, endKey []byte, periodCount uint64, done func(keyindex.KeyPage, error)) {
+	scan := mvcc.Scan{
+		Kind: mvcc.ScanRequests, StartKey: keyspace.AppendArchiveKey(nil, startKey), EndKey: keyspace.AppendArchiveKey(nil, endKey), MaxTimestamp: math.MaxUint64,
+	}
+	readArchive(sender, deadline, scan.StartKey, scan.AppendTo(nil), periodCount, func(answer reply) {
+		cold, _, err := decodeRowPage(scan.Kind, answer)
+		var page keyindex.KeyPage
+		for _, row := range cold.rows {
+			page.Keys = append(page.Keys, row.Key)
+		}
+		if len(cold.resumeKey) > 0 {
+			page.ResumeKey = keyspace.GetHotKey(cold.resumeKey)
+		}
+		done(page, err)
 	})
 }
 

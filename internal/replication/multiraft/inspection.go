@@ -8,16 +8,18 @@ func (s *Store) GetID() protocol.StoreID { return s.id }
 // GetDirectory returns the directory that is discarded with the store.
 func (s *Store) GetDirectory() string { return s.options.FS.PathJoin(s.options.Directory, storeName) }
 
-// ListOtherMembers returns the addresses of the other replicas of a range that the store holds.
-func (s *Store) ListOtherMembers(rangeID protocol.RangeID) (addresses []string) {
-	if r := s.replicas[rangeID]; r != nil && r.isRunning() {
-		for _, member := range r.descriptor.Replicas {
-			if member.Store != s.id {
-				addresses = append(addresses, member.Address)
-			}
+// ListOtherMembers returns the addresses of the other replicas of a range, if the store runs one.
+func (s *Store) ListOtherMembers(rangeID protocol.RangeID) (addresses []string, isRunning bool) {
+	r := s.replicas[rangeID]
+	if r == nil || !r.isRunning() {
+		return nil, false
+	}
+	for _, member := range r.descriptor.Replicas {
+		if member.Store != s.id {
+			addresses = append(addresses, member.Address)
 		}
 	}
-	return addresses
+	return addresses, true
 }
 
 // GetReplicaCount returns the number of replicas on the store.

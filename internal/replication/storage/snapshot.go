@@ -48,13 +48,9 @@ func (s *Snapshot) Scan(visit func(key, value []byte) bool) {
 	}
 }
 
-// ScanInBackground calls visit for each present row of ColumnData, and then finish, on any goroutine.
+// ScanInBackground calls visit for each present row of column, and then finish, on any goroutine.
 // It omits finish if the rows are damaged.
-func (r *Range) ScanInBackground(visit func(key, value []byte), finish func()) {
-	r.scanColumnInBackground(ColumnData, visit, finish)
-}
-
-func (r *Range) scanColumnInBackground(column Column, visit func(key, value []byte), finish func()) {
+func (r *Range) ScanInBackground(column Column, visit func(key, value []byte), finish func()) {
 	engine, rows := r.engine, r.newSnapshot([]Column{column}, r.startKey, r.endKey, (*buffer).newView)
 	engine.runInBackground(func() {
 		engine.scanSlots <- struct{}{}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/background"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/keyindex"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/inbound"
@@ -39,6 +40,7 @@ type sample struct {
 	degradedCause              health.Cause
 	degradedLinks              map[string]health.Cause
 	replicaCount               int
+	keyIndex                   keyindex.Statistics
 	locks                      mvcc.LockStatus
 	availableBytes, totalBytes uint64
 }
@@ -53,6 +55,7 @@ func (n *Node) takeSample() *sample {
 		degradedLinks: n.Health.ListDegradedLinks(),
 		isHealthy:     n.Store.IsHealthy(), replicaCount: n.Store.GetReplicaCount(), locks: n.resolver.GetLockStatus(),
 	}
+	current.keyIndex = n.KeyIndex.GetStatistics()
 	current.availableBytes, current.totalBytes = n.agent.GetDiskUsage()
 	return current
 }
@@ -107,6 +110,15 @@ func registerMetrics(registry prometheus.Registerer, getSample func() *sample) {
 	addCounter("scrubbed_bytes_total", "Bytes of sstables whose checksums the scrubber has verified.", func(s *sample) uint64 { return s.ScrubbedBytes })
 	addCounter("scrub_passes_total", "Complete passes of the scrubber over all sstables.", func(s *sample) uint64 { return s.ScrubPassCount })
 	addCounter("damaged_replicas_total", "Replicas discarded because their rows were damaged.", func(s *sample) uint64 { return s.DamagedReplicaCount })
+	addCounter("key_index_absent_total", "Request keys that the key index has proved new.", func(s *sample) uint64 { return s.keyIndex.AbsentCount })
+	addCounter("key_index_matches_total", "Request keys that matched the key index and went to a cold range.", func(s *sample) uint64 { return s.keyIndex.MatchCount })
+	addCounter("key_index_uncovered_total", "Request keys that went to a cold range because the key index was incomplete.", func(s *sample) uint64 { return s.keyIndex.UncoveredCount })
+	addCounter("key_index_reads_total", "Blocks read for lookups in the key index.", func(s *sample) uint64 { return s.keyIndex.ReadCount })
+	addCounter("key_index_written_bytes_total", "Bytes written to the key index.", func(s *sample) uint64 { return s.keyIndex.WrittenBytes })
+	addCounter("key_index_discarded_files_total", "Damaged or incomplete files of the key index.", func(s *sample) uint64 { return s.keyIndex.DamagedFileCount })
+	addGauge("key_index_bytes", "Size of the key index on disk.", func(s *sample) float64 { return float64(s.keyIndex.StoredBytes) })
+	addGauge("key_index_memory_bytes", "Size of the key index in memory.", func(s *sample) float64 { return float64(s.keyIndex.ResidentBytes) })
+	addGauge("key_index_incomplete_replicas", "Request replicas whose archived keys are not all in the key index.", func(s *sample) float64 { return float64(s.keyIndex.IncompleteReplicaCount) })
 	addGauge("rebuilding_replicas", "Damaged replicas that are not yet rebuilt.", func(s *sample) float64 { return float64(s.RebuildingReplicaCount) })
 	addGauge("stopped_replicas", "Replicas stopped by a violated invariant.", func(s *sample) float64 { return float64(s.StoppedReplicaCount) })
 	addGauge("buffered_bytes", "Bytes in the write-back buffers.", func(s *sample) float64 { return float64(s.BufferedBytes) })

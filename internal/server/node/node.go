@@ -11,6 +11,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/archive"
+	"github.com/kalden/kalden/internal/kv/keyindex"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/placement"
@@ -29,6 +30,7 @@ import (
 const (
 	blockCacheDivisor   = 5
 	accountCacheDivisor = 4
+	keyIndexDivisor     = 4
 	logDivisor          = 16
 	bufferDivisor       = 24
 )
@@ -73,6 +75,7 @@ type Node struct {
 	Clock    *oracle.Clock
 	Health   *health.Monitor
 	Archiver *archive.Archiver
+	KeyIndex *keyindex.Index
 	network  *forwarding.Network
 	seeds    []string
 	router   *router.Router
@@ -125,6 +128,8 @@ func Open(options Options) (*Node, error) {
 		return nil, err
 	}
 	n.Store = store
+	n.KeyIndex = n.openKeyIndex(options)
+	accounts.SetKeyIndex(n.KeyIndex)
 	n.router.SetDirectory(func(key []byte, deadline time.Duration, done func([]protocol.Route, error)) {
 		placement.LookupRoutes(n.router, deadline, key, done)
 	})
@@ -168,6 +173,8 @@ func (n *Node) dispatchFrame(peer string, frame []byte) {
 		n.router.HandleFrame(peer, frame)
 	case frame[0] == protocol.FrameClock && transport.IsNode(peer):
 		n.Clock.HandleFrame(peer, frame)
+	case frame[0] == protocol.FrameKeyIndex && transport.IsNode(peer):
+		n.KeyIndex.HandleFrame(peer, frame)
 	case frame[0] == protocol.FrameHealth:
 		n.Health.HandleFrame(peer, frame)
 	default:
@@ -195,4 +202,7 @@ func (n *Node) handleLostRequests(peer string) {
 }
 
 // Close releases the files without flushing. The loop and its jobs must have stopped.
-func (n *Node) Close() error { return n.Store.Close() }
+func (n *Node) Close() error {
+	n.KeyIndex.Close()
+	return n.Store.Close()
+}

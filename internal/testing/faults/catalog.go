@@ -59,6 +59,7 @@ var groups = [][]fault{{
 	{"corrupt_disk", hasCapability[Disks], (*Injector).drawDisk, (*Injector).corruptDisk},
 	{"damaged_log", hasCapability[Disks], (*Injector).drawDisk, (*Injector).damageLog},
 	{"damaged_rows", hasCapability[Disks], (*Injector).drawDisk, (*Injector).damageRows},
+	{"damaged_key_index", hasCapability[Disks], (*Injector).DrawNode, (*Injector).damageKeyIndex},
 	{"foreign_directory", hasCapability[Internals], (*Injector).DrawNode, (*Injector).startOnForeignDirectory},
 }, {
 	{"split", hasCapability[Administration], (*Injector).DrawNode, (*Injector).splitRange},

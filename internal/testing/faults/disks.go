@@ -2,6 +2,7 @@ package faults
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -79,6 +80,19 @@ func (i *Injector) damageLog(target string) bool {
 		return i.interruptRepair(target, lagging, change)
 	}
 	return i.changeDiskBesideLag(target, change)
+}
+
+// damageKeyIndex needs no other intact copy. It often damages all, so that only the cold ranges remain.
+func (i *Injector) damageKeyIndex(target string) bool {
+	nodes, rate := []string{target}, DrawElement(i.options.Random, 0.3, 1)
+	if i.drawChance(0.3) {
+		nodes = slices.DeleteFunc(i.cluster.ListNodes(), func(node string) bool { return !i.cluster.IsRunning(node) })
+	}
+	return i.restartProcesses(StopKill, i.DrawFaultDuration()/4, func() {
+		for _, node := range nodes {
+			i.reportFailure(i.cluster.GetDisk(node).corruptKeyIndex(i.options.Random, rate))
+		}
+	}, nodes...)
 }
 
 // interruptRepair keeps lagging cut off while target restarts with a damaged disk. Once a replica below

@@ -31,7 +31,21 @@ func (d Disk) corruptFile(random *rand.Rand) (string, error) {
 	if err != nil || len(paths) == 0 {
 		return "", err
 	}
-	path := DrawElement(random, paths...)
+	return d.corruptPath(DrawElement(random, paths...), random)
+}
+
+// corruptKeyIndex treats each file of the key index like corruptFile, with probability rate.
+func (d Disk) corruptKeyIndex(random *rand.Rand, rate float64) error {
+	paths, err := d.listFiles("keys", ".run")
+	for _, path := range paths {
+		if err == nil && random.Float64() < rate {
+			_, err = d.corruptPath(path, random)
+		}
+	}
+	return err
+}
+
+func (d Disk) corruptPath(path string, random *rand.Rand) (string, error) {
 	content, err := ReadFile(d.FS, path)
 	if err != nil || len(content) == 0 {
 		return "", err

@@ -40,6 +40,7 @@ func (r *run) checkStoreIdentity(n *Node) {
 	}
 	r.expectedStores[n] = n.Store
 	r.checkInvariants(n)
+	r.countKeyIndexEvents(n)
 	r.counts["damaged_replica"] += int(n.opened.Store.GetStatistics().DamagedReplicaCount)
 }
 

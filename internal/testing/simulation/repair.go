@@ -30,7 +30,7 @@ func (c *Cluster) visitReplicas(visit func(*Node, protocol.RangeStatus)) {
 // waitForRepair requires the cluster to return to full health without an operator.
 func (r *run) waitForRepair() error {
 	for deadline := r.World.Now() + stageTimeout; r.failure == nil; r.World.RunFor(repairPollInterval) {
-		err := cmp.Or(r.checkConvergence(), r.injector.CheckNodeStates())
+		err := cmp.Or(r.checkConvergence(), r.injector.CheckNodeStates(), r.checkKeyIndexes())
 		if err == nil {
 			err = r.waitForCallback("inspect replicas", func(done func(error)) {
 				r.runOperator(defaultCallTimeout, func(_ *Gateway, admin placement.Client) { done(r.inspectReplicas(admin)) })
