@@ -108,7 +108,11 @@ func (c *testCluster) startNode(n *testNode) {
 func (c *testCluster) scanArchive(startKey, endKey []byte, periodCount uint64) (scanned KeyPage) {
 	const pageSize = 3000
 	for _, source := range c.ranges {
-		for _, keys := range source.periods[:min(periodCount, source.purgedCount)] {
+		if bytes.Compare(startKey, source.EndKey) >= 0 || bytes.Compare(source.StartKey, endKey) >= 0 {
+			continue
+		}
+		require.LessOrEqual(c.t, periodCount, source.purgedCount, "a cold range rejects this scan")
+		for _, keys := range source.periods[:periodCount] {
 			keys = selectKeys(keys, startKey, endKey)
 			scanned.Keys = append(scanned.Keys, keys[:min(len(keys), pageSize+1)]...)
 		}
@@ -186,10 +190,11 @@ func (c *testCluster) runPasses(passCount, keyCount int) {
 	}
 }
 
-func (c *testCluster) splitRange(index int) {
+func (c *testCluster) splitRange(index int) { c.splitRangeAt(index, c.drawKey(c.ranges[index])) }
+
+func (c *testCluster) splitRangeAt(index int, splitKey []byte) {
 	parent := c.ranges[index]
 	left, right := &testRange{purgedCount: parent.purgedCount}, &testRange{purgedCount: parent.purgedCount}
-	splitKey := c.drawKey(parent)
 	left.StartKey, left.EndKey, right.StartKey, right.EndKey = parent.StartKey, splitKey, splitKey, parent.EndKey
 	c.ranges = slices.Replace(c.ranges, index, index+1, left, right)
 	for _, n := range c.nodes {

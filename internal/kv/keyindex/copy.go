@@ -1,6 +1,7 @@
 package keyindex
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -90,7 +91,6 @@ func (c *copier) fillGap(task *eventloop.Task, replica *Replica, gap coverage) e
 		return fmt.Errorf("range_id=%d: build from the cold ranges: %w", replica.rangeID, err)
 	}
 	x.statistics.ArchiveCopyCount++
-	// A later gap of the replica asks the peers as often again.
 	if !x.hasGap(replica) {
 		replica.failedCopyCount = 0
 	}
@@ -111,7 +111,8 @@ func retryPages(source pageSource) pageSource {
 func (c *copier) newArchiveSource(periodCount uint64) pageSource {
 	return func(task *eventloop.Task, selected span) (page, error) {
 		keys, err := eventloop.Await(task, func(done func(KeyPage, error)) {
-			c.index.options.ScanArchive(getLowestKey(selected.start), getLowestKey(selected.end), periodCount, done)
+			// A range can end at a key that is shorter than a digest, and its neighbor may have fewer periods.
+			c.index.options.ScanArchive(getLowestKey(selected.start), bytes.TrimRight(getLowestKey(selected.end), "\x00"), periodCount, done)
 		})
 		result := page{end: selected.end, periodCount: periodCount, costBytes: len(keys.Keys) * archivedRowBytes}
 		for _, key := range keys.Keys {

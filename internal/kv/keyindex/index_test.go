@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -77,7 +78,11 @@ func TestOldIndexCopiesOnlyMissingPeriods(t *testing.T) {
 
 func TestLastCopyIsBuiltFromColdRanges(t *testing.T) {
 	c := newTestCluster(t, 1, 2, smallMemoryBytes)
-	c.runPasses(5, 4000)
+	c.splitRangeAt(0, append(keyspace.TableRequest.GetStartKey(), 0x80))
+	c.runPasses(3, 4000)
+	for range 2 {
+		c.advanceRange(c.ranges[0], 100)
+	}
 	for _, n := range c.nodes {
 		c.restartNode(n, vfs.NewCrashableMem())
 	}
