@@ -108,6 +108,21 @@ func TestSkippedPeriodStaysUncovered(t *testing.T) {
 	c.requireComplete(n)
 }
 
+func TestPeriodThatArrivesDuringMergeIsKept(t *testing.T) {
+	c := newTestCluster(t, 1, 1, largeMemoryBytes)
+	n, archived := c.nodes[0], c.ranges[0]
+	c.runPasses(1, 60_000)
+	c.advanceRange(archived, 62_000)
+	countRuns := func() int { return len(n.index.getPartitions()[0]) }
+	require.True(t, c.world.RunUntil(time.Second, func() bool { return countRuns() == 2 }))
+	c.advanceRange(archived, 0)
+	c.advanceRange(archived, 10)
+	require.True(t, c.world.RunUntil(time.Second, func() bool { return countRuns() == 3 }))
+	c.world.RunFor(time.Second)
+	require.Equal(t, 2, countRuns())
+	c.requireComplete(n)
+}
+
 func TestLostMiddleFileStaysUncovered(t *testing.T) {
 	c := newTestCluster(t, 1, 1, largeMemoryBytes)
 	n := c.nodes[0]

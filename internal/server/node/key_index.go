@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kalden/kalden/internal/kv/keyindex"
@@ -17,7 +18,7 @@ func (n *Node) openKeyIndex(options Options) *keyindex.Index {
 	return keyindex.Open(keyindex.Options{
 		Loop: options.Loop, Network: options.Network, Logger: options.Logger, Timing: options.Timing,
 		FS: options.FS, Directory: options.FS.PathJoin(n.Store.GetDirectory(), keyIndexDirectoryName), StoreID: n.Store.GetID(),
-		MemoryBytes: options.MemoryBytes / keyIndexDivisor, ListPeers: n.Store.ListOtherMembers,
+		MemoryBytes: cmp.Or(options.KeyIndexBytes, options.MemoryBytes/keyIndexDivisor), ListPeers: n.Store.ListOtherMembers,
 		ScanArchive: func(startKey, endKey []byte, periodCount uint64, done func(keyindex.KeyPage, error)) {
 			txn.ScanArchivedKeys(n.router, options.Loop.Now()+options.Timing.Apply(archiveScanTimeout), startKey, endKey, periodCount, done)
 		},

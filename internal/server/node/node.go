@@ -60,8 +60,10 @@ type Options struct {
 	// MemoryBytes sizes all caches and buffers. Small values make flushes, log truncation and
 	// snapshots frequent.
 	MemoryBytes int64
-	Placement   placement.Settings
-	Archive     archive.Settings
+	// KeyIndexBytes, unless zero, replaces the key index's share of MemoryBytes.
+	KeyIndexBytes int64
+	Placement     placement.Settings
+	Archive       archive.Settings
 	// CPUCount and GetDiskUsage are passed to placement.AgentOptions.
 	CPUCount     int
 	GetDiskUsage func() (availableBytes, totalBytes uint64, err error)

@@ -43,6 +43,8 @@ type ClusterOptions struct {
 	Placement   placement.Settings
 	Archive     archive.Settings
 	MemoryBytes int64
+	// KeyIndexBytes is that of node.Options.
+	KeyIndexBytes int64
 	// ReadInitialRange, if not nil, supplies the content of a restored cluster.
 	ReadInitialRange multiraft.ReadInitialRange
 	// MachineCount, if set, is the number of hosts that the nodes' addresses share. It must be a multiple of 3.
@@ -174,7 +176,8 @@ func (c *Cluster) startNode(n *Node) {
 			Loop: process, Network: process, FS: n.disk.mountFiles(), Logger: c.logger.With("process", n.Name), Fail: process.Fail,
 			Name: n.Name, Rack: n.Rack, Address: n.Address, Seeds: c.seeds, DataDirectory: dataDirectory,
 			Provenance: n.getProvenance(), Forwarders: c.chooseForwarders(n),
-			MemoryBytes: c.options.MemoryBytes, Placement: c.options.Placement, Archive: c.options.Archive, IsDeterministic: true,
+			KeyIndexBytes: c.options.KeyIndexBytes,
+			MemoryBytes:   c.options.MemoryBytes, Placement: c.options.Placement, Archive: c.options.Archive, IsDeterministic: true,
 		})
 		if err != nil {
 			process.Fail(err)

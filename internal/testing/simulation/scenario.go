@@ -91,6 +91,7 @@ func drawArchive(random *rand.Rand, scenario *Scenario) {
 	if random.IntN(5) == 0 {
 		return
 	}
+	scenario.Cluster.KeyIndexBytes = faults.DrawElement[int64](random, 0, 1) // With one byte, every lookup reads a block.
 	scenario.OldKeyRate = faults.DrawElement(random, 0.05, 0.3)
 	scenario.Cluster.Archive = archive.Settings{
 		PeriodBytes:    faults.DrawElement[uint64](random, 64, 1<<10, 8<<10),
