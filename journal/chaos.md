@@ -92,6 +92,24 @@ Two test changes had weakened a check:
 Earlier figures, up to `fb71f6a`: six runs at 12,500/s passed (783 faults, 43.3 million transfers), and
 the worst stalls on separate machines were 160 ms for a killed tail leader and 298 ms for the merchant's.
 
+## Failures of `progress` on a busy host
+
+Two runs failed `progress` on a heavily loaded host, and their logs were lost. Both were repeated on a host with a load average of 30 to 130
+and 32 cores: at high priority, and pinned to few cores with `--timeout-scale 1` and 45 s of faults.
+
+| Run | Processors | Binary | Result |
+|---|---|---|---|
+| Seed 301: 1,000/s, 200 accounts, a round trip of 5 ms | high priority, 150 s of faults | `092c70f` | Passed |
+| | 2 cores | `092c70f` | Passed |
+| | 1 core | `092c70f` | `progress`: `OVERLOADED`, while 1,100 to 1,850 calls per second succeeded |
+| Seed 302: 2,000/s, 1,200 ranges on 3 nodes | high priority, 90 s of faults | `092c70f` | No violation. Stopped during the final repair, in which two decommissions moved 5 replicas per second. |
+| | 2 cores | `092c70f` | `progress`: `OVERLOADED`, at 1,000 to 1,700 per second |
+| | 2 cores | `bfd9a3f` | No violation, but not repaired in time. It has no backup, new nodes or decommissions. |
+| The same without faults, for 12 s | 2 cores | both | `progress`: `OVERLOADED` |
+
+The violations that the reports list are all refusals of admission control, and the last row gets them without any fault. The load exceeds
+the capacity, and the check rightly demands spare capacity. With enough processors, the backlog of an outage of 9 s was gone within 1 s.
+
 ## Open
 
 - Under three times its capacity, one 8-vCPU machine that also runs the load generator keeps 77% of its goodput
