@@ -34,9 +34,9 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// seedsPerPoolReset bounds the memory of TestSeeds. Pebble's pooled iterators keep pointers to closed
-// engines, and so to whole finished runs, for as long as other seeds reuse the pool.
-const seedsPerPoolReset = 100
+// workerSeedsPerPoolReset bounds the memory of each worker of TestSeeds. Pebble's pooled iterators keep pointers
+// to closed engines, and so to whole finished runs, for as long as other seeds reuse the pool.
+const workerSeedsPerPoolReset = 6
 
 // resetPools empties every sync.Pool, which takes two collections during which no seed runs.
 func resetPools(running *sync.RWMutex) {
@@ -70,10 +70,11 @@ func TestSeeds(t *testing.T) {
 		nextIndex, failureCount atomic.Int64
 		counts                  = map[string]int{}
 	)
-	for range flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int) {
+	workerCount := flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int)
+	for range workerCount {
 		workers.Go(func() {
 			for index := uint64(nextIndex.Add(1) - 1); index < *seedCount && failureCount.Load() < *failureLimit; index = uint64(nextIndex.Add(1) - 1) {
-				if (index+1)%seedsPerPoolReset == 0 {
+				if (index+1)%uint64(workerCount*workerSeedsPerPoolReset) == 0 {
 					resetPools(&running)
 				}
 				running.RLock()
