@@ -11,10 +11,12 @@ import (
 )
 
 const (
-	// A gateway is busy from minBusyOperationRate operations per second on, about 20 transfers.
-	minBusyOperationRate = 200
+	// A gateway is busy from minBusyOperationRate operations per second on, about 10 transfers.
+	minBusyOperationRate = 60
 	// From highOperationRatePerCPU on, a gateway uses about half of its capacity, so the others may have no room for its clients.
 	highOperationRatePerCPU = 75_000
+	// A gateway whose timers keep running maxGatewayTimerDelay late, before scaling, is saturated at any rate.
+	maxGatewayTimerDelay = 3 * time.Millisecond
 	// A link is cut once the node has been silent for minSilentTickCount ticks, and another node reaches it.
 	// That is less than minCutTickCount, so a gateway that is cut off withdraws its report in time.
 	minSilentTickCount = 4
@@ -45,8 +47,10 @@ type GatewayMonitor struct {
 	options GatewayOptions
 	// operationCount is the router's counter at the start of the current period.
 	operationCount uint64
-	// hasHealthyPeer is set if another gateway could take the clients.
-	hasHealthyPeer bool
+	// hasHealthyPeer is set if another gateway could take the clients, and hasSaturatedPeer if one has no room for them.
+	hasHealthyPeer, hasSaturatedPeer bool
+	// saturation is degraded while this gateway has no room.
+	saturation hysteresis
 	// normal is from the latest period in which another gateway was busy.
 	normal measurements
 	// silentTickCounts counts the consecutive ticks at which a node was silent, and reached by another.
@@ -58,15 +62,16 @@ type GatewayMonitor struct {
 // StartGatewayMonitor starts the monitor of a healthy gateway. It sends nothing while that is idle.
 func StartGatewayMonitor(options GatewayOptions) *GatewayMonitor {
 	m := &GatewayMonitor{prober: newProber(options.Environment, CauseCut), options: options, cutTimes: make(map[string]time.Duration)}
-	m.isGateway = true
+	m.isGateway, m.saturation.timing = true, m.Timing
 	eventloop.Repeat(m.Loop, m.Timing.GetHeartbeatInterval(), m.handleTick)
 	return m
 }
 
-// GetCause returns why clients should use another gateway, or "". That needs a healthy one.
+// GetCause returns why clients should use another gateway, or "". That needs a healthy one,
+// and a slow gateway is better than a saturated one.
 func (m *GatewayMonitor) GetCause() Cause {
-	if m.hasHealthyPeer {
-		return m.GetStatus().Cause
+	if cause := m.GetStatus().Cause; m.hasHealthyPeer && (!m.hasSaturatedPeer || cause == CauseCut) {
+		return cause
 	}
 	return ""
 }
@@ -91,7 +96,7 @@ func (m *GatewayMonitor) HandleFrame(sender string, frame []byte) {
 }
 
 func (m *GatewayMonitor) describeGateway() message {
-	outgoing := message{isDraining: m.GetCause() != ""}
+	outgoing := message{isDraining: m.GetCause() != "", isSaturated: m.saturation.status.IsDegraded()}
 	if !m.options.CanServe() {
 		outgoing.severity = SeverityDegraded
 	}
@@ -152,11 +157,16 @@ func (m *GatewayMonitor) endPeriod(cutCount int) {
 		// No node probes a gateway, so only its timers show how long a frame waits for its CPU.
 		m.own.roundTrip += max(timerDelay, 0)
 	}
+	var saturationCause Cause
+	if timerDelay > m.Timing.Apply(maxGatewayTimerDelay) {
+		saturationCause = CauseCPU
+	}
+	m.saturation.addPeriod(m.Loop.Now(), saturationCause, true, 0)
 	var others []measurements
 	// Without any answer, a degraded gateway knows nothing new of the others.
-	m.hasHealthyPeer = m.hasHealthyPeer && len(m.links) == 0 && previous.IsDegraded()
+	m.hasHealthyPeer, m.hasSaturatedPeer = m.hasHealthyPeer && len(m.links) == 0 && previous.IsDegraded(), false
 	for _, peer := range m.links {
-		m.hasHealthyPeer = m.hasHealthyPeer || peer.latest.hasHealthyGateway
+		m.hasHealthyPeer, m.hasSaturatedPeer = m.hasHealthyPeer || peer.latest.hasHealthyGateway, m.hasSaturatedPeer || peer.latest.isSaturated
 		if peer.latest.hasHealthyGateway && peer.latest.otherGateway.isBusy {
 			others = append(others, peer.latest.otherGateway)
 		}

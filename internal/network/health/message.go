@@ -28,6 +28,8 @@ type message struct {
 	measurements
 	severity   Severity
 	isDraining bool
+	// isSaturated is set by a gateway that has no room for more clients, and in an answer to one if another has none.
+	isSaturated bool
 	// linkRoundTrip and linkMinRoundTrip are what the sender has measured to the recipient. A node that runs only
 	// in bursts cannot measure that itself: it sends its probes, and gets their answers, within one burst.
 	linkRoundTrip, linkMinRoundTrip time.Duration
@@ -75,7 +77,7 @@ func readPeers(reader *codec.Reader) (peers []string) {
 
 func (m *message) encodeFrame() []byte {
 	frame := append(make([]byte, 0, 64), protocol.FrameHealth)
-	for _, flag := range [...]bool{m.isAnswer, m.isDraining, m.hasHealthyGateway} {
+	for _, flag := range [...]bool{m.isAnswer, m.isDraining, m.isSaturated, m.hasHealthyGateway} {
 		frame = codec.AppendBool(frame, flag)
 	}
 	for _, value := range [...]uint64{uint64(m.probeTime), uint64(m.linkRoundTrip), uint64(m.linkMinRoundTrip), uint64(m.sentLossPPM), uint64(m.severity)} {
@@ -86,7 +88,7 @@ func (m *message) encodeFrame() []byte {
 
 func decodeFrame(frame []byte) (m message, err error) {
 	reader := codec.NewReader(frame[1:])
-	m.isAnswer, m.isDraining, m.hasHealthyGateway = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
+	m.isAnswer, m.isDraining, m.isSaturated, m.hasHealthyGateway = reader.ReadBool(), reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	m.probeTime, m.linkRoundTrip, m.linkMinRoundTrip = readDuration(&reader), readDuration(&reader), readDuration(&reader)
 	m.sentLossPPM, m.severity = uint32(reader.ReadUvarint()), Severity(reader.ReadUvarint())
 	m.measurements, m.otherGateway = readMeasurements(&reader), readMeasurements(&reader)

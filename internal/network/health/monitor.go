@@ -115,7 +115,7 @@ func (m *Monitor) HandleFrame(sender string, frame []byte) {
 	if transport.IsNode(sender) {
 		answer.cutGateways = m.collectGatewayReports()[sender]
 	} else {
-		answer.hasHealthyGateway, answer.otherGateway = m.describeOtherGateways(sender)
+		m.describeOtherGateways(sender, &answer)
 	}
 	m.sendMessage(sender, answer)
 }
@@ -125,9 +125,9 @@ func (m *Monitor) HandleDisconnect(peer string) {
 	m.gateways = slices.DeleteFunc(m.gateways, func(name string) bool { return name == peer })
 }
 
-// describeOtherGateways returns the fields of an answer to the gateway sender. While that is
+// describeOtherGateways completes an answer to the gateway sender. While that is
 // degraded, the idle gateways are probed, because they could take its clients too.
-func (m *Monitor) describeOtherGateways(sender string) (hasHealthyGateway bool, medians measurements) {
+func (m *Monitor) describeOtherGateways(sender string, answer *message) {
 	m.gateways = insertName(m.gateways, sender)
 	var busy []measurements
 	healthyMargin := 0
@@ -144,12 +144,13 @@ func (m *Monitor) describeOtherGateways(sender string) (hasHealthyGateway bool, 
 		case peer.latest.severity >= SeverityDegraded:
 			healthyMargin--
 		default:
+			answer.isSaturated = answer.isSaturated || peer.latest.isSaturated
 			if healthyMargin++; peer.latest.isBusy && peer.latest.roundTrip > 0 {
 				busy = append(busy, peer.latest.measurements)
 			}
 		}
 	}
-	return healthyMargin > 0, getUpperMedians(busy)
+	answer.hasHealthyGateway, answer.otherGateway = healthyMargin > 0, getUpperMedians(busy)
 }
 
 func (m *Monitor) endPeriod() {

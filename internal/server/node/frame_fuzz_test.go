@@ -110,7 +110,7 @@ func FuzzGatewayFrame(f *testing.F) {
 		f.Add(protocol.FrameRequest, read.AppendTo(make([]byte, 8)))
 	}
 	f.Add(protocol.FrameResponse, make([]byte, 20))
-	f.Add(protocol.FrameHealth, append(make([]byte, 16), "\x01\x0bnode-1:7400\x00"...))
+	f.Add(protocol.FrameHealth, append(make([]byte, 17), "\x01\x0bnode-1:7400\x00"...))
 	f.Add(protocol.FramePeer, make([]byte, 60))
 	f.Fuzz(func(t *testing.T, frameType byte, body []byte) {
 		requireSurvival(t, append([]byte{frameType}, body...))

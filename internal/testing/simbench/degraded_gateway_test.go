@@ -100,6 +100,18 @@ func TestDegradedGatewayIsReadyOnceRepairedOrAlone(t *testing.T) {
 	require.NoError(t, gateway.CheckReadiness())
 }
 
+func TestSlowGatewayStaysReadyWhileOthersAreSaturated(t *testing.T) {
+	t.Parallel()
+	bench := startStableBench(t, 3)
+	impairAllGatewayLinks(Impairment{Delay: 60 * time.Millisecond})(bench)
+	for _, other := range bench.Gateways[1:] {
+		stealProcessCPU(bench, other.Process)
+	}
+	runLoad(t, bench, workload.Load{Rate: 200, Duration: 3 * time.Second})
+	require.Equal(t, health.CauseDelay, bench.Gateways[0].Health.GetStatus().Cause)
+	require.NoError(t, bench.Gateways[0].CheckReadiness())
+}
+
 func TestFaultyLinkBetweenNodesIsNamedAndMovesNoLeader(t *testing.T) {
 	for cause, impairment := range map[health.Cause]Impairment{
 		health.CauseDelay: {Delay: 25 * time.Millisecond}, health.CauseLoss: {LossRate: 0.05}, health.CauseCut: {IsCut: true},

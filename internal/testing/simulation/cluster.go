@@ -167,7 +167,7 @@ func (c *Cluster) startNode(n *Node) {
 	n.disk.onSync = func(path string) {
 		process.AddJobTime(c.options.SyncTime + n.ExtraSyncTime)
 		if strings.HasSuffix(path, ".sst") {
-			process.AddJobTime(max(n.rowSyncResumeTime-c.World.Now(), 0))
+			process.BlockJobUntil(n.rowSyncResumeTime)
 		}
 	}
 	process.OnFail = func(cause error) { c.OnNodeFailure(n, cause) }

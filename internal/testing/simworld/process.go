@@ -149,6 +149,11 @@ func (p *Process) Go(work, done func()) {
 // AddJobTime delays the completion of the job whose work is running.
 func (p *Process) AddJobTime(duration time.Duration) { p.jobDuration += duration }
 
+// BlockJobUntil keeps the job whose work is running from completing before endTime.
+func (p *Process) BlockJobUntil(endTime time.Duration) {
+	p.jobDuration = max(p.jobDuration, endTime-p.world.now)
+}
+
 // AddLoopTime delays the loop's next batch, as computing for duration would.
 func (p *Process) AddLoopTime(duration time.Duration) {
 	p.busyUntil = max(p.busyUntil, p.world.now) + duration
