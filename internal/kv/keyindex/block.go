@@ -42,14 +42,20 @@ func encodeBlock(prefixes []uint64) (encoded *block, rest []uint64) {
 		return bitCount > blockBitCount
 	})
 	lowWidth, _ := chooseLowWidth(prefixes[:count])
-	encoded, lowPosition := new(block), blockBitCount-count*lowWidth
+	var words [blockBitCount/64 + 2]uint64
+	width := uint(lowWidth) % 64
+	lowPosition := blockBitCount - uint(count)*width
 	for index, prefix := range prefixes[:count] {
 		offset := prefix - prefixes[0]
-		highPosition := int(offset>>lowWidth) + index
-		encoded[highPosition/8] |= 1 << (highPosition % 8)
-		word := encoded[lowPosition/8:]
-		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|offset&(1<<lowWidth-1)<<(lowPosition%8))
-		lowPosition += lowWidth
+		highPosition, lowPart := uint(offset>>width)+uint(index), offset&(1<<width-1)
+		words[highPosition/64] |= 1 << (highPosition % 64)
+		words[lowPosition/64] |= lowPart << (lowPosition % 64)
+		words[lowPosition/64+1] |= lowPart >> 1 >> (63 - lowPosition%64)
+		lowPosition += width
+	}
+	encoded = new(block)
+	for index, word := range words[:blockBitCount/64] {
+		binary.LittleEndian.PutUint64(encoded[8*index:], word)
 	}
 	binary.BigEndian.PutUint64(encoded[firstPrefixOffset:], prefixes[0])
 	binary.BigEndian.PutUint16(encoded[countOffset:], uint16(count))
@@ -62,7 +68,7 @@ func (b *block) readTrailer() (firstPrefix uint64, count, lowWidth int) {
 }
 
 func (b *block) readLowPart(position, lowWidth int) uint64 {
-	return binary.LittleEndian.Uint64(b[position/8:]) >> (position % 8) & (1<<lowWidth - 1)
+	return binary.LittleEndian.Uint64(b[uint(position)/8:]) >> (position & 7) & (1<<(lowWidth&63) - 1)
 }
 
 // computeChecksum depends on seed, so that a block is valid only at its own index of its own file.
@@ -85,7 +91,7 @@ func (b *block) appendPrefixes(prefixes []uint64, selected span) []uint64 {
 	for index, wordPosition := 0, 0; index < count; wordPosition += 64 {
 		for word := binary.LittleEndian.Uint64(b[wordPosition/8:]); word != 0 && index < count; word, index = word&(word-1), index+1 {
 			highPart := uint64(wordPosition + bits.TrailingZeros64(word) - index)
-			prefix := firstPrefix + (highPart<<lowWidth | b.readLowPart(lowStart+index*lowWidth, lowWidth))
+			prefix := firstPrefix + (highPart<<(lowWidth&63) | b.readLowPart(lowStart+index*lowWidth, lowWidth))
 			if selected.containsPrefix(prefix) {
 				prefixes = append(prefixes, prefix)
 			}

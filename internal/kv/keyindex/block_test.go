@@ -48,7 +48,7 @@ func TestPagesOfRunYieldEachPrefixOnce(t *testing.T) {
 		cut := prefixes[len(prefixes)/2]
 		for _, selected := range []span{{0, cut}, {cut, prefixLimit}} {
 			for !selected.isEmpty() {
-				next, err := readPage([]*run{encoded}, selected)
+				next, err := (&pageReader{runs: []*run{encoded}}).readPage(selected)
 				require.NoError(t, err)
 				actual, selected.start = append(actual, next.prefixes...), next.end
 			}

@@ -25,9 +25,7 @@ func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 1)) }
 
 func encodeRun(covered coverage, prefixes []uint64) *run {
 	var encoder runEncoder
-	for _, prefix := range prefixes {
-		encoder.addPrefix(prefix)
-	}
+	encoder.addPrefixes(prefixes...)
 	return encoder.finishRun(covered)
 }
 

@@ -187,7 +187,7 @@ func (x *Index) servePage(peer string, requestID uint64, requested coverage) {
 	var err error
 	x.options.Loop.Go(func() {
 		var served page
-		if served, err = readPage(runs, requested.span); err == nil {
+		if served, err = (&pageReader{runs: runs}).readPage(requested.span); err == nil {
 			frame = served.appendTo(beginMessage(messagePage, requestID))
 		}
 	}, func() {

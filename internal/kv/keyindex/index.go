@@ -152,8 +152,9 @@ func (x *Index) runWorker(task *eventloop.Task, w *worker) {
 type pageSource func(task *eventloop.Task, selected span) (page, error)
 
 func newRunSource(runs ...*run) pageSource {
+	reader := &pageReader{runs: runs}
 	return func(task *eventloop.Task, selected span) (result page, err error) {
-		task.RunBlocking(func() { result, err = readPage(runs, selected) })
+		task.RunBlocking(func() { result, err = reader.readPage(selected) })
 		return result, err
 	}
 }

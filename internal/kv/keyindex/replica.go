@@ -51,7 +51,7 @@ func (r *Replica) BeginScan(period uint64) (addKey func(key []byte), finish func
 	x.postChange(func() { r.scanCount++ })
 	addKey = func(key []byte) {
 		if prefix := getPrefix(key); r.span.containsPrefix(prefix) {
-			encoder.addPrefix(prefix)
+			encoder.addPrefixes(prefix)
 		}
 	}
 	return addKey, func() {

@@ -1,7 +1,6 @@
 package keyindex
 
 import (
-	"errors"
 	"math/bits"
 	"slices"
 	"time"
@@ -64,24 +63,24 @@ func (r *run) findPageEnd(start uint64) uint64 {
 	return r.end
 }
 
-func (r *run) readPrefixes(selected span) (prefixes []uint64, err error) {
+func (r *run) appendPrefixes(prefixes []uint64, selected span) ([]uint64, error) {
 	first, _ := r.findBlock(selected.start)
 	buffer := new(block)
+	if !r.isResident() {
+		r.file.prefetchBlocks(max(first, 0), 2*pageBlockCount)
+	}
 	for index := max(first, 0); index < len(r.fences) && r.fences[index] <= r.getFence(selected.end-1); index++ {
 		loaded, err := r.loadBlock(index, buffer)
 		if err != nil {
 			return nil, err
-		}
-		if prefixes == nil {
-			_, count, _ := loaded.readTrailer()
-			prefixes = make([]uint64, 0, count*min(len(r.fences)-index, pageBlockCount+2))
 		}
 		prefixes = loaded.appendPrefixes(prefixes, selected)
 	}
 	return prefixes, nil
 }
 
-// page is a part of a set of prefixes: those from the requested start up to end, in ascending order.
+// page is a part of a set of prefixes: those from the requested start up to end, in ascending order
+// and possibly repeated.
 type page struct {
 	prefixes         []uint64
 	end, periodCount uint64
@@ -89,59 +88,58 @@ type page struct {
 	costBytes int
 }
 
-// readPage returns the first page in selected of the union of runs, which cover it and are in order of their periods.
-func readPage(runs []*run, selected span) (page, error) {
-	for _, source := range runs {
-		selected.end = min(selected.end, source.findPageEnd(selected.start))
-	}
-	result := page{end: selected.end, periodCount: runs[len(runs)-1].periodCount}
-	var errs []error
-	for _, source := range slices.Backward(runs) { // The newest runs are the smallest.
-		prefixes, err := source.readPrefixes(selected)
-		result.prefixes, errs = mergePrefixes(result.prefixes, prefixes), append(errs, err)
-	}
-	return result, errors.Join(errs...)
+// pageReader reads the union of runs, which are in order of their periods.
+type pageReader struct {
+	runs           []*run
+	merged, unused []uint64
 }
 
-// mergePrefixes returns the union of two strictly ascending sequences.
-func mergePrefixes(first, second []uint64) []uint64 {
-	if len(first) == 0 {
-		return second
+// readPage returns the first page of selected, which all runs cover. It is valid until the next call.
+func (r *pageReader) readPage(selected span) (page, error) {
+	for _, source := range r.runs {
+		selected.end = min(selected.end, source.findPageEnd(selected.start))
 	}
-	merged := make([]uint64, 0, len(first)+len(second))
-	for len(first) > 0 && len(second) > 0 {
-		lowest := min(first[0], second[0])
-		if merged = append(merged, lowest); first[0] == lowest {
-			first = first[1:]
+	r.merged = r.merged[:0]
+	for _, source := range slices.Backward(r.runs) { // The newest runs are the smallest.
+		prefixes, err := source.appendPrefixes(r.unused[:0], selected)
+		if err != nil {
+			return page{}, err
 		}
-		if second[0] == lowest {
-			second = second[1:]
-		}
+		r.merged, r.unused = insertPrefixes(prefixes, r.merged), r.merged
 	}
-	return append(append(merged, first...), second...)
+	return page{prefixes: r.merged, end: selected.end, periodCount: r.runs[len(r.runs)-1].periodCount}, nil
+}
+
+// insertPrefixes merges inserted into prefixes. Both are ascending.
+func insertPrefixes(prefixes, inserted []uint64) []uint64 {
+	unmovedCount := len(prefixes)
+	prefixes = append(prefixes, inserted...)
+	for index, prefix := range slices.Backward(inserted) {
+		for ; unmovedCount > 0 && prefixes[unmovedCount-1] > prefix; unmovedCount-- {
+			prefixes[unmovedCount+index] = prefixes[unmovedCount-1]
+		}
+		prefixes[unmovedCount+index] = prefix
+	}
+	return prefixes
 }
 
 // runEncoder packs ascending prefixes into full blocks.
 type runEncoder struct {
-	unencoded []uint64
-	// minPrefix is one above the last prefix that was added.
-	minPrefix     uint64
+	unencoded     []uint64
 	firstPrefixes []uint64
 	blocks        []*block
 }
 
-func (e *runEncoder) addPrefix(prefix uint64) {
-	if prefix < e.minPrefix {
-		return // Two digests share the prefix.
-	}
-	if e.unencoded, e.minPrefix = append(e.unencoded, prefix), prefix+1; len(e.unencoded) >= 4*maxBlockPrefixCount {
+// addPrefixes takes ascending prefixes, and ignores repetitions.
+func (e *runEncoder) addPrefixes(prefixes ...uint64) {
+	if e.unencoded = append(e.unencoded, prefixes...); len(e.unencoded) >= 4*maxBlockPrefixCount {
 		e.encodeBlocks(maxBlockPrefixCount)
 	}
 }
 
 // encodeBlocks leaves at most maxRemainingCount prefixes unencoded.
 func (e *runEncoder) encodeBlocks(maxRemainingCount int) {
-	rest := e.unencoded
+	rest := slices.Compact(e.unencoded)
 	for len(rest) > maxRemainingCount {
 		var encoded *block
 		e.firstPrefixes = append(e.firstPrefixes, rest[0])

@@ -163,6 +163,7 @@ type runWriter struct {
 	keepsBlocks    bool
 	residentBlocks []*block
 	blockCount     int
+	buffer         []byte
 }
 
 func (d directory) newRunWriter(fileID uint64, keepsBlocks bool) *runWriter {
@@ -180,24 +181,22 @@ func (w *runWriter) createFile() (err error) {
 }
 
 func (w *runWriter) writePrefixes(prefixes []uint64) error {
-	for _, prefix := range prefixes {
-		w.encoder.addPrefix(prefix)
-	}
+	w.encoder.addPrefixes(prefixes...)
 	eventloop.YieldToJobs()
 	return w.writeBlocks()
 }
 
 func (w *runWriter) writeBlocks() error {
 	previousCount := w.blockCount
-	data := make([]byte, 0, len(w.encoder.blocks)*blockSize)
+	w.buffer = w.buffer[:0]
 	for _, encoded := range w.encoder.blocks {
 		encoded.setChecksum(w.file.seed + uint32(w.blockCount))
-		if data, w.blockCount = append(data, encoded[:]...), w.blockCount+1; w.keepsBlocks {
+		if w.buffer, w.blockCount = append(w.buffer, encoded[:]...), w.blockCount+1; w.keepsBlocks {
 			w.residentBlocks = append(w.residentBlocks, encoded)
 		}
 	}
 	w.encoder.blocks = nil
-	if _, err := w.output.Write(data); err != nil || w.blockCount/syncBlockCount == previousCount/syncBlockCount {
+	if _, err := w.output.Write(w.buffer); err != nil || w.blockCount/syncBlockCount == previousCount/syncBlockCount {
 		return err
 	}
 	return w.output.SyncData()
