@@ -118,11 +118,11 @@ func (c *Client) scanRows(scan *mvcc.Scan, deadline time.Duration, done func(row
 
 // ScanArchivedKeys yields a page of the request keys in [startKey, endKey) that the cold ranges hold, among
 // them all of the first periodCount periods.
-func ScanArchivedKeys(sender protocol.Sender, deadline time.Duration, startKey, endKey []byte, periodCount uint64, done func(keyindex.KeyPage, error)) {
+func ScanArchivedKeys(sender protocol.QueueingSender, deadline time.Duration, startKey, endKey []byte, periodCount uint64, done func(keyindex.KeyPage, error)) {
 	scan := mvcc.Scan{
 		Kind: mvcc.ScanRequests, StartKey: keyspace.AppendArchiveKey(nil, startKey), EndKey: keyspace.AppendArchiveKey(nil, endKey), MaxTimestamp: math.MaxUint64,
 	}
-	readArchive(sender, deadline, scan.StartKey, scan.AppendTo(nil), periodCount, func(answer reply) {
+	readArchive(backgroundSender{sender}, deadline, scan.StartKey, scan.AppendTo(nil), periodCount, func(answer reply) {
 		cold, _, err := decodeRowPage(scan.Kind, answer)
 		var page keyindex.KeyPage
 		for _, row := range cold.rows {

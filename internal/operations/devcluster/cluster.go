@@ -41,6 +41,7 @@ type Options struct {
 	// Resources defaults to what fits the machine, also on reopening.
 	Resources
 	Placement config.Placement
+	Archive   config.Archive
 	// EvidenceTailCount and RangesPerTable are fixed when the cluster is created.
 	EvidenceTailCount, RangesPerTable int
 	// ShouldPinLoops gives each initial process of a new cluster a CPU for its event loop, if the machine has
@@ -148,6 +149,7 @@ func (c *Cluster) prepareDirectory(ctx context.Context) (isNew bool, err error) 
 	settings := provision.Settings{
 		MemoryMiB: c.Resources.MemoryMiB, NodeCPUCount: c.Resources.NodeCPUCount, GatewayCPUCount: c.Resources.GatewayCPUCount,
 		TimeoutScale: c.Resources.TimeoutScale, Placement: cmp.Or(c.options.Placement, topology.Settings.Placement),
+		Archive: cmp.Or(c.options.Archive, topology.Settings.Archive),
 	}
 	if isNew {
 		err = c.layout.Create(provision.Topology{

@@ -42,6 +42,7 @@ type Settings struct {
 	GatewayCPUCount int              `json:"gateway_cpu_count,omitempty"`
 	TimeoutScale    float64          `json:"timeout_scale,omitempty"`
 	Placement       config.Placement `json:"placement,omitzero"`
+	Archive         config.Archive   `json:"archive,omitzero"`
 }
 
 // Topology describes a cluster.
@@ -108,7 +109,7 @@ func (t *Topology) newNodeConfig(member Member) *config.Node {
 	return &config.Node{
 		Process: t.newProcessConfig(member, t.Settings.NodeCPUCount),
 		Rack:    member.Rack, Machine: member.Machine, Address: member.Address, DataDirectory: dataDirectory, MonitoringAddress: member.MonitoringAddress,
-		MemoryMiB: cmp.Or(t.Settings.MemoryMiB, DefaultMemoryMiB), Placement: t.Settings.Placement,
+		MemoryMiB: cmp.Or(t.Settings.MemoryMiB, DefaultMemoryMiB), Placement: t.Settings.Placement, Archive: t.Settings.Archive,
 	}
 }
 
