@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,6 +21,8 @@ const (
 	// A link is cut once the node has been silent for minSilentTickCount ticks, and another node reaches it.
 	// That is less than minCutTickCount, so a gateway that is cut off withdraws its report in time.
 	minSilentTickCount = 4
+	// A gateway is isolated if none of at least minIsolationNodeCount nodes has answered for as long.
+	minIsolationNodeCount = 3
 	// cutMemory, before scaling, is how long such a link counts, so that links which fail in turn add up.
 	cutMemory = 5 * time.Second
 )
@@ -49,6 +52,8 @@ type GatewayMonitor struct {
 	operationCount uint64
 	// hasHealthyPeer is set if another gateway could take the clients, and hasSaturatedPeer if one has no room for them.
 	hasHealthyPeer, hasSaturatedPeer bool
+	// isolatedTickCount counts the consecutive ticks at which every active node was silent.
+	isolatedTickCount int
 	// saturation is degraded while this gateway has no room.
 	saturation hysteresis
 	// normal is from the latest period in which another gateway was busy.
@@ -67,18 +72,26 @@ func StartGatewayMonitor(options GatewayOptions) *GatewayMonitor {
 	return m
 }
 
-// GetCause returns why clients should use another gateway, or "". That needs a healthy one,
-// and a slow gateway is better than a saturated one.
+// GetCause returns why clients should use another gateway, or "". Unless this one is isolated,
+// that needs a healthy one, and a slow gateway is better than a saturated one.
 func (m *GatewayMonitor) GetCause() Cause {
+	if m.isIsolated() {
+		return CauseCut
+	}
 	if cause := m.GetStatus().Cause; m.hasHealthyPeer && (!m.hasSaturatedPeer || cause == CauseCut) {
 		return cause
 	}
 	return ""
 }
 
+// isIsolated has no hold time, because the whole cluster may have been down.
+func (m *GatewayMonitor) isIsolated() bool { return m.isolatedTickCount >= minSilentTickCount }
+
 // CheckHealth returns GetCause as an error, or nil.
 func (m *GatewayMonitor) CheckHealth() error {
-	if cause := m.GetCause(); cause != "" {
+	if m.isIsolated() {
+		return errors.New("no node answers the gateway")
+	} else if cause := m.GetCause(); cause != "" {
 		return fmt.Errorf("the gateway is worse than the other gateways: cause=%s", cause)
 	}
 	return nil
@@ -104,10 +117,13 @@ func (m *GatewayMonitor) describeGateway() message {
 }
 
 func (m *GatewayMonitor) handleTick() {
-	if m.GetStatus().IsDegraded() {
+	if m.GetStatus().IsDegraded() || m.isolatedTickCount > 0 {
 		m.options.Router.KeepNodesActive()
 	}
 	live, silent := m.options.Router.ListActiveNodes()
+	if m.isolatedTickCount++; len(live) > 0 || len(silent) < minIsolationNodeCount {
+		m.isolatedTickCount = 0
+	}
 	cutCount := m.countCutLinks(silent, len(live)+len(silent))
 	if m.countTick() || cutCount > 0 && !m.GetStatus().IsDegraded() {
 		m.endPeriod(cutCount)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -69,6 +70,8 @@ type testNode struct {
 type clusterOptions struct {
 	nodeCount, voterCount, rangeCount, bufferBytes, logBytes int
 	hasWaitingReads                                          bool
+	// logOutput, if set, receives the logs of all nodes.
+	logOutput io.Writer
 	// openMachine, if set, replaces keySet.
 	openMachine func(node *testNode, host multiraft.Host) multiraft.StateMachine
 }
@@ -139,8 +142,11 @@ func startClusterWithOptions(t testing.TB, seed uint64, options clusterOptions) 
 
 func (c *testCluster) startNode(node *testNode) {
 	logger := slog.New(slog.DiscardHandler)
-	if os.Getenv("KALDEN_TEST_LOG") != "" {
-		logger = slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+	if c.logOutput == nil && os.Getenv("KALDEN_TEST_LOG") != "" {
+		c.logOutput = os.Stdout
+	}
+	if c.logOutput != nil {
+		logger = slog.New(slog.NewTextHandler(c.logOutput, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
 				return slog.Duration("time", c.world.Now())
 			}

@@ -35,7 +35,6 @@ func impairAllGatewayLinks(impairment Impairment) func(*Bench) {
 func TestDegradedGatewayLosesItsClients(t *testing.T) {
 	for name, test := range map[string]struct {
 		inject func(*Bench)
-		// expectedCauses is empty if only the oracle's silence shows the fault.
 		expectedCauses []health.Cause
 		// mayMoveLeaders is set if the fault begins like one of single links.
 		mayMoveLeaders bool
@@ -44,7 +43,7 @@ func TestDegradedGatewayLosesItsClients(t *testing.T) {
 		"loss":       {inject: impairAllGatewayLinks(Impairment{LossRate: 0.02}), expectedCauses: []health.Cause{health.CauseLoss}},
 		"heavy_loss": {inject: impairAllGatewayLinks(Impairment{LossRate: 0.3}), expectedCauses: health.GatewayCauses, mayMoveLeaders: true},
 		"cpu_steal":  {inject: func(b *Bench) { stealProcessCPU(b, b.Gateways[0].Process) }, expectedCauses: []health.Cause{health.CauseCPU}},
-		"isolated":   {inject: impairAllGatewayLinks(Impairment{IsCut: true})},
+		"isolated":   {inject: impairAllGatewayLinks(Impairment{IsCut: true}), expectedCauses: []health.Cause{health.CauseCut}},
 		"reaches_one_node": {
 			inject:         impairGateway(func(_ *Bench, index int) Impairment { return Impairment{IsCut: index != 0} }),
 			expectedCauses: []health.Cause{health.CauseCut},
@@ -70,9 +69,7 @@ func TestDegradedGatewayLosesItsClients(t *testing.T) {
 			// It outlasts the hold time without clients.
 			runLoad(t, bench, workload.Load{Rate: 200, Duration: 6 * time.Second})
 			assert.Error(t, bench.Gateways[0].CheckReadiness())
-			if len(test.expectedCauses) > 0 {
-				assert.Contains(t, test.expectedCauses, bench.Gateways[0].Health.GetStatus().Cause)
-			}
+			assert.Contains(t, test.expectedCauses, bench.Gateways[0].Health.GetCause())
 			for _, gateway := range bench.Gateways[1:] {
 				assert.NoError(t, gateway.CheckReadiness())
 			}
