@@ -142,6 +142,7 @@ func registerMetrics(registry prometheus.Registerer, getSample func() *sample) {
 	}
 	link := prometheus.NewDesc("kalden_node_degraded_link", "1 while the link to peer is worse than the others of both its ends.", []string{"peer", "cause"}, nil)
 	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		metrics <- prometheus.MustNewConstMetric(link, prometheus.GaugeValue, 0, "", "") // The metric exists without a degraded link too.
 		for peer, cause := range getSample().degradedLinks {
 			if metric, err := prometheus.NewConstMetric(link, prometheus.GaugeValue, 1, peer, string(cause)); err == nil {
 				metrics <- metric

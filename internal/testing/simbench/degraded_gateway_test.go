@@ -34,7 +34,7 @@ func impairAllGatewayLinks(impairment Impairment) func(*Bench) {
 
 func TestDegradedGatewayLosesItsClients(t *testing.T) {
 	for name, test := range map[string]struct {
-		inject func(*Bench)
+		inject         func(*Bench)
 		expectedCauses []health.Cause
 		// mayMoveLeaders is set if the fault begins like one of single links.
 		mayMoveLeaders bool
