@@ -291,3 +291,10 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Fix:** responses end at 256 KiB. `TestLargeResultsOfOneRequestArriveInBoundedFrames`.
 - **Wrong guess:** that this also caused the test's failure. With the race detector, 512 such reads take 0.5 s before and after the fix,
   and a range that answers nothing for 1 s counts as unavailable. That test now scales the timeouts of a binary with the race detector.
+
+## The simulation destroyed a disk beside an untrusted store
+
+- **Found:** in seed 520123 at `7ed2266` no range had a leader after the faults. It was a bug of the simulation, not of the product.
+- **Root cause:** a node lost power before its first anchor made it trusted, and another then got an old disk. The ranges rightly
+  [waited for an operator](../docs/disk-recovery.md). The simulation avoids that combination, but had inspected only running stores.
+- **Fix:** it remembers whether a stopped store was trusted. `TestNoDiskIsLostBesideStoppedUntrustedStore`.

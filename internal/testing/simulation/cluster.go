@@ -85,7 +85,9 @@ type Node struct {
 
 	// opened is nil while the node is down or starting.
 	opened *node.Node
-	disk   *disk
+	// wasUntrusted is the state of the store when it last stopped.
+	wasUntrusted bool
+	disk         *disk
 	// inode is that of every file. It changes when the files are replaced by copies.
 	inode uint64
 	// poweredOffFiles is the disk after a power loss, until the process has been killed.
@@ -220,6 +222,7 @@ func (n *Node) killProcess(closesConnections bool) (err error) {
 	n.Process.Kill(closesConnections)
 	n.disk.unmountFiles()
 	if n.opened != nil {
+		n.wasUntrusted = !n.opened.Store.IsTrusted()
 		err, n.opened = n.opened.Close(), nil
 	}
 	return err

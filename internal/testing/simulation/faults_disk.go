@@ -81,7 +81,12 @@ func (t faultTarget) CanLoseDisk(node string) bool {
 // hasUntrustedStore reports whether some store needs all its peers after a restart, so that the loss
 // of another would need an operator.
 func (r *run) hasUntrustedStore() bool {
-	return slices.ContainsFunc(r.Nodes, func(n *Node) bool { return n.opened != nil && !n.opened.Store.IsTrusted() })
+	return slices.ContainsFunc(r.Nodes, func(n *Node) bool {
+		if n.opened == nil {
+			return n.wasUntrusted && !n.isRemoved
+		}
+		return !n.opened.Store.IsTrusted()
+	})
 }
 
 // isLogRepaired reports whether the replicas have regained all that the latest faults.DamageLog destroyed.

@@ -38,6 +38,9 @@ func TestMain(m *testing.M) {
 // to closed engines, and so to whole finished runs, for as long as other seeds reuse the pool.
 const workerSeedsPerPoolReset = 6
 
+// workerMemoryBytes is the soft memory limit of TestSeeds, per worker.
+const workerMemoryBytes = 1 << 30
+
 // resetPools empties every sync.Pool, which takes two collections during which no seed runs.
 func resetPools(running *sync.RWMutex) {
 	running.Lock()
@@ -71,6 +74,7 @@ func TestSeeds(t *testing.T) {
 		counts                  = map[string]int{}
 	)
 	workerCount := flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int)
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(workerCount) * workerMemoryBytes))
 	for range workerCount {
 		workers.Go(func() {
 			for index := uint64(nextIndex.Add(1) - 1); index < *seedCount && failureCount.Load() < *failureLimit; index = uint64(nextIndex.Add(1) - 1) {
