@@ -298,3 +298,11 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Root cause:** a node lost power before its first anchor made it trusted, and another then got an old disk. The ranges rightly
   [waited for an operator](../docs/disk-recovery.md). The simulation avoids that combination, but had inspected only running stores.
 - **Fix:** it remembers whether a stopped store was trusted. `TestNoDiskIsLostBesideStoppedUntrustedStore`.
+
+## An ingestion beside a damaged sstable stored wrong values
+
+- **Found:** in seed 530021 at `63ecfbb` an entry could not be decoded, after damage to another range's rows. No release had the bug.
+- **Root cause:** runs make the account the prefix of its keys. Pebble takes keys with one prefix for versions, and moves all their values
+  but the first to value blocks. `ingestMerged`, which runs only beside damage, copied the handles of those values as the values.
+  The scrubber did not read value blocks either.
+- **Fix:** flushes, merges and compactions write no value blocks. `TestRowsOfOneAccountKeepTheirValuesInPlace`.

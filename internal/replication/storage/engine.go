@@ -134,6 +134,7 @@ func Open(options Options) (*Engine, error) {
 	}
 	engine.database = database
 	engine.writerOptions = pebbleOptions.MakeWriterOptions(0, database.TableFormat())
+	engine.writerOptions.DisableValueBlocks = true // Like the span policy of compactions.
 	engine.runWriterOptions = engine.writerOptions
 	engine.runWriterOptions.BlockSize, engine.runWriterOptions.IndexBlockSize = runBlockBytes, runIndexBlockBytes
 	engine.readerOptions = pebbleOptions.MakeReaderOptions()

@@ -72,6 +72,9 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		} else if len(startKey) > 0 && startKey[0] < runColumn {
 			endKey = []byte{startKey[0] + 1}
 		}
+		// The rows of an account share a prefix, which would move their values to value blocks. A lookup would
+		// then read two more blocks, and ingestMerged and findDamagedInterval read only values that are in place.
+		policy.DisableValueSeparationBySuffix = true
 		return policy, endKey, nil
 	}
 	// Columnar blocks are 3% smaller and cost 13% more CPU, so they suit only a store that is short
