@@ -58,8 +58,11 @@ func TestCallsAwaitingOutageBudgetAreNotRescheduled(t *testing.T) {
 				}
 				time.Sleep(10 * tickInterval)
 				synctest.Wait()
-				require.Zero(t, len(d.backoff))
-				require.Equal(t, maxTokenCount/retryTokenCount+9*outageRetriesPerTick, len(d.delayed))
+				d.mutex.Lock()
+				backoffCount, delayedCount := len(d.backoff), len(d.delayed)
+				d.mutex.Unlock()
+				require.Zero(t, backoffCount)
+				require.Equal(t, maxTokenCount/retryTokenCount+9*outageRetriesPerTick, delayedCount)
 				require.Zero(t, failedCount.Load())
 				endCalls(c)
 				synctest.Wait()
