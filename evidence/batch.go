@@ -30,13 +30,18 @@ func measureBatchProof(data []byte) (int, error) {
 	if size < 2 || size > MaxBatchSize || index >= size {
 		return 0, fmt.Errorf("batch_size=%d must be from 2 to %d and exceed batch_index=%d", size, MaxBatchSize, index)
 	}
+	return MeasureBatchProof(size, index), nil
+}
+
+// MeasureBatchProof returns the length of the proof of the record at index in a batch of size records.
+func MeasureBatchProof(size, index int) int {
 	length := proofHeaderSize
 	for ; size > 1; size, index = (size+1)/2, index/2 {
 		if index^1 < size {
 			length += tlog.HashSize
 		}
 	}
-	return length, nil
+	return length
 }
 
 // computeBatchRoot returns the root hash that a well-formed proof gives for record.
@@ -79,10 +84,16 @@ func (s *Signer) SignBatches(records [][]byte, maxBatchSize int) [][]byte {
 	return results
 }
 
-// appendBatch appends the stored form of each record to buffer, and its slice of buffer to results.
-func (s *Signer) appendBatch(buffer []byte, results, records [][]byte) (_ []byte, _ [][]byte) {
-	// tree holds the levels, from the leaves up. A last node without a sibling moves up unchanged.
-	tree := make([]tlog.Hash, 0, 2*MaxBatchSize)
+// BatchTree is the Merkle tree of the records of a batch.
+type BatchTree struct {
+	// hashes holds the levels, from the leaves up. A last node without a sibling moves up unchanged.
+	hashes []tlog.Hash
+	size   int
+}
+
+// SetRecords computes the tree of records, of which there are 2 to MaxBatchSize.
+func (t *BatchTree) SetRecords(records [][]byte) {
+	tree := slices.Grow(t.hashes[:0], 2*len(records)+bits.Len(uint(len(records))))
 	for _, record := range records {
 		tree = append(tree, hashLeaf(record))
 	}
@@ -95,17 +106,28 @@ func (s *Signer) appendBatch(buffer []byte, results, records [][]byte) (_ []byte
 			}
 		}
 	}
-	signature := ed25519.Sign(s.privateKey, appendBatchMessage(make([]byte, 0, 64), byte(len(records)), tree[len(tree)-1]))
-	for recordIndex, record := range records {
-		offset := len(buffer)
-		buffer = append(append(buffer, byte(SchemeBatch)), signature...)
-		buffer = append(buffer, byte(len(records)), byte(recordIndex))
-		for level, size, index := tree, len(records), recordIndex; size > 1; level, size, index = level[size:], (size+1)/2, index/2 {
-			if index^1 < size {
-				buffer = append(buffer, level[index^1][:]...)
-			}
+	t.hashes, t.size = tree, len(records)
+}
+
+// AppendProof appends the batch proof of the record at index.
+func (t *BatchTree) AppendProof(buffer []byte, index int) []byte {
+	buffer = append(buffer, byte(t.size), byte(index))
+	for level, size := t.hashes, t.size; size > 1; level, size, index = level[size:], (size+1)/2, index/2 {
+		if index^1 < size {
+			buffer = append(buffer, level[index^1][:]...)
 		}
-		buffer = append(buffer, record...)
+	}
+	return buffer
+}
+
+// appendBatch appends the stored form of each record to buffer, and its slice of buffer to results.
+func (s *Signer) appendBatch(buffer []byte, results, records [][]byte) (_ []byte, _ [][]byte) {
+	var tree BatchTree
+	tree.SetRecords(records)
+	signature := ed25519.Sign(s.privateKey, appendBatchMessage(make([]byte, 0, 64), byte(len(records)), tree.hashes[len(tree.hashes)-1]))
+	for index, record := range records {
+		offset := len(buffer)
+		buffer = append(tree.AppendProof(append(append(buffer, byte(SchemeBatch)), signature...), index), record...)
 		results = append(results, slices.Clip(buffer[offset:]))
 	}
 	return buffer, results

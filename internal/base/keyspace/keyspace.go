@@ -58,7 +58,7 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // AppendAccountKey appends the key of an account row. The hash spreads sequential account IDs
 // evenly over ranges, and lets the first bytes of two keys decide their order. accountID must not contain a zero byte.
-func AppendAccountKey(buffer []byte, accountID string) []byte {
+func AppendAccountKey[T ~string | ~[]byte](buffer []byte, accountID T) []byte {
 	buffer = append(buffer, byte(TableAccount), 0, 0, 0, 0)
 	offset := len(buffer)
 	buffer = append(buffer, accountID...)
@@ -83,8 +83,17 @@ func CutAccountKey(key []byte) (accountKey, suffix []byte, ok bool) {
 }
 
 // GetAccountID returns the account ID in the key of an account row.
-func GetAccountID(accountKey []byte) string {
-	return string(accountKey[accountPrefixSize : len(accountKey)-1])
+func GetAccountID(accountKey []byte) string { return string(GetAccountIDBytes(accountKey)) }
+
+// GetAccountIDBytes is GetAccountID with a result that aliases accountKey.
+func GetAccountIDBytes(accountKey []byte) []byte {
+	return accountKey[accountPrefixSize : len(accountKey)-1]
+}
+
+// IsAccountKey reports whether key, which is in TableAccount, is a result of AppendAccountKey.
+func IsAccountKey(key []byte) bool {
+	_, suffix, ok := CutAccountKey(key)
+	return ok && len(suffix) == 0 && GetAccountHash(key) == crc32.Checksum(GetAccountIDBytes(key), castagnoliTable)
 }
 
 // AppendDescending appends position so that higher positions sort first. After an account key it

@@ -3,9 +3,12 @@ package devcluster
 import (
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // ReadCPU returns the CPU time used so far by the running "nodes", "gateways" and "relay", and by this
@@ -36,8 +39,9 @@ func (c *Cluster) ReadCPU() (map[string]time.Duration, error) {
 	return usage, nil
 }
 
-// ReadNodeUsage returns the bytes that the running nodes have written to disk so far, and the highest
-// resident memory that one of them has had. It needs Linux's /proc. writtenBytes is zero if the kernel does not count them.
+// ReadNodeUsage returns the bytes that all programs have written to the cluster's disk so far, or zero if that is
+// no block device, and the highest resident memory that a running node has had. It needs Linux.
+// The kernel's counter per process is of no use: it adds a whole folio, of up to 2 MiB, for each log write.
 func (c *Cluster) ReadNodeUsage() (writtenBytes, peakResidentBytes uint64, err error) {
 	for _, node := range c.Nodes {
 		if !node.IsRunning() {
@@ -51,10 +55,23 @@ func (c *Cluster) ReadNodeUsage() (writtenBytes, peakResidentBytes uint64, err e
 		if err != nil {
 			return 0, 0, fmt.Errorf("read the memory of pid=%d: %w", process.PID, err)
 		}
-		if counters, err := process.IO(); err == nil {
-			writtenBytes += counters.WriteBytes
-		}
 		peakResidentBytes = max(peakResidentBytes, status.VmHWM)
 	}
-	return writtenBytes, peakResidentBytes, nil
+	return readWrittenBytes(c.GetClusterFile()), peakResidentBytes, nil
+}
+
+func readWrittenBytes(path string) uint64 {
+	const writtenSectorsField, sectorBytes = 6, 512
+	var status unix.Stat_t
+	if unix.Stat(path, &status) != nil {
+		return 0
+	}
+	device := uint64(status.Dev) //nolint:unconvert // The type depends on the platform.
+	content, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device)))
+	fields := strings.Fields(string(content))
+	if len(fields) <= writtenSectorsField {
+		return 0
+	}
+	sectorCount, _ := strconv.ParseUint(fields[writtenSectorsField], 10, 64)
+	return sectorCount * sectorBytes
 }

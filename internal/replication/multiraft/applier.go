@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -106,7 +105,7 @@ func (a *applier) runLoopWork() bool {
 }
 
 func isControl(entry *raftpb.Entry) bool {
-	return entry.GetType() != raftpb.EntryNormal || !bytes.HasPrefix(entry.GetData(), []byte{entryWrite})
+	return entry.GetType() != raftpb.EntryNormal || !isWriteEntry(entry.GetData())
 }
 
 // isOwnEntry reports whether this replica proposed entry during the term in which it still leads.

@@ -68,7 +68,7 @@ func (p *proposer) proposeWrites() {
 			operationCount += p.queued[count].operationCount
 			operations = append(operations, p.queued[count].Operations...)
 		}
-		r.shard.operationBuffer, r.shard.entryBuffer = operations, appendWriteEntry(r.shard.entryBuffer[:0], r.descriptor.Epoch, operations)
+		r.shard.operationBuffer, r.shard.entryBuffer = operations, appendWriteEntry(r.shard.entryBuffer[:0], r.descriptor.Epoch, operations, r.machine)
 		if r.raft.Propose(r.shard.entryBuffer) != nil { // The library copies the data of a proposal.
 			return
 		}

@@ -35,6 +35,8 @@ const (
 	// entrySplit is followed by the two new descriptors.
 	entrySplit
 	entryChecksum
+	// entryEncodedWrite is followed by the epoch, the size of the operations and the output of an OperationCodec.
+	entryEncodedWrite
 )
 
 // clientRequest is a protocol.Request that the store has accepted.

@@ -73,7 +73,8 @@ func (a *applier) beginRound() (costBytes int) {
 			r.shard.sampleWrites(write.requests, r.store.now)
 		}
 		a.writes, lastIndex = append(a.writes, write), write.entry.GetIndex()
-		costBytes += measureOperations(write.entry)
+		_, byteCount, _ := cutWriteEntry(write.entry)
+		costBytes += byteCount
 	}
 	if a.committed = slices.Delete(a.committed, 0, count); len(a.committed) == 0 {
 		a.responses, a.applyResponses = a.applyResponses, a.responses
@@ -120,10 +121,10 @@ func (a *applier) executeOperations() {
 
 func (a *applier) applyWrite(write committedWrite) {
 	r := a.replica
-	epoch, block := cutWriteEntry(write.entry)
+	epoch, _, _ := cutWriteEntry(write.entry)
 	// A split can precede the entry in the log, after which its keys may belong to another range.
 	isCurrent := epoch == r.descriptor.Epoch
-	operations := newOperationReader(block, r.machine)
+	operations := newOperationReader(write.entry, r.machine)
 	defer operations.releaseReader()
 	if a.readsAhead && isCurrent && write.outcomes == nil {
 		r.machine.(StorageReader).ReadAhead([][]byte{operations.decoded})

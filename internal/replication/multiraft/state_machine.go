@@ -54,6 +54,15 @@ type OperationChecker interface {
 	IsUnknownWrite(operation []byte) bool
 }
 
+// OperationCodec is a StateMachine that encodes the operations of an entry more compactly than S2.
+// Its methods use no state, and their format is part of the log's.
+type OperationCodec interface {
+	// EncodeOperations appends a lossless encoding of length-prefixed operations, which may be malformed.
+	EncodeOperations(buffer, operations []byte) []byte
+	// DecodeOperations appends the operations again.
+	DecodeOperations(buffer, encoded []byte) ([]byte, error)
+}
+
 // Prefetcher is a StateMachine that is shown operations shortly before it applies them.
 type Prefetcher interface {
 	// Prefetch must have no visible effect.

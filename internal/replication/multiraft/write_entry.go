@@ -14,23 +14,29 @@ import (
 // prefetchCount is the number of operations whose memory is loaded together.
 const prefetchCount = 32
 
-// appendWriteEntry encodes an entryWrite. The operations of a batch repeat timestamps, owners and
-// signatures, so compression halves the log and the replication traffic.
-func appendWriteEntry(buffer []byte, epoch uint64, operations []byte) []byte {
+// appendWriteEntry encodes the operations of a batch, which repeat timestamps, owners and signatures.
+func appendWriteEntry(buffer []byte, epoch uint64, operations []byte, machine StateMachine) []byte {
+	if encoder, hasCodec := machine.(OperationCodec); hasCodec {
+		buffer = codec.AppendUvarint(codec.AppendUvarint(append(buffer, entryEncodedWrite), epoch), len(operations))
+		return encoder.EncodeOperations(buffer, operations)
+	}
 	buffer = slices.Grow(codec.AppendUvarint(append(buffer, entryWrite), epoch), s2.MaxEncodedLen(len(operations)))
 	return buffer[:len(buffer)+len(s2.Encode(buffer[len(buffer):cap(buffer)], operations))]
 }
 
-func cutWriteEntry(entry *raftpb.Entry) (epoch uint64, block []byte) {
-	reader := codec.NewReader(entry.GetData()[1:])
-	return reader.ReadUvarint(), reader.ReadRest()
+func isWriteEntry(data []byte) bool {
+	return len(data) > 0 && (data[0] == entryWrite || data[0] == entryEncodedWrite)
 }
 
-// measureOperations returns the uncompressed size of the operations of an entryWrite.
-func measureOperations(entry *raftpb.Entry) int {
-	_, block := cutWriteEntry(entry)
-	byteCount, _ := s2.DecodedLen(block) // newOperationReader reports the error.
-	return byteCount
+// cutWriteEntry returns the decoded size of the operations as byteCount.
+func cutWriteEntry(entry *raftpb.Entry) (epoch uint64, byteCount int, block []byte) {
+	reader := codec.NewReader(entry.GetData())
+	if reader.ReadUint8() == entryEncodedWrite {
+		return reader.ReadUvarint(), int(reader.ReadUvarint()), reader.ReadRest()
+	}
+	epoch, block = reader.ReadUvarint(), reader.ReadRest()
+	byteCount, _ = s2.DecodedLen(block) // newOperationReader reports the error.
+	return epoch, byteCount, block
 }
 
 // operationReader reads the operations of an entry, and shows them to prefetcher in advance.
@@ -45,11 +51,17 @@ type operationReader struct {
 
 var operationReaders = sync.Pool{New: func() any { return new(operationReader) }}
 
-func newOperationReader(block []byte, machine StateMachine) *operationReader {
+func newOperationReader(entry *raftpb.Entry, machine StateMachine) *operationReader {
 	reader := operationReaders.Get().(*operationReader)
 	var err error
-	if reader.decoded, err = s2.Decode(reader.decoded[:cap(reader.decoded)], block); err != nil {
-		invariant.Failf("decompress a committed entry of size=%d: %v", len(block), err)
+	_, _, block := cutWriteEntry(entry)
+	if decoder, hasCodec := machine.(OperationCodec); hasCodec && entry.GetData()[0] == entryEncodedWrite {
+		reader.decoded, err = decoder.DecodeOperations(reader.decoded[:0], block)
+	} else {
+		reader.decoded, err = s2.Decode(reader.decoded[:cap(reader.decoded)], block)
+	}
+	if err != nil {
+		invariant.Failf("decode a committed entry of size=%d: %v", len(block), err)
 	}
 	reader.remaining = codec.NewReader(reader.decoded)
 	reader.prefetcher, _ = machine.(Prefetcher)

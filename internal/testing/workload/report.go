@@ -37,7 +37,7 @@ type Report struct {
 	LongestMerchantGapMilliseconds int64 `json:"longest_merchant_gap_ms,omitempty"`
 	// CPUPerTransfer has microseconds by role, and their "total".
 	CPUPerTransfer map[string]float64 `json:"cpu_us_per_transfer,omitempty"`
-	// DiskBytesPerTransfer is what all nodes wrote, and PeakNodeMiB the highest resident memory of one since it started.
+	// DiskBytesPerTransfer is what was written to the nodes' disk, and PeakNodeMiB the highest resident memory of a node.
 	DiskBytesPerTransfer float64    `json:"disk_bytes_per_transfer,omitempty"`
 	PeakNodeMiB          uint64     `json:"peak_node_mib,omitempty"`
 	Timeline             []Interval `json:"timeline,omitempty"`

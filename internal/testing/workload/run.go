@@ -74,7 +74,7 @@ type Load struct {
 	ShouldStop func() bool
 	// ReadCPU, if set, returns the CPU time used so far by each role, for Report.CPUPerTransfer.
 	ReadCPU func() (map[string]time.Duration, error)
-	// ReadNodeUsage, if set, returns the bytes that all nodes have written to disk so far, and the highest resident memory that one has had.
+	// ReadNodeUsage, if set, returns the bytes written to the nodes' disk so far, and the highest resident memory that a node has had.
 	ReadNodeUsage func() (writtenBytes, peakResidentBytes uint64, err error)
 }
 
