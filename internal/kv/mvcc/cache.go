@@ -66,8 +66,9 @@ type cacheShard struct {
 type Cache struct {
 	shards [1 << shardBits]cacheShard
 	// tables repeats the slots of each shard for prefetchSlot, which takes no mutex.
-	tables       [1 << shardBits]atomic.Pointer[[]cacheSlot]
-	maxSlotCount int
+	tables [1 << shardBits]atomic.Pointer[[]cacheSlot]
+	// maxSlotCount is per shard.
+	maxSlotCount atomic.Int64
 	salt         uint64
 	closed       closedLocks
 	// keyIndex may be nil.
@@ -79,7 +80,23 @@ type Cache struct {
 func NewCache(budgetBytes int64) *Cache {
 	var salt [8]byte
 	_, _ = rand.Read(salt[:]) // Documented never to fail. No slot's position depends on the salt.
-	return &Cache{maxSlotCount: int(budgetBytes / cacheSlotBytes >> shardBits), salt: binary.LittleEndian.Uint64(salt[:])}
+	cache := &Cache{salt: binary.LittleEndian.Uint64(salt[:])}
+	cache.maxSlotCount.Store(budgetBytes / cacheSlotBytes >> shardBits)
+	return cache
+}
+
+// SetBudget changes the budget of a cache that has one, and evicts the accounts beyond it.
+func (c *Cache) SetBudget(budgetBytes int64) {
+	slotCount := max(budgetBytes/cacheSlotBytes>>shardBits, 1)
+	c.maxSlotCount.Store(slotCount)
+	for index := range c.shards {
+		shard := &c.shards[index]
+		shard.mutex.Lock()
+		if len(shard.slots) > int(slotCount) {
+			c.resizeShard(uint32(index), int(slotCount))
+		}
+		shard.mutex.Unlock()
+	}
 }
 
 // CacheStatistics describes a Cache since its creation.
@@ -91,7 +108,7 @@ type CacheStatistics struct {
 
 // GetStatistics returns the sums over all shards.
 func (c *Cache) GetStatistics() CacheStatistics {
-	statistics := CacheStatistics{SlotCount: uint64(c.maxSlotCount) << shardBits}
+	statistics := CacheStatistics{SlotCount: uint64(c.maxSlotCount.Load()) << shardBits}
 	for index := range c.shards {
 		shard := &c.shards[index]
 		shard.mutex.Lock()
@@ -166,7 +183,8 @@ func (c *Cache) getSlot(id cacheID) (cacheSlot, bool) {
 
 // putSlot replaces the state of an account. If row is too large for a slot, it removes the account.
 func (c *Cache) putSlot(id cacheID, row []byte, newest head) {
-	if c.maxSlotCount <= 0 {
+	maxSlotCount := int(c.maxSlotCount.Load())
+	if maxSlotCount <= 0 {
 		return
 	}
 	shardIndex := getShardIndex(id.position)
@@ -180,9 +198,9 @@ func (c *Cache) putSlot(id cacheID, row []byte, newest head) {
 		}
 		return
 	}
-	if len(shard.slots) < c.maxSlotCount && (2*shard.usedCount >= len(shard.slots) || slot == nil) {
+	if len(shard.slots) < maxSlotCount && (2*shard.usedCount >= len(shard.slots) || slot == nil) {
 		// Shards start at different sizes, so that they do not all double at once.
-		c.resizeShard(shardIndex, min(max(2*len(shard.slots), 16+int(shardIndex)/16), c.maxSlotCount))
+		c.resizeShard(shardIndex, min(max(2*len(shard.slots), 16+int(shardIndex)/16), maxSlotCount))
 		slot = shard.findSlot(id)
 	}
 	if shard.writeCount++; slot == nil {

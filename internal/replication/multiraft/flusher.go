@@ -69,6 +69,9 @@ func (a *applier) saveMetadata() (metadata replicaMetadata, isSaved bool) {
 	return metadata, isSaved
 }
 
+// LimitBlockCache is storage.Engine.LimitCache.
+func (s *Store) LimitBlockCache(byteCount int64) { s.engine.LimitCache(byteCount) }
+
 func (f *flusher) isBufferFull() bool { return f.bufferedBytes >= 2*f.store.options.BufferBytes }
 
 // isApplyBehind reports whether r should accept no more entries until it has applied some.

@@ -5,6 +5,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,7 @@ var (
 
 const (
 	stagingDirectoryName = "staging"
+	defaultCacheBytes    = 8 << 20
 	backgroundScanCount  = 2
 	// deterministicCompactionInterval is the number of writes between synchronous compactions.
 	deterministicCompactionInterval = 16
@@ -74,6 +76,7 @@ type Engine struct {
 	options  Options
 	database *pebble.DB
 	files    *retainingFS
+	cache    blockCache
 	// writerOptions is for the base, and runWriterOptions for runs.
 	writerOptions, runWriterOptions sstable.WriterOptions
 	readerOptions                   sstable.ReaderOptions
@@ -127,6 +130,8 @@ func Open(options Options) (*Engine, error) {
 		options: options, files: files, scanSlots: make(chan struct{}, backgroundScanCount),
 		merger: merger{hasGarbage: true}, compactionEnded: make(chan struct{}, 1), closing: make(chan struct{}),
 	}
+	engine.cache.Cache = pebble.NewCache(cmp.Or(options.CacheBytes, defaultCacheBytes))
+	defer engine.cache.Unref() // The database has a reference of its own.
 	pebbleOptions := engine.newPebbleOptions()
 	database, err := engine.openDatabase(pebbleOptions)
 	if err != nil {

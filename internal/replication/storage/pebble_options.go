@@ -24,7 +24,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:                 e.options.FS,
 		Comparer:           newComparer(),
-		CacheSize:          e.options.CacheBytes,
+		Cache:              e.cache.Cache,
 		Logger:             pebbleLogger{e},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,

@@ -2,5 +2,5 @@
 
 package node
 
-// getOffHeapBytes returns the size of Pebble's block cache, which it allocates in C.
-func getOffHeapBytes(memoryBytes int64) int64 { return memoryBytes / blockCacheDivisor }
+// getOffHeapBytes returns the size of Pebble's block cache, which it allocates in C, and a quarter more for fragmentation.
+func getOffHeapBytes(memoryBytes int64) int64 { return memoryBytes / blockCacheDivisor * 5 / 4 }

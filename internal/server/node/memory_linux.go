@@ -2,7 +2,6 @@ package node
 
 import (
 	"runtime"
-	"runtime/metrics"
 	"slices"
 	"unsafe"
 
@@ -28,23 +27,17 @@ func adviseHugePages(heapBytes int64) {
 	}
 	slices.Sort(addresses)
 	runtime.GC()
-	go populateHeap(addresses, readHeapGoal())
+	go populateHeap(addresses, readRuntimeMetric(heapGoalMetric))
 }
 
-func readHeapGoal() uint64 {
-	sample := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
-	metrics.Read(sample)
-	return sample[0].Value.Uint64()
-}
+const heapGoalMetric = "/gc/heap/goal:bytes"
 
 // populateHeap faults in the blocks at addresses ahead of the heap's growth beyond initialGoal. The
 // first touch of a huge page takes up to 10 ms on a virtual machine, which would stall the loop.
 func populateHeap(addresses []uintptr, initialGoal uint64) {
 	for index := 0; index < len(addresses); {
-		collected := make(chan struct{})
-		runtime.AddCleanup(new([16]*byte), func(done chan struct{}) { close(done) }, collected)
-		<-collected
-		goal := readHeapGoal()
+		<-notifyOnCollection()
+		goal := readRuntimeMetric(heapGoalMetric)
 		for ; index < len(addresses) && uint64(index)*ballast.BlockBytes < (max(goal, initialGoal)-initialGoal)*5/4+goal/4; index++ {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, addresses[index], ballast.BlockBytes, unix.MADV_POPULATE_WRITE) // Only advice.
 		}

@@ -25,13 +25,13 @@ import (
 	"github.com/kalden/kalden/internal/replication/provenance"
 )
 
-// Divisors of Options.MemoryBytes. The rest is for up to four write-back buffers, requests in
-// flight and the garbage collector.
+// Divisors of Options.MemoryBytes. A node has up to four write-back buffers, and up to two shares
+// of logs. The memoryGovernor shrinks the first two caches if all do not fit.
 const (
 	blockCacheDivisor   = 5
 	accountCacheDivisor = 4
 	keyIndexDivisor     = 4
-	logDivisor          = 16
+	logDivisor          = 32
 	bufferDivisor       = 24
 )
 
@@ -80,6 +80,7 @@ type Node struct {
 	KeyIndex *keyindex.Index
 	network  *forwarding.Network
 	seeds    []string
+	accounts *mvcc.Cache
 	router   *router.Router
 	resolver *txn.Resolver
 	agent    *placement.Agent
@@ -129,7 +130,7 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.Store = store
+	n.Store, n.accounts = store, accounts
 	n.KeyIndex = n.openKeyIndex(options)
 	accounts.SetKeyIndex(n.KeyIndex)
 	n.router.SetDirectory(func(key []byte, deadline time.Duration, done func([]protocol.Route, error)) {

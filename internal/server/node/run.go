@@ -28,9 +28,6 @@ const (
 	// of a page is not. A ballast, which is never touched, spaces the collections of a small heap.
 	gcPercent      = 50
 	ballastDivisor = 16
-	// minHeapLimitBytes keeps the garbage collector from running continuously under a tiny setting.
-	// Without forwarders, a placement replica has a connection from every node, and 1,000 of them take about 40 MiB.
-	minHeapLimitBytes = 160 << 20
 )
 
 // Run runs a node until ctx is done. It does not close the store: stopping is the same as a crash,
@@ -42,12 +39,12 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 		return err
 	}
 	memoryBytes := settings.GetMemoryBytes()
-	// The limit counts the ballast, which is not resident. That leaves room for the binary.
-	heapBytes, ballastBytes := memoryBytes-getOffHeapBytes(memoryBytes), memoryBytes/ballastDivisor
+	ballastBytes := memoryBytes / ballastDivisor
+	governor := newMemoryGovernor(memoryBytes, ballastBytes)
 	defer runtime.KeepAlive(ballast.AllocateUntouched(ballastBytes))
-	adviseHugePages(heapBytes - 2*ballastBytes)
+	adviseHugePages(governor.heapLimit - 2*ballastBytes)
 	debug.SetGCPercent(gcPercent)
-	debug.SetMemoryLimit(max(heapBytes, minHeapLimitBytes))
+	debug.SetMemoryLimit(governor.heapLimit)
 
 	tlsConfig, err := settings.LoadClusterTLS()
 	if err != nil {
@@ -101,6 +98,8 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 			slog.Info("event loop paused", "duration", pause.Duration, "detail", pause.String())
 		}
 	})
+	governor.caches = node.listElasticCaches(memoryBytes)
+	go governor.governMemory(ctx)
 	go writeProfilesOnSignal(ctx, settings.DataDirectory)
 	loop.Run(ctx)
 	return group.Wait()
@@ -124,4 +123,13 @@ func stopProcess(cause error) {
 	}
 	logqueue.StandardError.Flush()
 	os.Exit(1)
+}
+
+// listElasticCaches puts the block cache first, because the kernel's page cache backs it.
+func (n *Node) listElasticCaches(memoryBytes int64) []elasticCache {
+	accounts := elasticCache{fullBytes: memoryBytes / accountCacheDivisor, setBytes: n.accounts.SetBudget}
+	if getOffHeapBytes(memoryBytes) > 0 {
+		return []elasticCache{accounts}
+	}
+	return []elasticCache{{fullBytes: memoryBytes / blockCacheDivisor, setBytes: n.Store.LimitBlockCache}, accounts}
 }
