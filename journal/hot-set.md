@@ -22,9 +22,9 @@ The last was built, with these differences:
 
 | Question | Choice | Alternative, not built |
 |---|---|---|
-| Smallest size | Nine nodes that all lead, which is the cluster to be matched | 24 nodes cost twice the syncs. Three leaders instead of eight gained only 1 ms (S), and leave less slack for a step in load. |
+| Smallest size | Nine nodes, which at first [all led](#one-leader-per-copyset) | 24 nodes cost twice the syncs. Three leaders instead of eight gained only 1 ms (S), and leave less slack for a step in load. |
 | Tail | It goes to cold nodes while empty, and stays | On the hot set, each full range must be sent to three cold nodes: about 75 MB/s at 100,000/s, above a node's snapshot rate. |
-| Small clusters | No roles below 18 nodes | Disjoint copysets would leave two of five nodes unused, with no standby. |
+| Small clusters | No roles below 18 nodes, later nine | Disjoint copysets would leave two of five nodes unused, with no standby. |
 | Measure of load | Operations per CPU, multiplied by the lateness of timers | CPU time says little, as the loop spins when nearly idle and batches more when busy. Lateness alone also rises beside a busy neighbour. |
 | Balance between copysets | Share of the hash space | A measured load changes by the hour, and each reversal copies data. The cost: several very busy accounts in one copyset have only its three nodes. |
 | Shrinking | To twice the peak of a week | A shorter period would copy data every night or weekend. |
@@ -55,6 +55,31 @@ Real processes on one 32-vCPU virtual machine that other work saturated:
 | 45 nodes created by `bfd9a3f`, at 2,000/s | All 90 ranges were on nine nodes after 37 s; no error, and the audit passed |
 | 36 nodes of 16 MiB with 300,000 accounts | Evictions from the account cache grew the set to 18 nodes, of which 12 led; no error |
 | 45 nodes at 5,000/s: oracle killed; orphan locks; tail split; node destroyed; rack cut off | Stalls of 82, 70, 70, 181 and 283 ms; no error, also when the rack returned |
+
+## One leader per copyset
+
+The simulation had valued three leaders instead of nine at 1 ms. Separate machines disagreed. `mixed` at 25,000/s with four gateways, servers of
+4 vCPUs and a round trip of 2.1 ms when idle, in alternating runs of 6 s; each cell is a run's p50 in ms:
+
+| Layout | p50 |
+|---|---|
+| Nine nodes without roles, 18 ranges; `bfd9a3f` beside it | 30.1, 27.2, 30.7; 40.7, 42.3, 42.7 |
+| The same machines with 6 ranges; with 2 | 23.5, 23.0, 28.1; 22.5, 19.6, 27.8 |
+| Three hot copysets whose members all lead; with one leader each | 28.6, 25.9, 24.9; **22.8, 22.1, 21.0** |
+| The latter with 6 ranges instead of 18 | 25.7, 23.5, 20.4 |
+| One copyset; two, whose members all lead | 31.0, 31.7, 28.4; 25.9, 26.7, 27.0 |
+| Nine machines without roles; with two copysets of one leader | 32.6, 32.6; 25.9, 28.4, 26.2, 25.4 |
+| At 50,000/s: no roles; two single leaders; three copysets with all leading; with single leaders | 43.2; 31.3; 34.0; 28.9 |
+| At 100,000/s: three copysets with all leading; with single leaders | collapse on one saturated machine; 42.3 (p99 112) |
+
+So the number of leading nodes counts, and that of ranges does not. A transfer waits for the slowest of four prewrites, and a node that
+answers four gateways and two peers spends a whole core in its tunnel. Under load a query took 2.4 ms longer than its node's fastest answer.
+A single leader carried twice `node_operation_rate`, which is where the followers now start to lead. That takes only leader transfers, so the
+ranges stay many. Nine nodes therefore have roles too. Their six hot nodes hold cold ranges as well, which costs a copy of two thirds of the
+evidence; otherwise two thirds of the disks would stay empty.
+
+These changed nothing beyond the noise, beside 29.2 and 23.9 to 35.0 for the default: no pacing (29.5), asking all voters (29.8), a fixed 2 ms between
+flushes (29.2), 0.5 or 1 ms between a node's loop batches (25.9 to 32.6), and no spinning (27.0 to 29.2).
 
 ## Wrong guesses
 

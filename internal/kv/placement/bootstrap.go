@@ -54,22 +54,26 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 		manifests[index].Store = node.Store
 		plan.nodes = append(plan.nodes, &bootstrapNode{Node: node, machine: node.getMachine(), manifest: &manifests[index]})
 	}
-	hotCount := max(getMinHotCopysetCount(cmp.Or(options.MinHotCopysets, defaultMinHotCopysets), tailCount), len(options.SplitKeys)/restoredRangesPerCopyset)
+	hotCount := max(getMinHotCopysetCount(options.MinHotCopysets, tailCount, rackSizes), len(options.SplitKeys)/restoredRangesPerCopyset)
 	hotNodes, coldNodes := plan.nodes, plan.nodes
-	if hasRoomForCopysets(rackSizes, formationFactor*hotCount) {
+	if canFormHotSet(rackSizes, hotCount) {
 		hotNodes, coldNodes = plan.drawHotCopysets(hotCount)
+		plan.hasSingleLeaders = tailCount == 1
 	}
 	rangeCount := cmp.Or(options.RangesPerTable, divideRoundingUp(minDefaultRangeCount, len(hotNodes))*len(hotNodes))
 	if rangeCount < 1 || rangeCount > maxRangesPerTable {
 		return nil, fmt.Errorf("ranges per table %d must be from 1 to %d", rangeCount, maxRangesPerTable)
 	}
 	plan.addSystemRange(keyspace.TablePlacement, getSystemVoterCount(rackSizes), coldNodes)
+	for _, members := range plan.hotCopysets {
+		members[0].leaderCount++ // The oracle's leader is another member.
+	}
 	plan.addSystemRange(keyspace.TableOracle, getSystemVoterCount(rackSizes), hotNodes)
 	for _, node := range slices.Concat(plan.hotCopysets...) {
-		node.leaderCount = 0 // The oracle must not displace a leader of a hashed range.
+		node.leaderCount = 0
 	}
 	plan.drawDataCopysets(coldNodes)
-	for _, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableRequest} {
+	for _, table := range hashedTables {
 		plan.addTable(table, rangeCount, func(index int) []byte {
 			return binary.BigEndian.AppendUint16(nil, uint16(index*maxRangesPerTable/rangeCount))
 		})
@@ -113,6 +117,8 @@ type bootstrapPlan struct {
 	nodes  []*bootstrapNode
 	// hotCopysets, if there are any, take the hashed ranges in turn, and dataCopysets all others.
 	hotCopysets, dataCopysets [][]*bootstrapNode
+	// hasSingleLeaders gives all hashed ranges of a hot copyset to its first member.
+	hasSingleLeaders bool
 	// machineCounts counts the members of hotCopysets per machine.
 	machineCounts map[string]int
 	splitKeys     [][]byte
@@ -156,8 +162,10 @@ func (p *bootstrapPlan) drawCopyset(size int, pool []*bootstrapNode) []*bootstra
 // drawHotCopysets draws count disjoint copysets, and returns their members and the other nodes.
 func (p *bootstrapPlan) drawHotCopysets(count int) (hotNodes, coldNodes []*bootstrapNode) {
 	coldNodes = slices.Clone(p.nodes)
-	for range count {
+	for index := range count {
 		members := p.drawCopyset(dataVoterCount, coldNodes)
+		slices.SortStableFunc(members, func(a, b *bootstrapNode) int { return cmp.Compare(a.Rack, b.Rack) })
+		members = rotateSlice(members, index)
 		for _, member := range members {
 			p.machineCounts[member.machine]++
 		}
@@ -217,7 +225,9 @@ func (p *bootstrapPlan) takeCopyset(bounds *protocol.Descriptor) []*bootstrapNod
 func (p *bootstrapPlan) addRange(startKey, endKey []byte, members []*bootstrapNode) {
 	members = slices.Clone(members)
 	slices.SortStableFunc(members, func(a, b *bootstrapNode) int { return a.leaderCount - b.leaderCount })
-	members[0].leaderCount++
+	if !p.hasSingleLeaders || !slices.Contains(hashedTables, keyspace.GetTable(startKey)) {
+		members[0].leaderCount++
+	}
 	p.rangeCount++
 	descriptor := &protocol.Descriptor{
 		ID: protocol.RangeID(p.rangeCount), StartKey: startKey, EndKey: endKey,

@@ -13,12 +13,12 @@ type clusterState struct {
 	directory    *directory
 	runningMoves []*move
 	newTails     []newTail
-	// clock is that of the leader, and hotReplaceAfter is scaled by its timing.
-	clock, hotReplaceAfter time.Duration
+	// clock is that of the leader, and the intervals are scaled by its timing.
+	clock, hotReplaceAfter, leaderShrinkAfter time.Duration
 	// The scheduler updates hotSet and the histories, and the leader keeps the results.
-	hotSet                   hotSet
-	loadHistory, dataHistory demandHistory
-	hotCopysets              []*hotCopyset
+	hotSet                                  hotSet
+	loadHistory, dataHistory, leaderHistory demandHistory
+	hotCopysets                             []*hotCopyset
 	// isLivenessKnown is false while a new leader still awaits the first report of some store.
 	isLivenessKnown bool
 	// nodeCount counts the stores for which isMember holds. hasSeveralRacks also covers decommissioned nodes.
@@ -45,6 +45,8 @@ type storeState struct {
 	role    NodeRole
 	// hotCopyset is nil unless the store is in the hot set.
 	hotCopyset *hotCopyset
+	// acceptsColdRanges is set if the hot set has most disks of the cluster, which would otherwise stay empty.
+	acceptsColdRanges bool
 	// isAvoided is set while the loop delay of the store is too high or it is degraded, and for some time after either.
 	isOverloaded, isAvoided bool
 	// staysDegraded is set after degradedReplaceAfter.

@@ -42,9 +42,10 @@ func (l *leader) planStep() []*move {
 	state := l.getClusterState()
 	result := planMoves(state)
 	l.newTails, l.meanLoad = nil, result.meanLoad
-	l.loadHistory, l.dataHistory = state.loadHistory, state.dataHistory
+	l.loadHistory, l.dataHistory, l.leaderHistory = state.loadHistory, state.dataHistory, state.leaderHistory
 	if next := state.hotSet; next.Revision != l.hotSet.Revision {
-		l.logger.Info("changing hot set", "copysets", next.Copysets, "copyset_count", next.CopysetCount, "load_copyset_count", next.LoadCopysetCount)
+		l.logger.Info("changing hot set", "copysets", next.Copysets, "copyset_count", next.CopysetCount, "load_copyset_count", next.LoadCopysetCount,
+			"all_members_lead", next.AllMembersLead)
 		l.host.Propose(protocol.EncodeJSON(request{Version: formatVersion, Action: actionSetHotSet, HotSet: &next}))
 	}
 	for storeID, observed := range l.observations {

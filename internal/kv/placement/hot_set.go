@@ -1,9 +1,11 @@
 package placement
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
@@ -11,6 +13,8 @@ import (
 // Frames and syncs per transfer grow with the number of nodes that transfers write to. A large cluster
 // therefore keeps its hashed ranges and the oracle on a few nodes, the hot set (journal/hot-set.md).
 // A tail is placed on other nodes while it is empty and stays there, so evidence is never copied.
+
+var hashedTables = []keyspace.Table{keyspace.TableAccount, keyspace.TableRequest}
 
 // hotSet is the replicated choice of those nodes. It is the scheduler's goal, which the ranges trail.
 type hotSet struct {
@@ -22,6 +26,8 @@ type hotSet struct {
 	// number that the load alone needs if all members lead.
 	CopysetCount     int `json:"copyset_count"`
 	LoadCopysetCount int `json:"load_copyset_count"`
+	// AllMembersLead is set while one leader per copyset, which is faster, cannot carry the load.
+	AllMembersLead bool `json:"all_members_lead"`
 }
 
 // NodeRole says which ranges placement gives to a node.
@@ -67,8 +73,9 @@ type hotCopyset struct {
 // assignRoles derives hotCopysets and the role of each store from hotSet.
 func (s *clusterState) assignRoles() {
 	s.hotCopysets = nil
+	isMajority := 2*dataVoterCount*len(s.hotSet.Copysets) > s.nodeCount
 	for _, store := range s.stores {
-		switch store.hotCopyset = nil; {
+		switch store.hotCopyset, store.acceptsColdRanges = nil, isMajority; {
 		case len(s.hotSet.Copysets) == 0:
 			store.role = RoleMixed
 		case store.replicaCounts[classTail] > 0:
@@ -77,31 +84,54 @@ func (s *clusterState) assignRoles() {
 			store.role = RoleCold
 		}
 	}
-	for index, members := range s.hotSet.Copysets {
-		// Copysets that only disks or memory need add few leaders. Being one leader short is
-		// accepted, as it saves one in every copyset.
-		leaderCount := divideRoundingUp(dataVoterCount*s.hotSet.LoadCopysetCount-1, len(s.hotSet.Copysets))
+	for _, members := range s.hotSet.Copysets {
 		hot := new(hotCopyset)
-		for offset := range members {
-			// Members are in rack order, so the rotation spreads single leaders over the racks.
-			store := s.storesByID[members[(index+offset)%len(members)]]
-			if store == nil {
-				continue
+		for _, member := range members {
+			if store := s.storesByID[member]; store != nil {
+				hot.stores, store.hotCopyset, store.role = append(hot.stores, store), hot, RoleHotFollower
+				if s.hotSet.AllMembersLead {
+					store.role = RoleHotLeader
+				}
 			}
-			hot.stores, store.hotCopyset, store.role = append(hot.stores, store), hot, RoleHotFollower
-			if leaderCount > 0 && (store.canTakeLeader() && store.State == StateActive || leaderCount >= len(members)-offset) {
-				store.role, leaderCount = RoleHotLeader, leaderCount-1
-			}
+		}
+		if len(hot.stores) > 0 {
+			hot.chooseLeader(len(s.hotCopysets)).role = RoleHotLeader
 		}
 		s.hotCopysets = append(s.hotCopysets, hot)
 	}
+}
+
+// chooseLeader returns the member that should lead all hashed ranges of the copyset at index. It is the one
+// that leads most already, so the leaders do not move again when a failed member returns.
+func (h *hotCopyset) chooseLeader(index int) *storeState {
+	// Members are in rack order, so the rotation spreads the leaders of new copysets over the racks.
+	return slices.MaxFunc(rotateSlice(h.stores, index), func(a, b *storeState) int {
+		return cmp.Or(compareBool(a.canTakeLeader() && a.State == StateActive, b.canTakeLeader() && b.State == StateActive),
+			cmp.Compare(a.getHashedLoad(), b.getHashedLoad()), a.report.LeaderCount-b.report.LeaderCount)
+	})
+}
+
+func rotateSlice[T any](values []T, count int) []T {
+	count %= len(values)
+	return slices.Concat(values[count:], values[:count])
+}
+
+// getHashedLoad returns the operations per second of the busiest hashed ranges that the store leads.
+func (s *storeState) getHashedLoad() (load float64) {
+	for _, led := range s.report.Leaders {
+		if len(led.StartKey) > 0 && slices.Contains(hashedTables, keyspace.GetTable(led.StartKey)) {
+			load += led.Load
+		}
+	}
+	return load
 }
 
 func (s *clusterState) hasHotSet() bool { return len(s.hotCopysets) > 0 }
 
 // isSuitedTo reports whether the role of the store includes ranges of class.
 func (s *storeState) isSuitedTo(class rangeClass) bool {
-	return s.role == RoleMixed || class.belongsOnHotSet() == (s.hotCopyset != nil)
+	return s.role == RoleMixed || class.belongsOnHotSet() == (s.hotCopyset != nil) ||
+		s.acceptsColdRanges && !class.belongsOnHotSet() && class != classTail
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

@@ -38,9 +38,12 @@ func (m *model) requireHotSet(copysetCount, machineCount int) {
 	m.t.Helper()
 	m.requireHealthy(3)
 	machines, stores, hashedCount := make(map[string]bool), make(map[*storeState]bool), 0
-	for _, set := range m.machine.leader.getClusterState().copysets {
+	state := m.machine.leader.getClusterState()
+	for _, set := range state.copysets {
 		for _, store := range set.stores {
-			require.Equal(m.t, set.class.belongsOnHotSet(), store.hotCopyset != nil, "class=%d on %s", set.class, store.Name)
+			if set.class.belongsOnHotSet() || set.class == classTail || 2*dataVoterCount*copysetCount <= state.nodeCount {
+				require.Equal(m.t, set.class.belongsOnHotSet(), store.hotCopyset != nil, "class=%d on %s", set.class, store.Name)
+			}
 			if set.class == classHashed {
 				machines[store.machine], stores[store], hashedCount = true, true, hashedCount+1
 			}
@@ -49,6 +52,20 @@ func (m *model) requireHotSet(copysetCount, machineCount int) {
 	require.Equal(m.t, copysetCount*dataVoterCount, hashedCount)
 	require.Len(m.t, stores, hashedCount)
 	require.Len(m.t, machines, machineCount)
+}
+
+// requireSingleLeaders checks that leaderCount nodes in different racks carry all load.
+func (m *model) requireSingleLeaders(leaderCount int) {
+	m.t.Helper()
+	racks := make(map[string]bool)
+	for _, node := range m.listRole(RoleHotLeader) {
+		racks[node.Rack] = true
+	}
+	require.Len(m.t, m.listRole(RoleHotLeader), leaderCount)
+	require.Len(m.t, racks, leaderCount)
+	for _, node := range m.listRole(RoleHotFollower) {
+		require.Zero(m.t, m.machine.leader.observations[node.Store].report.Load)
+	}
 }
 
 func TestRangeClassFollowsBounds(t *testing.T) {
@@ -76,7 +93,7 @@ func TestNewLargeClusterStartsOnNineMachines(t *testing.T) {
 		m.runUntilIdle()
 		require.Empty(t, m.moveCounts)
 		require.Equal(t, 22, m.getSummary().RangeCount)
-		require.Len(t, m.listRole(RoleHotLeader), 9)
+		m.requireSingleLeaders(3)
 		require.Len(t, m.listRole(RoleTail), 3)
 		m.requireHotSet(3, test.machineCount)
 	}
@@ -89,6 +106,53 @@ func newScatteredModel(t *testing.T, nodes []Node) *model {
 	return m
 }
 
+// newMixedModel returns a cluster that never forms a hot set.
+func newMixedModel(t *testing.T, nodes []Node) *model {
+	m := newScatteredModel(t, nodes)
+	m.machine.settings.MinHotCopysets = len(nodes)
+	return m
+}
+
+func TestAllMembersLeadOnlyWhileOneLeaderIsSaturated(t *testing.T) {
+	m := newModel(t, makeNodes(18, 3), 1)
+	m.totalLoad = 7.5 * modelOperationRate
+	m.runUntilIdle()
+	require.Len(t, m.listRole(RoleHotLeader), 9)
+	for _, node := range m.listRole(RoleHotLeader) {
+		require.LessOrEqual(t, m.machine.leader.observations[node.Store].report.Usage.Load, 1.2)
+	}
+
+	m.totalLoad = 4 * modelOperationRate
+	m.runFor(3 * m.machine.timing.Apply(leaderShrinkAfter))
+	require.Len(t, m.listRole(RoleHotLeader), 9)
+
+	m.totalLoad = 2 * modelOperationRate
+	m.runFor(3 * m.machine.timing.Apply(leaderShrinkAfter))
+	m.runUntilIdle()
+	require.Len(t, m.listRole(RoleHotLeader), 3)
+	for _, node := range m.listRole(RoleHotFollower) {
+		require.Zero(t, m.machine.leader.observations[node.Store].report.Load)
+	}
+	require.Zero(t, m.copyCount)
+}
+
+func TestNineNodesHaveTwoLeadersAndUseEveryDisk(t *testing.T) {
+	m := newModel(t, makeNodes(9, 3), 1)
+	m.totalLoad = 2 * modelOperationRate
+	m.runUntilIdle()
+	require.Empty(t, m.moveCounts)
+	m.requireSingleLeaders(2)
+	tail := m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey())
+	for range 60 {
+		tail = m.rotateTail(tail)
+	}
+	m.runUntilIdle()
+	m.requireHotSet(2, 6)
+	for _, store := range m.machine.leader.getClusterState().stores {
+		require.InDelta(t, 20, store.replicaCounts[classCold], minReplicaTolerance, store.Name)
+	}
+}
+
 func TestScatteredRangesConvergeUnderLoad(t *testing.T) {
 	m := newScatteredModel(t, makeSharedNodes(120, 8))
 	m.totalLoad = 3 * modelOperationRate
@@ -98,18 +162,20 @@ func TestScatteredRangesConvergeUnderLoad(t *testing.T) {
 	m.requireHotSet(3, 9)
 	require.LessOrEqual(t, m.moveCounts[reasonHotSet], 240, "no range moves twice")
 	for _, node := range m.listRole(RoleHotLeader) {
-		require.InDelta(t, 1.0/3, m.machine.leader.observations[node.Store].report.Usage.Load, 0.12)
+		require.InDelta(t, 1, m.machine.leader.observations[node.Store].report.Usage.Load, 0.12)
 	}
 }
 
 func TestHotSetFormsAndEndsWithTheClusterSize(t *testing.T) {
-	m := newModel(t, makeNodes(15, 3), 1)
-	require.Len(t, m.listRole(RoleMixed), 15)
-	for _, node := range makeNodes(18, 3)[15:] {
-		m.addNode(node)
+	m := newModel(t, makeNodes(6, 3), 1)
+	require.Len(t, m.listRole(RoleMixed), 6)
+	for _, step := range []struct{ nodeCount, copysetCount int }{{9, 2}, {18, 3}} {
+		for _, node := range makeNodes(step.nodeCount, 3)[len(m.nodes):] {
+			m.addNode(node)
+		}
+		m.runUntilIdle()
+		m.requireHotSet(step.copysetCount, dataVoterCount*step.copysetCount)
 	}
-	m.runUntilIdle()
-	m.requireHotSet(3, 9)
 
 	decommission := func(names ...string) {
 		require.True(t, m.commitChange(StateDecommissioning, m.checkChange(StateDecommissioning, names...).Check, names...))
@@ -251,7 +317,7 @@ func TestNewTailsAvoidHotMachines(t *testing.T) {
 	tail := m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey())
 	for range 40 {
 		machines := make(map[string]bool)
-		for _, node := range m.listRole(RoleHotLeader, RoleTail) {
+		for _, node := range m.listRole(RoleHotLeader, RoleHotFollower, RoleTail) {
 			machines[node.getMachine()] = true
 		}
 		require.Len(t, machines, 12)

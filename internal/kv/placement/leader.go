@@ -44,14 +44,14 @@ type leader struct {
 	*stateMachine
 	// clock measures silence. It starts at the election and advances only when a report arrives, by
 	// at most one report interval, so a leader that was paused or partitioned suspects no store.
-	clock                    time.Duration
-	lastArrivalTime          time.Duration
-	observations             map[protocol.StoreID]*observation
-	meanLoad                 float64
-	loadHistory, dataHistory demandHistory
-	newTails                 []newTail
-	runningMoves             btree.Map[protocol.RangeID, *move]
-	announcements            btree.Map[string, announcement]
+	clock                                   time.Duration
+	lastArrivalTime                         time.Duration
+	observations                            map[protocol.StoreID]*observation
+	meanLoad                                float64
+	loadHistory, dataHistory, leaderHistory demandHistory
+	newTails                                []newTail
+	runningMoves                            btree.Map[protocol.RangeID, *move]
+	announcements                           btree.Map[string, announcement]
 
 	checkCount      int
 	checkCountReset time.Duration
@@ -176,18 +176,20 @@ func (l *leader) getRoute(descriptor *protocol.Descriptor) protocol.Route {
 // getClusterState returns a private snapshot, in time proportional to the stores and copysets.
 func (l *leader) getClusterState() *clusterState {
 	state := &clusterState{
-		settings:        l.settings,
-		directory:       l.directory,
-		runningMoves:    l.runningMoves.Values(),
-		newTails:        l.newTails,
-		clock:           l.clock,
-		hotReplaceAfter: l.timing.Apply(hotReplaceAfter),
-		hotSet:          l.hotSet,
-		loadHistory:     l.loadHistory,
-		dataHistory:     l.dataHistory,
-		isLivenessKnown: true,
-		storesByID:      make(map[protocol.StoreID]*storeState, l.registry.stores.Len()),
-		copysetsByID:    make(map[copysetID]*copysetState, l.directory.copysets.Len()),
+		settings:          l.settings,
+		directory:         l.directory,
+		runningMoves:      l.runningMoves.Values(),
+		newTails:          l.newTails,
+		clock:             l.clock,
+		hotReplaceAfter:   l.timing.Apply(hotReplaceAfter),
+		leaderShrinkAfter: l.timing.Apply(leaderShrinkAfter),
+		hotSet:            l.hotSet,
+		loadHistory:       l.loadHistory,
+		dataHistory:       l.dataHistory,
+		leaderHistory:     l.leaderHistory,
+		isLivenessKnown:   true,
+		storesByID:        make(map[protocol.StoreID]*storeState, l.registry.stores.Len()),
+		copysetsByID:      make(map[copysetID]*copysetState, l.directory.copysets.Len()),
 	}
 	registeredAddresses := make(map[string]bool, l.registry.byName.Len())
 	l.registry.byName.Scan(func(_ string, entry *registration) bool {

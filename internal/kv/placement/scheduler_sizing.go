@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -10,9 +11,11 @@ const (
 	// demand of a whole Settings.ShrinkAfter. A demand that stays within their ratio changes nothing.
 	growthSlack = 1.25
 	shrinkSlack = 2
-	// A hot set forms if the cluster has room for formationFactor times its copysets. It ends only
-	// without room for a third more, so that removing a few nodes does not scatter its ranges.
-	formationFactor = 2
+	// A node that leads its whole copyset carries singleLeaderFactor times Settings.NodeOperationRate,
+	// because it applies no other leader's writes.
+	singleLeaderFactor = 2
+	// leaderShrinkAfter replaces Settings.ShrinkAfter for the number of leaders, whose moves copy no data. It is before protocol.Timing.
+	leaderShrinkAfter = 30 * time.Second
 )
 
 // demandHistory is the leader's memory of one demand. A new leader starts anew, which only delays changes.
@@ -44,24 +47,39 @@ func (h *demandHistory) adjustCount(count int, demand float64, now, shrinkAfter 
 // data needs. Both are sums over stores, so they do not depend on how the ranges are spread.
 func (s *scheduler) measureDemand() (loadDemand, dataDemand float64) {
 	var total usage
-	var highestLoad float64
 	for _, store := range s.stores {
 		if store.replicaCounts[classHashed] <= 0 {
 			continue
 		}
-		load := store.report.Usage.Load * (1 - store.tailLoad/max(1, store.report.Load))
-		total.Load, total.Disk = total.Load+load, total.Disk+store.report.Usage.Disk
+		total.Load, total.Disk = total.Load+store.getHashedUsage(), total.Disk+store.report.Usage.Disk
 		// A cache stays full after ranges have left, so a former member would be counted beside its successor.
 		if store.isSuitedTo(classHashed) {
-			total.Memory, highestLoad = total.Memory+store.report.Usage.Memory, max(highestLoad, load)
+			total.Memory += store.report.Usage.Memory
 		}
 	}
-	loadDemand = total.Load / dataVoterCount
-	if highestLoad > 1 {
-		// A busy account needs no further copyset, but the followers of its own must lead too.
-		loadDemand = max(loadDemand, float64(len(s.hotCopysets))/growthSlack)
+	return total.Load / dataVoterCount, max(total.Disk, total.Memory) / dataVoterCount
+}
+
+// getHashedUsage returns usage.Load without the share of tails.
+func (s *storeState) getHashedUsage() float64 {
+	return s.report.Usage.Load * (1 - s.tailLoad/max(1, s.report.Load))
+}
+
+// needsAllLeaders records the load of the busiest copyset, and reports whether it is too much for one leader.
+func (s *scheduler) needsAllLeaders() bool {
+	var demand float64
+	for _, hot := range s.hotCopysets {
+		var load float64
+		for _, store := range hot.stores {
+			load += store.getHashedUsage()
+		}
+		demand = max(demand, load/singleLeaderFactor)
 	}
-	return loadDemand, max(total.Disk, total.Memory) / dataVoterCount
+	leaderCount := 1
+	if s.hotSet.AllMembersLead {
+		leaderCount = dataVoterCount
+	}
+	return s.leaderHistory.adjustCount(leaderCount, demand, s.clock, s.leaderShrinkAfter) > 1
 }
 
 // sizeHotSet updates the counts of the hot set, and reports whether the cluster is large enough for it.
@@ -83,17 +101,28 @@ func (s *scheduler) sizeHotSet() (hasRoom bool) {
 		return max(minCount, history.adjustCount(max(minCount, count), demand, s.clock, s.settings.ShrinkAfter))
 	}
 	hot := &s.hotSet
-	hot.LoadCopysetCount = adjustCount(&s.loadHistory, hot.LoadCopysetCount, getMinHotCopysetCount(s.settings.MinHotCopysets, tailCount), loadDemand)
+	hot.LoadCopysetCount = adjustCount(&s.loadHistory, hot.LoadCopysetCount, getMinHotCopysetCount(s.settings.MinHotCopysets, tailCount, rackSizes), loadDemand)
 	hot.CopysetCount = adjustCount(&s.dataHistory, hot.CopysetCount, hot.LoadCopysetCount, dataDemand)
+	hot.AllMembersLead = s.needsAllLeaders() || tailCount > 1
 	if s.hasHotSet() {
+		// It needs less room than to form, so that removing a few nodes does not scatter its ranges.
 		return hasRoomForCopysets(rackSizes, hot.CopysetCount+divideRoundingUp(hot.CopysetCount, 3))
 	}
-	return hasRoomForCopysets(rackSizes, formationFactor*hot.CopysetCount)
+	return canFormHotSet(rackSizes, hot.CopysetCount)
+}
+
+// canFormHotSet reports whether copysetCount copysets leave a third of the nodes for tails and as standbys.
+func canFormHotSet(rackSizes map[string]int, copysetCount int) bool {
+	return hasRoomForCopysets(rackSizes, copysetCount+divideRoundingUp(copysetCount, 2))
 }
 
 // getMinHotCopysetCount gives a cluster a hot node per tail, because its tails show the load it was built for.
-func getMinHotCopysetCount(configuredCount, tailCount int) int {
-	return max(configuredCount, divideRoundingUp(tailCount, dataVoterCount))
+func getMinHotCopysetCount(configuredCount, tailCount int, rackSizes map[string]int) int {
+	defaultCount := defaultMinHotCopysets
+	if !canFormHotSet(rackSizes, defaultCount) {
+		defaultCount--
+	}
+	return max(cmp.Or(configuredCount, defaultCount), divideRoundingUp(tailCount, dataVoterCount))
 }
 
 // hasRoomForCopysets reports whether count disjoint copysets can each span as many racks as possible.

@@ -51,7 +51,7 @@ func TestRepairWaitsAndCopiesEachLostReplicaOnce(t *testing.T) {
 }
 
 func TestNewLeaderDoesNotMistakeSilenceForFailure(t *testing.T) {
-	m := newModel(t, makeNodes(9, 3), 1)
+	m := newMixedModel(t, makeNodes(9, 3))
 	m.nodes[0].isDown = true
 	m.runFor(4 * time.Minute)
 	m.reopenMachine()
@@ -232,7 +232,7 @@ func (m *model) setLoads(tail *protocol.Descriptor) (tailIndex int) {
 }
 
 func TestRotatingTailMovesNoOtherRange(t *testing.T) {
-	m := newModel(t, makeNodes(9, 3), 1)
+	m := newMixedModel(t, makeNodes(9, 3))
 	tail := m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey())
 	const splitCount = 15
 	for index := range 2 * splitCount {
@@ -285,7 +285,7 @@ func TestTailsThatSplitTogetherGetDifferentLeaders(t *testing.T) {
 }
 
 func TestOverloadedStoreLosesTailAndTakesNoLeaders(t *testing.T) {
-	m := newModel(t, makeNodes(9, 3), 1)
+	m := newMixedModel(t, makeNodes(9, 3))
 	tail := m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey())
 	slow := m.nodes[m.setLoads(tail)]
 	for _, node := range m.nodes {

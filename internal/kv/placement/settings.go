@@ -28,7 +28,7 @@ type Settings struct {
 	SplitOperationRate float64
 	// MovesPerNode limits the replicas that a node receives at one time. Default: 2.
 	MovesPerNode int
-	// MinHotCopysets is the smallest number of copysets of the hot set. Default: 3.
+	// MinHotCopysets is the smallest number of copysets of the hot set. Default: 3, or 2 below 15 nodes.
 	MinHotCopysets int
 	// NodeOperationRate is the operations per second that a node leads with slack. Default: 25,000
 	// for each of up to eight CPUs.
@@ -43,7 +43,6 @@ func (s Settings) applyDefaults() Settings {
 	s.MaxRangeBytes = cmp.Or(s.MaxRangeBytes, 256<<20)
 	s.SplitOperationRate = cmp.Or(s.SplitOperationRate, 2500)
 	s.MovesPerNode = cmp.Or(s.MovesPerNode, 2)
-	s.MinHotCopysets = cmp.Or(s.MinHotCopysets, defaultMinHotCopysets)
 	s.ShrinkAfter = cmp.Or(s.ShrinkAfter, 7*24*time.Hour)
 	return s
 }
