@@ -116,6 +116,10 @@ func (p *prober) measureLinks() (busyNodes []*link, elapsed, timerDelay time.Dur
 			losses = append(losses, peer.getLossPPM())
 		}
 	}
+	// A follower may have traffic on only one link. If it adopted that link's loss, its leader would be no outlier.
+	if len(losses) < 2 && !p.GetStatus().IsDegraded() {
+		losses = nil
+	}
 	p.own.roundTrip, p.own.lossPPM = getLowerMedian(roundTrips), getLowerMedian(losses)
 	return busyNodes, elapsed, timerDelay
 }
