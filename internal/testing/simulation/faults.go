@@ -47,7 +47,15 @@ func (r *run) startTransfers() {
 	}
 }
 
-func (r *run) drawGateway() *Gateway { return faults.DrawElement(r.random, r.Gateways...) }
+// drawGateway, from the start of a degradation on, prefers a ready gateway as the Go client does.
+func (r *run) drawGateway() *Gateway {
+	if r.isDegraded {
+		if ready := r.selectReadyGateway(); ready != nil {
+			return ready
+		}
+	}
+	return faults.DrawElement(r.random, r.Gateways...)
+}
 
 func (c *Cluster) findNode(name string) *Node {
 	if index := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Name == name }); index >= 0 {
