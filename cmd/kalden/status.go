@@ -45,6 +45,11 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 		printLedgerClock(output, status.Clock)
 		fmt.Fprintf(output, "Locks\t%d, the oldest %d ms\n", status.LockCount, status.OldestLockAgeMs)
 		fmt.Fprintf(output, "Sealed log\t%d records, %d ms behind\n", status.SealedRecordCount, status.SealingLagMs)
+		fmt.Fprintf(output, "Archive\tpurged bound %d s old", status.PurgedBoundAgeMs/1000)
+		if status.ArchivePassAgeMs > 0 {
+			fmt.Fprintf(output, ", a pass running for %d s", status.ArchivePassAgeMs/1000)
+		}
+		fmt.Fprintln(output)
 		if status.BackupLagMs > 0 {
 			fmt.Fprintf(output, "Backup\t%d ms behind\n", status.BackupLagMs)
 			scan := "no complete pass yet"

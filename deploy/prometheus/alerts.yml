@@ -126,6 +126,15 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A lock is {{ $value | humanizeDuration }} old; the console shows its primary."}
 
+      - alert: KaldenArchiveStalled
+        # The second limit is twice the default of archive.period_duration.
+        expr: |
+          max by (cluster) (kalden_cluster_archive_pass_age_seconds) > 1200
+            or max by (cluster) (kalden_cluster_purged_bound_age_seconds) > 2 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A hot range has been unable to purge its history for {{ $value | humanizeDuration }}, and grows."}
+
       - alert: KaldenTransferLatencyHigh
         expr: |
           histogram_quantile(0.99,

@@ -102,6 +102,10 @@ type ClusterStatus struct {
 	BackupScanTimestamp uint64 `protobuf:"varint,61,opt,name=backup_scan_timestamp,json=backupScanTimestamp,proto3" json:"backup_scan_timestamp,omitempty"`
 	// The age of the newest checkpoint in the attached backup. Zero if none is attached, or if that is unknown.
 	BackupLagMs uint32 `protobuf:"varint,16,opt,name=backup_lag_ms,json=backupLagMs,proto3" json:"backup_lag_ms,omitempty"`
+	// The highest age of a purged bound, among the hot ranges that have rows to archive.
+	PurgedBoundAgeMs uint32 `protobuf:"varint,110,opt,name=purged_bound_age_ms,json=purgedBoundAgeMs,proto3" json:"purged_bound_age_ms,omitempty"`
+	// The longest time for which a hot range has been moving a period to the archive, or zero.
+	ArchivePassAgeMs uint32 `protobuf:"varint,111,opt,name=archive_pass_age_ms,json=archivePassAgeMs,proto3" json:"archive_pass_age_ms,omitempty"`
 	// Replicas that have stopped on a violated invariant, by node. The node's log names the invariant.
 	StoppedReplicas []*StoppedReplicas `protobuf:"bytes,70,rep,name=stopped_replicas,json=stoppedReplicas,proto3" json:"stopped_replicas,omitempty"`
 	// Live nodes that are worse than their peers, and have handed over their leaders.
@@ -299,6 +303,20 @@ func (x *ClusterStatus) GetBackupScanTimestamp() uint64 {
 func (x *ClusterStatus) GetBackupLagMs() uint32 {
 	if x != nil {
 		return x.BackupLagMs
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetPurgedBoundAgeMs() uint32 {
+	if x != nil {
+		return x.PurgedBoundAgeMs
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetArchivePassAgeMs() uint32 {
+	if x != nil {
+		return x.ArchivePassAgeMs
 	}
 	return 0
 }
@@ -1266,7 +1284,7 @@ type RangeInfo struct {
 	Learners []string `protobuf:"bytes,4,rep,name=learners,proto3" json:"learners,omitempty"`
 	// Members that are down, far behind or waiting for a snapshot.
 	UnhealthyReplicas []string `protobuf:"bytes,5,rep,name=unhealthy_replicas,json=unhealthyReplicas,proto3" json:"unhealthy_replicas,omitempty"`
-	// "placement", "oracle", "account", "evidence", "request" or "journal".
+	// "placement", "oracle", "account", "evidence", "request", "journal" or "archive".
 	Table string `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
 	// The range holds the keys from start_key up to but excluding end_key. Both are hexadecimal.
 	StartKey  string `protobuf:"bytes,7,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
@@ -2192,8 +2210,7 @@ var File_kalden_v1_admin_proto protoreflect.FileDescriptor
 const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x16kalden/v1/ledger.proto\x1a\x15kalden/v1/trace.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xa4\n" +
-	"\n" +
+	"\x10GetStatusRequest\"\x82\v\n" +
 	"\rClusterStatus\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
 	"\tplacement\x18\x02 \x01(\v2\x16.kalden.v1.RangeLeaderR\tplacement\x12;\n" +
@@ -2222,7 +2239,9 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x0esealing_lag_ms\x18\x0f \x01(\rR\fsealingLagMs\x121\n" +
 	"\x12is_backup_attached\x18< \x01(\bH\x00R\x10isBackupAttached\x88\x01\x01\x122\n" +
 	"\x15backup_scan_timestamp\x18= \x01(\x04R\x13backupScanTimestamp\x12\"\n" +
-	"\rbackup_lag_ms\x18\x10 \x01(\rR\vbackupLagMs\x12E\n" +
+	"\rbackup_lag_ms\x18\x10 \x01(\rR\vbackupLagMs\x12-\n" +
+	"\x13purged_bound_age_ms\x18n \x01(\rR\x10purgedBoundAgeMs\x12-\n" +
+	"\x13archive_pass_age_ms\x18o \x01(\rR\x10archivePassAgeMs\x12E\n" +
 	"\x10stopped_replicas\x18F \x03(\v2\x1a.kalden.v1.StoppedReplicasR\x0fstoppedReplicas\x12>\n" +
 	"\x0edegraded_nodes\x18Z \x03(\v2\x17.kalden.v1.DegradedNodeR\rdegradedNodes\x12>\n" +
 	"\x0edegraded_links\x18[ \x03(\v2\x17.kalden.v1.DegradedLinkR\rdegradedLinksB\x15\n" +

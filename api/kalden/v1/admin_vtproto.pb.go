@@ -83,6 +83,20 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArchivePassAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivePassAgeMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.PurgedBoundAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgedBoundAgeMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.DegradedLinks) > 0 {
 		for iNdEx := len(m.DegradedLinks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.DegradedLinks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2099,6 +2113,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.PurgedBoundAgeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgedBoundAgeMs))
+	}
+	if m.ArchivePassAgeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivePassAgeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3488,6 +3508,44 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgedBoundAgeMs", wireType)
+			}
+			m.PurgedBoundAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgedBoundAgeMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivePassAgeMs", wireType)
+			}
+			m.ArchivePassAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivePassAgeMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

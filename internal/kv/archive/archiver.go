@@ -100,6 +100,7 @@ type Archiver struct {
 	Options
 	ranges     map[protocol.RangeID]*hotRange
 	status     Status
+	checkTime  time.Duration
 	statistics Statistics
 	isCopying  bool
 	// hasColdRange means that the archive is known to be split from the journals.
@@ -121,8 +122,17 @@ func Start(options Options) *Archiver {
 	return a
 }
 
-// GetStatus returns the status as of the latest check.
-func (a *Archiver) GetStatus() Status { return a.status }
+// GetStatus returns the status of the latest check, with current ages.
+func (a *Archiver) GetStatus() Status {
+	status, elapsed := a.status, a.Loop.Now()-a.checkTime
+	if len(a.ranges) > 0 {
+		status.PurgedBoundAge += elapsed
+	}
+	if status.FrozenCount > 0 {
+		status.FrozenAge += elapsed
+	}
+	return status
+}
 
 // GetStatistics returns the current statistics.
 func (a *Archiver) GetStatistics() Statistics { return a.statistics }
@@ -131,7 +141,7 @@ func (a *Archiver) GetStatistics() Statistics { return a.statistics }
 // cold ranges are unavailable delays no other.
 func (a *Archiver) checkRanges() {
 	previous, now := a.ranges, a.Loop.Now()
-	a.ranges, a.status = make(map[protocol.RangeID]*hotRange, len(previous)), Status{}
+	a.ranges, a.status, a.checkTime = make(map[protocol.RangeID]*hotRange, len(previous)), Status{}, now
 	var next *pass
 	a.Store.VisitLeaders(keyspace.TableAccount.GetStartKey(), keyspace.TableJournal.GetStartKey(), func(span *protocol.Descriptor, machine multiraft.StateMachine) {
 		periods, isArchived := machine.(*mvcc.Machine).GetPeriods()

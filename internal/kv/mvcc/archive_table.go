@@ -15,6 +15,12 @@ type archiveTable struct {
 	coverage coverage
 }
 
+// AllowsReplicaReads implements multiraft.ReplicaReader.
+func (m *Machine) AllowsReplicaReads() bool {
+	_, isCold := m.table.(*archiveTable)
+	return isCold
+}
+
 // AppendArchiveRows encodes the write of all rows of period in the span [startKey, endKey) of archive keys,
 // in ascending order of their hot keys. It yields StatusOK with the archive key up to which the range has stored them.
 func AppendArchiveRows(buffer, startKey, endKey []byte, period uint64, rows []Row) []byte {

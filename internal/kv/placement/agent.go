@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -51,6 +52,8 @@ type AgentOptions struct {
 	GetCacheStatistics func() mvcc.CacheStatistics
 	// GetLockStatus describes the locks of the ranges that the node leads.
 	GetLockStatus func() mvcc.LockStatus
+	// GetArchiveStatus describes the hot ranges that the node leads. It may be nil.
+	GetArchiveStatus func() archive.Status
 	// GetDiskUsage runs outside the loop. If it is nil, the disk never counts as full.
 	GetDiskUsage func() (availableBytes, totalBytes uint64, err error)
 	// PredictTimestamp asks the oracle which timestamp, and so which evidence key, it will reach after delay.
@@ -154,6 +157,9 @@ func (a *Agent) sendReport() {
 	a.isReporting = true
 	nodeReport := a.ranges.buildReport(a.feedback.IsSampleRequested)
 	nodeReport.StartTime, nodeReport.LoopDelay, nodeReport.Locks = a.startTime, a.loopDelay, a.options.GetLockStatus()
+	if a.options.GetArchiveStatus != nil {
+		nodeReport.Archive = a.options.GetArchiveStatus()
+	}
 	nodeReport.AvailableBytes, nodeReport.TotalBytes, nodeReport.Usage = a.disk.available, a.disk.total, a.computeUsage(nodeReport.Load)
 	nodeReport.Health, nodeReport.DegradedLinks, a.load = a.health, a.degradedLinks, nodeReport.Load
 	nodeReport.IsIdle, nodeReport.AvoidDuration = a.isIdle, a.feedback.AvoidDuration

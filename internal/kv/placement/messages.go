@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -109,6 +110,7 @@ type report struct {
 	// AvoidDuration passes that of the latest feedback on to a new leader.
 	AvoidDuration  time.Duration   `json:"avoid_duration,omitempty"`
 	Locks          mvcc.LockStatus `json:"locks,omitzero"`
+	Archive        archive.Status  `json:"archive,omitzero"`
 	AvailableBytes uint64          `json:"available_bytes,omitempty"`
 	TotalBytes     uint64          `json:"total_bytes,omitempty"`
 	// Leaders holds the node's system ranges and hottest ranges, followed by a sample of its other
@@ -201,10 +203,11 @@ type Summary struct {
 	// UnderReplicatedRangeCount is zero only if any node or rack may be lost.
 	UnderReplicatedRangeCount int `json:"under_replicated_range_count"`
 	// RackDependentRangeCount counts the under-replicated ranges that survive the loss of any node, but not of any rack.
-	RackDependentRangeCount int           `json:"rack_dependent_range_count"`
-	MovingRangeCount        int           `json:"moving_range_count"`
-	LockCount               int           `json:"lock_count"`
-	OldestLockAge           time.Duration `json:"oldest_lock_age"`
+	RackDependentRangeCount int            `json:"rack_dependent_range_count"`
+	MovingRangeCount        int            `json:"moving_range_count"`
+	LockCount               int            `json:"lock_count"`
+	OldestLockAge           time.Duration  `json:"oldest_lock_age"`
+	Archive                 archive.Status `json:"archive,omitzero"`
 	// StoppedReplicas maps the name of a node to some of its report.StoppedRanges.
 	StoppedReplicas map[string][]protocol.RangeID `json:"stopped_replicas,omitempty"`
 	UnreadyGateways []Gateway                     `json:"unready_gateways,omitempty"`

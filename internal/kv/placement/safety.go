@@ -87,6 +87,7 @@ func (s *clusterState) buildSummary() *Summary {
 			}
 			summary.StoppedReplicas[store.Name] = append(summary.StoppedReplicas[store.Name], stopped.ID)
 		}
+		summary.Archive.Merge(store.report.Archive)
 		summary.LockCount += store.report.Locks.Count
 		summary.OldestLockAge = max(summary.OldestLockAge, store.report.Locks.OldestAge)
 	}

@@ -188,6 +188,8 @@ func (r *Router) HandleFrame(peer string, frame []byte) {
 			r.handleProvisionalResponse(sent, source, &response, now)
 		} else if isInFlight && sent.request.target == source {
 			r.handleResponse(sent, &response)
+		} else if read := r.replicaReads[response.RequestID]; read != nil {
+			read.handleResponse(&response)
 		}
 	}
 }

@@ -87,6 +87,7 @@ type Router struct {
 
 	lastRequestID uint64
 	transmissions map[uint64]transmission
+	replicaReads  map[uint64]*replicaRead
 	freeRequests  []*request
 	encodeBuffer  []byte
 	trace         slowtrace.Trace
@@ -110,6 +111,7 @@ func New(options Options) *Router {
 		missesByGap:     make(map[string]*miss),
 		nodesByAddress:  make(map[string]*node),
 		transmissions:   make(map[uint64]transmission),
+		replicaReads:    make(map[uint64]*replicaRead),
 	}
 	r.scheduleFlush = eventloop.NewTrigger(loop, r.flushOperations)
 	r.scheduleLazyFlush = eventloop.NewDelayedTrigger(loop, r.timing.Apply(lazyDelay), r.releaseLazyWrites)
@@ -127,8 +129,12 @@ func (r *Router) SetDirectory(directory Directory) { r.directory = directory }
 // GetOwner implements protocol.Sender.
 func (r *Router) GetOwner() protocol.OwnerID { return r.owner }
 
-// Send implements protocol.Sender. kind is one of queueKinds.
+// Send implements protocol.Sender. kind is one of queueKinds, or KindReplicaRead.
 func (r *Router) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
+	if kind&^protocol.KindBackground == protocol.KindReplicaRead {
+		r.startReplicaRead(kind&protocol.KindBackground, deadline, operation.(protocol.ReplicaOperation))
+		return
+	}
 	if kind&protocol.KindBackground != 0 && r.backgroundPacer != nil {
 		r.paceOperation(kind, pendingOperation{operation: operation, deadline: deadline})
 		return

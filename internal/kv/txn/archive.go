@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -17,22 +18,33 @@ import (
 
 var errArchiveBehind = fmt.Errorf("a cold range lacks a purged period: %w", ErrUnavailable)
 
-// readArchive executes read, whose key is the archive key coldKey, on the first purgedCount periods.
+// archiveRead is the protocol.ReplicaOperation of readArchive.
+type archiveRead struct {
+	key, payload []byte
+	done         func(reply)
+}
+
+// readArchive executes read, whose key is the archive key coldKey, on the first purgedCount periods. It needs
+// one replica that has them, and no majority.
 func readArchive(sender protocol.Sender, deadline time.Duration, coldKey, read []byte, purgedCount uint64, done func(reply)) {
-	if sender.IsUnavailable(coldKey) {
-		done(reply{err: ErrUnavailable})
-		return
+	sender.Send(protocol.KindReplicaRead, deadline, &archiveRead{key: coldKey, payload: mvcc.AppendReadArchived(nil, read, purgedCount), done: done})
+}
+
+func (r *archiveRead) GetKey() []byte                { return r.key }
+func (r *archiveRead) AppendTo(buffer []byte) []byte { return append(buffer, r.payload...) }
+
+func (r *archiveRead) IsCurrent(result []byte) bool {
+	status, _ := mvcc.CutStatus(result)
+	return status != mvcc.StatusRejected
+}
+
+func (r *archiveRead) Complete(result []byte, err error) {
+	if errors.Is(err, protocol.ErrNoReplica) {
+		err = ErrUnavailable
+	} else if err == nil && !r.IsCurrent(result) {
+		err = errArchiveBehind
 	}
-	sender.Send(protocol.KindRead, deadline, &protocol.EncodedOperation{
-		Key: coldKey, Payload: mvcc.AppendReadArchived(nil, read, purgedCount),
-		Done: func(result []byte, err error) {
-			answer := decodeReply(result, err)
-			if answer.status == mvcc.StatusRejected {
-				answer = reply{err: errArchiveBehind}
-			}
-			done(answer)
-		},
-	})
+	r.done(decodeReply(result, err))
 }
 
 // findArchivedRequest yields StatusFinal, an error, or StatusNotFound if the first purgedCount periods have no row of digest.

@@ -165,6 +165,12 @@ func (s *testSender) exchangeMessage(sent message, deadline time.Duration, execu
 
 func (s *testSender) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
 	c, key, payload := s.cluster, bytes.Clone(operation.GetKey()), operation.AppendTo(nil)
+	if kind&^protocol.KindBackground == protocol.KindReplicaRead {
+		if kind = protocol.KindRead; c.isUnavailable(key) {
+			s.process.Post(func() { operation.Complete(nil, protocol.ErrNoReplica) })
+			return
+		}
+	}
 	s.exchangeMessage(message{sender: s, key: key, sent: operation}, deadline, func(respond func(func())) {
 		handleResult := func(result []byte) {
 			if result != nil {

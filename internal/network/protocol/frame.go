@@ -50,6 +50,9 @@ const (
 	// KindLazyWrite is KindWrite for operations that no caller waits for. The leader may hold them
 	// until the next write to the range, until a read has to wait, or for MaxLazyDelay.
 	KindLazyWrite
+	// KindReplicaRead operations run on any replica at once, if its state machine allows that. Sender.Send
+	// requires a ReplicaOperation.
+	KindReplicaRead
 )
 
 // KindBackground is added to KindRead or KindWrite in Sender.Send for an operation that no transfer waits for. The

@@ -8,6 +8,9 @@ import (
 // ErrDeadlineExceeded reports that no result arrived in time. A write may still be applied.
 var ErrDeadlineExceeded = errors.New("range did not answer before the deadline")
 
+// ErrNoReplica reports that all replicas of the range of a KindReplicaRead are down.
+var ErrNoReplica = errors.New("all replicas of the range are down")
+
 // Operation is one command or query for the range that contains its key. It must be idempotent: it
 // can be executed several times, in any order with other operations, and after it has completed.
 type Operation interface {
@@ -18,6 +21,13 @@ type Operation interface {
 	// Complete is called exactly once, on the loop, and never from within Send. result is not
 	// empty unless err is set, and is not modified afterwards.
 	Complete(result []byte, err error)
+}
+
+// ReplicaOperation is a read whose result tells whether the replica had applied enough.
+type ReplicaOperation interface {
+	Operation
+	// IsCurrent is not asked about a result of the leader.
+	IsCurrent(result []byte) bool
 }
 
 // Sender delivers operations to range leaders. Package router implements it.

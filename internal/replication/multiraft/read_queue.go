@@ -18,13 +18,25 @@ type readQueue struct {
 // readBatch holds the reads and admin requests that one quorum round confirms.
 type readBatch struct {
 	requests []*clientRequest
-	// sequence is zero for a provisional read.
+	// sequence is zero for a provisional read and a replica read.
 	sequence uint64
 	// index must be applied before the batch runs. It is zero until the batch is confirmed.
 	index uint64
 }
 
 func (q *readQueue) queueRead(request *clientRequest) { q.queued = append(q.queued, request) }
+
+func (r *replica) allowsReplicaReads() bool {
+	reader, isReader := r.machine.(ReplicaReader)
+	return isReader && reader.AllowsReplicaReads()
+}
+
+// startReplicaRead puts request before the batches that wait for a quorum, which the range may lack.
+func (q *readQueue) startReplicaRead(request *clientRequest) {
+	r := q.replica
+	q.batches = slices.Insert(q.batches, 0, readBatch{requests: []*clientRequest{request}, index: r.applied.index})
+	r.store.executor.executable.addReplica(r)
+}
 
 // requestReadIndex asks a quorum to confirm leadership for reads that have already arrived.
 func (q *readQueue) requestReadIndex() {

@@ -41,7 +41,7 @@ func (rr *requestRouter) acceptRequest(request *clientRequest) bool {
 	for ; operations.Len() > 0; request.operationCount++ {
 		operations.ReadBytes()
 	}
-	if operations.Err() != nil || request.Kind < protocol.KindWrite || request.Kind > protocol.KindLazyWrite {
+	if operations.Err() != nil || request.Kind < protocol.KindWrite || request.Kind > protocol.KindReplicaRead {
 		return false
 	}
 	if rr.queuedBytes.Load() > maxQueuedBytes {
@@ -69,6 +69,11 @@ func (rr *requestRouter) queueRequest(h *shard, request *clientRequest) {
 	if !rr.canQueueRequest(r, request) {
 		rr.queuedBytes.Add(-int64(len(request.Operations)))
 		h.runOnLoop(func() { rr.redirectRequest(request, rr.store.replicas[request.RangeID]) })
+		return
+	}
+	if request.Kind == protocol.KindReplicaRead && r.allowsReplicaReads() {
+		rr.queuedBytes.Add(-int64(len(request.Operations)))
+		r.readQueue.startReplicaRead(request)
 		return
 	}
 	if r.election.leaderID == 0 {

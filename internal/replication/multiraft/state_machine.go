@@ -63,6 +63,13 @@ type OperationCodec interface {
 	DecodeOperations(buffer, encoded []byte) ([]byte, error)
 }
 
+// ReplicaReader is a StateMachine whose Read may be called on any replica, however far behind, and without a
+// quorum. Other state machines get a protocol.KindReplicaRead as an ordinary read.
+type ReplicaReader interface {
+	// AllowsReplicaReads must use only immutable state.
+	AllowsReplicaReads() bool
+}
+
 // Prefetcher is a StateMachine that is shown operations shortly before it applies them.
 type Prefetcher interface {
 	// Prefetch must have no visible effect.

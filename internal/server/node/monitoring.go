@@ -16,6 +16,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/background"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/keyindex"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/health"
@@ -41,6 +42,7 @@ type sample struct {
 	degradedLinks              map[string]health.Cause
 	replicaCount               int
 	keyIndex                   keyindex.Statistics
+	archive                    archive.Statistics
 	locks                      mvcc.LockStatus
 	availableBytes, totalBytes uint64
 }
@@ -56,6 +58,7 @@ func (n *Node) takeSample() *sample {
 		isHealthy:     n.Store.IsHealthy(), replicaCount: n.Store.GetReplicaCount(), locks: n.resolver.GetLockStatus(),
 	}
 	current.keyIndex = n.KeyIndex.GetStatistics()
+	current.archive = n.Archiver.GetStatistics()
 	current.availableBytes, current.totalBytes = n.agent.GetDiskUsage()
 	return current
 }
@@ -107,6 +110,9 @@ func registerMetrics(registry prometheus.Registerer, getSample func() *sample) {
 	addCounter("flushes_total", "Flushes of the write-back buffers.", func(s *sample) uint64 { return s.FlushCount })
 	addCounter("elections_total", "Elections won.", func(s *sample) uint64 { return s.ElectionCount })
 	addCounter("snapshots_total", "Snapshots sent and installed.", func(s *sample) uint64 { return s.SnapshotCount })
+	addCounter("archived_rows_total", "Rows copied to cold ranges.", func(s *sample) uint64 { return s.archive.CopiedRowCount })
+	addCounter("archive_purges_total", "Periods purged from hot ranges.", func(s *sample) uint64 { return s.archive.PurgeCount })
+	addCounter("archive_failures_total", "Archive passes that a range did not answer.", func(s *sample) uint64 { return s.archive.FailedPassCount })
 	addCounter("scrubbed_bytes_total", "Bytes of sstables whose checksums the scrubber has verified.", func(s *sample) uint64 { return s.ScrubbedBytes })
 	addCounter("scrub_passes_total", "Complete passes of the scrubber over all sstables.", func(s *sample) uint64 { return s.ScrubPassCount })
 	addCounter("damaged_replicas_total", "Replicas discarded because their rows were damaged.", func(s *sample) uint64 { return s.DamagedReplicaCount })

@@ -147,6 +147,7 @@ func Open(options Options) (*Node, error) {
 		Name: options.Name, Rack: options.Rack, Machine: options.Machine, Address: options.Address,
 		CPUCount: options.CPUCount, BlockCacheBytes: options.MemoryBytes / blockCacheDivisor, GetCacheStatistics: accounts.GetStatistics,
 		GetLockStatus:    n.resolver.GetLockStatus,
+		GetArchiveStatus: n.Archiver.GetStatus,
 		GetDiskUsage:     options.GetDiskUsage,
 		PredictTimestamp: timestamps.PredictTimestamp,
 	})

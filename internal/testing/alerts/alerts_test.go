@@ -59,6 +59,7 @@ var causes = []cause{
 	{name: "orphan_locks", nodeCount: 9, start: (*fixture).killRequestRange, ignored: "KaldenProcess(Down|NotReady)", expected: []string{
 		"KaldenRangesUnavailable", "KaldenLockStuck", "KaldenSealingLagHigh", "KaldenTransfersFailing", "KaldenNodesDown", "KaldenRangesUnderReplicated",
 	}},
+	{name: "delayed_purge", start: (*fixture).delayPurges, expected: []string{"KaldenArchiveStalled"}},
 	{name: "pausing_nodes", start: (*fixture).pauseNodesInTurn, expected: []string{
 		`KaldenElectionsFrequent instance="node-1"`, `KaldenElectionsFrequent instance="node-2"`, `KaldenElectionsFrequent instance="node-3"`,
 	}},

@@ -97,6 +97,20 @@ func (f *fixture) delayGatewayLinks(nodes ...*devcluster.Process) {
 	f.startTransfers()
 }
 
+// delayPurges restarts the nodes with passes that begin at once and do not end.
+func (f *fixture) delayPurges() {
+	for _, node := range f.Nodes {
+		path := provision.GetConfigFile(f.layout.GetNodeDirectory(node.Name))
+		settings, err := config.LoadNode(path)
+		require.NoError(f.t, err)
+		settings.Archive = config.Archive{PeriodDuration: config.Duration(time.Millisecond), PurgeDelay: config.Duration(day)}
+		require.NoError(f.t, config.WriteJSON(path, settings, config.PublicMode))
+		require.NoError(f.t, node.Restart())
+	}
+	f.waitUntilHealthy()
+	f.waitUntilAbove("kalden_cluster_archive_pass_age_seconds", 0)
+}
+
 // killRequestRange kills two voters of a request range and then restarts the gateways, which leaves
 // locks whose primary is unreachable. The evidence tail and the journal keep their majorities.
 func (f *fixture) killRequestRange() {

@@ -118,10 +118,20 @@ func (r *run) runFinalLoad(duration time.Duration) {
 	}
 }
 
-// loseRequestRange moves two replicas of a request range to new nodes, and destroys both in the middle of
-// commits. They share a rack, so the scheduler gives them the majority of no other range.
+// loseRequestRange destroys two replicas of a request range in the middle of commits.
 func (r *run) loseRequestRange() error {
-	key := append(keyspace.TableRequest.GetStartKey(), 0x80)
+	victims, err := r.isolateRangeMajority(append(keyspace.TableRequest.GetStartKey(), 0x80))
+	for range 30 {
+		r.startFinalCall()
+		r.World.RunFor(r.scenario.Latency / 2)
+	}
+	r.counts["backup_range_lost"]++
+	return errors.Join(err, victims[0].killProcess(false), victims[1].killProcess(false))
+}
+
+// isolateRangeMajority splits at key, and moves two replicas of that range to new nodes, which it returns.
+// They share a rack, so the scheduler gives them the majority of no other range.
+func (r *run) isolateRangeMajority(key []byte) ([]*Node, error) {
 	survivor := r.Nodes[slices.IndexFunc(r.Nodes, func(n *Node) bool { return n.opened != nil })]
 	victims := []*Node{r.addNode(), r.addNode()}
 	for _, victim := range victims {
@@ -130,7 +140,7 @@ func (r *run) loseRequestRange() error {
 	}
 	r.World.RunFor(time.Second)
 	resumeScheduler := r.suspendScheduler()
-	err := r.waitForCallback("move a request range", func(done func(error)) {
+	err := r.waitForCallback("move a range", func(done func(error)) {
 		r.runOperator(stageTimeout, func(_ *Gateway, admin placement.Client) {
 			_, err := admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: key})
 			targets := []protocol.Location{survivor.GetLocation(), victims[0].GetLocation(), victims[1].GetLocation()}
@@ -142,12 +152,7 @@ func (r *run) loseRequestRange() error {
 		})
 	})
 	resumeScheduler()
-	for range 30 {
-		r.startFinalCall()
-		r.World.RunFor(r.scenario.Latency / 2)
-	}
-	r.counts["backup_range_lost"]++
-	return errors.Join(err, victims[0].killProcess(false), victims[1].killProcess(false))
+	return victims, err
 }
 
 // suspendScheduler keeps transferring the leadership of placement. A new scheduler first collects reports,

@@ -40,8 +40,17 @@ func runTask(r *run, timeout time.Duration, body func(*Gateway, placement.Client
 }
 
 func TestNewBackupOfStorageFormat1HasItsOlderRefusals(t *testing.T) {
+	t.Run("hot", func(t *testing.T) { checkBackupOfStorageFormat1(t, false) })
+	t.Run("archived", func(t *testing.T) { checkBackupOfStorageFormat1(t, true) })
+}
+
+func checkBackupOfStorageFormat1(t *testing.T, isArchived bool) {
 	r := newFixtureRun(t, 2)
 	loadFixtureStores(t, r, filepath.Join("testdata/format-1", fixtureStoresFile))
+	if isArchived {
+		r.options.Archive = immediateArchiving
+		require.True(t, r.World.RunUntil(stageTimeout, r.isFirstPeriodPurged))
+	}
 	r.AddGateway()
 	r.injector.StartBackup()
 	r.runFinalLoad(6 * time.Second)

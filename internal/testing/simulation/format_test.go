@@ -149,9 +149,15 @@ func loadFixtureStores(t *testing.T, r *run, archivePath string) {
 
 func TestStorageFormat1(t *testing.T) { checkFixture(t, "testdata/format-1") }
 
-// checkFixture starts a cluster on the fixture's disks. It must have every outcome that it had
-// acknowledged, resolve its locks, and extend the fixture's export.
 func checkFixture(t *testing.T, directory string) {
+	r := newFixtureRun(t, 2)
+	loadFixtureStores(t, r, filepath.Join(directory, fixtureStoresFile))
+	checkFixtureCluster(t, r, directory)
+}
+
+// checkFixtureCluster takes a cluster on the fixture's disks. It must have every outcome that it had
+// acknowledged, resolve its locks, and extend the fixture's export.
+func checkFixtureCluster(t *testing.T, r *run, directory string) {
 	var expected fixtureExpectations
 	content, err := os.ReadFile(filepath.Join(directory, fixtureExpectedFile))
 	require.NoError(t, err)
@@ -167,8 +173,6 @@ func checkFixture(t *testing.T, directory string) {
 	options.EarlierCheckpoint, err = os.ReadFile(filepath.Join(exportDirectory, tiles.CheckpointPath))
 	require.NoError(t, err)
 
-	r := newFixtureRun(t, 2)
-	loadFixtureStores(t, r, filepath.Join(directory, fixtureStoresFile))
 	r.AddGateway()
 	require.NoError(t, r.WaitUntilReady(stageTimeout))
 	balances, committedCount := repeatFixtureTransfers(t, r, expected.Results)

@@ -82,6 +82,9 @@ func (s *Service) buildRangeInfos(client placement.Client, ranges ...protocol.Ra
 			StartKey: hex.EncodeToString(descriptor.StartKey), EndKey: hex.EncodeToString(descriptor.EndKey),
 			SizeBytes: described.SizeBytes, Generation: descriptor.Generation,
 		}
+		if keyspace.IsArchiveKey(descriptor.StartKey) {
+			info.Table = "archive"
+		}
 		for _, replica := range descriptor.Replicas {
 			name := s.getNodeName(replica.Location)
 			if replica.Role == protocol.RoleLearner {

@@ -80,6 +80,8 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 		DegradedLinks:             listDegradedLinks(summary.DegradedLinks),
 		LockCount:                 uint32(summary.LockCount),
 		OldestLockAgeMs:           convertToMilliseconds(summary.OldestLockAge),
+		PurgedBoundAgeMs:          convertToMilliseconds(summary.Archive.PurgedBoundAge),
+		ArchivePassAgeMs:          convertToMilliseconds(summary.Archive.FrozenAge),
 		WaitingRanges:             probed.waits,
 		SharedAnchorNodeCount:     probed.sharedAnchorCount,
 		GatewayProblem:            s.findGatewayProblem(summary.UnreadyGateways),

@@ -73,6 +73,8 @@ func (c StatusCollector) Collect(output chan<- prometheus.Metric) {
 	addGauge("kalden_cluster_unavailable_ranges", "Ranges without a live majority.", float64(status.UnavailableRangeCount))
 	addGauge("kalden_cluster_under_replicated_ranges", "Ranges with an unhealthy voter, or with a majority in one rack.", float64(status.UnderReplicatedRangeCount))
 	addGauge("kalden_cluster_moving_ranges", "Ranges whose replicas or leader are being moved.", float64(status.MovingRangeCount))
+	addGauge("kalden_cluster_purged_bound_age_seconds", "Highest age of a purged bound, among the hot ranges with rows to archive.", float64(status.PurgedBoundAgeMs)/1000)
+	addGauge("kalden_cluster_archive_pass_age_seconds", "Age of the oldest unfinished archive pass.", float64(status.ArchivePassAgeMs)/1000)
 	addGauge("kalden_cluster_locks", "Locks in all ranges that have a leader.", float64(status.LockCount))
 	addGauge("kalden_cluster_oldest_lock_age_seconds", "Age of the oldest of those locks.", float64(status.OldestLockAgeMs)/1000)
 }

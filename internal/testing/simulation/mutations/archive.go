@@ -29,6 +29,9 @@ func init() {
 		mutation{"cursor_skips_rows", mvcc, "", " || bytes.Compare(startKey, cursor) > 0 {", " {"},
 		mutation{"step_of_old_period_applies", mvcc, "", "p.HasFrozen() && period == p.PurgedCount", "p.HasFrozen()"},
 	)
+	addTargeted(targetedTest{simulationDirectory, "^TestColdRangeWithoutMajorityOnlyDelaysPurges$"},
+		mutation{"cold_read_needs_majority", mvcc, "", "_, isCold := m.table.(*archiveTable)\n\treturn isCold", "return false"},
+	)
 	addTargeted(targetedTest{txn, "^TestArchivedOutcomesAreFinal$"},
 		mutation{"archived_key_stays_locked", txn, "", "if isPrewrite && answer.status == mvcc.StatusFinal {", "if false {"},
 	)
