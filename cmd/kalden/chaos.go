@@ -53,6 +53,7 @@ func newChaosCommand() *cobra.Command {
 	flags.StringVar(&settings.historyFile, "history", "", "write the recorded history to `FILE`")
 	local := devcluster.Options{
 		NodeCount: 5, GatewayCount: devcluster.DefaultGatewayCount, Placement: config.Placement{ReplaceAfter: config.Duration(5 * time.Second)},
+		Archive: config.Archive{PeriodDuration: config.Duration(3 * time.Second), PurgeDelay: config.Duration(time.Second)},
 	}
 	localFlags := newLocalClusterFlags(&local)
 	localFlags.DurationVar(&options.FaultInterval, "fault-interval", 5*time.Second, "mean time between the faults of each schedule")

@@ -127,11 +127,15 @@ func buildCluster(ctx context.Context, backup *source, options RestoreOptions, t
 	if backup.report.StartTimestamp, err = options.computeStartTimestamp(backup); err != nil {
 		return err
 	}
+	rangeBytes := cmp.Or(options.RangeBytes, defaultRangeBytes)
+	if err := staged.archiveHistory(ctx, rangeBytes, backup.report.StartTimestamp); err != nil {
+		return err
+	}
 	if err := staged.finishWrites(backup.report.StartTimestamp); err != nil {
 		return err
 	}
 	return target.WriteCluster(Content{
-		SplitKeys: staged.listSplitKeys(cmp.Or(options.RangeBytes, defaultRangeBytes)), ReadRange: staged.readRange,
+		SplitKeys: staged.listSplitKeys(rangeBytes), ReadRange: staged.readRange,
 		Identities: backup.manifest.Identities, Callers: slices.Sorted(maps.Keys(backup.callers)),
 	})
 }

@@ -94,6 +94,14 @@ func TestRestoredClusterContinuesALedgerFromTheFuture(t *testing.T) {
 	status, err := cluster.Admin.GetStatus(t.Context(), &kaldenv1.GetStatusRequest{})
 	require.NoError(t, err)
 	require.Greater(t, status.RangeCount, uint32(100))
+	page, err := cluster.Admin.ListRanges(t.Context(), &kaldenv1.ListRangesRequest{PageSize: 1000})
+	require.NoError(t, err)
+	rangeCounts := map[string]int{}
+	for _, info := range page.Ranges {
+		rangeCounts[info.Table]++
+	}
+	require.Equal(t, 4, rangeCounts["request"], "history must not add hot ranges")
+	require.Greater(t, rangeCounts["archive"], 10)
 }
 
 func TestDamageToAnyFileIsRefused(t *testing.T) {

@@ -30,14 +30,15 @@ func GetHeapLimit(memoryBytes int64) int64 { return memoryBytes - memoryBytes/bl
 // staging holds the whole ledger in one storage engine, with one unreplicated range per table.
 // Its rows come from the same state machine as those of a running cluster.
 type staging struct {
-	engine      *storage.Engine
+	engine *storage.Engine
+	// tables ends with archive, which takes no operation of a batch.
 	tables      []*stagedTable
+	archive     *stagedTable
 	bufferBytes int
 	// flush is written in the background, which then sends its result to flushErrors.
 	flush       *storage.Flush
 	flushErrors chan error
-	// states holds, after finishWrites, the saved state of each table.
-	states map[keyspace.Table][]byte
+	oracleState []byte
 }
 
 // stagedTable is the multiraft.Host of one table. The other methods of Host serve only reads and leaders.
@@ -46,6 +47,10 @@ type stagedTable struct {
 	descriptor protocol.Descriptor
 	rows       *storage.Range
 	machine    multiraft.StateMachine
+	// state is set by finishWrites.
+	state, detachedResult []byte
+	// isArchived means that the table has only its retained rows left.
+	isArchived bool
 }
 
 func (t *stagedTable) GetDescriptor() *protocol.Descriptor { return &t.descriptor }
@@ -60,20 +65,24 @@ func openStaging(fs vfs.FS, directory string, memoryBytes int64, fail func(error
 	}
 	s := &staging{engine: engine, bufferBytes: int(memoryBytes / bufferDivisor), flushErrors: make(chan error, 1)}
 	cache := mvcc.NewCache(memoryBytes / accountCacheDivisor)
-	for table := keyspace.TableAccount; table <= keyspace.TableJournal; table++ {
-		staged := &stagedTable{
-			descriptor: protocol.Descriptor{StartKey: table.GetStartKey(), EndKey: table.GetEndKey()}, rows: engine.OpenRange(table.GetStartKey(), table.GetEndKey()),
-		}
+	addTable := func(startKey, endKey []byte) *stagedTable {
+		staged := &stagedTable{descriptor: protocol.Descriptor{StartKey: startKey, EndKey: endKey}, rows: engine.OpenRange(startKey, endKey)}
 		staged.machine = cache.Open(staged, nil)
 		s.tables = append(s.tables, staged)
+		return staged
 	}
+	for table := keyspace.TableAccount; table < keyspace.TableJournal; table++ {
+		addTable(table.GetStartKey(), table.GetEndKey())
+	}
+	addTable(keyspace.TableJournal.GetStartKey(), keyspace.GetArchiveStartKey())
+	s.archive = addTable(keyspace.GetArchiveStartKey(), keyspace.TableJournal.GetEndKey())
 	return s, nil
 }
 
 // applyBatch applies the operations of all tables in parallel.
 func (s *staging) applyBatch(writes *batch) error {
 	var group errgroup.Group
-	for _, table := range s.tables {
+	for _, table := range s.tables[:len(s.tables)-1] {
 		group.Go(func() error {
 			var result []byte
 			for _, write := range writes[table.getTable()] {
@@ -85,13 +94,19 @@ func (s *staging) applyBatch(writes *batch) error {
 			return nil
 		})
 	}
-	err := group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return s.flushFullBuffers()
+}
+
+func (s *staging) flushFullBuffers() error {
 	bufferedBytes := 0
 	for _, table := range s.tables {
 		bufferedBytes += table.rows.GetBufferedBytes()
 	}
-	if err != nil || bufferedBytes < s.bufferBytes {
-		return err
+	if bufferedBytes < s.bufferBytes {
+		return nil
 	}
 	return s.startFlush()
 }
@@ -126,9 +141,9 @@ func (s *staging) finishWrites(timestamp uint64) error {
 	if err := s.applyBatch(&writes); err != nil {
 		return err
 	}
-	s.states = map[keyspace.Table][]byte{keyspace.TableOracle: oracle.EncodeState(timestamp)}
+	s.oracleState = oracle.EncodeState(timestamp)
 	for _, table := range s.tables {
-		s.states[table.getTable()] = table.machine.Save()
+		table.state = table.machine.Save()
 	}
 	if err := s.startFlush(); err != nil {
 		return err
@@ -141,8 +156,11 @@ func (s *staging) finishWrites(timestamp uint64) error {
 func (s *staging) listSplitKeys(rangeBytes int) (splitKeys [][]byte) {
 	for _, table := range s.tables {
 		var candidates [][]byte
-		byteCount := 0
-		table.rows.Scan(storage.ColumnData, nil, nil, func(key, row []byte) bool {
+		byteCount, column := 0, storage.ColumnData
+		if table.isArchived {
+			column, splitKeys = storage.ColumnRetained, append(splitKeys, keyspace.GetArchiveStartKey())
+		}
+		table.rows.Scan(column, nil, nil, func(key, row []byte) bool {
 			if byteCount += len(key) + len(row); byteCount > rangeBytes {
 				candidates, byteCount = append(candidates, bytes.Clone(key)), 0
 			}
@@ -159,7 +177,16 @@ func (s *staging) listSplitKeys(rangeBytes int) (splitKeys [][]byte) {
 
 // readRange is a multiraft.ReadInitialRange. As after a split, each range has its table's state.
 func (s *staging) readRange(descriptor *protocol.Descriptor) (*storage.Snapshot, []byte) {
-	return s.engine.OpenRange(descriptor.StartKey, descriptor.EndKey).NewSnapshot(), s.states[keyspace.GetTable(descriptor.StartKey)]
+	var state []byte
+	if keyspace.GetTable(descriptor.StartKey) == keyspace.TableOracle {
+		state = s.oracleState
+	}
+	for _, table := range s.tables {
+		if table.descriptor.ContainsKey(descriptor.StartKey) {
+			state = table.state
+		}
+	}
+	return s.engine.OpenRange(descriptor.StartKey, descriptor.EndKey).NewSnapshot(), state
 }
 
 func (s *staging) closeEngine() error { return errors.Join(s.waitForFlush(), s.engine.Close()) }
