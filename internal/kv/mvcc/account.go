@@ -7,7 +7,6 @@ import (
 	"sort"
 
 	"github.com/kalden/kalden/internal/base/codec"
-	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -28,7 +27,7 @@ type account struct {
 	indexLink[account]
 	block   *arenaBlock[account]
 	cacheID cacheID
-	// row is empty if the account does not exist. profile aliases it.
+	// row is the encoding of profile, which aliases it. It is empty if the account does not exist.
 	row []byte
 	profile
 	head head
@@ -81,11 +80,12 @@ func (t *accountTable) releaseAccount(released *account) {
 
 func (a *account) isPresent() bool { return len(a.row) > 0 }
 
+// setRow replaces the profile.
 func (a *account) setRow(row []byte) {
-	a.row = append(a.row[:0], row...)
+	a.row, a.isCached = append(a.row[:0], row...), false
 	reader := codec.NewReader(a.row)
 	a.profile = readProfile(&reader)
-	assertRowDecoded(reader.Err(), a.key)
+	assertRowDecoded(reader.Finish(), a.key)
 }
 
 func (a *account) getUnnumbered() []recentEntry {
@@ -155,8 +155,7 @@ func (t *accountTable) resolveAccountLock(held *lock, commit uint64) {
 		opened := profile{openTimestamp: commit, minimum: held.amount, guard: held.value}
 		t.valueBuffer = opened.appendTo(t.valueBuffer[:0])
 		target.setRow(t.valueBuffer)
-		target.isCached = false
-		t.rows.Set(storage.ColumnData, target.key, target.row)
+		t.storeOpening(target)
 	case held.kind == lockAdd:
 		target.addEntry(Entry{StartTimestamp: held.StartTimestamp, CommitTimestamp: commit, Amount: held.amount})
 	}
@@ -216,9 +215,7 @@ func (t *accountTable) numberEntries(target *account, bound uint64) {
 		} else {
 			target.unsavedCount--
 		}
-		t.keyBuffer = keyspace.AppendDescending(append(t.keyBuffer[:0], target.key...), entry.CommitTimestamp)
-		t.valueBuffer = entry.appendRow(t.valueBuffer[:0])
-		t.rows.Set(storage.ColumnData, t.keyBuffer, t.valueBuffer)
+		t.storeEntry(target, &entry.Entry)
 	}
 	if droppedCount := target.numberedCount - retainedEntryCount; droppedCount >= max(retainedEntryCount, len(target.entries)/2) {
 		target.entries = slices.Delete(target.entries, 0, droppedCount)

@@ -2,9 +2,11 @@ package mvcc
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/replication/storage"
 )
 
 func (t *accountTable) scanRows(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
@@ -15,41 +17,83 @@ func (t *accountTable) scanRows(key []byte, reader *codec.Reader, result []byte,
 	if wait.blockOnQueue(t.queue.getNewestPrewrite()) || wait.blockOnList(t.locks, lockFilter{scope: scopeRange, maxStart: scan.MaxTimestamp}) {
 		return result
 	}
-	return t.newScanner(scan, result, t.selectRow).scanStoredRows()
-}
-
-func (t *accountTable) selectRow(s *scanner, key, row []byte) bool {
-	accountKey, suffix, _ := keyspace.CutAccountKey(key)
-	switch {
-	case len(suffix) == 0 && s.Kind == ScanAccounts:
-		s.result = append(codec.AppendBytes(s.result, key), 0)
-	case len(suffix) == 0:
-		t.addUnnumberedEntries(s, key)
-	case s.Kind == ScanEntries && getDescending(key) >= s.MinTimestamp:
-		s.addRow(getDescending(key), key, row)
-	case s.skippedCount < maxSkippedRowCount:
-		s.skippedCount++
-		return true
-	default:
-		// An account key ends in a zero byte, so this is the first key after the account's entries.
-		s.seekKey = append(bytes.Clone(accountKey[:len(accountKey)-1]), 1)
-		s.scannedRowCount += maxSkippedRowCount
+	if scan.Kind == ScanAccounts {
+		s := t.newScanner(scan, result, selectAccountRow)
+		s.visitStoredRows(t.scanAccountRows)
+		return s.finishResult()
 	}
-	s.skippedCount = 0
-	return s.seekKey == nil
-}
-
-// addUnnumberedEntries ignores the limits: these entries have no row at which a scan could resume.
-// Once numbered, they sort before the resume key.
-func (t *accountTable) addUnnumberedEntries(s *scanner, accountKey []byte) {
-	locked := t.accounts.findObject(hashKey(accountKey), accountKey)
-	if locked == nil {
-		return
-	}
-	var key, row []byte
-	locked.visitUnnumbered(s.MinTimestamp, s.MaxTimestamp, true, func(entry Entry) bool {
-		key, row = keyspace.AppendDescending(append(key[:0], accountKey...), entry.CommitTimestamp), entry.appendRow(row[:0])
-		s.addRow(entry.CommitTimestamp, key, row)
-		return true
+	unnumbered := t.listUnnumberedRows(&scan)
+	s := t.newScanner(scan, result, func(s *scanner, key, row []byte) bool {
+		unnumbered = s.addRowsBelow(unnumbered, key)
+		return t.selectEntryRow(s, key, row)
 	})
+	if s.visitStoredRows(t.scanPeriods); s.resumeKey != nil {
+		s.addRowsBelow(unnumbered, s.resumeKey)
+	} else {
+		s.addRowsBelow(unnumbered, scan.EndKey)
+	}
+	return s.finishResult()
+}
+
+// scanAccountRows visits the row of each account once, and the entries of period 0.
+func (t *accountTable) scanAccountRows(startKey, endKey []byte, visit func(key, row []byte) bool) {
+	switch {
+	case t.periods.PurgedCount > 0:
+		t.rows.Scan(storage.ColumnRetained, startKey, endKey, visit)
+	case t.periods.Active > 0:
+		t.mergeColumns(storage.ColumnData, storage.ColumnRetained, startKey, endKey, visit)
+	default:
+		t.rows.Scan(storage.ColumnData, startKey, endKey, visit)
+	}
+}
+
+func selectAccountRow(s *scanner, key, _ []byte) bool {
+	if !isAccountKey(key, 0) {
+		return s.skipEntry(key)
+	}
+	s.result, s.skippedCount = append(codec.AppendBytes(s.result, key), 0), 0
+	return true
+}
+
+func (t *accountTable) selectEntryRow(s *scanner, key, row []byte) bool {
+	if row = t.getArchivedRow(key, row); row != nil && getDescending(key) < s.MinTimestamp {
+		return s.skipEntry(key)
+	}
+	if s.skippedCount = 0; row != nil {
+		s.addRow(getDescending(key), key, row)
+	}
+	return true
+}
+
+// skipEntry passes an entry, and the older ones of its account if they are many.
+func (s *scanner) skipEntry(key []byte) bool {
+	if s.skippedCount++; s.skippedCount <= maxSkippedRowCount {
+		return true
+	}
+	accountKey, _, _ := keyspace.CutAccountKey(key)
+	s.seekKey, s.skippedCount = getKeyAfterAccount(accountKey), 0
+	s.scannedRowCount += maxSkippedRowCount
+	return false
+}
+
+// listUnnumberedRows returns, in key order, the rows that the unnumbered entries of scan will get.
+func (t *accountTable) listUnnumberedRows(scan *Scan) (rows []storedRow) {
+	for locked := range t.iterateLockedAccounts {
+		locked.visitUnnumbered(scan.MinTimestamp, scan.MaxTimestamp, true, func(entry Entry) bool {
+			if key := keyspace.AppendDescending(bytes.Clone(locked.key), entry.CommitTimestamp); bytes.Compare(key, scan.StartKey) >= 0 {
+				rows = append(rows, storedRow{key, entry.appendRow(nil)})
+			}
+			return true
+		})
+	}
+	slices.SortFunc(rows, func(first, second storedRow) int { return bytes.Compare(first.key, second.key) })
+	return rows
+}
+
+// addRowsBelow adds the entries whose keys are below endKey, whatever the limits, and returns the others.
+func (s *scanner) addRowsBelow(rows []storedRow, endKey []byte) []storedRow {
+	for ; len(rows) > 0 && bytes.Compare(rows[0].key, endKey) < 0; rows = rows[1:] {
+		s.addRow(getDescending(rows[0].key), rows[0].key, rows[0].value)
+	}
+	return rows
 }

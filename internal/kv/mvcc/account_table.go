@@ -11,7 +11,7 @@ import (
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
-// accountTable holds each account's row, followed by its entries in descending commit order.
+// accountTable holds each account's row, and its recent entries in descending commit order.
 type accountTable struct {
 	baseTable
 	// accounts holds the accounts that have locks.
@@ -77,7 +77,7 @@ func (t *accountTable) alignSplitKey(key []byte) []byte {
 	if !ok || len(suffix) == 0 {
 		return key
 	}
-	return t.alignInSequence(key, accountKey, 1, func() uint64 { return loadHead(t.rows, accountKey, maxTimestamp).commitTimestamp })
+	return t.alignInSequence(key, accountKey, 1, func() uint64 { return t.findStoredHead(accountKey, maxTimestamp).commitTimestamp })
 }
 
 // iterateLockedAccounts yields each account that has locks once.

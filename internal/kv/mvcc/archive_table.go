@@ -38,7 +38,7 @@ func AppendArchiveRows(buffer, startKey, endKey []byte, period uint64, rows []Ro
 }
 
 // AppendReadArchived encodes read, whose key is an archive key, such that it yields StatusRejected unless
-// the range has the first purgedCount periods. read is the output of AppendReadRequest or Scan.AppendTo.
+// the range has the first purgedCount periods. read is the output of AppendReadRequest, AppendReadEntries or Scan.AppendTo.
 func AppendReadArchived(buffer, read []byte, purgedCount uint64) []byte {
 	_, key, _ := cutOperation(read)
 	return append(codec.AppendUvarint(beginOperation(buffer, codeReadArchived, key), purgedCount), read...)
@@ -103,6 +103,8 @@ func (t *archiveTable) executeQuery(operationCode code, key, arguments, result [
 	switch readCode {
 	case codeReadRequest:
 		return t.readArchivedRequest(key, purgedCount, result)
+	case codeReadEntries:
+		return t.readArchivedEntries(key, purgedCount, &reader, result)
 	case codeScan:
 		return t.scanArchivedRows(key, purgedCount, &reader, result)
 	default:

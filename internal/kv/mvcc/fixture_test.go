@@ -123,7 +123,7 @@ func (f *fixture) readEntries(first, last uint64) (entries []mvcc.Entry, resumeT
 	f.t.Helper()
 	key := getEntryKey(first)
 	payload := f.requireAnswer(mvcc.StatusOK, f.startRead(key, mvcc.AppendReadEntries(nil, key, last, mvcc.MaxEntryLimit)))
-	entries, resumeTimestamp, err := mvcc.DecodeEntries(nil, payload)
+	entries, next, err := mvcc.DecodeEntries(nil, payload)
 	require.NoError(f.t, err)
-	return entries, resumeTimestamp
+	return entries, next.ResumeTimestamp
 }

@@ -107,11 +107,15 @@ func (m *Machine) setPeriodRow(key, row []byte) {
 
 // scanPeriods is storage.Range.Scan of both periods. An active row hides the frozen row of its key.
 func (m *Machine) scanPeriods(startKey, endKey []byte, visit func(key, row []byte) bool) {
-	frozenColumn, hasFrozen := m.periods.getFrozenColumn()
-	if !hasFrozen {
+	if frozenColumn, hasFrozen := m.periods.getFrozenColumn(); hasFrozen {
+		m.mergeColumns(frozenColumn, m.periods.getActiveColumn(), startKey, endKey, visit)
+	} else {
 		m.rows.Scan(m.periods.getActiveColumn(), startKey, endKey, visit)
-		return
 	}
+}
+
+// mergeColumns is storage.Range.Scan of two columns. A row of newerColumn hides the frozen row of its key.
+func (m *Machine) mergeColumns(frozenColumn, newerColumn storage.Column, startKey, endKey []byte, visit func(key, row []byte) bool) {
 	// A visitor must not use the rows, so the two columns take turns. Many scans end after a row or two.
 	for batchSize, needsMore := 2, true; needsMore && startKey != nil; batchSize = min(4*batchSize, mergeBatchSize) {
 		var frozen []storedRow
@@ -126,7 +130,7 @@ func (m *Machine) scanPeriods(startKey, endKey []byte, visit func(key, row []byt
 			frozen = append(frozen, storedRow{bytes.Clone(key), bytes.Clone(row)})
 			return true
 		})
-		m.rows.Scan(m.periods.getActiveColumn(), startKey, batchEndKey, func(key, row []byte) bool {
+		m.rows.Scan(newerColumn, startKey, batchEndKey, func(key, row []byte) bool {
 			for ; needsMore && len(frozen) > 0 && bytes.Compare(frozen[0].key, key) <= 0; frozen = frozen[1:] {
 				needsMore = bytes.Equal(frozen[0].key, key) || visit(frozen[0].key, frozen[0].value)
 			}

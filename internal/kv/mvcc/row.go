@@ -51,25 +51,36 @@ func DecodeRequest(row []byte) (Request, error) {
 	return request, reader.Finish()
 }
 
-// profile is the content of an account row.
+// profile is the state of an account besides its head. A further field is appended to the encoding
+// and omitted while it has its default, so stored rows stay valid and most profiles fit in a cache slot.
 type profile struct {
 	openTimestamp uint64
 	minimum       int64
 	guard         []byte
 }
 
-// appendTo reverses the bits of minimum, so that both 0 and math.MinInt64 take one byte.
+// appendTo rotates the magnitude of minimum, so that math.MinInt64 is as short as a small one.
 func (p *profile) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUint64(buffer, p.openTimestamp), bits.RotateLeft64(uint64(-p.minimum), 1))
+	return codec.AppendBytes(buffer, p.guard)
+}
+
+func readProfile(reader *codec.Reader) profile {
+	return profile{openTimestamp: reader.ReadUint64(), minimum: -int64(bits.RotateLeft64(reader.ReadUvarint(), -1)), guard: reader.ReadBytes()}
+}
+
+// appendFormat1 appends the account row of period 0.
+func (p *profile) appendFormat1(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUint64(buffer, p.openTimestamp), bits.Reverse64(uint64(p.minimum)))
 	return append(buffer, p.guard...)
 }
 
-func readProfile(reader *codec.Reader) profile {
-	return profile{
-		openTimestamp: reader.ReadUint64(),
-		minimum:       int64(bits.Reverse64(reader.ReadUvarint())),
-		guard:         reader.ReadRest(),
-	}
+// upgradeProfile appends the profile of an account row of period 0.
+func upgradeProfile(buffer, key, row []byte) []byte {
+	reader := codec.NewReader(row)
+	stored := profile{openTimestamp: reader.ReadUint64(), minimum: int64(bits.Reverse64(reader.ReadUvarint())), guard: reader.ReadRest()}
+	assertRowDecoded(reader.Err(), key)
+	return stored.appendTo(buffer)
 }
 
 // appendAccountState appends all state of an account without locks. row is empty if it does not exist.
@@ -87,7 +98,7 @@ type Account struct {
 	OpenTimestamp uint64
 	Minimum       int64
 	Guard         []byte
-	// NeedsHistory reports that the entry that holds Balance and EntryCount is in another range.
+	// NeedsHistory reports that the entry that holds Balance and EntryCount may be in another range.
 	NeedsHistory bool
 	Balance      int64
 	EntryCount   uint64
@@ -127,17 +138,6 @@ func DecodeEntry(key, row []byte) (accountKey []byte, entry Entry, err error) {
 	reader := codec.NewReader(row)
 	entry = readEntry(&reader, getDescending(key))
 	return accountKey, entry, reader.Finish()
-}
-
-// DecodeEntries appends the entries in the payload of a read of entries. If the read stopped at the
-// boundary of its range, resumeTimestamp is the first commit timestamp beyond it; otherwise it is 0.
-func DecodeEntries(entries []Entry, payload []byte) (extended []Entry, resumeTimestamp uint64, err error) {
-	reader := codec.NewReader(payload)
-	resumeTimestamp = reader.ReadUint64()
-	for reader.Len() > 0 {
-		entries = append(entries, readEntry(&reader, reader.ReadUint64()))
-	}
-	return entries, resumeTimestamp, reader.Err()
 }
 
 // GetEvidenceTimestamp returns the lowest start timestamp whose evidence key is at or after key, in

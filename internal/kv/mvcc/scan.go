@@ -74,12 +74,16 @@ func (m *Machine) newScanner(scan Scan, result []byte, selectRow func(s *scanner
 
 // scanStoredRows completes the result from the range's current rows.
 func (s *scanner) scanStoredRows() []byte {
+	s.visitStoredRows(s.machine.scanPeriods)
+	return s.finishResult()
+}
+
+func (s *scanner) visitStoredRows(scan func(startKey, endKey []byte, visit func(key, row []byte) bool)) {
 	for s.seekKey = s.StartKey; s.seekKey != nil && bytes.Compare(s.seekKey, s.EndKey) < 0 && s.machine.span.ContainsKey(s.seekKey); {
 		startKey := s.seekKey
 		s.seekKey = nil
-		s.machine.scanPeriods(startKey, s.EndKey, s.visitRow)
+		scan(startKey, s.EndKey, s.visitRow)
 	}
-	return s.finishResult()
 }
 
 // detachScanner answers the current read with the rows of column from startKey on, outside the range's own work.

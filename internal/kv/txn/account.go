@@ -100,7 +100,7 @@ func (r *accountRead) finishRead(account Account, err error) {
 	}
 }
 
-// readHistoricalBalance completes account from an entry that a split has moved to another range.
+// readHistoricalBalance completes account from an entry that a split or a purge has moved to another range.
 func (c *Client) readHistoricalBalance(account Account, timestamp uint64, deadline time.Duration, done func(Account, error)) {
 	read := &entriesRead{high: timestamp, isDescending: true, limit: 1, done: func(entries []Entry, err error) {
 		if len(entries) > 0 {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -50,29 +51,21 @@ func (c *Client) FindEntryCommit(id LockID, minTimestamp, maxTimestamp uint64, d
 		done(0, nil)
 		return
 	}
-	key := keyspace.AppendDescending(keyspace.AppendAccountKey(nil, id.AccountID), minTimestamp)
-	read := mvcc.AppendReadWithoutWaiting(nil, mvcc.AppendReadEntries(nil, key, maxTimestamp, commitSearchPageSize))
-	c.sendOperation(protocol.KindRead, deadline, key, read, func(answer reply) {
-		if answer.err != nil {
-			done(0, answer.err)
-			return
-		}
-		entries, resumeTimestamp, err := mvcc.DecodeEntries(nil, answer.payload)
-		if err != nil {
-			done(0, err)
-			return
-		}
+	read := &entriesRead{low: minTimestamp, high: maxTimestamp, ignoresLocks: true, limit: commitSearchPageSize, done: func(entries []Entry, err error) {
 		for _, entry := range entries {
 			if entry.StartTimestamp == id.StartTimestamp {
 				done(entry.CommitTimestamp, nil)
 				return
 			}
 		}
-		if len(entries) == commitSearchPageSize {
-			resumeTimestamp = entries[len(entries)-1].CommitTimestamp + 1
+		if len(entries) < commitSearchPageSize {
+			done(0, err)
+			return
 		}
-		c.FindEntryCommit(id, resumeTimestamp, maxTimestamp, deadline, done)
-	})
+		c.FindEntryCommit(id, entries[len(entries)-1].CommitTimestamp+1, maxTimestamp, deadline, done)
+	}}
+	read.call.prepareCall(c, id.AccountID, deadline, read)
+	read.call.readAt(maxTimestamp, oracle.Watch{})
 }
 
 // FindOpeningCommit yields the timestamp at which the account was opened exactly as put says, or 0 if that

@@ -83,39 +83,88 @@ func buildStatementPage(query StatementQuery, entries []Entry) StatementPage {
 }
 
 // entriesRead is the accountQuery for at most limit entries that committed in [low, high]. It follows the
-// history across ranges.
+// history across hot and cold ranges.
 type entriesRead struct {
 	call         accountCall
 	low, high    uint64
 	isDescending bool
+	// ignoresLocks makes the read one of mvcc.AppendReadWithoutWaiting.
+	ignoresLocks bool
 	limit        int
 	entries      []Entry
 	done         func([]Entry, error)
 }
 
 func (r *entriesRead) buildOperation(accountKey []byte, timestamp uint64) (key, operation []byte) {
-	first, last := r.low, min(r.high, timestamp)
+	if key, operation = r.buildRead(accountKey, r.low, min(r.high, timestamp)); r.ignoresLocks {
+		operation = mvcc.AppendReadWithoutWaiting(nil, operation)
+	}
+	return key, operation
+}
+
+func (r *entriesRead) buildRead(accountKey []byte, low, high uint64) (key, operation []byte) {
+	first, last := low, high
 	if r.isDescending {
-		first, last = last, first
+		first, last = high, low
 	}
 	key = keyspace.AppendDescending(accountKey, first)
 	return key, mvcc.AppendReadEntries(key[len(key):], key, last, r.limit-len(r.entries))
 }
 
+// addEntries ends the read if it returns false.
+func (r *entriesRead) addEntries(answer reply) (next mvcc.Continuation, needsMore bool) {
+	err := answer.err
+	if err == nil {
+		r.entries, next, err = mvcc.DecodeEntries(slices.Grow(r.entries, min(r.limit, len(answer.payload)/minEntrySize)), answer.payload)
+	}
+	switch {
+	case err != nil:
+		r.done(nil, err)
+	case len(r.entries) >= r.limit:
+		r.done(r.entries, nil)
+	default:
+		return next, true
+	}
+	return next, false
+}
+
 func (r *entriesRead) handleReply(answer reply) {
-	if answer.err != nil {
-		r.done(nil, answer.err)
-		return
+	switch next, needsMore := r.addEntries(answer); {
+	case needsMore && next.PurgedCount > 0:
+		r.readArchivedEntries(next)
+	case needsMore:
+		r.resumeRead(next.ResumeTimestamp)
 	}
-	entries, resumeTimestamp, err := mvcc.DecodeEntries(slices.Grow(r.entries, min(r.limit, len(answer.payload)/minEntrySize)), answer.payload)
-	if err != nil || resumeTimestamp == 0 {
-		r.done(entries, err)
+}
+
+// readArchivedEntries reads the archived part of hot, one cold range at a time, and then resumes in the hot table.
+func (r *entriesRead) readArchivedEntries(hot mvcc.Continuation) {
+	key, read := r.buildRead(keyspace.AppendArchiveKey(nil, r.call.accountKey), hot.ArchivedLow, hot.ArchivedHigh)
+	readArchive(r.call.client.options.Sender, r.call.deadline, key, read, hot.PurgedCount, func(answer reply) {
+		switch cold, needsMore := r.addEntries(answer); {
+		case !needsMore:
+		case cold.ResumeTimestamp == 0:
+			r.resumeRead(hot.ResumeTimestamp)
+		case r.isDescending:
+			hot.ArchivedHigh = cold.ResumeTimestamp
+			r.readArchivedEntries(hot)
+		default:
+			hot.ArchivedLow = cold.ResumeTimestamp
+			r.readArchivedEntries(hot)
+		}
+	})
+}
+
+// resumeRead also ends the read if a speculative one, which has no upper bound, has passed the snapshot.
+func (r *entriesRead) resumeRead(timestamp uint64) {
+	switch {
+	case timestamp == 0 || timestamp > r.call.timestamp:
+		r.done(r.entries, nil)
 		return
-	}
-	if r.entries = entries; r.isDescending {
-		r.high = resumeTimestamp
-	} else {
-		r.low = resumeTimestamp
+	case r.isDescending:
+		r.high = timestamp
+	default:
+		r.low = timestamp
 	}
 	r.call.sendRead()
 }

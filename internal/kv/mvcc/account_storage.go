@@ -1,0 +1,177 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/invariant"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// The newest row of an account is its whole state, so a miss of the cache reads one row. That is an entry
+// in a period's column, which ends with the profile, or else the account's row in storage.ColumnRetained.
+//
+// Period 0 has the layout of storage format 1 instead: the account row precedes its entries, which have no
+// profile. A replica may have applied the same log entries with the binary that wrote that format.
+
+func (t *accountTable) storeOpening(target *account) {
+	if t.periods.Active == 0 {
+		t.valueBuffer = target.appendFormat1(t.valueBuffer[:0])
+		t.setPeriodRow(target.key, t.valueBuffer)
+		return
+	}
+	t.valueBuffer = appendAccountState(t.valueBuffer[:0], target.head, target.row)
+	t.rows.Set(storage.ColumnRetained, target.key, t.valueBuffer)
+}
+
+func (t *accountTable) storeEntry(target *account, entry *Entry) {
+	t.keyBuffer = keyspace.AppendDescending(append(t.keyBuffer[:0], target.key...), entry.CommitTimestamp)
+	if t.valueBuffer = entry.appendRow(t.valueBuffer[:0]); t.periods.Active > 0 {
+		t.valueBuffer = append(t.valueBuffer, target.row...)
+	}
+	t.setPeriodRow(t.keyBuffer, t.valueBuffer)
+}
+
+// decodeStoredEntry returns an empty profile for a row of period 0 or of the archive.
+func decodeStoredEntry(key, row []byte) (entry Entry, profile []byte) {
+	reader := codec.NewReader(row)
+	entry = readEntry(&reader, getDescending(key))
+	assertRowDecoded(reader.Err(), key)
+	return entry, reader.ReadRest()
+}
+
+// getEntryBounds returns the keys of an account's entries that committed in [low, high].
+func getEntryBounds(accountKey []byte, low, high uint64) (startKey, endKey []byte) {
+	startSize := len(accountKey) + timestampSize
+	keys := keyspace.AppendDescending(append(make([]byte, 0, 2*startSize+1), accountKey...), high)
+	keys = append(keyspace.AppendDescending(append(keys, accountKey...), low), 0)
+	return keys[:startSize:startSize], keys[startSize:]
+}
+
+// scanEntries visits the range's entry rows of an account that committed in [low, high]. Entries are
+// written in commit order, so the frozen ones precede the active ones.
+func (t *accountTable) scanEntries(rows *storage.Range, accountKey []byte, low, high uint64, isDescending bool, visit func(entry Entry, profile []byte) bool) {
+	startKey, endKey := getEntryBounds(accountKey, low, high)
+	needsMore := true
+	visitRow := func(key, row []byte) bool {
+		needsMore = visit(decodeStoredEntry(key, row))
+		return needsMore
+	}
+	for offset := uint64(0); needsMore && offset <= t.periods.Active-t.periods.PurgedCount; offset++ {
+		if isDescending {
+			rows.ScanPrepended(getPeriodColumn(t.periods.Active-offset), startKey, endKey, visitRow)
+		} else {
+			rows.ScanReverse(getPeriodColumn(t.periods.PurgedCount+offset), startKey, endKey, visitRow)
+		}
+	}
+}
+
+// loadAccount reads the state of target from rows, and changes nothing else. Most accounts that are being
+// opened do not exist, which their rows prove sooner than their entries.
+func (t *accountTable) loadAccount(rows *storage.Range, target *account, isOpening bool) {
+	if isOpening && !t.loadAccountRow(rows, target) {
+		return
+	}
+	var newest head
+	t.scanEntries(rows, target.key, 0, maxTimestamp, true, func(entry Entry, profile []byte) bool {
+		if newest = entry.getHead(); len(profile) > 0 {
+			target.setRow(profile)
+		}
+		return false
+	})
+	if !target.isPresent() {
+		t.loadAccountRow(rows, target)
+	}
+	if newest.sequenceNumber > target.head.sequenceNumber {
+		target.head = newest
+	}
+}
+
+// loadAccountRow sets the state of target to that at the start of the range's entries, or a later one.
+func (t *accountTable) loadAccountRow(rows *storage.Range, target *account) (exists bool) {
+	if t.periods.Active > 0 {
+		if state, found := rows.Get(storage.ColumnRetained, target.key); found {
+			target.setState(state)
+			return true
+		}
+	}
+	if t.periods.PurgedCount == 0 {
+		if row, found := rows.Get(storage.ColumnData, target.key); found {
+			target.setRow(upgradeProfile(nil, target.key, row))
+		}
+	}
+	return target.isPresent()
+}
+
+// findStoredHead returns the newest entry of an account at timestamp, or the zero head if the range has none.
+func (t *accountTable) findStoredHead(accountKey []byte, timestamp uint64) (newest head) {
+	t.scanEntries(t.rows, accountKey, 0, timestamp, true, func(entry Entry, _ []byte) bool {
+		newest = entry.getHead()
+		return false
+	})
+	if newest.sequenceNumber > 0 || t.periods.PurgedCount == 0 {
+		return newest
+	}
+	state, _ := t.rows.Get(storage.ColumnRetained, accountKey)
+	reader := codec.NewReader(state)
+	// The entries that follow the retained one can be in the next range.
+	if retained := readHead(&reader); getHistorySplit(t.span.EndKey, accountKey) < retained.commitTimestamp && retained.commitTimestamp <= timestamp {
+		return retained
+	}
+	return head{}
+}
+
+// getArchivedRow implements archivedTable. It omits account rows, and the profiles of entries.
+func (*accountTable) getArchivedRow(key, row []byte) []byte {
+	if isAccountKey(key, 0) {
+		return nil
+	}
+	_, profile := decodeStoredEntry(key, row)
+	return row[:len(row)-len(profile)]
+}
+
+// getKeyAfterAccount relies on the zero byte at the end of an account key.
+func getKeyAfterAccount(accountKey []byte) []byte {
+	return append(bytes.Clone(accountKey[:len(accountKey)-1]), 1)
+}
+
+// retainedAccount is the state of an account at the end of the frozen period.
+type retainedAccount struct {
+	key, profile []byte
+	head         head
+}
+
+// retainRows implements archivedTable for the accounts whose keys are in [startKey, endKey). It reads
+// only frozen rows, so it costs nothing for an account that the period has not changed.
+func (t *accountTable) retainRows(startKey, endKey []byte) {
+	if accountKey, suffix, _ := keyspace.CutAccountKey(startKey); len(suffix) > 0 {
+		startKey = getKeyAfterAccount(accountKey)
+	}
+	var accounts []retainedAccount
+	t.rows.Scan(getPeriodColumn(t.periods.PurgedCount), startKey, nil, func(key, row []byte) bool {
+		accountKey, suffix, _ := keyspace.CutAccountKey(key)
+		if len(accounts) == 0 || !bytes.Equal(accountKey, accounts[len(accounts)-1].key) {
+			if bytes.Compare(accountKey, endKey) >= 0 {
+				return false
+			}
+			accounts = append(accounts, retainedAccount{key: bytes.Clone(accountKey)})
+		}
+		switch last := &accounts[len(accounts)-1]; {
+		case len(suffix) == 0:
+			last.profile = upgradeProfile(nil, key, row)
+			return true
+		case last.head.sequenceNumber == 0:
+			entry, profile := decodeStoredEntry(key, row)
+			last.head, last.profile = entry.getHead(), append(last.profile, profile...)
+		}
+		return bytes.Compare(key, endKey) < 0
+	})
+	for _, retained := range accounts {
+		if len(retained.profile) == 0 {
+			invariant.Failf("account key=%x has an entry at commit_timestamp=%d, but no profile", retained.key, retained.head.commitTimestamp)
+		}
+		t.valueBuffer = appendAccountState(t.valueBuffer[:0], retained.head, retained.profile)
+		t.rows.Set(storage.ColumnRetained, retained.key, t.valueBuffer)
+	}
+}

@@ -1,0 +1,181 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// MaxEntryLimit is the highest limit of a read of entries.
+const MaxEntryLimit = 1 << 14
+
+// Continuation tells where a read of entries that has not reached its limit continues, in this order.
+type Continuation struct {
+	// PurgedCount, unless it is zero, is the number of periods in which the archive has the entries that
+	// committed in [ArchivedLow, ArchivedHigh].
+	PurgedCount, ArchivedLow, ArchivedHigh uint64
+	// ResumeTimestamp, unless it is zero, is the first commit timestamp to read next from the same table.
+	ResumeTimestamp uint64
+}
+
+const continuationSize = 4 * 8
+
+// DecodeEntries appends the entries in the payload of a read of entries.
+func DecodeEntries(entries []Entry, payload []byte) (extended []Entry, next Continuation, err error) {
+	reader := codec.NewReader(payload)
+	next = Continuation{PurgedCount: reader.ReadUint64(), ArchivedLow: reader.ReadUint64(), ArchivedHigh: reader.ReadUint64(), ResumeTimestamp: reader.ReadUint64()}
+	for reader.Len() > 0 {
+		entries = append(entries, readEntry(&reader, reader.ReadUint64()))
+	}
+	return entries, next, reader.Err()
+}
+
+// entryRead is a read of at most limit more entries that committed in [low, high], on a hot or a cold range.
+type entryRead struct {
+	accountKey       []byte
+	low, high, limit uint64
+	isDescending     bool
+	// The Continuation is at continuationOffset of result.
+	result             []byte
+	continuationOffset int
+}
+
+func decodeEntryRead(key []byte, reader *codec.Reader) entryRead {
+	first, last, limit := getDescending(key), reader.ReadUint64(), reader.ReadUvarint()
+	if limit == 0 || limit > MaxEntryLimit || max(first, last) > maxTimestamp {
+		reader.Fail()
+	}
+	return entryRead{accountKey: key[:len(key)-timestampSize], low: min(first, last), high: max(first, last), limit: limit, isDescending: first > last}
+}
+
+func (r *entryRead) beginResult(result []byte) {
+	r.result, r.continuationOffset = append(appendStatus(result, StatusOK), make([]byte, continuationSize)...), len(result)+1
+}
+
+func (r *entryRead) addEntry(entry Entry) (needsMore bool) {
+	r.result = entry.appendRow(codec.AppendUint64(r.result, entry.CommitTimestamp))
+	r.limit--
+	return r.limit > 0
+}
+
+func (r *entryRead) finishResult(next Continuation) []byte {
+	if next.ResumeTimestamp < r.low || next.ResumeTimestamp > r.high {
+		next.ResumeTimestamp = 0
+	}
+	if r.limit > 0 {
+		for index, field := range [...]uint64{next.PurgedCount, next.ArchivedLow, next.ArchivedHigh, next.ResumeTimestamp} {
+			binary.BigEndian.PutUint64(r.result[r.continuationOffset+8*index:], field)
+		}
+	}
+	return r.result
+}
+
+// getHistorySplit returns the commit timestamp at which boundary divides the history of the
+// account, or 0 if it does not. Entries at or below that timestamp are after the boundary.
+func getHistorySplit(boundary, accountKey []byte) uint64 {
+	suffix, hasPrefix := bytes.CutPrefix(boundary, accountKey)
+	switch {
+	case !hasPrefix || len(suffix) == 0:
+		return 0
+	case len(suffix) > timestampSize: // Any key can bound a cold range.
+		return max(^keyspace.GetKeyPrefix(suffix), 1) - 1
+	default:
+		return ^keyspace.GetKeyPrefix(suffix)
+	}
+}
+
+// getNextRangeTimestamp returns the first commit timestamp beyond the range in the direction of read, or 0.
+func (m *Machine) getNextRangeTimestamp(read *entryRead) uint64 {
+	if read.isDescending {
+		return getHistorySplit(m.span.EndKey, read.accountKey)
+	}
+	if split := getHistorySplit(m.span.StartKey, read.accountKey); split != 0 {
+		return split + 1
+	}
+	return 0
+}
+
+// readEntries relies on the rule for split keys: a range that holds an entry key of the account
+// but not its row holds only timestamps below the newest numbered entry, where nothing can commit.
+func (t *accountTable) readEntries(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
+	read, policy := decodeEntryRead(key, reader), readWaitPolicy(reader)
+	if reader.Finish() != nil {
+		return appendStatus(result, StatusMalformed)
+	}
+	// The range has purged a prefix of the account's entries in its span, so those can only lie below the ones that it visits.
+	next := Continuation{
+		ArchivedLow: max(read.low, getHistorySplit(t.span.EndKey, read.accountKey)+1), ArchivedHigh: min(read.high, t.periods.PurgedBound),
+		ResumeTimestamp: t.getNextRangeTimestamp(&read),
+	}
+	var target *account
+	switch {
+	case t.span.ContainsKey(read.accountKey):
+		target = t.acquireAccount(read.accountKey)
+		defer t.releaseAccount(target)
+		if t.blockOnAccount(wait, target, read.high, 0, policy.bound) {
+			return policy.deferRead(result, wait)
+		}
+		next.ArchivedLow, next.ArchivedHigh = max(next.ArchivedLow, target.openTimestamp), min(next.ArchivedHigh, target.head.commitTimestamp)
+	case policy.isSpeculative:
+		return policy.deferRead(result, wait)
+	default:
+		next.ArchivedHigh = min(next.ArchivedHigh, getHistorySplit(t.span.StartKey, read.accountKey))
+	}
+	read.beginResult(result)
+	t.visitEntries(&read, target, func(entry Entry) bool {
+		if next.ArchivedHigh = min(next.ArchivedHigh, entry.CommitTimestamp-1); entry.SequenceNumber == 1 {
+			next.ArchivedHigh = 0
+		}
+		return (read.isDescending || next.ArchivedLow > next.ArchivedHigh) && read.addEntry(entry)
+	})
+	if next.ArchivedLow <= next.ArchivedHigh {
+		if next.PurgedCount = t.periods.PurgedCount; !read.isDescending {
+			next.ResumeTimestamp = next.ArchivedHigh + 1
+		}
+	}
+	return policy.finishResult(read.finishResult(next), target)
+}
+
+// visitEntries visits the range's entries that read selects. target is nil if its row is in another range.
+func (t *accountTable) visitEntries(read *entryRead, target *account, visit func(Entry) bool) {
+	needsMore := true
+	if read.isDescending && target != nil {
+		needsMore = target.visitUnnumbered(read.low, read.high, true, visit)
+	}
+	if needsMore {
+		t.scanEntries(t.rows, read.accountKey, read.low, read.high, read.isDescending, func(entry Entry, _ []byte) bool {
+			needsMore = visit(entry)
+			return needsMore
+		})
+	}
+	if needsMore && !read.isDescending && target != nil {
+		target.visitUnnumbered(read.low, read.high, false, visit)
+	}
+}
+
+func (t *archiveTable) readArchivedEntries(key []byte, purgedCount uint64, reader *codec.Reader, result []byte) []byte {
+	if hotKey := keyspace.GetHotKey(key); !isAccountKey(hotKey, timestampSize) || keyspace.GetTable(hotKey) != keyspace.TableAccount {
+		return appendStatus(result, StatusMalformed)
+	}
+	read := decodeEntryRead(key, reader)
+	if reader.Finish() != nil {
+		return appendStatus(result, StatusMalformed)
+	}
+	startKey, endKey := getEntryBounds(read.accountKey, read.low, read.high)
+	if t.coverage.getLowestCount(getHigherKey(startKey, t.span.StartKey), endKey) < purgedCount {
+		return appendStatus(result, StatusRejected)
+	}
+	scan := t.rows.ScanReverse
+	if read.isDescending {
+		scan = t.rows.Scan // A pass writes the newest entries first, which ScanPrepended does not allow.
+	}
+	read.beginResult(result)
+	scan(storage.ColumnData, startKey, endKey, func(key, row []byte) bool {
+		entry, _ := decodeStoredEntry(key, row)
+		return read.addEntry(entry)
+	})
+	return read.finishResult(Continuation{ResumeTimestamp: t.getNextRangeTimestamp(&read)})
+}
