@@ -20,6 +20,7 @@ const (
 	CheckOpenings    = "openings"
 	CheckSnapshots   = "snapshots"
 	CheckStatements  = "statements"
+	CheckAudits      = "audits"
 	CheckEvidence    = "evidence"
 	CheckCheckpoints = "checkpoints"
 	CheckProgress    = "progress"
@@ -82,6 +83,7 @@ func Check(history *History) Report {
 	c.checkOpenings()
 	c.checkSnapshots()
 	c.checkStatements()
+	c.checkAudits()
 	c.checkEvidence()
 	c.checkCheckpoints()
 	return c.report

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 )
 
@@ -43,6 +44,14 @@ func (a *accountModel) getBalance(entryCount int) int64 {
 		return 0
 	}
 	return a.entries[entryCount-1].balance
+}
+
+func (a *accountModel) getEntry(index int) *kaldenv1.Entry {
+	entry := a.entries[index]
+	return &kaldenv1.Entry{
+		SequenceNumber: uint64(index + 1), TransferId: entry.leaf.TransferID, CommitTimestamp: entry.leaf.CommitTimestamp,
+		Amount: entry.balance - a.getBalance(index), Balance: entry.balance,
+	}
 }
 
 // change is the net effect of a transfer on one account. The traffic's net amounts fit in 64 bits.

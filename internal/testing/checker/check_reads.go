@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 
-	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 )
 
@@ -83,11 +82,7 @@ func (c *checker) checkPage(call *StatementCall, account *accountModel) {
 		if call.IsDescending {
 			index = endIndex - 1 - position
 		}
-		entry := account.entries[index]
-		digest = addEntry(digest, &kaldenv1.Entry{
-			SequenceNumber: uint64(index + 1), TransferId: entry.leaf.TransferID, CommitTimestamp: entry.leaf.CommitTimestamp,
-			Amount: entry.balance - account.getBalance(index), Balance: entry.balance,
-		})
+		digest = addEntry(digest, account.getEntry(index))
 	}
 	if digest != call.Digest {
 		c.addViolation(CheckStatements, "page %+v differs from the log, whose matching entries are %d to %d", *call, startIndex+1, endIndex)

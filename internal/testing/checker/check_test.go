@@ -119,6 +119,9 @@ func TestForgedHistoriesFail(t *testing.T) {
 			call.Method, call.Result = checker.MethodCancel, checker.Result{Outcome: kaldenv1.Outcome_PENDING}
 		}},
 
+		{"audit with a wrong entry", checker.CheckAudits, "expected", func(f forger) { f.Audits[0].Accounts[0].Digest++ }},
+		{"audit without an account", checker.CheckAudits, "lacks", func(f forger) { f.Audits[0].Accounts = f.Audits[0].Accounts[1:] }},
+
 		{"postdated transfers", checker.CheckDates, "was returned by", func(f forger) { f.ClockOrigin -= int64(11 * time.Second) }},
 		{"backdated transfers", checker.CheckDates, "was issued after", func(f forger) { f.ClockOrigin += int64(11 * time.Second) }},
 

@@ -48,6 +48,7 @@ type History struct {
 	OpeningCalls    Table[OpeningCall]
 	SnapshotCalls   Table[SnapshotCall]
 	StatementCalls  Table[StatementCall]
+	Audits          []Audit
 	EvidenceCalls   Table[EvidenceCall]
 	CheckpointCalls Table[CheckpointCall]
 

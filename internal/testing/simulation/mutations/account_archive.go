@@ -1,0 +1,57 @@
+package main
+
+// These bugs each remove a rule by which accounts are loaded, or read beside the archive.
+func init() {
+	mutations = append(mutations, []mutation{
+		{
+			"account_retains_older_entry", "internal/kv/mvcc", "node_kill,cluster_kill",
+			"case last.head.sequenceNumber == 0:\n\t\t\tentry, profile := decodeStoredEntry(key, row)\n\t\t\tlast.head, last.profile = entry.getHead(), append(last.profile, profile...)",
+			"default:\n\t\t\tentry, profile := decodeStoredEntry(key, row)\n\t\t\tif last.head = entry.getHead(); len(last.profile) == 0 {\nlast.profile = bytes.Clone(profile)\n}",
+		},
+		{
+			"account_retains_rest_of_page", "internal/kv/mvcc", "",
+			"		startKey = getKeyAfterAccount(accountKey)\n",
+			"		_ = accountKey\n",
+		},
+		{
+			"account_miss_ignores_frozen_period", "internal/kv/mvcc", "node_kill,cluster_kill",
+			"needsMore && offset <= t.periods.Active-t.periods.PurgedCount",
+			"needsMore && (offset == 0 || high != maxTimestamp && offset <= t.periods.Active-t.periods.PurgedCount)",
+		},
+		{
+			"account_past_balance_is_retained", "internal/kv/mvcc", "",
+			" && retained.commitTimestamp <= timestamp",
+			"",
+		},
+		{
+			"account_past_balance_ignores_archive", "internal/kv/mvcc", "",
+			"(getHistorySplit(t.span.EndKey, key) != 0 || t.periods.PurgedCount > 0)",
+			"getHistorySplit(t.span.EndKey, key) != 0",
+		},
+		{
+			"account_statement_overlaps_archive", "internal/kv/mvcc", "",
+			"next.ArchivedHigh = min(next.ArchivedHigh, entry.CommitTimestamp-1); entry.SequenceNumber == 1",
+			"next.ArchivedHigh = min(next.ArchivedHigh, entry.CommitTimestamp); entry.SequenceNumber == 1",
+		},
+		{
+			"account_statement_ends_in_archive", "internal/kv/mvcc", "",
+			"next.ResumeTimestamp = next.ArchivedHigh + 1",
+			"next.ResumeTimestamp = 0",
+		},
+		{
+			"account_statement_skips_cold_range", "internal/kv/txn", "split",
+			"case cold.ResumeTimestamp == 0:",
+			"case true:",
+		},
+		{
+			"account_scan_omits_frozen_rows", "internal/kv/mvcc", "",
+			"t.mergeColumns(storage.ColumnData, storage.ColumnRetained, startKey, endKey, visit)",
+			"t.rows.Scan(storage.ColumnRetained, startKey, endKey, visit)",
+		},
+		{
+			"account_read_ahead_is_reused", "internal/kv/mvcc", "",
+			"		t.prepared.removeLink(&target.indexLink)\n",
+			"		stale := target\n		target = t.newAccount(hash, key)\n		target.setState(appendAccountState(nil, stale.head, stale.row))\n",
+		},
+	}...)
+}
