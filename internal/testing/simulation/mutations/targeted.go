@@ -19,6 +19,7 @@ var targetedTests = map[string]targetedTest{
 	"damaged_rows_leave_no_floor":           {"internal/replication/multiraft", "^TestRebuiltReplicaDoesNotElectLaggingVoter$"},
 	"damaged_rows_read_as_absent":           {"internal/replication/storage", "^TestReadsReportDamagedBlock$"},
 	"floor_is_not_durable":                  {"internal/replication/multiraft", "^TestDamagedLogDoesNotElectLaggingReplica$"},
+	"account_read_ahead_is_reused":          {"internal/kv/mvcc", "^TestReadAheadNeverYields"},
 	"missing_anchor_is_trusted":             {simulationDirectory, "^TestOldCopyWaitsForAbsentVoter$/new_machine"},
 	"old_disk_votes":                        {simulationDirectory, "^TestOldDiskDoesNotVoteWithLaggingReplica$"},
 	"sealer_does_not_close_tail":            {"internal/kv/mvcc", "^TestClosedBoundIsInheritedAndScanWaitsForLocksBelowIt$"},

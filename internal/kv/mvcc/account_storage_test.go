@@ -1,0 +1,105 @@
+package mvcc_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/mvcc/mvcctest"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+func newUncachedFixture(t testing.TB) *fixture { return &fixture{Store: mvcctest.NewStore(t, 0), t: t} }
+
+// retainAccounts takes the account range of key through a pass up to its purge, without copying its rows.
+func (f *fixture) retainAccounts(key []byte) (period uint64) {
+	span := f.GetHost(key).GetDescriptor()
+	periods, _ := f.GetMachine(key).GetPeriods()
+	f.requireStatus(mvcc.StatusOK, key, mvcc.AppendFreezePeriod(nil, key, periods.Active, 1))
+	f.requireStatus(mvcc.StatusOK, key, mvcc.AppendAdvanceCursor(nil, span.StartKey, span.EndKey, periods.Active))
+	return periods.Active
+}
+
+func (f *fixture) purgeAccounts(key []byte, bound uint64) {
+	f.requireStatus(mvcc.StatusOK, key, mvcc.AppendPurgePeriod(nil, key, f.retainAccounts(key), bound))
+}
+
+func (f *fixture) readAccount(timestamp uint64) mvcc.Account {
+	account, err := mvcc.DecodeAccount(f.requireAnswer(mvcc.StatusOK, f.startAccountRead(timestamp)))
+	require.NoError(f.t, err)
+	return account
+}
+
+func TestPurgeKeepsAccountStateAndDuplicateRule(t *testing.T) {
+	for _, minimum := range []int64{0, -1000, math.MinInt64} {
+		f := newUncachedFixture(t)
+		f.openAccount(accountKey, minimum)
+		for period := range uint64(3) {
+			start, commit := 10+10*period, 15+10*period
+			f.commitAdd(start, commit, 100)
+			f.purgeAccounts(accountKey, commit+1)
+			f.Flush()
+			f.commitAdd(start, commit, 100) // A delayed copy of the prewrite, and its resolution.
+			expected := mvcc.Account{OpenTimestamp: 2, Minimum: minimum, Guard: []byte(testGuard), Balance: int64(100 + 100*period), EntryCount: period + 1}
+			require.Equal(t, expected, f.readAccount(commit+1))
+			require.True(t, f.readAccount(commit-1).NeedsHistory)
+			f.requireStatus(mvcc.StatusExists, accountKey, mvcc.AppendPrewritePut(nil, accountKey, newAttempt(start+1), 0, testGuard))
+		}
+	}
+}
+
+func TestPastBalanceUsesRetainedEntryOnlyWithinItsRange(t *testing.T) {
+	f := newFundedFixture(t, 100)
+	f.purgeAccounts(accountKey, 5)
+	f.commitAdd(10, 11, 1)
+	f.commitAdd(20, 21, 1)
+	f.requireBalance(100, f.startAccountRead(10))
+	require.Equal(t, getEntryKey(15), f.Split(getEntryKey(15)))
+	require.True(t, f.readAccount(20).NeedsHistory)
+}
+
+func TestPassWritesOnlyChangedAccounts(t *testing.T) {
+	f := newFundedFixture(t, 100)
+	for index := range 1000 {
+		f.openAccount(keyspace.AppendAccountKey(nil, fmt.Sprint(index)), 0)
+	}
+	f.purgeAccounts(accountKey, 5)
+	for start := uint64(10); start < 200; start += 2 {
+		f.commitAdd(start, start+1, 1)
+	}
+	f.Flush()
+	f.purgeAccounts(accountKey, 200)
+	require.Less(t, f.GetBufferedBytes(accountKey), 100)
+	require.Len(t, f.Dump(storage.ColumnRetained), 1001)
+	require.Empty(t, f.Dump(storage.ColumnOdd))
+}
+
+func TestReadAheadNeverYieldsAnOutdatedAccount(t *testing.T) {
+	f := newUncachedFixture(t)
+	f.openAccount(accountKey, 0)
+	prewrite := mvcc.AppendPrewriteAdd(nil, accountKey, newAttempt(10), 1, testGuard, 0)
+	f.GetMachine(accountKey).ReadAhead([][]byte{codec.AppendBytes(codec.AppendBytes(nil, prewrite), prewrite)})
+	f.commitAdd(10, 11, 1)
+	f.commitAdd(12, 13, 2)
+	f.requireBalance(3, f.startAccountRead(20))
+}
+
+func TestFollowerTakesAccountFromOutcome(t *testing.T) {
+	leader := newFundedFixture(t, 100)
+	prewrite := mvcc.AppendPrewriteAdd(nil, accountKey, newAttempt(10), -30, testGuard, 0)
+	_, outcome := leader.GetMachine(accountKey).ApplyRecording(prewrite, nil)
+
+	withoutRows := newFixture(t)
+	withoutRows.GetMachine(accountKey).ApplyOutcome(prewrite, outcome)
+	require.True(t, withoutRows.GetMachine(accountKey).IsMissingCache())
+	withoutRows.resolveLock(accountKey, 10, 11)
+	withoutRows.requireBalance(70, withoutRows.startAccountRead(20))
+
+	require.NotPanics(t, func() { newFundedFixture(t, 100).GetMachine(accountKey).ApplyOutcome(prewrite, outcome) })
+	require.Panics(t, func() { newFundedFixture(t, 99).GetMachine(accountKey).ApplyOutcome(prewrite, outcome) })
+}
