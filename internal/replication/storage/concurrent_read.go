@@ -9,18 +9,17 @@ import (
 
 const (
 	// slowReadDuration exceeds a read from the page cache, which costs less than starting a goroutine for it.
-	slowReadDuration = 80 * time.Microsecond
+	slowReadDuration = 50 * time.Microsecond
 	maxReaderCount   = 16
 )
 
-// ReadConcurrently calls read for each index below count. Once a call has waited for the disk, the others run
+// ReadConcurrently calls read for each index below count. Once the calls have waited for the disk, the others run
 // on several goroutines. read may use rows only for Get and the scans, and no other state of its caller.
 func (r *Range) ReadConcurrently(count int, read func(rows *Range, index int)) {
 	nextIndex := 0
-	for isSlow := false; nextIndex < count && (!isSlow || nextIndex == count-1); nextIndex++ {
-		startTime := time.Now()
+	for isSlow, startTime := false, time.Now(); nextIndex < count && (!isSlow || nextIndex == count-1); nextIndex++ {
 		read(r, nextIndex)
-		isSlow = time.Since(startTime) > slowReadDuration && !r.engine.options.IsDeterministic
+		isSlow = time.Since(startTime) > slowReadDuration*time.Duration(nextIndex+2) && !r.engine.options.IsDeterministic
 	}
 	if nextIndex < count {
 		r.readInViews(nextIndex, count, read)

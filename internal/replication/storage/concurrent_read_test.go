@@ -28,7 +28,7 @@ func TestConcurrentReadsSeeFlushedAndBufferedRows(t *testing.T) {
 		if view != rows {
 			viewCount.Add(1)
 		} else {
-			time.Sleep(2 * slowReadDuration)
+			time.Sleep(3 * slowReadDuration)
 		}
 		value, _ := view.Get(ColumnData, getKey(index))
 		actual[index] += string(value)

@@ -93,6 +93,7 @@ type Engine struct {
 	runs        atomic.Pointer[runList]
 	lastRunID   atomic.Uint64
 	merger      merger
+	runFilters  runFilters
 
 	filters filterRegistry
 	// scanSlots is the semaphore of ScanInBackground.
@@ -153,6 +154,7 @@ func Open(options Options) (*Engine, error) {
 	if !options.IsDeterministic {
 		engine.background.Go(engine.watchCompactions)
 	}
+	engine.runInBackground(engine.updateRunFilters)
 	engine.waitForFileDeletions()
 	return engine, nil
 }

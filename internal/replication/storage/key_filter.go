@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/base/prefetch"
 )
 
@@ -127,7 +128,7 @@ func (f *filterState) clearKeys() {
 
 // recordMiss counts a lookup that found nothing in Pebble, and starts a build once it would pay.
 func (r *Range) recordMiss(column Column) {
-	if r.isReadView {
+	if r.isReadView || keyspace.GetTable(r.startKey) == keyspace.TableAccount { // Its runs have resident filters.
 		return
 	}
 	if r.filters[column] == nil {

@@ -15,6 +15,8 @@ import (
 // targetFileBytes is the size at which flushes, snapshots and compactions start a new sstable.
 const targetFileBytes = 16 << 20
 
+const filterPolicy = bloom.FilterPolicy(10)
+
 // Runs serve the point lookups, each of which reads one block of each kind.
 const runBlockBytes, runIndexBlockBytes = 4 << 10, 16 << 10
 
@@ -85,7 +87,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize:      16 << 10,
 			IndexBlockSize: 256 << 10,
-			FilterPolicy:   bloom.FilterPolicy(10),
+			FilterPolicy:   filterPolicy,
 			Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 		}
 	}

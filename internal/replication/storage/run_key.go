@@ -17,12 +17,13 @@ const (
 
 // regions are the key intervals whose rows arrive in random order, and are flushed to runs.
 var regions = [...]keyInterval{
-	{keyspace.TableAccount.GetStartKey(), keyspace.TableAccount.GetEndKey()},
+	accountRegion: {keyspace.TableAccount.GetStartKey(), keyspace.TableAccount.GetEndKey()},
 	{keyspace.TableRequest.GetStartKey(), keyspace.TableRequest.GetEndKey()},
 	archiveRegion: {keyspace.GetArchiveStartKey(), keyspace.TableJournal.GetEndKey()},
 }
 
 const (
+	accountRegion = 0
 	archiveRegion = 2
 	noRegion      = -1
 )

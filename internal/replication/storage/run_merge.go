@@ -111,6 +111,7 @@ func (e *Engine) maintainRuns() {
 			break
 		}
 	}
+	e.runInBackground(e.updateRunFilters)
 	e.startCollection()
 }
 

@@ -178,8 +178,30 @@ func TestScanPrependedReadsOnlyTheNewestRunOfAnAccount(t *testing.T) {
 		})
 		return values
 	}
+	countBlockReads := func() int64 {
+		metrics := engine.database.Metrics().BlockCache
+		return metrics.Hits + metrics.Misses
+	}
+	engine.updateRunFilters()
+	require.Equal(t, []string{"3", "2", "1"}, readEntries(10))
+	previousCount, previousFilterCounts := countBlockReads(), getFilterCounts(engine)
 	require.Equal(t, []string{"3"}, readEntries(1))
-	require.Equal(t, pebbleFilterCounts{rejected: flushCount - 3, matched: 1}, getFilterCounts(engine))
+	require.LessOrEqual(t, countBlockReads()-previousCount, int64(2), "one index block and one data block")
+	require.Equal(t, previousFilterCounts, getFilterCounts(engine))
+
+	// Until the filters are resident, Pebble tests them. Beyond their budget, nothing does.
+	engine.runFilters.updateMutex.Lock()
+	engine.runFilters.byRunID.Store(nil)
+	require.Equal(t, []string{"3"}, readEntries(1))
+	require.Equal(t, pebbleFilterCounts{previousFilterCounts.rejected + flushCount - 3, previousFilterCounts.matched + 1}, getFilterCounts(engine))
+	engine.options.CacheBytes = 4 << 10
+	engine.runFilters.updateMutex.Unlock()
+	engine.updateRunFilters()
+	residentCount := 0
+	for _, filter := range *engine.runFilters.byRunID.Load() {
+		residentCount += len(filter.tables)
+	}
+	require.Equal(t, 3, residentCount)
 	require.Equal(t, []string{"3", "2", "1"}, readEntries(10))
 	require.NoError(t, engine.Close())
 }

@@ -32,7 +32,10 @@ type storedCursor struct {
 func (v *view) openCursor(scanned segment, baseColumn Column, isReverse bool) *storedCursor {
 	c := &v.cursor
 	c.isReverse, c.err = isReverse, nil
-	usesFilters := len(scanned.runs) > 0 && isInOneAccount(scanned.start, scanned.end)
+	usesFilters := isInOneAccount(scanned.start, scanned.end)
+	if usesFilters && baseColumn != 0 && v.testBase(baseColumn, scanned.start) == verdictAbsent {
+		baseColumn = 0
+	}
 	// An iterator that finds no row serves the next source.
 	iterator := v.iterator
 	for rank := 0; c.err == nil && (rank < len(scanned.runs) || rank == len(scanned.runs) && baseColumn != 0); rank++ {
@@ -43,14 +46,21 @@ func (v *view) openCursor(scanned segment, baseColumn Column, isReverse bool) *s
 		} else {
 			v.pebbleKey = appendPebbleKey(appendPebbleKey(v.pebbleKey[:0], baseColumn, scanned.start), baseColumn, scanned.end)
 		}
+		lower, upper := v.pebbleKey[:prefixBytes+len(scanned.start)], v.pebbleKey[prefixBytes+len(scanned.start):]
+		verdict := verdictRead
+		if usesFilters && rank < len(scanned.runs) {
+			verdict = v.filters.testAccount(scanned.runs[rank].id, lower)
+		}
+		if verdict == verdictAbsent {
+			continue
+		}
 		if iterator == nil {
 			if iterator, c.err = v.iterator.Clone(pebble.CloneOptions{}); c.err != nil {
 				break
 			}
 			c.clones = append(c.clones, iterator)
 		}
-		lower, upper := v.pebbleKey[:prefixBytes+len(scanned.start)], v.pebbleKey[prefixBytes+len(scanned.start):]
-		if seekFirstRow(iterator, lower, upper, usesFilters && rank < len(scanned.runs), isReverse) {
+		if seekFirstRow(iterator, lower, upper, verdict == verdictUnknown, isReverse) {
 			c.sources, iterator = append(c.sources, source{iterator, iterator.Key()[prefixBytes:], prefixBytes, rank}), nil
 		} else {
 			c.err = iterator.Error()

@@ -16,11 +16,14 @@ const viewSlotCount = 512
 type view struct {
 	iterator *pebble.Iterator
 	runs     *runList
+	filters  *runFilters
+	// accountBases tells for each column whether its base has rows of the account table, once that is known.
+	accountBases [columnLimit]filterVerdict
 	// generation is that of the slot from which the view was acquired.
 	generation uint64
 	// The remaining fields are reused between calls.
-	cursor               storedCursor
-	pebbleKey, resumeKey []byte
+	cursor                         storedCursor
+	pebbleKey, boundKey, resumeKey []byte
 }
 
 // newView relies on a run being ingested before a list names it, and deleted only after a list omits it.
@@ -29,7 +32,7 @@ func (e *Engine) newView() *view {
 		runs := e.runs.Load()
 		iterator := e.newIterator()
 		if e.runs.Load() == runs {
-			return &view{iterator: iterator, runs: runs}
+			return &view{iterator: iterator, runs: runs, filters: &e.runFilters}
 		}
 		closeIterator(iterator)
 	}
@@ -37,26 +40,56 @@ func (e *Engine) newView() *view {
 
 func (v *view) closeView() { closeIterator(v.iterator) }
 
-// getValue returns nil if the row is absent. The value is valid until the next use of v, whose iterator must have no bounds.
+// getValue returns nil if the row is absent. The value is valid until the next use of v.
 func (v *view) getValue(column Column, key []byte) ([]byte, error) {
 	runs, _ := v.runs.findRuns(column, key)
 	for _, r := range runs {
 		v.pebbleKey = appendRunKey(v.pebbleKey[:0], r.id, key)
-		if value, found, err := v.seekExactly(); found || err != nil {
+		if value, found, err := v.seekExactly(v.filters.testAccount(r.id, v.pebbleKey)); found || err != nil {
 			return decodeRunValue(value), err
 		}
 	}
+	verdict := v.testBase(column, key)
 	v.pebbleKey = appendPebbleKey(v.pebbleKey[:0], column, key)
-	value, found, err := v.seekExactly()
+	value, found, err := v.seekExactly(verdict)
 	if found && value == nil {
 		value = []byte{}
 	}
 	return value, err
 }
 
+// testBase yields verdictAbsent for a key of the account table if the base of column has none of its rows, as
+// in a store that has received no snapshot. It moves the iterator.
+func (v *view) testBase(column Column, key []byte) filterVerdict {
+	if region, _ := findRegion(column, key); region != accountRegion {
+		return verdictUnknown
+	}
+	if v.accountBases[column] == verdictUnknown {
+		v.iterator.SetBounds(appendPebbleKey(nil, column, regions[accountRegion].start), appendPebbleKey(nil, column, regions[accountRegion].end))
+		if v.accountBases[column] = verdictAbsent; v.iterator.First() || v.iterator.Error() != nil {
+			v.accountBases[column] = verdictRead
+		}
+	}
+	if v.accountBases[column] == verdictAbsent {
+		return verdictAbsent
+	}
+	return verdictUnknown
+}
+
 // seekExactly looks up v.pebbleKey. Unlike DB.Get, a prefix seek uses the Bloom filters of the last level.
-func (v *view) seekExactly() (value []byte, found bool, err error) {
-	if !v.iterator.SeekPrefixGE(v.pebbleKey) || !bytes.Equal(v.iterator.Key(), v.pebbleKey) {
+func (v *view) seekExactly(verdict filterVerdict) (value []byte, found bool, err error) {
+	switch verdict {
+	case verdictAbsent:
+		return nil, false, nil
+	case verdictRead:
+		v.boundKey = append(append(v.boundKey[:0], v.pebbleKey...), 0)
+		v.iterator.SetBounds(v.pebbleKey, v.boundKey)
+		found = v.iterator.First()
+	default:
+		v.iterator.SetBounds(nil, nil)
+		found = v.iterator.SeekPrefixGE(v.pebbleKey) && bytes.Equal(v.iterator.Key(), v.pebbleKey)
+	}
+	if !found {
 		return nil, false, v.iterator.Error()
 	}
 	value, err = v.iterator.ValueAndErr()

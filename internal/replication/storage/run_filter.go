@@ -1,0 +1,146 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
+)
+
+// runFilter holds the Bloom filters of the sstables of one run of the account table, in key order. Testing
+// one through Pebble opens its sstable, which takes 20 times as long (journal/account-misses.md). A run
+// never changes, so the filters stay valid when Pebble rewrites or excises those sstables.
+type runFilter struct {
+	// tables is nil if the run exceeds the budget. byteCount is then a lower bound.
+	tables    []tableFilter
+	byteCount int64
+}
+
+type tableFilter struct {
+	// bounds holds whole accounts, so those of consecutive sstables can share one.
+	bounds keyInterval
+	block  []byte
+}
+
+// runFilters maps the ID of a run to its filter. Together they take at most Options.CacheBytes.
+type runFilters struct {
+	byRunID     atomic.Pointer[map[uint64]*runFilter]
+	updateMutex sync.Mutex
+}
+
+// filterVerdict tells how to look for an account in a run.
+type filterVerdict uint8
+
+const (
+	// verdictUnknown leaves the test of the filter to Pebble.
+	verdictUnknown filterVerdict = iota
+	verdictAbsent
+	// verdictRead also stands for a filter beyond the budget, which would cost more to read than the account's block.
+	verdictRead
+)
+
+// testAccount takes the Pebble key of a row in the run.
+func (f *runFilters) testAccount(runID uint64, pebbleKey []byte) filterVerdict {
+	byRunID := f.byRunID.Load()
+	if byRunID == nil {
+		return verdictUnknown
+	}
+	filter := (*byRunID)[runID]
+	if filter == nil {
+		return verdictUnknown
+	}
+	if filter.tables == nil {
+		return verdictRead
+	}
+	prefix := pebbleKey[:measureFilterPrefix(pebbleKey)]
+	tables := filter.tables[sort.Search(len(filter.tables), func(index int) bool { return bytes.Compare(prefix, filter.tables[index].bounds.end) < 0 }):]
+	for ; len(tables) > 0 && bytes.Compare(tables[0].bounds.start, prefix) <= 0; tables = tables[1:] {
+		if filterPolicy.MayContain(pebble.TableFilter, tables[0].block, prefix) {
+			return verdictRead
+		}
+	}
+	return verdictAbsent
+}
+
+// updateRunFilters loads the filters of new runs and drops those of removed ones. Small runs have priority.
+func (e *Engine) updateRunFilters() {
+	e.runFilters.updateMutex.Lock()
+	defer e.runFilters.updateMutex.Unlock()
+	var runs []run
+	for id, f := range e.runs.Load().iterateFamilies {
+		if id.region == accountRegion {
+			runs = append(runs, f.runs...)
+		}
+	}
+	slices.SortFunc(runs, func(a, b run) int { return cmp.Or(cmp.Compare(a.byteCount, b.byteCount), cmp.Compare(a.id, b.id)) })
+	previous := *cmp.Or(e.runFilters.byRunID.Load(), &map[uint64]*runFilter{})
+	updated, budgetBytes, listTables := map[uint64]*runFilter{}, e.options.CacheBytes, sync.OnceValue(e.ListTables)
+	for _, r := range runs {
+		filter := previous[r.id]
+		if filter != nil && filter.byteCount > budgetBytes {
+			filter = &runFilter{byteCount: filter.byteCount}
+		} else if filter == nil || filter.tables == nil {
+			filter = e.loadRunFilter(r.id, listTables(), budgetBytes)
+		}
+		if updated[r.id] = filter; filter != nil && filter.tables != nil {
+			budgetBytes -= filter.byteCount
+		}
+	}
+	maps.DeleteFunc(updated, func(_ uint64, filter *runFilter) bool { return filter == nil })
+	e.runFilters.byRunID.Store(&updated)
+}
+
+// loadRunFilter returns nil if it cannot read the filters now. The next update tries again, and the reads
+// of rows report any damage.
+func (e *Engine) loadRunFilter(runID uint64, tables []Table, maxBytes int64) *runFilter {
+	filter, runKeys := &runFilter{}, keyInterval{appendRunKey(nil, runID, nil), appendRunKey(nil, runID+1, nil)}
+	tables = slices.DeleteFunc(slices.Clone(tables), func(table Table) bool { return !table.bounds.overlapsInterval(runKeys) })
+	slices.SortFunc(tables, func(a, b Table) int { return bytes.Compare(a.bounds.start, b.bounds.start) })
+	for index, table := range tables {
+		if e.isClosing() || index > 0 && table.bounds.overlapsInterval(tables[index-1].bounds) {
+			return nil
+		}
+		filterBlock, err := e.readFilterBlock(table.path)
+		if err != nil {
+			return nil
+		}
+		if filter.byteCount += int64(len(filterBlock)); filter.byteCount > maxBytes {
+			return &runFilter{byteCount: filter.byteCount}
+		}
+		bounds := table.bounds.alignToPrefixes()
+		filter.tables = append(filter.tables, tableFilter{keyInterval{bytes.Clone(bounds.start), bytes.Clone(bounds.end)}, filterBlock})
+	}
+	return filter
+}
+
+var errNoFilter = errors.New("sstable has no filter block")
+
+func (e *Engine) readFilterBlock(path string) (filterBlock []byte, err error) {
+	err = e.readTable(path, func(reader *sstable.Reader) error {
+		layout, err := reader.Layout()
+		if err != nil {
+			return err
+		}
+		handle, hasFilter := layout.FilterByName("fullfilter." + filterPolicy.Name())
+		if !hasFilter {
+			return errNoFilter
+		}
+		buffer, err := reader.BlockReader().Read(context.Background(), block.NoReadEnv, nil, handle, blockkind.Filter, func(*block.Metadata, []byte) error { return nil })
+		if err == nil {
+			filterBlock = bytes.Clone(buffer.BlockData())
+			buffer.Release()
+		}
+		return err
+	})
+	return filterBlock, err
+}
