@@ -48,7 +48,13 @@ const (
 	maxGrowthFactor      = 16
 )
 
-func (s Settings) getPeriodBytes(period uint64) uint64 {
+// firstAccountPeriodDivisor ends period 0 of an account range early, because in its layout a miss of the cache reads two rows.
+const firstAccountPeriodDivisor = 32
+
+func (s Settings) getPeriodBytes(table keyspace.Table, period uint64) uint64 {
+	if table == keyspace.TableAccount && period == 0 {
+		return s.PeriodBytes / firstAccountPeriodDivisor
+	}
 	return s.PeriodBytes * min(1+period/periodsPerGrowthStep, maxGrowthFactor)
 }
 
@@ -156,7 +162,7 @@ func (a *Archiver) checkRanges() {
 			status.FrozenAge, status.FrozenCount = activeAge, 1
 		}
 		a.status.Merge(status)
-		isDue := periods.HasFrozen() || periods.ActiveBytes >= a.Settings.getPeriodBytes(periods.Active) || activeAge >= a.Settings.PeriodDuration
+		isDue := periods.HasFrozen() || periods.ActiveBytes >= a.Settings.getPeriodBytes(keyspace.GetTable(span.StartKey), periods.Active) || activeAge >= a.Settings.PeriodDuration
 		if isDue && !hot.isInPass && (next == nil || hot.passTime < next.hot.passTime) {
 			next = &pass{Archiver: a, hot: hot, span: span, period: periods.PurgedCount, cursor: periods.Cursor}
 		}

@@ -143,6 +143,8 @@ func Open(options Options) (*Engine, error) {
 	engine.writerOptions.DisableValueBlocks = true // Like the span policy of compactions.
 	engine.runWriterOptions = engine.writerOptions
 	engine.runWriterOptions.BlockSize, engine.runWriterOptions.IndexBlockSize = runBlockBytes, runIndexBlockBytes
+	// Pebble would take the entries of an account for old versions, and store their values in a second block.
+	engine.runWriterOptions.DisableValueBlocks = true
 	engine.readerOptions = pebbleOptions.MakeReaderOptions()
 	if err := engine.loadRunList(); err != nil {
 		return nil, fmt.Errorf("open storage directory=%q: %w", options.Directory, errors.Join(err, database.Close()))
