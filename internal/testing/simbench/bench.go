@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/testing/simulation"
@@ -37,6 +38,9 @@ type Options struct {
 	MachineCount int
 	Bootstrap    placement.BootstrapOptions
 	Placement    placement.Settings
+	Archive      archive.Settings
+	// KeyIndexBytes is that of node.Options.
+	KeyIndexBytes int64
 	// Workload defaults to mixed, and AccountCount to 10,000.
 	Workload     string
 	AccountCount int
@@ -64,6 +68,7 @@ func Start(options Options) (*Bench, error) {
 	}
 	b.Cluster, err = simulation.NewCluster(world, cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), simulation.ClusterOptions{
 		NodeCount: options.NodeCount, MachineCount: options.MachineCount, Bootstrap: options.Bootstrap, Placement: options.Placement,
+		Archive: options.Archive, KeyIndexBytes: options.KeyIndexBytes,
 		MemoryBytes: nodeMemoryBytes, SyncTime: options.SyncTime, ExcludesPowerLoss: true,
 		OmitsForwarders: options.NodeCount <= provision.MaxDirectNodeCount,
 	})
