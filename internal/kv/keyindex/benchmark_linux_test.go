@@ -91,9 +91,12 @@ func (a *agedIndex) reportLookups(b *testing.B, name string, batchSize int, isUn
 		for range evictionInterval {
 			startTime := time.Now()
 			for index := range lookups {
-				lookups[index] = a.BeginLookup(getLowestKey(a.random.Uint64N(sliceWidth)), a.periodCount)
+				lookups[index] = Lookup{prefix: a.random.Uint64N(sliceWidth)}
 			}
-			a.FinishLookups(lookups)
+			a.RunLookups(lookups)
+			for _, lookup := range lookups {
+				a.ProveAbsence(lookup, a.periodCount)
+			}
 			durations = append(durations, time.Since(startTime))
 		}
 		cpuTime += getCPUTime(b) - startCPUTime
@@ -133,11 +136,8 @@ func BenchmarkResidentLookup(b *testing.B) {
 	a := newAgedIndex(b, 1)
 	a.options.MemoryBytes = 1 << 30
 	a.runDays(365)
-	key := getLowestKey(0)
+	require.True(b, a.IsResident())
 	for b.Loop() {
-		copy(key, getLowestKey(a.random.Uint64N(sliceWidth)))
-		if lookup := a.BeginLookup(key, a.periodCount); lookup.NeedsRead() {
-			b.Fatal("the index is not resident")
-		}
+		a.RunLookups([]Lookup{{prefix: a.random.Uint64N(sliceWidth)}})
 	}
 }

@@ -57,7 +57,7 @@ func TestPagesOfRunYieldEachPrefixOnce(t *testing.T) {
 		x := &Index{}
 		x.setPartitions(partitionList{{encoded}})
 		for index := 0; index < len(prefixes); index += 7 {
-			if x.BeginLookup(getLowestKey(prefixes[index]), 1).IsAbsent {
+			if isAbsent(x, getLowestKey(prefixes[index]), 1) {
 				t.Fatalf("prefix=%d is reported as absent", prefixes[index])
 			}
 		}

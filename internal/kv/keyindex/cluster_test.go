@@ -209,9 +209,9 @@ func (c *testCluster) splitRangeAt(index int, splitKey []byte) {
 }
 
 func isAbsent(x *Index, key []byte, periodCount uint64) bool {
-	lookups := []Lookup{x.BeginLookup(key, periodCount)}
-	x.FinishLookups(lookups)
-	return lookups[0].IsAbsent
+	lookups := []Lookup{NewLookup(key)}
+	x.RunLookups(lookups)
+	return x.ProveAbsence(lookups[0], periodCount)
 }
 
 // requireNoFalseAbsence looks up one of every stride archived keys.

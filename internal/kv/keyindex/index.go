@@ -59,8 +59,9 @@ type Index struct {
 	options   Options
 	directory directory
 	// partitions is replaced by the loop, and read by any goroutine.
-	partitions atomic.Pointer[partitionList]
-	isLoaded   bool
+	partitions    atomic.Pointer[partitionList]
+	hasRunsOnDisk atomic.Bool
+	isLoaded      bool
 	// maxPartitionBlockCount is the size above which a merge halves a partition.
 	maxPartitionBlockCount int
 
@@ -116,7 +117,10 @@ func Open(options Options) *Index {
 
 func (x *Index) getPartitions() partitionList { return *x.partitions.Load() }
 
-func (x *Index) setPartitions(partitions partitionList) { x.partitions.Store(&partitions) }
+func (x *Index) setPartitions(partitions partitionList) {
+	x.hasRunsOnDisk.Store(slices.ContainsFunc(partitions, func(member partition) bool { return !member[0].isResident() }))
+	x.partitions.Store(&partitions)
+}
 
 // hasSpareMemory reports whether a base of blockCount blocks should become resident.
 func (x *Index) hasSpareMemory(blockCount int) bool {

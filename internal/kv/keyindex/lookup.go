@@ -1,68 +1,83 @@
 package keyindex
 
-// Lookup asks whether the first periods of a request range lack a key.
+// Lookup is the search for one request key. The functions of this file are safe on any goroutine.
 type Lookup struct {
-	// IsAbsent is set once the index has proved that they do. Otherwise the cold range must be asked.
-	IsAbsent bool
-
 	prefix uint64
-	// base is the run of which the block at blockIndex has yet to be read, or nil.
-	base       *run
+	// periodCount is the number of periods that were searched, and zero after a failure.
+	periodCount uint64
+	isMatch     bool
+}
+
+// NewLookup returns a Lookup of a request key that has searched no period.
+func NewLookup(key []byte) Lookup { return Lookup{prefix: getPrefix(key)} }
+
+// blockRead is the part of a lookup that needs the disk.
+type blockRead struct {
+	lookup     *Lookup
+	file       *runFile
 	blockIndex int
 }
 
-// NeedsRead reports whether FinishLookups has work to do for the lookup.
-func (l *Lookup) NeedsRead() bool { return l.base != nil }
+// IsResident reports whether lookups currently read nothing from disk.
+func (x *Index) IsResident() bool { return !x.hasRunsOnDisk.Load() }
 
-// BeginLookup looks for a request key in the first periodCount periods, as far as memory allows. It does
-// not block, and is safe on any goroutine.
-func (x *Index) BeginLookup(key []byte, periodCount uint64) Lookup {
-	lookup := Lookup{prefix: getPrefix(key)}
-	runs := x.getPartitions().findPartition(lookup.prefix)
-	if runs == nil || runs.getPeriodCount() < periodCount {
-		x.uncoveredCount.Add(1)
-		return Lookup{}
-	}
-	for _, member := range runs {
-		index, isAmbiguous := member.findBlock(lookup.prefix)
-		if isAmbiguous || index >= 0 && member.isResident() && member.blocks[index].containsPrefix(lookup.prefix) {
-			x.matchCount.Add(1)
-			return Lookup{}
-		}
-		if index >= 0 && !member.isResident() {
-			lookup.base, lookup.blockIndex = member, index
+// RunLookups searches all periods that the index has. It reads one block at most for each lookup, all at once.
+func (x *Index) RunLookups(lookups []Lookup) {
+	var reads []blockRead
+	partitions := x.getPartitions()
+	for index := range lookups {
+		if read := lookups[index].searchMemory(partitions); read.file != nil {
+			if reads = append(reads, read); len(reads) > 1 {
+				read.file.prefetchBlocks(read.blockIndex, 1)
+			}
 		}
 	}
-	if lookup.IsAbsent = lookup.base == nil; lookup.IsAbsent {
-		x.absentCount.Add(1)
+	if len(reads) == 0 {
+		return
 	}
-	return lookup
+	x.readCount.Add(uint64(len(reads)))
+	buffer := new(block)
+	for _, read := range reads {
+		if err := read.file.readBlock(read.blockIndex, buffer); err != nil {
+			read.lookup.periodCount = 0
+			x.options.Loop.Post(x.scheduleWork)
+		} else {
+			read.lookup.isMatch = buffer.containsPrefix(read.lookup.prefix)
+		}
+	}
 }
 
-// FinishLookups reads one block for each lookup that needs it. It blocks, and is safe on any goroutine.
-func (x *Index) FinishLookups(lookups []Lookup) {
-	for index := 1; index < len(lookups); index++ {
-		if lookup := &lookups[index]; lookup.NeedsRead() {
-			lookup.base.file.prefetchBlocks(lookup.blockIndex, 1)
+// searchMemory returns the read that remains, if any.
+func (l *Lookup) searchMemory(partitions partitionList) (read blockRead) {
+	runs := partitions.findPartition(l.prefix)
+	if runs == nil {
+		return read
+	}
+	l.periodCount = runs.getPeriodCount()
+	for _, member := range runs {
+		index, isAmbiguous := member.findBlock(l.prefix)
+		if isAmbiguous || index >= 0 && member.isResident() && member.blocks[index].containsPrefix(l.prefix) {
+			l.isMatch = true
+			return blockRead{}
+		}
+		if index >= 0 && !member.isResident() {
+			read = blockRead{l, member.file, index}
 		}
 	}
-	buffer := new(block)
-	for index := range lookups {
-		lookup := &lookups[index]
-		if !lookup.NeedsRead() {
-			continue
-		}
-		x.readCount.Add(1)
-		switch err := lookup.base.file.readBlock(lookup.blockIndex, buffer); {
-		case err != nil:
-			x.uncoveredCount.Add(1)
-			x.options.Loop.Post(x.scheduleWork)
-		case buffer.containsPrefix(lookup.prefix):
-			x.matchCount.Add(1)
-		default:
-			x.absentCount.Add(1)
-			lookup.IsAbsent = true
-		}
-		lookup.base = nil
+	return read
+}
+
+// ProveAbsence reports whether lookup has shown that the first periodCount periods lack its key. Otherwise
+// the cold range must be asked.
+func (x *Index) ProveAbsence(lookup Lookup, periodCount uint64) bool {
+	switch {
+	case lookup.isMatch:
+		x.matchCount.Add(1)
+	case lookup.periodCount < periodCount:
+		x.uncoveredCount.Add(1)
+	default:
+		x.absentCount.Add(1)
+		return true
 	}
+	return false
 }

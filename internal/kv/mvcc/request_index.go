@@ -6,6 +6,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/keyindex"
+	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
 // The key index is local to the store, so no replicated state depends on it. A request range feeds it with
@@ -43,53 +44,78 @@ func (m *Machine) closeKeyIndex() {
 	}
 }
 
-// RefineResults implements multiraft.ResultRefiner. It looks up the key of each prewrite and each read whose
-// result is provisional.
-func (m *Machine) RefineResults(operations, results []byte) (refined []byte, compute func() []byte) {
-	if m.indexedReplica == nil || m.periods.PurgedCount == 0 {
-		return results, nil
-	}
-	index, needsRead := m.cache.keyIndex, false
-	var lookups []keyindex.Lookup
-	var resultIndexes []int
-	operationReader, resultReader := codec.NewReader(operations), codec.NewReader(results)
-	for resultIndex := 0; resultReader.Len() > 0; resultIndex++ {
-		operationCode, key, _ := cutOperation(operationReader.ReadBytes())
-		result := resultReader.ReadBytes()
-		if operationCode != codePrewriteRequest && operationCode != codeReadRequest || len(result) < 2 || Status(result[0]) == StatusFinal {
-			continue
-		}
-		payload := codec.NewReader(result[1:])
-		lookup := index.BeginLookup(key, readPurgedCount(&payload))
-		lookups, resultIndexes, needsRead = append(lookups, lookup), append(resultIndexes, resultIndex), needsRead || lookup.NeedsRead()
-	}
-	if len(lookups) == 0 {
-		return results, nil
-	}
-	if !needsRead {
-		return markAbsentKeys(results, resultIndexes, lookups), nil
-	}
-	return results, func() []byte {
-		index.FinishLookups(lookups)
-		return markAbsentKeys(results, resultIndexes, lookups)
-	}
+// keyRefinement looks up the keys of prewrites and reads in the key index.
+type keyRefinement struct {
+	index *keyindex.Index
+	// operationIndexes is ascending, and parallel to lookups.
+	operationIndexes []int
+	lookups          []keyindex.Lookup
+	mayBlock         bool
 }
 
-// markAbsentKeys returns a copy of results in which those of absent keys are no longer provisional. A
-// prewrite needs no purged count, but a read keeps it for a cancellation.
-func markAbsentKeys(results []byte, resultIndexes []int, lookups []keyindex.Lookup) []byte {
-	refined, reader := make([]byte, 0, len(results)+len(lookups)), codec.NewReader(results)
-	for resultIndex := 0; reader.Len() > 0; resultIndex++ {
+// NewEarlyRefinement implements multiraft.ResultRefiner. Only a read from disk gains from an early start.
+func (m *Machine) NewEarlyRefinement(operations []byte) multiraft.Refinement {
+	if m.indexedReplica == nil || m.cache.keyIndex.IsResident() {
+		return nil
+	}
+	return m.newKeyRefinement(operations, func() bool { return true })
+}
+
+// NewRefinement implements multiraft.ResultRefiner.
+func (m *Machine) NewRefinement(operations, results []byte) multiraft.Refinement {
+	if m.indexedReplica == nil || m.periods.PurgedCount == 0 {
+		return nil
+	}
+	reader := codec.NewReader(results)
+	return m.newKeyRefinement(operations, func() bool { return isProvisional(reader.ReadBytes()) })
+}
+
+func isProvisional(result []byte) bool { return len(result) > 1 && Status(result[0]) != StatusFinal }
+
+// newKeyRefinement calls isNextSelected once for each operation.
+func (m *Machine) newKeyRefinement(operations []byte, isNextSelected func() bool) multiraft.Refinement {
+	created := keyRefinement{index: m.cache.keyIndex, mayBlock: !m.cache.keyIndex.IsResident()}
+	reader := codec.NewReader(operations)
+	for operationIndex := 0; reader.Len() > 0; operationIndex++ {
+		operationCode, key, _ := cutOperation(reader.ReadBytes())
+		if isNextSelected() && (operationCode == codePrewriteRequest || operationCode == codeReadRequest) && len(key) == requestKeySize {
+			created.operationIndexes, created.lookups = append(created.operationIndexes, operationIndex), append(created.lookups, keyindex.NewLookup(key))
+		}
+	}
+	if len(created.lookups) == 0 {
+		return nil
+	}
+	return new(created)
+}
+
+func (r *keyRefinement) MayBlock() bool { return r.mayBlock }
+
+func (r *keyRefinement) Prepare() { r.index.RunLookups(r.lookups) }
+
+// Refine returns a copy of results in which those of absent keys are no longer provisional. A prewrite
+// needs no purged count, but a read keeps it for a cancellation.
+func (r *keyRefinement) Refine(results []byte) []byte {
+	refined, reader := make([]byte, 0, len(results)+len(r.lookups)), codec.NewReader(results)
+	for operationIndex, lookupIndex := 0, 0; reader.Len() > 0; operationIndex++ {
 		result := reader.ReadBytes()
-		if len(lookups) > 0 && resultIndexes[0] == resultIndex {
-			if lookups[0].IsAbsent && Status(result[0]) == StatusOK {
-				result = result[:1]
-			} else if lookups[0].IsAbsent {
-				result = codec.AppendBool(slices.Clip(result), true)
-			}
-			lookups, resultIndexes = lookups[1:], resultIndexes[1:]
+		if lookupIndex < len(r.lookups) && r.operationIndexes[lookupIndex] == operationIndex {
+			result, lookupIndex = r.refineResult(result, r.lookups[lookupIndex]), lookupIndex+1
 		}
 		refined = codec.AppendBytes(refined, result)
 	}
 	return refined
+}
+
+func (r *keyRefinement) refineResult(result []byte, lookup keyindex.Lookup) []byte {
+	if !isProvisional(result) {
+		return result
+	}
+	switch payload := codec.NewReader(result[1:]); {
+	case !r.index.ProveAbsence(lookup, readPurgedCount(&payload)):
+		return result
+	case Status(result[0]) == StatusOK:
+		return result[:1]
+	default:
+		return codec.AppendBool(slices.Clip(result), true)
+	}
 }

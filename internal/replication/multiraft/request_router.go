@@ -86,6 +86,7 @@ func (rr *requestRouter) queueRequest(h *shard, request *clientRequest) {
 	}
 	if request.Kind == protocol.KindWrite || request.Kind == protocol.KindLazyWrite {
 		r.proposer.clearUnknownWrites(request)
+		r.beginEarlyRefinement(h, request)
 		r.proposer.queueWrite(request)
 	} else {
 		r.readQueue.queueRead(request)

@@ -53,6 +53,8 @@ type clientRequest struct {
 	isHeld bool
 	// position is zero unless the request is a write that arrived in the term that its replica serves.
 	position protocol.QueuePosition
+	// refinement is nil unless it began when the request was queued.
+	refinement *startedRefinement
 }
 
 func (r *replica) hasRequestsToDispatch() bool {

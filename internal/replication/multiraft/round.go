@@ -50,8 +50,8 @@ type answer struct {
 	index   int
 	// results is nil for a redirect.
 	results []byte
-	// refine, if set, blocks to compute better results.
-	refine func() []byte
+	// refinement, if set, has yet to be applied to results.
+	refinement *startedRefinement
 }
 
 type detachedRead struct {
@@ -254,10 +254,10 @@ func (a *applier) sendAnswers() {
 			RequestID: unsent.request.ID, Status: protocol.StatusOK, FirstIndex: unsent.index, Results: unsent.results,
 			Position: unsent.request.getAcknowledgedPosition(),
 		}
-		if unsent.refine == nil {
+		if unsent.refinement == nil {
 			a.replica.store.frameSender.sendResponse(unsent.request, &response)
 		} else {
-			a.replica.store.executor.scheduleRefinement(a.replica, unsent, response)
+			a.replica.sendRefined(unsent, response)
 		}
 	}
 	// Tens of thousands of reads can wait for a lock that is in doubt, and they expire one by one.

@@ -126,6 +126,16 @@ func (f *filterState) clearKeys() {
 	}
 }
 
+// retainClearedFilters keeps the filter of a cleared column while the range looks up keys in another. Building it
+// again as the column fills would scan each row twice.
+func (r *Range) retainClearedFilters() {
+	for _, f := range r.filters {
+		if f != nil && f.filter != nil && f.filter.keyCount == 0 {
+			f.isUsed = true
+		}
+	}
+}
+
 // recordMiss counts a lookup that found nothing in Pebble, and starts a build once it would pay.
 func (r *Range) recordMiss(column Column) {
 	if r.isReadView || keyspace.GetTable(r.startKey) == keyspace.TableAccount { // Its runs have resident filters.

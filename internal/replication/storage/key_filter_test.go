@@ -51,3 +51,21 @@ func TestSplitKeepsTheKeyFilterOnBothSides(t *testing.T) {
 	}
 	require.NoError(t, engine.Close())
 }
+
+func TestClearedColumnKeepsItsFilterWhileAnotherIsRead(t *testing.T) {
+	engine := openEngine(t, vfs.NewMem(), true)
+	rows := engine.OpenRange([]byte("a"), []byte("b"))
+	for index := range 2000 {
+		rows.Get(ColumnData, fmt.Appendf(nil, "a%d", index))
+		rows.Set(ColumnData, fmt.Appendf(nil, "a%d", index), []byte("value"))
+	}
+	rows.ClearColumn(ColumnData)
+	for range 3 {
+		rows.Get(ColumnOdd, []byte("a"))
+		flushRanges(t, engine, nil, rows)
+	}
+	require.NotNil(t, rows.filters[ColumnData].filter)
+	flushRanges(t, engine, nil, rows)
+	require.Zero(t, engine.filters.reservedBytes)
+	require.NoError(t, engine.Close())
+}

@@ -42,7 +42,7 @@ func (r *Range) GetLineage() uint64 { return r.lineage }
 
 // Get returns the value of key, which is valid until the next call on r. It is fast for absent keys.
 func (r *Range) Get(column Column, key []byte) (value []byte, found bool) {
-	if r.filters[column].isAbsent(key) {
+	if r.retainClearedFilters(); r.filters[column].isAbsent(key) {
 		return nil, false
 	}
 	layers := r.columns[column]

@@ -16,25 +16,30 @@ func init() {
 		},
 		{
 			"key_index_answers_other_operation", mvcc, "split",
-			"if len(lookups) > 0 && resultIndexes[0] == resultIndex {",
-			"if len(lookups) > 0 && len(result) > 1 && Status(result[0]) != StatusFinal {\nslices.Reverse(lookups)",
+			"r.refineResult(result, r.lookups[lookupIndex])",
+			"r.refineResult(result, r.lookups[0])",
 		},
 		{
 			"key_index_skips_read", keyIndex, "split",
-			"case buffer.containsPrefix(lookup.prefix):",
-			"case false:",
+			"read.lookup.isMatch = buffer.containsPrefix(read.lookup.prefix)",
+			"read.lookup.isMatch = false",
 		},
 	}...)
 	for _, targeted := range []struct{ name, test, original, replacement string }{
 		{
 			"key_index_behind_is_trusted", "TestIndexThatIsBehindProvesNothing",
-			"if runs == nil || runs.getPeriodCount() < periodCount {",
-			"if runs == nil {",
+			"case lookup.periodCount < periodCount:",
+			"case lookup.periodCount == 0:",
 		},
 		{
 			"key_index_ignores_block_checksum", "TestDamageIsDetectedAndRepaired",
 			"if err == nil && buffer.hasValidChecksum(f.seed+uint32(index)) {",
 			"if err == nil {",
+		},
+		{
+			"key_index_trusts_failed_read", "TestDamageIsDetectedAndRepaired",
+			"read.lookup.periodCount = 0",
+			"read.lookup.isMatch = false",
 		},
 		{
 			"key_index_accepts_misplaced_block", "TestDamageIsDetectedAndRepaired/misplaced",
