@@ -74,7 +74,8 @@ The simulation had valued three leaders instead of nine at 1 ms. Separate machin
 
 So the number of leading nodes counts, and that of ranges does not. A transfer waits for the slowest of four prewrites, and a node that
 answers four gateways and two peers spends a whole core in its tunnel. Under load a query took 2.4 ms longer than its node's fastest answer.
-A single leader carried twice `node_operation_rate`, which is where the followers now start to lead. That takes only leader transfers, so the
+The followers at first began to lead at twice `node_operation_rate`. At 100,000/s that raised p50 from 40 to 55 ms and p99 from 95 to over 200, so they
+now wait for three times that rate, or for late timers. It takes only leader transfers, so the
 ranges stay many. Nine nodes therefore have roles too. Their six hot nodes hold cold ranges as well, which costs a copy of two thirds of the
 evidence; otherwise two thirds of the disks would stay empty.
 

@@ -115,21 +115,25 @@ func newMixedModel(t *testing.T, nodes []Node) *model {
 
 func TestAllMembersLeadOnlyWhileOneLeaderIsSaturated(t *testing.T) {
 	m := newModel(t, makeNodes(18, 3), 1)
-	m.totalLoad = 7.5 * modelOperationRate
+	m.totalLoad = 8.5 * modelOperationRate
 	m.runUntilIdle()
-	require.Len(t, m.listRole(RoleHotLeader), 9)
+	m.requireSingleLeaders(3)
+
+	m.totalLoad = 9.5 * modelOperationRate
+	m.runUntilIdle()
+	require.Len(t, m.listRole(RoleHotLeader), 12)
 	for _, node := range m.listRole(RoleHotLeader) {
-		require.LessOrEqual(t, m.machine.leader.observations[node.Store].report.Usage.Load, 1.2)
+		require.LessOrEqual(t, m.machine.leader.observations[node.Store].report.Usage.Load, 1.5)
 	}
 
-	m.totalLoad = 4 * modelOperationRate
+	m.totalLoad, m.copyCount = 8*modelOperationRate, 0
 	m.runFor(3 * m.machine.timing.Apply(leaderShrinkAfter))
-	require.Len(t, m.listRole(RoleHotLeader), 9)
+	require.Len(t, m.listRole(RoleHotLeader), 12)
 
 	m.totalLoad = 2 * modelOperationRate
 	m.runFor(3 * m.machine.timing.Apply(leaderShrinkAfter))
 	m.runUntilIdle()
-	require.Len(t, m.listRole(RoleHotLeader), 3)
+	require.Len(t, m.listRole(RoleHotLeader), 4)
 	for _, node := range m.listRole(RoleHotFollower) {
 		require.Zero(t, m.machine.leader.observations[node.Store].report.Load)
 	}

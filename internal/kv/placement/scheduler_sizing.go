@@ -11,9 +11,6 @@ const (
 	// demand of a whole Settings.ShrinkAfter. A demand that stays within their ratio changes nothing.
 	growthSlack = 1.25
 	shrinkSlack = 2
-	// A node that leads its whole copyset carries singleLeaderFactor times Settings.NodeOperationRate,
-	// because it applies no other leader's writes.
-	singleLeaderFactor = 2
 	// leaderShrinkAfter replaces Settings.ShrinkAfter for the number of leaders, whose moves copy no data. It is before protocol.Timing.
 	leaderShrinkAfter = 30 * time.Second
 )
@@ -33,13 +30,13 @@ func (h *demandHistory) adjustCount(count int, demand float64, now, shrinkAfter 
 	}
 	switch {
 	case h.excessRunCount >= imbalanceRunCount:
-		count = int(math.Ceil(growthSlack * demand))
+		count, h.excessRunCount = int(math.Ceil(growthSlack*demand)), 0
 	case now-h.periodStart >= shrinkAfter:
 		count = min(count, int(math.Ceil(shrinkSlack*h.peak)))
 	default:
 		return count
 	}
-	*h = demandHistory{periodStart: now}
+	h.peak, h.periodStart = 0, now
 	return count
 }
 
@@ -65,7 +62,8 @@ func (s *storeState) getHashedUsage() float64 {
 	return s.report.Usage.Load * (1 - s.tailLoad/max(1, s.report.Load))
 }
 
-// needsAllLeaders records the load of the busiest copyset, and reports whether it is too much for one leader.
+// needsAllLeaders records the load of the busiest copyset, and reports whether it exceeds what its members carry
+// together. Below that, one leader is faster: every member applies each write anyway.
 func (s *scheduler) needsAllLeaders() bool {
 	var demand float64
 	for _, hot := range s.hotCopysets {
@@ -73,7 +71,7 @@ func (s *scheduler) needsAllLeaders() bool {
 		for _, store := range hot.stores {
 			load += store.getHashedUsage()
 		}
-		demand = max(demand, load/singleLeaderFactor)
+		demand = max(demand, load/dataVoterCount)
 	}
 	leaderCount := 1
 	if s.hotSet.AllMembersLead {
