@@ -84,7 +84,7 @@ func (e *Engine) updateRunFilters() {
 	}
 	slices.SortFunc(runs, func(a, b run) int { return cmp.Or(cmp.Compare(a.byteCount, b.byteCount), cmp.Compare(a.id, b.id)) })
 	previous := *cmp.Or(e.runFilters.byRunID.Load(), &map[uint64]*runFilter{})
-	updated, budgetBytes, listTables := map[uint64]*runFilter{}, e.options.CacheBytes, sync.OnceValue(e.ListTables)
+	updated, budgetBytes, listTables := map[uint64]*runFilter{}, e.options.CacheBytes-e.cache.reservedBytes.Load(), sync.OnceValue(e.ListTables)
 	for _, r := range runs {
 		filter := previous[r.id]
 		if filter != nil && filter.byteCount > budgetBytes {

@@ -279,3 +279,39 @@ func TestMergesRespectTheSizeLimit(t *testing.T) {
 		require.Equal(t, test.expected, strings.Join(sizes, " "), test.sizes)
 	}
 }
+
+func TestSnapshotIgnoresFiltersOfALaterSetOfTables(t *testing.T) {
+	engine := openEngine(t, vfs.NewMem(), true)
+	left := openTable(engine, keyspace.TableAccount)
+	right := left.Split([]byte{byte(keyspace.TableAccount), 0x80})
+	getKey := func(hash byte, timestamp uint64) []byte {
+		return keyspace.AppendDescending([]byte{byte(keyspace.TableAccount), hash, 1, 1, 1, 'a', 0}, timestamp)
+	}
+	left.Set(ColumnData, getKey(1, 5), make([]byte, separateFileBytes))
+	right.Set(ColumnData, getKey(0x81, 5), make([]byte, separateFileBytes))
+	flushRanges(t, engine, nil, left, right)
+	snapshot := left.NewScanSnapshot(ColumnData, getKey(1, 9), getKey(1, 0))
+	left.ClearColumn(ColumnData)
+	flushRanges(t, engine, nil, left)
+	engine.runFilters.byRunID.Store(nil)
+	engine.updateRunFilters()
+	rowCount := 0
+	snapshot.Scan(func(_, _ []byte) bool { rowCount++; return true })
+	require.Equal(t, 1, rowCount)
+	require.NoError(t, engine.Close())
+}
+
+func TestLimitCacheEvictsBlocks(t *testing.T) {
+	const cacheBytes = 64 << 20
+	engine, err := Open(Options{FS: vfs.NewMem(), Directory: "rows", CacheBytes: cacheBytes, IsDeterministic: true})
+	require.NoError(t, err)
+	rows := openTable(engine, keyspace.TableRequest)
+	setRandomRows(rows, rowModel{}, rand.NewChaCha8([32]byte{}), 100_000)
+	flushRanges(t, engine, nil, rows)
+	for _, limitBytes := range []int64{cacheBytes, 2 << 20, cacheBytes} {
+		engine.LimitCache(limitBytes)
+		rows.Scan(ColumnData, nil, nil, func(_, _ []byte) bool { return true })
+		require.Equal(t, limitBytes == cacheBytes, engine.database.Metrics().BlockCache.Size > 4<<20, "limit_bytes=%d", limitBytes)
+	}
+	require.NoError(t, engine.Close())
+}

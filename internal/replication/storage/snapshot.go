@@ -69,6 +69,9 @@ func (r *Range) ScanInBackground(column Column, visit func(key, value []byte), f
 
 func (r *Range) newSnapshot(columns []Column, startKey, endKey []byte, newView func(*buffer) *buffer) *Snapshot {
 	snapshot := &Snapshot{engine: r.engine, stored: r.engine.newView(), startKey: startKey, endKey: endKey, scanColumn: columns[0]}
+	// Filters that are loaded later omit the sstables that have been deleted by then, which this view can still read.
+	snapshot.stored.filters = &runFilters{}
+	snapshot.stored.filters.byRunID.Store(r.engine.runFilters.byRunID.Load())
 	for _, column := range columns {
 		source := r.columns[column]
 		snapshot.columns[column] = layers{active: newView(source.active), frozen: newView(source.frozen), hidesStored: source.hidesStored}
