@@ -17,35 +17,39 @@ import (
 )
 
 var (
-	benchmarkNodeCount = flag.Int("nodes", 1000, "nodes of BenchmarkTenYearsOfData, each with 4,500 replicas")
+	benchmarkNodeCount = flag.Int("nodes", 600, "nodes of BenchmarkTenYearsOfData, each with 2 TB")
 	weekCount          = flag.Int("weeks", 8, "server deaths that BenchmarkTenYearsOfData simulates")
+	copyMiB            = flag.Float64("copy-mib", 100, "MiB of stored data that a node sends or receives per second")
 )
 
-// BenchmarkTenYearsOfData runs placement for 1,000 nodes and 1.5 million ranges. Each week a server
-// dies, is repaired and is replaced; idle time is skipped. A move takes one step of 6 s: a mean
-// range of 192 MiB, two at a time, at the snapshot rate limit of 64 MiB/s. Use -benchtime 1x.
+// BenchmarkTenYearsOfData runs placement for a cluster that has grown to 2 TB per node. Each week a cold server
+// dies, is repaired and is replaced; idle time is skipped. Use -benchtime 1x.
 func BenchmarkTenYearsOfData(b *testing.B) {
-	const splitFactor = 1500 / targetCopysetCount
 	for b.Loop() {
 		heapBefore := measureHeap()
-		m := openModel(b, vfs.Default, b.TempDir(), protocol.Timing{Scale: 30})
-		m.machine.settings.MinHotCopysets = *benchmarkNodeCount // That much data needs every node.
-		m.bootstrapCluster(makeNodes(*benchmarkNodeCount, 3), BootstrapOptions{
-			RangesPerTable: *benchmarkNodeCount * targetCopysetCount / 2, MinHotCopysets: *benchmarkNodeCount,
-		}, splitFactor)
-		m.runUntilIdle()
+		m := openModel(b, vfs.Default, b.TempDir(), protocol.Timing{Scale: 5})
+		m.bootstrapCluster(makeNodes(*benchmarkNodeCount, 3), BootstrapOptions{}, 1)
+		m.growHistory(2e12)
 		b.ReportMetric(100*m.getDoubleFailureChance(), "initial-fatal-pairs-%")
+		b.ReportMetric(float64(m.copyCount), "copies-while-growing")
 		m.copyCount = 0
 		var repairTimes []float64
 		for range *weekCount {
-			repairTimes = append(repairTimes, m.replaceRandomNode().Minutes())
+			cold := m.listLiveRole(RoleCold)
+			dead := cold[m.world.GetRandom().IntN(len(cold))]
+			repairTimes = append(repairTimes, m.measureRepair(dead, *copyMiB*(1<<20)).Minutes())
+			m.runUntilIdle()
+			m.addNode(makeNode(len(m.nodes), dead.Rack))
+			m.runUntilIdle()
 		}
-		m.requireHealthy(3)
+		b.ReportMetric(float64(m.copyCount)/float64(*weekCount), "copies/death")
+		b.ReportMetric(m.measureRepair(m.listLiveRole(RoleHotLeader)[0], *copyMiB*(1<<20)).Minutes(), "hot-repair-min")
+		m.runUntilIdle()
+		m.requireHotSet(3, 9)
 		b.Log("moves:", m.moveCounts)
 		slices.Sort(repairTimes)
 		b.ReportMetric(repairTimes[len(repairTimes)/2], "median-repair-min")
 		b.ReportMetric(repairTimes[len(repairTimes)-1], "max-repair-min")
-		b.ReportMetric(float64(m.copyCount)/float64(*weekCount), "copies/death")
 		b.ReportMetric(m.schedulerTime.Seconds()*1000/float64(m.stepCount), "ms/scheduler-run")
 		b.ReportMetric(100*m.getDoubleFailureChance(), "fatal-pairs-%")
 		lowest, highest := m.getExtremes(getDataReplicaCount)
@@ -64,23 +68,6 @@ func BenchmarkTenYearsOfData(b *testing.B) {
 	}
 }
 
-// replaceRandomNode returns the time from the start of the repair until three copies exist again.
-func (m *model) replaceRandomNode() time.Duration {
-	live := slices.DeleteFunc(slices.Clone(m.nodes), func(node *modelNode) bool { return node.isDown })
-	dead := live[m.world.GetRandom().IntN(len(live))]
-	dead.isDown = true
-	m.runFor(m.machine.settings.ReplaceAfter)
-	startTime := m.world.Now()
-	for m.getSummary().UnderReplicatedRangeCount > 0 {
-		m.runSteps(5)
-	}
-	repairTime := m.world.Now() - startTime
-	m.runUntilIdle()
-	m.addNode(makeNode(len(m.nodes), dead.Rack))
-	m.runUntilIdle()
-	return repairTime
-}
-
 func (m *model) reportReadCosts(b *testing.B) {
 	measureRead := func(count int, makeRequest func() request) float64 {
 		var operations [][]byte
@@ -96,12 +83,12 @@ func (m *model) reportReadCosts(b *testing.B) {
 	}
 	b.ReportMetric(measureRead(100, func() request { return request{Action: actionGetSummary} }), "us/status")
 	b.ReportMetric(measureRead(5000, func() request {
-		key := binary.BigEndian.AppendUint64(keyspace.TableRequest.GetStartKey(), m.world.GetRandom().Uint64())
+		key := binary.BigEndian.AppendUint64(keyspace.GetArchiveStartKey(), m.world.GetRandom().Uint64())
 		return request{Action: actionListRoutes, Key: key, Limit: lookupRouteCount}
 	}), "us/lookup")
 	hottest := slices.Repeat([]leaderReport{{ID: 1 << 62, StartKey: make([]byte, 17), Term: 10, Load: 100}}, hotRangeCount)
 	b.ReportMetric(measureRead(5000, func() request {
-		return request{Action: actionReport, Node: &m.nodes[len(m.nodes)-1].Node, Report: &report{LeaderCount: 1500, Load: 800, Leaders: hottest}}
+		return request{Action: actionReport, Node: &m.nodes[len(m.nodes)-1].Node, Report: &report{LeaderCount: 350, Load: 800, Leaders: hottest}}
 	}), "us/report")
 }
 

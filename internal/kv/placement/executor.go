@@ -14,7 +14,7 @@ import (
 const (
 	scheduleInterval = reportInterval
 	// moveTimeout bounds one membership change, which includes sending snapshots.
-	moveTimeout      = 10 * time.Minute
+	moveTimeout      = 30 * time.Minute
 	maxPollInterval  = 500 * time.Millisecond
 	failedMoveDelay  = time.Second
 	loadHoldDuration = 3 * loadTimeConstant

@@ -79,6 +79,8 @@ func TestRangeClassFollowsBounds(t *testing.T) {
 		"older entries":             {getEntryKey(9), getEntryKey(5), classCold},
 		"oldest entries and others": {getEntryKey(5), keyspace.TableAccount.GetEndKey(), classHashed},
 		"full evidence":             {keyspace.TableEvidence.GetStartKey(), keyspace.AppendEvidenceKey(nil, 0, 7), classCold},
+		"journals":                  {keyspace.TableJournal.GetStartKey(), keyspace.GetArchiveStartKey(), classCold},
+		"archive":                   {keyspace.GetArchiveStartKey(), keyspace.TableJournal.GetEndKey(), classArchive},
 		"first of two tails":        {keyspace.AppendEvidenceKey(nil, 0, 7), append(keyspace.TableEvidence.GetStartKey(), 1), classTail},
 		"last tail":                 {keyspace.AppendEvidenceKey(nil, 1, 7), keyspace.TableEvidence.GetEndKey(), classTail},
 	} {

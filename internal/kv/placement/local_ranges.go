@@ -34,7 +34,8 @@ type localRange struct {
 	load float64
 	// uncheckedOperationCount counts operations since the last size check.
 	uncheckedOperationCount uint64
-	hasSizeCheck            bool
+	// nextSizeCheckTick is the tick of the agent from which any operation warrants a size check.
+	nextSizeCheckTick int
 	// overloadedTickCount counts consecutive ticks in which a split by load would have helped.
 	overloadedTickCount int
 	scanNumber          int
@@ -48,16 +49,18 @@ type localRanges struct {
 	all, active, leaders, systemLeaders, degraded, leaderless rangeSet
 	// voters holds the replicas of report.VoterCount.
 	voters rangeSet
-	store  protocol.StoreID
+	// grown holds the leaders that have had operations since their last size check.
+	grown rangeSet
+	store protocol.StoreID
 	// changed and unchecked hold the ranges whose descriptors the directory has yet to confirm.
 	// changed is reported first.
 	changed, unchecked rangeSet
 
-	degradedReport                                []degradedRanges
-	isDegradedReportStale                         bool
-	lastUpdateTime                                time.Duration
-	scanNumber                                    int
-	sampleCursor, leaderlessCursor, routineCursor protocol.RangeID
+	degradedReport                                             []degradedRanges
+	isDegradedReportStale                                      bool
+	lastUpdateTime                                             time.Duration
+	scanNumber                                                 int
+	sampleCursor, leaderlessCursor, routineCursor, grownCursor protocol.RangeID
 }
 
 func setMembership(set *rangeSet, local *localRange, isMember bool) {
@@ -116,6 +119,7 @@ func (r *localRanges) observeStatus(status protocol.RangeStatus) (*localRange, u
 func (r *localRanges) classifyRange(local *localRange, exists bool) {
 	isLeader := exists && local.status.IsLeader
 	setMembership(&r.leaders, local, isLeader)
+	setMembership(&r.grown, local, isLeader && local.uncheckedOperationCount > 0 && !isSystemKey(local.status.Descriptor.StartKey))
 	setMembership(&r.systemLeaders, local, isLeader && isSystemKey(local.status.Descriptor.StartKey))
 	setMembership(&r.degraded, local, isLeader && len(local.status.UnhealthyReplicas) > 0)
 	setMembership(&r.leaderless, local, exists && local.status.Leader == 0)
@@ -140,6 +144,7 @@ func (r *localRanges) applyChanges(store LocalStore, now time.Duration, timing p
 			local.load += float64(operationCount) / timeConstant
 			local.uncheckedOperationCount += operationCount
 			setMembership(&r.active, local, true)
+			setMembership(&r.grown, local, status.IsLeader && !isSystemKey(status.Descriptor.StartKey))
 		}
 	}
 }

@@ -40,6 +40,11 @@ type model struct {
 	hasTotalLoad bool
 	// totalUsage is divided among the replicas of the hashed ranges.
 	totalUsage usage
+	// With copyBytesPerSecond, each node sends and receives that much, divided among its moves, and a move ends
+	// in the step in which copiedBytes reaches rangeBytes of its class.
+	copyBytesPerSecond float64
+	rangeBytes         [classCount]float64
+	copiedBytes        map[*move]float64
 }
 
 type modelNode struct {
@@ -82,7 +87,7 @@ func openModel(t testing.TB, fileSystem vfs.FS, directory string, timing protoco
 	engine, err := storage.Open(storage.Options{FS: fileSystem, Directory: directory, CacheBytes: 64 << 20, Logger: logger, Fail: func(err error) { panic(err) }})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
-	m := &model{t: t, world: simworld.New(1), engine: engine, moveCounts: make(map[moveReason]int), nextRangeID: 1 << 20}
+	m := &model{t: t, world: simworld.New(1), engine: engine, moveCounts: make(map[moveReason]int), copiedBytes: make(map[*move]float64), nextRangeID: 1 << 20}
 	m.rows = engine.OpenRange(keyspace.TablePlacement.GetStartKey(), keyspace.TablePlacement.GetEndKey())
 	m.machine = openStateMachine(&environment{loop: m.world.NewProcess("leader"), logger: logger, timing: timing, settings: Settings{}.applyDefaults()}, m, nil)
 	m.machine.leader = newLeader(m.machine)
@@ -182,7 +187,7 @@ func (m *model) getStepDuration() time.Duration { return m.machine.timing.Apply(
 func (m *model) runStep() bool {
 	leader := m.machine.leader
 	m.world.RunFor(m.getStepDuration())
-	for _, running := range leader.runningMoves.Values() {
+	for _, running := range m.advanceMoves() {
 		m.applyMove(running)
 		leader.finishMove(running)
 	}
@@ -210,7 +215,40 @@ func (m *model) runStep() bool {
 	startTime := time.Now()
 	moves := leader.planStep()
 	m.schedulerTime, m.stepCount = m.schedulerTime+time.Since(startTime), m.stepCount+1
-	return len(moves) > 0
+	return len(moves)+len(m.copiedBytes) > 0
+}
+
+// advanceMoves returns the moves that end in this step.
+func (m *model) advanceMoves() []*move {
+	moves := m.machine.leader.runningMoves.Values()
+	if m.copyBytesPerSecond == 0 {
+		clear(m.copiedBytes)
+		return moves
+	}
+	participants, moveCounts := make(map[*move][]protocol.StoreID), make(map[protocol.StoreID]int)
+	for _, running := range moves {
+		holders := slices.DeleteFunc(slices.Clone(running.descriptor.Replicas), func(member protocol.Replica) bool { return m.nodes[member.Store-1].isDown })
+		leader := holders[int(running.descriptor.ID)%len(holders)].Store
+		for _, voter := range running.voters {
+			if _, isMember := running.descriptor.FindStore(voter.Store); !isMember {
+				participants[running] = append(participants[running], leader, voter.Store)
+				moveCounts[leader]++
+				moveCounts[voter.Store]++
+			}
+		}
+	}
+	return slices.DeleteFunc(moves, func(running *move) bool {
+		moveCount := 0
+		for _, store := range participants[running] {
+			moveCount = max(moveCount, moveCounts[store])
+		}
+		m.copiedBytes[running] += m.copyBytesPerSecond * m.getStepDuration().Seconds() / float64(moveCount)
+		if m.copiedBytes[running] < m.rangeBytes[getRangeClass(running.descriptor)] {
+			return true
+		}
+		delete(m.copiedBytes, running)
+		return false
+	})
 }
 
 func (m *model) divideLoad(node *modelNode) {
@@ -309,11 +347,11 @@ func (m *model) getExtremes(getValue func(*storeState) int) (lowest, highest int
 }
 
 func getDataReplicaCount(store *storeState) int {
-	return store.replicaCounts[classHashed] + store.replicaCounts[classTail] + store.replicaCounts[classCold]
+	return store.replicaCounts[classHashed] + store.replicaCounts[classTail] + store.replicaCounts[classCold] + store.replicaCounts[classArchive]
 }
 
 func getMaxCopysetCount(store *storeState) int {
-	return max(store.getCopysetCount(classHashed), store.getCopysetCount(classCold))
+	return max(store.getCopysetCount(classHashed), store.getCopysetCount(classCold), store.getCopysetCount(classArchive))
 }
 
 // requireHealthy checks that every range has all voters, on live stores in rackCount racks.

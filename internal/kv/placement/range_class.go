@@ -20,6 +20,9 @@ const (
 	classTail
 	// classCold ranges are written by no transfer: full evidence ranges, older entries of one account, and journals.
 	classCold
+	// classArchive ranges hold the rows that have left the hashed ones. They all grow at the same rate, so they
+	// stay evenly spread only if they are balanced apart from those that have stopped growing.
+	classArchive
 	classCount
 )
 
@@ -43,6 +46,10 @@ func getRangeClass(descriptor *protocol.Descriptor) rangeClass {
 		if len(descriptor.EndKey) <= tailPrefixSize {
 			return classTail
 		}
+	case keyspace.TableJournal:
+		if keyspace.IsArchiveKey(descriptor.StartKey) {
+			return classArchive
+		}
 	}
 	return classCold
 }
@@ -50,6 +57,8 @@ func getRangeClass(descriptor *protocol.Descriptor) rangeClass {
 func (c rangeClass) isSystem() bool { return c == classPlacement || c == classOracle }
 
 func (c rangeClass) belongsOnHotSet() bool { return c == classHashed || c == classOracle }
+
+func (c rangeClass) isWrittenByTransfers() bool { return c.belongsOnHotSet() || c == classTail }
 
 // getRangeWeight returns the expected share of a hashed range in the operations and the stored bytes: the
 // number of 32-bit hash prefixes that it covers, doubled for accounts because a transfer writes two.

@@ -22,6 +22,8 @@ const (
 	// if it also has less than half the mean fraction, since otherwise no move would help.
 	fullFraction       = 0.01
 	nearlyFullFraction = 0.1
+	// It is also full without room for two ranges, of which a small disk keeps minReserveBytes or a twentieth.
+	minReserveBytes = 512 << 20
 )
 
 type moveReason string
@@ -78,6 +80,8 @@ type storePlan struct {
 	// ranges that it holds.
 	receiveCount int
 	sendCount    int
+	// hotReceiveCount and hotSendCount count only the ranges that transfers write.
+	hotReceiveCount, hotSendCount int
 	// leaderWeight is the load of the store plus a constant for each leader.
 	leaderWeight float64
 	// tailLoad is the part of the load that is on evidence ranges.
@@ -128,7 +132,10 @@ func planMoves(state *clusterState) schedule {
 	for _, tail := range state.newTails {
 		s.planNewTail(tail)
 	}
-	isRepairing := s.planRepairs()
+	isRepairing, isRepairingHotSet := s.planRepairs()
+	if isHotSetDecided && isRepairing && !isRepairingHotSet {
+		s.planHotRanges() // The repair of a cold node takes up to an hour, and uses no hot node.
+	}
 	if isHotSetDecided && !isRepairing {
 		s.planRackSpread()
 		s.planHotRanges()
@@ -179,7 +186,7 @@ func (s *scheduler) classifyStores() {
 		s.remainingCount++
 		s.remainingRackSizes[store.Rack]++
 		freeFraction := store.getFreeFraction()
-		store.isFull = freeFraction < fullFraction || store.report.TotalBytes > 0 && store.report.AvailableBytes < 2*s.settings.MaxRangeBytes
+		store.isFull = freeFraction < fullFraction || store.report.TotalBytes > 0 && store.report.AvailableBytes < min(2*s.settings.MaxRangeBytes, max(minReserveBytes, store.report.TotalBytes/20))
 		store.isNearlyFull = freeFraction < min(nearlyFullFraction, meanFreeFraction/2)
 		if store.canReceive() {
 			if _, found := rackIndexes[store.Rack]; !found {
@@ -247,12 +254,21 @@ func compareBool(a, b bool) int {
 	return -1
 }
 
-// hasCapacity reports whether the per-store limits allow another move from source to voters.
+// hasCapacity reports whether the per-store limits allow another move from source to voters. A range that
+// transfers write does not wait for the moves of other ranges, each of which can take a minute.
 func (s *scheduler) hasCapacity(source *copysetState, voters []*storeState) bool {
+	getCounts := func(store *storeState) (receiveCount, sendCount int) {
+		if source.class.isWrittenByTransfers() {
+			return store.hotReceiveCount, store.hotSendCount
+		}
+		return store.receiveCount, store.sendCount
+	}
 	return !slices.ContainsFunc(source.stores, func(store *storeState) bool {
-		return store.isLive && store.sendCount >= 2*s.settings.MovesPerNode
+		_, sendCount := getCounts(store)
+		return store.isLive && sendCount >= 2*s.settings.MovesPerNode
 	}) && !slices.ContainsFunc(voters, func(store *storeState) bool {
-		return store.receiveCount >= s.settings.MovesPerNode && !slices.Contains(source.stores, store)
+		receiveCount, _ := getCounts(store)
+		return receiveCount >= s.settings.MovesPerNode && !slices.Contains(source.stores, store)
 	})
 }
 
@@ -295,10 +311,14 @@ func (s *scheduler) projectMove(planned *move, current *protocol.Descriptor) {
 		return
 	}
 	s.replicaMoveCount++
+	hotCount := 0
+	if getRangeClass(current).isWrittenByTransfers() {
+		hotCount = 1
+	}
 	if source := s.copysetsByID[newCopyset(current).id]; source != nil {
 		source.addRanges(-1, -getRangeWeight(current))
 		for _, store := range source.stores {
-			store.sendCount++
+			store.sendCount, store.hotSendCount = store.sendCount+1, store.hotSendCount+hotCount
 		}
 	}
 	for _, voter := range planned.voters {
@@ -307,7 +327,7 @@ func (s *scheduler) projectMove(planned *move, current *protocol.Descriptor) {
 			return
 		}
 		if _, isMember := planned.descriptor.FindStore(voter.Store); !isMember {
-			store.receiveCount++
+			store.receiveCount, store.hotReceiveCount = store.receiveCount+1, store.hotReceiveCount+hotCount
 		}
 	}
 	set := newCopyset(planned.getTarget())

@@ -13,9 +13,9 @@ const (
 // listSpreadClasses returns the classes whose replicas are spread evenly over all suited stores.
 func (s *scheduler) listSpreadClasses() []rangeClass {
 	if s.hasHotSet() {
-		return []rangeClass{classCold}
+		return []rangeClass{classCold, classArchive}
 	}
-	return []rangeClass{classHashed, classCold}
+	return []rangeClass{classHashed, classCold, classArchive}
 }
 
 func getReplicaTolerance(class rangeClass, store *storeState) int {

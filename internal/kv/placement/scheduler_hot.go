@@ -70,7 +70,7 @@ func (h *hotSelection) findStandby(others []*storeState) (best *storeState) {
 			store.replicaCounts[classTail]-best.replicaCounts[classTail],
 			store.replicaCounts[classPlacement]-best.replicaCounts[classPlacement],
 			cmp.Compare(store.loopDelay, best.loopDelay),
-			store.replicaCounts[classCold]-best.replicaCounts[classCold],
+			store.replicaCounts[classCold]+store.replicaCounts[classArchive]-best.replicaCounts[classCold]-best.replicaCounts[classArchive],
 		) < 0) {
 			best = store
 		}

@@ -81,7 +81,8 @@ func (s *scheduler) improvesBalance(from, to *storeState, load float64) bool {
 // hasTooManyLeaders reports whether store has a much higher leader weight than a store that could take one of its leaders.
 func (s *scheduler) hasTooManyLeaders(store *storeState) bool {
 	return slices.ContainsFunc(store.copysets, func(set *copysetState) bool {
-		return (set.holdsRanges(classHashed) || set.holdsRanges(classCold)) && s.improvesBalance(store, findLightestLeader(set.stores, store.Store), 0)
+		return slices.ContainsFunc([]rangeClass{classHashed, classCold, classArchive}, set.holdsRanges) &&
+			s.improvesBalance(store, findLightestLeader(set.stores, store.Store), 0)
 	})
 }
 

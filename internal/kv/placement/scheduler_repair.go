@@ -8,8 +8,14 @@ import (
 )
 
 // planRepairs replaces stores that must be vacated, grows ranges that have too few voters, and
-// ends abandoned membership changes. It reports whether any such work is running or waiting.
-func (s *scheduler) planRepairs() (isRepairing bool) {
+// ends abandoned membership changes. It reports whether any such work is running or waiting,
+// and whether some of it is for the ranges of the hot set.
+func (s *scheduler) planRepairs() (isRepairing, isRepairingHotSet bool) {
+	for _, running := range s.runningMoves {
+		if running.reason == reasonRepair {
+			isRepairing, isRepairingHotSet = true, isRepairingHotSet || getRangeClass(running.descriptor).belongsOnHotSet()
+		}
+	}
 	var damaged []*copysetState
 	for _, set := range s.copysets {
 		isDamaged := !set.isSettled || len(set.stores) != s.getVoterCount(set) || slices.ContainsFunc(set.stores, set.mustVacate)
@@ -18,27 +24,27 @@ func (s *scheduler) planRepairs() (isRepairing bool) {
 		}
 	}
 	slices.SortStableFunc(damaged, func(a, b *copysetState) int {
-		return cmp.Or(compareBool(b.class.isSystem(), a.class.isSystem()),
+		return cmp.Or(compareBool(b.class.isSystem(), a.class.isSystem()), compareBool(b.class.isWrittenByTransfers(), a.class.isWrittenByTransfers()),
 			countFunc(a.listVoters(), isStoreLive)-countFunc(b.listVoters(), isStoreLive), cmp.Compare(a.class, b.class))
 	})
 	for _, set := range damaged {
-		if s.replicaMoveCount >= maxRepairCount {
-			return true
+		if s.replicaMoveCount >= maxRepairCount && !set.class.isWrittenByTransfers() {
+			return true, isRepairingHotSet
 		}
 		voters := s.chooseVoters(set)
 		if set.isSettled && len(voters) == len(set.stores) && containsAll(voters, set.stores) {
 			continue
 		}
-		isRepairing = true
+		isRepairing, isRepairingHotSet = true, isRepairingHotSet || set.class.belongsOnHotSet()
 		for s.moveRange(reasonRepair, set, voters, nil) {
 			voters = s.chooseVoters(set)
 		}
 	}
-	return isRepairing || slices.ContainsFunc(s.runningMoves, func(running *move) bool { return running.reason == reasonRepair })
+	return isRepairing, isRepairingHotSet
 }
 
 func (c *copysetState) mustVacate(store *storeState) bool {
-	return store.needsReplacement || store.isLost && (c.class.belongsOnHotSet() || c.class == classTail)
+	return store.needsReplacement || store.isLost && c.class.isWrittenByTransfers()
 }
 
 // getVoterCount returns the number of voters that set should have. It never shrinks below three.

@@ -21,8 +21,10 @@ type Settings struct {
 	// ReplaceRackAfter replaces ReplaceAfter, if it is longer, while all nodes of a rack with
 	// several nodes are down. Default: 30 minutes.
 	ReplaceRackAfter time.Duration
-	// MaxRangeBytes is the size at which a range splits. Default: 256 MiB.
-	MaxRangeBytes uint64
+	// MaxRangeBytes is the size at which a range splits. Default: 2 GiB, and twice that for accounts and
+	// requests, whose size archiving keeps below that.
+	MaxRangeBytes       uint64
+	maxHashedRangeBytes uint64
 	// SplitOperationRate is the lowest rate, in operations per second, at which a range splits by
 	// load. Default: 2,500.
 	SplitOperationRate float64
@@ -40,7 +42,8 @@ type Settings struct {
 func (s Settings) applyDefaults() Settings {
 	s.ReplaceAfter = cmp.Or(s.ReplaceAfter, 5*time.Minute)
 	s.ReplaceRackAfter = max(s.ReplaceAfter, cmp.Or(s.ReplaceRackAfter, 30*time.Minute))
-	s.MaxRangeBytes = cmp.Or(s.MaxRangeBytes, 256<<20)
+	s.maxHashedRangeBytes = cmp.Or(s.MaxRangeBytes, 2*defaultMaxRangeBytes)
+	s.MaxRangeBytes = cmp.Or(s.MaxRangeBytes, defaultMaxRangeBytes)
 	s.SplitOperationRate = cmp.Or(s.SplitOperationRate, 2500)
 	s.MovesPerNode = cmp.Or(s.MovesPerNode, 2)
 	s.ShrinkAfter = cmp.Or(s.ShrinkAfter, 7*24*time.Hour)
@@ -48,8 +51,10 @@ func (s Settings) applyDefaults() Settings {
 }
 
 const (
-	dataVoterCount   = 3
-	systemVoterCount = 5
+	// defaultMaxRangeBytes gives a node with 2 TB about a thousand replicas (journal/cold-ranges.md).
+	defaultMaxRangeBytes = 2 << 30
+	dataVoterCount       = 3
+	systemVoterCount     = 5
 	// defaultMinHotCopysets carry a step from idle to 100,000 transfers/s, which no move could follow in time.
 	defaultMinHotCopysets = 3
 

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
@@ -14,6 +15,10 @@ const (
 	// checks, if an operation stores estimatedOperationBytes.
 	sizeCheckFraction       = 16
 	estimatedOperationBytes = 256
+	reservedCheckPeriod     = 5
+	// A tail with an unhealthy member splits early. New evidence then gets three copies at once where there are
+	// other nodes, and the snapshot of the old tail does not have to outrun the appends.
+	maxDegradedTailBytes = 256 << 20
 	// A range splits by load after its node's usage has been splitUsage, and its own load splitLoadFraction
 	// of the mean of the leading nodes, for overloadTickCount ticks. Each further range makes batches
 	// smaller, and a range below that fraction is small enough to be balanced by moving it.
@@ -31,9 +36,6 @@ const (
 func (a *Agent) startSplit() {
 	var oversized, overloaded *localRange
 	checkThreshold := max(1, a.settings.MaxRangeBytes/sizeCheckFraction/estimatedOperationBytes)
-	if a.tickCount%scanPeriod == 0 {
-		checkThreshold = 1 // Operations can be far larger than the estimate.
-	}
 	leaders, load := a.ranges.listActiveLeaders()
 	isNearLimit := a.computeUsage(load).Load >= splitUsage
 	for _, local := range leaders {
@@ -41,8 +43,7 @@ func (a *Agent) startSplit() {
 		if table.IsSystem() {
 			continue
 		}
-		if (!local.hasSizeCheck || local.uncheckedOperationCount >= checkThreshold) &&
-			(oversized == nil || local.uncheckedOperationCount > oversized.uncheckedOperationCount) {
+		if local.uncheckedOperationCount >= checkThreshold && (oversized == nil || local.uncheckedOperationCount > oversized.uncheckedOperationCount) {
 			oversized = local
 		}
 		// All appends to evidence and journals would go to one side of a split.
@@ -53,6 +54,10 @@ func (a *Agent) startSplit() {
 			overloaded = local
 		}
 	}
+	// Operations can be far larger than the estimate, so some ticks are reserved for ranges with few.
+	if !a.isSplitting && (oversized == nil || a.tickCount%reservedCheckPeriod == 0) {
+		oversized = cmp.Or(a.findGrownRange(), oversized)
+	}
 	switch {
 	case a.isSplitting:
 	case overloaded != nil:
@@ -61,8 +66,31 @@ func (a *Agent) startSplit() {
 			return a.splitInMiddle(client, key, protocol.ActionFindLoadSplitKey)
 		})
 	case oversized != nil:
-		oversized.hasSizeCheck, oversized.uncheckedOperationCount = true, 0
+		oversized.nextSizeCheckTick, oversized.uncheckedOperationCount = a.tickCount+scanPeriod, 0
+		setMembership(&a.ranges.grown, oversized, false)
 		a.spawnSplit(oversized.status.Descriptor, a.splitBySize)
+	}
+}
+
+// findGrownRange returns the next range in rotation whose size check is due, or nil.
+func (a *Agent) findGrownRange() *localRange {
+	for range min(a.ranges.grown.Len(), scanPeriod) {
+		if local := takeNext(&a.ranges.grown, &a.ranges.grownCursor, 1)[0]; a.tickCount >= local.nextSizeCheckTick {
+			return local
+		}
+	}
+	return nil
+}
+
+// getSizeLimit returns the size at which the range of status splits.
+func (s *Settings) getSizeLimit(status *protocol.RangeStatus) uint64 {
+	switch class := getRangeClass(status.Descriptor); {
+	case class == classHashed:
+		return s.maxHashedRangeBytes
+	case class == classTail && len(status.UnhealthyReplicas) > 0:
+		return min(s.MaxRangeBytes, maxDegradedTailBytes)
+	default:
+		return s.MaxRangeBytes
 	}
 }
 
@@ -78,7 +106,7 @@ func (a *Agent) spawnSplit(descriptor *protocol.Descriptor, split func(client Cl
 
 func (a *Agent) splitBySize(client Client, key []byte) error {
 	status, err := a.newClient(client.Task, requestTimeout).DescribeRange(key)
-	if err != nil || status.SizeBytes < a.settings.MaxRangeBytes {
+	if err != nil || status.SizeBytes < a.settings.getSizeLimit(&status) {
 		return err
 	}
 	if keyspace.GetTable(key) != keyspace.TableEvidence {

@@ -25,7 +25,7 @@ const (
 	// probeTimeout must be below probeAfter, so that a probe never causes another probe.
 	probeTimeout = 400 * time.Millisecond
 	// maxCachedRanges bounds the route cache.
-	maxCachedRanges = 1 << 18
+	maxCachedRanges = 1 << 17
 )
 
 // Directory looks up the route of key, and possibly of its neighbors, and calls done exactly once.

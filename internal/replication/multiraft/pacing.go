@@ -30,6 +30,8 @@ type pacedJob struct {
 	// work runs outside the loop.
 	work func() (costBytes int)
 	done func()
+	// While an urgent job is queued, the queue does not wait for the pacer.
+	isUrgent bool
 }
 
 func (q *pacedJobQueue) enqueueJob(job pacedJob) {
@@ -39,7 +41,9 @@ func (q *pacedJobQueue) enqueueJob(job pacedJob) {
 }
 
 func (q *pacedJobQueue) scheduleJobs() {
-	if q.isActive = len(q.jobs) > 0; q.isActive {
+	if q.isActive = len(q.jobs) > 0; slices.ContainsFunc(q.jobs, func(job pacedJob) bool { return job.isUrgent }) {
+		q.startJobs()
+	} else if q.isActive {
 		q.store.pacer.Schedule(q.class, 0, q.startJobs)
 	}
 }
@@ -133,5 +137,5 @@ func (rp *replicator) paceCatchUp(m *member, message *raftpb.Message) bool {
 	return true
 }
 
-// GetPacerStatistics describes the store's background work.
-func (s *Store) GetPacerStatistics() background.Statistics { return s.pacer.GetStatistics() }
+// GetPacer returns the pacer of the node's background work.
+func (s *Store) GetPacer() *background.Pacer { return s.pacer }

@@ -107,6 +107,11 @@ func (l *rangeLog) measureAfter(index uint64) int {
 	return measureItems(l.entries.items[index-l.base.index:])
 }
 
+// estimateBytesAfter is measureAfter in constant time, for any index.
+func (l *rangeLog) estimateBytesAfter(index uint64) int {
+	return int(l.getLastIndex()-min(index, l.getLastIndex())) * (l.entryBytes / max(1, len(l.entries.items)))
+}
+
 func measureItems(items []entryItem) (byteCount int) {
 	for _, item := range items {
 		byteCount += int(item.length) + entryOverheadBytes

@@ -69,10 +69,11 @@ func (sr *snapshotReceiver) handleSnapshotPart(peer *liveness.Peer, header envel
 	case sequence == in.stagedSequence:
 		reply(snapshotContinue)
 	case sequence == in.acceptedSequence+1 && sequence <= in.stagedSequence+snapshotWindow && !in.hasLastPart && reader.Len() > 0:
-		chunk, isLast := reader.ReadFixed(reader.Len()-1), reader.ReadBool()
+		chunk, flags := reader.ReadFixed(reader.Len()-1), reader.ReadUint8()
+		isLast := flags&partIsLast != 0
 		in.acceptedSequence, in.hasLastPart = sequence, isLast
 		reply(snapshotDelivered)
-		sr.stageChunk(in, chunk, func() {
+		sr.stageChunk(in, chunk, flags&partIsUrgent != 0, func() {
 			if isLast {
 				sr.installSnapshot(in, reply)
 			} else {
@@ -85,7 +86,7 @@ func (sr *snapshotReceiver) handleSnapshotPart(peer *liveness.Peer, header envel
 
 // stageChunk keeps chunk in memory if the snapshot is as small as its weight implies, allowing for
 // compression, and otherwise writes it to files.
-func (sr *snapshotReceiver) stageChunk(in *incomingSnapshot, chunk []byte, done func()) {
+func (sr *snapshotReceiver) stageChunk(in *incomingSnapshot, chunk []byte, isUrgent bool, done func()) {
 	s := sr.store
 	if in.chunks = append(in.chunks, chunk); in.ingestion == nil {
 		if in.heldBytes < min(in.weight+1, maxHeldChunkCount)*s.getChunkBytes() {
@@ -97,7 +98,7 @@ func (sr *snapshotReceiver) stageChunk(in *incomingSnapshot, chunk []byte, done 
 	}
 	chunks := in.chunks
 	in.chunks = nil
-	s.snapshotJobs.enqueueJob(pacedJob{work: func() (costBytes int) {
+	s.snapshotJobs.enqueueJob(pacedJob{isUrgent: isUrgent, work: func() (costBytes int) {
 		for _, chunk := range chunks {
 			s.checkIO("stage snapshot", in.ingestion.AddChunk(chunk))
 			costBytes += len(chunk)

@@ -14,7 +14,7 @@ import (
 
 // A snapshot is a sequence of parts. A part starts with the transfer ID and its sequence number. Part 0
 // continues with the weight and the replicaMetadata, and each later part with a chunk of rows and a byte
-// that marks the last. A reply holds the transfer ID, the highest staged sequence number and a snapshotStatus.
+// of flags. A reply holds the transfer ID, the highest staged sequence number and a snapshotStatus.
 type snapshotStatus byte
 
 const (
@@ -25,7 +25,17 @@ const (
 	snapshotDelivered
 )
 
+// Flags of a part.
 const (
+	partIsLast byte = 1 << iota
+	// partIsUrgent exempts the part from the pacers of both stores.
+	partIsUrgent
+)
+
+const (
+	// A snapshot is urgent once the entries after it take 1/urgentLogDivisor of LogBytes. If the leader had to
+	// drop them, the member would need another snapshot, and under the same load another after that.
+	urgentLogDivisor      = 16
 	maxSnapshotChunkBytes = 256 << 10
 	// The weight of a snapshot is its estimated size in half chunks, from 1 to maxSnapshotWeight. A store
 	// thus sends four large snapshots at a time, or 128 small ones.
@@ -149,7 +159,8 @@ func (ss *snapshotSender) readNextPart(o *outgoingSnapshot) {
 	o.isReading = true
 	chunkBytes := min(s.getChunkBytes(), ss.window.getSize()/snapshotWindow)
 	part, isLast, isIntact := beginSnapshotMessage(o.id, o.getSentCount()+uint64(len(o.unsent))), false, false
-	s.snapshotJobs.enqueueJob(pacedJob{work: func() int {
+	isUrgent := o.replica.log.estimateBytesAfter(o.index) >= s.options.LogBytes/urgentLogDivisor
+	s.snapshotJobs.enqueueJob(pacedJob{isUrgent: isUrgent, work: func() int {
 		var err error
 		part, isLast, err = o.rows.AppendChunk(part, chunkBytes)
 		isIntact = s.checkRead("read snapshot", err)
@@ -163,7 +174,14 @@ func (ss *snapshotSender) readNextPart(o *outgoingSnapshot) {
 			ss.endSnapshot(o, false)
 			return
 		}
-		o.unsent = append(o.unsent, codec.AppendBool(part, isLast))
+		var flags byte
+		if isLast {
+			flags |= partIsLast
+		}
+		if isUrgent {
+			flags |= partIsUrgent
+		}
+		o.unsent = append(o.unsent, append(part, flags))
 		ss.fillWindow()
 		ss.readNextPart(o)
 	}})

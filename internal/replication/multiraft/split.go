@@ -48,7 +48,11 @@ func (sp *splitter) findSizeSplitKey(ticket ReadTicket) {
 	search, rows := &medianKeySearch{tickets: []ReadTicket{ticket}}, r.rows.NewSnapshot()
 	sp.medianKeySearch = search
 	var key []byte
+	span := r.descriptor
 	r.store.options.Loop.Go(func() {
+		if key = r.store.engine.EstimateMedianKey(span.StartKey, span.EndKey); key != nil {
+			return
+		}
 		var err error
 		key, err = rows.FindMedianKey()
 		if !r.store.checkRead("find median key", err) {

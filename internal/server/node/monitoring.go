@@ -53,7 +53,7 @@ func (s *sample) isReady() bool { return s.isLive() && s.isHealthy }
 
 func (n *Node) takeSample() *sample {
 	current := &sample{
-		Statistics: n.Store.GetStatistics(), pacer: n.Store.GetPacerStatistics(), time: time.Now(), degradedCause: n.Health.GetStatus().Cause,
+		Statistics: n.Store.GetStatistics(), pacer: n.Store.GetPacer().GetStatistics(), time: time.Now(), degradedCause: n.Health.GetStatus().Cause,
 		degradedLinks: n.Health.ListDegradedLinks(),
 		isHealthy:     n.Store.IsHealthy(), replicaCount: n.Store.GetReplicaCount(), locks: n.resolver.GetLockStatus(),
 	}
