@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -68,6 +69,8 @@ type auditor struct {
 	limiter    *rate.Limiter
 	// visitMutex is held while a page is visited.
 	visitMutex sync.Mutex
+	// pageCount counts the pages that have arrived.
+	pageCount atomic.Int64
 }
 
 // Run audits the cluster. An error means that the audit could not finish; inconsistencies are in the report.

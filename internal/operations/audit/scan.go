@@ -76,7 +76,7 @@ func (a *auditor) scanLog(ctx context.Context, report *Report, visit func(fact, 
 // scanRecords visits the records in [startIndex, endIndex) and appends them to tree, which must be empty.
 func (a *auditor) scanRecords(ctx context.Context, startIndex, endIndex uint64, tree *evidence.Tree, report *Report, visit func(fact, int)) error {
 	for index := startIndex; index < endIndex; index = startIndex + tree.Size {
-		page, err := a.Client.ListSealedRecords(ctx, &kaldenv1.ListSealedRecordsRequest{
+		page, err := readPage(ctx, a, a.Client.ListSealedRecords, &kaldenv1.ListSealedRecordsRequest{
 			StartIndex: index, PageSize: uint32(min(endIndex-index, recordPageSize)), LeavesOnly: true,
 		})
 		if err != nil {
@@ -134,13 +134,13 @@ func (a *auditor) runConcurrently(ctx context.Context, count int, run func(ctx c
 
 // scanSegments calls visitRow for each row of each of a.Concurrency segments, in order within a segment.
 func scanSegments[Page interface{ GetNextPageToken() []byte }, Row any](ctx context.Context, a *auditor,
-	readPage func(context.Context, *kaldenv1.AuditScanRequest, ...grpc.CallOption) (Page, error),
+	call func(context.Context, *kaldenv1.AuditScanRequest, ...grpc.CallOption) (Page, error),
 	getRows func(Page) []Row, visitRow func(segmentIndex int, row Row),
 ) error {
 	return a.runConcurrently(ctx, a.Concurrency, func(ctx context.Context, segmentIndex int) error {
 		request := &kaldenv1.AuditScanRequest{Timestamp: a.checkpoint.Timestamp, SegmentCount: uint32(a.Concurrency), SegmentIndex: uint32(segmentIndex)}
 		for {
-			page, err := readPage(ctx, request)
+			page, err := readPage(ctx, a, call, request)
 			if err != nil {
 				return err
 			}

@@ -66,6 +66,20 @@ func (q *pacedJobQueue) startJobs() {
 	})
 }
 
+// snapshotJobQueues lets as many large snapshots as a store sends at a time use a core each, if the pacer allows.
+type snapshotJobQueues struct {
+	queues    [maxOutgoingWeight / maxSnapshotWeight]pacedJobQueue
+	nextIndex int
+}
+
+// chooseQueue returns the queue for all jobs of a new snapshot. Small ones share a queue, and so their jobs.
+func (q *snapshotJobQueues) chooseQueue(weight int) *pacedJobQueue {
+	if weight >= maxSnapshotWeight {
+		q.nextIndex = (q.nextIndex + 1) % len(q.queues)
+	}
+	return &q.queues[q.nextIndex]
+}
+
 // paceRequest passes a background request to its shard when the pacer allows. To the protocols, that is a delay in the network.
 func (rr *requestRouter) paceRequest(request *clientRequest) {
 	s := rr.store

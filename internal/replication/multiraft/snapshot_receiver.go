@@ -30,6 +30,7 @@ type incomingSnapshot struct {
 	id       uint64
 	metadata replicaMetadata
 	weight   int
+	jobs     *pacedJobQueue
 	// chunks holds the rows until ingestion is set.
 	chunks    [][]byte
 	heldBytes int
@@ -98,7 +99,7 @@ func (sr *snapshotReceiver) stageChunk(in *incomingSnapshot, chunk []byte, isUrg
 	}
 	chunks := in.chunks
 	in.chunks = nil
-	s.snapshotJobs.enqueueJob(pacedJob{isUrgent: isUrgent, work: func() (costBytes int) {
+	in.jobs.enqueueJob(pacedJob{isUrgent: isUrgent, work: func() (costBytes int) {
 		for _, chunk := range chunks {
 			s.checkIO("stage snapshot", in.ingestion.AddChunk(chunk))
 			costBytes += len(chunk)
@@ -128,7 +129,9 @@ func (sr *snapshotReceiver) handleSnapshotOffer(transferID uint64, peer *livenes
 		sr.expireIncomingSnapshots(3 * snapshotResendTickCount)
 		return snapshotRejected
 	}
-	sr.incoming = append(sr.incoming, &incomingSnapshot{id: transferID, metadata: metadata, weight: weight, progressTick: sr.store.tickCount})
+	sr.incoming = append(sr.incoming, &incomingSnapshot{
+		id: transferID, metadata: metadata, weight: weight, jobs: sr.store.snapshotJobs.chooseQueue(weight), progressTick: sr.store.tickCount,
+	})
 	return snapshotContinue
 }
 

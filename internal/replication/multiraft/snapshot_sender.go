@@ -42,7 +42,9 @@ const (
 	maxSnapshotWeight = 32
 	maxOutgoingWeight = 4 * maxSnapshotWeight
 	// snapshotWindow is the number of parts that may await a reply, once part 0 has had one.
-	snapshotWindow = 4
+	snapshotWindow = 16
+	// The congestion window holds at least minPartCount parts.
+	minPartCount = 4
 	// Parts without a reply are sent again after snapshotResendTickCount, and whenever that time has doubled.
 	// Both sides abandon a transfer that has not advanced for snapshotTimeoutTickCount.
 	snapshotResendTickCount  = 6
@@ -64,6 +66,7 @@ type outgoingSnapshot struct {
 	// The remaining fields are set when the transfer starts.
 	id, index uint64
 	weight    int
+	jobs      *pacedJobQueue
 	rows      *storage.Snapshot
 	// unanswered holds the parts that have been sent, from number answeredCount on, and unsent the next ones.
 	unanswered    []sentPart
@@ -111,6 +114,7 @@ func (ss *snapshotSender) startSnapshots() {
 		}
 		o.id, o.index, o.rows = s.options.Loop.GetRandom().Uint64(), metadata.applied.index, o.replica.rows.NewSnapshot()
 		o.weight = min(int(2*o.replica.estimateBytes())/s.getChunkBytes()+1, maxSnapshotWeight)
+		o.jobs = s.snapshotJobs.chooseQueue(o.weight)
 		ss.outgoing, weight = append(ss.outgoing, o), weight+o.weight
 		o.sendPart(metadata.appendTo(append(beginSnapshotMessage(o.id, 0), byte(o.weight))))
 		return true
@@ -153,14 +157,14 @@ func (ss *snapshotSender) handleSnapshotReply(m *member, body []byte) {
 
 func (ss *snapshotSender) readNextPart(o *outgoingSnapshot) {
 	s := ss.store
-	if o.isReading || o.hasReadAll || len(o.unanswered)+len(o.unsent) >= snapshotWindow {
+	if o.isReading || o.hasReadAll || len(o.unanswered)+len(o.unsent) >= snapshotWindow || len(o.unsent) >= minPartCount {
 		return
 	}
 	o.isReading = true
-	chunkBytes := min(s.getChunkBytes(), ss.window.getSize()/snapshotWindow)
+	chunkBytes := min(s.getChunkBytes(), ss.window.getSize()/minPartCount)
 	part, isLast, isIntact := beginSnapshotMessage(o.id, o.getSentCount()+uint64(len(o.unsent))), false, false
 	isUrgent := o.replica.log.estimateBytesAfter(o.index) >= s.options.LogBytes/urgentLogDivisor
-	s.snapshotJobs.enqueueJob(pacedJob{isUrgent: isUrgent, work: func() int {
+	o.jobs.enqueueJob(pacedJob{isUrgent: isUrgent, work: func() int {
 		var err error
 		part, isLast, err = o.rows.AppendChunk(part, chunkBytes)
 		isIntact = s.checkRead("read snapshot", err)

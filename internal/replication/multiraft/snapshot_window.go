@@ -63,6 +63,7 @@ func (ss *snapshotSender) fillWindow() {
 			freeBytes -= len(o.unsent[0])
 			o.sendPart(o.unsent[0])
 			o.unsent = slices.Delete(o.unsent, 0, 1)
+			ss.readNextPart(o)
 		}
 	}
 }

@@ -77,20 +77,21 @@ type Store struct {
 	shards                [shardCount]shard
 
 	// Each part owns the state of one concern.
-	scheduler                      scheduler
-	ticker                         ticker
-	handshake                      handshake
-	requestRouter                  requestRouter
-	peerRouter                     peerRouter
-	frameSender                    frameSender
-	executor                       executor
-	logWriter                      logWriter
-	flusher                        flusher
-	snapshotSender                 snapshotSender
-	snapshotReceiver               snapshotReceiver
-	snapshotJobs, verificationJobs pacedJobQueue
-	repairer                       repairer
-	scrubber                       scrubber
+	scheduler        scheduler
+	ticker           ticker
+	handshake        handshake
+	requestRouter    requestRouter
+	peerRouter       peerRouter
+	frameSender      frameSender
+	executor         executor
+	logWriter        logWriter
+	flusher          flusher
+	snapshotSender   snapshotSender
+	snapshotReceiver snapshotReceiver
+	verificationJobs pacedJobQueue
+	snapshotJobs     snapshotJobQueues
+	repairer         repairer
+	scrubber         scrubber
 
 	// recoveries belong to the replicas that have not caught up since they were opened.
 	recoveries []*recovery
@@ -125,7 +126,10 @@ func newStore(options Options) *Store {
 	s.ticker.store, s.handshake.store, s.requestRouter.store, s.peerRouter.store, s.executor.store = s, s, s, s, s
 	s.repairer.store, s.scrubber.store = s, s
 	s.flusher.store, s.snapshotSender.store, s.snapshotReceiver.store = s, s, s
-	s.snapshotJobs, s.verificationJobs = pacedJobQueue{store: s, class: background.ClassReplication}, pacedJobQueue{store: s, class: background.ClassVerification}
+	s.verificationJobs = pacedJobQueue{store: s, class: background.ClassVerification}
+	for index := range s.snapshotJobs.queues {
+		s.snapshotJobs.queues[index] = pacedJobQueue{store: s, class: background.ClassReplication}
+	}
 	s.executor.triggerDelayedRounds = eventloop.NewDelayedTrigger(options.Loop, followerRoundDelay, s.executor.startDelayedRounds)
 	s.requestRouter.triggerWriteRelease = eventloop.NewDelayedTrigger(options.Loop, options.Timing.Apply(lazyReleaseInterval), s.requestRouter.releaseDueWrites)
 	for index, list := range []*replicaList{
