@@ -17,7 +17,7 @@ const (
 	// archiveFraction is the part of the stored bytes that is not evidence.
 	archiveFraction = 0.27
 	// tailsPerNode tails are placed for each cold node. Each stands for a run of full evidence ranges.
-	tailsPerNode     = 4
+	tailsPerNode     = 8
 	hashedRangeBytes = 2 << 30
 )
 
@@ -49,7 +49,7 @@ func (m *model) growHistory(nodeBytes float64) {
 	tail := m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey())
 	for range tailsPerNode * coldCount {
 		runLength := (1 - archiveFraction) * totalBytes / defaultMaxRangeBytes / float64(tailsPerNode*coldCount)
-		tail = m.rotateTail(m.recordSplit(tail, int(math.Ceil(runLength))))
+		tail = m.rotateTail(m.recordSplit(tail, int(math.Round(max(1, runLength-1)))))
 	}
 	m.splitRange(m.machine.directory.findRange(keyspace.GetArchiveStartKey()), keyspace.GetArchiveStartKey())
 	for doubling := range doublingCount {

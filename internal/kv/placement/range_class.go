@@ -60,6 +60,17 @@ func (c rangeClass) belongsOnHotSet() bool { return c == classHashed || c == cla
 
 func (c rangeClass) isWrittenByTransfers() bool { return c.belongsOnHotSet() || c == classTail }
 
+func (c rangeClass) getTargetCopysetCount() int {
+	if c == classCold {
+		return targetCopysetCount + extraColdCopysetCount
+	}
+	return targetCopysetCount
+}
+
+func (c rangeClass) getMaxCopysetCount() int {
+	return c.getTargetCopysetCount() + maxCopysetCount - targetCopysetCount
+}
+
 // getRangeWeight returns the expected share of a hashed range in the operations and the stored bytes: the
 // number of 32-bit hash prefixes that it covers, doubled for accounts because a transfer writes two.
 // Unlike a measured load it never changes, so balancing by it ends.

@@ -52,8 +52,8 @@ func isCopysetAllowed(class rangeClass, voters []*storeState) bool {
 	if set := findCopyset(class, voters); set != nil {
 		return !set.isSurplus
 	}
-	return slices.ContainsFunc(voters, func(store *storeState) bool { return store.getCopysetCount(class) < targetCopysetCount }) ||
-		!slices.ContainsFunc(voters, func(store *storeState) bool { return store.getCopysetCount(class) >= maxCopysetCount })
+	return slices.ContainsFunc(voters, func(store *storeState) bool { return store.getCopysetCount(class) < class.getTargetCopysetCount() }) ||
+		!slices.ContainsFunc(voters, func(store *storeState) bool { return store.getCopysetCount(class) >= class.getMaxCopysetCount() })
 }
 
 // planReplicaBalance moves ranges from the fullest to the emptiest stores. Each move lowers the
@@ -92,7 +92,7 @@ func (s *scheduler) balancePair(class rangeClass, donor, receiver *storeState) {
 			return
 		}
 		score := float64(gain) / float64(countCopies(source.stores, voters))
-		if findCopyset(class, voters) == nil && receiver.getCopysetCount(class) >= targetCopysetCount {
+		if findCopyset(class, voters) == nil && receiver.getCopysetCount(class) >= class.getTargetCopysetCount() {
 			// A further copyset has the lowest priority: this is below the score of any existing one.
 			score = 1 - 1/score
 		}
@@ -124,12 +124,12 @@ func (s *scheduler) balancePair(class rangeClass, donor, receiver *storeState) {
 // copyset that some member needs, which balancing would only create again.
 func (s *scheduler) markSurplusCopysets(class rangeClass) {
 	for _, store := range s.stores {
-		if store.getCopysetCount(class) <= maxCopysetCount {
+		if store.getCopysetCount(class) <= class.getMaxCopysetCount() {
 			continue
 		}
 		var smallest *copysetState
 		for _, set := range store.copysets {
-			isNeeded := slices.ContainsFunc(set.stores, func(member *storeState) bool { return member.getCopysetCount(class) <= targetCopysetCount })
+			isNeeded := slices.ContainsFunc(set.stores, func(member *storeState) bool { return member.getCopysetCount(class) <= class.getTargetCopysetCount() })
 			if set.holdsRanges(class) && !isNeeded && (smallest == nil || set.rangeCount < smallest.rangeCount) {
 				smallest = set
 			}

@@ -7,6 +7,9 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
+// maxSerialRepairCount full ranges take one store about half an hour.
+const maxSerialRepairCount = 80
+
 // planRepairs replaces stores that must be vacated, grows ranges that have too few voters, and
 // ends abandoned membership changes. It reports whether any such work is running or waiting,
 // and whether some of it is for the ranges of the hot set.
@@ -39,8 +42,27 @@ func (s *scheduler) planRepairs() (isRepairing, isRepairingHotSet bool) {
 		for s.moveRange(reasonRepair, set, voters, nil) {
 			voters = s.chooseVoters(set)
 		}
+		s.addSecondReceiver(set, voters)
 	}
 	return isRepairing, isRepairingHotSet
+}
+
+// addSecondReceiver starts to repair a large copyset on another store than that of voters, because its two
+// remaining members can send twice as much as one store receives. Later runs find both copysets.
+func (s *scheduler) addSecondReceiver(set *copysetState, voters []*storeState) {
+	kept := slices.DeleteFunc(slices.Clone(set.stores), set.mustVacate)
+	if set.rangeCount <= maxSerialRepairCount || set.class.isWrittenByTransfers() || !set.isSettled || len(kept) != dataVoterCount-1 || len(voters) != dataVoterCount {
+		return
+	}
+	if countFunc(kept[0].copysets, func(other *copysetState) bool {
+		return other != set && other.holdsRanges(set.class) && containsAll(other.stores, kept)
+	}) != 1 {
+		return
+	}
+	candidate := s.findCandidate(set.class, kept, nil, dataVoterCount, voters...)
+	if second := append(kept, candidate); candidate != nil && candidate.canBalance(set.class) && countRackPairs(second) <= countRackPairs(voters) {
+		s.moveRange(reasonRepair, set, second, nil)
+	}
 }
 
 func (c *copysetState) mustVacate(store *storeState) bool {
@@ -89,7 +111,7 @@ func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 
 // findCandidate returns the best store to add to voters, or nil. holders already have a copy.
 // Draining stores may stop at any time, so they stay a minority of the final voterCount.
-func (s *scheduler) findCandidate(class rangeClass, voters, holders []*storeState, voterCount int) *storeState {
+func (s *scheduler) findCandidate(class rangeClass, voters, holders []*storeState, voterCount int, excluded ...*storeState) *storeState {
 	allowsDraining := countFunc(voters, func(store *storeState) bool { return store.State == StateDraining }) < (voterCount-1)/2
 	var completingStores []*storeState
 	if len(voters) > 0 {
@@ -114,7 +136,7 @@ func (s *scheduler) findCandidate(class rangeClass, voters, holders []*storeStat
 			machineCounts[a.machine]-machineCounts[b.machine],
 			compareBool(slices.Contains(completingStores, b), slices.Contains(completingStores, a)),
 			// The copysets of a failed store go to different stores, which repair in parallel.
-			compareBool(a.receiveCount > 0, b.receiveCount > 0),
+			a.receiveCount-b.receiveCount,
 			a.getCopysetCount(class)-b.getCopysetCount(class),
 			a.replicaCounts[class]-b.replicaCounts[class],
 		)
@@ -126,7 +148,8 @@ func (s *scheduler) findCandidate(class rangeClass, voters, holders []*storeStat
 				continue
 			}
 			for _, store := range rack {
-				if !slices.Contains(voters, store) && (allowsDraining || store.State != StateDraining) && (best == nil || compare(store, best) < 0) {
+				if !slices.Contains(voters, store) && !slices.Contains(excluded, store) &&
+					(allowsDraining || store.State != StateDraining) && (best == nil || compare(store, best) < 0) {
 					best = store
 				}
 			}

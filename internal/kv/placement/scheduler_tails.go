@@ -89,7 +89,7 @@ func findTailLeader(voters []*storeState, oldLeader protocol.StoreID) *storeStat
 func (s *scheduler) findTailCandidate(voters []*storeState, compare func(a, b []*storeState) int) (best *storeState) {
 	for _, store := range s.stores {
 		if store.canBalance(classTail) && countRack(voters, store.Rack) < divideRoundingUp(dataVoterCount, len(s.racks)) && !slices.Contains(voters, store) &&
-			store.getCopysetCount(classCold) < targetCopysetCount &&
+			store.getCopysetCount(classCold) < classCold.getTargetCopysetCount() &&
 			(best == nil || cmp.Or(compare([]*storeState{store}, []*storeState{best}), cmp.Compare(store.leaderWeight, best.leaderWeight)) < 0) {
 			best = store
 		}

@@ -62,6 +62,8 @@ const (
 	// repair. Above maxCopysetCount its smallest copyset is emptied.
 	targetCopysetCount = 4
 	maxCopysetCount    = 8
+	// Full evidence is three quarters of a node's data, so both limits are higher for classCold.
+	extraColdCopysetCount = 4
 )
 
 // Intervals, before protocol.Timing is applied.

@@ -217,6 +217,9 @@ func (s *session) measureTrial(finished trial) Metrics {
 		for name, quantile := range map[string]float64{"p50": 0.5, "p99": 0.99} {
 			actual, normal := s.recorder.getQuantile(compared, quantile), s.recorder.getQuantile(finished.normal, quantile)
 			metrics[name+"_us"], metrics["normal_"+name+"_us"], metrics[name+"_percent_of_normal"] = actual, normal, 100*actual/max(1, normal)
+			if finished.returned.end > 0 {
+				metrics[returnPrefix+name+"_percent_of_normal"] = 100 * s.recorder.getQuantile(finished.returned, quantile) / max(1, normal)
+			}
 		}
 	}
 	if finished.returned.end > 0 {

@@ -15,6 +15,8 @@ import (
 const (
 	// normalTime is the length of the window without background work that precedes a trial.
 	normalTime = 6 * time.Second
+	// leaderReturnTime after a node has caught up, placement has given it leaders again.
+	leaderReturnTime = 10 * time.Second
 	// maxCommandTime ends a command that has more work than one trial needs.
 	maxCommandTime = 10 * time.Second
 )
@@ -81,6 +83,7 @@ func returnNode(isDiskEmpty bool) func(*session) (trial, error) {
 			s.target.CallInjector(func(injector *faults.Injector) { injector.EraseDisk(leader.Name) })
 		}
 		result, err := s.measureRepair(s.endFaults)
+		result.returned, _ = s.recordWindow(leaderReturnTime, func() error { return nil })
 		return result, errors.Join(faultErr, err)
 	}
 }
