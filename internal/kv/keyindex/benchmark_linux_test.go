@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/kalden/kalden/internal/base/background"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
@@ -33,8 +34,9 @@ type agedIndex struct {
 
 func newAgedIndex(b *testing.B, dayCount int) *agedIndex {
 	a := &agedIndex{world: simworld.New(1), random: newRandom(1)}
+	loop := a.world.NewProcess("node")
 	a.Index = Open(Options{
-		Loop: a.world.NewProcess("node"), Logger: slog.Default(), FS: vfs.Default, Directory: b.TempDir(), MemoryBytes: sliceMemoryBytes,
+		Loop: loop, Pacer: background.NewPacer(loop), Logger: slog.Default(), FS: vfs.Default, Directory: b.TempDir(), MemoryBytes: sliceMemoryBytes,
 		ListPeers: func(protocol.RangeID) ([]string, bool) { return nil, true },
 	})
 	b.Cleanup(a.Close)

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/base/background"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/simworld"
@@ -84,7 +85,7 @@ func (c *testCluster) startNode(n *testNode) {
 	}))
 	n.index = Open(Options{
 		Loop: n.process, Network: n.process, Logger: slog.New(slog.DiscardHandler), FS: files, Directory: testDirectory,
-		StoreID: n.storeID, MemoryBytes: c.memoryBytes,
+		StoreID: n.storeID, MemoryBytes: c.memoryBytes, Pacer: background.NewPacer(n.process),
 		ListPeers: func(protocol.RangeID) (addresses []string, isRunning bool) {
 			for _, other := range c.nodes {
 				if other != n {

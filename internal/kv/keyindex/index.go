@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kalden/kalden/internal/base/background"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
@@ -21,8 +22,6 @@ import (
 const (
 	// maxPartitionBytes bounds the work of one merge or copy.
 	maxPartitionBytes = 256 << 20
-	// bytesPerSecond bounds the rate of each worker.
-	bytesPerSecond = 32 << 20
 	// workDelay lets both sides of a split open before the workers look at the replicas.
 	workDelay = 5 * time.Millisecond
 	// retryDelay, before scaling, follows a failed step of a worker.
@@ -36,6 +35,7 @@ type Options struct {
 	Logger  *slog.Logger
 	Timing  protocol.Timing
 	FS      vfs.FS
+	Pacer   *background.Pacer
 	// Directory is inside that of the store. Files of another StoreID are deleted.
 	Directory string
 	StoreID   protocol.StoreID
@@ -184,7 +184,8 @@ func (x *Index) writeRun(task *eventloop.Task, request runRequest) (written *run
 			previousCount := writer.blockCount
 			task.RunBlocking(func() { err = writer.writePrefixes(next.prefixes) })
 			covered.end, covered.periodCount = next.end, min(covered.periodCount, next.periodCount)
-			task.Sleep(time.Duration(next.costBytes+(writer.blockCount-previousCount)*blockSize) * time.Second / bytesPerSecond)
+			costBytes := next.costBytes + (writer.blockCount-previousCount)*blockSize
+			task.Wait(func(done func()) { x.options.Pacer.Schedule(background.ClassRequest, costBytes, done) })
 		}
 	}
 	task.RunBlocking(func() {
