@@ -1,0 +1,1 @@
+# The size, spread and repair of cold ranges
