@@ -26,16 +26,15 @@ func (m *model) listLiveRole(role NodeRole) []*modelNode {
 }
 
 // splitRange records the two sides of descriptor.
-func (m *model) splitRange(descriptor *protocol.Descriptor, key []byte) (right *protocol.Descriptor) {
+func (m *model) splitRange(descriptor *protocol.Descriptor, key []byte) {
 	left := *descriptor
 	left.Generation++
-	right = new(left)
+	right := new(left)
 	m.nextRangeID++
 	left.EndKey, right.StartKey, right.ID = key, key, m.nextRangeID
 	m.machine.directory.recordDescriptor(&left)
 	m.machine.directory.recordDescriptor(right)
 	m.flushIfFull()
-	return right
 }
 
 // growHistory rotates the tail and doubles the archive until each cold node stores nodeBytes.

@@ -12,6 +12,8 @@ const (
 	// maxRepairCount and maxBalancingCount limit the replica moves of the whole cluster.
 	maxRepairCount    = 256
 	maxBalancingCount = 32
+	// coldRepairSendFactor raises the limit on the moves of a store's ranges for the repair of cold ones.
+	coldRepairSendFactor = 4
 	// stableUptime is how long a store must have been live before balancing involves it.
 	stableUptime = 3 * time.Second
 	// hotReplaceAfter stands for Settings.ReplaceAfter in the ranges that transfers write, if other
@@ -257,6 +259,11 @@ func compareBool(a, b bool) int {
 // hasCapacity reports whether the per-store limits allow another move from source to voters. A range that
 // transfers write does not wait for the moves of other ranges, each of which can take a minute.
 func (s *scheduler) hasCapacity(source *copysetState, voters []*storeState) bool {
+	// A move counts for every holder, although only the leader sends. The copysets of a dead store often share another.
+	sendLimit := 2 * s.settings.MovesPerNode
+	if !source.class.isWrittenByTransfers() && slices.ContainsFunc(source.stores, source.mustVacate) {
+		sendLimit *= coldRepairSendFactor
+	}
 	getCounts := func(store *storeState) (receiveCount, sendCount int) {
 		if source.class.isWrittenByTransfers() {
 			return store.hotReceiveCount, store.hotSendCount
@@ -265,7 +272,7 @@ func (s *scheduler) hasCapacity(source *copysetState, voters []*storeState) bool
 	}
 	return !slices.ContainsFunc(source.stores, func(store *storeState) bool {
 		_, sendCount := getCounts(store)
-		return store.isLive && sendCount >= 2*s.settings.MovesPerNode
+		return store.isLive && sendCount >= sendLimit
 	}) && !slices.ContainsFunc(voters, func(store *storeState) bool {
 		receiveCount, _ := getCounts(store)
 		return receiveCount >= s.settings.MovesPerNode && !slices.Contains(source.stores, store)

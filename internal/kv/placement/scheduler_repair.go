@@ -28,7 +28,8 @@ func (s *scheduler) planRepairs() (isRepairing, isRepairingHotSet bool) {
 	}
 	slices.SortStableFunc(damaged, func(a, b *copysetState) int {
 		return cmp.Or(compareBool(b.class.isSystem(), a.class.isSystem()), compareBool(b.class.isWrittenByTransfers(), a.class.isWrittenByTransfers()),
-			countFunc(a.listVoters(), isStoreLive)-countFunc(b.listVoters(), isStoreLive), cmp.Compare(a.class, b.class))
+			countFunc(a.listVoters(), isStoreLive)-countFunc(b.listVoters(), isStoreLive), cmp.Compare(min(a.class, classCold), min(b.class, classCold)),
+			b.rangeCount-a.rangeCount)
 	})
 	for _, set := range damaged {
 		if s.replicaMoveCount >= maxRepairCount && !set.class.isWrittenByTransfers() {
