@@ -112,3 +112,13 @@ func TestSizeLimits(t *testing.T) {
 		require.Equal(t, uint64(1<<20), configured.getSizeLimit(status))
 	}
 }
+
+func TestRangeWithFewOperationsIsCheckedBesideBusyOnes(t *testing.T) {
+	a := NewAgent(AgentOptions{})
+	for rangeID := range protocol.RangeID(3 * scanPeriod) {
+		a.ranges.grown.Set(rangeID, &localRange{nextSizeCheckTick: 1})
+	}
+	due, _ := a.ranges.grown.Get(2*scanPeriod + 1)
+	due.nextSizeCheckTick = 0
+	require.Equal(t, []*localRange{nil, nil, due}, []*localRange{a.findGrownRange(), a.findGrownRange(), a.findGrownRange()})
+}

@@ -14,9 +14,12 @@ const minEstimateKeyCount = 16
 func (e *Engine) EstimateMedianKey(startKey, endKey []byte) []byte {
 	var keys [][]byte
 	for _, table := range e.ListTables() {
-		if first := table.bounds.start; len(first) > 0 && slices.Contains(dataColumns[:], Column(first[0])) &&
-			bytes.Compare(startKey, first[1:]) < 0 && bytes.Compare(first[1:], endKey) < 0 {
-			keys = append(keys, first[1:])
+		_, key, isRowKey := cutRunKey(table.bounds.start)
+		if first := table.bounds.start; len(first) > 0 && slices.Contains(dataColumns[:], Column(first[0])) {
+			key, isRowKey = first[1:], true
+		}
+		if isRowKey && bytes.Compare(startKey, key) < 0 && bytes.Compare(key, endKey) < 0 {
+			keys = append(keys, key)
 		}
 	}
 	if len(keys) < minEstimateKeyCount {
@@ -25,7 +28,7 @@ func (e *Engine) EstimateMedianKey(startKey, endKey []byte) []byte {
 	slices.SortFunc(keys, bytes.Compare)
 	totalBytes := e.EstimateBytes(startKey, endKey)
 	median := keys[sort.Search(len(keys)-1, func(index int) bool { return 2*e.EstimateBytes(startKey, keys[index]) >= totalBytes })]
-	// The sstables of level 0 can all start near startKey.
+	// The sstables of level 0, or of small runs, can all start near startKey.
 	if leftBytes := e.EstimateBytes(startKey, median); leftBytes < totalBytes/3 || leftBytes > totalBytes*2/3 {
 		return nil
 	}
