@@ -58,7 +58,8 @@ type cacheShard struct {
 	usedCount int
 	// writeCount counts the calls of putSlot, and evictionCount those that replaced another account.
 	writeCount, evictionCount uint64
-	_                         [8]byte // Pads the shard to one cache line.
+	// A shard that SetBudget has shrunk grows again once evictionCount reaches minGrowthEvictionCount.
+	minGrowthEvictionCount uint64
 }
 
 // Cache holds the rows and heads of recently used accounts for all ranges of a store, in a hash
@@ -85,7 +86,8 @@ func NewCache(budgetBytes int64) *Cache {
 	return cache
 }
 
-// SetBudget changes the budget of a cache that has one, and evicts the accounts beyond it.
+// SetBudget changes the budget of a cache that has one, and evicts the accounts beyond it. Each change
+// copies all slots, so the cache follows a higher budget only after it has been replaced once.
 func (c *Cache) SetBudget(budgetBytes int64) {
 	slotCount := max(budgetBytes/cacheSlotBytes>>shardBits, 1)
 	c.maxSlotCount.Store(slotCount)
@@ -94,6 +96,7 @@ func (c *Cache) SetBudget(budgetBytes int64) {
 		shard.mutex.Lock()
 		if len(shard.slots) > int(slotCount) {
 			c.resizeShard(uint32(index), int(slotCount))
+			shard.minGrowthEvictionCount = shard.evictionCount + uint64(slotCount)
 		}
 		shard.mutex.Unlock()
 	}
@@ -198,7 +201,7 @@ func (c *Cache) putSlot(id cacheID, row []byte, newest head) {
 		}
 		return
 	}
-	if len(shard.slots) < maxSlotCount && (2*shard.usedCount >= len(shard.slots) || slot == nil) {
+	if len(shard.slots) < maxSlotCount && shard.evictionCount >= shard.minGrowthEvictionCount && (2*shard.usedCount >= len(shard.slots) || slot == nil) {
 		// Shards start at different sizes, so that they do not all double at once.
 		c.resizeShard(shardIndex, min(max(2*len(shard.slots), 16+int(shardIndex)/16), maxSlotCount))
 		slot = shard.findSlot(id)

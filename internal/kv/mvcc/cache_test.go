@@ -77,3 +77,19 @@ func TestCacheKeepsFrequentAccountsAmongRareOnes(t *testing.T) {
 	}
 	require.Greater(t, hitCount, 9*slotCount)
 }
+
+func TestShrunkCacheGrowsOnlyAfterItIsReplaced(t *testing.T) {
+	const budgetBytes, slotCount = 1 << 20, 1 << 20 / cacheSlotBytes
+	cache := NewCache(budgetBytes)
+	putAccounts := func(lineage uint64, count int) (usedCount uint64) {
+		for index := range count {
+			cache.putSlot(getTestID(cache, lineage, index), []byte{1}, head{})
+		}
+		return cache.GetStatistics().UsedSlotCount
+	}
+	putAccounts(1, 2*slotCount)
+	cache.SetBudget(budgetBytes / 2)
+	cache.SetBudget(budgetBytes)
+	require.LessOrEqual(t, putAccounts(2, slotCount/8), uint64(slotCount/2))
+	require.EqualValues(t, slotCount, putAccounts(3, 4*slotCount))
+}
