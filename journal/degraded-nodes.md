@@ -1,4 +1,4 @@
-# Degraded nodes
+# Degraded nodes, links and gateways
 
 ## Problem
 
@@ -42,7 +42,7 @@ With `-fault-rate 25000`, normal is 21/40 ms, and every row ends within 1.25 tim
 because a leader already answers once its followers have synced.
 
 On real processes of a busy host at 3,000/s, a node that was stopped for 30 of every 40 ms raised p50 from 22 to 55 ms.
-It was degraded after 2.1 s, and p50 returned to 22 ms. Delay and loss were not tried on real processes.
+It was degraded after 2.1 s, and p50 returned to 22 ms.
 
 Two simulated runs of 3 minutes, with pairs' round trips from 3.5 to 7.5 ms and much jitter, degraded no node.
 
@@ -54,7 +54,41 @@ Two simulated runs of 3 minutes, with pairs' round trips from 3.5 to 7.5 ms and 
 - **Three periods are quick enough for an unreachable node.** A gateway refuses calls after 1 s without an answer, and 381 failed. It is now checked at every tick.
 - **Gateways reconnect as quickly as peers.** A restarted node was once degraded as unreachable, probably during a redial interval of 500 ms. It now ignores reports for its first 1.5 s.
 
+## Links and gateways
+
+The median that protects a node from a slow neighbour also hides one slow link, and no process judged a gateway.
+
+| Option | Result |
+|---|---|
+| The Go client balances by outstanding calls | A gateway that is 3 times slower keeps a quarter of the calls, so p99 stays. HTTP clients gain nothing. Not built. |
+| An unready gateway ends its streams | If all are unready, or the ready one is overloaded, the client has nothing left. Not built. |
+| Gateways probe their nodes, whose answers carry the other gateways' medians; streams carry a flag | **Chosen.** 40 small frames a second per busy link of a gateway. |
+
+A link is slow only against the medians of both its ends, so a fault is blamed once: on the node, the gateway or the link.
+Simulated, leaders left a late or lossy link to one gateway, and late links to both followers of the tail, within 1.6 s.
+
+- **Only a busy gateway can take over.** When the load paused, the healthy gateways stopped probing. One that reached a single node then
+  counted as the last, and its reports degraded six of nine nodes. Nodes now probe the idle gateways for a degraded one.
+- **A rate limit shows that the others have room.** On a starved host a gateway sent its clients for 29 s to one whose timers were 40 ms late. Late timers now count too.
+- **The oracle's silence reveals an isolated gateway.** In 2 of 12 seeds it still got a call after 2.3 s. It now watches its own heartbeats.
+- **One slow link between nodes costs nothing, so none does.** At 20 Mbit/s only the links that carry the tail are full, which leaves the median normal.
+  A leader without a fast quorum now hands over.
+
+## Faults on real processes
+
+`netem` needs privileges, and some kernels lack it. The relay of `--round-trip` delays, holds and limits each direction.
+For loss it attaches a socket filter that drops at random, so the sender's TCP really retransmits. Its hop is loopback, so a repair is quicker than on a network.
+It finds the process behind a connection in `/proc`, because TLS 1.3 encrypts the certificate.
+A cut holds the bytes instead of dropping them: a filter cannot drop the SYN of a single source, and a handshake would then back off for seconds.
+
+[Failures](../docs/failures.md#degradations) has the results. Runs on a starved host, where p50 was 90 ms to 4 s before the fault, showed nothing, and
+failed up to 157,000 calls. One run of `kalden chaos --instrument` there, at a load average of 120 to 175, failed `progress` with overload refusals.
+
 ## What stayed separate
 
-Placement's overload rule remains for a node that its own leaders saturate, because those must move one at a time.
-A leader whose log write hangs still yields after 300 ms, before its store goes silent at 700 ms.
+| Mechanism | Why it is not a cause of degradation |
+|---|---|
+| Placement's overload rule | A node that its own leaders saturate must lose them one at a time, to the lightest voter. Only placement knows that. |
+| A leader yields after a log write of 300 ms, or 500 ms behind a hung flush | It needs no period, and no probation: one long sync of a shared disk would keep leaders off all its nodes for a minute. |
+
+Both were reasoned, not measured.
