@@ -74,6 +74,9 @@ Simulated, leaders left a late or lossy link to one gateway, and late links to b
 - **One slow link between nodes costs nothing, so none does.** At 20 Mbit/s only the links that carry the tail are full, which leaves the median normal.
   A leader without a fast quorum now hands over.
 
+**Open:** on nine separate machines without a fault, two nodes were degraded for 5 s after a burst of account openings: the tail's leader for
+`network_delay` (29 ms), and one for `slow_gateway_link`. Their own bulk traffic, such as sealing the burst, probably queued; the simulation did not reproduce it.
+
 ## Faults on real processes
 
 `netem` needs privileges, and some kernels lack it. The relay of `--round-trip` delays, holds and limits each direction.
