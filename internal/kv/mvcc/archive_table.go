@@ -80,15 +80,14 @@ func (t *archiveTable) applyWrite(operationCode code, startKey, arguments, resul
 		return appendStatus(result, StatusMalformed)
 	}
 	endKey = getLowerKey(endKey, t.span.EndKey)
-	if t.coverage.getLowestCount(startKey, endKey) <= period {
-		t.visitArchivedRows(rows, func(key, row []byte) bool {
-			if t.span.ContainsKey(key) {
-				t.rows.Set(storage.ColumnData, key, row)
-			}
-			return true
-		})
-		t.coverage = t.coverage.raiseCount(startKey, endKey, period+1).clipTo(t.span)
-	}
+	// A covered period is stored too: after an accepted loss of entries, its hot range freezes it again with other rows.
+	t.visitArchivedRows(rows, func(key, row []byte) bool {
+		if t.span.ContainsKey(key) {
+			t.rows.Set(storage.ColumnData, key, row)
+		}
+		return true
+	})
+	t.coverage = t.coverage.raiseCount(startKey, endKey, period+1).clipTo(t.span)
 	return append(appendStatus(result, StatusOK), endKey...)
 }
 

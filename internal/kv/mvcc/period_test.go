@@ -150,3 +150,16 @@ func TestColdRangeAnswersOnlyForCoveredPeriods(t *testing.T) {
 	lookUp(mvcc.StatusFinal, 5, 1)
 	require.Equal(t, []byte{1, 3}, f.listScannedIndexes(startScan(2)))
 }
+
+// After an operator has accepted the loss of its entries, a hot range freezes a period again, with later transfers.
+func TestColdRangeStoresPeriodThatIsFrozenAgain(t *testing.T) {
+	f := newFixture(t)
+	f.cancelRequests(1, 3)
+	f.requireStatus(mvcc.StatusOK, requestStartKey, mvcc.AppendFreezePeriod(nil, requestStartKey, 0, 50))
+	rows, _, _ := f.listRows(f.requireAnswer(mvcc.StatusOK, f.startRead(requestStartKey, mvcc.AppendReadFrozenRows(nil, requestStartKey, requestEndKey, 0, 10))))
+	f.Split(keyspace.GetArchiveStartKey())
+	startKey, endKey, key := getColdKey(requestStartKey), getColdKey(requestEndKey), getColdKey(getRequestKey(3))
+	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, 0, rows[:1]))
+	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, 0, rows))
+	f.requireAnswer(mvcc.StatusFinal, f.startRead(key, mvcc.AppendReadArchived(nil, mvcc.AppendReadRequest(nil, key, false), 1)))
+}
