@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -28,7 +27,7 @@ const (
 const (
 	// messageRequest has a coverage as four uvarints, and asks for its first page.
 	messageRequest byte = iota + 1
-	// messagePage has the page's end, its period count and the differences of its prefixes, as uvarints.
+	// messagePage has the page's end and the differences of its prefixes, as uvarints.
 	messagePage
 	messageRefusal
 )
@@ -66,8 +65,9 @@ func (c *copier) findStep() step {
 
 func (c *copier) fillGap(task *eventloop.Task, replica *Replica, gap coverage) error {
 	x := c.index
+	// The run claims no period that the replica has not reached, even if the peer has it: that may yet be lost.
 	request := runRequest{coverage: gap, isResident: true}
-	if request.periodCount = math.MaxUint64; gap.firstPeriod == 0 { // A peer may cover more periods than are needed.
+	if gap.firstPeriod == 0 {
 		request.maxBlockCount = x.maxPartitionBlockCount / 2
 		request.isResident = x.hasSpareMemory(request.maxBlockCount)
 	}
@@ -114,7 +114,7 @@ func (c *copier) newArchiveSource(periodCount uint64) pageSource {
 			// A range can end at a key that is shorter than a digest, and its neighbor may have fewer periods.
 			c.index.options.ScanArchive(getLowestKey(selected.start), bytes.TrimRight(getLowestKey(selected.end), "\x00"), periodCount, done)
 		})
-		result := page{end: selected.end, periodCount: periodCount, costBytes: len(keys.Keys) * archivedRowBytes}
+		result := page{end: selected.end, costBytes: len(keys.Keys) * archivedRowBytes}
 		for _, key := range keys.Keys {
 			result.prefixes = append(result.prefixes, getPrefix(key))
 		}
@@ -141,8 +141,7 @@ func (c *copier) newPeerSource(address string, gap coverage) pageSource {
 		options.Network.Send(address, frame)
 		options.Loop.After(options.Timing.Apply(pageTimeout), func() { c.completeRequest(requestID, page{}, protocol.ErrDeadlineExceeded) })
 		received, err := eventloop.Await(task, func(done func(page, error)) { c.waiters[requestID] = done })
-		if err == nil && (received.end <= selected.start || received.end > selected.end || received.periodCount < gap.periodCount ||
-			len(received.prefixes) > 0 && received.prefixes[0] < selected.start) {
+		if err == nil && (received.end <= selected.start || received.end > selected.end || len(received.prefixes) > 0 && received.prefixes[0] < selected.start) {
 			err = codec.ErrMalformed
 		}
 		return received, err
@@ -198,7 +197,7 @@ func (x *Index) servePage(peer string, requestID uint64, requested coverage) {
 }
 
 func (p *page) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, p.end), p.periodCount)
+	buffer = codec.AppendUvarint(buffer, p.end)
 	previous := uint64(0)
 	for _, prefix := range p.prefixes {
 		buffer, previous = codec.AppendUvarint(buffer, prefix-previous), prefix
@@ -207,7 +206,7 @@ func (p *page) appendTo(buffer []byte) []byte {
 }
 
 func decodePage(reader *codec.Reader) (page, error) {
-	decoded := page{end: reader.ReadUvarint(), periodCount: reader.ReadUvarint()}
+	decoded := page{end: reader.ReadUvarint()}
 	for prefix := uint64(0); reader.Len() > 0; {
 		difference := reader.ReadUvarint()
 		if difference >= decoded.end-prefix {

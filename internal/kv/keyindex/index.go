@@ -64,13 +64,16 @@ type Index struct {
 	isLoaded      bool
 	// maxPartitionBlockCount is the size above which a merge halves a partition.
 	maxPartitionBlockCount int
+	baseLimitBytes         int64
 
 	replicas []*Replica
 	// periods holds the scanned periods, oldest first, until they are stored or cannot be used.
 	periods []*run
 	// dividedSpan belongs to the partition that is being divided, and accepts no new run.
 	dividedSpan span
-	copier      copier
+	// revoked holds the spans whose periods from firstPeriod on are invalid, until their partitions are removed.
+	revoked []coverage
+	copier  copier
 
 	workers []worker
 	// scheduleWork follows every change that may give a worker something to do.
@@ -108,6 +111,7 @@ func Open(options Options) *Index {
 	x := &Index{options: options, directory: directory{options.FS, options.Directory, uint64(options.StoreID)}}
 	x.copier = copier{index: x, waiters: make(map[uint64]func(page, error))}
 	x.maxPartitionBlockCount = int(max(2, min(maxPartitionBytes, options.MemoryBytes/4)/blockSize))
+	x.baseLimitBytes = options.MemoryBytes
 	x.setPartitions(nil)
 	x.workers = []worker{{name: "store", findStep: x.findStoreStep}, {name: "merge", findStep: x.findMergeStep}, {name: "copy", findStep: x.copier.findStep}}
 	x.scheduleWork = eventloop.NewDelayedTrigger(options.Loop, workDelay, x.startWorkers)
@@ -125,7 +129,13 @@ func (x *Index) setPartitions(partitions partitionList) {
 // hasSpareMemory reports whether a base of blockCount blocks should become resident.
 func (x *Index) hasSpareMemory(blockCount int) bool {
 	_, residentBytes := x.getPartitions().measureBytes()
-	return residentBytes+int64(blockCount)*blockSize <= x.options.MemoryBytes*3/4
+	return residentBytes+int64(blockCount)*blockSize <= x.baseLimitBytes*3/4
+}
+
+// LimitResidentBases drops bases from memory while the index takes more than byteCount. Unlike a lower
+// Options.MemoryBytes, that causes no merge. It is safe on any goroutine.
+func (x *Index) LimitResidentBases(byteCount int64) {
+	x.postChange(func() { x.baseLimitBytes = byteCount })
 }
 
 func (x *Index) startWorkers() {
@@ -165,7 +175,6 @@ func newRunSource(runs ...*run) pageSource {
 
 // runRequest describes a run to write.
 type runRequest struct {
-	// coverage.periodCount is lowered to the lowest one of the pages.
 	coverage
 	source     pageSource
 	isResident bool
@@ -183,7 +192,7 @@ func (x *Index) writeRun(task *eventloop.Task, request runRequest) (written *run
 		if next, err = request.source(task, span{covered.end, request.end}); err == nil {
 			previousCount := writer.blockCount
 			task.RunBlocking(func() { err = writer.writePrefixes(next.prefixes) })
-			covered.end, covered.periodCount = next.end, min(covered.periodCount, next.periodCount)
+			covered.end = next.end
 			costBytes := next.costBytes + (writer.blockCount-previousCount)*blockSize
 			task.Wait(func(done func()) { x.options.Pacer.Schedule(background.ClassRequest, costBytes, done) })
 		}

@@ -45,6 +45,19 @@ func TestOwnPeriodsNeedNoOtherNode(t *testing.T) {
 	}
 }
 
+func TestMemoryPressureDropsBasesWithoutWriting(t *testing.T) {
+	c := newTestCluster(t, 1, 1, largeMemoryBytes)
+	x := c.nodes[0].index
+	c.runPasses(1, 20_000)
+	c.runPasses(1, 100)
+	before := x.GetStatistics()
+	x.LimitResidentBases(1)
+	c.world.RunFor(time.Second)
+	c.requireComplete(c.nodes[0])
+	require.Less(t, x.GetStatistics().ResidentBytes, before.ResidentBytes/10)
+	require.Equal(t, before.WrittenBytes, x.GetStatistics().WrittenBytes)
+}
+
 func TestIndexThatIsBehindProvesNothing(t *testing.T) {
 	c := newTestCluster(t, 1, 1, largeMemoryBytes)
 	key := c.drawKey(c.ranges[0])
@@ -121,6 +134,28 @@ func TestPeriodThatArrivesDuringMergeIsKept(t *testing.T) {
 	c.world.RunFor(time.Second)
 	require.Equal(t, 2, countRuns())
 	c.requireComplete(n)
+}
+
+func TestPeriodOfLostEntriesIsReplaced(t *testing.T) {
+	c := newTestCluster(t, 1, 1, largeMemoryBytes)
+	n, archived := c.nodes[0], c.ranges[0]
+	c.runPasses(3, 100)
+	archived.periods, archived.purgedCount = archived.periods[:2], 2
+	c.restartNode(n, nil)
+	n.index.HandleLostEntries(archived.ID)
+	c.runPasses(3, 100)
+	c.requireComplete(n)
+}
+
+func TestPeerThatIsBehindServesNothing(t *testing.T) {
+	c := newTestCluster(t, 1, 2, largeMemoryBytes)
+	c.runPasses(1, 100)
+	oldFiles := c.nodes[1].files.CrashClone(vfs.CrashCloneCfg{})
+	c.runPasses(1, 100)
+	c.restartNode(c.nodes[0], vfs.NewCrashableMem())
+	c.restartNode(c.nodes[1], oldFiles)
+	c.world.RunFor(10 * time.Second)
+	c.requireComplete(c.nodes[0])
 }
 
 func TestLostMiddleFileStaysUncovered(t *testing.T) {
@@ -283,7 +318,7 @@ func (c *testCluster) injectRandomEvent(n *testNode) {
 
 func FuzzHandleFrame(f *testing.F) {
 	f.Add(append(beginMessage(messageRequest, 1), 0, 9, 0, 1)[1:])
-	f.Add((&page{prefixes: []uint64{1, 5}, end: 9, periodCount: 1}).appendTo(beginMessage(messagePage, 1))[1:])
+	f.Add((&page{prefixes: []uint64{1, 5}, end: 9}).appendTo(beginMessage(messagePage, 1))[1:])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		c := newTestCluster(t, 1, 1, smallMemoryBytes)
 		c.runPasses(2, 10)

@@ -15,10 +15,11 @@ const unusedRetention = 10 * time.Minute
 func (x *Index) findMergeStep() step {
 	partitions := x.getPartitions()
 	for _, member := range partitions {
-		if member[0].file.isDamaged.Load() || x.hasExpired(member[0]) {
+		if member[0].file.isDamaged.Load() || x.hasExpired(member[0]) || slices.ContainsFunc(x.revoked, member.hasPeriodsOf) {
 			return func(task *eventloop.Task) error { return x.removePartition(task, member) }
 		}
 	}
+	x.revoked = nil
 	for _, member := range partitions {
 		if parts := x.divideAtReplicas(member.getSpan()); len(parts) != 1 || parts[0] != member.getSpan() {
 			return func(task *eventloop.Task) error {
@@ -26,8 +27,8 @@ func (x *Index) findMergeStep() step {
 			}
 		}
 	}
-	if _, residentBytes := partitions.measureBytes(); residentBytes > x.options.MemoryBytes {
-		if found := x.findEvictionStep(); found != nil {
+	if _, residentBytes := partitions.measureBytes(); residentBytes > x.baseLimitBytes {
+		if found := x.findEvictionStep(residentBytes > x.options.MemoryBytes); found != nil {
 			return found
 		}
 	}
@@ -77,9 +78,9 @@ func (x *Index) divideAtReplicas(whole span) (parts []span) {
 	return parts
 }
 
-// findEvictionStep frees memory. Dropping the blocks of a base writes nothing. Otherwise it merges the
+// findEvictionStep frees memory. Dropping the blocks of a base writes nothing. Otherwise it may merge the
 // partition that frees the most per written block, which makes the partitions take turns.
-func (x *Index) findEvictionStep() step {
+func (x *Index) findEvictionStep(mayMerge bool) step {
 	var chosen partition
 	highestShare := 0.0
 	for _, member := range x.getPartitions() {
@@ -95,7 +96,7 @@ func (x *Index) findEvictionStep() step {
 			chosen, highestShare = member, float64(residentCount)/float64(storedCount)
 		}
 	}
-	if chosen == nil {
+	if chosen == nil || !mayMerge {
 		return nil
 	}
 	return func(task *eventloop.Task) error { return x.mergeRuns(task, chosen, 0, false) }

@@ -15,6 +15,11 @@ func (p partition) getSpan() span { return p[0].span }
 
 func (p partition) getPeriodCount() uint64 { return p[len(p)-1].periodCount }
 
+// hasPeriodsOf reports whether p overlaps the span of other, and covers other.firstPeriod.
+func (p partition) hasPeriodsOf(other coverage) bool {
+	return p.getSpan().overlapsSpan(other.span) && p.getPeriodCount() > other.firstPeriod
+}
+
 func (p partition) countBlocks() (storedCount, residentCount int) {
 	for _, member := range p {
 		storedCount, residentCount = storedCount+len(member.fences), residentCount+len(member.blocks)

@@ -69,6 +69,18 @@ func (r *Replica) Close() {
 	x.postChange(func() { x.replicas = slices.DeleteFunc(x.replicas, func(other *Replica) bool { return other == r }) })
 }
 
+// HandleLostEntries discards what the index may have derived from log entries that a replica has given up.
+// Its range will freeze the periods of those entries again, with other rows.
+func (x *Index) HandleLostEntries(rangeID protocol.RangeID) {
+	x.postChange(func() {
+		for _, replica := range x.replicas {
+			if replica.rangeID == rangeID {
+				x.revoked = append(x.revoked, coverage{span: replica.span, firstPeriod: replica.purgedCount})
+			}
+		}
+	})
+}
+
 // findStoreStep stores a part of a scanned period. A period that waits for a copy or a division of its
 // partition is kept, unless one that is far newer shows that a copy has to replace it.
 func (x *Index) findStoreStep() (found step) {

@@ -82,8 +82,8 @@ func (r *run) appendPrefixes(prefixes []uint64, selected span) ([]uint64, error)
 // page is a part of a set of prefixes: those from the requested start up to end, in ascending order
 // and possibly repeated.
 type page struct {
-	prefixes         []uint64
-	end, periodCount uint64
+	prefixes []uint64
+	end      uint64
 	// costBytes is the amount of data that was read for the page.
 	costBytes int
 }
@@ -107,7 +107,7 @@ func (r *pageReader) readPage(selected span) (page, error) {
 		}
 		r.merged, r.unused = insertPrefixes(prefixes, r.merged), r.merged
 	}
-	return page{prefixes: r.merged, end: selected.end, periodCount: r.runs[len(r.runs)-1].periodCount}, nil
+	return page{prefixes: r.merged, end: selected.end}, nil
 }
 
 // insertPrefixes merges inserted into prefixes. Both are ascending.

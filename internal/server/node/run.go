@@ -127,9 +127,10 @@ func stopProcess(cause error) {
 
 // listElasticCaches puts the block cache first, because the kernel's page cache backs it.
 func (n *Node) listElasticCaches(memoryBytes int64) []elasticCache {
+	keys := elasticCache{fullBytes: memoryBytes / keyIndexDivisor, setBytes: n.KeyIndex.LimitResidentBases}
 	accounts := elasticCache{fullBytes: memoryBytes / accountCacheDivisor, setBytes: n.accounts.SetBudget}
 	if getOffHeapBytes(memoryBytes) > 0 {
-		return []elasticCache{accounts}
+		return []elasticCache{keys, accounts}
 	}
-	return []elasticCache{{fullBytes: memoryBytes / blockCacheDivisor, setBytes: n.Store.LimitBlockCache}, accounts}
+	return []elasticCache{{fullBytes: memoryBytes / blockCacheDivisor, setBytes: n.Store.LimitBlockCache}, keys, accounts}
 }

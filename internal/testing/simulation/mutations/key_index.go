@@ -67,6 +67,16 @@ func init() {
 			"for len(runs) > 1 {",
 		},
 		{
+			"key_index_peer_behind_serves", "TestPeerThatIsBehindServesNothing",
+			"if runs == nil || runs.getPeriodCount() < requested.periodCount {",
+			"if runs == nil || runs.getPeriodCount() <= requested.firstPeriod {",
+		},
+		{
+			"key_index_keeps_lost_period", "TestPeriodOfLostEntriesIsReplaced",
+			" || slices.ContainsFunc(x.revoked, member.hasPeriodsOf) {",
+			" {",
+		},
+		{
 			"key_index_merge_drops_new_run", "TestPeriodThatArrivesDuringMergeIsKept",
 			"added := x.getPartitions().findPartition(whole.start)[len(merged):]",
 			"added := partition{}\noutput.periodCount = x.getPartitions().findPartition(whole.start).getPeriodCount()",
