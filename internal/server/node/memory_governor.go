@@ -99,6 +99,9 @@ func (g *memoryGovernor) governMemory(ctx context.Context) {
 			return
 		case <-notifyOnCollection():
 		}
+		if readResidentBytes() > g.memoryBytes*residentPercent/100 {
+			releaseOffHeapMemory()
+		}
 		g.adjustLimits(int64(readRuntimeMetric("/gc/heap/live:bytes")), readResidentBytes())
 		debug.SetMemoryLimit(g.heapLimit)
 	}

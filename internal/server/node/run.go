@@ -39,6 +39,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 		return err
 	}
 	memoryBytes := settings.GetMemoryBytes()
+	limitOffHeapArenas()
 	ballastBytes := memoryBytes / ballastDivisor
 	governor := newMemoryGovernor(memoryBytes, ballastBytes)
 	defer runtime.KeepAlive(ballast.AllocateUntouched(ballastBytes))
