@@ -17,7 +17,7 @@ const (
 	// rate then grows from 0.5% to 3%.
 	maxKeysPerWord = 8
 	minFilterWords = 16
-	// A range builds a filter after minMissCount lookups of absent keys, and one for each
+	// A range builds a filter after minMissCount lookups of absent keys, and one seek in a run or in the base for each
 	// storedBytesPerMiss of its size. The lookups have by then cost as much as the scan will.
 	minMissCount       = 16
 	storedBytesPerMiss = 1024
@@ -152,8 +152,9 @@ func (r *Range) recordMiss(column Column) {
 		return
 	}
 	storedBytes := r.EstimateColumnBytes(column)
+	runs, _ := r.engine.runs.Load().findRuns(column, r.startKey)
 	// A filter takes 2 bytes per key, and no row takes less than 16.
-	if (f.filter != nil || int64(f.missCount)*storedBytesPerMiss >= storedBytes) && r.engine.reserveFilter(f, storedBytes/8+8*minFilterWords) {
+	if (f.filter != nil || int64(f.missCount*(1+len(runs)))*storedBytesPerMiss >= storedBytes) && r.engine.reserveFilter(f, storedBytes/8+8*minFilterWords) {
 		r.startFilterBuild(column)
 	}
 }

@@ -12,6 +12,9 @@ const (
 	// mergeFanIn runs of one tier merge into one of the next, so a row is written once more per 16-fold growth.
 	mergeFanIn              = 16
 	deterministicMergeFanIn = 3
+	// periodMergeFanIn is for the periods of hot ranges, most of which are cleared before they have that many runs.
+	// A lookup there tests filters in memory, so a run costs it little.
+	periodMergeFanIn = 64
 	// The inputs of a merge are at most maxMergeBytes, and a fraction of the free disk space.
 	maxMergeBytes    = 128 << 30
 	freeSpaceDivisor = 4
@@ -71,18 +74,33 @@ func listCandidates(column Column, runs []run, fanIn int, maxBytes uint64) (cand
 	return candidates
 }
 
+func (e *Engine) getFanIn(id familyID) int {
+	switch {
+	case e.options.IsDeterministic:
+		return deterministicMergeFanIn
+	case id.region != archiveRegion && id.column != ColumnRetained:
+		return periodMergeFanIn
+	default:
+		return mergeFanIn
+	}
+}
+
+func (e *Engine) getMaxMergeBytes() uint64 {
+	if !e.options.IsDeterministic {
+		if usage, err := e.options.FS.GetDiskUsage(e.options.Directory); err == nil {
+			return min(maxMergeBytes, usage.AvailBytes/freeSpaceDivisor)
+		}
+	}
+	return maxMergeBytes
+}
+
 // startMerge registers and returns a merge that is due, or nil.
 func (e *Engine) startMerge() *merge {
-	fanIn, maxBytes := mergeFanIn, uint64(maxMergeBytes)
-	if e.options.IsDeterministic {
-		fanIn = deterministicMergeFanIn
-	} else if usage, err := e.options.FS.GetDiskUsage(e.options.Directory); err == nil {
-		maxBytes = min(maxBytes, usage.AvailBytes/freeSpaceDivisor)
-	}
+	maxBytes := e.getMaxMergeBytes()
 	e.commitMutex.Lock()
 	defer e.commitMutex.Unlock()
 	for id, f := range e.runs.Load().iterateFamilies {
-		for _, inputs := range listCandidates(id.column, f.runs, fanIn, maxBytes) {
+		for _, inputs := range listCandidates(id.column, f.runs, e.getFanIn(id), maxBytes) {
 			started := &merge{id, inputs}
 			isTierBusy := slices.ContainsFunc(e.merger.merges, func(running *merge) bool { return running.getTier() == started.getTier() })
 			if !isTierBusy && !slices.ContainsFunc(inputs, e.merger.isMerging) {

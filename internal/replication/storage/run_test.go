@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -313,5 +314,19 @@ func TestLimitCacheEvictsBlocks(t *testing.T) {
 		rows.Scan(ColumnData, nil, nil, func(_, _ []byte) bool { return true })
 		require.Equal(t, limitBytes == cacheBytes, engine.database.Metrics().BlockCache.Size > 4<<20, "limit_bytes=%d", limitBytes)
 	}
+	require.NoError(t, engine.Close())
+}
+
+func TestBackgroundMergesKeepAllRowsReadable(t *testing.T) {
+	engine, random, expected := openEngine(t, vfs.NewMem(), false), rand.NewChaCha8([32]byte{}), rowModel{}
+	rows := openTable(engine, keyspace.TableRequest)
+	for range periodMergeFanIn + 10 {
+		setRandomRows(rows, expected, random, 10)
+		flushRanges(t, engine, nil, rows)
+		require.True(t, maps.Equal(expected, readAllRows(t, engine)))
+	}
+	require.Eventually(t, func() bool { return countRunTables(engine) == 11 }, time.Minute, time.Millisecond)
+	require.Len(t, listRuns(engine, keyspace.TableRequest), 11)
+	require.True(t, maps.Equal(expected, readAllRows(t, engine)))
 	require.NoError(t, engine.Close())
 }

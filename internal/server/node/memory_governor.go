@@ -73,7 +73,7 @@ func (g *memoryGovernor) adjustLimits(liveBytes, residentBytes int64) {
 	}
 	if liveBytes > g.heapLimit && !g.hasWarned {
 		g.hasWarned = true
-		slog.Warn("memory_mib is too small for this node's ranges and connections; raise it", "live_heap_mib", liveBytes>>20, "memory_mib", g.memoryBytes>>20)
+		slog.Warn("memory_mib is too small for this node's ranges, locks and connections; raise it", "live_heap_mib", liveBytes>>20, "memory_mib", g.memoryBytes>>20)
 	}
 	for index := len(g.caches) - 1; index >= 0; index-- {
 		if cache := &g.caches[index]; cache.yieldedShares > 0 {
