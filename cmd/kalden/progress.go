@@ -8,12 +8,16 @@ import (
 	"github.com/schollz/progressbar/v3"
 )
 
+// progressLineInterval is the time between the lines of a stage that has not finished.
+const progressLineInterval = 15 * time.Second
+
 // stageProgress shows consecutive stages on standard error: a bar for the current one on a
-// terminal, and a line for each finished one. It is safe for concurrent use.
+// terminal, and a line for each finished or long one. It is safe for concurrent use.
 type stageProgress struct {
 	mutex     sync.Mutex
 	stage     string
 	startTime time.Time
+	lineTime  time.Time
 	bar       *progressbar.ProgressBar
 }
 
@@ -23,6 +27,12 @@ func (p *stageProgress) showProgress(stage string, doneCount, totalCount int64) 
 	if stage != p.stage {
 		p.printStage()
 		p.stage, p.startTime, p.bar = stage, time.Now(), newProgressBar(totalCount, stage)
+		p.lineTime = p.startTime
+	}
+	if time.Since(p.lineTime) >= progressLineInterval {
+		p.lineTime = time.Now()
+		_ = p.bar.Clear()
+		fmt.Fprintf(standardError, "%s: %d of %d after %.0f s\n", stage, doneCount, totalCount, time.Since(p.startTime).Seconds())
 	}
 	_ = p.bar.Set64(doneCount) // A failed display does not fail the command.
 }

@@ -21,7 +21,7 @@ type Driver struct {
 
 // NewDriver returns a Driver for options.Workload and options.AccountCount.
 func NewDriver(client AsyncClient, options Options, random *rand.Rand) (*Driver, error) {
-	options.EvidenceSampleSize = chunkSize
+	options.EvidenceSampleSize = readChunkSize
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func NewDriver(client AsyncClient, options Options, random *rand.Rand) (*Driver,
 func (d *Driver) BuildPreparation() ([]*kaldenv1.OpenAccountRequest, []*kaldenv1.TransferRequest) {
 	accounts := d.history.accounts
 	drawRequestKey := func() string { return strconv.FormatUint(d.random.Uint64(), 16) }
-	return accounts.buildOpenings(0, len(accounts.balances)), accounts.buildFundings(0, accounts.getSourceIndex(), drawRequestKey)
+	return accounts.buildOpenings(listIndexes(0, accounts.getSourceIndex()+1)), accounts.buildFundings(listIndexes(0, accounts.getSourceIndex()), drawRequestKey)
 }
 
 // BeginRun starts a measurement. getElapsedTime returns the time since this call.

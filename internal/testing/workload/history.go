@@ -101,8 +101,8 @@ func (h *history) recordCommit(t *transfer, result *kaldenv1.TransferResult) {
 	if t.transferID == 0 || t.commitTimestamp <= t.transferID {
 		h.addViolation("result {%v} must have 0 < transfer_id < commit_timestamp", result)
 	}
-	h.accounts.balances[t.debitIndex].Add(-t.amount)
-	h.accounts.balances[t.creditIndex].Add(t.amount)
+	h.accounts.addToBalance(int(t.debitIndex), -t.amount)
+	h.accounts.addToBalance(int(t.creditIndex), t.amount)
 	if t.getSampleRank() > h.maxSampleRank.Load() {
 		return
 	}

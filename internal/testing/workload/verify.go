@@ -85,32 +85,26 @@ func (b *Benchmark) settleUnknownOutcomes(ctx context.Context) error {
 	return err
 }
 
-// verifyBalances compares every balance at one snapshot, and returns their number. Other
-// benchmarks change a shared merchant's balance, so that one and the sum are then left out.
+// verifyBalances compares the sampled balances at one snapshot, and returns their number. Other
+// benchmarks change a shared merchant's balance, so that one is then left out. The sum needs every balance.
 func (b *Benchmark) verifyBalances(ctx context.Context) (int, error) {
-	first, err := b.readBalances(ctx, 0, 1, 0)
+	first, err := b.readBalances(ctx, []int{0}, 0)
 	if err != nil {
 		return 0, err
 	}
-	isShared := b.options.SharedMerchant != ""
 	var sum, balanceCount atomic.Int64
-	err = b.forEachChunk(ctx, "verifying balances", len(b.accounts.balances), func(ctx context.Context, start, end int) error {
-		response, err := b.readBalances(ctx, start, end, first.Timestamp)
-		for offset, actual := range response.GetBalances() {
-			index := start + offset
-			if isShared && index == b.accounts.getMerchantIndex() {
-				continue
-			}
-			if expected := b.accounts.balances[index].Load(); actual.Balance != expected || actual.AccountId != b.accounts.getID(index) {
-				b.history.addViolation("account %q has {%v} at timestamp=%d; the acknowledged transfers give balance=%d",
-					b.accounts.getID(index), actual, first.Timestamp, expected)
-			}
-			sum.Add(actual.Balance)
-			balanceCount.Add(1)
+	err = b.readSample(ctx, "verifying balances", first.Timestamp, func(index int, actual *kaldenv1.Balance) {
+		if b.options.SharedMerchant != "" && index == b.accounts.getMerchantIndex() {
+			return
 		}
-		return err
+		if expected := b.accounts.findBalance(index).Load(); actual.Balance != expected || actual.AccountId != b.accounts.getID(index) {
+			b.history.addViolation("account %q has {%v} at timestamp=%d; the acknowledged transfers give balance=%d",
+				b.accounts.getID(index), actual, first.Timestamp, expected)
+		}
+		sum.Add(actual.Balance)
+		balanceCount.Add(1)
 	})
-	if err == nil && !isShared && sum.Load() != 0 {
+	if err == nil && int(balanceCount.Load()) > b.accounts.getSourceIndex() && sum.Load() != 0 {
 		b.history.addViolation("the balances at timestamp=%d sum to %d instead of zero", first.Timestamp, sum.Load())
 	}
 	return int(balanceCount.Load()), err

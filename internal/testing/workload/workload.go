@@ -56,6 +56,8 @@ type Options struct {
 	// EvidenceSampleSize is the most transfers whose evidence Verify checks. They are a uniform
 	// random sample of the committed ones.
 	EvidenceSampleSize int
+	// BalanceSampleSize is the most customers whose balances Verify checks. Zero selects DefaultBalanceSampleSize.
+	BalanceSampleSize int
 	// ShouldLimitThreads lowers GOMAXPROCS during each run to what its rate needs.
 	ShouldLimitThreads bool
 	// OnProgress, if set, is called from any goroutine with the state of the current stage.
@@ -73,6 +75,9 @@ func (o *Options) Validate() error {
 	if o.EvidenceSampleSize < 1 {
 		return fmt.Errorf("evidence sample size=%d must be positive", o.EvidenceSampleSize)
 	}
+	if o.BalanceSampleSize < 0 {
+		return fmt.Errorf("balance sample size=%d must not be negative", o.BalanceSampleSize)
+	}
 	return nil
 }
 
@@ -86,7 +91,7 @@ type Benchmark struct {
 	history  *history
 }
 
-// Prepare opens and funds the accounts that do not exist yet, and reads the balances of the others.
+// Prepare opens and funds the accounts that do not exist yet, and reads the balances of the sample.
 func Prepare(ctx context.Context, cluster *client.Client, options Options) (*Benchmark, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
