@@ -59,6 +59,8 @@ type account struct {
 	inlineEntries [1]recentEntry
 }
 
+func (a *account) clearReferences() { a.next, a.decided = nil, nil }
+
 // releaseAccount keeps an account that has locks in t.accounts, and moves any other to the cache.
 func (t *accountTable) releaseAccount(released *account) {
 	switch {
@@ -71,7 +73,7 @@ func (t *accountTable) releaseAccount(released *account) {
 		if released.isPresent() && !released.isCached {
 			t.cache.putSlot(released.cacheID, released.row, released.head)
 		}
-		t.accountArena.releaseObject(&accountBlocks, released.block)
+		t.accountArena.releaseObject(&accountBlocks, released.block, (*account).clearReferences)
 	case !released.isIndexed:
 		t.accounts.addLink(&released.indexLink)
 		released.isIndexed = true

@@ -120,7 +120,7 @@ func (t *accountTable) dropPrepared() {
 		for bucket := &t.prepared.buckets[index]; *bucket != nil; {
 			unused := (*bucket).object
 			t.prepared.removeLink(&unused.indexLink)
-			t.accountArena.releaseObject(&accountBlocks, unused.block)
+			t.accountArena.releaseObject(&accountBlocks, unused.block, (*account).clearReferences)
 		}
 	}
 }

@@ -28,11 +28,18 @@ func (a *arena[T]) allocateObject(pool *sync.Pool) (*T, *arenaBlock[T]) {
 	return &a.current.objects[a.usedCount-1], a.current
 }
 
-func (a *arena[T]) releaseObject(pool *sync.Pool, block *arenaBlock[T]) {
-	if block.liveCount--; block.liveCount == 0 {
-		if a.current == block {
-			a.current = nil
-		}
-		pool.Put(block)
+// releaseObject calls clearReferences for the used objects of a block that has become free. Their stale links
+// would otherwise keep every later block reachable from one long-lived object.
+func (a *arena[T]) releaseObject(pool *sync.Pool, block *arenaBlock[T], clearReferences func(*T)) {
+	if block.liveCount--; block.liveCount > 0 {
+		return
 	}
+	usedCount := arenaBlockLength
+	if a.current == block {
+		a.current, usedCount = nil, a.usedCount
+	}
+	for index := range usedCount {
+		clearReferences(&block.objects[index])
+	}
+	pool.Put(block)
 }

@@ -84,6 +84,16 @@ type ownerLocks struct {
 
 var lockBlocks = sync.Pool{New: func() any { return new(arenaBlock[lock]) }}
 
+// maxRecycledValueBytes keeps rare large records from enlarging the buffer of every recycled lock in turn.
+const maxRecycledValueBytes = 512
+
+func (l *lock) clearReferences() {
+	l.next, l.account, l.reads, l.value = nil, nil, nil, nil
+	if clear(l.links[:]); cap(l.valueBuffer) > maxRecycledValueBytes {
+		l.valueBuffer = nil
+	}
+}
+
 func (l *lockList) pushLock(added *lock, listScope scope) {
 	added.links[listScope].older = l.newest
 	if l.newest == nil {
@@ -173,7 +183,7 @@ func (m *Machine) removeLock(removed *lock) {
 	if removed.account != nil {
 		removed.account.detachLock(removed)
 	}
-	m.lockArena.releaseObject(&lockBlocks, removed.block)
+	m.lockArena.releaseObject(&lockBlocks, removed.block, (*lock).clearReferences)
 }
 
 func (m *Machine) countLocks(owner protocol.OwnerID, change int) {
