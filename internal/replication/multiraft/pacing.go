@@ -139,6 +139,10 @@ func (rp *replicator) paceCatchUp(m *member, message *raftpb.Message) bool {
 		return false
 	}
 	costBytes := min(r.log.measureMemory(min(max(m.pacedIndex, r.log.base.index), index), index), maxAppendBytes)
+	if m.pacedIndex == 0 {
+		// The answer to a probe releases all the appends that can be in flight.
+		costBytes = min(r.log.estimateBytesAfter(index), maxInflightAppendCount*maxAppendBytes)
+	}
 	m.pacedIndex = index
 	r.runOnLoop(func() {
 		r.store.pacer.Schedule(background.ClassReplication, costBytes, func() {

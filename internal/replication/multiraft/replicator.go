@@ -238,6 +238,7 @@ func (rp *replicator) handleFollowerChange(m *member) {
 		rp.sendHeartbeats()
 		return
 	}
+	m.pacedIndex = 0
 	r.raft.ReportUnreachable(uint64(m.ID))
 	if !r.descriptor.HasQuorum(r.membership.isUp) {
 		// The first check clears the members' activity, so the second one steps down.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"time"
@@ -17,8 +16,6 @@ const (
 	normalTime = 6 * time.Second
 	// leaderReturnTime after a node has caught up, placement has given it leaders again.
 	leaderReturnTime = 10 * time.Second
-	// maxCommandTime ends a command that has more work than one trial needs.
-	maxCommandTime = 10 * time.Second
 )
 
 // compareWithNormal precedes runTrial by a window in which only the load runs.
@@ -31,21 +28,13 @@ func compareWithNormal(runTrial func(*session) (trial, error)) func(*session) (t
 	}
 }
 
-// runCommand repeats the kalden command with arguments for normalTime. An empty argument stands for a new directory.
+// runCommand runs the kalden command with arguments to its end. An empty argument stands for a new directory.
 func runCommand(arguments ...string) func(*session) (trial, error) {
 	return func(s *session) (result trial, err error) {
-		ctx, cancel := context.WithTimeout(s.ctx, maxCommandTime)
+		ctx, cancel := context.WithTimeout(s.ctx, waitTimeout)
 		defer cancel()
-		var duration time.Duration
-		result.faulted, err = s.recordWindow(0, func() (err error) {
-			for endTime := time.Now().Add(normalTime); err == nil && time.Now().Before(endTime); {
-				startTime := time.Now()
-				err = s.executeCommand(ctx, arguments)
-				duration = max(duration, time.Since(startTime))
-			}
-			return err
-		})
-		result.metrics = Metrics{"command_ms": int(duration.Milliseconds())}
+		result.faulted, err = s.recordWindow(0, func() error { return s.executeCommand(ctx, arguments) })
+		result.metrics = Metrics{"command_ms": result.faulted.end - result.faulted.start}
 		return result, err
 	}
 }
@@ -59,10 +48,10 @@ func (s *session) executeCommand(ctx context.Context, arguments []string) error 
 		}
 		command.Args = append(command.Args, argument)
 	}
-	if output, err := command.CombinedOutput(); err != nil && ctx.Err() == nil {
+	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("command=%v: %w: %s", command.Args, err, output)
 	}
-	return os.RemoveAll(directory)
+	return nil
 }
 
 // observeLoad shows how much two windows without background work differ.
