@@ -60,7 +60,7 @@ func (s Settings) getPeriodBytes(table keyspace.Table, period uint64) uint64 {
 
 // Store is the part of *multiraft.Store that an Archiver uses.
 type Store interface {
-	VisitLeaders(startKey, endKey []byte, visit func(*protocol.Descriptor, multiraft.StateMachine))
+	VisitLeaders(startKey, endKey []byte, visit func(*protocol.Descriptor, multiraft.StateMachine), done func())
 }
 
 // Oracle issues fresh timestamps. *oracle.Client implements it.
@@ -104,11 +104,11 @@ type Statistics struct{ PurgeCount, FailedPassCount, CopiedRowCount uint64 }
 // Archiver runs the passes of the hot ranges that one node leads. It copies one page at a time.
 type Archiver struct {
 	Options
-	ranges     map[protocol.RangeID]*hotRange
-	status     Status
-	checkTime  time.Duration
-	statistics Statistics
-	isCopying  bool
+	ranges                map[protocol.RangeID]*hotRange
+	status                Status
+	statistics            Statistics
+	checkTime             time.Duration
+	isChecking, isCopying bool
 	// hasColdRange means that the archive is known to be split from the journals.
 	hasColdRange bool
 }
@@ -146,8 +146,12 @@ func (a *Archiver) GetStatistics() Statistics { return a.statistics }
 // checkRanges starts the pass of the due range whose latest pass is the oldest, so that a range whose
 // cold ranges are unavailable delays no other.
 func (a *Archiver) checkRanges() {
+	if a.isChecking {
+		return
+	}
+	a.isChecking = true
 	previous, now := a.ranges, a.Loop.Now()
-	a.ranges, a.status, a.checkTime = make(map[protocol.RangeID]*hotRange, len(previous)), Status{}, now
+	ranges, total := make(map[protocol.RangeID]*hotRange, len(previous)), Status{}
 	var next *pass
 	a.Store.VisitLeaders(keyspace.TableAccount.GetStartKey(), keyspace.TableJournal.GetStartKey(), func(span *protocol.Descriptor, machine multiraft.StateMachine) {
 		periods, isArchived := machine.(*mvcc.Machine).GetPeriods()
@@ -155,22 +159,24 @@ func (a *Archiver) checkRanges() {
 			return
 		}
 		hot := cmp.Or(previous[span.ID], &hotRange{firstRowTime: now})
-		a.ranges[span.ID] = hot
+		ranges[span.ID] = hot
 		activeAge := a.getAge(periods.FreezeTimestamp, hot)
 		status := Status{PurgedBoundAge: a.getAge(periods.PurgedBound, hot)}
 		if periods.HasFrozen() {
 			status.FrozenAge, status.FrozenCount = activeAge, 1
 		}
-		a.status.Merge(status)
+		total.Merge(status)
 		isDue := periods.HasFrozen() || periods.ActiveBytes >= a.Settings.getPeriodBytes(keyspace.GetTable(span.StartKey), periods.Active) || activeAge >= a.Settings.PeriodDuration
 		if isDue && !hot.isInPass && (next == nil || hot.passTime < next.hot.passTime) {
 			next = &pass{Archiver: a, hot: hot, span: span, period: periods.PurgedCount, cursor: periods.Cursor}
 		}
+	}, func() {
+		a.ranges, a.status, a.checkTime, a.isChecking = ranges, total, now, false
+		if next != nil && !a.isCopying {
+			next.hot.passTime = now
+			eventloop.Spawn(a.Loop, next.runPass)
+		}
 	})
-	if next != nil && !a.isCopying {
-		next.hot.passTime = now
-		eventloop.Spawn(a.Loop, next.runPass)
-	}
 }
 
 // getAge compares a timestamp with the node's wall clock, which is accurate enough to schedule and to alert.

@@ -46,7 +46,7 @@ func (c *cluster) hasHotRequests() (hasRows bool) {
 	c.VisitLeaders(keyspace.TableRequest.GetStartKey(), keyspace.TableRequest.GetEndKey(), func(_ *protocol.Descriptor, machine multiraft.StateMachine) {
 		periods, _ := machine.(*mvcc.Machine).GetPeriods()
 		hasRows = hasRows || periods.ActiveBytes > 0 || periods.HasFrozen()
-	})
+	}, func() {})
 	return hasRows
 }
 

@@ -76,8 +76,12 @@ func (r *replica) runAdminOperation(ticket ReadTicket, operation []byte) error {
 }
 
 func (r *replica) answerAdmin(ticket ReadTicket, response protocol.AdminResponse) {
-	r.applier.joinExecution()
+	ticket.request.deferredCount--
 	response.Status = r.getStatus()
-	response.Status.SizeBytes = r.estimateBytes()
-	r.applier.completeRead(ticket, protocol.EncodeJSON(response))
+	r.estimateBytes(func(byteCount uint64) {
+		response.Status.SizeBytes = byteCount
+		r.store.frameSender.sendResponse(ticket.request, &protocol.Response{
+			RequestID: ticket.request.ID, Status: protocol.StatusOK, FirstIndex: ticket.index, Results: codec.AppendBytes(nil, protocol.EncodeJSON(response)),
+		})
+	})
 }

@@ -12,7 +12,7 @@ import (
 // The cost of a round is the size of its entries, plus readCostBytes for each read.
 const (
 	readCostBytes = 200
-	// maxRoundBytes bounds the entries of a round, because a flush makes the loop wait for all rounds.
+	// maxRoundBytes bounds the entries of a round, because a flush pauses all ranges until their rounds end.
 	// It exceeds what the evidence tail receives during one round and one batch of the loop.
 	maxRoundBytes = 256 << 10
 	// sparseRoundCostBytes is added to each round on a store with many replicas, for its cache misses.
@@ -45,6 +45,8 @@ type applier struct {
 	outcomeExchange
 	// confirmedAdmin holds admin requests, which run on the loop after the current round.
 	confirmedAdmin []*clientRequest
+	// afterRound holds the callbacks of runAfterRound.
+	afterRound []func()
 	// job owns the replica's round, machine and rows while it is not nil.
 	job *executionJob
 	// pendingVisit is the callback of a VisitBusyLeaders that found the replica in a job.
@@ -85,6 +87,11 @@ func (a *applier) enqueueEntries(message *raftpb.Message) {
 // whether the replica is still running.
 func (a *applier) runLoopWork() bool {
 	r := a.replica
+	callbacks := a.afterRound
+	a.afterRound = nil
+	for _, callback := range callbacks {
+		callback()
+	}
 	requests := a.confirmedAdmin
 	a.confirmedAdmin = nil
 	for _, request := range requests {

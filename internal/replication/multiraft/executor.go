@@ -16,6 +16,11 @@ type executor struct {
 	executable replicaList
 	// executableOnLoop holds the executable replicas whose next work cannot run in a job.
 	executableOnLoop replicaList
+	// paused replicas begin no round while isPaused is set.
+	paused   replicaList
+	isPaused bool
+	// isStalled is set by detectStall.
+	isStalled bool
 	// delayed replicas are followers that gather entries for a larger round.
 	delayed              replicaList
 	triggerDelayedRounds func()
@@ -23,12 +28,13 @@ type executor struct {
 }
 
 // executionJob runs the rounds of some replicas of one shard outside the loop, which meanwhile goes on
-// with Raft traffic and other ranges. Code that needs a state machine calls joinExecution first.
+// with Raft traffic and other ranges. Code that needs a state machine uses runAfterRound.
 type executionJob struct {
 	once      sync.Once
 	shard     *shard
 	replicas  []*replica
 	costBytes int
+	startTick int
 }
 
 // shardJobs holds the jobs of a shard by state. joinExecution can collect a job in any of them.
@@ -37,7 +43,7 @@ type shardJobs struct{ unstarted, running, finished []*executionJob }
 // addRound gives the round that r has begun to an unstarted job.
 func (h *shard) addRound(r *replica, costBytes int) {
 	if count := len(h.jobs.unstarted); count == 0 || h.jobs.unstarted[count-1].costBytes >= jobCostBytes {
-		h.jobs.unstarted = append(h.jobs.unstarted, &executionJob{shard: h})
+		h.jobs.unstarted = append(h.jobs.unstarted, &executionJob{shard: h, startTick: r.store.tickCount})
 	}
 	r.applier.job = h.jobs.unstarted[len(h.jobs.unstarted)-1]
 	r.applier.job.replicas, r.applier.job.costBytes = append(r.applier.job.replicas, r), r.applier.job.costBytes+costBytes
@@ -59,26 +65,51 @@ func (j *executionJob) collectResults() {
 		if r.applier.job == j {
 			r.applier.job = nil
 			r.applier.finishRound()
+			r.store.pending.addReplica(r) // See pollReady.
+			if len(r.applier.afterRound) > 0 {
+				r.store.executor.executableOnLoop.addReplica(r)
+			}
 		}
 	}
 }
 
-// joinExecution returns the replica's state machine and rows to the loop.
+// runAfterRound runs callback on the loop when no job owns the replica, which may have stopped by then.
+func (a *applier) runAfterRound(callback func()) {
+	if a.job == nil {
+		callback()
+	} else {
+		a.afterRound = append(a.afterRound, callback)
+	}
+}
+
+// joinExecution returns the replica's state machine and rows to the loop. A round can read from the
+// disk, so only the handling of damaged rows may call it while there is a job.
 func (a *applier) joinExecution() {
 	if a.job != nil {
 		a.job.collectResults()
 	}
 }
 
-// joinAll ends all rounds, and brings flusher.bufferedBytes up to date.
-func (e *executor) joinAll() {
+// pauseRounds begins no round until resumeRounds, and reports whether all have ended. flusher.bufferedBytes
+// is then up to date. The end of each job triggers a step.
+func (e *executor) pauseRounds() (haveEnded bool) {
 	s := e.store
+	e.isPaused = true
 	for index := range s.shards {
 		h := &s.shards[index]
-		for _, job := range slices.Concat(h.jobs.unstarted, h.jobs.running, h.jobs.finished) {
-			job.collectResults()
+		if len(h.jobs.unstarted)+len(h.jobs.running)+len(h.jobs.finished) > 0 {
+			return false
 		}
 		s.flusher.countShardBytes(h)
+	}
+	return true
+}
+
+func (e *executor) resumeRounds() {
+	e.isPaused = false
+	for _, r := range e.paused.takeReplicas() {
+		e.executable.addReplica(r)
+		e.store.scheduler.triggerStep()
 	}
 }
 
@@ -104,8 +135,8 @@ func (e *executor) startJobs() {
 		}
 		jobs.unstarted = clearSlice(jobs.unstarted)
 	}
-	for _, job := range group {
-		job.collectResults()
+	if len(group) > 0 {
+		e.startJobGroup(group)
 	}
 }
 
@@ -149,8 +180,10 @@ func (e *executor) beginRounds(h *shard) {
 		switch {
 		case r.applier.job != nil || !r.isRunning():
 		case r.applier.failure != nil: // It is in executableOnLoop.
-		case r.isSuspended || r.isSystem() || len(r.applier.confirmedAdmin) > 0 || len(r.applier.committed) > 0 && isControl(r.applier.committed[0]):
+		case r.isSuspended || r.isSystem() || len(r.applier.confirmedAdmin)+len(r.applier.afterRound) > 0 || len(r.applier.committed) > 0 && isControl(r.applier.committed[0]):
 			e.executableOnLoop.addReplica(r)
+		case e.isPaused:
+			e.paused.addReplica(r)
 		case len(r.applier.committed) > 0 && s.flusher.isBufferFull():
 			s.flusher.blocked.addReplica(r)
 		case !r.isLeader() && len(h.jobs.unstarted)+len(h.jobs.running) >= maxFollowerJobCount:

@@ -13,7 +13,9 @@ const (
 	flushTimeoutTickCount = 2400
 )
 
-func (s *Store) isDiskStalled() bool { return s.logWriter.isDiskStalled || s.flusher.isStalled }
+func (s *Store) isDiskStalled() bool {
+	return s.logWriter.isDiskStalled || s.flusher.isStalled || s.executor.isStalled
+}
 
 // detectStall runs at every tick.
 func (f *flusher) detectStall() {
@@ -38,4 +40,23 @@ func (f *flusher) detectStall() {
 func (f *flusher) transferBlockedLeaders() {
 	blocked := slices.DeleteFunc(f.store.byStartKey.Values(), func(r *replica) bool { return r.isSystem() || len(r.applier.committed) == 0 })
 	f.store.handOverAmong(blocked, func(string) (int, bool) { return 0, true })
+}
+
+// detectStall applies the first two limits to a round that does not end, as when a read hangs.
+func (e *executor) detectStall() {
+	s, tickCount := e.store, 0
+	for index := range s.shards {
+		if running := s.shards[index].jobs.running; len(running) > 0 {
+			tickCount = max(tickCount, s.tickCount-running[0].startTick)
+		}
+	}
+	if tickCount >= flushStallTickCount && !e.isStalled {
+		s.options.Logger.Warn("disk is stalled; the store is silent until a read of its rows returns")
+	}
+	if e.isStalled = tickCount >= flushStallTickCount; tickCount >= flushHandoverTickCount && !e.isStalled {
+		s.handOverAmong(slices.DeleteFunc(s.byStartKey.Values(), func(r *replica) bool {
+			job := r.applier.job
+			return r.listBits&e.paused.bit == 0 && (job == nil || s.tickCount-job.startTick < flushHandoverTickCount)
+		}), func(string) (int, bool) { return 0, true })
+	}
 }

@@ -32,3 +32,19 @@ func TestIdleStoreWhoseFlushHangsBecomesUnhealthy(t *testing.T) {
 	require.False(t, hung.store.IsHealthy())
 	c.requireKeys(keys)
 }
+
+func TestLeadershipLeavesStoreWhoseRoundHangs(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	keys, hung := c.writeKeys(5), c.nodes[0]
+	require.True(t, hung.getStatus().IsLeader)
+	hung.delayJobs("startJobGroup", 5*time.Second)
+	startTime := c.world.Now()
+	keys = append(keys, c.writeKeys(1)...)
+	require.Less(t, c.world.Now()-startTime, 700*time.Millisecond)
+	require.True(t, hung.store.IsHealthy())
+	c.world.RunFor(3 * time.Second)
+	require.False(t, hung.store.IsHealthy())
+	c.world.RunFor(1600 * time.Millisecond)
+	require.True(t, hung.store.IsHealthy())
+	c.requireKeys(keys)
+}

@@ -15,6 +15,8 @@ type flusher struct {
 	store                        *Store
 	jobs                         []storageJob
 	isRunning, hasUnflushedSplit bool
+	// finishFlush is set from the end of the write until all rounds have ended.
+	finishFlush func()
 	// sequence counts the durable flushes of the store.
 	sequence uint64
 	// bufferedBytes and unflushedLogBytes have accumulated since the last flush began, at lastTick.
@@ -55,10 +57,9 @@ func (a *applier) markDirty() {
 }
 
 // saveMetadata moves all state of the replica into its rows, and returns what completes them.
-// isSaved is false if the replica has failed.
+// isSaved is false if the replica has failed. No job may own the replica.
 func (a *applier) saveMetadata() (metadata replicaMetadata, isSaved bool) {
 	r := a.replica
-	a.joinExecution()
 	isSaved = a.runGuarded(func() {
 		if r.isRunning() && (r.applied.index < r.log.flushedIndex || r.applied.index > r.log.commit || r.log.commit > r.log.getLastIndex()) {
 			invariant.Failf("flushed_index=%d applied_index=%d commit_index=%d last_index=%d are not ascending",
@@ -111,23 +112,32 @@ func (f *flusher) writeStorageJobs(jobs []storageJob) {
 	}
 }
 
+// startStorageJob also finishes the previous one. Both change the buffers, which no round may be using.
 func (f *flusher) startStorageJob() {
 	s := f.store
+	if finish := f.finishFlush; finish != nil {
+		if !s.executor.pauseRounds() {
+			return
+		}
+		f.finishFlush = nil
+		finish()
+	}
 	isFlushDue := f.dirty.hasReplicas() && (f.bufferedBytes >= s.options.BufferBytes-f.earlyBytes ||
 		f.unflushedLogBytes >= 2*s.options.BufferBytes || s.tickCount-f.lastTick >= flushTickCount)
 	// A store that applies nothing still logs the counters that it witnesses, and only a flush truncates the log.
 	isFlushDue = isFlushDue || s.tickCount-f.lastTick >= flushTickCount && s.handshake.hasJoined && s.logWriter.segment > s.logWriter.markSegment
 	if f.isRunning || len(f.jobs) == 0 && !isFlushDue {
+		s.executor.resumeRounds()
 		return
 	}
+	if !s.executor.pauseRounds() {
+		return
+	}
+	defer s.executor.resumeRounds()
 	jobs, hasReplicas := f.jobs, isFlushDue || f.hasUnflushedSplit
 	flush, flushedLogs := f.beginFlush(hasReplicas)
 	f.jobs, f.isRunning, f.startTick = nil, true, s.tickCount
-	s.options.Loop.Go(func() {
-		s.checkIO("flush rows", flush.Write())
-		f.writeStorageJobs(jobs)
-	}, func() {
-		s.executor.joinAll()
+	finish := func() {
 		flush.Finish()
 		f.isRunning, f.isStalled, f.blockedTickCount = false, false, 0
 		f.sequence++
@@ -143,12 +153,18 @@ func (f *flusher) startStorageJob() {
 			s.logWriter.truncateLog()
 		}
 		s.scheduler.triggerStep()
+	}
+	s.options.Loop.Go(func() {
+		s.checkIO("flush rows", flush.Write())
+		f.writeStorageJobs(jobs)
+	}, func() {
+		f.finishFlush = finish
+		s.scheduler.triggerStep()
 	})
 }
 
 func (f *flusher) beginFlush(hasReplicas bool) (*storage.Flush, []flushedLog) {
 	s := f.store
-	s.executor.joinAll()
 	writes := []storage.MetadataWrite{storeMetadata{s.id, f.sequence + 1, s.logWriter.counter}.newWrite()}
 	if !hasReplicas {
 		return s.engine.BeginFlush(nil, writes), nil

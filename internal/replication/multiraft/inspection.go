@@ -64,9 +64,9 @@ func (s *Store) VisitBusyLeaders(visit func(StateMachine)) {
 	}
 }
 
-// VisitLeaders calls visit for each range that this store serves and that starts in [startKey, endKey), in
-// key order. It waits for a range that is executing, so it suits only rare calls.
-func (s *Store) VisitLeaders(startKey, endKey []byte, visit func(*protocol.Descriptor, StateMachine)) {
+// VisitLeaders calls visit for each range that this store serves and that starts in [startKey, endKey), and
+// then done. A range that is executing is visited when its round ends.
+func (s *Store) VisitLeaders(startKey, endKey []byte, visit func(*protocol.Descriptor, StateMachine), done func()) {
 	var leaders []*replica
 	s.byStartKey.Ascend(string(startKey), func(key string, r *replica) bool {
 		if key < string(endKey) && r.isRunning() && r.election.isServing {
@@ -74,14 +74,20 @@ func (s *Store) VisitLeaders(startKey, endKey []byte, visit func(*protocol.Descr
 		}
 		return key < string(endKey)
 	})
+	remainingCount := len(leaders) + 1
+	finishVisit := func() {
+		if remainingCount--; remainingCount == 0 {
+			done()
+		}
+	}
+	defer finishVisit()
 	for _, r := range leaders {
-		if r.applier.job != nil {
-			r.applier.joinExecution()
-			s.scheduler.triggerStep()
-		}
-		if r.isRunning() && r.election.isServing {
-			r.applier.runGuarded(func() { visit(r.descriptor, r.machine) })
-		}
+		r.applier.runAfterRound(func() {
+			if r.isRunning() && r.election.isServing {
+				r.applier.runGuarded(func() { visit(r.descriptor, r.machine) })
+			}
+			finishVisit()
+		})
 	}
 }
 

@@ -1,15 +1,28 @@
 package multiraft_test
 
 import (
+	"bytes"
+	"runtime/debug"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
+// delayJobs delays the jobs that the function with functionName starts.
+func (node *testNode) delayJobs(functionName string, delay time.Duration) {
+	drawDelay := node.process.DrawJobDelay
+	node.process.DrawJobDelay = func() time.Duration {
+		if bytes.Contains(debug.Stack(), []byte(functionName)) {
+			return delay
+		}
+		return drawDelay()
+	}
+}
+
 func TestWriteDoesNotWaitForSlowDiskOfLeader(t *testing.T) {
 	c := startDistantCluster(t, getUniformDelay)
-	c.nodes[0].process.DrawJobDelay = func() time.Duration { return testRoundTrip }
+	c.nodes[0].delayJobs("startLogWrite", 2*testRoundTrip)
 	startTime := c.world.Now()
 	keys := c.writeKeys(1)
 	require.Less(t, c.world.Now()-startTime, 2*testRoundTrip+testRoundTrip/5)
@@ -22,7 +35,7 @@ func TestWriteDoesNotWaitForSlowDiskOfLeader(t *testing.T) {
 func TestWriteWaitsForDiskOfLeaderWhileFollowerIsDown(t *testing.T) {
 	c := startDistantCluster(t, getUniformDelay)
 	c.crashNode(c.nodes[1], true)
-	c.nodes[0].process.DrawJobDelay = func() time.Duration { return testRoundTrip }
+	c.nodes[0].delayJobs("startLogWrite", 2*testRoundTrip)
 	startTime := c.world.Now()
 	c.writeKeys(1)
 	require.Greater(t, c.world.Now()-startTime, 3*testRoundTrip)
@@ -32,7 +45,7 @@ func TestLeadershipLeavesStalledDiskWithoutDelayingWrites(t *testing.T) {
 	c := startCluster(t, 3, 3)
 	keys := c.writeKeys(5)
 	require.True(t, c.nodes[0].getStatus().IsLeader)
-	c.nodes[0].process.DrawJobDelay = func() time.Duration { return time.Hour }
+	c.nodes[0].delayJobs("startLogWrite", time.Hour)
 	for range 100 {
 		startTime := c.world.Now()
 		keys = append(keys, c.writeKeys(1)...)

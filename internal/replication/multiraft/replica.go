@@ -98,9 +98,10 @@ func (r *replica) isRunning() bool { return r.raft != nil }
 
 func (r *replica) isSystem() bool { return r.isSystemTable }
 
-// estimateBytes returns the size of the rows. It requires joinExecution.
-func (r *replica) estimateBytes() uint64 {
-	return r.store.engine.EstimateBytes(r.descriptor.StartKey, r.descriptor.EndKey) + uint64(r.rows.GetBufferedBytes())
+// estimateBytes passes done the size of the rows. It reads the indexes of sstables outside the loop.
+func (r *replica) estimateBytes(done func(byteCount uint64)) {
+	s, descriptor, byteCount := r.store, r.descriptor, uint64(r.applier.bufferedBytes)
+	s.options.Loop.Go(func() { byteCount += s.engine.EstimateBytes(descriptor.StartKey, descriptor.EndKey) }, func() { done(byteCount) })
 }
 
 func (r *replica) newEnvelope(m *member, kind messageKind) envelope {
@@ -113,10 +114,16 @@ func (r *replica) sendMessage(m *member, kind messageKind, body []byte) {
 	}
 }
 
+// hasLeftTerm reports whether the library no longer leads in the term of the last Ready.
+func (r *replica) hasLeftTerm() bool {
+	status := r.raft.BasicStatus()
+	return status.RaftState != raft.StateLeader || status.GetTerm() != r.log.term
+}
+
 // pollReady handles the output of the raft library, on the loop if the leader or term has changed.
 func (r *replica) pollReady() {
-	if !r.raft.HasReady() {
-		return
+	if !r.raft.HasReady() || r.applier.job != nil && r.isLeader() && r.hasLeftTerm() {
+		return // The end of a term needs the state machine.
 	}
 	ready := r.raft.Ready()
 	if ready.SoftState == nil && (ready.HardState == nil || ready.GetTerm() == r.log.term) {
@@ -214,8 +221,12 @@ func (r *replica) releaseRows() {
 
 // destroyReplica deletes a replica that has been removed from its range.
 func (r *replica) destroyReplica() {
-	r.stopRaft()
-	r.deleteReplica()
+	r.applier.runAfterRound(func() {
+		if r.isRunning() {
+			r.stopRaft()
+			r.deleteReplica()
+		}
+	})
 }
 
 // deleteReplica is destroyReplica for a replica that has stopped.

@@ -10,8 +10,7 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// Rounds share a thread until they cost jobCostBytes. The remainder of a step runs on the loop,
-// because waking a thread would take longer than the work.
+// Rounds share a thread until they cost jobCostBytes. Even the smallest leaves the loop, as it may read from the disk.
 const jobCostBytes = 8 << 10
 
 // round is one turn of a state machine: some write entries, and then the reads that are due. It is
@@ -296,8 +295,7 @@ func (e *executor) startDetachedRead(r *replica, read detachedRead) {
 			e.store.frameSender.sendResponse(request, response)
 			return
 		}
-		r.applier.joinExecution()
-		r.applier.recordFailure(failure)
+		r.applier.runAfterRound(func() { r.applier.recordFailure(failure) })
 		e.store.requestRouter.redirectRequest(request, r)
 	})
 }

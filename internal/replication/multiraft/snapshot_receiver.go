@@ -168,8 +168,9 @@ func (sr *snapshotReceiver) checkSnapshot(metadata replicaMetadata) snapshotStat
 
 func (sr *snapshotReceiver) installSnapshot(in *incomingSnapshot, reply func(snapshotStatus)) {
 	s := sr.store
-	if r := s.replicas[in.metadata.descriptor.ID]; r != nil {
-		r.applier.joinExecution() // A running round may take the replica past the snapshot.
+	if r := s.replicas[in.metadata.descriptor.ID]; r != nil && r.applier.job != nil {
+		r.applier.runAfterRound(func() { sr.installSnapshot(in, reply) }) // The round may take the replica past the snapshot.
+		return
 	}
 	if status := sr.checkSnapshot(in.metadata); status != snapshotContinue {
 		sr.abortIncomingSnapshot(in)

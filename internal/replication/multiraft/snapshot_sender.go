@@ -63,9 +63,10 @@ type snapshotSender struct {
 type outgoingSnapshot struct {
 	replica *replica
 	member  *member
+	// weight is zero until the size has been estimated.
+	weight int
 	// The remaining fields are set when the transfer starts.
 	id, index uint64
-	weight    int
 	jobs      *pacedJobQueue
 	rows      *storage.Snapshot
 	// unanswered holds the parts that have been sent, from number answeredCount on, and unsent the next ones.
@@ -84,10 +85,13 @@ func (o *outgoingSnapshot) isNeeded() bool {
 
 func (ss *snapshotSender) requestSnapshot(r *replica, m *member) {
 	if m.snapshot == nil && (r.isLeader() || r.election.leaderID == 0) {
-		m.snapshot = &outgoingSnapshot{replica: r, member: m}
-		ss.queued = append(ss.queued, m.snapshot)
+		o := &outgoingSnapshot{replica: r, member: m}
+		m.snapshot, ss.queued = o, append(ss.queued, o)
 		ss.store.changed.addReplica(r)
-		ss.startSnapshots()
+		r.estimateBytes(func(byteCount uint64) {
+			o.weight = min(int(2*byteCount)/ss.store.getChunkBytes()+1, maxSnapshotWeight)
+			ss.startSnapshots()
+		})
 	}
 }
 
@@ -105,7 +109,12 @@ func (ss *snapshotSender) startSnapshots() {
 			return false
 		case !o.isNeeded():
 			return true
-		case !o.member.isUp() || o.member.snapshotEndTick == s.tickCount:
+		case o.weight == 0 || !o.member.isUp() || o.member.snapshotEndTick == s.tickCount:
+			return false
+		case o.replica.applier.job != nil:
+			if len(o.replica.applier.afterRound) == 0 {
+				o.replica.applier.runAfterRound(ss.startSnapshots)
+			}
 			return false
 		}
 		metadata, isSaved := o.replica.applier.saveMetadata()
@@ -113,7 +122,6 @@ func (ss *snapshotSender) startSnapshots() {
 			return true
 		}
 		o.id, o.index, o.rows = s.options.Loop.GetRandom().Uint64(), metadata.applied.index, o.replica.rows.NewSnapshot()
-		o.weight = min(int(2*o.replica.estimateBytes())/s.getChunkBytes()+1, maxSnapshotWeight)
 		o.jobs = s.snapshotJobs.chooseQueue(o.weight)
 		ss.outgoing, weight = append(ss.outgoing, o), weight+o.weight
 		o.sendPart(metadata.appendTo(append(beginSnapshotMessage(o.id, 0), byte(o.weight))))

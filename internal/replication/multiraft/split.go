@@ -59,13 +59,15 @@ func (sp *splitter) findSizeSplitKey(ticket ReadTicket) {
 			key = nil
 		}
 	}, func() {
-		if rows.Close(); sp.medianKeySearch == search {
-			sp.medianKeySearch = nil
-			r.applier.joinExecution()
-			for _, ticket := range search.tickets {
-				r.answerAdmin(ticket, sp.newSplitKeyResponse(key))
+		rows.Close()
+		r.applier.runAfterRound(func() {
+			if sp.medianKeySearch == search {
+				sp.medianKeySearch = nil
+				for _, ticket := range search.tickets {
+					r.answerAdmin(ticket, sp.newSplitKeyResponse(key))
+				}
 			}
-		}
+		})
 	})
 }
 

@@ -136,7 +136,7 @@ func newStore(options Options) *Store {
 	s.requestRouter.triggerWriteRelease = eventloop.NewDelayedTrigger(options.Loop, options.Timing.Apply(lazyReleaseInterval), s.requestRouter.releaseDueWrites)
 	for index, list := range []*replicaList{
 		&s.pending, &s.ticking, &s.busy, &s.changed, &s.active, &s.flusher.dirty, &s.flusher.blocked,
-		&s.executor.executable, &s.executor.executableOnLoop, &s.executor.delayed,
+		&s.executor.executable, &s.executor.executableOnLoop, &s.executor.delayed, &s.executor.paused,
 	} {
 		list.bit = 1 << index
 	}
@@ -182,6 +182,7 @@ func (s *Store) handleTick() {
 	s.now = s.options.Loop.Now()
 	s.logWriter.detectStall()
 	s.flusher.detectStall()
+	s.executor.detectStall()
 	s.logWriter.recordCommitIndexes()
 	s.owners.Tick()
 	s.monitor.Tick(s.tickCount)

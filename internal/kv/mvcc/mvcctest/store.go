@@ -203,8 +203,9 @@ func (s *Store) VisitBusyLeaders(visit func(multiraft.StateMachine)) {
 	}
 }
 
-// VisitLeaders calls visit for each range that starts in [startKey, endKey).
-func (s *Store) VisitLeaders(startKey, endKey []byte, visit func(*protocol.Descriptor, multiraft.StateMachine)) {
+// VisitLeaders calls visit for each range that starts in [startKey, endKey), and then done.
+func (s *Store) VisitLeaders(startKey, endKey []byte, visit func(*protocol.Descriptor, multiraft.StateMachine), done func()) {
+	defer done()
 	for _, visited := range s.hosts {
 		if key := visited.descriptor.StartKey; bytes.Compare(startKey, key) <= 0 && bytes.Compare(key, endKey) < 0 {
 			visit(visited.descriptor, visited.machine)
