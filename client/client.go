@@ -24,6 +24,9 @@ const (
 	flowControlBytes = 8 << 20
 	// tickInterval is the resolution of deadlines, retry delays and silence detection.
 	tickInterval = 10 * time.Millisecond
+	// These are the defaults of Options.SilenceTimeout. A gateway sends a heartbeat every 50 ms.
+	transferSilenceTimeout = 150 * time.Millisecond
+	readSilenceTimeout     = 300 * time.Millisecond
 )
 
 // Client calls the gateways of one cluster. It implements grpc.ClientConnInterface.
@@ -74,8 +77,8 @@ func New(options Options) (*Client, error) {
 	c.Ledger, c.Evidence, c.Admin = kaldenv1.NewLedgerClient(c), kaldenv1.NewEvidenceClient(c), kaldenv1.NewAdminClient(c)
 	ctx, stop := context.WithCancel(context.Background())
 	c.stop = stop
-	c.transfers = startDispatcher(ctx, c, transferProtocol{})
-	c.reads = startDispatcher(ctx, c, readProtocol{})
+	c.transfers = startDispatcher(ctx, c, transferProtocol{}, transferSilenceTimeout)
+	c.reads = startDispatcher(ctx, c, readProtocol{}, readSilenceTimeout)
 	return c, nil
 }
 

@@ -18,7 +18,7 @@ const simulatedTimeout = 5 * time.Second
 func startClientWithoutGateways(t *testing.T) *Client {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{options: Options{Timeout: simulatedTimeout, MaxPendingCalls: 1}, startTime: time.Now(), stop: stop}
-	c.transfers, c.reads = startDispatcher(ctx, c, transferProtocol{}), startDispatcher(ctx, c, readProtocol{})
+	c.transfers, c.reads = startDispatcher(ctx, c, transferProtocol{}, transferSilenceTimeout), startDispatcher(ctx, c, readProtocol{}, readSilenceTimeout)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
 	return c
 }

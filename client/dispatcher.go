@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -75,11 +76,12 @@ func (c *call[Request, Result]) getTimeoutMilliseconds(now time.Duration) uint32
 
 // dispatcher assigns calls to streams and retries them.
 type dispatcher[Request, Result any] struct {
-	client       *Client
-	protocol     streamProtocol[Request, Result]
-	streams      []*stream[Request, Result]
-	callNumber   atomic.Uint64
-	pendingCount atomic.Int64
+	client         *Client
+	protocol       streamProtocol[Request, Result]
+	streams        []*stream[Request, Result]
+	callNumber     atomic.Uint64
+	pendingCount   atomic.Int64
+	silenceTimeout time.Duration
 	// pendingLimitErr refuses a call while pendingCount is MaxPendingCalls.
 	pendingLimitErr error
 	// budget limits the retries after attemptOverloaded, and outageBudget delays those after attemptUnavailable.
@@ -94,8 +96,8 @@ type dispatcher[Request, Result any] struct {
 	isClosed bool
 }
 
-func startDispatcher[Request, Result any](ctx context.Context, c *Client, protocol streamProtocol[Request, Result]) *dispatcher[Request, Result] {
-	d := &dispatcher[Request, Result]{client: c, protocol: protocol}
+func startDispatcher[Request, Result any](ctx context.Context, c *Client, protocol streamProtocol[Request, Result], defaultSilenceTimeout time.Duration) *dispatcher[Request, Result] {
+	d := &dispatcher[Request, Result]{client: c, protocol: protocol, silenceTimeout: cmp.Or(c.options.SilenceTimeout, defaultSilenceTimeout)}
 	d.backoff, d.awaitingBudget = callSchedule[call[Request, Result]]{}, callSchedule[call[Request, Result]]{}
 	d.pendingLimitErr = status.Errorf(codes.ResourceExhausted, "the client has MaxPendingCalls=%d unfinished calls", c.options.MaxPendingCalls)
 	d.callNumber.Store(uint64(rand.Uint32()))
@@ -336,7 +338,7 @@ func (d *dispatcher[Request, Result]) runTimers(ctx context.Context) {
 // detectSilence ends each stream whose calls can move to a better gateway: a silent one, and an unready one that
 // finishes none of them. It counts ticks instead of elapsed time, so a client that was itself paused does not suspect its gateways.
 func (d *dispatcher[Request, Result]) detectSilence() {
-	tickLimit := int64(d.client.options.SilenceTimeout / tickInterval)
+	tickLimit := int64(d.silenceTimeout / tickInterval)
 	for _, s := range d.streams {
 		isSilent := s.isOpen.Load() && s.silentTickCount.Add(1) > tickLimit
 		isStuck := s.countStuckTick() > tickLimit
@@ -349,7 +351,7 @@ func (d *dispatcher[Request, Result]) detectSilence() {
 		if !isSilent {
 			problem = "is not ready, and finished no call"
 		}
-		s.session.Load().cancel(status.Errorf(codes.Unavailable, "gateway %s %s for SilenceTimeout=%s", s.getURL(), problem, d.client.options.SilenceTimeout))
+		s.session.Load().cancel(status.Errorf(codes.Unavailable, "gateway %s %s for SilenceTimeout=%s", s.getURL(), problem, d.silenceTimeout))
 	}
 }
 

@@ -30,7 +30,7 @@ type Options struct {
 	// includes all retries. The default is 5 s.
 	Timeout time.Duration
 	// SilenceTimeout is how long a gateway may send nothing, not even a heartbeat, before its calls
-	// move to another gateway. The default is 300 ms.
+	// move to another gateway. The default is 150 ms for transfers, and 300 ms for reads, whose results can be large.
 	SilenceTimeout time.Duration
 	// MaxAttempts limits how often one call is sent. By default only the deadline does.
 	MaxAttempts int
@@ -97,7 +97,6 @@ func (o *Options) applyDefaults() error {
 		return fmt.Errorf("options Timeout=%s and SilenceTimeout=%s must each be 0 or at least 1ms; give a unit, as in 5*time.Second", o.Timeout, o.SilenceTimeout)
 	}
 	o.Timeout = cmp.Or(o.Timeout, 5*time.Second)
-	o.SilenceTimeout = cmp.Or(o.SilenceTimeout, 300*time.Millisecond)
 	o.MaxPendingCalls = cmp.Or(o.MaxPendingCalls, 1<<18)
 	o.StreamsPerGateway = cmp.Or(o.StreamsPerGateway, 1)
 	return nil

@@ -6,6 +6,9 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
+// silentOwnerTickCount is 150 to 200 ms. A mistake costs only the retry of the attempts that are rolled back.
+const silentOwnerTickCount = 4
+
 // Owners tracks which senders of requests are alive, so that the locks of a dead one can be
 // resolved without waiting for them to age.
 type Owners struct{ byID map[protocol.OwnerID]*owner }
@@ -39,6 +42,6 @@ func (o *Owners) HandleDisconnect(peer string) {
 func (o *Owners) Tick() {
 	maps.DeleteFunc(o.byID, func(_ protocol.OwnerID, known *owner) bool {
 		known.silentTickCount++
-		return known.silentTickCount >= protocol.SilentHeartbeatLimit
+		return known.silentTickCount >= silentOwnerTickCount
 	})
 }

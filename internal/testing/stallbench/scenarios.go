@@ -26,6 +26,8 @@ type Scenario struct {
 const (
 	// replaceAfter is short, so that a trial does not wait five minutes for a repair to start.
 	replaceAfter = config.Duration(3 * time.Second)
+	// killedStallLimit and silentStallLimit are in milliseconds.
+	killedStallLimit, silentStallLimit = 60, 200
 	// deadlineLimit is the client's deadline, in milliseconds.
 	deadlineLimit = 5000
 	// recoveryLimit is the time after a fault from which p99 must meet its target, in milliseconds.
@@ -48,16 +50,18 @@ func ListScenarios() []Scenario {
 	deadline := Metrics{metricMaxLatency: deadlineLimit, metricMaxReadLatency: deadlineLimit}
 	background := Metrics{metricP99Percent: 125, metricErrors: 0}
 	return append([]Scenario{
-		{Name: "oracle-killed", cluster: five, runTrial: failLeader(selectOracle, kill), targets: Metrics{metricStall: 150, metricRecovery: recoveryLimit}},
-		{Name: "oracle-silent", cluster: five, runTrial: failLeader(selectOracle, pause), targets: Metrics{metricStall: 500, metricRecovery: recoveryLimit}},
-		{Name: "tail-killed", cluster: five, runTrial: failLeader(selectTail, kill), targets: Metrics{metricStall: 150, metricRecovery: recoveryLimit}},
-		{Name: "tail-silent", cluster: five, runTrial: failLeader(selectTail, pause), targets: Metrics{metricStall: 500, metricRecovery: recoveryLimit}},
+		{Name: "oracle-killed", cluster: five, runTrial: failLeader(selectOracle, kill), targets: Metrics{metricStall: killedStallLimit, metricRecovery: recoveryLimit}},
+		{Name: "oracle-silent", cluster: five, runTrial: failLeader(selectOracle, pause), targets: Metrics{metricStall: silentStallLimit, metricRecovery: recoveryLimit}},
+		{Name: "tail-killed", cluster: five, runTrial: failLeader(selectTail, kill), targets: Metrics{metricStall: killedStallLimit, metricRecovery: recoveryLimit}},
+		{Name: "tail-silent", cluster: five, runTrial: failLeader(selectTail, pause), targets: Metrics{metricStall: silentStallLimit, metricRecovery: recoveryLimit}},
 		{Name: "tail-disk-stalled", cluster: five, prepare: mountDisks, runTrial: failLeader(selectTail, freeze), targets: Metrics{metricStall: 1500}},
-		{Name: "merchant-killed", cluster: five, runTrial: failLeader(selectMerchant, kill), targets: Metrics{metricMerchantStall: 150, metricRecovery: recoveryLimit}},
-		{Name: "merchant-silent", cluster: five, runTrial: failLeader(selectMerchant, pause), targets: Metrics{metricMerchantStall: 500, metricRecovery: recoveryLimit}},
+		{Name: "merchant-killed", cluster: five, runTrial: failLeader(selectMerchant, kill), targets: Metrics{metricMerchantStall: killedStallLimit, metricRecovery: recoveryLimit}},
+		{Name: "merchant-silent", cluster: five, runTrial: failLeader(selectMerchant, pause), targets: Metrics{metricMerchantStall: silentStallLimit, metricRecovery: recoveryLimit}},
 		{Name: "merchant-disk-stalled", cluster: five, prepare: mountDisks, runTrial: failLeader(selectMerchant, freeze), targets: Metrics{metricMerchantStall: 1500}},
+		{Name: "placement-killed", cluster: five, runTrial: failLeader(selectPlacement, kill), targets: Metrics{metricStall: killedStallLimit, metricRecovery: recoveryLimit}},
+		{Name: "placement-silent", cluster: five, runTrial: failLeader(selectPlacement, pause), targets: Metrics{metricStall: silentStallLimit, metricRecovery: recoveryLimit}},
 		{Name: "many-ranges-killed", cluster: manyRanges, runTrial: failLeader(selectTail, kill), targets: Metrics{metricStall: 150, metricRecovery: recoveryLimit}},
-		{Name: "gateway-killed", cluster: five, runTrial: failGateway(kill), targets: Metrics{metricMerchantStall: 100, metricMaxReadLatency: 300}},
+		{Name: "gateway-killed", cluster: five, runTrial: failGateway(kill), targets: Metrics{metricMerchantStall: killedStallLimit, metricMaxReadLatency: 300}},
 		{Name: "gateway-silent", cluster: five, runTrial: failGateway(pause), targets: Metrics{metricMerchantStall: 100, metricMaxReadLatency: 1000}},
 		{
 			Name: "orphan-locks-killed", cluster: spareGateway, hasOtherMerchantClient: true, prepare: prepareOrphans,

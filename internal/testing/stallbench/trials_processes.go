@@ -54,6 +54,10 @@ type rangeSelector func(*session) *kaldenv1.RangeSelector
 
 func selectOracle(*session) *kaldenv1.RangeSelector { return &kaldenv1.RangeSelector{Table: "oracle"} }
 
+func selectPlacement(*session) *kaldenv1.RangeSelector {
+	return &kaldenv1.RangeSelector{Table: "placement"}
+}
+
 func selectTail(*session) *kaldenv1.RangeSelector { return &kaldenv1.RangeSelector{Table: "evidence"} }
 
 func selectMerchant(s *session) *kaldenv1.RangeSelector {

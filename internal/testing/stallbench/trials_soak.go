@@ -97,6 +97,7 @@ func (s *session) countLogEvents() (Metrics, error) {
 		if err != nil {
 			return nil, err
 		}
+		counts[metricSuspicions] += bytes.Count(content, []byte("peer is suspected"))
 		for name, text := range map[string]string{metricSuspicions: "is_up=false", "election_count": "elected leader", "split_count": "new_range_id=", "move_count": "moved range"} {
 			counts[name] += bytes.Count(content, []byte(text))
 		}
