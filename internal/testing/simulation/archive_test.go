@@ -133,7 +133,7 @@ func (r *run) isFirstPeriodPurged() bool {
 				if periods, isArchived := machine.(*mvcc.Machine).GetPeriods(); !isArchived || periods.PurgedCount > 0 || periods.Active+periods.ActiveBytes == 0 {
 					delete(pendingIDs, span.ID)
 				}
-			})
+			}, func() {})
 		}
 	}
 	return rangeCount > 0 && len(pendingIDs) == 0
