@@ -87,11 +87,6 @@ func (a *applier) enqueueEntries(message *raftpb.Message) {
 // whether the replica is still running.
 func (a *applier) runLoopWork() bool {
 	r := a.replica
-	callbacks := a.afterRound
-	a.afterRound = nil
-	for _, callback := range callbacks {
-		callback()
-	}
 	requests := a.confirmedAdmin
 	a.confirmedAdmin = nil
 	for _, request := range requests {

@@ -66,9 +66,14 @@ func (j *executionJob) collectResults() {
 			r.applier.job = nil
 			r.applier.finishRound()
 			r.store.pending.addReplica(r) // See pollReady.
-			if len(r.applier.afterRound) > 0 {
-				r.store.executor.executableOnLoop.addReplica(r)
+			for _, callback := range r.applier.afterRound {
+				if r.store.scheduler.isInShards {
+					r.runOnLoop(callback)
+				} else { // The caller of joinExecution has not finished with the replica.
+					r.store.options.Loop.Post(func() { r.applier.runAfterRound(callback) })
+				}
 			}
+			r.applier.afterRound = nil
 		}
 	}
 }
@@ -180,7 +185,7 @@ func (e *executor) beginRounds(h *shard) {
 		switch {
 		case r.applier.job != nil || !r.isRunning():
 		case r.applier.failure != nil: // It is in executableOnLoop.
-		case r.isSuspended || r.isSystem() || len(r.applier.confirmedAdmin)+len(r.applier.afterRound) > 0 || len(r.applier.committed) > 0 && isControl(r.applier.committed[0]):
+		case r.isSuspended || r.isSystem() || len(r.applier.confirmedAdmin) > 0 || len(r.applier.committed) > 0 && isControl(r.applier.committed[0]):
 			e.executableOnLoop.addReplica(r)
 		case e.isPaused:
 			e.paused.addReplica(r)
