@@ -56,3 +56,10 @@ Two tests modelled a slow log by delaying all jobs, and passed only because roun
   Whether that explains the first seconds on 600 nodes was not measured.
 - Pauses of 20 to 54 ms were long batches with more system than user time, and hundreds to thousands of page faults.
 - In a search for the highest rate, a transfer spent 2.8 s in conflicts and retries, and 10 ms in its locks.
+
+## Not confirmed
+
+- **No election in 30 minutes.** Real clusters ran for 60 to 100 s each, with round trips of up to 8 ms, and suspected no peer. `TestNoElectionWhileMachinesPause`
+  with `-pause-load-time 5m` failed at 1,000/s, with one and seven elections. It also counts planned ones, and two logged runs at a later commit had only a split and a move for balance.
+- **3,000 active ranges per node.** `many-ranges-killed` did not finish in 170 s on 16 vCPUs, and was overloaded before its first fault on a busy machine. There, the commits before and
+  after the change to rounds both missed the latency target without a fault (p99 188 and 128 ms, one run each).
