@@ -48,6 +48,9 @@ const (
 	maxGrowthFactor      = 16
 )
 
+// maxCopyingCount passes copy at one time. A page takes three round trips, so a single pass falls behind a busy node.
+const maxCopyingCount = 8
+
 // firstAccountPeriodDivisor ends period 0 of an account range early, because in its layout a miss of the cache reads two rows.
 const firstAccountPeriodDivisor = 32
 
@@ -101,14 +104,16 @@ func (s *Status) Merge(other Status) {
 // Statistics are counters since the start of an Archiver.
 type Statistics struct{ PurgeCount, FailedPassCount, CopiedRowCount uint64 }
 
-// Archiver runs the passes of the hot ranges that one node leads. It copies one page at a time.
+// Archiver runs the passes of the hot ranges that one node leads. Each copies one page at a time.
 type Archiver struct {
 	Options
-	ranges                map[protocol.RangeID]*hotRange
-	status                Status
-	statistics            Statistics
-	checkTime             time.Duration
-	isChecking, isCopying bool
+	ranges     map[protocol.RangeID]*hotRange
+	status     Status
+	statistics Statistics
+	checkTime  time.Duration
+	isChecking bool
+	// copyingCount passes have not copied their last page yet.
+	copyingCount int
 	// hasColdRange means that the archive is known to be split from the journals.
 	hasColdRange bool
 }
@@ -172,7 +177,7 @@ func (a *Archiver) checkRanges() {
 		}
 	}, func() {
 		a.ranges, a.status, a.checkTime, a.isChecking = ranges, total, now, false
-		if next != nil && !a.isCopying {
+		if next != nil && a.copyingCount < maxCopyingCount {
 			next.hot.passTime = now
 			eventloop.Spawn(a.Loop, next.runPass)
 		}

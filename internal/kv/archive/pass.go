@@ -37,9 +37,9 @@ type pass struct {
 }
 
 func (p *pass) runPass(task *eventloop.Task) {
-	p.task, p.hot.isInPass, p.isCopying = task, true, true
+	p.task, p.hot.isInPass, p.copyingCount = task, true, p.copyingCount+1
 	err := p.copyPeriod()
-	if p.isCopying = false; err == nil {
+	if p.copyingCount--; err == nil {
 		p.Loop.Post(p.checkRanges)
 		err = p.purgePeriod()
 	}
