@@ -234,6 +234,16 @@ func TestLoadOfMostNodesSpreadsOverAll(t *testing.T) {
 	require.LessOrEqual(t, highestLoad, modelOperationRate*3/2)
 }
 
+func TestDiskEndsTheHotSetButMemoryDoesNot(t *testing.T) {
+	m := newScatteredModel(t, makeNodes(15, 3))
+	m.totalUsage = usage{Memory: 30}
+	m.runUntilIdle()
+	m.requireHotSet(3, 9)
+	m.totalUsage = usage{Disk: 30}
+	m.runUntilIdle()
+	require.Len(t, m.listRole(RoleMixed), 15)
+}
+
 func TestHotSetGrowsWithDataAndKeepsFewLeaders(t *testing.T) {
 	for _, total := range []usage{{Disk: 21}, {Memory: 21}} {
 		m := newScatteredModel(t, makeNodes(90, 3))

@@ -41,8 +41,8 @@ func (h *demandHistory) adjustCount(count int, demand float64, now, shrinkAfter 
 }
 
 // measureDemand returns the copysets that the load of the hashed ranges needs, and those that their
-// data needs. Both are sums over stores, so they do not depend on how the ranges are spread.
-func (s *scheduler) measureDemand() (loadDemand, dataDemand float64) {
+// data needs on disk and in memory. All are sums over stores, so they do not depend on how the ranges are spread.
+func (s *scheduler) measureDemand() (loadDemand, diskDemand, memoryDemand float64) {
 	var total usage
 	for _, store := range s.stores {
 		if store.replicaCounts[classHashed] <= 0 {
@@ -54,7 +54,7 @@ func (s *scheduler) measureDemand() (loadDemand, dataDemand float64) {
 			total.Memory += store.report.Usage.Memory
 		}
 	}
-	return total.Load / dataVoterCount, max(total.Disk, total.Memory) / dataVoterCount
+	return total.Load / dataVoterCount, total.Disk / dataVoterCount, total.Memory / dataVoterCount
 }
 
 // getHashedUsage returns usage.Load without the share of tails.
@@ -94,7 +94,13 @@ func (s *scheduler) sizeHotSet() (hasRoom bool) {
 			rackSizes[store.Rack]++
 		}
 	}
-	loadDemand, dataDemand := s.measureDemand()
+	loadDemand, diskDemand, memoryDemand := s.measureDemand()
+	// Memory never ends the hot set: the other nodes would add at most half to its caches, and a miss costs one read.
+	maxCount := 0
+	for canFormHotSet(rackSizes, maxCount+1) {
+		maxCount++
+	}
+	dataDemand := max(diskDemand, min(memoryDemand, math.Floor(float64(maxCount)/growthSlack)))
 	adjustCount := func(history *demandHistory, count, minCount int, demand float64) int {
 		return max(minCount, history.adjustCount(max(minCount, count), demand, s.clock, s.settings.ShrinkAfter))
 	}
