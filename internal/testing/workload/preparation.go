@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -47,15 +48,29 @@ func (b *Benchmark) prepareAccounts(ctx context.Context) error {
 	return b.loadBalances(ctx)
 }
 
+// prepareStripe funds a chunk after it has opened the next, by when the locks of the openings are resolved.
 func (b *Benchmark) prepareStripe(ctx context.Context, start, end int, addProgress func(count int)) error {
-	next, err := b.findUnfundedChunk(ctx, start, end)
-	for addProgress(min(next, end) - start); next < end && err == nil; next += openingChunkSize {
-		indexes := listIndexes(next, min(next+openingChunkSize, end))
-		if err = b.openAccounts(ctx, indexes); err == nil {
-			// The key makes a funding that an interrupted benchmark has left in flight apply once.
-			err = b.postFundings(ctx, b.accounts.buildFundings(indexes, func() string { return "fund-" + b.accounts.getID(next) }))
+	first, err := b.findUnfundedChunk(ctx, start, end)
+	if err != nil {
+		return err
+	}
+	addProgress(min(first, end) - start)
+	listChunk := func(chunkStart int) []int {
+		return listIndexes(min(max(chunkStart, first), end), min(max(chunkStart+openingChunkSize, first), end))
+	}
+	for next := first; next < end+2*openingChunkSize && err == nil; next += openingChunkSize {
+		var calls errgroup.Group
+		if opened := listChunk(next); len(opened) > 0 {
+			calls.Go(func() error { return b.openAccounts(ctx, opened) })
 		}
-		addProgress(len(indexes))
+		if funded := listChunk(next - 2*openingChunkSize); len(funded) > 0 {
+			calls.Go(func() error {
+				defer addProgress(len(funded))
+				// The key makes a funding that an interrupted benchmark has left in flight apply once.
+				return b.postFundings(ctx, b.accounts.buildFundings(funded, func() string { return "fund-" + b.accounts.getID(funded[0]) }))
+			})
+		}
+		err = calls.Wait()
 	}
 	return err
 }
