@@ -14,4 +14,6 @@ tools=(
 )
 export GOBIN="$PWD/../bin/tools"
 printf '%s\n' "${tools[@]}" | xargs -n 1 -P 0 go install
-PATH="$GOBIN:$PATH" buf generate "$@"
+for template in buf.gen.yaml buf.gen.ledger.yaml; do
+	PATH="$GOBIN:$PATH" buf generate --template "$template" "$@"
+done

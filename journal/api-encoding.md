@@ -31,3 +31,14 @@ and never echoes invalid bytes, which a standard client could not decode.
 
 Validation, netting and both SHA-256 hashes run before the event loop, in 1.2 µs and one allocation per
 transfer (`go test ./internal/domain/ledger -bench NewTransferCall`).
+
+## Only the Ledger service has a generated codec
+
+The codecs of the other five files were 17,000 generated lines. Encoding and decoding a page of 1,000 items, in µs, three runs on a busy machine:
+
+| Page | Standard | Generated |
+|---|---|---|
+| Evidence leaves of 400 bytes | 427, 417, 438 | 739, 760, 649 |
+| Audit entries | 397, 417, 438 | 256, 260, 266 |
+
+The larger gain is 0.15 µs per entry, and an audit spends several microseconds on each. They were removed.

@@ -7,9 +7,9 @@ import (
 	"google.golang.org/grpc/mem"
 )
 
-// Codec is a gRPC codec with the standard protobuf wire format that encodes this package's
+// Codec is a gRPC codec with the standard protobuf wire format that encodes the Ledger service's
 // messages with generated code instead of reflection. Install it with grpc.ForceServerCodecV2 or
-// grpc.ForceCodecV2. Unlike the standard codec it does not check that strings are valid UTF-8.
+// grpc.ForceCodecV2. Unlike the standard codec it does not check that their strings are valid UTF-8.
 type Codec struct{}
 
 // messageBuffers has tiers for the sizes of batches. gRPC's default pool has none between 32 KiB
@@ -24,7 +24,7 @@ type generatedMessage interface {
 // Name implements encoding.CodecV2.
 func (Codec) Name() string { return proto.Name }
 
-// Marshal implements encoding.CodecV2. Messages of other packages use the standard codec.
+// Marshal implements encoding.CodecV2. Other messages use the standard codec.
 func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 	message, ok := value.(generatedMessage)
 	if !ok {
@@ -35,7 +35,7 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 	return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
 }
 
-// Unmarshal implements encoding.CodecV2. Messages of other packages use the standard codec.
+// Unmarshal implements encoding.CodecV2. Other messages use the standard codec.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	message, ok := value.(interface{ UnmarshalVT(data []byte) error })
 	if !ok {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -148,7 +149,7 @@ func (s *source) appendUnsealed(ctx context.Context, appender *logAppender) (err
 	defer func() { err = errors.Join(err, sorted.Close()) }()
 	err = s.manifest.Unsealed.visitSegments(ctx, s.Store, func(content []byte) error {
 		var segment kaldenv1.ScanUnsealedResponse
-		err := segment.UnmarshalVT(content)
+		err := proto.Unmarshal(content, &segment)
 		for index := 0; err == nil && index < len(segment.Leaves); index++ {
 			var leaf evidence.Leaf
 			leaf, err = evidence.ParseLeaf(segment.Leaves[index])

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
@@ -161,7 +163,7 @@ func (s *source) visitRequests(ctx context.Context, tailCount int, visit func(*b
 	}
 	err := s.manifest.visitSegments(ctx, s.Store, func(content []byte) error {
 		var segment kaldenv1.ScanUncommittedRequestsResponse
-		if err := segment.UnmarshalVT(content); err != nil {
+		if err := proto.Unmarshal(content, &segment); err != nil {
 			return err
 		}
 		return visitSegment(segment.Requests)
@@ -169,7 +171,7 @@ func (s *source) visitRequests(ctx context.Context, tailCount int, visit func(*b
 	if err == nil {
 		err = s.manifest.Unsealed.visitSegments(ctx, s.Store, func(content []byte) error {
 			var segment kaldenv1.ScanUnsealedResponse
-			if err := segment.UnmarshalVT(content); err != nil {
+			if err := proto.Unmarshal(content, &segment); err != nil {
 				return err
 			}
 			return visitSegment(slices.DeleteFunc(segment.Requests, func(request *kaldenv1.UncommittedRequest) bool {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/domain/sealer"
 )
@@ -61,7 +63,7 @@ func (w *Writer) copyUnsealedPages(ctx context.Context, next *unsealedOutcomes, 
 			return fmt.Errorf("read the outcomes after the checkpoint: %w", err)
 		}
 		next.UndecidedTimestamps = append(next.UndecidedTimestamps, page.UndecidedTimestamps...)
-		content, err := (&kaldenv1.ScanUnsealedResponse{Leaves: page.Leaves, Requests: page.Requests}).MarshalVT()
+		content, err := proto.Marshal(&kaldenv1.ScanUnsealedResponse{Leaves: page.Leaves, Requests: page.Requests})
 		if len(content) > 0 {
 			err = next.addSegment(w.Store, content, interval{})
 		}

@@ -10,6 +10,8 @@ import (
 	"reflect"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
@@ -139,7 +141,7 @@ func (w *Writer) copyRequests(ctx context.Context, list *segmentList, copied int
 		requests, scan.PageToken, isLast = append(requests, page.Requests...), page.NextPageToken, len(page.NextPageToken) == 0
 		for len(requests) >= segmentRequestCount || isLast && len(requests) > 0 {
 			requestCount := min(len(requests), segmentRequestCount)
-			content, err := (&kaldenv1.ScanUncommittedRequestsResponse{Requests: requests[:requestCount]}).MarshalVT()
+			content, err := proto.Marshal(&kaldenv1.ScanUncommittedRequestsResponse{Requests: requests[:requestCount]})
 			if err == nil {
 				err = list.addSegment(w.Store, content, copied)
 			}

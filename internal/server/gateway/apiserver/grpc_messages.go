@@ -27,12 +27,26 @@ const (
 // messageBuffers has tiers for single calls and for batches. The decoder copies what it keeps.
 var messageBuffers = mem.NewTieredBufferPool(256, 1<<10, 4<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, maxPooledBytes)
 
-// apiMessage is a message of package kaldenv1.
-type apiMessage interface {
+// ledgerMessage is a message of the Ledger service, which alone has a generated codec.
+type ledgerMessage interface {
 	proto.Message
 	SizeVT() int
 	MarshalVT() ([]byte, error)
 	UnmarshalVT(encoded []byte) error
+}
+
+func marshalMessage(message proto.Message) ([]byte, error) {
+	if generated, isGenerated := message.(ledgerMessage); isGenerated {
+		return generated.MarshalVT()
+	}
+	return proto.Marshal(message)
+}
+
+func unmarshalMessage(encoded []byte, message proto.Message) error {
+	if generated, isGenerated := message.(ledgerMessage); isGenerated {
+		return generated.UnmarshalVT(encoded)
+	}
+	return proto.Unmarshal(encoded, message)
 }
 
 // getRequestBody returns the length-prefixed request messages of the gRPC call of ctx.
@@ -62,7 +76,7 @@ func receiveMessageLength(ctx context.Context) (int, error) {
 
 // receiveMessage follows receiveMessageLength. It reserves the memory of each step before that step,
 // and leaves decodedBytes reserved.
-func receiveMessage(ctx context.Context, reservation *admission.Reservation, length int, message apiMessage) (decodedBytes int, err error) {
+func receiveMessage(ctx context.Context, reservation *admission.Reservation, length int, message proto.Message) (decodedBytes int, err error) {
 	if err := reservation.ReserveBytes(receiveCopyCount * length); err != nil {
 		return 0, err
 	}
@@ -83,14 +97,14 @@ func receiveMessage(ctx context.Context, reservation *admission.Reservation, len
 	if err := reservation.ReserveBytes(decodedBytes); err != nil {
 		return 0, err
 	}
-	if err := message.UnmarshalVT(*buffer); err != nil {
+	if err := unmarshalMessage(*buffer, message); err != nil {
 		return decodedBytes, status.Errorf(codes.InvalidArgument, "the message is not a valid %s: %v", descriptor.Name(), err)
 	}
 	return decodedBytes, nil
 }
 
 // receiveOnlyMessage reads the request of a unary call, and the end of the stream.
-func receiveOnlyMessage(ctx context.Context, reservation *admission.Reservation, message apiMessage) error {
+func receiveOnlyMessage(ctx context.Context, reservation *admission.Reservation, message proto.Message) error {
 	length, err := receiveMessageLength(ctx)
 	if err == nil {
 		_, err = receiveMessage(ctx, reservation, length, message)
@@ -114,7 +128,7 @@ func discardMessages(ctx context.Context) { _, _ = io.Copy(io.Discard, getReques
 func (c *unaryCall) serveGRPC(ctx context.Context, implementation any, handler grpc.MethodHandler) (mem.Buffer, error) {
 	response, err := handler(implementation, ctx, func(request any) error {
 		if c.receiveErr = c.reservation.ReserveBytes(callOverheadBytes); c.receiveErr == nil {
-			c.receiveErr = receiveOnlyMessage(ctx, c.reservation, request.(apiMessage))
+			c.receiveErr = receiveOnlyMessage(ctx, c.reservation, request.(proto.Message))
 		}
 		return nil
 	}, c.interceptCall)
@@ -122,7 +136,7 @@ func (c *unaryCall) serveGRPC(ctx context.Context, implementation any, handler g
 		return nil, err
 	}
 	fitBatchResponse(response)
-	encoded, err := response.(apiMessage).MarshalVT()
+	encoded, err := marshalMessage(response.(proto.Message))
 	if err != nil {
 		return nil, err
 	}

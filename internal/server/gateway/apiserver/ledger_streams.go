@@ -37,7 +37,7 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 		}
 		return items, decodedBytes, nil
 	}
-	stream.buildResponse = func(items []*item) apiMessage {
+	stream.buildResponse = func(items []*item) ledgerMessage {
 		now := l.core.Loop.Now()
 		results := make([]kaldenv1.TransferItemResult, len(items))
 		message := &kaldenv1.StreamTransfersResponse{Results: make([]*kaldenv1.TransferItemResult, len(items)), IsGatewayUnready: l.isUnready.Load()}
@@ -75,7 +75,7 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 		}
 		return items, decodedBytes, nil
 	}
-	stream.buildResponse = func(items []*item) apiMessage {
+	stream.buildResponse = func(items []*item) ledgerMessage {
 		now := l.core.Loop.Now()
 		results := make([]kaldenv1.ReadItemResult, len(items))
 		message := &kaldenv1.StreamReadsResponse{Results: make([]*kaldenv1.ReadItemResult, len(items)), IsGatewayUnready: l.isUnready.Load()}

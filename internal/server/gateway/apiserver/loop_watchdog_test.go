@@ -40,7 +40,7 @@ func TestStreamSendsHeartbeatsOnlyWhileTheLoopRuns(t *testing.T) {
 			runtime.Goexit() // There is no request body to discard.
 			return nil, 0, nil
 		}}
-		stream.buildResponse = func([]*item) apiMessage { return &kaldenv1.StreamTransfersResponse{} }
+		stream.buildResponse = func([]*item) ledgerMessage { return &kaldenv1.StreamTransfersResponse{} }
 		rpc := recordingStream{ctx: ctx, messages: make(chan any, 100)}
 		go func() { _ = stream.serveItems(rpc) }()
 		const heartbeatCount = int(loopStallTimeout / heartbeatInterval)

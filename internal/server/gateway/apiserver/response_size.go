@@ -30,7 +30,7 @@ func fitBatchResponse(response any) {
 	}
 }
 
-func fitResults[Result apiMessage](responseBytes int, results []Result, getMessage func(Result) *string) {
+func fitResults[Result ledgerMessage](responseBytes int, results []Result, getMessage func(Result) *string) {
 	if responseBytes <= maxResponseBytes {
 		return
 	}

@@ -47,7 +47,7 @@ type itemStream struct {
 	// receiveItems returns the items of the next message, and the bytes that receiveMessage left
 	// reserved. If getRefusal gives an error, it only sets that on the items.
 	receiveItems  func() (items []item, decodedBytes int, err error)
-	buildResponse func([]*item) apiMessage
+	buildResponse func([]*item) ledgerMessage
 	identity      string
 	reservation   *admission.Reservation
 
