@@ -32,12 +32,16 @@ func newAuditCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		bar := newProgressBar(-1, "auditing rows")
+		var progress stageProgress
+		var doneCount int64
 		report, err := audit.Run(command.Context(), audit.Options{
 			Client: cluster.Evidence, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: *rowsPerSecond,
-			Concurrency: *concurrency, ReportProgress: func(rowCount int) { _ = bar.Add(rowCount) },
+			Concurrency: *concurrency, ReportProgress: func(rowCount int) {
+				doneCount += int64(rowCount)
+				progress.showProgress("auditing rows", doneCount, -1)
+			},
 		})
-		_ = bar.Finish()
+		progress.finishStage()
 		if err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ func (p *stageProgress) showProgress(stage string, doneCount, totalCount int64) 
 	if time.Since(p.lineTime) >= progressLineInterval {
 		p.lineTime = time.Now()
 		_ = p.bar.Clear()
-		fmt.Fprintf(standardError, "%s: %d of %d after %.0f s\n", stage, doneCount, totalCount, time.Since(p.startTime).Seconds())
+		fmt.Fprintf(standardError, "%s: %d after %.0f s\n", stage, doneCount, time.Since(p.startTime).Seconds())
 	}
 	_ = p.bar.Set64(doneCount) // A failed display does not fail the command.
 }

@@ -63,6 +63,12 @@ func (r *Report) addProblem(format string, arguments ...any) {
 	}
 }
 
+func (r *Report) addProblems(other *Report) {
+	for _, problem := range other.Problems {
+		r.addProblem("%s", problem)
+	}
+}
+
 type auditor struct {
 	Options
 	checkpoint evidence.Checkpoint
@@ -88,12 +94,18 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	a := &auditor{Options: options, checkpoint: checkpoint, limiter: rate.NewLimiter(rate.Limit(options.RowsPerSecond), pacingRowCount)}
 	report := &Report{Timestamp: checkpoint.Timestamp, Problems: []string{}}
-	if err := a.compareWithLog(ctx, report); err != nil {
+	// The checksums load only the nodes, so a concurrent audit computes them while it reads.
+	var replicas Report
+	if err := a.runConcurrently(ctx, 2, func(ctx context.Context, index int) error {
+		if index == 0 {
+			return a.compareWithLog(ctx, report)
+		}
+		return a.compareReplicas(ctx, &replicas)
+	}); err != nil {
 		return nil, err
 	}
-	if err := a.compareReplicas(ctx, report); err != nil {
-		return nil, err
-	}
+	report.RangeCount, report.ReplicaCount, report.UncheckedReplicaCount = replicas.RangeCount, replicas.ReplicaCount, replicas.UncheckedReplicaCount
+	report.addProblems(&replicas)
 	report.IsConsistent = len(report.Problems) == 0
 	return report, nil
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
@@ -77,10 +79,15 @@ func (f fact) describeMismatch(weight int) string {
 // compareWithLog compares the two multisets of facts in constant memory, by summing their randomly
 // keyed hashes into buckets. If a bucket is not zero, a second pass lists the facts in it.
 func (a *auditor) compareWithLog(ctx context.Context, report *Report) error {
-	bucketSeed, valueSeed := maphash.MakeSeed(), maphash.MakeSeed()
+	seed := maphash.MakeSeed()
+	hashFact := func(hashed fact) (bucket, value uint64) {
+		value = maphash.Comparable(seed, hashed)
+		return maphash.Comparable(seed, value) % bucketCount, value
+	}
 	sums := make([]uint64, bucketCount)
 	err := a.visitFacts(ctx, report, func(visited fact, weight int) {
-		sums[maphash.Comparable(bucketSeed, visited)%bucketCount] += uint64(weight) * maphash.Comparable(valueSeed, visited)
+		bucket, value := hashFact(visited)
+		atomic.AddUint64(&sums[bucket], uint64(weight)*value)
 	})
 	if err != nil {
 		return err
@@ -99,8 +106,11 @@ func (a *auditor) compareWithLog(ctx context.Context, report *Report) error {
 		return nil
 	}
 	weights := map[fact]int{}
+	var weightsMutex sync.Mutex
 	err = a.visitFacts(ctx, &Report{}, func(visited fact, weight int) {
-		if sums[maphash.Comparable(bucketSeed, visited)%bucketCount] != 0 {
+		if bucket, _ := hashFact(visited); sums[bucket] != 0 {
+			weightsMutex.Lock()
+			defer weightsMutex.Unlock()
 			weights[visited] += weight
 		}
 	})

@@ -23,7 +23,7 @@ const recordPageSize = 1024
 const segmentsPerReader = 8
 
 // visitFacts reads the log, the accounts, the entries and the requests of the snapshot. It adds counts, and the
-// problems that one source shows by itself, to report.
+// problems that one source shows by itself, to report. It calls visit concurrently.
 func (a *auditor) visitFacts(ctx context.Context, report *Report, visit func(fact, int)) error {
 	if err := a.scanLog(ctx, report, visit); err != nil {
 		return err
@@ -85,16 +85,14 @@ func (a *auditor) scanRecords(ctx context.Context, startIndex, endIndex uint64, 
 		if len(page.Records) == 0 {
 			return fmt.Errorf("the log has no record at index %d, below tree_size=%d", index, a.checkpoint.TreeSize)
 		}
-		for _, record := range page.Records {
+		var pageReport Report
+		for offset, record := range page.Records {
 			tree.AppendSubtree(0, tlog.RecordHash(record.Leaf), nil)
-		}
-		if err := a.visitPage(ctx, len(page.Records), func() {
-			for offset, record := range page.Records {
-				if err := visitLeaf(record.Leaf, visit); err != nil {
-					report.addProblem("record %d: %v", index+uint64(offset), err)
-				}
+			if err := visitLeaf(record.Leaf, visit); err != nil {
+				pageReport.addProblem("record %d: %v", index+uint64(offset), err)
 			}
-		}); err != nil {
+		}
+		if err := a.visitPage(ctx, len(page.Records), func() { report.addProblems(&pageReport) }); err != nil {
 			return err
 		}
 	}
