@@ -1,0 +1,31 @@
+package main
+
+// Each of these bugs removes one rule of the storage's runs, or of the encoding of entries.
+func init() {
+	const storage, mvcc = "internal/replication/storage", "internal/kv/mvcc"
+	for _, bug := range []struct{ name, directory, pattern, original, replacement string }{
+		{
+			"run_is_not_masked_by_clearing", storage, "^TestEngineMatchesModel$",
+			"if frozen.isCleared && list.maskSpan(",
+			"if false && list.maskSpan(",
+		},
+		{
+			"run_merge_prefers_older_row", storage, "^TestEngineMatchesModel$",
+			"return c.sources[first].rank < c.sources[second].rank",
+			"return c.sources[first].rank > c.sources[second].rank",
+		},
+		{
+			"run_is_removed_during_merge", storage, "^TestSpanThatIsClearedDuringAMergeStaysEmpty$",
+			"return hasRows[r.id] || e.merger.isMerging(r)",
+			"return hasRows[r.id]",
+		},
+		{
+			"entry_omits_unchecked_proof", mvcc, "^TestEncodingKeepsEveryChangedOrMissingByte$",
+			"!bytes.Equal(e.proof, stored[1+ed25519.SignatureSize:len(stored)-len(record)])",
+			"len(stored) < len(record)",
+		},
+	} {
+		mutations = append(mutations, mutation{bug.name, bug.directory, "", bug.original, bug.replacement})
+		targetedTests[bug.name] = targetedTest{bug.directory, bug.pattern}
+	}
+}

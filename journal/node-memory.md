@@ -1,0 +1,29 @@
+# The bound of a node's memory
+
+## Problem
+
+`memory_mib` sized the caches and buffers, and set Go's soft limit. With the key index and the filters of runs, the shares add up to more than
+the whole, locks come on top, and a soft limit does nothing once the live heap exceeds it.
+
+## Options
+
+- **Smaller fixed shares** would leave most of a typical node's memory unused: a cold node has no key index and no account cache, and a young ledger a small index.
+- **Caches that shrink** after each garbage collection, the choice. The block cache goes first, because the page cache backs it.
+- **Refusing writes** would bound locks too. A request carries prewrites and commits together, and refusing a commit keeps its locks, so this was not built.
+
+## Measurements
+
+Peak resident memory (`VmHWM`) of the largest node, in MiB. Real processes with three CPUs each, one gateway, offered 4 to 20 times what they
+served, one run each, at a load average of 70 to 120 on 32 cores.
+
+| Case | `memory_mib` | Before | After |
+|---|---|---|---|
+| `mixed`, 1.5 million accounts | 256 | 370 | 251 |
+| The same with cgo, and glibc's default arenas | 256 | | 302 |
+| `uniform` on four nodes; one is paused for 8 s, then another is replaced by snapshots | 256 | | 437; 269 |
+| The same | 512 | | 449 |
+| The same with cgo, one arena and `malloc_trim` | 512 | | 492 |
+| `uniform`, 3,000 ranges per node | 512 | | 451 |
+
+At 256 MiB the profile of a node above its bound had 110 MB of locks and locked accounts, for the transfers that the gateway had in flight.
+The node logged its warning. A store of 30,000 sstables took 1.2 KB of heap for each, and reading all of them 2 MiB more.
