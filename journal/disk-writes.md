@@ -49,5 +49,7 @@ RESULTS
 - Pebble creates the marker of a new manifest before it syncs the directory. The test that crashes at every write found a store with the marker
   and without the manifest, which would have retired it. The engine now syncs first.
 - `write_bytes` of `/proc/PID/io` reported 5.7 KB where the files had received 3.0 KB, probably because each log write dirties a large folio again. `kalden bench` reads the device's counter.
+- The small buffers of the journal and of the locks shared an sstable. Its tombstones made Pebble compact it after every flush, with the journal's
+  newest sstable, so compactions rose from 36 to 390 bytes per transfer over 5 million transfers with `memory_mib` 1024.
 - Each flush of evidence overlaps the previous one by the transfers that committed late, so Pebble rewrites the sstables at both ends.
   The late rows and the last sixteenth now get small sstables of their own. This was not measured by itself.

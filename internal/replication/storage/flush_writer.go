@@ -44,24 +44,28 @@ func (p *flushPart) searchItems(items []item, key []byte) int {
 	return sort.Search(len(items), func(index int) bool { return p.compareKey(items[index], key) >= 0 })
 }
 
-// getSection numbers the parts of the base that no sstable spans. Evidence has one of its own, because
-// Pebble would rewrite it with each compaction of an sstable that encloses it.
-func (p *flushPart) getSection() int {
+// getSection returns what the parts of one sstable have in common. A compaction rewrites all sstables that its input
+// encloses, and the tombstones of locks start one after each flush, so no sstable of the base spans two columns or the evidence.
+func (p *flushPart) getSection() section {
 	switch {
 	case p.runID != 0:
-		return 0
-	case p.column > columnMetadata:
-		return 4
-	case p.column == ColumnData && bytes.Compare(p.startKey, keyspace.TableEvidence.GetStartKey()) < 0:
-		return 1
-	case p.column == ColumnData && bytes.Compare(p.startKey, keyspace.TableEvidence.GetEndKey()) < 0:
+		return section{runID: p.runID}
+	case p.column != ColumnData || bytes.Compare(p.startKey, keyspace.TableEvidence.GetStartKey()) < 0:
+		return section{column: p.column}
+	case bytes.Compare(p.startKey, keyspace.TableEvidence.GetEndKey()) < 0:
 		return evidenceSection
 	default:
-		return 3
+		return section{column: p.column, table: keyspace.TableJournal}
 	}
 }
 
-const evidenceSection = 2
+type section struct {
+	runID  uint64
+	column Column
+	table  keyspace.Table
+}
+
+var evidenceSection = section{column: ColumnData, table: keyspace.TableEvidence}
 
 // listParts divides the buffers, and returns the ID of the new run of each family that they touch.
 func (f *Flush) listParts() (parts []flushPart, runIDs map[familyID]uint64) {
@@ -97,7 +101,7 @@ func groupParts(parts []flushPart) (groups [][]flushPart) {
 	for index := range parts {
 		part := &parts[index]
 		if index > 0 && groupBytes < targetFileBytes && max(part.byteCount, parts[index-1].byteCount) < separateFileBytes &&
-			part.runID == parts[index-1].runID && part.getSection() == parts[index-1].getSection() {
+			part.getSection() == parts[index-1].getSection() {
 			groups[len(groups)-1] = append(groups[len(groups)-1], *part)
 			groupBytes += part.byteCount
 		} else {

@@ -330,3 +330,13 @@ func TestBackgroundMergesKeepAllRowsReadable(t *testing.T) {
 	require.True(t, maps.Equal(expected, readAllRows(t, engine)))
 	require.NoError(t, engine.Close())
 }
+
+func TestLocksShareNoTableWithTheJournal(t *testing.T) {
+	engine := openEngine(t, vfs.NewMem(), true)
+	journal, requests := openTable(engine, keyspace.TableJournal), openTable(engine, keyspace.TableRequest)
+	journal.Set(ColumnData, keyspace.AppendJournalKey(nil, 0), []byte("head"))
+	requests.Set(ColumnLock, requests.startKey, []byte("lock"))
+	flushRanges(t, engine, nil, journal, requests)
+	require.Len(t, engine.ListTables(), 2)
+	require.NoError(t, engine.Close())
+}
