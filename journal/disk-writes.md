@@ -32,8 +32,6 @@ Half of that computes Merkle trees: the encoder, too, must compute each path bef
 
 With one fan-in of 16, the merges of hot periods wrote 330 bytes and took about 7% of a node's CPU time, for rows that were cleared seconds later. Their fan-in is now 64.
 
-RESULTS
-
 ## Not built
 
 - **Commits without keys** would save about 100 bytes. A commit whose lock is gone needs its key to report the outcome, so it changes the protocol, not only an encoding.
