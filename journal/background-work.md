@@ -44,7 +44,11 @@ Pacing catch-up, by itself:
 | 95,000/s on loopback, one trial | 152; `p99_recovery_ms` 2,000, and 1,500 afterwards | 104, against a normal p99 of 53 instead of 28 ms; 1,000, and 0 afterwards |
 
 That shows no clear gain. The slow transfers came in the 200 ms around the node's joining, with and without pacing: the answer to the first
-probe releases 2 MiB per range at once, and was charged as one append. It is now charged in full. [Failures](../docs/failures.md#background-work) has the figures since then.
+probe releases 2 MiB per range at once, and was charged as one append. It is now charged in full. That change has not been measured on a quiet machine,
+and neither has `background-balancing`.
+
+On a machine with a load average of 50 to 60, where the normal p99 was 56 to 65 ms, the commands ran to their end beside 25,000/s: the audit in
+22 s at 113%, the export in 15 s at 127%, and the backup in 18 s at 128%. Two earlier trials of catch-up there had 261% and 117%.
 
 ## Wrong guesses
 
