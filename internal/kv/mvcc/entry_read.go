@@ -156,6 +156,7 @@ func (t *accountTable) visitEntries(read *entryRead, target *account, visit func
 	}
 }
 
+// readArchivedEntries reads outside the range's own work, because cold rows are rarely cached.
 func (t *archiveTable) readArchivedEntries(key []byte, purgedCount uint64, reader *codec.Reader, result []byte) []byte {
 	if hotKey := keyspace.GetHotKey(key); !isAccountKey(hotKey, timestampSize) || keyspace.GetTable(hotKey) != keyspace.TableAccount {
 		return appendStatus(result, StatusMalformed)
@@ -168,14 +169,15 @@ func (t *archiveTable) readArchivedEntries(key []byte, purgedCount uint64, reade
 	if t.coverage.getLowestCount(getHigherKey(startKey, t.span.StartKey), endKey) < purgedCount {
 		return appendStatus(result, StatusRejected)
 	}
-	scan := t.rows.ScanReverse
-	if read.isDescending {
-		scan = t.rows.Scan // A pass writes the newest entries first, which ScanPrepended does not allow.
+	rows, next := t.rows.NewScanSnapshot(storage.ColumnData, startKey, endKey), Continuation{ResumeTimestamp: t.getNextRangeTimestamp(&read)}
+	t.detachedScan = func() []byte {
+		defer rows.Close()
+		read.beginResult(nil)
+		rows.ScanInOrder(!read.isDescending, func(key, row []byte) bool {
+			entry, _ := decodeStoredEntry(key, row)
+			return read.addEntry(entry)
+		})
+		return read.finishResult(next)
 	}
-	read.beginResult(result)
-	scan(storage.ColumnData, startKey, endKey, func(key, row []byte) bool {
-		entry, _ := decodeStoredEntry(key, row)
-		return read.addEntry(entry)
-	})
-	return read.finishResult(Continuation{ResumeTimestamp: t.getNextRangeTimestamp(&read)})
+	return result
 }

@@ -34,7 +34,8 @@ func BenchmarkAccountMiss(b *testing.B) {
 	for _, isResident := range []bool{false, true} {
 		b.Run(fmt.Sprintf("resident_filters=%t", isResident), func(b *testing.B) {
 			if engine.updateRunFilters(); !isResident {
-				engine.runFilters.byRunID.Store(nil)
+				engine.runFilters.current.Store(nil)
+				engine.invalidateViews()
 			}
 			b.ReportAllocs()
 			for b.Loop() {

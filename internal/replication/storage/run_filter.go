@@ -32,10 +32,19 @@ type tableFilter struct {
 	block  []byte
 }
 
-// runFilters maps the ID of a run to its filter. Together they take at most Options.CacheBytes.
+// runFilterSet maps the ID of a run to its filter. It is immutable, and takes at most Options.CacheBytes.
+type runFilterSet map[uint64]*runFilter
+
 type runFilters struct {
-	byRunID     atomic.Pointer[map[uint64]*runFilter]
+	current     atomic.Pointer[runFilterSet]
 	updateMutex sync.Mutex
+}
+
+func (f *runFilters) getSet() runFilterSet {
+	if current := f.current.Load(); current != nil {
+		return *current
+	}
+	return nil
 }
 
 // filterVerdict tells how to look for an account in a run.
@@ -50,12 +59,8 @@ const (
 )
 
 // testAccount takes the Pebble key of a row in the run.
-func (f *runFilters) testAccount(runID uint64, pebbleKey []byte) filterVerdict {
-	byRunID := f.byRunID.Load()
-	if byRunID == nil {
-		return verdictUnknown
-	}
-	filter := (*byRunID)[runID]
+func (s runFilterSet) testAccount(runID uint64, pebbleKey []byte) filterVerdict {
+	filter := s[runID]
 	if filter == nil {
 		return verdictUnknown
 	}
@@ -83,8 +88,8 @@ func (e *Engine) updateRunFilters() {
 		}
 	}
 	slices.SortFunc(runs, func(a, b run) int { return cmp.Or(cmp.Compare(a.byteCount, b.byteCount), cmp.Compare(a.id, b.id)) })
-	previous := *cmp.Or(e.runFilters.byRunID.Load(), &map[uint64]*runFilter{})
-	updated, budgetBytes, listTables := map[uint64]*runFilter{}, e.options.CacheBytes-e.cache.reservedBytes.Load(), sync.OnceValue(e.ListTables)
+	previous := e.runFilters.getSet()
+	updated, budgetBytes, listTables := runFilterSet{}, e.options.CacheBytes-e.cache.reservedBytes.Load(), sync.OnceValue(e.ListTables)
 	for _, r := range runs {
 		filter := previous[r.id]
 		if filter != nil && filter.byteCount > budgetBytes {
@@ -97,7 +102,10 @@ func (e *Engine) updateRunFilters() {
 		}
 	}
 	maps.DeleteFunc(updated, func(_ uint64, filter *runFilter) bool { return filter == nil })
-	e.runFilters.byRunID.Store(&updated)
+	if !maps.Equal(previous, updated) {
+		e.runFilters.current.Store(&updated)
+		e.invalidateViews()
+	}
 }
 
 // loadRunFilter returns nil if it cannot read the filters now. The next update tries again, and the reads

@@ -192,14 +192,15 @@ func TestScanPrependedReadsOnlyTheNewestRunOfAnAccount(t *testing.T) {
 
 	// Until the filters are resident, Pebble tests them. Beyond their budget, nothing does.
 	engine.runFilters.updateMutex.Lock()
-	engine.runFilters.byRunID.Store(nil)
+	engine.runFilters.current.Store(nil)
+	engine.invalidateViews()
 	require.Equal(t, []string{"3"}, readEntries(1))
 	require.Equal(t, pebbleFilterCounts{previousFilterCounts.rejected + flushCount - 3, previousFilterCounts.matched + 1}, getFilterCounts(engine))
 	engine.options.CacheBytes = 4 << 10
 	engine.runFilters.updateMutex.Unlock()
 	engine.updateRunFilters()
 	residentCount := 0
-	for _, filter := range *engine.runFilters.byRunID.Load() {
+	for _, filter := range engine.runFilters.getSet() {
 		residentCount += len(filter.tables)
 	}
 	require.Equal(t, 3, residentCount)
@@ -294,7 +295,8 @@ func TestSnapshotIgnoresFiltersOfALaterSetOfTables(t *testing.T) {
 	snapshot := left.NewScanSnapshot(ColumnData, getKey(1, 9), getKey(1, 0))
 	left.ClearColumn(ColumnData)
 	flushRanges(t, engine, nil, left)
-	engine.runFilters.byRunID.Store(nil)
+	engine.runFilters.current.Store(nil)
+	engine.invalidateViews()
 	engine.updateRunFilters()
 	rowCount := 0
 	snapshot.Scan(func(_, _ []byte) bool { rowCount++; return true })

@@ -42,8 +42,11 @@ func (r *Range) NewScanSnapshot(column Column, startKey, endKey []byte) *Snapsho
 }
 
 // Scan is Range.Scan of all rows in a view from NewScanSnapshot.
-func (s *Snapshot) Scan(visit func(key, value []byte) bool) {
-	if err := s.scanRows(s.scanColumn, s.startKey, visit); err != nil {
+func (s *Snapshot) Scan(visit func(key, value []byte) bool) { s.ScanInOrder(false, visit) }
+
+// ScanInOrder is Scan, in descending order if isReverse.
+func (s *Snapshot) ScanInOrder(isReverse bool, visit func(key, value []byte) bool) {
+	if err := s.scanRowsInOrder(s.scanColumn, s.startKey, isReverse, visit); err != nil {
 		s.engine.abortRead(err)
 	}
 }
@@ -69,9 +72,6 @@ func (r *Range) ScanInBackground(column Column, visit func(key, value []byte), f
 
 func (r *Range) newSnapshot(columns []Column, startKey, endKey []byte, newView func(*buffer) *buffer) *Snapshot {
 	snapshot := &Snapshot{engine: r.engine, stored: r.engine.newView(), startKey: startKey, endKey: endKey, scanColumn: columns[0]}
-	// Filters that are loaded later omit the sstables that have been deleted by then, which this view can still read.
-	snapshot.stored.filters = &runFilters{}
-	snapshot.stored.filters.byRunID.Store(r.engine.runFilters.byRunID.Load())
 	for _, column := range columns {
 		source := r.columns[column]
 		snapshot.columns[column] = layers{active: newView(source.active), frozen: newView(source.frozen), hidesStored: source.hidesStored}
@@ -85,9 +85,13 @@ func (r *Range) newSnapshot(columns []Column, startKey, endKey []byte, newView f
 }
 
 func (s *Snapshot) scanRows(column Column, startKey []byte, visit func(key, value []byte) bool) error {
+	return s.scanRowsInOrder(column, startKey, false, visit)
+}
+
+func (s *Snapshot) scanRowsInOrder(column Column, startKey []byte, isReverse bool, visit func(key, value []byte) bool) error {
 	err := pebble.ErrClosed
 	if s.stored != nil {
-		err = s.columns[column].scanRows(s.stored, column, startKey, s.endKey, false, newYieldingVisitor(visit))
+		err = s.columns[column].scanRows(s.stored, column, startKey, s.endKey, isReverse, newYieldingVisitor(visit))
 	}
 	if err != nil {
 		return fmt.Errorf("read snapshot column=%d startKey=%x: %w", column, startKey, classifyError(err))

@@ -16,7 +16,8 @@ const viewSlotCount = 512
 type view struct {
 	iterator *pebble.Iterator
 	runs     *runList
-	filters  *runFilters
+	// filters were loaded before the view was created. Later ones can omit sstables that it still reads.
+	filters runFilterSet
 	// accountBases tells for each column whether its base has rows of the account table, once that is known.
 	accountBases [columnLimit]filterVerdict
 	// generation is that of the slot from which the view was acquired.
@@ -29,10 +30,10 @@ type view struct {
 // newView relies on a run being ingested before a list names it, and deleted only after a list omits it.
 func (e *Engine) newView() *view {
 	for {
-		runs := e.runs.Load()
+		filters, runs := e.runFilters.getSet(), e.runs.Load()
 		iterator := e.newIterator()
 		if e.runs.Load() == runs {
-			return &view{iterator: iterator, runs: runs, filters: &e.runFilters}
+			return &view{iterator: iterator, runs: runs, filters: filters}
 		}
 		closeIterator(iterator)
 	}

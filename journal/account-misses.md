@@ -1,0 +1,54 @@
+# Accounts beyond the cache, and their archived entries
+
+## Problem
+
+With three accounts per slot of the account cache, throughput fell to 6 to 25% of the cached rate. A miss read the account row, and
+then a block of every level for the newest entry, on all three replicas and often on the event loop. Entries also had to leave the hot
+ranges, and they carry the balance. Where the newest entry lives decides both what a miss reads and what a purge costs.
+
+## Where the state lives
+
+Only the last option was built. The others were rejected by calculation.
+
+| Option | A miss reads | Cost |
+|---|---|---|
+| Entries follow their account row, as in storage format 1 | Two blocks | A purge scans all accounts, and writes a tombstone per entry |
+| Rewrite the account row with each entry | One block | A second row per entry. An earlier prototype wrote 938 instead of 618 bytes per transfer and replica. |
+| Entries in the period's column, and the account row rewritten per pass | Two blocks after a recent entry | A pass reads the row of each changed account, on each replica |
+| **The same, and each hot entry ends with the profile** | One block | 13 more bytes per hot entry, before compression. A pass only writes. |
+
+With the profile in each entry, a change of an account can be an entry too, and a past read then finds the past profile.
+
+A first design kept each account's purged bound in its row, and forbade splits within an account's history. Neither is needed: the entries
+that a range still has are a suffix of those in its span, so the first one that a read visits bounds the archived interval.
+
+## Only the leader reads
+
+Sending every prewrite's state would add a message per entry and follower to a ledger that fits in memory. Sending only the leader's misses
+fails, because each node caches other accounts: at a hit rate of one third, a follower would still miss 22% of the lookups. A follower
+therefore asks while it misses, which also warms the cache of a restarted node. The preload by a scan was deleted, with the epochs that
+kept it from storing outdated accounts. The cache probes 32 slots instead of 128, and evicts by second chance.
+
+## What made a miss slow
+
+Profiles are of three nodes under `uniform`, on 32 vCPUs with a load average of 50 to 140, which inflates all times.
+
+| Found | Change | Gain by itself |
+|---|---|---|
+| Pebble tests a Bloom filter only after it has opened the sstable and its index, once for each of up to 15 runs per tier and column. Loading accounts took 30% of the nodes' CPU time during openings. | The filters of account runs stay in memory, and a view remembers that its base is empty | `BenchmarkAccountMiss`: 70 µs became 28 µs, twice each |
+| With filters by account, Pebble took an account's entries for versions of one key, and stored their values in a second block | Runs have no value blocks | 12% of the time of a miss, in the profile |
+| A young ledger stayed in period 0, where a miss reads two rows | An account range ends it at 1 MiB | One block instead of two |
+| Under overload the memory governor shrank and grew the cache in turn, and each step copied it: 13% of the CPU time | A shrunk cache grows only after it has been replaced once | Not measured alone |
+
+Of the remaining 28 µs, the tests of up to 30 filters take 6, `pread` 4, decompression 3, and Pebble's allocation, block cache and iterators the
+rest. Reading the block without Pebble might save a third; it was not built.
+
+**Wrong guesses.** The first runs used nodes of 128 and 256 MiB, to reach three accounts per slot quickly. They collapsed, and at 128 MiB
+the live heap exceeded its limit, so they measured the garbage collector. Threads for read-ahead started after any read of over 80 µs, which slow
+filter tests exceeded without any disk read, and 16 threads then contended for Pebble's reference counts. They now start on a mean of over 50 µs.
+
+## Checks
+
+The simulation audits the ledger about once a second, with pauses between pages, and the checker compares each audit with the serial execution.
+Archiving of entries was switched on after 400 seeds had passed; the last 300 had 2,596 audits. Each deliberate bug in
+`mutations/account_archive.go` is caught by at least one seed in four, or by a targeted test.
