@@ -103,3 +103,26 @@ func TestFollowerTakesAccountFromOutcome(t *testing.T) {
 	require.NotPanics(t, func() { newFundedFixture(t, 100).GetMachine(accountKey).ApplyOutcome(prewrite, outcome) })
 	require.Panics(t, func() { newFundedFixture(t, 99).GetMachine(accountKey).ApplyOutcome(prewrite, outcome) })
 }
+
+func TestScanListsEachAccountOnceDuringTheFirstPass(t *testing.T) {
+	f := newFundedFixture(t, 100)
+	laterKey, scan := keyspace.AppendAccountKey(nil, "later"), mvcc.Scan{
+		Kind: mvcc.ScanAccounts, StartKey: keyspace.TableAccount.GetStartKey(), EndKey: keyspace.TableAccount.GetEndKey(), MaxTimestamp: 10,
+	}
+	requireBothAccounts := func() {
+		var keys [][]byte
+		_, err := mvcc.DecodeRows(f.requireAnswer(mvcc.StatusOK, f.startRead(scan.StartKey, scan.AppendTo(nil))), func(key, _ []byte) error {
+			keys = append(keys, key)
+			return nil
+		})
+		require.NoError(t, err)
+		require.ElementsMatch(t, [][]byte{accountKey, laterKey}, keys)
+	}
+	f.requireStatus(mvcc.StatusOK, accountKey, mvcc.AppendFreezePeriod(nil, accountKey, 0, 1))
+	f.openAccount(laterKey, 0)
+	requireBothAccounts()
+	f.requireStatus(mvcc.StatusOK, accountKey, mvcc.AppendAdvanceCursor(nil, scan.StartKey, scan.EndKey, 0))
+	requireBothAccounts()
+	f.requireStatus(mvcc.StatusOK, accountKey, mvcc.AppendPurgePeriod(nil, accountKey, 0, 5))
+	requireBothAccounts()
+}

@@ -20,6 +20,7 @@ var targetedTests = map[string]targetedTest{
 	"damaged_rows_read_as_absent":           {"internal/replication/storage", "^TestReadsReportDamagedBlock$"},
 	"floor_is_not_durable":                  {"internal/replication/multiraft", "^TestDamagedLogDoesNotElectLaggingReplica$"},
 	"account_read_ahead_is_reused":          {"internal/kv/mvcc", "^TestReadAheadNeverYields"},
+	"account_scan_omits_frozen_rows":        {"internal/kv/mvcc", "^TestScanListsEachAccountOnce"},
 	"missing_anchor_is_trusted":             {simulationDirectory, "^TestOldCopyWaitsForAbsentVoter$/new_machine"},
 	"old_disk_votes":                        {simulationDirectory, "^TestOldDiskDoesNotVoteWithLaggingReplica$"},
 	"sealer_does_not_close_tail":            {"internal/kv/mvcc", "^TestClosedBoundIsInheritedAndScanWaitsForLocksBelowIt$"},
