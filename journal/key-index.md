@@ -70,7 +70,16 @@ The first version read the block after the round. Its response then left in a fr
 The hot check is one probe of an in-memory filter per period, and a period is at most 512 MiB, so it does not grow with age.
 In a profile of three nodes at 25,000/s during a pass, it took 2 to 3% of their CPU time, nearly all in seeks that no filter had prevented, and background scans
 (filter builds and the frozen period) 5 to 8%. A purged column's filter was dropped as unused at the next flush, and then built again at every doubling of the
-new period. It is now kept. Its gain was not measured by itself.
+new period. It is now kept. Afterwards those scans took under 1%, but in a window without a freeze, so the gain is not isolated.
+
+Three real nodes with one request range, `uniform` at 25,000/s for 32 s, one run each at a load average of 40 to 60 on 32 vCPUs:
+
+| | p50, p99 (ms) | Leader's CPU time per key: hot table; index |
+|---|---|---|
+| Default settings: the index, of 5.6 MB, is in memory | 7.9, 21.6 | 1.1 µs; 1.0 µs |
+| A build whose index has 1 MiB of memory, and reads from the page cache | 9.4, 25.9 | 1.6 µs; 3.9 µs |
+
+No new key went to a cold range in either. A false positive of the hot filter, or a new leader that has yet to build it, still seeks in Pebble within the apply round.
 
 ## Failures found
 
