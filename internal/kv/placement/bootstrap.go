@@ -54,7 +54,8 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 		manifests[index].Store = node.Store
 		plan.nodes = append(plan.nodes, &bootstrapNode{Node: node, machine: node.getMachine(), manifest: &manifests[index]})
 	}
-	hotCount := max(getMinHotCopysetCount(options.MinHotCopysets, tailCount, rackSizes), len(options.SplitKeys)/restoredRangesPerCopyset)
+	hashedSplitKeys := slices.DeleteFunc(slices.Clone(options.SplitKeys), func(key []byte) bool { return !slices.Contains(hashedTables, keyspace.GetTable(key)) })
+	hotCount := max(getMinHotCopysetCount(options.MinHotCopysets, tailCount, rackSizes), len(hashedSplitKeys)/restoredRangesPerCopyset)
 	hotNodes, coldNodes := plan.nodes, plan.nodes
 	if canFormHotSet(rackSizes, hotCount) {
 		hotNodes, coldNodes = plan.drawHotCopysets(hotCount)

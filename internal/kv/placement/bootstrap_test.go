@@ -73,3 +73,21 @@ func TestBootstrapRejectsInvalidInput(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestRestoredHistoryAddsNoHotNode(t *testing.T) {
+	countHotNodes := func(splitKeys [][]byte) (count int) {
+		manifests, err := PlanBootstrap(makeNodes(120, 3), BootstrapOptions{SplitKeys: splitKeys}, rand.New(rand.NewPCG(1, 2)))
+		require.NoError(t, err)
+		for _, manifest := range manifests {
+			if slices.ContainsFunc(manifest.Descriptors, func(descriptor *protocol.Descriptor) bool { return getRangeClass(descriptor) == classHashed }) {
+				count++
+			}
+		}
+		return count
+	}
+	splitKeys := [][]byte{keyspace.GetArchiveStartKey()}
+	for index := range 8 * restoredRangesPerCopyset {
+		splitKeys = append(splitKeys, keyspace.AppendRequestKey(keyspace.GetArchiveStartKey(), [keyspace.DigestSize]byte{byte(index >> 8), byte(index)}))
+	}
+	require.Equal(t, countHotNodes(nil), countHotNodes(splitKeys))
+}

@@ -42,7 +42,7 @@ func requireRefusal(ctx context.Context, t *testing.T, options restoreOptions, e
 	require.Equal(t, markerBefore, marker)
 }
 
-// The ranges are so small that they divide one account's entries, each tail and the journal.
+// The ranges are so small that they divide one account's archived entries, each tail and the journal.
 func TestRestoredClusterContinuesALedgerFromTheFuture(t *testing.T) {
 	old := newMockCluster(50)
 	old.addTransfers(3600)
@@ -101,6 +101,7 @@ func TestRestoredClusterContinuesALedgerFromTheFuture(t *testing.T) {
 		rangeCounts[info.Table]++
 	}
 	require.Equal(t, 4, rangeCounts["request"], "history must not add hot ranges")
+	require.Equal(t, 4, rangeCounts["account"])
 	require.Greater(t, rangeCounts["archive"], 10)
 }
 
