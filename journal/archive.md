@@ -58,6 +58,11 @@ few minutes. With one period a day, no test or benchmark would see a pass, and t
 A restore divided each table into ranges by size. Ranges never merge, so a restored ledger would have kept thousands of empty hot ranges. It now runs
 the pass on its staged tables.
 
+## A wrong optimization
+
+A cold range first skipped the write of a period that it already covered. After an operator has accepted the loss of a hot range's entries, though, that range freezes
+the same period again with new, acknowledged rows, which the purge then dropped. A review found this; no seed accepts a loss. Cold ranges now store every write.
+
 ## Tests
 
 Four in five simulation seeds use periods of 64 bytes to 8 KiB and purge delays down to 1 µs, and revisit old keys up to 30 times as often as before.

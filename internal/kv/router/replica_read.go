@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
@@ -18,7 +19,9 @@ const (
 // replicaRead is a KindReplicaRead. It is an ordinary read of the leader, which finds the route and shares a
 // request with others. While that is unanswered, it also asks one replica after another.
 type replicaRead struct {
-	protocol.ReplicaOperation
+	// EncodedOperation is a copy of operation, because the read of the leader can outlive it.
+	protocol.EncodedOperation
+	operation    protocol.ReplicaOperation
 	router       *Router
 	isBackground bool
 	isDone       bool
@@ -27,7 +30,8 @@ type replicaRead struct {
 }
 
 func (r *Router) startReplicaRead(flags protocol.Kind, deadline time.Duration, operation protocol.ReplicaOperation) {
-	read := &replicaRead{ReplicaOperation: operation, router: r, isBackground: flags != 0, hedgeDelay: r.timing.Apply(minHedgeDelay)}
+	read := &replicaRead{operation: operation, router: r, isBackground: flags != 0, hedgeDelay: r.timing.Apply(minHedgeDelay)}
+	read.Key, read.Payload = bytes.Clone(operation.GetKey()), operation.AppendTo(nil)
 	r.Send(protocol.KindRead|flags, deadline, read)
 	firstDelay := read.hedgeDelay
 	switch entry := r.cache.findRange(operation.GetKey()); {
@@ -53,7 +57,7 @@ func (read *replicaRead) Complete(result []byte, err error) {
 	for _, id := range read.requestIDs {
 		delete(read.router.replicaReads, id)
 	}
-	read.ReplicaOperation.Complete(result, err)
+	read.operation.Complete(result, err)
 }
 
 func (read *replicaRead) askNextReplica() {
@@ -84,7 +88,7 @@ func (read *replicaRead) askNextReplica() {
 // handleResponse ignores a redirect and the result of a replica that is behind.
 func (read *replicaRead) handleResponse(response *protocol.Response) {
 	results := codec.NewReader(response.Results)
-	if result := results.ReadBytes(); response.Status == protocol.StatusOK && len(result) > 0 && read.IsCurrent(result) {
+	if result := results.ReadBytes(); response.Status == protocol.StatusOK && len(result) > 0 && read.operation.IsCurrent(result) {
 		read.Complete(result, nil)
 	}
 }
