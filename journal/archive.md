@@ -47,6 +47,10 @@ without a majority fails each retry of an old key, and each new key while the in
 Coverage makes any replica's answer checkable. The read still goes to the leader first, where it shares a request with others and finds its route by
 the usual means, and only a late one is hedged.
 
+The first hedging had no budget: every read that was 15 ms late asked another replica, then again after 30 and 60 ms. On a host without free CPUs, where all reads took
+50 ms or more, two runs of `mixed` at 25,000/s with 2 MiB periods collapsed, and the run without passes between them did not. The host was too noisy to prove the cause, but each
+statement ran up to four times there. Hedges are now limited to 5% of the reads while the leader answers.
+
 ## Size of a period
 
 A pass writes to every cold range of its span. With 32 MiB periods for ever, ten years of requests would mean writes of a few KiB to thousands of ranges every

@@ -16,6 +16,30 @@ const (
 	hedgeLatencyFactor = 3
 )
 
+// While a leader answers at all, only one read in readsPerHedge may ask another replica, in bursts of
+// maxHedgeBurst. A slow cluster would otherwise execute each read several times, and stay slow.
+const (
+	readsPerHedge = 20
+	maxHedgeBurst = 32
+)
+
+// isLeaderAnswering reports whether the range has a leader that has answered recently, or has not been asked.
+func (r *Router) isLeaderAnswering(entry *cachedRange) bool {
+	return entry.hasLiveLeader() && entry.getUnansweredDuration() < r.timing.Apply(leaderPollInterval)
+}
+
+// takeHedge reports whether a read may ask one more replica of entry.
+func (r *Router) takeHedge(entry *cachedRange) bool {
+	if !r.isLeaderAnswering(entry) {
+		return true
+	}
+	if r.hedgeDebt >= readsPerHedge*maxHedgeBurst {
+		return false
+	}
+	r.hedgeDebt += readsPerHedge
+	return true
+}
+
 // replicaRead is a KindReplicaRead. It is an ordinary read of the leader, which finds the route and shares a
 // request with others. While that is unanswered, it also asks one replica after another.
 type replicaRead struct {
@@ -33,9 +57,10 @@ func (r *Router) startReplicaRead(flags protocol.Kind, deadline time.Duration, o
 	read := &replicaRead{operation: operation, router: r, isBackground: flags != 0, hedgeDelay: r.timing.Apply(minHedgeDelay)}
 	read.Key, read.Payload = bytes.Clone(operation.GetKey()), operation.AppendTo(nil)
 	r.Send(protocol.KindRead|flags, deadline, read)
+	r.hedgeDebt = max(r.hedgeDebt-1, 0)
 	firstDelay := read.hedgeDelay
 	switch entry := r.cache.findRange(operation.GetKey()); {
-	case entry != nil && (!entry.hasLiveLeader() || entry.getUnansweredDuration() >= r.timing.Apply(leaderPollInterval)):
+	case entry != nil && !r.isLeaderAnswering(entry):
 		firstDelay = 0
 	case read.isBackground:
 		firstDelay = r.timing.Apply(maxHedgeDelay)
@@ -65,7 +90,7 @@ func (read *replicaRead) askNextReplica() {
 		return
 	}
 	r := read.router
-	if entry := r.cache.findRange(read.GetKey()); entry != nil {
+	if entry := r.cache.findRange(read.GetKey()); entry != nil && r.takeHedge(entry) {
 		target, liveCount := r.chooseReplica(entry)
 		if target == entry.leader && liveCount > 1 && len(read.requestIDs) == 0 {
 			target, _ = r.chooseReplica(entry)

@@ -54,3 +54,22 @@ func TestReplicaReadFailsAtOnceWithoutLiveReplica(t *testing.T) {
 		require.ErrorIs(t, read.err, protocol.ErrNoReplica)
 	}
 }
+
+func TestSlowLeaderCausesFewHedges(t *testing.T) {
+	const readCount = 2000
+	cluster := newCachedCluster(t)
+	leader := cluster.nodes[0]
+	leader.intercept = func(request protocol.Request) bool {
+		leader.process.After(4*minHedgeDelay, func() { leader.executeRequest(request) })
+		return true
+	}
+	var reads []*testOperation
+	for range readCount {
+		reads = append(reads, cluster.sendOperation(protocol.KindReplicaRead, time.Second, makeKey(1)))
+		cluster.world.RunFor(time.Millisecond)
+	}
+	cluster.requireSuccess(t, time.Second, reads...)
+	hedgeCount := len(cluster.nodes[1].requests) + len(cluster.nodes[2].requests)
+	require.Positive(t, hedgeCount)
+	require.LessOrEqual(t, hedgeCount, readCount/readsPerHedge+maxHedgeBurst)
+}

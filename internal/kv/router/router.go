@@ -88,9 +88,11 @@ type Router struct {
 	lastRequestID uint64
 	transmissions map[uint64]transmission
 	replicaReads  map[uint64]*replicaRead
-	freeRequests  []*request
-	encodeBuffer  []byte
-	trace         slowtrace.Trace
+	// hedgeDebt is the number of replica reads that must start to pay for the past hedges.
+	hedgeDebt    int
+	freeRequests []*request
+	encodeBuffer []byte
+	trace        slowtrace.Trace
 
 	scheduleFlush, scheduleLazyFlush, scheduleSweep, scheduleHeartbeat func()
 }
