@@ -28,9 +28,21 @@ each, on a machine with a load average of 55 to 140 on 32 cores, which changes b
 | Log, request ranges | 196 | 163 |
 
 The encoding therefore saves 450 bytes by itself. Encoding and decoding take 2% and 4% of a node's CPU time, and replace S2's.
-Half of that computes Merkle trees: the encoder, too, must compute each path before it omits it, or it would repair a wrong proof.
+About half of the decoding computes Merkle trees. The encoder, too, must compute each path before it omits it, or it would repair a wrong proof.
 
-With one fan-in of 16, the merges of hot periods wrote 330 bytes and took about 7% of a node's CPU time, for rows that were cleared seconds later. Their fan-in is now 64.
+With one fan-in of 16, the merges of hot periods wrote 330 bytes for rows that were cleared seconds later. Their fan-in is now 64.
+
+The final design at 80,000 transfers/s for 380 s, at a load average of 47 to 76, in intervals of 40 s:
+
+| Transfers at the end of the interval, millions | 4 | 8 | 11 | 14 | 17 | 21 | 24 | 27 | 30 |
+|---|---|---|---|---|---|---|---|---|---|
+| KB per transfer | 1.8 | 2.3 | 2.6 | 2.6 | 2.0 | 2.6 | 2.6 | 2.5 | 2.0 |
+| Nodes' CPU per transfer, µs | 92 | 108 | 120 | 117 | 98 | 102 | 111 | 102 | 106 |
+| p99, ms | 83 | 72 | 80 | 93 | 66 | 453 | 79 | 382 | 102 |
+
+Bytes and CPU time follow the archive's passes, and show no trend once those have begun. The first interval has half a pass and no merge. The p99 on that
+machine says little: the goal of 10% at ten times the history is unverified. The archive's first merge writes 0.28 KB, above the goal of 0.25 per
+16-fold growth. Later tiers share more key prefixes and have no filters, but the run did not reach them.
 
 ## Not built
 
@@ -43,7 +55,7 @@ With one fan-in of 16, the merges of hot periods wrote 330 bytes and took about 
 ## Wrong guesses and bugs
 
 - Filters by account need a `Split` function, and Pebble takes keys with one prefix for versions: it moved the values of an account's older entries
-  to value blocks. The ingestion that works around a damaged block then copied their handles as values. Two seeds in about 50 found the wrong rows. Value blocks are now off.
+  to value blocks. The ingestion that works around a damaged block then copied their handles as values. Two simulation seeds found the wrong rows. Value blocks are now off.
 - Pebble creates the marker of a new manifest before it syncs the directory. The test that crashes at every write found a store with the marker
   and without the manifest, which would have retired it. The engine now syncs first.
 - `write_bytes` of `/proc/PID/io` reported 5.7 KB where the files had received 3.0 KB, probably because each log write dirties a large folio again. `kalden bench` reads the device's counter.
