@@ -26,7 +26,7 @@ func (s *Sealer) WaitForHead(task *eventloop.Task, timestamp uint64, deadline ti
 	_, err := s.ReadHead(task, deadline)
 	for err == nil && (s.head.version == 0 || s.head.Timestamp < timestamp) {
 		if s.options.Loop.Now()+waitPollInterval >= deadline {
-			return nil, fmt.Errorf("the log is sealed up to timestamp %d, not yet %d: %w", s.head.Timestamp, timestamp, protocol.ErrDeadlineExceeded)
+			return nil, newUnsealedError(s.head.Timestamp, timestamp)
 		}
 		task.Sleep(waitPollInterval)
 		if s.options.Loop.Now()-s.headReadTime >= waitPollInterval {
@@ -34,6 +34,10 @@ func (s *Sealer) WaitForHead(task *eventloop.Task, timestamp uint64, deadline ti
 		}
 	}
 	return s.head, err
+}
+
+func newUnsealedError(sealedTimestamp, timestamp uint64) error {
+	return fmt.Errorf("the log is sealed up to timestamp %d, not yet %d: %w", sealedTimestamp, timestamp, protocol.ErrDeadlineExceeded)
 }
 
 // WaitForCurrentHead returns a head whose tree holds every record that committed before the call.

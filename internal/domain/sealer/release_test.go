@@ -24,9 +24,7 @@ func (s *countingSender) Send(kind protocol.Kind, deadline time.Duration, operat
 	s.QueueingSender.Send(kind, deadline, operation)
 }
 
-func TestCallersThatWaitForTheBackupShareTheirReads(t *testing.T) {
-	const callerCount = 1000
-	h := newHarness(t, 1, 1)
+func (h *harness) startSealerWithStoppedBackup() (*sealer.Sealer, *countingSender) {
 	gateway := h.Gateways[0]
 	sender := &countingSender{QueueingSender: gateway.Router}
 	service := h.startExtraSealer(gateway, sealer.Options{
@@ -36,7 +34,15 @@ func TestCallersThatWaitForTheBackupShareTheirReads(t *testing.T) {
 	_, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (any, error) {
 		return service.PrepareBackup(task, &kaldenv1.PrepareBackupRequest{BackupId: 1, Epoch: 1, Attach: true}, deadline)
 	})
-	require.NoError(t, err)
+	require.NoError(h.t, err)
+	return service, sender
+}
+
+func TestCallersThatWaitForTheBackupShareTheirReads(t *testing.T) {
+	const callerCount = 1000
+	h := newHarness(t, 1, 1)
+	gateway := h.Gateways[0]
+	service, sender := h.startSealerWithStoppedBackup()
 	transferID := h.waitForOutcome(h.startTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED).TransferId
 	var failures []error
 	for range callerCount {
@@ -56,4 +62,33 @@ func TestCallersThatWaitForTheBackupShareTheirReads(t *testing.T) {
 	for _, err := range failures {
 		require.ErrorIs(t, err, sealer.ErrBackupBehind)
 	}
+}
+
+func TestReleaseEndsWaitsGraduallyAndWithoutReads(t *testing.T) {
+	const callerCount = 1000
+	h := newHarness(t, 1, 1)
+	gateway := h.Gateways[0]
+	service, sender := h.startSealerWithStoppedBackup()
+	timestamp := h.waitForOutcome(h.startTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED).CommitTimestamp
+	var endTimes []time.Duration
+	for range callerCount {
+		gateway.Process.Post(func() {
+			eventloop.Spawn(gateway.Process, func(task *eventloop.Task) {
+				if release, err := service.WaitForRelease(task, timestamp, gateway.Process.Now()+time.Minute); err == nil && release.Timestamp >= timestamp {
+					endTimes = append(endTimes, gateway.Process.Now())
+				}
+			})
+		})
+	}
+	h.World.RunFor(3 * time.Second)
+	require.Empty(t, endTimes)
+	sender.operationCount = 0
+	_, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (any, error) {
+		return service.ConfirmBackup(task, &kaldenv1.ConfirmBackupRequest{BackupId: 1, Checkpoint: string(service.GetLastHead().SignedCheckpoint)}, deadline)
+	})
+	require.NoError(t, err)
+	h.World.RunFor(200 * time.Millisecond)
+	require.Len(t, endTimes, callerCount)
+	require.Less(t, sender.operationCount, callerCount/10)
+	require.Greater(t, endTimes[callerCount-1]-endTimes[0], 25*time.Millisecond)
 }

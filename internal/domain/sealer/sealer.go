@@ -68,9 +68,10 @@ type Sealer struct {
 	headChangeTime time.Duration
 	// headReadTime is the loop time at which the last read of the head started.
 	headReadTime time.Duration
-	// releasedTimestamp is that of the release read last. It only tells releaseWaiters when to read again.
-	releasedTimestamp uint64
-	releaseWaiters    []releaseWaiter
+	// sharedRelease is the newest release that any caller has read.
+	sharedRelease                              observedRelease
+	releaseWaiters                             []releaseWaiter
+	triggerReleasePoll, triggerReleasedWaiters func()
 	// proofReader has the bundles and hashes that recent receipts needed. It may be nil.
 	proofReader *logReader
 	// samples is ordered by time, and holds at most one sample that is older than boundAge.
@@ -101,6 +102,8 @@ func Start(options Options) *Sealer {
 		options: options, sealerID: options.Loop.GetRandom().Uint64(), head: &Head{},
 		searchedTimestamps: map[txn.LockID]uint64{}, certificates: map[evidence.KeyID]*evidence.KeyChange{},
 	}
+	s.triggerReleasePoll = eventloop.NewDelayedTrigger(options.Loop, waitPollInterval, s.pollRelease)
+	s.triggerReleasedWaiters = eventloop.NewDelayedTrigger(options.Loop, resumeInterval, s.resumeReleasedWaiters)
 	options.Loop.Post(func() { eventloop.Spawn(options.Loop, s.runSealing) })
 	return s
 }

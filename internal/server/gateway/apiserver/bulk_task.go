@@ -30,7 +30,8 @@ type taskCall[T any] struct {
 func (c *taskCall[T]) Start(_ *ledger.Ledger, deadline time.Duration, done func()) {
 	eventloop.Spawn(c.loop, func(task *eventloop.Task) {
 		c.value, c.err = c.body(task, deadline)
-		done()
+		// A body that finds all its data cached never suspends, and the queue would start all others in the same batch.
+		c.loop.Post(done)
 	})
 }
 
