@@ -3,6 +3,7 @@
 package fastexit
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 	"syscall"
@@ -37,5 +38,16 @@ func StartMemoryHolder() error {
 	if result := cloneHolder(uintptr(pipe[0]), &holderName); result < 0 {
 		return fmt.Errorf("clone with CLONE_VM: %w", syscall.Errno(-result))
 	}
+	go reapHolders()
 	return nil
+}
+
+// reapHolders collects the holder of the program that ran before an exec, which would stay a zombie.
+// WCLONE selects only the children that send no SIGCHLD, so os/exec loses none.
+func reapHolders() {
+	for {
+		if _, err := unix.Wait4(-1, nil, unix.WCLONE, nil); err != nil && !errors.Is(err, unix.EINTR) {
+			return
+		}
+	}
 }

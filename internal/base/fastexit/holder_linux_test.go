@@ -21,7 +21,7 @@ import (
 
 var (
 	residentMiB = flag.Int("resident-mib", 1, "memory that the killed process touches")
-	victimMode  = flag.String("victim-mode", "", "run as the process that is killed, with the options in this list: holder, huge")
+	victimMode  = flag.String("victim-mode", "", "run as the process that is killed, with the options in this list: holder, huge, exec")
 )
 
 func TestMain(m *testing.M) {
@@ -32,6 +32,9 @@ func TestMain(m *testing.M) {
 	memory, err := unix.Mmap(-1, 0, *residentMiB<<20, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err == nil && strings.Contains(*victimMode, "holder") {
 		err = StartMemoryHolder()
+	}
+	if err == nil && strings.Contains(*victimMode, "exec") {
+		err = unix.Exec(os.Args[0], []string{os.Args[0], "-victim-mode", "holder"}, nil)
 	}
 	if err == nil && strings.Contains(*victimMode, "huge") {
 		err = unix.Madvise(memory, unix.MADV_HUGEPAGE)
@@ -66,24 +69,34 @@ func readProcessFile(processID int, name string) string {
 	return string(content)
 }
 
-func findHolder(parentID int) int {
+// listHolders returns the state in /proc of each holder of parentID, by process ID.
+func listHolders(parentID int) map[int]string {
+	states := map[int]string{}
 	directories, _ := filepath.Glob("/proc/[0-9]*")
 	for _, directory := range directories {
 		processID, _ := strconv.Atoi(filepath.Base(directory))
-		if strings.Contains(readProcessFile(processID, "stat"), fmt.Sprintf("(memory-holder) S %d ", parentID)) {
-			return processID
+		if fields := strings.Fields(readProcessFile(processID, "stat")); len(fields) > 3 && fields[1] == "(memory-holder)" && fields[3] == strconv.Itoa(parentID) {
+			states[processID] = fields[2]
 		}
 	}
-	return 0
+	return states
+}
+
+// waitForOnlyHolder returns the ID of the holder of parentID, once it sleeps and there is no other.
+func waitForOnlyHolder(t *testing.T, parentID int) (holderID int) {
+	require.Eventually(t, func() bool {
+		states := listHolders(parentID)
+		for holderID = range states {
+			return len(states) == 1 && states[holderID] == "S"
+		}
+		return false
+	}, time.Minute, time.Millisecond)
+	return holderID
 }
 
 func TestHolderKeepsMemoryButNoFileOfKilledProcess(t *testing.T) {
 	victim, output := startVictim(t, "holder")
-	var holderID int
-	require.Eventually(t, func() bool {
-		holderID = findHolder(victim.Process.Pid)
-		return holderID != 0
-	}, time.Minute, time.Millisecond)
+	holderID := waitForOnlyHolder(t, victim.Process.Pid)
 	descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", holderID))
 	require.NoError(t, err)
 	require.Len(t, descriptors, 1)
@@ -99,6 +112,11 @@ func TestHolderKeepsMemoryButNoFileOfKilledProcess(t *testing.T) {
 	require.Contains(t, readProcessFile(holderID, "status"), "VmRSS")
 	require.NoError(t, writer.Close())
 	require.Eventually(t, func() bool { return !strings.Contains(readProcessFile(holderID, "status"), "VmRSS") }, time.Minute, time.Millisecond)
+}
+
+func TestRestartInPlaceLeavesNoZombie(t *testing.T) {
+	victim, _ := startVictim(t, "holder,exec")
+	waitForOnlyHolder(t, victim.Process.Pid)
 }
 
 // BenchmarkKill measures the time from SIGKILL until the files are closed.
