@@ -39,6 +39,20 @@ type NodeCheck struct {
 	// AwaitsReports is set if a live store counted as stopped because its report is out of date.
 	AwaitsReports bool   `json:"awaits_reports,omitempty"`
 	Fingerprint   uint64 `json:"fingerprint"`
+	// HasLiveNode is set if a named node has reported too recently to count as down.
+	HasLiveNode bool `json:"has_live_node,omitempty"`
+}
+
+// CheckRetirement judges the check of a drain as the permission for a stopped node to give up its store. Placement
+// must already count the node as down. Of two nodes that stop silently, each would otherwise rely on the other's last report.
+func (c *NodeCheck) CheckRetirement() error {
+	switch {
+	case c.Refusal != "":
+		return errors.New(c.Refusal)
+	case c.HasLiveNode:
+		return errors.New("placement has not yet noticed that the node has stopped")
+	}
+	return nil
 }
 
 // CheckNodeChange returns the verdict on change, and changes nothing.
@@ -131,6 +145,7 @@ func (s *clusterState) checkNodeChange(change NodeChange) *NodeCheck {
 		case store.IsSuperseded:
 		case isNamed[store.Name] || store.State == StateDraining:
 			isStopped[store.Store], stoppedNames = true, append(stoppedNames, store.Name)
+			check.HasLiveNode = check.HasLiveNode || isNamed[store.Name] && store.isLive
 		case store.isHealthy() && store.State == StateActive:
 			remainingCount++
 			hasSeed = hasSeed || slices.Contains(change.Seeds, store.Address)

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -82,8 +81,8 @@ func checkRetirement(ctx context.Context, settings *config.Node, tlsConfig *tls.
 			defer finish()
 			client := placement.Client{Loop: loop, Task: task, Sender: sender, Timing: timing, Deadline: loop.Now() + timing.Apply(retirementCheckTimeout)}
 			check, err := client.CheckNodeChange(placement.NodeChange{Names: []string{settings.Name}, State: placement.StateDraining})
-			if result = err; err == nil && check.Refusal != "" {
-				result = errors.New(check.Refusal)
+			if result = err; err == nil {
+				result = check.CheckRetirement()
 			}
 		})
 	})
