@@ -50,19 +50,28 @@ func TestRepairWaitsAndCopiesEachLostReplicaOnce(t *testing.T) {
 	m.requireHealthy(3)
 }
 
-func TestNewLeaderDoesNotMistakeSilenceForFailure(t *testing.T) {
-	m := newMixedModel(t, makeNodes(9, 3))
-	m.nodes[0].isDown = true
+func runWithAndWithoutHotSet(t *testing.T, test func(*testing.T, *model)) {
+	t.Run("mixed", func(t *testing.T) { test(t, newMixedModel(t, makeNodes(9, 3))) })
+	t.Run("hot set", func(t *testing.T) { test(t, newModel(t, makeNodes(18, 3), 1)) })
+}
+
+func TestNewLeaderDoesNotMistakeSilenceForFailure(t *testing.T) { runWithAndWithoutHotSet(t, testNewLeaderAfterSilence) }
+
+func testNewLeaderAfterSilence(t *testing.T, m *model) {
+	m.runSteps(1)
+	// A node of the hot set or of the tail would be replaced at once.
+	downIndex := m.listRole(RoleMixed, RoleCold)[0].Store - 1
+	m.nodes[downIndex].isDown = true
 	m.runFor(4 * time.Minute)
 	m.reopenMachine()
 	require.True(t, m.executeRead(request{Action: actionGetSummary}).IsRetryRequired)
 	m.runFor(4 * time.Minute)
-	require.Equal(t, 8, m.getSummary().LiveNodeCount)
+	require.Equal(t, len(m.nodes)-1, m.getSummary().LiveNodeCount)
 
 	// The leader is paused for an hour, and then hears from one node before the others.
 	m.world.RunFor(time.Hour)
-	m.executeRead(request{Action: actionReport, Node: &m.nodes[1].Node, Report: &report{}})
-	require.Equal(t, 8, m.getSummary().LiveNodeCount)
+	m.executeRead(request{Action: actionReport, Node: &m.nodes[(downIndex+1)%2].Node, Report: &report{}})
+	require.Equal(t, len(m.nodes)-1, m.getSummary().LiveNodeCount)
 	require.Empty(t, m.machine.leader.planStep())
 	require.Zero(t, m.moveCounts[reasonRepair])
 }
@@ -231,8 +240,9 @@ func (m *model) setLoads(tail *protocol.Descriptor) (tailIndex int) {
 	return tailIndex
 }
 
-func TestRotatingTailMovesNoOtherRange(t *testing.T) {
-	m := newMixedModel(t, makeNodes(9, 3))
+func TestRotatingTailMovesNoOtherRange(t *testing.T) { runWithAndWithoutHotSet(t, testRotatingTail) }
+
+func testRotatingTail(t *testing.T, m *model) {
 	tail := m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey())
 	const splitCount = 15
 	for index := range 2 * splitCount {
@@ -284,8 +294,9 @@ func TestTailsThatSplitTogetherGetDifferentLeaders(t *testing.T) {
 	require.ElementsMatch(t, []int{1, 2}, []int{m.splitTail(0), m.splitTail(1)})
 }
 
-func TestOverloadedStoreLosesTailAndTakesNoLeaders(t *testing.T) {
-	m := newMixedModel(t, makeNodes(9, 3))
+func TestOverloadedStoreLosesTailAndTakesNoLeaders(t *testing.T) { runWithAndWithoutHotSet(t, testOverloadedTailLeader) }
+
+func testOverloadedTailLeader(t *testing.T, m *model) {
 	tail := m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey())
 	slow := m.nodes[m.setLoads(tail)]
 	for _, node := range m.nodes {
@@ -307,7 +318,7 @@ func TestOverloadedStoreLosesTailAndTakesNoLeaders(t *testing.T) {
 	m.runFor(m.machine.timing.Apply(overloadAvoidDuration - time.Minute))
 	require.False(t, slices.ContainsFunc(slow.leaders, hasLoad))
 	m.runFor(m.machine.timing.Apply(2 * time.Minute))
-	require.True(t, slices.ContainsFunc(slow.leaders, hasLoad))
+	require.Equal(t, len(m.listRole(RoleMixed)) > 0, slices.ContainsFunc(slow.leaders, hasLoad), "with a hot set, the tail has no reason to return")
 }
 
 func TestOverloadedStoreLosesSeveralLeadersAtOnceOnlyIfItsLoadIsLow(t *testing.T) {
