@@ -17,6 +17,7 @@ const minBusyWriteCount = 5
 // Store is the part of multiraft.Store that a Monitor uses.
 type Store interface {
 	IsIdle() bool
+	IsFlushOverdue() bool
 	ListLivePeers() []string
 	ListSilentPeers() []string
 	NeedsPeerForQuorum(isSelected func(address string) bool) bool
@@ -164,6 +165,9 @@ func (m *Monitor) endPeriod() {
 		}
 	}
 	cause := cmp.Or(m.findCause(m.own, getUpperMedians(peers), timerDelay), m.judgeLinks())
+	if m.options.Store.IsFlushOverdue() {
+		cause = CauseDisk
+	}
 	if timerDelay > m.Timing.Apply(maxTimerDelay) && m.options.IsLoadHigh() {
 		cause = "" // Its leaders would saturate the next node too. Placement moves them one at a time.
 	}

@@ -26,6 +26,7 @@ type testNode struct {
 func (*testNode) HandleDisconnect(string)                   {}
 func (*testNode) ListSilentPeers() []string                 { return nil }
 func (*testNode) NeedsPeerForQuorum(func(string) bool) bool { return true }
+func (*testNode) IsFlushOverdue() bool                      { return false }
 func (*testNode) IsIdle() bool                              { return false }
 
 func (n *testNode) ListLivePeers() []string {

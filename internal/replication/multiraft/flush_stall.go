@@ -13,6 +13,16 @@ const (
 	flushTimeoutTickCount = 2400
 )
 
+// overdueFlushTickCount is the least age of a flush for IsFlushOverdue.
+const overdueFlushTickCount = 40
+
+// IsFlushOverdue reports whether a long flush still runs although the next one is due. The buffers are then
+// half full, so leaders can leave before any write waits.
+func (s *Store) IsFlushOverdue() bool {
+	f := &s.flusher
+	return f.isRunning && s.tickCount-f.startTick >= overdueFlushTickCount && f.bufferedBytes >= s.options.BufferBytes
+}
+
 func (s *Store) isDiskStalled() bool {
 	return s.logWriter.isDiskStalled || s.flusher.isStalled || s.executor.isStalled
 }

@@ -32,6 +32,8 @@ const (
 // Options shapes a Bench.
 type Options struct {
 	Hardware
+	// MemoryBytes is that of each node. Zero selects nodeMemoryBytes.
+	MemoryBytes int64
 	Seed                    uint64
 	NodeCount, GatewayCount int
 	// MachineCount, a multiple of 3, is the number of machines that the nodes share. Zero gives each its own.
@@ -69,7 +71,7 @@ func Start(options Options) (*Bench, error) {
 	b.Cluster, err = simulation.NewCluster(world, cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), simulation.ClusterOptions{
 		NodeCount: options.NodeCount, MachineCount: options.MachineCount, Bootstrap: options.Bootstrap, Placement: options.Placement,
 		Archive: options.Archive, KeyIndexBytes: options.KeyIndexBytes,
-		MemoryBytes: nodeMemoryBytes, SyncTime: options.SyncTime, ExcludesPowerLoss: true,
+		MemoryBytes: cmp.Or(options.MemoryBytes, nodeMemoryBytes), SyncTime: options.SyncTime, ExcludesPowerLoss: true,
 		OmitsForwarders: options.NodeCount <= provision.MaxDirectNodeCount,
 	})
 	if err != nil {

@@ -204,6 +204,19 @@ func TestLeaderLeavesSlowLinksToItsFollowers(t *testing.T) {
 	requireRecovery(t, bench, bench.findLeader(keyspace.TableEvidence), degradation{expectedCause: health.CauseQuorumLinks, inject: delayFollowers})
 }
 
+func TestLeadersLeaveHungFlushBeforeBuffersAreFull(t *testing.T) {
+	t.Parallel()
+	bench := startBench(t, Options{Hardware: loadOptions.Hardware, NodeCount: 3, GatewayCount: 2, AccountCount: 1000, MemoryBytes: 24 << 20})
+	bench.World.RunFor(6 * time.Second)
+	hung := bench.findLeader(keyspace.TableEvidence)
+	hung.RowSyncResumeTime = bench.World.Now() + time.Hour
+	for range 10 {
+		require.Less(t, runLoad(t, bench, workload.Load{Rate: 1000, Duration: time.Second}).P99, 100.0)
+	}
+	require.Equal(t, health.CauseDisk, hung.GetHealth().Cause)
+	require.False(t, hung.GetStore().IsHealthy(), "the buffers have filled")
+}
+
 func TestDegradedNodeHandsOverWhilePlacementIsDown(t *testing.T) {
 	t.Parallel()
 	bench := startStableBench(t, 24)

@@ -80,8 +80,8 @@ type Node struct {
 	placement.Node
 	// Process is the latest incarnation.
 	Process *simworld.Process
-	// ExtraSyncTime adds to ClusterOptions.SyncTime. No sstable is synced before rowSyncResumeTime.
-	ExtraSyncTime, rowSyncResumeTime time.Duration
+	// ExtraSyncTime adds to ClusterOptions.SyncTime. No sstable is synced before RowSyncResumeTime.
+	ExtraSyncTime, RowSyncResumeTime time.Duration
 
 	// opened is nil while the node is down or starting.
 	opened *node.Node
@@ -169,7 +169,7 @@ func (c *Cluster) startNode(n *Node) {
 	n.disk.onSync = func(path string) {
 		process.AddJobTime(c.options.SyncTime + n.ExtraSyncTime)
 		if strings.HasSuffix(path, ".sst") {
-			process.BlockJobUntil(n.rowSyncResumeTime)
+			process.BlockJobUntil(n.RowSyncResumeTime)
 		}
 	}
 	process.OnFail = func(cause error) { c.OnNodeFailure(n, cause) }

@@ -26,7 +26,7 @@ func (t faultTarget) DelaySyncs(node string, duration, delay time.Duration) {
 }
 
 func (t faultTarget) HangRowSyncs(node string, duration time.Duration) {
-	t.findNode(node).rowSyncResumeTime = t.World.Now() + duration
+	t.findNode(node).RowSyncResumeTime = t.World.Now() + duration
 }
 
 func (t faultTarget) CutPower(trigger string, nodes ...string) bool {
