@@ -25,7 +25,7 @@ func TestTransferThatSpendsALaterCreditIsCarriedForward(t *testing.T) {
 	for _, crashesSealer := range []bool{false, true} {
 		t.Run(fmt.Sprintf("crashesSealer=%t", crashesSealer), func(t *testing.T) {
 			h := newHarness(t, 1, 1)
-			h.World.RunFor(4 * time.Second)
+			h.World.RunFor(11 * time.Second) // The standby stops prefetching, so its next transfer waits for a start timestamp.
 			active, standby := h.findActiveGateway()
 			waitForNextHead := func() *sealer.Head {
 				previous := active.Sealer.GetLastHead()
