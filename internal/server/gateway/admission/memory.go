@@ -28,11 +28,13 @@ type MemoryBudget struct {
 	mutex           sync.Mutex
 	reservedBytes   int
 	bytesByIdentity map[string]int
+	// readBytesByIdentity is the part of bytesByIdentity in the reservations with isRead.
+	readBytesByIdentity map[string]int
 }
 
 // NewMemoryBudget returns a budget of totalBytes.
 func NewMemoryBudget(totalBytes int) *MemoryBudget {
-	return &MemoryBudget{totalBytes: totalBytes, bytesByIdentity: map[string]int{}}
+	return &MemoryBudget{totalBytes: totalBytes, bytesByIdentity: map[string]int{}, readBytesByIdentity: map[string]int{}}
 }
 
 // GetReservedBytes returns the sum of all reservations.
@@ -51,15 +53,26 @@ func (b *MemoryBudget) PublishMetrics(registry prometheus.Registerer) {
 
 // Reservation is the memory of one call, stream or response. After Release it stays empty.
 type Reservation struct {
-	budget     *MemoryBudget
-	identity   string
-	byteCount  int
-	isReleased bool
+	budget             *MemoryBudget
+	identity           string
+	byteCount          int
+	isRead, isReleased bool
 }
 
 // NewReservation returns an empty reservation of identity.
 func (b *MemoryBudget) NewReservation(identity string) *Reservation {
 	return &Reservation{budget: b, identity: identity}
+}
+
+// MarkAsRead makes the reservation leave a quarter of its identity's share to writes. Reads can wait for
+// a backup or a lock until their deadlines, and would otherwise take the memory of transfers that need neither.
+func (r *Reservation) MarkAsRead() {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	byteCount := r.byteCount
+	r.adjustLocked(-byteCount)
+	r.isRead = true
+	r.adjustLocked(byteCount)
 }
 
 // ReserveBytes adds byteCount, or returns ErrMemoryExhausted. Call it before allocating.
@@ -70,6 +83,9 @@ func (r *Reservation) ReserveWithHeadroom(byteCount, headroomBytes int) error {
 	b, neededBytes := r.budget, byteCount+headroomBytes
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if r.isRead {
+		neededBytes += b.readBytesByIdentity[r.identity] / shareFactor
+	}
 	if r.isReleased || exceedsShare(b.bytesByIdentity[r.identity]+neededBytes, b.totalBytes-b.reservedBytes-neededBytes) {
 		return ErrMemoryExhausted
 	}
@@ -100,7 +116,13 @@ func (r *Reservation) adjustLocked(byteCount int) {
 	b := r.budget
 	r.byteCount += byteCount
 	b.reservedBytes += byteCount
-	if b.bytesByIdentity[r.identity] += byteCount; b.bytesByIdentity[r.identity] == 0 {
-		delete(b.bytesByIdentity, r.identity)
+	if addBytes(b.bytesByIdentity, r.identity, byteCount); r.isRead {
+		addBytes(b.readBytesByIdentity, r.identity, byteCount)
+	}
+}
+
+func addBytes(bytesByIdentity map[string]int, identity string, byteCount int) {
+	if bytesByIdentity[identity] += byteCount; bytesByIdentity[identity] == 0 {
+		delete(bytesByIdentity, identity)
 	}
 }

@@ -13,10 +13,10 @@ import (
 	"github.com/kalden/kalden/internal/server/gateway/authentication"
 )
 
-// newTestServer returns a Server without a core, and the context of a caller that has role.
-func newTestServer(t *testing.T, role config.Role) (*Server, context.Context) {
+// newTestServer returns a Server without a core, and the context of a caller that has roles.
+func newTestServer(t *testing.T, roles ...config.Role) (*Server, context.Context) {
 	path := filepath.Join(t.TempDir(), "credentials.json")
-	credential := config.Credential{Name: "app", Identity: "app", Roles: []config.Role{role}, TokenSHA256: config.GetDigest([]byte("token"))}
+	credential := config.Credential{Name: "app", Identity: "app", Roles: roles, TokenSHA256: config.GetDigest([]byte("token"))}
 	require.NoError(t, config.WriteJSON(path, config.CredentialsFile{Version: config.FormatVersion, Credentials: []config.Credential{credential}}, config.SecretMode))
 	credentials, err := config.OpenCredentials(path)
 	require.NoError(t, err)

@@ -84,6 +84,9 @@ func (t *itemStream) serveItems(rpc grpc.ServerStream) error {
 	ctx := rpc.Context()
 	t.identity, t.reservation = authentication.GetCaller(ctx).Identity, t.server.newReservation(ctx)
 	defer t.reservation.Release()
+	if t.queue == t.server.reads {
+		t.reservation.MarkAsRead()
+	}
 	if t.reservation.ReserveBytes(streamOverheadBytes) != nil {
 		return errStreamOutOfMemory
 	}

@@ -13,6 +13,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/admission"
 	"github.com/kalden/kalden/internal/server/gateway/authentication"
 	"github.com/kalden/kalden/internal/server/gateway/core"
@@ -43,6 +44,9 @@ func (c *unaryCall) interceptCall(ctx context.Context, request any, info *grpc.U
 func (c *unaryCall) executeCall(ctx context.Context, request proto.Message, method string, handler grpc.UnaryHandler) (any, error) {
 	if _, err := c.authorizeCaller(ctx, method); err != nil {
 		return nil, err
+	}
+	if c.roles[method] == config.RoleRead {
+		c.reservation.MarkAsRead()
 	}
 	err := cmp.Or(c.receiveErr, checkFields(request))
 	if err == nil {
