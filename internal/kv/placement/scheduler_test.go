@@ -55,7 +55,9 @@ func runWithAndWithoutHotSet(t *testing.T, test func(*testing.T, *model)) {
 	t.Run("hot set", func(t *testing.T) { test(t, newModel(t, makeNodes(18, 3), 1)) })
 }
 
-func TestNewLeaderDoesNotMistakeSilenceForFailure(t *testing.T) { runWithAndWithoutHotSet(t, testNewLeaderAfterSilence) }
+func TestNewLeaderDoesNotMistakeSilenceForFailure(t *testing.T) {
+	runWithAndWithoutHotSet(t, testNewLeaderAfterSilence)
+}
 
 func testNewLeaderAfterSilence(t *testing.T, m *model) {
 	m.runSteps(1)
@@ -294,7 +296,9 @@ func TestTailsThatSplitTogetherGetDifferentLeaders(t *testing.T) {
 	require.ElementsMatch(t, []int{1, 2}, []int{m.splitTail(0), m.splitTail(1)})
 }
 
-func TestOverloadedStoreLosesTailAndTakesNoLeaders(t *testing.T) { runWithAndWithoutHotSet(t, testOverloadedTailLeader) }
+func TestOverloadedStoreLosesTailAndTakesNoLeaders(t *testing.T) {
+	runWithAndWithoutHotSet(t, testOverloadedTailLeader)
+}
 
 func testOverloadedTailLeader(t *testing.T, m *model) {
 	tail := m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey())

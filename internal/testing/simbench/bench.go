@@ -33,7 +33,7 @@ const (
 type Options struct {
 	Hardware
 	// MemoryBytes is that of each node. Zero selects nodeMemoryBytes.
-	MemoryBytes int64
+	MemoryBytes             int64
 	Seed                    uint64
 	NodeCount, GatewayCount int
 	// MachineCount, a multiple of 3, is the number of machines that the nodes share. Zero gives each its own.

@@ -27,13 +27,14 @@ func TestFramesAndSyncsPerTransferStayLevel(t *testing.T) {
 	// Nine nodes have two hot copysets. From 15 nodes on there is a third, and then nothing more.
 	smallest, base := measureCluster(9), measureCluster(15)
 	require.LessOrEqual(t, base.GatewayFrames, 1.5*smallest.GatewayFrames)
-	require.LessOrEqual(t, base.Syncs, 1.15*12/9*smallest.Syncs)
+	require.LessOrEqual(t, base.RaftFrames, 1.5*smallest.RaftFrames)
+	require.LessOrEqual(t, base.Entries, 1.5*smallest.Entries)
 	for _, nodeCount := range []int{75, 600} {
 		report := measureCluster(nodeCount)
 		require.LessOrEqual(t, report.GatewayFrames, 1.15*base.GatewayFrames)
 		require.LessOrEqual(t, report.RaftFrames, 1.15*base.RaftFrames)
 		require.LessOrEqual(t, report.Entries, 1.15*base.Entries)
-		require.LessOrEqual(t, report.Syncs, 1.15*base.Syncs)
+		require.LessOrEqual(t, report.Syncs, min(1.15*base.Syncs, 1.15*12/9*smallest.Syncs))
 		require.LessOrEqual(t, report.P50, 1.15*smallest.P50)
 	}
 }
