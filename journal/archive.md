@@ -48,8 +48,9 @@ Coverage makes any replica's answer checkable. The read still goes to the leader
 the usual means, and only a late one is hedged.
 
 The first hedging had no budget: every read that was 15 ms late asked another replica, then again after 30 and 60 ms. On a host without free CPUs, where all reads took
-50 ms or more, two runs of `mixed` at 25,000/s with 2 MiB periods collapsed, and the run without passes between them did not. The host was too noisy to prove the cause, but each
-statement ran up to four times there. Hedges are now limited to 5% of the reads while the leader answers.
+50 ms or more, two runs of `mixed` at 25,000/s with 2 MiB periods collapsed, and the run without passes between them did not. Such a read could run up to four times.
+Hedges are now limited to 5% of the reads while the leader answers. The same three runs then had no error: a p99 of 55 and 229 ms with about 90 passes each, and 448 ms without
+passes, at load averages from 31 to 74. Other changes landed in between and the host was that noisy, so this proves neither the cause nor the cost of a pass.
 
 ## Size of a period
 
