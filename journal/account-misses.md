@@ -47,8 +47,27 @@ rest. Reading the block without Pebble might save a third; it was not built.
 the live heap exceeded its limit, so they measured the garbage collector. Threads for read-ahead started after any read of over 80 µs, which slow
 filter tests exceeded without any disk read, and 16 threads then contended for Pebble's reference counts. They now start on a mean of over 50 µs.
 
+## Result: the target of 60% is missed
+
+`kalden bench --workload uniform --memory-mib 512` at `bf35d8c`, on three nodes and a quiet machine of 32 vCPUs, in three alternating pairs. The cache has
+2.1 million slots, and all reads come from the page cache. A rate is the highest with p99 within 50 ms for 8 s.
+
+| Accounts | Transfers/s | Best probe of 4 s | Peak memory of a node, MiB |
+|---|---|---|---|
+| 1 million | 43,165; 59,871; 65,437 | 72,000; 100,000; 96,000 | 825; 461; 472 |
+| 6.3 million | 28,227; 16,909; 14,435 | 32,000; 32,000; 24,000 | 448; 446; 1,277 |
+| Share | 65%; **28%**; 22% | 44%; 32%; 25% | |
+
+The third run with 6.3 million was interrupted while it verified balances; the others were verified. Both rows are far below the rate of nodes with the
+default memory, and fall after the overloaded probes of the search. That commit precedes `c7b36c5`, which stops released locks from retaining memory. A later pair
+on a busy host gave 38,420/s with 1 million accounts, and timed out with 6.3 million.
+
+In a profile at 512 MiB, misses took 31% of the nodes' CPU time and garbage collection 13%. A miss allocates 9 KB for Pebble's blocks, in a heap
+that is at its limit. **Next:** measure with nodes of several GiB, and read account blocks into reused buffers, past the block cache.
+
 ## Checks
 
 The simulation audits the ledger about once a second, with pauses between pages, and the checker compares each audit with the serial execution.
-Archiving of entries was switched on after 400 seeds had passed; the last 300 had 2,596 audits. Each deliberate bug in
-`mutations/account_archive.go` is caught by at least one seed in four, or by a targeted test.
+Archiving of entries was switched on after 400 seeds had passed; the last 300 had 2,596 audits. Another 150 passed at `d513ab9`. Each deliberate bug in
+`mutations/account_archive.go` is caught by at least one seed in four, or by a targeted test. A scan of accounts that omits period 0 needed one:
+only 2 of 90 seeds caught it.
