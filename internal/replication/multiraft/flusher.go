@@ -73,6 +73,9 @@ func (a *applier) saveMetadata() (metadata replicaMetadata, isSaved bool) {
 // LimitBlockCache is storage.Engine.LimitCache.
 func (s *Store) LimitBlockCache(byteCount int64) { s.engine.LimitCache(byteCount) }
 
+// LimitRunFilters is storage.Engine.LimitRunFilters.
+func (s *Store) LimitRunFilters(byteCount int64) { s.engine.LimitRunFilters(byteCount) }
+
 func (f *flusher) isBufferFull() bool { return f.bufferedBytes >= 2*f.store.options.BufferBytes }
 
 // isApplyBehind reports whether r should accept no more entries until it has applied some.

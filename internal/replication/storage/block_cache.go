@@ -2,7 +2,6 @@ package storage
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -12,11 +11,9 @@ type blockCache struct {
 	*pebble.Cache
 	mutex              sync.Mutex
 	releaseReservation func()
-	reservedBytes      atomic.Int64
 }
 
-// LimitCache evicts blocks beyond byteCount, which is at most Options.CacheBytes. From the next flush on, the
-// filters of runs have the same limit. It is safe on any goroutine.
+// LimitCache evicts blocks beyond byteCount, which is at most Options.CacheBytes. It is safe on any goroutine.
 func (e *Engine) LimitCache(byteCount int64) {
 	cache := &e.cache
 	cache.mutex.Lock()
@@ -24,6 +21,5 @@ func (e *Engine) LimitCache(byteCount int64) {
 	if cache.releaseReservation != nil {
 		cache.releaseReservation()
 	}
-	cache.reservedBytes.Store(cache.MaxSize() - byteCount)
-	cache.releaseReservation = cache.Reserve(int(cache.reservedBytes.Load()))
+	cache.releaseReservation = cache.Reserve(int(cache.MaxSize() - byteCount))
 }

@@ -36,8 +36,15 @@ type tableFilter struct {
 type runFilterSet map[uint64]*runFilter
 
 type runFilters struct {
-	current     atomic.Pointer[runFilterSet]
-	updateMutex sync.Mutex
+	current      atomic.Pointer[runFilterSet]
+	updateMutex  sync.Mutex
+	yieldedBytes atomic.Int64
+}
+
+// LimitRunFilters limits the filters of runs to byteCount from the next flush on. byteCount is at most
+// Options.CacheBytes. It is safe on any goroutine.
+func (e *Engine) LimitRunFilters(byteCount int64) {
+	e.runFilters.yieldedBytes.Store(e.options.CacheBytes - byteCount)
 }
 
 func (f *runFilters) getSet() runFilterSet {
@@ -89,7 +96,7 @@ func (e *Engine) updateRunFilters() {
 	}
 	slices.SortFunc(runs, func(a, b run) int { return cmp.Or(cmp.Compare(a.byteCount, b.byteCount), cmp.Compare(a.id, b.id)) })
 	previous := e.runFilters.getSet()
-	updated, budgetBytes, listTables := runFilterSet{}, e.options.CacheBytes-e.cache.reservedBytes.Load(), sync.OnceValue(e.ListTables)
+	updated, budgetBytes, listTables := runFilterSet{}, e.options.CacheBytes-e.runFilters.yieldedBytes.Load(), sync.OnceValue(e.ListTables)
 	for _, r := range runs {
 		filter := previous[r.id]
 		if filter != nil && filter.byteCount > budgetBytes {

@@ -126,12 +126,14 @@ func stopProcess(cause error) {
 	os.Exit(1)
 }
 
-// listElasticCaches puts the block cache first, because the kernel's page cache backs it.
+// listElasticCaches puts the block cache first, because the kernel's page cache backs it. The filters of
+// runs come last: each takes an eightieth of an account's cache slot, and without it every miss reads that run.
 func (n *Node) listElasticCaches(memoryBytes int64) []elasticCache {
 	keys := elasticCache{fullBytes: memoryBytes / keyIndexDivisor, setBytes: n.KeyIndex.LimitResidentBases}
 	accounts := elasticCache{fullBytes: memoryBytes / accountCacheDivisor, setBytes: n.accounts.SetBudget}
+	filters := elasticCache{fullBytes: memoryBytes / blockCacheDivisor, setBytes: n.Store.LimitRunFilters}
 	if getOffHeapBytes(memoryBytes) > 0 {
-		return []elasticCache{keys, accounts}
+		return []elasticCache{keys, accounts, filters}
 	}
-	return []elasticCache{{fullBytes: memoryBytes / blockCacheDivisor, setBytes: n.Store.LimitBlockCache}, keys, accounts}
+	return []elasticCache{{fullBytes: memoryBytes / blockCacheDivisor, setBytes: n.Store.LimitBlockCache}, keys, accounts, filters}
 }
