@@ -1,7 +1,7 @@
 package multiraft
 
 import (
-	"slices"
+	"bytes"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
@@ -10,8 +10,10 @@ import (
 const (
 	// minOutcomeCount is the number of operations from which sending an entry's outcomes reduces CPU time.
 	minOutcomeCount = 4
-	// maxOutcomeEntryCount bounds the outcomes that a follower holds for entries it has not applied.
-	maxOutcomeEntryCount = 256
+	// maxHeldOutcomeBytes bounds the outcomes that a follower holds for entries it has not applied. Without them
+	// it reads from storage, and so falls further behind. An entry counts for entryOutcomesBytes more than their size.
+	maxHeldOutcomeBytes = 2 << 20
+	entryOutcomesBytes  = 64
 	// A follower repeats its request for outcomes every outcomeRequestInterval. The leader then sends
 	// those of every entry for outcomeRequestLifetime.
 	outcomeRequestInterval = 250 * time.Millisecond
@@ -29,7 +31,8 @@ type entryOutcomes struct {
 // outcomeExchange is a replica's state as a receiver and as a sender of outcomes.
 type outcomeExchange struct {
 	// outcomes are the leader's, for entries whose round has not begun.
-	outcomes []entryOutcomes
+	outcomes         []entryOutcomes
+	heldOutcomeBytes int
 	// The entries after latestOutcomeIndex wait for their outcomes until outcomeDeadline.
 	latestOutcomeIndex     uint64
 	outcomeDeadline        time.Duration
@@ -54,8 +57,9 @@ func (a *applier) handleOutcomes(body []byte) {
 	if received.index > a.latestOutcomeIndex {
 		a.latestOutcomeIndex, a.outcomeDeadline = received.index, a.replica.store.now+outcomeTimeout
 	}
-	if received.index > a.replica.applied.index && len(a.outcomes) < maxOutcomeEntryCount {
-		a.outcomes = append(a.outcomes, received)
+	if received.index > a.replica.applied.index && a.heldOutcomeBytes < maxHeldOutcomeBytes {
+		received.outcomes = bytes.Clone(received.outcomes) // The body would keep its whole frame in memory.
+		a.outcomes, a.heldOutcomeBytes = append(a.outcomes, received), a.heldOutcomeBytes+entryOutcomesBytes+len(received.outcomes)
 	}
 }
 
@@ -65,12 +69,14 @@ func (a *applier) handleOutcomeRequest() {
 
 // takeOutcomes returns the outcomes of the entry at index, or nil, and drops those of earlier entries.
 func (a *applier) takeOutcomes(index uint64) (outcomes []byte) {
-	a.outcomes = slices.DeleteFunc(a.outcomes, func(held entryOutcomes) bool {
+	for len(a.outcomes) > 0 && a.outcomes[0].index <= index {
+		held := a.outcomes[0]
 		if held.index == index {
 			outcomes = held.outcomes
 		}
-		return held.index <= index
-	})
+		a.outcomes[0], a.outcomes = entryOutcomes{}, a.outcomes[1:]
+		a.heldOutcomeBytes -= entryOutcomesBytes + len(held.outcomes)
+	}
 	return outcomes
 }
 

@@ -41,6 +41,8 @@ type committedWrite struct {
 	requests []*clientRequest
 	// outcomes is nil unless the leader has sent them.
 	outcomes []byte
+	// operations is nil unless readAhead has decoded them.
+	operations *operationReader
 }
 
 // answer is a response that waits for the end of the round.
@@ -100,34 +102,51 @@ func (a *applier) beginRound() (costBytes int) {
 func (a *applier) runRound() { a.failure = catchFailure(a.executeOperations) }
 
 func (a *applier) executeOperations() {
+	if a.readsAhead {
+		a.readAhead()
+	}
 	applied := a.replica.applied
 	for _, write := range a.writes {
 		applied = applied.advanceTo(write.entry)
 		a.applyWrite(write)
 	}
 	a.deliverQueueUpdate()
-	if a.readsAhead && len(a.reads) > 0 {
-		batches := make([][]byte, len(a.reads))
-		for index, request := range a.reads {
-			batches[index] = request.Operations
-		}
-		a.replica.machine.(StorageReader).ReadAhead(batches)
-	}
 	for _, request := range a.reads {
 		a.runReads(request)
 	}
 }
 
+// readAhead covers the whole round. An entry has few operations, and waiting for the disk once per
+// entry would take longer than the entries take to arrive.
+func (a *applier) readAhead() {
+	var batches [][]byte
+	for index := range a.writes {
+		if write := &a.writes[index]; write.outcomes == nil && a.isCurrentEntry(write.entry) {
+			write.operations = newOperationReader(write.entry, a.replica.machine)
+			batches = append(batches, write.operations.decoded)
+		}
+	}
+	for _, request := range a.reads {
+		batches = append(batches, request.Operations)
+	}
+	if len(batches) > 0 {
+		a.replica.machine.(StorageReader).ReadAhead(batches)
+	}
+}
+
+// isCurrentEntry is false if a split precedes entry in the log, after which its keys may belong to another range.
+func (a *applier) isCurrentEntry(entry *raftpb.Entry) bool {
+	epoch, _, _ := cutWriteEntry(entry)
+	return epoch == a.replica.descriptor.Epoch
+}
+
 func (a *applier) applyWrite(write committedWrite) {
 	r := a.replica
-	epoch, _, _ := cutWriteEntry(write.entry)
-	// A split can precede the entry in the log, after which its keys may belong to another range.
-	isCurrent := epoch == r.descriptor.Epoch
-	operations := newOperationReader(write.entry, r.machine)
-	defer operations.releaseReader()
-	if a.readsAhead && isCurrent && write.outcomes == nil {
-		r.machine.(StorageReader).ReadAhead([][]byte{operations.decoded})
+	isCurrent, operations := a.isCurrentEntry(write.entry), write.operations
+	if operations == nil {
+		operations = newOperationReader(write.entry, r.machine)
 	}
+	defer operations.releaseReader()
 	if write.requests == nil {
 		if isCurrent {
 			a.applyAsFollower(operations, write.outcomes)

@@ -93,7 +93,7 @@ type StorageReader interface {
 	OutcomeFollower
 	// IsMissingCache reports whether recent operations did, or would have without their outcomes.
 	IsMissingCache() bool
-	// ReadAhead is shown the next writes or reads, as batches of length-prefixed operations. It may
+	// ReadAhead is shown the next writes and reads, as batches of length-prefixed operations. It may
 	// block, and must have no visible effect.
 	ReadAhead(batches [][]byte)
 }

@@ -14,12 +14,12 @@ const (
 )
 
 // ReadConcurrently calls read for each index below count. Once the calls have waited for the disk, the others run
-// on several goroutines. read may use rows only for Get and the scans, and no other state of its caller.
+// on several goroutines, and so do those of the next call if these have waited too. read may use rows only for Get and the scans, and no other state of its caller.
 func (r *Range) ReadConcurrently(count int, read func(rows *Range, index int)) {
 	nextIndex := 0
-	for isSlow, startTime := false, time.Now(); nextIndex < count && (!isSlow || nextIndex == count-1); nextIndex++ {
+	for startTime := time.Now(); nextIndex < count && (!r.areReadsSlow || nextIndex == count-1); nextIndex++ {
 		read(r, nextIndex)
-		isSlow = time.Since(startTime) > slowReadDuration*time.Duration(nextIndex+2) && !r.engine.options.IsDeterministic
+		r.areReadsSlow = time.Since(startTime) > slowReadDuration*time.Duration(nextIndex+2) && !r.engine.options.IsDeterministic
 	}
 	if nextIndex < count {
 		r.readInViews(nextIndex, count, read)
@@ -32,6 +32,7 @@ func (r *Range) readInViews(startIndex, endIndex int, read func(rows *Range, ind
 		r.columns[column].frozen.updateIndexes()
 	}
 	var takenCount atomic.Int64
+	startTime := time.Now()
 	var readers errgroup.Group
 	for readerIndex := range min(endIndex-startIndex, maxReaderCount) {
 		view := r.newReadView(readerIndex)
@@ -46,6 +47,7 @@ func (r *Range) readInViews(startIndex, endIndex int, read func(rows *Range, ind
 	if err := readers.Wait(); err != nil {
 		panic(corruptRead{err})
 	}
+	r.areReadsSlow = time.Since(startTime) > slowReadDuration*time.Duration(2+(endIndex-startIndex)/maxReaderCount)
 }
 
 // updateIndexes makes later reads of b free of writes, until its next row.

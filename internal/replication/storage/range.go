@@ -20,6 +20,8 @@ type Range struct {
 	flush *Flush
 	// isReadView marks a copy that ReadConcurrently has made.
 	isReadView bool
+	// areReadsSlow means that the latest reads of ReadConcurrently have waited for the disk.
+	areReadsSlow bool
 	// getSlot and scanSlot are shared with other ranges.
 	getSlot, scanSlot *viewSlot
 	// storedValue is reused between calls.
