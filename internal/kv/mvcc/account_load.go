@@ -84,17 +84,20 @@ func (a *account) setState(state []byte) {
 }
 
 // readAhead loads the accounts of the next operations together, so that their disk reads overlap.
+// It also brings the blocks of short statement pages into the block cache.
 func (t *accountTable) readAhead(batches [][]byte) {
 	t.dropPrepared()
-	type lookup struct {
-		target    *account
-		isOpening bool
-	}
-	var lookups []lookup
+	var lookups []func(*storage.Range)
 	for _, batch := range batches {
 		for operations := codec.NewReader(batch); operations.Len() > 0; {
-			operationCode, key, _ := cutOperation(operations.ReadBytes())
-			if operationCode != codePrewriteAdd && operationCode != codePrewritePut && operationCode != codeReadAccount {
+			operationCode, key, arguments := cutOperation(operations.ReadBytes())
+			if operationCode == codeReadEntries && isAccountKey(key, timestampSize) {
+				reader := codec.NewReader(arguments)
+				read := decodeEntryRead(key, &reader)
+				if key = read.accountKey; reader.Err() == nil && read.limit <= maxReadAheadEntryCount {
+					lookups = append(lookups, func(rows *storage.Range) { t.touchEntries(rows, read) })
+				}
+			} else if operationCode != codePrewriteAdd && operationCode != codePrewritePut && operationCode != codeReadAccount {
 				continue
 			}
 			hash := hashKey(key)
@@ -103,12 +106,20 @@ func (t *accountTable) readAhead(batches [][]byte) {
 			}
 			added := t.newAccount(hash, key)
 			if t.prepared.addLink(&added.indexLink); !added.isCached {
-				lookups = append(lookups, lookup{added, operationCode == codePrewritePut})
+				lookups = append(lookups, func(rows *storage.Range) { t.loadAccount(rows, added, operationCode == codePrewritePut) })
 			}
 		}
 	}
-	t.rows.ReadConcurrently(len(lookups), func(rows *storage.Range, index int) {
-		t.loadAccount(rows, lookups[index].target, lookups[index].isOpening)
+	t.rows.ReadConcurrently(len(lookups), func(rows *storage.Range, index int) { lookups[index](rows) })
+}
+
+// maxReadAheadEntryCount bounds the entries that are read twice.
+const maxReadAheadEntryCount = 128
+
+func (t *accountTable) touchEntries(rows *storage.Range, read entryRead) {
+	t.scanEntries(rows, read.accountKey, read.low, read.high, read.isDescending, func(Entry, []byte) bool {
+		read.limit--
+		return read.limit > 0
 	})
 }
 
