@@ -53,7 +53,7 @@ func newMemoryGovernor(settingBytes, ballastBytes int64) *memoryGovernor {
 
 // adjustLimits takes the measurements after a garbage collection. residentBytes is zero if it is unknown.
 func (g *memoryGovernor) adjustLimits(liveBytes, residentBytes int64) {
-	// Huge pages and the C allocator keep memory resident that the runtime takes for released.
+	// The kernel and the C allocator can keep memory resident that the runtime takes for released.
 	excessBytes := residentBytes - g.memoryBytes*residentPercent/100
 	if excessBytes < 0 {
 		excessBytes /= recoveryDivisor
