@@ -55,7 +55,11 @@ func TestOnlyTheLeaderReadsForWrites(t *testing.T) {
 
 	c.crashNode(c.nodes[0], true)
 	c.requireKeys(append(keys, c.writeKeys(10)...))
+	readAheadCounts[0].Store(0)
 	c.startNode(c.nodes[0])
 	c.world.RunFor(time.Second)
+	// The replayed entries have no outcomes, and those of a round are read ahead together.
+	require.Positive(t, readAheadCounts[0].Load())
+	require.Less(t, readAheadCounts[0].Load(), int64(writeCount/10))
 	require.Equal(t, 3, c.requireEqualReplicas())
 }
