@@ -56,6 +56,8 @@ On a machine with a load average of 50 to 60, where the normal p99 was 56 to 65 
   of a sixteenth, gives 113% at 78 to 90% of the spare rate.
 - Admission control refused some of an audit's 256 concurrent pages until their deadline, also on an idle cluster. The audit now repeats
   a page for as long as others arrive.
+- **The weights protect repair.** Steps that start because they have waited 200 ms need no budget, so enough of them keep the pacer in debt for good.
+  Beside 32 concurrent scans, a modelled repair got 2.9 of 16 MiB/s. Each class now has its own account too, which guarantees it 9.1.
 
 ## What remains
 

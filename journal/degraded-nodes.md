@@ -77,6 +77,12 @@ Simulated, leaders left a late or lossy link to one gateway, and late links to b
 **Open:** on nine separate machines without a fault, two nodes were degraded for 5 s after a burst of account openings: the tail's leader for
 `network_delay` (29 ms), and one for `slow_gateway_link`. Their own bulk traffic, such as sealing the burst, probably queued; the simulation did not reproduce it.
 
+## A hung flush
+
+A leader used to yield 500 ms after its buffers were full, and transfers waited that long. A flush that has run for 2 s while the next is due
+is now a cause, which leaves half of the buffers for the handover. In the simulation the worst second's p99 fell from 515 to 36 ms.
+Handing over directly at that point was not built: saturated nodes would pass their leaders to each other, which the rule of the minority prevents.
+
 ## Faults on real processes
 
 `netem` needs privileges, and some kernels lack it. The relay of `--round-trip` delays, holds and limits each direction.
@@ -85,7 +91,7 @@ It finds the process behind a connection in `/proc`, because TLS 1.3 encrypts th
 A cut holds the bytes instead of dropping them: a filter cannot drop the SYN of a single source, and a handshake would then back off for seconds.
 
 [Failures](../docs/failures.md#degradations) has the results. Runs on a starved host, where p50 was 90 ms to 4 s before the fault, showed nothing, and
-failed up to 157,000 calls. One run of `kalden chaos --instrument` there, at a load average of 120 to 175, failed `progress` with overload refusals.
+failed up to 157,000 calls. One run of `kalden chaos --instrument` there, at a load average of 120 to 175, failed `progress` with overload refusals. At a load average of about 30 it passed.
 
 ## What stayed separate
 

@@ -46,6 +46,11 @@ allowance, of two thirds, gave 54 ms in the model, and has not been tried on a r
 - As bulk work, only 865 of 7,000 receipts were built in 45 s, each from hundreds of rows. Sharing the loaded bundles
   within one head gave 7,000 in one run and 2,004 in another: an overloaded flow let only two proofs wait. Bulk flows now keep a long
   queue, and full bundles outlive the head.
+- Sharing the poll left the release itself. It resumed all waiters in one batch, each read the head and the attachment again, and a proof
+  from cached bundles ended within its start, so no window limited it. The transfers' p99 rose from 17 to between 160 and 360 ms. Waiters now take the shared
+  result, 32 per millisecond, and a proof counts until the next batch. The three changes were measured only together.
+- A waiting receipt holds no capacity, but 65 KiB of its identity's memory. About 6,000 filled that share, and transfers
+  of the same identity were refused. Reads now leave a quarter of it.
 
 ## What remains
 

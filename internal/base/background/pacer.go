@@ -30,6 +30,9 @@ var (
 	classNames   = [ClassCount]string{"replication", "request", "verification"}
 )
 
+// totalWeight is the sum of classWeights.
+const totalWeight = 7
+
 func (c Class) String() string { return classNames[c] }
 
 const (
@@ -49,6 +52,8 @@ type classState struct {
 	waiting []step
 	// virtualTime is the charged cost divided by the weight. The class with the lowest starts next.
 	virtualTime int64
+	// paidTime is when the class's share of the rate will have covered its own charges.
+	paidTime time.Duration
 }
 
 // Statistics describes a Pacer.
@@ -101,6 +106,8 @@ func (p *Pacer) Charge(class Class, costBytes int) {
 		now := p.loop.Now()
 		duration := time.Duration(float64(costBytes) / p.limit.bytesPerSecond * float64(time.Second))
 		p.paidTime = min(max(p.paidTime, now-burstDuration)+duration, now+MaxDelay)
+		state := &p.classes[class]
+		state.paidTime = min(max(state.paidTime, now-burstDuration)+duration*totalWeight/time.Duration(classWeights[class]), now+MaxDelay)
 	}
 }
 
@@ -121,13 +128,19 @@ func (p *Pacer) hasBudget(now time.Duration) bool {
 	return p.limit.bytesPerSecond == 0 || p.paidTime <= now+burstDuration
 }
 
-// chooseClass returns the class whose step is overdue or has the next turn, or ClassCount if no step waits.
+// isDue reports whether the first waiting step of state starts without budget. Overdue steps can exceed the
+// whole rate, and would otherwise leave each other class only one step per MaxDelay.
+func (state *classState) isDue(now time.Duration) bool {
+	return min(state.waiting[0].dueTime, state.paidTime) <= now
+}
+
+// chooseClass returns the class whose step is due or has the next turn, or ClassCount if no step waits.
 func (p *Pacer) chooseClass(now time.Duration) Class {
 	chosen := ClassCount
 	for class := range ClassCount {
 		switch state := &p.classes[class]; {
 		case len(state.waiting) == 0:
-		case state.waiting[0].dueTime <= now:
+		case state.isDue(now):
 			return class
 		case chosen == ClassCount || state.virtualTime < p.classes[chosen].virtualTime:
 			chosen = class
@@ -142,7 +155,7 @@ func (p *Pacer) startSteps() {
 	for class := p.chooseClass(now); class != ClassCount; class = p.chooseClass(now) {
 		state := &p.classes[class]
 		next := state.waiting[0]
-		if !p.hasBudget(now) && next.dueTime > now {
+		if !p.hasBudget(now) && !state.isDue(now) {
 			p.limit.isLimiting = true
 			p.triggerSteps()
 			return

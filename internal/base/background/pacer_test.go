@@ -130,3 +130,15 @@ func TestStepsStartInOrderWithinMaxDelay(t *testing.T) {
 	require.Len(t, started, 1000)
 	require.True(t, slices.IsSorted(started))
 }
+
+// Steps that start only because of MaxDelay can exceed the whole rate.
+func TestRepairKeepsItsShareBesideOverdueSteps(t *testing.T) {
+	m := newModel(t, 0.001)
+	m.startJob(background.ClassReplication)
+	for range 32 {
+		m.startJob(background.ClassRequest)
+	}
+	m.world.RunFor(time.Second)
+	rates, _ := m.measureFor(10 * time.Second)
+	require.Greater(t, rates[background.ClassReplication], 0.9*16*4/7)
+}

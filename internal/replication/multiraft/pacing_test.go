@@ -12,9 +12,13 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// exhaustPacer keeps the pacer of node in debt, as other background work would.
+// exhaustPacer keeps every class of the pacer of node in debt, as other background work would.
 func exhaustPacer(node *testNode) {
-	eventloop.Repeat(node.process, time.Millisecond, func() { node.store.GetPacer().Charge(background.ClassVerification, 1<<30) })
+	eventloop.Repeat(node.process, time.Millisecond, func() {
+		for class := range background.ClassCount {
+			node.store.GetPacer().Charge(class, 1<<30)
+		}
+	})
 }
 
 func (c *testCluster) measureOperation(kind protocol.Kind) time.Duration {
