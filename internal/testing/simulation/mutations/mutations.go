@@ -68,8 +68,8 @@ var mutations = []mutation{
 	},
 	{
 		"no_epoch_check_at_apply", "internal/replication/multiraft", "split",
-		"isCurrent := epoch == r.descriptor.Epoch",
-		"isCurrent := epoch > 0",
+		"return epoch == a.replica.descriptor.Epoch",
+		"return epoch > 0",
 	},
 	{
 		"no_rollback_mark", "internal/kv/mvcc", "gateway_stall",
