@@ -74,8 +74,26 @@ Simulated, leaders left a late or lossy link to one gateway, and late links to b
 - **One slow link between nodes costs nothing, so none does.** At 20 Mbit/s only the links that carry the tail are full, which leaves the median normal.
   A leader without a fast quorum now hands over.
 
-**Open:** on nine separate machines without a fault, two nodes were degraded for 5 s after a burst of account openings: the tail's leader for
-`network_delay` (29 ms), and one for `slow_gateway_link`. Their own bulk traffic, such as sealing the burst, probably queued; the simulation did not reproduce it.
+## Degraded without a fault
+
+Fifteen virtual machines with a user-space tunnel opened 195,000 accounts/s for 18 minutes. Nodes were degraded 61 times, up to seven at once:
+49 times for `slow_gateway_link`, 7 for `starved_cpu`, 3 for `packet_loss` and 2 for `network_delay`. At 25,000/s on nine machines, the tail's leader was degraded
+once for `network_delay` (29 ms) after a burst of openings.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A node probes a gateway only while another is degraded and this one is silent. That one long round trip was never replaced. | One link stayed slow for minutes, from 1.4 s after another gateway was degraded, with a UDP round trip of 2.2 ms. Six links to one gateway began within a second. `TestOneLateProbeLeavesNoGatewayLinkDegraded` reproduces it. | A node uses only the gateway's measurement. |
+| TCP sends a tail loss probe when an acknowledgement is late, and counts it as a retransmission. | On one gateway's machine, the peers reported 1,271 of 1,348 retransmitted segments as duplicates. | Those are subtracted. |
+| One burst of retransmissions stayed above the limit for four periods while it decayed. | By reading; reproduced in a test | A loss rate ends after two periods without a loss. |
+| A node's figure was the mean, which a probe behind a large frame raises. | Plausible for the 29 ms; reproduced in a test | `network_delay` needs the fastest probe, as for links. The mean counts only with late timers. |
+| A link that its own traffic fills has a standing queue. | One link was slow while its node had 66 to 99 MB/s of background work. | No verdict from 25 MB/s on a link, or 100 MB/s in a process. |
+
+Only throughput tells a full link from a narrow one. The limits are ten times the narrow link of the tests, and about 1 Gbit/s; they were reasoned, not fitted.
+The price: real delay on such a link, and rare spikes of delay without late timers, move no leader.
+
+- **Wrong guess: the rule of the minority fails across copysets.** Seven of 15 is what it allows.
+- **Wrong guess: bulk data explains the gateway links.** They stayed slow after the node had handed over every leader.
+- **`starved_cpu` was left.** In the four cases whose samples were read, the host took 0.8 to 2.4 of the machine's 8 vCPUs. That is the fault which it is meant to find.
 
 ## A hung flush
 

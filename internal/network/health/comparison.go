@@ -48,32 +48,47 @@ func isOutlier[T time.Duration | uint32](value, normal, factor, margin T) bool {
 	return value > max(factor*normal, normal+margin)
 }
 
-// findCause returns in what actual is worse than normal, or "".
-func (p *prober) findCause(actual, normal measurements, timerDelay time.Duration) Cause {
-	attributeDuration := func(duration time.Duration, cause Cause) Cause {
-		if timerDelay > duration/timerDelayDivisor {
-			return CauseCPU
-		}
-		return cause
-	}
+// pathQuality is what the network is judged by. A large frame ahead of a probe raises the mean round trip, but not the least.
+type pathQuality struct {
+	minRoundTrip time.Duration
+	lossPPM      uint32
+}
+
+func (p *prober) isRoundTripOutlier(actual, normal time.Duration) bool {
+	return isOutlier(actual, normal, roundTripFactor, p.Timing.Apply(roundTripMargin))
+}
+
+func (p *prober) findPathCause(actual pathQuality, normal measurements) Cause {
 	switch {
-	case !actual.isBusy || !normal.isBusy:
-		return ""
 	case isOutlier(actual.lossPPM, normal.lossPPM, lossFactor, lossMarginPPM):
 		return CauseLoss
-	case isOutlier(actual.roundTrip, normal.roundTrip, roundTripFactor, p.Timing.Apply(roundTripMargin)):
-		return attributeDuration(actual.roundTrip, CauseDelay)
-	case isOutlier(actual.logWriteTime, normal.logWriteTime, logWriteFactor, p.Timing.Apply(logWriteMargin)):
-		return attributeDuration(actual.logWriteTime, CauseDisk)
+	case p.isRoundTripOutlier(actual.minRoundTrip, normal.roundTrip):
+		return CauseDelay
 	}
 	return ""
 }
 
+// findCause returns in what the local process is worse than normal, or "".
+func (p *prober) findCause(normal measurements, timerDelay time.Duration) Cause {
+	pathCause := p.findPathCause(p.unloaded, normal)
+	switch {
+	case !p.own.isBusy || !normal.isBusy:
+		return ""
+	case pathCause != CauseLoss && p.isRoundTripOutlier(p.own.roundTrip, normal.roundTrip) && timerDelay > p.own.roundTrip/timerDelayDivisor:
+		return CauseCPU
+	case pathCause != "" || !isOutlier(p.own.logWriteTime, normal.logWriteTime, logWriteFactor, p.Timing.Apply(logWriteMargin)):
+		return pathCause
+	case timerDelay > p.own.logWriteTime/timerDelayDivisor:
+		return CauseCPU
+	}
+	return CauseDisk
+}
+
 // findLinkCause compares a link with the median links of both its ends, so a slow process has no slow link.
-// It uses the least round trip, because a large frame ahead of a probe is no fault.
 func (p *prober) findLinkCause(peer *link) Cause {
-	actual := measurements{isBusy: peer.latest.isBusy, roundTrip: max(peer.minRoundTrip, peer.latest.linkMinRoundTrip), lossPPM: peer.getLossPPM()}
-	return p.findCause(actual, measurements{
-		isBusy: p.own.isBusy && peer.latest.roundTrip > 0, roundTrip: max(p.own.roundTrip, peer.latest.roundTrip), lossPPM: max(p.own.lossPPM, peer.latest.lossPPM),
-	}, 0)
+	if !p.own.isBusy || !peer.latest.isBusy || peer.latest.roundTrip == 0 || peer.isLoaded {
+		return ""
+	}
+	return p.findPathCause(pathQuality{minRoundTrip: peer.getMinRoundTrip(), lossPPM: peer.getLossPPM()},
+		measurements{roundTrip: max(p.own.roundTrip, peer.latest.roundTrip), lossPPM: max(p.own.lossPPM, peer.latest.lossPPM)})
 }

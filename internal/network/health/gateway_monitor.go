@@ -191,7 +191,7 @@ func (m *GatewayMonitor) endPeriod(cutCount int) {
 	if operationRate < float64(highOperationRatePerCPU*m.options.CPUCount) {
 		m.normal = cmp.Or(getUpperMedians(others), m.normal)
 		if len(others) > 0 || previous.IsDegraded() && m.hasHealthyPeer {
-			cause = m.findCause(m.own, m.normal, timerDelay)
+			cause = m.findCause(m.normal, timerDelay)
 		}
 	}
 	m.hysteresis.addPeriod(m.Loop.Now(), cause, true, cutCount)

@@ -3,6 +3,8 @@ package health
 import (
 	"slices"
 	"time"
+
+	"github.com/kalden/kalden/internal/network/transport"
 )
 
 const (
@@ -11,6 +13,8 @@ const (
 	minSegmentCount = 200
 	maxSegmentCount = 500
 	maxDecay        = 0.75
+	// A loss rate counts until maxLosslessPeriodCount periods in a row have had no loss, so one burst cannot degrade a process.
+	maxLosslessPeriodCount = 2
 )
 
 // link is what a process knows of one peer.
@@ -22,6 +26,9 @@ type link struct {
 	roundTrip, minRoundTrip time.Duration
 	samples                 []time.Duration
 	loss                    lossMeter
+	// counts is from the end of the last period. isLoaded is set if the traffic of that period explains any delay or loss.
+	counts   transport.TrafficCounts
+	isLoaded bool
 }
 
 func (l *link) addRoundTrip(sample time.Duration) { l.samples = append(l.samples, sample) }
@@ -37,36 +44,48 @@ func (l *link) endPeriod() {
 	l.roundTrip, l.minRoundTrip, l.samples = sum/time.Duration(len(l.samples)), slices.Min(l.samples), l.samples[:0]
 }
 
+// addCounts ends a period, and returns its bytes.
+func (l *link) addCounts(counts transport.TrafficCounts, isSparse bool) (byteCount uint64) {
+	previous := l.counts
+	if l.counts = counts; previous.SentCount == 0 || counts.SentCount < previous.SentCount || counts.ByteCount < previous.ByteCount {
+		l.loss = lossMeter{} // The counts belong to another connection.
+		return 0
+	}
+	l.loss.addPeriod(float64(counts.SentCount-previous.SentCount), float64(counts.LostCount)-float64(previous.LostCount), isSparse)
+	return counts.ByteCount - previous.ByteCount
+}
+
+// getMinRoundTrip returns the least round trip at the end that measures more.
+func (l *link) getMinRoundTrip() time.Duration { return max(l.minRoundTrip, l.latest.linkMinRoundTrip) }
+
 // getLossPPM returns the loss of the worse direction.
 func (l *link) getLossPPM() uint32 { return max(l.loss.getLossPPM(), l.latest.sentLossPPM) }
 
-// lossMeter turns the counters of a TCP connection into a recent share of retransmitted segments.
+// lossMeter turns the counters of a TCP connection into a recent share of lost segments.
 // Probes cannot measure loss: TCP repairs most of it in one round trip, and stalls for 200 ms only rarely.
 type lossMeter struct {
-	lastSentCount, lastRetransmittedCount uint32
-	sentWeight, retransmittedWeight       float64
+	sentWeight, lostWeight float64
+	losslessPeriodCount    int
 }
 
-// addCounters ends a period. With isSparse, only newer segments reduce the weight of the earlier ones.
-func (m *lossMeter) addCounters(sentCount, retransmittedCount uint32, isSparse bool) {
-	if m.lastSentCount == 0 || sentCount < m.lastSentCount || retransmittedCount < m.lastRetransmittedCount {
-		m.sentWeight, m.retransmittedWeight = 0, 0 // The counters belong to another connection.
-	} else {
-		decay := min(1, maxSegmentCount/max(m.sentWeight, 1))
-		if !isSparse {
-			decay = min(decay, maxDecay)
-		}
-		m.sentWeight = decay*m.sentWeight + float64(sentCount-m.lastSentCount)
-		m.retransmittedWeight = decay*m.retransmittedWeight + float64(retransmittedCount-m.lastRetransmittedCount)
+// addPeriod takes a lostCount that is negative if earlier retransmissions have proved needless.
+// With isSparse, only newer segments reduce the weight of the earlier ones.
+func (m *lossMeter) addPeriod(sentCount, lostCount float64, isSparse bool) {
+	decay := min(1, maxSegmentCount/max(m.sentWeight, 1))
+	if !isSparse {
+		decay = min(decay, maxDecay)
 	}
-	m.lastSentCount, m.lastRetransmittedCount = sentCount, retransmittedCount
+	m.sentWeight, m.lostWeight = decay*m.sentWeight+sentCount, max(decay*m.lostWeight+lostCount, 0)
+	if m.losslessPeriodCount++; lostCount > 0 || isSparse {
+		m.losslessPeriodCount = 0
+	}
 }
 
 func (m *lossMeter) hasEstimate() bool { return m.sentWeight >= minSegmentCount }
 
 func (m *lossMeter) getLossPPM() uint32 {
-	if !m.hasEstimate() {
+	if !m.hasEstimate() || m.losslessPeriodCount >= maxLosslessPeriodCount {
 		return 0
 	}
-	return uint32(1e6 * min(1, m.retransmittedWeight/m.sentWeight))
+	return uint32(1e6 * min(1, m.lostWeight/m.sentWeight))
 }

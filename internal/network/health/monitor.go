@@ -164,7 +164,7 @@ func (m *Monitor) endPeriod() {
 			degradedCount++
 		}
 	}
-	cause := cmp.Or(m.findCause(m.own, getUpperMedians(peers), timerDelay), m.judgeLinks())
+	cause := cmp.Or(m.findCause(getUpperMedians(peers), timerDelay), m.judgeLinks())
 	if m.options.Store.IsFlushOverdue() {
 		cause = CauseDisk
 	}

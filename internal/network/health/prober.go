@@ -18,6 +18,9 @@ const (
 	maxMessageAge = 2 * period
 )
 
+// From these rates on, in bytes per second, a link or all links of a process may be full although nothing is faulty.
+const loadedLinkRate, loadedProcessRate = 25e6, 100e6
+
 // Environment is what the monitors of both kinds of process use.
 type Environment struct {
 	Loop    eventloop.Loop
@@ -29,8 +32,10 @@ type Environment struct {
 // prober measures the links of a node or gateway.
 type prober struct {
 	Environment
-	links      map[string]*link
-	own        measurements
+	links map[string]*link
+	own   measurements
+	// unloaded has the lower medians of the links that are not loaded.
+	unloaded   pathQuality
 	hysteresis hysteresis
 	isGateway  bool
 	// periodStartTime and tickCount describe the current period.
@@ -84,8 +89,9 @@ func (p *prober) receiveMessage(sender string, frame []byte) *link {
 		peer = new(link)
 		p.links[sender] = peer
 	}
-	// A later probeTime is that of an earlier process.
-	if peer.latest, peer.arrivalTime = incoming, now; incoming.isAnswer && incoming.probeTime <= now {
+	// A later probeTime is that of an earlier process. A node probes a gateway only while that is
+	// silent, so such a round trip would be too long, and no later one would replace it.
+	if peer.latest, peer.arrivalTime = incoming, now; incoming.isAnswer && incoming.probeTime <= now && transport.IsNode(sender) {
 		peer.addRoundTrip(now - incoming.probeTime)
 	}
 	return peer
@@ -98,28 +104,52 @@ func (p *prober) measureLinks() (busyNodes []*link, elapsed, timerDelay time.Dur
 	timerDelay = elapsed/time.Duration(p.tickCount) - p.Timing.GetHeartbeatInterval()
 	p.periodStartTime, p.tickCount = now, 0
 	maps.DeleteFunc(p.links, func(_ string, peer *link) bool { return !p.isRecent(peer.arrivalTime, maxMessageAge) })
-	var roundTrips []time.Duration
-	var losses []uint32
+	p.measureTraffic(elapsed)
+	var roundTrips, unloadedRoundTrips []time.Duration
+	var losses, unloadedLosses []uint32
 	for address, peer := range p.links {
-		peer.endPeriod()
-		if counter, isCounted := p.Network.(transport.SegmentCounter); isCounted {
-			// A degraded gateway has no traffic but its probes, which would otherwise hide its loss at once.
-			isSparse := p.GetStatus().IsDegraded() && p.isGateway || !transport.IsNode(address) && peer.latest.isDraining
-			sentCount, retransmittedCount := counter.CountSegments(address)
-			peer.loss.addCounters(sentCount, retransmittedCount, isSparse)
-		}
-		if !peer.latest.isBusy || peer.roundTrip == 0 || !transport.IsNode(address) {
+		if peer.endPeriod(); !peer.latest.isBusy || peer.roundTrip == 0 || !transport.IsNode(address) {
 			continue
 		}
 		busyNodes, roundTrips = append(busyNodes, peer), append(roundTrips, max(peer.roundTrip, peer.latest.linkRoundTrip))
+		if !peer.isLoaded {
+			unloadedRoundTrips = append(unloadedRoundTrips, peer.getMinRoundTrip())
+		}
 		if peer.loss.hasEstimate() {
-			losses = append(losses, peer.getLossPPM())
+			if losses = append(losses, peer.getLossPPM()); !peer.isLoaded {
+				unloadedLosses = append(unloadedLosses, peer.getLossPPM())
+			}
 		}
 	}
+	p.own.roundTrip, p.own.lossPPM = getLowerMedian(roundTrips), p.getMedianLoss(losses)
+	p.unloaded = pathQuality{minRoundTrip: getLowerMedian(unloadedRoundTrips), lossPPM: p.getMedianLoss(unloadedLosses)}
+	return busyNodes, elapsed, timerDelay
+}
+
+func (p *prober) getMedianLoss(losses []uint32) uint32 {
 	// A follower may have traffic on only one link. If it adopted that link's loss, its leader would be no outlier.
 	if len(losses) < 2 && !p.GetStatus().IsDegraded() {
-		losses = nil
+		return 0
 	}
-	p.own.roundTrip, p.own.lossPPM = getLowerMedian(roundTrips), getLowerMedian(losses)
-	return busyNodes, elapsed, timerDelay
+	return getLowerMedian(losses)
+}
+
+// measureTraffic updates the loss and isLoaded of each link.
+func (p *prober) measureTraffic(elapsed time.Duration) {
+	counter, isCounted := p.Network.(transport.TrafficCounter)
+	if !isCounted {
+		return
+	}
+	var totalByteCount uint64
+	for address, peer := range p.links {
+		// A degraded gateway has no traffic but its probes, which would otherwise hide its loss at once.
+		isSparse := p.GetStatus().IsDegraded() && p.isGateway || !transport.IsNode(address) && peer.latest.isDraining
+		byteCount := peer.addCounts(counter.CountTraffic(address), isSparse)
+		peer.isLoaded, totalByteCount = float64(byteCount) >= loadedLinkRate*elapsed.Seconds(), totalByteCount+byteCount
+	}
+	if float64(totalByteCount) >= loadedProcessRate*elapsed.Seconds() {
+		for _, peer := range p.links {
+			peer.isLoaded = true
+		}
+	}
 }

@@ -81,6 +81,28 @@ func TestDegradedGatewayLosesItsClients(t *testing.T) {
 	}
 }
 
+// While one gateway is degraded, a node probes any other that is silent.
+func TestOneLateProbeLeavesNoGatewayLinkDegraded(t *testing.T) {
+	t.Parallel()
+	bench := startStableBench(t, 3)
+	stallTime := bench.World.Now() + 2*time.Second
+	bench.ImpairLinks(func(from, to string) Impairment {
+		switch now := bench.World.Now(); {
+		case from == bench.Gateways[0].Process.GetName():
+			return Impairment{Delay: 25 * time.Millisecond}
+		case from == bench.Gateways[1].Process.GetName() && to == bench.Nodes[0].Address && now >= stallTime && now < stallTime+retransmissionTimeout:
+			return Impairment{Delay: retransmissionTimeout}
+		}
+		return Impairment{}
+	})
+	runLoad(t, bench, workload.Load{Rate: 200, Duration: 5 * time.Second})
+	require.Error(t, bench.Gateways[0].CheckReadiness())
+	for _, node := range bench.Nodes {
+		assert.Zero(t, node.GetHealth(), node.Name)
+		assert.Empty(t, node.ListDegradedLinks(), node.Name)
+	}
+}
+
 func TestDegradedGatewayIsReadyOnceRepairedOrAlone(t *testing.T) {
 	t.Parallel()
 	bench := startStableBench(t, 3)

@@ -1,6 +1,10 @@
 package simbench
 
-import "time"
+import (
+	"time"
+
+	"github.com/kalden/kalden/internal/network/transport"
+)
 
 // retransmissionTimeout is the minimum of Linux.
 const retransmissionTimeout = 200 * time.Millisecond
@@ -20,16 +24,19 @@ func (b *Bench) ImpairLinks(getImpairment func(from, to string) Impairment) {
 // drawRetransmissionDelay counts one segment of link. As in TCP, a lost one is sent again after little
 // more than a round trip, and if that copy is lost too, after a timeout.
 func (n *network) drawRetransmissionDelay(link *connection, lossRate float64) (delay time.Duration) {
-	link.sentCount++
+	link.counts.SentCount++
 	for step := n.RoundTrip * 3 / 2; lossRate > 0 && n.world.GetRandom().Float64() < lossRate; step = retransmissionTimeout {
-		link.sentCount, link.retransmittedCount, delay = link.sentCount+1, link.retransmittedCount+1, delay+step
+		link.counts.SentCount, link.counts.LostCount, delay = link.counts.SentCount+1, link.counts.LostCount+1, delay+step
 	}
 	return delay
 }
 
-func (n *network) countSegments(from, to string) (sentCount, retransmittedCount uint32) {
+func (n *network) countTraffic(from, to string) (counts transport.TrafficCounts) {
 	if link := n.connections[[2]string{from, to}]; link != nil {
-		return link.sentCount, link.retransmittedCount
+		counts = link.counts
 	}
-	return 0, 0
+	if reverse := n.connections[[2]string{to, from}]; reverse != nil {
+		counts.ByteCount += reverse.counts.ByteCount
+	}
+	return counts
 }

@@ -55,8 +55,8 @@ type connection struct {
 	// outgoing and incoming are the latest packets in the queues of source and of target.
 	outgoing, incoming *packet
 	lastArrivalTime    time.Duration
-	// These count segments.
-	sentCount, retransmittedCount uint32
+	// counts.ByteCount covers only this direction.
+	counts transport.TrafficCounts
 }
 
 // network delivers every frame in order, through the interfaces of both machines.
@@ -73,7 +73,7 @@ type network struct {
 func newNetwork(world *simworld.World, hardware Hardware) *network {
 	n := &network{Hardware: hardware, world: world, machines: map[string]*machine{}, connections: map[[2]string]*connection{}}
 	n.getImpairment = func(_, _ string) Impairment { return Impairment{} }
-	world.Transmit, world.CountSegments = n.transmitFrame, n.countSegments
+	world.Transmit, world.CountTraffic = n.transmitFrame, n.countTraffic
 	return n
 }
 
@@ -137,6 +137,7 @@ func (n *network) transmitBytes(from, to string, byteCount int, deliveries ...fu
 		meanDelay := float64(n.RoundTrip / 2)
 		delay := time.Duration(meanDelay*(1-n.JitterShare)) + n.drawExponential(meanDelay*n.JitterShare)
 		delay += impairment.Delay + n.drawRetransmissionDelay(link, impairment.LossRate)
+		link.counts.ByteCount += uint64(sent.byteCount)
 		link.lastArrivalTime = max(link.lastArrivalTime, n.world.Now()+delay)
 		n.world.After(link.lastArrivalTime-n.world.Now(), func() {
 			received := &packet{byteCount: sent.byteCount, deliveries: sent.deliveries}

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/kalden/kalden/internal/network/transport"
 )
 
 // epoch is the wall time at which every world starts.
@@ -23,8 +25,8 @@ type World struct {
 	PreserveOrder bool
 	// Transmit, if set, replaces Route and PreserveOrder. It calls deliver when the frame arrives.
 	Transmit func(from, to string, frame []byte, deliver func())
-	// CountSegments, if set, backs Process.CountSegments.
-	CountSegments func(from, to string) (sentCount, retransmittedCount uint32)
+	// CountTraffic, if set, backs Process.CountTraffic.
+	CountTraffic func(from, to string) transport.TrafficCounts
 
 	now           time.Duration
 	random        *rand.Rand
