@@ -12,7 +12,7 @@ It cannot show what a failure costs at 25,000 transfers/s, nor bugs that need a 
   freezes file systems; nodes have no switch for faults.
 - For separate machines, `kalden chaos --cluster` only records and checks. Only there can the power be cut.
 
-[Failures](../docs/failures.md) has the figures, and [bugs-found.md](bugs-found.md) the bugs: a returning
+[earlier-stalls.md](earlier-stalls.md#chaos-runs) has the figures, and [bugs-found.md](bugs-found.md) the bugs: a returning
 node stalled the cluster, a lagging follower counted as healthy, a slow disk kept its leaders, a
 campaign panicked, and a port was taken. No run gave a wrong answer.
 

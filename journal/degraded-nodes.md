@@ -108,7 +108,27 @@ For loss it attaches a socket filter that drops at random, so the sender's TCP r
 It finds the process behind a connection in `/proc`, because TLS 1.3 encrypts the certificate.
 A cut holds the bytes instead of dropping them: a filter cannot drop the SYN of a single source, and a handshake would then back off for seconds.
 
-[Failures](../docs/failures.md#degradations) has the results. Runs on a starved host, where p50 was 90 ms to 4 s before the fault, showed nothing, and
+Single trials on six nodes, with `--round-trip 2ms --accounts 20000 --memory-mib 1000 --node-cpus 3 --gateway-cpus 3`, at commits `c9002ba` and `24d36b1`,
+and at a load average of 39 to 161, which by itself moves p99 by half. They compare the 4 s before the fault with 2 to 6 s after its start. No call failed.
+An overdue flush did not yet degrade a node.
+
+| Scenario | p50/p99 before (ms) | During (ms) | Slowest transfer (ms) |
+|---|---|---|---|
+| `tail-`, `oracle-`, `merchant-late-sender` | 21/35, 21/37, 24/54 | 21/32, 22/37, 23/41 | 158, 236, 277 |
+| `tail-packet-loss` | 26/56 | 26/47 | 277 |
+| `tail-narrow-links` | 21/36 | 20/36 | 520 |
+| `tail-late-gateway-link` | 37/73 | 29/61 | 144 |
+| `tail-stalled-connections` | 24/48 | 25/54 | 284 |
+| `tail-cut-rack-pair` (two trials) | 23/38, 24/48 | 24/**51**, 28/52 | 1,120, 1,236 |
+| `tail-cut-link-and-dead-gateway` (two trials) | 25/45, 31/67 | 25/41, 26/58 | 53, 83 |
+| `tail-disk-40-iops` | 26/49 | **34/77** | 109 |
+| `tail-hung-row-sync` (two trials, until 26 s, so with the stall when the buffers fill) | 22/41, 30/61 | 23/**307**, 28/**350** | 621, 784 |
+| `late-gateway` | 19/28 | 19/29 | 209 |
+| `lossy-gateway` (two trials) | 28/46, 29/63 | 31/**73**, 27/51 | 257, 247 |
+| `isolated-gateway` | 31/63 | 37/72 | 1,327 |
+| `late-cluster` (no target for latency; nothing was degraded) | 22/41 | 111/135 | 372 |
+
+Runs on a starved host, where p50 was 90 ms to 4 s before the fault, showed nothing, and
 failed up to 157,000 calls. One run of `kalden chaos --instrument` there, at a load average of 120 to 175, failed `progress` with overload refusals. At a load average of about 30 it passed.
 
 ## What stayed separate
