@@ -73,6 +73,7 @@ func (t *accountTable) loadAccount(rows *storage.Range, target *account, isOpeni
 	if isOpening && !t.loadAccountRow(rows, target) {
 		return
 	}
+	t.cache.loadCount.Add(1)
 	var newest head
 	t.scanEntries(rows, target.key, 0, maxTimestamp, true, func(entry Entry, profile []byte) bool {
 		if newest = entry.getHead(); len(profile) > 0 {

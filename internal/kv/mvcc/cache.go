@@ -70,6 +70,7 @@ type Cache struct {
 	tables [1 << shardBits]atomic.Pointer[[]cacheSlot]
 	// maxSlotCount is per shard.
 	maxSlotCount atomic.Int64
+	loadCount    atomic.Uint64
 	salt         uint64
 	closed       closedLocks
 	// keyIndex may be nil.
@@ -107,11 +108,13 @@ type CacheStatistics struct {
 	// SlotCount is the capacity. A slot stays used after its range has left the store.
 	SlotCount, UsedSlotCount  uint64
 	WriteCount, EvictionCount uint64
+	// LoadCount counts the accounts that were read from storage. Openings rarely read a block, and do not count.
+	LoadCount uint64
 }
 
 // GetStatistics returns the sums over all shards.
 func (c *Cache) GetStatistics() CacheStatistics {
-	statistics := CacheStatistics{SlotCount: uint64(c.maxSlotCount.Load()) << shardBits}
+	statistics := CacheStatistics{SlotCount: uint64(c.maxSlotCount.Load()) << shardBits, LoadCount: c.loadCount.Load()}
 	for index := range c.shards {
 		shard := &c.shards[index]
 		shard.mutex.Lock()

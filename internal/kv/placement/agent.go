@@ -138,7 +138,9 @@ func (a *Agent) handleTick() {
 	}
 	if isScanDue {
 		a.measureDisk()
-		a.cache.addSample(a.options.GetCacheStatistics())
+		sample := a.options.GetCacheStatistics()
+		a.cache.updateLoadRate(sample, a.loop.Now())
+		a.cache.addSample(sample)
 	}
 	a.tickCount++
 	// A store with a stalled disk stays silent, and so counts as down.

@@ -206,6 +206,7 @@ func (m *model) runStep() bool {
 				share := float64(set.weight) / totalWeight / dataVoterCount
 				nodeReport.Usage.Disk += share * m.totalUsage.Disk
 				nodeReport.Usage.Memory += share * m.totalUsage.Memory
+				nodeReport.Usage.Reads += share * m.totalUsage.Reads
 			}
 			if _, err := leader.handleReport(node.Node, nodeReport, nil); err != nil {
 				m.t.Fatal(err)

@@ -63,15 +63,16 @@ func (s *storeState) getHashedUsage() float64 {
 }
 
 // needsAllLeaders records the load of the busiest copyset, and reports whether it exceeds what its members carry
-// together. Below that, one leader is faster: every member applies each write anyway.
+// together. Below that, one leader is faster: every member applies each write anyway. Only a leader reads
+// accounts from storage, so more reads than one node carries need all members too.
 func (s *scheduler) needsAllLeaders() bool {
 	var demand float64
 	for _, hot := range s.hotCopysets {
-		var load float64
+		var load, reads float64
 		for _, store := range hot.stores {
-			load += store.getHashedUsage()
+			load, reads = load+store.getHashedUsage(), reads+store.report.Usage.Reads
 		}
-		demand = max(demand, load/dataVoterCount)
+		demand = max(demand, load/dataVoterCount, reads)
 	}
 	leaderCount := 1
 	if s.hotSet.AllMembersLead {

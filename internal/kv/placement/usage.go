@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
@@ -21,6 +22,8 @@ const (
 	requestBytesPerFilterByte = 40
 	// An eviction ratio below minEvictionRatio is that of dormant accounts, which no cache holds.
 	minEvictionRatio, maxEvictionRatio = 0.05, 0.5
+	// maxAccountLoadRate accounts a second take a node half a core or more, and as many reads of its disk.
+	maxAccountLoadRate = 5000
 )
 
 // usage holds the fractions that a node uses of what it carries with slack.
@@ -29,6 +32,8 @@ type usage struct {
 	Load   float64 `json:"load,omitempty"`
 	Disk   float64 `json:"disk,omitempty"`
 	Memory float64 `json:"memory,omitempty"`
+	// Reads is that of the accounts which it loads from storage, mostly as their leader.
+	Reads float64 `json:"reads,omitempty"`
 }
 
 // diskMeasurement is in bytes.
@@ -75,6 +80,16 @@ type cacheMeter struct {
 	// isWarm is false in the first window after a replica has stopped, which evicts that replica's accounts.
 	isWarm        bool
 	evictionRatio float64
+	// loadRate is the accounts read from storage per second, up to sampleTime.
+	loadRate   float64
+	sampleTime time.Duration
+}
+
+// updateLoadRate must precede addSample.
+func (m *cacheMeter) updateLoadRate(sample mvcc.CacheStatistics, now time.Duration) {
+	if now > m.sampleTime {
+		m.loadRate, m.sampleTime = float64(sample.LoadCount-m.latest.LoadCount)/(now-m.sampleTime).Seconds(), now
+	}
 }
 
 func (m *cacheMeter) addSample(sample mvcc.CacheStatistics) {
@@ -87,7 +102,7 @@ func (m *cacheMeter) addSample(sample mvcc.CacheStatistics) {
 	}
 }
 
-func (m *cacheMeter) restartWindow() { *m = cacheMeter{windowStart: m.latest, latest: m.latest} }
+func (m *cacheMeter) restartWindow() { m.windowStart, m.isWarm, m.evictionRatio = m.latest, false, 0 }
 
 func (m *cacheMeter) getUsage() float64 {
 	if m.evictionRatio >= minEvictionRatio {
@@ -110,5 +125,6 @@ func (a *Agent) computeUsage(load float64) usage {
 		Load:   roundFraction(delayFactor * load / a.getOperationRate()),
 		Disk:   roundFraction(float64(a.disk.accounts+a.disk.requests) / hashedDiskFraction / float64(max(1, a.disk.stored+a.disk.available))),
 		Memory: roundFraction(max(a.cache.getUsage(), filterUsage)),
+		Reads:  roundFraction(a.cache.loadRate / maxAccountLoadRate),
 	}
 }
