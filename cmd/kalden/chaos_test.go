@@ -39,5 +39,6 @@ func TestChaosChecksExistingCluster(t *testing.T) {
 
 	requireKaldenFailure(t, "--nodes shapes a local cluster", append(args, "--nodes=3")...)
 	requireKaldenFailure(t, "rate=0 must be above 0", "chaos", "--rate=0")
-	requireKaldenFailure(t, `fault="partition" must be one of node_kill`, "chaos", "--faults=split,partition")
+	requireKaldenFailure(t, "faults=[split partition] need --instrument", "chaos", "--faults=split,partition")
+	requireKaldenFailure(t, `fault="unknown" must be one of node_kill`, "chaos", "--faults=split,unknown")
 }
