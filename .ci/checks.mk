@@ -13,17 +13,27 @@ race_packages := ./client/... ./evidence/... \
 	./internal/{operations/{devcluster,provision},testing/{chaos,workload}}/... \
 	$$(go list ./internal/server/gateway/... | grep -v '/admission$$')
 
+# The packages whose tests start clusters of real processes.
+list_cluster_packages := go list -tags nodejs -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep /devclustertest | cut -d ' ' -f 1
+
+# .ci/run runs these four stages in sequence, because a process that waits for a processor is
+# indistinguishable from a failed one.
 # These steps do not depend on elapsed time, so they may saturate the processors.
 build_steps := mutations generated-code lint build build-race build-static format modules debian-packages
-# These steps run real processes with real timeouts. They start after the build steps, because a
-# process that waits for a processor is indistinguishable from a failed one.
-cluster_steps := test race race-cluster evidence backup-s3 console packages alerts
+# These steps saturate the processors with simulations, and start no cluster.
+unit_steps := test race
+# These steps run real processes with real timeouts.
+cluster_steps := test-cluster evidence backup-s3 console packages
+# These steps assert that no process is degraded, or that a transfer rate is reached.
+timing_steps := race-cluster alerts
 
 report_result = trap 'if [ $$? = 0 ]; then echo "=== $@ passed in $$SECONDS s"; else echo "=== $@ FAILED"; fi' EXIT
 
-.PHONY: build-steps cluster-steps download $(build_steps) $(cluster_steps)
+.PHONY: build-steps unit-steps cluster-steps timing-steps download $(build_steps) $(unit_steps) $(cluster_steps) $(timing_steps)
 build-steps: $(build_steps)
+unit-steps: $(unit_steps)
 cluster-steps: $(cluster_steps)
+timing-steps: $(timing_steps)
 build build-race build-static modules: download
 mutations: build
 alerts console packages: debian-packages
@@ -67,7 +77,11 @@ debian-packages:
 
 test:
 	$(report_result)
-	go test -count=1 -tags nodejs ./...
+	go test -count=1 -tags nodejs $$(go list -tags nodejs ./... | grep -vxFf <($(list_cluster_packages)))
+
+test-cluster:
+	$(report_result)
+	go test -count=1 -tags nodejs $$($(list_cluster_packages))
 
 race:
 	$(report_result)

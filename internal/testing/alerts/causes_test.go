@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -21,6 +22,7 @@ import (
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/internal/base/durable"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/base/wait"
 	"github.com/kalden/kalden/internal/network/relay"
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
@@ -130,6 +132,14 @@ func (f *fixture) killRequestRange() {
 	}
 	require.NotEmpty(f.t, pair, "ranges=%v", page.Ranges)
 	devcluster.KillProcesses([]*devcluster.Process{f.FindProcess(pair[0]), f.FindProcess(pair[1])})
+	require.NoError(f.t, wait.PollUntilSuccess(f.t.Context(), time.Millisecond, testTimeout, f.createOrphanLocks))
+	f.startTransfers()
+}
+
+// createOrphanLocks restarts the gateways during transfers. It returns an error if no lock reaches
+// minOrphanAge, which happens if no attempt held a lock at the restart.
+func (f *fixture) createOrphanLocks() error {
+	const minOrphanAge = 5 * time.Second
 	for index := range 100 {
 		f.background.Go(func() { f.postTransfer(f.Gateways[0], index) })
 	}
@@ -137,7 +147,12 @@ func (f *fixture) killRequestRange() {
 	for _, gateway := range f.Gateways {
 		require.NoError(f.t, gateway.Restart())
 	}
-	f.startTransfers()
+	return wait.PollUntilSuccess(f.t.Context(), 200*time.Millisecond, 3*minOrphanAge, func() error {
+		if age := f.scrapeProcesses().getValue("kalden_cluster_oldest_lock_age_seconds", f.Gateways[0]); age < minOrphanAge.Seconds() {
+			return fmt.Errorf("oldest_lock_age_seconds=%v, expected at least %v", age, minOrphanAge.Seconds())
+		}
+		return nil
+	})
 }
 
 // pauseNodesInTurn pauses one node at a time for long enough that it loses its leaders.
