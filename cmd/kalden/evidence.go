@@ -22,7 +22,7 @@ const sealingTimeout = 15 * time.Second
 
 func init() {
 	rootCommand.AddCommand(newGroupCommand("evidence", "Export the sealed log, fetch proofs and manage signing keys",
-		newExportCommand(), newCheckpointCommand(), newReceiptCommand(), newRotateKeyCommand(), newRevokeKeyCommand()))
+		newExportCommand(), newCheckpointCommand(), newReceiptCommand(), newRotateKeyCommand(), newRevokeKeyCommand(), newSetTailsCommand()))
 }
 
 // newSealingContext returns the context of a call that waits for the sealer.

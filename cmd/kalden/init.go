@@ -53,7 +53,7 @@ func addTopologyFlags(command *cobra.Command) func() (provision.Topology, error)
 	flags := command.Flags()
 	flags.Int64Var(&topology.Settings.MemoryMiB, "memory-mib", provision.DefaultMemoryMiB, "memory of each node's caches and buffers")
 	flags.Float64Var(&topology.Settings.TimeoutScale, "timeout-scale", 1, "factor on all failure-detection intervals")
-	flags.IntVar(&topology.EvidenceTailCount, "evidence-tails", 1, "number of evidence tails")
+	flags.IntVar(&topology.EvidenceTailCount, "evidence-tails", 1, "initial number of evidence tails")
 	topologyFile := flags.String("topology", "", "JSON `FILE` with the nodes, gateways and settings, instead of the flags")
 	for _, name := range []string{"node", "gateway", "memory-mib", "timeout-scale", "evidence-tails"} {
 		command.MarkFlagsMutuallyExclusive("topology", name)

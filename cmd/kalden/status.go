@@ -42,6 +42,9 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 		fmt.Fprintf(output, "Oracle leader\t%s\n", cmp.Or(status.Oracle.GetLeader(), "none"))
 		fmt.Fprintf(output, "Placement leader\t%s\n", cmp.Or(status.Placement.GetLeader(), "none"))
 		fmt.Fprintf(output, "Evidence tail\trange %d, leader %s\n", status.EvidenceTail.GetRangeId(), cmp.Or(status.EvidenceTail.GetLeader(), "none"))
+		if status.EvidenceTailCount > 1 {
+			fmt.Fprintf(output, "Evidence tails\t%d\n", status.EvidenceTailCount)
+		}
 		printLedgerClock(output, status.Clock)
 		fmt.Fprintf(output, "Locks\t%d, the oldest %d ms\n", status.LockCount, status.OldestLockAgeMs)
 		fmt.Fprintf(output, "Sealed log\t%d records, %d ms behind\n", status.SealedRecordCount, status.SealingLagMs)

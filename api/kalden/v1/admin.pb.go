@@ -22,6 +22,95 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type SetEvidenceTailCountRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 256.
+	TailCount     uint32 `protobuf:"varint,1,opt,name=tail_count,json=tailCount,proto3" json:"tail_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetEvidenceTailCountRequest) Reset() {
+	*x = SetEvidenceTailCountRequest{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetEvidenceTailCountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetEvidenceTailCountRequest) ProtoMessage() {}
+
+func (x *SetEvidenceTailCountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetEvidenceTailCountRequest.ProtoReflect.Descriptor instead.
+func (*SetEvidenceTailCountRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *SetEvidenceTailCountRequest) GetTailCount() uint32 {
+	if x != nil {
+		return x.TailCount
+	}
+	return 0
+}
+
+type SetEvidenceTailCountResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TailCount     uint32                 `protobuf:"varint,1,opt,name=tail_count,json=tailCount,proto3" json:"tail_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetEvidenceTailCountResponse) Reset() {
+	*x = SetEvidenceTailCountResponse{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetEvidenceTailCountResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetEvidenceTailCountResponse) ProtoMessage() {}
+
+func (x *SetEvidenceTailCountResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetEvidenceTailCountResponse.ProtoReflect.Descriptor instead.
+func (*SetEvidenceTailCountResponse) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SetEvidenceTailCountResponse) GetTailCount() uint32 {
+	if x != nil {
+		return x.TailCount
+	}
+	return 0
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -30,7 +119,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[0]
+	mi := &file_kalden_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +131,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[0]
+	mi := &file_kalden_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +144,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{0}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 type ClusterStatus struct {
@@ -64,6 +153,8 @@ type ClusterStatus struct {
 	Placement *RangeLeader           `protobuf:"bytes,2,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The range that contains the current timestamp; with several tails, that of tail 0.
 	EvidenceTail *RangeLeader `protobuf:"bytes,3,opt,name=evidence_tail,json=evidenceTail,proto3" json:"evidence_tail,omitempty"`
+	// The number of evidence tails after the latest change.
+	EvidenceTailCount uint32 `protobuf:"varint,140,opt,name=evidence_tail_count,json=evidenceTailCount,proto3" json:"evidence_tail_count,omitempty"`
 	// Absent if the oracle did not answer.
 	Clock         *LedgerClock `protobuf:"bytes,40,opt,name=clock,proto3" json:"clock,omitempty"`
 	LiveNodeCount uint32       `protobuf:"varint,4,opt,name=live_node_count,json=liveNodeCount,proto3" json:"live_node_count,omitempty"`
@@ -118,7 +209,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[1]
+	mi := &file_kalden_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -130,7 +221,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[1]
+	mi := &file_kalden_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -143,7 +234,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClusterStatus) GetOracle() *RangeLeader {
@@ -165,6 +256,13 @@ func (x *ClusterStatus) GetEvidenceTail() *RangeLeader {
 		return x.EvidenceTail
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetEvidenceTailCount() uint32 {
+	if x != nil {
+		return x.EvidenceTailCount
+	}
+	return 0
 }
 
 func (x *ClusterStatus) GetClock() *LedgerClock {
@@ -355,7 +453,7 @@ type DegradedLink struct {
 
 func (x *DegradedLink) Reset() {
 	*x = DegradedLink{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	mi := &file_kalden_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +465,7 @@ func (x *DegradedLink) String() string {
 func (*DegradedLink) ProtoMessage() {}
 
 func (x *DegradedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	mi := &file_kalden_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +478,7 @@ func (x *DegradedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DegradedLink.ProtoReflect.Descriptor instead.
 func (*DegradedLink) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DegradedLink) GetNode() string {
@@ -415,7 +513,7 @@ type DegradedNode struct {
 
 func (x *DegradedNode) Reset() {
 	*x = DegradedNode{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	mi := &file_kalden_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +525,7 @@ func (x *DegradedNode) String() string {
 func (*DegradedNode) ProtoMessage() {}
 
 func (x *DegradedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	mi := &file_kalden_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +538,7 @@ func (x *DegradedNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DegradedNode.ProtoReflect.Descriptor instead.
 func (*DegradedNode) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DegradedNode) GetNode() string {
@@ -468,7 +566,7 @@ type StoppedReplicas struct {
 
 func (x *StoppedReplicas) Reset() {
 	*x = StoppedReplicas{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	mi := &file_kalden_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +578,7 @@ func (x *StoppedReplicas) String() string {
 func (*StoppedReplicas) ProtoMessage() {}
 
 func (x *StoppedReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	mi := &file_kalden_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +591,7 @@ func (x *StoppedReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedReplicas.ProtoReflect.Descriptor instead.
 func (*StoppedReplicas) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoppedReplicas) GetNode() string {
@@ -527,7 +625,7 @@ type WaitingRanges struct {
 
 func (x *WaitingRanges) Reset() {
 	*x = WaitingRanges{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[5]
+	mi := &file_kalden_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +637,7 @@ func (x *WaitingRanges) String() string {
 func (*WaitingRanges) ProtoMessage() {}
 
 func (x *WaitingRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[5]
+	mi := &file_kalden_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +650,7 @@ func (x *WaitingRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRanges.ProtoReflect.Descriptor instead.
 func (*WaitingRanges) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WaitingRanges) GetNode() string {
@@ -593,7 +691,7 @@ type AcceptDataLossRequest struct {
 
 func (x *AcceptDataLossRequest) Reset() {
 	*x = AcceptDataLossRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[6]
+	mi := &file_kalden_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +703,7 @@ func (x *AcceptDataLossRequest) String() string {
 func (*AcceptDataLossRequest) ProtoMessage() {}
 
 func (x *AcceptDataLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[6]
+	mi := &file_kalden_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +716,7 @@ func (x *AcceptDataLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptDataLossRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AcceptDataLossRequest) GetName() string {
@@ -637,7 +735,7 @@ type AcceptDataLossResponse struct {
 
 func (x *AcceptDataLossResponse) Reset() {
 	*x = AcceptDataLossResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[7]
+	mi := &file_kalden_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +747,7 @@ func (x *AcceptDataLossResponse) String() string {
 func (*AcceptDataLossResponse) ProtoMessage() {}
 
 func (x *AcceptDataLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[7]
+	mi := &file_kalden_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +760,7 @@ func (x *AcceptDataLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptDataLossResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AcceptDataLossResponse) GetEndedWaits() []*WaitingRanges {
@@ -680,7 +778,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[8]
+	mi := &file_kalden_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +790,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[8]
+	mi := &file_kalden_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +803,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 // If placement does not answer, only the first four fields are set.
@@ -733,7 +831,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	mi := &file_kalden_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +843,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	mi := &file_kalden_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +856,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Overview) GetGateway() string {
@@ -835,7 +933,7 @@ type OutcomeStatistics struct {
 
 func (x *OutcomeStatistics) Reset() {
 	*x = OutcomeStatistics{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	mi := &file_kalden_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +945,7 @@ func (x *OutcomeStatistics) String() string {
 func (*OutcomeStatistics) ProtoMessage() {}
 
 func (x *OutcomeStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	mi := &file_kalden_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +958,7 @@ func (x *OutcomeStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeStatistics.ProtoReflect.Descriptor instead.
 func (*OutcomeStatistics) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OutcomeStatistics) GetOutcome() Outcome {
@@ -895,7 +993,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	mi := &file_kalden_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1005,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	mi := &file_kalden_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1018,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LatencyBucket) GetUpperBoundMs() float64 {
@@ -949,7 +1047,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[12]
+	mi := &file_kalden_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1059,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[12]
+	mi := &file_kalden_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1072,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HotAccount) GetAccountId() string {
@@ -1019,7 +1117,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	mi := &file_kalden_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1129,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	mi := &file_kalden_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1142,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LockInfo) GetNode() string {
@@ -1106,7 +1204,7 @@ type LookUpRequestRequest struct {
 
 func (x *LookUpRequestRequest) Reset() {
 	*x = LookUpRequestRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[14]
+	mi := &file_kalden_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1216,7 @@ func (x *LookUpRequestRequest) String() string {
 func (*LookUpRequestRequest) ProtoMessage() {}
 
 func (x *LookUpRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[14]
+	mi := &file_kalden_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1229,7 @@ func (x *LookUpRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpRequestRequest.ProtoReflect.Descriptor instead.
 func (*LookUpRequestRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookUpRequestRequest) GetIdentity() string {
@@ -1159,7 +1257,7 @@ type RangeLeader struct {
 
 func (x *RangeLeader) Reset() {
 	*x = RangeLeader{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[15]
+	mi := &file_kalden_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1269,7 @@ func (x *RangeLeader) String() string {
 func (*RangeLeader) ProtoMessage() {}
 
 func (x *RangeLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[15]
+	mi := &file_kalden_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1282,7 @@ func (x *RangeLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLeader.ProtoReflect.Descriptor instead.
 func (*RangeLeader) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RangeLeader) GetRangeId() uint64 {
@@ -1217,7 +1315,7 @@ type RangeSelector struct {
 
 func (x *RangeSelector) Reset() {
 	*x = RangeSelector{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[16]
+	mi := &file_kalden_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1327,7 @@ func (x *RangeSelector) String() string {
 func (*RangeSelector) ProtoMessage() {}
 
 func (x *RangeSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[16]
+	mi := &file_kalden_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1340,7 @@ func (x *RangeSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeSelector.ProtoReflect.Descriptor instead.
 func (*RangeSelector) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RangeSelector) GetRangeId() uint64 {
@@ -1298,7 +1396,7 @@ type RangeInfo struct {
 
 func (x *RangeInfo) Reset() {
 	*x = RangeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[17]
+	mi := &file_kalden_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1408,7 @@ func (x *RangeInfo) String() string {
 func (*RangeInfo) ProtoMessage() {}
 
 func (x *RangeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[17]
+	mi := &file_kalden_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1421,7 @@ func (x *RangeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeInfo.ProtoReflect.Descriptor instead.
 func (*RangeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RangeInfo) GetRangeId() uint64 {
@@ -1407,7 +1505,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[18]
+	mi := &file_kalden_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1517,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[18]
+	mi := &file_kalden_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1530,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRangesRequest) GetPageSize() uint32 {
@@ -1460,7 +1558,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[19]
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1570,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[19]
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1583,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeInfo {
@@ -1511,7 +1609,7 @@ type GetRangeRequest struct {
 
 func (x *GetRangeRequest) Reset() {
 	*x = GetRangeRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[20]
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1621,7 @@ func (x *GetRangeRequest) String() string {
 func (*GetRangeRequest) ProtoMessage() {}
 
 func (x *GetRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[20]
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1634,7 @@ func (x *GetRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRangeRequest.ProtoReflect.Descriptor instead.
 func (*GetRangeRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRangeRequest) GetSelector() *RangeSelector {
@@ -1558,7 +1656,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	mi := &file_kalden_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1668,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	mi := &file_kalden_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1681,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SplitRangeRequest) GetSelector() *RangeSelector {
@@ -1610,7 +1708,7 @@ type SplitRangeResponse struct {
 
 func (x *SplitRangeResponse) Reset() {
 	*x = SplitRangeResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	mi := &file_kalden_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1720,7 @@ func (x *SplitRangeResponse) String() string {
 func (*SplitRangeResponse) ProtoMessage() {}
 
 func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	mi := &file_kalden_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1733,7 @@ func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeResponse.ProtoReflect.Descriptor instead.
 func (*SplitRangeResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SplitRangeResponse) GetLeft() *RangeInfo {
@@ -1663,7 +1761,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[23]
+	mi := &file_kalden_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1773,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[23]
+	mi := &file_kalden_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1786,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TransferLeaderRequest) GetSelector() *RangeSelector {
@@ -1713,7 +1811,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[24]
+	mi := &file_kalden_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1823,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[24]
+	mi := &file_kalden_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1836,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type ListGatewaysResponse struct {
@@ -1752,7 +1850,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[25]
+	mi := &file_kalden_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1862,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[25]
+	mi := &file_kalden_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1875,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*GatewayInfo {
@@ -1805,7 +1903,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[26]
+	mi := &file_kalden_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1915,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[26]
+	mi := &file_kalden_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1928,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -1855,7 +1953,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[27]
+	mi := &file_kalden_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1965,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[27]
+	mi := &file_kalden_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1978,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type ListNodesResponse struct {
@@ -1892,7 +1990,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[28]
+	mi := &file_kalden_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2002,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[28]
+	mi := &file_kalden_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2015,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListNodesResponse) GetNodes() []*NodeInfo {
@@ -1954,7 +2052,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[29]
+	mi := &file_kalden_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2064,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[29]
+	mi := &file_kalden_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2077,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -2091,7 +2189,7 @@ type ChangeNodesRequest struct {
 
 func (x *ChangeNodesRequest) Reset() {
 	*x = ChangeNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[30]
+	mi := &file_kalden_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2201,7 @@ func (x *ChangeNodesRequest) String() string {
 func (*ChangeNodesRequest) ProtoMessage() {}
 
 func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[30]
+	mi := &file_kalden_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2214,7 @@ func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChangeNodesRequest) GetNames() []string {
@@ -2149,7 +2247,7 @@ type ChangeNodesResponse struct {
 
 func (x *ChangeNodesResponse) Reset() {
 	*x = ChangeNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[31]
+	mi := &file_kalden_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2259,7 @@ func (x *ChangeNodesResponse) String() string {
 func (*ChangeNodesResponse) ProtoMessage() {}
 
 func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[31]
+	mi := &file_kalden_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2272,7 @@ func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChangeNodesResponse) GetRefusal() string {
@@ -2209,12 +2307,19 @@ var File_kalden_v1_admin_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x16kalden/v1/ledger.proto\x1a\x15kalden/v1/trace.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x82\v\n" +
+	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x16kalden/v1/ledger.proto\x1a\x15kalden/v1/trace.proto\"<\n" +
+	"\x1bSetEvidenceTailCountRequest\x12\x1d\n" +
+	"\n" +
+	"tail_count\x18\x01 \x01(\rR\ttailCount\"=\n" +
+	"\x1cSetEvidenceTailCountResponse\x12\x1d\n" +
+	"\n" +
+	"tail_count\x18\x01 \x01(\rR\ttailCount\"\x12\n" +
+	"\x10GetStatusRequest\"\xb3\v\n" +
 	"\rClusterStatus\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
 	"\tplacement\x18\x02 \x01(\v2\x16.kalden.v1.RangeLeaderR\tplacement\x12;\n" +
-	"\revidence_tail\x18\x03 \x01(\v2\x16.kalden.v1.RangeLeaderR\fevidenceTail\x12,\n" +
+	"\revidence_tail\x18\x03 \x01(\v2\x16.kalden.v1.RangeLeaderR\fevidenceTail\x12/\n" +
+	"\x13evidence_tail_count\x18\x8c\x01 \x01(\rR\x11evidenceTailCount\x12,\n" +
 	"\x05clock\x18( \x01(\v2\x16.kalden.v1.LedgerClockR\x05clock\x12&\n" +
 	"\x0flive_node_count\x18\x04 \x01(\rR\rliveNodeCount\x12\x1f\n" +
 	"\vrange_count\x18\x05 \x01(\rR\n" +
@@ -2384,14 +2489,15 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x19\n" +
 	"\bcan_stop\x18\x02 \x01(\bR\acanStop\x120\n" +
 	"\x14blocking_range_count\x18\x03 \x01(\rR\x12blockingRangeCount\x12=\n" +
-	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\x94\f\n" +
+	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\xa1\r\n" +
 	"\x05Admin\x12V\n" +
 	"\tGetStatus\x12\x1b.kalden.v1.GetStatusRequest\x1a\x18.kalden.v1.ClusterStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12W\n" +
 	"\vGetOverview\x12\x1d.kalden.v1.GetOverviewRequest\x1a\x13.kalden.v1.Overview\"\x14\x82\xd3\xe4\x93\x02\x0e\x12\f/v1/overview\x12i\n" +
 	"\rLookUpRequest\x12\x1f.kalden.v1.LookUpRequestRequest\x1a\x19.kalden.v1.TransferResult\"\x1c\x82\xd3\xe4\x93\x02\x16\x12\x14/v1/requests:look-up\x12v\n" +
 	"\x10ListSlowRequests\x12\".kalden.v1.ListSlowRequestsRequest\x1a#.kalden.v1.ListSlowRequestsResponse\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/slow-requests\x12[\n" +
-	"\tStepClock\x12\x1b.kalden.v1.StepClockRequest\x1a\x16.kalden.v1.LedgerClock\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/clock:step\x12]\n" +
+	"\tStepClock\x12\x1b.kalden.v1.StepClockRequest\x1a\x16.kalden.v1.LedgerClock\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/clock:step\x12\x8a\x01\n" +
+	"\x14SetEvidenceTailCount\x12&.kalden.v1.SetEvidenceTailCountRequest\x1a'.kalden.v1.SetEvidenceTailCountResponse\"!\x82\xd3\xe4\x93\x02\x1b:\x01*\"\x16/v1/evidence:set-tails\x12]\n" +
 	"\n" +
 	"ListRanges\x12\x1c.kalden.v1.ListRangesRequest\x1a\x1d.kalden.v1.ListRangesResponse\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/ranges\x12U\n" +
@@ -2419,108 +2525,112 @@ func file_kalden_v1_admin_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_admin_proto_rawDescData
 }
 
-var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_kalden_v1_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),         // 0: kalden.v1.GetStatusRequest
-	(*ClusterStatus)(nil),            // 1: kalden.v1.ClusterStatus
-	(*DegradedLink)(nil),             // 2: kalden.v1.DegradedLink
-	(*DegradedNode)(nil),             // 3: kalden.v1.DegradedNode
-	(*StoppedReplicas)(nil),          // 4: kalden.v1.StoppedReplicas
-	(*WaitingRanges)(nil),            // 5: kalden.v1.WaitingRanges
-	(*AcceptDataLossRequest)(nil),    // 6: kalden.v1.AcceptDataLossRequest
-	(*AcceptDataLossResponse)(nil),   // 7: kalden.v1.AcceptDataLossResponse
-	(*GetOverviewRequest)(nil),       // 8: kalden.v1.GetOverviewRequest
-	(*Overview)(nil),                 // 9: kalden.v1.Overview
-	(*OutcomeStatistics)(nil),        // 10: kalden.v1.OutcomeStatistics
-	(*LatencyBucket)(nil),            // 11: kalden.v1.LatencyBucket
-	(*HotAccount)(nil),               // 12: kalden.v1.HotAccount
-	(*LockInfo)(nil),                 // 13: kalden.v1.LockInfo
-	(*LookUpRequestRequest)(nil),     // 14: kalden.v1.LookUpRequestRequest
-	(*RangeLeader)(nil),              // 15: kalden.v1.RangeLeader
-	(*RangeSelector)(nil),            // 16: kalden.v1.RangeSelector
-	(*RangeInfo)(nil),                // 17: kalden.v1.RangeInfo
-	(*ListRangesRequest)(nil),        // 18: kalden.v1.ListRangesRequest
-	(*ListRangesResponse)(nil),       // 19: kalden.v1.ListRangesResponse
-	(*GetRangeRequest)(nil),          // 20: kalden.v1.GetRangeRequest
-	(*SplitRangeRequest)(nil),        // 21: kalden.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),       // 22: kalden.v1.SplitRangeResponse
-	(*TransferLeaderRequest)(nil),    // 23: kalden.v1.TransferLeaderRequest
-	(*ListGatewaysRequest)(nil),      // 24: kalden.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),     // 25: kalden.v1.ListGatewaysResponse
-	(*GatewayInfo)(nil),              // 26: kalden.v1.GatewayInfo
-	(*ListNodesRequest)(nil),         // 27: kalden.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 28: kalden.v1.ListNodesResponse
-	(*NodeInfo)(nil),                 // 29: kalden.v1.NodeInfo
-	(*ChangeNodesRequest)(nil),       // 30: kalden.v1.ChangeNodesRequest
-	(*ChangeNodesResponse)(nil),      // 31: kalden.v1.ChangeNodesResponse
-	(*LedgerClock)(nil),              // 32: kalden.v1.LedgerClock
-	(Outcome)(0),                     // 33: kalden.v1.Outcome
-	(*ListSlowRequestsRequest)(nil),  // 34: kalden.v1.ListSlowRequestsRequest
-	(*StepClockRequest)(nil),         // 35: kalden.v1.StepClockRequest
-	(*TransferResult)(nil),           // 36: kalden.v1.TransferResult
-	(*ListSlowRequestsResponse)(nil), // 37: kalden.v1.ListSlowRequestsResponse
+	(*SetEvidenceTailCountRequest)(nil),  // 0: kalden.v1.SetEvidenceTailCountRequest
+	(*SetEvidenceTailCountResponse)(nil), // 1: kalden.v1.SetEvidenceTailCountResponse
+	(*GetStatusRequest)(nil),             // 2: kalden.v1.GetStatusRequest
+	(*ClusterStatus)(nil),                // 3: kalden.v1.ClusterStatus
+	(*DegradedLink)(nil),                 // 4: kalden.v1.DegradedLink
+	(*DegradedNode)(nil),                 // 5: kalden.v1.DegradedNode
+	(*StoppedReplicas)(nil),              // 6: kalden.v1.StoppedReplicas
+	(*WaitingRanges)(nil),                // 7: kalden.v1.WaitingRanges
+	(*AcceptDataLossRequest)(nil),        // 8: kalden.v1.AcceptDataLossRequest
+	(*AcceptDataLossResponse)(nil),       // 9: kalden.v1.AcceptDataLossResponse
+	(*GetOverviewRequest)(nil),           // 10: kalden.v1.GetOverviewRequest
+	(*Overview)(nil),                     // 11: kalden.v1.Overview
+	(*OutcomeStatistics)(nil),            // 12: kalden.v1.OutcomeStatistics
+	(*LatencyBucket)(nil),                // 13: kalden.v1.LatencyBucket
+	(*HotAccount)(nil),                   // 14: kalden.v1.HotAccount
+	(*LockInfo)(nil),                     // 15: kalden.v1.LockInfo
+	(*LookUpRequestRequest)(nil),         // 16: kalden.v1.LookUpRequestRequest
+	(*RangeLeader)(nil),                  // 17: kalden.v1.RangeLeader
+	(*RangeSelector)(nil),                // 18: kalden.v1.RangeSelector
+	(*RangeInfo)(nil),                    // 19: kalden.v1.RangeInfo
+	(*ListRangesRequest)(nil),            // 20: kalden.v1.ListRangesRequest
+	(*ListRangesResponse)(nil),           // 21: kalden.v1.ListRangesResponse
+	(*GetRangeRequest)(nil),              // 22: kalden.v1.GetRangeRequest
+	(*SplitRangeRequest)(nil),            // 23: kalden.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),           // 24: kalden.v1.SplitRangeResponse
+	(*TransferLeaderRequest)(nil),        // 25: kalden.v1.TransferLeaderRequest
+	(*ListGatewaysRequest)(nil),          // 26: kalden.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),         // 27: kalden.v1.ListGatewaysResponse
+	(*GatewayInfo)(nil),                  // 28: kalden.v1.GatewayInfo
+	(*ListNodesRequest)(nil),             // 29: kalden.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),            // 30: kalden.v1.ListNodesResponse
+	(*NodeInfo)(nil),                     // 31: kalden.v1.NodeInfo
+	(*ChangeNodesRequest)(nil),           // 32: kalden.v1.ChangeNodesRequest
+	(*ChangeNodesResponse)(nil),          // 33: kalden.v1.ChangeNodesResponse
+	(*LedgerClock)(nil),                  // 34: kalden.v1.LedgerClock
+	(Outcome)(0),                         // 35: kalden.v1.Outcome
+	(*ListSlowRequestsRequest)(nil),      // 36: kalden.v1.ListSlowRequestsRequest
+	(*StepClockRequest)(nil),             // 37: kalden.v1.StepClockRequest
+	(*TransferResult)(nil),               // 38: kalden.v1.TransferResult
+	(*ListSlowRequestsResponse)(nil),     // 39: kalden.v1.ListSlowRequestsResponse
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
-	15, // 0: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
-	15, // 1: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
-	15, // 2: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
-	32, // 3: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
-	5,  // 4: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
-	4,  // 5: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
-	3,  // 6: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
-	2,  // 7: kalden.v1.ClusterStatus.degraded_links:type_name -> kalden.v1.DegradedLink
-	5,  // 8: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
-	10, // 9: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
-	1,  // 10: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
-	29, // 11: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
-	17, // 12: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
-	17, // 13: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
-	12, // 14: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
-	13, // 15: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
-	33, // 16: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
-	11, // 17: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
-	15, // 18: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
-	17, // 19: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
-	16, // 20: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	16, // 21: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	17, // 22: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
-	17, // 23: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
-	16, // 24: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
-	26, // 25: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
-	29, // 26: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
-	17, // 27: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
-	0,  // 28: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
-	8,  // 29: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
-	14, // 30: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
-	34, // 31: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
-	35, // 32: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
-	18, // 33: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
-	20, // 34: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
-	21, // 35: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
-	23, // 36: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
-	27, // 37: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
-	24, // 38: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
-	30, // 39: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	30, // 40: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
-	6,  // 41: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
-	30, // 42: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	1,  // 43: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	9,  // 44: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
-	36, // 45: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
-	37, // 46: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
-	32, // 47: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
-	19, // 48: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	17, // 49: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	22, // 50: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	17, // 51: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	28, // 52: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	25, // 53: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
-	31, // 54: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	31, // 55: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	7,  // 56: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
-	31, // 57: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	43, // [43:58] is the sub-list for method output_type
-	28, // [28:43] is the sub-list for method input_type
+	17, // 0: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
+	17, // 1: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
+	17, // 2: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
+	34, // 3: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
+	7,  // 4: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
+	6,  // 5: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
+	5,  // 6: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
+	4,  // 7: kalden.v1.ClusterStatus.degraded_links:type_name -> kalden.v1.DegradedLink
+	7,  // 8: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
+	12, // 9: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
+	3,  // 10: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
+	31, // 11: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
+	19, // 12: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
+	19, // 13: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
+	14, // 14: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
+	15, // 15: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
+	35, // 16: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
+	13, // 17: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
+	17, // 18: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
+	19, // 19: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
+	18, // 20: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	18, // 21: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	19, // 22: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
+	19, // 23: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
+	18, // 24: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
+	28, // 25: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
+	31, // 26: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
+	19, // 27: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
+	2,  // 28: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
+	10, // 29: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
+	16, // 30: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
+	36, // 31: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
+	37, // 32: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
+	0,  // 33: kalden.v1.Admin.SetEvidenceTailCount:input_type -> kalden.v1.SetEvidenceTailCountRequest
+	20, // 34: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
+	22, // 35: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
+	23, // 36: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
+	25, // 37: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
+	29, // 38: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
+	26, // 39: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
+	32, // 40: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	32, // 41: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
+	8,  // 42: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
+	32, // 43: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	3,  // 44: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	11, // 45: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	38, // 46: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	39, // 47: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
+	34, // 48: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
+	1,  // 49: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
+	21, // 50: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	19, // 51: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	24, // 52: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	19, // 53: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	30, // 54: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	27, // 55: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
+	33, // 56: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	33, // 57: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	9,  // 58: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
+	33, // 59: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	44, // [44:60] is the sub-list for method output_type
+	28, // [28:44] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name
@@ -2534,14 +2644,14 @@ func file_kalden_v1_admin_proto_init() {
 	file_kalden_v1_clock_proto_init()
 	file_kalden_v1_ledger_proto_init()
 	file_kalden_v1_trace_proto_init()
-	file_kalden_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
+	file_kalden_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_admin_proto_rawDesc), len(file_kalden_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,21 +19,22 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_GetStatus_FullMethodName         = "/kalden.v1.Admin/GetStatus"
-	Admin_GetOverview_FullMethodName       = "/kalden.v1.Admin/GetOverview"
-	Admin_LookUpRequest_FullMethodName     = "/kalden.v1.Admin/LookUpRequest"
-	Admin_ListSlowRequests_FullMethodName  = "/kalden.v1.Admin/ListSlowRequests"
-	Admin_StepClock_FullMethodName         = "/kalden.v1.Admin/StepClock"
-	Admin_ListRanges_FullMethodName        = "/kalden.v1.Admin/ListRanges"
-	Admin_GetRange_FullMethodName          = "/kalden.v1.Admin/GetRange"
-	Admin_SplitRange_FullMethodName        = "/kalden.v1.Admin/SplitRange"
-	Admin_TransferLeader_FullMethodName    = "/kalden.v1.Admin/TransferLeader"
-	Admin_ListNodes_FullMethodName         = "/kalden.v1.Admin/ListNodes"
-	Admin_ListGateways_FullMethodName      = "/kalden.v1.Admin/ListGateways"
-	Admin_DrainNodes_FullMethodName        = "/kalden.v1.Admin/DrainNodes"
-	Admin_DecommissionNodes_FullMethodName = "/kalden.v1.Admin/DecommissionNodes"
-	Admin_AcceptDataLoss_FullMethodName    = "/kalden.v1.Admin/AcceptDataLoss"
-	Admin_UndrainNodes_FullMethodName      = "/kalden.v1.Admin/UndrainNodes"
+	Admin_GetStatus_FullMethodName            = "/kalden.v1.Admin/GetStatus"
+	Admin_GetOverview_FullMethodName          = "/kalden.v1.Admin/GetOverview"
+	Admin_LookUpRequest_FullMethodName        = "/kalden.v1.Admin/LookUpRequest"
+	Admin_ListSlowRequests_FullMethodName     = "/kalden.v1.Admin/ListSlowRequests"
+	Admin_StepClock_FullMethodName            = "/kalden.v1.Admin/StepClock"
+	Admin_SetEvidenceTailCount_FullMethodName = "/kalden.v1.Admin/SetEvidenceTailCount"
+	Admin_ListRanges_FullMethodName           = "/kalden.v1.Admin/ListRanges"
+	Admin_GetRange_FullMethodName             = "/kalden.v1.Admin/GetRange"
+	Admin_SplitRange_FullMethodName           = "/kalden.v1.Admin/SplitRange"
+	Admin_TransferLeader_FullMethodName       = "/kalden.v1.Admin/TransferLeader"
+	Admin_ListNodes_FullMethodName            = "/kalden.v1.Admin/ListNodes"
+	Admin_ListGateways_FullMethodName         = "/kalden.v1.Admin/ListGateways"
+	Admin_DrainNodes_FullMethodName           = "/kalden.v1.Admin/DrainNodes"
+	Admin_DecommissionNodes_FullMethodName    = "/kalden.v1.Admin/DecommissionNodes"
+	Admin_AcceptDataLoss_FullMethodName       = "/kalden.v1.Admin/AcceptDataLoss"
+	Admin_UndrainNodes_FullMethodName         = "/kalden.v1.Admin/UndrainNodes"
 )
 
 // AdminClient is the client API for Admin service.
@@ -53,6 +54,8 @@ type AdminClient interface {
 	// Sets the ledger clock to the wall time that a majority of the oracle's voters agrees on. It is
 	// refused unless that is within two minutes of current_time.
 	StepClock(ctx context.Context, in *StepClockRequest, opts ...grpc.CallOption) (*LedgerClock, error)
+	// Changes the number of evidence tails, and returns once new transfer IDs use it. It takes about 3 s.
+	SetEvidenceTailCount(ctx context.Context, in *SetEvidenceTailCountRequest, opts ...grpc.CallOption) (*SetEvidenceTailCountResponse, error)
 	// Reads one page of the ranges, in key order.
 	ListRanges(ctx context.Context, in *ListRangesRequest, opts ...grpc.CallOption) (*ListRangesResponse, error)
 	// Describes one range.
@@ -130,6 +133,16 @@ func (c *adminClient) StepClock(ctx context.Context, in *StepClockRequest, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LedgerClock)
 	err := c.cc.Invoke(ctx, Admin_StepClock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) SetEvidenceTailCount(ctx context.Context, in *SetEvidenceTailCountRequest, opts ...grpc.CallOption) (*SetEvidenceTailCountResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetEvidenceTailCountResponse)
+	err := c.cc.Invoke(ctx, Admin_SetEvidenceTailCount_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -253,6 +266,8 @@ type AdminServer interface {
 	// Sets the ledger clock to the wall time that a majority of the oracle's voters agrees on. It is
 	// refused unless that is within two minutes of current_time.
 	StepClock(context.Context, *StepClockRequest) (*LedgerClock, error)
+	// Changes the number of evidence tails, and returns once new transfer IDs use it. It takes about 3 s.
+	SetEvidenceTailCount(context.Context, *SetEvidenceTailCountRequest) (*SetEvidenceTailCountResponse, error)
 	// Reads one page of the ranges, in key order.
 	ListRanges(context.Context, *ListRangesRequest) (*ListRangesResponse, error)
 	// Describes one range.
@@ -300,6 +315,9 @@ func (UnimplementedAdminServer) ListSlowRequests(context.Context, *ListSlowReque
 }
 func (UnimplementedAdminServer) StepClock(context.Context, *StepClockRequest) (*LedgerClock, error) {
 	return nil, status.Error(codes.Unimplemented, "method StepClock not implemented")
+}
+func (UnimplementedAdminServer) SetEvidenceTailCount(context.Context, *SetEvidenceTailCountRequest) (*SetEvidenceTailCountResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetEvidenceTailCount not implemented")
 }
 func (UnimplementedAdminServer) ListRanges(context.Context, *ListRangesRequest) (*ListRangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRanges not implemented")
@@ -438,6 +456,24 @@ func _Admin_StepClock_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).StepClock(ctx, req.(*StepClockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_SetEvidenceTailCount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetEvidenceTailCountRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetEvidenceTailCount(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetEvidenceTailCount_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetEvidenceTailCount(ctx, req.(*SetEvidenceTailCountRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -648,6 +684,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "StepClock",
 			Handler:    _Admin_StepClock_Handler,
+		},
+		{
+			MethodName: "SetEvidenceTailCount",
+			Handler:    _Admin_SetEvidenceTailCount_Handler,
 		},
 		{
 			MethodName: "ListRanges",

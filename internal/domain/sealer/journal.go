@@ -23,7 +23,7 @@ const (
 // Head is the replicated state of the log. It is immutable once shared.
 type Head struct {
 	Format int `json:"format"`
-	// RootKey and TailCount are fixed by the first gateway. A gateway that differs signs nothing.
+	// RootKey and TailCount, the initial number of tails, are fixed by the first gateway. A gateway that differs signs nothing.
 	RootKey   []byte `json:"root_key"`
 	TailCount int    `json:"tail_count"`
 	// SealerID identifies the gateway incarnation that wrote the head, and will write the next.

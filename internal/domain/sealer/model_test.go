@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -76,6 +77,8 @@ func (g *modelledGateway) Send(kind protocol.Kind, _ time.Duration, operation pr
 		}
 	})
 }
+
+func (*modelledGateway) GetTailChanges() ([]keyspace.TailChange, uint64) { return nil, math.MaxUint64 }
 
 func (g *modelledGateway) startSealer(loop eventloop.Loop, tailCount, maxRoundSize int) *sealer.Sealer {
 	rootKey := evidence.DeriveKey("root")

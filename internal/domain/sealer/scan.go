@@ -81,7 +81,7 @@ func (s *Sealer) runConcurrently(task *eventloop.Task, count int, body func(task
 func (r *roundScan) scanTails(task *eventloop.Task) (scanResult, error) {
 	r.sealer.runConcurrently(task, r.chooseConcurrency(), func(task *eventloop.Task, index int) {
 		if index > 0 && r.hasNextInterval() {
-			task.Sleep(time.Duration(index*r.sealer.options.Transactions.GetTailCount()) * pageSpacing)
+			task.Sleep(time.Duration(index*r.countTails()) * pageSpacing)
 		}
 		for r.hasNextInterval() {
 			r.scanNextInterval(task)
@@ -98,13 +98,18 @@ func (r *roundScan) scanTails(task *eventloop.Task) (scanResult, error) {
 	return result, r.err
 }
 
+// countTails returns the number of tails that hold the new records of the round.
+func (r *roundScan) countTails() int {
+	return r.sealer.options.Transactions.CountTails(r.sealedTimestamp, r.maxTimestamp)
+}
+
 func (r *roundScan) hasNextInterval() bool {
 	return r.nextTimestamp <= r.maxTimestamp && r.shouldRead(r.nextTimestamp)
 }
 
 // chooseConcurrency returns the number of intervals to read at once, which is at least 1.
 func (r *roundScan) chooseConcurrency() int {
-	limit := min(maxPagesPerTail, maxPageCount/float64(r.sealer.options.Transactions.GetTailCount()))
+	limit := min(maxPagesPerTail, maxPageCount/float64(r.countTails()))
 	return int(math.Ceil(limit * min(1, float64(r.maxTimestamp-r.sealedTimestamp)/float64(fullConcurrencyBacklog))))
 }
 
@@ -120,7 +125,8 @@ func (r *roundScan) scanNextInterval(task *eventloop.Task) {
 	length := min(r.maxTimestamp-r.nextTimestamp, cmp.Or(r.sealer.intervalLength, math.MaxUint64))
 	interval := &scannedInterval{minTimestamp: r.nextTimestamp, maxTimestamp: r.nextTimestamp + length, bound: r.nextTimestamp + length}
 	r.intervals, r.nextTimestamp = append(r.intervals, interval), interval.maxTimestamp+1
-	r.sealer.runConcurrently(task, r.sealer.options.Transactions.GetTailCount(), func(task *eventloop.Task, tailIndex int) {
+	tailCount := r.sealer.options.Transactions.CountTails(interval.minTimestamp, interval.maxTimestamp)
+	r.sealer.runConcurrently(task, tailCount, func(task *eventloop.Task, tailIndex int) {
 		tailBound := r.scanTail(task, interval, byte(tailIndex))
 		interval.bound = min(interval.bound, tailBound)
 	})

@@ -159,7 +159,7 @@ func (s *Sealer) retryUntilSuccess(task *eventloop.Task, description string, ope
 
 // openLog creates the log if it does not exist, and checks that the gateway's settings are its own.
 func (s *Sealer) openLog(task *eventloop.Task) error {
-	rootKey, tailCount := s.options.RecordSigner.GetCertificate().RootKey, s.options.Transactions.GetTailCount()
+	rootKey, tailCount := s.options.RecordSigner.GetCertificate().RootKey, s.options.Transactions.GetTailSchedule().InitialCount
 	if err := s.options.CheckpointSigner.GetCertificate().CheckIssuer(rootKey); err != nil {
 		return err
 	}
@@ -180,7 +180,7 @@ func (s *Sealer) openLog(task *eventloop.Task) error {
 		return fmt.Errorf("the gateway's keys were issued by root key %s, but the log belongs to root key %s",
 			evidence.ComputeKeyID(rootKey), evidence.ComputeKeyID(s.head.RootKey))
 	case s.head.TailCount != tailCount:
-		return fmt.Errorf("evidence_tail_count=%d differs from the cluster's %d", tailCount, s.head.TailCount)
+		return fmt.Errorf("evidence_tail_count=%d differs from the cluster's %d at its creation", tailCount, s.head.TailCount)
 	}
 	return nil
 }

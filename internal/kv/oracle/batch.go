@@ -45,13 +45,13 @@ func (*batch) GetKey() []byte { return oracleKey }
 
 // AppendTo implements protocol.Operation.
 func (b *batch) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(append(buffer, operationAllocateForKeys), len(b.callers))
+	buffer = codec.AppendUvarint(append(b.client.appendKnownCount(buffer), operationAllocateForKeys), len(b.callers))
 	return append(codec.AppendBytes(codec.AppendBytes(buffer, b.watchedHashes), b.writes.hashes), b.writes.details...)
 }
 
 // Complete implements protocol.Operation.
 func (b *batch) Complete(result []byte, err error) {
-	first, err := decodeAllocation(result, err, len(b.callers), b.watches...)
+	first, err := b.client.acceptAllocation(result, err, len(b.callers), b.watches...)
 	if err == nil || errors.Is(err, ErrClockUnset) {
 		b.client.unsetError = err
 	}

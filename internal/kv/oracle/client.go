@@ -51,6 +51,9 @@ type Client struct {
 	lastClockUptime time.Duration
 	// unsetError is the outcome of the latest batch that the oracle answered, if that wraps ErrClockUnset.
 	unsetError error
+	// tailChanges is complete up to highestTimestamp, the highest one received.
+	tailChanges      []keyspace.TailChange
+	highestTimestamp uint64
 }
 
 // NewClient returns a Client that reaches the oracle through sender.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -31,8 +32,13 @@ const (
 	// operationAllocateForKeys is operationAllocate, followed by the length-prefixed hashes of its
 	// Watches and of its Writes, and by writeList.details. Its result ends with the answers to the Watches.
 	operationAllocateForKeys byte = 6
+	// operationChangeTailCount is a write, followed by the index of the change as 8 bytes and the highest tail index.
+	operationChangeTailCount byte = 7
+	// operationKnownChanges is followed by the uvarint number of tail changes that the client has, and by
+	// an allocation. Without this prefix the number is zero.
+	operationKnownChanges byte = 8
 	// operationLimit is the lowest unknown value.
-	operationLimit byte = 7
+	operationLimit byte = 9
 
 	// resultOK is followed, for an allocation, by the first of its consecutive timestamps as 8 bytes,
 	// and for the other reads by a ClockStatus in JSON.
@@ -41,9 +47,11 @@ const (
 	// resultClockUnset and resultStepRefused are followed by the reason, as text.
 	resultClockUnset  byte = 3
 	resultStepRefused byte = 4
+	// resultTailChanges is followed by all tail changes, length-prefixed, and by the result of an allocation.
+	resultTailChanges byte = 5
 
 	// The first byte of the saved state is its version. Before the first epoch, only the limit follows.
-	// Afterwards, the limit, the epoch and the Timeline do. Each number has 8 bytes.
+	// Afterwards, the limit, the epoch and the Timeline do. Each number has 8 bytes. The tail changes come last.
 	stateVersionLimit byte = 1
 	stateVersionEpoch byte = 2
 )
@@ -73,6 +81,7 @@ type stateMachine struct {
 	// These fields are replicated.
 	limit, epoch uint64
 	timeline     Timeline
+	tailChanges  []keyspace.TailChange
 }
 
 // leaderState exists for one term of leadership.
@@ -93,7 +102,7 @@ type leaderState struct {
 
 type allocation struct {
 	ticket                                     multiraft.ReadTicket
-	count                                      uint64
+	count, knownChangeCount                    uint64
 	watchedHashes, writtenHashes, writeDetails []byte
 	arrivalTime                                time.Duration
 	// clockTime is read once, so the limit proposed then suffices however slowly it commits. It is
@@ -112,6 +121,7 @@ func (c *Clock) OpenStateMachine(host multiraft.Host, state []byte) multiraft.St
 		if version == stateVersionEpoch {
 			machine.epoch = reader.ReadUint64()
 			machine.timeline = Timeline{AnchorTime: int64(reader.ReadUint64()), AnchorTimestamp: int64(reader.ReadUint64())}
+			machine.tailChanges = readTailChanges(&reader)
 		}
 		if version != stateVersionLimit && version != stateVersionEpoch || reader.Finish() != nil {
 			invariant.Failf("oracle state=%x is not of version %d or %d", state, stateVersionLimit, stateVersionEpoch)
@@ -131,6 +141,8 @@ func (m *stateMachine) Apply(operation, result []byte) []byte {
 		m.limit = max(m.limit, value)
 	case operationType == operationBeginEpoch && reader.Len() == 8 && value <= uint64(math.MaxInt64-clockWindow):
 		m.beginEpoch(reader.ReadUint64(), int64(value))
+	case operationType == operationChangeTailCount && reader.Len() == 1:
+		m.addTailChange(value, int(reader.ReadUint8())+1)
 	case m.IsUnknownWrite(operation):
 		invariant.Failf("committed oracle operation has unknown code=%d", operationType)
 	default:
@@ -150,9 +162,13 @@ func (*stateMachine) IsUnknownWrite(operation []byte) bool {
 // Read implements multiraft.StateMachine.
 func (m *stateMachine) Read(operation, result []byte, ticket multiraft.ReadTicket) []byte {
 	reader := codec.NewReader(operation)
-	switch operationType := reader.ReadUint8(); operationType {
+	operationType, knownChangeCount := reader.ReadUint8(), uint64(0)
+	if operationType == operationKnownChanges {
+		knownChangeCount, operationType = reader.ReadUvarint(), reader.ReadUint8()
+	}
+	switch operationType {
 	case operationAllocate, operationAllocateForKeys:
-		request := allocation{ticket: ticket, count: reader.ReadUvarint(), arrivalTime: m.host.GetTime()}
+		request := allocation{ticket: ticket, count: reader.ReadUvarint(), knownChangeCount: knownChangeCount, arrivalTime: m.host.GetTime()}
 		if operationType == operationAllocateForKeys {
 			request.watchedHashes, request.writtenHashes, request.writeDetails = readHashes(&reader), readHashes(&reader), reader.ReadRest()
 		}
@@ -187,6 +203,7 @@ func (m *stateMachine) allocateTimestamps(request *allocation, result []byte) []
 			if !leader.commits.recordWrites(request.writtenHashes, request.writeDetails, first, request.count) {
 				return append(result, resultMalformed)
 			}
+			result = m.appendUnknownChanges(result, request.knownChangeCount)
 			return leader.commits.appendWatches(codec.AppendUint64(append(result, resultOK), first), request.watchedHashes, first)
 		}
 	} else if m.host.GetTime()-request.arrivalTime > m.clock.options.Timing.Apply(maxUnsetDelay) {
@@ -245,14 +262,14 @@ func (m *stateMachine) SetLeader(isLeader bool) {
 
 // Save implements multiraft.StateMachine.
 func (m *stateMachine) Save() []byte {
-	if m.epoch == 0 {
+	if m.epoch == 0 && len(m.tailChanges) == 0 {
 		return EncodeState(m.limit)
 	}
 	state := []byte{stateVersionEpoch}
 	for _, value := range [...]uint64{m.limit, m.epoch, uint64(m.timeline.AnchorTime), uint64(m.timeline.AnchorTimestamp)} {
 		state = codec.AppendUint64(state, value)
 	}
-	return state
+	return appendTailChanges(state, m.tailChanges)
 }
 
 // EncodeState returns the saved state of an oracle that issues only timestamps above limit, and

@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	maxTailCount      = 1 << 8
 	maxRangesPerTable = 1 << 16
 	// minDefaultRangeCount lets a very small cluster apply ranges on several cores.
 	minDefaultRangeCount = 4
@@ -43,8 +42,8 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 		return nil, err
 	}
 	tailCount := cmp.Or(options.TailCount, 1)
-	if tailCount < 1 || tailCount > maxTailCount {
-		return nil, fmt.Errorf("tail count %d must be from 1 to %d", tailCount, maxTailCount)
+	if tailCount < 1 || tailCount > keyspace.MaxTailCount {
+		return nil, fmt.Errorf("tail count %d must be from 1 to %d", tailCount, keyspace.MaxTailCount)
 	}
 	plan := bootstrapPlan{random: random, splitKeys: options.SplitKeys, machineCounts: make(map[string]int)}
 	manifests := make([]multiraft.Manifest, len(nodes))

@@ -13,6 +13,8 @@ type clusterState struct {
 	directory    *directory
 	runningMoves []*move
 	newTails     []newTail
+	// announcedTails is the latest count that a gateway has announced to this leader.
+	announcedTails TailCount
 	// clock is that of the leader, and the intervals are scaled by its timing.
 	clock, hotReplaceAfter, leaderShrinkAfter time.Duration
 	// The scheduler updates hotSet and the histories, and the leader keeps the results.

@@ -19,7 +19,14 @@ const (
 type Gateway struct {
 	Name string `json:"name"`
 	// Problem is why the gateway is not ready, or empty.
-	Problem string `json:"problem,omitempty"`
+	Problem string    `json:"problem,omitempty"`
+	Tails   TailCount `json:"tails,omitzero"`
+}
+
+// TailCount is the number of evidence tails after the first ChangeCount changes. It is zero before the first.
+type TailCount struct {
+	Count       int `json:"count"`
+	ChangeCount int `json:"change_count"`
 }
 
 // GatewayList holds the gateways that have announced themselves recently, in name order.
@@ -48,6 +55,9 @@ func (c Client) ListGateways() (GatewayList, error) {
 
 func (l *leader) handleAnnouncement(gateway Gateway) {
 	l.announcements.Set(gateway.Name, announcement{gateway, l.host.GetTime() + l.timing.Apply(announcementValidity)})
+	if gateway.Tails.ChangeCount > l.announcedTails.ChangeCount {
+		l.announcedTails = gateway.Tails
+	}
 }
 
 func (l *leader) listGateways() GatewayList {

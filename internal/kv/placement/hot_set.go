@@ -28,6 +28,8 @@ type hotSet struct {
 	LoadCopysetCount int `json:"load_copyset_count"`
 	// AllMembersLead is set while one leader per copyset, which is faster, cannot carry the load.
 	AllMembersLead bool `json:"all_members_lead"`
+	// Tails excludes the tails that a decrease has left with an idle last range.
+	Tails TailCount `json:"tails,omitzero"`
 }
 
 // NodeRole says which ranges placement gives to a node.

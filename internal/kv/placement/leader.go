@@ -50,6 +50,7 @@ type leader struct {
 	meanLoad                                float64
 	loadHistory, dataHistory, leaderHistory demandHistory
 	newTails                                []newTail
+	announcedTails                          TailCount
 	runningMoves                            btree.Map[protocol.RangeID, *move]
 	announcements                           btree.Map[string, announcement]
 
@@ -103,9 +104,7 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 	observed.report, observed.lastReportTime, observed.arrivalTime = nodeReport, l.clock, now
 	observed.node, observed.awaitedReportCount = node, max(0, observed.awaitedReportCount-1)
 	for _, descriptor := range nodeReport.NewTails {
-		if descriptor != nil && len(descriptor.StartKey) > 0 {
-			l.newTails = append(l.newTails, newTail{descriptor: descriptor, leader: node.Store})
-		}
+		l.addNewTail(descriptor, node.Store)
 	}
 
 	feedback := &reportFeedback{IsSampleRequested: observed.isSampleRequested, MeanLoad: l.meanLoad, AvoidDuration: max(observed.avoidDeadline-l.clock, 0)}
@@ -180,6 +179,7 @@ func (l *leader) getClusterState() *clusterState {
 		directory:         l.directory,
 		runningMoves:      l.runningMoves.Values(),
 		newTails:          l.newTails,
+		announcedTails:    l.announcedTails,
 		clock:             l.clock,
 		hotReplaceAfter:   l.timing.Apply(hotReplaceAfter),
 		leaderShrinkAfter: l.timing.Apply(leaderShrinkAfter),
@@ -243,4 +243,11 @@ func (l *leader) addStore(state *clusterState, entry registration) {
 	}
 	state.stores = append(state.stores, store)
 	state.storesByID[entry.Store] = store
+}
+
+// addNewTail has the next scheduler run place an evidence range that holds no keys yet.
+func (l *leader) addNewTail(descriptor *protocol.Descriptor, leaderStore protocol.StoreID) {
+	if descriptor != nil && len(descriptor.StartKey) > 0 {
+		l.newTails = append(l.newTails, newTail{descriptor: descriptor, leader: leaderStore})
+	}
 }

@@ -36,6 +36,7 @@ const (
 	actionListNodes       action = "list_nodes"
 	actionCheckNodeChange action = "check_node_change"
 	actionAnnounceGateway action = "announce_gateway"
+	actionAnnounceTails   action = "announce_tails"
 	actionListGateways    action = "list_gateways"
 )
 
@@ -57,6 +58,7 @@ type request struct {
 	HotSet   *hotSet            `json:"hot_set,omitempty"`
 	Report   *report            `json:"report,omitempty"`
 	Gateway  Gateway            `json:"gateway,omitzero"`
+	Tails    []announcedTail    `json:"tails,omitempty"`
 	// Descriptors is a sequence of binary descriptors.
 	Descriptors []byte `json:"descriptors,omitempty"`
 }

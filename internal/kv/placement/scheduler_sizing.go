@@ -89,6 +89,10 @@ func (s *scheduler) sizeHotSet() (hasRoom bool) {
 			tailCount += set.rangeCount
 		}
 	}
+	if s.announcedTails.ChangeCount > s.hotSet.Tails.ChangeCount {
+		s.hotSet.Tails = s.announcedTails
+	}
+	tailCount = cmp.Or(s.hotSet.Tails.Count, tailCount)
 	// Nodes that are down count too, so that no outage ends the hot set.
 	for _, store := range s.stores {
 		if store.Name != "" && !store.IsSuperseded && store.State != StateDecommissioning {

@@ -173,6 +173,11 @@ func (m *stateMachine) executeRead(read request) (response, error) {
 	case actionAnnounceGateway:
 		m.leader.handleAnnouncement(read.Gateway)
 		return response{}, nil
+	case actionAnnounceTails:
+		for _, tail := range read.Tails {
+			m.leader.addNewTail(tail.Descriptor, tail.Leader)
+		}
+		return response{}, nil
 	case actionListGateways:
 		return response{Gateways: m.leader.listGateways()}, nil
 	case actionListRoutes:

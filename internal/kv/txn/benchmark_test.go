@@ -1,10 +1,12 @@
 package txn
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -54,6 +56,8 @@ func (c *immediateCluster) SendLazily(_ time.Duration, operation protocol.Operat
 func (c *immediateCluster) SendQueued(_ time.Duration, _ uint64, operation protocol.QueuedOperation) {
 	c.buffer, c.prewrites = operation.AppendTo(c.buffer[:0]), append(c.prewrites, operation)
 }
+
+func (*immediateCluster) GetTailChanges() ([]keyspace.TailChange, uint64) { return nil, math.MaxUint64 }
 
 func (c *immediateCluster) GetBlock(count int, _ time.Duration, waiter oracle.Waiter) {
 	first := c.lastTimestamp + 1

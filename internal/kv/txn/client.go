@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
@@ -21,6 +22,7 @@ type Oracle interface {
 	GetBlock(count int, deadline time.Duration, waiter oracle.Waiter)
 	GetCommitTimestamp(writes []oracle.Write, deadline time.Duration, waiter oracle.Waiter)
 	GetReadTimestamp(watches []oracle.Watch, deadline time.Duration, waiter oracle.Waiter)
+	GetTailChanges() (changes []keyspace.TailChange, knownTimestamp uint64)
 	IsUnavailable() bool
 }
 
@@ -32,7 +34,7 @@ type Options struct {
 	Sender protocol.QueueingSender
 	Oracle Oracle
 	Timing protocol.Timing
-	// TailCount is the number of evidence tails, from 1 to 256. Zero means 1.
+	// TailCount is the initial number of evidence tails, from 1 to 256. Zero means 1.
 	TailCount int
 	// SignRecords, if set, maps a batch of outputs of Handler.AppendEvidence to the values to store.
 	// It can run outside the loop, concurrently with itself.
@@ -67,9 +69,6 @@ func NewClient(options Options) *Client {
 	client.triggerSigning = eventloop.NewTrigger(options.Loop, client.startSigning)
 	return client
 }
-
-// GetTailCount returns the number of evidence tails.
-func (c *Client) GetTailCount() int { return c.options.TailCount }
 
 func (c *Client) getCleanupDeadline() time.Duration {
 	return c.options.Loop.Now() + c.options.Timing.Apply(cleanupTimeout)

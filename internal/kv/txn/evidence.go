@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,20 +10,32 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-func (c *Client) appendEvidenceKey(buffer []byte, startTimestamp uint64) []byte {
-	return keyspace.AppendEvidenceKey(buffer, keyspace.GetTailIndex(startTimestamp, c.options.TailCount), startTimestamp)
-}
-
 // ReadEvidence reads the evidence row of a committed attempt, waiting for its lock if there is one.
 // It fails with ErrNotFound if the attempt has not committed.
 func (c *Client) ReadEvidence(startTimestamp uint64, deadline time.Duration, done func(Evidence, error)) {
-	key := c.appendEvidenceKey(nil, startTimestamp)
+	c.findEvidenceKey(startTimestamp, deadline, func(key []byte, err error) {
+		switch {
+		case errors.Is(err, ErrFutureTimestamp):
+			done(Evidence{}, newMissingEvidenceError(startTimestamp))
+		case err != nil:
+			done(Evidence{}, err)
+		default:
+			c.readEvidenceRow(key, deadline, done)
+		}
+	})
+}
+
+func newMissingEvidenceError(startTimestamp uint64) error {
+	return fmt.Errorf("evidence with start timestamp %d: %w", startTimestamp, ErrNotFound)
+}
+
+func (c *Client) readEvidenceRow(key []byte, deadline time.Duration, done func(Evidence, error)) {
 	c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadEvidence(newOperationBuffer(key), key), func(answer reply) {
 		switch {
 		case answer.err != nil:
 			done(Evidence{}, answer.err)
 		case answer.status == mvcc.StatusNotFound:
-			done(Evidence{}, fmt.Errorf("evidence with start timestamp %d: %w", startTimestamp, ErrNotFound))
+			done(Evidence{}, newMissingEvidenceError(mvcc.GetEvidenceTimestamp(key)))
 		default:
 			done(mvcc.DecodeEvidence(key, answer.payload))
 		}

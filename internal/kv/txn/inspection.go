@@ -26,7 +26,7 @@ type InspectedLock struct {
 	Value []byte
 }
 
-// InspectLocks reads locks in request order. It never fails.
+// InspectLocks reads locks in request order. It never fails. Each start timestamp must come from a row that c has read.
 func (c *Client) InspectLocks(ids []LockID, deadline time.Duration, done func([]InspectedLock, error)) {
 	gatherResults(len(ids), func(index int, done func(InspectedLock, error)) {
 		id := ids[index]

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 
 // testOracle is a model of the oracle, as one process sees it.
 type testOracle struct{ sender *testSender }
+
+func (testOracle) GetTailChanges() ([]keyspace.TailChange, uint64) { return nil, math.MaxUint64 }
 
 func (o testOracle) IsUnavailable() bool {
 	return o.sender.IsUnavailable(keyspace.TableOracle.GetStartKey())

@@ -3,8 +3,6 @@ package txn
 import (
 	"cmp"
 	"slices"
-
-	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
 const (
@@ -30,9 +28,9 @@ func (c *Client) enqueueSigning(unsigned *attempt) {
 func (c *Client) startSigning() {
 	attempts := c.unsigned
 	c.unsigned = make([]*attempt, 0, len(attempts))
-	if tailCount := c.options.TailCount; tailCount > 1 {
+	if c.GetTailSchedule().GetLatestCount() > 1 {
 		// The records of a batch share bytes, which compress only if they are stored together.
-		getTailIndex := func(a *attempt) byte { return keyspace.GetTailIndex(a.identity.StartTimestamp, tailCount) }
+		getTailIndex := func(a *attempt) byte { return a.getEvidenceRow().key[1] }
 		slices.SortStableFunc(attempts, func(left, right *attempt) int { return cmp.Compare(getTailIndex(left), getTailIndex(right)) })
 	}
 	batchSize := max(c.options.SignatureBatchSize, 1)

@@ -26,7 +26,13 @@ func (c *Client) ScanAttempts(scan Scan, deadline time.Duration, done func(Page[
 // ReadAttempts is ScanAttempts for single start timestamps.
 func (c *Client) ReadAttempts(startTimestamps []uint64, deadline time.Duration, done func([]Page[mvcc.AttemptRow], error)) {
 	gatherResults(len(startTimestamps), func(index int, done func(Page[mvcc.AttemptRow], error)) {
-		c.ScanAttempts(Scan{StartKey: c.appendEvidenceKey(nil, startTimestamps[index]), Timestamp: startTimestamps[index]}, deadline, done)
+		c.findEvidenceKey(startTimestamps[index], deadline, func(key []byte, err error) {
+			if err != nil {
+				done(Page[mvcc.AttemptRow]{}, err)
+				return
+			}
+			c.ScanAttempts(Scan{StartKey: key, Timestamp: startTimestamps[index]}, deadline, done)
+		})
 	}, done)
 }
 
@@ -38,7 +44,7 @@ func scanTails[T any](c *Client, kind mvcc.ScanKind, scan Scan, deadline time.Du
 	tailIndex := scan.StartKey[1]
 	scan.EndKey = keyspace.AppendEvidenceKey(nil, tailIndex, scan.Timestamp+1)
 	scanPage(c, kind, scan, deadline, decode, func(page Page[T], err error) {
-		if page.Next == nil && int(tailIndex)+1 < c.options.TailCount {
+		if err == nil && page.Next == nil && int(tailIndex)+1 < c.CountTails(scan.MinTimestamp, scan.Timestamp) {
 			scan.StartKey, page.Next = keyspace.AppendEvidenceKey(nil, tailIndex+1, scan.MinTimestamp), &scan
 		}
 		done(page, err)

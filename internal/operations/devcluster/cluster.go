@@ -42,7 +42,7 @@ type Options struct {
 	Resources
 	Placement config.Placement
 	Archive   config.Archive
-	// EvidenceTailCount and RangesPerTable are fixed when the cluster is created.
+	// EvidenceTailCount and RangesPerTable apply when the cluster is created.
 	EvidenceTailCount, RangesPerTable int
 	// ShouldPinLoops gives each initial process of a new cluster a CPU for its event loop, if the machine has
 	// enough, and keeps the caller's threads off those CPUs. Set it only for a cluster that has the machine to itself.
@@ -177,7 +177,7 @@ func (c *Cluster) resolveOptions(existing provision.Topology) error {
 		return fmt.Errorf("nodes=%d and gateways=%d must be positive", options.NodeCount, options.GatewayCount)
 	}
 	if tailCount := cmp.Or(existing.EvidenceTailCount, 1); len(existing.Nodes) > 0 && cmp.Or(options.EvidenceTailCount, tailCount) != tailCount {
-		return fmt.Errorf("evidence tails=%d: directory=%q was created with %d, which cannot change", options.EvidenceTailCount, c.layout, tailCount)
+		return fmt.Errorf("evidence tails=%d: directory=%q was created with %d; use `kalden evidence set-tails`", options.EvidenceTailCount, c.layout, tailCount)
 	}
 	options.NodeCount, options.GatewayCount = max(options.NodeCount, len(existing.Nodes)), max(options.GatewayCount, len(existing.Gateways))
 	if err := c.resolveRelay(existing); err != nil {

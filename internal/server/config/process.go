@@ -60,8 +60,10 @@ type Gateway struct {
 	Process
 	// GRPCListenAddress, if set, is a further host:port that serves only gRPC, with less CPU time per call.
 	GRPCListenAddress string `json:"grpc_listen_address,omitempty"`
-	// EvidenceTailCount is the number of evidence tails. It is fixed when the cluster is created.
+	// EvidenceTailCount is the number of evidence tails that the cluster was created with.
 	EvidenceTailCount int `json:"evidence_tail_count"`
+	// MaxTailRate is the number of records per second and tail above which tails are added. Zero selects the default.
+	MaxTailRate int `json:"max_tail_rate,omitempty"`
 	// SignatureBatchSize is the most records under one signature. Zero selects the default. 1 signs
 	// each record, for consumers that cannot check a batch proof, at about 23 µs more CPU per
 	// transfer (journal/batch-signatures.md).
@@ -142,6 +144,7 @@ func (g *Gateway) Validate() error {
 	return errors.Join(
 		g.validateFields(), addressErr, g.APITLS.validateFields("api_tls"),
 		validateMinimum("evidence_tail_count", g.EvidenceTailCount, 1),
+		validateMinimum("max_tail_rate", g.MaxTailRate, 0),
 		validateSignatureBatchSize(g.SignatureBatchSize),
 		validatePresent("credentials_file", g.CredentialsFile),
 		validatePresent("signing_key_file", g.SigningKeyFile),

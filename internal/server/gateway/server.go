@@ -60,7 +60,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	logic := core.New(core.Options{
 		Loop: loop, Network: network, Timing: timing, Seeds: settings.Seeds, Logger: slog.Default(),
 		TailCount: settings.EvidenceTailCount, RecordSigner: recordSigner, CheckpointSigner: checkpointSigner,
-		SignatureBatchSize: settings.SignatureBatchSize, CPUCount: runtime.GOMAXPROCS(0),
+		SignatureBatchSize: settings.SignatureBatchSize, MaxTailRate: settings.MaxTailRate, CPUCount: runtime.GOMAXPROCS(0),
 	})
 	server := apiserver.New(apiserver.Options{
 		Settings: settings, Credentials: clientCredentials, Loop: loop, Core: logic,

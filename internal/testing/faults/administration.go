@@ -15,12 +15,18 @@ const (
 
 	minNodeCount      = 3
 	maxAddedNodeCount = 2
+	maxTailCount      = 4
 )
 
 func (i *Injector) splitRange(target string) bool     { return i.cluster.SplitRange(target) }
 func (i *Injector) transferLeader(target string) bool { return i.cluster.TransferLeader(target) }
 func (i *Injector) moveReplicas(target string) bool   { return i.internals.MoveReplicas(target) }
 func (i *Injector) startStatusMonitor(string) bool    { return i.internals.StartStatusMonitor() }
+
+func (i *Injector) changeTailCount(string) bool {
+	i.cluster.SetTailCount(1 + i.options.Random.IntN(maxTailCount))
+	return true
+}
 
 func (i *Injector) addNode(string) bool {
 	if i.addedNodeCount == maxAddedNodeCount {

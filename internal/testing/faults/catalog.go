@@ -63,6 +63,7 @@ var groups = [][]fault{{
 	{"foreign_directory", hasCapability[Internals], (*Injector).DrawNode, (*Injector).startOnForeignDirectory},
 }, {
 	{"split", hasCapability[Administration], (*Injector).DrawNode, (*Injector).splitRange},
+	{"tail_count", hasCapability[Administration], selectCluster, (*Injector).changeTailCount},
 	{"leader_transfer", hasCapability[Administration], (*Injector).DrawNode, (*Injector).transferLeader},
 	{"replica_move", hasCapability[Internals], (*Injector).DrawNode, (*Injector).moveReplicas},
 }, {

@@ -92,6 +92,7 @@ type Administration interface {
 	// SplitRange splits a range of node, and TransferLeader makes node the leader of one.
 	SplitRange(node string) bool
 	TransferLeader(node string) bool
+	SetTailCount(tailCount int)
 	AddNode()
 	// RemoveNode stops node permanently.
 	RemoveNode(node string)

@@ -57,6 +57,8 @@ type ClusterOptions struct {
 	OmitsForwarders bool
 	// MaxSealingRoundSize, if small, gives a low rate the concurrent intervals and full rounds of a high one.
 	MaxSealingRoundSize int
+	// MaxTailRate is that of core.Options.
+	MaxTailRate int
 }
 
 // Cluster is the nodes and gateways of one world.
@@ -242,7 +244,7 @@ func (c *Cluster) startGateway(g *Gateway) {
 	g.Core = core.New(core.Options{
 		Loop: g.Process, Network: g.Process, Logger: c.logger.With("process", g.name), Seeds: c.seeds,
 		TailCount: c.options.Bootstrap.TailCount, RecordSigner: g.RecordSigner, CheckpointSigner: c.checkpointSigner,
-		MaxSealingRoundSize: c.options.MaxSealingRoundSize,
+		MaxSealingRoundSize: c.options.MaxSealingRoundSize, MaxTailRate: c.options.MaxTailRate,
 	})
 	g.Process.Handler = g.Core
 }

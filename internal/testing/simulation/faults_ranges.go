@@ -58,6 +58,15 @@ func (t faultTarget) SplitRange(node string) bool {
 	})
 }
 
+// SetTailCount often scales the wait for the move of new tails down, so that several changes fit in a run.
+func (t faultTarget) SetTailCount(tailCount int) {
+	timing := protocol.Timing{Scale: faults.DrawElement(t.random, 0.05, 0.05, 1)}
+	t.runOperator(faults.DrawElement(t.random, t.injector.DrawFaultDuration(), 4*time.Second), func(g *Gateway, admin placement.Client) {
+		admin.Timing = timing
+		_ = g.SetTailCount(admin, tailCount)
+	})
+}
+
 func (t faultTarget) TransferLeader(node string) bool {
 	location := t.findNode(node).GetLocation()
 	return t.changeRange(t.findNode(node), func(_ *Gateway, admin placement.Client, descriptor *protocol.Descriptor) {

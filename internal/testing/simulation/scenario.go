@@ -69,6 +69,7 @@ func drawScenario(random *rand.Rand) Scenario {
 	}
 	drawHotSet(random, &scenario)
 	drawArchive(random, &scenario)
+	scenario.Cluster.MaxTailRate = faults.DrawElement(random, 0, 0, 0, 20)
 	return scenario
 }
 

@@ -18,21 +18,22 @@ import (
 
 // Roles holds the role that each method needs.
 var Roles = map[string]config.Role{
-	kaldenv1.Admin_GetStatus_FullMethodName:         authentication.AnyRole,
-	kaldenv1.Admin_GetOverview_FullMethodName:       config.RoleMonitor,
-	kaldenv1.Admin_LookUpRequest_FullMethodName:     config.RoleMonitor,
-	kaldenv1.Admin_ListSlowRequests_FullMethodName:  config.RoleMonitor,
-	kaldenv1.Admin_StepClock_FullMethodName:         config.RoleAdmin,
-	kaldenv1.Admin_ListRanges_FullMethodName:        config.RoleAdmin,
-	kaldenv1.Admin_GetRange_FullMethodName:          config.RoleAdmin,
-	kaldenv1.Admin_SplitRange_FullMethodName:        config.RoleAdmin,
-	kaldenv1.Admin_TransferLeader_FullMethodName:    config.RoleAdmin,
-	kaldenv1.Admin_ListNodes_FullMethodName:         config.RoleAdmin,
-	kaldenv1.Admin_ListGateways_FullMethodName:      config.RoleAdmin,
-	kaldenv1.Admin_DrainNodes_FullMethodName:        config.RoleAdmin,
-	kaldenv1.Admin_DecommissionNodes_FullMethodName: config.RoleAdmin,
-	kaldenv1.Admin_AcceptDataLoss_FullMethodName:    config.RoleAdmin,
-	kaldenv1.Admin_UndrainNodes_FullMethodName:      config.RoleAdmin,
+	kaldenv1.Admin_GetStatus_FullMethodName:            authentication.AnyRole,
+	kaldenv1.Admin_GetOverview_FullMethodName:          config.RoleMonitor,
+	kaldenv1.Admin_LookUpRequest_FullMethodName:        config.RoleMonitor,
+	kaldenv1.Admin_ListSlowRequests_FullMethodName:     config.RoleMonitor,
+	kaldenv1.Admin_StepClock_FullMethodName:            config.RoleAdmin,
+	kaldenv1.Admin_SetEvidenceTailCount_FullMethodName: config.RoleAdmin,
+	kaldenv1.Admin_ListRanges_FullMethodName:           config.RoleAdmin,
+	kaldenv1.Admin_GetRange_FullMethodName:             config.RoleAdmin,
+	kaldenv1.Admin_SplitRange_FullMethodName:           config.RoleAdmin,
+	kaldenv1.Admin_TransferLeader_FullMethodName:       config.RoleAdmin,
+	kaldenv1.Admin_ListNodes_FullMethodName:            config.RoleAdmin,
+	kaldenv1.Admin_ListGateways_FullMethodName:         config.RoleAdmin,
+	kaldenv1.Admin_DrainNodes_FullMethodName:           config.RoleAdmin,
+	kaldenv1.Admin_DecommissionNodes_FullMethodName:    config.RoleAdmin,
+	kaldenv1.Admin_AcceptDataLoss_FullMethodName:       config.RoleAdmin,
+	kaldenv1.Admin_UndrainNodes_FullMethodName:         config.RoleAdmin,
 }
 
 // API is what the Admin service needs from the API server.

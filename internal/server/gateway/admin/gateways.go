@@ -26,6 +26,9 @@ func (s *Service) StartAnnouncements(checkReadiness func() error) {
 
 func (s *Service) describeGateway() placement.Gateway {
 	gateway := placement.Gateway{Name: s.settings.Name}
+	if schedule := s.core.Transactions.GetTailSchedule(); len(schedule.Changes) > 0 {
+		gateway.Tails = placement.TailCount{Count: schedule.GetLatestCount(), ChangeCount: len(schedule.Changes)}
+	}
 	if err := s.checkReadiness(); err != nil {
 		gateway.Problem = err.Error()
 	}

@@ -44,7 +44,11 @@ func (s *Service) getCurrentTimestamp(client placement.Client) uint64 {
 // findSelectedKey returns a key of the selected range.
 func (s *Service) findSelectedKey(client placement.Client, selector *kaldenv1.RangeSelector) ([]byte, error) {
 	rangeID, accountID, table, tailIndex := selector.GetRangeId(), selector.GetAccountId(), selector.GetTable(), selector.GetTailIndex()
-	tailCount := max(1, s.settings.EvidenceTailCount)
+	var timestamp uint64
+	if table == keyspace.TableEvidence.String() {
+		timestamp = s.getCurrentTimestamp(client)
+	}
+	tailCount := s.core.Transactions.GetTailSchedule().GetLatestCount()
 	switch {
 	case min(rangeID, 1)+uint64(min(len(accountID), 1)+min(len(table), 1)) != 1:
 		return nil, status.Errorf(codes.InvalidArgument, "selector needs exactly one of range_id=%d, account_id=%.100q and table=%.100q", rangeID, accountID, table)
@@ -53,7 +57,7 @@ func (s *Service) findSelectedKey(client placement.Client, selector *kaldenv1.Ra
 	case accountID != "":
 		return keyspace.AppendAccountKey(nil, accountID), ledger.ValidateAccountID("selector.account_id", accountID)
 	case table == keyspace.TableEvidence.String():
-		return keyspace.AppendEvidenceKey(nil, byte(tailIndex), s.getCurrentTimestamp(client)), nil
+		return keyspace.AppendEvidenceKey(nil, byte(tailIndex), timestamp), nil
 	case table == keyspace.TableOracle.String():
 		return keyspace.TableOracle.GetStartKey(), nil
 	case table == keyspace.TablePlacement.String():

@@ -67,6 +67,7 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 	}
 	return &kaldenv1.ClusterStatus{
 		Oracle: s.buildRangeLeader(probed.oracle), Placement: s.buildRangeLeader(probed.placement), EvidenceTail: s.buildRangeLeader(probed.tail),
+		EvidenceTailCount:         uint32(s.core.Transactions.GetTailSchedule().GetLatestCount()),
 		Clock:                     s.buildLedgerClock(probed.clock),
 		NodeCount:                 uint32(summary.NodeCount),
 		LiveNodeCount:             uint32(summary.LiveNodeCount),

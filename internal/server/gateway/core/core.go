@@ -38,6 +38,8 @@ type Options struct {
 	Seeds []string
 	// TailCount is the number of evidence tails that the cluster was created with. Zero means 1.
 	TailCount int
+	// MaxTailRate is the number of records per second and tail above which tails are added. Zero selects the default.
+	MaxTailRate int
 	// RecordSigner signs evidence records, and CheckpointSigner checkpoints.
 	RecordSigner, CheckpointSigner *evidence.Signer
 	// WrapSender, if set, intercepts the operations of transactions. The stall benchmark uses it to
@@ -100,6 +102,7 @@ func New(options Options) *Core {
 		Environment: health.Environment{Loop: loop, Network: options.Network, Timing: timing, Logger: options.Logger},
 		Router:      core.Router, CPUCount: cmp.Or(options.CPUCount, defaultCPUCount), CanServe: func() bool { return core.checkService() == nil },
 	})
+	loop.Post(func() { eventloop.Spawn(loop, func(task *eventloop.Task) { core.runTailGrowth(task, options) }) })
 	return core
 }
 

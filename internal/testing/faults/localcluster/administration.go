@@ -57,6 +57,16 @@ func (c *Cluster) SplitRange(node string) bool {
 	})
 }
 
+// SetTailCount implements faults.Administration.
+func (c *Cluster) SetTailCount(tailCount int) {
+	c.startCall(maxFaultDuration, func(ctx context.Context) func() {
+		if _, err := c.client.Admin.SetEvidenceTailCount(ctx, &kaldenv1.SetEvidenceTailCountRequest{TailCount: uint32(tailCount)}); err != nil {
+			return nil
+		}
+		return func() { c.options.OnStep("set_tail_count", fmt.Sprintf("%d evidence tails", tailCount)) }
+	})
+}
+
 // TransferLeader implements faults.Administration. The tail moves to any of its followers.
 func (c *Cluster) TransferLeader(node string) bool {
 	return c.changeRange(node, "transfer_leader", func(ctx context.Context, selector *kaldenv1.RangeSelector) (*kaldenv1.RangeInfo, error) {
