@@ -45,6 +45,9 @@ func TestEvidenceCommands(t *testing.T) {
 	checkpointPath := writeTemporaryFile(t, runKalden(t, "evidence", "checkpoint", "--no-wait"))
 	require.Equal(t, "5", runKaldenJSON(t, "evidence", "export", "--no-wait", "--output", exportDirectory)["tree_size"])
 
+	requireKaldenFailure(t, "tail_count=257 must be from 1 to 256", "evidence", "set-tails", "257")
+	require.EqualValues(t, 3, runKaldenJSON(t, "evidence", "set-tails", "3")["tail_count"])
+
 	var previousKeyIDs []string
 	for _, name := range []string{"signing.key", "checkpoint.key"} {
 		keyPath := filepath.Join(filepath.Dir(cluster.GetClusterFile()), "gateways", "gateway-1", name)

@@ -377,3 +377,15 @@ func TestUsageIsRelativeToTheNodesOwnLimits(t *testing.T) {
 	agent.loopDelay = time.Second
 	require.InDelta(t, 0.3*maxDelayFactor, agent.computeUsage(30_000).Load, 0.001)
 }
+
+func TestUnusedTailsDoNotMakeAllMembersLead(t *testing.T) {
+	m := openModel(t, vfs.NewMem(), "/rows", protocol.Timing{Scale: 30})
+	m.bootstrapCluster(makeNodes(18, 3), BootstrapOptions{TailCount: 3}, 1)
+	m.runUntilIdle()
+	require.True(t, m.machine.hotSet.AllMembersLead)
+
+	m.machine.leader.handleAnnouncement(Gateway{Name: "current", Tails: TailCount{Count: 1, ChangeCount: 2}})
+	m.machine.leader.handleAnnouncement(Gateway{Name: "stale", Tails: TailCount{Count: 2, ChangeCount: 1}})
+	m.runUntilIdle()
+	require.False(t, m.machine.hotSet.AllMembersLead)
+}
