@@ -99,6 +99,7 @@ The price: real delay on such a link, and rare spikes of delay without late time
 
 A leader used to yield 500 ms after its buffers were full, and transfers waited that long. A flush that has run for 2 s while the next is due
 is now a cause, which leaves half of the buffers for the handover. In the simulation the worst second's p99 fell from 515 to 36 ms.
+In three trials of `tail-hung-row-sync` at load averages of 60 to 90, p99 was 38 to 47 ms against a normal 40 to 44, and the slowest transfer took 102 ms instead of 784.
 Handing over directly at that point was not built: saturated nodes would pass their leaders to each other, which the rule of the minority prevents.
 
 ## Faults on real processes

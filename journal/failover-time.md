@@ -59,6 +59,9 @@ Two tests modelled a slow log by delaying all jobs, and passed only because roun
 
 ## Not confirmed
 
+- **The cause of a `p99_recovery_ms` of 2,500 to 3,000.** It is the last half second with 1% of late transfers, in the worst of ten trials, so any burst sets it. In one run of
+  `merchant-killed` with a round trip of 3 ms, at a load average of 100 to 200, bursts of 55 to 90 ms came about once a second before the first fault too, and followed no election or move.
+  The quiet machine's runs were not traced.
 - **No election in 30 minutes.** Real clusters ran for 60 to 100 s each, with round trips of up to 8 ms, and suspected no peer. `TestNoElectionWhileMachinesPause`
   with `-pause-load-time 5m` failed at 1,000/s, with one and seven elections. It also counts planned ones, and two logged runs at a later commit had only a split and a move for balance.
 - **3,000 active ranges per node.** `many-ranges-killed` did not finish in 170 s on 16 vCPUs, and was overloaded before its first fault on a busy machine. There, the commits before and

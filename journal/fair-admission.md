@@ -50,7 +50,8 @@ allowance, of two thirds, gave 54 ms in the model, and has not been tried on a r
   from cached bundles ended within its start, so no window limited it. The transfers' p99 rose from 17 to between 160 and 360 ms. Waiters now take the shared
   result, 32 per millisecond, and a proof counts until the next batch. The three changes were measured only together.
 - A waiting receipt holds no capacity, but 65 KiB of its identity's memory. About 6,000 filled that share, and transfers
-  of the same identity were refused. Reads now leave a quarter of it.
+  of the same identity were refused. Reads now leave a quarter of it. With 9,500 Go clients behind a pause of 12 s, 17,182 transfers failed before
+  both changes and none after, and the last receipt came after 4 s instead of 18 (one run each, load average 93).
 
 ## What remains
 
