@@ -68,6 +68,10 @@ the pass on its staged tables.
 A cold range first skipped the write of a period that it already covered. After an operator has accepted the loss of a hot range's entries, though, that range freezes
 the same period again with new, acknowledged rows, which the purge then dropped. A review found this; no seed accepts a loss. Cold ranges now store every write.
 
+That left coverage by period number, so a lagging cold replica with the lost period still answered for the new one, and a paused archiver could advance or purge it.
+Steps, coverage and answers now name a period by the timestamp of its freeze. That costs 8 bytes in an answer that the key index has not settled.
+The outcomes that a leader sends to followers had the same fault: a lagging follower applied those of lost entries to the entries that took their indexes. They now carry the term.
+
 ## Tests
 
 Four in five simulation seeds use periods of 64 bytes to 8 KiB and purge delays down to 1 µs, and revisit old keys up to 30 times as often as before.

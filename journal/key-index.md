@@ -85,6 +85,8 @@ No new key went to a cold range in either. A false positive of the hot filter, o
 
 - A rebuild from the cold ranges never finished for one range in 100 seeds. It scanned up to a digest padded with zeros, but the range ended at a
   shorter key, so the scan touched the neighbor, which had fewer periods. The simulation now requires every index to be complete at its end.
-- "A frozen period never changes" is false once an operator accepts the loss of the entry that froze it. A copy therefore claims only the periods that its own
-  replica has reached, and a replica that gives up entries discards the partitions that are ahead of it. Cold ranges had the same fault: they skipped a period
-  that they covered, and the purge would then have dropped the transfers of the new history.
+- "A frozen period never changes" is false once an operator accepts the loss of the entry that froze it. The first fix let the replica that gave up
+  its entries discard the partitions ahead of it. That missed every node that is not told: one whose replica was being rebuilt or had moved away, one whose floor a later
+  term had passed, and one that crashed before the deletion. Such a node, and each peer that copied from it, would report a paid key as new.
+  Dropping the index at each snapshot would cover most of these, for a copy of 210 GB each time. Instead a period now has an ID that is never used again, the range
+  replicates its last 64, and each lookup, extension and copy checks the run's ID against them. No notification is needed, and the hook is gone.

@@ -165,7 +165,7 @@ func (a *Archiver) checkRanges() {
 		}
 		hot := cmp.Or(previous[span.ID], &hotRange{firstRowTime: now})
 		ranges[span.ID] = hot
-		activeAge := a.getAge(periods.FreezeTimestamp, hot)
+		activeAge := a.getAge(periods.GetFreezeTimestamp(), hot)
 		status := Status{PurgedBoundAge: a.getAge(periods.PurgedBound, hot)}
 		if periods.HasFrozen() {
 			status.FrozenAge, status.FrozenCount = activeAge, 1

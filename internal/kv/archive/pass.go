@@ -31,6 +31,8 @@ type pass struct {
 	span   *protocol.Descriptor
 	period uint64
 	cursor []byte
+	// periodID is known from the freeze on.
+	periodID uint64
 	// bound becomes the purged bound, no earlier than purgeTime.
 	bound     uint64
 	purgeTime time.Duration
@@ -88,7 +90,11 @@ func (p *pass) freezePeriod() error {
 	if err != nil {
 		return err
 	}
-	if _, err = p.execute(protocol.KindWrite, p.span.StartKey, mvcc.AppendFreezePeriod(nil, p.span.StartKey, p.period, timestamp)); err != nil {
+	payload, err := p.execute(protocol.KindWrite, p.span.StartKey, mvcc.AppendFreezePeriod(nil, p.span.StartKey, p.period, timestamp))
+	if err != nil {
+		return err
+	}
+	if p.periodID, err = mvcc.DecodePeriodID(payload); err != nil {
 		return err
 	}
 	p.bound, err = p.fetchTimestamp()
@@ -97,7 +103,7 @@ func (p *pass) freezePeriod() error {
 }
 
 func (p *pass) copyPage() error {
-	payload, err := p.execute(protocol.KindRead|protocol.KindBackground, p.cursor, mvcc.AppendReadFrozenRows(nil, p.cursor, p.span.EndKey, p.period, p.Settings.PageRowCount))
+	payload, err := p.execute(protocol.KindRead|protocol.KindBackground, p.cursor, mvcc.AppendReadFrozenRows(nil, p.cursor, p.span.EndKey, p.periodID, p.Settings.PageRowCount))
 	if err != nil {
 		return err
 	}
@@ -109,7 +115,7 @@ func (p *pass) copyPage() error {
 		err = p.writeColdRows(rows, keyspace.AppendArchiveKey(nil, p.cursor), keyspace.AppendArchiveKey(nil, endKey))
 	}
 	if err == nil {
-		_, err = p.execute(protocol.KindWrite, p.cursor, mvcc.AppendAdvanceCursor(nil, p.cursor, endKey, p.period))
+		_, err = p.execute(protocol.KindWrite, p.cursor, mvcc.AppendAdvanceCursor(nil, p.cursor, endKey, p.periodID))
 	}
 	if err == nil {
 		p.cursor = endKey
@@ -130,7 +136,7 @@ func (p *pass) writeColdRows(rows []mvcc.Row, startKey, endKey []byte) error {
 			writeEndKey = route.Descriptor.EndKey
 		}
 		storedEndKey, err := p.execute(protocol.KindWrite|protocol.KindBackground, startKey,
-			mvcc.AppendArchiveRows(nil, startKey, writeEndKey, p.period, rows[:countRowsBelow(writeEndKey)]))
+			mvcc.AppendArchiveRows(nil, startKey, writeEndKey, p.periodID, rows[:countRowsBelow(writeEndKey)]))
 		if err != nil {
 			return fmt.Errorf("write to the cold range of key=%x: %w", startKey, err)
 		}
@@ -142,7 +148,7 @@ func (p *pass) writeColdRows(rows []mvcc.Row, startKey, endKey []byte) error {
 // purgePeriod leaves the right side of a split to that range's own pass.
 func (p *pass) purgePeriod() error {
 	p.task.Sleep(max(0, p.purgeTime-p.Loop.Now()))
-	if _, err := p.execute(protocol.KindWrite, p.span.StartKey, mvcc.AppendPurgePeriod(nil, p.span.StartKey, p.period, p.bound)); err != nil {
+	if _, err := p.execute(protocol.KindWrite, p.span.StartKey, mvcc.AppendPurgePeriod(nil, p.span.StartKey, p.periodID, p.bound)); err != nil {
 		return fmt.Errorf("purge: %w", err)
 	}
 	p.statistics.PurgeCount++

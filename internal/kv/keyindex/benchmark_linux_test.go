@@ -26,10 +26,10 @@ const (
 
 type agedIndex struct {
 	*Index
-	world       *simworld.World
-	replica     *Replica
-	random      *rand.Rand
-	periodCount uint64
+	world   *simworld.World
+	replica *Replica
+	random  *rand.Rand
+	history History
 }
 
 func newAgedIndex(b *testing.B, dayCount int) *agedIndex {
@@ -46,16 +46,20 @@ func newAgedIndex(b *testing.B, dayCount int) *agedIndex {
 		a.replica = a.AddReplica(&protocol.Descriptor{
 			StartKey: getLowestKey(index * sliceWidth / partitionCount), EndKey: getLowestKey((index + 1) * sliceWidth / partitionCount),
 		})
+		a.history = History{}
 		a.addPeriod(dayCount)
 		a.replica.Close()
 	}
-	a.replica, a.periodCount = a.AddReplica(&protocol.Descriptor{StartKey: getLowestKey(0), EndKey: getLowestKey(sliceWidth)}), 1
+	a.replica = a.AddReplica(&protocol.Descriptor{StartKey: getLowestKey(0), EndKey: getLowestKey(sliceWidth)})
+	a.replica.SetPeriods(a.history, 0)
 	return a
 }
 
-// addPeriod stores the keys of dayCount days as period a.periodCount.
+// addPeriod stores the keys of dayCount days as a further period.
 func (a *agedIndex) addPeriod(dayCount int) {
-	addKey, finish := a.replica.BeginScan(a.periodCount)
+	a.history = a.history.AddPeriod(1)
+	a.replica.SetPeriods(a.history, 0)
+	addKey, finish := a.replica.BeginScan()
 	meanGap, inner := sliceWidth/(dailyKeyCount*float64(dayCount)), a.replica.span
 	for position := float64(inner.start); position < float64(inner.end); position += a.random.ExpFloat64() * meanGap {
 		addKey(getLowestKey(uint64(position)))
@@ -67,7 +71,6 @@ func (a *agedIndex) addPeriod(dayCount int) {
 func (a *agedIndex) runDays(dayCount int) {
 	for range dayCount {
 		a.addPeriod(1)
-		a.periodCount++
 	}
 }
 
@@ -97,7 +100,7 @@ func (a *agedIndex) reportLookups(b *testing.B, name string, batchSize int, isUn
 			}
 			a.RunLookups(lookups)
 			for _, lookup := range lookups {
-				a.ProveAbsence(lookup, a.periodCount)
+				a.replica.ProveAbsence(lookup, a.history.GetNewestID())
 			}
 			durations = append(durations, time.Since(startTime))
 		}

@@ -57,7 +57,8 @@ func TestPagesOfRunYieldEachPrefixOnce(t *testing.T) {
 		x := &Index{}
 		x.setPartitions(partitionList{{encoded}})
 		for index := 0; index < len(prefixes); index += 7 {
-			if isAbsent(x, getLowestKey(prefixes[index]), 1) {
+			lookups := []Lookup{{prefix: prefixes[index]}}
+			if x.RunLookups(lookups); !lookups[0].isMatch {
 				t.Fatalf("prefix=%d is reported as absent", prefixes[index])
 			}
 		}

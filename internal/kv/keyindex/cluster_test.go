@@ -35,6 +35,7 @@ type testRange struct {
 	protocol.Descriptor
 	periods     [][][]byte
 	purgedCount uint64
+	history     History
 }
 
 // testNode has a replica of every range.
@@ -54,12 +55,13 @@ func (n *testNode) HandleFrame(peer string, frame []byte) { n.index.HandleFrame(
 func (*testNode) HandleDisconnect(string) {}
 
 type testCluster struct {
-	t           testing.TB
-	world       *simworld.World
-	random      *rand.Rand
-	memoryBytes int64
-	nodes       []*testNode
-	ranges      []*testRange
+	t            testing.TB
+	world        *simworld.World
+	random       *rand.Rand
+	memoryBytes  int64
+	nodes        []*testNode
+	ranges       []*testRange
+	lastPeriodID uint64
 }
 
 func newTestCluster(t testing.TB, seed uint64, nodeCount int, memoryBytes int64) *testCluster {
@@ -94,8 +96,8 @@ func (c *testCluster) startNode(n *testNode) {
 			}
 			return addresses, true
 		},
-		ScanArchive: func(startKey, endKey []byte, periodCount uint64, done func(KeyPage, error)) {
-			n.process.After(time.Millisecond, func() { done(c.scanArchive(startKey, endKey, periodCount), nil) })
+		ScanArchive: func(startKey, endKey []byte, purgedID uint64, done func(KeyPage, error)) {
+			n.process.After(time.Millisecond, func() { done(c.scanArchive(startKey, endKey, purgedID), nil) })
 		},
 	})
 	for _, opened := range c.ranges {
@@ -103,15 +105,18 @@ func (c *testCluster) startNode(n *testNode) {
 	}
 }
 
-// scanArchive returns no key beyond the first periodCount periods.
-func (c *testCluster) scanArchive(startKey, endKey []byte, periodCount uint64) (scanned KeyPage) {
+// scanArchive returns no key beyond the periods up to purgedID.
+func (c *testCluster) scanArchive(startKey, endKey []byte, purgedID uint64) (scanned KeyPage) {
 	const pageSize = 3000
 	for _, source := range c.ranges {
 		if bytes.Compare(startKey, source.EndKey) >= 0 || bytes.Compare(source.StartKey, endKey) >= 0 {
 			continue
 		}
-		require.LessOrEqual(c.t, periodCount, source.purgedCount, "a cold range rejects this scan")
-		for _, keys := range source.periods[:periodCount] {
+		require.LessOrEqual(c.t, purgedID, source.history.GetID(source.purgedCount), "a cold range rejects this scan")
+		for period, keys := range source.periods {
+			if source.history.GetID(uint64(period)+1) > purgedID {
+				break
+			}
 			keys = selectKeys(keys, startKey, endKey)
 			scanned.Keys = append(scanned.Keys, keys[:min(len(keys), pageSize+1)]...)
 		}
@@ -139,13 +144,14 @@ func (c *testCluster) restartNode(n *testNode, files *vfs.MemFS) {
 
 func (n *testNode) openReplica(opened *testRange) {
 	n.replicas[opened] = n.index.AddReplica(&opened.Descriptor)
-	if n.replicas[opened].SetPurgedCount(opened.purgedCount); uint64(len(opened.periods)) > opened.purgedCount {
+	if n.replicas[opened].SetPeriods(opened.history, opened.purgedCount); uint64(len(opened.periods)) > opened.purgedCount {
 		n.scanPeriod(opened)
 	}
 }
 
 func (n *testNode) scanPeriod(scanned *testRange) {
-	addKey, finish := n.replicas[scanned].BeginScan(scanned.purgedCount)
+	n.replicas[scanned].SetPeriods(scanned.history, scanned.purgedCount)
+	addKey, finish := n.replicas[scanned].BeginScan()
 	for _, key := range scanned.periods[scanned.purgedCount] {
 		addKey(key)
 	}
@@ -164,7 +170,7 @@ func (c *testCluster) advanceRange(advanced *testRange, keyCount int) {
 	if uint64(len(advanced.periods)) > advanced.purgedCount {
 		advanced.purgedCount++
 		for _, n := range c.nodes {
-			n.replicas[advanced].SetPurgedCount(advanced.purgedCount)
+			n.replicas[advanced].SetPeriods(advanced.history, advanced.purgedCount)
 		}
 		return
 	}
@@ -173,7 +179,8 @@ func (c *testCluster) advanceRange(advanced *testRange, keyCount int) {
 		keys[index] = c.drawKey(advanced)
 	}
 	slices.SortFunc(keys, bytes.Compare)
-	advanced.periods = append(advanced.periods, keys)
+	c.lastPeriodID++
+	advanced.periods, advanced.history = append(advanced.periods, keys), advanced.history.AddPeriod(c.lastPeriodID)
 	for _, n := range c.nodes {
 		n.scanPeriod(advanced)
 	}
@@ -193,7 +200,7 @@ func (c *testCluster) splitRange(index int) { c.splitRangeAt(index, c.drawKey(c.
 
 func (c *testCluster) splitRangeAt(index int, splitKey []byte) {
 	parent := c.ranges[index]
-	left, right := &testRange{purgedCount: parent.purgedCount}, &testRange{purgedCount: parent.purgedCount}
+	left, right := &testRange{purgedCount: parent.purgedCount, history: parent.history}, &testRange{purgedCount: parent.purgedCount, history: parent.history}
 	left.StartKey, left.EndKey, right.StartKey, right.EndKey = parent.StartKey, splitKey, splitKey, parent.EndKey
 	c.ranges = slices.Replace(c.ranges, index, index+1, left, right)
 	for _, n := range c.nodes {
@@ -209,10 +216,10 @@ func (c *testCluster) splitRangeAt(index int, splitKey []byte) {
 	}
 }
 
-func isAbsent(x *Index, key []byte, periodCount uint64) bool {
+func (n *testNode) isAbsent(owner *testRange, key []byte, periodCount uint64) bool {
 	lookups := []Lookup{NewLookup(key)}
-	x.RunLookups(lookups)
-	return x.ProveAbsence(lookups[0], periodCount)
+	n.index.RunLookups(lookups)
+	return n.replicas[owner].ProveAbsence(lookups[0], owner.history.GetID(periodCount))
 }
 
 // requireNoFalseAbsence looks up one of every stride archived keys.
@@ -220,7 +227,7 @@ func (c *testCluster) requireNoFalseAbsence(n *testNode, stride int) {
 	for _, checked := range c.ranges {
 		for period, keys := range checked.periods {
 			for index := c.random.IntN(stride); index < len(keys); index += stride {
-				if isAbsent(n.index, keys[index], uint64(period)+1) {
+				if n.isAbsent(checked, keys[index], uint64(period)+1) {
 					c.t.Fatalf("%s reports key=%x of period=%d as absent", n.name, keys[index], period)
 				}
 			}
@@ -235,7 +242,7 @@ func (c *testCluster) requireComplete(n *testNode) {
 	before, lookupCount := n.index.GetStatistics(), uint64(0)
 	for _, checked := range c.ranges {
 		for index := 0; index < 100 && checked.purgedCount > 0; index, lookupCount = index+1, lookupCount+1 {
-			require.True(c.t, isAbsent(n.index, c.drawKey(checked), checked.purgedCount), n.name)
+			require.True(c.t, n.isAbsent(checked, c.drawKey(checked), checked.purgedCount), n.name)
 		}
 	}
 	require.LessOrEqual(c.t, n.index.GetStatistics().ReadCount-before.ReadCount, lookupCount)

@@ -25,7 +25,7 @@ const (
 
 // The byte after protocol.FrameKeyIndex gives the type of the message, and a request ID of 8 bytes follows.
 const (
-	// messageRequest has a coverage as four uvarints, and asks for its first page.
+	// messageRequest has a coverage and the ID of its last period as five uvarints, and asks for its first page.
 	messageRequest byte = iota + 1
 	// messagePage has the page's end and the differences of its prefixes, as uvarints.
 	messagePage
@@ -53,9 +53,9 @@ func (c *copier) findStep() step {
 		replica := x.replicas[c.replicaCursor]
 		for gap := range x.getPartitions().listGaps(replica.span, replica.purgedCount) {
 			isScanned := slices.ContainsFunc(x.periods, func(scanned *run) bool {
-				return scanned.firstPeriod == gap.firstPeriod && scanned.containsSpan(gap.span)
+				return scanned.firstPeriod == gap.firstPeriod && scanned.containsSpan(gap.span) && replica.history.Load().containsID(scanned.periodID)
 			})
-			if !isScanned && replica.scanCount == 0 && replica.span.containsSpan(gap.span) && !gap.overlapsSpan(x.dividedSpan) {
+			if !isScanned && replica.scanCount == 0 && replica.span.containsSpan(gap.span) && replica.canFill(gap) {
 				return func(task *eventloop.Task) error { return c.fillGap(task, replica, gap) }
 			}
 		}
@@ -65,15 +65,17 @@ func (c *copier) findStep() step {
 
 func (c *copier) fillGap(task *eventloop.Task, replica *Replica, gap coverage) error {
 	x := c.index
-	// The run claims no period that the replica has not reached, even if the peer has it: that may yet be lost.
-	request := runRequest{coverage: gap, isResident: true}
+	request := runRequest{coverage: gap, periodID: replica.history.Load().GetID(gap.periodCount), isResident: true}
+	if request.periodID == 0 {
+		return fmt.Errorf("range_id=%d has advanced too far beyond period_count=%d", replica.rangeID, gap.periodCount)
+	}
 	if gap.firstPeriod == 0 {
 		request.maxBlockCount = x.maxPartitionBlockCount / 2
 		request.isResident = x.hasSpareMemory(request.maxBlockCount)
 	}
 	addresses, _ := x.options.ListPeers(replica.rangeID)
 	for _, address := range addresses {
-		source := c.newPeerSource(address, gap)
+		source := c.newPeerSource(address, gap, request.periodID)
 		if _, err := source(task, span{gap.start, gap.start + 1}); err != nil {
 			continue
 		}
@@ -86,7 +88,7 @@ func (c *copier) fillGap(task *eventloop.Task, replica *Replica, gap coverage) e
 	if replica.failedCopyCount++; replica.failedCopyCount < peerRoundCount {
 		return fmt.Errorf("range_id=%d: %w", replica.rangeID, errNoSource)
 	}
-	request.source = retryPages(c.newArchiveSource(gap.periodCount))
+	request.source = retryPages(c.newArchiveSource(request.periodID))
 	if err := x.addRun(task, request); err != nil {
 		return fmt.Errorf("range_id=%d: build from the cold ranges: %w", replica.rangeID, err)
 	}
@@ -108,11 +110,11 @@ func retryPages(source pageSource) pageSource {
 	}
 }
 
-func (c *copier) newArchiveSource(periodCount uint64) pageSource {
+func (c *copier) newArchiveSource(purgedID uint64) pageSource {
 	return func(task *eventloop.Task, selected span) (page, error) {
 		keys, err := eventloop.Await(task, func(done func(KeyPage, error)) {
 			// A range can end at a key that is shorter than a digest, and its neighbor may have fewer periods.
-			c.index.options.ScanArchive(getLowestKey(selected.start), bytes.TrimRight(getLowestKey(selected.end), "\x00"), periodCount, done)
+			c.index.options.ScanArchive(getLowestKey(selected.start), bytes.TrimRight(getLowestKey(selected.end), "\x00"), purgedID, done)
 		})
 		result := page{end: selected.end, costBytes: len(keys.Keys) * archivedRowBytes}
 		for _, key := range keys.Keys {
@@ -130,12 +132,12 @@ func beginMessage(messageType byte, requestID uint64) []byte {
 	return codec.AppendUint64([]byte{protocol.FrameKeyIndex, messageType}, requestID)
 }
 
-func (c *copier) newPeerSource(address string, gap coverage) pageSource {
+func (c *copier) newPeerSource(address string, gap coverage, periodID uint64) pageSource {
 	options := &c.index.options
 	return func(task *eventloop.Task, selected span) (page, error) {
 		requestID := options.Loop.GetRandom().Uint64()
 		frame := beginMessage(messageRequest, requestID)
-		for _, field := range []uint64{selected.start, selected.end, gap.firstPeriod, gap.periodCount} {
+		for _, field := range []uint64{selected.start, selected.end, gap.firstPeriod, gap.periodCount, periodID} {
 			frame = codec.AppendUvarint(frame, field)
 		}
 		options.Network.Send(address, frame)
@@ -161,8 +163,8 @@ func (x *Index) HandleFrame(peer string, frame []byte) {
 	switch messageType, requestID := reader.ReadUint8(), reader.ReadUint64(); messageType {
 	case messageRequest:
 		requested := coverage{span{reader.ReadUvarint(), reader.ReadUvarint()}, reader.ReadUvarint(), reader.ReadUvarint()}
-		if reader.Finish() == nil && !requested.isEmpty() && requested.firstPeriod < requested.periodCount {
-			x.servePage(peer, requestID, requested)
+		if periodID := reader.ReadUvarint(); reader.Finish() == nil && !requested.isEmpty() && requested.firstPeriod < requested.periodCount {
+			x.servePage(peer, requestID, requested, periodID)
 		}
 	case messagePage:
 		var received page
@@ -173,10 +175,14 @@ func (x *Index) HandleFrame(peer string, frame []byte) {
 	}
 }
 
-func (x *Index) servePage(peer string, requestID uint64, requested coverage) {
+func (x *Index) servePage(peer string, requestID uint64, requested coverage, periodID uint64) {
 	frame := beginMessage(messageRefusal, requestID)
 	runs := x.getPartitions().findPartition(requested.start)
-	if runs == nil || runs.getPeriodCount() < requested.periodCount {
+	sharesHistory := func(replica *Replica) bool {
+		history := replica.history.Load()
+		return replica.span.containsPrefix(requested.start) && history.containsID(periodID) && history.containsID(runs.getPeriodID())
+	}
+	if runs == nil || runs.getPeriodCount() < requested.periodCount || !slices.ContainsFunc(x.replicas, sharesHistory) {
 		x.options.Network.Send(peer, frame)
 		return
 	}

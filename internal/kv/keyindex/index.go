@@ -43,9 +43,9 @@ type Options struct {
 	MemoryBytes int64
 	// ListPeers returns the addresses of the other replicas of a range, if the store still runs one.
 	ListPeers func(rangeID protocol.RangeID) (addresses []string, isRunning bool)
-	// ScanArchive yields a page of the archived request keys in [startKey, endKey), of at least the first
-	// periodCount periods.
-	ScanArchive func(startKey, endKey []byte, periodCount uint64, done func(KeyPage, error))
+	// ScanArchive yields a page of the archived request keys in [startKey, endKey), of at least the
+	// periods up to purgedID.
+	ScanArchive func(startKey, endKey []byte, purgedID uint64, done func(KeyPage, error))
 }
 
 // KeyPage holds ascending request keys. ResumeKey starts the next page, and is nil in the last.
@@ -71,9 +71,7 @@ type Index struct {
 	periods []*run
 	// dividedSpan belongs to the partition that is being divided, and accepts no new run.
 	dividedSpan span
-	// revoked holds the spans whose periods from firstPeriod on are invalid, until their partitions are removed.
-	revoked []coverage
-	copier  copier
+	copier      copier
 
 	workers []worker
 	// scheduleWork follows every change that may give a worker something to do.
@@ -176,6 +174,7 @@ func newRunSource(runs ...*run) pageSource {
 // runRequest describes a run to write.
 type runRequest struct {
 	coverage
+	periodID   uint64
 	source     pageSource
 	isResident bool
 	// maxBlockCount, unless zero, ends the run's span after the page that reaches it.
@@ -199,7 +198,7 @@ func (x *Index) writeRun(task *eventloop.Task, request runRequest) (written *run
 	}
 	task.RunBlocking(func() {
 		if err == nil {
-			written, err = writer.finishFile(covered)
+			written, err = writer.finishFile(covered, request.periodID)
 		}
 		if err != nil {
 			err = errors.Join(err, writer.discardFile())
@@ -247,7 +246,7 @@ func (x *Index) hasGap(replica *Replica) bool {
 	for range x.getPartitions().listGaps(replica.span, replica.purgedCount) {
 		return true
 	}
-	return false
+	return slices.ContainsFunc(x.getPartitions(), replica.excludesPartition)
 }
 
 // Close releases the files. The loop and its jobs must have stopped.

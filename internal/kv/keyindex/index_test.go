@@ -60,11 +60,15 @@ func TestMemoryPressureDropsBasesWithoutWriting(t *testing.T) {
 
 func TestIndexThatIsBehindProvesNothing(t *testing.T) {
 	c := newTestCluster(t, 1, 1, largeMemoryBytes)
-	key := c.drawKey(c.ranges[0])
-	require.False(t, isAbsent(c.nodes[0].index, key, 1))
-	c.runPasses(2, 100)
-	require.True(t, isAbsent(c.nodes[0].index, key, 2))
-	require.False(t, isAbsent(c.nodes[0].index, key, 3))
+	n, archived := c.nodes[0], c.ranges[0]
+	key := c.drawKey(archived)
+	c.advanceRange(archived, 100)
+	require.False(t, n.isAbsent(archived, key, 1))
+	c.advanceRange(archived, 0)
+	c.runPasses(1, 100)
+	c.advanceRange(archived, 100)
+	require.True(t, n.isAbsent(archived, key, 2))
+	require.False(t, n.isAbsent(archived, key, 3))
 }
 
 func TestEmptyStoreCopiesFromPeer(t *testing.T) {
@@ -136,14 +140,55 @@ func TestPeriodThatArrivesDuringMergeIsKept(t *testing.T) {
 	c.requireComplete(n)
 }
 
+// A node whose replica is rebuilt, moved away or stopped does not learn that an operator has accepted the loss of a
+// freeze. It returns with the index of the lost periods, at any distance from the new ones, and a peer may copy from it.
 func TestPeriodOfLostEntriesIsReplaced(t *testing.T) {
+	for _, missedPassCount := range []int{0, 1, 2, 3, maxHistoryLength + 3} {
+		c := newTestCluster(t, 1, 2, largeMemoryBytes)
+		n, archived := c.nodes[0], c.ranges[0]
+		c.runPasses(2, 100)
+		beforeLoss := *archived
+		c.runPasses(2, 100)
+		oldFiles := n.files.CrashClone(vfs.CrashCloneCfg{})
+		*archived = beforeLoss
+		for _, restarted := range c.nodes {
+			c.restartNode(restarted, nil)
+		}
+		c.runPasses(missedPassCount, 100)
+		c.restartNode(n, oldFiles)
+		c.restartNode(c.nodes[1], vfs.NewCrashableMem())
+		n.injectFault = func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpRemove {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}
+		for range 2 {
+			c.world.RunFor(10 * time.Second)
+			c.requireNoFalseAbsence(n, 1)
+			c.requireNoFalseAbsence(c.nodes[1], 1)
+			c.runPasses(1, 100)
+		}
+		c.restartNode(n, nil)
+		c.world.RunFor(10 * time.Second)
+		c.requireComplete(n)
+		c.requireComplete(c.nodes[1])
+	}
+}
+
+// After a restart the rows of a replica are older than its index, until it has applied its log again.
+func TestIndexThatIsAheadOfItsReplicaIsKept(t *testing.T) {
 	c := newTestCluster(t, 1, 1, largeMemoryBytes)
 	n, archived := c.nodes[0], c.ranges[0]
-	c.runPasses(3, 100)
-	archived.periods, archived.purgedCount = archived.periods[:2], 2
+	c.runPasses(1, 100)
+	flushed := *archived
+	c.runPasses(2, 100)
+	current := *archived
+	*archived = flushed
 	c.restartNode(n, nil)
-	n.index.HandleLostEntries(archived.ID)
-	c.runPasses(3, 100)
+	c.world.RunFor(time.Second)
+	*archived = current
+	n.replicas[archived].SetPeriods(archived.history, archived.purgedCount)
 	c.requireComplete(n)
 }
 

@@ -3,9 +3,9 @@ package keyindex
 // Lookup is the search for one request key. The functions of this file are safe on any goroutine.
 type Lookup struct {
 	prefix uint64
-	// periodCount is the number of periods that were searched, and zero after a failure.
-	periodCount uint64
-	isMatch     bool
+	// periodID is that of the last period that was searched, and zero after a failure.
+	periodID uint64
+	isMatch  bool
 }
 
 // NewLookup returns a Lookup of a request key that has searched no period.
@@ -39,7 +39,7 @@ func (x *Index) RunLookups(lookups []Lookup) {
 	buffer := new(block)
 	for _, read := range reads {
 		if err := read.file.readBlock(read.blockIndex, buffer); err != nil {
-			read.lookup.periodCount = 0
+			read.lookup.periodID = 0
 			x.options.Loop.Post(x.scheduleWork)
 		} else {
 			read.lookup.isMatch = buffer.containsPrefix(read.lookup.prefix)
@@ -53,7 +53,7 @@ func (l *Lookup) searchMemory(partitions partitionList) (read blockRead) {
 	if runs == nil {
 		return read
 	}
-	l.periodCount = runs.getPeriodCount()
+	l.periodID = runs.getPeriodID()
 	for _, member := range runs {
 		index, isAmbiguous := member.findBlock(l.prefix)
 		if isAmbiguous || index >= 0 && member.isResident() && member.blocks[index].containsPrefix(l.prefix) {
@@ -67,13 +67,13 @@ func (l *Lookup) searchMemory(partitions partitionList) (read blockRead) {
 	return read
 }
 
-// ProveAbsence reports whether lookup has shown that the first periodCount periods lack its key. Otherwise
+// ProveAbsence reports whether lookup has shown that the periods of r up to purgedID lack its key. Otherwise
 // the cold range must be asked.
-func (x *Index) ProveAbsence(lookup Lookup, periodCount uint64) bool {
-	switch {
+func (r *Replica) ProveAbsence(lookup Lookup, purgedID uint64) bool {
+	switch x := r.index; {
 	case lookup.isMatch:
 		x.matchCount.Add(1)
-	case lookup.periodCount < periodCount:
+	case lookup.periodID < purgedID || !r.history.Load().containsID(lookup.periodID):
 		x.uncoveredCount.Add(1)
 	default:
 		x.absentCount.Add(1)

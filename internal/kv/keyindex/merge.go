@@ -15,11 +15,10 @@ const unusedRetention = 10 * time.Minute
 func (x *Index) findMergeStep() step {
 	partitions := x.getPartitions()
 	for _, member := range partitions {
-		if member[0].file.isDamaged.Load() || x.hasExpired(member[0]) || slices.ContainsFunc(x.revoked, member.hasPeriodsOf) {
+		if member[0].file.isDamaged.Load() || x.hasExpired(member[0]) || x.isExcluded(member) {
 			return func(task *eventloop.Task) error { return x.removePartition(task, member) }
 		}
 	}
-	x.revoked = nil
 	for _, member := range partitions {
 		if parts := x.divideAtReplicas(member.getSpan()); len(parts) != 1 || parts[0] != member.getSpan() {
 			return func(task *eventloop.Task) error {
@@ -41,6 +40,10 @@ func (x *Index) findMergeStep() step {
 		}
 	}
 	return nil
+}
+
+func (x *Index) isExcluded(member partition) bool {
+	return slices.ContainsFunc(x.replicas, func(replica *Replica) bool { return replica.excludesPartition(member) })
 }
 
 // hasExpired reports whether no replica has needed the partition of base for unusedRetention.
@@ -107,6 +110,12 @@ func (x *Index) removePartition(task *eventloop.Task, removed partition) error {
 		x.statistics.DamagedFileCount++
 		x.options.Logger.Warn("discarded a damaged key index file", "path", base.path)
 	}
+	// No new partition may exist beside the files of another History, which a restart could chain to it.
+	if x.isExcluded(removed) {
+		if err := x.removeRuns(task, removed...); err != nil {
+			return err
+		}
+	}
 	x.setPartitions(x.getPartitions().replaceSpan(removed.getSpan()))
 	return x.removeRuns(task, removed...)
 }
@@ -119,7 +128,8 @@ func (x *Index) mergeRuns(task *eventloop.Task, merged partition, firstIndex int
 		return x.dividePartition(task, merged, []span{{whole.start, middle}, {middle, whole.end}}, isResident)
 	}
 	output, err := x.writeRun(task, runRequest{
-		coverage: coverage{whole, inputs[0].firstPeriod, merged.getPeriodCount()}, source: newRunSource(inputs...), isResident: isResident || firstIndex > 0,
+		coverage: coverage{whole, inputs[0].firstPeriod, merged.getPeriodCount()}, periodID: merged.getPeriodID(),
+		source: newRunSource(inputs...), isResident: isResident || firstIndex > 0,
 	})
 	if err != nil {
 		return err
@@ -135,7 +145,9 @@ func (x *Index) dividePartition(task *eventloop.Task, divided partition, parts [
 	defer func() { x.dividedSpan = span{} }()
 	var outputs []partition
 	for _, part := range parts {
-		output, err := x.writeRun(task, runRequest{coverage: coverage{part, 0, divided.getPeriodCount()}, source: newRunSource(divided...), isResident: isResident})
+		output, err := x.writeRun(task, runRequest{
+			coverage: coverage{part, 0, divided.getPeriodCount()}, periodID: divided.getPeriodID(), source: newRunSource(divided...), isResident: isResident,
+		})
 		if err != nil {
 			return errors.Join(err, x.removeRuns(task, slices.Concat(outputs...)...))
 		}

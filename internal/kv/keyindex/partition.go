@@ -15,10 +15,8 @@ func (p partition) getSpan() span { return p[0].span }
 
 func (p partition) getPeriodCount() uint64 { return p[len(p)-1].periodCount }
 
-// hasPeriodsOf reports whether p overlaps the span of other, and covers other.firstPeriod.
-func (p partition) hasPeriodsOf(other coverage) bool {
-	return p.getSpan().overlapsSpan(other.span) && p.getPeriodCount() > other.firstPeriod
-}
+// getPeriodID identifies the log of all runs, because a run is added only to a partition of its own History.
+func (p partition) getPeriodID() uint64 { return p[len(p)-1].periodID }
 
 func (p partition) countBlocks() (storedCount, residentCount int) {
 	for _, member := range p {

@@ -2,6 +2,7 @@ package keyindex
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -12,6 +13,7 @@ type Replica struct {
 	index   *Index
 	rangeID protocol.RangeID
 	span    span
+	history atomic.Pointer[History]
 
 	// The remaining fields belong to the loop.
 	purgedCount uint64
@@ -33,21 +35,23 @@ func (x *Index) postChange(change func()) {
 // so this also ends when an overlapping one is added, or when Options.ListPeers no longer knows it.
 func (x *Index) AddReplica(descriptor *protocol.Descriptor) *Replica {
 	added := &Replica{index: x, rangeID: descriptor.ID, span: newSpan(descriptor.StartKey, descriptor.EndKey)}
+	added.history.Store(&History{})
 	x.postChange(func() {
 		x.replicas = append(slices.DeleteFunc(x.replicas, func(other *Replica) bool { return other.span.overlapsSpan(added.span) }), added)
 	})
 	return added
 }
 
-// SetPurgedCount reports that lookups need the first purgedCount periods.
-func (r *Replica) SetPurgedCount(purgedCount uint64) {
+// SetPeriods reports the frozen periods, of which lookups need the first purgedCount.
+func (r *Replica) SetPeriods(history History, purgedCount uint64) {
+	r.history.Store(&history)
 	r.index.postChange(func() { r.purgedCount = purgedCount })
 }
 
-// BeginScan returns the functions that receive the keys of all final rows of a frozen period, in ascending
+// BeginScan returns the functions that receive the keys of all final rows of the newest period, in ascending
 // order, and then the end of the scan. If the scan fails, finish is not called, and a new replica must replace this one.
-func (r *Replica) BeginScan(period uint64) (addKey func(key []byte), finish func()) {
-	x, encoder := r.index, &runEncoder{}
+func (r *Replica) BeginScan() (addKey func(key []byte), finish func()) {
+	x, encoder, history := r.index, &runEncoder{}, r.history.Load()
 	x.postChange(func() { r.scanCount++ })
 	addKey = func(key []byte) {
 		if prefix := getPrefix(key); r.span.containsPrefix(prefix) {
@@ -55,7 +59,8 @@ func (r *Replica) BeginScan(period uint64) (addKey func(key []byte), finish func
 		}
 	}
 	return addKey, func() {
-		scanned := encoder.finishRun(coverage{r.span, period, period + 1})
+		scanned := encoder.finishRun(coverage{r.span, history.periodCount - 1, history.periodCount})
+		scanned.periodID = history.GetNewestID()
 		x.postChange(func() {
 			r.scanCount--
 			x.periods = append(x.periods, scanned)
@@ -69,16 +74,15 @@ func (r *Replica) Close() {
 	x.postChange(func() { x.replicas = slices.DeleteFunc(x.replicas, func(other *Replica) bool { return other == r }) })
 }
 
-// HandleLostEntries discards what the index may have derived from log entries that a replica has given up.
-// Its range will freeze the periods of those entries again, with other rows.
-func (x *Index) HandleLostEntries(rangeID protocol.RangeID) {
-	x.postChange(func() {
-		for _, replica := range x.replicas {
-			if replica.rangeID == rangeID {
-				x.revoked = append(x.revoked, coverage{span: replica.span, firstPeriod: replica.purgedCount})
-			}
-		}
-	})
+// excludesPartition reports whether member overlaps r, and is of lost log entries or too old to tell.
+func (r *Replica) excludesPartition(member partition) bool {
+	return member.getSpan().overlapsSpan(r.span) && r.history.Load().excludesID(member.getPeriodID())
+}
+
+// canFill reports whether a run of r may be added for gap.
+func (r *Replica) canFill(gap coverage) bool {
+	extended := r.index.getPartitions().findPartition(gap.start)
+	return !gap.overlapsSpan(r.index.dividedSpan) && (extended == nil || r.history.Load().containsID(extended.getPeriodID()))
 }
 
 // findStoreStep stores a part of a scanned period. A period that waits for a copy or a division of its
@@ -88,12 +92,15 @@ func (x *Index) findStoreStep() (found step) {
 	x.periods = slices.DeleteFunc(x.periods, func(scanned *run) bool {
 		isNeeded := false
 		for _, replica := range x.replicas {
+			if !replica.history.Load().containsID(scanned.periodID) {
+				continue
+			}
 			for gap := range x.getPartitions().listGaps(replica.span.intersectSpan(scanned.span), scanned.periodCount) {
-				isUsable := gap.firstPeriod == scanned.firstPeriod && scanned.containsSpan(gap.span) && !gap.overlapsSpan(x.dividedSpan)
+				isUsable := gap.firstPeriod == scanned.firstPeriod && scanned.containsSpan(gap.span) && replica.canFill(gap)
 				isNeeded = isNeeded || isUsable || replica.purgedCount < scanned.periodCount+maxWaitingPeriodCount
 				if isUsable && found == nil {
 					found = func(task *eventloop.Task) error {
-						return x.addRun(task, runRequest{coverage: gap, source: newRunSource(scanned), isResident: true})
+						return x.addRun(task, runRequest{coverage: gap, periodID: scanned.periodID, source: newRunSource(scanned), isResident: true})
 					}
 				}
 			}

@@ -10,8 +10,8 @@ import (
 const pageBlockCount = 32
 
 // coverage states that a set has the prefix of every final request row in span whose period is in
-// [firstPeriod, periodCount). A frozen period never changes, so the statement stays true on any node.
-// The set may have further prefixes.
+// [firstPeriod, periodCount). A frozen period never changes, so the statement is true for each replica whose
+// History contains the ID of the last one. The set may have further prefixes.
 type coverage struct {
 	span
 	firstPeriod, periodCount uint64
@@ -20,6 +20,8 @@ type coverage struct {
 // run is an immutable set of prefixes. Its blocks are in memory, in a file, or both.
 type run struct {
 	coverage
+	// periodID is the ID of the last period.
+	periodID uint64
 	// fences holds getFence of the first prefix of each block.
 	fences []uint32
 	// blocks is nil unless the run is resident.

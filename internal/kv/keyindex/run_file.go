@@ -16,12 +16,12 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 )
 
-// A run file holds the blocks, the fences and a footer: seven fields of 8 bytes (version, store ID, checksum
-// seed and coverage), then the checksum of fences and fields. The file's size gives the number of blocks.
+// A run file holds the blocks, the fences and a footer: eight fields of 8 bytes (version, store ID, checksum
+// seed, coverage and period ID), then the checksum of fences and fields. The file's size gives the number of blocks.
 const (
 	formatVersion = 1
 	fenceSize     = 4
-	footerSize    = 7*8 + 4
+	footerSize    = 8*8 + 4
 	// syncBlockCount bounds the unsynced blocks of a file, which would delay the syncs of the Raft log.
 	syncBlockCount = 256
 )
@@ -130,6 +130,7 @@ func (d directory) openRun(path string) (_ *run, err error) {
 	version, storeID := footer.ReadUint64(), footer.ReadUint64()
 	opened.file.seed = uint32(footer.ReadUint64())
 	opened.coverage = coverage{span{footer.ReadUint64(), footer.ReadUint64()}, footer.ReadUint64(), footer.ReadUint64()}
+	opened.periodID = footer.ReadUint64()
 	if binary.BigEndian.Uint32(footer.ReadRest()) != crc32.Checksum(tail[:len(tail)-4], castagnoliTable) {
 		return nil, errDamaged
 	}
@@ -203,18 +204,18 @@ func (w *runWriter) writeBlocks() error {
 }
 
 // finishFile makes the file durable. A file without its footer is deleted at the next start.
-func (w *runWriter) finishFile(covered coverage) (*run, error) {
+func (w *runWriter) finishFile(covered coverage, periodID uint64) (*run, error) {
 	finished := w.encoder.finishRun(covered)
 	if err := w.writeBlocks(); err != nil {
 		return nil, err
 	}
-	finished.blocks, finished.file = w.residentBlocks, w.file
+	finished.blocks, finished.file, finished.periodID = w.residentBlocks, w.file, periodID
 	var tail []byte
 	for _, fence := range finished.fences {
 		tail = binary.BigEndian.AppendUint32(tail, fence)
 	}
 	d := w.directory
-	for _, field := range []uint64{formatVersion, d.storeID, uint64(w.file.seed), covered.start, covered.end, covered.firstPeriod, covered.periodCount} {
+	for _, field := range []uint64{formatVersion, d.storeID, uint64(w.file.seed), covered.start, covered.end, covered.firstPeriod, covered.periodCount, periodID} {
 		tail = codec.AppendUint64(tail, field)
 	}
 	_, err := w.output.Write(binary.BigEndian.AppendUint32(tail, crc32.Checksum(tail, castagnoliTable)))

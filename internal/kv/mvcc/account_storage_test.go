@@ -17,12 +17,13 @@ import (
 func newUncachedFixture(t testing.TB) *fixture { return &fixture{Store: mvcctest.NewStore(t, 0), t: t} }
 
 // retainAccounts takes the account range of key through a pass up to its purge, without copying its rows.
-func (f *fixture) retainAccounts(key []byte) (period uint64) {
+func (f *fixture) retainAccounts(key []byte) (periodID uint64) {
 	span := f.GetHost(key).GetDescriptor()
 	periods, _ := f.GetMachine(key).GetPeriods()
-	f.requireStatus(mvcc.StatusOK, key, mvcc.AppendFreezePeriod(nil, key, periods.Active, 1))
-	f.requireStatus(mvcc.StatusOK, key, mvcc.AppendAdvanceCursor(nil, span.StartKey, span.EndKey, periods.Active))
-	return periods.Active
+	periodID, err := mvcc.DecodePeriodID(f.requireStatus(mvcc.StatusOK, key, mvcc.AppendFreezePeriod(nil, key, periods.Active, 1)))
+	require.NoError(f.t, err)
+	f.requireStatus(mvcc.StatusOK, key, mvcc.AppendAdvanceCursor(nil, span.StartKey, span.EndKey, periodID))
+	return periodID
 }
 
 func (f *fixture) purgeAccounts(key []byte, bound uint64) {
@@ -121,8 +122,8 @@ func TestScanListsEachAccountOnceDuringTheFirstPass(t *testing.T) {
 	f.requireStatus(mvcc.StatusOK, accountKey, mvcc.AppendFreezePeriod(nil, accountKey, 0, 1))
 	f.openAccount(laterKey, 0)
 	requireBothAccounts()
-	f.requireStatus(mvcc.StatusOK, accountKey, mvcc.AppendAdvanceCursor(nil, scan.StartKey, scan.EndKey, 0))
+	f.requireStatus(mvcc.StatusOK, accountKey, mvcc.AppendAdvanceCursor(nil, scan.StartKey, scan.EndKey, 1))
 	requireBothAccounts()
-	f.requireStatus(mvcc.StatusOK, accountKey, mvcc.AppendPurgePeriod(nil, accountKey, 0, 5))
+	f.requireStatus(mvcc.StatusOK, accountKey, mvcc.AppendPurgePeriod(nil, accountKey, 1, 5))
 	requireBothAccounts()
 }

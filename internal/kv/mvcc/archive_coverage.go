@@ -8,30 +8,30 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// coverage maps each key of a cold range to the number of periods whose rows the range has. Hot ranges count
+// coverage maps each key of a cold range to the ID of the newest period whose rows the range has. Hot ranges freeze
 // their periods independently, so it is a step function, in key order, with at most two steps per hot range.
-// The count is zero before the first step.
+// The ID is zero before the first step.
 type coverage []coverageStep
 
 type coverageStep struct {
-	startKey    []byte
-	periodCount uint64
+	startKey []byte
+	periodID uint64
 }
 
-func (c coverage) getCount(key []byte) (periodCount uint64) {
+func (c coverage) getID(key []byte) (periodID uint64) {
 	for _, step := range c {
 		if bytes.Compare(step.startKey, key) <= 0 {
-			periodCount = step.periodCount
+			periodID = step.periodID
 		}
 	}
-	return periodCount
+	return periodID
 }
 
-func (c coverage) getLowestCount(startKey, endKey []byte) uint64 {
-	lowest := c.getCount(startKey)
+func (c coverage) getLowestID(startKey, endKey []byte) uint64 {
+	lowest := c.getID(startKey)
 	for _, step := range c {
 		if bytes.Compare(startKey, step.startKey) < 0 && bytes.Compare(step.startKey, endKey) < 0 {
-			lowest = min(lowest, step.periodCount)
+			lowest = min(lowest, step.periodID)
 		}
 	}
 	return lowest
@@ -42,15 +42,15 @@ func (c coverage) insertStep(key []byte) coverage {
 	if exists {
 		return c
 	}
-	return slices.Insert(c, index, coverageStep{bytes.Clone(key), c.getCount(key)})
+	return slices.Insert(c, index, coverageStep{bytes.Clone(key), c.getID(key)})
 }
 
-// raiseCount makes the count at least periodCount in [startKey, endKey).
-func (c coverage) raiseCount(startKey, endKey []byte, periodCount uint64) coverage {
+// raiseID makes the ID at least periodID in [startKey, endKey).
+func (c coverage) raiseID(startKey, endKey []byte, periodID uint64) coverage {
 	c = c.insertStep(startKey).insertStep(endKey)
 	for index, step := range c {
 		if bytes.Compare(startKey, step.startKey) <= 0 && bytes.Compare(step.startKey, endKey) < 0 {
-			c[index].periodCount = max(step.periodCount, periodCount)
+			c[index].periodID = max(step.periodID, periodID)
 		}
 	}
 	return c
@@ -58,10 +58,10 @@ func (c coverage) raiseCount(startKey, endKey []byte, periodCount uint64) covera
 
 // clipTo returns the shortest form of the function within span, which is the same on all replicas.
 func (c coverage) clipTo(span *protocol.Descriptor) (clipped coverage) {
-	previousCount := uint64(0)
+	previousID := uint64(0)
 	for _, step := range c.insertStep(span.StartKey) {
-		if span.ContainsKey(step.startKey) && step.periodCount != previousCount {
-			clipped, previousCount = append(clipped, step), step.periodCount
+		if span.ContainsKey(step.startKey) && step.periodID != previousID {
+			clipped, previousID = append(clipped, step), step.periodID
 		}
 	}
 	return clipped
@@ -69,7 +69,7 @@ func (c coverage) clipTo(span *protocol.Descriptor) (clipped coverage) {
 
 func (c coverage) appendTo(buffer []byte) []byte {
 	for _, step := range c {
-		buffer = codec.AppendUvarint(codec.AppendBytes(buffer, step.startKey), step.periodCount)
+		buffer = codec.AppendUvarint(codec.AppendBytes(buffer, step.startKey), step.periodID)
 	}
 	return buffer
 }

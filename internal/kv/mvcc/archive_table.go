@@ -9,7 +9,7 @@ import (
 )
 
 // archiveTable is a cold range: copies of hot rows under their archive keys. It has no locks, and its rows
-// never change. A read names the number of periods that it needs, so its result is valid on any replica.
+// never change. A read names the newest period that it needs, so its result is valid on any replica.
 type archiveTable struct {
 	baseTable
 	coverage coverage
@@ -21,10 +21,10 @@ func (m *Machine) AllowsReplicaReads() bool {
 	return isCold
 }
 
-// AppendArchiveRows encodes the write of all rows of period in the span [startKey, endKey) of archive keys,
+// AppendArchiveRows encodes the write of all rows of periodID in the span [startKey, endKey) of archive keys,
 // in ascending order of their hot keys. It yields StatusOK with the archive key up to which the range has stored them.
-func AppendArchiveRows(buffer, startKey, endKey []byte, period uint64, rows []Row) []byte {
-	buffer = codec.AppendBytes(codec.AppendUvarint(beginOperation(buffer, codeArchiveRows, startKey), period), endKey)
+func AppendArchiveRows(buffer, startKey, endKey []byte, periodID uint64, rows []Row) []byte {
+	buffer = codec.AppendBytes(codec.AppendUvarint(beginOperation(buffer, codeArchiveRows, startKey), periodID), endKey)
 	var previousKey []byte
 	for _, row := range rows {
 		sharedLength := 0
@@ -38,10 +38,10 @@ func AppendArchiveRows(buffer, startKey, endKey []byte, period uint64, rows []Ro
 }
 
 // AppendReadArchived encodes read, whose key is an archive key, such that it yields StatusRejected unless
-// the range has the first purgedCount periods. read is the output of AppendReadRequest, AppendReadEntries or Scan.AppendTo.
-func AppendReadArchived(buffer, read []byte, purgedCount uint64) []byte {
+// the range has the periods up to purgedID. read is the output of AppendReadRequest, AppendReadEntries or Scan.AppendTo.
+func AppendReadArchived(buffer, read []byte, purgedID uint64) []byte {
 	_, key, _ := cutOperation(read)
-	return append(codec.AppendUvarint(beginOperation(buffer, codeReadArchived, key), purgedCount), read...)
+	return append(codec.AppendUvarint(beginOperation(buffer, codeReadArchived, key), purgedID), read...)
 }
 
 // visitArchivedRows decodes the rows of a write, until visit returns false.
@@ -71,7 +71,7 @@ func getArchivedTimestamp(hotKey, row []byte) (timestamp uint64, isValid bool) {
 
 func (t *archiveTable) applyWrite(operationCode code, startKey, arguments, result []byte) []byte {
 	reader := codec.NewReader(arguments)
-	period, endKey, rows := reader.ReadUvarint(), reader.ReadBytes(), reader.ReadRest()
+	periodID, endKey, rows := reader.ReadUvarint(), reader.ReadBytes(), reader.ReadRest()
 	isValidRow := func(key, row []byte) bool {
 		_, isValid := getArchivedTimestamp(keyspace.GetHotKey(key), row)
 		return isValid && bytes.Compare(startKey, key) <= 0 && bytes.Compare(key, endKey) < 0
@@ -80,20 +80,19 @@ func (t *archiveTable) applyWrite(operationCode code, startKey, arguments, resul
 		return appendStatus(result, StatusMalformed)
 	}
 	endKey = getLowerKey(endKey, t.span.EndKey)
-	// A covered period is stored too: after an accepted loss of entries, its hot range freezes it again with other rows.
 	t.visitArchivedRows(rows, func(key, row []byte) bool {
 		if t.span.ContainsKey(key) {
 			t.rows.Set(storage.ColumnData, key, row)
 		}
 		return true
 	})
-	t.coverage = t.coverage.raiseCount(startKey, endKey, period+1).clipTo(t.span)
+	t.coverage = t.coverage.raiseID(startKey, endKey, periodID).clipTo(t.span)
 	return append(appendStatus(result, StatusOK), endKey...)
 }
 
 func (t *archiveTable) executeQuery(operationCode code, key, arguments, result []byte, _ *lockWait) []byte {
 	reader := codec.NewReader(arguments)
-	purgedCount := reader.ReadUvarint()
+	purgedID := reader.ReadUvarint()
 	readCode, readKey, readArguments := cutOperation(reader.ReadRest())
 	if operationCode != codeReadArchived || !bytes.Equal(readKey, key) {
 		return appendStatus(result, StatusMalformed)
@@ -101,18 +100,18 @@ func (t *archiveTable) executeQuery(operationCode code, key, arguments, result [
 	reader = codec.NewReader(readArguments)
 	switch readCode {
 	case codeReadRequest:
-		return t.readArchivedRequest(key, purgedCount, result)
+		return t.readArchivedRequest(key, purgedID, result)
 	case codeReadEntries:
-		return t.readArchivedEntries(key, purgedCount, &reader, result)
+		return t.readArchivedEntries(key, purgedID, &reader, result)
 	case codeScan:
-		return t.scanArchivedRows(key, purgedCount, &reader, result)
+		return t.scanArchivedRows(key, purgedID, &reader, result)
 	default:
 		return appendStatus(result, StatusMalformed)
 	}
 }
 
-func (t *archiveTable) readArchivedRequest(key []byte, purgedCount uint64, result []byte) []byte {
-	if t.coverage.getCount(key) < purgedCount {
+func (t *archiveTable) readArchivedRequest(key []byte, purgedID uint64, result []byte) []byte {
+	if t.coverage.getID(key) < purgedID {
 		return appendStatus(result, StatusRejected)
 	}
 	if row, found := t.rows.Get(storage.ColumnData, key); found {
@@ -122,12 +121,12 @@ func (t *archiveTable) readArchivedRequest(key []byte, purgedCount uint64, resul
 }
 
 // scanArchivedRows returns rows under their hot keys. Only the key that resumes the scan is an archive key.
-func (t *archiveTable) scanArchivedRows(key []byte, purgedCount uint64, reader *codec.Reader, result []byte) []byte {
+func (t *archiveTable) scanArchivedRows(key []byte, purgedID uint64, reader *codec.Reader, result []byte) []byte {
 	scan, isValid := t.decodeScan(key, reader)
 	if !isValid {
 		return appendStatus(result, StatusMalformed)
 	}
-	if t.coverage.getLowestCount(key, scan.EndKey) < purgedCount {
+	if t.coverage.getLowestID(key, scan.EndKey) < purgedID {
 		return appendStatus(result, StatusRejected)
 	}
 	scan.StartKey, scan.EndKey = nil, bytes.Clone(scan.EndKey)

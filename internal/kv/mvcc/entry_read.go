@@ -14,9 +14,9 @@ const MaxEntryLimit = 1 << 14
 
 // Continuation tells where a read of entries that has not reached its limit continues, in this order.
 type Continuation struct {
-	// PurgedCount, unless it is zero, is the number of periods in which the archive has the entries that
+	// PurgedID, unless it is zero, is the period up to which the archive has the entries that
 	// committed in [ArchivedLow, ArchivedHigh].
-	PurgedCount, ArchivedLow, ArchivedHigh uint64
+	PurgedID, ArchivedLow, ArchivedHigh uint64
 	// ResumeTimestamp, unless it is zero, is the first commit timestamp to read next from the same table.
 	ResumeTimestamp uint64
 }
@@ -26,7 +26,7 @@ const continuationSize = 4 * 8
 // DecodeEntries appends the entries in the payload of a read of entries.
 func DecodeEntries(entries []Entry, payload []byte) (extended []Entry, next Continuation, err error) {
 	reader := codec.NewReader(payload)
-	next = Continuation{PurgedCount: reader.ReadUint64(), ArchivedLow: reader.ReadUint64(), ArchivedHigh: reader.ReadUint64(), ResumeTimestamp: reader.ReadUint64()}
+	next = Continuation{PurgedID: reader.ReadUint64(), ArchivedLow: reader.ReadUint64(), ArchivedHigh: reader.ReadUint64(), ResumeTimestamp: reader.ReadUint64()}
 	for reader.Len() > 0 {
 		entries = append(entries, readEntry(&reader, reader.ReadUint64()))
 	}
@@ -66,7 +66,7 @@ func (r *entryRead) finishResult(next Continuation) []byte {
 		next.ResumeTimestamp = 0
 	}
 	if r.limit > 0 {
-		for index, field := range [...]uint64{next.PurgedCount, next.ArchivedLow, next.ArchivedHigh, next.ResumeTimestamp} {
+		for index, field := range [...]uint64{next.PurgedID, next.ArchivedLow, next.ArchivedHigh, next.ResumeTimestamp} {
 			binary.BigEndian.PutUint64(r.result[r.continuationOffset+8*index:], field)
 		}
 	}
@@ -132,7 +132,7 @@ func (t *accountTable) readEntries(key []byte, reader *codec.Reader, result []by
 		return (read.isDescending || next.ArchivedLow > next.ArchivedHigh) && read.addEntry(entry)
 	})
 	if next.ArchivedLow <= next.ArchivedHigh {
-		if next.PurgedCount = t.periods.PurgedCount; !read.isDescending {
+		if next.PurgedID = t.periods.GetPurgedID(); !read.isDescending {
 			next.ResumeTimestamp = next.ArchivedHigh + 1
 		}
 	}
@@ -157,7 +157,7 @@ func (t *accountTable) visitEntries(read *entryRead, target *account, visit func
 }
 
 // readArchivedEntries reads outside the range's own work, because cold rows are rarely cached.
-func (t *archiveTable) readArchivedEntries(key []byte, purgedCount uint64, reader *codec.Reader, result []byte) []byte {
+func (t *archiveTable) readArchivedEntries(key []byte, purgedID uint64, reader *codec.Reader, result []byte) []byte {
 	if hotKey := keyspace.GetHotKey(key); !isAccountKey(hotKey, timestampSize) || keyspace.GetTable(hotKey) != keyspace.TableAccount {
 		return appendStatus(result, StatusMalformed)
 	}
@@ -166,7 +166,7 @@ func (t *archiveTable) readArchivedEntries(key []byte, purgedCount uint64, reade
 		return appendStatus(result, StatusMalformed)
 	}
 	startKey, endKey := getEntryBounds(read.accountKey, read.low, read.high)
-	if t.coverage.getLowestCount(getHigherKey(startKey, t.span.StartKey), endKey) < purgedCount {
+	if t.coverage.getLowestID(getHigherKey(startKey, t.span.StartKey), endKey) < purgedID {
 		return appendStatus(result, StatusRejected)
 	}
 	rows, next := t.rows.NewScanSnapshot(storage.ColumnData, startKey, endKey), Continuation{ResumeTimestamp: t.getNextRangeTimestamp(&read)}

@@ -127,7 +127,7 @@ func (m *Machine) Apply(operation, result []byte) []byte {
 		return appendStatus(result, StatusMalformed)
 	}
 	if operationCode == codeFreezePeriod || operationCode == codeAdvanceCursor || operationCode == codePurgePeriod {
-		return appendStatus(result, m.applyPassStep(operationCode, key, arguments))
+		return m.applyPassStep(operationCode, key, arguments, result)
 	}
 	m.load.observeKey(key)
 	result = m.table.applyWrite(operationCode, key, arguments, result)

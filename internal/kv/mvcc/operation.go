@@ -90,7 +90,7 @@ const (
 	StatusGuardMismatch
 	StatusExists
 	// StatusArchived means that the attempt can no longer change its request row, and that the archive may
-	// have its outcome. It has a payload for DecodePurgedCount.
+	// have its outcome. It has a payload for DecodePurgedID.
 	StatusArchived
 )
 
@@ -138,7 +138,7 @@ func beginOperation(buffer []byte, operationCode code, key []byte) []byte {
 }
 
 // AppendPrewriteRequest encodes the write that takes the primary lock. It yields StatusOK with a payload
-// for DecodePurgedCount, StatusFinal, StatusLocked or StatusRolledBack.
+// for DecodePurgedID, StatusFinal, StatusLocked or StatusRolledBack.
 func AppendPrewriteRequest(buffer, key []byte, attempt *Attempt, fingerprint []byte) []byte {
 	buffer = codec.AppendUint64(beginOperation(buffer, codePrewriteRequest, key), attempt.StartTimestamp)
 	return append(codec.AppendUint64(buffer, attempt.Owner), fingerprint...)
@@ -164,11 +164,11 @@ func AppendCheckRequest(buffer, key []byte, startTimestamp uint64) []byte {
 }
 
 // AppendCancelRequest encodes the write that cancels a request unless it has a final outcome. The
-// sender must have locked the evidence key of timestamp, and know that the first purgedCount periods have
+// sender must have locked the evidence key of timestamp, and know that the periods up to purgedID have
 // no outcome. It yields StatusFinal, StatusArchived, or StatusRejected if that lock may have been rolled
 // back or more periods are purged.
-func AppendCancelRequest(buffer, key []byte, timestamp, purgedCount uint64) []byte {
-	return appendPurgedCount(codec.AppendUint64(beginOperation(buffer, codeCancelRequest, key), timestamp), purgedCount)
+func AppendCancelRequest(buffer, key []byte, timestamp, purgedID uint64) []byte {
+	return appendPurgedID(codec.AppendUint64(beginOperation(buffer, codeCancelRequest, key), timestamp), purgedID)
 }
 
 // AppendPrewriteAdd encodes the write that takes an escrow lock. It yields StatusOK, StatusRejected,
@@ -219,7 +219,7 @@ func AppendJournalAppend(buffer, key []byte, writeID, expectedVersion uint64, he
 
 // AppendReadRequest encodes a read of a request row, which first waits for the removal of the
 // present lock if shouldWait is set. It yields StatusFinal, or StatusLocked or StatusNotFound with a payload
-// for DecodePurgedCount.
+// for DecodePurgedID.
 func AppendReadRequest(buffer, key []byte, shouldWait bool) []byte {
 	return codec.AppendBool(beginOperation(buffer, codeReadRequest, key), shouldWait)
 }
@@ -284,7 +284,7 @@ type Scan struct {
 }
 
 // AppendTo encodes the scan. It yields StatusOK with a payload for DecodeRows, or for DecodeLeafPage. If
-// Kind.HasArchivedRows, CutPurgedCount precedes DecodeRows.
+// Kind.HasArchivedRows, CutPurgedID precedes DecodeRows.
 func (s *Scan) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBytes(append(beginOperation(buffer, codeScan, s.StartKey), byte(s.Kind)), s.EndKey)
 	return codec.AppendUint64(codec.AppendUint64(buffer, s.MinTimestamp), s.MaxTimestamp)

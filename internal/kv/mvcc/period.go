@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/kv/keyindex"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -29,8 +30,9 @@ type Periods struct {
 	// period with the number PurgedCount is frozen.
 	Active, PurgedCount uint64
 	PurgedBound         uint64
-	// FreezeTimestamp tells about when the active period began. It is zero in period 0.
-	FreezeTimestamp uint64
+	// History has the IDs of the latest periods before the active one. The ID of a period is the timestamp of its
+	// freeze. Unlike its number, that is not used again after an operator has accepted the loss of the freeze.
+	History keyindex.History
 	// ActiveBytes counts the writes of the active period, from period 1 on: replicas of storage format 1 begin
 	// period 0 at different log indexes. A split does not divide it.
 	ActiveBytes uint64
@@ -54,12 +56,18 @@ func (p *Periods) getFrozenColumn() (column storage.Column, exists bool) {
 	return getPeriodColumn(p.PurgedCount), p.HasFrozen()
 }
 
-// countPurgedSince returns PurgedCount, or 0 if no purged row has a timestamp of at least minTimestamp.
-func (p *Periods) countPurgedSince(minTimestamp uint64) uint64 {
+// GetFreezeTimestamp tells about when the active period began. It is zero in period 0.
+func (p *Periods) GetFreezeTimestamp() uint64 { return p.History.GetNewestID() }
+
+// GetPurgedID returns the ID of the newest purged period, or 0.
+func (p *Periods) GetPurgedID() uint64 { return p.History.GetID(p.PurgedCount) }
+
+// getPurgedIDSince returns GetPurgedID, or 0 if no purged row has a timestamp of at least minTimestamp.
+func (p *Periods) getPurgedIDSince(minTimestamp uint64) uint64 {
 	if minTimestamp > p.PurgedBound {
 		return 0
 	}
-	return p.PurgedCount
+	return p.GetPurgedID()
 }
 
 // appendArchiveState appends nothing for a range that no pass has visited, as in storage format 1.
@@ -68,10 +76,10 @@ func (m *Machine) appendArchiveState(state []byte) []byte {
 		return cold.coverage.appendTo(state)
 	}
 	if p := &m.periods; p.Active > 0 {
-		for _, field := range []uint64{p.Active, p.PurgedCount, p.PurgedBound, p.FreezeTimestamp, p.ActiveBytes} {
+		for _, field := range []uint64{p.Active, p.PurgedCount, p.PurgedBound, p.ActiveBytes} {
 			state = codec.AppendUvarint(state, field)
 		}
-		return append(state, p.Cursor...)
+		return append(p.History.AppendTo(state), p.Cursor...)
 	}
 	return state
 }
@@ -83,7 +91,7 @@ func (m *Machine) restoreArchiveState(state []byte) {
 	} else if len(state) > 0 {
 		m.periods = Periods{
 			Active: reader.ReadUvarint(), PurgedCount: reader.ReadUvarint(), PurgedBound: reader.ReadUvarint(),
-			FreezeTimestamp: reader.ReadUvarint(), ActiveBytes: reader.ReadUvarint(), Cursor: bytes.Clone(reader.ReadRest()),
+			ActiveBytes: reader.ReadUvarint(), History: keyindex.ReadHistory(&reader), Cursor: bytes.Clone(reader.ReadRest()),
 		}
 	}
 	assertRowDecoded(reader.Finish(), m.span.StartKey)

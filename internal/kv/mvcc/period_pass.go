@@ -10,99 +10,108 @@ import (
 // or StatusRejected if the range is not at that step. They are therefore safe to repeat, delay and interleave.
 
 // AppendFreezePeriod encodes the write that freezes period, which must be active and follow a purged one.
-// timestamp is recent, and only tells the age of the next period.
+// timestamp must be fresh. The payload is for DecodePeriodID, and the later steps name the period by that ID.
 func AppendFreezePeriod(buffer, key []byte, period, timestamp uint64) []byte {
 	return codec.AppendUint64(codec.AppendUvarint(beginOperation(buffer, codeFreezePeriod, key), period), timestamp)
 }
 
-// AppendReadFrozenRows encodes a read of the rows to archive among the next rowCount rows of period in
+// DecodePeriodID decodes the payload of a freeze.
+func DecodePeriodID(payload []byte) (uint64, error) {
+	reader := codec.NewReader(payload)
+	periodID := reader.ReadUvarint()
+	return periodID, reader.Finish()
+}
+
+// AppendReadFrozenRows encodes a read of the rows to archive among the next rowCount rows of periodID in
 // [startKey, endKey). Its payload is for DecodeRows.
-func AppendReadFrozenRows(buffer, startKey, endKey []byte, period uint64, rowCount int) []byte {
-	buffer = codec.AppendUvarint(beginOperation(buffer, codeReadFrozenRows, startKey), period)
+func AppendReadFrozenRows(buffer, startKey, endKey []byte, periodID uint64, rowCount int) []byte {
+	buffer = codec.AppendUvarint(beginOperation(buffer, codeReadFrozenRows, startKey), periodID)
 	return append(codec.AppendUvarint(buffer, rowCount), endKey...)
 }
 
-// AppendAdvanceCursor encodes the write that records that the archive has the rows of period in [startKey, endKey).
-func AppendAdvanceCursor(buffer, startKey, endKey []byte, period uint64) []byte {
-	return append(codec.AppendUvarint(beginOperation(buffer, codeAdvanceCursor, startKey), period), endKey...)
+// AppendAdvanceCursor encodes the write that records that the archive has the rows of periodID in [startKey, endKey).
+func AppendAdvanceCursor(buffer, startKey, endKey []byte, periodID uint64) []byte {
+	return append(codec.AppendUvarint(beginOperation(buffer, codeAdvanceCursor, startKey), periodID), endKey...)
 }
 
-// AppendPurgePeriod encodes the write that drops the rows of period once the cursor has passed all of them.
+// AppendPurgePeriod encodes the write that drops the rows of periodID once the cursor has passed all of them.
 // bound must have been issued after the freeze was applied, so that it exceeds the timestamps of those rows.
-func AppendPurgePeriod(buffer, key []byte, period, bound uint64) []byte {
-	return codec.AppendUint64(codec.AppendUvarint(beginOperation(buffer, codePurgePeriod, key), period), bound)
+func AppendPurgePeriod(buffer, key []byte, periodID, bound uint64) []byte {
+	return codec.AppendUint64(codec.AppendUvarint(beginOperation(buffer, codePurgePeriod, key), periodID), bound)
 }
 
-// appendPurgedCount ends an operation or a result. It appends nothing if the archive can have no row.
-func appendPurgedCount(buffer []byte, purgedCount uint64) []byte {
-	if purgedCount == 0 {
+// appendPurgedID ends an operation or a result. It appends nothing if the archive can have no row.
+func appendPurgedID(buffer []byte, purgedID uint64) []byte {
+	if purgedID == 0 {
 		return buffer
 	}
-	return codec.AppendUvarint(buffer, purgedCount)
+	return codec.AppendUvarint(buffer, purgedID)
 }
 
-func readPurgedCount(reader *codec.Reader) uint64 {
+func readPurgedID(reader *codec.Reader) uint64 {
 	if reader.Len() == 0 {
 		return 0
 	}
 	return reader.ReadUvarint()
 }
 
-// DecodePurgedCount returns the number of periods in which the archive must be searched for a request row.
+// DecodePurgedID returns the ID of the period up to which the archive must be searched for a request row.
 // isAbsent means that the leader's key index has made that search unnecessary.
-func DecodePurgedCount(payload []byte) (purgedCount uint64, isAbsent bool, err error) {
+func DecodePurgedID(payload []byte) (purgedID uint64, isAbsent bool, err error) {
 	reader := codec.NewReader(payload)
-	purgedCount = readPurgedCount(&reader)
+	purgedID = readPurgedID(&reader)
 	isAbsent = reader.Len() > 0 && reader.ReadBool()
-	return purgedCount, isAbsent, reader.Finish()
+	return purgedID, isAbsent, reader.Finish()
 }
 
-// CutPurgedCount splits the payload of a scan into the number of periods in which the archive must be
+// CutPurgedID splits the payload of a scan into the ID of the period up to which the archive must be
 // scanned too, and a payload for DecodeRows.
-func CutPurgedCount(payload []byte) (purgedCount uint64, rest []byte, err error) {
+func CutPurgedID(payload []byte) (purgedID uint64, rest []byte, err error) {
 	reader := codec.NewReader(payload)
-	purgedCount, rest = reader.ReadUvarint(), reader.ReadRest()
-	return purgedCount, rest, reader.Err()
+	purgedID, rest = reader.ReadUvarint(), reader.ReadRest()
+	return purgedID, rest, reader.Err()
 }
 
-func (p *Periods) isFrozen(period uint64) bool { return p.HasFrozen() && period == p.PurgedCount }
+func (p *Periods) isFrozen(periodID uint64) bool {
+	return p.HasFrozen() && periodID == p.History.GetNewestID()
+}
 
-func (m *Machine) applyPassStep(operationCode code, key, arguments []byte) Status {
+func (m *Machine) applyPassStep(operationCode code, key, arguments, result []byte) []byte {
 	reader := codec.NewReader(arguments)
-	period := reader.ReadUvarint()
+	periodOrID := reader.ReadUvarint()
 	archived, isArchived := m.table.(archivedTable)
 	if !isArchived || reader.Err() != nil {
-		return StatusMalformed
+		return appendStatus(result, StatusMalformed)
 	}
 	if operationCode == codeAdvanceCursor {
-		return m.advanceCursor(archived, period, key, reader.ReadRest())
+		return appendStatus(result, m.advanceCursor(archived, periodOrID, key, reader.ReadRest()))
 	}
 	timestamp := readTimestamp(&reader)
 	switch {
 	case reader.Finish() != nil:
-		return StatusMalformed
+		return appendStatus(result, StatusMalformed)
 	case operationCode == codeFreezePeriod:
-		return m.freezePeriod(period, timestamp)
+		return m.freezePeriod(periodOrID, timestamp, result)
 	default:
-		return m.purgePeriod(period, timestamp)
+		return appendStatus(result, m.purgePeriod(periodOrID, timestamp))
 	}
 }
 
-func (m *Machine) freezePeriod(period, timestamp uint64) Status {
+func (m *Machine) freezePeriod(period, timestamp uint64, result []byte) []byte {
 	p := &m.periods
 	if period != p.PurgedCount {
-		return StatusRejected
+		return appendStatus(result, StatusRejected)
 	}
 	if !p.HasFrozen() {
-		p.Active, p.FreezeTimestamp, p.ActiveBytes = period+1, timestamp, 0
+		p.Active, p.ActiveBytes, p.History = period+1, 0, p.History.AddPeriod(timestamp)
 		m.updateKeyIndex()
 	}
-	return StatusOK
+	return codec.AppendUvarint(appendStatus(result, StatusOK), p.History.GetNewestID())
 }
 
-func (m *Machine) advanceCursor(archived archivedTable, period uint64, startKey, endKey []byte) Status {
+func (m *Machine) advanceCursor(archived archivedTable, periodID uint64, startKey, endKey []byte) Status {
 	cursor, endKey := getHigherKey(m.periods.Cursor, m.span.StartKey), getLowerKey(endKey, m.span.EndKey)
-	if !m.periods.isFrozen(period) || bytes.Compare(startKey, cursor) > 0 {
+	if !m.periods.isFrozen(periodID) || bytes.Compare(startKey, cursor) > 0 {
 		return StatusRejected
 	}
 	if bytes.Compare(cursor, endKey) < 0 {
@@ -112,28 +121,28 @@ func (m *Machine) advanceCursor(archived archivedTable, period uint64, startKey,
 	return StatusOK
 }
 
-func (m *Machine) purgePeriod(period, bound uint64) Status {
+func (m *Machine) purgePeriod(periodID, bound uint64) Status {
 	p := &m.periods
-	if period < p.PurgedCount {
+	if periodID <= p.GetPurgedID() {
 		return StatusOK
 	}
-	if !p.isFrozen(period) || bytes.Compare(p.Cursor, m.span.EndKey) < 0 {
+	if !p.isFrozen(periodID) || bytes.Compare(p.Cursor, m.span.EndKey) < 0 {
 		return StatusRejected
 	}
-	m.rows.ClearColumn(getPeriodColumn(period))
-	p.PurgedCount, p.PurgedBound, p.Cursor = period+1, max(p.PurgedBound, bound), nil
+	m.rows.ClearColumn(getPeriodColumn(p.PurgedCount))
+	p.PurgedCount, p.PurgedBound, p.Cursor = p.Active, max(p.PurgedBound, bound), nil
 	m.updateKeyIndex()
 	return StatusOK
 }
 
 func (m *Machine) readFrozenRows(key, arguments, result []byte) []byte {
 	reader := codec.NewReader(arguments)
-	period, rowCount, endKey := reader.ReadUvarint(), reader.ReadUvarint(), bytes.Clone(reader.ReadRest())
+	periodID, rowCount, endKey := reader.ReadUvarint(), reader.ReadUvarint(), bytes.Clone(reader.ReadRest())
 	archived, isArchived := m.table.(archivedTable)
 	if !isArchived || reader.Err() != nil || rowCount == 0 || bytes.Compare(key, endKey) >= 0 {
 		return appendStatus(result, StatusMalformed)
 	}
-	if !m.periods.isFrozen(period) {
+	if !m.periods.isFrozen(periodID) {
 		return appendStatus(result, StatusRejected)
 	}
 	s := m.newScanner(Scan{EndKey: endKey}, nil, func(s *scanner, key, row []byte) bool {
@@ -143,7 +152,7 @@ func (m *Machine) readFrozenRows(key, arguments, result []byte) []byte {
 		return true
 	})
 	s.rowLimit = int(min(rowCount, MaxScannedRowCount))
-	m.detachScanner(s, getPeriodColumn(period), key)
+	m.detachScanner(s, getPeriodColumn(m.periods.PurgedCount), key)
 	return result
 }
 

@@ -19,7 +19,7 @@ func getColdKey(hotKey []byte) []byte { return keyspace.AppendArchiveKey(nil, ho
 func (f *fixture) cancelRequests(indexes ...byte) {
 	for _, index := range indexes {
 		periods, _ := f.GetMachine(getRequestKey(index)).GetPeriods()
-		f.requireStatus(mvcc.StatusFinal, getRequestKey(index), mvcc.AppendCancelRequest(nil, getRequestKey(index), 100, periods.PurgedCount))
+		f.requireStatus(mvcc.StatusFinal, getRequestKey(index), mvcc.AppendCancelRequest(nil, getRequestKey(index), 100, periods.GetPurgedID()))
 	}
 }
 
@@ -33,7 +33,7 @@ func (f *fixture) listRows(payload []byte) (rows []mvcc.Row, indexes []byte, res
 }
 
 func (f *fixture) listScannedIndexes(read *pendingRead) []byte {
-	_, payload, err := mvcc.CutPurgedCount(f.requireAnswer(mvcc.StatusOK, read))
+	_, payload, err := mvcc.CutPurgedID(f.requireAnswer(mvcc.StatusOK, read))
 	require.NoError(f.t, err)
 	_, indexes, _ := f.listRows(payload)
 	return indexes
@@ -49,10 +49,10 @@ func TestPassStepsApplyOnlyInOrder(t *testing.T) {
 		f.requireStatus(expected, requestStartKey, mvcc.AppendFreezePeriod(nil, requestStartKey, period, 50))
 	}
 	advance := func(expected mvcc.Status, startKey, endKey []byte, period uint64) {
-		f.requireStatus(expected, startKey, mvcc.AppendAdvanceCursor(nil, startKey, endKey, period))
+		f.requireStatus(expected, startKey, mvcc.AppendAdvanceCursor(nil, startKey, endKey, 50+period))
 	}
 	purge := func(expected mvcc.Status, period uint64) {
-		f.requireStatus(expected, requestStartKey, mvcc.AppendPurgePeriod(nil, requestStartKey, period, 60))
+		f.requireStatus(expected, requestStartKey, mvcc.AppendPurgePeriod(nil, requestStartKey, 50+period, 60))
 	}
 	for period := range uint64(3) {
 		f.cancelRequests(1, 3)
@@ -65,7 +65,7 @@ func TestPassStepsApplyOnlyInOrder(t *testing.T) {
 		if period > 0 {
 			freeze(mvcc.StatusRejected, period-1)
 			advance(mvcc.StatusRejected, requestStartKey, requestEndKey, period-1)
-			f.requireAnswer(mvcc.StatusRejected, f.startRead(requestStartKey, mvcc.AppendReadFrozenRows(nil, requestStartKey, requestEndKey, period-1, 10)))
+			f.requireAnswer(mvcc.StatusRejected, f.startRead(requestStartKey, mvcc.AppendReadFrozenRows(nil, requestStartKey, requestEndKey, 50+period-1, 10)))
 		}
 		advance(mvcc.StatusRejected, middleKey, requestEndKey, period)
 		advance(mvcc.StatusOK, requestStartKey, middleKey, period)
@@ -86,14 +86,14 @@ func TestSplitSidesFinishTheirOwnPass(t *testing.T) {
 	f := newFixture(t)
 	f.cancelRequests(1, 3, 5)
 	f.requireStatus(mvcc.StatusOK, requestStartKey, mvcc.AppendFreezePeriod(nil, requestStartKey, 0, 50))
-	f.requireStatus(mvcc.StatusOK, requestStartKey, mvcc.AppendAdvanceCursor(nil, requestStartKey, getRequestKey(3), 0))
+	f.requireStatus(mvcc.StatusOK, requestStartKey, mvcc.AppendAdvanceCursor(nil, requestStartKey, getRequestKey(3), 50))
 	startKeys := [][]byte{requestStartKey, f.Split(getRequestKey(2)), f.Split(getRequestKey(4))}
-	f.requireStatus(mvcc.StatusOK, startKeys[0], mvcc.AppendPurgePeriod(nil, startKeys[0], 0, 200))
+	f.requireStatus(mvcc.StatusOK, startKeys[0], mvcc.AppendPurgePeriod(nil, startKeys[0], 50, 200))
 	for _, key := range startKeys[1:] {
-		f.requireStatus(mvcc.StatusRejected, key, mvcc.AppendPurgePeriod(nil, key, 0, 200))
-		f.requireStatus(mvcc.StatusOK, key, mvcc.AppendAdvanceCursor(nil, key, requestEndKey, 0))
+		f.requireStatus(mvcc.StatusRejected, key, mvcc.AppendPurgePeriod(nil, key, 50, 200))
+		f.requireStatus(mvcc.StatusOK, key, mvcc.AppendAdvanceCursor(nil, key, requestEndKey, 50))
 		require.Len(t, f.listScannedIndexes(f.startRead(key, buildRequestScan(key, requestEndKey))), 1)
-		f.requireStatus(mvcc.StatusOK, key, mvcc.AppendPurgePeriod(nil, key, 0, 200))
+		f.requireStatus(mvcc.StatusOK, key, mvcc.AppendPurgePeriod(nil, key, 50, 200))
 	}
 }
 
@@ -110,7 +110,7 @@ func TestScanMergesPeriods(t *testing.T) {
 	f.requireStatus(mvcc.StatusOK, requestStartKey, mvcc.AppendFreezePeriod(nil, requestStartKey, 0, 50))
 	f.cancelRequests(expected...)
 	require.Equal(t, expected, f.listScannedIndexes(f.startRead(requestStartKey, buildRequestScan(requestStartKey, requestEndKey))))
-	page := f.startRead(requestStartKey, mvcc.AppendReadFrozenRows(nil, requestStartKey, requestEndKey, 0, 7))
+	page := f.startRead(requestStartKey, mvcc.AppendReadFrozenRows(nil, requestStartKey, requestEndKey, 50, 7))
 	_, indexes, resumeKey := f.listRows(f.requireAnswer(mvcc.StatusOK, page))
 	require.Equal(t, []byte{0, 1, 2, 3, 4, 7}, indexes, "the page has no rollback mark and no active row")
 	require.Equal(t, getRequestKey(8), resumeKey)
@@ -120,46 +120,60 @@ func TestColdRangeAnswersOnlyForCoveredPeriods(t *testing.T) {
 	f := newFixture(t)
 	f.cancelRequests(1, 3, 5)
 	f.requireStatus(mvcc.StatusOK, requestStartKey, mvcc.AppendFreezePeriod(nil, requestStartKey, 0, 50))
-	rows, _, _ := f.listRows(f.requireAnswer(mvcc.StatusOK, f.startRead(requestStartKey, mvcc.AppendReadFrozenRows(nil, requestStartKey, requestEndKey, 0, 10))))
+	rows, _, _ := f.listRows(f.requireAnswer(mvcc.StatusOK, f.startRead(requestStartKey, mvcc.AppendReadFrozenRows(nil, requestStartKey, requestEndKey, 50, 10))))
 	startKey, middleKey, endKey := getColdKey(requestStartKey), getColdKey(getRequestKey(4)), getColdKey(requestEndKey)
-	f.requireStatus(mvcc.StatusMalformed, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, 0, rows))
+	f.requireStatus(mvcc.StatusMalformed, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, 50, rows))
 	f.Split(keyspace.GetArchiveStartKey())
-	lookUp := func(expected mvcc.Status, index byte, purgedCount uint64) {
+	lookUp := func(expected mvcc.Status, index byte, purgedID uint64) {
 		key := getColdKey(getRequestKey(index))
-		f.requireAnswer(expected, f.startRead(key, mvcc.AppendReadArchived(nil, mvcc.AppendReadRequest(nil, key, false), purgedCount)))
+		f.requireAnswer(expected, f.startRead(key, mvcc.AppendReadArchived(nil, mvcc.AppendReadRequest(nil, key, false), purgedID)))
 	}
-	startScan := func(purgedCount uint64) *pendingRead {
-		return f.startRead(startKey, mvcc.AppendReadArchived(nil, buildRequestScan(startKey, endKey), purgedCount))
+	startScan := func(purgedID uint64) *pendingRead {
+		return f.startRead(startKey, mvcc.AppendReadArchived(nil, buildRequestScan(startKey, endKey), purgedID))
 	}
-	f.requireStatus(mvcc.StatusMalformed, startKey, mvcc.AppendArchiveRows(nil, startKey, middleKey, 0, rows))
-	lookUp(mvcc.StatusRejected, 1, 1)
-	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, middleKey, 0, rows[:2]))
-	lookUp(mvcc.StatusFinal, 3, 1)
-	lookUp(mvcc.StatusNotFound, 2, 1)
-	lookUp(mvcc.StatusRejected, 2, 2)
-	lookUp(mvcc.StatusRejected, 5, 1)
-	f.requireAnswer(mvcc.StatusRejected, startScan(1))
+	f.requireStatus(mvcc.StatusMalformed, startKey, mvcc.AppendArchiveRows(nil, startKey, middleKey, 50, rows))
+	lookUp(mvcc.StatusRejected, 1, 50)
+	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, middleKey, 50, rows[:2]))
+	lookUp(mvcc.StatusFinal, 3, 50)
+	lookUp(mvcc.StatusNotFound, 2, 50)
+	lookUp(mvcc.StatusRejected, 2, 51)
+	lookUp(mvcc.StatusRejected, 5, 50)
+	f.requireAnswer(mvcc.StatusRejected, startScan(50))
 
 	f.Split(middleKey)
-	require.Equal(t, middleKey, f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, 0, rows)))
-	lookUp(mvcc.StatusRejected, 5, 1)
-	f.requireStatus(mvcc.StatusOK, middleKey, mvcc.AppendArchiveRows(nil, middleKey, endKey, 0, rows[2:]))
-	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, 1, nil))
-	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, 0, rows))
+	require.Equal(t, middleKey, f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, 50, rows)))
+	lookUp(mvcc.StatusRejected, 5, 50)
+	f.requireStatus(mvcc.StatusOK, middleKey, mvcc.AppendArchiveRows(nil, middleKey, endKey, 50, rows[2:]))
+	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, 51, nil))
+	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, 50, rows))
 	f.Reopen(startKey)
-	lookUp(mvcc.StatusFinal, 5, 1)
-	require.Equal(t, []byte{1, 3}, f.listScannedIndexes(startScan(2)))
+	lookUp(mvcc.StatusFinal, 5, 50)
+	require.Equal(t, []byte{1, 3}, f.listScannedIndexes(startScan(51)))
 }
 
 // After an operator has accepted the loss of its entries, a hot range freezes a period again, with later transfers.
-func TestColdRangeStoresPeriodThatIsFrozenAgain(t *testing.T) {
+func TestPeriodThatIsFrozenAgainIsDistinct(t *testing.T) {
+	const lostID, newID = 50, 70
 	f := newFixture(t)
-	f.cancelRequests(1, 3)
-	f.requireStatus(mvcc.StatusOK, requestStartKey, mvcc.AppendFreezePeriod(nil, requestStartKey, 0, 50))
-	rows, _, _ := f.listRows(f.requireAnswer(mvcc.StatusOK, f.startRead(requestStartKey, mvcc.AppendReadFrozenRows(nil, requestStartKey, requestEndKey, 0, 10))))
 	f.Split(keyspace.GetArchiveStartKey())
-	startKey, endKey, key := getColdKey(requestStartKey), getColdKey(requestEndKey), getColdKey(getRequestKey(3))
-	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, 0, rows[:1]))
-	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, 0, rows))
-	f.requireAnswer(mvcc.StatusFinal, f.startRead(key, mvcc.AppendReadArchived(nil, mvcc.AppendReadRequest(nil, key, false), 1)))
+	f.cancelRequests(1, 3)
+	f.requireStatus(mvcc.StatusOK, requestStartKey, mvcc.AppendFreezePeriod(nil, requestStartKey, 0, newID))
+	rows, _, _ := f.listRows(f.requireAnswer(mvcc.StatusOK, f.startRead(requestStartKey, mvcc.AppendReadFrozenRows(nil, requestStartKey, requestEndKey, newID, 10))))
+
+	// The pass of the lost period reaches the cold range, and cannot advance the new one.
+	startKey, endKey, hotKey := getColdKey(requestStartKey), getColdKey(requestEndKey), getRequestKey(3)
+	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, lostID, rows[:1]))
+	f.requireStatus(mvcc.StatusRejected, requestStartKey, mvcc.AppendAdvanceCursor(nil, requestStartKey, requestEndKey, lostID))
+	f.requireStatus(mvcc.StatusOK, requestStartKey, mvcc.AppendAdvanceCursor(nil, requestStartKey, requestEndKey, newID))
+	f.requireStatus(mvcc.StatusRejected, requestStartKey, mvcc.AppendPurgePeriod(nil, requestStartKey, lostID, 60))
+	f.requireStatus(mvcc.StatusOK, requestStartKey, mvcc.AppendPurgePeriod(nil, requestStartKey, newID, 200))
+
+	// A cold replica that has not applied the write of the new period does not report its key as new.
+	purgedID, _, err := mvcc.DecodePurgedID(f.requireAnswer(mvcc.StatusNotFound, f.startRead(hotKey, mvcc.AppendReadRequest(nil, hotKey, false))))
+	require.NoError(t, err)
+	key := getColdKey(hotKey)
+	read := mvcc.AppendReadArchived(nil, mvcc.AppendReadRequest(nil, key, false), purgedID)
+	f.requireAnswer(mvcc.StatusRejected, f.startRead(key, read))
+	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, newID, rows))
+	f.requireAnswer(mvcc.StatusFinal, f.startRead(key, read))
 }

@@ -27,9 +27,9 @@ func (m *Machine) updateKeyIndex() {
 	if m.indexedReplica == nil {
 		return
 	}
-	m.indexedReplica.SetPurgedCount(m.periods.PurgedCount)
+	m.indexedReplica.SetPeriods(m.periods.History, m.periods.PurgedCount)
 	if column, hasFrozen := m.periods.getFrozenColumn(); hasFrozen {
-		addKey, finish := m.indexedReplica.BeginScan(m.periods.PurgedCount)
+		addKey, finish := m.indexedReplica.BeginScan()
 		m.rows.ScanInBackground(column, func(key, row []byte) {
 			if RequestState(row[0]).IsFinal() {
 				addKey(key)
@@ -46,7 +46,8 @@ func (m *Machine) closeKeyIndex() {
 
 // keyRefinement looks up the keys of prewrites and reads in the key index.
 type keyRefinement struct {
-	index *keyindex.Index
+	index   *keyindex.Index
+	replica *keyindex.Replica
 	// operationIndexes is ascending, and parallel to lookups.
 	operationIndexes []int
 	lookups          []keyindex.Lookup
@@ -74,7 +75,7 @@ func isProvisional(result []byte) bool { return len(result) > 1 && Status(result
 
 // newKeyRefinement calls isNextSelected once for each operation.
 func (m *Machine) newKeyRefinement(operations []byte, isNextSelected func() bool) multiraft.Refinement {
-	created := keyRefinement{index: m.cache.keyIndex, mayBlock: !m.cache.keyIndex.IsResident()}
+	created := keyRefinement{index: m.cache.keyIndex, replica: m.indexedReplica, mayBlock: !m.cache.keyIndex.IsResident()}
 	reader := codec.NewReader(operations)
 	for operationIndex := 0; reader.Len() > 0; operationIndex++ {
 		operationCode, key, _ := cutOperation(reader.ReadBytes())
@@ -93,7 +94,7 @@ func (r *keyRefinement) MayBlock() bool { return r.mayBlock }
 func (r *keyRefinement) Prepare() { r.index.RunLookups(r.lookups) }
 
 // Refine returns a copy of results in which those of absent keys are no longer provisional. A prewrite
-// needs no purged count, but a read keeps it for a cancellation.
+// needs no purged ID, but a read keeps it for a cancellation.
 func (r *keyRefinement) Refine(results []byte) []byte {
 	refined, reader := make([]byte, 0, len(results)+len(r.lookups)), codec.NewReader(results)
 	for operationIndex, lookupIndex := 0, 0; reader.Len() > 0; operationIndex++ {
@@ -111,7 +112,7 @@ func (r *keyRefinement) refineResult(result []byte, lookup keyindex.Lookup) []by
 		return result
 	}
 	switch payload := codec.NewReader(result[1:]); {
-	case !r.index.ProveAbsence(lookup, readPurgedCount(&payload)):
+	case !r.replica.ProveAbsence(lookup, readPurgedID(&payload)):
 		return result
 	case Status(result[0]) == StatusOK:
 		return result[:1]

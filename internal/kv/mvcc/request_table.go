@@ -89,7 +89,7 @@ func appendFinal(result []byte, request *Request) []byte {
 
 // appendProvisional appends a status that holds only if the purged periods have no outcome of the key.
 func (t *requestTable) appendProvisional(result []byte, status Status) []byte {
-	return appendPurgedCount(appendStatus(result, status), t.periods.PurgedCount)
+	return appendPurgedID(appendStatus(result, status), t.periods.GetPurgedID())
 }
 
 func (t *requestTable) prewriteRequest(key []byte, reader *codec.Reader, result []byte) []byte {
@@ -165,7 +165,7 @@ func (t *requestTable) rollBackRequest(key []byte, start uint64, result []byte) 
 }
 
 func (t *requestTable) cancelRequest(key []byte, operationCode code, reader *codec.Reader, result []byte) []byte {
-	timestamp, checkedCount := readTimestamp(reader), readPurgedCount(reader)
+	timestamp, checkedID := readTimestamp(reader), readPurgedID(reader)
 	if reader.Finish() != nil {
 		return appendStatus(result, StatusMalformed)
 	}
@@ -178,7 +178,7 @@ func (t *requestTable) cancelRequest(key []byte, operationCode code, reader *cod
 		if timestamp <= t.periods.PurgedBound {
 			return t.appendProvisional(result, StatusArchived) // An earlier copy may have been applied.
 		}
-		if timestamp <= rejectedBound || checkedCount < t.periods.PurgedCount {
+		if timestamp <= rejectedBound || checkedID < t.periods.GetPurgedID() {
 			return appendStatus(result, StatusRejected)
 		}
 		stored = Request{State: RequestCancelled, StartTimestamp: timestamp, Timestamp: timestamp}

@@ -67,7 +67,7 @@ func (m *Machine) acceptsScanKind(kind ScanKind) bool {
 
 func (m *Machine) newScanner(scan Scan, result []byte, selectRow func(s *scanner, key, row []byte) bool) *scanner {
 	if result = appendStatus(result, StatusOK); scan.Kind.HasArchivedRows() {
-		result = codec.AppendUvarint(result, m.periods.countPurgedSince(scan.MinTimestamp))
+		result = codec.AppendUvarint(result, m.periods.getPurgedIDSince(scan.MinTimestamp))
 	}
 	return &scanner{Scan: scan, selectRow: selectRow, machine: m, result: result, resultLimit: len(result) + maxScanResultBytes, rowLimit: MaxScannedRowCount}
 }

@@ -24,10 +24,10 @@ type archiveRead struct {
 	done         func(reply)
 }
 
-// readArchive executes read, whose key is the archive key coldKey, on the first purgedCount periods. It needs
+// readArchive executes read, whose key is the archive key coldKey, on the periods up to purgedID. It needs
 // one replica that has them, and no majority.
-func readArchive(sender protocol.Sender, deadline time.Duration, coldKey, read []byte, purgedCount uint64, done func(reply)) {
-	sender.Send(protocol.KindReplicaRead, deadline, &archiveRead{key: coldKey, payload: mvcc.AppendReadArchived(nil, read, purgedCount), done: done})
+func readArchive(sender protocol.Sender, deadline time.Duration, coldKey, read []byte, purgedID uint64, done func(reply)) {
+	sender.Send(protocol.KindReplicaRead, deadline, &archiveRead{key: coldKey, payload: mvcc.AppendReadArchived(nil, read, purgedID), done: done})
 }
 
 func (r *archiveRead) GetKey() []byte                { return r.key }
@@ -47,10 +47,10 @@ func (r *archiveRead) Complete(result []byte, err error) {
 	r.done(decodeReply(result, err))
 }
 
-// findArchivedRequest yields StatusFinal, an error, or StatusNotFound if the first purgedCount periods have no row of digest.
-func findArchivedRequest(sender protocol.Sender, deadline time.Duration, digest Digest, purgedCount uint64, done func(reply)) {
+// findArchivedRequest yields StatusFinal, an error, or StatusNotFound if the periods up to purgedID have no row of digest.
+func findArchivedRequest(sender protocol.Sender, deadline time.Duration, digest Digest, purgedID uint64, done func(reply)) {
 	key := keyspace.AppendRequestKey(keyspace.GetArchiveStartKey(), digest)
-	readArchive(sender, deadline, key, mvcc.AppendReadRequest(nil, key, false), purgedCount, done)
+	readArchive(sender, deadline, key, mvcc.AppendReadRequest(nil, key, false), purgedID, done)
 }
 
 // isProvisional reports whether an answer about a request row holds only if the archive has no such row.
@@ -63,23 +63,23 @@ func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest 
 		done(answer)
 		return
 	}
-	purgedCount, isAbsent, err := mvcc.DecodePurgedCount(answer.payload)
+	purgedID, isAbsent, err := mvcc.DecodePurgedID(answer.payload)
 	if err != nil {
 		done(reply{err: err})
 		return
 	}
 	if isAbsent {
-		done(reply{status: answer.status, checkedCount: purgedCount})
+		done(reply{status: answer.status, checkedID: purgedID})
 		return
 	}
-	findArchivedRequest(sender, deadline, digest, purgedCount, func(archived reply) {
+	findArchivedRequest(sender, deadline, digest, purgedID, func(archived reply) {
 		switch {
 		case archived.status != mvcc.StatusNotFound:
 			done(archived)
 		case answer.status == mvcc.StatusArchived:
 			done(reply{status: mvcc.StatusRolledBack})
 		default:
-			done(reply{status: answer.status, checkedCount: purgedCount})
+			done(reply{status: answer.status, checkedID: purgedID})
 		}
 	})
 }
@@ -97,22 +97,22 @@ type rowPage struct {
 	resumeKey []byte
 }
 
-func decodeRowPage(kind mvcc.ScanKind, answer reply) (page rowPage, purgedCount uint64, err error) {
+func decodeRowPage(kind mvcc.ScanKind, answer reply) (page rowPage, purgedID uint64, err error) {
 	payload, err := answer.payload, answer.err
 	if err == nil && kind.HasArchivedRows() {
-		purgedCount, payload, err = mvcc.CutPurgedCount(payload)
+		purgedID, payload, err = mvcc.CutPurgedID(payload)
 	}
 	if err == nil {
 		page.rows, page.resumeKey, err = mvcc.ListRows(payload)
 	}
-	return page, purgedCount, err
+	return page, purgedID, err
 }
 
 // scanRows executes one page of scan on the hot range, and merges it with the archived rows of its keys.
 func (c *Client) scanRows(scan *mvcc.Scan, deadline time.Duration, done func(rowPage, error)) {
 	c.sendScan(scan, scan.MaxTimestamp, deadline, func(answer reply) {
-		hot, purgedCount, err := decodeRowPage(scan.Kind, answer)
-		if err != nil || purgedCount == 0 {
+		hot, purgedID, err := decodeRowPage(scan.Kind, answer)
+		if err != nil || purgedID == 0 {
 			done(hot, err)
 			return
 		}
@@ -121,7 +121,7 @@ func (c *Client) scanRows(scan *mvcc.Scan, deadline time.Duration, done func(row
 			coldScan.EndKey = hot.resumeKey
 		}
 		coldScan.StartKey, coldScan.EndKey = keyspace.AppendArchiveKey(nil, scan.StartKey), keyspace.AppendArchiveKey(nil, coldScan.EndKey)
-		readArchive(c.options.Sender, deadline, coldScan.StartKey, coldScan.AppendTo(nil), purgedCount, func(answer reply) {
+		readArchive(c.options.Sender, deadline, coldScan.StartKey, coldScan.AppendTo(nil), purgedID, func(answer reply) {
 			cold, _, err := decodeRowPage(scan.Kind, answer)
 			done(mergePages(hot, cold), err)
 		})
@@ -129,12 +129,12 @@ func (c *Client) scanRows(scan *mvcc.Scan, deadline time.Duration, done func(row
 }
 
 // ScanArchivedKeys yields a page of the request keys in [startKey, endKey) that the cold ranges hold, among
-// them all of the first periodCount periods.
-func ScanArchivedKeys(sender protocol.QueueingSender, deadline time.Duration, startKey, endKey []byte, periodCount uint64, done func(keyindex.KeyPage, error)) {
+// them all of the periods up to purgedID.
+func ScanArchivedKeys(sender protocol.QueueingSender, deadline time.Duration, startKey, endKey []byte, purgedID uint64, done func(keyindex.KeyPage, error)) {
 	scan := mvcc.Scan{
 		Kind: mvcc.ScanRequests, StartKey: keyspace.AppendArchiveKey(nil, startKey), EndKey: keyspace.AppendArchiveKey(nil, endKey), MaxTimestamp: math.MaxUint64,
 	}
-	readArchive(backgroundSender{sender}, deadline, scan.StartKey, scan.AppendTo(nil), periodCount, func(answer reply) {
+	readArchive(backgroundSender{sender}, deadline, scan.StartKey, scan.AppendTo(nil), purgedID, func(answer reply) {
 		cold, _, err := decodeRowPage(scan.Kind, answer)
 		var page keyindex.KeyPage
 		for _, row := range cold.rows {

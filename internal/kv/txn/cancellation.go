@@ -14,10 +14,10 @@ type cancellation struct {
 	client      *Client
 	identity    mvcc.Attempt
 	evidenceKey []byte
-	// checkedCount is that of the lookup. A cancellation takes no primary lock that would keep it valid.
-	checkedCount uint64
-	deadline     time.Duration
-	done         func(Result, error)
+	// checkedID is that of the lookup. A cancellation takes no primary lock that would keep it valid.
+	checkedID uint64
+	deadline  time.Duration
+	done      func(Result, error)
 }
 
 // CancelRequest yields the final outcome of a request: the existing one, else OutcomeCancelled.
@@ -32,7 +32,7 @@ func (c *Client) CancelRequest(digest Digest, deadline time.Duration, done func(
 		}
 		started := &cancellation{
 			client: c, identity: mvcc.Attempt{Primary: digest, Owner: c.options.Sender.GetOwner()},
-			checkedCount: answer.checkedCount, deadline: deadline, done: done,
+			checkedID: answer.checkedID, deadline: deadline, done: done,
 		}
 		c.GetTimestamp(deadline, started.lockEvidence)
 	})
@@ -51,7 +51,7 @@ func (c *cancellation) lockEvidence(timestamp uint64, err error) {
 			return
 		}
 		key := keyspace.AppendRequestKey(nil, c.identity.Primary)
-		c.client.sendRequestOperation(protocol.KindWrite, c.deadline, key, mvcc.AppendCancelRequest(nil, key, timestamp, c.checkedCount), c.handleCancellation)
+		c.client.sendRequestOperation(protocol.KindWrite, c.deadline, key, mvcc.AppendCancelRequest(nil, key, timestamp, c.checkedID), c.handleCancellation)
 	})
 }
 

@@ -128,8 +128,8 @@ type reply struct {
 	err     error
 	// isUnsent means that err arose before the operation was sent, so a write can never apply.
 	isUnsent bool
-	// checkedCount is the number of purged periods that are known to lack the request row.
-	checkedCount uint64
+	// checkedID is the ID of the period up to which the purged ones are known to lack the request row.
+	checkedID uint64
 }
 
 var errMalformedOperation = fmt.Errorf("range rejected an operation: %w", codec.ErrMalformed)

@@ -130,7 +130,7 @@ func (r *entriesRead) addEntries(answer reply) (next mvcc.Continuation, needsMor
 
 func (r *entriesRead) handleReply(answer reply) {
 	switch next, needsMore := r.addEntries(answer); {
-	case needsMore && next.PurgedCount > 0:
+	case needsMore && next.PurgedID > 0:
 		r.readArchivedEntries(next)
 	case needsMore:
 		r.resumeRead(next.ResumeTimestamp)
@@ -140,7 +140,7 @@ func (r *entriesRead) handleReply(answer reply) {
 // readArchivedEntries reads the archived part of hot, one cold range at a time, and then resumes in the hot table.
 func (r *entriesRead) readArchivedEntries(hot mvcc.Continuation) {
 	key, read := r.buildRead(keyspace.AppendArchiveKey(nil, r.call.accountKey), hot.ArchivedLow, hot.ArchivedHigh)
-	readArchive(r.call.client.options.Sender, r.call.deadline, key, read, hot.PurgedCount, func(answer reply) {
+	readArchive(r.call.client.options.Sender, r.call.deadline, key, read, hot.PurgedID, func(answer reply) {
 		switch cold, needsMore := r.addEntries(answer); {
 		case !needsMore:
 		case cold.ResumeTimestamp == 0:

@@ -43,23 +43,24 @@ func (s *staging) archiveHistory(ctx context.Context, rangeBytes int, bound uint
 	return nil
 }
 
+// archiveTable freezes period 0 at bound, which is therefore its ID.
 func (s *staging) archiveTable(ctx context.Context, hot *stagedTable, bound uint64) error {
 	startKey := hot.descriptor.StartKey
 	_, err := hot.execute(mvcc.AppendFreezePeriod(nil, startKey, 0, bound))
 	for cursor := startKey; err == nil && !bytes.Equal(cursor, hot.descriptor.EndKey); {
-		if cursor, err = s.archivePage(hot, cursor); err == nil {
+		if cursor, err = s.archivePage(hot, bound, cursor); err == nil {
 			err = cmp.Or(s.flushFullBuffers(), ctx.Err())
 		}
 	}
 	if err == nil {
-		_, err = hot.execute(mvcc.AppendPurgePeriod(nil, startKey, 0, bound))
+		_, err = hot.execute(mvcc.AppendPurgePeriod(nil, startKey, bound, bound))
 	}
 	return err
 }
 
 // archivePage returns the key at which the next page starts.
-func (s *staging) archivePage(hot *stagedTable, startKey []byte) ([]byte, error) {
-	read := mvcc.AppendReadFrozenRows(nil, startKey, hot.descriptor.EndKey, 0, mvcc.MaxScannedRowCount)
+func (s *staging) archivePage(hot *stagedTable, periodID uint64, startKey []byte) ([]byte, error) {
+	read := mvcc.AppendReadFrozenRows(nil, startKey, hot.descriptor.EndKey, periodID, mvcc.MaxScannedRowCount)
 	result := hot.machine.Read(read, nil, multiraft.ReadTicket{})
 	if len(result) == 0 {
 		result = hot.detachedResult
@@ -73,10 +74,10 @@ func (s *staging) archivePage(hot *stagedTable, startKey []byte) ([]byte, error)
 		endKey = hot.descriptor.EndKey
 	}
 	if err == nil {
-		_, err = s.archive.execute(mvcc.AppendArchiveRows(nil, keyspace.AppendArchiveKey(nil, startKey), keyspace.AppendArchiveKey(nil, endKey), 0, rows))
+		_, err = s.archive.execute(mvcc.AppendArchiveRows(nil, keyspace.AppendArchiveKey(nil, startKey), keyspace.AppendArchiveKey(nil, endKey), periodID, rows))
 	}
 	if err == nil {
-		_, err = hot.execute(mvcc.AppendAdvanceCursor(nil, startKey, endKey, 0))
+		_, err = hot.execute(mvcc.AppendAdvanceCursor(nil, startKey, endKey, periodID))
 	}
 	return endKey, err
 }

@@ -57,8 +57,6 @@ func (keySet) GetLoadMedianKey() []byte        { return nil }
 func (keySet) Close()                          {}
 
 type testNode struct {
-	// lossCount counts the calls of Options.OnLostEntries.
-	lossCount    int
 	address      string
 	fs           *vfs.MemFS
 	process      *simworld.Process
@@ -164,8 +162,7 @@ func (c *testCluster) startNode(node *testNode) {
 	store, err := multiraft.Open(multiraft.Options{
 		Loop: concurrentLoop{node.process, &c.parallelCallCount}, Network: node.process, FS: node.fs, Directory: "/data", Logger: logger,
 		Fail: node.process.Fail, IsDeterministic: true,
-		Provenance:    provenancetest.NewOptions(node.address),
-		OnLostEntries: func(protocol.RangeID) { node.lossCount++ },
+		Provenance: provenancetest.NewOptions(node.address),
 		OpenStateMachine: func(host multiraft.Host, _ []byte) multiraft.StateMachine {
 			if c.openMachine != nil {
 				return c.openMachine(node, host)

@@ -28,7 +28,7 @@ const (
 	messageChecksum
 	// messageChecksumRequest asks for the latest messageChecksum again.
 	messageChecksumRequest
-	// messageOutcomes has a log index and a length-prefixed outcome per operation.
+	// messageOutcomes has a log index, its term and a length-prefixed outcome per operation.
 	messageOutcomes
 	// messageApplyLag has the length-prefixed applied index of a follower that is behind with applying.
 	messageApplyLag

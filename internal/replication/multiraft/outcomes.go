@@ -22,9 +22,10 @@ const (
 	outcomeTimeout = 100 * time.Millisecond
 )
 
-// entryOutcomes holds the length-prefixed outcome of each operation of the committed entry at index.
+// entryOutcomes holds the length-prefixed outcome of each operation of the committed entry at a position. After
+// an accepted loss of entries, its index can belong to an entry of another term.
 type entryOutcomes struct {
-	index    uint64
+	position
 	outcomes []byte
 }
 
@@ -43,7 +44,7 @@ type outcomeExchange struct {
 
 func (a *applier) sendOutcomes() {
 	for _, unsent := range a.unsentOutcomes {
-		body := append(codec.AppendUvarint(nil, unsent.index), unsent.outcomes...)
+		body := append(codec.AppendUvarint(codec.AppendUvarint(nil, unsent.index), unsent.term), unsent.outcomes...)
 		for _, m := range a.replica.membership.members {
 			a.replica.sendMessage(m, messageOutcomes, body)
 		}
@@ -53,7 +54,7 @@ func (a *applier) sendOutcomes() {
 
 func (a *applier) handleOutcomes(body []byte) {
 	reader := codec.NewReader(body)
-	received := entryOutcomes{index: reader.ReadUvarint(), outcomes: reader.ReadRest()}
+	received := entryOutcomes{position{reader.ReadUvarint(), reader.ReadUvarint()}, reader.ReadRest()}
 	if received.index > a.latestOutcomeIndex {
 		a.latestOutcomeIndex, a.outcomeDeadline = received.index, a.replica.store.now+outcomeTimeout
 	}
@@ -67,11 +68,11 @@ func (a *applier) handleOutcomeRequest() {
 	a.outcomeRequestExpiry = a.replica.store.now + outcomeRequestLifetime
 }
 
-// takeOutcomes returns the outcomes of the entry at index, or nil, and drops those of earlier entries.
-func (a *applier) takeOutcomes(index uint64) (outcomes []byte) {
-	for len(a.outcomes) > 0 && a.outcomes[0].index <= index {
+// takeOutcomes returns the outcomes of the entry at taken, or nil, and drops those of earlier entries.
+func (a *applier) takeOutcomes(taken position) (outcomes []byte) {
+	for len(a.outcomes) > 0 && a.outcomes[0].index <= taken.index {
 		held := a.outcomes[0]
-		if held.index == index {
+		if held.position == taken {
 			outcomes = held.outcomes
 		}
 		a.outcomes[0], a.outcomes = entryOutcomes{}, a.outcomes[1:]

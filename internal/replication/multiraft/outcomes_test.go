@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/invariant"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -61,5 +62,49 @@ func TestOnlyTheLeaderReadsForWrites(t *testing.T) {
 	// The replayed entries have no outcomes, and those of a round are read ahead together.
 	require.Positive(t, readAheadCounts[0].Load())
 	require.Less(t, readAheadCounts[0].Load(), int64(writeCount/10))
+	require.Equal(t, 3, c.requireEqualReplicas())
+}
+
+// Node 2 receives the outcomes of entries that it lacks. The others lose those entries, and later ones take their indexes.
+func TestOutcomesOfLostEntriesAreNotApplied(t *testing.T) {
+	options := clusterOptions{nodeCount: 3, rangeCount: 1, bufferBytes: 1 << 20}
+	options.openMachine = func(_ *testNode, host multiraft.Host) multiraft.StateMachine {
+		return uncachedKeySet{keySet{host}, new(atomic.Int64)}
+	}
+	c := startClusterWithOptions(t, 1, options)
+	keptKeys, lagging, route := c.writeKeys(40), c.nodes[2], c.world.Route
+	c.world.RunFor(300 * time.Millisecond)
+	var lostKeys [][]byte
+	for range 10 {
+		key, hasDroppedEntry := c.newKey(), false
+		c.world.Route = func(from, to string, frame []byte) []time.Duration {
+			isEntry := to == lagging.address && !hasDroppedEntry && bytes.Contains(frame, key)
+			if hasDroppedEntry = hasDroppedEntry || isEntry; isEntry || from == lagging.address {
+				return nil
+			}
+			return route(from, to, frame)
+		}
+		require.NoError(t, c.executeOperation(protocol.KindWrite, key))
+		c.world.RunFor(2 * time.Millisecond)
+		lostKeys = append(lostKeys, key)
+	}
+	for _, node := range c.nodes[:2] {
+		c.crashNode(node, true)
+		c.damageLoggedKey(node, lostKeys[0])
+	}
+	c.world.Route = route
+	c.startNode(c.nodes[0])
+	c.startNode(c.nodes[1])
+	require.Error(t, c.executeOperation(protocol.KindRead, lostKeys[0]))
+	for _, node := range c.nodes[:2] {
+		node.process.Post(func() {
+			node.store.HandleRecoveryQuery(protocol.RecoveryQuery{AcceptedIncarnations: []uint64{node.store.GetIncarnation()}})
+		})
+	}
+	keptKeys = append(keptKeys, c.writeKeys(1)...)
+	c.runAdmin(protocol.AdminRequest{Action: protocol.ActionTransferLeader, Key: keptKeys[0], Targets: []protocol.Location{c.nodes[0].getLocation()}})
+	c.requireKeys(append(keptKeys, c.writeKeys(10)...))
+	c.world.RunFor(time.Second)
+	require.Empty(t, lagging.store.ListStoppedRanges())
 	require.Equal(t, 3, c.requireEqualReplicas())
 }

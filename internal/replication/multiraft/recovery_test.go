@@ -67,7 +67,6 @@ func TestOperatorAcceptsLossOfDamagedEntry(t *testing.T) {
 		c.nodes[0].process.Post(func() { c.nodes[0].store.HandleRecoveryQuery(query) })
 		c.requireKeys(append(keptKeys, c.writeKeys(1)...))
 		c.waitUntilRecovered()
-		require.Equal(t, 1, c.nodes[0].lossCount)
 	}
 }
 

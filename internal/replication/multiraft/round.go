@@ -69,7 +69,7 @@ func (a *applier) beginRound() (costBytes int) {
 		if a.isAwaitingOutcomes(write.entry.GetIndex()) {
 			break
 		}
-		if write.outcomes = a.takeOutcomes(write.entry.GetIndex()); a.isOwnEntry(write.entry) {
+		if write.outcomes = a.takeOutcomes(position{write.entry.GetIndex(), write.entry.GetTerm()}); a.isOwnEntry(write.entry) {
 			write.requests = r.proposer.takeProposal()
 			r.shard.sampleWrites(write.requests, r.store.now)
 		}
@@ -174,7 +174,7 @@ func (a *applier) applyWrite(write committedWrite) {
 		a.answers = append(a.answers, a.refineAnswer(answer{request: request, results: results}))
 	}
 	if outcomeCount >= minOutcomeCount || a.areOutcomesRequested {
-		a.unsentOutcomes = append(a.unsentOutcomes, entryOutcomes{write.entry.GetIndex(), outcomes})
+		a.unsentOutcomes = append(a.unsentOutcomes, entryOutcomes{position{write.entry.GetIndex(), write.entry.GetTerm()}, outcomes})
 	}
 }
 

@@ -33,8 +33,6 @@ type Options struct {
 	OpenStateMachine OpenStateMachine
 	// GetCachedRoute, if set, returns a hint for a key that the store does not hold.
 	GetCachedRoute func(key []byte) (protocol.Route, bool)
-	// OnLostEntries, if set, is called on the loop when a replica gives up entries that it may have applied.
-	OnLostEntries func(rangeID protocol.RangeID)
 	// WitnessKey names the range whose hosts form the liveness.WitnessGroup, and Seeds the nodes that are
 	// asked for its descriptor. Without a WitnessKey, only the peers of a store are its witnesses.
 	WitnessKey []byte

@@ -69,9 +69,6 @@ func (rc *recovery) acceptLostEntries() {
 		r.store.options.Logger.Warn("an operator has accepted the loss of entries", "range_id", r.rangeID, "last_lost_index", r.log.durableFloor.index)
 		r.store.clearFloor(r.log)
 		rc.target = rc.highest
-		if onLostEntries := r.store.options.OnLostEntries; onLostEntries != nil {
-			r.runOnLoop(func() { onLostEntries(r.rangeID) })
-		}
 	}
 }
 

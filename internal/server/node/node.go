@@ -112,7 +112,6 @@ func Open(options Options) (*Node, error) {
 		CacheBytes:     options.MemoryBytes / blockCacheDivisor,
 		BufferBytes:    int(min(options.MemoryBytes/bufferDivisor, maxBufferBytes)),
 		LogBytes:       int(options.MemoryBytes / logDivisor),
-		OnLostEntries:  func(rangeID protocol.RangeID) { n.KeyIndex.HandleLostEntries(rangeID) },
 		GetCachedRoute: n.router.GetRoute,
 		// No call succeeds without a majority of the oracle's hosts, so waiting for them fails no further call.
 		WitnessKey: keyspace.TableOracle.GetStartKey(), Seeds: options.Seeds,

@@ -7,8 +7,8 @@ func init() {
 		{"attempt_ignores_archive", txn, "", "answer.isProvisional() {\n\t\ta.consultArchive", "answer.status == mvcc.StatusArchived {\n\t\ta.consultArchive"},
 		{"not_found_ignores_archive", mvcc, "", "t.appendProvisional(result, StatusNotFound)", "appendStatus(result, StatusNotFound)"},
 		{"lookup_ignores_frozen_period", mvcc, "", "exists && !found {", "exists && false {"},
-		{"purge_clears_active_period", mvcc, "", "m.rows.ClearColumn(getPeriodColumn(period))", "m.rows.ClearColumn(p.getActiveColumn())"},
-		{"scan_ignores_archive", txn, "", "if err != nil || purgedCount == 0 {", "if err != nil || purgedCount < 1<<60 {"},
+		{"purge_clears_active_period", mvcc, "", "m.rows.ClearColumn(getPeriodColumn(p.PurgedCount))", "m.rows.ClearColumn(p.getActiveColumn())"},
+		{"scan_ignores_archive", txn, "", "if err != nil || purgedID == 0 {", "if err != nil || purgedID < 1<<63 {"},
 	}...)
 	addTargeted := func(test targetedTest, bugs ...mutation) {
 		for _, bug := range bugs {
@@ -21,13 +21,13 @@ func init() {
 		mutation{"page_skips_next_cold_range", archive, "", "rows[countRowsBelow(storedEndKey):], storedEndKey", "rows[countRowsBelow(writeEndKey)+0*len(storedEndKey):], storedEndKey"},
 	)
 	addTargeted(targetedTest{mvcc, "^TestColdRangeAnswersOnlyForCoveredPeriods$"},
-		mutation{"cold_lookup_ignores_coverage", mvcc, "", "if t.coverage.getCount(key) < purgedCount {", "if false {"},
-		mutation{"cold_scan_ignores_coverage", mvcc, "", "if t.coverage.getLowestCount(key, scan.EndKey) < purgedCount {", "if t.coverage.getCount(key) < purgedCount {"},
+		mutation{"cold_lookup_ignores_coverage", mvcc, "", "if t.coverage.getID(key) < purgedID {", "if false {"},
+		mutation{"cold_scan_ignores_coverage", mvcc, "", "if t.coverage.getLowestID(key, scan.EndKey) < purgedID {", "if t.coverage.getID(key) < purgedID {"},
 	)
 	addTargeted(targetedTest{mvcc, "^TestPassStepsApplyOnlyInOrder$"},
 		mutation{"purge_precedes_copy", mvcc, "", " || bytes.Compare(p.Cursor, m.span.EndKey) < 0 {", " {"},
 		mutation{"cursor_skips_rows", mvcc, "", " || bytes.Compare(startKey, cursor) > 0 {", " {"},
-		mutation{"step_of_old_period_applies", mvcc, "", "p.HasFrozen() && period == p.PurgedCount", "p.HasFrozen()"},
+		mutation{"step_of_old_period_applies", mvcc, "", "p.HasFrozen() && periodID == p.History.GetNewestID()", "p.HasFrozen()"},
 	)
 	addTargeted(targetedTest{simulationDirectory, "^TestColdRangeWithoutMajorityOnlyDelaysPurges$"},
 		mutation{"cold_read_needs_majority", mvcc, "", "_, isCold := m.table.(*archiveTable)\n\treturn isCold", "return false"},
@@ -39,7 +39,7 @@ func init() {
 		mutation{"pending_ignores_archive", mvcc, "", "return t.appendProvisional(result, StatusLocked)\n", "return appendStatus(result, StatusLocked)\n"},
 	)
 	addTargeted(targetedTest{txn, "^TestCancellationRepeatsLookupAfterPurge$"},
-		mutation{"cancellation_uses_old_lookup", mvcc, "", "checkedCount < t.periods.PurgedCount", "checkedCount > t.periods.PurgedCount"},
+		mutation{"cancellation_uses_old_lookup", mvcc, "", "checkedID < t.periods.GetPurgedID()", "checkedID > t.periods.GetPurgedID()"},
 	)
 	addTargeted(targetedTest{txn, "^TestPurgedRollbackMarkStillRejectsAttempt$"},
 		mutation{"prewrite_below_purged_bound", mvcc, "", "if attempt.StartTimestamp <= t.periods.PurgedBound {", "if false {"},

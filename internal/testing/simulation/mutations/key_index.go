@@ -28,8 +28,8 @@ func init() {
 	for _, targeted := range []struct{ name, test, original, replacement string }{
 		{
 			"key_index_behind_is_trusted", "TestIndexThatIsBehindProvesNothing",
-			"case lookup.periodCount < periodCount:",
-			"case lookup.periodCount == 0:",
+			"case lookup.periodID < purgedID || ",
+			"case ",
 		},
 		{
 			"key_index_ignores_block_checksum", "TestDamageIsDetectedAndRepaired",
@@ -38,7 +38,7 @@ func init() {
 		},
 		{
 			"key_index_trusts_failed_read", "TestDamageIsDetectedAndRepaired",
-			"read.lookup.periodCount = 0",
+			"read.lookup.periodID = 0",
 			"read.lookup.isMatch = false",
 		},
 		{
@@ -68,13 +68,28 @@ func init() {
 		},
 		{
 			"key_index_peer_behind_serves", "TestPeerThatIsBehindServesNothing",
-			"if runs == nil || runs.getPeriodCount() < requested.periodCount {",
-			"if runs == nil || runs.getPeriodCount() <= requested.firstPeriod {",
+			"if runs == nil || runs.getPeriodCount() < requested.periodCount || ",
+			"if runs == nil || runs.getPeriodCount() <= requested.firstPeriod || ",
 		},
 		{
 			"key_index_keeps_lost_period", "TestPeriodOfLostEntriesIsReplaced",
-			" || slices.ContainsFunc(x.revoked, member.hasPeriodsOf) {",
+			" || x.isExcluded(member) {",
 			" {",
+		},
+		{
+			"key_index_trusts_lost_period", "TestPeriodOfLostEntriesIsReplaced",
+			"!r.history.Load().containsID(lookup.periodID):",
+			"!r.history.Load().containsID(purgedID):",
+		},
+		{
+			"key_index_extends_lost_period", "TestPeriodOfLostEntriesIsReplaced",
+			"(extended == nil || r.history.Load().containsID(extended.getPeriodID()))",
+			"len(extended) >= 0",
+		},
+		{
+			"key_index_serves_lost_period", "TestPeriodOfLostEntriesIsReplaced",
+			" && history.containsID(runs.getPeriodID())",
+			"",
 		},
 		{
 			"key_index_merge_drops_new_run", "TestPeriodThatArrivesDuringMergeIsKept",
