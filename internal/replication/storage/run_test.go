@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -341,4 +342,61 @@ func TestLocksShareNoTableWithTheJournal(t *testing.T) {
 	flushRanges(t, engine, nil, journal, requests)
 	require.Len(t, engine.ListTables(), 2)
 	require.NoError(t, engine.Close())
+}
+
+// A run has other keys, blocks and filters than the base, which TestBitFlipAnywhereInTableIsFoundAndExcised covers.
+func TestBitFlipAnywhereInRunIsFoundAndExcised(t *testing.T) {
+	const accountCount = damageRangeCount * damageRowCount
+	table := keyspace.TableAccount
+	getRow := func(account int) (key, value []byte) {
+		_, value = newDamageRow(account, account>>8)
+		return keyspace.AppendDescending(keyspace.AppendAccountKey(nil, fmt.Sprint(account)), 1), value
+	}
+	getSpan := func(hashByte byte) (startKey, endKey []byte) {
+		return []byte{byte(table), hashByte & 0xe0}, []byte{byte(table), hashByte | 0x1f, 0xff, 0xff, 0xff, 0xff}
+	}
+	intact := damageFixture{files: vfs.NewCrashableMem()}
+	engine := intact.openEngine(t)
+	rows := openTable(engine, table)
+	for account := range accountCount {
+		key, value := getRow(account)
+		rows.Set(ColumnData, key, value)
+	}
+	flushRanges(t, engine, nil, rows)
+	intact.table = slices.MaxFunc(engine.ListTables(), func(a, b Table) int { return int(a.SizeBytes) - int(b.SizeBytes) })
+	require.True(t, intact.table.bounds.overlapsRuns())
+	require.NoError(t, engine.Close())
+
+	// countDamagedRows requires each row of the other ranges.
+	countDamagedRows := func(engine *Engine, damage Damage) (damagedCount int) {
+		for account := range accountCount {
+			if key, expected := getRow(account); damage.Overlaps(getSpan(key[1])) {
+				damagedCount++
+			} else {
+				value, _ := engine.OpenRange(getSpan(key[1])).Get(ColumnData, key)
+				require.Equal(t, expected, value, "account=%d", account)
+			}
+		}
+		return damagedCount
+	}
+	const footerBytes = 53
+	for offset, end := int64(0), int64(len(intact.readTable(t)))-footerBytes; offset < end; offset += 1 + (end-offset)/3 {
+		f := intact.cloneFiles()
+		f.flipBit(t, f.table.path, offset)
+		engine := f.openEngine(t)
+		scrubTables(engine)
+		damage, err := engine.LocateDamage(nil)
+		require.NoError(t, err)
+		damagedCount := countDamagedRows(engine, damage)
+		require.Positive(t, damagedCount, "offset=%d", offset)
+		if offset < accountCount*500 {
+			require.Less(t, damagedCount, 3*damageRowCount, "offset=%d", offset)
+		}
+		isDone, err := engine.ExciseDamage(damage)
+		require.True(t, isDone && err == nil, "offset=%d error=%v", offset, err)
+		scrubTables(engine)
+		require.False(t, engine.HasSuspectTables(), "offset=%d", offset)
+		countDamagedRows(engine, damage)
+		require.NoError(t, engine.Close())
+	}
 }
