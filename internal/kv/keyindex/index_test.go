@@ -176,6 +176,19 @@ func TestPeriodOfLostEntriesIsReplaced(t *testing.T) {
 	}
 }
 
+// A delayed freeze has a lower timestamp than the lost one that it replaces.
+func TestLostPeriodWithHigherIDProvesNothing(t *testing.T) {
+	c := newTestCluster(t, 1, 1, largeMemoryBytes)
+	n, archived := c.nodes[0], c.ranges[0]
+	beforeLoss := *archived
+	c.lastPeriodID = 100
+	c.runPasses(1, 100)
+	*archived, c.lastPeriodID = beforeLoss, 0
+	c.restartNode(n, nil)
+	c.runPasses(1, 100)
+	c.requireNoFalseAbsence(n, 1)
+}
+
 // After a restart the rows of a replica are older than its index, until it has applied its log again.
 func TestIndexThatIsAheadOfItsReplicaIsKept(t *testing.T) {
 	c := newTestCluster(t, 1, 1, largeMemoryBytes)

@@ -77,7 +77,7 @@ func init() {
 			" {",
 		},
 		{
-			"key_index_trusts_lost_period", "TestPeriodOfLostEntriesIsReplaced",
+			"key_index_trusts_lost_period", "TestLostPeriodWithHigherIDProvesNothing",
 			"!r.history.Load().containsID(lookup.periodID):",
 			"!r.history.Load().containsID(purgedID):",
 		},
