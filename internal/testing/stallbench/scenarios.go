@@ -43,7 +43,7 @@ func ListScenarios() []Scenario {
 	nine := devcluster.Options{NodeCount: 9, Placement: config.Placement{ReplaceAfter: replaceAfter}}
 	// Only a larger cluster has a majority of placement whose loss leaves the other ranges available.
 	sparse := devcluster.Options{NodeCount: 15, RangesPerTable: 3}
-	// With a hot set, added nodes would stand by and receive nothing.
+	// With a hot set, added nodes would stand by and receive nothing. hot-set-formed has the default settings.
 	growing := devcluster.Options{NodeCount: 6, RangesPerTable: 12, Placement: config.Placement{MinHotCopysets: 9}}
 	manyRanges := devcluster.Options{NodeCount: 3, RangesPerTable: 1500}
 	spareGateway := devcluster.Options{NodeCount: 5, GatewayCount: 3}
@@ -77,7 +77,8 @@ func ListScenarios() []Scenario {
 		{Name: "tail-split-automatic", cluster: smallRanges, runTrial: waitForTailMove, targets: split},
 		{Name: "node-destroyed", cluster: nine, runTrial: destroyNode, targets: recovery},
 		{Name: "rack-cut-off", cluster: nine, runTrial: cutOffRack, targets: recovery},
-		{Name: "nodes-added", cluster: growing, needsNewCluster: true, runTrial: addNodes, targets: recovery},
+		{Name: "nodes-added", cluster: growing, needsNewCluster: true, runTrial: addNodes((*session).checkBalanced), targets: recovery},
+		{Name: "hot-set-formed", cluster: devcluster.Options{NodeCount: 6, RangesPerTable: 12}, needsNewCluster: true, runTrial: addNodes((*session).checkHotSet), targets: recovery},
 		{Name: "empty-disk", cluster: three, needsNewCluster: true, runTrial: replaceDisk(false)},
 		{Name: "old-disk", cluster: three, needsNewCluster: true, runTrial: replaceDisk(true)},
 		{Name: "background-none", cluster: five, runTrial: compareWithNormal(observeLoad), targets: background},
@@ -86,7 +87,7 @@ func ListScenarios() []Scenario {
 		{Name: "background-backup", cluster: five, needsNewCluster: true, runTrial: compareWithNormal(runCommand("backup", "run", "--once", "")), targets: background},
 		{Name: "background-catch-up", cluster: five, runTrial: compareWithNormal(returnNode(false)), targets: background},
 		{Name: "background-rebuild", cluster: five, runTrial: compareWithNormal(returnNode(true)), targets: background},
-		{Name: "background-balancing", cluster: growing, needsNewCluster: true, runTrial: compareWithNormal(addNodes), targets: background},
+		{Name: "background-balancing", cluster: growing, needsNewCluster: true, runTrial: compareWithNormal(addNodes((*session).checkBalanced)), targets: background},
 		{Name: "majority-lost", cluster: devcluster.Options{NodeCount: 9}, runTrial: stopMajority("request"), targets: deadline},
 		{Name: "oracle-down", cluster: five, runTrial: stopMajority("oracle"), targets: deadline},
 		{Name: "placement-down", cluster: sparse, runTrial: stopMajority("placement"), targets: Metrics{metricErrors: 0}},

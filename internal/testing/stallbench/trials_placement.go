@@ -78,8 +78,12 @@ func destroyNode(s *session) (trial, error) {
 	return result, err
 }
 
-// addNodes lasts until each new node has replicas and nothing moves any more.
-func addNodes(s *session) (result trial, err error) {
+// addNodes lasts until checkPlacement has succeeded for balancedTime.
+func addNodes(checkPlacement func(*session) error) func(*session) (trial, error) {
+	return func(s *session) (trial, error) { return s.recordAddedNodes(checkPlacement) }
+}
+
+func (s *session) recordAddedNodes(checkPlacement func(*session) error) (result trial, err error) {
 	wait.Sleep(s.ctx, warmupTime)
 	result.faulted, err = s.recordWindow(0, func() error {
 		for range addedCount {
@@ -89,7 +93,7 @@ func addNodes(s *session) (result trial, err error) {
 		}
 		lastMoveTime := time.Now()
 		return s.waitUntil(func() error {
-			if err := s.checkBalanced(); err != nil {
+			if err := checkPlacement(s); err != nil {
 				lastMoveTime = time.Now()
 				return err
 			}
@@ -104,6 +108,15 @@ func addNodes(s *session) (result trial, err error) {
 }
 
 func (s *session) checkBalanced() error {
+	return s.checkSettledNodes("has no replica", func(node *kaldenv1.NodeInfo) bool { return node.ReplicaCount == 0 })
+}
+
+func (s *session) checkHotSet() error {
+	return s.checkSettledNodes("has no role", func(node *kaldenv1.NodeInfo) bool { return node.Role == "mixed" })
+}
+
+// checkSettledNodes fails while a range moves, a node is not listed, or hasProblem selects one.
+func (s *session) checkSettledNodes(problem string, hasProblem func(*kaldenv1.NodeInfo) bool) error {
 	status, statusErr := s.client.Admin.GetStatus(s.ctx, &kaldenv1.GetStatusRequest{})
 	listed, listErr := s.client.Admin.ListNodes(s.ctx, &kaldenv1.ListNodesRequest{})
 	if err := errors.Join(statusErr, listErr); err != nil {
@@ -113,8 +126,8 @@ func (s *session) checkBalanced() error {
 		return fmt.Errorf("status is {%v}", status)
 	}
 	for _, node := range listed.Nodes {
-		if node.ReplicaCount == 0 {
-			return fmt.Errorf("node {%v} has no replica", node)
+		if hasProblem(node) {
+			return fmt.Errorf("node {%v} %s", node, problem)
 		}
 	}
 	return nil
