@@ -232,6 +232,9 @@ func (e *Engine) Close() error {
 		e.releaseResource(resource)
 	}
 	e.invalidateViews()
+	for path := range e.files.readers.Range {
+		e.files.closeReader(path)
+	}
 	if err := e.database.Close(); err != nil {
 		return fmt.Errorf("close storage directory=%q: %w", e.options.Directory, err)
 	}

@@ -52,6 +52,8 @@ type retainingFS struct {
 	mutex         sync.Mutex
 	isRetaining   bool
 	retainedPaths []string
+	// readers maps a path to its *sharedReader, which would keep the space of a removed file allocated.
+	readers sync.Map
 }
 
 func (f *retainingFS) Remove(path string) error {
@@ -64,6 +66,7 @@ func (f *retainingFS) Remove(path string) error {
 	if isRetained {
 		return nil
 	}
+	defer f.closeReader(path)
 	return f.FS.Remove(path)
 }
 

@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -12,13 +11,11 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 )
 
-// runFilter holds the Bloom filters of the sstables of one run of the account table, in key order. Testing
-// one through Pebble opens its sstable, which takes 20 times as long (journal/account-misses.md). A run
+// runFilter holds the Bloom filters and block indexes of the sstables of one run of the account table, in key order. Testing
+// a filter through Pebble opens its sstable, which takes 20 times as long (journal/account-misses.md). A run
 // never changes, so the filters stay valid when Pebble rewrites or excises those sstables.
 type runFilter struct {
 	// tables is nil if the run exceeds the budget. byteCount is then a lower bound.
@@ -30,6 +27,9 @@ type tableFilter struct {
 	// bounds holds whole accounts, so those of consecutive sstables can share one.
 	bounds keyInterval
 	block  []byte
+	// index and reader serve scanAccount.
+	index  []indexEntry
+	reader *sharedReader
 }
 
 // runFilterSet maps the ID of a run to its filter. It is immutable, and takes at most Options.CacheBytes.
@@ -67,21 +67,30 @@ const (
 
 // testAccount takes the Pebble key of a row in the run.
 func (s runFilterSet) testAccount(runID uint64, pebbleKey []byte) filterVerdict {
+	verdict, _ := s.findTable(runID, pebbleKey)
+	return verdict
+}
+
+// findTable is testAccount, and also returns the sstable if exactly one passes its filter.
+func (s runFilterSet) findTable(runID uint64, pebbleKey []byte) (verdict filterVerdict, table *tableFilter) {
 	filter := s[runID]
 	if filter == nil {
-		return verdictUnknown
+		return verdictUnknown, nil
 	}
 	if filter.tables == nil {
-		return verdictRead
+		return verdictRead, nil
 	}
 	prefix := pebbleKey[:measureFilterPrefix(pebbleKey)]
 	tables := filter.tables[sort.Search(len(filter.tables), func(index int) bool { return bytes.Compare(prefix, filter.tables[index].bounds.end) < 0 }):]
-	for ; len(tables) > 0 && bytes.Compare(tables[0].bounds.start, prefix) <= 0; tables = tables[1:] {
+	for verdict = verdictAbsent; len(tables) > 0 && bytes.Compare(tables[0].bounds.start, prefix) <= 0; tables = tables[1:] {
 		if filterPolicy.MayContain(pebble.TableFilter, tables[0].block, prefix) {
-			return verdictRead
+			if table != nil {
+				return verdictRead, nil
+			}
+			verdict, table = verdictRead, &tables[0]
 		}
 	}
-	return verdictAbsent
+	return verdict, table
 }
 
 // updateRunFilters loads the filters of new runs and drops those of removed ones. Small runs have priority.
@@ -125,37 +134,39 @@ func (e *Engine) loadRunFilter(runID uint64, tables []Table, maxBytes int64) *ru
 		if e.isClosing() || index > 0 && table.bounds.overlapsInterval(tables[index-1].bounds) {
 			return nil
 		}
-		filterBlock, err := e.readFilterBlock(table.path)
+		loaded, err := e.loadTableFilter(runID, table)
 		if err != nil {
 			return nil
 		}
-		if filter.byteCount += int64(len(filterBlock)); filter.byteCount > maxBytes {
+		if filter.byteCount += int64(len(loaded.block) + len(loaded.index)*indexEntryBytes); filter.byteCount > maxBytes {
 			return &runFilter{byteCount: filter.byteCount}
 		}
-		bounds := table.bounds.alignToPrefixes()
-		filter.tables = append(filter.tables, tableFilter{keyInterval{bytes.Clone(bounds.start), bytes.Clone(bounds.end)}, filterBlock})
+		filter.tables = append(filter.tables, loaded)
 	}
 	return filter
 }
 
 var errNoFilter = errors.New("sstable has no filter block")
 
-func (e *Engine) readFilterBlock(path string) (filterBlock []byte, err error) {
-	err = e.readTable(path, func(reader *sstable.Reader) error {
-		layout, err := reader.Layout()
-		if err != nil {
-			return err
-		}
-		handle, hasFilter := layout.FilterByName("fullfilter." + filterPolicy.Name())
-		if !hasFilter {
-			return errNoFilter
-		}
-		buffer, err := reader.BlockReader().Read(context.Background(), block.NoReadEnv, nil, handle, blockkind.Filter, func(*block.Metadata, []byte) error { return nil })
-		if err == nil {
-			filterBlock = bytes.Clone(buffer.BlockData())
-			buffer.Release()
-		}
-		return err
-	})
-	return filterBlock, err
+func (e *Engine) loadTableFilter(runID uint64, table Table) (filter tableFilter, err error) {
+	if filter.reader, err = e.openSharedReader(table.path); err != nil {
+		return filter, err
+	}
+	layout, err := filter.reader.readLayout()
+	if err != nil {
+		return filter, err
+	}
+	handle, hasFilter := layout.FilterByName("fullfilter." + filterPolicy.Name())
+	if !hasFilter {
+		return filter, errNoFilter
+	}
+	buffer, err := filter.reader.readBlock(handle, blockkind.Filter, nil)
+	if err != nil {
+		return filter, err
+	}
+	defer buffer.Release()
+	bounds := table.bounds.alignToPrefixes()
+	filter.bounds, filter.block = keyInterval{bytes.Clone(bounds.start), bytes.Clone(bounds.end)}, bytes.Clone(buffer.BlockData())
+	filter.index, err = filter.reader.readIndex(runID, layout)
+	return filter, err
 }

@@ -197,7 +197,7 @@ func TestScanPrependedReadsOnlyTheNewestRunOfAnAccount(t *testing.T) {
 	engine.invalidateViews()
 	require.Equal(t, []string{"3"}, readEntries(1))
 	require.Equal(t, pebbleFilterCounts{previousFilterCounts.rejected + flushCount - 3, previousFilterCounts.matched + 1}, getFilterCounts(engine))
-	engine.options.CacheBytes = 4 << 10
+	engine.options.CacheBytes = 5 << 10
 	engine.runFilters.updateMutex.Unlock()
 	engine.updateRunFilters()
 	residentCount := 0

@@ -44,22 +44,28 @@ func (l layers) scanPrepended(stored *view, column Column, startKey, endKey []by
 		return l.scanRows(stored, column, startKey, endKey, false, visit)
 	}
 	stored.resumeKey = append(stored.resumeKey[:0], startKey...)
-	for index := 0; index <= len(runs) && bytes.Compare(stored.resumeKey, endKey) < 0; index++ {
+	needsMore := true
+	visitRow := func(key, value []byte) bool {
+		stored.resumeKey = append(append(stored.resumeKey[:0], key...), 0)
+		needsMore = value == nil || visit(key, value)
+		return needsMore
+	}
+	isAccountScan := isInOneAccount(startKey, endKey)
+	for index := 0; needsMore && index <= len(runs) && bytes.Compare(stored.resumeKey, endKey) < 0; index++ {
 		scanned, baseColumn := segment{keyInterval{stored.resumeKey, endKey}, nil}, column
 		if index < len(runs) {
 			scanned.runs, baseColumn = runs[index:index+1], 0
-		}
-		rows, needsMore := stored.openCursor(scanned, baseColumn, false), true
-		for needsMore && rows.isValid() {
-			stored.resumeKey = append(append(stored.resumeKey[:0], rows.getKey()...), 0)
-			if value := rows.readValue(); value != nil {
-				needsMore = visit(rows.getKey(), value)
-			}
-			if needsMore {
-				rows.advanceRow()
+			stored.pebbleKey = appendRunKey(stored.pebbleKey[:0], runs[index].id, stored.resumeKey)
+			stored.boundKey = appendRunKey(stored.boundKey[:0], runs[index].id, endKey)
+			if isAccountScan && stored.scanAccount(runs[index].id, stored.pebbleKey, stored.boundKey, visitRow) {
+				continue
 			}
 		}
-		if rows.closeCursor(); !needsMore || rows.err != nil {
+		rows := stored.openCursor(scanned, baseColumn, false)
+		for rows.isValid() && visitRow(rows.getKey(), rows.readValue()) {
+			rows.advanceRow()
+		}
+		if rows.closeCursor(); rows.err != nil {
 			return rows.err
 		}
 	}

@@ -42,19 +42,27 @@ func (e *Engine) ListTables() []Table {
 
 // readTable passes read a reader that bypasses the block cache, which would hide damage on the disk.
 func (e *Engine) readTable(path string, read func(*sstable.Reader) error) error {
-	file, err := e.options.FS.Open(path)
+	reader, err := e.openTable(path)
 	if err != nil {
 		return err
 	}
+	return errors.Join(read(reader), reader.Close())
+}
+
+func (e *Engine) openTable(path string) (*sstable.Reader, error) {
+	file, err := e.options.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
-		return errors.Join(err, file.Close())
+		return nil, errors.Join(err, file.Close())
 	}
 	reader, err := sstable.NewReader(context.Background(), readable, e.readerOptions)
 	if err != nil {
-		return errors.Join(err, readable.Close())
+		return nil, errors.Join(err, readable.Close())
 	}
-	return errors.Join(read(reader), reader.Close())
+	return reader, nil
 }
 
 // iterateTable passes iterate an iterator over the rows of table, and returns the iterator's error.

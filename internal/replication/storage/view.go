@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,8 +24,9 @@ type view struct {
 	// generation is that of the slot from which the view was acquired.
 	generation uint64
 	// The remaining fields are reused between calls.
-	cursor                         storedCursor
-	pebbleKey, boundKey, resumeKey []byte
+	cursor                                storedCursor
+	scanner                               blockScanner
+	pebbleKey, boundKey, resumeKey, value []byte
 }
 
 // newView relies on a run being ingested before a list names it, and deleted only after a list omits it.
@@ -33,21 +35,26 @@ func (e *Engine) newView() *view {
 		filters, runs := e.runFilters.getSet(), e.runs.Load()
 		iterator := e.newIterator()
 		if e.runs.Load() == runs {
-			return &view{iterator: iterator, runs: runs, filters: filters}
+			created := &view{iterator: iterator, runs: runs, filters: filters}
+			created.scanner.buffers.Init(blockBufferCount)
+			return created
 		}
 		closeIterator(iterator)
 	}
 }
 
-func (v *view) closeView() { closeIterator(v.iterator) }
+func (v *view) closeView() {
+	closeIterator(v.iterator)
+	v.scanner.buffers.Release()
+}
 
 // getValue returns nil if the row is absent. The value is valid until the next use of v.
 func (v *view) getValue(column Column, key []byte) ([]byte, error) {
 	runs, _ := v.runs.findRuns(column, key)
 	for _, r := range runs {
 		v.pebbleKey = appendRunKey(v.pebbleKey[:0], r.id, key)
-		if value, found, err := v.seekExactly(v.filters.testAccount(r.id, v.pebbleKey)); found || err != nil {
-			return decodeRunValue(value), err
+		if value, found, err := v.getRunValue(r.id); found || err != nil {
+			return value, err
 		}
 	}
 	verdict := v.testBase(column, key)
@@ -57,6 +64,22 @@ func (v *view) getValue(column Column, key []byte) ([]byte, error) {
 		value = []byte{}
 	}
 	return value, err
+}
+
+// getRunValue looks up v.pebbleKey in a run. The value of a tombstone is nil.
+func (v *view) getRunValue(runID uint64) (value []byte, found bool, err error) {
+	v.boundKey = append(append(v.boundKey[:0], v.pebbleKey...), 0)
+	if v.scanAccount(runID, v.pebbleKey, v.boundKey, func(_, stored []byte) bool {
+		if found = true; stored != nil {
+			v.value = append(slices.Grow(v.value[:0], 1), stored...)
+			value = v.value
+		}
+		return false
+	}) {
+		return value, found, nil
+	}
+	value, found, err = v.seekExactly(v.filters.testAccount(runID, v.pebbleKey))
+	return decodeRunValue(value), found, err
 }
 
 // testBase yields verdictAbsent for a key of the account table if the base of column has none of its rows, as
