@@ -21,14 +21,19 @@ var targetedTests = map[string]targetedTest{
 	"floor_is_not_durable":                  {"internal/replication/multiraft", "^TestDamagedLogDoesNotElectLaggingReplica$"},
 	"account_read_ahead_is_reused":          {"internal/kv/mvcc", "^TestReadAheadNeverYields"},
 	"account_scan_omits_frozen_rows":        {"internal/kv/mvcc", "^TestScanListsEachAccountOnce"},
+	"lookup_ignores_queue":                  {"internal/kv/mvcc", "^TestLookupReportsQueuedPrewriteUnlessRowIsFinal$"},
 	"missing_anchor_is_trusted":             {simulationDirectory, "^TestOldCopyWaitsForAbsentVoter$/new_machine"},
+	"no_floor_after_loss":                   {"internal/replication/multiraft", "^TestReplicaRefusesCandidatesBelowItsLostEntries$"},
 	"old_disk_votes":                        {simulationDirectory, "^TestOldDiskDoesNotVoteWithLaggingReplica$"},
 	"oracle_sends_only_first_tail_change":   {"internal/kv/oracle", "^TestTailCountOfADeliveredTimestampIsFinal$"},
 	"oracle_does_not_save_tail_changes":     {"internal/kv/oracle", "^TestTailCountOfADeliveredTimestampIsFinal$"},
 	"evidence_lookup_uses_stale_tail_count": {sealerDirectory, "^TestLogIsCompleteAcrossChangesOfTheTailCount$"},
+	"provisional_read_needs_no_quorum":      {"internal/kv/router", "^TestProvisionalResultNeedsQuorumOfTheLeadersConfiguration$"},
+	"read_ignores_unproposed_writes":        {"internal/replication/multiraft", "^TestSequenceIsNotReleasedWhileItsWriteIsQueuedOrProposed$"},
 	"sealer_does_not_close_tail":            {"internal/kv/mvcc", "^TestClosedBoundIsInheritedAndScanWaitsForLocksBelowIt$"},
 	"sealer_overlap_skips_unread_intervals": {sealerDirectory, "^TestEveryHeadIsThePrefixAtItsTimestamp$"},
 	"single_segment_header":                 {"internal/replication/raftlog", "^TestDamageWithinOnePageLosesOnlyItsContent$"},
+	"vote_below_floor":                      {"internal/replication/multiraft", "^TestReplicaRefusesCandidatesBelowItsLostEntries$"},
 }
 
 var testFailurePattern = regexp.MustCompile(`--- FAIL: (\w+)`)
