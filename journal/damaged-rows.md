@@ -41,3 +41,9 @@ Without that floor the simulation fails within 17 seeds.
 It reads 8 MiB/s, one sstable at a time, which covers 1 TB in 33 hours. The order is random, so it needs
 no stored cursor. It bypasses the block cache but not the page cache: evicting hot pages would cost
 latency, and cold pages are not cached.
+
+## The version in an sstable's footer
+
+One simulation seed in 650 flipped the lowest bit of that version, which no checksum covers in the row format. Pebble then took the table
+for a columnar one and panicked, at every start. The test that flips a bit in each byte of the footer had chosen another bit of that byte.
+The file system wrapper now reports any version but ours as corruption.

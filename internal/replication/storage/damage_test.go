@@ -124,6 +124,27 @@ func TestBitFlipAnywhereInTableIsFoundAndExcised(t *testing.T) {
 	}
 }
 
+// The footer has no checksum, and the next version is one bit away.
+func TestTableWithTheVersionOfAnotherFormatIsDamaged(t *testing.T) {
+	intact := newDamageFixture(t)
+	versionOffset := int64(len(intact.readTable(t)) - len(tableTrailer))
+	for version := range byte(9) {
+		f := intact.cloneFiles()
+		file, err := f.files.OpenReadWrite(f.table.path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte{version}, versionOffset)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+
+		engine := f.openEngine(t)
+		scrubTables(engine)
+		damage, err := engine.LocateDamage(nil)
+		require.NoError(t, err)
+		require.Equal(t, version == 4, len(damage) == 0, "version=%d", version)
+		requireRepair(t, engine, damage)
+	}
+}
+
 func requireRepair(t *testing.T, engine *Engine, damage Damage) {
 	require.NoError(t, engine.LinkSpan("/damaged", []byte{firstDamageKey}, []byte{firstDamageKey + 1}))
 	isDone, err := engine.ExciseDamage(damage)

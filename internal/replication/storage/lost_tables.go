@@ -1,6 +1,9 @@
 package storage
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,11 +11,12 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Pebble treats a missing or resized sstable, and an unreadable sector, as a failure of the whole
-// database. This file turns each into the corruption of one sstable.
+// database, and panics on a wrong version in a footer. This file turns each into the corruption of one sstable.
 
 // lostTablePattern finds the file numbers in the error of Pebble's consistency check, which has no type.
 var lostTablePattern = regexp.MustCompile(`(?m)^L\d+: (\d+): `)
@@ -63,8 +67,26 @@ type badSectorFile struct{ vfs.File }
 func (f badSectorFile) ReadAt(buffer []byte, offset int64) (byteCount int, err error) {
 	for range 2 {
 		if byteCount, err = f.File.ReadAt(buffer, offset); !errors.Is(err, syscall.EIO) {
-			return byteCount, err
+			return byteCount, cmp.Or(f.checkVersion(buffer[:byteCount], offset), err)
 		}
 	}
 	return byteCount, fmt.Errorf("%w: %s", pebble.ErrCorruption, err.Error())
+}
+
+// tableTrailer ends every sstable: its version, which no checksum covers, and the magic number.
+var tableTrailer = func() []byte {
+	magic, version := sstable.TableFormatPebblev4.AsTuple()
+	return append(binary.LittleEndian.AppendUint32(nil, version), magic...)
+}()
+
+// checkVersion returns a corruption error if content, read at offset, is a footer with another version.
+func (f badSectorFile) checkVersion(content []byte, offset int64) error {
+	if !bytes.HasSuffix(content, tableTrailer[4:]) || bytes.HasSuffix(content, tableTrailer) || len(content) < len(tableTrailer) {
+		return nil
+	}
+	info, err := f.Stat()
+	if err != nil || info.Size() != offset+int64(len(content)) {
+		return err
+	}
+	return fmt.Errorf("%w: sstable ends with %x, expected %x", pebble.ErrCorruption, content[len(content)-len(tableTrailer):], tableTrailer)
 }
