@@ -6,10 +6,10 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 )
 
-// A scan of a Snapshot yields after yieldScanBytes, and a sort before each partition of yieldSortCount items.
+// A scan of a Snapshot yields after yieldScanBytes, and a sort after yieldComparisonCount comparisons.
 const (
-	yieldScanBytes = 16 << 10
-	yieldSortCount = 64
+	yieldScanBytes       = 16 << 10
+	yieldComparisonCount = 4096
 )
 
 // yieldToJobs is a variable for tests.
