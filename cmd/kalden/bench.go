@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/testing/workload"
@@ -70,7 +71,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&settings.options.SharedMerchant, "shared-merchant", "", "`ID` of a merchant account that several benchmarks use at once")
 	local := devcluster.Options{NodeCount: devcluster.DefaultNodeCount, GatewayCount: max(coreCount/10, 1)}
 	localFlags := newLocalClusterFlags(&local)
-	localFlags.BoolVar(&local.ShouldPinLoops, "pin-loops", true, "give each event loop its own CPU, if there are four CPUs per process")
+	shouldPinLoops := localFlags.Bool("pin-loops", true, "let each busy event loop reserve a CPU, as in any cluster")
 	flags.AddFlagSet(localFlags)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -89,6 +90,7 @@ func newBenchCommand() *cobra.Command {
 			}
 			return runBench(command, path, settings)
 		}
+		local.IsPinningDisabled = !*shouldPinLoops
 		return runWithTemporaryCluster(command.Context(), local, func(cluster *devcluster.Cluster) error {
 			fmt.Fprintf(standardError, "local cluster: %s\n", describeLocalCluster(cluster))
 			if runtime.GOOS == "linux" {
@@ -110,6 +112,7 @@ func runBench(command *cobra.Command, clusterPath string, settings benchSettings
 		defer lock.Close()
 		settings.options.Namespace = namespace
 	}
+	go eventloop.AvoidReservedCPUs(ctx)
 	cluster, err := openClient(clusterPath, settings.timeout)
 	if err != nil {
 		return err

@@ -3,8 +3,6 @@ package main
 import (
 	"os"
 	"path/filepath"
-	"runtime"
-	"strings"
 	"testing"
 	"time"
 
@@ -35,13 +33,6 @@ func TestDemoVerifiesAndRemovesItsCluster(t *testing.T) {
 	entries, err := os.ReadDir(temporaryDirectory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
-}
-
-func TestBenchPinsLoopsIfTheMachineHasEnoughCPUs(t *testing.T) {
-	stdout, stderr, err := captureKalden(t, "bench", "--nodes", "1", "--gateways", "1", "--memory-mib", "64", "--accounts", "100", "--rate", "200", "--duration", "500ms", "--json")
-	require.NoError(t, err, stderr)
-	require.Contains(t, stdout, `"verified": true`)
-	require.Equal(t, runtime.GOOS == "linux" && runtime.GOMAXPROCS(0) >= 8, strings.Contains(stderr, "event loops pinned"), stderr)
 }
 
 func TestBadArgumentsNameTheValue(t *testing.T) {

@@ -50,9 +50,6 @@ func describeLocalCluster(cluster *devcluster.Cluster) string {
 	if roundTrip := cluster.GetRoundTrip(); roundTrip > 0 {
 		description += ", round trip " + roundTrip.String()
 	}
-	if cluster.PinnedLoopCount > 0 {
-		description += ", event loops pinned"
-	}
 	return description
 }
 

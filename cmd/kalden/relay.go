@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/relay"
 	"github.com/kalden/kalden/internal/testing/faults/instrument"
 )
@@ -41,6 +42,7 @@ func newRelayCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, routes []string) error {
 		debug.SetGCPercent(relayGCPercent)
 		group, ctx := errgroup.WithContext(command.Context())
+		go eventloop.AvoidReservedCPUs(ctx)
 		if *faultsFile != "" {
 			instrument.ImpairRelay(ctx, *faultsFile)
 		}

@@ -4,14 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"strconv"
 
 	"golang.org/x/sys/unix"
 )
 
-// ListAllowedCPUs returns the CPUs on which the calling thread may run.
-func ListAllowedCPUs() ([]int, error) {
+// listAllowedCPUs returns the CPUs on which the calling thread may run.
+func listAllowedCPUs() ([]int, error) {
 	var set unix.CPUSet
 	err := unix.SchedGetaffinity(0, &set)
 	var cpus []int
@@ -23,10 +22,10 @@ func ListAllowedCPUs() ([]int, error) {
 	return cpus, err
 }
 
-// RestrictThreads restricts the present and future threads of the process to cpus.
-func RestrictThreads(cpus []int) error {
+// restrictThreads restricts the present and future threads of the process, except one, to cpus.
+func restrictThreads(cpus []int, exceptedThreadID int) error {
 	// A new thread inherits the affinity of its creator, which one pass may not yet have reached.
-	for isDone, isRestricted := false, map[int]bool{}; !isDone; {
+	for isDone, isRestricted := false, map[int]bool{exceptedThreadID: true}; !isDone; {
 		threads, err := os.ReadDir("/proc/self/task")
 		if err != nil {
 			return err
@@ -44,10 +43,11 @@ func RestrictThreads(cpus []int) error {
 	return nil
 }
 
-// pinGoroutine gives the caller a thread of its own on cpu. The runtime creates no thread from it.
-func pinGoroutine(cpu int) error {
-	runtime.LockOSThread()
-	return setAffinity(0, cpu)
+// PinToCPU permanently reserves loopCPU for the loop, and restricts all other threads of the process to workerCPUs.
+// The goroutine that will call Run calls it, before any task is spawned.
+func (r *Runner) PinToCPU(loopCPU int, workerCPUs []int) error {
+	r.waits.isPinned = true
+	return lockLoopThread().setAffinities([]int{loopCPU}, workerCPUs)
 }
 
 func setAffinity(threadID int, cpus ...int) error {

@@ -10,14 +10,14 @@ import (
 )
 
 func TestPinnedLoopSharesNoCPUWithItsJobs(t *testing.T) {
-	cpus, err := ListAllowedCPUs()
+	cpus, err := listAllowedCPUs()
 	require.NoError(t, err)
 	if len(cpus) < 2 {
 		t.Skipf("cpus=%v: the test needs two", cpus)
 	}
-	defer func() { require.NoError(t, RestrictThreads(cpus)) }()
+	defer func() { require.NoError(t, restrictThreads(cpus, 0)) }()
 	requireCPUs := func(expected []int) {
-		allowed, err := ListAllowedCPUs()
+		allowed, err := listAllowedCPUs()
 		assert.NoError(t, err)
 		assert.Equal(t, expected, allowed)
 	}

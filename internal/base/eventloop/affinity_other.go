@@ -2,14 +2,19 @@
 
 package eventloop
 
-import "errors"
+import (
+	"errors"
+)
 
 var errNoAffinity = errors.New("CPU affinity needs Linux")
 
-// ListAllowedCPUs fails on this system.
-func ListAllowedCPUs() ([]int, error) { return nil, errNoAffinity }
+func listAllowedCPUs() ([]int, error) { return nil, errNoAffinity }
 
-// RestrictThreads fails on this system.
-func RestrictThreads([]int) error { return errNoAffinity }
+func restrictThreads([]int, int) error { return errNoAffinity }
 
-func pinGoroutine(int) error { return errNoAffinity }
+func newScheduler() cpuScheduler { return nil }
+
+func lockLoopThread() cpuScheduler { return nil }
+
+// PinToCPU fails on this system.
+func (*Runner) PinToCPU(int, []int) error { return errNoAffinity }

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -23,6 +24,10 @@ type poller struct {
 	sockets, notifier int
 	notifierFile      *os.File
 	isArmed           atomic.Bool
+	// interrupter is an eventfd that ends blockThread. A File, unlike a descriptor, may be written after it is closed.
+	interrupter         *os.File
+	isBlocked           atomic.Bool
+	blockingDescriptors [2]unix.PollFd
 
 	callbacks map[int32]func()
 	lastID    int32
@@ -35,9 +40,12 @@ type poller struct {
 func openPoller(wake func()) *poller {
 	sockets, socketsErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	notifier, notifierErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	err := errors.Join(socketsErr, notifierErr, unix.SetNonblock(notifier, true),
+	interrupter, interrupterErr := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	err := errors.Join(socketsErr, notifierErr, interrupterErr, unix.SetNonblock(notifier, true),
 		unix.EpollCtl(notifier, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
 	p := &poller{sockets: sockets, notifier: notifier, notifierFile: os.NewFile(uintptr(notifier), "epoll"), callbacks: map[int32]func(){}}
+	p.interrupter = os.NewFile(uintptr(interrupter), "eventfd")
+	p.blockingDescriptors = [2]unix.PollFd{{Fd: int32(interrupter), Events: unix.POLLIN}, {Fd: int32(sockets), Events: unix.POLLIN}}
 	rawNotifier, rawErr := p.notifierFile.SyscallConn()
 	// Only a file that the runtime polls accepts a deadline.
 	if errors.Join(err, rawErr, p.notifierFile.SetReadDeadline(time.Time{})) != nil {
@@ -59,7 +67,7 @@ func openPoller(wake func()) *poller {
 
 func (p *poller) closePoller() {
 	if p != nil {
-		_, _ = p.notifierFile.Close(), unix.Close(p.sockets)
+		_, _, _ = p.notifierFile.Close(), p.interrupter.Close(), unix.Close(p.sockets)
 	}
 }
 
@@ -79,6 +87,32 @@ func (p *poller) findReadable() bool {
 	}
 	p.eventCount = pollEvents(p.sockets, p.events[:])
 	return p.eventCount > 0
+}
+
+// blockThread waits until a socket is readable, wakeup has an element, or timeout has passed. It keeps the
+// processor, so the kernel wakes only this thread. The runtime's signal of preemption ends it early.
+func (p *poller) blockThread(wakeup chan struct{}, timeout time.Duration) {
+	if p == nil {
+		return
+	}
+	p.isBlocked.Store(true)
+	defer p.isBlocked.Store(false)
+	if len(wakeup) > 0 {
+		return
+	}
+	descriptors, timespec := &p.blockingDescriptors, unix.NsecToTimespec(int64(timeout))
+	count, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(descriptors)), uintptr(len(descriptors)), uintptr(unsafe.Pointer(&timespec)), 0, 0, 0)
+	if errno == 0 && count > 0 && descriptors[0].Revents != 0 {
+		var counter uint64
+		_, _, _ = unix.RawSyscall(unix.SYS_READ, uintptr(descriptors[0].Fd), uintptr(unsafe.Pointer(&counter)), unsafe.Sizeof(counter)) // It is readable.
+	}
+}
+
+// interruptThread follows each send to the wakeup channel of blockThread. Any goroutine may call it.
+func (p *poller) interruptThread() {
+	if p != nil && p.isBlocked.CompareAndSwap(true, false) {
+		_, _ = p.interrupter.Write(binary.NativeEndian.AppendUint64(nil, 1)) // It fails only once the loop has stopped.
+	}
 }
 
 func (p *poller) runCallbacks() {

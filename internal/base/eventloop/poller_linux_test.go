@@ -3,9 +3,11 @@ package eventloop
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestWatchedSocketIsReportedUntilItIsDrained(t *testing.T) {
@@ -31,4 +33,26 @@ func TestWatchedSocketIsReportedUntilItIsDrained(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, sent, []byte{receiveValue(t, received), receiveValue(t, received)})
 	}
+}
+
+func TestPostInterruptsOnlyABlockedThread(t *testing.T) {
+	runner, sockets := NewRunner(), openPoller(func() {})
+	defer sockets.closePoller()
+	runner.sharedPoller.Store(sockets)
+	isInterrupted := func() bool {
+		count, err := unix.Poll(sockets.blockingDescriptors[:1], 0)
+		require.NoError(t, err)
+		return count > 0
+	}
+	runner.signalWakeup()
+	require.False(t, isInterrupted())
+	sockets.blockThread(runner.wakeup, time.Hour)
+	<-runner.wakeup
+
+	sockets.isBlocked.Store(true)
+	runner.signalWakeup()
+	require.True(t, isInterrupted())
+	<-runner.wakeup
+	sockets.blockThread(runner.wakeup, time.Hour)
+	require.False(t, isInterrupted())
 }

@@ -29,10 +29,14 @@ type Runner struct {
 	alarm     *time.Timer
 	alarmTime time.Duration
 	// poller is nil where the system has none.
-	poller     *poller
-	batchCount atomic.Uint64
-	spin       spinPolicy
-	pauses     pauseDetector
+	poller *poller
+	// sharedPoller is poller for other goroutines.
+	sharedPoller atomic.Pointer[poller]
+	batchCount   atomic.Uint64
+	waits        waitPolicy
+	// reservation is nil unless ReserveCPUWhenBusy has enabled it.
+	reservation *cpuReservation
+	pauses      pauseDetector
 	// minBatchInterval belongs to the loop.
 	minBatchInterval time.Duration
 	// idleWorkers hands a job of Go to a goroutine whose stack has already grown.
@@ -57,34 +61,29 @@ func NewRunner() *Runner {
 	}
 }
 
-// PinToCPU reserves loopCPU for the loop, and restricts all other threads of the process to workerCPUs.
-// The goroutine that will call Run calls it, before any task is spawned.
-func (r *Runner) PinToCPU(loopCPU int, workerCPUs []int) error {
-	r.spin.isPinned = true
-	if err := RestrictThreads(workerCPUs); err != nil {
-		return err
-	}
-	return pinGoroutine(loopCPU)
-}
-
 // Run executes callbacks until ctx is done. It does not wait for work started by Go.
 func (r *Runner) Run(ctx context.Context) {
 	defer close(r.stopped)
 	defer r.tasks.Stop()
 	r.poller = openPoller(r.signalWakeup)
+	r.sharedPoller.Store(r.poller)
 	defer r.poller.closePoller()
-	r.spin.isAllowed = runtime.GOMAXPROCS(0) >= minSpinProcessorCount
+	r.waits.canKeepProcessor = runtime.GOMAXPROCS(0) >= minKeepingProcessorCount
 	for batchTime := r.Now(); ctx.Err() == nil; {
 		r.runBatch()
 		if delay := batchTime + r.minBatchInterval - r.Now(); delay > 0 {
-			r.spin.sleepBetweenBatches(delay)
+			r.waits.sleepBetweenBatches(delay)
 		}
 		waitTime := r.Now()
 		r.pauses.checkInterval(batchTime, waitTime, true)
 		r.waitForWork(ctx, waitTime)
 		nextBatchTime := r.Now()
 		r.pauses.checkInterval(max(waitTime, r.timers.getNextDueTime()), nextBatchTime, false)
-		r.spin.recordCycle(waitTime-batchTime, nextBatchTime-waitTime)
+		if r.waits.recordCycle(waitTime-batchTime, nextBatchTime-waitTime) && r.reservation != nil {
+			if r.waits.isPinned = r.reservation.isPinned.Load(); r.waits.isBusy && !r.waits.isSharing {
+				r.reservation.signalDemand()
+			}
+		}
 		batchTime = nextBatchTime
 	}
 }
@@ -114,16 +113,17 @@ func (r *Runner) runBatch() {
 // waitForWork blocks until the next batch may have work, or until ctx is done.
 func (r *Runner) waitForWork(ctx context.Context, startTime time.Duration) {
 	dueTime, now := r.timers.getNextDueTime(), startTime
-	for isSpinning := true; isSpinning; now = r.Now() {
-		// No thread waits for the CPU of a pinned loop, and its goroutine takes two wake-ups to yield.
-		if isSpinning = r.spin.shouldSpin(now - startTime); !r.spin.isPinned {
-			if isSpinning {
-				yieldThread()
-			}
+	for keepsProcessor := true; keepsProcessor; now = r.Now() {
+		keepsProcessor = r.waits.shouldKeepProcessor(now - startTime)
+		// The goroutine of a pinned loop takes two wake-ups to yield.
+		if !r.waits.isPinned {
 			yieldLoop()
 		}
 		if r.poller.findReadable() || len(r.wakeup) > 0 || dueTime < now {
 			return
+		}
+		if keepsProcessor {
+			r.poller.blockThread(r.wakeup, min(dueTime-now, maxKeptWaitDuration))
 		}
 	}
 	if dueTime != r.alarmTime {
@@ -182,6 +182,7 @@ func (r *Runner) Post(callback func()) {
 func (r *Runner) signalWakeup() {
 	select {
 	case r.wakeup <- struct{}{}:
+		r.sharedPoller.Load().interruptThread()
 	default:
 	}
 }
@@ -210,7 +211,7 @@ func (r *Runner) startJob(job func()) {
 	default:
 		go r.runWorker(job)
 	}
-	if r.spin.shouldSpin(0) {
+	if r.waits.shouldKeepProcessor(0) {
 		ExpediteGoroutine()
 	}
 }

@@ -116,7 +116,7 @@ func (a *Agent) getOperationRate() float64 {
 }
 
 // computeUsage returns the usage of the node if it leads load operations per second. CPU time would not do
-// as a measure: the loop spins at a low load, and its batches grow as it gets busier.
+// as a measure: the loop's batches shrink with the load, so it is busy even at a low one.
 func (a *Agent) computeUsage(load float64) usage {
 	delayFactor := min(max(1, float64(a.loopDelay)/float64(a.timing.Apply(minOverloadDelay))), maxDelayFactor)
 	filterUsage := float64(a.disk.requests) / requestBytesPerFilterByte / float64(max(1, a.options.BlockCacheBytes))

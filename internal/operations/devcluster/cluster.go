@@ -44,9 +44,8 @@ type Options struct {
 	Archive   config.Archive
 	// EvidenceTailCount and RangesPerTable apply when the cluster is created.
 	EvidenceTailCount, RangesPerTable int
-	// ShouldPinLoops gives each initial process of a new cluster a CPU for its event loop, if the machine has
-	// enough, and keeps the caller's threads off those CPUs. Set it only for a cluster that has the machine to itself.
-	ShouldPinLoops bool
+	// IsPinningDisabled is that of config.Process.
+	IsPinningDisabled bool
 	// RoundTrip is added to the round trip of every connection to a node or gateway. A reopened cluster
 	// accepts one only if it was created with one.
 	RoundTrip time.Duration
@@ -62,8 +61,6 @@ type Cluster struct {
 	Nodes, Gateways []*Process
 	// Resources are the settings in use.
 	Resources Resources
-	// PinnedLoopCount is the number of processes whose event loop has its own CPU.
-	PinnedLoopCount int
 
 	options Options
 	layout  provision.Layout
@@ -141,15 +138,10 @@ func (c *Cluster) prepareDirectory(ctx context.Context) (isNew bool, err error) 
 	if err != nil {
 		return false, err
 	}
-	if isNew && c.options.ShouldPinLoops {
-		if err := c.pinLoops(nodes, gateways); err != nil {
-			return false, err
-		}
-	}
 	settings := provision.Settings{
 		MemoryMiB: c.Resources.MemoryMiB, NodeCPUCount: c.Resources.NodeCPUCount, GatewayCPUCount: c.Resources.GatewayCPUCount,
 		TimeoutScale: c.Resources.TimeoutScale, Placement: cmp.Or(c.options.Placement, topology.Settings.Placement),
-		Archive: cmp.Or(c.options.Archive, topology.Settings.Archive),
+		Archive: cmp.Or(c.options.Archive, topology.Settings.Archive), IsPinningDisabled: c.options.IsPinningDisabled || topology.Settings.IsPinningDisabled,
 	}
 	if isNew {
 		err = c.layout.Create(provision.Topology{

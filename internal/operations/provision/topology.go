@@ -37,12 +37,13 @@ type Member struct {
 
 // Settings are copied into the configuration file of each process. A zero field selects its default.
 type Settings struct {
-	MemoryMiB       int64            `json:"memory_mib,omitempty"`
-	NodeCPUCount    int              `json:"node_cpu_count,omitempty"`
-	GatewayCPUCount int              `json:"gateway_cpu_count,omitempty"`
-	TimeoutScale    float64          `json:"timeout_scale,omitempty"`
-	Placement       config.Placement `json:"placement,omitzero"`
-	Archive         config.Archive   `json:"archive,omitzero"`
+	MemoryMiB         int64            `json:"memory_mib,omitempty"`
+	NodeCPUCount      int              `json:"node_cpu_count,omitempty"`
+	GatewayCPUCount   int              `json:"gateway_cpu_count,omitempty"`
+	TimeoutScale      float64          `json:"timeout_scale,omitempty"`
+	IsPinningDisabled bool             `json:"disable_pinning,omitempty"`
+	Placement         config.Placement `json:"placement,omitzero"`
+	Archive           config.Archive   `json:"archive,omitzero"`
 }
 
 // Topology describes a cluster.
@@ -100,7 +101,8 @@ func (t *Topology) newProcessConfig(member Member, cpuCount int) config.Process 
 	}
 	return config.Process{
 		Version: config.FormatVersion, Name: member.Name, ListenAddress: cmp.Or(member.ListenAddress, member.Address),
-		Seeds: seeds, TimeoutScale: cmp.Or(t.Settings.TimeoutScale, 1), CPUCount: cpuCount, CPUAffinity: member.CPUAffinity,
+		Seeds: seeds, TimeoutScale: cmp.Or(t.Settings.TimeoutScale, 1), CPUCount: cpuCount,
+		CPUAffinity: member.CPUAffinity, IsPinningDisabled: t.Settings.IsPinningDisabled,
 		ClusterTLS: config.TLSFiles{CAFile: clusterCAFile, CertificateFile: clusterKeyPairFile, KeyFile: clusterKeyPairFile},
 	}
 }

@@ -12,7 +12,7 @@ import (
 // maxCPU is the highest number in the kernel's default CPU set.
 const maxCPU = 1023
 
-// CPUAffinity gives the event loop of a process a CPU of its own.
+// CPUAffinity gives the event loop of a process a fixed CPU of its own.
 type CPUAffinity struct {
 	LoopCPU int `json:"loop_cpu"`
 	// WorkerCPUs run all other threads.
@@ -42,6 +42,9 @@ func (p *Process) NewLoop() (*eventloop.Runner, error) {
 	}
 	if cpuCount > 0 {
 		runtime.GOMAXPROCS(cpuCount)
+	}
+	if p.CPUAffinity == nil && !p.IsPinningDisabled {
+		loop.ReserveCPUWhenBusy()
 	}
 	return loop, nil
 }

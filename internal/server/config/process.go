@@ -26,9 +26,11 @@ type Process struct {
 	TimeoutScale float64 `json:"timeout_scale"`
 	// CPUCount sets GOMAXPROCS. Zero means all cores.
 	CPUCount int `json:"cpu_count"`
-	// CPUAffinity cuts the median latency by about a third (journal/cpu-affinity.md). It is nil by default,
-	// because a process cannot know which CPUs others use. Set it where the process has 8 CPUs to itself.
+	// CPUAffinity replaces the automatic choice of a CPU for the event loop (journal/cpu-affinity.md). It is nil by
+	// default, and gains nothing over that choice. Set it where other programs have fixed CPUs.
 	CPUAffinity *CPUAffinity `json:"cpu_affinity,omitempty"`
+	// IsPinningDisabled turns the automatic choice off, for a machine on which another tool sets the affinity of threads.
+	IsPinningDisabled bool `json:"disable_pinning,omitempty"`
 	// ClusterTLS authenticates the process to nodes, and nodes to it.
 	ClusterTLS TLSFiles `json:"cluster_tls"`
 }

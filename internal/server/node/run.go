@@ -70,7 +70,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 		Loop: loop, Timing: settings.GetTiming(), TLS: tlsConfig, Listener: listener, Name: settings.Address,
 	})
 	options := Options{
-		Loop: loop, Network: network, FS: vfs.Default, Logger: slog.Default(), Fail: stopProcess,
+		Loop: loop, Network: network, FS: vfs.Default, Logger: slog.Default(), Fail: func(cause error) { stopProcess(loop, cause) },
 		Name: settings.Name, Rack: settings.Rack, Machine: settings.Machine, Address: settings.Address, Seeds: settings.Seeds,
 		DataDirectory: settings.DataDirectory, Timing: settings.GetTiming(), MemoryBytes: memoryBytes,
 		Provenance: anchors, HasSharedAnchor: hasSharedAnchor, Forwarders: settings.Forwarders,
@@ -106,7 +106,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 }
 
 // stopProcess exits. A retired or adopted store restarts in place instead, to rejoin unattended.
-func stopProcess(cause error) {
+func stopProcess(loop *eventloop.Runner, cause error) {
 	isAdopted := errors.Is(cause, multiraft.ErrDirectoryAdopted)
 	if isAdopted {
 		slog.Info("node restarts", "reason", cause)
@@ -117,6 +117,7 @@ func stopProcess(cause error) {
 		executable, err := os.Executable()
 		if err == nil {
 			logqueue.StandardError.Flush()
+			loop.DisableCPUReservation()
 			err = syscall.Exec(executable, os.Args, os.Environ())
 		}
 		slog.Error("restart in place", "error", err)
