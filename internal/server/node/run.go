@@ -43,6 +43,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	ballastBytes := memoryBytes / ballastDivisor
 	governor := newMemoryGovernor(memoryBytes, ballastBytes)
 	defer runtime.KeepAlive(ballast.AllocateUntouched(ballastBytes))
+	adviseHugePages(governor.heapLimit - ballastBytes)
 	debug.SetGCPercent(gcPercent)
 	debug.SetMemoryLimit(governor.heapLimit)
 

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/kalden/kalden/internal/base/ballast"
+)
+
+const (
+	// minHugePageHeapBytes keeps small nodes, of which a machine may run hundreds, on small pages.
+	minHugePageHeapBytes = 512 << 20
+	// Only the lowest hugePagePercent of the heap gets huge pages. The kernel keeps all of a huge page of
+	// which the runtime releases a part, and the runtime releases the highest addresses first.
+	hugePagePercent = 60
+	hugePageBytes   = 2 << 20
+	// One thread faults in about 250 MiB a second of memory that the host has not backed, which the heap outgrows at a high rate.
+	maxPopulatingThreadCount = 4
+	// The populated memory covers growthLeadFactor times the heap's growth so far.
+	growthLeadFactor = 3
+	heapGoalMetric   = "/gc/heap/goal:bytes"
+)
+
+// adviseHugePages asks for transparent huge pages for the Go heap, which the runtime does not do
+// itself. The allocation only makes the runtime map the addresses that later allocations reuse.
+func adviseHugePages(heapBytes int64) {
+	if heapBytes < minHugePageHeapBytes {
+		return
+	}
+	var addresses []uintptr
+	for _, block := range ballast.AllocateUntouched(heapBytes * hugePagePercent / 100) {
+		_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // Only advice.
+		addresses = append(addresses, uintptr(unsafe.Pointer(&block[0])))
+	}
+	slices.Sort(addresses)
+	// The runtime would otherwise release the blocks over the next seconds, and so undo populateHeap.
+	debug.FreeOSMemory()
+	go populateHeap(addresses, readRuntimeMetric(heapGoalMetric))
+}
+
+// populateHeap faults in the blocks at addresses ahead of the heap's growth beyond initialGoal. The
+// first touch of a huge page takes up to 10 ms on a virtual machine, which would stall the loop.
+func populateHeap(addresses []uintptr, initialGoal uint64) {
+	var threads errgroup.Group
+	threads.SetLimit(min(maxPopulatingThreadCount, (runtime.GOMAXPROCS(0)+3)/4))
+	for index := 0; index < len(addresses); {
+		collected := notifyOnCollection()
+		growthBytes := max(readRuntimeMetric(heapGoalMetric), initialGoal) - initialGoal
+		for ; index < len(addresses) && uint64(index)*ballast.BlockBytes < growthBytes*growthLeadFactor+initialGoal/2; index++ {
+			address := addresses[index]
+			threads.Go(func() error {
+				// Each call delays changes of the address space, such as those of the C allocator, until it returns.
+				for offset := uintptr(0); offset < ballast.BlockBytes; offset += hugePageBytes {
+					_, _, _ = unix.Syscall(unix.SYS_MADVISE, address+offset, hugePageBytes, unix.MADV_POPULATE_WRITE) // Only advice.
+				}
+				return nil
+			})
+		}
+		<-collected
+	}
+}
