@@ -9,7 +9,7 @@ import (
 // A scan of a Snapshot yields after yieldScanBytes, and a sort after yieldComparisonCount comparisons.
 const (
 	yieldScanBytes       = 16 << 10
-	yieldComparisonCount = 4096
+	yieldComparisonCount = 256
 )
 
 // yieldToJobs is a variable for tests.

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sync/errgroup"
@@ -15,15 +16,17 @@ import (
 const (
 	// minHugePageHeapBytes keeps small nodes, of which a machine may run hundreds, on small pages.
 	minHugePageHeapBytes = 512 << 20
-	// Only the lowest hugePagePercent of the heap gets huge pages. The kernel keeps all of a huge page of
-	// which the runtime releases a part, and the runtime releases the highest addresses first.
+	// Only the lowest hugePagePercent of the heap gets huge pages, because the runtime releases the highest addresses first.
 	hugePagePercent = 60
 	hugePageBytes   = 2 << 20
 	// One thread faults in about 250 MiB a second of memory that the host has not backed, which the heap outgrows at a high rate.
 	maxPopulatingThreadCount = 4
 	// The populated memory covers growthLeadFactor times the heap's growth so far.
 	growthLeadFactor = 3
-	heapGoalMetric   = "/gc/heap/goal:bytes"
+	// splitInterval is the least time between two passes of splitReleasedPages, which advises splitStepBytes at a time.
+	splitInterval  = 2 * time.Second
+	splitStepBytes = 8 * hugePageBytes
+	heapGoalMetric = "/gc/heap/goal:bytes"
 )
 
 // adviseHugePages asks for transparent huge pages for the Go heap, which the runtime does not do
@@ -41,6 +44,19 @@ func adviseHugePages(heapBytes int64) {
 	// The runtime would otherwise release the blocks over the next seconds, and so undo populateHeap.
 	debug.FreeOSMemory()
 	go populateHeap(addresses, readRuntimeMetric(heapGoalMetric))
+	go splitReleasedPages(addresses[0], addresses[len(addresses)-1]+ballast.BlockBytes)
+}
+
+// splitReleasedPages frees the parts of huge pages that the runtime has released. Until memory is scarce, the
+// kernel keeps them without counting them as resident. MADV_COLD splits only such pages, and changes no content.
+func splitReleasedPages(startAddress, endAddress uintptr) {
+	for {
+		<-notifyOnCollection()
+		for address := startAddress &^ (hugePageBytes - 1); address < endAddress; address += splitStepBytes {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, splitStepBytes, unix.MADV_COLD) // Only advice.
+		}
+		time.Sleep(splitInterval)
+	}
 }
 
 // populateHeap faults in the blocks at addresses ahead of the heap's growth beyond initialGoal. The
