@@ -6,8 +6,8 @@
 changed little (p99 60 ms), so the disk was not the cause. Temporary histograms showed that a job started after 0.17 ms in the
 median and 2.3 ms at p99, and that single batches of a loop took up to 7 ms. A transfer passes about 20 such steps.
 
-The kernel queues a woken thread behind the running one although other CPUs are idle. We believe that it takes a halted vCPU for
-a preempted one, but did not confirm that, and have not measured a physical machine.
+The kernel queues a woken thread behind the running one although other CPUs are idle. We first believed that it takes a halted vCPU for
+a preempted one. Its command line has `sched_vcpu_pack=15`, which is the likelier cause. Neither is confirmed, and we have not measured a physical machine.
 
 ## Options
 
@@ -40,7 +40,44 @@ Commit `74abe49` with and without `--pin-loops`, alternating, with 200,000 accou
 | `mixed`, 25,000/s, 6 s: p50 | 10.0, 9.9, 10.5 | 6.1, 5.6, 6.3 |
 | p99 | 20, 20, 21 | 18, 18, 19 |
 
-It is off by default: two processes that chose the same CPU would be slower than with no affinity.
+At first it was off by default, because two processes that chose the same CPU would be slower than with no affinity. So only the benchmark had it.
+
+## Automatic reservation
+
+A busy loop claims a CPU by binding an abstract socket, which the kernel releases with the process. Busy processes probe those addresses and keep
+their threads off claimed CPUs. Claims do not cross network namespaces, so a loop also reads its thread's run delay, and leaves a contended CPU for 5 s.
+The thread stays locked for life, because a coroutine must be resumed with the lock that it was created with.
+
+Three alternating runs of 2 to 4 s with 200,000 accounts; p50 and p99 in ms, CPU time in µs. In the first table the host became busier with each round.
+
+| First version | `mixed`, 25,000/s: p50 | `peak`, 200,000/s: p99 |
+|---|---|---|
+| No pinning | 7.7, 7.7, 11.3 | 45, 930, overloaded |
+| No pinning, always spinning | 7.7, 7.7, 11.1 | |
+| Automatic | 6.4, 4.8, 9.4 | 154, 119, overloaded |
+| Automatic, and the load generator avoids those CPUs (chosen) | 5.3, 5.3, 7.1 | 34, 72, 70 |
+| Fixed CPUs (`bfd9a3f`) | 5.7, 4.8, 9.8 | 29, 63, 76 |
+
+A busy client on the same machine thus takes much of the gain. That version left its CPU after one contended interval, in which the other processes had not
+yet seen the claim. Some runs had the CPU times of an unpinned loop, so it now takes three intervals. That gain was not measured by itself.
+
+## Blocking instead of spinning
+
+The runtime needs up to three thread wake-ups to resume a loop for a packet. A raw `ppoll` that keeps the processor needs one.
+
+| `mixed`, 25,000/s | p50 | Nodes' CPU | Gateways' CPU |
+|---|---|---|---|
+| Unpinned, in the Go scheduler | 8.5, 8.5, 8.3 | 259, 229, 253 | 168, 164, 161 |
+| Unpinned, `ppoll` | 7.8, 7.7, 7.7 | 259, 246, 249 | 177, 180, 177 |
+| Pinned, `ppoll` (chosen) | 5.8, 6.0, 5.8 | 276, 267, 282 | 185, 185, 185 |
+| Pinned, spinning | 6.0, 5.2, 6.5 | 323, 296, 283 | 217, 220, 221 |
+
+`peak` at 200,000/s had a p99 of 39, 37, 40 with `ppoll` and 363 (on fresh memory), 33, 36 with spinning, which cost 5 µs more. Spinning was removed.
+
+At 1,000 transfers/s one gateway uses 0.67 to 0.73 cores, against 0.85 to 0.89 unpinned in the Go scheduler. **A node still uses a core** (1.03 to 1.08; 0.94 to 0.97): each
+transfer has its own frames, syncs and wake-ups. Only a batching delay would lower that. We first let loops spin from 35% utilization, but a node's loop reaches that at this rate.
+
+Without `ExpediteGoroutine` after each job, `mixed` had p50 5.7, 6.8 against 5.9, 6.3, and `peak` did not change. It stays for idle clusters, where it was not measured again.
 
 ## What remains
 

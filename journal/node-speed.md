@@ -147,3 +147,31 @@ account. Every replica still evaluates, and takes only the request key's outcome
 
 - **Size-tiered compaction,** which Pebble lacks. Compactions are 27% of the nodes' time with 10 million accounts.
 - **Evidence in append-only files.** Most evidence already enters the last level directly; `storage-engine.md` compares value separation.
+
+## Checking the optimisations again
+
+`peak` at 200,000/s for 4 s, three alternating runs, with one optimisation switched off. The figures are the nodes' CPU time in µs.
+
+| Optimisation | With | Without | Verdict |
+|---|---|---|---|
+| Prefetch hints | 58, 66, 66 | 64, 72, 75 | Kept |
+| The filter of recent evidence | 80 (fresh memory), 58, 58 | 62, 59, 61 | Kept |
+| The radix sort | the same runs | 58, 57, 59 | Removed, although a profile gave it 2% |
+
+[Huge pages](huge-pages.md) stay. [Spinning](cpu-affinity.md#blocking-instead-of-spinning) and most [generated codecs](api-encoding.md) were removed.
+
+## Against `bfd9a3f`
+
+Three alternating runs with 200,000 accounts, just before `6ff89e6`. The old commit has fixed CPUs and spins; the new one has its defaults.
+
+| | `bfd9a3f` | New |
+|---|---|---|
+| `peak`, 200,000/s: CPU, µs | 87, 83, 88 | 99, 94, 94 |
+| p99, ms | 30, 85 (busy host), 28 | 42, 35, 34 |
+| `mixed`, 25,000/s: CPU, µs | 478, 478, 480 | 531, 509, 514 |
+| p50, ms | 6.3, 5.8, 6.3 | 6.1, 6.3, 6.3 |
+| p99, ms | 19.8, 18.8, 18.1 | 15.1, 12.9, 15.9 |
+
+**CPU time rose by 8%, and the limit was 5%.** The gateways use less, and the nodes 15 to 32% more. Most of that is the price of
+[keeping rounds off the loop](failover-time.md#the-loop-waited-for-the-disk). To run a round there again, we would have to prove beforehand that it reads nothing from disk, for
+every operation of every table. That was not built. The rest of the profile is flat: applying 34%, flushes 19%, the loop 11%, compactions and the collector 4% each.
