@@ -46,7 +46,10 @@ func (m *Monitor) judgeLinks() (nodeCause Cause) {
 		nodeCause = CauseQuorumLinks
 	}
 	for _, name := range slices.Concat(m.cutGateways, slices.Collect(maps.Keys(m.cutNodes))) {
-		causes[name] = CauseCut
+		// A lossy link is silent during each retransmission timeout. A cut one has no measurement after maxMessageAge.
+		if causes[name] != CauseLoss {
+			causes[name] = CauseCut
+		}
 	}
 	clear(m.cutNodes)
 	for name := range causes {
