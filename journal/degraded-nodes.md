@@ -93,6 +93,7 @@ The price: real delay on such a link, and rare spikes of delay without late time
 
 - **Wrong guess: the rule of the minority fails across copysets.** Seven of 15 is what it allows.
 - **Wrong guess: bulk data explains the gateway links.** They stayed slow after the node had handed over every leader.
+- **A lossy link was named `cut`** if its last period held a retransmission timeout, which failed a test at one seed. Measured loss now takes precedence.
 - **`starved_cpu` was left.** In the four cases whose samples were read, the host took 0.8 to 2.4 of the machine's 8 vCPUs. That is the fault which it is meant to find.
 
 ## A hung flush
@@ -101,6 +102,10 @@ A leader used to yield 500 ms after its buffers were full, and transfers waited 
 is now a cause, which leaves half of the buffers for the handover. In the simulation the worst second's p99 fell from 515 to 36 ms.
 In three trials of `tail-hung-row-sync` at load averages of 60 to 90, p99 was 38 to 47 ms against a normal 40 to 44, and the slowest transfer took 102 ms instead of 784.
 Handing over directly at that point was not built: saturated nodes would pass their leaders to each other, which the rule of the minority prevents.
+
+**Open:** `tail-narrow-links` degrades no node any more, and p99 is 3 to 4.3 times normal. Three alternating trials gave 370 to 405% before these changes, and 359 to 434% after.
+Commits wait for about 120 ms in every 250, so the links are probably empty between bursts, and their fastest probe is normal. Judging a link also by its mean round trip,
+less 10 ms and the time of its bytes at 25 MB/s, passed a unit test and changed nothing on real processes (374 to 393%). It was dropped.
 
 ## Faults on real processes
 
