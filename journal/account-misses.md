@@ -41,13 +41,13 @@ Profiles are of three nodes under `uniform`, on 32 vCPUs with a load average of 
 | Under overload the memory governor shrank and grew the cache in turn, and each step copied it: 13% of the CPU time | A shrunk cache grows only after it has been replaced once | Not measured alone |
 
 Of the remaining 28 µs, the tests of up to 30 filters take 6, `pread` 4, decompression 3, and Pebble's allocation, block cache and iterators the
-rest. Reading the block without Pebble might save a third; it was not built.
+rest.
 
 **Wrong guesses.** The first runs used nodes of 128 and 256 MiB, to reach three accounts per slot quickly. They collapsed, and at 128 MiB
 the live heap exceeded its limit, so they measured the garbage collector. Threads for read-ahead started after any read of over 80 µs, which slow
 filter tests exceeded without any disk read, and 16 threads then contended for Pebble's reference counts. They now start on a mean of over 50 µs.
 
-## Result: the target of 60% is missed
+## First result, through Pebble's iterators
 
 `kalden bench --workload uniform --memory-mib 512` at `bf35d8c`, on three nodes and a quiet machine of 32 vCPUs, in three alternating pairs. The cache has
 2.1 million slots, and all reads come from the page cache. A rate is the highest with p99 within 50 ms for 8 s.
@@ -63,7 +63,55 @@ default memory, and fall after the overloaded probes of the search. That commit 
 on a busy host gave 38,420/s with 1 million accounts, and timed out with 6.3 million.
 
 In a profile at 512 MiB, misses took 31% of the nodes' CPU time and garbage collection 13%. A miss allocates 9 KB for Pebble's blocks, in a heap
-that is at its limit. **Next:** measure with nodes of several GiB, and read account blocks into reused buffers, past the block cache.
+that is at its limit.
+
+## Reading the block without an iterator
+
+| Option | Outcome |
+|---|---|
+| Build with cgo, so that Pebble's blocks are outside the Go heap | Removes the allocation, but saves only 15% of a miss. Releases are built without cgo. |
+| Reuse iterators | Views already do. A `pebble.Iterator` cannot be given a buffer pool, so each block that it reads is allocated for the block cache. |
+| **A resident index of 16 bytes per block, one open reader per sstable, and two reused buffers per view** | Built at `a618e4b`; figures below. An account that may span blocks, or any failure, falls back to Pebble. The three parts were not measured apart. |
+| Hash the account once for all filters | Not built: the filters hash the run's ID too, so it changes the stored format. Filter tests are now 40% of a miss. |
+| A larger share of memory for the account cache | Not built: it changes how many accounts make three per slot, not the cost of a miss. |
+
+`BenchmarkAccountMiss` with resident filters, three times, all four builds at once, at a load average of 52 to 66:
+
+| Build | Before, µs | After, µs | Bytes allocated, before and after |
+|---|---|---|---|
+| `CGO_ENABLED=0` | 29.2; 27.9; 27.2 | 16.2; 15.0; 15.3 | 9,240; 137 |
+| cgo | 25.5; 23.7; 22.9 | 15.7; 14.9; 15.2 | 139; 136 |
+
+`uniform` at 20,000/s for 14 s on one ledger of 6.3 million accounts, with three nodes of 512 MiB and 6 CPUs, in three alternating pairs. Each run
+restarted the cluster, so the cache was cold. The profiler was on, and the load average 17 to 36. All runs were verified.
+
+| | Before | After |
+|---|---|---|
+| Node CPU time per transfer, µs | 574; 814; 730 | 469; 726; 508 |
+| Share of misses in it | 31%; 35%; 40% | 15%; 19%; 17% |
+| Share of garbage collection | 6%; 13%; 11% | 12%; 10%; 6% |
+| p99, ms | 32; 761; 800 | 148; 349; 36 |
+| Calls that timed out or were refused | 0; 25,680; 27 | 0; 35,801; 0 |
+
+The overload of the second pair was not diagnosed. Three earlier runs after the change, with fewer transfers in the ledger, took 483, 398 and 387 µs.
+**Wrong guess:** removing the allocation did not lower the share of garbage collection measurably.
+
+## Result: the target of 60% is missed
+
+`uniform` at `a618e4b` on `kalden dev --memory-mib 1024 --gateways 3`, on a quiet machine of 32 vCPUs. The cache has 4.2 million slots. A rate is the highest with
+p99 within 50 ms for only 2 s. The large ledger was reopened, so its cache was cold, and more than two thirds of its lookups missed.
+
+| Accounts | Transfers/s | Best probe |
+|---|---|---|
+| 1 million | 77,500; 112,690; 87,226 | 128,000 each time |
+| 12.6 million | 37,189 | 48,000 |
+| Share of the median | **43%** | 38% |
+
+The large ledger has one run: in two more the script started the load before the cluster was ready. A run with 2 GiB and 25 million accounts timed out
+while it opened them. This is not comparable with the first result, whose nodes had half the memory. With 1 million accounts, rates that were
+sustained before the overloaded probes of a search failed after them, which is not explained.
+
+**Next:** a warm cache and longer runs at 2 GiB or more; one hash for all filters; merges of runs, which took 2 to 17% of the nodes' CPU time.
 
 ## Checks
 
