@@ -41,7 +41,7 @@ every opening reads a run. That explanation comes from the code: no metric shows
 
 ## Transfers beyond memory
 
-Each row is one run of 20 to 120 s at 25,000/s, the later ones after a restart with a cold cache and less memory.
+Each cell is one run of 20 to 120 s at 25,000/s. The last three rows follow a restart, with cold caches.
 
 | Version | `uniform`: p50, p99 (ms) | `mixed`: p50, p99 (ms) |
 |---|---|---|
@@ -62,3 +62,19 @@ The changes of the third row were deployed together, so their own gains are not 
   630 were partly mapped. Its cgroup was charged 465 MB beyond the resident 1,416, at the expense of the page cache. Their gain had been
   [noise](node-speed.md), so nodes no longer ask for them. Since then the resident memory and the page cache add up to the limit.
 - The machines' read-ahead of 8 MiB was lowered to Linux's default of 128 KiB with the third row.
+
+## Result
+
+The benchmarks found no wrong answer in the 30 minutes, which had a p99 of 1.35 to 2.9 times that of the young ledger after the first minute. Even the median was 6 to 11 ms higher.
+Its parts were not measured apart. All members led, which is slower also on a [young ledger](hot-set.md); a round waits for its slowest read, on a
+disk that also syncs the log; and the hosts took up to 1.5 cores from a machine. An earlier young ledger, at a round trip of 1.9 ms, had nearly the same p99: 37 and 40 ms.
+
+## What remains
+
+- A leader could start its reads when it proposes an entry, during the replication. It reads when it applies.
+- A miss takes 90 to 140 µs of CPU time on these machines, 40% of it in the system call.
+- After a restart, one leader per copyset serves everything until placement has seen the reads.
+- A rebuilt replica holds its accounts in the base, with larger blocks and filters that are not resident. One led for 24 minutes, and was not profiled.
+- Balancing counts replicas, not bytes. With 57 ranges the nodes held 5.4 to 13.6 GiB.
+- Under the opening's load, up to 7 of 15 nodes were judged degraded at once, mostly for one link to one gateway.
+- The Go client sends `BatchPostTransfers` on its stream, so such a batch is never bulk work.
