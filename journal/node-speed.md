@@ -175,3 +175,14 @@ Three alternating runs with 200,000 accounts, just before `6ff89e6`. The old com
 **CPU time rose by 8%, and the limit was 5%.** The gateways use less, and the nodes 15 to 32% more. Most of that is the price of
 [keeping rounds off the loop](failover-time.md#the-loop-waited-for-the-disk). To run a round there again, we would have to prove beforehand that it reads nothing from disk, for
 every operation of every table. That was not built. The rest of the profile is flat: applying 34%, flushes 19%, the loop 11%, compactions and the collector 4% each.
+
+## Long runs
+
+Short runs misled us again. For 4 s with a million accounts, the code just before `6ff89e6` held `peak` at 250,000/s (p99 47 ms, 87 µs), `mixed` at 160,000/s (39 ms)
+and `mixed` at 100,000/s with a round trip of 3 ms (46 ms). Over two minutes, `6ff89e6` was overloaded by `peak` at 200,000/s and by `mixed` at 150,000/s, from the first 15 s on.
+**That is a regression:** commits before `bfd9a3f` sustained 215,000 and 160,000/s, with fixed CPUs and on memory that had been touched before.
+
+The cause was not isolated. The nodes reached their memory limit, and logged about 80 loop pauses per run, of up to 200 ms. The longest had 8,000 to 14,000
+page faults, so they were in the part of the heap that has small pages and is not faulted in ahead. Archiving and compactions also begin only in a long run.
+
+With `MADV_COLD`, at most 18 huge pages were partly released in the test of [huge-pages.md](huge-pages.md#released-parts), and the largest node had 905 of 1,024 MiB.
