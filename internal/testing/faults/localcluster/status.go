@@ -20,6 +20,8 @@ const (
 	repairTimeout = 5 * time.Minute
 	// maxStatusAge is the age up to which a gateway repeats a status.
 	maxStatusAge = time.Second
+	// maxSilenceDuration is above the time for which placement counts a dead node as live, before scaling.
+	maxSilenceDuration = 3 * time.Second
 )
 
 // damageState keeps the disk faults within the fault model: no range loses a second replica before
@@ -27,10 +29,29 @@ const (
 type damageState struct {
 	// changeTimes holds the nodes that were damaged or added since the cluster was last seen repaired.
 	changeTimes map[string]time.Time
+	// starts holds the latest start of each node that a status has shown.
+	starts map[string]observedStart
 	// latentNode may have damage in a block that it has not read, until its disk is replaced.
 	latentNode string
 	// repairErr is the result of the latest checkRepair.
 	repairErr error
+}
+
+// observedStart dates a start by the injector's clock, because a fault may have set the node's.
+type observedStart struct {
+	nodeTime        uint64
+	observationTime time.Time
+}
+
+func (d *damageState) observeStarts(infos []*kaldenv1.NodeInfo) {
+	if d.starts == nil {
+		d.starts = map[string]observedStart{}
+	}
+	for _, info := range infos {
+		if info.IsLive && d.starts[info.Name].nodeTime != info.StartTime {
+			d.starts[info.Name] = observedStart{info.StartTime, time.Now()}
+		}
+	}
 }
 
 func (c *Cluster) recordChange(node string) {
@@ -82,6 +103,7 @@ func (c *Cluster) readStatus() {
 		status, statusErr := c.client.Admin.GetStatus(ctx, &kaldenv1.GetStatusRequest{})
 		return func() {
 			c.status = status
+			c.damage.observeStarts(listed.GetNodes())
 			if c.damage.repairErr = cmp.Or(listErr, statusErr, c.checkRepair(listed.GetNodes(), startTime)); c.damage.repairErr == nil {
 				clear(c.damage.changeTimes)
 			}
@@ -95,9 +117,13 @@ func (c *Cluster) checkRepair(infos []*kaldenv1.NodeInfo, queryTime time.Time) e
 	for _, node := range c.ListNodes() {
 		racks[c.GetRack(node)] = true
 		if !slices.ContainsFunc(infos, func(info *kaldenv1.NodeInfo) bool {
-			startTime := time.Unix(0, int64(info.StartTime))
+			startTime, minAge := time.Unix(0, int64(info.StartTime)), maxStatusAge
+			if c.local.GetFaultsFile() != "" {
+				// The node's clock may be wrong. A previous process can be observed after the change, but not for minAge.
+				startTime, minAge = c.damage.starts[node].observationTime, 2*maxStatusAge+c.local.GetTimeout(maxSilenceDuration)
+			}
 			changeTime, isChanged := c.damage.changeTimes[node]
-			return info.Name == node && info.IsLive && (!isChanged || startTime.After(changeTime) && queryTime.Sub(startTime) > maxStatusAge)
+			return info.Name == node && info.IsLive && (!isChanged || startTime.After(changeTime) && queryTime.Sub(startTime) > minAge)
 		}) {
 			return fmt.Errorf("%s has not rejoined", node)
 		}
