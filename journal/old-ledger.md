@@ -65,7 +65,7 @@ The changes of the third row were deployed together, so their own gains are not 
 
 ## Result
 
-The benchmarks found no wrong answer in the 30 minutes, which had a p99 of 1.35 to 2.9 times that of the young ledger after the first minute. Even the median was 6 to 11 ms higher.
+The benchmarks and the audit found no wrong answer in the 30 minutes, which had a p99 of 1.35 to 2.9 times that of the young ledger after the first minute. Even the median was 6 to 11 ms higher.
 Its parts were not measured apart. All members led, which is slower also on a [young ledger](hot-set.md); a round waits for its slowest read, on a
 disk that also syncs the log; and the hosts took up to 1.5 cores from a machine. An earlier young ledger, at a round trip of 1.9 ms, had nearly the same p99: 37 and 40 ms.
 
