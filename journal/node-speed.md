@@ -189,3 +189,6 @@ page faults, so they were in the part of the heap that has small pages and is no
 the whole machine after 100 s was flat, and a third idle. `mixed` at 80,000/s held 22 to 30 ms. The next experiments are to fault in the whole heap, and to turn archiving off.
 
 With `MADV_COLD`, at most 18 huge pages were partly released in the test of [huge-pages.md](huge-pages.md#released-parts), and the largest node had 905 of 1,024 MiB.
+
+A second run of `mixed` at 80,000/s for two minutes, at `b0c50f6` on another machine of the same type, had p50 11.5 and p99 45.8 ms, and 282 µs of CPU time per transfer,
+174 of them on the nodes. Its last 20 s had a p99 of 103 ms.
