@@ -88,3 +88,12 @@ flushes (29.2), 0.5 or 1 ms between a node's loop batches (25.9 to 32.6), and no
   a window, so it now counts Raft frames by their type.
 - The first upgrade of 45 nodes seemed to fail because few nodes share a range with the oracle's hosts. The cause was that
   the log's conversion dropped the counters by which nodes know each other's stores, which no cluster of five nodes needs.
+
+## Other runs with single leaders
+
+- The simulated tests of packet loss on a leader failed. A follower now has traffic on only one link, and adopted that link's loss as its own, so
+  the leader was no outlier. A node needs two links with an estimate, unless it is degraded already.
+- A first series of failovers on nine machines was invalid: the machines' timetables were 10 s apart, so faults overlapped. No call failed, but one transfer
+  took 2.7 s, probably while two voters of one range were down.
+- With 600 idle nodes on the same machines, nine nodes at 50,000/s had a p50/p99 of 55/127 and 51/105 ms. `bfd9a3f` had 61/1,799 with 90,482 errors, and 60/126.
+  Three nodes at 25,000/s had 57/146, against 71/182. These were repeated on machines of their own for the docs.
