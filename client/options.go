@@ -9,9 +9,10 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/kalden/kalden/internal/base/textfile"
 )
 
 const clusterFileVersion = 1
@@ -45,7 +46,7 @@ type Options struct {
 // LoadOptions reads the gateways and credentials from a cluster.json file. Relative paths in it
 // start at the file's directory.
 func LoadOptions(path string) (Options, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.ReadFile(path)
 	if err != nil {
 		return Options{}, fmt.Errorf("read cluster file: %w", err)
 	}
@@ -106,7 +107,7 @@ func (o *Options) loadTLS() (*tls.Config, error) {
 	// A gateway gives connections that offer grpc-exp to its faster server. A proxy selects h2.
 	settings := &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "grpc-exp"}}
 	if o.CAFile != "" {
-		content, err := os.ReadFile(o.CAFile)
+		content, err := textfile.ReadFile(o.CAFile)
 		if err != nil {
 			return nil, fmt.Errorf("read CAFile: %w", err)
 		}
@@ -118,7 +119,7 @@ func (o *Options) loadTLS() (*tls.Config, error) {
 	if o.CertificateFile != "" {
 		// Each handshake reads the files, so a reconnection presents a rotated certificate.
 		settings.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			pair, err := tls.LoadX509KeyPair(o.CertificateFile, o.KeyFile)
+			pair, err := textfile.LoadKeyPair(o.CertificateFile, o.KeyFile)
 			if err != nil {
 				return nil, fmt.Errorf("load CertificateFile=%q KeyFile=%q: %w", o.CertificateFile, o.KeyFile, err)
 			}

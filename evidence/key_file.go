@@ -5,7 +5,8 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
-	"os"
+
+	"github.com/kalden/kalden/internal/base/textfile"
 )
 
 // PEM block types. The first two are those that openssl reads.
@@ -79,7 +80,7 @@ func readKey[T any](path, blockType string, parse func([]byte) (any, error)) (T,
 }
 
 func readBlock[T any](path, blockType string, parse func([]byte) (T, error)) (value T, err error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.ReadFile(path)
 	if err != nil {
 		return value, fmt.Errorf("read key file: %w", err)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/verifier"
+	"github.com/kalden/kalden/internal/base/textfile"
 )
 
 // maxProofFileSize exceeds the size of every receipt and checkpoint.
@@ -66,6 +67,9 @@ func readProofFile(path, field string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if content, err = textfile.DecodeText(content); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", path, err)
+	}
 	var response map[string]any
 	if json.Unmarshal(content, &response) == nil {
 		text, isPresent := response[field].(string)
@@ -75,7 +79,7 @@ func readProofFile(path, field string) ([]byte, error) {
 		content = []byte(text)
 	}
 	// Editors, mail programs and `jq -r` change line endings, which are not part of the evidence.
-	text := strings.TrimSpace(strings.TrimPrefix(strings.ReplaceAll(string(content), "\r\n", "\n"), "\ufeff"))
+	text := strings.TrimSpace(strings.ReplaceAll(string(content), "\r\n", "\n"))
 	return []byte(text + "\n"), nil
 }
 

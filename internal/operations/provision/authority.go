@@ -4,7 +4,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/base/durable"
+	"github.com/kalden/kalden/internal/base/textfile"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -43,7 +43,7 @@ func createAuthority(authority Authority, cluster config.ClusterID) (*keyPair, e
 func newClusterID() config.ClusterID { return config.ClusterID(rand.Text()) }
 
 func loadKeyPair(path string) (*keyPair, error) {
-	pair, err := tls.LoadX509KeyPair(path, path)
+	pair, err := textfile.LoadKeyPair(path, path)
 	if err != nil {
 		return nil, fmt.Errorf("load %s: %w", path, err)
 	}

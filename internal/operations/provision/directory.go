@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/durable"
+	"github.com/kalden/kalden/internal/base/textfile"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -125,7 +125,7 @@ func (d *Directory) writeTopology() error {
 
 // copyOperatorFile copies file name from the operator directory into directory.
 func (d *Directory) copyOperatorFile(name, directory string, mode fs.FileMode) error {
-	content, err := os.ReadFile(d.getOperatorFile(name))
+	content, err := textfile.ReadFile(d.getOperatorFile(name))
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/kalden/kalden/internal/base/durable"
+	"github.com/kalden/kalden/internal/base/textfile"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -167,7 +168,7 @@ func (d *Directory) writeAuthorities(authority Authority, directory string, suff
 		if suffix != signingSuffix && !d.hasAuthorityFile(authority, suffix) {
 			continue
 		}
-		content, err := os.ReadFile(d.getAuthorityFile(authority, suffix))
+		content, err := textfile.ReadFile(d.getAuthorityFile(authority, suffix))
 		if err != nil {
 			return err
 		}

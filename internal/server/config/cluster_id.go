@@ -4,8 +4,9 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
-	"os"
 	"strings"
+
+	"github.com/kalden/kalden/internal/base/textfile"
 )
 
 // derivedIDPrefix starts the ID of a cluster whose first CA had none.
@@ -28,7 +29,7 @@ func GetClusterID(authority *x509.Certificate) ClusterID {
 
 // LoadClusterID reads the ID of the first CA that the process trusts.
 func (p *Process) LoadClusterID() (ClusterID, error) {
-	content, err := os.ReadFile(p.ClusterTLS.CAFile)
+	content, err := textfile.ReadFile(p.ClusterTLS.CAFile)
 	if err != nil {
 		return "", fmt.Errorf("load ca_file: %w", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/kalden/kalden/internal/base/durable"
+	"github.com/kalden/kalden/internal/base/textfile"
 )
 
 // FormatVersion is the version of every file that this package reads and writes.
@@ -27,11 +28,10 @@ const (
 // ReadJSON decodes the file at path into value. It refuses unknown and duplicate fields, and a
 // "version" field other than FormatVersion.
 func ReadJSON(path string, value any) error {
-	content, err := os.ReadFile(path)
+	content, err := textfile.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	content = bytes.TrimPrefix(content, []byte("\ufeff"))
 	header := struct {
 		Version int `json:"version"`
 	}{Version: FormatVersion}

@@ -5,7 +5,8 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
+
+	"github.com/kalden/kalden/internal/base/textfile"
 )
 
 // TLSFiles names the PEM files of one end of a TLS connection.
@@ -49,7 +50,7 @@ func (f TLSFiles) loadConfig(clientAuth tls.ClientAuthType, minVersion uint16, n
 		return nil, err
 	}
 	certificate, err := newReloader(func() (*tls.Certificate, error) {
-		pair, err := tls.LoadX509KeyPair(f.CertificateFile, f.KeyFile)
+		pair, err := textfile.LoadKeyPair(f.CertificateFile, f.KeyFile)
 		if err == nil && nodeAddress != "" && pair.Leaf.Subject.CommonName != nodeAddress {
 			err = fmt.Errorf("the certificate belongs to another process: it has CN=%q, expected address=%q", pair.Leaf.Subject.CommonName, nodeAddress)
 		}
@@ -79,7 +80,7 @@ func (f TLSFiles) loadConfig(clientAuth tls.ClientAuthType, minVersion uint16, n
 
 // LoadCertificatePool reads the PEM certificates in caFile.
 func LoadCertificatePool(caFile string) (*x509.CertPool, error) {
-	content, err := os.ReadFile(caFile)
+	content, err := textfile.ReadFile(caFile)
 	if err != nil {
 		return nil, fmt.Errorf("load ca_file: %w", err)
 	}
