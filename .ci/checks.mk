@@ -70,9 +70,9 @@ lint:
 
 debian-packages:
 	$(report_result)
-	if ! PATH=$$PATH:bin/tools hash chromium systemd-analyze promtool 2>/dev/null; then
+	if ! PATH=$$PATH:bin/tools hash chromium dpkg-parsechangelog systemd-analyze promtool 2>/dev/null; then
 		apt-get update -qq
-		DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends chromium systemd >/dev/null
+		DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends chromium dpkg-dev systemd >/dev/null
 	fi
 
 test:

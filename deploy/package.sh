@@ -28,6 +28,10 @@ install -D -m 644 -t "$prefix/lib/systemd/system" deploy/systemd/*.service
 install -D -m 644 deploy/systemd/sysusers.conf "$prefix/lib/sysusers.d/kalden.conf"
 install -D -m 644 -t "$prefix/share/kalden/prometheus" deploy/prometheus/{alerts,prometheus}.yml
 install -D -m 644 -t "$prefix/share/doc/kalden" docs/*.{md,png}
+deploy/write-notices.sh "$prefix/bin/kalden" >"$prefix/share/doc/kalden/third-party-notices.txt"
+gzip -9n <CHANGELOG.md >"$prefix/share/doc/kalden/NEWS.gz"
+sed -e "s/@VERSION@/$debian_version/" -e "s/@DATE@/$(date --utc --rfc-email --date="@$SOURCE_DATE_EPOCH")/" deploy/debian/changelog |
+	gzip -9n >"$prefix/share/doc/kalden/changelog.gz"
 
 mkdir -p dist
 rm -f dist/kalden-*-linux-"$architecture".tar.gz dist/kalden_*_"$architecture".deb
