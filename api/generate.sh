@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Regenerates the Go code and the OpenAPI document from kalden/v1/*.proto. Needs only Go.
-# Arguments go to `buf generate`.
+# `--output DIRECTORY` writes them there instead.
 set -euo pipefail
 cd "$(dirname "$0")"
+output_directory=${2:-.}
 
 tools=(
 	github.com/bufbuild/buf/cmd/buf@v1.75.0
@@ -15,5 +16,6 @@ tools=(
 export GOBIN="$PWD/../bin/tools"
 printf '%s\n' "${tools[@]}" | xargs -n 1 -P 0 go install
 for template in buf.gen.yaml buf.gen.ledger.yaml; do
-	PATH="$GOBIN:$PATH" buf generate --template "$template" "$@"
+	PATH="$GOBIN:$PATH" buf generate --template "$template" --output "$output_directory"
 done
+go run ./internal/refineopenapi "$output_directory/kalden.swagger.json"

@@ -1420,6 +1420,144 @@ func (x *CancelRequestRequest) GetRequestKey() string {
 	return ""
 }
 
+type GetTransferRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransferId    uint64                 `protobuf:"varint,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTransferRequest) Reset() {
+	*x = GetTransferRequest{}
+	mi := &file_kalden_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTransferRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTransferRequest) ProtoMessage() {}
+
+func (x *GetTransferRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTransferRequest.ProtoReflect.Descriptor instead.
+func (*GetTransferRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GetTransferRequest) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+type Transfer struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	TransferId      uint64                 `protobuf:"varint,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	Postings        []*Posting             `protobuf:"bytes,2,rep,name=postings,proto3" json:"postings,omitempty"`
+	Reference       string                 `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	ValueDate       string                 `protobuf:"bytes,4,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
+	CommitTimestamp uint64                 `protobuf:"varint,5,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	// commit_timestamp in RFC 3339, in UTC with nine fractional digits.
+	CommitTime string `protobuf:"bytes,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// The client identity that posted the transfer.
+	Identity      string `protobuf:"bytes,7,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Transfer) Reset() {
+	*x = Transfer{}
+	mi := &file_kalden_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Transfer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Transfer) ProtoMessage() {}
+
+func (x *Transfer) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
+func (*Transfer) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Transfer) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *Transfer) GetPostings() []*Posting {
+	if x != nil {
+		return x.Postings
+	}
+	return nil
+}
+
+func (x *Transfer) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Transfer) GetValueDate() string {
+	if x != nil {
+		return x.ValueDate
+	}
+	return ""
+}
+
+func (x *Transfer) GetCommitTimestamp() uint64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *Transfer) GetCommitTime() string {
+	if x != nil {
+		return x.CommitTime
+	}
+	return ""
+}
+
+func (x *Transfer) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
 type GetEvidenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransferId    uint64                 `protobuf:"varint,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
@@ -1429,7 +1567,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[20]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1579,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[20]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1592,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetEvidenceRequest) GetTransferId() uint64 {
@@ -1489,7 +1627,7 @@ type TransferEvidence struct {
 
 func (x *TransferEvidence) Reset() {
 	*x = TransferEvidence{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[21]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1639,7 @@ func (x *TransferEvidence) String() string {
 func (*TransferEvidence) ProtoMessage() {}
 
 func (x *TransferEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[21]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1652,7 @@ func (x *TransferEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferEvidence.ProtoReflect.Descriptor instead.
 func (*TransferEvidence) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransferEvidence) GetRecord() []byte {
@@ -1607,7 +1745,7 @@ type TransferItem struct {
 
 func (x *TransferItem) Reset() {
 	*x = TransferItem{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[22]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1757,7 @@ func (x *TransferItem) String() string {
 func (*TransferItem) ProtoMessage() {}
 
 func (x *TransferItem) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[22]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1770,7 @@ func (x *TransferItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferItem.ProtoReflect.Descriptor instead.
 func (*TransferItem) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TransferItem) GetItemId() uint64 {
@@ -1666,7 +1804,7 @@ type TransferItemResult struct {
 
 func (x *TransferItemResult) Reset() {
 	*x = TransferItemResult{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[23]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1816,7 @@ func (x *TransferItemResult) String() string {
 func (*TransferItemResult) ProtoMessage() {}
 
 func (x *TransferItemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[23]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1829,7 @@ func (x *TransferItemResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferItemResult.ProtoReflect.Descriptor instead.
 func (*TransferItemResult) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TransferItemResult) GetItemId() uint64 {
@@ -1718,7 +1856,7 @@ type StreamTransfersRequest struct {
 
 func (x *StreamTransfersRequest) Reset() {
 	*x = StreamTransfersRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[24]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1868,7 @@ func (x *StreamTransfersRequest) String() string {
 func (*StreamTransfersRequest) ProtoMessage() {}
 
 func (x *StreamTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[24]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1881,7 @@ func (x *StreamTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamTransfersRequest.ProtoReflect.Descriptor instead.
 func (*StreamTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StreamTransfersRequest) GetItems() []*TransferItem {
@@ -1764,7 +1902,7 @@ type StreamTransfersResponse struct {
 
 func (x *StreamTransfersResponse) Reset() {
 	*x = StreamTransfersResponse{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[25]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1914,7 @@ func (x *StreamTransfersResponse) String() string {
 func (*StreamTransfersResponse) ProtoMessage() {}
 
 func (x *StreamTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[25]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1927,7 @@ func (x *StreamTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamTransfersResponse.ProtoReflect.Descriptor instead.
 func (*StreamTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StreamTransfersResponse) GetResults() []*TransferItemResult {
@@ -1826,7 +1964,7 @@ type ReadItem struct {
 
 func (x *ReadItem) Reset() {
 	*x = ReadItem{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[26]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1976,7 @@ func (x *ReadItem) String() string {
 func (*ReadItem) ProtoMessage() {}
 
 func (x *ReadItem) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[26]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1989,7 @@ func (x *ReadItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadItem.ProtoReflect.Descriptor instead.
 func (*ReadItem) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadItem) GetItemId() uint64 {
@@ -1972,7 +2110,7 @@ type ReadItemResult struct {
 
 func (x *ReadItemResult) Reset() {
 	*x = ReadItemResult{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[27]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2122,7 @@ func (x *ReadItemResult) String() string {
 func (*ReadItemResult) ProtoMessage() {}
 
 func (x *ReadItemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[27]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2135,7 @@ func (x *ReadItemResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadItemResult.ProtoReflect.Descriptor instead.
 func (*ReadItemResult) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadItemResult) GetItemId() uint64 {
@@ -2118,7 +2256,7 @@ type StreamReadsRequest struct {
 
 func (x *StreamReadsRequest) Reset() {
 	*x = StreamReadsRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[28]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2268,7 @@ func (x *StreamReadsRequest) String() string {
 func (*StreamReadsRequest) ProtoMessage() {}
 
 func (x *StreamReadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[28]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2281,7 @@ func (x *StreamReadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamReadsRequest.ProtoReflect.Descriptor instead.
 func (*StreamReadsRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StreamReadsRequest) GetItems() []*ReadItem {
@@ -2164,7 +2302,7 @@ type StreamReadsResponse struct {
 
 func (x *StreamReadsResponse) Reset() {
 	*x = StreamReadsResponse{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[29]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2314,7 @@ func (x *StreamReadsResponse) String() string {
 func (*StreamReadsResponse) ProtoMessage() {}
 
 func (x *StreamReadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[29]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2327,7 @@ func (x *StreamReadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamReadsResponse.ProtoReflect.Descriptor instead.
 func (*StreamReadsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StreamReadsResponse) GetResults() []*ReadItemResult {
@@ -2308,6 +2446,20 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x14CancelRequestRequest\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\"5\n" +
+	"\x12GetTransferRequest\x12\x1f\n" +
+	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
+	"transferId\"\x80\x02\n" +
+	"\bTransfer\x12\x1f\n" +
+	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
+	"transferId\x12.\n" +
+	"\bpostings\x18\x02 \x03(\v2\x12.kalden.v1.PostingR\bpostings\x12\x1c\n" +
+	"\treference\x18\x03 \x01(\tR\treference\x12\x1d\n" +
+	"\n" +
+	"value_date\x18\x04 \x01(\tR\tvalueDate\x12)\n" +
+	"\x10commit_timestamp\x18\x05 \x01(\x04R\x0fcommitTimestamp\x12\x1f\n" +
+	"\vcommit_time\x18\x06 \x01(\tR\n" +
+	"commitTime\x12\x1a\n" +
+	"\bidentity\x18\a \x01(\tR\bidentity\"5\n" +
 	"\x12GetEvidenceRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\"\xf8\x02\n" +
@@ -2388,7 +2540,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"OVERLOADED\x10\a\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\b\x12\x15\n" +
-	"\x11DEADLINE_EXCEEDED\x10\t2\x83\n" +
+	"\x11DEADLINE_EXCEEDED\x10\t2\xeb\n" +
 	"\n" +
 	"\x06Ledger\x12Y\n" +
 	"\vOpenAccount\x12\x1d.kalden.v1.OpenAccountRequest\x1a\x12.kalden.v1.Account\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12}\n" +
@@ -2401,7 +2553,8 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x12BatchPostTransfers\x12$.kalden.v1.BatchPostTransfersRequest\x1a%.kalden.v1.BatchPostTransfersResponse\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/transfers:batch\x12i\n" +
 	"\n" +
 	"GetRequest\x12\x1c.kalden.v1.GetRequestRequest\x1a\x19.kalden.v1.TransferResult\"\"\x82\xd3\xe4\x93\x02\x1c\x12\x1a/v1/requests/{request_key}\x12k\n" +
-	"\rCancelRequest\x12\x1f.kalden.v1.CancelRequestRequest\x1a\x19.kalden.v1.TransferResult\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/requests:cancel\x12w\n" +
+	"\rCancelRequest\x12\x1f.kalden.v1.CancelRequestRequest\x1a\x19.kalden.v1.TransferResult\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/requests:cancel\x12f\n" +
+	"\vGetTransfer\x12\x1d.kalden.v1.GetTransferRequest\x1a\x13.kalden.v1.Transfer\"#\x82\xd3\xe4\x93\x02\x1d\x12\x1b/v1/transfers/{transfer_id}\x12w\n" +
 	"\vGetEvidence\x12\x1d.kalden.v1.GetEvidenceRequest\x1a\x1b.kalden.v1.TransferEvidence\",\x82\xd3\xe4\x93\x02&\x12$/v1/transfers/{transfer_id}/evidence\x12\\\n" +
 	"\x0fStreamTransfers\x12!.kalden.v1.StreamTransfersRequest\x1a\".kalden.v1.StreamTransfersResponse(\x010\x01\x12P\n" +
 	"\vStreamReads\x12\x1d.kalden.v1.StreamReadsRequest\x1a\x1e.kalden.v1.StreamReadsResponse(\x010\x01B1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
@@ -2419,7 +2572,7 @@ func file_kalden_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_kalden_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kalden_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_kalden_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_kalden_v1_ledger_proto_goTypes = []any{
 	(Outcome)(0),                       // 0: kalden.v1.Outcome
 	(Reason)(0),                        // 1: kalden.v1.Reason
@@ -2443,16 +2596,18 @@ var file_kalden_v1_ledger_proto_goTypes = []any{
 	(*BatchPostTransfersResponse)(nil), // 19: kalden.v1.BatchPostTransfersResponse
 	(*GetRequestRequest)(nil),          // 20: kalden.v1.GetRequestRequest
 	(*CancelRequestRequest)(nil),       // 21: kalden.v1.CancelRequestRequest
-	(*GetEvidenceRequest)(nil),         // 22: kalden.v1.GetEvidenceRequest
-	(*TransferEvidence)(nil),           // 23: kalden.v1.TransferEvidence
-	(*TransferItem)(nil),               // 24: kalden.v1.TransferItem
-	(*TransferItemResult)(nil),         // 25: kalden.v1.TransferItemResult
-	(*StreamTransfersRequest)(nil),     // 26: kalden.v1.StreamTransfersRequest
-	(*StreamTransfersResponse)(nil),    // 27: kalden.v1.StreamTransfersResponse
-	(*ReadItem)(nil),                   // 28: kalden.v1.ReadItem
-	(*ReadItemResult)(nil),             // 29: kalden.v1.ReadItemResult
-	(*StreamReadsRequest)(nil),         // 30: kalden.v1.StreamReadsRequest
-	(*StreamReadsResponse)(nil),        // 31: kalden.v1.StreamReadsResponse
+	(*GetTransferRequest)(nil),         // 22: kalden.v1.GetTransferRequest
+	(*Transfer)(nil),                   // 23: kalden.v1.Transfer
+	(*GetEvidenceRequest)(nil),         // 24: kalden.v1.GetEvidenceRequest
+	(*TransferEvidence)(nil),           // 25: kalden.v1.TransferEvidence
+	(*TransferItem)(nil),               // 26: kalden.v1.TransferItem
+	(*TransferItemResult)(nil),         // 27: kalden.v1.TransferItemResult
+	(*StreamTransfersRequest)(nil),     // 28: kalden.v1.StreamTransfersRequest
+	(*StreamTransfersResponse)(nil),    // 29: kalden.v1.StreamTransfersResponse
+	(*ReadItem)(nil),                   // 30: kalden.v1.ReadItem
+	(*ReadItemResult)(nil),             // 31: kalden.v1.ReadItemResult
+	(*StreamReadsRequest)(nil),         // 32: kalden.v1.StreamReadsRequest
+	(*StreamReadsResponse)(nil),        // 33: kalden.v1.StreamReadsResponse
 }
 var file_kalden_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: kalden.v1.BatchOpenAccountsRequest.accounts:type_name -> kalden.v1.OpenAccountRequest
@@ -2467,53 +2622,56 @@ var file_kalden_v1_ledger_proto_depIdxs = []int32{
 	0,  // 9: kalden.v1.TransferResult.original_outcome:type_name -> kalden.v1.Outcome
 	16, // 10: kalden.v1.BatchPostTransfersRequest.transfers:type_name -> kalden.v1.TransferRequest
 	17, // 11: kalden.v1.BatchPostTransfersResponse.results:type_name -> kalden.v1.TransferResult
-	15, // 12: kalden.v1.TransferEvidence.postings:type_name -> kalden.v1.Posting
-	16, // 13: kalden.v1.TransferItem.transfer:type_name -> kalden.v1.TransferRequest
-	17, // 14: kalden.v1.TransferItemResult.result:type_name -> kalden.v1.TransferResult
-	24, // 15: kalden.v1.StreamTransfersRequest.items:type_name -> kalden.v1.TransferItem
-	25, // 16: kalden.v1.StreamTransfersResponse.results:type_name -> kalden.v1.TransferItemResult
-	8,  // 17: kalden.v1.ReadItem.get_account:type_name -> kalden.v1.GetAccountRequest
-	9,  // 18: kalden.v1.ReadItem.read_balances:type_name -> kalden.v1.ReadBalancesRequest
-	12, // 19: kalden.v1.ReadItem.list_entries:type_name -> kalden.v1.ListEntriesRequest
-	20, // 20: kalden.v1.ReadItem.get_request:type_name -> kalden.v1.GetRequestRequest
-	22, // 21: kalden.v1.ReadItem.get_evidence:type_name -> kalden.v1.GetEvidenceRequest
-	2,  // 22: kalden.v1.ReadItemResult.error:type_name -> kalden.v1.Error
-	4,  // 23: kalden.v1.ReadItemResult.account:type_name -> kalden.v1.Account
-	11, // 24: kalden.v1.ReadItemResult.balances:type_name -> kalden.v1.ReadBalancesResponse
-	14, // 25: kalden.v1.ReadItemResult.entries:type_name -> kalden.v1.ListEntriesResponse
-	17, // 26: kalden.v1.ReadItemResult.request:type_name -> kalden.v1.TransferResult
-	23, // 27: kalden.v1.ReadItemResult.evidence:type_name -> kalden.v1.TransferEvidence
-	28, // 28: kalden.v1.StreamReadsRequest.items:type_name -> kalden.v1.ReadItem
-	29, // 29: kalden.v1.StreamReadsResponse.results:type_name -> kalden.v1.ReadItemResult
-	3,  // 30: kalden.v1.Ledger.OpenAccount:input_type -> kalden.v1.OpenAccountRequest
-	5,  // 31: kalden.v1.Ledger.BatchOpenAccounts:input_type -> kalden.v1.BatchOpenAccountsRequest
-	8,  // 32: kalden.v1.Ledger.GetAccount:input_type -> kalden.v1.GetAccountRequest
-	9,  // 33: kalden.v1.Ledger.ReadBalances:input_type -> kalden.v1.ReadBalancesRequest
-	12, // 34: kalden.v1.Ledger.ListEntries:input_type -> kalden.v1.ListEntriesRequest
-	16, // 35: kalden.v1.Ledger.PostTransfer:input_type -> kalden.v1.TransferRequest
-	18, // 36: kalden.v1.Ledger.BatchPostTransfers:input_type -> kalden.v1.BatchPostTransfersRequest
-	20, // 37: kalden.v1.Ledger.GetRequest:input_type -> kalden.v1.GetRequestRequest
-	21, // 38: kalden.v1.Ledger.CancelRequest:input_type -> kalden.v1.CancelRequestRequest
-	22, // 39: kalden.v1.Ledger.GetEvidence:input_type -> kalden.v1.GetEvidenceRequest
-	26, // 40: kalden.v1.Ledger.StreamTransfers:input_type -> kalden.v1.StreamTransfersRequest
-	30, // 41: kalden.v1.Ledger.StreamReads:input_type -> kalden.v1.StreamReadsRequest
-	4,  // 42: kalden.v1.Ledger.OpenAccount:output_type -> kalden.v1.Account
-	7,  // 43: kalden.v1.Ledger.BatchOpenAccounts:output_type -> kalden.v1.BatchOpenAccountsResponse
-	4,  // 44: kalden.v1.Ledger.GetAccount:output_type -> kalden.v1.Account
-	11, // 45: kalden.v1.Ledger.ReadBalances:output_type -> kalden.v1.ReadBalancesResponse
-	14, // 46: kalden.v1.Ledger.ListEntries:output_type -> kalden.v1.ListEntriesResponse
-	17, // 47: kalden.v1.Ledger.PostTransfer:output_type -> kalden.v1.TransferResult
-	19, // 48: kalden.v1.Ledger.BatchPostTransfers:output_type -> kalden.v1.BatchPostTransfersResponse
-	17, // 49: kalden.v1.Ledger.GetRequest:output_type -> kalden.v1.TransferResult
-	17, // 50: kalden.v1.Ledger.CancelRequest:output_type -> kalden.v1.TransferResult
-	23, // 51: kalden.v1.Ledger.GetEvidence:output_type -> kalden.v1.TransferEvidence
-	27, // 52: kalden.v1.Ledger.StreamTransfers:output_type -> kalden.v1.StreamTransfersResponse
-	31, // 53: kalden.v1.Ledger.StreamReads:output_type -> kalden.v1.StreamReadsResponse
-	42, // [42:54] is the sub-list for method output_type
-	30, // [30:42] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	15, // 12: kalden.v1.Transfer.postings:type_name -> kalden.v1.Posting
+	15, // 13: kalden.v1.TransferEvidence.postings:type_name -> kalden.v1.Posting
+	16, // 14: kalden.v1.TransferItem.transfer:type_name -> kalden.v1.TransferRequest
+	17, // 15: kalden.v1.TransferItemResult.result:type_name -> kalden.v1.TransferResult
+	26, // 16: kalden.v1.StreamTransfersRequest.items:type_name -> kalden.v1.TransferItem
+	27, // 17: kalden.v1.StreamTransfersResponse.results:type_name -> kalden.v1.TransferItemResult
+	8,  // 18: kalden.v1.ReadItem.get_account:type_name -> kalden.v1.GetAccountRequest
+	9,  // 19: kalden.v1.ReadItem.read_balances:type_name -> kalden.v1.ReadBalancesRequest
+	12, // 20: kalden.v1.ReadItem.list_entries:type_name -> kalden.v1.ListEntriesRequest
+	20, // 21: kalden.v1.ReadItem.get_request:type_name -> kalden.v1.GetRequestRequest
+	24, // 22: kalden.v1.ReadItem.get_evidence:type_name -> kalden.v1.GetEvidenceRequest
+	2,  // 23: kalden.v1.ReadItemResult.error:type_name -> kalden.v1.Error
+	4,  // 24: kalden.v1.ReadItemResult.account:type_name -> kalden.v1.Account
+	11, // 25: kalden.v1.ReadItemResult.balances:type_name -> kalden.v1.ReadBalancesResponse
+	14, // 26: kalden.v1.ReadItemResult.entries:type_name -> kalden.v1.ListEntriesResponse
+	17, // 27: kalden.v1.ReadItemResult.request:type_name -> kalden.v1.TransferResult
+	25, // 28: kalden.v1.ReadItemResult.evidence:type_name -> kalden.v1.TransferEvidence
+	30, // 29: kalden.v1.StreamReadsRequest.items:type_name -> kalden.v1.ReadItem
+	31, // 30: kalden.v1.StreamReadsResponse.results:type_name -> kalden.v1.ReadItemResult
+	3,  // 31: kalden.v1.Ledger.OpenAccount:input_type -> kalden.v1.OpenAccountRequest
+	5,  // 32: kalden.v1.Ledger.BatchOpenAccounts:input_type -> kalden.v1.BatchOpenAccountsRequest
+	8,  // 33: kalden.v1.Ledger.GetAccount:input_type -> kalden.v1.GetAccountRequest
+	9,  // 34: kalden.v1.Ledger.ReadBalances:input_type -> kalden.v1.ReadBalancesRequest
+	12, // 35: kalden.v1.Ledger.ListEntries:input_type -> kalden.v1.ListEntriesRequest
+	16, // 36: kalden.v1.Ledger.PostTransfer:input_type -> kalden.v1.TransferRequest
+	18, // 37: kalden.v1.Ledger.BatchPostTransfers:input_type -> kalden.v1.BatchPostTransfersRequest
+	20, // 38: kalden.v1.Ledger.GetRequest:input_type -> kalden.v1.GetRequestRequest
+	21, // 39: kalden.v1.Ledger.CancelRequest:input_type -> kalden.v1.CancelRequestRequest
+	22, // 40: kalden.v1.Ledger.GetTransfer:input_type -> kalden.v1.GetTransferRequest
+	24, // 41: kalden.v1.Ledger.GetEvidence:input_type -> kalden.v1.GetEvidenceRequest
+	28, // 42: kalden.v1.Ledger.StreamTransfers:input_type -> kalden.v1.StreamTransfersRequest
+	32, // 43: kalden.v1.Ledger.StreamReads:input_type -> kalden.v1.StreamReadsRequest
+	4,  // 44: kalden.v1.Ledger.OpenAccount:output_type -> kalden.v1.Account
+	7,  // 45: kalden.v1.Ledger.BatchOpenAccounts:output_type -> kalden.v1.BatchOpenAccountsResponse
+	4,  // 46: kalden.v1.Ledger.GetAccount:output_type -> kalden.v1.Account
+	11, // 47: kalden.v1.Ledger.ReadBalances:output_type -> kalden.v1.ReadBalancesResponse
+	14, // 48: kalden.v1.Ledger.ListEntries:output_type -> kalden.v1.ListEntriesResponse
+	17, // 49: kalden.v1.Ledger.PostTransfer:output_type -> kalden.v1.TransferResult
+	19, // 50: kalden.v1.Ledger.BatchPostTransfers:output_type -> kalden.v1.BatchPostTransfersResponse
+	17, // 51: kalden.v1.Ledger.GetRequest:output_type -> kalden.v1.TransferResult
+	17, // 52: kalden.v1.Ledger.CancelRequest:output_type -> kalden.v1.TransferResult
+	23, // 53: kalden.v1.Ledger.GetTransfer:output_type -> kalden.v1.Transfer
+	25, // 54: kalden.v1.Ledger.GetEvidence:output_type -> kalden.v1.TransferEvidence
+	29, // 55: kalden.v1.Ledger.StreamTransfers:output_type -> kalden.v1.StreamTransfersResponse
+	33, // 56: kalden.v1.Ledger.StreamReads:output_type -> kalden.v1.StreamReadsResponse
+	44, // [44:57] is the sub-list for method output_type
+	31, // [31:44] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_ledger_proto_init() }
@@ -2522,14 +2680,14 @@ func file_kalden_v1_ledger_proto_init() {
 		return
 	}
 	file_kalden_v1_ledger_proto_msgTypes[4].OneofWrappers = []any{}
-	file_kalden_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{
+	file_kalden_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{
 		(*ReadItem_GetAccount)(nil),
 		(*ReadItem_ReadBalances)(nil),
 		(*ReadItem_ListEntries)(nil),
 		(*ReadItem_GetRequest)(nil),
 		(*ReadItem_GetEvidence)(nil),
 	}
-	file_kalden_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{
+	file_kalden_v1_ledger_proto_msgTypes[29].OneofWrappers = []any{
 		(*ReadItemResult_Error)(nil),
 		(*ReadItemResult_Account)(nil),
 		(*ReadItemResult_Balances)(nil),
@@ -2543,7 +2701,7 @@ func file_kalden_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_ledger_proto_rawDesc), len(file_kalden_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	Ledger_BatchPostTransfers_FullMethodName = "/kalden.v1.Ledger/BatchPostTransfers"
 	Ledger_GetRequest_FullMethodName         = "/kalden.v1.Ledger/GetRequest"
 	Ledger_CancelRequest_FullMethodName      = "/kalden.v1.Ledger/CancelRequest"
+	Ledger_GetTransfer_FullMethodName        = "/kalden.v1.Ledger/GetTransfer"
 	Ledger_GetEvidence_FullMethodName        = "/kalden.v1.Ledger/GetEvidence"
 	Ledger_StreamTransfers_FullMethodName    = "/kalden.v1.Ledger/StreamTransfers"
 	Ledger_StreamReads_FullMethodName        = "/kalden.v1.Ledger/StreamReads"
@@ -57,7 +58,8 @@ type LedgerClient interface {
 	ListEntries(ctx context.Context, in *ListEntriesRequest, opts ...grpc.CallOption) (*ListEntriesResponse, error)
 	// Posts a transfer: all of its postings apply, or none.
 	//
-	// Over gRPC every result has status OK. Over HTTP the outcome sets the status.
+	// Over HTTP the outcome sets the status. Over gRPC every result has status OK, unless the request
+	// has the metadata kalden-retry-status: true.
 	PostTransfer(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*TransferResult, error)
 	// Posts up to 10,000 transfers, each independently and in no particular order.
 	BatchPostTransfers(ctx context.Context, in *BatchPostTransfersRequest, opts ...grpc.CallOption) (*BatchPostTransfersResponse, error)
@@ -65,6 +67,8 @@ type LedgerClient interface {
 	GetRequest(ctx context.Context, in *GetRequestRequest, opts ...grpc.CallOption) (*TransferResult, error)
 	// Makes the outcome of a request key final: the existing final outcome, otherwise CANCELLED.
 	CancelRequest(ctx context.Context, in *CancelRequestRequest, opts ...grpc.CallOption) (*TransferResult, error)
+	// Reads a committed transfer.
+	GetTransfer(ctx context.Context, in *GetTransferRequest, opts ...grpc.CallOption) (*Transfer, error)
 	// Reads the signed record of a committed transfer.
 	GetEvidence(ctx context.Context, in *GetEvidenceRequest, opts ...grpc.CallOption) (*TransferEvidence, error)
 	// Posts transfers in batches. Every item gets one result, as soon as it is known and in any order.
@@ -171,6 +175,16 @@ func (c *ledgerClient) CancelRequest(ctx context.Context, in *CancelRequestReque
 	return out, nil
 }
 
+func (c *ledgerClient) GetTransfer(ctx context.Context, in *GetTransferRequest, opts ...grpc.CallOption) (*Transfer, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Transfer)
+	err := c.cc.Invoke(ctx, Ledger_GetTransfer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) GetEvidence(ctx context.Context, in *GetEvidenceRequest, opts ...grpc.CallOption) (*TransferEvidence, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TransferEvidence)
@@ -231,7 +245,8 @@ type LedgerServer interface {
 	ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error)
 	// Posts a transfer: all of its postings apply, or none.
 	//
-	// Over gRPC every result has status OK. Over HTTP the outcome sets the status.
+	// Over HTTP the outcome sets the status. Over gRPC every result has status OK, unless the request
+	// has the metadata kalden-retry-status: true.
 	PostTransfer(context.Context, *TransferRequest) (*TransferResult, error)
 	// Posts up to 10,000 transfers, each independently and in no particular order.
 	BatchPostTransfers(context.Context, *BatchPostTransfersRequest) (*BatchPostTransfersResponse, error)
@@ -239,6 +254,8 @@ type LedgerServer interface {
 	GetRequest(context.Context, *GetRequestRequest) (*TransferResult, error)
 	// Makes the outcome of a request key final: the existing final outcome, otherwise CANCELLED.
 	CancelRequest(context.Context, *CancelRequestRequest) (*TransferResult, error)
+	// Reads a committed transfer.
+	GetTransfer(context.Context, *GetTransferRequest) (*Transfer, error)
 	// Reads the signed record of a committed transfer.
 	GetEvidence(context.Context, *GetEvidenceRequest) (*TransferEvidence, error)
 	// Posts transfers in batches. Every item gets one result, as soon as it is known and in any order.
@@ -281,6 +298,9 @@ func (UnimplementedLedgerServer) GetRequest(context.Context, *GetRequestRequest)
 }
 func (UnimplementedLedgerServer) CancelRequest(context.Context, *CancelRequestRequest) (*TransferResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelRequest not implemented")
+}
+func (UnimplementedLedgerServer) GetTransfer(context.Context, *GetTransferRequest) (*Transfer, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetTransfer not implemented")
 }
 func (UnimplementedLedgerServer) GetEvidence(context.Context, *GetEvidenceRequest) (*TransferEvidence, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetEvidence not implemented")
@@ -474,6 +494,24 @@ func _Ledger_CancelRequest_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_GetTransfer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetTransferRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).GetTransfer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_GetTransfer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).GetTransfer(ctx, req.(*GetTransferRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_GetEvidence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetEvidenceRequest)
 	if err := dec(in); err != nil {
@@ -548,6 +586,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CancelRequest",
 			Handler:    _Ledger_CancelRequest_Handler,
+		},
+		{
+			MethodName: "GetTransfer",
+			Handler:    _Ledger_GetTransfer_Handler,
 		},
 		{
 			MethodName: "GetEvidence",

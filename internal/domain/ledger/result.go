@@ -53,8 +53,11 @@ func convertResult(identity, requestKey string, source *txn.Result) *kaldenv1.Tr
 		result.Message = fmt.Sprintf("%v; the transfer may have committed: retry with the same request key, look it up or cancel it", source.Err)
 	case txn.OutcomePending:
 		result.Outcome = kaldenv1.Outcome_PENDING
+		result.Message = "an attempt holds the request key, and may still commit: look it up again, or cancel it"
 	case txn.OutcomeNotFound:
 		result.Outcome = kaldenv1.Outcome_NOT_FOUND
+		result.Message = fmt.Sprintf("identity=%q has no outcome for request_key=%q. Keys are case-sensitive, and each identity has its own. "+
+			"A request in flight may still commit, so only a retry or a cancellation of the key proves that no money moved", identity, requestKey)
 	default:
 		panic(fmt.Sprintf("request_key=%q has undefined outcome=%d", requestKey, source.Outcome))
 	}

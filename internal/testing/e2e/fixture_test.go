@@ -65,6 +65,7 @@ func TestAPI(t *testing.T) {
 	t.Run("HTTP calls", f.testHTTPCalls)
 	t.Run("HTTP bad input", f.testHTTPBadInput)
 	t.Run("HTTP batches", f.testHTTPBatches)
+	t.Run("OpenAPI", f.testOpenAPI)
 	t.Run("HTTP versions", f.testHTTPVersions)
 	t.Run("operational endpoints", f.testOperationalEndpoints)
 	t.Run("client calls", func(t *testing.T) { testLedgerCalls(t.Context(), t, "client", openClient(t, f.admin).Ledger) })
@@ -85,6 +86,7 @@ func TestAPI(t *testing.T) {
 	t.Run("certificate renewal", f.testCertificateRenewal)
 	t.Run("gateway failover", f.testGatewayFailover)
 	t.Run("deadlines", f.testDeadlines)
+	t.Run("statuses of an outage", f.testStatusesOfOutage)
 	t.Run("status without a majority", f.testStatusWithoutMajority)
 }
 
@@ -93,6 +95,9 @@ func (f *fixture) testGRPC(t *testing.T) {
 		testLedgerCalls(attachToken(t.Context(), f.admin), t, f.prefix+"grpc", f.dialGRPC(t, f.admin))
 	})
 	t.Run("refusals", f.testGRPCRefusals)
+	t.Run("health and reflection", f.testHealthAndReflection)
+	t.Run("compression", f.testCompression)
+	t.Run("keepalive", f.testKeepalive)
 	t.Run("stream", f.testStream)
 	t.Run("slow reader", f.testSlowReader)
 	t.Run("response sizes", f.testResponseSizes)
@@ -181,6 +186,7 @@ func (h *httpClient) sendRequest(path, body string) (httpStatus int, content str
 	defer response.Body.Close()
 	received, err := io.ReadAll(response.Body)
 	require.NoError(h.t, err)
+	requireDocumentedResponse(h.t, request, response.StatusCode, string(received))
 	return response.StatusCode, string(received)
 }
 

@@ -82,7 +82,8 @@ func (f *fixture) testConsoleCalls(t *testing.T) {
 
 	deposit := admin.requireResponse("/v1/transfers", formatDeposit("console", "first", 1), http.StatusOK, nil)
 	monitor.requireResponse("/v1/requests:look-up?identity=admin&request_key=console-first", "", http.StatusOK, deposit)
-	monitor.requireResponse("/v1/requests:look-up?identity=other&request_key=console-first", "", http.StatusOK, object{"outcome": "NOT_FOUND"})
+	missing := monitor.requireResponse("/v1/requests:look-up?identity=other&request_key=console-first", "", http.StatusOK, object{"outcome": "NOT_FOUND"})
+	require.Contains(t, missing["message"], `identity="other" has no outcome for request_key="console-first"`)
 	monitor.requireResponse("/v1/requests:look-up?request_key=console-first", "", http.StatusBadRequest, nil)
 	monitor.requireResponse("/v1/requests:look-up?identity=admin", "", http.StatusBadRequest, nil)
 

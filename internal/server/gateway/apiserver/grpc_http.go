@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kalden/kalden/internal/server/gateway/admission"
 )
@@ -40,6 +42,7 @@ type httpCall struct {
 	grpc.ServerStream
 	ctx      context.Context
 	deadline time.Time
+	header   http.Header
 	body     io.Reader
 
 	// mutex guards the rest. writer is nil once the call has ended.
@@ -81,7 +84,7 @@ func (s *Server) routeGRPC(services []service, next http.Handler) http.Handler {
 			return
 		}
 		maps.Copy(writer.Header(), grpcHeader)
-		call := &httpCall{writer: writer, body: request.Body}
+		call := &httpCall{writer: writer, header: request.Header, body: request.Body}
 		call.writeStatus(serveCall(call, request))
 	})
 }
@@ -150,14 +153,18 @@ func (c *httpCall) writeStatus(err error) {
 		c.mutex.Lock()
 	}
 	defer c.mutex.Unlock()
-	codeName, messageName := "Grpc-Status", "Grpc-Message"
+	codeName, messageName, detailsName := "Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"
 	if c.hasMessage {
-		codeName, messageName = http.TrailerPrefix+"Grpc-Status", http.TrailerPrefix+"Grpc-Message"
+		codeName, messageName, detailsName = http.TrailerPrefix+"Grpc-Status", http.TrailerPrefix+"Grpc-Message", http.TrailerPrefix+"Grpc-Status-Details-Bin"
 	}
 	header := c.writer.Header()
 	header[codeName] = []string{strconv.Itoa(int(status.Code(err)))}
 	if err != nil {
-		header[messageName] = []string{url.PathEscape(status.Convert(err).Message())}
+		failure := status.Convert(err).Proto()
+		header[messageName], header["Grpc-Accept-Encoding"] = []string{url.PathEscape(failure.Message)}, []string{"gzip"}
+		if encoded, err := proto.Marshal(failure); err == nil && len(failure.Details) > 0 {
+			header[detailsName] = []string{base64.RawStdEncoding.EncodeToString(encoded)}
+		}
 	}
 	c.writer = nil
 }

@@ -57,26 +57,31 @@ func getRequestBody(ctx context.Context) io.Reader {
 	return getTransportReader(ctx)
 }
 
-// receiveMessageLength waits for the next message of the gRPC call of ctx. It returns io.EOF after the last.
-func receiveMessageLength(ctx context.Context) (int, error) {
-	var header [messageHeaderBytes]byte
-	if _, err := io.ReadFull(getRequestBody(ctx), header[:]); errors.Is(err, io.EOF) {
-		return 0, err
-	} else if err != nil {
-		return 0, errIncompleteBody
-	}
-	length := binary.BigEndian.Uint32(header[1:])
-	if header[0] != 0 {
-		return 0, status.Error(codes.Unimplemented, "the gateway does not accept compressed messages")
-	} else if length > maxRequestBytes {
-		return 0, status.Errorf(codes.ResourceExhausted, "the message has %d bytes, expected at most %d; send smaller batches", length, maxRequestBytes)
-	}
-	return int(length), nil
+// messageHeader precedes each gRPC message.
+type messageHeader struct {
+	length       int
+	isCompressed bool
 }
 
-// receiveMessage follows receiveMessageLength. It reserves the memory of each step before that step,
+// receiveMessageHeader waits for the next message of the gRPC call of ctx. It returns io.EOF after the last.
+func receiveMessageHeader(ctx context.Context) (messageHeader, error) {
+	var header [messageHeaderBytes]byte
+	if _, err := io.ReadFull(getRequestBody(ctx), header[:]); errors.Is(err, io.EOF) {
+		return messageHeader{}, err
+	} else if err != nil {
+		return messageHeader{}, errIncompleteBody
+	}
+	length := binary.BigEndian.Uint32(header[1:])
+	if length > maxRequestBytes {
+		return messageHeader{}, status.Errorf(codes.ResourceExhausted, "the message has %d bytes, expected at most %d; send smaller batches", length, maxRequestBytes)
+	}
+	return messageHeader{length: int(length), isCompressed: header[0] != 0}, nil
+}
+
+// receiveMessage follows receiveMessageHeader. It reserves the memory of each step before that step,
 // and leaves decodedBytes reserved.
-func receiveMessage(ctx context.Context, reservation *admission.Reservation, length int, message proto.Message) (decodedBytes int, err error) {
+func receiveMessage(ctx context.Context, reservation *admission.Reservation, header messageHeader, message proto.Message) (decodedBytes int, err error) {
+	length := header.length
 	if err := reservation.ReserveBytes(receiveCopyCount * length); err != nil {
 		return 0, err
 	}
@@ -90,14 +95,23 @@ func receiveMessage(ctx context.Context, reservation *admission.Reservation, len
 	if _, err := io.ReadFull(getRequestBody(ctx), *buffer); err != nil {
 		return 0, errIncompleteBody
 	}
+	encoded := *buffer
+	if header.isCompressed {
+		var reservedBytes int
+		encoded, reservedBytes, err = decompressMessage(reservation, encoded, maxRequestBytes)
+		defer reservation.AdjustBytes(-reservedBytes)
+		if err != nil {
+			return 0, err
+		}
+	}
 	descriptor := message.ProtoReflect().Descriptor()
-	if decodedBytes, err = requestsize.MeasureProtobuf(descriptor, *buffer); err != nil {
+	if decodedBytes, err = requestsize.MeasureProtobuf(descriptor, encoded); err != nil {
 		return 0, err
 	}
 	if err := reservation.ReserveBytes(decodedBytes); err != nil {
 		return 0, err
 	}
-	if err := unmarshalMessage(*buffer, message); err != nil {
+	if err := unmarshalMessage(encoded, message); err != nil {
 		return decodedBytes, status.Errorf(codes.InvalidArgument, "the message is not a valid %s: %v", descriptor.Name(), err)
 	}
 	return decodedBytes, nil
@@ -105,12 +119,12 @@ func receiveMessage(ctx context.Context, reservation *admission.Reservation, len
 
 // receiveOnlyMessage reads the request of a unary call, and the end of the stream.
 func receiveOnlyMessage(ctx context.Context, reservation *admission.Reservation, message proto.Message) error {
-	length, err := receiveMessageLength(ctx)
+	header, err := receiveMessageHeader(ctx)
 	if err == nil {
-		_, err = receiveMessage(ctx, reservation, length, message)
+		_, err = receiveMessage(ctx, reservation, header, message)
 	}
 	if err == nil {
-		if _, err := receiveMessageLength(ctx); errors.Is(err, io.EOF) {
+		if _, err := receiveMessageHeader(ctx); errors.Is(err, io.EOF) {
 			return nil
 		} else if errors.Is(err, errIncompleteBody) {
 			return err
@@ -132,6 +146,9 @@ func (c *unaryCall) serveGRPC(ctx context.Context, implementation any, handler g
 		}
 		return nil
 	}, c.interceptCall)
+	if err == nil {
+		err = findRetryStatus(ctx, response)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,9 @@ import (
 // streamWorkerCount goroutines, whose stacks have already grown, execute calls. Further calls get a new one.
 const streamWorkerCount = 1024
 
+// minClientPingInterval leaves a margin below the keepalive time of any gRPC library.
+const minClientPingInterval = 100 * time.Millisecond
+
 // newGRPCServer returns the server of the connections that carry only gRPC.
 func (s *Server) newGRPCServer(services []service) *grpc.Server {
 	server := grpc.NewServer(
@@ -27,13 +30,15 @@ func (s *Server) newGRPCServer(services []service) *grpc.Server {
 		grpc.Creds(establishedTLS{credentials.NewTLS(nil)}),
 		grpc.InTapHandle(s.authenticateGRPC),
 		grpc.ForceServerCodecV2(encodedResponseCodec{}),
+		// This admits gzip requests. Its replacement would also compress responses, outside their reservations.
+		grpc.RPCDecompressor(grpc.NewGZIPDecompressor()), //nolint:staticcheck // Supported throughout 1.x.
 		grpc.MaxSendMsgSize(maxResponseBytes),
 		grpc.MaxConcurrentStreams(maxCallsPerConnection),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.StaticStreamWindowSize(flowControlBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: pingInterval, Timeout: pingTimeout}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minClientPingInterval, PermitWithoutStream: true}),
 	)
 	for _, registered := range services {
 		descriptor := *registered.descriptor

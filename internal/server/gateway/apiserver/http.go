@@ -23,7 +23,6 @@ import (
 	"github.com/kalden/kalden/internal/server/console"
 	"github.com/kalden/kalden/internal/server/gateway/admission"
 	"github.com/kalden/kalden/internal/server/gateway/authentication"
-	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
 // messageTimeout bounds reading one request and writing one response.
@@ -81,15 +80,19 @@ func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
 
 	mux := http.NewServeMux()
 	// A browser that holds a client certificate for the console also presents it for other sites' forms.
-	mux.Handle("/v1/", http.NewCrossOriginProtection().Handler(h.requireCredential(authentication.AnyRole, h.routeTransfers(calls))))
+	protection := http.NewCrossOriginProtection()
+	protection.SetDenyHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		h.writeError(writer, request, status.Error(codes.PermissionDenied, "a page of another origin cannot call the API"))
+	}))
+	mux.Handle("/v1/", protection.Handler(h.requireCredential(authentication.AnyRole, h.routeTransfers(calls))))
 	mux.Handle("GET "+console.Path, console.NewHandler())
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
 	mux.HandleFunc("GET /openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
 		_, _ = writer.Write(api.OpenAPIDocument)
 	})
-	mux.HandleFunc("GET /healthz", h.newProbe(func() error { return nil }))
-	mux.HandleFunc("GET /readyz", h.requireCredentialsFile(h.newProbe(s.checkReadiness)))
+	mux.HandleFunc("GET /healthz", newProbe(func(ctx context.Context) error { return s.probeLoop(ctx, func() error { return nil }) }))
+	mux.HandleFunc("GET /readyz", newProbe(s.probeReadiness))
 	mux.Handle("GET /metrics", h.requireCredential(authentication.AnyRole, h.reserveReport(promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))))
 	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace} {
 		mux.Handle("/debug/pprof/"+name, h.requireCredential(config.RoleAdmin, handler))
@@ -97,28 +100,14 @@ func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
 	return mux, nil
 }
 
-// newProbe returns a handler that succeeds if the loop is responsive and check, which runs on it, passes.
-func (h *httpAPI) newProbe(check func() error) http.HandlerFunc {
+// newProbe returns a handler that succeeds if probe does.
+func newProbe(probe func(context.Context) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		ctx, cancel := context.WithTimeout(request.Context(), time.Second)
-		defer cancel()
-		if _, err := core.CallLoop(ctx, h.core, func(_ time.Duration, done func(struct{}, error)) { done(struct{}{}, check()) }); err != nil {
+		if err := probe(request.Context()); err != nil {
 			http.Error(writer, status.Convert(err).Message(), http.StatusServiceUnavailable)
 			return
 		}
 		_, _ = io.WriteString(writer, "ok\n")
-	}
-}
-
-// requireCredentialsFile fails a probe while no client can be authenticated. It reads a file, so it
-// does not run on the loop.
-func (h *httpAPI) requireCredentialsFile(probe http.HandlerFunc) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		if _, err := h.credentials.ListCredentials(); err != nil {
-			http.Error(writer, status.Convert(authentication.ErrCredentialsUnavailable).Message(), http.StatusServiceUnavailable)
-			return
-		}
-		probe(writer, request)
 	}
 }
 
@@ -181,15 +170,28 @@ func checkQuery(ctx context.Context, message proto.Message) error {
 	pattern, _ := runtime.HTTPPathPattern(ctx)
 	fields := message.ProtoReflect().Descriptor().Fields()
 	for name := range query {
-		field := fields.ByTextName(name)
-		if field == nil {
-			field = fields.ByJSONName(name)
-		}
+		field := findQueryField(fields, name)
 		if field == nil || request.Method != http.MethodGet || strings.Contains(pattern, "{"+field.TextName()+"}") {
 			return status.Errorf(codes.InvalidArgument, "unknown query parameter %q", name)
 		}
 	}
 	return checkPathIntegers(request.URL.Path, pattern, fields)
+}
+
+// findQueryField returns the field that a query parameter such as selector.range_id names, or nil.
+func findQueryField(fields protoreflect.FieldDescriptors, path string) protoreflect.FieldDescriptor {
+	name, nestedPath, isNested := strings.Cut(path, ".")
+	field := fields.ByTextName(name)
+	if field == nil {
+		field = fields.ByJSONName(name)
+	}
+	if field == nil || !isNested {
+		return field
+	}
+	if field.Message() == nil {
+		return nil
+	}
+	return findQueryField(field.Message().Fields(), nestedPath)
 }
 
 func isTransferRequest(request *http.Request) bool {

@@ -22,6 +22,7 @@ var ledgerRoles = map[string]config.Role{
 	kaldenv1.Ledger_GetAccount_FullMethodName:         config.RoleRead,
 	kaldenv1.Ledger_ReadBalances_FullMethodName:       config.RoleRead,
 	kaldenv1.Ledger_ListEntries_FullMethodName:        config.RoleRead,
+	kaldenv1.Ledger_GetTransfer_FullMethodName:        config.RoleRead,
 	kaldenv1.Ledger_GetEvidence_FullMethodName:        config.RoleRead,
 }
 
@@ -66,6 +67,17 @@ func (l *ledgerService) ListEntries(ctx context.Context, request *kaldenv1.ListE
 
 func (l *ledgerService) GetRequest(ctx context.Context, request *kaldenv1.GetRequestRequest) (*kaldenv1.TransferResult, error) {
 	return executeRequest[*kaldenv1.TransferResult](ctx, l.Server, l.reads, request)
+}
+
+func (l *ledgerService) GetTransfer(ctx context.Context, request *kaldenv1.GetTransferRequest) (*kaldenv1.Transfer, error) {
+	record, err := l.GetEvidence(ctx, &kaldenv1.GetEvidenceRequest{TransferId: request.TransferId})
+	if err != nil {
+		return nil, err
+	}
+	return &kaldenv1.Transfer{
+		TransferId: record.TransferId, Postings: record.Postings, Reference: record.Reference, ValueDate: record.ValueDate,
+		CommitTimestamp: record.CommitTimestamp, CommitTime: ledger.FormatTimestamp(record.CommitTimestamp), Identity: record.Caller,
+	}, nil
 }
 
 func (l *ledgerService) GetEvidence(ctx context.Context, request *kaldenv1.GetEvidenceRequest) (*kaldenv1.TransferEvidence, error) {

@@ -55,7 +55,7 @@ func estimateResultBytes(request any) int {
 		return balanceBytes * min(len(request.GetAccountIds()), ledger.MaxBatchSize)
 	case *kaldenv1.ListEntriesRequest:
 		return entryBytes * min(max(cmp.Or(int(request.GetPageSize()), ledger.DefaultPageSize), 0), ledger.MaxPageSize)
-	case *kaldenv1.GetEvidenceRequest, *kaldenv1.GetReceiptRequest:
+	case *kaldenv1.GetEvidenceRequest, *kaldenv1.GetTransferRequest, *kaldenv1.GetReceiptRequest:
 		return evidenceBytes
 	default:
 		return 0

@@ -1,12 +1,16 @@
 package apiserver
 
 import (
+	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/health"
+	"github.com/kalden/kalden/internal/server/gateway/authentication"
+	"github.com/kalden/kalden/internal/server/gateway/core"
 	"github.com/kalden/kalden/internal/server/monitoring"
 )
 
@@ -16,6 +20,22 @@ func (s *Server) checkReadiness() error {
 		return errShuttingDown
 	}
 	return s.core.CheckReadiness()
+}
+
+// probeLoop succeeds if the loop responds within a second and check, which runs on it, passes.
+func (s *Server) probeLoop(ctx context.Context, check func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := core.CallLoop(ctx, s.core, func(_ time.Duration, done func(struct{}, error)) { done(struct{}{}, check()) })
+	return err
+}
+
+// probeReadiness answers /readyz and gRPC health checks. It reads a file, so it does not run on the loop.
+func (s *Server) probeReadiness(ctx context.Context) error {
+	if _, err := s.credentials.ListCredentials(); err != nil {
+		return authentication.ErrCredentialsUnavailable
+	}
+	return s.probeLoop(ctx, s.checkReadiness)
 }
 
 // publishReadiness samples the readiness for the streams, and the health for the metrics.

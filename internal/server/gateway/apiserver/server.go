@@ -129,6 +129,7 @@ func (s *Server) ServeAPI(ctx context.Context, listener, grpcListener net.Listen
 	if err != nil {
 		return err
 	}
+	services = append(services, s.listStandardServices(services)...)
 	httpServer, grpcServer := newHTTPServer(s.routeGRPC(services, handler)), s.newGRPCServer(services)
 	if err := installWriteScheduler(httpServer); err != nil {
 		return err

@@ -79,6 +79,9 @@ func (s *Server) authenticateCaller(ctx context.Context, authorization []string)
 
 // authorizeGRPC returns ctx with the caller, or refuses a gRPC call before any of its messages is read.
 func (s *Server) authorizeGRPC(ctx context.Context, method string, authorization []string) (context.Context, error) {
+	if isStandardMethod(method) {
+		return withAnonymousCaller(ctx), nil
+	}
 	ctx, err := s.authenticateCaller(ctx, authorization)
 	// The server refuses an unknown method, and StreamTransfers needs its role from its first message on.
 	if _, isListed := s.roles[method]; err == nil && isListed {

@@ -163,14 +163,14 @@ func (t *itemStream) isBacklogged() bool {
 // receiveStreamMessage reads the next message if the caller has the role of method. It returns
 // the credential as it is after that, so revocation and changed roles apply to open streams.
 func (t *itemStream) receiveStreamMessage(ctx context.Context, message ledgerMessage, method string) (credential *config.Credential, decodedBytes int, err error) {
-	length, err := receiveMessageLength(ctx)
+	header, err := receiveMessageHeader(ctx)
 	if err != nil {
 		return nil, 0, err
 	}
 	if _, err := t.server.authorizeCaller(ctx, method); err != nil {
 		return nil, 0, err
 	}
-	if decodedBytes, err = receiveMessage(ctx, t.reservation, length, message); err != nil {
+	if decodedBytes, err = receiveMessage(ctx, t.reservation, header, message); err != nil {
 		return nil, 0, err
 	}
 	connection := getConnection(ctx)
