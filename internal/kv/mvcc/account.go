@@ -71,7 +71,7 @@ func (t *accountTable) releaseAccount(released *account) {
 			t.accounts.removeLink(&released.indexLink)
 		}
 		if released.isPresent() && !released.isCached {
-			t.cache.putSlot(released.cacheID, released.row, released.head)
+			t.cache.putSlot(released.cacheID, released.row, released.head, t.isLeader)
 		}
 		t.accountArena.releaseObject(&accountBlocks, released.block, (*account).clearReferences)
 	case !released.isIndexed:

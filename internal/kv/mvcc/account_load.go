@@ -60,7 +60,7 @@ func (t *accountTable) newAccount(hash uint64, key []byte) *account {
 	created.object, created.block, created.cacheID = created, block, t.cache.computeID(t.id, key)
 	created.hash, created.key = hash, append(created.inlineKey[:0], key...)
 	created.row, created.entries = created.inlineRow[:0], created.inlineEntries[:0]
-	if slot, found := t.cache.getSlot(created.cacheID); found {
+	if slot, found := t.cache.getSlot(created.cacheID, t.isLeader); found {
 		created.setRow(slot.row[:slot.rowSize])
 		created.head, created.isCached = slot.head, true
 	}
@@ -111,6 +111,20 @@ func (t *accountTable) readAhead(batches [][]byte) {
 		}
 	}
 	t.rows.ReadConcurrently(len(lookups), func(rows *storage.Range, index int) { lookups[index](rows) })
+}
+
+// PrefetchRows implements multiraft.StorageReader. Openings rarely read a block, and are left out.
+func (m *Machine) PrefetchRows(batch []byte) {
+	for operations := codec.NewReader(batch); operations.Len() > 0; {
+		switch operationCode, key, _ := cutOperation(operations.ReadBytes()); {
+		case operationCode == codeReadEntries && isAccountKey(key, timestampSize):
+			m.rows.PrefetchAccount(key[:len(key)-timestampSize], true)
+		case (operationCode == codePrewriteAdd || operationCode == codeReadAccount) && isAccountKey(key, 0):
+			if _, isCached := m.cache.getSlot(m.cache.computeID(m.id, key), true); !isCached {
+				m.rows.PrefetchAccount(key, false)
+			}
+		}
+	}
 }
 
 // maxReadAheadEntryCount bounds the entries that are read twice.

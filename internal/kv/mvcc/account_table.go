@@ -149,7 +149,7 @@ func (t *accountTable) closeMemory() (rowKeys [][]byte) {
 			rowKeys = append(rowKeys, bytes.Clone(t.buildTaggedKey(locked.key, tagUnnumbered, entry.CommitTimestamp)))
 		}
 		if locked.isPresent() {
-			t.cache.putSlot(locked.cacheID, locked.row, locked.head)
+			t.cache.putSlot(locked.cacheID, locked.row, locked.head, t.isLeader)
 		}
 	}
 	return rowKeys

@@ -46,17 +46,20 @@ type head struct {
 type cacheSlot struct {
 	id   cacheID
 	head head
-	// isReferenced is set by a hit, and protects the slot from one eviction.
-	isReferenced bool
-	rowSize      uint8
-	row          [cachedRowCapacity]byte
+	// marks holds markReferenced, and the leaderMark of the latest use.
+	marks   uint8
+	rowSize uint8
+	row     [cachedRowCapacity]byte
 }
+
+// markReferenced is set by a hit, and protects the slot from one eviction.
+const markReferenced = 1
 
 type cacheShard struct {
 	mutex     sync.Mutex
 	slots     []cacheSlot
 	usedCount int
-	// writeCount counts the calls of putSlot, and evictionCount those that replaced another account.
+	// writeCount counts the calls of putSlot, and evictionCount those that found no free slot.
 	writeCount, evictionCount uint64
 	// A shard that SetBudget has shrunk grows again once evictionCount reaches minGrowthEvictionCount.
 	minGrowthEvictionCount uint64
@@ -71,8 +74,10 @@ type Cache struct {
 	// maxSlotCount is per shard.
 	maxSlotCount atomic.Int64
 	loadCount    atomic.Uint64
-	salt         uint64
-	closed       closedLocks
+	// leaderEpoch counts the terms that leaders of account ranges have ended.
+	leaderEpoch atomic.Uint32
+	salt        uint64
+	closed      closedLocks
 	// keyIndex may be nil.
 	keyIndex *keyindex.Index
 }
@@ -162,33 +167,57 @@ func (s *cacheShard) findSlot(id cacheID) *cacheSlot {
 	return nil
 }
 
-// chooseVictim returns a slot that id may replace, by the second-chance rule. It starts at a varying
-// offset, so that new accounts do not only replace each other.
-func (s *cacheShard) chooseVictim(id cacheID) *cacheSlot {
+// chooseVictim returns a slot that id may replace, by the second-chance rule. It passes over the slots with
+// protectedMark, and returns nil if all have it. It starts at a varying offset, so that new accounts do not only replace each other.
+func (s *cacheShard) chooseVictim(id cacheID, protectedMark uint8) *cacheSlot {
 	firstIndex := getFirstSlotIndex(len(s.slots), id.position)
-	s.evictionCount++
-	for offset := s.evictionCount; ; offset++ {
-		slot := &s.slots[(firstIndex+int(offset%probeCount))%len(s.slots)]
-		if !slot.isReferenced {
+	for offset := range uint64(2 * probeCount) {
+		switch slot := &s.slots[(firstIndex+int((s.evictionCount+offset)%probeCount))%len(s.slots)]; {
+		case slot.marks&^markReferenced == protectedMark:
+		case slot.marks&markReferenced == 0:
 			return slot
+		default:
+			slot.marks &^= markReferenced
 		}
-		slot.isReferenced = false
 	}
+	return nil
 }
 
-func (c *Cache) getSlot(id cacheID) (cacheSlot, bool) {
+// A follower gets the accounts that it misses from its leader, which reads them from the disk. A full cache therefore prefers
+// the accounts of the ranges that its store leads, and the caches of a copyset whose members all lead hold different accounts.
+const (
+	followerMark = 0
+	// unusedMark is on no slot.
+	unusedMark = 0xfe
+)
+
+// getLeaderMark returns the even mark of the slots that leaders have used since endLeaderTerm.
+func (c *Cache) getLeaderMark() uint8 { return uint8(2 + 2*(c.leaderEpoch.Load()%126)) }
+
+// endLeaderTerm ends the protection of all slots. The remaining leaders renew it with each use.
+func (c *Cache) endLeaderTerm() { c.leaderEpoch.Add(1) }
+
+func (c *Cache) getMark(isLeader bool) uint8 {
+	if isLeader {
+		return c.getLeaderMark()
+	}
+	return followerMark
+}
+
+func (c *Cache) getSlot(id cacheID, isLeader bool) (cacheSlot, bool) {
 	shard := &c.shards[getShardIndex(id.position)]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if slot := shard.findSlot(id); slot != nil && slot.rowSize != 0 {
-		slot.isReferenced = true
+		slot.marks = c.getMark(isLeader) | markReferenced
 		return *slot, true
 	}
 	return cacheSlot{}, false
 }
 
 // putSlot replaces the state of an account. If row is too large for a slot, it removes the account.
-func (c *Cache) putSlot(id cacheID, row []byte, newest head) {
+// A follower adds no account in place of a leader's.
+func (c *Cache) putSlot(id cacheID, row []byte, newest head, isLeader bool) {
 	maxSlotCount := int(c.maxSlotCount.Load())
 	if maxSlotCount <= 0 {
 		return
@@ -200,7 +229,7 @@ func (c *Cache) putSlot(id cacheID, row []byte, newest head) {
 	slot := shard.findSlot(id)
 	if len(row) > cachedRowCapacity {
 		if slot != nil {
-			slot.id.digest, slot.isReferenced = [12]byte{}, false // An empty slot would hide those after it.
+			slot.id.digest, slot.marks = [12]byte{}, followerMark // An empty slot would hide those after it.
 		}
 		return
 	}
@@ -210,10 +239,16 @@ func (c *Cache) putSlot(id cacheID, row []byte, newest head) {
 		slot = shard.findSlot(id)
 	}
 	if shard.writeCount++; slot == nil {
-		slot = shard.chooseVictim(id)
+		shard.evictionCount++
+		if slot = shard.chooseVictim(id, c.getLeaderMark()); slot == nil && !isLeader {
+			return
+		} else if slot == nil {
+			slot = shard.chooseVictim(id, unusedMark)
+		}
 	} else if slot.rowSize == 0 {
 		shard.usedCount++
 	}
+	slot.marks = slot.marks&markReferenced | c.getMark(isLeader)
 	slot.id, slot.head, slot.rowSize = id, newest, uint8(copy(slot.row[:], row))
 }
 

@@ -54,6 +54,7 @@ type Machine struct {
 
 	lockArena arena[lock]
 
+	isLeader      bool
 	electedAt     time.Duration
 	deferredCount int
 	detachedScan  func() []byte
@@ -139,7 +140,10 @@ func (m *Machine) Apply(operation, result []byte) []byte {
 
 // SetLeader implements multiraft.StateMachine.
 func (m *Machine) SetLeader(isLeader bool) {
-	if isLeader {
+	if m.isLeader && m.tableID == keyspace.TableAccount {
+		m.cache.endLeaderTerm()
+	}
+	if m.isLeader = isLeader; isLeader {
 		m.electedAt = m.host.GetTime()
 		return
 	}

@@ -18,9 +18,9 @@ type clusterState struct {
 	// clock is that of the leader, and the intervals are scaled by its timing.
 	clock, hotReplaceAfter, leaderShrinkAfter time.Duration
 	// The scheduler updates hotSet and the histories, and the leader keeps the results.
-	hotSet                                  hotSet
-	loadHistory, dataHistory, leaderHistory demandHistory
-	hotCopysets                             []*hotCopyset
+	hotSet                                                hotSet
+	loadHistory, dataHistory, leaderHistory, cacheHistory demandHistory
+	hotCopysets                                           []*hotCopyset
 	// isLivenessKnown is false while a new leader still awaits the first report of some store.
 	isLivenessKnown bool
 	// nodeCount counts the stores for which isMember holds. hasSeveralRacks also covers decommissioned nodes.

@@ -42,7 +42,7 @@ func (l *leader) planStep() []*move {
 	state := l.getClusterState()
 	result := planMoves(state)
 	l.newTails, l.meanLoad = nil, result.meanLoad
-	l.loadHistory, l.dataHistory, l.leaderHistory = state.loadHistory, state.dataHistory, state.leaderHistory
+	l.loadHistory, l.dataHistory, l.leaderHistory, l.cacheHistory = state.loadHistory, state.dataHistory, state.leaderHistory, state.cacheHistory
 	if next := state.hotSet; next.Revision != l.hotSet.Revision {
 		l.logger.Info("changing hot set", "copysets", next.Copysets, "copyset_count", next.CopysetCount, "load_copyset_count", next.LoadCopysetCount,
 			"all_members_lead", next.AllMembersLead)

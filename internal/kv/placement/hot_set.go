@@ -28,6 +28,9 @@ type hotSet struct {
 	LoadCopysetCount int `json:"load_copyset_count"`
 	// AllMembersLead is set while one leader per copyset, which is faster, cannot carry the load.
 	AllMembersLead bool `json:"all_members_lead"`
+	// ExceedsCaches is set from when the reads of accounts that do not fit the caches need all members to lead, until they have
+	// fitted for a whole Settings.ShrinkAfter. A restart or a quiet night thus does not return those reads to one disk.
+	ExceedsCaches bool `json:"exceeds_caches,omitempty"`
 	// Tails excludes the tails that a decrease has left with an idle last range.
 	Tails TailCount `json:"tails,omitzero"`
 }

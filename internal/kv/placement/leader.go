@@ -44,15 +44,15 @@ type leader struct {
 	*stateMachine
 	// clock measures silence. It starts at the election and advances only when a report arrives, by
 	// at most one report interval, so a leader that was paused or partitioned suspects no store.
-	clock                                   time.Duration
-	lastArrivalTime                         time.Duration
-	observations                            map[protocol.StoreID]*observation
-	meanLoad                                float64
-	loadHistory, dataHistory, leaderHistory demandHistory
-	newTails                                []newTail
-	announcedTails                          TailCount
-	runningMoves                            btree.Map[protocol.RangeID, *move]
-	announcements                           btree.Map[string, announcement]
+	clock                                                 time.Duration
+	lastArrivalTime                                       time.Duration
+	observations                                          map[protocol.StoreID]*observation
+	meanLoad                                              float64
+	loadHistory, dataHistory, leaderHistory, cacheHistory demandHistory
+	newTails                                              []newTail
+	announcedTails                                        TailCount
+	runningMoves                                          btree.Map[protocol.RangeID, *move]
+	announcements                                         btree.Map[string, announcement]
 
 	checkCount      int
 	checkCountReset time.Duration
@@ -187,6 +187,7 @@ func (l *leader) getClusterState() *clusterState {
 		loadHistory:       l.loadHistory,
 		dataHistory:       l.dataHistory,
 		leaderHistory:     l.leaderHistory,
+		cacheHistory:      l.cacheHistory,
 		isLivenessKnown:   true,
 		storesByID:        make(map[protocol.StoreID]*storeState, l.registry.stores.Len()),
 		copysetsByID:      make(map[copysetID]*copysetState, l.directory.copysets.Len()),

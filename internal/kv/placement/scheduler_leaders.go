@@ -98,7 +98,7 @@ func (s *scheduler) planLeaders() {
 			s.relieveOverload(store)
 		case store.isStable:
 			s.separateSystemLeaders(store)
-			if !s.spreadTails(store) && !s.relieveFollower(store) && s.hasTooManyLeaders(store) {
+			if !s.spreadTails(store) && !s.relieveFollower(store) && !s.spreadAccounts(store) && s.hasTooManyLeaders(store) {
 				s.sampledStores = append(s.sampledStores, store.Store)
 				s.balanceLeaders(store)
 			}
@@ -209,7 +209,7 @@ func (s *scheduler) balanceLeaders(store *storeState) {
 	isImbalanced := false
 	for _, led := range store.report.Leaders {
 		// Every transfer needs the oracle and the tail, so their load alone does not move them.
-		if len(led.StartKey) == 0 || isSystemKey(led.StartKey) || isEvidenceKey(led.StartKey) && led.Load > 0 {
+		if len(led.StartKey) == 0 || isSystemKey(led.StartKey) || isEvidenceKey(led.StartKey) && led.Load > 0 || s.isSpreadByShare(led) {
 			continue
 		}
 		descriptor, set := s.findLedRange(led)

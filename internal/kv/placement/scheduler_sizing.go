@@ -112,7 +112,8 @@ func (s *scheduler) sizeHotSet() (hasRoom bool) {
 	hot := &s.hotSet
 	hot.LoadCopysetCount = adjustCount(&s.loadHistory, hot.LoadCopysetCount, getMinHotCopysetCount(s.settings.MinHotCopysets, tailCount, rackSizes), loadDemand)
 	hot.CopysetCount = adjustCount(&s.dataHistory, hot.CopysetCount, hot.LoadCopysetCount, dataDemand)
-	hot.AllMembersLead = s.needsAllLeaders() || tailCount > 1
+	hot.ExceedsCaches = s.exceedsCaches()
+	hot.AllMembersLead = s.needsAllLeaders() || tailCount > 1 || hot.ExceedsCaches
 	if s.hasHotSet() {
 		// It needs less room than to form, so that removing a few nodes does not scatter its ranges.
 		return hasRoomForCopysets(rackSizes, hot.CopysetCount+divideRoundingUp(hot.CopysetCount, 3))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 )
 
@@ -23,6 +24,30 @@ func TestAllMembersLeadWhileAccountsMissTheCache(t *testing.T) {
 	m.runFor(3 * m.machine.timing.Apply(leaderShrinkAfter))
 	m.runUntilIdle()
 	m.requireSingleLeaders(3)
+}
+
+func TestAccountsBeyondTheCachesStaySpreadWithoutLoad(t *testing.T) {
+	m := newModel(t, makeNodes(9, 3), 1)
+	m.totalLoad, m.totalUsage.Memory = modelOperationRate, 2*3*1.5
+	m.runUntilIdle()
+	m.requireSingleLeaders(2)
+
+	m.totalUsage.Reads = 2 * 1.5
+	m.runFor(m.machine.timing.Apply(imbalanceRunCount*scheduleInterval + 3*time.Second))
+	for _, node := range m.nodes {
+		accountCount := countFunc(node.leaders, func(led leaderReport) bool { return keyspace.GetTable(led.StartKey) == keyspace.TableAccount })
+		require.Equal(t, m.machine.hotSet.hasMember(node.Store), accountCount > 0, "store=%d leads accountCount=%d", node.Store, accountCount)
+	}
+
+	m.totalUsage.Reads, m.totalUsage.Memory = 0, 0
+	m.reopenMachine()
+	m.runFor(3 * m.machine.timing.Apply(leaderShrinkAfter))
+	require.Len(t, m.listRole(RoleHotLeader), 6)
+
+	m.machine.settings.ShrinkAfter = time.Minute
+	m.runFor(3 * m.machine.timing.Apply(leaderShrinkAfter))
+	m.runUntilIdle()
+	m.requireSingleLeaders(2)
 }
 
 func TestLoadRateCoversTheLatestSample(t *testing.T) {

@@ -25,6 +25,7 @@ type executor struct {
 	delayed              replicaList
 	triggerDelayedRounds func()
 	refinementJobCount   int
+	prefetchJobCount     int
 }
 
 // executionJob runs the rounds of some replicas of one shard outside the loop, which meanwhile goes on

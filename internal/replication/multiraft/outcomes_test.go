@@ -16,12 +16,13 @@ import (
 // uncachedKeySet is a keySet that always misses its cache. The outcome of a write is its key.
 type uncachedKeySet struct {
 	keySet
-	readAheadCount *atomic.Int64
+	readAheadCount, prefetchCount *atomic.Int64
 }
 
-func (uncachedKeySet) UsesOutcomes() bool   { return false }
-func (uncachedKeySet) IsMissingCache() bool { return true }
-func (k uncachedKeySet) ReadAhead([][]byte) { k.readAheadCount.Add(1) }
+func (uncachedKeySet) UsesOutcomes() bool    { return false }
+func (uncachedKeySet) IsMissingCache() bool  { return true }
+func (k uncachedKeySet) ReadAhead([][]byte)  { k.readAheadCount.Add(1) }
+func (k uncachedKeySet) PrefetchRows([]byte) { k.prefetchCount.Add(1) }
 
 func (k uncachedKeySet) ApplyRecording(key, result []byte) (extended, outcome []byte) {
 	return k.Apply(key, result), key
@@ -36,23 +37,26 @@ func (k uncachedKeySet) ApplyOutcome(key, outcome []byte) {
 
 func TestOnlyTheLeaderReadsForWrites(t *testing.T) {
 	const writeCount = 200
-	var readAheadCounts [3]atomic.Int64
+	var readAheadCounts, prefetchCounts [3]atomic.Int64
 	options := clusterOptions{nodeCount: 3, rangeCount: 1, bufferBytes: 1 << 20}
 	options.openMachine = func(node *testNode, host multiraft.Host) multiraft.StateMachine {
-		return uncachedKeySet{keySet{host}, &readAheadCounts[node.address[len(node.address)-1]-'0']}
+		index := node.address[len(node.address)-1] - '0'
+		return uncachedKeySet{keySet{host}, &readAheadCounts[index], &prefetchCounts[index]}
 	}
 	c := startClusterWithOptions(t, 1, options)
 	keys := c.writeKeys(40) // Meanwhile the followers ask for outcomes.
 	c.world.RunFor(20 * time.Millisecond)
 	for index := range readAheadCounts {
 		readAheadCounts[index].Store(0)
+		prefetchCounts[index].Store(0)
 	}
 	for range writeCount {
 		keys = append(keys, c.writeKeys(1)...)
 		c.world.RunFor(10 * time.Millisecond)
 	}
 	require.EqualValues(t, writeCount, readAheadCounts[0].Load())
-	require.Zero(t, readAheadCounts[1].Load()+readAheadCounts[2].Load())
+	require.EqualValues(t, writeCount, prefetchCounts[0].Load())
+	require.Zero(t, readAheadCounts[1].Load()+readAheadCounts[2].Load()+prefetchCounts[1].Load()+prefetchCounts[2].Load())
 
 	c.crashNode(c.nodes[0], true)
 	c.requireKeys(append(keys, c.writeKeys(10)...))
@@ -69,7 +73,7 @@ func TestOnlyTheLeaderReadsForWrites(t *testing.T) {
 func TestOutcomesOfLostEntriesAreNotApplied(t *testing.T) {
 	options := clusterOptions{nodeCount: 3, rangeCount: 1, bufferBytes: 1 << 20}
 	options.openMachine = func(_ *testNode, host multiraft.Host) multiraft.StateMachine {
-		return uncachedKeySet{keySet{host}, new(atomic.Int64)}
+		return uncachedKeySet{keySet{host}, new(atomic.Int64), new(atomic.Int64)}
 	}
 	c := startClusterWithOptions(t, 1, options)
 	keptKeys, lagging, route := c.writeKeys(40), c.nodes[2], c.world.Route

@@ -79,6 +79,7 @@ func (rr *requestRouter) queueRequest(h *shard, request *clientRequest) {
 	if r.election.leaderID == 0 {
 		r.election.addWaiter(request.peer)
 	}
+	r.queueRowPrefetch(request)
 	if request.Kind.HasClaim() {
 		rr.queuedBytes.Add(-int64(len(request.Operations)))
 		r.readQueue.acceptClaim(request)

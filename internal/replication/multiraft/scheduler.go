@@ -21,6 +21,7 @@ func (sc *scheduler) runStep() {
 	s := sc.store
 	s.now = s.options.Loop.Now()
 	sc.processPending()
+	s.executor.startRowPrefetches()
 	s.executor.startJobs()
 	s.executor.executeOnLoop()
 	sc.processPending()

@@ -31,7 +31,8 @@ type shard struct {
 	// heldWrites is in the order of release times.
 	heldWrites []heldWrite
 
-	jobs shardJobs
+	jobs          shardJobs
+	rowPrefetches []rowPrefetch
 	// bufferedBytes and logBytes have yet to be added to the counts of the flusher.
 	bufferedBytes, logBytes int
 	proposedEntryCount      uint64

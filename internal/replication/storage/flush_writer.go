@@ -123,7 +123,8 @@ func (f *Flush) Write() error {
 		tasks.SetLimit(1)
 	}
 	for index, group := range groups {
-		writers[index] = tableWriter{engine: f.engine, isRun: group[0].runID != 0}
+		region, _ := findRegion(group[0].column, group[0].startKey)
+		writers[index] = tableWriter{engine: f.engine, isRun: group[0].runID != 0, hasLargeFilters: group[0].runID != 0 && region == accountRegion}
 		tasks.Go(func() error { return writeGroup(&writers[index], group) })
 	}
 	err := tasks.Wait()

@@ -15,7 +15,12 @@ import (
 // targetFileBytes is the size at which flushes, snapshots and compactions start a new sstable.
 const targetFileBytes = 16 << 20
 
-const filterPolicy = bloom.FilterPolicy(10)
+// Both policies have one name and format. A lookup tests the filters of dozens of account runs, and each false
+// positive reads a block, so the many small ones have largeFilterPolicy: 0.05% of false positives instead of 1%.
+const filterPolicy, largeFilterPolicy = bloom.FilterPolicy(10), bloom.FilterPolicy(18)
+
+// maxLargeFilterRunBytes is the size up to which a merged account run has largeFilterPolicy.
+const maxLargeFilterRunBytes = 128 << 20
 
 // Runs serve the point lookups, each of which reads one block of each kind.
 const runBlockBytes, runIndexBlockBytes = 4 << 10, 16 << 10

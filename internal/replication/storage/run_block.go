@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // This file reads the block of an account from a run into a reused buffer. A Pebble iterator would also load an
@@ -25,6 +26,7 @@ type sharedReader struct {
 	mutex sync.RWMutex
 	// reader is nil while the file is closed.
 	reader *sstable.Reader
+	file   vfs.File
 }
 
 // openSharedReader registers the reader before it opens path, so that a concurrent removal closes it.
@@ -35,7 +37,10 @@ func (e *Engine) openSharedReader(path string) (shared *sharedReader, err error)
 	if existing, exists := e.files.readers.LoadOrStore(path, shared); exists {
 		return existing.(*sharedReader), nil
 	}
-	if shared.reader, err = e.openTable(path); err != nil {
+	if shared.file, err = e.options.FS.Open(path, vfs.RandomReadsOption); err == nil {
+		shared.reader, err = e.newTableReader(shared.file)
+	}
+	if err != nil {
 		e.files.readers.Delete(path)
 	}
 	return shared, err

@@ -197,7 +197,7 @@ func TestScanPrependedReadsOnlyTheNewestRunOfAnAccount(t *testing.T) {
 	engine.invalidateViews()
 	require.Equal(t, []string{"3"}, readEntries(1))
 	require.Equal(t, pebbleFilterCounts{previousFilterCounts.rejected + flushCount - 3, previousFilterCounts.matched + 1}, getFilterCounts(engine))
-	engine.options.CacheBytes = 5 << 10
+	engine.options.CacheBytes = 8 << 10
 	engine.runFilters.updateMutex.Unlock()
 	engine.updateRunFilters()
 	residentCount := 0
@@ -207,6 +207,73 @@ func TestScanPrependedReadsOnlyTheNewestRunOfAnAccount(t *testing.T) {
 	require.Equal(t, 3, residentCount)
 	require.Equal(t, []string{"3", "2", "1"}, readEntries(10))
 	require.NoError(t, engine.Close())
+}
+
+// prefetchRecordingFS records the calls of Prefetch and ReadAt as intervals of files.
+type prefetchRecordingFS struct {
+	vfs.FS
+	prefetched, read *[]string
+}
+
+type prefetchRecordingFile struct {
+	vfs.File
+	files prefetchRecordingFS
+	name  string
+}
+
+func (f prefetchRecordingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	return prefetchRecordingFile{file, f, name}, err
+}
+
+func (f prefetchRecordingFile) Prefetch(offset, length int64) error {
+	*f.files.prefetched = append(*f.files.prefetched, fmt.Sprint(f.name, " ", offset, " ", length))
+	return nil
+}
+
+func (f prefetchRecordingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	*f.files.read = append(*f.files.read, fmt.Sprint(f.name, " ", offset, " ", len(buffer)))
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestPrefetchAccountRequestsTheBlocksThatALookupReads(t *testing.T) {
+	const accountCount = 3000
+	var prefetched, read []string
+	engine, err := Open(Options{FS: prefetchRecordingFS{vfs.NewMem(), &prefetched, &read}, Directory: "rows", CacheBytes: 1 << 20, IsDeterministic: true})
+	require.NoError(t, err)
+	rows := openTable(engine, keyspace.TableAccount)
+	getKey := func(index int) []byte {
+		return slices.Clip(keyspace.AppendAccountKey(nil, fmt.Sprint("account-", index)))
+	}
+	for timestamp := range uint64(2) {
+		for index := range accountCount {
+			if rows.Set(ColumnRetained, getKey(index), []byte("row")); index%2 == 0 {
+				rows.Set(ColumnOdd, keyspace.AppendDescending(getKey(index), timestamp+1), []byte("entry"))
+			}
+		}
+		flushRanges(t, engine, nil, rows)
+	}
+	equalCount := 0
+	for index := range accountCount {
+		key, isHistory, isFound := getKey(index), index%4 == 0, false
+		prefetched, read = nil, nil
+		rows.PrefetchAccount(key, isHistory)
+		require.Empty(t, read)
+		rows.ScanPrepended(ColumnOdd, keyspace.AppendDescending(key, 2), keyspace.AppendDescending(key, 0), func(_, _ []byte) bool {
+			isFound = true
+			return isHistory
+		})
+		if !isFound {
+			rows.Get(ColumnRetained, key)
+		}
+		if len(read) > 0 && slices.Equal(prefetched, read) {
+			equalCount++
+		}
+	}
+	// The others are false positives, and the accounts at the ends of blocks.
+	require.Greater(t, equalCount, accountCount*97/100)
+	require.NoError(t, engine.Close())
+	rows.PrefetchAccount(getKey(0), false)
 }
 
 type pebbleFilterCounts struct{ rejected, matched int64 }

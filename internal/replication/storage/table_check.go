@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // keyInterval is the Pebble keys in [start, end).
@@ -54,6 +55,11 @@ func (e *Engine) openTable(path string) (*sstable.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	return e.newTableReader(file)
+}
+
+// newTableReader takes ownership of file.
+func (e *Engine) newTableReader(file vfs.File) (*sstable.Reader, error) {
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

@@ -15,7 +15,9 @@ type tableWriter struct {
 	engine *Engine
 	// isRun selects the block sizes of a run.
 	isRun, omitsFilters bool
-	paths               []string
+	// hasLargeFilters selects largeFilterPolicy.
+	hasLargeFilters bool
+	paths           []string
 	// file is nil between sstables. fileBytes is the uncompressed size of its rows.
 	file      *sstable.Writer
 	fileBytes int
@@ -44,6 +46,8 @@ func (w *tableWriter) ensureFile() error {
 	}
 	if w.omitsFilters {
 		writerOptions.FilterPolicy = nil
+	} else if w.hasLargeFilters {
+		writerOptions.FilterPolicy = largeFilterPolicy
 	}
 	w.file = sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions)
 	return nil

@@ -1,0 +1,47 @@
+package multiraft
+
+import "github.com/kalden/kalden/internal/network/protocol"
+
+// A round that waits for the disk delays all later operations of its range. A leader that misses its cache
+// therefore starts the reads of a write when it arrives, and they overlap its replication.
+
+const (
+	// maxPrefetchJobCount is enough to keep a disk busy, because a job does not wait for its reads.
+	maxPrefetchJobCount = 4
+	// maxRowPrefetchCount bounds the requests of a shard that wait for a job. Rounds read the rows of the others.
+	maxRowPrefetchCount = 256
+)
+
+type rowPrefetch struct {
+	reader     StorageReader
+	operations []byte
+}
+
+// queueRowPrefetch runs in the shard.
+func (r *replica) queueRowPrefetch(request *clientRequest) {
+	if r.applier.readsAhead && r.isLeader() && request.Kind != protocol.KindLazyWrite && len(r.shard.rowPrefetches) < maxRowPrefetchCount {
+		r.shard.rowPrefetches = append(r.shard.rowPrefetches, rowPrefetch{r.machine.(StorageReader), request.Operations})
+	}
+}
+
+// startRowPrefetches starts one job for the waiting requests of all shards.
+func (e *executor) startRowPrefetches() {
+	var started []rowPrefetch
+	for index := 0; index < shardCount && e.prefetchJobCount < maxPrefetchJobCount; index++ {
+		if h := &e.store.shards[index]; len(h.rowPrefetches) > 0 {
+			started, h.rowPrefetches = append(started, h.rowPrefetches...), clearSlice(h.rowPrefetches)
+		}
+	}
+	if len(started) == 0 {
+		return
+	}
+	e.prefetchJobCount++
+	e.store.options.Loop.Go(func() {
+		for _, prefetch := range started {
+			prefetch.reader.PrefetchRows(prefetch.operations)
+		}
+	}, func() {
+		e.prefetchJobCount--
+		e.startRowPrefetches()
+	})
+}
