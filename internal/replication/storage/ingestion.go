@@ -12,6 +12,8 @@ var errIngestionEnded = errors.New("ingestion was committed or aborted")
 //
 // Each sstable carries a range deletion for its share of the span. Pebble gives all keys of an
 // ingested sstable one sequence number, so the deletion hides only the older rows.
+//
+// The rows of accounts become one run per column instead. In the base they would have no resident filters and indexes.
 type Ingestion struct {
 	chunkReader
 	writer tableWriter
@@ -19,6 +21,8 @@ type Ingestion struct {
 	column       Column
 	fileStartKey []byte
 	failure      error
+	// runs has an ID for each column that becomes a run.
+	runs [columnLimit]run
 }
 
 // NewIngestion starts staging a replacement for [startKey, endKey). It does no I/O.
@@ -27,6 +31,11 @@ func (e *Engine) NewIngestion(startKey, endKey []byte) *Ingestion {
 		writer: tableWriter{engine: e}, chunkReader: chunkReader{startKey: bytes.Clone(startKey), endKey: bytes.Clone(endKey)}, column: ColumnData,
 	}
 	ingestion.fileStartKey = ingestion.startKey
+	if region, regionEnd := findRegion(ColumnData, startKey); region == accountRegion && bytes.Compare(endKey, regionEnd) <= 0 {
+		for _, column := range dataColumns {
+			ingestion.runs[column].id = e.lastRunID.Add(1)
+		}
+	}
 	e.resources.Store(ingestion, func() {
 		ingestion.writer.removeFiles()
 		ingestion.failure = errIngestionEnded
@@ -50,12 +59,31 @@ func (i *Ingestion) addRow(column Column, pebbleKey, value []byte) error {
 	if err := i.advanceToColumn(column); err != nil {
 		return err
 	}
+	if i.writer.isRun = i.runs[column].id != 0; i.writer.isRun {
+		return i.addRunRow(pebbleKey[1:], value)
+	}
 	if i.writer.isFileFull() {
 		if err := i.finishFile(pebbleKey[1:]); err != nil {
 			return err
 		}
 	}
 	return i.writer.addRow(pebbleKey, value)
+}
+
+func (i *Ingestion) addRunRow(key, value []byte) error {
+	if i.writer.isFileFull() {
+		if err := i.finishRunFile(); err != nil {
+			return err
+		}
+	}
+	return i.writer.addRunRow(i.runs[i.column].id, key, value)
+}
+
+func (i *Ingestion) finishRunFile() error {
+	previousBytes := i.writer.writtenBytes
+	err := i.writer.finishFile()
+	i.runs[i.column].byteCount += i.writer.writtenBytes - previousBytes
+	return err
 }
 
 // finishFile ends the current sstable, whose share of the span ends at endKey.
@@ -71,6 +99,11 @@ func (i *Ingestion) advanceToColumn(column Column) error {
 	for ; i.column < column; i.column, i.fileStartKey = i.column+1, i.startKey {
 		if i.column == columnMetadata {
 			continue
+		}
+		if i.runs[i.column].id != 0 {
+			if err := i.finishRunFile(); err != nil {
+				return err
+			}
 		}
 		if err := i.finishFile(i.endKey); err != nil {
 			return err
@@ -97,8 +130,20 @@ func (i *Ingestion) ingestFiles(metadata []MetadataWrite) error {
 	if err := i.advanceToColumn(columnLimit); err != nil {
 		return err
 	}
+	return i.writer.engine.writeFiles(i.writer.paths, metadata, i.changeRuns)
+}
+
+// changeRuns masks the span, and then adds the new runs. Runs with higher IDs may have been flushed while they were staged.
+func (i *Ingestion) changeRuns(list *runList) bool {
 	engine := i.writer.engine
-	return engine.writeFiles(i.writer.paths, metadata, engine.maskSpans(Span{StartKey: i.startKey, EndKey: i.endKey}))
+	isChanged := engine.maskSpans(Span{StartKey: i.startKey, EndKey: i.endKey})(list)
+	for _, column := range dataColumns {
+		if added := i.runs[column]; added.byteCount > 0 {
+			added.sequence, isChanged = engine.lastRunID.Add(1), true
+			list.getFamily(familyID{column, accountRegion}).replaceRuns(nil, added)
+		}
+	}
+	return isChanged
 }
 
 // Abort deletes the staged files. It does nothing after Commit.

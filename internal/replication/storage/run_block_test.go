@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -96,4 +97,41 @@ func TestRemovalOfARunClosesItsReaders(t *testing.T) {
 	require.Zero(t, countReaders())
 	requireAccountValues(t, rows, [blockTestAccountCount][]string{})
 	require.NoError(t, engine.Close())
+}
+
+func TestSnapshotOfAccountsBecomesTheNewestRun(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	source, target := openEngine(t, vfs.NewMem(), false), openEngine(t, fileSystem, false)
+	rows := openTable(source, keyspace.TableAccount)
+	expected := flushBlockTestRuns(t, source, rows)
+	rows.Set(ColumnLock, getBlockTestKey(1, 1), []byte("lock"))
+	rows.Set(ColumnRetained, getBlockTestKey(2, 1), []byte("row"))
+	outdated := openTable(target, keyspace.TableAccount)
+	outdated.Set(ColumnData, getBlockTestKey(1, 5000), []byte("in the base"))
+	chunk, _, err := outdated.NewSnapshot().AppendChunk(nil, 1<<20)
+	require.NoError(t, err)
+	require.NoError(t, target.ReplaceSpans([]Span{{outdated.startKey, outdated.endKey, [][]byte{chunk}}}, nil))
+
+	ingestion := stageSnapshot(t, rows.NewSnapshot(), target, 4<<10)
+	outdated.Set(ColumnData, getBlockTestKey(2, 5000), []byte("flushed during the staging"))
+	flushRanges(t, target, nil, outdated)
+	require.NoError(t, ingestion.Commit(nil))
+	installed := openTable(target, keyspace.TableAccount)
+	installed.Set(ColumnData, getBlockTestKey(7, uint64(len(expected[7]))), []byte("later"))
+	expected[7][0] = "later"
+	flushRanges(t, target, nil, installed)
+	require.NoError(t, errors.Join(source.Close(), target.Close()))
+
+	target = openEngine(t, fileSystem, false)
+	installed = openTable(target, keyspace.TableAccount)
+	_, hasLock := installed.Get(ColumnLock, getBlockTestKey(1, 1))
+	_, hasRow := installed.Get(ColumnRetained, getBlockTestKey(2, 1))
+	require.True(t, hasLock && hasRow)
+	stored := target.newView()
+	for _, column := range dataColumns {
+		require.Equal(t, verdictAbsent, stored.testBase(column, getBlockTestKey(1, 1)), "column=%d", column)
+	}
+	stored.closeView()
+	requireAccountValues(t, installed, expected)
+	require.NoError(t, target.Close())
 }

@@ -17,7 +17,7 @@ var runListKey = []byte{0xff}
 // overlap no others, so Pebble adds them to its last level and never compacts them.
 type run struct {
 	id uint64
-	// sequence orders the runs by age. It is the ID of the newest flushed run that went into this one.
+	// sequence orders the runs by age. It is the highest of the flushes and snapshots that went into this one, and taken from the IDs.
 	sequence uint64
 	// tier counts the merges that the run's rows have been through.
 	tier      uint64

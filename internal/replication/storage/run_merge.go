@@ -18,6 +18,8 @@ const (
 	// The inputs of a merge are at most maxMergeBytes, and a fraction of the free disk space.
 	maxMergeBytes    = 128 << 30
 	freeSpaceDivisor = 4
+	// A merge above largeMergeBytes in a low tier has a snapshot among its inputs.
+	largeMergeBytes = 1 << 30
 	// The rows of ColumnRetained are overwritten. All its runs merge once they are retainedGrowthFactor times the oldest.
 	retainedGrowthFactor = 4
 	// minUnfilteredTier is the tier from which archived runs have no Bloom filters. A rare lookup
@@ -29,7 +31,7 @@ var errClosing = errors.New("engine is closing")
 
 // merger is the state of the background work on runs. Engine.commitMutex guards it.
 type merger struct {
-	// merges has at most one for each tier, so a long merge never delays the newer runs.
+	// merges has at most one large and one other for each tier, so a long merge never delays the newer runs.
 	merges []*merge
 	// hasGarbage means that a run may have been replaced or masked since the last collection began.
 	hasGarbage, isCollecting bool
@@ -42,6 +44,8 @@ type merge struct {
 }
 
 func (m *merge) getTier() uint64 { return m.inputs[len(m.inputs)-1].tier }
+
+func (m *merge) isLarge() bool { return sumRunBytes(m.inputs) > largeMergeBytes }
 
 func (m *merger) isMerging(r run) bool {
 	return slices.ContainsFunc(m.merges, func(running *merge) bool { return containsRun(running.inputs, r.id) })
@@ -102,7 +106,9 @@ func (e *Engine) startMerge() *merge {
 	for id, f := range e.runs.Load().iterateFamilies {
 		for _, inputs := range listCandidates(id.column, f.runs, e.getFanIn(id), maxBytes) {
 			started := &merge{id, inputs}
-			isTierBusy := slices.ContainsFunc(e.merger.merges, func(running *merge) bool { return running.getTier() == started.getTier() })
+			isTierBusy := slices.ContainsFunc(e.merger.merges, func(running *merge) bool {
+				return running.getTier() == started.getTier() && running.isLarge() == started.isLarge()
+			})
 			if !isTierBusy && !slices.ContainsFunc(inputs, e.merger.isMerging) {
 				e.merger.merges = append(e.merger.merges, started)
 				return started
