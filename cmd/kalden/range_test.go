@@ -1,6 +1,9 @@
 package main
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -92,13 +95,23 @@ func TestNodeCommandsRefuseWhatWouldStopRanges(t *testing.T) {
 	require.Empty(t, getObject(status, "placement")["leader"])
 }
 
-func TestLastSeedCannotBeDecommissioned(t *testing.T) {
+func TestProcessesRestartAfterAllConfiguredSeedsHaveLeft(t *testing.T) {
 	cluster := startAdminCluster(t, 3)
 	for range 3 {
 		_, err := cluster.AddNode()
 		require.NoError(t, err)
 	}
 	waitUntil(t, "the new nodes are live", func() bool { return runKaldenJSON(t, "status")["live_node_count"] == 6.0 })
-	requireKaldenFailure(t, "node of seeds=", "node", "decommission", "node-1", "node-2", "node-3")
-	runKalden(t, "node", "decommission", "--dry-run", "node-1", "node-2", "node-4")
+	runKalden(t, "node", "decommission", "node-1", "node-2", "node-3")
+	remaining := cluster.ListProcesses()[3:]
+	for _, process := range remaining {
+		waitUntil(t, process.Name+" has saved a new seed", func() bool {
+			state, _ := os.ReadFile(filepath.Join(filepath.Dir(getConfigFile(process)), "cluster-state.json"))
+			return bytes.Contains(state, []byte(cluster.Nodes[3].Address))
+		})
+	}
+	devcluster.KillProcesses(cluster.ListProcesses())
+	require.NoError(t, devcluster.StartProcesses(remaining))
+	require.NoError(t, cluster.WaitUntilReady(t.Context()))
+	runKalden(t, "account", "open", "alice", "--currency", "EUR")
 }

@@ -94,10 +94,9 @@ func TestRollingRestartFailsNoTransfer(t *testing.T) {
 	outdated.Gateways = outdated.Gateways[:1]
 	outdatedFile := filepath.Join(t.TempDir(), "cluster.json")
 	require.NoError(t, config.WriteJSON(outdatedFile, outdated, config.SecretMode))
-	requireKaldenFailure(t, `lacks the running gateways ["gateway-2"]`, "rolling-restart", "--command", "false", "--cluster", outdatedFile)
 
 	finishLoad := startLoad(t, local.GetClusterFile(), "restart")
-	result := runKaldenJSON(t, "rolling-restart", "--command", createRestartProgram(t, local))
+	result := runKaldenJSON(t, "rolling-restart", "--command", createRestartProgram(t, local), "--gateway-pause", "0", "--cluster", outdatedFile)
 	finishLoad()
 
 	require.Equal(t, []any{"node-1", "node-2", "node-3", "gateway-1", "gateway-2"}, result["restarted"])
@@ -126,14 +125,35 @@ func TestRollingRestartStopsBeforeItWouldCauseAnOutage(t *testing.T) {
 
 	local.Nodes[2].Kill()
 	waitUntil(t, "node-3 counts as down", func() bool { return runKaldenJSON(t, "status")["live_node_count"] == 2.0 })
-	requireKaldenFailure(t, "for full replication", "rolling-restart", "--command", "false", "--wait", "1ms", "node-1")
-	// If node-3 led placement, the new leader's gateway list and status are partial at first. Every attempt
-	// must be refused, and the refusal must remain once both are complete.
-	waitUntil(t, "the missing replicas are the only cause of the refusal", func() bool {
+	// If node-3 led placement, the new leader's gateway list is partial at first. Every attempt
+	// must be refused, and the refusal must remain once it is complete.
+	waitUntil(t, "the missing node is the only cause of the refusal", func() bool {
 		_, stderr, err := captureKalden(t, "rolling-restart", "--command", "false", "--wait", "1ms")
 		require.EqualError(t, err, "exit status 1")
-		require.Regexp(t, "wait up to 1ms for (the list of gateways|full replication)", stderr)
-		return strings.Contains(stderr, "for full replication: status has is_partial=false unavailable_range_count=0")
+		require.Regexp(t, "wait up to 1ms for (the list of gateways|enough live processes)", stderr)
+		return strings.Contains(stderr, `no node can stop while only 2 are live, expected 3: start or replace the nodes ["node-3"]`)
 	})
+	requireKaldenFailure(t, "no node can stop while only 2 are live", "rolling-restart", "--command", "false", "--wait", "1ms", "node-1")
 	require.NotContains(t, runKalden(t, "node", "list"), "drain")
+
+	// A named node that is down restarts before the others.
+	result := runKaldenJSON(t, "rolling-restart", "--command", createRestartProgram(t, local), "node-1", "node-3")
+	require.Equal(t, []any{"node-3", "node-1"}, result["restarted"])
+}
+
+func TestRollingRestartSkipsDeadProcesses(t *testing.T) {
+	local := startAdminClusterWith(t, devcluster.Options{NodeCount: 4, GatewayCount: 3, Placement: config.Placement{ReplaceAfter: config.Duration(3 * time.Second)}})
+	waitForDifferences(t)
+	finishLoad := startLoad(t, local.GetClusterFile(), "dead")
+	devcluster.KillProcesses([]*devcluster.Process{local.Nodes[1], local.Gateways[0]})
+	waitUntil(t, "node-2 counts as down", func() bool { return runKaldenJSON(t, "status")["live_node_count"] == 3.0 })
+
+	result := runKaldenJSON(t, "rolling-restart", "--command", createRestartProgram(t, local), "--gateway-pause", "0")
+	finishLoad()
+	require.ElementsMatch(t, []any{"node-1", "node-3", "node-4", "gateway-2", "gateway-3"}, result["restarted"])
+	require.Equal(t, []any{"node-2", "gateway-1"}, result["skipped"])
+
+	local.Gateways[1].Kill()
+	waitUntil(t, "gateway-2 counts as down", func() bool { return strings.Count(runKalden(t, "processes"), " false ") == 3 })
+	requireKaldenFailure(t, "transfers would stop with the only running gateway", "rolling-restart", "--command", "false", "--wait", "1s")
 }

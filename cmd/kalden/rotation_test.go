@@ -123,7 +123,7 @@ func TestCARotationUnderLoadFailsNoTransfer(t *testing.T) {
 	requireKaldenFailure(t, "its first step is trust", "certificate", "rotate-ca", "api", "reissue", "--directory", directory)
 	rotateBoth("trust")
 	requireKaldenFailure(t, "trust and reissue come first", "certificate", "rotate-ca", "api", "drop", "--directory", directory)
-	runKalden(t, "rolling-restart", "--command", restartProgram)
+	runKalden(t, "rolling-restart", "--command", restartProgram, "--gateway-pause", "0")
 	finishSecondLoad := startLoad(t, oldFile, "second") // The client restarts too.
 	finishFirstLoad()
 
@@ -139,7 +139,7 @@ func TestCARotationUnderLoadFailsNoTransfer(t *testing.T) {
 	runKalden(t, "credential", "revoke", "payments-1", "--directory", directory)
 
 	rotateBoth("drop")
-	runKalden(t, "rolling-restart", "--command", restartProgram)
+	runKalden(t, "rolling-restart", "--command", restartProgram, "--gateway-pause", "0")
 	finishThirdLoad()
 
 	oldClient, err := config.LoadCluster(oldFile)

@@ -61,6 +61,7 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 			}
 			fmt.Fprintf(output, "Backup scan\t%s\n", scan)
 		}
+		printDifferences(output, status)
 		printRecoveryStatus(output, status)
 		if status.IsPartial {
 			fmt.Fprintln(output, "Placement did not answer, so the counts are incomplete.")

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kalden/kalden/internal/network/transport"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/monitoring"
@@ -21,12 +21,13 @@ func init() {
 }
 
 func runVersion(command *cobra.Command, _ []string) error {
-	versions := map[string]any{
+	formats := map[string]any{
 		"version": monitoring.GetVersion(), "go_version": runtime.Version(),
-		"storage_format": multiraft.FormatVersion, "wire_version": transport.WireVersion, "configuration_version": config.FormatVersion,
+		"storage_format": multiraft.FormatVersion, "wire_version": versions.Latest, "oldest_wire_version": versions.Oldest,
+		"configuration_version": config.FormatVersion,
 	}
-	return printResult(command, versions, func(output io.Writer) {
+	return printResult(command, formats, func(output io.Writer) {
 		fmt.Fprintf(output, "kalden %s (%s %s/%s)\n", monitoring.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
-		fmt.Fprintf(output, "storage format %d, wire version %d, configuration version %d\n", multiraft.FormatVersion, transport.WireVersion, config.FormatVersion)
+		fmt.Fprintf(output, "storage format %d, wire versions %d to %d, configuration version %d\n", multiraft.FormatVersion, versions.Oldest, versions.Latest, config.FormatVersion)
 	})
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -42,7 +40,7 @@ func replaceFile(t *testing.T, path string, change func(content string) string) 
 }
 
 func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
-	require.Subset(t, runKaldenJSON(t, "version"), map[string]any{"storage_format": 2.0, "wire_version": 2.0, "configuration_version": 1.0})
+	require.Subset(t, runKaldenJSON(t, "version"), map[string]any{"storage_format": 3.0, "wire_version": 3.0, "oldest_wire_version": 3.0, "configuration_version": 1.0})
 	local := startAdminCluster(t, 1)
 	node, gateway := local.Nodes[0], local.Gateways[0]
 	runKalden(t, "account", "open", "bank", "--currency", "EUR", "--allow-negative")
@@ -50,16 +48,21 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 	runKalden(t, "transfer", "bank", "alice", "5", "EUR")
 
 	t.Run("wire", func(t *testing.T) {
-		connection := dialProcess(t, local, node)
-		defer connection.Close()
-		_, err := connection.Write(binary.BigEndian.AppendUint16([]byte("kalden"), transport.WireVersion+1))
-		require.NoError(t, err)
-		received, err := io.ReadAll(connection)
-		require.NoError(t, err)
-		require.Equal(t, "kalden\x00\x02", string(received))
-		waitUntil(t, "the node has logged the refusal", func() bool {
-			return strings.Contains(node.ReadLogTail(100), "peer has wire version=3, newer than version=2 of this binary: upgrade this process")
-		})
+		for hello, expectedMessage := range map[string]string{
+			"kalden\x00\x01":                 "peer has wire version=1, which cannot run beside version=3 of this binary",
+			"kalden\x00\x02":                 "peer has wire version=2, which cannot run beside version=3 of this binary",
+			"kalden\x00\x09\x00\x08\x00\x00": "peer supports wire versions 8 to 9 and this binary 3 to 3",
+		} {
+			connection := dialProcess(t, local, node)
+			defer connection.Close()
+			_, err := io.WriteString(connection, hello)
+			require.NoError(t, err)
+			received, err := io.ReadAll(connection)
+			require.NoError(t, err)
+			// Versions 1 and 2 read these eight bytes, and ask for their own upgrade.
+			require.Equal(t, "kalden\x00\x03", string(received[:8]))
+			waitUntil(t, "the node has logged the refusal", func() bool { return strings.Contains(node.ReadLogTail(100), expectedMessage) })
+		}
 	})
 
 	node.Stop()
@@ -87,18 +90,18 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 	})
 
 	t.Run("storage", func(t *testing.T) {
-		// In format 2, each of these files would retire the store.
+		// In format 3, each of these files would retire the store.
 		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "store", "*", "*"))
 		require.NoError(t, err)
 		for _, path := range paths {
 			if strings.HasSuffix(path, ".log") || strings.HasSuffix(path, ".sst") {
-				defer replaceFile(t, path, func(string) string { return "the layout of format 3" })()
+				defer replaceFile(t, path, func(string) string { return "the layout of format 4" })()
 			}
 		}
-		for _, name := range []string{"format-3", "store/RETIRED"} {
+		for _, name := range []string{"format-4", "store/RETIRED"} {
 			require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, name), nil, 0o600))
 			defer os.Remove(filepath.Join(node.DataDirectory, name))
-			requireRefusal(t, "storage format=3 is newer than format=2 of this binary", node.Command[1:]...)
+			requireRefusal(t, "storage format=4 is newer than format=3 of this binary", node.Command[1:]...)
 		}
 
 		_, stderr, err := captureKalden(t, append(node.Command[1:], "--log-format", "json")...)
@@ -108,7 +111,7 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 			require.NoError(t, json.Unmarshal([]byte(line), &record), line)
 		}
 		require.Subset(t, record, map[string]any{"level": "ERROR", "process": node.Name})
-		require.Contains(t, record["error"], "storage format=3")
+		require.Contains(t, record["error"], "storage format=4")
 	})
 
 	require.NoError(t, node.Start())

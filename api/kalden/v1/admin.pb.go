@@ -203,6 +203,10 @@ type ClusterStatus struct {
 	DegradedNodes []*DegradedNode `protobuf:"bytes,90,rep,name=degraded_nodes,json=degradedNodes,proto3" json:"degraded_nodes,omitempty"`
 	// Up to 20 links that are worse than the others of both their ends.
 	DegradedLinks []*DegradedLink `protobuf:"bytes,91,rep,name=degraded_links,json=degradedLinks,proto3" json:"degraded_links,omitempty"`
+	// The highest wire version whose operations this gateway uses.
+	ClusterVersion uint32 `protobuf:"varint,160,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The processes whose version, certificate authorities or settings differ from the others. Empty if is_partial is set.
+	Differences   []*ProcessDifference `protobuf:"bytes,161,rep,name=differences,proto3" json:"differences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +440,20 @@ func (x *ClusterStatus) GetDegradedNodes() []*DegradedNode {
 func (x *ClusterStatus) GetDegradedLinks() []*DegradedLink {
 	if x != nil {
 		return x.DegradedLinks
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetDifferences() []*ProcessDifference {
+	if x != nil {
+		return x.Differences
 	}
 	return nil
 }
@@ -1842,7 +1860,7 @@ func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
 type ListGatewaysResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Gateways []*GatewayInfo         `protobuf:"bytes,1,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	// Set for two seconds after an election of placement, when gateways may be missing.
+	// Set for 1.5 s after an election of placement, when a gateway that is down may have is_live.
 	IsPartial     bool `protobuf:"varint,2,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1896,7 +1914,13 @@ type GatewayInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Why the gateway's /readyz fails. Empty if it is ready.
-	Problem       string `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem string `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
+	// Empty if its configuration names no host.
+	Url string `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
+	// False once it has been silent for 2 s.
+	IsLive bool `protobuf:"varint,4,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	// The gateway's clock when its process started, in nanoseconds since the Unix epoch. Zero while problem is unknown.
+	StartTime     uint64 `protobuf:"varint,5,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1943,6 +1967,27 @@ func (x *GatewayInfo) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *GatewayInfo) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *GatewayInfo) GetIsLive() bool {
+	if x != nil {
+		return x.IsLive
+	}
+	return false
+}
+
+func (x *GatewayInfo) GetStartTime() uint64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
 }
 
 type ListNodesRequest struct {
@@ -2307,14 +2352,14 @@ var File_kalden_v1_admin_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x16kalden/v1/ledger.proto\x1a\x15kalden/v1/trace.proto\"<\n" +
+	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x16kalden/v1/ledger.proto\x1a\x19kalden/v1/processes.proto\x1a\x15kalden/v1/trace.proto\"<\n" +
 	"\x1bSetEvidenceTailCountRequest\x12\x1d\n" +
 	"\n" +
 	"tail_count\x18\x01 \x01(\rR\ttailCount\"=\n" +
 	"\x1cSetEvidenceTailCountResponse\x12\x1d\n" +
 	"\n" +
 	"tail_count\x18\x01 \x01(\rR\ttailCount\"\x12\n" +
-	"\x10GetStatusRequest\"\xb3\v\n" +
+	"\x10GetStatusRequest\"\x9e\f\n" +
 	"\rClusterStatus\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
 	"\tplacement\x18\x02 \x01(\v2\x16.kalden.v1.RangeLeaderR\tplacement\x12;\n" +
@@ -2349,7 +2394,9 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x13archive_pass_age_ms\x18o \x01(\rR\x10archivePassAgeMs\x12E\n" +
 	"\x10stopped_replicas\x18F \x03(\v2\x1a.kalden.v1.StoppedReplicasR\x0fstoppedReplicas\x12>\n" +
 	"\x0edegraded_nodes\x18Z \x03(\v2\x17.kalden.v1.DegradedNodeR\rdegradedNodes\x12>\n" +
-	"\x0edegraded_links\x18[ \x03(\v2\x17.kalden.v1.DegradedLinkR\rdegradedLinksB\x15\n" +
+	"\x0edegraded_links\x18[ \x03(\v2\x17.kalden.v1.DegradedLinkR\rdegradedLinks\x12(\n" +
+	"\x0fcluster_version\x18\xa0\x01 \x01(\rR\x0eclusterVersion\x12?\n" +
+	"\vdifferences\x18\xa1\x01 \x03(\v2\x1c.kalden.v1.ProcessDifferenceR\vdifferencesB\x15\n" +
 	"\x13_is_backup_attached\"L\n" +
 	"\fDegradedLink\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
@@ -2457,10 +2504,14 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x14ListGatewaysResponse\x122\n" +
 	"\bgateways\x18\x01 \x03(\v2\x16.kalden.v1.GatewayInfoR\bgateways\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x02 \x01(\bR\tisPartial\";\n" +
+	"is_partial\x18\x02 \x01(\bR\tisPartial\"\x85\x01\n" +
 	"\vGatewayInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\x12\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x10\n" +
+	"\x03url\x18\x03 \x01(\tR\x03url\x12\x17\n" +
+	"\ais_live\x18\x04 \x01(\bR\x06isLive\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x05 \x01(\x04R\tstartTime\"\x12\n" +
 	"\x10ListNodesRequest\">\n" +
 	"\x11ListNodesResponse\x12)\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x13.kalden.v1.NodeInfoR\x05nodes\"\xb4\x03\n" +
@@ -2489,7 +2540,7 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x19\n" +
 	"\bcan_stop\x18\x02 \x01(\bR\acanStop\x120\n" +
 	"\x14blocking_range_count\x18\x03 \x01(\rR\x12blockingRangeCount\x12=\n" +
-	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\xa1\r\n" +
+	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\x80\x0f\n" +
 	"\x05Admin\x12V\n" +
 	"\tGetStatus\x12\x1b.kalden.v1.GetStatusRequest\x1a\x18.kalden.v1.ClusterStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12W\n" +
@@ -2506,7 +2557,9 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"SplitRange\x12\x1c.kalden.v1.SplitRangeRequest\x1a\x1d.kalden.v1.SplitRangeResponse\"\x1b\x82\xd3\xe4\x93\x02\x15:\x01*\"\x10/v1/ranges:split\x12o\n" +
 	"\x0eTransferLeader\x12 .kalden.v1.TransferLeaderRequest\x1a\x14.kalden.v1.RangeInfo\"%\x82\xd3\xe4\x93\x02\x1f:\x01*\"\x1a/v1/ranges:transfer-leader\x12Y\n" +
 	"\tListNodes\x12\x1b.kalden.v1.ListNodesRequest\x1a\x1c.kalden.v1.ListNodesResponse\"\x11\x82\xd3\xe4\x93\x02\v\x12\t/v1/nodes\x12e\n" +
-	"\fListGateways\x12\x1e.kalden.v1.ListGatewaysRequest\x1a\x1f.kalden.v1.ListGatewaysResponse\"\x14\x82\xd3\xe4\x93\x02\x0e\x12\f/v1/gateways\x12g\n" +
+	"\fListGateways\x12\x1e.kalden.v1.ListGatewaysRequest\x1a\x1f.kalden.v1.ListGatewaysResponse\"\x14\x82\xd3\xe4\x93\x02\x0e\x12\f/v1/gateways\x12r\n" +
+	"\rRemoveGateway\x12\x1f.kalden.v1.RemoveGatewayRequest\x1a .kalden.v1.RemoveGatewayResponse\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/gateways:remove\x12i\n" +
+	"\rListProcesses\x12\x1f.kalden.v1.ListProcessesRequest\x1a .kalden.v1.ListProcessesResponse\"\x15\x82\xd3\xe4\x93\x02\x0f\x12\r/v1/processes\x12g\n" +
 	"\n" +
 	"DrainNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*\"\x0f/v1/nodes:drain\x12u\n" +
 	"\x11DecommissionNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"!\x82\xd3\xe4\x93\x02\x1b:\x01*\"\x16/v1/nodes:decommission\x12|\n" +
@@ -2562,11 +2615,16 @@ var file_kalden_v1_admin_proto_goTypes = []any{
 	(*ChangeNodesRequest)(nil),           // 32: kalden.v1.ChangeNodesRequest
 	(*ChangeNodesResponse)(nil),          // 33: kalden.v1.ChangeNodesResponse
 	(*LedgerClock)(nil),                  // 34: kalden.v1.LedgerClock
-	(Outcome)(0),                         // 35: kalden.v1.Outcome
-	(*ListSlowRequestsRequest)(nil),      // 36: kalden.v1.ListSlowRequestsRequest
-	(*StepClockRequest)(nil),             // 37: kalden.v1.StepClockRequest
-	(*TransferResult)(nil),               // 38: kalden.v1.TransferResult
-	(*ListSlowRequestsResponse)(nil),     // 39: kalden.v1.ListSlowRequestsResponse
+	(*ProcessDifference)(nil),            // 35: kalden.v1.ProcessDifference
+	(Outcome)(0),                         // 36: kalden.v1.Outcome
+	(*ListSlowRequestsRequest)(nil),      // 37: kalden.v1.ListSlowRequestsRequest
+	(*StepClockRequest)(nil),             // 38: kalden.v1.StepClockRequest
+	(*RemoveGatewayRequest)(nil),         // 39: kalden.v1.RemoveGatewayRequest
+	(*ListProcessesRequest)(nil),         // 40: kalden.v1.ListProcessesRequest
+	(*TransferResult)(nil),               // 41: kalden.v1.TransferResult
+	(*ListSlowRequestsResponse)(nil),     // 42: kalden.v1.ListSlowRequestsResponse
+	(*RemoveGatewayResponse)(nil),        // 43: kalden.v1.RemoveGatewayResponse
+	(*ListProcessesResponse)(nil),        // 44: kalden.v1.ListProcessesResponse
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
 	17, // 0: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
@@ -2577,63 +2635,68 @@ var file_kalden_v1_admin_proto_depIdxs = []int32{
 	6,  // 5: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
 	5,  // 6: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
 	4,  // 7: kalden.v1.ClusterStatus.degraded_links:type_name -> kalden.v1.DegradedLink
-	7,  // 8: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
-	12, // 9: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
-	3,  // 10: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
-	31, // 11: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
-	19, // 12: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
-	19, // 13: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
-	14, // 14: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
-	15, // 15: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
-	35, // 16: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
-	13, // 17: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
-	17, // 18: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
-	19, // 19: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
-	18, // 20: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	18, // 21: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	19, // 22: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
-	19, // 23: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
-	18, // 24: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
-	28, // 25: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
-	31, // 26: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
-	19, // 27: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
-	2,  // 28: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
-	10, // 29: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
-	16, // 30: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
-	36, // 31: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
-	37, // 32: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
-	0,  // 33: kalden.v1.Admin.SetEvidenceTailCount:input_type -> kalden.v1.SetEvidenceTailCountRequest
-	20, // 34: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
-	22, // 35: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
-	23, // 36: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
-	25, // 37: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
-	29, // 38: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
-	26, // 39: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
-	32, // 40: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	32, // 41: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
-	8,  // 42: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
-	32, // 43: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	3,  // 44: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	11, // 45: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
-	38, // 46: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
-	39, // 47: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
-	34, // 48: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
-	1,  // 49: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
-	21, // 50: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	19, // 51: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	24, // 52: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	19, // 53: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	30, // 54: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	27, // 55: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
-	33, // 56: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	33, // 57: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	9,  // 58: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
-	33, // 59: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	44, // [44:60] is the sub-list for method output_type
-	28, // [28:44] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	35, // 8: kalden.v1.ClusterStatus.differences:type_name -> kalden.v1.ProcessDifference
+	7,  // 9: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
+	12, // 10: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
+	3,  // 11: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
+	31, // 12: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
+	19, // 13: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
+	19, // 14: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
+	14, // 15: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
+	15, // 16: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
+	36, // 17: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
+	13, // 18: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
+	17, // 19: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
+	19, // 20: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
+	18, // 21: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	18, // 22: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	19, // 23: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
+	19, // 24: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
+	18, // 25: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
+	28, // 26: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
+	31, // 27: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
+	19, // 28: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
+	2,  // 29: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
+	10, // 30: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
+	16, // 31: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
+	37, // 32: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
+	38, // 33: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
+	0,  // 34: kalden.v1.Admin.SetEvidenceTailCount:input_type -> kalden.v1.SetEvidenceTailCountRequest
+	20, // 35: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
+	22, // 36: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
+	23, // 37: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
+	25, // 38: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
+	29, // 39: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
+	26, // 40: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
+	39, // 41: kalden.v1.Admin.RemoveGateway:input_type -> kalden.v1.RemoveGatewayRequest
+	40, // 42: kalden.v1.Admin.ListProcesses:input_type -> kalden.v1.ListProcessesRequest
+	32, // 43: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	32, // 44: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
+	8,  // 45: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
+	32, // 46: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	3,  // 47: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	11, // 48: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	41, // 49: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	42, // 50: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
+	34, // 51: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
+	1,  // 52: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
+	21, // 53: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	19, // 54: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	24, // 55: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	19, // 56: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	30, // 57: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	27, // 58: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
+	43, // 59: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
+	44, // 60: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
+	33, // 61: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	33, // 62: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	9,  // 63: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
+	33, // 64: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	47, // [47:65] is the sub-list for method output_type
+	29, // [29:47] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_admin_proto_init() }
@@ -2643,6 +2706,7 @@ func file_kalden_v1_admin_proto_init() {
 	}
 	file_kalden_v1_clock_proto_init()
 	file_kalden_v1_ledger_proto_init()
+	file_kalden_v1_processes_proto_init()
 	file_kalden_v1_trace_proto_init()
 	file_kalden_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}

@@ -31,6 +31,8 @@ const (
 	Admin_TransferLeader_FullMethodName       = "/kalden.v1.Admin/TransferLeader"
 	Admin_ListNodes_FullMethodName            = "/kalden.v1.Admin/ListNodes"
 	Admin_ListGateways_FullMethodName         = "/kalden.v1.Admin/ListGateways"
+	Admin_RemoveGateway_FullMethodName        = "/kalden.v1.Admin/RemoveGateway"
+	Admin_ListProcesses_FullMethodName        = "/kalden.v1.Admin/ListProcesses"
 	Admin_DrainNodes_FullMethodName           = "/kalden.v1.Admin/DrainNodes"
 	Admin_DecommissionNodes_FullMethodName    = "/kalden.v1.Admin/DecommissionNodes"
 	Admin_AcceptDataLoss_FullMethodName       = "/kalden.v1.Admin/AcceptDataLoss"
@@ -66,8 +68,13 @@ type AdminClient interface {
 	TransferLeader(ctx context.Context, in *TransferLeaderRequest, opts ...grpc.CallOption) (*RangeInfo, error)
 	// Returns all nodes, in name order.
 	ListNodes(ctx context.Context, in *ListNodesRequest, opts ...grpc.CallOption) (*ListNodesResponse, error)
-	// Returns the gateways that have run in the last five seconds, in name order.
+	// Returns the gateways that have run and are not removed, in name order.
 	ListGateways(ctx context.Context, in *ListGatewaysRequest, opts ...grpc.CallOption) (*ListGatewaysResponse, error)
+	// Makes the cluster forget a gateway, so that it no longer holds back the cluster version or the
+	// rotation of a CA. It is refused while the gateway runs, and succeeds for an unknown name.
+	RemoveGateway(ctx context.Context, in *RemoveGatewayRequest, opts ...grpc.CallOption) (*RemoveGatewayResponse, error)
+	// Returns the version, certificate authorities and settings of each node and gateway, also of those that are down.
+	ListProcesses(ctx context.Context, in *ListProcessesRequest, opts ...grpc.CallOption) (*ListProcessesResponse, error)
 	// Starts to move the leaders off nodes, which keep their replicas. It is refused unless the nodes
 	// can stop. ListNodes shows the progress.
 	DrainNodes(ctx context.Context, in *ChangeNodesRequest, opts ...grpc.CallOption) (*ChangeNodesResponse, error)
@@ -209,6 +216,26 @@ func (c *adminClient) ListGateways(ctx context.Context, in *ListGatewaysRequest,
 	return out, nil
 }
 
+func (c *adminClient) RemoveGateway(ctx context.Context, in *RemoveGatewayRequest, opts ...grpc.CallOption) (*RemoveGatewayResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RemoveGatewayResponse)
+	err := c.cc.Invoke(ctx, Admin_RemoveGateway_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListProcesses(ctx context.Context, in *ListProcessesRequest, opts ...grpc.CallOption) (*ListProcessesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListProcessesResponse)
+	err := c.cc.Invoke(ctx, Admin_ListProcesses_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) DrainNodes(ctx context.Context, in *ChangeNodesRequest, opts ...grpc.CallOption) (*ChangeNodesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ChangeNodesResponse)
@@ -278,8 +305,13 @@ type AdminServer interface {
 	TransferLeader(context.Context, *TransferLeaderRequest) (*RangeInfo, error)
 	// Returns all nodes, in name order.
 	ListNodes(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
-	// Returns the gateways that have run in the last five seconds, in name order.
+	// Returns the gateways that have run and are not removed, in name order.
 	ListGateways(context.Context, *ListGatewaysRequest) (*ListGatewaysResponse, error)
+	// Makes the cluster forget a gateway, so that it no longer holds back the cluster version or the
+	// rotation of a CA. It is refused while the gateway runs, and succeeds for an unknown name.
+	RemoveGateway(context.Context, *RemoveGatewayRequest) (*RemoveGatewayResponse, error)
+	// Returns the version, certificate authorities and settings of each node and gateway, also of those that are down.
+	ListProcesses(context.Context, *ListProcessesRequest) (*ListProcessesResponse, error)
 	// Starts to move the leaders off nodes, which keep their replicas. It is refused unless the nodes
 	// can stop. ListNodes shows the progress.
 	DrainNodes(context.Context, *ChangeNodesRequest) (*ChangeNodesResponse, error)
@@ -336,6 +368,12 @@ func (UnimplementedAdminServer) ListNodes(context.Context, *ListNodesRequest) (*
 }
 func (UnimplementedAdminServer) ListGateways(context.Context, *ListGatewaysRequest) (*ListGatewaysResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListGateways not implemented")
+}
+func (UnimplementedAdminServer) RemoveGateway(context.Context, *RemoveGatewayRequest) (*RemoveGatewayResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveGateway not implemented")
+}
+func (UnimplementedAdminServer) ListProcesses(context.Context, *ListProcessesRequest) (*ListProcessesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListProcesses not implemented")
 }
 func (UnimplementedAdminServer) DrainNodes(context.Context, *ChangeNodesRequest) (*ChangeNodesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DrainNodes not implemented")
@@ -586,6 +624,42 @@ func _Admin_ListGateways_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RemoveGateway_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveGatewayRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RemoveGateway(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RemoveGateway_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RemoveGateway(ctx, req.(*RemoveGatewayRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListProcesses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListProcessesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListProcesses(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListProcesses_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListProcesses(ctx, req.(*ListProcessesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_DrainNodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChangeNodesRequest)
 	if err := dec(in); err != nil {
@@ -712,6 +786,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListGateways",
 			Handler:    _Admin_ListGateways_Handler,
+		},
+		{
+			MethodName: "RemoveGateway",
+			Handler:    _Admin_RemoveGateway_Handler,
+		},
+		{
+			MethodName: "ListProcesses",
+			Handler:    _Admin_ListProcesses_Handler,
 		},
 		{
 			MethodName: "DrainNodes",

@@ -177,7 +177,7 @@ func (c *cluster) getNodeStatus(target *testNode) placement.NodeStatus {
 
 func (c *cluster) setNodeState(target *testNode, state placement.NodeState) {
 	require.Empty(c.t, callAdmin(c, func(client placement.Client) (*placement.NodeCheck, error) {
-		return client.ChangeNodes(placement.NodeChange{Names: []string{target.identity.Name}, State: state, Seeds: c.seeds})
+		return client.ChangeNodes(placement.NodeChange{Names: []string{target.identity.Name}, State: state})
 	}).Refusal)
 }
 

@@ -28,8 +28,12 @@ const (
 	rowRangeID byte = 'i'
 	// rowCopysetRange maps a copysetID and a hash of a range ID to a start key.
 	rowCopysetRange byte = 'm'
+	// rowProcess maps a name to a processEntry.
+	rowProcess byte = 'p'
 	// rowStore maps a store ID to a registration.
 	rowStore byte = 's'
+	// rowVersion is the header of the processTable.
+	rowVersion byte = 'v'
 )
 
 func makeRowKey(rowType byte, suffix ...byte) []byte {

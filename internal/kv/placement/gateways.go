@@ -3,21 +3,29 @@ package placement
 import (
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // Intervals, before protocol.Timing is applied.
 const (
 	// AnnouncementInterval is the time between two calls of Client.AnnounceGateway.
-	AnnouncementInterval = time.Second
+	AnnouncementInterval = 500 * time.Millisecond
 	// gatewayDiscoveryDuration is how long a new leader waits for the first announcements.
-	gatewayDiscoveryDuration = 2 * AnnouncementInterval
-	announcementValidity     = 5 * AnnouncementInterval
+	gatewayDiscoveryDuration = 3 * AnnouncementInterval
+	announcementValidity     = 4 * AnnouncementInterval
 )
 
-// Gateway describes a running gateway. Gateways have no durable state, so only the leader's memory lists them.
+// Gateway describes the current state of a gateway, which only the leader's memory holds.
 type Gateway struct {
 	Name string `json:"name"`
+	// URL and IsDown are set by the leader.
+	URL    string `json:"url,omitempty"`
+	IsDown bool   `json:"is_down,omitempty"`
+	// StartTime is the gateway's wall clock when it started, in nanoseconds. It is zero in the first
+	// announcement, which has no Problem although the gateway is not ready.
+	StartTime uint64 `json:"start_time,omitempty"`
 	// Problem is why the gateway is not ready, or empty.
 	Problem string    `json:"problem,omitempty"`
 	Tails   TailCount `json:"tails,omitzero"`
@@ -29,7 +37,7 @@ type TailCount struct {
 	ChangeCount int `json:"change_count"`
 }
 
-// GatewayList holds the gateways that have announced themselves recently, in name order.
+// GatewayList holds the gateways that have run and are not removed, in name order.
 type GatewayList struct {
 	Gateways []Gateway `json:"gateways"`
 	// IsComplete is false while a new leader may not have heard from every running gateway.
@@ -47,7 +55,7 @@ func (c Client) AnnounceGateway(gateway Gateway) error {
 	return err
 }
 
-// ListGateways returns the running gateways.
+// ListGateways returns the gateways of the cluster.
 func (c Client) ListGateways() (GatewayList, error) {
 	result, err := c.executeRequest(protocol.KindRead, request{Action: actionListGateways})
 	return result.Gateways, err
@@ -60,14 +68,25 @@ func (l *leader) handleAnnouncement(gateway Gateway) {
 	}
 }
 
+// isGatewayDown is false while a new leader may not have heard from a running gateway.
+func (l *leader) isGatewayDown(name string) bool {
+	announced, found := l.announcements.Get(name)
+	return found && l.host.GetTime() >= announced.expiryTime || !found && l.clock >= l.timing.Apply(gatewayDiscoveryDuration)
+}
+
 func (l *leader) listGateways() GatewayList {
-	list := GatewayList{IsComplete: l.clock >= l.timing.Apply(gatewayDiscoveryDuration)}
+	var gateways btree.Map[string, Gateway]
 	for _, announced := range l.announcements.Values() {
-		if l.host.GetTime() < announced.expiryTime {
-			list.Gateways = append(list.Gateways, announced.Gateway)
-		} else {
-			l.announcements.Delete(announced.Name)
+		if !l.isGatewayDown(announced.Name) {
+			gateways.Set(announced.Name, announced.Gateway)
 		}
 	}
-	return list
+	for _, entry := range l.processes.entries.Values() {
+		if entry.IsGateway {
+			gateway, _ := gateways.Get(entry.Name)
+			gateway.Name, gateway.URL, gateway.IsDown = entry.Name, entry.URL, l.isGatewayDown(entry.Name)
+			gateways.Set(entry.Name, gateway)
+		}
+	}
+	return GatewayList{Gateways: gateways.Values(), IsComplete: l.clock >= l.timing.Apply(gatewayDiscoveryDuration)}
 }

@@ -54,6 +54,10 @@ type leader struct {
 	runningMoves                                          btree.Map[protocol.RangeID, *move]
 	announcements                                         btree.Map[string, announcement]
 
+	// seeds is that of ClusterView. A check-in updates it, and raises the cluster version, from nextReviewTime on.
+	seeds          []string
+	nextReviewTime time.Duration
+
 	checkCount      int
 	checkCountReset time.Duration
 }

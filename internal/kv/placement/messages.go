@@ -22,6 +22,10 @@ const (
 	actionChangeNodes  action = "change_nodes"
 	actionHoldLeaders  action = "hold_leaders"
 	actionSetHotSet    action = "set_hot_set"
+
+	actionDescribeProcess action = "describe_process"
+	actionRemoveGateway   action = "remove_gateway"
+	actionRaiseVersion    action = "raise_version"
 	// actionSetNodeState occurs only in the logs of storage format 1.
 	actionSetNodeState action = "set_node_state"
 )
@@ -38,6 +42,8 @@ const (
 	actionAnnounceGateway action = "announce_gateway"
 	actionAnnounceTails   action = "announce_tails"
 	actionListGateways    action = "list_gateways"
+	actionCheckIn         action = "check_in"
+	actionListProcesses   action = "list_processes"
 )
 
 // request is an operation of the placement group. Each action uses some of the fields.
@@ -58,6 +64,7 @@ type request struct {
 	HotSet   *hotSet            `json:"hot_set,omitempty"`
 	Report   *report            `json:"report,omitempty"`
 	Gateway  Gateway            `json:"gateway,omitzero"`
+	Process  processChange      `json:"process,omitzero"`
 	Tails    []announcedTail    `json:"tails,omitempty"`
 	// Descriptors is a sequence of binary descriptors.
 	Descriptors []byte `json:"descriptors,omitempty"`
@@ -76,6 +83,9 @@ type response struct {
 	Nodes      []NodeStatus         `json:"nodes,omitempty"`
 	Check      *NodeCheck           `json:"check,omitempty"`
 	Gateways   GatewayList          `json:"gateways,omitzero"`
+
+	CheckIn   checkInAnswer `json:"check_in,omitzero"`
+	Processes ProcessList   `json:"processes,omitzero"`
 	// IsCheckOutdated stands for ErrCheckOutdated.
 	IsCheckOutdated bool `json:"is_check_outdated,omitempty"`
 }
@@ -215,6 +225,7 @@ type Summary struct {
 	UnreadyGateways []Gateway                     `json:"unready_gateways,omitempty"`
 	DegradedNodes   map[string]health.Cause       `json:"degraded_nodes,omitempty"`
 	DegradedLinks   []DegradedLink                `json:"degraded_links,omitempty"`
+	Differences     []Difference                  `json:"differences,omitempty"`
 }
 
 func decodeDescriptors(encoded []byte) ([]*protocol.Descriptor, error) {

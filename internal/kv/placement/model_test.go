@@ -329,7 +329,7 @@ func (m *model) amendReport(nodeIndex int, amend func(*report)) {
 }
 
 func (m *model) checkChange(state NodeState, names ...string) response {
-	return m.executeRead(request{Action: actionCheckNodeChange, Change: &NodeChange{Names: names, State: state, Seeds: []string{m.nodes[0].Address}}})
+	return m.executeRead(request{Action: actionCheckNodeChange, Change: &NodeChange{Names: names, State: state}})
 }
 
 func (m *model) getSummary() *Summary {

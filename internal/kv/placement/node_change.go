@@ -24,8 +24,6 @@ var ErrCheckOutdated = errors.New("the cluster has changed since the check")
 type NodeChange struct {
 	Names []string  `json:"names"`
 	State NodeState `json:"state"`
-	// Seeds are the addresses of which a decommissioning must leave one.
-	Seeds []string `json:"seeds,omitempty"`
 }
 
 // NodeCheck is the verdict on a NodeChange.
@@ -138,7 +136,7 @@ func (s *clusterState) checkNodeChange(change NodeChange) *NodeCheck {
 	}
 	check, isStopped := new(NodeCheck), make(map[protocol.StoreID]bool)
 	var stoppedNames []string
-	remainingCount, hasSeed := 0, false
+	remainingCount := 0
 	for _, store := range s.stores {
 		check.AwaitsReports = check.AwaitsReports || store.isLive && !store.isReportCurrent || store.countUnconfirmedRanges() > 0
 		switch {
@@ -148,7 +146,6 @@ func (s *clusterState) checkNodeChange(change NodeChange) *NodeCheck {
 			check.HasLiveNode = check.HasLiveNode || isNamed[store.Name] && store.isLive
 		case store.isHealthy() && store.State == StateActive:
 			remainingCount++
-			hasSeed = hasSeed || slices.Contains(change.Seeds, store.Address)
 		}
 	}
 	check.BlockingRangeCount, check.BlockingRanges = s.findBlockers(isStopped)
@@ -162,8 +159,6 @@ func (s *clusterState) checkNodeChange(change NodeChange) *NodeCheck {
 			check.BlockingRangeCount, rangeIDs, stoppedNames)
 	case change.State == StateDecommissioning && remainingCount < dataVoterCount:
 		check.Refusal = fmt.Sprintf("%d live, active nodes would remain, expected at least %d: add a node first", remainingCount, dataVoterCount)
-	case change.State == StateDecommissioning && !hasSeed:
-		check.Refusal = fmt.Sprintf("no live, active node of seeds=%v would remain, so no process could start: first change the seeds of every process", change.Seeds)
 	}
 	return check
 }

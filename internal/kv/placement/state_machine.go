@@ -44,6 +44,7 @@ type stateMachine struct {
 	*environment
 	host      multiraft.Host
 	registry  *registry
+	processes *processTable
 	directory *directory
 	hotSet    hotSet
 	// holdDeadlines suspends leader balancing per store. It is a hint that is not saved.
@@ -70,6 +71,7 @@ func openStateMachine(env *environment, host multiraft.Host, state []byte) *stat
 		environment:   env,
 		host:          host,
 		registry:      openRegistry(host.GetRows()),
+		processes:     openProcessTable(host.GetRows()),
 		directory:     openDirectory(host.GetRows(), boundaryHash),
 		hotSet:        readHotSet(host.GetRows()),
 		holdDeadlines: make(map[protocol.StoreID]time.Duration),
@@ -110,7 +112,10 @@ func (*stateMachine) IsUnknownWrite(operation []byte) bool {
 }
 
 // writeActions are the cases of applyWrite.
-var writeActions = []action{actionChangeNodes, actionRegister, actionSetNodeState, actionRecordRanges, actionHoldLeaders, actionSetHotSet}
+var writeActions = []action{
+	actionChangeNodes, actionRegister, actionSetNodeState, actionRecordRanges, actionHoldLeaders, actionSetHotSet,
+	actionDescribeProcess, actionRemoveGateway, actionRaiseVersion,
+}
 
 func (m *stateMachine) applyWrite(write request) (response, error) {
 	switch {
@@ -125,6 +130,8 @@ func (m *stateMachine) applyWrite(write request) (response, error) {
 	case write.Action == actionSetHotSet && write.HotSet != nil:
 		m.writeHotSet(*write.HotSet)
 		return response{}, nil
+	case write.Action == actionDescribeProcess || write.Action == actionRemoveGateway || write.Action == actionRaiseVersion:
+		return response{}, m.processes.applyChange(write.Action, write.Process, write.Revision)
 	case write.Action == actionHoldLeaders:
 		for _, store := range write.Stores {
 			m.holdLeaders(store, m.host.GetTime()+operatorHoldDuration)
@@ -178,6 +185,8 @@ func (m *stateMachine) executeRead(read request) (response, error) {
 			m.leader.addNewTail(tail.Descriptor, tail.Leader)
 		}
 		return response{}, nil
+	case actionCheckIn:
+		return response{CheckIn: m.leader.handleCheckIn(read.Process)}, nil
 	case actionListGateways:
 		return response{Gateways: m.leader.listGateways()}, nil
 	case actionListRoutes:
@@ -193,7 +202,11 @@ func (m *stateMachine) executeRead(read request) (response, error) {
 	case actionGetSummary:
 		summary := state.buildSummary()
 		summary.UnreadyGateways = slices.DeleteFunc(m.leader.listGateways().Gateways, func(gateway Gateway) bool { return gateway.Problem == "" })
+		summary.Differences = findDifferences(m.leader.listProcesses(state))
 		return response{Summary: summary}, nil
+	case actionListProcesses:
+		m.leader.updateSeeds()
+		return response{Processes: ProcessList{ClusterView: m.leader.getClusterView(), Processes: m.leader.listProcesses(state)}}, nil
 	case actionGetDetails:
 		return response{Details: state.collectDetails()}, nil
 	case actionListNodes:
@@ -203,6 +216,9 @@ func (m *stateMachine) executeRead(read request) (response, error) {
 			return response{}, errors.New("action check_node_change requires the field change")
 		}
 		check := state.checkNodeChange(*read.Change)
+		if check.Refusal == "" && read.Change.State == StateDecommissioning {
+			check.Refusal = m.leader.findSeedRefusal(state, read.Change.Names)
+		}
 		check.Fingerprint = m.computeFingerprint(read.Change.Names)
 		return response{Check: check}, m.registry.validateChange(*read.Change)
 	default:

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 const (
@@ -30,9 +32,11 @@ type connection struct {
 	socket  *bufferedSocket
 	secured *tls.Conn
 	// identity comes from the peer's verified certificate.
-	identity   string
-	isOutbound bool
-	openTime   time.Time
+	identity string
+	// peerVersion is versions.Latest of the peer.
+	peerVersion versions.Version
+	isOutbound  bool
+	openTime    time.Time
 	// close cancels ctx, which closes the socket.
 	ctx        context.Context // It is the lifetime of the connection.
 	close      context.CancelFunc

@@ -4,9 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/binary"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"time"
@@ -19,15 +17,8 @@ const (
 	GatewayUnit = "gateway"
 )
 
-// WireVersion covers the framing and the contents of all frames.
-const WireVersion = 2
-
-const (
-	// After the TLS handshake each side sends helloMagic and its wire version as 2 bytes.
-	helloMagic = "kalden"
-	// handshakeTimeout is before scaling.
-	handshakeTimeout = 5 * time.Second
-)
+// handshakeTimeout is before scaling.
+const handshakeTimeout = 5 * time.Second
 
 func newTLSConfig(base *tls.Config) *tls.Config {
 	config := base.Clone()
@@ -72,7 +63,8 @@ func (n *TLSNetwork) performHandshake(link *connection, dialedAddress string) er
 		return fmt.Errorf("certificate belongs to %q, expected the node with advertised address %q", identity, dialedAddress)
 	}
 	link.identity = identity
-	return exchangeHello(link.secured)
+	link.peerVersion, err = exchangeHello(link.secured, n.options.Version)
+	return err
 }
 
 // getIdentity returns the address of a node, or GatewayPrefix and the name of a gateway.
@@ -86,24 +78,4 @@ func getIdentity(certificate *x509.Certificate) (string, error) {
 	default:
 		return "", fmt.Errorf("certificate with CN=%q OU=%q identifies neither a node nor a gateway", commonName, units)
 	}
-}
-
-func exchangeHello(stream io.ReadWriter) error {
-	hello := binary.BigEndian.AppendUint16([]byte(helloMagic), WireVersion)
-	if _, err := stream.Write(hello); err != nil {
-		return fmt.Errorf("send wire version: %w", err)
-	}
-	if _, err := io.ReadFull(stream, hello); err != nil {
-		return fmt.Errorf("receive wire version: %w", err)
-	}
-	version := binary.BigEndian.Uint16(hello[len(helloMagic):])
-	switch {
-	case string(hello[:len(helloMagic)]) != helloMagic:
-		return fmt.Errorf("peer sent hello=%q, which is not the node protocol", hello)
-	case version > WireVersion:
-		return fmt.Errorf("peer has wire version=%d, newer than version=%d of this binary: upgrade this process", version, WireVersion)
-	case version < WireVersion:
-		return fmt.Errorf("peer has wire version=%d, older than version=%d of this binary: upgrade the peer", version, WireVersion)
-	}
-	return nil
 }

@@ -55,7 +55,10 @@ func (n *TLSNetwork) checkProgress() {
 		case hasReceived:
 			link.sendOnlyCount, link.receiveOnlyCount = 0, link.receiveOnlyCount+1
 		}
-		if link.sendOnlyCount >= stallIntervalCount {
+		if link.peerVersion < n.options.Version.GetKnown() {
+			n.logWarning("closing a connection", remote.name, errOutdatedPeer)
+			link.close()
+		} else if link.sendOnlyCount >= stallIntervalCount {
 			n.logWarning("closing a stalled connection", remote.name, errStalled)
 			link.close()
 		} else if link.receiveOnlyCount >= acknowledgementIntervalCount {

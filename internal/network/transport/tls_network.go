@@ -18,6 +18,7 @@ import (
 	"github.com/kalden/kalden/internal/base/wait"
 	"github.com/kalden/kalden/internal/network/inbound"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // MaxFrameSize is the largest frame, in bytes, that a TLSNetwork sends or accepts.
@@ -47,6 +48,8 @@ type Options struct {
 	Listener net.Listener
 	// Name is the peer name of this process: for a node, its advertised address.
 	Name string
+	// Version is negotiated with each peer, and learns theirs. nil means a new Tracker.
+	Version *versions.Tracker
 	// Logger receives rate-limited warnings. nil means slog.Default.
 	Logger *slog.Logger
 }
@@ -85,6 +88,7 @@ type TLSNetwork struct {
 // New returns a network that sends and receives nothing until Run is called.
 func New(options Options) *TLSNetwork {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Version = cmp.Or(options.Version, versions.NewTracker(0))
 	watcher, _ := options.Loop.(socketWatcher)
 	return &TLSNetwork{
 		watcher:        watcher,

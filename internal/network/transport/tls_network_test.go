@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 func TestFramesArriveInOrderInBothDirectionsOverOneConnection(t *testing.T) {
@@ -144,13 +146,14 @@ func TestWrongCertificateIsRefused(t *testing.T) {
 }
 
 func TestInvalidStreamIsClosed(t *testing.T) {
-	hello := binary.BigEndian.AppendUint16([]byte(helloMagic), WireVersion)
+	hello := newHello(versions.NewTracker(0)).encodeHello()
 	for expectedMessage, stream := range map[string][]byte{
-		"wire version=3, newer than version=2": binary.BigEndian.AppendUint16([]byte(helloMagic), WireVersion+1),
-		"wire version=1, older than version=2": binary.BigEndian.AppendUint16([]byte(helloMagic), WireVersion-1),
-		"not the node protocol":                []byte("GET / HT"),
-		"frame size=0 ":                        binary.BigEndian.AppendUint32(bytes.Clone(hello), 0),
-		"frame size=67108865 ":                 binary.BigEndian.AppendUint32(bytes.Clone(hello), MaxFrameSize+1),
+		"wire version=1, which cannot run": []byte("kalden\x00\x01"),
+		"wire version=2, which cannot run": []byte("kalden\x00\x02"),
+		"version=99: upgrade this process": []byte("kalden\x00\x63\x00\x03\x00\x63"),
+		"not the node protocol":            []byte("GET / HT"),
+		"frame size=0 ":                    binary.BigEndian.AppendUint32(bytes.Clone(hello), 0),
+		"frame size=67108865 ":             binary.BigEndian.AppendUint32(bytes.Clone(hello), MaxFrameSize+1),
 	} {
 		t.Run(strings.TrimSpace(expectedMessage), func(t *testing.T) {
 			issuer := newAuthority(t)

@@ -119,6 +119,7 @@ func (t *Topology) newGatewayConfig(member Member) *config.Gateway {
 	return &config.Gateway{
 		Process:           t.newProcessConfig(member, t.Settings.GatewayCPUCount),
 		EvidenceTailCount: cmp.Or(t.EvidenceTailCount, 1),
+		Address:           member.Address,
 		GRPCListenAddress: member.getGRPCListenAddress(),
 		APITLS:            config.TLSFiles{CAFile: apiCAFile, CertificateFile: apiKeyPairFile, KeyFile: apiKeyPairFile},
 		CredentialsFile:   credentialsFile,

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -13,6 +14,8 @@ import (
 
 // MinMemoryMiB is the smallest memory_mib of a node.
 const MinMemoryMiB = 16
+
+const stateFileName = "cluster-state.json"
 
 // Process holds the settings that nodes and gateways have in common.
 type Process struct {
@@ -33,6 +36,8 @@ type Process struct {
 	IsPinningDisabled bool `json:"disable_pinning,omitempty"`
 	// ClusterTLS authenticates the process to nodes, and nodes to it.
 	ClusterTLS TLSFiles `json:"cluster_tls"`
+	// StateFile is where the process saves what it learns about the cluster: stateFileName, beside the configuration file.
+	StateFile string `json:"-"`
 }
 
 // Node is the configuration file of `kalden node`.
@@ -60,6 +65,8 @@ type Node struct {
 // Gateway is the configuration file of `kalden gateway`.
 type Gateway struct {
 	Process
+	// Address is the host:port at which clients reach the API. Default: ListenAddress.
+	Address string `json:"address,omitempty"`
 	// GRPCListenAddress, if set, is a further host:port that serves only gRPC, with less CPU time per call.
 	GRPCListenAddress string `json:"grpc_listen_address,omitempty"`
 	// EvidenceTailCount is the number of evidence tails that the cluster was created with.
@@ -83,6 +90,15 @@ type Gateway struct {
 
 // GetTiming returns the failure-detection intervals of the process.
 func (p *Process) GetTiming() protocol.Timing { return protocol.Timing{Scale: p.TimeoutScale} }
+
+// GetURL returns the URL of the API, or "" if the configuration names no host.
+func (g *Gateway) GetURL() string {
+	address := cmp.Or(g.Address, g.ListenAddress)
+	if ValidateAddress("address", address) != nil {
+		return ""
+	}
+	return "https://" + address
+}
 
 // GetMemoryBytes returns MemoryMiB in bytes.
 func (n *Node) GetMemoryBytes() int64 { return n.MemoryMiB << 20 }
@@ -115,7 +131,8 @@ func loadProcess(path string, file interface{ Validate() error }, process *Proce
 	if err := file.Validate(); err != nil {
 		return fmt.Errorf("validate %s: %w", path, err)
 	}
-	return resolvePaths(path, append(paths, &process.ClusterTLS.CAFile, &process.ClusterTLS.CertificateFile, &process.ClusterTLS.KeyFile)...)
+	process.StateFile = stateFileName
+	return resolvePaths(path, append(paths, &process.StateFile, &process.ClusterTLS.CAFile, &process.ClusterTLS.CertificateFile, &process.ClusterTLS.KeyFile)...)
 }
 
 // Validate returns an error for each field with an unusable value.
@@ -142,6 +159,9 @@ func (g *Gateway) Validate() error {
 	var addressErr error
 	if g.GRPCListenAddress != "" {
 		addressErr = validateListenAddress("grpc_listen_address", g.GRPCListenAddress)
+	}
+	if g.Address != "" {
+		addressErr = errors.Join(addressErr, ValidateAddress("address", g.Address))
 	}
 	return errors.Join(
 		g.validateFields(), addressErr, g.APITLS.validateFields("api_tls"),

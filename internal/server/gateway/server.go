@@ -19,6 +19,7 @@ import (
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/apiserver"
 	"github.com/kalden/kalden/internal/server/gateway/core"
+	"github.com/kalden/kalden/internal/server/membership"
 	"github.com/kalden/kalden/internal/server/monitoring"
 )
 
@@ -40,6 +41,11 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	if err := errors.Join(loopErr, clusterErr, apiErr, credentialsErr, signersErr); err != nil {
 		return err
 	}
+	member, memberErr := membership.Open(&settings.Process)
+	describe, describeErr := membership.DescribeGateway(settings, clusterTLS, apiTLS, clientCredentials)
+	if err := errors.Join(memberErr, describeErr); err != nil {
+		return err
+	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen on listen_address=%q: %w", settings.ListenAddress, err)
@@ -56,9 +62,9 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	defer runtime.KeepAlive(ballast.AllocateUntouched(ballastBytes))
 
 	timing := settings.GetTiming()
-	network := transport.New(transport.Options{Loop: loop, Timing: timing, TLS: clusterTLS, Name: settings.Name})
+	network := transport.New(transport.Options{Loop: loop, Timing: timing, TLS: clusterTLS, Name: settings.Name, Version: member.Version})
 	logic := core.New(core.Options{
-		Loop: loop, Network: network, Timing: timing, Seeds: settings.Seeds, Logger: slog.Default(),
+		Loop: loop, Network: network, Timing: timing, Seeds: settings.Seeds, Logger: slog.Default(), Version: member.Version,
 		TailCount: settings.EvidenceTailCount, RecordSigner: recordSigner, CheckpointSigner: checkpointSigner,
 		SignatureBatchSize: settings.SignatureBatchSize, MaxTailRate: settings.MaxTailRate, CPUCount: runtime.GOMAXPROCS(0),
 	})
@@ -70,6 +76,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	// The loop and the network outlive ctx, until the API has drained.
 	coreCtx, stopCore := context.WithCancel(context.WithoutCancel(ctx))
 	group, apiCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return member.Run(apiCtx, loop, logic.Router, describe) })
 	group.Go(func() error { return network.Run(coreCtx, logic) })
 	group.Go(func() error {
 		defer stopCore()

@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/provenance"
 )
@@ -48,6 +50,8 @@ type Options struct {
 	Fail func(error)
 
 	Name, Rack, Machine, Address string
+	// Version tracks the cluster version. nil means that versions.Latest is active.
+	Version *versions.Tracker
 	// Seeds are the addresses of nodes that are asked for routes when no other node is known.
 	Seeds []string
 	// Forwarders is passed to forwarding.Options.
@@ -73,6 +77,7 @@ type Options struct {
 
 // Node is the logic of a node process. It implements transport.Handler.
 type Node struct {
+	Version  *versions.Tracker
 	Store    *multiraft.Store
 	Clock    *oracle.Clock
 	Health   *health.Monitor
@@ -92,7 +97,7 @@ func Open(options Options) (*Node, error) {
 	if !slices.Contains(seeds, options.Address) {
 		seeds = append(slices.Clip(seeds), options.Address)
 	}
-	n := &Node{seeds: options.Seeds}
+	n := &Node{seeds: options.Seeds, Version: cmp.Or(options.Version, versions.NewTracker(versions.Latest))}
 	n.network = forwarding.New(forwarding.Options{
 		Loop: options.Loop, Direct: options.Network, Timing: options.Timing, Address: options.Address, Forwarders: options.Forwarders,
 		ShouldForward: n.shouldForward, OnFrame: n.dispatchFrame, OnDisconnect: n.handleLostRequests,

@@ -21,6 +21,7 @@ import (
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/membership"
 )
 
 const (
@@ -51,6 +52,11 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	if err != nil {
 		return err
 	}
+	member, memberErr := membership.Open(&settings.Process)
+	describe, describeErr := membership.DescribeNode(settings, tlsConfig)
+	if err := errors.Join(memberErr, describeErr); err != nil {
+		return err
+	}
 	lock, err := lockDataDirectory(ctx, settings, tlsConfig)
 	if err != nil {
 		return fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err)
@@ -68,13 +74,13 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 		return fmt.Errorf("listen_address: %w", err)
 	}
 	network := transport.New(transport.Options{
-		Loop: loop, Timing: settings.GetTiming(), TLS: tlsConfig, Listener: listener, Name: settings.Address,
+		Loop: loop, Timing: settings.GetTiming(), TLS: tlsConfig, Listener: listener, Name: settings.Address, Version: member.Version,
 	})
 	options := Options{
 		Loop: loop, Network: network, FS: vfs.Default, Logger: slog.Default(), Fail: func(cause error) { stopProcess(loop, cause) },
 		Name: settings.Name, Rack: settings.Rack, Machine: settings.Machine, Address: settings.Address, Seeds: settings.Seeds,
 		DataDirectory: settings.DataDirectory, Timing: settings.GetTiming(), MemoryBytes: memoryBytes,
-		Provenance: anchors, HasSharedAnchor: hasSharedAnchor, Forwarders: settings.Forwarders,
+		Provenance: anchors, HasSharedAnchor: hasSharedAnchor, Forwarders: settings.Forwarders, Version: member.Version,
 		Placement: settings.Placement.GetSettings(), Archive: settings.Archive.GetSettings(), CPUCount: runtime.GOMAXPROCS(0),
 		GetDiskUsage: func() (uint64, uint64, error) {
 			usage, err := vfs.Default.GetDiskUsage(settings.DataDirectory)
@@ -90,6 +96,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return network.Run(ctx, node) })
+	group.Go(func() error { return member.Run(ctx, loop, node.router, describe) })
 	if settings.MonitoringAddress != "" {
 		group.Go(func() error { return serveMonitoring(ctx, settings.MonitoringAddress, tlsConfig, loop, node) })
 	}

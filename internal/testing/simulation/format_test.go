@@ -149,6 +149,8 @@ func loadFixtureStores(t *testing.T, r *run, archivePath string) {
 
 func TestStorageFormat1(t *testing.T) { checkFixture(t, "testdata/format-1") }
 
+func TestStorageFormat2(t *testing.T) { checkFixture(t, "testdata/format-2") }
+
 func checkFixture(t *testing.T, directory string) {
 	r := newFixtureRun(t, 2)
 	loadFixtureStores(t, r, filepath.Join(directory, fixtureStoresFile))

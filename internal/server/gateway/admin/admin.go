@@ -30,6 +30,8 @@ var Roles = map[string]config.Role{
 	kaldenv1.Admin_TransferLeader_FullMethodName:       config.RoleAdmin,
 	kaldenv1.Admin_ListNodes_FullMethodName:            config.RoleAdmin,
 	kaldenv1.Admin_ListGateways_FullMethodName:         config.RoleAdmin,
+	kaldenv1.Admin_ListProcesses_FullMethodName:        config.RoleAdmin,
+	kaldenv1.Admin_RemoveGateway_FullMethodName:        config.RoleAdmin,
 	kaldenv1.Admin_DrainNodes_FullMethodName:           config.RoleAdmin,
 	kaldenv1.Admin_DecommissionNodes_FullMethodName:    config.RoleAdmin,
 	kaldenv1.Admin_AcceptDataLoss_FullMethodName:       config.RoleAdmin,
@@ -52,6 +54,8 @@ type Service struct {
 	api      API
 	// checkReadiness is that of StartAnnouncements.
 	checkReadiness func() error
+	// startTime is that of placement.Gateway.
+	startTime uint64
 
 	// These fields hold the last answers of placement, and are used only on the loop.
 	nodesByStore map[protocol.StoreID]placement.NodeStatus

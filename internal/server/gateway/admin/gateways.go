@@ -11,7 +11,7 @@ import (
 // StartAnnouncements reports this gateway to placement until the loop stops. checkReadiness runs on
 // the loop. Call it before the loop runs.
 func (s *Service) StartAnnouncements(checkReadiness func() error) {
-	s.checkReadiness = checkReadiness
+	s.checkReadiness, s.startTime = checkReadiness, uint64(s.core.Loop.GetWallTime().UnixNano())
 	loop, interval := s.core.Loop, s.core.Timing.Apply(placement.AnnouncementInterval)
 	announce := func(gateway placement.Gateway) {
 		eventloop.Spawn(loop, func(task *eventloop.Task) {
@@ -25,7 +25,7 @@ func (s *Service) StartAnnouncements(checkReadiness func() error) {
 }
 
 func (s *Service) describeGateway() placement.Gateway {
-	gateway := placement.Gateway{Name: s.settings.Name}
+	gateway := placement.Gateway{Name: s.settings.Name, StartTime: s.startTime}
 	if schedule := s.core.Transactions.GetTailSchedule(); len(schedule.Changes) > 0 {
 		gateway.Tails = placement.TailCount{Count: schedule.GetLatestCount(), ChangeCount: len(schedule.Changes)}
 	}
@@ -45,7 +45,7 @@ func (s *Service) findGatewayProblem(unready []placement.Gateway) string {
 	return ""
 }
 
-// ListGateways returns the gateways that have announced themselves to placement.
+// ListGateways returns the gateways that have run and are not removed.
 func (s *Service) ListGateways(ctx context.Context, _ *kaldenv1.ListGatewaysRequest) (*kaldenv1.ListGatewaysResponse, error) {
 	list, err := runAdminTask(ctx, s, placement.Client.ListGateways)
 	if err != nil {
@@ -53,7 +53,9 @@ func (s *Service) ListGateways(ctx context.Context, _ *kaldenv1.ListGatewaysRequ
 	}
 	response := &kaldenv1.ListGatewaysResponse{IsPartial: !list.IsComplete}
 	for _, gateway := range list.Gateways {
-		response.Gateways = append(response.Gateways, &kaldenv1.GatewayInfo{Name: gateway.Name, Problem: gateway.Problem})
+		response.Gateways = append(response.Gateways, &kaldenv1.GatewayInfo{
+			Name: gateway.Name, Problem: gateway.Problem, Url: gateway.URL, IsLive: !gateway.IsDown, StartTime: gateway.StartTime,
+		})
 	}
 	return response, nil
 }

@@ -78,7 +78,7 @@ func (s *Service) changeNodes(ctx context.Context, request *kaldenv1.ChangeNodes
 		if request.DryRun {
 			execute = client.CheckNodeChange
 		}
-		check, err := execute(placement.NodeChange{Names: slices.Sorted(maps.Keys(isNamed)), State: state, Seeds: s.settings.Seeds})
+		check, err := execute(placement.NodeChange{Names: slices.Sorted(maps.Keys(isNamed)), State: state})
 		if err != nil {
 			return nil, err
 		}

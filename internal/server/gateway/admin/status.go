@@ -79,6 +79,8 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 		StoppedReplicas:           listStoppedReplicas(summary.StoppedReplicas),
 		DegradedNodes:             listDegradedNodes(summary.DegradedNodes),
 		DegradedLinks:             listDegradedLinks(summary.DegradedLinks),
+		ClusterVersion:            uint32(s.core.Version.GetActive()),
+		Differences:               listDifferences(summary.Differences),
 		LockCount:                 uint32(summary.LockCount),
 		OldestLockAgeMs:           convertToMilliseconds(summary.OldestLockAge),
 		PurgedBoundAgeMs:          convertToMilliseconds(summary.Archive.PurgedBoundAge),

@@ -13,6 +13,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/admission"
 	"github.com/kalden/kalden/internal/server/gateway/authentication"
@@ -80,7 +81,7 @@ func convertError(err error) error {
 		}
 		return err
 	}
-	if errors.Is(err, protocol.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+	if errors.Is(err, protocol.ErrDeadlineExceeded) || errors.Is(err, versions.ErrInactive) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		return status.Error(codes.Unavailable, err.Error())
 	}
 	return status.Error(codes.Internal, err.Error())

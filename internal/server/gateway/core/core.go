@@ -20,6 +20,7 @@ import (
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // defaultSignatureBatchSize balances signing time against proof bytes (journal/batch-signatures.md).
@@ -34,6 +35,8 @@ type Options struct {
 	Network transport.Network
 	Logger  *slog.Logger
 	Timing  protocol.Timing
+	// Version tracks the cluster version. nil means that versions.Latest is active.
+	Version *versions.Tracker
 	// Seeds are the addresses of nodes that are asked for routes when no other node is known.
 	Seeds []string
 	// TailCount is the number of evidence tails that the cluster was created with. Zero means 1.
@@ -58,6 +61,7 @@ type Options struct {
 type Core struct {
 	Loop         eventloop.Loop
 	Timing       protocol.Timing
+	Version      *versions.Tracker
 	Router       *router.Router
 	Oracle       *oracle.Client
 	Transactions *txn.Client
@@ -72,7 +76,7 @@ type Core struct {
 // New starts the parts of a gateway. Call it on the loop, or before the loop runs.
 func New(options Options) *Core {
 	loop, timing := options.Loop, options.Timing
-	core := &Core{Loop: loop, Timing: timing}
+	core := &Core{Loop: loop, Timing: timing, Version: cmp.Or(options.Version, versions.NewTracker(versions.Latest))}
 	core.Router = router.New(router.Options{
 		Loop: loop, Network: options.Network, Timing: timing, Seeds: options.Seeds, Pacer: background.NewPacer(loop),
 		Directory: func(key []byte, deadline time.Duration, done func([]protocol.Route, error)) {

@@ -1,0 +1,173 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
+)
+
+// CheckInInterval, before scaling, is the time between two calls of Client.CheckIn by one process.
+const CheckInInterval = time.Second
+
+// ClusterView is what each process learns from placement.
+type ClusterView struct {
+	// Version is the cluster version, or zero until all nodes of a new cluster have started.
+	Version versions.Version `json:"version,omitempty"`
+	// Seeds are the sorted addresses of the hosts of placement and the oracle. It is empty if they are unknown.
+	Seeds []string `json:"seeds,omitempty"`
+}
+
+// checkInAnswer asks for actionDescribeProcess under Revision if IsDescriptionRequired is set.
+type checkInAnswer struct {
+	ClusterView
+	IsDescriptionRequired bool   `json:"is_description_required,omitempty"`
+	Revision              uint64 `json:"revision,omitempty"`
+}
+
+// ProcessStatus describes a member of the cluster. Only Name is set until a node has checked in.
+type ProcessStatus struct {
+	Process
+	IsLive   bool   `json:"is_live"`
+	Revision uint64 `json:"revision"`
+}
+
+// ProcessList holds the nodes that are not decommissioned, and then the gateways that are not removed.
+type ProcessList struct {
+	ClusterView
+	Processes []ProcessStatus `json:"processes"`
+}
+
+// CheckIn returns the view of the cluster, and replicates process if it has changed.
+func (c Client) CheckIn(process Process) (ClusterView, error) {
+	change := processChange{Name: process.Name, Digest: process.computeDigest()}
+	result, err := c.executeRequest(protocol.KindRead, request{Action: actionCheckIn, Process: change})
+	if err == nil && result.CheckIn.IsDescriptionRequired && process.Version >= result.CheckIn.Version {
+		change.Process = &process
+		_, err = c.executeRequest(protocol.KindWrite, request{Action: actionDescribeProcess, Process: change, Revision: result.CheckIn.Revision})
+	}
+	return result.CheckIn.ClusterView, err
+}
+
+// ListProcesses returns the members of the cluster.
+func (c Client) ListProcesses() (ProcessList, error) {
+	result, err := c.executeRequest(protocol.KindRead, request{Action: actionListProcesses})
+	return result.Processes, err
+}
+
+// RemoveGateway makes the cluster forget a gateway that has stopped. It succeeds for an unknown name.
+func (c Client) RemoveGateway(name string) error {
+	for {
+		list, err := c.ListProcesses()
+		index := slices.IndexFunc(list.Processes, func(process ProcessStatus) bool { return process.Name == name })
+		if err != nil || index < 0 {
+			return err
+		}
+		switch process := list.Processes[index]; {
+		case !process.IsGateway:
+			return fmt.Errorf("%w: name=%q is a node, expected a gateway", ErrRefused, name)
+		case process.IsLive:
+			return fmt.Errorf("%w: gateway %q is running: stop it first", ErrRefused, name)
+		default:
+			removal := request{Action: actionRemoveGateway, Process: processChange{Name: name}, Revision: process.Revision}
+			if _, err := c.executeRequest(protocol.KindWrite, removal); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (l *leader) handleCheckIn(change processChange) checkInAnswer {
+	entry, found := l.processes.entries.Get(change.Name)
+	if now := l.host.GetTime(); now >= l.nextReviewTime {
+		l.nextReviewTime = now + l.timing.Apply(CheckInInterval)/2
+		l.updateSeeds()
+		l.raiseVersion()
+	}
+	return checkInAnswer{ClusterView: l.getClusterView(), IsDescriptionRequired: !found || entry.Digest != change.Digest, Revision: entry.Revision}
+}
+
+func (l *leader) getClusterView() ClusterView {
+	return ClusterView{Version: l.processes.header.Version, Seeds: l.seeds}
+}
+
+func (l *leader) updateSeeds() {
+	if !l.directory.isComplete() {
+		return
+	}
+	var seeds []string
+	l.directory.copysets.Scan(func(_ copysetID, set *copyset) bool {
+		if set.class.isSystem() {
+			for _, member := range set.template.Replicas {
+				seeds = append(seeds, member.Address)
+			}
+		}
+		return true
+	})
+	slices.Sort(seeds)
+	l.seeds = slices.Compact(seeds)
+}
+
+// raiseVersion proposes the highest version that all members support. A member that is down counts with
+// its last description, and a node that has none prevents the raise.
+func (l *leader) raiseVersion() {
+	header := l.processes.header
+	if header.Version >= versions.Latest || !l.directory.isComplete() {
+		return
+	}
+	version := versions.Latest
+	for _, process := range l.listProcesses(l.getClusterState()) {
+		version = min(version, process.Version)
+	}
+	if version > header.Version {
+		l.logger.Info("raising the cluster version", "version", version)
+		l.host.Propose(protocol.EncodeJSON(request{Version: formatVersion, Action: actionRaiseVersion, Process: processChange{Version: version}, Revision: header.Revision}))
+	}
+}
+
+func (l *leader) listProcesses(state *clusterState) (processes []ProcessStatus) {
+	for _, store := range state.stores {
+		if store.isMember() {
+			entry, _ := l.processes.entries.Get(store.Name)
+			if entry.IsGateway {
+				entry = processEntry{} // The node has taken the name of a gateway, and not yet checked in.
+			}
+			entry.Name = cmp.Or(store.Name, store.Address)
+			processes = append(processes, ProcessStatus{Process: entry.Process, IsLive: store.isLive, Revision: entry.Revision})
+		}
+	}
+	for _, entry := range l.processes.entries.Values() {
+		if entry.IsGateway {
+			processes = append(processes, ProcessStatus{Process: entry.Process, IsLive: !l.isGatewayDown(entry.Name), Revision: entry.Revision})
+		}
+	}
+	return processes
+}
+
+// findSeedRefusal refuses a decommissioning of names that takes the last seed from a process which cannot learn others.
+func (l *leader) findSeedRefusal(state *clusterState, names []string) string {
+	isLeaving, isRemaining := make(map[string]bool), make(map[string]bool)
+	for _, store := range state.stores {
+		if slices.Contains(names, store.Name) && !store.IsSuperseded {
+			isLeaving[store.Address] = true
+		} else if store.isLive && store.State != StateDecommissioning {
+			isRemaining[store.Address] = true
+		}
+	}
+	var stranded []string
+	for _, process := range l.listProcesses(state) {
+		if (process.HasFixedSeeds || !process.IsLive) && !slices.Contains(names, process.Name) &&
+			slices.ContainsFunc(process.Seeds, func(seed string) bool { return isLeaving[seed] }) &&
+			!slices.ContainsFunc(process.Seeds, func(seed string) bool { return isRemaining[seed] }) {
+			stranded = append(stranded, process.Name)
+		}
+	}
+	if len(stranded) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d processes, among them %v, are down or cannot save new seeds, and no live node of their seeds would remain: "+
+		"first start or remove them, or change their seeds", len(stranded), stranded[:min(len(stranded), maxNamedBlockerCount)])
+}

@@ -1,0 +1,120 @@
+// Package membership makes a node or gateway a member of its cluster: it tells placement the version,
+// certificates and settings of the process, and saves the cluster's version and seeds for the next start.
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
+	"github.com/kalden/kalden/internal/server/config"
+)
+
+// stateFile is the content of config.Process.StateFile. Losing it is harmless while a configured seed runs.
+type stateFile struct {
+	Version        int              `json:"version"`
+	ClusterID      config.ClusterID `json:"cluster_id"`
+	ClusterVersion versions.Version `json:"cluster_version"`
+	Seeds          []string         `json:"seeds"`
+}
+
+// Member is the membership of one process. Only Version is safe for concurrent use.
+type Member struct {
+	Version *versions.Tracker
+
+	settings        *config.Process
+	configuredSeeds []string
+	saved           stateFile
+	hasSaveFailed   bool
+}
+
+// Open adds the saved seeds to settings.Seeds. It fails if the saved cluster version needs a newer binary.
+func Open(settings *config.Process) (*Member, error) {
+	clusterID, err := settings.LoadClusterID()
+	if err != nil {
+		return nil, err
+	}
+	m := &Member{settings: settings, configuredSeeds: settings.Seeds}
+	if err := config.ReadJSON(settings.StateFile, &m.saved); err != nil || m.saved.ClusterID != clusterID {
+		if !errors.Is(err, fs.ErrNotExist) {
+			slog.Warn("ignoring a state file that is unreadable or of another cluster", "path", settings.StateFile, "error", err)
+		}
+		m.saved = stateFile{Version: config.FormatVersion, ClusterID: clusterID}
+	}
+	m.Version, settings.Seeds = versions.NewTracker(m.saved.ClusterVersion), m.listSeeds()
+	if err := m.Version.CheckBinary(); err != nil {
+		return nil, fmt.Errorf("%s: %w", settings.StateFile, err)
+	}
+	return m, nil
+}
+
+func (m *Member) listSeeds() []string {
+	seeds := slices.Clone(m.saved.Seeds)
+	for _, seed := range m.configuredSeeds {
+		if !slices.Contains(seeds, seed) {
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds
+}
+
+// Run checks in with placement until ctx is done, and then returns nil. It fails once the cluster version
+// needs a newer binary. sender is used on loop. describe runs on the caller's goroutine, and may read files.
+func (m *Member) Run(ctx context.Context, loop eventloop.Loop, sender protocol.Sender, describe func() placement.Process) error {
+	timing := m.settings.GetTiming()
+	interval := timing.Apply(placement.CheckInInterval)
+	timer, views := time.NewTimer(0), make(chan placement.ClusterView, 1)
+	defer timer.Stop()
+	for seeds := m.saved.Seeds; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+			process := describe()
+			process.Name, process.Version = m.settings.Name, versions.Latest
+			process.Seeds, process.HasFixedSeeds = m.listSeeds(), m.hasSaveFailed
+			loop.Post(func() {
+				eventloop.Spawn(loop, func(task *eventloop.Task) {
+					client := placement.Client{Loop: loop, Task: task, Sender: sender, Timing: timing, Deadline: loop.Now() + 2*interval}
+					view, _ := client.CheckIn(process) // The next check-in is the retry.
+					views <- view
+				})
+			})
+			continue
+		case view := <-views:
+			timer.Reset(interval)
+			m.Version.ObserveVersion(view.Version)
+			if len(view.Seeds) > 0 {
+				seeds = view.Seeds
+			}
+		case <-m.Version.GetRaiseSignal():
+		}
+		m.saveState(seeds)
+		if err := m.Version.CheckBinary(); err != nil {
+			return err
+		}
+	}
+}
+
+func (m *Member) saveState(seeds []string) {
+	state := m.saved
+	state.ClusterVersion, state.Seeds = m.Version.GetKnown(), seeds
+	if state.ClusterVersion == m.saved.ClusterVersion && slices.Equal(seeds, m.saved.Seeds) {
+		return
+	}
+	err := config.WriteJSON(m.settings.StateFile, state, config.PublicMode)
+	if err == nil {
+		m.saved = state
+	} else if !m.hasSaveFailed {
+		slog.Warn("cannot save the cluster's seeds, so the next start depends on the configured ones", "error", err)
+	}
+	m.hasSaveFailed = err != nil
+}
