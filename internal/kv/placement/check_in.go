@@ -10,7 +10,7 @@ import (
 	"github.com/kalden/kalden/internal/network/versions"
 )
 
-// CheckInInterval, before scaling, is the time between two calls of Client.CheckIn by one process.
+// CheckInInterval is the time between two calls of Client.CheckIn by one process, before scaling.
 const CheckInInterval = time.Second
 
 // ClusterView is what each process learns from placement.
