@@ -24,6 +24,10 @@ const (
 	recoveryDivisor = 8
 	// A cache keeps 1 to shareCount shares of its size.
 	shareCount = 8
+	// The heap's goal stays below goalPercent of its limit. Above 95% the runtime releases pages in every cycle.
+	goalPercent = 88
+	// minGCPercent applies while the live heap is near that goal.
+	minGCPercent = 15
 )
 
 // elasticCache is a cache on the Go heap that can give up memory.
@@ -40,6 +44,8 @@ type memoryGovernor struct {
 	memoryBytes int64
 	// heapLimit is the limit of the Go runtime, which counts the ballast although that is not resident.
 	heapLimit, maxHeapLimit int64
+	// heapGoal is the highest goal so far, unless heapLimit has lowered it.
+	heapGoal int64
 	// caches yield in this order.
 	caches    []elasticCache
 	hasWarned bool
@@ -86,6 +92,13 @@ func (g *memoryGovernor) adjustLimits(liveBytes, residentBytes int64) {
 	}
 }
 
+// chooseGCPercent keeps the heap's goal from following the live heap down. That varies by the write-back
+// buffers, and the runtime would release the difference after each flush and fault it in again.
+func (g *memoryGovernor) chooseGCPercent(liveBytes int64) int {
+	g.heapGoal = min(max(g.heapGoal, liveBytes*(100+gcPercent)/100), g.heapLimit*goalPercent/100)
+	return max(int(g.heapGoal*100/max(liveBytes, 1))-100, minGCPercent)
+}
+
 func (c *elasticCache) yieldShares(count int64) {
 	c.yieldedShares += count
 	c.setBytes(c.fullBytes * (shareCount - c.yieldedShares) / shareCount)
@@ -102,8 +115,12 @@ func (g *memoryGovernor) governMemory(ctx context.Context) {
 		if readResidentBytes() > g.memoryBytes*residentPercent/100 {
 			releaseOffHeapMemory()
 		}
-		g.adjustLimits(int64(readRuntimeMetric("/gc/heap/live:bytes")), readResidentBytes())
-		debug.SetMemoryLimit(g.heapLimit)
+		liveBytes, previousLimit := int64(readRuntimeMetric("/gc/heap/live:bytes")), g.heapLimit
+		// Each setting stops the world.
+		if g.adjustLimits(liveBytes, readResidentBytes()); g.heapLimit != previousLimit {
+			debug.SetMemoryLimit(g.heapLimit)
+		}
+		debug.SetGCPercent(g.chooseGCPercent(liveBytes))
 	}
 }
 

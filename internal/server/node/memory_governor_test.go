@@ -60,3 +60,12 @@ func TestUntrackedResidentMemoryLowersTheHeapLimit(t *testing.T) {
 	}
 	require.Equal(t, n.maxHeapLimit, n.heapLimit)
 }
+
+func TestHeapGoalFallsOnlyWithTheLimit(t *testing.T) {
+	g := newMemoryGovernor(governedBytes, 0)
+	require.Equal(t, gcPercent, g.chooseGCPercent(1<<30))
+	require.Equal(t, 200, g.chooseGCPercent(1<<29), "the goal is still 1.5 GiB")
+	require.Equal(t, minGCPercent, g.chooseGCPercent(g.heapLimit*livePercent/100))
+	g.heapLimit = 100 << 20
+	require.Equal(t, goalPercent*100/44-100, g.chooseGCPercent(44<<20))
+}

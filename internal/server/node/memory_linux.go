@@ -3,6 +3,7 @@ package node
 import (
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"slices"
 	"time"
 	"unsafe"
@@ -16,9 +17,7 @@ import (
 const (
 	// minHugePageHeapBytes keeps small nodes, of which a machine may run hundreds, on small pages.
 	minHugePageHeapBytes = 512 << 20
-	// Only the lowest hugePagePercent of the heap gets huge pages, because the runtime releases the highest addresses first.
-	hugePagePercent = 60
-	hugePageBytes   = 2 << 20
+	hugePageBytes        = 2 << 20
 	// One thread faults in about 250 MiB a second of memory that the host has not backed, which the heap outgrows at a high rate.
 	maxPopulatingThreadCount = 4
 	// The populated memory covers growthLeadFactor times the heap's growth so far.
@@ -36,7 +35,7 @@ func adviseHugePages(heapBytes int64) {
 		return
 	}
 	var addresses []uintptr
-	for _, block := range ballast.AllocateUntouched(heapBytes * hugePagePercent / 100) {
+	for _, block := range ballast.AllocateUntouched(heapBytes * goalPercent / 100) {
 		_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // Only advice.
 		addresses = append(addresses, uintptr(unsafe.Pointer(&block[0])))
 	}
@@ -50,8 +49,14 @@ func adviseHugePages(heapBytes int64) {
 // splitReleasedPages frees the parts of huge pages that the runtime has released. Until memory is scarce, the
 // kernel keeps them without counting them as resident. MADV_COLD splits only such pages, and changes no content.
 func splitReleasedPages(startAddress, endAddress uintptr) {
+	// No metric counts the released pages, but one has the CPU time of releasing them.
+	samples, previousSeconds := []metrics.Sample{{Name: "/cpu/classes/scavenge/total:cpu-seconds"}}, 0.0
 	for {
 		<-notifyOnCollection()
+		if metrics.Read(samples); samples[0].Value.Float64() == previousSeconds {
+			continue
+		}
+		previousSeconds = samples[0].Value.Float64()
 		for address := startAddress &^ (hugePageBytes - 1); address < endAddress; address += splitStepBytes {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, splitStepBytes, unix.MADV_COLD) // Only advice.
 		}
