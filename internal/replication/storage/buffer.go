@@ -114,6 +114,9 @@ func (b *buffer) compareItem(stored, probe item, key []byte) int {
 }
 
 func (b *buffer) putRow(key, value []byte, isTombstone bool) {
+	if len(b.items) == cap(b.items) {
+		b.items = slices.Grow(b.items, len(b.items)) // append would grow a large slice by a quarter, and copy it five times over.
+	}
 	b.items = append(b.items, b.appendRecord(key, value, isTombstone))
 }
 

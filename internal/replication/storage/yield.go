@@ -6,10 +6,10 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 )
 
-// A scan of a Snapshot yields after yieldScanBytes, and a sort after yieldComparisonCount comparisons.
+// A scan of a Snapshot yields after yieldScanBytes, and a sort after yieldItemCount items.
 const (
-	yieldScanBytes       = 16 << 10
-	yieldComparisonCount = 256
+	yieldScanBytes = 16 << 10
+	yieldItemCount = 512
 )
 
 // yieldToJobs is a variable for tests.
