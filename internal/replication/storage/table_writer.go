@@ -1,14 +1,49 @@
 package storage
 
 import (
+	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// writeBufferBytes lets the kernel allocate and write large folios. Pebble's own buffer has 4 KiB.
+const writeBufferBytes = 256 << 10
+
+var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
+
+// bufferedWritable implements objstorage.Writable.
+type bufferedWritable struct {
+	file   vfs.File
+	buffer *bufio.Writer
+}
+
+func newBufferedWritable(file vfs.File) *bufferedWritable {
+	buffer := writeBuffers.Get().(*bufio.Writer)
+	buffer.Reset(file)
+	return &bufferedWritable{file, buffer}
+}
+
+func (w *bufferedWritable) Write(block []byte) error {
+	yieldToJobs()
+	_, err := w.buffer.Write(block)
+	return err
+}
+
+func (w *bufferedWritable) Finish() error {
+	err := w.buffer.Flush()
+	if writeBuffers.Put(w.buffer); err == nil {
+		err = w.file.Sync()
+	}
+	return errors.Join(err, w.file.Close())
+}
+
+func (w *bufferedWritable) Abort() { _ = w.file.Close() }
 
 // tableWriter stages ascending rows in a sequence of sstables.
 type tableWriter struct {
@@ -49,7 +84,7 @@ func (w *tableWriter) ensureFile() error {
 	} else if w.hasLargeFilters {
 		writerOptions.FilterPolicy = largeFilterPolicy
 	}
-	w.file = sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions)
+	w.file = sstable.NewWriter(newBufferedWritable(file), writerOptions)
 	return nil
 }
 

@@ -15,8 +15,7 @@ const (
 // yieldToJobs is a variable for tests.
 var yieldToJobs = eventloop.YieldToJobs
 
-// yieldingFS yields before each write to a file that it has created. Flushes, compactions and the
-// staging of snapshots all write one sstable block at a time.
+// yieldingFS yields before each write to a file that it has created. Compactions write one block at a time.
 type yieldingFS struct{ vfs.FS }
 
 func (f yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
