@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// A filter is built with room for twice its keys, at 4 to 8 keys per word. Its false positive
-	// rate then grows from 0.5% to 3%.
-	maxKeysPerWord = 8
+	// A filter is built with room for twice its keys, at 2 to 4 keys per word. Its false positive
+	// rate then grows from 0.05% to 0.4%. A false positive seeks in every run.
+	maxKeysPerWord = 4
 	minFilterWords = 16
 	// A range builds a filter after minMissCount lookups of absent keys, and one seek in a run or in the base for each
 	// storedBytesPerMiss of its size. The lookups have by then cost as much as the scan will.
@@ -38,7 +38,7 @@ func newKeyFilter(keyCount int) *keyFilter {
 
 func (f *keyFilter) locate(hash uint64) (word *uint64, mask uint64) {
 	index, _ := bits.Mul64(hash, uint64(len(f.words)))
-	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
+	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63) | 1<<(hash>>30&63)
 }
 
 func (f *keyFilter) addHashes(hashes []uint64) {
@@ -153,7 +153,7 @@ func (r *Range) recordMiss(column Column) {
 	}
 	storedBytes := r.EstimateColumnBytes(column)
 	runs, _ := r.engine.runs.Load().findRuns(column, r.startKey)
-	// A filter takes 2 bytes per key, and no row takes less than 16.
+	// A filter takes 4 bytes per key, and no request row takes less than 32.
 	if (f.filter != nil || int64(f.missCount*(1+len(runs)))*storedBytesPerMiss >= storedBytes) && r.engine.reserveFilter(f, storedBytes/8+8*minFilterWords) {
 		r.startFilterBuild(column)
 	}
