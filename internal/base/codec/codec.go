@@ -121,6 +121,11 @@ func (r *Reader) ReadUint64() uint64 {
 
 // ReadUvarint decodes the output of AppendUvarint.
 func (r *Reader) ReadUvarint() uint64 {
+	if len(r.data) > 0 && r.data[0] < 0x80 {
+		value := r.data[0]
+		r.data = r.data[1:]
+		return uint64(value)
+	}
 	value, length := binary.Uvarint(r.data)
 	if length <= 0 {
 		r.Fail()
@@ -148,4 +153,11 @@ func (r *Reader) ReadCount() int {
 }
 
 // ReadBytes decodes the output of AppendBytes.
-func (r *Reader) ReadBytes() []byte { return r.ReadFixed(r.ReadCount()) }
+func (r *Reader) ReadBytes() []byte {
+	if data := r.data; len(data) > 0 && data[0] < 0x80 && int(data[0]) < len(data) {
+		end := 1 + int(data[0])
+		r.data = data[end:]
+		return data[1:end:end]
+	}
+	return r.ReadFixed(r.ReadCount())
+}
