@@ -10,6 +10,8 @@ import (
 // Durations are before protocol.Timing is applied.
 const (
 	roundTripFactor, roundTripMargin = 2, 5 * time.Millisecond
+	// The slowest probe of a period varies far more than the fastest.
+	peakDelayFactor, peakDelayMargin = 2, 25 * time.Millisecond
 	// A flush or compaction slows the log of a healthy disk, so this limit is wider.
 	logWriteFactor, logWriteMargin = 4, 10 * time.Millisecond
 	lossFactor, lossMarginPPM      = 4, 5000
@@ -89,6 +91,11 @@ func (p *prober) findLinkCause(peer *link) Cause {
 	if !p.own.isBusy || !peer.latest.isBusy || peer.latest.roundTrip == 0 || peer.isLoaded {
 		return ""
 	}
-	return p.findPathCause(pathQuality{minRoundTrip: peer.getMinRoundTrip(), lossPPM: peer.getLossPPM()},
+	cause := p.findPathCause(pathQuality{minRoundTrip: peer.getMinRoundTrip(), lossPPM: peer.getLossPPM()},
 		measurements{roundTrip: max(p.own.roundTrip, peer.latest.roundTrip), lossPPM: max(p.own.lossPPM, peer.latest.lossPPM)})
+	// A link with little bandwidth is empty between its large frames, so only the probes behind them are late.
+	if cause == "" && isOutlier(peer.getPeakDelay(), max(p.own.peakDelay, peer.latest.peakDelay), peakDelayFactor, p.Timing.Apply(peakDelayMargin)) {
+		return CauseDelay
+	}
+	return cause
 }

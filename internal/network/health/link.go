@@ -15,6 +15,8 @@ const (
 	maxDecay        = 0.75
 	// A loss rate counts until maxLosslessPeriodCount periods in a row have had no loss, so one burst cannot degrade a process.
 	maxLosslessPeriodCount = 2
+	// minBurstRate, in bytes per second, is the least at which a healthy link sends large frames.
+	minBurstRate = 100e6
 )
 
 // link is what a process knows of one peer.
@@ -25,7 +27,11 @@ type link struct {
 	// roundTrip and minRoundTrip are the mean and the least of the last period that had an answer.
 	roundTrip, minRoundTrip time.Duration
 	samples                 []time.Duration
-	loss                    lossMeter
+	// peakDelay is the longest round trip of the last period, less the time of the link's bytes at minBurstRate.
+	peakDelay time.Duration
+	// periodByteCounts holds the bytes of the last two periods, because a probe can wait from one into the next.
+	periodByteCounts [2]uint64
+	loss             lossMeter
 	// counts is from the end of the last period. isLoaded is set if the traffic of that period explains any delay or loss.
 	counts   transport.TrafficCounts
 	isLoaded bool
@@ -37,6 +43,8 @@ func (l *link) endPeriod() {
 	if len(l.samples) == 0 {
 		return
 	}
+	transmissionTime := time.Duration(float64(slices.Max(l.periodByteCounts[:])) / minBurstRate * float64(time.Second))
+	l.peakDelay = max(slices.Max(l.samples)-transmissionTime, 0)
 	var sum time.Duration
 	for _, sample := range l.samples {
 		sum += sample
@@ -57,6 +65,9 @@ func (l *link) addCounts(counts transport.TrafficCounts, isSparse bool) (byteCou
 
 // getMinRoundTrip returns the least round trip at the end that measures more.
 func (l *link) getMinRoundTrip() time.Duration { return max(l.minRoundTrip, l.latest.linkMinRoundTrip) }
+
+// getPeakDelay returns the peak delay at the end that measures more.
+func (l *link) getPeakDelay() time.Duration { return max(l.peakDelay, l.latest.linkPeakDelay) }
 
 // getLossPPM returns the loss of the worse direction.
 func (l *link) getLossPPM() uint32 { return max(l.loss.getLossPPM(), l.latest.sentLossPPM) }

@@ -65,6 +65,26 @@ func TestLinkThatIsOnlyBusyIsNoFault(t *testing.T) {
 	}
 }
 
+func TestBurstsDegradeLinkOnlyIfItsBandwidthIsLow(t *testing.T) {
+	// One link sends a burst every 250 ms, which takes 75 ms.
+	for bytesPerSecond, expected := range map[float64]Cause{1e6: CauseDelay, 24e6: ""} {
+		c := startCluster()
+		c.CountTraffic = func(from, to string) transport.TrafficCounts {
+			counts := transport.TrafficCounts{SentCount: uint32(c.Now().Milliseconds())}
+			if from+to == "ab" || from+to == "ba" {
+				counts.ByteCount = uint64(bytesPerSecond * c.Now().Seconds())
+			}
+			return counts
+		}
+		for range 2000 {
+			c.sendDelays["ab"] = max(75*time.Millisecond-c.Now()%period, 0)
+			c.RunFor(time.Millisecond)
+		}
+		require.Equal(t, expected, c.nodes[0].ListDegradedLinks()["b"], "bytesPerSecond=%v", bytesPerSecond)
+		require.Empty(t, c.nodes[2].ListDegradedLinks())
+	}
+}
+
 func TestLoadOfAllLinksTogetherIsNoFault(t *testing.T) {
 	c := startCluster()
 	// Each of these five links stays under loadedLinkRate.

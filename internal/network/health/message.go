@@ -14,9 +14,9 @@ const maxListedPeerCount = 1024
 type measurements struct {
 	// isBusy is set if a node wrote its log often, or a gateway sent many operations. The other fields are compared only then.
 	isBusy bool
-	// roundTrip and lossPPM are the lower medians of the process's links, so one bad peer does not raise them.
-	roundTrip, logWriteTime time.Duration
-	lossPPM                 uint32
+	// roundTrip, peakDelay and lossPPM are the lower medians of the process's links, so one bad peer does not raise them.
+	roundTrip, peakDelay, logWriteTime time.Duration
+	lossPPM                            uint32
 }
 
 // message is a probe, or the immediate answer to one.
@@ -30,9 +30,9 @@ type message struct {
 	isDraining bool
 	// isSaturated is set by a gateway that has no room for more clients, and in an answer to one if another has none.
 	isSaturated bool
-	// linkRoundTrip and linkMinRoundTrip are what the sender has measured to the recipient. A node that runs only
+	// These three are what the sender has measured to the recipient. A node that runs only
 	// in bursts cannot measure that itself: it sends its probes, and gets their answers, within one burst.
-	linkRoundTrip, linkMinRoundTrip time.Duration
+	linkRoundTrip, linkMinRoundTrip, linkPeakDelay time.Duration
 	// sentLossPPM is the share of its segments to the recipient that the sender has retransmitted.
 	sentLossPPM uint32
 	// silentNodes lists, in a probe, the nodes that its sender cannot reach. The answer keeps those that are alive.
@@ -47,14 +47,17 @@ type message struct {
 
 func (m *measurements) appendTo(frame []byte) []byte {
 	frame = codec.AppendBool(frame, m.isBusy)
-	for _, value := range [...]uint64{uint64(m.roundTrip), uint64(m.logWriteTime), uint64(m.lossPPM)} {
+	for _, value := range [...]uint64{uint64(m.roundTrip), uint64(m.peakDelay), uint64(m.logWriteTime), uint64(m.lossPPM)} {
 		frame = codec.AppendUvarint(frame, value)
 	}
 	return frame
 }
 
 func readMeasurements(reader *codec.Reader) measurements {
-	return measurements{isBusy: reader.ReadBool(), roundTrip: readDuration(reader), logWriteTime: readDuration(reader), lossPPM: uint32(reader.ReadUvarint())}
+	return measurements{
+		isBusy: reader.ReadBool(), roundTrip: readDuration(reader), peakDelay: readDuration(reader),
+		logWriteTime: readDuration(reader), lossPPM: uint32(reader.ReadUvarint()),
+	}
 }
 
 func readDuration(reader *codec.Reader) time.Duration { return time.Duration(reader.ReadUvarint()) }
@@ -80,7 +83,7 @@ func (m *message) encodeFrame() []byte {
 	for _, flag := range [...]bool{m.isAnswer, m.isDraining, m.isSaturated, m.hasHealthyGateway} {
 		frame = codec.AppendBool(frame, flag)
 	}
-	for _, value := range [...]uint64{uint64(m.probeTime), uint64(m.linkRoundTrip), uint64(m.linkMinRoundTrip), uint64(m.sentLossPPM), uint64(m.severity)} {
+	for _, value := range [...]uint64{uint64(m.probeTime), uint64(m.linkRoundTrip), uint64(m.linkMinRoundTrip), uint64(m.linkPeakDelay), uint64(m.sentLossPPM), uint64(m.severity)} {
 		frame = codec.AppendUvarint(frame, value)
 	}
 	return appendPeers(appendPeers(m.otherGateway.appendTo(m.appendTo(frame)), m.silentNodes), m.cutGateways)
@@ -89,7 +92,7 @@ func (m *message) encodeFrame() []byte {
 func decodeFrame(frame []byte) (m message, err error) {
 	reader := codec.NewReader(frame[1:])
 	m.isAnswer, m.isDraining, m.isSaturated, m.hasHealthyGateway = reader.ReadBool(), reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
-	m.probeTime, m.linkRoundTrip, m.linkMinRoundTrip = readDuration(&reader), readDuration(&reader), readDuration(&reader)
+	m.probeTime, m.linkRoundTrip, m.linkMinRoundTrip, m.linkPeakDelay = readDuration(&reader), readDuration(&reader), readDuration(&reader), readDuration(&reader)
 	m.sentLossPPM, m.severity = uint32(reader.ReadUvarint()), Severity(reader.ReadUvarint())
 	m.measurements, m.otherGateway = readMeasurements(&reader), readMeasurements(&reader)
 	m.silentNodes, m.cutGateways = readPeers(&reader), readPeers(&reader)

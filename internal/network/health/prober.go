@@ -73,7 +73,8 @@ func (p *prober) isProbeDue(address string) bool {
 func (p *prober) sendMessage(address string, outgoing message) {
 	outgoing.measurements, outgoing.severity = p.own, max(outgoing.severity, p.GetStatus().Severity)
 	if peer := p.links[address]; peer != nil {
-		outgoing.linkRoundTrip, outgoing.linkMinRoundTrip, outgoing.sentLossPPM = peer.roundTrip, peer.minRoundTrip, peer.loss.getLossPPM()
+		outgoing.linkRoundTrip, outgoing.linkMinRoundTrip, outgoing.linkPeakDelay = peer.roundTrip, peer.minRoundTrip, peer.peakDelay
+		outgoing.sentLossPPM = peer.loss.getLossPPM()
 	}
 	p.Network.Send(address, outgoing.encodeFrame())
 }
@@ -105,14 +106,14 @@ func (p *prober) measureLinks() (busyNodes []*link, elapsed, timerDelay time.Dur
 	p.periodStartTime, p.tickCount = now, 0
 	maps.DeleteFunc(p.links, func(_ string, peer *link) bool { return !p.isRecent(peer.arrivalTime, maxMessageAge) })
 	p.measureTraffic(elapsed)
-	var roundTrips, unloadedRoundTrips []time.Duration
+	var roundTrips, peakDelays, unloadedRoundTrips []time.Duration
 	var losses, unloadedLosses []uint32
 	for address, peer := range p.links {
 		if peer.endPeriod(); !peer.latest.isBusy || peer.roundTrip == 0 || !transport.IsNode(address) {
 			continue
 		}
 		busyNodes, roundTrips = append(busyNodes, peer), append(roundTrips, max(peer.roundTrip, peer.latest.linkRoundTrip))
-		if !peer.isLoaded {
+		if peakDelays = append(peakDelays, peer.getPeakDelay()); !peer.isLoaded {
 			unloadedRoundTrips = append(unloadedRoundTrips, peer.getMinRoundTrip())
 		}
 		if peer.loss.hasEstimate() {
@@ -121,7 +122,7 @@ func (p *prober) measureLinks() (busyNodes []*link, elapsed, timerDelay time.Dur
 			}
 		}
 	}
-	p.own.roundTrip, p.own.lossPPM = getLowerMedian(roundTrips), p.getMedianLoss(losses)
+	p.own.roundTrip, p.own.peakDelay, p.own.lossPPM = getLowerMedian(roundTrips), getLowerMedian(peakDelays), p.getMedianLoss(losses)
 	p.unloaded = pathQuality{minRoundTrip: getLowerMedian(unloadedRoundTrips), lossPPM: p.getMedianLoss(unloadedLosses)}
 	return busyNodes, elapsed, timerDelay
 }
@@ -145,6 +146,7 @@ func (p *prober) measureTraffic(elapsed time.Duration) {
 		// A degraded gateway has no traffic but its probes, which would otherwise hide its loss at once.
 		isSparse := p.GetStatus().IsDegraded() && p.isGateway || !transport.IsNode(address) && peer.latest.isDraining
 		byteCount := peer.addCounts(counter.CountTraffic(address), isSparse)
+		peer.periodByteCounts = [2]uint64{byteCount, peer.periodByteCounts[0]}
 		peer.isLoaded, totalByteCount = float64(byteCount) >= loadedLinkRate*elapsed.Seconds(), totalByteCount+byteCount
 	}
 	if float64(totalByteCount) >= loadedProcessRate*elapsed.Seconds() {

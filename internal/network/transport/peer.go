@@ -31,7 +31,8 @@ type peer struct {
 	isDialing             bool
 	nextDialTime          time.Time
 	handshakeFailureCount int
-	// ipAddresses and hasDialFailed belong to the goroutine that dials.
+	// lookup, ipAddresses and hasDialFailed belong to the goroutine that dials.
+	lookup        *hostLookup
 	ipAddresses   []string
 	hasDialFailed bool
 }

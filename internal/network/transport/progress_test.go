@@ -97,3 +97,41 @@ func TestSlowAndThenFailingResolverDoesNotPreventConnections(t *testing.T) {
 	}
 	require.Contains(t, receiveValue(t, gateway.logLines), "cannot resolve a host name")
 }
+
+func TestHungResolverDoesNotDelayRedial(t *testing.T) {
+	issuer := newAuthority(t)
+	node, gateway := issuer.newNode(t, listenLoopback(t)).startNetwork(t), issuer.newGateway(t)
+	var lookupCount, endedCount atomic.Int32
+	gateway.lookUpHost = func(ctx context.Context, host string) ([]string, error) {
+		if lookupCount.Add(1) > 1 {
+			<-ctx.Done()
+			endedCount.Add(1)
+		}
+		return []string{host}, ctx.Err()
+	}
+	gateway.startNetwork(t)
+	for range 3 {
+		gateway.Send(node.name, []byte("request"))
+		require.Equal(t, "request", string(receiveValue(t, node.events).frame))
+		gateway.getConnection(node.name).close()
+		receiveValue(t, gateway.events)
+		receiveValue(t, node.events)
+	}
+	require.Zero(t, endedCount.Load(), "a dial waited for lookupTimeout")
+	require.LessOrEqual(t, lookupCount.Load(), int32(2), "the dials share one pending lookup")
+}
+
+func TestLaterDialUsesResultOfSlowLookup(t *testing.T) {
+	gateway, release := newAuthority(t).newGateway(t), make(chan struct{})
+	gateway.lookUpHost = func(context.Context, string) ([]string, error) {
+		<-release
+		return []string{"new"}, nil
+	}
+	gateway.ctx = t.Context()
+	remote := &peer{ipAddresses: []string{"previous"}}
+	require.NoError(t, gateway.resolvePeer(remote, "host"))
+	require.Equal(t, []string{"previous"}, remote.ipAddresses)
+	close(release)
+	<-remote.lookup.done
+	require.Eventually(t, func() bool { return gateway.resolvePeer(remote, "host") == nil && remote.ipAddresses[0] == "new" }, eventTimeout, time.Millisecond)
+}
