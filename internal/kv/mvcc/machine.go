@@ -60,6 +60,8 @@ type Machine struct {
 	detachedScan  func() []byte
 	readyReads    []*deferredRead
 	load          loadSampler
+	// predecessor is Cache.closed as of Open, until restoreLocks has run.
+	predecessor closedLocks
 	// estimatedBytes is the size that GetPeriods measured at estimateOperationCount.
 	estimatedBytes, estimateOperationCount uint64
 	// wait belongs to the current call of Read. A local variable would escape through table.
@@ -93,7 +95,8 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 	}
 	m.table = newTable(m)
 	if m.restoreArchiveState(archiveState); hasLocks {
-		m.table.restoreMemory(m.loadLockRows())
+		m.predecessor = c.closed
+		host.RunOffLoop(m.restoreLocks)
 	}
 	m.openKeyIndex()
 	return m

@@ -152,15 +152,16 @@ func (m *Machine) mergeColumns(frozenColumn, newerColumn storage.Column, startKe
 	}
 }
 
-// GetPeriods returns the archive state, in which ActiveBytes is an estimate during period 0. It returns
-// false if the table is not archived.
+// GetPeriods returns the archive state, in which ActiveBytes is, during period 0, the estimate that
+// the previous call started. It returns false if the table is not archived.
 func (m *Machine) GetPeriods() (Periods, bool) {
 	_, isArchived := m.table.(archivedTable)
 	periods := m.periods
 	if isArchived && periods.Active == 0 {
 		// An estimate can read from disk, so an idle range keeps its last one.
 		if count := m.load.operationCount + 1; count != m.estimateOperationCount {
-			m.estimateOperationCount, m.estimatedBytes = count, uint64(m.rows.EstimateBytes())
+			m.estimateOperationCount = count
+			m.host.RunOffLoop(func() { m.estimatedBytes = uint64(m.rows.EstimateBytes()) })
 		}
 		periods.ActiveBytes = m.estimatedBytes
 	}

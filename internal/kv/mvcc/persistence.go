@@ -47,7 +47,7 @@ func (m *Machine) saveLocks() {
 }
 
 // closedLocks passes from the machine that was closed last to the two sides of its split, which
-// have its lineage. Only the loop uses it.
+// have its lineage. It is immutable.
 type closedLocks struct {
 	lineage       uint64
 	creationTimes map[lockIdentity]time.Duration
@@ -65,13 +65,13 @@ func (m *Machine) listClosedLocks() closedLocks {
 }
 
 // scanLockRows reads only the known keys after a split. A scan also steps over the tombstones of all
-// locks that were ever flushed, which blocked the loop for 400 ms (journal/healing-under-load.md).
+// locks that were ever flushed, which took 400 ms (journal/healing-under-load.md).
 func (m *Machine) scanLockRows(visit func(key, row []byte) bool) {
-	if m.cache.closed.lineage != m.id {
+	if m.predecessor.lineage != m.id {
 		m.rows.Scan(storage.ColumnLock, m.span.StartKey, m.span.EndKey, visit)
 		return
 	}
-	for _, key := range m.cache.closed.rowKeys {
+	for _, key := range m.predecessor.rowKeys {
 		if m.span.ContainsKey(key) {
 			row, found := m.rows.Get(storage.ColumnLock, key)
 			if !found {
@@ -85,12 +85,14 @@ func (m *Machine) scanLockRows(visit func(key, row []byte) bool) {
 // storedRow is a copy of a row of storage.ColumnLock.
 type storedRow struct{ key, value []byte }
 
-func (m *Machine) loadLockRows() (rows []storedRow) {
+func (m *Machine) restoreLocks() {
+	var rows []storedRow
 	m.scanLockRows(func(key, row []byte) bool {
 		rows = append(rows, storedRow{bytes.Clone(key), bytes.Clone(row)})
 		return true
 	})
-	return rows
+	m.table.restoreMemory(rows)
+	m.predecessor = closedLocks{}
 }
 
 // decodeLocks returns the locks that saveLocks wrote to rows, in arrival order. Each row's key is the locked key.
@@ -114,7 +116,7 @@ func (m *Machine) restoreLock(stored *lock, lockedAccount *account) {
 	loaded := m.insertLock(stored.lockContent, stored.key, stored.value, lockedAccount)
 	loaded.isSaved, loaded.isStored = true, true
 	// A range that splits more often than the age limit would otherwise never have an old lock.
-	if createdAt, wasOpen := m.cache.closed.creationTimes[loaded.getIdentity()]; wasOpen {
+	if createdAt, wasOpen := m.predecessor.creationTimes[loaded.getIdentity()]; wasOpen {
 		loaded.createdAt = createdAt
 	}
 }

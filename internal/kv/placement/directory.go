@@ -83,7 +83,7 @@ func hashBytes(data []byte) uint64 {
 }
 
 // directory is the replicated set of non-overlapping descriptors. They stay in rows, and only the
-// copysets are also in memory.
+// copysets are decoded.
 type directory struct {
 	rows     *storage.Range
 	copysets btree.Map[copysetID, *copyset]

@@ -63,6 +63,8 @@ const (
 	totalWeight = 3 << 32
 )
 
+func (*model) RunOffLoop(task func()) { task() }
+
 func (m *model) GetRows() *storage.Range { return m.rows }
 func (m *model) GetTime() time.Duration  { return m.world.Now() }
 func (m *model) Propose(operation []byte) {

@@ -14,6 +14,7 @@ import (
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/replication/storage"
 )
 
 const (
@@ -39,7 +40,7 @@ func (e *environment) newClient(task *eventloop.Task, timeout time.Duration) Cli
 }
 
 // stateMachine is one replica of the placement group. Apply writes its changes to the rows at once,
-// so Save and opening take no time in proportion to the number of ranges.
+// so Save takes no time in proportion to the number of ranges. The rows are resident, because it runs on the loop.
 type stateMachine struct {
 	*environment
 	host      multiraft.Host
@@ -54,28 +55,29 @@ type stateMachine struct {
 }
 
 func openStateMachine(env *environment, host multiraft.Host, state []byte) *stateMachine {
+	m := &stateMachine{environment: env, host: host, holdDeadlines: make(map[protocol.StoreID]time.Duration)}
+	host.RunOffLoop(func() { m.loadRows(state) })
+	return m
+}
+
+func (m *stateMachine) loadRows(state []byte) {
+	rows := m.host.GetRows()
+	rows.KeepResident(storage.ColumnData)
 	var boundaryHash uint64
 	if len(state) > 0 {
 		reader := codec.NewReader(state)
 		switch version := reader.ReadUint8(); version {
 		case stateVersion:
 		case 1:
-			rebuildCopysetRows(host.GetRows())
+			rebuildCopysetRows(rows)
 		default:
 			invariant.Failf("placement state has version=%d, expected at most %d", version, stateVersion)
 		}
 		boundaryHash = reader.ReadUint64()
 		assertRowDecoded(nil, reader.Finish())
 	}
-	return &stateMachine{
-		environment:   env,
-		host:          host,
-		registry:      openRegistry(host.GetRows()),
-		processes:     openProcessTable(host.GetRows()),
-		directory:     openDirectory(host.GetRows(), boundaryHash),
-		hotSet:        readHotSet(host.GetRows()),
-		holdDeadlines: make(map[protocol.StoreID]time.Duration),
-	}
+	m.registry, m.processes = openRegistry(rows), openProcessTable(rows)
+	m.directory, m.hotSet = openDirectory(rows, boundaryHash), readHotSet(rows)
 }
 
 func executeOperation(operation, result []byte, execute func(request) (response, error)) []byte {

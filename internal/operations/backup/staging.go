@@ -53,6 +53,8 @@ type stagedTable struct {
 	isArchived bool
 }
 
+func (t *stagedTable) RunOffLoop(task func()) { task() }
+
 func (t *stagedTable) GetDescriptor() *protocol.Descriptor { return &t.descriptor }
 func (t *stagedTable) GetRows() *storage.Range             { return t.rows }
 func (t *stagedTable) GetTime() time.Duration              { return 0 }

@@ -84,7 +84,7 @@ func (a *applier) enqueueEntries(message *raftpb.Message) {
 }
 
 // runLoopWork runs the admin requests and control entries that precede the next round, and reports
-// whether the replica is still running.
+// whether the replica is still running, and has no job.
 func (a *applier) runLoopWork() bool {
 	r := a.replica
 	requests := a.confirmedAdmin
@@ -92,7 +92,7 @@ func (a *applier) runLoopWork() bool {
 	for _, request := range requests {
 		r.runAdminRequest(request)
 	}
-	for r.isRunning() && a.failure == nil && len(a.committed) > 0 && isControl(a.committed[0]) {
+	for r.isRunning() && a.failure == nil && a.job == nil && len(a.committed) > 0 && isControl(a.committed[0]) {
 		entry := a.committed[0]
 		a.committed = slices.Delete(a.committed, 0, 1)
 		a.runGuarded(func() { a.applyControlEntry(entry) })
@@ -100,10 +100,10 @@ func (a *applier) runLoopWork() bool {
 			a.markDirty()
 		}
 	}
-	if r.isRunning() && a.failure != nil {
+	if r.isRunning() && a.failure != nil && a.job == nil {
 		r.store.repairer.stopReplica(r, a.failure)
 	}
-	return r.isRunning()
+	return r.isRunning() && a.job == nil
 }
 
 func isControl(entry *raftpb.Entry) bool {

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
@@ -88,7 +89,9 @@ func (e *election) leaveElections() {
 // endTerm drops everything that is valid only while this replica leads.
 func (e *election) endTerm() {
 	r := e.replica
-	r.applier.joinExecution()
+	if r.applier.job != nil {
+		invariant.Failf("term=%d of range_id=%d ends during a round", r.log.term, r.rangeID)
+	}
 	if e.isServing {
 		e.isServing = false
 		r.setMachineLeader(false)

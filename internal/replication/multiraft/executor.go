@@ -1,9 +1,6 @@
 package multiraft
 
-import (
-	"slices"
-	"sync"
-)
+import "slices"
 
 // maxFollowerJobCount is the number of jobs in a shard from which a follower's round waits. After a
 // restart all replicas have a backlog, and the loop would wait for a processor behind thousands of jobs.
@@ -31,14 +28,13 @@ type executor struct {
 // executionJob runs the rounds of some replicas of one shard outside the loop, which meanwhile goes on
 // with Raft traffic and other ranges. Code that needs a state machine uses runAfterRound.
 type executionJob struct {
-	once      sync.Once
 	shard     *shard
 	replicas  []*replica
 	costBytes int
 	startTick int
 }
 
-// shardJobs holds the jobs of a shard by state. joinExecution can collect a job in any of them.
+// shardJobs holds the jobs of a shard by state.
 type shardJobs struct{ unstarted, running, finished []*executionJob }
 
 // addRound gives the round that r has begun to an unstarted job.
@@ -51,31 +47,21 @@ func (h *shard) addRound(r *replica, costBytes int) {
 }
 
 func (j *executionJob) executeReplicas() {
-	j.once.Do(func() {
-		for _, r := range j.replicas {
-			r.applier.runRound()
-		}
-	})
+	for _, r := range j.replicas {
+		r.applier.runRound()
+	}
 }
 
-// collectResults waits for the job, or runs it if it has not started, and collects its results.
+// collectResults returns the replicas of a finished job to their shard.
 func (j *executionJob) collectResults() {
-	j.costBytes = max(j.costBytes, jobCostBytes) // An unstarted job must not be given more rounds.
-	j.executeReplicas()
 	for _, r := range j.replicas {
-		if r.applier.job == j {
-			r.applier.job = nil
-			r.applier.finishRound()
-			r.store.pending.addReplica(r) // See pollReady.
-			for _, callback := range r.applier.afterRound {
-				if r.store.scheduler.isInShards {
-					r.runOnLoop(callback)
-				} else { // The caller of joinExecution has not finished with the replica.
-					r.store.options.Loop.Post(func() { r.applier.runAfterRound(callback) })
-				}
-			}
-			r.applier.afterRound = nil
+		r.applier.job = nil
+		r.applier.finishRound()
+		r.store.pending.addReplica(r) // See pollReady.
+		for _, callback := range r.applier.afterRound {
+			r.runOnLoop(callback)
 		}
+		r.applier.afterRound = nil
 	}
 }
 
@@ -85,14 +71,6 @@ func (a *applier) runAfterRound(callback func()) {
 		callback()
 	} else {
 		a.afterRound = append(a.afterRound, callback)
-	}
-}
-
-// joinExecution returns the replica's state machine and rows to the loop. A round can read from the
-// disk, so only the handling of damaged rows may call it while there is a job.
-func (a *applier) joinExecution() {
-	if a.job != nil {
-		a.job.collectResults()
 	}
 }
 

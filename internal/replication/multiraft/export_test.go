@@ -18,8 +18,7 @@ func (s *Store) OfferSnapshot(rangeID protocol.RangeID, replicaID protocol.Repli
 // SuspendApplying makes the replica of rangeID act as if a round were running, until resume is called.
 func (s *Store) SuspendApplying(rangeID protocol.RangeID) (resume func()) {
 	r := s.replicas[rangeID]
-	r.applier.joinExecution()
-	r.applier.job = &executionJob{}
+	r.applier.runAfterRound(func() { r.applier.job = &executionJob{} })
 	return func() {
 		r.applier.job = nil
 		s.executor.executable.addReplica(r)

@@ -21,7 +21,7 @@ func catchFailure(function func()) error {
 }
 
 // runGuarded runs function, which uses the state machine, unless the replica has failed. It reports
-// whether function returned. It requires joinExecution.
+// whether function returned. No job may be running for the replica.
 func (a *applier) runGuarded(function func()) bool {
 	if a.failure == nil {
 		a.recordFailure(catchFailure(function))
@@ -29,7 +29,7 @@ func (a *applier) runGuarded(function func()) bool {
 	return a.failure == nil
 }
 
-// recordFailure takes an error that may be nil. It requires joinExecution.
+// recordFailure takes an error that may be nil. No job may be running for the replica.
 func (a *applier) recordFailure(err error) {
 	if err != nil {
 		a.failure = cmp.Or(a.failure, err)

@@ -24,6 +24,13 @@ func (h machineHost) GetTime() time.Duration {
 
 func (h machineHost) Propose(operation []byte) { h.replica.proposer.queueOwnWrite(operation) }
 
+func (h machineHost) RunOffLoop(task func()) {
+	r := h.replica
+	r.applier.tasks = append(r.applier.tasks, task)
+	r.store.executor.executable.addReplica(r)
+	r.store.scheduler.triggerStep()
+}
+
 func (h machineHost) CompleteRead(ticket ReadTicket, result []byte) {
 	h.replica.applier.completeRead(ticket, result)
 }

@@ -120,9 +120,12 @@ func (rp *repairer) removeDamage() {
 	if canExcise {
 		for _, r := range s.byStartKey.Values() {
 			if rp.isDamaged(r.descriptor) {
-				if canExcise = false; r.isRunning() {
-					rp.stopReplica(r, storage.ErrCorrupt)
-				}
+				canExcise = false
+				r.applier.runAfterRound(func() {
+					if r.isRunning() {
+						rp.stopReplica(r, storage.ErrCorrupt)
+					}
+				})
 			}
 		}
 	}

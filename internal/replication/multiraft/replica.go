@@ -82,9 +82,14 @@ func (s *Store) openReplica(metadata replicaMetadata, rows *storage.Range) *repl
 	return r
 }
 
+// openMachine gives the replica to a job if the state machine has to read rows. That job starts after the caller has returned.
 func (r *replica) openMachine(state []byte) {
 	r.machine, r.operationCount = nil, 0
 	r.applier.runGuarded(func() { r.machine = r.store.options.OpenStateMachine(machineHost{r}, state) })
+	if r.applier.failure == nil && len(r.applier.tasks) > 0 {
+		r.applier.startTime = r.store.now
+		r.shard.addRound(r, readCostBytes)
+	}
 }
 
 func (r *replica) setMachineLeader(isLeader bool) {

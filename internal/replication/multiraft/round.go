@@ -16,6 +16,8 @@ const jobCostBytes = 8 << 10
 // round is one turn of a state machine: some write entries, and then the reads that are due. It is
 // all that runRound may change.
 type round struct {
+	// tasks come from Host.RunOffLoop.
+	tasks  []func()
 	writes []committedWrite
 	reads  []*clientRequest
 	// responses tell the raft library of the applied entries.
@@ -99,9 +101,18 @@ func (a *applier) beginRound() (costBytes int) {
 	return costBytes
 }
 
-func (a *applier) runRound() { a.failure = catchFailure(a.executeOperations) }
+// runRound does nothing after a failure, which can follow openMachine within a split.
+func (a *applier) runRound() {
+	if a.failure == nil {
+		a.failure = catchFailure(a.executeOperations)
+	}
+}
 
 func (a *applier) executeOperations() {
+	for _, task := range a.tasks {
+		task()
+	}
+	a.tasks = nil
 	if a.readsAhead {
 		a.readAhead()
 	}

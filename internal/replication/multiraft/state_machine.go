@@ -115,6 +115,9 @@ type Host interface {
 	// RunGuarded runs function, which reads the rows from a timer of a system table, like a method of
 	// the StateMachine. It does nothing once the replica has failed.
 	RunGuarded(function func())
+	// RunOffLoop runs task, which may read the rows, at the start of the next round. Only methods on the loop may call it.
+	// A task of OpenStateMachine precedes every method but SetLeader, and leaves the loop even in a system table.
+	RunOffLoop(task func())
 	// CompleteRead answers a deferred Read. It copies result, which must not be empty.
 	CompleteRead(ticket ReadTicket, result []byte)
 	// DetachRead answers a deferred Read with the result of compute, which runs beside the range's
@@ -123,7 +126,7 @@ type Host interface {
 }
 
 // OpenStateMachine creates the state machine of a range. state is the value that Save returned,
-// and is empty for a range created at bootstrap. It runs on the loop.
+// and is empty for a range created at bootstrap. It runs on the loop, so it reads rows through Host.RunOffLoop.
 type OpenStateMachine func(host Host, state []byte) StateMachine
 
 // ReadTicket identifies one deferred read.

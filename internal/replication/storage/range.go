@@ -24,6 +24,8 @@ type Range struct {
 	areReadsSlow bool
 	// getSlot and scanSlot are shared with other ranges.
 	getSlot, scanSlot *viewSlot
+	// resident is nil unless KeepResident has been called.
+	resident *residentRows
 	// storedValue is reused between calls.
 	storedValue []byte
 }
@@ -44,6 +46,9 @@ func (r *Range) GetLineage() uint64 { return r.lineage }
 
 // Get returns the value of key, which is valid until the next call on r. It is fast for absent keys.
 func (r *Range) Get(column Column, key []byte) (value []byte, found bool) {
+	if r.resident.holdsColumn(column) {
+		return r.resident.getValue(key)
+	}
 	if r.retainClearedFilters(); r.filters[column].isAbsent(key) {
 		return nil, false
 	}
@@ -85,6 +90,9 @@ func (r *Range) ClearColumn(column Column) {
 func (r *Range) putRow(column Column, key, value []byte, isTombstone bool) {
 	if bytes.Compare(key, r.startKey) < 0 || bytes.Compare(key, r.endKey) >= 0 {
 		invariant.Failf("key=%x is outside startKey=%x endKey=%x", string(key), r.startKey, r.endKey)
+	}
+	if r.resident.holdsColumn(column) {
+		r.resident.putRow(key, value, isTombstone)
 	}
 	r.filters[column].addKey(key)
 	layers := &r.columns[column]
@@ -149,6 +157,10 @@ func (r *Range) clipBounds(startKey, endKey []byte) (clippedStart, clippedEnd []
 func (r *Range) scanRows(column Column, startKey, endKey []byte, mode scanMode, visit func(key, value []byte) bool) {
 	startKey, endKey = r.clipBounds(startKey, endKey)
 	if bytes.Compare(startKey, endKey) >= 0 {
+		return
+	}
+	if r.resident.holdsColumn(column) && mode == scanForward {
+		r.resident.scanRows(startKey, endKey, visit)
 		return
 	}
 	r.columns[column].scanCredit = maxScanCredit
@@ -232,4 +244,4 @@ func (r *Range) Fork() *Range {
 }
 
 // Close discards the buffer. A flush that has begun is unaffected.
-func (r *Range) Close() { r.columns = [columnLimit]layers{} }
+func (r *Range) Close() { r.columns, r.resident = [columnLimit]layers{}, nil }

@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -40,9 +39,6 @@ const (
 	maxBlockedCount = 20
 )
 
-// knownWaits are the functions in which a loop may still read rows (docs/architecture.md).
-var knownWaits = []string{"mvcc.(*Cache).Open", "mvcc.(*Machine).GetPeriods", "placement.(*directory)", "placement.openStateMachine", "placement.(*stateMachine)"}
-
 var (
 	loopFrame      = regexp.MustCompile(`eventloop\.\(\*Runner\)\.runBatch|eventloop\.Spawn\.func`)
 	activeState    = regexp.MustCompile(`^goroutine \d+ \[(running|runnable|syscall)`)
@@ -62,16 +58,12 @@ func waitUntil(t *testing.T, check func() error) {
 	require.NoError(t, wait.PollUntilSuccess(t.Context(), 50*time.Millisecond, 2*time.Minute, check))
 }
 
-func isKnownWait(stack string) bool {
-	return slices.ContainsFunc(knownWaits, func(function string) bool { return strings.Contains(stack, function) })
-}
-
 func reportWait(stack string) {
 	var functions []string
 	for _, match := range projectFrame.FindAllStringSubmatch(stack, -1) {
 		functions = append(functions, match[1])
 	}
-	if _, isReported := reportedStacks.LoadOrStore(fmt.Sprint(functions), true); !isReported && !isKnownWait(stack) {
+	if _, isReported := reportedStacks.LoadOrStore(fmt.Sprint(functions), true); !isReported {
 		log.Print(violationPrefix, functions)
 	}
 }
@@ -105,7 +97,7 @@ func holdOperation(loop eventloop.Loop) {
 		}
 		if stack := findBlockedLoop(); stack == "" {
 			blockedCount = 0
-		} else if blockedCount == maxBlockedCount || isKnownWait(stack) {
+		} else if blockedCount == maxBlockedCount {
 			reportWait(stack)
 			return
 		}

@@ -49,6 +49,7 @@ type host struct {
 func (h *host) GetDescriptor() *protocol.Descriptor { return h.descriptor }
 func (h *host) GetRows() *storage.Range             { return h.rows }
 func (h *host) GetTime() time.Duration              { return h.store.GetTime() }
+func (h *host) RunOffLoop(task func())              { task() }
 func (h *host) RunGuarded(function func())          { function() }
 func (h *host) Propose([]byte)                      { panic("mvcc must not propose operations") }
 
