@@ -103,9 +103,20 @@ is now a cause, which leaves half of the buffers for the handover. In the simula
 In three trials of `tail-hung-row-sync` at load averages of 60 to 90, p99 was 38 to 47 ms against a normal 40 to 44, and the slowest transfer took 102 ms instead of 784.
 Handing over directly at that point was not built: saturated nodes would pass their leaders to each other, which the rule of the minority prevents.
 
-**Open:** `tail-narrow-links` degrades no node any more, and p99 is 3 to 4.3 times normal. Three alternating trials gave 370 to 405% before these changes, and 359 to 434% after.
-Commits wait for about 120 ms in every 250, so the links are probably empty between bursts, and their fastest probe is normal. Judging a link also by its mean round trip,
-less 10 ms and the time of its bytes at 25 MB/s, passed a unit test and changed nothing on real processes (374 to 393%). It was dropped.
+## A link with little bandwidth
+
+At 20 Mbit/s `tail-narrow-links` degraded no node, and p99 was 3 to 4.3 times normal. The trace showed why: every 250 ms the tail's leader answers the sealer with about 250 KB,
+which takes 100 ms, and the answers to that gateway's transfers wait behind it. The link is empty in between, so its fastest probe is normal.
+
+| A link is also judged by | p99, % of normal | Degraded after |
+|---|---|---|
+| Nothing else | 297 to 434 | Never |
+| Its mean round trip, less 10 ms and the time of its bytes at 25 MB/s | 374 to 393 | Never |
+| Its slowest probe, less the time of its bytes at 25 MB/s | 266, 332 | 5.4 s; never |
+| The same at 50 MB/s | 82, 389 | 1.2 s; 4.2 s |
+| **The same at 100 MB/s** | 80 to 116 in four trials | 1.0 to 1.4 s |
+
+The wrong guess behind the first three: that the link carried only the sealer's bytes. The prewrites in the other direction are 1.3 MB per period, and at 25 MB/s they excused 64 ms.
 
 ## Faults on real processes
 

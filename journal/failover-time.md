@@ -49,6 +49,15 @@ That costs CPU time and no latency. Three alternating runs of `mixed` on 32 quie
 
 Two tests modelled a slow log by delaying all jobs, and passed only because rounds ran on the loop. They now delay the log writes, by the same total.
 
+Four waits remained after that, and are gone too:
+
+| Wait | Now | Rejected on paper |
+|---|---|---|
+| The locks of a range that opens after a split or snapshot | Its first round reads them (`Host.RunOffLoop`) | Passing them from the closed machine serves no snapshot, and misses evicted accounts |
+| The size of a range that has never been archived | A round measures it, and the archiver's next check reads the result | |
+| Placement's rows | Each replica keeps a copy in memory, estimated at 100 MB for 200,000 ranges | Its scheduler in a job: that uses timers and the router, which belong to the loop |
+| The round of a replica with damaged rows | The replica stops when the round ends | |
+
 ## What the trace of slow requests showed
 
 - The stalls of 187 and 605 ms did not recur in 280 s of `steady`, whose longest stall was 60 ms. They remain unexplained.
