@@ -56,7 +56,7 @@ func (s *clusterState) listStoppedRanges() (ranges []protocol.RangeStatus) {
 // FindNodeNames returns the names that the node's own replica of the placement group, if it has one,
 // knows for addresses. It needs no leader, so they can be outdated.
 func (a *Agent) FindNodeNames(addresses []string) map[string]string {
-	if a.machine == nil || len(addresses) == 0 {
+	if a.machine == nil || !a.machine.isLoaded.Load() || len(addresses) == 0 {
 		return nil
 	}
 	names := make(map[string]string)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
@@ -50,6 +51,8 @@ type stateMachine struct {
 	hotSet    hotSet
 	// holdDeadlines suspends leader balancing per store. It is a hint that is not saved.
 	holdDeadlines map[protocol.StoreID]time.Duration
+	// isLoaded is set by loadRows, which runs outside the loop. Until then the Agent must not read the fields above.
+	isLoaded atomic.Bool
 	// leader is nil unless this replica leads.
 	leader *leader
 }
@@ -78,6 +81,7 @@ func (m *stateMachine) loadRows(state []byte) {
 	}
 	m.registry, m.processes = openRegistry(rows), openProcessTable(rows)
 	m.directory, m.hotSet = openDirectory(rows, boundaryHash), readHotSet(rows)
+	m.isLoaded.Store(true)
 }
 
 func executeOperation(operation, result []byte, execute func(request) (response, error)) []byte {
