@@ -1,10 +1,7 @@
 package mvcc
 
 import (
-	"bytes"
-
 	"github.com/kalden/kalden/internal/base/codec"
-	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
@@ -130,49 +127,4 @@ func (*accountTable) getArchivedRow(key, row []byte) []byte {
 	}
 	_, profile := decodeStoredEntry(key, row)
 	return row[:len(row)-len(profile)]
-}
-
-// getKeyAfterAccount relies on the zero byte at the end of an account key.
-func getKeyAfterAccount(accountKey []byte) []byte {
-	return append(bytes.Clone(accountKey[:len(accountKey)-1]), 1)
-}
-
-// retainedAccount is the state of an account at the end of the frozen period.
-type retainedAccount struct {
-	key, profile []byte
-	head         head
-}
-
-// retainRows implements archivedTable for the accounts whose keys are in [startKey, endKey). It reads
-// only frozen rows, so it costs nothing for an account that the period has not changed.
-func (t *accountTable) retainRows(startKey, endKey []byte) {
-	if accountKey, suffix, _ := keyspace.CutAccountKey(startKey); len(suffix) > 0 {
-		startKey = getKeyAfterAccount(accountKey)
-	}
-	var accounts []retainedAccount
-	t.rows.Scan(getPeriodColumn(t.periods.PurgedCount), startKey, nil, func(key, row []byte) bool {
-		accountKey, suffix, _ := keyspace.CutAccountKey(key)
-		if len(accounts) == 0 || !bytes.Equal(accountKey, accounts[len(accounts)-1].key) {
-			if bytes.Compare(accountKey, endKey) >= 0 {
-				return false
-			}
-			accounts = append(accounts, retainedAccount{key: bytes.Clone(accountKey)})
-		}
-		switch last := &accounts[len(accounts)-1]; {
-		case len(suffix) == 0:
-			last.profile = upgradeProfile(nil, key, row)
-			return true
-		case last.head.sequenceNumber == 0:
-			entry, profile := decodeStoredEntry(key, row)
-			last.head, last.profile = entry.getHead(), append(last.profile, profile...)
-		}
-		return bytes.Compare(key, endKey) < 0
-	})
-	for _, retained := range accounts {
-		if len(retained.profile) == 0 {
-			invariant.Failf("account key=%x has an entry at commit_timestamp=%d, but no profile", retained.key, retained.head.commitTimestamp)
-		}
-		t.valueBuffer = appendAccountState(t.valueBuffer[:0], retained.head, retained.profile)
-		t.rows.Set(storage.ColumnRetained, retained.key, t.valueBuffer)
-	}
 }

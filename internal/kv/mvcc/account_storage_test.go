@@ -1,6 +1,7 @@
 package mvcc_test
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"testing"
@@ -126,4 +127,43 @@ func TestScanListsEachAccountOnceDuringTheFirstPass(t *testing.T) {
 	requireBothAccounts()
 	f.requireStatus(mvcc.StatusOK, accountKey, mvcc.AppendPurgePeriod(nil, accountKey, 1, 5))
 	requireBothAccounts()
+}
+
+func TestLeaderRetainsWhatItsFollowersRetain(t *testing.T) {
+	for _, pageRowCount := range []int{1, 2, 3, 100} {
+		leader, follower := newUncachedFixture(t), newUncachedFixture(t)
+		span := leader.GetHost(accountKey).GetDescriptor()
+		for period := range uint64(2) {
+			for _, f := range []*fixture{leader, follower} {
+				for index := range 8 {
+					key, start := keyspace.AppendAccountKey(nil, fmt.Sprint(index)), 100*period+10
+					if period == 0 {
+						f.openAccount(key, 0)
+					}
+					for range index % 4 {
+						f.requireStatus(mvcc.StatusOK, key, mvcc.AppendPrewriteAdd(nil, key, newAttempt(start), 1, testGuard, 0))
+						f.resolveLock(key, start, start+1)
+						start += 2
+					}
+				}
+				f.requireStatus(mvcc.StatusOK, accountKey, mvcc.AppendFreezePeriod(nil, accountKey, period, period+1))
+			}
+			for cursor := span.StartKey; !bytes.Equal(cursor, span.EndKey); {
+				page := leader.startRead(cursor, mvcc.AppendReadFrozenRows(nil, cursor, span.EndKey, period+1, pageRowCount))
+				_, endKey, err := mvcc.ListRows(leader.requireAnswer(mvcc.StatusOK, page))
+				if require.NoError(t, err); len(endKey) == 0 {
+					endKey = span.EndKey
+				}
+				for _, f := range []*fixture{leader, follower} {
+					f.requireStatus(mvcc.StatusOK, cursor, mvcc.AppendAdvanceCursor(nil, cursor, endKey, period+1))
+				}
+				require.Equal(t, follower.Dump(storage.ColumnRetained), leader.Dump(storage.ColumnRetained), "pageRowCount=%d cursor=%x", pageRowCount, cursor)
+				cursor = endKey
+			}
+			for _, f := range []*fixture{leader, follower} {
+				f.requireStatus(mvcc.StatusOK, accountKey, mvcc.AppendPurgePeriod(nil, accountKey, period+1, 100*period+50))
+			}
+		}
+		require.Len(t, leader.Dump(storage.ColumnRetained), 8)
+	}
 }

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
+	"sync/atomic"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
@@ -19,6 +20,8 @@ type accountTable struct {
 	accountArena arena[account]
 	// prepared holds the accounts that readAhead has loaded and no operation has used.
 	prepared hashIndex[account]
+	// preparedPage is from the latest call of prepareRetention.
+	preparedPage atomic.Pointer[retainedPage]
 }
 
 func isAccountKey(key []byte, suffixSize int) bool {

@@ -18,7 +18,10 @@ type archivedTable interface {
 	getArchivedRow(key, row []byte) []byte
 	// retainRows runs on every replica, once the archive has the frozen rows in [startKey, endKey). It writes
 	// what must outlive them to storage.ColumnRetained. The spans of one period are ascending and adjacent.
-	retainRows(startKey, endKey []byte)
+	retainRows(periodID uint64, startKey, endKey []byte)
+	// prepareRetention may do the reads of the next retainRows. It runs on the leader, outside the range's own
+	// work. frozen has the rows from startKey to the end of the range.
+	prepareRetention(frozen *storage.Snapshot, periodID uint64, startKey, endKey []byte)
 }
 
 // Periods is the replicated archive state of a hot range. Both sides of a split inherit it.

@@ -115,7 +115,7 @@ func (m *Machine) advanceCursor(archived archivedTable, periodID uint64, startKe
 		return StatusRejected
 	}
 	if bytes.Compare(cursor, endKey) < 0 {
-		archived.retainRows(cursor, endKey)
+		archived.retainRows(periodID, cursor, endKey)
 		m.periods.Cursor = bytes.Clone(endKey)
 	}
 	return StatusOK
@@ -152,7 +152,18 @@ func (m *Machine) readFrozenRows(key, arguments, result []byte) []byte {
 		return true
 	})
 	s.rowLimit = int(min(rowCount, MaxScannedRowCount))
-	m.detachScanner(s, getPeriodColumn(m.periods.PurgedCount), key)
+	frozen, startKey := m.rows.NewScanSnapshot(getPeriodColumn(m.periods.PurgedCount), key, endKey), bytes.Clone(key)
+	m.detachedScan = func() []byte {
+		defer frozen.Close()
+		if frozen.Scan(s.visitRow); bytes.Compare(endKey, m.span.EndKey) >= 0 {
+			pageEndKey := m.span.EndKey
+			if s.resumeKey != nil {
+				pageEndKey = s.resumeKey
+			}
+			archived.prepareRetention(frozen, periodID, startKey, pageEndKey)
+		}
+		return s.finishResult()
+	}
 	return result
 }
 

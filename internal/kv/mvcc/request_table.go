@@ -4,6 +4,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/storage"
 )
 
 // requestTable holds one row per request key, which is the primary of all its attempts.
@@ -242,4 +243,6 @@ func (*requestTable) getArchivedRow(_, row []byte) []byte {
 	return row
 }
 
-func (*requestTable) retainRows(_, _ []byte) {}
+func (*requestTable) retainRows(uint64, []byte, []byte) {}
+
+func (*requestTable) prepareRetention(*storage.Snapshot, uint64, []byte, []byte) {}

@@ -44,6 +44,13 @@ func (r *Range) NewScanSnapshot(column Column, startKey, endKey []byte) *Snapsho
 // Scan is Range.Scan of all rows in a view from NewScanSnapshot.
 func (s *Snapshot) Scan(visit func(key, value []byte) bool) { s.ScanInOrder(false, visit) }
 
+// ScanFrom is Scan from startKey on, which must not precede the view.
+func (s *Snapshot) ScanFrom(startKey []byte, visit func(key, value []byte) bool) {
+	if err := s.scanRows(s.scanColumn, startKey, visit); err != nil {
+		s.engine.abortRead(err)
+	}
+}
+
 // ScanInOrder is Scan, in descending order if isReverse.
 func (s *Snapshot) ScanInOrder(isReverse bool, visit func(key, value []byte) bool) {
 	if err := s.scanRowsInOrder(s.scanColumn, s.startKey, isReverse, visit); err != nil {

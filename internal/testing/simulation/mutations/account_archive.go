@@ -5,8 +5,8 @@ func init() {
 	mutations = append(mutations, []mutation{
 		{
 			"account_retains_older_entry", "internal/kv/mvcc", "node_kill,cluster_kill",
-			"case last.head.sequenceNumber == 0:\n\t\t\tentry, profile := decodeStoredEntry(key, row)\n\t\t\tlast.head, last.profile = entry.getHead(), append(last.profile, profile...)",
-			"default:\n\t\t\tentry, profile := decodeStoredEntry(key, row)\n\t\t\tif last.head = entry.getHead(); len(last.profile) == 0 {\nlast.profile = bytes.Clone(profile)\n}",
+			"case newest.sequenceNumber == 0:\n\t\t\tentry, entryProfile := decodeStoredEntry(key, row)\n\t\t\tnewest, profile = entry.getHead(), append(profile, entryProfile...)",
+			"default:\n\t\t\tentry, entryProfile := decodeStoredEntry(key, row)\n\t\t\tif newest = entry.getHead(); len(profile) == 0 {\nprofile = bytes.Clone(entryProfile)\n}",
 		},
 		{
 			"account_retains_rest_of_page", "internal/kv/mvcc", "",
