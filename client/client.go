@@ -27,6 +27,10 @@ const (
 	// These are the defaults of Options.SilenceTimeout. A gateway sends a heartbeat every 50 ms.
 	transferSilenceTimeout = 150 * time.Millisecond
 	readSilenceTimeout     = 300 * time.Millisecond
+	// maxOnlinePostingCount is the size above which a gateway takes a batch call for bulk work.
+	maxOnlinePostingCount = 128
+	// maxBulkOpenDelay is how long the first such batch waits for the streams of all gateways.
+	maxBulkOpenDelay = 20 * time.Millisecond
 )
 
 // Client calls the gateways of one cluster. It implements grpc.ClientConnInterface.
@@ -40,10 +44,16 @@ type Client struct {
 	options     Options
 	startTime   time.Time
 	connections []*grpc.ClientConn
-	transfers   *dispatcher[*kaldenv1.TransferRequest, *kaldenv1.TransferResult]
+	transfers   *transferDispatcher
 	reads       *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
-	stop        context.CancelFunc
-	goroutines  sync.WaitGroup
+	// ctx ends when Close calls stop.
+	ctx        context.Context
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
+
+	// mutex guards bulkTransfers, which starts at its first use and never after stop.
+	mutex         sync.Mutex
+	bulkTransfers *transferDispatcher
 }
 
 // Open returns a Client for the cluster.json file at path.
@@ -75,18 +85,22 @@ func New(options Options) (*Client, error) {
 		c.connections = append(c.connections, connection)
 	}
 	c.Ledger, c.Evidence, c.Admin = kaldenv1.NewLedgerClient(c), kaldenv1.NewEvidenceClient(c), kaldenv1.NewAdminClient(c)
-	ctx, stop := context.WithCancel(context.Background())
-	c.stop = stop
-	c.transfers = startDispatcher(ctx, c, transferProtocol{}, transferSilenceTimeout)
-	c.reads = startDispatcher(ctx, c, readProtocol{}, readSilenceTimeout)
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.transfers = startDispatcher(c.ctx, c, transferProtocol{}, transferSilenceTimeout)
+	c.reads = startDispatcher(c.ctx, c, readProtocol{}, readSilenceTimeout)
 	return c, nil
 }
 
 // Close ends all unfinished calls, waits for their callbacks and closes the connections. A transfer
 // that was in flight ends as UNKNOWN. Close must not be called from a callback.
 func (c *Client) Close() error {
+	c.mutex.Lock()
 	c.stop()
+	c.mutex.Unlock()
 	c.goroutines.Wait()
+	if c.bulkTransfers != nil {
+		c.bulkTransfers.failRemainingCalls()
+	}
 	c.transfers.failRemainingCalls()
 	c.reads.failRemainingCalls()
 	c.closeConnections()

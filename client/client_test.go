@@ -50,6 +50,17 @@ func TestCallsAreBatchedAndSpreadOverGateways(t *testing.T) {
 	}
 }
 
+func TestOnlyLargeBatchesAreBulkWork(t *testing.T) {
+	gateway := (&mockGateway{answerTransfer: commitTransfer}).startServer(t)
+	c := connectClient(t, Options{}, gateway)
+	requireOutcomes(t, c, maxOnlinePostingCount, kaldenv1.Outcome_COMMITTED)
+	require.Zero(t, gateway.bulkItemCount.Load())
+	requireOutcomes(t, c, maxOnlinePostingCount+1, kaldenv1.Outcome_COMMITTED)
+	require.EqualValues(t, maxOnlinePostingCount+1, gateway.bulkItemCount.Load())
+	require.NoError(t, c.Close())
+	requireOutcomes(t, c, maxOnlinePostingCount+1, kaldenv1.Outcome_NOT_ATTEMPTED)
+}
+
 func TestOutcomeAfterRetries(t *testing.T) {
 	type answer = func(*kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error)
 	unknown := answerWith(kaldenv1.Outcome_UNKNOWN, kaldenv1.Reason_UNAVAILABLE)

@@ -39,6 +39,7 @@ type mockGateway struct {
 	isSilent, isUnready atomic.Bool
 	itemCount           atomic.Int64
 	messageCount        atomic.Int64
+	bulkItemCount       atomic.Int64
 	address             string
 	server              *grpc.Server
 }
@@ -107,7 +108,9 @@ func serveMockStream[Request, Response any](g *mockGateway, rpc grpc.BidiStreami
 
 func (g *mockGateway) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.StreamTransfersRequest, kaldenv1.StreamTransfersResponse]) error {
 	return serveMockStream(g, rpc, func(request *kaldenv1.StreamTransfersRequest) (*kaldenv1.StreamTransfersResponse, error) {
-		g.messageCount.Add(1)
+		if g.messageCount.Add(1); request.IsBulk {
+			g.bulkItemCount.Add(int64(len(request.Items)))
+		}
 		g.itemCount.Add(int64(len(request.Items)))
 		response := &kaldenv1.StreamTransfersResponse{}
 		for _, item := range request.Items {
@@ -145,8 +148,9 @@ func connectClient(t testing.TB, options Options, gateways ...*mockGateway) *Cli
 	c, err := New(options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
+	bulk := c.selectDispatcher(buildTransfers(maxOnlinePostingCount + 1))
 	for index := range gateways {
-		waitUntil(t, func() bool { return c.transfers.streams[index].isOpen.Load() && c.reads.streams[index].isOpen.Load() })
+		waitUntil(t, func() bool { return bulk.streams[index].isOpen.Load() && c.transfers.streams[index].isOpen.Load() && c.reads.streams[index].isOpen.Load() })
 	}
 	return c
 }

@@ -35,7 +35,7 @@ type Options struct {
 	SilenceTimeout time.Duration
 	// MaxAttempts limits how often one call is sent. By default only the deadline does.
 	MaxAttempts int
-	// MaxPendingCalls limits the unfinished transfers, and separately the unfinished reads. Further
+	// MaxPendingCalls limits the unfinished transfers, and separately those of bulk work and the reads. Further
 	// calls are refused as overloaded, and take no memory. The default is 262,144.
 	MaxPendingCalls int
 	// StreamsPerGateway is the number of transfer streams, and of read streams, to each gateway.

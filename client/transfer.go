@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -40,13 +41,15 @@ func (c *Client) PostTransferAsync(transfer *kaldenv1.TransferRequest, callback 
 }
 
 // PostTransfers is PostTransfer for many independent transfers. Results are in request order.
+// With over 128 postings in all they are bulk work, which uses only the capacity that other calls leave.
 func (c *Client) PostTransfers(ctx context.Context, transfers []*kaldenv1.TransferRequest) []*kaldenv1.TransferResult {
 	results := make([]*kaldenv1.TransferResult, len(transfers))
 	finished := make(chan itemResult[*kaldenv1.TransferResult], len(transfers))
 	var calls []*transferCall
+	dispatcher := c.selectDispatcher(transfers)
 	if timeout := c.getTimeout(ctx); ctx.Err() == nil {
 		for index, transfer := range transfers {
-			started, err := c.transfers.submitCall(proto.CloneOf(transfer), timeout, func(result *kaldenv1.TransferResult) {
+			started, err := dispatcher.submitCall(proto.CloneOf(transfer), timeout, func(result *kaldenv1.TransferResult) {
 				finished <- itemResult[*kaldenv1.TransferResult]{id: uint64(index), result: result}
 			})
 			if err != nil {
@@ -73,6 +76,36 @@ func (c *Client) PostTransfers(ctx context.Context, transfers []*kaldenv1.Transf
 		}
 	}
 	return results
+}
+
+// selectDispatcher gives bulk work streams of its own, so that no other transfer waits behind it in the client.
+func (c *Client) selectDispatcher(transfers []*kaldenv1.TransferRequest) *transferDispatcher {
+	postingCount := 0
+	for _, transfer := range transfers {
+		postingCount += len(transfer.GetPostings())
+	}
+	if postingCount <= maxOnlinePostingCount {
+		return c.transfers
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.bulkTransfers == nil && c.ctx.Err() == nil {
+		c.bulkTransfers = startDispatcher(c.ctx, c, transferProtocol{isBulk: true}, transferSilenceTimeout)
+		// The whole batch would otherwise go to the first gateway that answers, even if that is not ready.
+		for endTime := c.getTime() + maxBulkOpenDelay; c.getTime() < endTime && c.isOpeningBulkStream(); {
+			time.Sleep(lingerDelay)
+		}
+	}
+	return cmp.Or(c.bulkTransfers, c.transfers)
+}
+
+func (c *Client) isOpeningBulkStream() bool {
+	for index, s := range c.bulkTransfers.streams {
+		if !s.isOpen.Load() && c.transfers.streams[index].isOpen.Load() {
+			return true
+		}
+	}
+	return false
 }
 
 func getContextError(ctx context.Context) error { return status.FromContextError(ctx.Err()).Err() }
@@ -104,18 +137,21 @@ func buildTransferFailure(transfer *kaldenv1.TransferRequest, cause error, isAmb
 	return result
 }
 
-type transferCall = call[*kaldenv1.TransferRequest, *kaldenv1.TransferResult]
+type (
+	transferCall       = call[*kaldenv1.TransferRequest, *kaldenv1.TransferResult]
+	transferDispatcher = dispatcher[*kaldenv1.TransferRequest, *kaldenv1.TransferResult]
+)
 
 // transferProtocol is the streamProtocol of StreamTransfers.
-type transferProtocol struct{}
+type transferProtocol struct{ isBulk bool }
 
 func (transferProtocol) getMethod() string { return kaldenv1.Ledger_StreamTransfers_FullMethodName }
 
 func (transferProtocol) getSize(transfer *kaldenv1.TransferRequest) int { return transfer.SizeVT() }
 
-func (transferProtocol) buildMessage(calls []*transferCall, firstID uint64, now time.Duration) any {
+func (p transferProtocol) buildMessage(calls []*transferCall, firstID uint64, now time.Duration) any {
 	items := make([]kaldenv1.TransferItem, len(calls))
-	message := &kaldenv1.StreamTransfersRequest{Items: make([]*kaldenv1.TransferItem, len(calls))}
+	message := &kaldenv1.StreamTransfersRequest{Items: make([]*kaldenv1.TransferItem, len(calls)), IsBulk: p.isBulk}
 	for index, c := range calls {
 		item := &items[index]
 		item.ItemId, item.TimeoutMs, item.Transfer = firstID+uint64(index), c.getTimeoutMilliseconds(now), c.request

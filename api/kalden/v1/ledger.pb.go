@@ -1849,7 +1849,9 @@ func (x *TransferItemResult) GetResult() *TransferResult {
 type StreamTransfersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 10,000.
-	Items         []*TransferItem `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Items []*TransferItem `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// Marks the items as bulk work, such as payroll, which uses only the capacity that online calls leave.
+	IsBulk        bool `protobuf:"varint,2,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1889,6 +1891,13 @@ func (x *StreamTransfersRequest) GetItems() []*TransferItem {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *StreamTransfersRequest) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
+	}
+	return false
 }
 
 type StreamTransfersResponse struct {
@@ -2486,9 +2495,10 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\btransfer\x18\x03 \x01(\v2\x1a.kalden.v1.TransferRequestR\btransfer\"`\n" +
 	"\x12TransferItemResult\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x121\n" +
-	"\x06result\x18\x02 \x01(\v2\x19.kalden.v1.TransferResultR\x06result\"G\n" +
+	"\x06result\x18\x02 \x01(\v2\x19.kalden.v1.TransferResultR\x06result\"`\n" +
 	"\x16StreamTransfersRequest\x12-\n" +
-	"\x05items\x18\x01 \x03(\v2\x17.kalden.v1.TransferItemR\x05items\"\x80\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x17.kalden.v1.TransferItemR\x05items\x12\x17\n" +
+	"\ais_bulk\x18\x02 \x01(\bR\x06isBulk\"\x80\x01\n" +
 	"\x17StreamTransfersResponse\x127\n" +
 	"\aresults\x18\x01 \x03(\v2\x1d.kalden.v1.TransferItemResultR\aresults\x12,\n" +
 	"\x12is_gateway_unready\x18\x02 \x01(\bR\x10isGatewayUnready\"\x9e\x03\n" +

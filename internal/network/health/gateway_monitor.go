@@ -52,6 +52,7 @@ type GatewayMonitor struct {
 	operationCount uint64
 	// hasHealthyPeer is set if another gateway could take the clients, and hasSaturatedPeer if one has no room for them.
 	hasHealthyPeer, hasSaturatedPeer bool
+	onlineMask                       uint64
 	// isolatedTickCount counts the consecutive ticks at which every active node was silent.
 	isolatedTickCount int
 	// saturation is degraded while this gateway has no room.
@@ -97,6 +98,16 @@ func (m *GatewayMonitor) CheckHealth() error {
 	return nil
 }
 
+// ExchangeOnlineMask sets the mask that the gateway's probes carry, and returns the union of the other gateways' masks.
+// Only busy gateways probe, so only they take part.
+func (m *GatewayMonitor) ExchangeOnlineMask(ownMask uint64) (otherMask uint64) {
+	m.onlineMask = ownMask
+	for _, peer := range m.links {
+		otherMask |= peer.latest.onlineMask
+	}
+	return otherMask
+}
+
 // HandleFrame handles a protocol.FrameHealth, and ignores a malformed one.
 func (m *GatewayMonitor) HandleFrame(sender string, frame []byte) {
 	if probe, err := decodeFrame(frame); err == nil && !probe.isAnswer {
@@ -109,7 +120,7 @@ func (m *GatewayMonitor) HandleFrame(sender string, frame []byte) {
 }
 
 func (m *GatewayMonitor) describeGateway() message {
-	outgoing := message{isDraining: m.GetCause() != "", isSaturated: m.saturation.status.IsDegraded()}
+	outgoing := message{onlineMask: m.onlineMask, isDraining: m.GetCause() != "", isSaturated: m.saturation.status.IsDegraded()}
 	if !m.options.CanServe() {
 		outgoing.severity = SeverityDegraded
 	}

@@ -30,6 +30,8 @@ type message struct {
 	isDraining bool
 	// isSaturated is set by a gateway that has no room for more clients, and in an answer to one if another has none.
 	isSaturated bool
+	// onlineMask is that of a gateway's admission control, and in an answer to one the union of the others'.
+	onlineMask uint64
 	// These three are what the sender has measured to the recipient. A node that runs only
 	// in bursts cannot measure that itself: it sends its probes, and gets their answers, within one burst.
 	linkRoundTrip, linkMinRoundTrip, linkPeakDelay time.Duration
@@ -86,6 +88,7 @@ func (m *message) encodeFrame() []byte {
 	for _, value := range [...]uint64{uint64(m.probeTime), uint64(m.linkRoundTrip), uint64(m.linkMinRoundTrip), uint64(m.linkPeakDelay), uint64(m.sentLossPPM), uint64(m.severity)} {
 		frame = codec.AppendUvarint(frame, value)
 	}
+	frame = codec.AppendUvarint(frame, m.onlineMask)
 	return appendPeers(appendPeers(m.otherGateway.appendTo(m.appendTo(frame)), m.silentNodes), m.cutGateways)
 }
 
@@ -94,6 +97,7 @@ func decodeFrame(frame []byte) (m message, err error) {
 	m.isAnswer, m.isDraining, m.isSaturated, m.hasHealthyGateway = reader.ReadBool(), reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	m.probeTime, m.linkRoundTrip, m.linkMinRoundTrip, m.linkPeakDelay = readDuration(&reader), readDuration(&reader), readDuration(&reader), readDuration(&reader)
 	m.sentLossPPM, m.severity = uint32(reader.ReadUvarint()), Severity(reader.ReadUvarint())
+	m.onlineMask = reader.ReadUvarint()
 	m.measurements, m.otherGateway = readMeasurements(&reader), readMeasurements(&reader)
 	m.silentNodes, m.cutGateways = readPeers(&reader), readPeers(&reader)
 	return m, reader.Err()

@@ -145,6 +145,7 @@ func (m *Monitor) describeOtherGateways(sender string, answer *message) {
 		case peer.latest.severity >= SeverityDegraded:
 			healthyMargin--
 		default:
+			answer.onlineMask |= peer.latest.onlineMask
 			answer.isSaturated = answer.isSaturated || peer.latest.isSaturated
 			if healthyMargin++; peer.latest.isBusy && peer.latest.roundTrip > 0 {
 				busy = append(busy, peer.latest.measurements)

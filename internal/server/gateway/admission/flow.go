@@ -11,7 +11,7 @@ const (
 	// meanwhile waited too long, and until it has refused nothing for recoveryTickCount ticks.
 	overloadTickCount = 40
 	recoveryTickCount = 20
-	// A job may wait long enough to outlast a failover, and longer while the window is still growing
+	// A job may wait long enough to outlast a failover, and longer if it is bulk or the window is still growing
 	// towards a new load, but only briefly under overload.
 	maxWaitTickCount           = 15
 	maxGrowingWaitTickCount    = 40
@@ -19,7 +19,7 @@ const (
 	// Under overload, jobs are refused on arrival while more than this fraction of the window waits.
 	overloadedQueueDivisor = 6
 	// A bulk flow needs throughput rather than short waits, and its capacity comes in bursts. Under overload
-	// it keeps the ordinary wait, and up to maxWaitingBulkCost.
+	// it keeps its wait, and up to maxWaitingBulkCost.
 	maxWaitingBulkCost = 1 << 14
 	// turnCost is how much of one job starts before the next job gets a turn.
 	turnCost = 512
@@ -45,19 +45,43 @@ type flow[I Item] struct {
 	// inFlightCost counts all started items, and active those that have not stalled.
 	inFlightCost int
 	active       slidingSum
-	// isRefusing is true while arriving jobs are refused.
-	isRefusing atomic.Bool
+	// isRefusing is true while arriving jobs are refused, and hasBacklog while jobs wait.
+	isRefusing, hasBacklog atomic.Bool
 	// isYielding means that the flow is limited to its part of the yield window.
 	isYielding bool
+	// isHeavy means that the flow yields, is about to, or fills the window. Latency beside it is no baseline.
+	isHeavy bool
 	// usualCost is the mean of active while the flow had no backlog. An online flow that yields keeps twice that,
 	// or else yielding could keep it overloaded at its usual load.
 	usualCost int
+	// backlogTickCount rises at each tick with a backlog, and falls at each other.
+	backlogTickCount int
 
 	lastArrivalTick, lastEmptyTick, lastRefusalTick int
-	overloadEndTick                                 int
+	overloadEndTick, backlogEndTick                 int
 }
 
 func (f *flow[I]) isOverloaded() bool { return f.queue.tick < f.overloadEndTick }
+
+func (f *flow[I]) isFillingWindow() bool {
+	return f.active.total > max(minWindowCost, f.queue.window.getCost()/2)
+}
+
+// isExcessive reports whether the flow has a lasting backlog, here or in the cluster. A caller that waits for its results may never be refused.
+func (f *flow[I]) isExcessive() bool { return f.isOverloaded() || f.queue.tick < f.backlogEndTick }
+
+// isLimitedByYield reports whether the yield window applies to the flow's next item.
+func (f *flow[I]) isLimitedByYield() bool {
+	return f.isYielding && (f.IsBulk || f.active.total >= f.getEntitledCost())
+}
+
+// getEntitledCost returns the work in flight that an online flow keeps while it yields.
+func (f *flow[I]) getEntitledCost() int {
+	if f.queue.share.yield.isProbing {
+		return 2 * f.usualCost
+	}
+	return max(f.queue.unyieldingCost, 2*f.usualCost)
+}
 
 func (f *flow[I]) isIdle() bool {
 	return len(f.jobs) == 0 && f.inFlightCost == 0 && f.queue.tick-f.lastArrivalTick > idleTickCount
@@ -67,7 +91,7 @@ func (f *flow[I]) hasWaitedTooLong(waiting *Job[I], now time.Duration) bool {
 	q, tickCount := f.queue, maxWaitTickCount
 	if f.isOverloaded() && !f.IsBulk {
 		tickCount = maxOverloadedWaitTickCount
-	} else if q.window.isGrowing {
+	} else if q.window.isGrowing || f.IsBulk {
 		tickCount = maxGrowingWaitTickCount
 	}
 	return waiting.waitingCost > 0 && now-waiting.ArrivalTime > time.Duration(tickCount)*q.tickInterval
@@ -140,7 +164,15 @@ func (f *flow[I]) updateRefusal() {
 	if isShedding {
 		f.overloadEndTick = q.tick + recoveryTickCount
 	}
-	f.isRefusing.Store(isShedding || exceedsShare(f.queuedCost, MaxQueuedCost-q.queuedCost))
+	storeChange(&f.isRefusing, isShedding || exceedsShare(f.queuedCost, MaxQueuedCost-q.queuedCost))
+	storeChange(&f.hasBacklog, len(f.jobs) > 0)
+}
+
+// storeChange leaves an unchanged flag in the caches of its readers.
+func storeChange(flag *atomic.Bool, value bool) {
+	if flag.Load() != value {
+		flag.Store(value)
+	}
 }
 
 // beginTick refuses the work that has waited too long, is about to expire, or has lost its caller.
@@ -149,7 +181,11 @@ func (f *flow[I]) beginTick(now time.Duration) {
 	if q.tick-f.lastEmptyTick > overloadTickCount && f.lastRefusalTick > f.lastEmptyTick {
 		f.overloadEndTick = q.tick + recoveryTickCount
 	}
-	if len(f.jobs) == 0 && !f.isOverloaded() {
+	if len(f.jobs) > 0 || f.isFillingWindow() && q.latency.mean > q.latency.target {
+		if f.backlogTickCount = min(f.backlogTickCount+1, overloadTickCount); f.backlogTickCount == overloadTickCount && !q.window.isGrowing {
+			f.backlogEndTick = q.tick + recoveryTickCount
+		}
+	} else if f.backlogTickCount = max(f.backlogTickCount-1, 0); !f.isExcessive() {
 		f.usualCost += (f.active.total - f.usualCost) / historyTickCount
 	}
 	nextTickTime := now + q.tickInterval

@@ -76,10 +76,11 @@ type Queue[I Item] struct {
 	// OnSlowItem, if set, is called before Job.Finish for a started item that took slowtrace.MinCallDuration or longer.
 	OnSlowItem func(ended I, arrivalTime, startTime, endTime time.Duration)
 
-	loop          eventloop.Loop
-	tickInterval  time.Duration
-	scheduleStart func()
-	share         *capacityShare[I]
+	loop         eventloop.Loop
+	tickInterval time.Duration
+	// scheduleStart starts jobs after the loop's current batch, and schedulePacedStart half a burst later.
+	scheduleStart, schedulePacedStart func()
+	share                             *capacityShare[I]
 	// flowsByClass maps the Class of each of flows to it. backlogged has those with jobs.
 	flows, backlogged []*flow[I]
 	flowsByClass      sync.Map
@@ -90,9 +91,11 @@ type Queue[I Item] struct {
 	// These fields are the sums of those of flows, and activeBulk is the part of bulk flows in active.
 	queuedCost, inFlightCost int
 	active, activeBulk       slidingSum
-	window                   window
-	latency                  latencySampler
-	keyBuckets               [keyBucketCount]keyBucket
+	// heavyCost is the part of active in the flows with isHeavy.
+	heavyCost  int
+	window     window
+	latency    latencySampler
+	keyBuckets [keyBucketCount]keyBucket
 	// Until responsiveEndTick, a recent quick completion shows that stalled items have their own cause.
 	responsiveEndTick int
 	// isStarting is set during Job.Start. An item that ends within it measures no capacity.
@@ -106,8 +109,10 @@ func newQueue[I Item](loop eventloop.Loop, timing protocol.Timing, processorCoun
 	q.active, q.activeBulk = newSlidingSum(stallTickCount), newSlidingSum(stallTickCount)
 	q.scheduleStart = eventloop.NewTrigger(loop, func() {
 		q.completionTime = 0
+		share.yield.updateLimits()
 		q.startJobs()
 	})
+	q.schedulePacedStart = eventloop.NewDelayedTrigger(loop, share.yield.getBurstDuration()/2, q.startJobs)
 	return q
 }
 
@@ -118,6 +123,12 @@ func (q *Queue[I]) IsRefusing(class Class) bool {
 	return found != nil && found.isRefusing.Load()
 }
 
+// HasBacklog reports whether jobs of class are waiting. Any goroutine may call it.
+func (q *Queue[I]) HasBacklog(class Class) bool {
+	found := q.findFlow(class)
+	return found != nil && found.hasBacklog.Load()
+}
+
 func (q *Queue[I]) findFlow(class Class) *flow[I] {
 	value, _ := q.flowsByClass.Load(class)
 	found, _ := value.(*flow[I])
@@ -126,16 +137,6 @@ func (q *Queue[I]) findFlow(class Class) *flow[I] {
 
 // GetActiveCost returns the cost of the started items that have not stalled.
 func (q *Queue[I]) GetActiveCost() int { return q.active.total }
-
-func (q *Queue[I]) getYieldingCost() (cost int) {
-	for _, current := range q.flows {
-		// A backlogged flow is about to yield, or fills the window. Neither gives a baseline latency.
-		if current.IsBulk || current.isOverloaded() || len(current.jobs) > 0 {
-			cost += current.active.total
-		}
-	}
-	return cost
-}
 
 // SubmitJob takes ownership of submitted.
 func (q *Queue[I]) SubmitJob(submitted *Job[I]) {
@@ -168,14 +169,19 @@ func (q *Queue[I]) SubmitJob(submitted *Job[I]) {
 
 // canStartItem always allows the flows minWindowCost of active work, in equal parts. That probes
 // whether the cluster responds, and a flow with few calls never waits for another's.
-func (q *Queue[I]) canStartItem(starting *flow[I]) bool {
+func (q *Queue[I]) canStartItem(starting *flow[I], now time.Duration) bool {
 	activeCost := starting.active.total
 	if len(starting.jobs) == 0 || exceedsShare(starting.inFlightCost, MaxInFlightCost-q.inFlightCost) {
 		return false
 	}
-	if starting.isYielding && activeCost*q.yieldingCount >= q.share.yield.getCost() && (starting.IsBulk || activeCost >= max(q.unyieldingCost, 2*starting.usualCost)) {
-		q.share.yield.isLimiting = true
-		return false
+	if starting.isLimitedByYield() {
+		yield := &q.share.yield
+		if activeCost*q.yieldingCount >= min(minYieldCost, yield.cost) && q.heavyCost >= yield.cost || yield.isPausedFor(starting.jobs[0].Items[0].GetCost()) {
+			return false
+		} else if now < yield.nextStartTime {
+			q.schedulePacedStart()
+			return false
+		}
 	}
 	if activeCost*len(q.flows) < minWindowCost {
 		return true
@@ -190,9 +196,9 @@ func (q *Queue[I]) canStartItem(starting *flow[I]) bool {
 	return countedCost < windowCost && (activeCost < windowCost/aheadWindowDivisor || !q.share.isAheadOfReads(starting))
 }
 
-func (q *Queue[I]) chooseFlow() (chosen *flow[I]) {
+func (q *Queue[I]) chooseFlow(now time.Duration) (chosen *flow[I]) {
 	for _, candidate := range q.backlogged {
-		if (chosen == nil || candidate.active.total < chosen.active.total) && q.canStartItem(candidate) {
+		if (chosen == nil || candidate.active.total < chosen.active.total) && q.canStartItem(candidate, now) {
 			chosen = candidate
 		}
 	}
@@ -204,8 +210,8 @@ func (q *Queue[I]) startJobs() {
 		return
 	}
 	now := q.loop.Now()
-	for chosen := q.chooseFlow(); chosen != nil; chosen = q.chooseFlow() {
-		for endCost := chosen.active.total + flowTurnCost; chosen.active.total < endCost && q.canStartItem(chosen); {
+	for chosen := q.chooseFlow(now); chosen != nil; chosen = q.chooseFlow(now) {
+		for endCost := chosen.active.total + flowTurnCost; chosen.active.total < endCost && q.canStartItem(chosen, now); {
 			chosen.takeNextItem(now)
 		}
 	}
@@ -218,12 +224,16 @@ func (q *Queue[I]) startJobs() {
 func (q *Queue[I]) startItem(owner *flow[I], job *Job[I], started I, startTime time.Duration) {
 	cost, startTick := started.GetCost(), q.tick
 	isActive := started.GetKeyHash() == 0 || !q.keyBuckets[started.GetKeyHash()%keyBucketCount].addItem(cost, startTick)
+	if owner.isLimitedByYield() {
+		q.share.yield.recordStart(cost, startTime)
+	}
 	q.addStartedCost(owner, cost, startTick, isActive)
+	heavyCost := q.share.getHeavyCost()
 	q.share.recordStart(q, cost)
 	q.isStarting = true
 	job.Start(started, func() {
 		q.addStartedCost(owner, -cost, startTick, isActive && q.tick-startTick < stallTickCount)
-		q.recordCompletion(started, startTick, startTime)
+		q.recordCompletion(started, startTick, startTime, heavyCost)
 		if q.completionTime-job.ArrivalTime >= slowtrace.MinCallDuration && q.OnSlowItem != nil {
 			q.OnSlowItem(started, job.ArrivalTime, startTime, q.completionTime)
 		}
@@ -243,9 +253,12 @@ func (q *Queue[I]) addStartedCost(owner *flow[I], cost, startTick int, isActive 
 	if owner.IsBulk {
 		q.activeBulk.addValue(startTick, cost)
 	}
+	if owner.isHeavy {
+		q.heavyCost += cost
+	}
 }
 
-func (q *Queue[I]) recordCompletion(ended I, startTick int, startTime time.Duration) {
+func (q *Queue[I]) recordCompletion(ended I, startTick int, startTime time.Duration, startHeavyCost int) {
 	if q.completionTime == 0 {
 		q.completionTime = q.loop.Now()
 		q.scheduleStart()
@@ -264,7 +277,10 @@ func (q *Queue[I]) recordCompletion(ended I, startTick int, startTime time.Durat
 		q.responsiveEndTick = q.tick + windowTickCount
 	}
 	if cost <= maxSampleCost && tickCount < stallTickCount {
-		q.latency.recordLatency(q.completionTime - startTime)
+		q.latency.addSample(latencySample{
+			latency: q.completionTime - startTime, heavyCost: startHeavyCost, share: float64(cost) / float64(q.active.total+cost),
+			isUnloaded: max(startHeavyCost, q.share.getHeavyCost()) <= maxUnloadedCost+q.share.entitledCost,
+		}, q.tick, q.tickInterval)
 	}
 }
 
@@ -279,7 +295,6 @@ func (q *Queue[I]) advanceTick() {
 		current.updateRefusal()
 		current.beginTick(now)
 	}
-	q.startJobs()
 	q.flows = slices.DeleteFunc(q.flows, func(current *flow[I]) bool {
 		if current.isIdle() {
 			q.flowsByClass.Delete(current.Class)

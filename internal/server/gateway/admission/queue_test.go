@@ -21,6 +21,9 @@ type admissionModel struct {
 	class       Class
 	keyHash     uint32
 	isAbandoned bool
+	// onlineMask is the latest one that the queues have published, and peer the model of another gateway.
+	onlineMask uint64
+	peer       *admissionModel
 	// reads drives the other queue. cluster is the model whose fields describe the cluster that serves queue.
 	reads, cluster *admissionModel
 	capacity       int
@@ -72,8 +75,15 @@ func newModelWithProcessors(t *testing.T, capacity, processorCount int) *admissi
 	loop := world.NewProcess("gateway")
 	m := &admissionModel{world: world, loop: loop, capacity: capacity, latency: modelLatency}
 	m.cluster, m.reads = m, &admissionModel{world: world, loop: loop, cluster: m}
-	m.queue, m.reads.queue = NewQueues[*item](loop, protocol.Timing{}, processorCount)
+	m.queue, m.reads.queue = NewQueues[*item](loop, protocol.Timing{}, processorCount, m)
 	return m
+}
+
+func (m *admissionModel) ExchangeOnlineMask(ownMask uint64) uint64 {
+	if m.onlineMask = ownMask; m.peer == nil {
+		return 0
+	}
+	return m.peer.onlineMask
 }
 
 func (m *admissionModel) submitItems(itemCount int) {

@@ -18,7 +18,7 @@ const (
 // capacityShare divides the cluster's capacity between the flows of two queues. It runs on the loop.
 //
 // A flow yields if it is bulk and any online flow exists, or if it is overloaded and another identity
-// has only online flows that are not. Without anyone to yield to, it may fill the whole window.
+// has only online flows that are not. Those may be on any gateway that uses the same nodes. Without anyone to yield to, it may fill the whole window.
 //
 // Under overload many reads wait for a lock, and so take as long as a transfer. Equal windows would
 // then serve as many writes as reads. The opposite needs no rule: the window of reads does not limit
@@ -26,26 +26,35 @@ const (
 type capacityShare[I Item] struct {
 	writes, reads *Queue[I]
 	yield         yieldWindow
+	peers         Peers
 	// isOverloadedByIdentity has the identities with an online flow.
 	isOverloadedByIdentity map[string]bool
+	// entitledCost is the heavy work that no probe removes.
+	entitledCost int
 	// credit is the cost of the recently started reads that no started write has used.
 	credit int
 }
 
 // NewQueues returns two queues that share the cluster's capacity, for a gateway of processorCount CPUs.
-func NewQueues[I Item](loop eventloop.Loop, timing protocol.Timing, processorCount int) (writes, reads *Queue[I]) {
-	share := &capacityShare[I]{isOverloadedByIdentity: map[string]bool{}}
+func NewQueues[I Item](loop eventloop.Loop, timing protocol.Timing, processorCount int, peers Peers) (writes, reads *Queue[I]) {
+	share := &capacityShare[I]{peers: peers, isOverloadedByIdentity: map[string]bool{}}
+	share.yield = yieldWindow{tickInterval: timing.Apply(TickInterval), cost: minYieldCost}
 	share.writes, share.reads = newQueue(loop, timing, processorCount, share), newQueue(loop, timing, processorCount, share)
+	share.yield.samplers = [...]*latencySampler{&share.writes.latency, &share.reads.latency}
 	eventloop.Repeat(loop, timing.Apply(TickInterval), share.advanceTick)
 	return share.writes, share.reads
 }
 
 func (s *capacityShare[I]) advanceTick() {
-	s.yield.endTick(max(s.writes.getYieldingCost(), s.reads.getYieldingCost()), s.writes.tickInterval, &s.writes.latency, &s.reads.latency)
-	s.classifyFlows()
 	s.writes.advanceTick()
 	s.reads.advanceTick()
+	s.classifyFlows()
+	s.yield.beginTick(s.writes.yieldingCount+s.reads.yieldingCount > 0)
+	s.writes.startJobs()
+	s.reads.startJobs()
 }
+
+func (s *capacityShare[I]) getHeavyCost() int { return max(s.writes.heavyCost, s.reads.heavyCost) }
 
 // classifyFlows decides which flows yield.
 func (s *capacityShare[I]) classifyFlows() {
@@ -53,19 +62,43 @@ func (s *capacityShare[I]) classifyFlows() {
 	clear(s.isOverloadedByIdentity)
 	for _, current := range flows {
 		if !current.IsBulk {
-			s.isOverloadedByIdentity[current.Identity] = s.isOverloadedByIdentity[current.Identity] || current.isOverloaded()
+			s.isOverloadedByIdentity[current.Identity] = s.isOverloadedByIdentity[current.Identity] || current.isExcessive()
 		}
 	}
-	hasProtectedIdentity := slices.ContainsFunc(flows, func(current *flow[I]) bool {
-		return !current.IsBulk && !s.isOverloadedByIdentity[current.Identity]
-	})
-	s.writes.yieldingCount, s.writes.unyieldingCost, s.reads.yieldingCount, s.reads.unyieldingCost = 0, 0, 0, 0
-	for _, current := range flows {
-		current.isYielding = current.IsBulk && len(s.isOverloadedByIdentity) > 0 || current.isOverloaded() && hasProtectedIdentity
-		if current.isYielding {
-			current.queue.yieldingCount++
+	var protectedMask, overloadedMask uint64
+	for identity, isOverloaded := range s.isOverloadedByIdentity {
+		if isOverloaded {
+			overloadedMask |= getIdentityMask(identity)
 		} else {
-			current.queue.unyieldingCost = max(current.queue.unyieldingCost, current.active.total)
+			protectedMask |= getIdentityMask(identity)
+		}
+	}
+	ownMask := protectedMask
+	if len(s.isOverloadedByIdentity) > 0 {
+		ownMask |= onlineBit
+	}
+	remoteMask := s.peers.ExchangeOnlineMask(ownMask)
+	hasProtectedIdentity := protectedMask != 0 || remoteMask&^(overloadedMask|onlineBit) != 0
+	for _, q := range [...]*Queue[I]{s.writes, s.reads} {
+		q.yieldingCount, q.unyieldingCost, q.heavyCost = 0, 0, 0
+	}
+	for _, current := range flows {
+		q, wasYielding := current.queue, current.isYielding
+		if current.isYielding = current.IsBulk && ownMask|remoteMask != 0 || current.isExcessive() && hasProtectedIdentity; current.isYielding {
+			if q.yieldingCount++; !wasYielding && !current.IsBulk {
+				s.yield.beginProbe() // The baselines include the delay that the flow has caused before its backlog showed.
+			}
+		} else {
+			q.unyieldingCost = max(q.unyieldingCost, current.active.total)
+		}
+		if current.isHeavy = current.IsBulk || current.isExcessive() || len(current.jobs) > 0 || current.isFillingWindow(); current.isHeavy {
+			q.heavyCost += current.active.total
+		}
+	}
+	s.entitledCost = 0
+	for _, current := range flows {
+		if current.isYielding && !current.IsBulk {
+			s.entitledCost += 2 * current.usualCost
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // addClient returns a model that submits jobs of class to the queue and the cluster of m.
@@ -141,4 +143,62 @@ func TestYieldingDoesNotProlongAnOverload(t *testing.T) {
 	m.resetResults()
 	m.offerMixedLoad(48_000, 200, 4*time.Second)
 	require.Zero(t, len(m.refusalDelays))
+}
+
+// repeatJobs keeps pendingCost of jobs of jobCost unfinished. Call the result every few milliseconds.
+func (m *admissionModel) repeatJobs(jobCost, pendingCost int) func() {
+	submittedCount := 0
+	return func() {
+		for ; submittedCount-len(m.latencies)-len(m.refusalDelays) < pendingCost; submittedCount += jobCost {
+			m.submitItems(jobCost)
+		}
+	}
+}
+
+// addGateway returns the model of a second gateway of the cluster of m.
+func (m *admissionModel) addGateway(class Class) *admissionModel {
+	m.peer = m.addClient(class)
+	m.peer.peer = m
+	m.peer.queue, _ = NewQueues[*item](m.loop, protocol.Timing{}, 2, m.peer)
+	return m.peer
+}
+
+func TestHeavyWorkYieldsOnAnyGateway(t *testing.T) {
+	const capacity, onlineRate = 40_000, 2_000
+	for name, test := range map[string]struct {
+		isRemote, isBulk     bool
+		jobCost, pendingCost int
+	}{
+		"batches on another gateway":                    {true, true, 10_000, 20_000},
+		"online calls that are never refused":           {false, false, 100, 6_000},
+		"online calls that wait on another gateway":     {true, false, 100, 12_000},
+		"one batch at a time, beside an idle bulk flow": {false, true, 10_000, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newAdmissionModel(t, capacity)
+			m.latency = 20 * time.Millisecond
+			heavy, idle := m.addClient(Class{Identity: "other", IsBulk: test.isBulk}), m.addClient(Class{IsBulk: true})
+			if test.isRemote {
+				heavy = m.addGateway(heavy.class)
+			}
+			m.offerLoad(onlineRate, time.Second)
+			usualP99, submitHeavy := m.getP99(), heavy.repeatJobs(test.jobCost, test.pendingCost)
+			m.offerLoadBeside(onlineRate, 4*time.Second, submitHeavy)
+			m.resetResults()
+			idle.submitItems(1)
+			firstCount := len(heavy.latencies)
+			m.offerLoadBeside(onlineRate, 4*time.Second, submitHeavy)
+			require.Empty(t, m.refusalDelays)
+			require.LessOrEqual(t, m.getP99(), 2*usualP99)
+			require.Greater(t, (len(heavy.latencies)-firstCount)/4, (capacity-onlineRate)*70/100)
+		})
+	}
+}
+
+func TestIdentityDoesNotYieldToItselfOnAnotherGateway(t *testing.T) {
+	m := newAdmissionModel(t, 20_000)
+	overloaded := m.addGateway(m.class)
+	m.offerLoadBeside(200, 4*time.Second, func() { overloaded.submitItems(300) })
+	require.True(t, overloaded.queue.findFlow(m.class).isOverloaded())
+	require.Zero(t, overloaded.queue.yieldingCount)
 }

@@ -1,93 +1,138 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// minYieldCost lets a full batch finish within the default deadline at a latency of 100 ms.
 	minYieldCost = 256
-	// Yielding work may add half of the baseline latency, and at least 1/allowanceDivisor of a tick.
-	allowanceDivisor = 5
-	// The yield window is at its minimum for probeTickCount ticks in each probeIntervalTickCount, so
-	// that the baseline does not include the delay that yielding work causes.
-	probeIntervalTickCount = 40
-	probeTickCount         = 3
-	// The yield window grows by these fractions per tick; slowly once latency has begun to rise.
-	fastGrowthDivisor, slowGrowthDivisor = 5, 32
+	// Heavy work up to maxUnloadedCost adds no latency.
+	maxUnloadedCost = 32
+	// Yielding work may raise the mean latency to targetFactor times the baseline, and by at least 1/allowanceDivisor of a tick.
+	targetFactor, allowanceDivisor = 1.8, 10
+	// The baseline is the mean of about baselineSampleCount latencies. If no item has measured it for probeIntervalTickCount
+	// ticks, the window is maxUnloadedCost until probeSampleCount have, or for maxProbeTickCount ticks.
+	baselineSampleCount, probeSampleCount     = 128, 96
+	probeIntervalTickCount, maxProbeTickCount = 100, 10
+	// Items that exceed that window wait for the first maxPauseTickCount ticks of a probe.
+	maxPauseTickCount = 3
+	// Yielding work starts at up to pacingFactor times its mean rate, in bursts of up to 1/burstDivisor of a tick.
+	pacingFactor, burstDivisor = 1.5, 25
+	// A sample moves the estimate by at most 1/minSampleDivisor of its error.
+	minSampleDivisor = 32
+	// A window that is not in use shrinks unusedDecayDivisor times more slowly, so each batch of a job need not find it again.
+	unusedDecayDivisor = 64
 	// Items up to maxSampleCost measure latency. Larger ones take longer by their size.
 	maxSampleCost = 8
 )
 
-// latencySampler compares the latency of one queue's items with its value without yielding work.
+// latencySampler estimates how much heavy work may be in flight before the items of one queue take longer than target.
+//
+// The cluster's queues are first in, first out, so latency grows at most in proportion to the work in flight. As in
+// FAST TCP, an item that started beside heavyCost and took latency therefore shows that heavyCost*target/latency fits.
 type latencySampler struct {
-	// baseline and target are zero until the first sample.
+	// baseline is the latency without heavy work. It and target are zero until the first sample.
 	baseline, target time.Duration
-	// These fields cover the current tick. lateCount counts the samples above target.
-	latencySum             time.Duration
-	sampleCount, lateCount int
+	// mean is the latency of about the last round trip.
+	mean        time.Duration
+	allowedCost float64
+	// unloadedCount counts the samples of baseline, and meanCount those that it stands for. sampleTick is that of the latest sample of any kind.
+	unloadedCount, meanCount, sampleTick int
 }
 
-func (s *latencySampler) recordLatency(latency time.Duration) {
-	s.latencySum += latency
-	if s.sampleCount++; s.target > 0 && latency > s.target {
-		s.lateCount++
+// latencySample describes one completed item.
+type latencySample struct {
+	latency time.Duration
+	// heavyCost was in flight at the item's start. isUnloaded means that little was, then and at its end.
+	heavyCost  int
+	isUnloaded bool
+	// share is the item's part of its queue's work in flight, so the shares of one round trip add up to 1.
+	share float64
+}
+
+func (s *latencySampler) addSample(sample latencySample, tick int, tickInterval time.Duration) {
+	weight := min(sample.share, 1.0/minSampleDivisor)
+	s.mean += time.Duration(weight * float64(sample.latency-s.mean))
+	if sample.isUnloaded {
+		s.unloadedCount, s.meanCount = s.unloadedCount+1, min(s.meanCount+1, baselineSampleCount)
+		latency := sample.latency
+		if s.unloadedCount > 1 {
+			latency = min(latency, 2*s.target) // A failover or a wait for a lock must not become the baseline.
+		}
+		s.baseline += (latency - s.baseline) / time.Duration(s.meanCount)
+		s.target = max(time.Duration(targetFactor*float64(s.baseline)), s.baseline+tickInterval/allowanceDivisor)
 	}
-}
-
-// isRising reports whether the mean of the current tick has used a quarter of the allowance.
-func (s *latencySampler) isRising() bool {
-	return s.latencySum > time.Duration(s.sampleCount)*(s.baseline+(s.target-s.baseline)/4)
-}
-
-func (s *latencySampler) endTick(isUnloaded bool, tickInterval time.Duration) {
-	if s.sampleCount == 0 {
+	if s.sampleTick = tick; s.target == 0 {
 		return
 	}
-	mean := s.latencySum / time.Duration(s.sampleCount)
-	if s.target == 0 {
-		s.baseline = mean
-	} else if isUnloaded || mean < s.baseline {
-		s.baseline += (mean - s.baseline) / 2
+	// An item that is faster than the baseline has skipped work, as a repeated transfer does.
+	fittingCost := float64(max(sample.heavyCost, minYieldCost)) * float64(s.target) / float64(max(sample.latency, s.baseline, 1))
+	if sample.latency <= s.target && fittingCost < s.allowedCost {
+		weight /= unusedDecayDivisor
 	}
-	s.target = s.baseline + max(s.baseline/2, tickInterval/allowanceDivisor)
-	s.latencySum, s.sampleCount, s.lateCount = 0, 0, 0
+	s.allowedCost += (fittingCost - s.allowedCost) * weight
 }
 
-// yieldWindow limits the work in flight of yielding flows to what adds little delay in the cluster,
-// whose queues are first in, first out. Like LEDBAT (RFC 6817), it grows until latency rises.
+// yieldWindow limits the work in flight of the yielding flows of both queues, and the rate at which it starts.
 type yieldWindow struct {
-	cost int
-	tick int
-	// isLimiting records that the window held work back during this tick.
-	isLimiting bool
-	// unloadedTickCount counts the consecutive ticks that ended with no more than the minimum in use.
-	unloadedTickCount int
+	samplers     [2]*latencySampler
+	tickInterval time.Duration
+	tick         int
+	// cost is the limit. Starting an item takes intervalPerCost times its cost of the time up to nextStartTime.
+	cost                           int
+	intervalPerCost, nextStartTime time.Duration
+	// probeTick is when the current or the next probe begins. unloadedCount is the samplers' total when it was last set.
+	probeTick, unloadedCount int
+	isProbing                bool
 }
 
-func (w *yieldWindow) getCost() int {
-	if w.tick%probeIntervalTickCount < probeTickCount {
-		return minYieldCost
-	}
-	return max(w.cost, minYieldCost)
+func (w *yieldWindow) countUnloadedSamples() int {
+	return w.samplers[0].unloadedCount + w.samplers[1].unloadedCount
 }
 
-// endTick adjusts the window. activeCost is the yielding work in flight in the busier queue.
-func (w *yieldWindow) endTick(activeCost int, tickInterval time.Duration, samplers ...*latencySampler) {
-	if w.unloadedTickCount++; activeCost > minYieldCost && w.getCost() > minYieldCost || activeCost > 2*minYieldCost {
-		w.unloadedTickCount = 0
+// updateLimits applies the smaller estimate of the samplers that are current.
+func (w *yieldWindow) updateLimits() {
+	if count := w.countUnloadedSamples(); count >= w.unloadedCount+probeSampleCount || w.isProbing && w.tick >= w.probeTick+maxProbeTickCount {
+		w.unloadedCount, w.probeTick, w.isProbing = count, w.tick+probeIntervalTickCount, false
 	}
-	var isLate, hasSamples bool
-	growthDivisor := fastGrowthDivisor
-	for _, sampler := range samplers {
-		isLate, hasSamples = isLate || 4*sampler.lateCount > sampler.sampleCount, hasSamples || sampler.sampleCount > 0
-		if sampler.isRising() {
-			growthDivisor = slowGrowthDivisor
+	allowedCost, target := math.Inf(1), time.Duration(0)
+	for _, sampler := range w.samplers {
+		if sampler.target > 0 && w.tick-sampler.sampleTick < historyTickCount && sampler.allowedCost < allowedCost {
+			allowedCost, target = sampler.allowedCost, sampler.target
 		}
-		sampler.endTick(w.unloadedTickCount >= probeTickCount, tickInterval)
 	}
-	if isLate {
-		w.cost = max(minYieldCost, w.cost*7/8)
-	} else if w.cost = max(minYieldCost, w.cost); w.isLimiting && hasSamples && w.getCost() == w.cost {
-		w.cost += w.cost / growthDivisor
+	if w.cost = minYieldCost; w.isProbing {
+		w.cost = maxUnloadedCost
+	} else if target > 0 {
+		w.cost = max(minYieldCost, int(min(allowedCost, MaxInFlightCost)))
 	}
-	w.tick, w.isLimiting = w.tick+1, false
+	w.intervalPerCost = time.Duration(float64(target) / pacingFactor / float64(w.cost))
+}
+
+func (w *yieldWindow) beginTick(hasYieldingFlow bool) {
+	if w.tick++; hasYieldingFlow && w.tick >= w.probeTick && !w.isProbing {
+		w.beginProbe()
+	}
+	w.updateLimits()
+}
+
+// beginProbe measures the baselines anew.
+func (w *yieldWindow) beginProbe() {
+	w.unloadedCount, w.probeTick, w.isProbing = w.countUnloadedSamples(), w.tick, true
+	for _, sampler := range w.samplers {
+		sampler.meanCount = min(sampler.meanCount, 1)
+	}
+}
+
+// isPausedFor reports whether an item of cost would spoil a probe that other items are carrying out.
+func (w *yieldWindow) isPausedFor(cost int) bool {
+	return w.isProbing && cost > maxUnloadedCost && w.tick < w.probeTick+maxPauseTickCount && max(w.samplers[0].sampleTick, w.samplers[1].sampleTick) >= w.tick-1
+}
+
+func (w *yieldWindow) getBurstDuration() time.Duration { return w.tickInterval / burstDivisor }
+
+func (w *yieldWindow) recordStart(cost int, now time.Duration) {
+	w.nextStartTime = max(w.nextStartTime, now-w.getBurstDuration()) + min(time.Duration(cost)*w.intervalPerCost, w.tickInterval)
 }

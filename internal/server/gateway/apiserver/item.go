@@ -52,6 +52,8 @@ type item struct {
 	cost int
 	// isCancellation marks the one ledger.Query that writes.
 	isCancellation bool
+	// isBulk is set for a transfer of a stream whose client has marked it.
+	isBulk bool
 	// keyHash is set for a read of one account.
 	keyHash  uint32
 	deadline time.Duration

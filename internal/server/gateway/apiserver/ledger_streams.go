@@ -24,11 +24,11 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 		if err != nil {
 			return nil, 0, err
 		}
-		now, refusal := l.core.Loop.Now(), stream.getRefusal()
+		now, refusal := l.core.Loop.Now(), stream.getRefusal(message.IsBulk)
 		items := make([]item, len(message.Items))
 		for index, received := range message.Items {
 			items[index].setStreamFields(received.ItemId, received.TimeoutMs, now)
-			if refusal != nil {
+			if items[index].isBulk = message.IsBulk; refusal != nil {
 				items[index].err, items[index].requestKey = refusal, received.Transfer.GetRequestKey()
 			} else {
 				items[index].setTransfer(credential.Identity, received.Transfer)
@@ -63,7 +63,7 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 		if err != nil {
 			return nil, 0, err
 		}
-		now, refusal := l.core.Loop.Now(), stream.getRefusal()
+		now, refusal := l.core.Loop.Now(), stream.getRefusal(false)
 		items := make([]item, len(message.Items))
 		for index, received := range message.Items {
 			items[index].setStreamFields(received.ItemId, received.TimeoutMs, now)

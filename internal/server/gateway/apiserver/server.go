@@ -90,7 +90,7 @@ func New(options Options) *Server {
 	s.credentialsFile = options.Settings.CredentialsFile
 	s.admin = admin.NewService(s.core, options.Settings, s)
 	s.admin.StartAnnouncements(s.checkReadiness)
-	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing, runtime.GOMAXPROCS(0))
+	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing, runtime.GOMAXPROCS(0), s.core.Health)
 	s.adaptBatchInterval(options.Loop)
 	s.startTracing(options.Loop)
 	s.publishReadiness(options.Registry)

@@ -65,15 +65,12 @@ func (t *itemStream) receiveJobs(ctx context.Context) error {
 	}
 }
 
-// separateBulk moves the large reads out of items. Each item of a stream is a call of its own, so the
+// separateBulk moves the marked transfers and the large reads out of items. Each item of a stream is a call of its own, so the
 // others are online however many share a message.
 func (t *itemStream) separateBulk(items []*item) (online, bulk []*item) {
-	if t.queue != t.server.reads {
-		return items, nil
-	}
 	online = items[:0]
 	for _, current := range items {
-		if current.cost >= minBulkReadCost {
+		if current.isBulk || t.queue == t.server.reads && current.cost >= minBulkReadCost {
 			bulk = append(bulk, current)
 		} else {
 			online = append(online, current)
@@ -147,8 +144,8 @@ func (t *itemStream) waitForBacklog(ctx context.Context) error {
 }
 
 // getRefusal returns the error for items that arrive now, or nil if they may be admitted.
-func (t *itemStream) getRefusal() error {
-	if t.queue.IsRefusing(admission.Class{Identity: t.identity}) {
+func (t *itemStream) getRefusal(isBulk bool) error {
+	if t.queue.IsRefusing(admission.Class{Identity: t.identity, IsBulk: isBulk}) {
 		return admission.ErrOverloaded
 	}
 	return nil

@@ -1,0 +1,18 @@
+package admission
+
+import "github.com/cespare/xxhash/v2"
+
+// Peers connects a gateway to the others that use the same nodes.
+type Peers interface {
+	// ExchangeOnlineMask publishes ownMask, and returns the union of the masks that the others have recently published.
+	ExchangeOnlineMask(ownMask uint64) uint64
+}
+
+// onlineBit is set in the mask of a gateway with any online flow. The other bits are a Bloom filter of
+// the identities that are not overloaded on it.
+const onlineBit = 1 << 63
+
+func getIdentityMask(identity string) uint64 {
+	hash := xxhash.Sum64String(identity)
+	return 1<<(hash%63) | 1<<(hash>>32%63)
+}
