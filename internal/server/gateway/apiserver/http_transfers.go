@@ -8,6 +8,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/server/gateway/admission"
+	"github.com/kalden/kalden/internal/server/gateway/authentication"
 )
 
 var transferMethodsByPath = map[string]string{
@@ -23,6 +24,13 @@ func (h *httpAPI) routeTransfers(next http.Handler) http.Handler {
 		if method == "" || request.Method != http.MethodPost {
 			next.ServeHTTP(writer, request)
 			return
+		}
+		// A transfer that starts at once continues to its deadline anyway.
+		class := admission.Class{Identity: authentication.GetIdentity(request.Context())}
+		if request.ProtoMajor == 1 && method == kaldenv1.Ledger_PostTransfer_FullMethodName && !h.writes.HasBacklog(class) {
+			connection := getConnection(request.Context())
+			connection.ignoresDisconnect.Store(true)
+			defer connection.ignoresDisconnect.Store(false)
 		}
 		h.serveBody(writer, request, method, func(body []byte, reservation *admission.Reservation) {
 			if err := h.serveTransfers(writer, request, h.handlers[method], trimBody(body), reservation); err != nil {

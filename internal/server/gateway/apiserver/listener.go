@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalden/kalden/internal/network/inbound"
@@ -92,7 +93,7 @@ func (a *acceptor) acceptConnections(ctx context.Context, listener net.Listener,
 		socket := a.limiter.AddConnection(context.Background(), raw)
 		a.mutex.Unlock()
 		go func() {
-			connection, err := a.establishConnection(ctx, socket, settings)
+			connection, err := a.establishConnection(ctx, socket, raw, settings)
 			if err != nil {
 				slog.Debug("establish an API connection", "peer", socket.RemoteAddr(), "error", err)
 				_ = socket.Close()
@@ -111,10 +112,10 @@ func (a *acceptor) acceptConnections(ctx context.Context, listener net.Listener,
 	}
 }
 
-func (a *acceptor) establishConnection(ctx context.Context, socket *inbound.Connection, settings *tls.Config) (*apiConnection, error) {
+func (a *acceptor) establishConnection(ctx context.Context, socket *inbound.Connection, raw net.Conn, settings *tls.Config) (*apiConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	paced := a.pacer.PaceReads(socket)
+	paced := a.pacer.PaceReads(socket, raw)
 	secured := tls.Server(paced, settings)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		if plaintext, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext && plaintext.Conn != nil {
@@ -136,6 +137,17 @@ type apiConnection struct {
 	paced    *pacing.Connection
 	socket   *inbound.Connection
 	tlsState tls.ConnectionState
+	// ignoresDisconnect is set during an HTTP/1.1 request that is executed even if its client leaves.
+	ignoresDisconnect atomic.Bool
+}
+
+// Read implements net.Conn. Once net/http has a request's body, it reads one byte in another goroutine to detect
+// a disconnect, and aborts that read after the response. An empty result ends it at once, and is otherwise ignored.
+func (c *apiConnection) Read(buffer []byte) (int, error) {
+	if len(buffer) == 1 && c.ignoresDisconnect.Swap(false) {
+		return 0, nil
+	}
+	return c.Conn.Read(buffer)
 }
 
 type connectionKey struct{}

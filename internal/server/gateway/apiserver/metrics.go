@@ -20,12 +20,12 @@ var latencyBuckets = []float64{0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25
 
 // metrics are recorded outside the loop. The series of the transfer path are resolved in advance.
 type metrics struct {
-	registry                   *prometheus.Registry
-	callDuration               *prometheus.HistogramVec
-	streamReadDuration         prometheus.Observer
-	transferDurationByOutcome  []prometheus.Observer
-	streamCount                prometheus.Gauge
-	authenticationFailureCount prometheus.Counter
+	registry                                 *prometheus.Registry
+	callDuration                             *prometheus.HistogramVec
+	streamReadDuration, postTransferDuration prometheus.Observer
+	transferDurationByOutcome                []prometheus.Observer
+	streamCount                              prometheus.Gauge
+	authenticationFailureCount               prometheus.Counter
 }
 
 func newMetrics(registry *prometheus.Registry) *metrics {
@@ -35,6 +35,7 @@ func newMetrics(registry *prometheus.Registry) *metrics {
 		Name: "kalden_gateway_call_duration_seconds", Help: "Unary calls and streamed reads, by method and gRPC status code.", Buckets: latencyBuckets,
 	}, []string{"method", "code"})
 	m.streamReadDuration = m.callDuration.WithLabelValues(streamReadsMethod, codes.OK.String())
+	m.postTransferDuration = m.callDuration.WithLabelValues(path.Base(kaldenv1.Ledger_PostTransfer_FullMethodName), codes.OK.String())
 	transferDuration := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "kalden_gateway_transfer_duration_seconds", Help: "Transfers from arrival to result, by outcome.", Buckets: latencyBuckets,
 	}, []string{"outcome"})
@@ -50,6 +51,10 @@ func newMetrics(registry *prometheus.Registry) *metrics {
 }
 
 func (m *metrics) recordCall(fullMethod string, code codes.Code, latency time.Duration) {
+	if code == codes.OK && fullMethod == kaldenv1.Ledger_PostTransfer_FullMethodName {
+		m.postTransferDuration.Observe(latency.Seconds())
+		return
+	}
 	m.callDuration.WithLabelValues(path.Base(fullMethod), code.String()).Observe(latency.Seconds())
 }
 

@@ -1,6 +1,7 @@
 package pacing
 
 import (
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -23,14 +24,54 @@ type Connection struct {
 	// isStreaming is set while the latest input was a stream's message, which is a batch already.
 	isStreaming atomic.Bool
 
+	readDeadline, writeDeadline lazyDeadline
+
 	// These fields belong to Read. hasMoreInput means that the last read filled its buffer.
 	isMultiplexed, hasMoreInput bool
 	lastReadBytes               int
+	lowWater                    *lowWaterReader
 }
 
-// PaceReads returns socket with scheduled reads.
-func (p *Pacer) PaceReads(socket net.Conn) *Connection {
-	return &Connection{Conn: socket, pacer: p, released: make(chan struct{}, 1)}
+// PaceReads returns socket with scheduled reads. raw is socket without wrappers, which the reads of an
+// authenticated connection may bypass.
+func (p *Pacer) PaceReads(socket, raw net.Conn) *Connection {
+	c := &Connection{Conn: socket, pacer: p, released: make(chan struct{}, 1), lowWater: newLowWaterReader(raw)}
+	c.readDeadline.applyDeadline, c.writeDeadline.applyDeadline = socket.SetReadDeadline, socket.SetWriteDeadline
+	return c
+}
+
+// SetReadDeadline implements net.Conn.
+func (c *Connection) SetReadDeadline(deadline time.Time) error {
+	c.readDeadline.setDeadline(deadline)
+	return nil
+}
+
+// SetWriteDeadline implements net.Conn.
+func (c *Connection) SetWriteDeadline(deadline time.Time) error {
+	c.writeDeadline.setDeadline(deadline)
+	return nil
+}
+
+// SetDeadline implements net.Conn.
+func (c *Connection) SetDeadline(deadline time.Time) error {
+	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
+}
+
+// Write implements net.Conn.
+func (c *Connection) Write(data []byte) (int, error) {
+	c.writeDeadline.addUsers(1)
+	defer c.writeDeadline.addUsers(-1)
+	return c.Conn.Write(data)
+}
+
+func (c *Connection) readSocket(buffer []byte) (int, error) {
+	c.readDeadline.addUsers(1)
+	defer c.readDeadline.addUsers(-1)
+	// All three conditions stay true, so no other read meets a raised low-water mark.
+	if c.isMultiplexed && c.lowWater != nil && c.identity.Load() != nil {
+		return c.lowWater.Read(buffer)
+	}
+	return c.Conn.Read(buffer)
 }
 
 // RecordCall notes the start of a call. identity is empty if the call is not authenticated.
@@ -54,7 +95,7 @@ func (c *Connection) Read(buffer []byte) (byteCount int, err error) {
 	if c.isMultiplexed {
 		chargedBytes = c.waitForTurn()
 	}
-	byteCount, err = c.Conn.Read(buffer)
+	byteCount, err = c.readSocket(buffer)
 	if c.lastReadBytes = byteCount; !c.isMultiplexed && byteCount > 0 {
 		chargedBytes = c.waitForTurn()
 	}
