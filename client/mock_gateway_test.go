@@ -150,7 +150,9 @@ func connectClient(t testing.TB, options Options, gateways ...*mockGateway) *Cli
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
 	bulk := c.selectDispatcher(buildTransfers(maxOnlinePostingCount + 1))
 	for index := range gateways {
-		waitUntil(t, func() bool { return bulk.streams[index].isOpen.Load() && c.transfers.streams[index].isOpen.Load() && c.reads.streams[index].isOpen.Load() })
+		waitUntil(t, func() bool {
+			return bulk.streams[index].isOpen.Load() && c.transfers.streams[index].isOpen.Load() && c.reads.streams[index].isOpen.Load()
+		})
 	}
 	return c
 }
