@@ -121,6 +121,7 @@ func receiveMessage(ctx context.Context, reservation *admission.Reservation, hea
 func receiveOnlyMessage(ctx context.Context, reservation *admission.Reservation, message proto.Message) error {
 	header, err := receiveMessageHeader(ctx)
 	if err == nil {
+		getConnection(ctx).paced.RecordRequestSize(header.length)
 		_, err = receiveMessage(ctx, reservation, header, message)
 	}
 	if err == nil {

@@ -66,6 +66,7 @@ func (h *httpAPI) admitRequest(next runtime.HandlerFunc) runtime.HandlerFunc {
 // serveBody authorizes a call of method before it keeps any of the body, and holds the memory of the
 // call until respond has written the response.
 func (h *httpAPI) serveBody(writer http.ResponseWriter, request *http.Request, method string, respond func([]byte, *admission.Reservation)) {
+	getConnection(request.Context()).paced.RecordRequestSize(int(min(request.ContentLength, maxRequestBytes)))
 	reservation := h.newReservation(request.Context())
 	if request.ProtoMajor == 2 {
 		// net/http writes the last 4 KiB after the handler has returned, and then ends the context.

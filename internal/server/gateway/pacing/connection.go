@@ -12,6 +12,9 @@ const (
 	// maxOutputBytes is one TLS record.
 	maxOutputBytes = 16 << 10
 	closeTimeout   = time.Second
+	// A request of minBatchBytes or more is a batch. It takes less CPU time per byte than single calls,
+	// so only 1/batchChargeDivisor of it counts against the allowance of a tick.
+	minBatchBytes, batchChargeDivisor = 2 << 10, 4
 )
 
 // Connection is a socket whose reads a Pacer schedules. Calls of Read must not overlap.
@@ -23,6 +26,8 @@ type Connection struct {
 	identity atomic.Value
 	// isStreaming is set while the latest input was a stream's message, which is a batch already.
 	isStreaming atomic.Bool
+	// batchBytes is the announced input of batches that has not been deducted from a read.
+	batchBytes atomic.Int64
 
 	readDeadline, writeDeadline lazyDeadline
 
@@ -86,6 +91,22 @@ func (c *Connection) RecordCall(identity string) {
 // RecordStreamMessage exempts the connection from pacing until its next call.
 func (c *Connection) RecordStreamMessage() { c.isStreaming.Store(true) }
 
+// RecordRequestSize notes the length of a request that is about to be read.
+func (c *Connection) RecordRequestSize(byteCount int) {
+	if byteCount >= minBatchBytes && c.isPaced() {
+		c.batchBytes.Add(int64(byteCount))
+	}
+}
+
+// getCharge returns the part of a read of byteCount that counts against the allowance of a tick.
+func (c *Connection) getCharge(byteCount int) int {
+	batchBytes := min(c.batchBytes.Load(), int64(byteCount))
+	if batchBytes > 0 {
+		c.batchBytes.Add(-batchBytes)
+	}
+	return byteCount - int(batchBytes-batchBytes/batchChargeDivisor)
+}
+
 func (c *Connection) isPaced() bool { return c.pacer.isActive.Load() && !c.isStreaming.Load() }
 
 // Read implements net.Conn. A multiplexed connection waits before it reads, so that one read returns
@@ -96,11 +117,11 @@ func (c *Connection) Read(buffer []byte) (byteCount int, err error) {
 		chargedBytes = c.waitForTurn()
 	}
 	byteCount, err = c.readSocket(buffer)
-	if c.lastReadBytes = byteCount; !c.isMultiplexed && byteCount > 0 {
+	if c.lastReadBytes = c.getCharge(byteCount); !c.isMultiplexed && byteCount > 0 {
 		chargedBytes = c.waitForTurn()
 	}
 	if c.hasMoreInput = byteCount == len(buffer); c.isPaced() {
-		c.pacer.availableBytes.Add(int64(chargedBytes - byteCount))
+		c.pacer.availableBytes.Add(int64(chargedBytes - c.lastReadBytes))
 	}
 	return byteCount, err
 }

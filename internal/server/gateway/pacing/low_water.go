@@ -1,6 +1,7 @@
 package pacing
 
 import (
+	"errors"
 	"io"
 	"os"
 	"runtime"
@@ -59,10 +60,10 @@ func (r *lowWaterReader) Read(buffer []byte) (int, error) {
 
 // readDescriptor returns false to wait in the poller, and never does so with a raised low-water mark.
 func (r *lowWaterReader) readDescriptor(descriptor uintptr) bool {
-	for r.err = syscall.EINTR; r.err == syscall.EINTR; {
+	for r.err = syscall.EINTR; errors.Is(r.err, syscall.EINTR); {
 		r.byteCount, r.err = syscall.Read(int(descriptor), r.buffer)
 	}
-	if r.err != syscall.EAGAIN {
+	if !errors.Is(r.err, syscall.EAGAIN) {
 		if r.busyCount++; r.busyCount == minBusyReadCount {
 			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, busyLowWaterBytes) // Only the CPU time depends on it.
 		}

@@ -90,3 +90,21 @@ func TestWritesOfOneTickAreJoinedInOrder(t *testing.T) {
 		require.Equal(t, [][]byte{[]byte("ab"), []byte("c"), large, []byte("de")}, socket.writes)
 	})
 }
+
+func TestBatchesAreReadFasterThanSingleCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, isBacklogged := startPacer(t)
+		isBacklogged.Store(false)
+		connection, buffer := pacer.PaceReads(&fakeSocket{}, nil), make([]byte, getTickBytes())
+		countTicks := func(requestBytes int) time.Duration {
+			startTime := time.Now()
+			connection.RecordRequestSize(requestBytes)
+			for range 40 {
+				_, _ = connection.Read(buffer)
+			}
+			return time.Since(startTime) / tickInterval
+		}
+		require.InDelta(t, 40, int(countTicks(minBatchBytes-1)), 1)
+		require.InDelta(t, 40/batchChargeDivisor, int(countTicks(40*len(buffer))), 1)
+	})
+}
