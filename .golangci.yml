@@ -20,7 +20,7 @@ linters:
     presets:
       - std-error-handling
 run:
-  build-tags: [promtool]
+  build-tags: [loadbalancers, promtool]
   allow-parallel-runners: true
 issues:
   max-issues-per-linter: 0

@@ -23,6 +23,7 @@ operation replicates it to followers, and a replica that meets an unknown operat
 - The hello carries the oldest version, the latest one, and the cluster version. With only a range, a new binary that had dropped the cluster's version
   would look like proof that all others are too old, and they would exit.
 - A downgrade in the second before the raise can be missed. That process exits at its next check-in or handshake, and its peers close its connections within 250 ms.
+- A process believes the cluster version of any authenticated peer, because a process that is too old cannot reach placement. Each claim descends from a committed raise.
 - The check-in runs only in real processes, because it reads and writes files. The simulation runs with the latest version active.
 
 ## Test

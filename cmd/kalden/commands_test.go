@@ -1,6 +1,7 @@
 package main
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -54,11 +55,26 @@ func TestBadArgumentsNameTheValue(t *testing.T) {
 
 func TestInitCreatesAndExtendsACluster(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "bank")
-	create := []string{"init", "--directory", directory, "--node", "n1,a,127.0.0.1:7400", "--gateway", "g1,127.0.0.1:7401"}
+	silentGateway, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silentGateway.Close()
+	create := []string{"init", "--directory", directory, "--node", "n1,a,127.0.0.1:7400", "--gateway", "g1," + silentGateway.Addr().String()}
 	requireKaldenFailure(t, "memory_mib=4294967296 must be below", append(create, "--memory-mib=4294967296")...)
 	require.FileExists(t, runKaldenJSON(t, create...)["cluster_file"].(string))
 	requireKaldenFailure(t, "never overwrites", create...)
-	require.Contains(t, runKalden(t, "init", "add", "--directory", directory, "--node", "n2,b,127.0.0.1:7402"), filepath.Join(directory, "nodes", "n2"))
+
+	// While the cluster does not answer, only a removal and a command with --cluster fail.
+	withDirectory := func(args ...string) []string { return append(args, "--directory", directory, "--timeout", "100ms") }
+	stdout, stderr, err := captureKalden(t, withDirectory("init", "add", "--node", "n2,b,127.0.0.1:7402")...)
+	require.NoError(t, err)
+	require.Contains(t, stdout, filepath.Join(directory, "nodes", "n2"))
+	require.Contains(t, stderr, "not checked against the running processes")
+	requireKaldenFailure(t, "address=127.0.0.1:7402 belongs to another process", withDirectory("init", "add", "--node", "n3,b,127.0.0.1:7402")...)
+	requireKaldenFailure(t, "ask the cluster of", withDirectory("init", "remove", "n2")...)
+	runKalden(t, withDirectory("init", "replace", "n2")...)
+	runKalden(t, withDirectory("certificate", "rotate-ca", "cluster", "trust")...)
+	requireKaldenFailure(t, "ask the cluster of", withDirectory("certificate", "rotate-ca", "cluster", "reissue", "--cluster", filepath.Join(directory, "clients", "admin", "cluster.json"))...)
+	runKalden(t, withDirectory("certificate", "rotate-ca", "cluster", "reissue")...)
 	require.Len(t, runKaldenJSON(t, "certificate", "renew", "--directory", directory)["directories"], 3)
 
 	copied := filepath.Join(t.TempDir(), "copy")

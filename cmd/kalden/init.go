@@ -14,7 +14,7 @@ import (
 
 func init() {
 	initCommand := newInitCommand()
-	initCommand.AddCommand(newInitAddCommand())
+	initCommand.AddCommand(newInitAddCommand(), newInitReplaceCommand(), newInitRemoveCommand())
 	rootCommand.AddCommand(initCommand)
 }
 
@@ -86,22 +86,6 @@ func newInitCommand() *cobra.Command {
 			return err
 		}
 		return printMembers(command, *layout, topology)
-	}
-	return addJSONFlag(command)
-}
-
-func newInitAddCommand() *cobra.Command {
-	command := &cobra.Command{Use: "add", Short: "Create the directories of further nodes and gateways", Args: cobra.NoArgs}
-	layout := addDirectoryFlag(command)
-	var added provision.Topology
-	addMemberFlags(command, &added)
-	command.MarkFlagsOneRequired("node", "gateway")
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		err := layout.Update(func(directory *provision.Directory) error { return directory.AddMembers(added.Nodes, added.Gateways) })
-		if err != nil {
-			return err
-		}
-		return printMembers(command, *layout, added)
 	}
 	return addJSONFlag(command)
 }

@@ -29,6 +29,11 @@ type nodeChange struct {
 	countRemaining func(*kaldenv1.NodeInfo) uint32
 }
 
+var decommissioning = nodeChange{
+	name: "decommission", summary: "Move all replicas off nodes that leave the cluster",
+	start: kaldenv1.AdminClient.DecommissionNodes, finalStates: []string{"decommissioned"}, countRemaining: (*kaldenv1.NodeInfo).GetReplicaCount,
+}
+
 func init() {
 	nodeCommand.AddCommand(
 		newNodeListCommand(),
@@ -36,10 +41,7 @@ func init() {
 			name: "drain", summary: "Move all leaders off nodes that are about to stop for a short time",
 			start: kaldenv1.AdminClient.DrainNodes, finalStates: []string{"drained", "decommissioned"}, countRemaining: (*kaldenv1.NodeInfo).GetLeaderCount,
 		})),
-		addDryRunFlag(newNodeChangeCommand(nodeChange{
-			name: "decommission", summary: "Move all replicas off nodes that leave the cluster",
-			start: kaldenv1.AdminClient.DecommissionNodes, finalStates: []string{"decommissioned"}, countRemaining: (*kaldenv1.NodeInfo).GetReplicaCount,
-		})),
+		addDryRunFlag(newNodeChangeCommand(decommissioning)),
 		newNodeChangeCommand(nodeChange{
 			name: "undrain", summary: "Return drained or decommissioned nodes to service",
 			start: kaldenv1.AdminClient.UndrainNodes, finalStates: []string{"active"}, countRemaining: func(*kaldenv1.NodeInfo) uint32 { return 1 },

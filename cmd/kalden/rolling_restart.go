@@ -106,6 +106,10 @@ func (r *rollingRestart) selectProcesses(ctx context.Context, names []string) er
 	}
 	for _, gateway := range gateways {
 		gatewayNames = append(gatewayNames, gateway.Name)
+		// An earlier command may just have restarted it. Its clock may be ahead.
+		if startTime := time.Unix(0, min(int64(gateway.StartTime), time.Now().UnixNano())); startTime.After(r.gatewayReadyTime) {
+			r.gatewayReadyTime = startTime
+		}
 	}
 	if !r.isSelected {
 		names = slices.Concat(nodeNames, gatewayNames)

@@ -57,7 +57,7 @@ func startLoad(t *testing.T, clusterFile, namespace string) (finishLoad func()) 
 }
 
 // createRestartProgram returns a script that has the test restart a process, through two named pipes.
-func createRestartProgram(t *testing.T, local *devcluster.Cluster) string {
+func createRestartProgram(t *testing.T, findProcess func(name string) *devcluster.Process) string {
 	directory := t.TempDir()
 	openPipe := func(name string) *os.File {
 		require.NoError(t, syscall.Mkfifo(filepath.Join(directory, name), 0o600))
@@ -70,7 +70,7 @@ func createRestartProgram(t *testing.T, local *devcluster.Cluster) string {
 	go func() {
 		for lines := bufio.NewScanner(requests); lines.Scan(); {
 			kind, name, _ := strings.Cut(lines.Text(), " ")
-			process := local.FindProcess(name)
+			process := findProcess(name)
 			assert.Equal(t, process.Command[1], kind)
 			process.Stop()
 			assert.NoError(t, process.Start())
@@ -96,7 +96,7 @@ func TestRollingRestartFailsNoTransfer(t *testing.T) {
 	require.NoError(t, config.WriteJSON(outdatedFile, outdated, config.SecretMode))
 
 	finishLoad := startLoad(t, local.GetClusterFile(), "restart")
-	result := runKaldenJSON(t, "rolling-restart", "--command", createRestartProgram(t, local), "--gateway-pause", "0", "--cluster", outdatedFile)
+	result := runKaldenJSON(t, "rolling-restart", "--command", createRestartProgram(t, local.FindProcess), "--gateway-pause", "0", "--cluster", outdatedFile)
 	finishLoad()
 
 	require.Equal(t, []any{"node-1", "node-2", "node-3", "gateway-1", "gateway-2"}, result["restarted"])
@@ -137,7 +137,7 @@ func TestRollingRestartStopsBeforeItWouldCauseAnOutage(t *testing.T) {
 	require.NotContains(t, runKalden(t, "node", "list"), "drain")
 
 	// A named node that is down restarts before the others.
-	result := runKaldenJSON(t, "rolling-restart", "--command", createRestartProgram(t, local), "node-1", "node-3")
+	result := runKaldenJSON(t, "rolling-restart", "--command", createRestartProgram(t, local.FindProcess), "node-1", "node-3")
 	require.Equal(t, []any{"node-3", "node-1"}, result["restarted"])
 }
 
@@ -148,7 +148,7 @@ func TestRollingRestartSkipsDeadProcesses(t *testing.T) {
 	devcluster.KillProcesses([]*devcluster.Process{local.Nodes[1], local.Gateways[0]})
 	waitUntil(t, "node-2 counts as down", func() bool { return runKaldenJSON(t, "status")["live_node_count"] == 3.0 })
 
-	result := runKaldenJSON(t, "rolling-restart", "--command", createRestartProgram(t, local), "--gateway-pause", "0")
+	result := runKaldenJSON(t, "rolling-restart", "--command", createRestartProgram(t, local.FindProcess), "--gateway-pause", "0")
 	finishLoad()
 	require.ElementsMatch(t, []any{"node-1", "node-3", "node-4", "gateway-2", "gateway-3"}, result["restarted"])
 	require.Equal(t, []any{"node-2", "gateway-1"}, result["skipped"])

@@ -95,13 +95,13 @@ func TestRotationUnderLoadFailsNoTransfer(t *testing.T) {
 
 	renewCertificates(t, local, func() { runKalden(t, "certificate", "renew", "--directory", directory) })
 	// New connections of all three kinds now have a renewed certificate at the end that kept running.
-	runKalden(t, "rolling-restart", "--command", createRestartProgram(t, local), "node-1", "gateway-1")
+	runKalden(t, "rolling-restart", "--command", createRestartProgram(t, local.FindProcess), "--gateway-pause", "0", "node-1", "gateway-1")
 	finishNewLoad()
 }
 
 func TestCARotationUnderLoadFailsNoTransfer(t *testing.T) {
 	local := startAdminClusterWith(t, devcluster.Options{})
-	directory, restartProgram := filepath.Dir(local.GetClusterFile()), createRestartProgram(t, local)
+	directory, restartProgram := filepath.Dir(local.GetClusterFile()), createRestartProgram(t, local.FindProcess)
 	rotateBoth := func(step string) {
 		for _, authority := range []string{"cluster", "api"} {
 			runKalden(t, "certificate", "rotate-ca", authority, step, "--directory", directory)
@@ -132,7 +132,7 @@ func TestCARotationUnderLoadFailsNoTransfer(t *testing.T) {
 	_, err = local.AddNode()
 	require.NoError(t, err)
 	waitUntil(t, "the new node is live", func() bool { return runKaldenJSON(t, "status")["live_node_count"] == 4.0 })
-	runKalden(t, "rolling-restart", "--command", restartProgram, "node-1", "gateway-1")
+	runKalden(t, "rolling-restart", "--command", restartProgram, "--gateway-pause", "0", "node-1", "gateway-1")
 	finishThirdLoad := startLoad(t, createCredential("payments-2"), "third")
 	finishSecondLoad()
 	requireKaldenFailure(t, "credentials=payments-1 have", "certificate", "rotate-ca", "api", "drop", "--directory", directory)

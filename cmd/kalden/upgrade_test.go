@@ -70,7 +70,7 @@ func waitForDifferences(t *testing.T, expected ...string) {
 func TestRollingUpgradeFailsNoTransfer(t *testing.T) {
 	nextBinary := buildNextRelease(t)
 	local := startAdminClusterWith(t, devcluster.Options{GatewayCount: 3})
-	oldBinary, restartProgram := local.Nodes[0].Command[0], createRestartProgram(t, local)
+	oldBinary, restartProgram := local.Nodes[0].Command[0], createRestartProgram(t, local.FindProcess)
 	installBinary := func(binary string, names ...string) {
 		for _, name := range names {
 			local.FindProcess(name).Command[0] = binary

@@ -68,6 +68,13 @@ func (r *portReservations) reserveFreeAddress() (string, error) {
 	return "", fmt.Errorf("find a free loopback port: %w", err)
 }
 
+// ReserveAddress returns a free loopback address for a process beside a cluster, and the function that ends the reservation.
+func ReserveAddress() (address string, release func(), err error) {
+	ports := new(portReservations)
+	address, err = ports.reserveFreeAddress()
+	return address, ports.releaseAll, err
+}
+
 func (r *portReservations) releaseAll() {
 	for _, reservation := range *r {
 		reservation.Close()

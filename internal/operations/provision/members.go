@@ -4,7 +4,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"path/filepath"
 	"slices"
@@ -31,51 +30,6 @@ func forEachMember(members []Member, visit func(index int, member Member) error)
 		group.Go(func() error { return visit(index, member) })
 	}
 	return group.Wait()
-}
-
-// AddMembers writes the directories of further nodes and gateways. A new node has an empty data
-// directory, and joins through the seeds when it starts.
-func (d *Directory) AddMembers(nodes, gateways []Member) error {
-	d.topology.Nodes = append(d.topology.Nodes, nodes...)
-	d.topology.Gateways = append(d.topology.Gateways, gateways...)
-	if err := d.topology.validateFields(); err != nil {
-		return err
-	}
-	err := errors.Join(
-		forEachMember(nodes, func(_ int, member Member) error { return d.createNode(member) }),
-		d.createGateways(gateways),
-	)
-	if err == nil && len(gateways) > 0 {
-		err = d.extendClusterFiles(gateways)
-	}
-	if err != nil {
-		return err
-	}
-	return d.writeTopology()
-}
-
-// extendClusterFiles adds gateways to the cluster files that the operator has not deleted.
-func (d *Directory) extendClusterFiles(gateways []Member) error {
-	credentials, err := d.ListCredentials()
-	if err != nil {
-		return err
-	}
-	for _, credential := range credentials {
-		var cluster config.Cluster
-		if err := config.ReadJSON(d.GetClusterFile(credential.Name), &cluster); errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		for _, gateway := range gateways {
-			cluster.Gateways = slices.DeleteFunc(cluster.Gateways, func(listed config.ClusterGateway) bool { return listed.Name == gateway.Name })
-			cluster.Gateways = append(cluster.Gateways, config.ClusterGateway{Name: gateway.Name, URL: "https://" + gateway.Address})
-		}
-		if err := config.WriteJSON(d.GetClusterFile(credential.Name), cluster, config.SecretMode); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // ApplySettings rewrites the configuration file of every process, if settings are not the current ones.

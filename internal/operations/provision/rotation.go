@@ -37,13 +37,28 @@ const (
 	trustedSuffix = "-ca.crt"
 )
 
-func (d *Directory) getAuthorityFile(authority Authority, suffix string) string {
-	return d.getOperatorFile(string(authority) + suffix)
+func (l Layout) getAuthorityFile(authority Authority, suffix string) string {
+	return l.getOperatorFile(string(authority) + suffix)
 }
 
 func (d *Directory) hasAuthorityFile(authority Authority, suffix string) bool {
 	_, err := os.Stat(d.getAuthorityFile(authority, suffix))
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// AuthorityKeyIDs holds the config.FormatKeyID of the CAs of one Authority. Next and Previous are empty outside their steps of a rotation.
+type AuthorityKeyIDs struct{ Signing, Next, Previous string }
+
+// ReadAuthorityKeyIDs returns the state of the rotation of authority.
+func (l Layout) ReadAuthorityKeyIDs(authority Authority) (keyIDs AuthorityKeyIDs, err error) {
+	for suffix, field := range map[string]*string{signingSuffix: &keyIDs.Signing, nextSuffix: &keyIDs.Next, previousSuffix: &keyIDs.Previous} {
+		found, err := config.ListAuthorityKeyIDs(l.getAuthorityFile(authority, suffix))
+		if err != nil && (suffix == signingSuffix || !errors.Is(err, fs.ErrNotExist)) {
+			return keyIDs, err
+		}
+		*field = strings.Join(found, ",")
+	}
+	return keyIDs, nil
 }
 
 func (d *Directory) getClusterID() config.ClusterID {

@@ -24,6 +24,9 @@ const (
 	TrustedSuffix = "_trusted_cas"
 )
 
+// TimeoutScaleAttribute has config.Process.TimeoutScale as a decimal number.
+const TimeoutScaleAttribute = "timeout_scale"
+
 // description collects the attributes of a process.
 type description struct {
 	attributes map[string]string
@@ -32,7 +35,7 @@ type description struct {
 
 func newDescription(settings *config.Process) description {
 	return description{tlsByName: map[string]*tls.Config{}, attributes: map[string]string{
-		"release": monitoring.GetVersion(), "timeout_scale": fmt.Sprint(cmp.Or(settings.TimeoutScale, 1)),
+		"release": monitoring.GetVersion(), TimeoutScaleAttribute: fmt.Sprint(cmp.Or(settings.TimeoutScale, 1)),
 	}}
 }
 

@@ -1,0 +1,206 @@
+package main
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/durable"
+	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/operations/provision"
+	"github.com/kalden/kalden/internal/server/config"
+)
+
+// serverCluster follows the documentation for real servers: each process runs in a copy of its directory.
+type serverCluster struct {
+	t         *testing.T
+	layout    provision.Layout
+	processes map[string]*devcluster.Process
+	sources   map[string]string
+}
+
+func reserveAddress(t *testing.T) string {
+	address, release, err := devcluster.ReserveAddress()
+	require.NoError(t, err)
+	t.Cleanup(release)
+	return address
+}
+
+// startServerCluster starts three nodes, and two gateways that share the host "localhost".
+func startServerCluster(t *testing.T) *serverCluster {
+	c := &serverCluster{t: t, layout: provision.Layout(filepath.Join(t.TempDir(), "bank")), processes: map[string]*devcluster.Process{}, sources: map[string]string{}}
+	topology := provision.Topology{Version: 1, Settings: provision.Settings{MemoryMiB: 128, NodeCPUCount: 2, GatewayCPUCount: 2}}
+	if runtime.GOMAXPROCS(0) < 4 {
+		topology.Settings.TimeoutScale = 2 // As `kalden dev` chooses for five processes.
+	}
+	for index, rack := range []string{"a", "b", "c"} {
+		topology.Nodes = append(topology.Nodes, provision.Member{Name: fmt.Sprint("node-", index+1), Rack: rack, Address: reserveAddress(t)})
+	}
+	for _, name := range []string{"gateway-1", "gateway-2"} {
+		topology.Gateways = append(topology.Gateways, provision.Member{Name: name, Address: reserveAddress(t), Hosts: []string{"localhost"}})
+	}
+	topologyFile := filepath.Join(t.TempDir(), "topology.json")
+	require.NoError(t, config.WriteJSON(topologyFile, topology, config.PublicMode))
+	t.Setenv(clusterVariable, c.layout.GetClusterFile(provision.AdminCredential))
+	c.runAndDeploy("init", "--topology", topologyFile)
+	c.waitUntilHealthy(3, 2)
+	return c
+}
+
+func (c *serverCluster) withDirectory(args ...string) []string {
+	return append(args, "--directory", string(c.layout))
+}
+
+// requireRefusal runs a command of the directory with a short wait for a change of the cluster.
+func (c *serverCluster) requireRefusal(expectedMessage string, args ...string) {
+	c.t.Helper()
+	waitUntil(c.t, "the refusal is "+expectedMessage, func() bool {
+		_, stderr, err := captureKalden(c.t, c.withDirectory(append(args, "--timeout", "500ms", "--cluster", os.Getenv(clusterVariable))...)...)
+		require.EqualError(c.t, err, "exit status 1")
+		return strings.Contains(stderr, expectedMessage)
+	})
+}
+
+// runAndDeploy runs a command, copies each directory that it prints, and starts the process there.
+func (c *serverCluster) runAndDeploy(args ...string) {
+	c.t.Helper()
+	var summary memberSummary
+	require.NoError(c.t, json.Unmarshal([]byte(runKalden(c.t, c.withDirectory(append(args, "--json")...)...)), &summary))
+	for _, member := range summary.Processes {
+		server := c.t.TempDir()
+		require.NoError(c.t, os.CopyFS(server, os.DirFS(member.Directory)))
+		process := &devcluster.Process{
+			Name: member.Name, Address: member.Address, LogFile: filepath.Join(server, "log"),
+			Command: []string{devclustertest.GetBinary(c.t), member.Role, "--config", provision.GetConfigFile(server)},
+		}
+		require.NoError(c.t, process.Start())
+		c.processes[member.Name], c.sources[member.Name] = process, member.Directory
+		c.t.Cleanup(func() {
+			if process.Kill(); c.t.Failed() {
+				c.t.Logf("log of %s:\n%s", process.Name, process.ReadLogTail(20))
+			}
+		})
+	}
+}
+
+func (c *serverCluster) findProcess(name string) *devcluster.Process { return c.processes[name] }
+
+// copyFile copies one file of each named process to its server.
+func (c *serverCluster) copyFile(fileName string, names ...string) {
+	for _, name := range names {
+		content, err := os.ReadFile(filepath.Join(c.sources[name], fileName))
+		require.NoError(c.t, err)
+		require.NoError(c.t, durable.WriteFile(filepath.Join(filepath.Dir(getConfigFile(c.processes[name])), fileName), content, config.SecretMode))
+	}
+}
+
+// waitUntilHealthy also requires that every process has reported its version, and that none differs.
+func (c *serverCluster) waitUntilHealthy(nodeCount, gatewayCount int) {
+	c.t.Helper()
+	waitUntil(c.t, fmt.Sprintf("%d nodes and %d gateways are healthy", nodeCount, gatewayCount), func() bool {
+		processes, _, _ := captureKalden(c.t, "processes")
+		if strings.Count(processes, " true ") != nodeCount+gatewayCount || strings.Contains(processes, " false ") || strings.Count(processes, "release=") != nodeCount+gatewayCount {
+			return false
+		}
+		status := runKaldenJSON(c.t, "status")
+		return status["under_replicated_range_count"] == 0.0 && status["gateway_problem"] == "" && len(status["differences"].([]any)) == 0
+	})
+}
+
+func TestEachChangeOfMembersIsOneCommandAndOneCopy(t *testing.T) {
+	c := startServerCluster(t)
+	finishLoad := startLoad(t, os.Getenv(clusterVariable), "members")
+
+	c.requireRefusal("node-1 is running: stop it first", "init", "replace", "node-1")
+	c.processes["node-1"].Kill()
+	c.runAndDeploy("init", "replace", "node-1", "--address", reserveAddress(t))
+	c.waitUntilHealthy(3, 2)
+	c.processes["node-2"].Kill()
+	c.runAndDeploy("init", "replace", "node-2")
+	c.waitUntilHealthy(3, 2)
+	c.processes["gateway-1"].Kill()
+	c.runAndDeploy("init", "replace", "gateway-1")
+	c.waitUntilHealthy(3, 2)
+
+	c.requireRefusal("add a node first", "init", "remove", "node-3")
+	c.runAndDeploy("init", "add", "--node", "node-4,c,"+reserveAddress(t), "--gateway", "gateway-3,"+reserveAddress(t))
+	c.waitUntilHealthy(4, 3)
+	authorities, err := config.LoadCertificatePool(filepath.Join(c.sources["gateway-3"], "api-ca.crt"))
+	require.NoError(t, err)
+	connection, err := tls.Dial("tcp", c.processes["gateway-3"].Address, &tls.Config{RootCAs: authorities, ServerName: "localhost"})
+	require.NoError(t, err)
+	require.NoError(t, connection.Close())
+
+	// The address of a decommissioned node is free once that has stopped.
+	reuseAddress := []string{"init", "add", "--node", "node-5,c," + c.processes["node-3"].Address}
+	c.requireRefusal("belongs to another process", reuseAddress...)
+	runKalden(t, "node", "decommission", "node-3")
+	c.requireRefusal("decommissioned, and still running", reuseAddress...)
+	c.processes["node-3"].Stop()
+	c.runAndDeploy(reuseAddress...)
+	c.waitUntilHealthy(4, 3)
+
+	c.requireRefusal(`name="node-9" is neither`, "init", "remove", "node-4", "node-9")
+	c.requireRefusal("stop these gateways first", "init", "remove", "gateway-2")
+	c.processes["gateway-2"].Stop()
+	runKalden(t, c.withDirectory("init", "remove", "gateway-2", "node-4")...)
+	c.processes["node-4"].Stop()
+	c.waitUntilHealthy(3, 2)
+	require.NoDirExists(t, c.sources["node-4"])
+	clusterFile, err := os.ReadFile(os.Getenv(clusterVariable))
+	require.NoError(t, err)
+	require.NotContains(t, string(clusterFile), "gateway-2")
+
+	// A name returns to service, although placement has it as decommissioned.
+	c.runAndDeploy("init", "add", "--node", "node-4,a,"+reserveAddress(t))
+	c.waitUntilHealthy(4, 2)
+	finishLoad()
+
+	otherDirectory := filepath.Join(t.TempDir(), "other")
+	runKalden(t, "init", "--directory", otherDirectory, "--topology", filepath.Join(string(c.layout), "operator", "topology.json"))
+	requireKaldenFailure(t, "this is another cluster", "init", "remove", "node-4", "--directory", otherDirectory, "--cluster", os.Getenv(clusterVariable))
+}
+
+func TestRotationStepThatWouldCutOffAProcessIsRefused(t *testing.T) {
+	c := startServerCluster(t)
+	restart := func(names ...string) {
+		runKalden(t, append([]string{"rolling-restart", "--command", createRestartProgram(t, c.findProcess), "--gateway-pause", "0"}, names...)...)
+	}
+	rotate := func(step string) []string { return c.withDirectory("certificate", "rotate-ca", "cluster", step) }
+	finishLoad := startLoad(t, os.Getenv(clusterVariable), "rotation")
+
+	runKalden(t, rotate("trust")...)
+	c.copyFile("cluster-ca.crt", "node-1", "node-2", "gateway-1", "gateway-2")
+	restart("node-1", "node-2", "node-3", "gateway-1")
+	c.processes["gateway-2"].Stop()
+	waitForDifferences(t, "cluster_trusted_cas [node-3 gateway-2]")
+	c.requireRefusal(": node-3, gateway-2 (down). Copy cluster-ca.crt", "certificate", "rotate-ca", "cluster", "reissue")
+	c.copyFile("cluster-ca.crt", "node-3")
+	restart("node-3", "gateway-2")
+	runKalden(t, rotate("reissue")...)
+
+	c.copyFile("cluster.pem", "node-1", "node-3", "gateway-1", "gateway-2")
+	waitForDifferences(t, "cluster_certificate_issuer [node-2]")
+	c.requireRefusal(": node-2. Copy cluster.pem", "certificate", "rotate-ca", "cluster", "drop")
+	c.copyFile("cluster.pem", "node-2")
+	runKalden(t, rotate("drop")...)
+	c.copyFile("cluster-ca.crt", "node-1", "node-2", "node-3", "gateway-1", "gateway-2")
+
+	// The last restart also shows a changed setting, and credentials that one gateway lacks.
+	replaceFile(t, getConfigFile(c.processes["node-2"]), func(content string) string {
+		return strings.Replace(content, `"placement": {}`, `"placement": {"replace_after": "1m"}`, 1)
+	})
+	restart()
+	runKalden(t, c.withDirectory("credential", "create", "reader", "--roles", "read")...)
+	c.copyFile("credentials.json", "gateway-2")
+	waitForDifferences(t, "credentials [gateway-2]", "placement [node-2]")
+	finishLoad()
+}
