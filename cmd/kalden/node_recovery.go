@@ -31,23 +31,3 @@ func runAcceptDataLoss(command *cobra.Command, arguments []string, cluster *clie
 		fmt.Fprintln(output, "Run `kalden audit`, and verify an export against your latest checkpoint.")
 	})
 }
-
-// printRecoveryStatus writes the lines of `kalden status` about old and damaged disks.
-func printRecoveryStatus(output io.Writer, status *kaldenv1.ClusterStatus) {
-	for _, wait := range status.WaitingRanges {
-		format := "Waiting\t%d ranges on %s wait for %s, which may have acknowledged entries that they lack: start it"
-		switch wait.Cause {
-		case "no_majority":
-			fmt.Fprintf(output, "Waiting\t%d ranges on %s have no majority, and wait for %s\n", wait.RangeCount, wait.Node, wait.AwaitedNode)
-			continue
-		case "lost_entries":
-			format = "Waiting\t%d ranges on %s lack entries that the disk of %s has lost: restore a backup"
-		case "conflict":
-			format = "Stopped\t%d ranges on %s have a history that conflicts with that of %s: restore a backup"
-		}
-		fmt.Fprintf(output, format+", or run `kalden node accept-data-loss %[3]s`\n", wait.RangeCount, wait.Node, wait.AwaitedNode)
-	}
-	if status.SharedAnchorNodeCount > 0 {
-		fmt.Fprintf(output, "Warning\t%d nodes have their anchor on the device of their data: set anchor_directory\n", status.SharedAnchorNodeCount)
-	}
-}

@@ -18,27 +18,13 @@ func init() {
 func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error {
 	status, err := cluster.Admin.GetStatus(command.Context(), &kaldenv1.GetStatusRequest{})
 	if err != nil {
-		return err
+		return fmt.Errorf("no gateway gave a status, so it is unknown whether money is moving; check the gateways and the credential: %w", err)
 	}
 	return printResult(command, status, func(output io.Writer) {
+		printDiagnosis(output, status.Diagnosis)
 		fmt.Fprintf(output, "Nodes\t%d of %d live\n", status.LiveNodeCount, status.NodeCount)
 		fmt.Fprintf(output, "Ranges\t%d: %d unavailable, %d under-replicated, %d moving\n",
 			status.RangeCount, status.UnavailableRangeCount, status.UnderReplicatedRangeCount, status.MovingRangeCount)
-		if status.RackDependentRangeCount > 0 {
-			fmt.Fprintf(output, "Racks\t%d ranges have their majority in one rack\n", status.RackDependentRangeCount)
-		}
-		for _, stopped := range status.StoppedReplicas {
-			fmt.Fprintf(output, "Stopped\t%s has stopped ranges %v on a violated invariant: see its log\n", stopped.Node, stopped.RangeIds)
-		}
-		for _, degraded := range status.DegradedNodes {
-			fmt.Fprintf(output, "Degraded\t%s hands over its leaders: %s\n", degraded.Node, degraded.Cause)
-		}
-		for _, link := range status.DegradedLinks {
-			fmt.Fprintf(output, "Degraded link\t%s to %s: %s\n", link.Node, link.Peer, link.Cause)
-		}
-		if status.GatewayProblem != "" {
-			fmt.Fprintf(output, "Gateway not ready\t%s\n", status.GatewayProblem)
-		}
 		fmt.Fprintf(output, "Oracle leader\t%s\n", cmp.Or(status.Oracle.GetLeader(), "none"))
 		fmt.Fprintf(output, "Placement leader\t%s\n", cmp.Or(status.Placement.GetLeader(), "none"))
 		fmt.Fprintf(output, "Evidence tail\trange %d, leader %s\n", status.EvidenceTail.GetRangeId(), cmp.Or(status.EvidenceTail.GetLeader(), "none"))
@@ -62,9 +48,16 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 			fmt.Fprintf(output, "Backup scan\t%s\n", scan)
 		}
 		printDifferences(output, status)
-		printRecoveryStatus(output, status)
-		if status.IsPartial {
-			fmt.Fprintln(output, "Placement did not answer, so the counts are incomplete.")
-		}
 	})
+}
+
+// printDiagnosis writes lines without tabs, which do not widen the table below them.
+func printDiagnosis(output io.Writer, diagnosis *kaldenv1.Diagnosis) {
+	if diagnosis == nil { // The gateway has an older version.
+		return
+	}
+	fmt.Fprintf(output, "%s\n\n", diagnosis.Summary)
+	for _, problem := range diagnosis.Problems {
+		fmt.Fprintf(output, "%s: %s\n  %s\n\n", problem.Severity, problem.Description, problem.Action)
+	}
 }

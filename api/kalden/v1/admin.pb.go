@@ -149,6 +149,7 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 
 type ClusterStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
+	Diagnosis *Diagnosis             `protobuf:"bytes,150,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
 	Oracle    *RangeLeader           `protobuf:"bytes,1,opt,name=oracle,proto3" json:"oracle,omitempty"`
 	Placement *RangeLeader           `protobuf:"bytes,2,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The range that contains the current timestamp; with several tails, that of tail 0.
@@ -178,8 +179,8 @@ type ClusterStatus struct {
 	SharedAnchorNodeCount uint32 `protobuf:"varint,51,opt,name=shared_anchor_node_count,json=sharedAnchorNodeCount,proto3" json:"shared_anchor_node_count,omitempty"`
 	// Ranges whose replicas or leader the scheduler is moving.
 	MovingRangeCount uint32 `protobuf:"varint,11,opt,name=moving_range_count,json=movingRangeCount,proto3" json:"moving_range_count,omitempty"`
-	// Set if placement did not answer. node_count and range_count are then the last known values,
-	// and the other counts are lower bounds.
+	// Set if placement did not answer. live_node_count then counts the nodes that answered the gateway,
+	// node_count and range_count are the last known values, and the other counts are lower bounds.
 	IsPartial bool `protobuf:"varint,12,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// The size and the timestamp of the newest checkpoint that the gateway has seen. The timestamp is
 	// zero if it has seen none.
@@ -239,6 +240,13 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
 	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClusterStatus) GetDiagnosis() *Diagnosis {
+	if x != nil {
+		return x.Diagnosis
+	}
+	return nil
 }
 
 func (x *ClusterStatus) GetOracle() *RangeLeader {
@@ -824,7 +832,9 @@ func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
 	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
-// If placement does not answer, only the first four fields are set.
+// If status.is_partial is set, nodes have no figures and are live if they answered this gateway, the other
+// gateways are as placement last listed them, the ranges are those that this gateway has used, and
+// hot_accounts and oldest_lock are not set.
 type Overview struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the gateway that answered.
@@ -842,7 +852,10 @@ type Overview struct {
 	// Up to 10, the busiest first.
 	HotAccounts []*HotAccount `protobuf:"bytes,8,rep,name=hot_accounts,json=hotAccounts,proto3" json:"hot_accounts,omitempty"`
 	// Absent if there is no lock.
-	OldestLock    *LockInfo `protobuf:"bytes,9,opt,name=oldest_lock,json=oldestLock,proto3" json:"oldest_lock,omitempty"`
+	OldestLock *LockInfo      `protobuf:"bytes,9,opt,name=oldest_lock,json=oldestLock,proto3" json:"oldest_lock,omitempty"`
+	Gateways   []*GatewayInfo `protobuf:"bytes,10,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// The client identities that have a credential with the role post.
+	Identities    []string `protobuf:"bytes,11,rep,name=identities,proto3" json:"identities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -936,6 +949,20 @@ func (x *Overview) GetHotAccounts() []*HotAccount {
 func (x *Overview) GetOldestLock() *LockInfo {
 	if x != nil {
 		return x.OldestLock
+	}
+	return nil
+}
+
+func (x *Overview) GetGateways() []*GatewayInfo {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+func (x *Overview) GetIdentities() []string {
+	if x != nil {
+		return x.Identities
 	}
 	return nil
 }
@@ -1913,6 +1940,9 @@ func (x *ListGatewaysResponse) GetIsPartial() bool {
 type GatewayInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Results per second over the last second: COMMITTED, and NOT_ATTEMPTED or UNKNOWN.
+	CommittedRate uint32 `protobuf:"varint,10,opt,name=committed_rate,json=committedRate,proto3" json:"committed_rate,omitempty"`
+	RetryRate     uint32 `protobuf:"varint,11,opt,name=retry_rate,json=retryRate,proto3" json:"retry_rate,omitempty"`
 	// Why the gateway's /readyz fails. Empty if it is ready.
 	Problem string `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Empty if its configuration names no host.
@@ -1960,6 +1990,20 @@ func (x *GatewayInfo) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *GatewayInfo) GetCommittedRate() uint32 {
+	if x != nil {
+		return x.CommittedRate
+	}
+	return 0
+}
+
+func (x *GatewayInfo) GetRetryRate() uint32 {
+	if x != nil {
+		return x.RetryRate
+	}
+	return 0
 }
 
 func (x *GatewayInfo) GetProblem() string {
@@ -2352,15 +2396,16 @@ var File_kalden_v1_admin_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x16kalden/v1/ledger.proto\x1a\x19kalden/v1/processes.proto\x1a\x15kalden/v1/trace.proto\"<\n" +
+	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x19kalden/v1/diagnosis.proto\x1a\x16kalden/v1/ledger.proto\x1a\x19kalden/v1/processes.proto\x1a\x15kalden/v1/trace.proto\"<\n" +
 	"\x1bSetEvidenceTailCountRequest\x12\x1d\n" +
 	"\n" +
 	"tail_count\x18\x01 \x01(\rR\ttailCount\"=\n" +
 	"\x1cSetEvidenceTailCountResponse\x12\x1d\n" +
 	"\n" +
 	"tail_count\x18\x01 \x01(\rR\ttailCount\"\x12\n" +
-	"\x10GetStatusRequest\"\x9e\f\n" +
-	"\rClusterStatus\x12.\n" +
+	"\x10GetStatusRequest\"\xd3\f\n" +
+	"\rClusterStatus\x123\n" +
+	"\tdiagnosis\x18\x96\x01 \x01(\v2\x14.kalden.v1.DiagnosisR\tdiagnosis\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
 	"\tplacement\x18\x02 \x01(\v2\x16.kalden.v1.RangeLeaderR\tplacement\x12;\n" +
 	"\revidence_tail\x18\x03 \x01(\v2\x16.kalden.v1.RangeLeaderR\fevidenceTail\x12/\n" +
@@ -2419,7 +2464,7 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x16AcceptDataLossResponse\x129\n" +
 	"\vended_waits\x18\x01 \x03(\v2\x18.kalden.v1.WaitingRangesR\n" +
 	"endedWaits\"\x14\n" +
-	"\x12GetOverviewRequest\"\xf6\x03\n" +
+	"\x12GetOverviewRequest\"\xca\x04\n" +
 	"\bOverview\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12!\n" +
 	"\fgateway_time\x18\x02 \x01(\x04R\vgatewayTime\x12M\n" +
@@ -2430,7 +2475,12 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x17under_replicated_ranges\x18\a \x03(\v2\x14.kalden.v1.RangeInfoR\x15underReplicatedRanges\x128\n" +
 	"\fhot_accounts\x18\b \x03(\v2\x15.kalden.v1.HotAccountR\vhotAccounts\x124\n" +
 	"\voldest_lock\x18\t \x01(\v2\x13.kalden.v1.LockInfoR\n" +
-	"oldestLock\"\xab\x01\n" +
+	"oldestLock\x122\n" +
+	"\bgateways\x18\n" +
+	" \x03(\v2\x16.kalden.v1.GatewayInfoR\bgateways\x12\x1e\n" +
+	"\n" +
+	"identities\x18\v \x03(\tR\n" +
+	"identities\"\xab\x01\n" +
 	"\x11OutcomeStatistics\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.kalden.v1.OutcomeR\aoutcome\x12%\n" +
 	"\x0etransfer_count\x18\x02 \x01(\x04R\rtransferCount\x12A\n" +
@@ -2504,9 +2554,13 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x14ListGatewaysResponse\x122\n" +
 	"\bgateways\x18\x01 \x03(\v2\x16.kalden.v1.GatewayInfoR\bgateways\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x02 \x01(\bR\tisPartial\"\x85\x01\n" +
+	"is_partial\x18\x02 \x01(\bR\tisPartial\"\xcb\x01\n" +
 	"\vGatewayInfo\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0ecommitted_rate\x18\n" +
+	" \x01(\rR\rcommittedRate\x12\x1d\n" +
+	"\n" +
+	"retry_rate\x18\v \x01(\rR\tretryRate\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x17\n" +
 	"\ais_live\x18\x04 \x01(\bR\x06isLive\x12\x1d\n" +
@@ -2614,89 +2668,92 @@ var file_kalden_v1_admin_proto_goTypes = []any{
 	(*NodeInfo)(nil),                     // 31: kalden.v1.NodeInfo
 	(*ChangeNodesRequest)(nil),           // 32: kalden.v1.ChangeNodesRequest
 	(*ChangeNodesResponse)(nil),          // 33: kalden.v1.ChangeNodesResponse
-	(*LedgerClock)(nil),                  // 34: kalden.v1.LedgerClock
-	(*ProcessDifference)(nil),            // 35: kalden.v1.ProcessDifference
-	(Outcome)(0),                         // 36: kalden.v1.Outcome
-	(*ListSlowRequestsRequest)(nil),      // 37: kalden.v1.ListSlowRequestsRequest
-	(*StepClockRequest)(nil),             // 38: kalden.v1.StepClockRequest
-	(*RemoveGatewayRequest)(nil),         // 39: kalden.v1.RemoveGatewayRequest
-	(*ListProcessesRequest)(nil),         // 40: kalden.v1.ListProcessesRequest
-	(*TransferResult)(nil),               // 41: kalden.v1.TransferResult
-	(*ListSlowRequestsResponse)(nil),     // 42: kalden.v1.ListSlowRequestsResponse
-	(*RemoveGatewayResponse)(nil),        // 43: kalden.v1.RemoveGatewayResponse
-	(*ListProcessesResponse)(nil),        // 44: kalden.v1.ListProcessesResponse
+	(*Diagnosis)(nil),                    // 34: kalden.v1.Diagnosis
+	(*LedgerClock)(nil),                  // 35: kalden.v1.LedgerClock
+	(*ProcessDifference)(nil),            // 36: kalden.v1.ProcessDifference
+	(Outcome)(0),                         // 37: kalden.v1.Outcome
+	(*ListSlowRequestsRequest)(nil),      // 38: kalden.v1.ListSlowRequestsRequest
+	(*StepClockRequest)(nil),             // 39: kalden.v1.StepClockRequest
+	(*RemoveGatewayRequest)(nil),         // 40: kalden.v1.RemoveGatewayRequest
+	(*ListProcessesRequest)(nil),         // 41: kalden.v1.ListProcessesRequest
+	(*TransferResult)(nil),               // 42: kalden.v1.TransferResult
+	(*ListSlowRequestsResponse)(nil),     // 43: kalden.v1.ListSlowRequestsResponse
+	(*RemoveGatewayResponse)(nil),        // 44: kalden.v1.RemoveGatewayResponse
+	(*ListProcessesResponse)(nil),        // 45: kalden.v1.ListProcessesResponse
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
-	17, // 0: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
-	17, // 1: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
-	17, // 2: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
-	34, // 3: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
-	7,  // 4: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
-	6,  // 5: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
-	5,  // 6: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
-	4,  // 7: kalden.v1.ClusterStatus.degraded_links:type_name -> kalden.v1.DegradedLink
-	35, // 8: kalden.v1.ClusterStatus.differences:type_name -> kalden.v1.ProcessDifference
-	7,  // 9: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
-	12, // 10: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
-	3,  // 11: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
-	31, // 12: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
-	19, // 13: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
-	19, // 14: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
-	14, // 15: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
-	15, // 16: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
-	36, // 17: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
-	13, // 18: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
-	17, // 19: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
-	19, // 20: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
-	18, // 21: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	18, // 22: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	19, // 23: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
-	19, // 24: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
-	18, // 25: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
-	28, // 26: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
-	31, // 27: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
-	19, // 28: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
-	2,  // 29: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
-	10, // 30: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
-	16, // 31: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
-	37, // 32: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
-	38, // 33: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
-	0,  // 34: kalden.v1.Admin.SetEvidenceTailCount:input_type -> kalden.v1.SetEvidenceTailCountRequest
-	20, // 35: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
-	22, // 36: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
-	23, // 37: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
-	25, // 38: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
-	29, // 39: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
-	26, // 40: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
-	39, // 41: kalden.v1.Admin.RemoveGateway:input_type -> kalden.v1.RemoveGatewayRequest
-	40, // 42: kalden.v1.Admin.ListProcesses:input_type -> kalden.v1.ListProcessesRequest
-	32, // 43: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	32, // 44: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
-	8,  // 45: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
-	32, // 46: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	3,  // 47: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	11, // 48: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
-	41, // 49: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
-	42, // 50: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
-	34, // 51: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
-	1,  // 52: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
-	21, // 53: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	19, // 54: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	24, // 55: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	19, // 56: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	30, // 57: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	27, // 58: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
-	43, // 59: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
-	44, // 60: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
-	33, // 61: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	33, // 62: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	9,  // 63: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
-	33, // 64: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	47, // [47:65] is the sub-list for method output_type
-	29, // [29:47] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	34, // 0: kalden.v1.ClusterStatus.diagnosis:type_name -> kalden.v1.Diagnosis
+	17, // 1: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
+	17, // 2: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
+	17, // 3: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
+	35, // 4: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
+	7,  // 5: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
+	6,  // 6: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
+	5,  // 7: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
+	4,  // 8: kalden.v1.ClusterStatus.degraded_links:type_name -> kalden.v1.DegradedLink
+	36, // 9: kalden.v1.ClusterStatus.differences:type_name -> kalden.v1.ProcessDifference
+	7,  // 10: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
+	12, // 11: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
+	3,  // 12: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
+	31, // 13: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
+	19, // 14: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
+	19, // 15: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
+	14, // 16: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
+	15, // 17: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
+	28, // 18: kalden.v1.Overview.gateways:type_name -> kalden.v1.GatewayInfo
+	37, // 19: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
+	13, // 20: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
+	17, // 21: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
+	19, // 22: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
+	18, // 23: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	18, // 24: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	19, // 25: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
+	19, // 26: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
+	18, // 27: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
+	28, // 28: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
+	31, // 29: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
+	19, // 30: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
+	2,  // 31: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
+	10, // 32: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
+	16, // 33: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
+	38, // 34: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
+	39, // 35: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
+	0,  // 36: kalden.v1.Admin.SetEvidenceTailCount:input_type -> kalden.v1.SetEvidenceTailCountRequest
+	20, // 37: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
+	22, // 38: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
+	23, // 39: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
+	25, // 40: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
+	29, // 41: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
+	26, // 42: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
+	40, // 43: kalden.v1.Admin.RemoveGateway:input_type -> kalden.v1.RemoveGatewayRequest
+	41, // 44: kalden.v1.Admin.ListProcesses:input_type -> kalden.v1.ListProcessesRequest
+	32, // 45: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	32, // 46: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
+	8,  // 47: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
+	32, // 48: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	3,  // 49: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	11, // 50: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	42, // 51: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	43, // 52: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
+	35, // 53: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
+	1,  // 54: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
+	21, // 55: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	19, // 56: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	24, // 57: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	19, // 58: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	30, // 59: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	27, // 60: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
+	44, // 61: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
+	45, // 62: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
+	33, // 63: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	33, // 64: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	9,  // 65: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
+	33, // 66: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	49, // [49:67] is the sub-list for method output_type
+	31, // [31:49] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_admin_proto_init() }
@@ -2705,6 +2762,7 @@ func file_kalden_v1_admin_proto_init() {
 		return
 	}
 	file_kalden_v1_clock_proto_init()
+	file_kalden_v1_diagnosis_proto_init()
 	file_kalden_v1_ledger_proto_init()
 	file_kalden_v1_processes_proto_init()
 	file_kalden_v1_trace_proto_init()

@@ -9,8 +9,8 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// maxDetailRangeCount limits each list of Details.
-const maxDetailRangeCount = 20
+// MaxDetailRangeCount limits each list of Details.
+const MaxDetailRangeCount = 20
 
 // Details names some of what a Summary counts.
 type Details struct {
@@ -44,10 +44,10 @@ func (s *clusterState) collectDetails() *Details {
 		}
 	}
 	slices.SortStableFunc(details.HotAccountRanges, func(a, b HotRange) int { return cmp.Compare(b.Load, a.Load) })
-	details.HotAccountRanges = details.HotAccountRanges[:min(len(details.HotAccountRanges), maxDetailRangeCount)]
+	details.HotAccountRanges = details.HotAccountRanges[:min(len(details.HotAccountRanges), MaxDetailRangeCount)]
 
 	stopped := s.listStoppedRanges()
-	details.UnavailableRanges = stopped[:min(len(stopped), maxDetailRangeCount)]
+	details.UnavailableRanges = stopped[:min(len(stopped), MaxDetailRangeCount)]
 	isListed := func(set *copysetState) bool {
 		return set != nil && (s.lacksHealthyVoters(set.template) || s.dependsOnRack(set.template))
 	}
@@ -59,14 +59,14 @@ func (s *clusterState) collectDetails() *Details {
 			}
 			list = &details.UnderReplicatedRanges
 		}
-		if len(*list) < maxDetailRangeCount {
-			for _, descriptor := range s.directory.listRanges(set.id, maxDetailRangeCount-len(*list)) {
+		if len(*list) < MaxDetailRangeCount {
+			for _, descriptor := range s.directory.listRanges(set.id, MaxDetailRangeCount-len(*list)) {
 				*list = append(*list, s.describeMembers(descriptor, nil))
 			}
 		}
 	}
 	s.visitDegraded(func(set *copysetState, degraded degradedRanges) {
-		if len(details.UnderReplicatedRanges) < maxDetailRangeCount && !isListed(set) {
+		if len(details.UnderReplicatedRanges) < MaxDetailRangeCount && !isListed(set) {
 			if sample := s.directory.findRange(degraded.SampleKey); sample != nil {
 				details.UnderReplicatedRanges = append(details.UnderReplicatedRanges, s.describeMembers(sample, degraded.UnhealthyStores))
 			}

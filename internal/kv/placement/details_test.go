@@ -36,11 +36,11 @@ func TestDetailsNameWhatTheSummaryCounts(t *testing.T) {
 	m.nodes[0].isDown = true
 	m.runSteps(10)
 	require.Empty(t, getDetails().UnavailableRanges)
-	require.Len(t, getDetails().UnderReplicatedRanges, maxDetailRangeCount)
+	require.Len(t, getDetails().UnderReplicatedRanges, MaxDetailRangeCount)
 
 	m.nodes[1].isDown = true
 	m.runSteps(10)
 	require.Empty(t, getDetails().UnderReplicatedRanges)
-	require.Len(t, getDetails().UnavailableRanges, maxDetailRangeCount)
+	require.Len(t, getDetails().UnavailableRanges, MaxDetailRangeCount)
 	require.Len(t, getDetails().UnavailableRanges[0].UnhealthyReplicas, 2)
 }

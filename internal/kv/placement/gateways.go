@@ -27,8 +27,18 @@ type Gateway struct {
 	// announcement, which has no Problem although the gateway is not ready.
 	StartTime uint64 `json:"start_time,omitempty"`
 	// Problem is why the gateway is not ready, or empty.
-	Problem string    `json:"problem,omitempty"`
-	Tails   TailCount `json:"tails,omitzero"`
+	Problem string        `json:"problem,omitempty"`
+	Tails   TailCount     `json:"tails,omitzero"`
+	Rates   TransferRates `json:"rates,omitzero"`
+}
+
+// TransferRates counts the results of a gateway per second.
+type TransferRates struct {
+	Committed int `json:"committed"`
+	// Refused includes cancelled and invalid transfers.
+	Refused int `json:"refused"`
+	// Retry counts the results that the client must repeat.
+	Retry int `json:"retry"`
 }
 
 // TailCount is the number of evidence tails after the first ChangeCount changes. It is zero before the first.

@@ -68,3 +68,27 @@ func (a *Agent) FindNodeNames(addresses []string) map[string]string {
 	})
 	return names
 }
+
+// Registry lists the processes of the cluster without their liveness or figures.
+type Registry struct {
+	Nodes    []NodeStatus `json:"nodes"`
+	Gateways []Gateway    `json:"gateways"`
+}
+
+// EncodeRegistry returns the Registry of the node's own replica of the placement group as JSON, or nil
+// without one. It needs no leader, so it can be outdated.
+func (a *Agent) EncodeRegistry() []byte {
+	if a.machine == nil {
+		return nil
+	}
+	var registry Registry
+	for _, entry := range a.machine.registry.byName.Values() {
+		registry.Nodes = append(registry.Nodes, NodeStatus{Node: entry.Node, State: entry.State})
+	}
+	for _, entry := range a.machine.processes.entries.Values() {
+		if entry.IsGateway {
+			registry.Gateways = append(registry.Gateways, Gateway{Name: entry.Name, URL: entry.URL})
+		}
+	}
+	return protocol.EncodeJSON(registry)
+}

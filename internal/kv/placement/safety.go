@@ -81,7 +81,7 @@ func (s *clusterState) buildSummary() *Summary {
 		if store.isMember() && store.isLive {
 			summary.LiveNodeCount++
 		}
-		for _, stopped := range store.report.StoppedRanges[:min(len(store.report.StoppedRanges), maxDetailRangeCount)] {
+		for _, stopped := range store.report.StoppedRanges[:min(len(store.report.StoppedRanges), MaxDetailRangeCount)] {
 			if summary.StoppedReplicas == nil {
 				summary.StoppedReplicas = make(map[string][]protocol.RangeID)
 			}

@@ -37,3 +37,12 @@ func (r *Router) MeasureReachability() (reachability Reachability) {
 	})
 	return reachability
 }
+
+// ListCachedRanges returns the descriptors of the cached ranges, in key order.
+func (r *Router) ListCachedRanges() (descriptors []*protocol.Descriptor) {
+	r.cache.tree.Scan(func(item cacheItem) bool {
+		descriptors = append(descriptors, item.entry.route.Descriptor)
+		return true
+	})
+	return descriptors
+}

@@ -1,5 +1,7 @@
 package protocol
 
+import "encoding/json"
+
 // FrameRecovery is followed by a JSON RecoveryQuery of a gateway, or the RecoveryAnswer of a node. It
 // needs no Raft group, because the oracle's and placement's can be the ones that wait.
 const FrameRecovery byte = 5
@@ -38,6 +40,8 @@ type RecoveryQuery struct {
 	ID uint64 `json:"id"`
 	// Addresses asks for the names of these nodes.
 	Addresses []string `json:"addresses,omitempty"`
+	// NeedsRegistry asks for RecoveryAnswer.Registry.
+	NeedsRegistry bool `json:"needs_registry,omitempty"`
 	// AbandonedStores are excluded from the cluster forever, and no longer awaited.
 	AbandonedStores []StoreID `json:"abandoned_stores,omitempty"`
 	// AcceptedIncarnations names the processes that are to end their waits with CauseLostEntries.
@@ -52,4 +56,6 @@ type RecoveryAnswer struct {
 	SharedAnchorCount int `json:"shared_anchor_count,omitempty"`
 	// Names maps addresses to node names, as far as the node's placement replica knows them.
 	Names map[string]string `json:"names,omitempty"`
+	// Registry is the placement.Registry of that replica.
+	Registry json.RawMessage `json:"registry,omitempty"`
 }

@@ -14,5 +14,8 @@ func (n *Node) answerRecoveryQuery(peer string, frame []byte) {
 	}
 	answer := n.Store.HandleRecoveryQuery(query)
 	answer.Names = n.agent.FindNodeNames(query.Addresses)
+	if query.NeedsRegistry {
+		answer.Registry = n.agent.EncodeRegistry()
+	}
 	n.network.Send(peer, append([]byte{protocol.FrameRecovery}, protocol.EncodeJSON(answer)...))
 }

@@ -20,12 +20,14 @@ const binary = process.env.KALDEN_BINARY ?? "kalden";
 const directory = mkdtempSync(join(tmpdir(), "kalden-console-"));
 const clusterFile = join(directory, "cluster.json");
 const environment = { ...process.env, KALDEN_CLUSTER: clusterFile };
+const DESKTOP_VIEWPORT = { width: 1360, height: 900 };
+const PHONE_VIEWPORT = { width: 320, height: 640 };
 
 /** @type {Browser} */
 let browser;
 /** @type {ChildProcess} */
 let devProcess;
-/** @type {{token: string, gateways: {url: string, pid: number}[], nodes: {name: string, pid: number}[]}} */
+/** @type {{token: string, gateways: {name: string, url: string, pid: number}[], nodes: {name: string, pid: number}[]}} */
 let cluster;
 
 /** @param {...string} args */
@@ -36,10 +38,10 @@ function runKalden(...args) {
 /**
  * Returns the token, once the gateways have reloaded their credentials.
  * @param {string} name
- * @param {string} role
+ * @param {string} roles
  */
-async function createToken(name, role) {
-  const created = runKalden("credential", "create", name, "--roles", role, "--directory", directory);
+async function createToken(name, roles) {
+  const created = runKalden("credential", "create", name, "--roles", roles, "--directory", directory);
   await sleep(1100);
   return JSON.parse(readFileSync(created.cluster_file, "utf8")).token;
 }
@@ -49,7 +51,7 @@ async function createToken(name, role) {
  * @param {TestContext} context
  */
 async function openConsole(context) {
-  const page = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1360, height: 900 } });
+  const page = await browser.newPage({ ignoreHTTPSErrors: true, viewport: DESKTOP_VIEWPORT });
   page.setDefaultTimeout(60_000);
   /** @type {string[]} */
   const problems = [];
@@ -84,23 +86,67 @@ function waitForText(page, selector, expected) {
 
 /**
  * @param {Page} page
- * @param {string} identity
- * @param {string} requestKey
+ * @param {string} kind
+ * @param {string} value
+ * @param {string} [identity]
  */
-async function lookUpRequest(page, identity, requestKey) {
-  await page.getByLabel("Client identity").fill(identity);
-  await page.getByLabel("Request key").fill(requestKey);
+async function lookUp(page, kind, value, identity) {
+  await page.getByLabel("Kind").selectOption({ label: kind });
+  if (identity) await page.getByLabel("Client identity").fill(identity);
+  await page.getByLabel("Key or ID").fill(value);
   await page.getByRole("button", { name: "Look up" }).click();
 }
 
 /**
- * Also checks that the page does not scroll horizontally.
+ * Saves the page at two widths, and checks that at neither any element reaches beyond the screen or its panel.
  * @param {Page} page
  * @param {string} name
  */
 async function saveScreenshot(page, name) {
-  await page.waitForFunction(() => document.documentElement.scrollWidth <= window.innerWidth);
-  if (process.env.SCREENSHOT_DIRECTORY) await page.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, `${name}.png`), fullPage: true });
+  for (const [suffix, viewport] of Object.entries({ "-phone": PHONE_VIEWPORT, "": DESKTOP_VIEWPORT })) {
+    await page.setViewportSize(viewport);
+    await page.waitForFunction(() => [document.documentElement, ...document.querySelectorAll(".panel")].every((element) => element.scrollWidth <= element.clientWidth));
+    if (process.env.SCREENSHOT_DIRECTORY) await page.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, `${name}${suffix}.png`), fullPage: true });
+  }
+}
+
+/**
+ * @param {NodeJS.Signals} signal
+ * @param {string[]} names Of nodes and gateways.
+ */
+function sendSignal(signal, names) {
+  for (const { name, pid } of [...cluster.nodes, ...cluster.gateways]) if (names.includes(name)) process.kill(pid, signal);
+}
+
+/**
+ * Waits until all ranges have their three replicas again.
+ * @param {Page} page
+ */
+async function waitUntilHealthy(page) {
+  await waitForText(page, "#money", /^Money/);
+  await page.waitForFunction(() => !/down|Unavailable|Under-replicated|not answer|Not ready/.test(document.getElementById("problems")?.textContent ?? ""));
+}
+
+/**
+ * Pauses the processes with names, waits until the first screen matches expected, reports how long that
+ * took, calls inspect, and resumes them.
+ * @param {TestContext} context
+ * @param {Page} page
+ * @param {{title: string, names: string[], expected: RegExp, inspect?: () => Promise<unknown>}} failure
+ */
+async function checkFailure(context, page, { title, names, expected, inspect }) {
+  await waitUntilHealthy(page);
+  const startTime = performance.now();
+  sendSignal("SIGSTOP", names);
+  try {
+    await page.waitForFunction(({ source, flags }) => new RegExp(source, flags).test(document.getElementById("diagnosis")?.innerText ?? ""), { source: expected.source, flags: expected.flags });
+    context.diagnostic(`${title}: shown after ${Math.round(performance.now() - startTime)} ms`);
+    if (!names.includes(cluster.gateways[0].name)) assert.match(execFileSync(binary, ["status", "--timeout", "30s"], { env: environment, encoding: "utf8" }), expected);
+    await inspect?.();
+    await saveScreenshot(page, title.replaceAll(" ", "-"));
+  } finally {
+    sendSignal("SIGCONT", names);
+  }
 }
 
 /** @param {ChildProcess} child */
@@ -109,7 +155,7 @@ async function stopProcess(child) {
 }
 
 before(async () => {
-  devProcess = spawn(binary, ["dev", "--directory", directory, "--nodes", "6", "--memory-mib", "128"], { stdio: "ignore" });
+  devProcess = spawn(binary, ["dev", "--directory", directory, "--nodes", "9", "--memory-mib", "128"], { stdio: "ignore" });
   while (!existsSync(clusterFile)) {
     assert.equal(devProcess.exitCode, null, "kalden dev ended");
     await sleep(50);
@@ -130,23 +176,60 @@ after(async () => {
 test("only the role monitor signs in, until its credential is revoked", async (context) => {
   const page = await openConsole(context);
   await saveScreenshot(page, "sign-in");
-  const rejections = { "": "needs an Authorization header", wrong: "unknown or revoked", [await createToken("reader", "read")]: 'needs the role "monitor"' };
+  const rejections = { "": "is missing", "é€": "only ASCII", wrong: "unknown or revoked", [await createToken("reader", "read")]: "lacks the role monitor" };
   for (const [token, expected] of Object.entries(rejections)) {
     await signIn(page, token);
     await waitForText(page, "#sign-in-error", expected);
     assert.equal(await page.locator("#tiles").textContent(), "");
   }
   await signIn(page, await createToken("on-call", "monitor"));
-  await waitForText(page, "#health", "Healthy");
+  await waitForText(page, "#money", "Money can move");
+  await lookUp(page, "Account", "alice");
+  await waitForText(page, "#lookup-result", "Ask for one with the roles monitor and read.");
   runKalden("credential", "revoke", "on-call", "--directory", directory);
   await waitForText(page, "#sign-in-error", "unknown or revoked");
   assert.equal(await page.locator("#dashboard").isVisible(), false);
 });
 
-test("every panel shows a cluster under load", async (context) => {
+test("support staff look up a request key, a transfer and an account", async (context) => {
+  // A JavaScript number would round the amount, and a colon also separates a verb in a path.
+  const [amount, account] = ["9007199254740993", "customer:alice"];
   runKalden("account", "open", "bank", "--currency", "EUR", "--allow-negative");
-  runKalden("account", "open", "alice", "--currency", "EUR");
-  const result = runKalden("transfer", "bank", "alice", "1250", "EUR", "--request-key", "invoice-2027-0042");
+  runKalden("account", "open", account, "--currency", "EUR");
+  const { transfer_id: transferID } = runKalden("transfer", "bank", account, amount, "EUR", "--request-key", "invoice-42", "--reference", MARKUP);
+  const page = await openConsole(context);
+  await signIn(page, await createToken("support", "monitor,read"));
+
+  /** @type {[kind: string, value: string, expected: string, identity?: string][]} */
+  const misses = [
+    ["Request key", MARKUP, `“${MARKUP}” is not a valid request key`, "admin"],
+    ["Request key", "invoice-42", "not a valid client identity", MARKUP],
+    ["Transfer ID", "1.79922E+18", "not a valid transfer ID"],
+    ["Transfer ID", "1799224100205000000", "No committed transfer has the ID 1799224100205000000"],
+    ["Account", "..", "not a valid account ID"],
+    ["Account", "Bank", "No account has the ID “Bank”"],
+    ["Request key", "invoice-42", 'identity="another-client" has no outcome for request_key="invoice-42"', "another-client"],
+  ];
+  for (const [kind, value, expected, identity] of misses) {
+    await lookUp(page, kind, value, identity);
+    await waitForText(page, "#lookup-result", expected);
+  }
+  await saveScreenshot(page, "not-found");
+  assert.deepEqual(await page.locator("#identities option").allTextContents(), ["admin"]);
+
+  await lookUp(page, "Request key", " invoice-42 ", "admin");
+  await waitForText(page, "#lookup-result", "COMMITTED The money has moved.");
+  await page.getByRole("button", { name: transferID }).click();
+  await waitForText(page, "#lookup-result", `Reference${MARKUP}`);
+  await waitForText(page, "#lookup-result tbody", `bank${account}9,007,199,254,740,993 EUR`);
+  assert.equal(await page.locator("main img").count(), 0);
+  await saveScreenshot(page, "transfer");
+  await page.getByRole("button", { name: account }).click();
+  await waitForText(page, "#lookup-result", /Balance9,007,199,254,740,993 EUR.*The newest 1 of 1 entries/);
+  await saveScreenshot(page, "account");
+});
+
+test("every panel shows a cluster under load", async (context) => {
   const rate = process.env.TRANSFER_RATE ?? "500";
   const benchProcess = spawn(binary, ["bench", "--accounts", "2000", "--namespace", "shop", "--rate", rate, "--duration", "10m"], { env: environment, stdio: "ignore" });
   context.after(() => stopProcess(benchProcess));
@@ -156,16 +239,10 @@ test("every panel shows a cluster under load", async (context) => {
   await waitForText(page, "#hot-accounts tbody tr:nth-child(-n+3)", "merchant");
   await waitForText(page, "#throughput", /sealed [1-9].*committed [1-9]/);
   await waitForText(page, "#latency", /p50 \d.*p99 \d/);
-  await waitForText(page, "#tiles", /6 \/ 6.*Oraclenode-\d.*Placementnode-\d.*Evidence tailnode-\d.*Sealing lag\d/);
-  assert.deepEqual(await page.locator(".rack").first().locator(".node").allTextContents(), ["node-1", "node-4"]);
-
-  await lookUpRequest(page, "admin", MARKUP);
-  await waitForText(page, "#lookup-result", "<img src=x");
-  assert.equal(await page.locator("main img").count(), 0);
-  await lookUpRequest(page, "another-client", "invoice-2027-0042");
-  await waitForText(page, "#lookup-result", "NOT_FOUND");
-  await lookUpRequest(page, "admin", "invoice-2027-0042");
-  await waitForText(page, "#lookup-result", `COMMITTEDTransfer ID${result.transfer_id}`);
+  await waitForText(page, "#tiles", /9 \/ 9.*Oraclenode-\d.*Placementnode-\d.*Evidence tailnode-\d.*Sealing lag\d/);
+  assert.deepEqual(await page.locator(".rack").first().locator(".node").allTextContents(), ["node-1", "node-4", "node-7"]);
+  await waitForText(page, "#money", /^Money is moving: [1-9]\d* transfers\/s\.$/);
+  await waitForText(page, "#gateways", /gateway-1 \(this page\)ready.*gateway-2ready/);
 
   await sleep(1000 * Number(process.env.CHART_SECONDS ?? 0));
   await waitForText(page, "#oldest-lock", /Primary[0-9a-f]{32}Primary's range\d+, led by node-\d/);
@@ -176,40 +253,73 @@ test("1,000 nodes are usable, and markup stays text", async (context) => {
   const page = await openConsole(context);
   let step = 0;
   await page.route("**/v1/overview", (route) => route.fulfill({ json: createOverview(++step) }));
+  await page.route("**/v1/status", (route) => route.fulfill({ json: createOverview(step).status }));
   await signIn(page, "mock");
-  await waitForText(page, "#throughput", "sealed 300KThis gateway: committed 100Kfailed 3K");
+  await waitForText(page, "#throughput", "sealed 300KThis gateway: committed 100Ktold to retry 3K");
   await waitForText(page, "#latency", "p50 7.5p99 25");
-  await waitForText(page, "#health", "Ranges unavailable");
-  await waitForText(page, "#under-replicated-ranges", "20 of 3,000 listed");
+  await waitForText(page, "#nodes", "Showing 10 of 1,000 nodes");
+  await waitForText(page, "#under-replicated-ranges", "Showing 20 of 3,000");
   assert.equal(await page.locator(".rack .node").count(), 1000);
   assert.equal(await page.locator(".rack .node.down").count(), 10);
-  for (const selector of ["#nodes", "#hot-accounts", "#oldest-lock"]) await waitForText(page, selector, MARKUP);
-  assert.equal(await page.locator("main img").count(), 0);
+  for (const selector of ["#problems b", "#problems code", "#gateways", "#nodes", "#hot-accounts", "#oldest-lock"]) await waitForText(page, selector, MARKUP);
+  assert.equal(await page.locator("main :is(img, a)").count(), 0);
   await saveScreenshot(page, "1000-nodes");
 
   const getListedNames = () => page.locator("#nodes td:first-child").allTextContents();
+  await page.getByLabel("Show all rows").check();
+  assert.equal((await getListedNames()).length, 1000);
   await page.locator('[data-name="node-10"]').click();
   assert.deepEqual(await getListedNames(), ["node-10"]);
   await page.getByLabel("Filter nodes").fill("Draining");
   assert.deepEqual((await getListedNames()).sort(), ["node-211", "node-422", "node-633", "node-844"]);
   await page.emulateMedia({ colorScheme: "dark" });
   await saveScreenshot(page, "1000-nodes-dark");
-  await page.setViewportSize({ width: 420, height: 900 });
-  await saveScreenshot(page, "1000-nodes-narrow");
 });
 
-test("failing transfers are not healthy, although every range is", async (context) => {
+test("the first screen and kalden status explain each failure", async (context) => {
   const page = await openConsole(context);
-  let step = 0;
-  await page.route("**/v1/overview", async (route) => {
-    const { status } = await (await route.fetch()).json();
-    await route.fulfill({ json: { ...createOverview(++step), status } });
-  });
   await signIn(page, cluster.token);
-  await waitForText(page, "#health", "Transfers failing");
+  /** @type {(...selector: string[]) => string[]} */
+  const getMajority = (...selector) => {
+    const { replicas } = runKalden("range", "show", ...selector);
+    return replicas.slice(0, Math.floor(replicas.length / 2) + 1);
+  };
+  /** @type {(failure: Parameters<typeof checkFailure>[2]) => Promise<void>} */
+  const check = (failure) => checkFailure(context, page, failure);
+
+  await check({ title: "silent node", names: ["node-5"], expected: /^Money.*1 node down: node-5\.\s+Restart the process/s });
+  await check({ title: "silent rack", names: ["node-1", "node-4", "node-7"], expected: /^Money.*Rack \S+ is down: node-1, node-4 and node-7\.\s+Restore the rack/s });
+  await check({
+    title: "other gateway", names: ["gateway-2"], expected: /^Money.*1 gateway down or silent: gateway-2\.\s+Restart/s,
+    inspect: () => waitForText(page, "#gateways", "gateway-2down"),
+  });
+  await check({
+    title: "own gateway", names: ["gateway-1"], expected: /^It is unknown whether money is moving.*gateway-1, which serves this page, does not answer/s,
+    inspect: async () => assert.equal(await page.locator("#problems a").getAttribute("href"), `${cluster.gateways[1].url}/console/`),
+  });
+  await check({
+    title: "account range", names: getMajority("--account", "bank"), expected: /^(Only some|No) money.*Unavailable: .*Bring back node-\d/s,
+    inspect: async () => {
+      await waitForText(page, "#unavailable-ranges", /account.*✕.*✕/);
+      await lookUp(page, "Account", "bank");
+      await waitForText(page, "#lookup-result", "The cluster did not answer, which says nothing about this account ID.");
+    },
+  });
+  await check({ title: "oracle", names: getMajority("--oracle"), expected: /^No money is moving\..*The oracle has no leader[^\n]*\s+Bring back node-\d/s });
+  const placementMajority = getMajority("--placement");
+  await check({
+    title: "placement", names: placementMajority, expected: /Placement does not answer[^\n]*\s+Bring back node-\d/,
+    inspect: async () => {
+      await waitForText(page, "#nodes", "Placement does not answer");
+      assert.deepEqual((await page.locator(".rack .node.down").allTextContents()).sort(), placementMajority);
+      assert.equal(await page.locator(".rack .node").count(), cluster.nodes.length);
+    },
+  });
+  await check({ title: "all nodes", names: cluster.nodes.map(({ name }) => name), expected: /^No money is moving through gateway-\d\..*No node answers/s });
+  await waitUntilHealthy(page);
 });
 
-test("another gateway that refuses transfers is shown", async (context) => {
+test("a gateway that is not ready, and a killed one, are shown", async (context) => {
   const page = await openConsole(context);
   await signIn(page, cluster.token);
   const rootKeyFlag = `--root-key=${join(directory, "operator", "evidence-root.key")}`;
@@ -217,36 +327,10 @@ test("another gateway that refuses transfers is shown", async (context) => {
   const firstGatewayFile = join(directory, "first-gateway.json");
   writeFileSync(firstGatewayFile, JSON.stringify({ ...cluster, gateways: cluster.gateways.slice(0, 1) }), { mode: 0o600 });
   runKalden("evidence", "revoke-key", rotation.previous_key_id, rootKeyFlag, "--cluster", firstGatewayFile);
-  await waitForText(page, "#health", "Gateway not ready");
-  await waitForText(page, "#tiles", "gateway-2: the gateway's signing key");
-  await saveScreenshot(page, "gateway-not-ready");
-  process.kill(cluster.gateways[1].pid, "SIGKILL");
-  await waitForText(page, "#health", "Healthy");
-});
-
-test("failed nodes, placement and gateway are shown", async (context) => {
-  const page = await openConsole(context);
-  await signIn(page, cluster.token);
-  await waitForText(page, "#health", "Healthy");
-  /** @type {(name: string) => void} */
-  const killNode = (name) => cluster.nodes.filter((node) => node.name === name).forEach((node) => process.kill(node.pid, "SIGKILL"));
-
-  // Placement has five voters, so it survives the loss of two nodes.
-  const [first, second, third] = runKalden("range", "show", "--account", "alice").replicas;
-  killNode(first);
-  await waitForText(page, "#under-replicated-ranges", `${first} ✕`);
-  await waitForText(page, "#health", "Degraded");
-  killNode(second);
-  await waitForText(page, "#unavailable-ranges", `${first} ✕${second} ✕${third}`);
-  await waitForText(page, "#tiles", "4 / 6");
-  await saveScreenshot(page, "unavailable");
-
-  cluster.nodes.filter(({ name }) => ![first, second, third].includes(name)).forEach(({ name }) => killNode(name));
-  await waitForText(page, "#nodes", "placement did not answer");
-  await waitForText(page, "#tiles", "OracleNo leader");
-  await saveScreenshot(page, "no-placement");
-
-  process.kill(cluster.gateways[0].pid, "SIGKILL");
-  await waitForText(page, "#banner", "out of date");
-  assert.equal(await page.locator("#health").isVisible(), false);
+  await waitForText(page, "#problems", "Not ready: gateway-2, because the gateway's signing key");
+  sendSignal("SIGKILL", ["gateway-2"]);
+  await waitForText(page, "#problems", "1 gateway down or silent: gateway-2");
+  await waitForText(page, "#gateways", "gateway-2down");
+  sendSignal("SIGKILL", ["gateway-1"]);
+  await waitForText(page, "#problems", "gateway-1, which serves this page, does not answer.");
 });

@@ -46,9 +46,18 @@ export function createOverview(step) {
     status: {
       oracle: { range_id: "2", leader: "node-14" }, placement: { range_id: "1", leader: "node-3" }, evidence_tail: { range_id: "99012", leader: "node-640" },
       node_count: 1000, live_node_count: 990, range_count: 100_000, unavailable_range_count: 12, under_replicated_range_count: 3012, moving_range_count: 40,
-      lock_count: 8211, oldest_lock_age_ms: 41_500, is_partial: false, backup_lag_ms: 0, gateway_problem: "",
+      lock_count: 8211, oldest_lock_age_ms: 41_500, is_partial: false,
+      diagnosis: {
+        money_state: "PARTLY_MOVING", summary: "Only some money can move.",
+        problems: [{ kind: "ranges_unavailable", severity: "CRITICAL", description: MARKUP, action: `Run \`${MARKUP}\`.` }],
+      },
       sealed_record_count: String(7_000_000_000 + 600_000 * step), sealed_timestamp: String(time - 41_600_000_000n), sealing_lag_ms: 41_600,
     },
+    gateways: [
+      { name: "gateway-7", url: "", is_live: true, problem: "", committed_rate: 100_000, retry_rate: 3000 },
+      { name: "gateway-8", url: "javascript:document.title=1", is_live: true, problem: MARKUP, committed_rate: 0, retry_rate: 0 },
+    ],
+    identities: [MARKUP],
     nodes, unavailable_ranges: createRanges(12, ["node-97", "node-194"]), under_replicated_ranges: createRanges(20, ["node-97"]),
     hot_accounts: ["merchant", MARKUP, "x".repeat(64)].map((id, index) => ({ account_id: id, range_id: String(70 + index), operations_per_second: 72_000 >> index })),
     oldest_lock: {

@@ -1,13 +1,15 @@
-// The calls of api/kalden/v1/admin.proto that the console uses. 64-bit integers are decimal strings.
+// The calls of api/kalden/v1 that the console uses. 64-bit integers are decimal strings.
 
 /**
+ * @typedef {{kind: string, severity: "NOTICE" | "WARNING" | "CRITICAL", description: string, action: string}} Problem
+ * @typedef {{money_state: "MOVING" | "PARTLY_MOVING" | "STOPPED", summary: string, problems: Problem[]}} Diagnosis
+ * @typedef {{name: string, url: string, is_live: boolean, problem: string, committed_rate: number, retry_rate: number}} GatewayInfo
  * @typedef {{range_id: string, leader: string}} RangeLeader
  * @typedef {{
  *   oracle: RangeLeader, placement: RangeLeader, evidence_tail: RangeLeader, node_count: number, live_node_count: number,
  *   range_count: number, unavailable_range_count: number, under_replicated_range_count: number, moving_range_count: number,
  *   lock_count: number, oldest_lock_age_ms: number, is_partial: boolean,
- *   sealed_record_count: string, sealed_timestamp: string, sealing_lag_ms: number, backup_lag_ms: number, gateway_problem: string,
- *   clock?: {is_set: boolean} | null, stopped_replicas?: {node: string}[],
+ *   sealed_record_count: string, sealed_timestamp: string, sealing_lag_ms: number, diagnosis: Diagnosis,
  * }} ClusterStatus
  * @typedef {{
  *   name: string, rack: string, address: string, state: string, is_live: boolean, replica_count: number, leader_count: number,
@@ -23,15 +25,27 @@
  * @typedef {{
  *   gateway: string, gateway_time: string, transfer_statistics: OutcomeStatistics[], status: ClusterStatus, nodes: NodeInfo[],
  *   unavailable_ranges: RangeInfo[], under_replicated_ranges: RangeInfo[], hot_accounts: HotAccount[], oldest_lock: LockInfo | null,
+ *   gateways: GatewayInfo[], identities: string[],
  * }} Overview
- * @typedef {{request_key: string, outcome: string, transfer_id: string, commit_timestamp: string, reason: string, message: string}} TransferResult
+ * @typedef {{identity: string, request_key: string, outcome: string, transfer_id: string, commit_timestamp: string, message: string}} TransferResult
+ * @typedef {{debit_account_id: string, credit_account_id: string, amount: string, currency: string}} Posting
+ * @typedef {{transfer_id: string, postings: Posting[], reference: string, value_date: string, commit_timestamp: string, identity: string}} Transfer
+ * @typedef {{id: string, currency: string, allow_negative: boolean, balance: string, timestamp: string}} Account
+ * @typedef {{sequence_number: string, transfer_id: string, commit_timestamp: string, amount: string, balance: string}} Entry
  */
 
-/** The gateway ends a call after 5 s. */
-const TIMEOUT_MS = 8000;
+/** The gateway ends a call after 5 s, and /healthz after 1 s. */
+const CALL_TIMEOUT_MS = 6000;
+const HEALTH_TIMEOUT_MS = 2000;
 
-/** The gateway rejected the credential or its roles. */
-export class CredentialError extends Error {}
+/** The gateway has answered with an error. */
+export class CallError extends Error {
+  /** @param {Response} response */
+  constructor(response) {
+    super(`${response.url} answered with HTTP status ${response.status}`);
+    this.httpStatus = response.status;
+  }
+}
 
 /**
  * @param {string} token Empty for a client certificate.
@@ -40,11 +54,25 @@ export class CredentialError extends Error {}
 async function fetchJSON(token, path) {
   const response = await fetch(`../v1/${path}`, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(TIMEOUT_MS),
+    signal: AbortSignal.timeout(CALL_TIMEOUT_MS),
   });
-  if (response.ok) return response.json();
-  const { message } = await response.json().catch(() => ({ message: `HTTP status ${response.status}` }));
-  throw response.status === 401 || response.status === 403 ? new CredentialError(message) : new Error(message);
+  if (!response.ok) throw new CallError(response);
+  return response.json();
+}
+
+/** Fails unless the gateway's event loop responds. */
+export async function checkGateway() {
+  const response = await fetch("../healthz", { cache: "no-store", signal: AbortSignal.timeout(HEALTH_TIMEOUT_MS) });
+  await response.text();
+  if (!response.ok) throw new CallError(response);
+}
+
+/**
+ * @param {string} token
+ * @returns {Promise<ClusterStatus>}
+ */
+export function getStatus(token) {
+  return fetchJSON(token, "status");
 }
 
 /**
@@ -63,4 +91,34 @@ export function getOverview(token) {
  */
 export function lookUpRequest(token, identity, requestKey) {
   return fetchJSON(token, `requests:look-up?${new URLSearchParams({ identity, request_key: requestKey })}`);
+}
+
+/**
+ * @param {string} token
+ * @param {string} transferID
+ * @returns {Promise<Transfer>}
+ */
+export function getTransfer(token, transferID) {
+  return fetchJSON(token, `transfers/${encodeURIComponent(transferID)}`);
+}
+
+/**
+ * @param {string} token
+ * @param {string} id
+ * @returns {Promise<Account>}
+ */
+export function getAccount(token, id) {
+  return fetchJSON(token, `accounts/${encodeURIComponent(id)}`);
+}
+
+/**
+ * @param {string} token
+ * @param {string} id
+ * @param {string} maxTimestamp
+ * @param {number} entryCount
+ * @returns {Promise<{entries: Entry[]}>}
+ */
+export function listNewestEntries(token, id, maxTimestamp, entryCount) {
+  const query = new URLSearchParams({ descending: "true", max_timestamp: maxTimestamp, page_size: String(entryCount) });
+  return fetchJSON(token, `accounts/${encodeURIComponent(id)}/entries?${query}`);
 }

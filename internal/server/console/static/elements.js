@@ -49,7 +49,11 @@ export function createNote(text) {
 export function createTable(headings, textColumnCount, rows) {
   /** @type {(tagName: string, cells: Content[]) => HTMLElement} */
   const createRow = (tagName, cells) =>
-    createElement("tr", "", ...cells.map((cell, index) => createElement(tagName, index < textColumnCount ? "" : "numeric", cell)));
+    createElement("tr", "", ...cells.map((content, index) => {
+      const cell = createElement(tagName, index < textColumnCount ? "" : "numeric", content);
+      cell.dataset.heading = headings[index]; // A narrow screen shows it in each cell.
+      return cell;
+    }));
   return createElement("table", "",
     createElement("thead", "", createRow("th", headings)),
     createElement("tbody", "", ...rows.map((row) => createRow("td", row))));

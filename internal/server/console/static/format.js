@@ -26,3 +26,13 @@ export function convertToMilliseconds(timestamp) {
 export function formatTimeOfDay(milliseconds) {
   return new Date(milliseconds).toISOString().slice(11, 19);
 }
+
+/** @param {string} timestamp Nanoseconds since the Unix epoch. */
+export function formatTimestamp(timestamp) {
+  return new Date(convertToMilliseconds(timestamp)).toISOString().replace("T", " ").replace("Z", " UTC");
+}
+
+/** @param {string} amount A 64-bit integer, which a number would round. */
+export function formatAmount(amount) {
+  return countFormat.format(BigInt(amount));
+}

@@ -1,36 +1,51 @@
-// Sign-in, polling and the forms. The token stays in this module's memory.
+// Sign-in and polling. The token stays in this module's memory.
 
-import { CredentialError, getOverview, lookUpRequest } from "./api.js";
+import { CallError, checkGateway, getOverview, getStatus } from "./api.js";
 import { renderChart } from "./chart.js";
-import { createElement, createNote, getElement, getInput, setChildren } from "./elements.js";
+import { renderDiagnosis, renderSilentGateway } from "./diagnosis.js";
+import { getElement, getInput } from "./elements.js";
 import { convertToMilliseconds, formatTimeOfDay } from "./format.js";
-import { createResultDescription, renderPanels } from "./panels.js";
+import { clearLookup, setIdentities, startLookupForm } from "./lookup.js";
+import { renderPanels, renderTiles } from "./panels.js";
 import { computeSample } from "./samples.js";
 
-/** @import { Overview } from "./api.js" */
+/** @import { ClusterStatus, Overview } from "./api.js" */
 /** @import { Sample } from "./samples.js" */
 
-const POLL_INTERVAL_MS = 2000;
+/**
+ * failedPolls names the polls whose latest call failed.
+ * @typedef {{token: string, status: ClusterStatus, overview: Overview, samples: Sample[], failedPolls: Set<string>}} Session
+ */
+
+// The cluster takes up to 2.4 s to notice a failure, and the page shows it within 3 s.
+const STATUS_INTERVAL_MS = 300;
+const OVERVIEW_INTERVAL_MS = 2000;
 const HISTORY_MS = 600_000;
 
-/** @type {{token: string, overview: Overview, samples: Sample[]} | undefined} */
+/** @type {Session | undefined} */
 let session;
-let lookupCount = 0;
 
-/** @param {unknown} error */
-function getMessage(error) {
-  return error instanceof Error ? error.message : String(error);
+function renderStatus() {
+  if (!session) return;
+  const { status, overview, failedPolls } = session;
+  const isSilent = failedPolls.has("gateway") || failedPolls.has("status");
+  if (isSilent) renderSilentGateway(overview.gateway, overview.gateways);
+  else renderDiagnosis(status.diagnosis);
+  renderTiles(status);
+  getElement("dashboard").classList.toggle("stale", isSilent);
+  const time = formatTimeOfDay(convertToMilliseconds(overview.gateway_time));
+  getElement("source").textContent = `${overview.gateway} · ${failedPolls.size > 0 ? "not updated since " : ""}${time} UTC`;
 }
 
-function renderDashboard() {
+function renderOverview() {
   if (!session) return;
   const { overview, samples } = session;
-  getElement("source").textContent = `${overview.gateway} · ${formatTimeOfDay(convertToMilliseconds(overview.gateway_time))} UTC`;
-  renderPanels(overview, getInput("node-filter").value, samples.at(-1)?.failedRate ?? NaN);
+  renderPanels(overview, getInput("node-filter").value, getInput("all-nodes").checked);
+  setIdentities(overview.identities);
   renderChart("throughput", samples, [
     { label: "Cluster: sealed", field: "sealedRate", className: "accent" },
     { label: "This gateway: committed", field: "committedRate", className: "secondary" },
-    { label: "failed", field: "failedRate", className: "critical" },
+    { label: "told to retry", field: "retryRate", className: "warning" },
   ]);
   renderChart("latency", samples, [
     { label: "p50", field: "p50", className: "accent" },
@@ -38,81 +53,96 @@ function renderDashboard() {
   ]);
 }
 
-/** @param {string} problem Why the dashboard is out of date, or empty. */
-function setStaleness(problem) {
-  getElement("banner").textContent = problem;
-  getElement("banner").hidden = !problem;
-  getElement("health").hidden = Boolean(problem);
-  getElement("dashboard").classList.toggle("stale", Boolean(problem));
-}
-
 /** @param {string} signInError */
 function showView(signInError) {
-  setStaleness("");
   getElement("sign-in-error").textContent = signInError;
   getElement("sign-in").hidden = Boolean(session);
-  for (const id of ["dashboard", "health", "source", "sign-out"]) getElement(id).hidden = !session;
-  setChildren("lookup-result");
-  renderDashboard();
+  for (const id of ["dashboard", "source", "sign-out"]) getElement(id).hidden = !session;
+  clearLookup();
+  renderStatus();
+  renderOverview();
 }
 
 /**
- * Polls until polled is no longer the session.
- * @param {NonNullable<typeof session>} polled
+ * Returns an empty string unless the credential is the cause of error.
+ * @param {unknown} error
  */
-async function pollOverview(polled) {
+function explainRejection(error) {
+  const httpStatus = error instanceof CallError ? error.httpStatus : 0;
+  if (httpStatus === 403) return "This credential lacks the role monitor.";
+  return httpStatus === 401 ? "The credential is missing, unknown or revoked." : "";
+}
+
+/**
+ * Repeats poll until polled is no longer the session.
+ * @param {Session} polled
+ * @param {string} name
+ * @param {number} intervalMs From the end of one call to the start of the next.
+ * @param {() => Promise<void>} poll
+ */
+async function repeatPoll(polled, name, intervalMs, poll) {
   for (;;) {
-    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    await new Promise((resolve) => setTimeout(resolve, intervalMs));
     if (session !== polled) return;
     try {
-      const overview = await getOverview(polled.token);
-      if (session !== polled) return;
-      const sample = computeSample(polled.overview, overview);
-      polled.samples = [...polled.samples.filter(({ time }) => time > sample.time - HISTORY_MS), sample];
-      polled.overview = overview;
-      setStaleness("");
-      renderDashboard();
+      await poll();
+      polled.failedPolls.delete(name);
     } catch (error) {
-      if (session !== polled) return;
-      if (error instanceof CredentialError) {
+      polled.failedPolls.add(name);
+      if (session === polled && explainRejection(error)) {
         session = undefined;
-        showView(error.message);
-        return;
+        showView(explainRejection(error));
       }
-      setStaleness(`The gateway does not answer, so this page is out of date: ${getMessage(error)}`);
     }
+    renderStatus();
   }
+}
+
+/**
+ * A status can take seconds while nodes are down, so a separate, short call detects a silent gateway.
+ * @param {Session} polled
+ */
+function startPolls(polled) {
+  void repeatPoll(polled, "gateway", STATUS_INTERVAL_MS, checkGateway);
+  void repeatPoll(polled, "status", STATUS_INTERVAL_MS, async () => {
+    polled.status = await getStatus(polled.token);
+  });
+  void repeatPoll(polled, "overview", OVERVIEW_INTERVAL_MS, async () => {
+    const overview = await getOverview(polled.token);
+    const sample = computeSample(polled.overview, overview);
+    polled.samples = [...polled.samples.filter(({ time }) => time > sample.time - HISTORY_MS), sample];
+    polled.overview = overview;
+    renderOverview();
+  });
 }
 
 getElement("sign-in").addEventListener("submit", async (event) => {
   event.preventDefault();
   const token = getInput("token").value.trim();
   getInput("token").value = "";
+  if (!/^[ -~]*$/.test(token)) {
+    showView("A token has only ASCII characters. Copy it again.");
+    return;
+  }
   try {
-    session = { token, overview: await getOverview(token), samples: [] };
+    const overview = await getOverview(token);
+    session = { token, status: overview.status, overview, samples: [], failedPolls: new Set() };
+    startPolls(session);
     showView("");
-    void pollOverview(session);
   } catch (error) {
-    showView(getMessage(error));
+    showView(explainRejection(error) || "This gateway cannot answer. Try again, or open the console of another gateway.");
   }
 });
 
 getElement("sign-out").addEventListener("click", () => location.reload());
 
-getElement("lookup").addEventListener("submit", async (event) => {
-  event.preventDefault();
-  const lookupNumber = ++lookupCount;
-  setChildren("lookup-result", createNote("Looking up…"));
-  const content = await lookUpRequest(session?.token ?? "", getInput("identity").value.trim(), getInput("request-key").value.trim())
-    .then(createResultDescription, (error) => createElement("p", "critical", getMessage(error)));
-  if (lookupNumber === lookupCount) setChildren("lookup-result", content);
-});
-
 getElement("racks").addEventListener("click", (event) => {
   const { name } = /** @type {HTMLElement} */ (event.target).dataset;
   const filter = getInput("node-filter");
   filter.value = name && name !== filter.value ? name : "";
-  renderDashboard();
+  renderOverview();
 });
-getElement("node-filter").addEventListener("input", renderDashboard);
-window.addEventListener("resize", renderDashboard);
+getElement("node-filter").addEventListener("input", renderOverview);
+getElement("all-nodes").addEventListener("change", renderOverview);
+window.addEventListener("resize", renderOverview);
+startLookupForm(() => session?.token ?? "");

@@ -5,7 +5,7 @@ import { formatCount } from "./format.js";
 
 /** Above this count, a node is a square without its name. */
 const MAX_NAMED_NODE_COUNT = 36;
-const MAX_ROW_COUNT = 6;
+const MAX_ROW_COUNT = 10;
 const MAX_LOAD_LEVEL = 4;
 /** Keeps the background traffic of an idle cluster from looking like load. */
 const MIN_FULL_LOAD = 1000;
@@ -31,26 +31,33 @@ function createRack(name, members, createCell) {
   const downCount = members.filter(isDown).length;
   const summary = `${formatCount(members.filter((node) => node.is_live).length)} live${downCount ? `, ${formatCount(downCount)} down` : ""}`;
   return createElement("div", "rack",
-    createElement("h3", "", `Rack ${name}`, createElement("span", downCount ? "critical" : "note", summary)),
+    createElement("h3", "", name ? `Rack ${name}` : "Unknown rack", createElement("span", downCount ? "critical" : "note", summary)),
     createElement("div", "", ...members.sort((a, b) => compareNames(a.name, b.name)).map(createCell)));
 }
 
 /**
  * Lists nodes that are down first, then those out of service, then the busiest.
  * @param {NodeInfo[]} nodes
+ * @param {number} rowCount
+ * @param {boolean} hasFigures
  */
-function createNodeTable(nodes) {
+function createNodeTable(nodes, rowCount, hasFigures) {
   /** @type {(node: NodeInfo) => number} */
   const getSeverity = (node) => (isDown(node) ? 2 : Number(node.state !== "active" && node.state !== "decommissioned"));
   const rows = nodes
     .toSorted((a, b) => getSeverity(b) - getSeverity(a) || b.operations_per_second - a.operations_per_second || compareNames(a.name, b.name))
-    .slice(0, MAX_ROW_COUNT)
+    .slice(0, rowCount)
     .map((node) => [
       node.name, node.rack, node.address, createElement("span", ["", "warning", "critical"][getSeverity(node)], describeState(node)),
-      formatCount(node.replica_count),
-      ...(node.is_live ? [formatCount(node.leader_count), formatCount(node.operations_per_second), formatFreeSpace(node)] : ["–", "–", "–"]),
+      ...(hasFigures ? listFigures(node) : []),
     ]);
-  return createTable(["Node", "Rack", "Address", "State", "Replicas", "Leaders", "Operations/s", "Free disk"], 4, rows);
+  return createTable(["Node", "Rack", "Address", "State", ...(hasFigures ? ["Replicas", "Leaders", "Operations/s", "Free disk"] : [])], 4, rows);
+}
+
+/** @param {NodeInfo} node */
+function listFigures(node) {
+  const liveFigures = node.is_live ? [formatCount(node.leader_count), formatCount(node.operations_per_second), formatFreeSpace(node)] : ["–", "–", "–"];
+  return [formatCount(node.replica_count), ...liveFigures];
 }
 
 /** @param {NodeInfo} node */
@@ -62,8 +69,10 @@ function formatFreeSpace(node) {
 /**
  * @param {NodeInfo[]} nodes
  * @param {string} filter Matches a whole name or rack if there is one, else a part of a name, address or state.
+ * @param {boolean} showsAllRows
+ * @param {boolean} hasFigures False while placement does not answer.
  */
-export function renderNodes(nodes, filter) {
+export function renderNodes(nodes, filter, showsAllRows, hasFigures) {
   const text = filter.trim().toLowerCase();
   let matches = nodes.filter((node) => node.name.toLowerCase() === text || node.rack.toLowerCase() === text);
   if (matches.length === 0) matches = nodes.filter((node) => `${node.name} ${node.address} ${describeState(node)}`.toLowerCase().includes(text));
@@ -83,6 +92,11 @@ export function renderNodes(nodes, filter) {
 
   const racks = [...Map.groupBy(nodes, (node) => node.rack)].sort(([a], [b]) => compareNames(a, b));
   setChildren("racks", ...racks.map(([name, members]) => createRack(name, members, createCell)));
-  const note = createNote(`${MAX_ROW_COUNT} of ${formatCount(matches.length)} nodes: those that need attention, then the busiest. Click or filter for others.`);
-  setChildren("nodes", ...(matches.length === 0 ? [createNote("No node matches.")] : [createNodeTable(matches)]), ...(matches.length > MAX_ROW_COUNT ? [note] : []));
+  const rowCount = showsAllRows ? matches.length : Math.min(matches.length, MAX_ROW_COUNT);
+  const notes = [
+    !hasFigures && "Placement does not answer, so a node counts as down if it does not answer this gateway.",
+    rowCount < nodes.length && `Showing ${formatCount(rowCount)} of ${formatCount(nodes.length)} nodes` +
+      (text ? `; ${formatCount(matches.length)} match the filter.` : ": those that need attention, then the busiest."),
+  ].filter((note) => note !== false);
+  setChildren("nodes", ...notes.map(createNote), ...(rowCount > 0 ? [createNodeTable(matches, rowCount, hasFigures)] : []));
 }

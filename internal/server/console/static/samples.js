@@ -6,11 +6,11 @@ import { convertToMilliseconds } from "./format.js";
 
 /**
  * A value is NaN if it is unknown.
- * @typedef {{time: number, sealedRate: number, committedRate: number, failedRate: number, p50: number, p99: number}} Sample
+ * @typedef {{time: number, sealedRate: number, committedRate: number, retryRate: number, p50: number, p99: number}} Sample
  */
 
-/** The outcomes that leave the client without a final answer. */
-const FAILED_OUTCOMES = ["NOT_ATTEMPTED", "UNKNOWN"];
+/** The client repeats a transfer after these outcomes, so they are not failures. */
+const RETRY_OUTCOMES = ["NOT_ATTEMPTED", "UNKNOWN"];
 
 /**
  * @param {Overview} overview
@@ -69,7 +69,7 @@ export function computeSample(before, after) {
   return {
     time: convertToMilliseconds(after.gateway_time),
     sealedRate: computeRate(sealedCount, before.status.sealed_timestamp, after.status.sealed_timestamp),
-    failedRate: FAILED_OUTCOMES.reduce((sum, outcome) => sum + computeOutcomeRate(outcome), 0),
+    retryRate: RETRY_OUTCOMES.reduce((sum, outcome) => sum + computeOutcomeRate(outcome), 0),
     committedRate, p50, p99,
   };
 }

@@ -44,6 +44,8 @@ type API interface {
 	ReadRequest(ctx context.Context, identity, requestKey string) (*kaldenv1.TransferResult, error)
 	// ReadTransferStatistics counts the transfers that this gateway has answered.
 	ReadTransferStatistics() ([]*kaldenv1.OutcomeStatistics, error)
+	// ListIdentities returns the client identities that can post transfers, in order.
+	ListIdentities() []string
 }
 
 // Service implements kaldenv1.AdminServer.
@@ -60,6 +62,10 @@ type Service struct {
 	// These fields hold the last answers of placement, and are used only on the loop.
 	nodesByStore map[protocol.StoreID]placement.NodeStatus
 	lastSummary  placement.Summary
+	lists        placementLists
+
+	// transferRates is used only on the loop.
+	transferRates placement.TransferRates
 }
 
 // NewService returns the Admin service of the gateway that runs logic.
@@ -79,13 +85,17 @@ func runAdminTask[T any](ctx context.Context, s *Service, body func(client place
 // loadNodes returns the registered nodes and remembers their names.
 func (s *Service) loadNodes(client placement.Client) ([]placement.NodeStatus, error) {
 	nodes, err := client.ListNodes()
+	s.rememberNodes(nodes)
+	return nodes, err
+}
+
+func (s *Service) rememberNodes(nodes []placement.NodeStatus) {
 	if s.nodesByStore == nil {
 		s.nodesByStore = make(map[protocol.StoreID]placement.NodeStatus)
 	}
 	for _, node := range nodes {
 		s.nodesByStore[node.Store] = node
 	}
-	return nodes, err
 }
 
 // loadNodeNames tries to learn the names of the members of ranges that getNodeName lacks.

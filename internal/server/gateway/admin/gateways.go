@@ -24,8 +24,11 @@ func (s *Service) StartAnnouncements(checkReadiness func() error) {
 	eventloop.Repeat(loop, interval, func() { announce(s.describeGateway()) })
 }
 
+// SetTransferRates sets the rates of the next announcements. Call it on the loop.
+func (s *Service) SetTransferRates(rates placement.TransferRates) { s.transferRates = rates }
+
 func (s *Service) describeGateway() placement.Gateway {
-	gateway := placement.Gateway{Name: s.settings.Name, StartTime: s.startTime}
+	gateway := placement.Gateway{Name: s.settings.Name, StartTime: s.startTime, Rates: s.transferRates}
 	if schedule := s.core.Transactions.GetTailSchedule(); len(schedule.Changes) > 0 {
 		gateway.Tails = placement.TailCount{Count: schedule.GetLatestCount(), ChangeCount: len(schedule.Changes)}
 	}
@@ -51,11 +54,15 @@ func (s *Service) ListGateways(ctx context.Context, _ *kaldenv1.ListGatewaysRequ
 	if err != nil {
 		return nil, err
 	}
-	response := &kaldenv1.ListGatewaysResponse{IsPartial: !list.IsComplete}
-	for _, gateway := range list.Gateways {
-		response.Gateways = append(response.Gateways, &kaldenv1.GatewayInfo{
+	return &kaldenv1.ListGatewaysResponse{Gateways: buildGatewayInfos(list.Gateways), IsPartial: !list.IsComplete}, nil
+}
+
+func buildGatewayInfos(gateways []placement.Gateway) (infos []*kaldenv1.GatewayInfo) {
+	for _, gateway := range gateways {
+		infos = append(infos, &kaldenv1.GatewayInfo{
 			Name: gateway.Name, Problem: gateway.Problem, Url: gateway.URL, IsLive: !gateway.IsDown, StartTime: gateway.StartTime,
+			CommittedRate: uint32(gateway.Rates.Committed), RetryRate: uint32(gateway.Rates.Retry),
 		})
 	}
-	return response, nil
+	return infos
 }

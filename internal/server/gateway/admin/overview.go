@@ -32,34 +32,24 @@ func (s *Service) GetOverview(ctx context.Context, _ *kaldenv1.GetOverviewReques
 	if err != nil {
 		return nil, err
 	}
-	overview := &kaldenv1.Overview{Gateway: s.settings.Name, GatewayTime: uint64(time.Now().UnixNano()), TransferStatistics: statistics}
+	overview := &kaldenv1.Overview{Gateway: s.settings.Name, GatewayTime: uint64(time.Now().UnixNano()), TransferStatistics: statistics, Identities: s.api.ListIdentities()}
 	return runAdminTask(ctx, s, func(client placement.Client) (*kaldenv1.Overview, error) {
-		if overview.Status = s.collectStatus(client); !overview.Status.IsPartial {
-			overview.Status.IsPartial = s.addDetails(client, overview) != nil
+		surveyed := s.surveyCluster(client)
+		overview.Status, overview.Nodes, overview.Gateways = surveyed.status, buildNodeInfos(surveyed.nodes), buildGatewayInfos(surveyed.gateways)
+		overview.UnavailableRanges, overview.UnderReplicatedRanges = surveyed.unavailableRanges, surveyed.underReplicatedRanges
+		if surveyed.status.IsPartial {
+			// Only placement knows whether a drain or a decommissioning is complete.
+			for index, node := range surveyed.nodes {
+				overview.Nodes[index].State = string(node.State)
+			}
+			return overview, nil
+		}
+		overview.HotAccounts = s.listHotAccounts(client.WithTimeout(leaderProbeTimeout), surveyed.details.HotAccountRanges)
+		if surveyed.details.Locks.Count > 0 {
+			overview.OldestLock = s.describeOldestLock(client.WithTimeout(leaderProbeTimeout), surveyed.details)
 		}
 		return overview, nil
 	})
-}
-
-// addDetails sets the fields of overview that need placement, or none of them.
-func (s *Service) addDetails(client placement.Client, overview *kaldenv1.Overview) error {
-	placementClient := client.WithTimeout(core.OptionalCallTimeout)
-	nodes, err := s.loadNodes(placementClient)
-	if err != nil {
-		return err
-	}
-	details, err := placementClient.GetDetails()
-	if err != nil {
-		return err
-	}
-	overview.Nodes = buildNodeInfos(nodes)
-	overview.UnavailableRanges = s.buildRangeInfos(client, details.UnavailableRanges...)
-	overview.UnderReplicatedRanges = s.buildRangeInfos(client, details.UnderReplicatedRanges...)
-	overview.HotAccounts = s.listHotAccounts(client.WithTimeout(leaderProbeTimeout), details.HotAccountRanges)
-	if details.Locks.Count > 0 {
-		overview.OldestLock = s.describeOldestLock(client.WithTimeout(leaderProbeTimeout), details)
-	}
-	return nil
 }
 
 // listHotAccounts reads the load samples of ranges. It omits a range that does not answer.

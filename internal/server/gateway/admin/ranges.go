@@ -78,6 +78,11 @@ func (s *Service) findSelectedKey(client placement.Client, selector *kaldenv1.Ra
 // buildRangeInfos converts ranges, each of which must have a descriptor.
 func (s *Service) buildRangeInfos(client placement.Client, ranges ...protocol.RangeStatus) []*kaldenv1.RangeInfo {
 	s.loadNodeNames(client, ranges...)
+	return s.convertRanges(ranges)
+}
+
+// convertRanges is buildRangeInfos with the names that are already known.
+func (s *Service) convertRanges(ranges []protocol.RangeStatus) []*kaldenv1.RangeInfo {
 	infos := make([]*kaldenv1.RangeInfo, len(ranges))
 	for index, described := range ranges {
 		descriptor := described.Descriptor

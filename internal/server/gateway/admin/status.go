@@ -26,7 +26,9 @@ const (
 
 // GetStatus returns the health of the cluster.
 func (s *Service) GetStatus(ctx context.Context, _ *kaldenv1.GetStatusRequest) (*kaldenv1.ClusterStatus, error) {
-	return runAdminTask(ctx, s, func(client placement.Client) (*kaldenv1.ClusterStatus, error) { return s.collectStatus(client), nil })
+	return runAdminTask(ctx, s, func(client placement.Client) (*kaldenv1.ClusterStatus, error) {
+		return s.surveyCluster(client).status, nil
+	})
 }
 
 // collectStatus asks the oracle, placement and tail ranges for their leaders directly, so that it

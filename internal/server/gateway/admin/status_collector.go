@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 	"github.com/kalden/kalden/internal/server/monitoring"
@@ -48,7 +50,9 @@ func (c StatusCollector) Collect(output chan<- prometheus.Metric) {
 	defer cancel()
 	isReady, _ := core.CallLoop(ctx, c.Service.core, func(_ time.Duration, done func(bool, error)) { done(c.CheckReadiness() == nil, nil) })
 	addGauge("kalden_gateway_ready", "1 if /readyz succeeds.", monitoring.ConvertBool(isReady))
-	status, err := c.Service.GetStatus(ctx, nil)
+	status, err := runAdminTask(ctx, c.Service, func(client placement.Client) (*kaldenv1.ClusterStatus, error) {
+		return c.Service.collectStatus(client), nil
+	})
 	addGauge("kalden_cluster_placement_up", "1 if placement answered this gateway.", monitoring.ConvertBool(err == nil && !status.IsPartial))
 	if err != nil {
 		return

@@ -138,6 +138,7 @@ func (s *Server) ServeAPI(ctx context.Context, listener, grpcListener net.Listen
 	// Both servers return only when they are stopped: a connectionQueue has no other error.
 	connections := newAcceptor(listener.Addr(), apiTLS, s.pacer)
 	var goroutines sync.WaitGroup
+	goroutines.Go(func() { s.sampleTransferRates(ctx) })
 	goroutines.Go(func() { _ = httpServer.Serve(connections.httpQueue) })
 	goroutines.Go(func() { _ = grpcServer.Serve(connections.grpcQueue) })
 	for _, accepting := range []net.Listener{listener, grpcListener} {

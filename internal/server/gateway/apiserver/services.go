@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"slices"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
@@ -90,4 +91,16 @@ func (s *Server) authorizeGRPC(ctx context.Context, method string, authorization
 		}
 	}
 	return ctx, err
+}
+
+// ListIdentities implements admin.API.
+func (s *Server) ListIdentities() (identities []string) {
+	credentials, _ := s.credentials.ListCredentials() // The caller has just been authenticated with them.
+	for _, credential := range credentials {
+		if credential.HasRole(config.RolePost) {
+			identities = append(identities, credential.Identity)
+		}
+	}
+	slices.Sort(identities)
+	return slices.Compact(identities)
 }

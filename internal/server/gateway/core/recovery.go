@@ -12,8 +12,11 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// recoveryQueryTimeout is before scaling.
-const recoveryQueryTimeout = 300 * time.Millisecond
+// Timeouts, before scaling. A ping may first have to establish its connection.
+const (
+	recoveryQueryTimeout = 300 * time.Millisecond
+	pingTimeout          = 500 * time.Millisecond
+)
 
 // RecoveryClient reaches the nodes without any Raft group.
 type RecoveryClient struct {
@@ -45,8 +48,24 @@ func (c *RecoveryClient) ListHosts(table keyspace.Table) (addresses []string) {
 // QueryNodes sends query to addresses, and merges the answers once a majority has answered or after
 // a timeout. Every store reports to a majority of the oracle's hosts, so theirs include all waits.
 func (c *RecoveryClient) QueryNodes(task *eventloop.Task, addresses []string, query protocol.RecoveryQuery) (merged protocol.RecoveryAnswer, hasMajority bool) {
+	merged.Names = make(map[string]string)
+	majorityCount := len(addresses)/2 + 1
+	hasAnswered := c.sendQuery(task, addresses, query, majorityCount, recoveryQueryTimeout, func(answer protocol.RecoveryAnswer) { mergeAnswer(&merged, answer) })
+	return merged, len(hasAnswered) >= majorityCount
+}
+
+// PingNodes returns which of the distinct addresses answer before a timeout.
+func (c *RecoveryClient) PingNodes(task *eventloop.Task, addresses []string) map[string]bool {
+	return c.sendQuery(task, addresses, protocol.RecoveryQuery{}, len(addresses), pingTimeout, func(protocol.RecoveryAnswer) {})
+}
+
+// sendQuery passes the answers to handle until requiredCount of addresses have answered, or until timeout.
+func (c *RecoveryClient) sendQuery(
+	task *eventloop.Task, addresses []string, query protocol.RecoveryQuery, requiredCount int, timeout time.Duration, handle func(protocol.RecoveryAnswer),
+) map[string]bool {
 	c.lastID++
-	query.ID, merged.Names = c.lastID, make(map[string]string)
+	query.ID = c.lastID
+	hasAnswered := make(map[string]bool)
 	task.Wait(func(done func()) {
 		finish := func() {
 			if c.handlers[query.ID] != nil {
@@ -54,20 +73,18 @@ func (c *RecoveryClient) QueryNodes(task *eventloop.Task, addresses []string, qu
 				done()
 			}
 		}
-		hasAnswered := make(map[string]bool)
 		c.handlers[query.ID] = func(address string, answer protocol.RecoveryAnswer) {
-			mergeAnswer(&merged, answer)
-			hasAnswered[address] = true
-			if hasMajority = 2*len(hasAnswered) > len(addresses); hasMajority {
+			handle(answer)
+			if hasAnswered[address] = true; len(hasAnswered) >= requiredCount {
 				finish()
 			}
 		}
 		for _, address := range addresses {
 			c.options.Network.Send(address, append([]byte{protocol.FrameRecovery}, protocol.EncodeJSON(query)...))
 		}
-		c.options.Loop.After(c.options.Timing.Apply(recoveryQueryTimeout), finish)
+		c.options.Loop.After(c.options.Timing.Apply(timeout), finish)
 	})
-	return merged, hasMajority
+	return hasAnswered
 }
 
 func mergeAnswer(merged *protocol.RecoveryAnswer, answer protocol.RecoveryAnswer) {
@@ -78,6 +95,9 @@ func mergeAnswer(merged *protocol.RecoveryAnswer, answer protocol.RecoveryAnswer
 	}
 	merged.SharedAnchorCount = max(merged.SharedAnchorCount, answer.SharedAnchorCount)
 	maps.Copy(merged.Names, answer.Names)
+	if len(answer.Registry) > len(merged.Registry) {
+		merged.Registry = answer.Registry
+	}
 }
 
 func (c *RecoveryClient) handleFrame(address string, frame []byte) {

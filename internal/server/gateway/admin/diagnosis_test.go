@@ -1,0 +1,139 @@
+package admin
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/kv/placement"
+)
+
+// newHealthySurvey has node-1 to node-9, in the racks a, b and c in turn, and two gateways.
+func newHealthySurvey() *survey {
+	leader := func() *kaldenv1.RangeLeader { return &kaldenv1.RangeLeader{Leader: "node-9"} }
+	s := &survey{status: &kaldenv1.ClusterStatus{
+		Oracle: leader(), Placement: leader(), EvidenceTail: leader(), EvidenceTailCount: 1, Clock: &kaldenv1.LedgerClock{IsSet: true}, NodeCount: 9, LiveNodeCount: 9,
+	}}
+	for index := range 9 {
+		s.nodes = append(s.nodes, placement.NodeStatus{
+			Node:  placement.Node{Name: fmt.Sprint("node-", index+1), Rack: string(rune('a' + index%3))},
+			State: placement.StateActive, IsLive: true, AvailableBytes: 500, TotalBytes: 1000,
+		})
+	}
+	rates := placement.TransferRates{Committed: 500}
+	s.gateways = []placement.Gateway{{Name: "gateway-1", Rates: rates}, {Name: "gateway-2", Rates: rates}}
+	return s
+}
+
+func (s *survey) stopNodes(numbers ...int) {
+	for _, number := range numbers {
+		s.nodes[number-1].IsLive = false
+		s.status.LiveNodeCount--
+	}
+}
+
+// loseRange stops node-1 and node-2, which are the majority of one range of table.
+func (s *survey) loseRange(table string) {
+	s.stopNodes(1, 2)
+	s.status.UnavailableRangeCount, s.status.UnderReplicatedRangeCount = 1, 1
+	s.unavailableRanges = []*kaldenv1.RangeInfo{{Table: table, UnhealthyReplicas: []string{"node-2", "node-1"}}}
+}
+
+func TestDiagnosisOfEachFailure(t *testing.T) {
+	const moving, partlyMoving, stopped = kaldenv1.Diagnosis_MOVING, kaldenv1.Diagnosis_PARTLY_MOVING, kaldenv1.Diagnosis_STOPPED
+	setRates := func(s *survey, rates placement.TransferRates) {
+		s.gateways[0].Rates, s.gateways[1].Rates = rates, rates
+	}
+	for name, test := range map[string]struct {
+		inject        func(s *survey)
+		expectedState kaldenv1.Diagnosis_MoneyState
+		expectedKinds []string
+		// expectedText is a regular expression for the summary, followed by each description and action.
+		expectedText string
+	}{
+		"none":                         {func(*survey) {}, moving, nil, `^Money is moving: 1000 transfers/s\.$`},
+		"idle":                         {func(s *survey) { setRates(s, placement.TransferRates{}) }, moving, nil, "^Money can move"},
+		"a few retries":                {func(s *survey) { s.gateways[1].Rates.Retry = 20 }, moving, nil, "^Money is moving"},
+		"one retry of an idle cluster": {func(s *survey) { setRates(s, placement.TransferRates{Retry: 1}) }, moving, nil, "^Money can move"},
+		"overload":                     {func(s *survey) { s.gateways[1].Rates.Retry = 500 }, moving, []string{"overload"}, `gateway-2 \(50%\).*add gateways or nodes`},
+		"only retries":                 {func(s *survey) { setRates(s, placement.TransferRates{Retry: 50}) }, stopped, []string{"overload"}, "^No money is moving"},
+		"node": {func(s *survey) { s.stopNodes(4); s.status.UnderReplicatedRangeCount = 7 }, moving, []string{"nodes_down", "under_replicated"},
+			"1 node down: node-4.*decommission.*7 ranges.*Stop no other node"},
+		"decommissioned node": {func(s *survey) { s.stopNodes(4); s.nodes[3].State = placement.StateDecommissioning }, moving, nil, ""},
+		"many nodes":          {func(s *survey) { s.stopNodes(1, 2, 3, 4, 5, 6) }, moving, []string{"nodes_down"}, "6 nodes down: node-1, .*node-5 and 1 more"},
+		"rack":                {func(s *survey) { s.stopNodes(1, 4, 7) }, moving, []string{"rack_down"}, "Rack a is down: node-1, node-4 and node-7"},
+		"hung disk": {func(s *survey) {
+			s.status.DegradedNodes = []*kaldenv1.DegradedNode{{Node: "node-2", Cause: "slow_disk"}}
+		},
+			moving, []string{"nodes_degraded"}, `node-2 \(slow disk\)`},
+		"link": {func(s *survey) {
+			s.status.DegradedLinks = []*kaldenv1.DegradedLink{{Node: "node-2", Peer: "gateway-1", Cause: "packet_loss"}}
+		},
+			moving, []string{"links_degraded"}, `node-2 to gateway-1 \(packet loss\)`},
+		"full disk": {func(s *survey) { s.nodes[2].AvailableBytes = 99 }, moving, []string{"disks_almost_full"}, "free on node-3"},
+		"empty or damaged disk": {func(s *survey) {
+			s.status.UnderReplicatedRangeCount, s.underReplicatedRanges = 3, []*kaldenv1.RangeInfo{{UnhealthyReplicas: []string{"node-5"}}}
+		}, moving, []string{"under_replicated"}, "node-5 are catching up or being rebuilt.*check its disk.*retired-"},
+		"run-time check": {func(s *survey) {
+			s.status.StoppedReplicas = []*kaldenv1.StoppedReplicas{{Node: "node-3", RangeIds: []uint64{12}}}
+		},
+			moving, []string{"replicas_stopped"}, `node-3 \(range 12\).*invariant violated`},
+		"old copy": {func(s *survey) {
+			s.status.UnavailableRangeCount, s.hasUnavailableHotRange = 2, true
+			s.status.WaitingRanges = []*kaldenv1.WaitingRanges{{Node: "node-1", AwaitedNode: "node-2", RangeCount: 2, Cause: "absent_voter"}}
+		}, partlyMoving, []string{"absent_voter", "ranges_unavailable"}, "Start node-2, or run `kalden node accept-data-loss node-2`"},
+		"silent gateway": {func(s *survey) { s.gateways[1] = placement.Gateway{Name: "gateway-2", IsDown: true} }, moving, []string{"gateways_down"}, "500 transfers/s.*silent: gateway-2"},
+		"slow gateway":   {func(s *survey) { s.gateways[1].Problem = "it is slow" }, moving, []string{"gateways_not_ready"}, "gateway-2, because it is slow"},
+		"no ready gateway": {func(s *survey) { s.gateways = []placement.Gateway{{Name: "gateway-1", Problem: "its key is revoked"}} },
+			stopped, []string{"gateways_not_ready"}, "its key is revoked"},
+		"isolated gateway": {func(s *survey) { s.stopNodes(1, 2, 3, 4, 5, 6, 7, 8, 9); s.status.IsPartial = true },
+			stopped, []string{"no_node_reachable"}, "^No money is moving through gateway-1.*Ask another gateway"},
+		"hot range": {func(s *survey) { s.loseRange("account"); s.hasUnavailableHotRange = true }, partlyMoving, []string{"ranges_unavailable", "nodes_down"},
+			"^Only some money can move.*Bring back node-1 and node-2"},
+		"tail": {func(s *survey) { s.loseRange("evidence"); s.status.EvidenceTail.Leader = "" }, stopped, []string{"ranges_unavailable", "nodes_down"}, "evidence tail"},
+		"one of two tails": {func(s *survey) {
+			s.loseRange("evidence")
+			s.status.EvidenceTail.Leader, s.status.EvidenceTailCount = "", 2
+		},
+			partlyMoving, []string{"ranges_unavailable", "nodes_down"}, ""},
+		"cold range": {func(s *survey) { s.loseRange("archive") }, moving, []string{"history_unavailable", "nodes_down"}, "Bring back node-1 and node-2"},
+		"oracle": {func(s *survey) {
+			s.loseRange("oracle")
+			s.status.Oracle.Leader, s.gateways[1].Problem = "", "the oracle is unreachable"
+		},
+			stopped, []string{"oracle_down", "nodes_down"}, "The oracle has no leader.*Bring back node-1 and node-2"},
+		"placement": {func(s *survey) { s.loseRange("placement"); s.status.IsPartial = true }, moving, []string{"placement_down", "nodes_down"},
+			"^Money is moving: 500 transfers/s through gateway-1.*Bring back node-1 and node-2"},
+		"clock jump": {func(s *survey) {
+			s.status.Clock.Voters = []*kaldenv1.VoterClock{{Node: "node-1", SkewMs: -60_000}, {Node: "node-2", SkewMs: 5}}
+		},
+			moving, []string{"clock_skew"}, `clock of node-1 \(by 1m0s\)\.`},
+		"clocks disagree": {func(s *survey) { s.status.Clock.IsSet = false }, stopped, []string{"clock_not_set"}, "Correct the clocks"},
+		"background work": {func(s *survey) {
+			s.status.OldestLockAgeMs, s.status.SealingLagMs, s.status.BackupLagMs, s.status.ArchivePassAgeMs = 11_000, 31_000, 31_000, 26*60_000
+		}, moving, []string{"lock_stuck", "sealing_behind", "backup_behind", "archive_stalled"}, ""},
+		"unfinished upgrade": {func(s *survey) {
+			s.status.Differences = []*kaldenv1.ProcessDifference{{Attribute: "version", Processes: []string{"node-2"}}}
+		},
+			moving, []string{"processes_differ"}, `version \(node-2\)`},
+		"two racks": {func(s *survey) { s.status.UnderReplicatedRangeCount, s.status.RackDependentRangeCount = 4, 4 }, moving, []string{"rack_dependent"}, "4 ranges"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			surveyed := newHealthySurvey()
+			test.inject(surveyed)
+			surveyed.ownGateway = surveyed.gateways[0]
+			result := diagnoseCluster(surveyed)
+			var kinds []string
+			text := result.Summary
+			for _, problem := range result.Problems {
+				require.NotEmpty(t, problem.Action)
+				kinds, text = append(kinds, problem.Kind), text+" "+problem.Description+" "+problem.Action
+			}
+			require.Equal(t, test.expectedState, result.MoneyState, text)
+			require.Equal(t, test.expectedKinds, kinds, text)
+			require.Regexp(t, test.expectedText, text)
+		})
+	}
+}
