@@ -20,6 +20,7 @@ const binary = process.env.KALDEN_BINARY ?? "kalden";
 const directory = mkdtempSync(join(tmpdir(), "kalden-console-"));
 const clusterFile = join(directory, "cluster.json");
 const environment = { ...process.env, KALDEN_CLUSTER: clusterFile };
+const TIMEOUT_MS = 60_000;
 const DESKTOP_VIEWPORT = { width: 1360, height: 900 };
 const PHONE_VIEWPORT = { width: 320, height: 640 };
 
@@ -52,7 +53,7 @@ async function createToken(name, roles) {
  */
 async function openConsole(context) {
   const page = await browser.newPage({ ignoreHTTPSErrors: true, viewport: DESKTOP_VIEWPORT });
-  page.setDefaultTimeout(60_000);
+  page.setDefaultTimeout(TIMEOUT_MS);
   /** @type {string[]} */
   const problems = [];
   page.on("pageerror", (error) => problems.push(error.message));
@@ -128,6 +129,17 @@ async function waitUntilHealthy(page) {
 }
 
 /**
+ * The command may ask another gateway than the page, which notices a failure at another time.
+ * @param {RegExp} expected
+ */
+function waitForStatusOutput(expected) {
+  const deadline = performance.now() + TIMEOUT_MS;
+  let output = "";
+  while (!expected.test(output) && performance.now() < deadline) output = execFileSync(binary, ["status", "--timeout", "30s"], { env: environment, encoding: "utf8" });
+  assert.match(output, expected);
+}
+
+/**
  * Pauses the processes with names, waits until the first screen matches expected, reports how long that
  * took, calls inspect, and resumes them.
  * @param {TestContext} context
@@ -141,7 +153,7 @@ async function checkFailure(context, page, { title, names, expected, inspect }) 
   try {
     await page.waitForFunction(({ source, flags }) => new RegExp(source, flags).test(document.getElementById("diagnosis")?.innerText ?? ""), { source: expected.source, flags: expected.flags });
     context.diagnostic(`${title}: shown after ${Math.round(performance.now() - startTime)} ms`);
-    if (!names.includes(cluster.gateways[0].name)) assert.match(execFileSync(binary, ["status", "--timeout", "30s"], { env: environment, encoding: "utf8" }), expected);
+    if (!names.includes(cluster.gateways[0].name)) waitForStatusOutput(expected);
     await inspect?.();
     await saveScreenshot(page, title.replaceAll(" ", "-"));
   } finally {

@@ -14,7 +14,9 @@ import (
 
 // Durations, before scaling.
 const (
-	listTimeout = 500 * time.Millisecond
+	listTimeout, registryTimeout = 500 * time.Millisecond, 300 * time.Millisecond
+	// pingTimeout includes the time to establish a connection.
+	pingTimeout = 500 * time.Millisecond
 	// maxListAge limits how often a console makes placement encode all nodes while no count changes.
 	maxListAge = 2 * time.Second
 	// maxRegistryAge is the same for the registry of a placement replica without a leader.
@@ -49,9 +51,10 @@ type placementLists struct {
 
 // surveyCluster returns a survey whose status has its diagnosis. It takes at most about 2 s while placement is down.
 func (s *Service) surveyCluster(client placement.Client) *survey {
-	result := &survey{status: s.collectStatus(client)}
+	// Each step leaves a part of the caller's time to the next, whatever the timeout scale.
+	result := &survey{status: s.collectStatus(shortenDeadline(client, 0.75))}
 	status := result.status
-	status.IsPartial = status.IsPartial || !s.refreshLists(client, status)
+	status.IsPartial = status.IsPartial || !s.refreshLists(shortenDeadline(client, 0.4), status)
 	var unavailable, underReplicated []protocol.RangeStatus
 	if status.IsPartial {
 		result.nodes = s.pingNodes(client)
@@ -77,6 +80,13 @@ func (s *Service) surveyCluster(client placement.Client) *survey {
 	}
 	status.Diagnosis = diagnoseCluster(result)
 	return result
+}
+
+// shortenDeadline returns client with fraction of its remaining time.
+func shortenDeadline(client placement.Client, fraction float64) placement.Client {
+	now := client.Loop.Now()
+	client.Deadline = now + time.Duration(fraction*float64(client.Deadline-now))
+	return client
 }
 
 func limitRanges(ranges []protocol.RangeStatus) []protocol.RangeStatus {
@@ -119,9 +129,9 @@ func (s *Service) loadRegistry(client placement.Client) {
 	if len(s.lists.nodes) > 0 && s.core.Loop.Now()-s.lists.updateTime < client.Timing.Apply(maxRegistryAge) {
 		return
 	}
-	answer, _ := s.core.Recovery.QueryNodes(client.Task, s.core.Recovery.ListHosts(keyspace.TablePlacement), protocol.RecoveryQuery{NeedsRegistry: true})
+	_, encoded := s.core.Recovery.PingNodes(client.Task, s.core.Recovery.ListHosts(keyspace.TablePlacement), true, client.Deadline)
 	var registry placement.Registry
-	if json.Unmarshal(answer.Registry, &registry) == nil && len(registry.Nodes) > 0 {
+	if json.Unmarshal(encoded, &registry) == nil && len(registry.Nodes) > 0 {
 		s.lists = placementLists{nodes: registry.Nodes, gateways: registry.Gateways, updateTime: s.core.Loop.Now()}
 		s.rememberNodes(registry.Nodes)
 	}
@@ -129,7 +139,7 @@ func (s *Service) loadRegistry(client placement.Client) {
 
 // pingNodes returns the known nodes without their figures. A node that only a route or the seeds name has its address as its name.
 func (s *Service) pingNodes(client placement.Client) (nodes []placement.NodeStatus) {
-	s.loadRegistry(client)
+	s.loadRegistry(shortenDeadline(client, 0.4).WithTimeout(registryTimeout))
 	var addresses []string
 	isListed := make(map[string]bool)
 	addNode := func(node placement.NodeStatus) {
@@ -151,7 +161,7 @@ func (s *Service) pingNodes(client placement.Client) (nodes []placement.NodeStat
 			addNode(placement.NodeStatus{Node: placement.Node{Name: address, Address: address}, State: placement.StateActive})
 		}
 	}
-	hasAnswered := s.core.Recovery.PingNodes(client.Task, addresses)
+	hasAnswered, _ := s.core.Recovery.PingNodes(client.Task, addresses, false, client.WithTimeout(pingTimeout).Deadline)
 	for index := range nodes {
 		nodes[index].IsLive = hasAnswered[nodes[index].Address]
 	}

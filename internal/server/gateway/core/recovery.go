@@ -12,11 +12,8 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// Timeouts, before scaling. A ping may first have to establish its connection.
-const (
-	recoveryQueryTimeout = 300 * time.Millisecond
-	pingTimeout          = 500 * time.Millisecond
-)
+// recoveryQueryTimeout is before scaling.
+const recoveryQueryTimeout = 300 * time.Millisecond
 
 // RecoveryClient reaches the nodes without any Raft group.
 type RecoveryClient struct {
@@ -49,14 +46,21 @@ func (c *RecoveryClient) ListHosts(table keyspace.Table) (addresses []string) {
 // a timeout. Every store reports to a majority of the oracle's hosts, so theirs include all waits.
 func (c *RecoveryClient) QueryNodes(task *eventloop.Task, addresses []string, query protocol.RecoveryQuery) (merged protocol.RecoveryAnswer, hasMajority bool) {
 	merged.Names = make(map[string]string)
-	majorityCount := len(addresses)/2 + 1
-	hasAnswered := c.sendQuery(task, addresses, query, majorityCount, recoveryQueryTimeout, func(answer protocol.RecoveryAnswer) { mergeAnswer(&merged, answer) })
+	majorityCount, timeout := len(addresses)/2+1, c.options.Timing.Apply(recoveryQueryTimeout)
+	hasAnswered := c.sendQuery(task, addresses, query, majorityCount, timeout, func(answer protocol.RecoveryAnswer) { mergeAnswer(&merged, answer) })
 	return merged, len(hasAnswered) >= majorityCount
 }
 
-// PingNodes returns which of the distinct addresses answer before a timeout.
-func (c *RecoveryClient) PingNodes(task *eventloop.Task, addresses []string) map[string]bool {
-	return c.sendQuery(task, addresses, protocol.RecoveryQuery{}, len(addresses), pingTimeout, func(protocol.RecoveryAnswer) {})
+// PingNodes returns which of the distinct addresses answer before deadline, and the longest registry
+// in their answers if needsRegistry is set.
+func (c *RecoveryClient) PingNodes(task *eventloop.Task, addresses []string, needsRegistry bool, deadline time.Duration) (hasAnswered map[string]bool, registry []byte) {
+	query := protocol.RecoveryQuery{NeedsRegistry: needsRegistry}
+	hasAnswered = c.sendQuery(task, addresses, query, len(addresses), deadline-c.options.Loop.Now(), func(answer protocol.RecoveryAnswer) {
+		if len(answer.Registry) > len(registry) {
+			registry = answer.Registry
+		}
+	})
+	return hasAnswered, registry
 }
 
 // sendQuery passes the answers to handle until requiredCount of addresses have answered, or until timeout.
@@ -82,7 +86,7 @@ func (c *RecoveryClient) sendQuery(
 		for _, address := range addresses {
 			c.options.Network.Send(address, append([]byte{protocol.FrameRecovery}, protocol.EncodeJSON(query)...))
 		}
-		c.options.Loop.After(c.options.Timing.Apply(timeout), finish)
+		c.options.Loop.After(max(timeout, 0), finish)
 	})
 	return hasAnswered
 }
@@ -95,9 +99,6 @@ func mergeAnswer(merged *protocol.RecoveryAnswer, answer protocol.RecoveryAnswer
 	}
 	merged.SharedAnchorCount = max(merged.SharedAnchorCount, answer.SharedAnchorCount)
 	maps.Copy(merged.Names, answer.Names)
-	if len(answer.Registry) > len(merged.Registry) {
-		merged.Registry = answer.Registry
-	}
 }
 
 func (c *RecoveryClient) handleFrame(address string, frame []byte) {
