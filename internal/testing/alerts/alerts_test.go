@@ -141,6 +141,7 @@ func TestCauseFiresExactlyItsAlerts(t *testing.T) {
 				}
 				return err
 			}))
+			f.waitForDiagnosis(c.name)
 		})
 	}
 }

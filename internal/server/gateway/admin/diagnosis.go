@@ -78,12 +78,12 @@ func (d *diagnosis) summarizeMoney() (kaldenv1.Diagnosis_MoneyState, string) {
 	switch {
 	case !d.canIssueTimestamps() || d.isTailDown() && d.status.EvidenceTailCount <= 1:
 		return kaldenv1.Diagnosis_STOPPED, "No money is moving."
+	case total.Committed == 0 && (!hasReadyGateway || total.Refused == 0 && total.Retry >= minRetryRate):
+		return kaldenv1.Diagnosis_STOPPED, "No money is moving" + scope + "."
 	case d.hasUnavailableHotRange || d.isTailDown():
 		return kaldenv1.Diagnosis_PARTLY_MOVING, fmt.Sprintf("Only some money can move: %d transfers/s commit%s.", total.Committed, scope)
 	case total.Committed > 0:
 		return kaldenv1.Diagnosis_MOVING, fmt.Sprintf("Money is moving: %d transfers/s%s.", total.Committed, scope)
-	case !hasReadyGateway || total.Refused == 0 && total.Retry >= minRetryRate:
-		return kaldenv1.Diagnosis_STOPPED, "No money is moving" + scope + "."
 	}
 	return kaldenv1.Diagnosis_MOVING, "Money can move, but no transfer has committed" + scope + " in the last second."
 }

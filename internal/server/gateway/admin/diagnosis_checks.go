@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
@@ -32,6 +33,12 @@ var causeTexts = map[health.Cause]string{
 }
 
 func describeCause(cause string) string { return cmp.Or(causeTexts[health.Cause(cause)], cause) }
+
+// describeGatewayProblem spells out the cause with which the readiness error of a degraded gateway ends.
+func describeGatewayProblem(problem string) string {
+	prefix, cause, _ := strings.Cut(problem, "cause=")
+	return prefix + describeCause(cause)
+}
 
 func getNodeStatusName(node placement.NodeStatus) string { return node.Name }
 
@@ -185,7 +192,7 @@ func (d *diagnosis) checkGateways() {
 			"Restart the process. Until then, clients retry on another gateway with the same request key.")
 	}
 	for _, problem := range slices.Sorted(maps.Keys(unreadyByProblem)) {
-		d.addProblem("gateways_not_ready", warning, fmt.Sprintf("Not ready: %s, because %s.", joinNames(unreadyByProblem[problem]), problem),
+		d.addProblem("gateways_not_ready", warning, fmt.Sprintf("Not ready: %s, because %s.", joinNames(unreadyByProblem[problem]), describeGatewayProblem(problem)),
 			"Read the gateway's log, and repair it. Go clients leave it by themselves; let a load balancer poll `/readyz`.")
 	}
 	if len(retrying) > 0 && !d.hasUnavailableHotRange && !d.isTailDown() {
