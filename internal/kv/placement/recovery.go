@@ -78,7 +78,7 @@ type Registry struct {
 // EncodeRegistry returns the Registry of the node's own replica of the placement group as JSON, or nil
 // without one. It needs no leader, so it can be outdated.
 func (a *Agent) EncodeRegistry() []byte {
-	if a.machine == nil {
+	if a.machine == nil || !a.machine.isLoaded.Load() {
 		return nil
 	}
 	var registry Registry

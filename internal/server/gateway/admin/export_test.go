@@ -7,7 +7,12 @@ import (
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
-// CollectStatus runs the handler of GetStatus on logic.
+// CollectStatus runs the part of GetStatus that asks placement.
 func CollectStatus(logic *core.Core, client placement.Client) *kaldenv1.ClusterStatus {
 	return NewService(logic, &config.Gateway{}, nil).collectStatus(client)
+}
+
+// SurveyCluster runs the handler of GetStatus on logic, in a Service that has not listed the nodes before.
+func SurveyCluster(logic *core.Core, client placement.Client) *kaldenv1.ClusterStatus {
+	return NewService(logic, &config.Gateway{}, nil).surveyCluster(client).status
 }

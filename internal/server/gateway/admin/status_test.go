@@ -17,11 +17,12 @@ import (
 func TestStatusWaitsForPlacementOnlyWhileItCanAnswer(t *testing.T) {
 	cluster := testcluster.Start(t, 1)
 	target := cluster.Gateways[0]
+	handler := admin.CollectStatus
 	collectStatus := func(timeout time.Duration) (status *kaldenv1.ClusterStatus) {
 		target.Process.Post(func() {
 			eventloop.Spawn(target.Process, func(task *eventloop.Task) {
 				client := placement.Client{Loop: target.Process, Task: task, Sender: target.Router, Deadline: target.Process.Now() + time.Minute}
-				status = admin.CollectStatus(target.Core, client)
+				status = handler(target.Core, client)
 			})
 		})
 		require.True(t, cluster.World.RunUntil(timeout, func() bool { return status != nil }), "no status after timeout=%s", timeout)
@@ -42,4 +43,11 @@ func TestStatusWaitsForPlacementOnlyWhileItCanAnswer(t *testing.T) {
 	require.Nil(t, status.IsBackupAttached)
 	require.Positive(t, status.UnderReplicatedRangeCount)
 	require.Empty(t, status.Placement.Leader)
+
+	// The names come from the surviving replica of placement.
+	handler = admin.SurveyCluster
+	status = collectStatus(2 * time.Second)
+	require.Equal(t, []uint32{1, 3}, []uint32{status.LiveNodeCount, status.NodeCount})
+	require.Equal(t, kaldenv1.Diagnosis_STOPPED, status.Diagnosis.MoneyState)
+	require.Regexp(t, `2 nodes down: node-?\d and node-?\d`, status.Diagnosis.String())
 }
