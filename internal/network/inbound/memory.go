@@ -30,6 +30,9 @@ func (c *Connection) ChargeBytes(byteCount int) {
 	}
 }
 
+// IsAuthenticated reports whether RecordUse has been called, after which ChargeBytes has no effect.
+func (c *Connection) IsAuthenticated() bool { return c.isAuthenticated.Load() }
+
 // ClearCharge notes that the connection has no request in progress.
 func (c *Connection) ClearCharge() { c.ChargeBytes(math.MinInt) }
 

@@ -42,6 +42,14 @@ func (f *fixture) testHealthAndReflection(t *testing.T) {
 	_, err = health.Check(t.Context(), &grpc_health_v1.HealthCheckRequest{Service: strings.Repeat("x", 5000)})
 	requireCode(t, codes.ResourceExhausted, err)
 
+	// These calls have no credential, so their 6 MiB do not come from the memory of the identities.
+	for range 200 {
+		watch, err := health.Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+		require.NoError(t, err)
+		require.NoError(t, watch.RecvMsg(&grpc_health_v1.HealthCheckResponse{}))
+	}
+	waitUntil(t, func() bool { return getMetricValues(t, f.scrapeMetrics(t), "kalden_gateway_reserved_bytes")[0] < 4<<20 })
+
 	stream, err := grpc_reflection_v1.NewServerReflectionClient(connection).ServerReflectionInfo(t.Context())
 	require.NoError(t, err)
 	sendRequest := func(request *grpc_reflection_v1.ServerReflectionRequest) *grpc_reflection_v1.ServerReflectionResponse {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
@@ -30,7 +31,7 @@ const (
 // and /openapi.json, those need no credential.
 func isStandardMethod(method string) bool { return strings.HasPrefix(method, "/grpc.") }
 
-// withAnonymousCaller makes all calls without a credential share the memory of one identity.
+// withAnonymousCaller makes the reservations of all standard methods those of one identity.
 func withAnonymousCaller(ctx context.Context) context.Context {
 	return authentication.WithCaller(ctx, &authentication.Caller{})
 }
@@ -87,7 +88,11 @@ func (s *Server) adaptStandardHandler(handler grpc.StreamHandler, hasOneRequest 
 		if !hasOneRequest {
 			byteCount += flowControlBytes // gRPC buffers requests while a response waits for the client.
 		}
-		if err := adapted.reservation.ReserveBytes(byteCount); err != nil {
+		// Clients without a credential must not take the memory of those that have one.
+		if socket := getConnection(stream.Context()).socket; !socket.IsAuthenticated() {
+			socket.ChargeBytes(byteCount)
+			defer socket.ChargeBytes(-byteCount)
+		} else if err := adapted.reservation.ReserveBytes(byteCount); err != nil {
 			return err
 		}
 		return handler(implementation, adapted)
@@ -138,6 +143,10 @@ func (s *standardStream) SendMsg(message any) error {
 	encoded, err := proto.Marshal(message.(proto.Message))
 	if err != nil {
 		return err
+	}
+	if socket := getConnection(s.Context()).socket; !socket.IsAuthenticated() {
+		socket.ChargeBytes(len(encoded)) // An unread response can outlive the call.
+		return s.ServerStream.SendMsg(mem.SliceBuffer(encoded))
 	}
 	return s.ServerStream.SendMsg(s.server.reserveResponse(s.Context(), encoded))
 }
