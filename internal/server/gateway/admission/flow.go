@@ -25,6 +25,9 @@ const (
 	turnCost = 512
 	// A flow is forgotten idleTickCount ticks after its last job arrived.
 	idleTickCount = 100
+	// A flow is present for twice its longest recent gap between jobs, plus minPresentTickCount ticks.
+	// That gap shrinks by one tick in each gapDecayTickCount.
+	minPresentTickCount, gapDecayTickCount = 2, 10
 )
 
 // Class selects a flow.
@@ -56,6 +59,7 @@ type flow[I Item] struct {
 	usualCost int
 	// backlogTickCount rises at each tick with a backlog, and falls at each other.
 	backlogTickCount int
+	maxGapTickCount  int
 
 	lastArrivalTick, lastEmptyTick, lastRefusalTick int
 	overloadEndTick, backlogEndTick                 int
@@ -81,6 +85,11 @@ func (f *flow[I]) getEntitledCost() int {
 		return 2 * f.usualCost
 	}
 	return max(f.queue.unyieldingCost, 2*f.usualCost)
+}
+
+// isPresent reports whether the flow has work, or is expected to get more soon.
+func (f *flow[I]) isPresent() bool {
+	return len(f.jobs) > 0 || f.active.total > 0 || f.queue.tick-f.lastArrivalTick <= 2*f.maxGapTickCount+minPresentTickCount
 }
 
 func (f *flow[I]) isIdle() bool {
@@ -187,6 +196,9 @@ func (f *flow[I]) beginTick(now time.Duration) {
 		}
 	} else if f.backlogTickCount = max(f.backlogTickCount-1, 0); !f.isExcessive() {
 		f.usualCost += (f.active.total - f.usualCost) / historyTickCount
+	}
+	if q.tick%gapDecayTickCount == 0 {
+		f.maxGapTickCount = max(f.maxGapTickCount-1, 0)
 	}
 	nextTickTime := now + q.tickInterval
 	f.jobs = slices.DeleteFunc(f.jobs, func(waiting *Job[I]) bool {

@@ -144,13 +144,16 @@ func (q *Queue[I]) SubmitJob(submitted *Job[I]) {
 		return
 	}
 	owner := q.findFlow(submitted.Class)
+	wasPresent := owner != nil && owner.isPresent()
 	if owner == nil {
-		owner = &flow[I]{Class: submitted.Class, queue: q, active: newSlidingSum(stallTickCount)}
+		owner = &flow[I]{Class: submitted.Class, queue: q, lastArrivalTick: q.tick, active: newSlidingSum(stallTickCount)}
 		q.flows = append(q.flows, owner)
 		q.flowsByClass.Store(owner.Class, owner)
+	}
+	owner.maxGapTickCount, owner.lastArrivalTick = max(owner.maxGapTickCount, q.tick-owner.lastArrivalTick), q.tick
+	if !wasPresent {
 		q.share.classifyFlows()
 	}
-	owner.lastArrivalTick = q.tick
 	owner.updateRefusal()
 	submitted.minDeadline = math.MaxInt64
 	for _, queued := range submitted.Items {
@@ -175,8 +178,10 @@ func (q *Queue[I]) canStartItem(starting *flow[I], now time.Duration) bool {
 		return false
 	}
 	if starting.isLimitedByYield() {
-		yield := &q.share.yield
-		if activeCost*q.yieldingCount >= min(minYieldCost, yield.cost) && q.heavyCost >= yield.cost || yield.isPausedFor(starting.jobs[0].Items[0].GetCost()) {
+		yield, cost := &q.share.yield, starting.jobs[0].Items[0].GetCost()
+		isWindowFull := activeCost*q.yieldingCount >= min(minYieldCost, yield.cost) && q.heavyCost >= yield.cost
+		// A large item arrives at the nodes as one burst, which raises the p99 far more than the mean. So it runs alone.
+		if isWindowFull || cost > minYieldCost && activeCost > 0 || yield.isPausedFor(cost) {
 			return false
 		} else if now < yield.nextStartTime {
 			q.schedulePacedStart()

@@ -17,7 +17,7 @@ const (
 
 // capacityShare divides the cluster's capacity between the flows of two queues. It runs on the loop.
 //
-// A flow yields if it is bulk and any online flow exists, or if it is overloaded and another identity
+// A flow yields if it is bulk and any online flow is present, or if it is overloaded and another identity
 // has only online flows that are not. Those may be on any gateway that uses the same nodes. Without anyone to yield to, it may fill the whole window.
 //
 // Under overload many reads wait for a lock, and so take as long as a transfer. Equal windows would
@@ -27,7 +27,7 @@ type capacityShare[I Item] struct {
 	writes, reads *Queue[I]
 	yield         yieldWindow
 	peers         Peers
-	// isOverloadedByIdentity has the identities with an online flow.
+	// isOverloadedByIdentity has the identities with a present online flow.
 	isOverloadedByIdentity map[string]bool
 	// entitledCost is the heavy work that no probe removes.
 	entitledCost int
@@ -61,7 +61,7 @@ func (s *capacityShare[I]) classifyFlows() {
 	flows := slices.Concat(s.writes.flows, s.reads.flows)
 	clear(s.isOverloadedByIdentity)
 	for _, current := range flows {
-		if !current.IsBulk {
+		if !current.IsBulk && (current.isPresent() || current.isExcessive()) {
 			s.isOverloadedByIdentity[current.Identity] = s.isOverloadedByIdentity[current.Identity] || current.isExcessive()
 		}
 	}

@@ -202,3 +202,17 @@ func TestIdentityDoesNotYieldToItselfOnAnotherGateway(t *testing.T) {
 	require.True(t, overloaded.queue.findFlow(m.class).isOverloaded())
 	require.Zero(t, overloaded.queue.yieldingCount)
 }
+
+func TestBulkWorkYieldsOnlyWhileOnlineCallsAreExpected(t *testing.T) {
+	for interval, isYieldExpected := range map[time.Duration]bool{5 * time.Millisecond: false, time.Second: true} {
+		m := newAdmissionModel(t, 100_000)
+		for range 3 {
+			m.submitItems(1)
+			m.world.RunFor(interval)
+		}
+		m.world.RunFor(250 * time.Millisecond)
+		m.addClient(Class{IsBulk: true}).submitItems(10_000)
+		m.world.RunFor(time.Millisecond)
+		require.Equal(t, isYieldExpected, m.queue.yieldingCount > 0, "interval=%s", interval)
+	}
+}

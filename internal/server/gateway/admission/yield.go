@@ -11,7 +11,7 @@ const (
 	// Heavy work up to maxUnloadedCost adds no latency.
 	maxUnloadedCost = 32
 	// Yielding work may raise the mean latency to targetFactor times the baseline, and by at least 1/allowanceDivisor of a tick.
-	targetFactor, allowanceDivisor = 1.8, 10
+	targetFactor, allowanceDivisor = 1.6, 10
 	// The baseline is the mean of about baselineSampleCount latencies. If no item has measured it for probeIntervalTickCount
 	// ticks, the window is maxUnloadedCost until probeSampleCount have, or for maxProbeTickCount ticks.
 	baselineSampleCount, probeSampleCount     = 128, 96
