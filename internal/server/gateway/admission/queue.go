@@ -26,6 +26,9 @@ const (
 	responsiveTickCount = 3
 	// flowTurnCost is how much a flow starts before the flows are compared again.
 	flowTurnCost = 16
+	// maxBatchBulkCost is the bulk work that one batch of the loop starts. A large job then passes the
+	// gateway, the signer and the nodes as a pipeline, instead of occupying one after the other.
+	maxBatchBulkCost = 512
 	// MaxQueuedCost and MaxInFlightCost bound memory. Flows share them as identities share a MemoryBudget.
 	MaxQueuedCost   = 1 << 17
 	MaxInFlightCost = 1 << 17
@@ -98,6 +101,8 @@ type Queue[I Item] struct {
 	keyBuckets [keyBucketCount]keyBucket
 	// Until responsiveEndTick, a recent quick completion shows that stalled items have their own cause.
 	responsiveEndTick int
+	// batchBulkCost is the bulk work that has started since the last call of endBulkBatch was posted.
+	batchBulkCost int
 	// isStarting is set during Job.Start. An item that ends within it measures no capacity.
 	isStarting bool
 	// completionTime is read once for the completions of a batch of the loop, and zero between batches.
@@ -177,6 +182,9 @@ func (q *Queue[I]) canStartItem(starting *flow[I], now time.Duration) bool {
 	if len(starting.jobs) == 0 || exceedsShare(starting.inFlightCost, MaxInFlightCost-q.inFlightCost) {
 		return false
 	}
+	if starting.IsBulk && q.batchBulkCost >= maxBatchBulkCost {
+		return false
+	}
 	if starting.isLimitedByYield() {
 		yield, cost := &q.share.yield, starting.jobs[0].Items[0].GetCost()
 		isWindowFull := activeCost*q.yieldingCount >= min(minYieldCost, yield.cost) && q.heavyCost >= yield.cost
@@ -229,6 +237,12 @@ func (q *Queue[I]) startJobs() {
 func (q *Queue[I]) startItem(owner *flow[I], job *Job[I], started I, startTime time.Duration) {
 	cost, startTick := started.GetCost(), q.tick
 	isActive := started.GetKeyHash() == 0 || !q.keyBuckets[started.GetKeyHash()%keyBucketCount].addItem(cost, startTick)
+	if owner.IsBulk {
+		if q.batchBulkCost == 0 {
+			q.loop.Post(q.endBulkBatch)
+		}
+		q.batchBulkCost += cost
+	}
 	if owner.isLimitedByYield() {
 		q.share.yield.recordStart(cost, startTime)
 	}
@@ -245,6 +259,11 @@ func (q *Queue[I]) startItem(owner *flow[I], job *Job[I], started I, startTime t
 		job.Finish(started, nil)
 	})
 	q.isStarting = false
+}
+
+func (q *Queue[I]) endBulkBatch() {
+	q.batchBulkCost = 0
+	q.startJobs()
 }
 
 func (q *Queue[I]) addStartedCost(owner *flow[I], cost, startTick int, isActive bool) {
