@@ -78,9 +78,13 @@ func (i *item) GetKeyHash() uint32 { return i.keyHash }
 
 func hashKey(key string) uint32 { return uint32(xxhash.Sum64String(key)) }
 
+func getTransferCost(transfer *kaldenv1.TransferRequest) int {
+	return min(max(len(transfer.GetPostings()), 1), ledger.MaxPostingCount)
+}
+
 func (i *item) setTransfer(identity string, transfer *kaldenv1.TransferRequest) {
 	i.requestKey = transfer.GetRequestKey()
-	i.cost = min(max(len(transfer.GetPostings()), 1), ledger.MaxPostingCount)
+	i.cost = getTransferCost(transfer)
 	if transfer == nil {
 		i.err = status.Error(codes.InvalidArgument, "transfer is required")
 	} else if i.err = checkTransferFields(transfer); i.err == nil {

@@ -118,14 +118,30 @@ func (l *ledgerService) BatchPostTransfers(ctx context.Context, request *kaldenv
 	return &kaldenv1.BatchPostTransfersResponse{Results: l.postTransfers(ctx, request.Transfers)}, nil
 }
 
+// isRefusingBatch spares a batch that admission control would refuse its validation, its hashes and its time on the loop.
+func (l *ledgerService) isRefusingBatch(identity string, transfers []*kaldenv1.TransferRequest) bool {
+	cost := 0
+	for _, transfer := range transfers {
+		cost += getTransferCost(transfer)
+	}
+	return len(transfers) > 1 && l.writes.IsRefusing(admission.Class{Identity: identity, IsBulk: cost >= minBulkBatchCost})
+}
+
 func (l *ledgerService) postTransfers(ctx context.Context, transfers []*kaldenv1.TransferRequest) []*kaldenv1.TransferResult {
 	startTime := l.core.Loop.Now()
 	identity := authentication.GetCaller(ctx).Identity
 	items := make([]item, len(transfers))
-	for index, transfer := range transfers {
-		items[index].setTransfer(identity, transfer)
+	if l.isRefusingBatch(identity, transfers) {
+		for index, transfer := range transfers {
+			items[index].err, items[index].requestKey = admission.ErrOverloaded, transfer.GetRequestKey()
+			items[index].state.Store(itemFinished)
+		}
+	} else {
+		for index, transfer := range transfers {
+			items[index].setTransfer(identity, transfer)
+		}
+		l.executeItems(ctx, l.writes, items)
 	}
-	l.executeItems(ctx, l.writes, items)
 	latency := l.core.Loop.Now() - startTime
 	results := make([]*kaldenv1.TransferResult, len(items))
 	for index := range items {
