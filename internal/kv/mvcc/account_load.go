@@ -115,15 +115,16 @@ func (t *accountTable) readAhead(batches [][]byte) {
 
 // PrefetchRows implements multiraft.StorageReader. Openings rarely read a block, and are left out.
 func (m *Machine) PrefetchRows(batch []byte) {
+	var missingKeys [][]byte
 	for operations := codec.NewReader(batch); operations.Len() > 0; {
-		switch operationCode, key, _ := cutOperation(operations.ReadBytes()); {
-		case operationCode == codeReadEntries && isAccountKey(key, timestampSize):
-			m.rows.PrefetchAccount(key[:len(key)-timestampSize], true)
-		case (operationCode == codePrewriteAdd || operationCode == codeReadAccount) && isAccountKey(key, 0):
+		if operationCode, key, _ := cutOperation(operations.ReadBytes()); operationCode == codePrewriteAdd && isAccountKey(key, 0) {
 			if _, isCached := m.cache.getSlot(m.cache.computeID(m.id, key), true); !isCached {
-				m.rows.PrefetchAccount(key, false)
+				missingKeys = append(missingKeys, key)
 			}
 		}
+	}
+	if len(missingKeys) > 0 {
+		m.rows.PreloadAccounts(missingKeys)
 	}
 }
 

@@ -3,11 +3,11 @@ package multiraft
 import "github.com/kalden/kalden/internal/network/protocol"
 
 // A round that waits for the disk delays all later operations of its range. A leader that misses its cache
-// therefore starts the reads of a write when it arrives, and they overlap its replication.
+// therefore reads the rows of a write when it arrives, while it replicates.
 
 const (
-	// maxPrefetchJobCount is enough to keep a disk busy, because a job does not wait for its reads.
-	maxPrefetchJobCount = 4
+	// maxPrefetchJobCount bounds the threads that wait for the disk. Each has the reads of a request in flight.
+	maxPrefetchJobCount = 16
 	// maxRowPrefetchCount bounds the requests of a shard that wait for a job. Rounds read the rows of the others.
 	maxRowPrefetchCount = 256
 )
@@ -19,7 +19,7 @@ type rowPrefetch struct {
 
 // queueRowPrefetch runs in the shard.
 func (r *replica) queueRowPrefetch(request *clientRequest) {
-	if r.applier.readsAhead && r.isLeader() && request.Kind != protocol.KindLazyWrite && len(r.shard.rowPrefetches) < maxRowPrefetchCount {
+	if r.applier.readsAhead && r.isLeader() && request.Kind == protocol.KindWrite && len(r.shard.rowPrefetches) < maxRowPrefetchCount {
 		r.shard.rowPrefetches = append(r.shard.rowPrefetches, rowPrefetch{r.machine.(StorageReader), request.Operations})
 	}
 }

@@ -96,8 +96,8 @@ type StorageReader interface {
 	// ReadAhead is shown the next writes and reads, as batches of length-prefixed operations. It may
 	// block, and must have no visible effect.
 	ReadAhead(batches [][]byte)
-	// PrefetchRows is shown the operations of a request that has reached the leader, and starts their reads from the
-	// disk without waiting for them. It runs beside the other methods, also after Close, so it uses no mutable state.
+	// PrefetchRows is shown the operations of a write that has reached the leader. It may block, and must have no
+	// visible effect. It runs beside the other methods, also after Close, so it uses no mutable state.
 	PrefetchRows(batch []byte)
 }
 

@@ -94,6 +94,9 @@ type Engine struct {
 	lastRunID   atomic.Uint64
 	merger      merger
 	runFilters  runFilters
+	// preloads is nil until the first of the preloadCount calls of PreloadAccounts.
+	preloads     atomic.Pointer[preloadTable]
+	preloadCount atomic.Uint64
 
 	filters filterRegistry
 	// scanSlots is the semaphore of ScanInBackground.

@@ -51,6 +51,13 @@ func (l layers) scanPrepended(stored *view, column Column, startKey, endKey []by
 		return needsMore
 	}
 	isAccountScan := isInOneAccount(startKey, endKey)
+	if isAccountScan {
+		preloaded := stored.findPreloaded(column, startKey)
+		runs = runs[min(preloaded.absentCount, len(runs)):]
+		if len(runs) > 0 && bytes.Compare(startKey, preloaded.key) <= 0 && bytes.Compare(preloaded.key, endKey) < 0 {
+			visitRow(preloaded.key, preloaded.value)
+		}
+	}
 	for index := 0; needsMore && index <= len(runs) && bytes.Compare(stored.resumeKey, endKey) < 0; index++ {
 		scanned, baseColumn := segment{keyInterval{stored.resumeKey, endKey}, nil}, column
 		if index < len(runs) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -18,7 +19,8 @@ type view struct {
 	iterator *pebble.Iterator
 	runs     *runList
 	// filters were loaded before the view was created. Later ones can omit sstables that it still reads.
-	filters runFilterSet
+	filters  runFilterSet
+	preloads *atomic.Pointer[preloadTable]
 	// accountBases tells for each column whether its base has rows of the account table, once that is known.
 	accountBases [columnLimit]filterVerdict
 	// generation is that of the slot from which the view was acquired.
@@ -35,7 +37,7 @@ func (e *Engine) newView() *view {
 		filters, runs := e.runFilters.getSet(), e.runs.Load()
 		iterator := e.newIterator()
 		if e.runs.Load() == runs {
-			created := &view{iterator: iterator, runs: runs, filters: filters}
+			created := &view{iterator: iterator, runs: runs, filters: filters, preloads: &e.preloads}
 			created.scanner.buffers.Init(blockBufferCount)
 			return created
 		}
@@ -51,6 +53,11 @@ func (v *view) closeView() {
 // getValue returns nil if the row is absent. The value is valid until the next use of v.
 func (v *view) getValue(column Column, key []byte) ([]byte, error) {
 	runs, _ := v.runs.findRuns(column, key)
+	preloaded := v.findPreloaded(column, key)
+	runs = runs[min(preloaded.absentCount, len(runs)):]
+	if len(runs) > 0 && preloaded.key != nil && bytes.Equal(preloaded.key, key) {
+		return preloaded.value, nil
+	}
 	for _, r := range runs {
 		v.pebbleKey = appendRunKey(v.pebbleKey[:0], r.id, key)
 		if value, found, err := v.getRunValue(r.id); found || err != nil {
