@@ -53,6 +53,8 @@ type GatewayMonitor struct {
 	// hasHealthyPeer is set if another gateway could take the clients, and hasSaturatedPeer if one has no room for them.
 	hasHealthyPeer, hasSaturatedPeer bool
 	onlineMask                       uint64
+	// maxWriteCost is zero until a node has answered.
+	maxWriteCost uint64
 	// isolatedTickCount counts the consecutive ticks at which every active node was silent.
 	isolatedTickCount int
 	// saturation is degraded while this gateway has no room.

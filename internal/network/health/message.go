@@ -32,6 +32,8 @@ type message struct {
 	isSaturated bool
 	// onlineMask is that of a gateway's admission control, and in an answer to one the union of the others'.
 	onlineMask uint64
+	// maxWriteCost is the Options.MaxWriteCost of a node, and in an answer to a gateway that gateway's share.
+	maxWriteCost uint64
 	// These three are what the sender has measured to the recipient. A node that runs only
 	// in bursts cannot measure that itself: it sends its probes, and gets their answers, within one burst.
 	linkRoundTrip, linkMinRoundTrip, linkPeakDelay time.Duration
@@ -88,7 +90,7 @@ func (m *message) encodeFrame() []byte {
 	for _, value := range [...]uint64{uint64(m.probeTime), uint64(m.linkRoundTrip), uint64(m.linkMinRoundTrip), uint64(m.linkPeakDelay), uint64(m.sentLossPPM), uint64(m.severity)} {
 		frame = codec.AppendUvarint(frame, value)
 	}
-	frame = codec.AppendUvarint(frame, m.onlineMask)
+	frame = codec.AppendUvarint(codec.AppendUvarint(frame, m.onlineMask), m.maxWriteCost)
 	return appendPeers(appendPeers(m.otherGateway.appendTo(m.appendTo(frame)), m.silentNodes), m.cutGateways)
 }
 
@@ -97,7 +99,7 @@ func decodeFrame(frame []byte) (m message, err error) {
 	m.isAnswer, m.isDraining, m.isSaturated, m.hasHealthyGateway = reader.ReadBool(), reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	m.probeTime, m.linkRoundTrip, m.linkMinRoundTrip, m.linkPeakDelay = readDuration(&reader), readDuration(&reader), readDuration(&reader), readDuration(&reader)
 	m.sentLossPPM, m.severity = uint32(reader.ReadUvarint()), Severity(reader.ReadUvarint())
-	m.onlineMask = reader.ReadUvarint()
+	m.onlineMask, m.maxWriteCost = reader.ReadUvarint(), reader.ReadUvarint()
 	m.measurements, m.otherGateway = readMeasurements(&reader), readMeasurements(&reader)
 	m.silentNodes, m.cutGateways = readPeers(&reader), readPeers(&reader)
 	return m, reader.Err()

@@ -30,6 +30,8 @@ type Options struct {
 	Store Store
 	// IsLoadHigh reports whether the node's own leaders can explain a late event loop.
 	IsLoadHigh func() bool
+	// MaxWriteCost is the cost of the writes, in flight on all gateways together, whose locks fit the node's memory.
+	MaxWriteCost uint64
 	// OnPeriod is called after each comparison.
 	OnPeriod func(Status)
 }
@@ -90,7 +92,10 @@ func (m *Monitor) HandleTick() {
 	reports := m.collectGatewayReports()
 	for _, address := range m.livePeers {
 		if m.isProbeDue(address) || len(reports[address]) > 0 {
-			m.sendMessage(address, message{probeTime: m.Loop.Now(), isDraining: m.isDraining, silentNodes: silentNodes, cutGateways: reports[address]})
+			m.sendMessage(address, message{
+				probeTime: m.Loop.Now(), isDraining: m.isDraining, silentNodes: silentNodes, cutGateways: reports[address],
+				maxWriteCost: m.options.MaxWriteCost,
+			})
 		}
 	}
 }
@@ -107,7 +112,7 @@ func (m *Monitor) HandleFrame(sender string, frame []byte) {
 		}
 		return
 	}
-	answer := message{isAnswer: true, probeTime: peer.latest.probeTime, isDraining: m.isDraining}
+	answer := message{isAnswer: true, probeTime: peer.latest.probeTime, isDraining: m.isDraining, maxWriteCost: m.options.MaxWriteCost}
 	for _, address := range peer.latest.silentNodes {
 		if slices.Contains(m.livePeers, address) {
 			answer.silentNodes = append(answer.silentNodes, address)
@@ -117,6 +122,7 @@ func (m *Monitor) HandleFrame(sender string, frame []byte) {
 		answer.cutGateways = m.collectGatewayReports()[sender]
 	} else {
 		m.describeOtherGateways(sender, &answer)
+		answer.maxWriteCost = m.computeWriteShare(sender)
 	}
 	m.sendMessage(sender, answer)
 }

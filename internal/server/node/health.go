@@ -10,6 +10,7 @@ func (n *Node) startHealthMonitor(options Options, direct transport.Network) {
 	n.Health = health.NewMonitor(health.Options{
 		Environment: health.Environment{Loop: options.Loop, Network: direct, Timing: options.Timing, Logger: options.Logger},
 		Store:       n.Store, IsLoadHigh: n.agent.IsLoadHigh,
+		MaxWriteCost: uint64(max(options.MemoryBytes, minBoundedBytes) / lockDivisor / lockBytesPerCost),
 		OnPeriod: func(status health.Status) {
 			n.agent.SetHealth(status, n.Health.ListDegradedLinks())
 			n.Health.SetDraining(n.agent.IsDraining())

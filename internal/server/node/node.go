@@ -35,7 +35,11 @@ const (
 	keyIndexDivisor     = 4
 	logDivisor          = 32
 	bufferDivisor       = 24
+	lockDivisor         = 8
 )
+
+// lockBytesPerCost covers the four locks and two accounts of a simple transfer, if one node has all of them.
+const lockBytesPerCost = 2 << 10
 
 const maxBufferBytes = 256 << 20
 

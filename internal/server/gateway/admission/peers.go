@@ -6,6 +6,8 @@ import "github.com/cespare/xxhash/v2"
 type Peers interface {
 	// ExchangeOnlineMask publishes ownMask, and returns the union of the masks that the others have recently published.
 	ExchangeOnlineMask(ownMask uint64) uint64
+	// GetMaxWriteCost returns this gateway's share of the writes in flight whose locks fit the nodes' memory.
+	GetMaxWriteCost() int
 }
 
 // onlineBit is set in the mask of a gateway with any online flow. The other bits are a Bloom filter of

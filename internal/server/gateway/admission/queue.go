@@ -90,6 +90,9 @@ type Queue[I Item] struct {
 	// yieldingCount flows yield. unyieldingCost is the most active work of any other, to which an online flow is entitled too.
 	yieldingCount, unyieldingCost int
 
+	// maxInFlightCost is MaxInFlightCost, or for writes the lower limit of the nodes.
+	maxInFlightCost int
+
 	tick int
 	// These fields are the sums of those of flows, and activeBulk is the part of bulk flows in active.
 	queuedCost, inFlightCost int
@@ -110,7 +113,7 @@ type Queue[I Item] struct {
 }
 
 func newQueue[I Item](loop eventloop.Loop, timing protocol.Timing, processorCount int, share *capacityShare[I]) *Queue[I] {
-	q := &Queue[I]{loop: loop, share: share, tickInterval: timing.Apply(TickInterval), window: newWindow(processorCount)}
+	q := &Queue[I]{loop: loop, share: share, tickInterval: timing.Apply(TickInterval), window: newWindow(processorCount), maxInFlightCost: MaxInFlightCost}
 	q.active, q.activeBulk = newSlidingSum(stallTickCount), newSlidingSum(stallTickCount)
 	q.scheduleStart = eventloop.NewTrigger(loop, func() {
 		q.completionTime = 0
@@ -179,7 +182,7 @@ func (q *Queue[I]) SubmitJob(submitted *Job[I]) {
 // whether the cluster responds, and a flow with few calls never waits for another's.
 func (q *Queue[I]) canStartItem(starting *flow[I], now time.Duration) bool {
 	activeCost := starting.active.total
-	if len(starting.jobs) == 0 || exceedsShare(starting.inFlightCost, MaxInFlightCost-q.inFlightCost) {
+	if len(starting.jobs) == 0 || exceedsShare(starting.inFlightCost, q.maxInFlightCost-q.inFlightCost) {
 		return false
 	}
 	if starting.IsBulk && q.batchBulkCost >= maxBatchBulkCost {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -24,6 +25,8 @@ type admissionModel struct {
 	// onlineMask is the latest one that the queues have published, and peer the model of another gateway.
 	onlineMask uint64
 	peer       *admissionModel
+	// maxWriteCost, unless it is zero, is the limit of the nodes.
+	maxWriteCost int
 	// reads drives the other queue. cluster is the model whose fields describe the cluster that serves queue.
 	reads, cluster *admissionModel
 	capacity       int
@@ -85,6 +88,8 @@ func (m *admissionModel) ExchangeOnlineMask(ownMask uint64) uint64 {
 	}
 	return m.peer.onlineMask
 }
+
+func (m *admissionModel) GetMaxWriteCost() int { return cmp.Or(m.maxWriteCost, MaxInFlightCost) }
 
 func (m *admissionModel) submitItems(itemCount int) {
 	arrivalTime := m.loop.Now()
@@ -278,6 +283,19 @@ func TestAdmissionIgnoresStalledItems(t *testing.T) {
 	t.Logf("maxLatency=%s", slices.Max(m.latencies))
 	require.Empty(t, m.refusalDelays)
 	require.Less(t, slices.Max(m.latencies), 50*time.Millisecond)
+}
+
+func TestStalledWritesStayWithinTheLimitOfTheNodes(t *testing.T) {
+	m := newAdmissionModel(t, 100_000)
+	m.maxWriteCost, m.stuckInterval = 4000, 2
+	peakCost := 0
+	for range 100 {
+		m.offerLoad(25_000, 20*time.Millisecond)
+		peakCost = max(peakCost, m.queue.inFlightCost)
+	}
+	require.Greater(t, peakCost, m.maxWriteCost/2)
+	require.LessOrEqual(t, peakCost, m.maxWriteCost)
+	m.requireDrained(t)
 }
 
 func TestAdmissionFeedsFullBatchAndInterleavesOtherJobs(t *testing.T) {

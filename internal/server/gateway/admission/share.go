@@ -46,6 +46,7 @@ func NewQueues[I Item](loop eventloop.Loop, timing protocol.Timing, processorCou
 }
 
 func (s *capacityShare[I]) advanceTick() {
+	s.writes.maxInFlightCost = min(max(s.peers.GetMaxWriteCost(), minWindowCost), MaxInFlightCost)
 	s.writes.advanceTick()
 	s.reads.advanceTick()
 	s.classifyFlows()
