@@ -30,6 +30,8 @@ const (
 	maxRunTime   = 24 * time.Hour
 	pollInterval = 100 * time.Millisecond
 	waitTimeout  = 5 * time.Minute
+	// A fault also delays the transfers of the inFlightTime milliseconds before it, so they are not normal.
+	inFlightTime = 200
 )
 
 // Options configures the run of a scenario.
@@ -214,6 +216,7 @@ func (s *session) measureTrial(finished trial) Metrics {
 	metrics["late_permille"] = s.recorder.getLatePermille(window{finished.faulted.start + recoveryLimit, finished.faulted.end})
 	if finished.normal.end > 0 {
 		compared := window{finished.faulted.start + finished.adaptationTime, finished.faulted.end}
+		finished.normal.end -= inFlightTime
 		for name, quantile := range map[string]float64{"p50": 0.5, "p99": 0.99} {
 			actual, normal := s.recorder.getQuantile(compared, quantile), s.recorder.getQuantile(finished.normal, quantile)
 			metrics[name+"_us"], metrics["normal_"+name+"_us"], metrics[name+"_percent_of_normal"] = actual, normal, 100*actual/max(1, normal)
