@@ -19,6 +19,8 @@ const (
 	// unacknowledgedTimeout, before scaling, is how long sent data may go unacknowledged before the
 	// connection is closed. A new connection recovers from a partition without TCP's backoff.
 	unacknowledgedTimeout = time.Second
+	// minRetransmissionTimeout, before scaling, replaces TCP's 200 ms, which exceeds the time after which a peer is suspected.
+	minRetransmissionTimeout = 20 * time.Millisecond
 	// A connection is closed after a whole idleTimeout without a frame either way, or after
 	// scaledIdleTimeout if scaling makes that longer. It spans three heartbeats of idle stores.
 	idleTimeout       = time.Minute
@@ -59,6 +61,7 @@ func (n *TLSNetwork) openConnection(ctx context.Context, socket net.Conn, dialed
 	}
 	link.ctx, link.close = context.WithCancel(ctx)
 	context.AfterFunc(link.ctx, func() { _ = socket.Close() })
+	setMinRetransmissionTimeout(socket, n.options.Timing.Apply(minRetransmissionTimeout))
 	err := setUnacknowledgedTimeout(socket, n.options.Timing.Apply(unacknowledgedTimeout))
 	if err == nil {
 		err = n.performHandshake(link, dialedAddress)

@@ -24,6 +24,16 @@ func setUnacknowledgedTimeout(socket net.Conn, timeout time.Duration) error {
 	return nil
 }
 
+// setMinRetransmissionTimeout sets TCP_RTO_MIN_US, which also bounds the delay of acknowledgements.
+// Kernels before Linux 6.15 lack it, and keep their 200 ms.
+func setMinRetransmissionTimeout(socket net.Conn, timeout time.Duration) {
+	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
+		_ = controlSocket(tcpSocket, func(descriptor int) error {
+			return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(timeout.Microseconds()))
+		})
+	}
+}
+
 func controlSocket(socket *net.TCPConn, control func(descriptor int) error) error {
 	rawSocket, err := socket.SyscallConn()
 	if err != nil {

@@ -14,6 +14,8 @@ import (
 // from a partition then follows TCP's retransmission backoff.
 func setUnacknowledgedTimeout(net.Conn, time.Duration) error { return nil }
 
+func setMinRetransmissionTimeout(net.Conn, time.Duration) {}
+
 // polledSocket is never created on this system, where the loop is no socketWatcher.
 type polledSocket struct {
 	io.ReadWriter

@@ -3,6 +3,8 @@ package simbench
 import (
 	"flag"
 	"fmt"
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,9 +16,11 @@ import (
 	"github.com/kalden/kalden/internal/testing/workload"
 )
 
+const defaultPauseLoadTime = 10 * time.Second
+
 var (
 	failoverTrialCount = flag.Uint64("failover-trials", 1, "trials of each role and fault in TestFailoverStall")
-	pauseLoadTime      = flag.Duration("pause-load-time", 10*time.Second, "length of the load of TestNoElectionWhileMachinesPause")
+	pauseLoadTime      = flag.Duration("pause-load-time", defaultPauseLoadTime, "length of the load of TestNoElectionWhileMachinesPause")
 )
 
 func getHardware(roundTrip time.Duration) Hardware {
@@ -89,14 +93,24 @@ func TestNoElectionWhileMachinesPause(t *testing.T) {
 		for _, roundTrip := range []time.Duration{time.Millisecond, 8 * time.Millisecond} {
 			t.Run(fmt.Sprintf("rate_%.0f_round_trip_%s", rate, roundTrip), func(t *testing.T) {
 				t.Parallel()
-				bench := startBench(t, Options{Hardware: getHardware(roundTrip), Seed: loadOptions.Seed, NodeCount: 5, GatewayCount: 2, AccountCount: 1000})
+				var logs strings.Builder
+				bench := startBench(t, Options{
+					Hardware: getHardware(roundTrip), Seed: loadOptions.Seed, NodeCount: 5, GatewayCount: 2, AccountCount: 1000,
+					Logger: slog.New(slog.NewTextHandler(&logs, nil)),
+				})
 				runLoad(t, bench, workload.Load{Rate: 20, Duration: 20 * time.Second}) // Placement balances the leaders.
 				electionCount := bench.countElections()
+				logs.Reset()
 				for _, node := range bench.Nodes {
 					pauseRepeatedly(bench, node)
 				}
 				runLoad(t, bench, workload.Load{Rate: rate, Duration: *pauseLoadTime})
-				require.Equal(t, electionCount, bench.countElections())
+				require.NotRegexp(t, "is_planned=false|node is degraded", logs.String())
+				// A longer load also makes placement split ranges and move leaders.
+				if *pauseLoadTime == defaultPauseLoadTime {
+					require.Equal(t, electionCount, bench.countElections())
+				}
+				t.Logf("election_count=%d\n%s", bench.countElections()-electionCount, &logs)
 			})
 		}
 	}

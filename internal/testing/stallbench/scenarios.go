@@ -91,7 +91,7 @@ func ListScenarios() []Scenario {
 		{Name: "majority-lost", cluster: devcluster.Options{NodeCount: 9}, runTrial: stopMajority("request"), targets: deadline},
 		{Name: "oracle-down", cluster: five, runTrial: stopMajority("oracle"), targets: deadline},
 		{Name: "placement-down", cluster: sparse, runTrial: stopMajority("placement"), targets: Metrics{metricErrors: 0}},
-		{Name: "steady", cluster: three, isSoak: true, runTrial: observeSoak, targets: Metrics{metricSuspicions: 0, metricErrors: 0}},
+		{Name: "steady", cluster: three, isSoak: true, runTrial: observeSoak, targets: Metrics{metricSuspicions: 0, metricUnplannedElections: 0, metricDegraded: 0, metricErrors: 0}},
 		{
 			Name: "overload", cluster: three, isSoak: true, prepare: chooseOverload, runTrial: observeSoak, finishTrial: compareGoodput,
 			targets: Metrics{

@@ -21,6 +21,12 @@ const (
 	finalGoodputTime = 60_000
 )
 
+// logEvents has, by metric, the text of the log lines that a soak counts.
+var logEvents = map[string]string{
+	metricSuspicions: "is_up=false", metricUnplannedElections: "is_planned=false", metricDegraded: "node is degraded",
+	"election_count": "elected leader", "split_count": "new_range_id=", "move_count": "moved range",
+}
+
 // chooseShareOfCapacity sets the rate to Options.LoadPercent of the highest one with a p99 of 50 ms.
 func chooseShareOfCapacity(s *session, benchmark *workload.Benchmark) error {
 	report, err := benchmark.Search(s.ctx, workload.Load{Warmup: 2 * time.Second, Duration: 2 * capacityTime})
@@ -68,8 +74,7 @@ func addGoodputLoss(metrics Metrics, prefix string, measured Metrics, capacity f
 	metrics[prefix+metricReadGoodputLoss] = getLossPercent(measured[metricReadRate], workload.MixedReadsPerTransfer*capacity)
 }
 
-// observeSoak injects nothing. An election is needless if it follows from a suspected peer; splits
-// and leader transfers cause the others.
+// observeSoak injects nothing.
 func observeSoak(s *session) (result trial, err error) {
 	before, err := s.countLogEvents()
 	if err != nil {
@@ -98,7 +103,7 @@ func (s *session) countLogEvents() (Metrics, error) {
 			return nil, err
 		}
 		counts[metricSuspicions] += bytes.Count(content, []byte("peer is suspected"))
-		for name, text := range map[string]string{metricSuspicions: "is_up=false", "election_count": "elected leader", "split_count": "new_range_id=", "move_count": "moved range"} {
+		for name, text := range logEvents {
 			counts[name] += bytes.Count(content, []byte(text))
 		}
 	}
