@@ -21,7 +21,8 @@ const (
 // the next replica and the rest stay queued, so an election costs the same under any load.
 type leaderSearch struct {
 	startTime, nextAttemptTime, nextRefreshTime time.Duration
-	// disownedCount counts consecutive redirects that did not carry the range's route.
+	// disownedCount counts the redirects that did not carry the range's route. Others do not reset it,
+	// because a replica that has missed its removal still sends the old route.
 	disownedCount int
 }
 

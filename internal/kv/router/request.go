@@ -222,12 +222,9 @@ func (r *Router) handleResponse(sent transmission, response *protocol.Response) 
 		if entry.leader == batch.target {
 			entry.leader = nil
 		}
-		if search := entry.search; search != nil {
-			search.disownedCount++
-			isSameRange := func(route protocol.Route) bool { return route.Descriptor.ID == entry.route.Descriptor.ID }
-			if slices.ContainsFunc(response.Routes, isSameRange) {
-				search.disownedCount = 0
-			}
+		isSameRange := func(route protocol.Route) bool { return route.Descriptor.ID == entry.route.Descriptor.ID }
+		if entry.search != nil && !slices.ContainsFunc(response.Routes, isSameRange) {
+			entry.search.disownedCount++
 		}
 	default:
 		return

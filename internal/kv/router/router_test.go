@@ -181,6 +181,21 @@ func TestRangesAreLocatedWhileDirectoryIsDown(t *testing.T) {
 	cluster.requireIdle(t)
 }
 
+func TestRemovedReplicaDoesNotDelayLookupOfMovedRange(t *testing.T) {
+	cluster := newFakeCluster(t, 1, 6)
+	cluster.router.AddRoutes(cluster.routes)
+	cluster.router.SetDirectory(func(_ []byte, _ time.Duration, done func([]protocol.Route, error)) {
+		cluster.gateway.After(time.Millisecond, func() { done(cluster.routes, nil) })
+	})
+	removed, oldRoute := cluster.nodes[1], cluster.routes[0]
+	removed.intercept = func(request protocol.Request) bool {
+		removed.sendResponses(protocol.Response{RequestID: request.ID, Status: protocol.StatusRedirect, Routes: []protocol.Route{oldRoute}})
+		return true
+	}
+	cluster.moveRange(0, 3, 4, 5)
+	cluster.requireSuccess(t, 50*time.Millisecond, cluster.sendWrites(10)...)
+}
+
 func TestRangeWithoutRouteDoesNotBlockItsNeighbor(t *testing.T) {
 	cluster := newFakeCluster(t, 1, 3)
 	cluster.splitRange(makeKey(128))

@@ -101,3 +101,13 @@ type discardingHandler struct{}
 
 func (discardingHandler) HandleFrame(string, []byte) {}
 func (discardingHandler) HandleDisconnect(string)    {}
+
+func TestPausesDegradeNoLink(t *testing.T) {
+	c := startCluster()
+	for range 2000 {
+		c.pauseFirstNode(1, c.DrawDuration(10*time.Millisecond, 99*time.Millisecond), c.DrawDuration(200*time.Millisecond, time.Second))
+		for _, node := range c.nodes {
+			require.Empty(t, node.ListDegradedLinks())
+		}
+	}
+}

@@ -15,6 +15,7 @@ type measurements struct {
 	// isBusy is set if a node wrote its log often, or a gateway sent many operations. The other fields are compared only then.
 	isBusy bool
 	// roundTrip, peakDelay and lossPPM are the lower medians of the process's links, so one bad peer does not raise them.
+	// peakDelay also covers a recent pause of the process, which delays the probes of some links more than others.
 	roundTrip, peakDelay, logWriteTime time.Duration
 	lossPPM                            uint32
 }

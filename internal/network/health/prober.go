@@ -16,6 +16,8 @@ const (
 	period = 250 * time.Millisecond
 	// A peer's message counts for maxMessageAge.
 	maxMessageAge = 2 * period
+	// A tick that is later than maxTickDelay reveals a pause.
+	maxTickDelay = 10 * time.Millisecond
 )
 
 // From these rates on, in bytes per second, a link or all links of a process may be full although nothing is faulty.
@@ -41,6 +43,8 @@ type prober struct {
 	// periodStartTime and tickCount describe the current period.
 	periodStartTime time.Duration
 	tickCount       int
+	// pauseDuration is the time between the two ticks around the latest pause of this process, which ended at pauseTime.
+	tickTime, pauseTime, pauseDuration time.Duration
 }
 
 func newProber(environment Environment, cutCause Cause) prober {
@@ -59,8 +63,20 @@ func (p *prober) isRecent(eventTime, maxAge time.Duration) bool {
 
 // countTick reports whether the tick ends a period.
 func (p *prober) countTick() (isPeriodOver bool) {
-	p.tickCount++
-	return p.Loop.Now()-p.periodStartTime >= p.Timing.Apply(period)
+	now := p.Loop.Now()
+	if interval := now - p.tickTime; interval > p.Timing.GetHeartbeatInterval()+p.Timing.Apply(maxTickDelay) {
+		p.pauseTime, p.pauseDuration, p.own.peakDelay = now, interval, max(p.own.peakDelay, interval)
+	}
+	p.tickTime, p.tickCount = now, p.tickCount+1
+	return now-p.periodStartTime >= p.Timing.Apply(period)
+}
+
+// getRecentPause bounds the delay that a pause has caused to the probes whose results are still reported.
+func (p *prober) getRecentPause() time.Duration {
+	if p.isRecent(p.pauseTime, maxMessageAge+maxTickDelay) {
+		return p.pauseDuration
+	}
+	return 0
 }
 
 // isProbeDue selects each tick for a busy peer, and one per period for any other.
@@ -122,7 +138,7 @@ func (p *prober) measureLinks() (busyNodes []*link, elapsed, timerDelay time.Dur
 			}
 		}
 	}
-	p.own.roundTrip, p.own.peakDelay, p.own.lossPPM = getLowerMedian(roundTrips), getLowerMedian(peakDelays), p.getMedianLoss(losses)
+	p.own.roundTrip, p.own.peakDelay, p.own.lossPPM = getLowerMedian(roundTrips), max(getLowerMedian(peakDelays), p.getRecentPause()), p.getMedianLoss(losses)
 	p.unloaded = pathQuality{minRoundTrip: getLowerMedian(unloadedRoundTrips), lossPPM: p.getMedianLoss(unloadedLosses)}
 	return busyNodes, elapsed, timerDelay
 }

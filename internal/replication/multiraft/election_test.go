@@ -98,3 +98,21 @@ func TestTransferContinuesOnceTargetHasAppliedMembershipChange(t *testing.T) {
 	require.True(t, target.getStatus().IsLeader)
 	c.requireKeys(keys)
 }
+
+func TestWritesResumeOnceTargetOfTransferHasFailed(t *testing.T) {
+	for closesConnections, maxStall := range map[bool]time.Duration{true: 30 * time.Millisecond, false: 200 * time.Millisecond} {
+		c := startCluster(t, 1, 3)
+		keys, target := c.writeKeys(10), c.nodes[1]
+		c.waitUntilRecovered()
+		keys = append(keys, c.writeKeys(10)...)
+		transfer := protocol.AdminRequest{Action: protocol.ActionTransferLeader, Key: keys[0], Targets: []protocol.Location{target.getLocation()}}
+		target.process.SetPaused(true)
+		protocol.SendAdmin(c.router, c.client.Now()+time.Second, transfer, func(protocol.AdminResponse, error) {})
+		c.world.RunFor(10 * time.Millisecond)
+		c.crashNode(target, closesConnections)
+		startTime := c.world.Now()
+		keys = append(keys, c.writeKeys(1)...)
+		require.Less(t, c.world.Now()-startTime, maxStall, "closesConnections=%t", closesConnections)
+		c.requireKeys(keys)
+	}
+}

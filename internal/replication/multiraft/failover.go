@@ -44,8 +44,11 @@ func (s *Store) handleSuspicion(peer *liveness.Peer) {
 		if !r.isRunning() {
 			continue
 		}
-		if m := r.membership.findMember(r.election.leaderID); m != nil && m.peer == peer {
-			r.election.forgetLeader(m)
+		for _, m := range r.membership.members {
+			if m.peer == peer {
+				r.membership.abandonTransfer(m)
+				r.election.forgetLeader(m)
+			}
 		}
 	}
 	s.scheduler.triggerStep()

@@ -22,7 +22,7 @@ func (rp *replicator) isCaughtUp(replicaID protocol.ReplicaID) bool {
 	isCaughtUp := replicaID == rp.replica.id
 	rp.visitProgress(func(m *member, progress tracker.Progress) {
 		if m.ID == replicaID {
-			isCaughtUp = m.isUp() && !m.needsSnapshot() && progress.State == tracker.StateReplicate &&
+			isCaughtUp = m.isUp() && !m.peer.IsSuspected() && !m.needsSnapshot() && progress.State == tracker.StateReplicate &&
 				progress.Match >= rp.replica.election.termStartIndex && rp.getUsableIndex(m, progress.Match)+rp.getCaughtUpLag() >= rp.replica.applied.index
 		}
 	})
@@ -49,6 +49,14 @@ func (ms *membership) transferLeader(replicaID protocol.ReplicaID) {
 		ms.replica.raft.TransferLeader(uint64(replicaID))
 		// The target cannot campaign while it has not applied a committed membership change.
 		ms.replica.replicator.sendHeartbeats()
+	}
+}
+
+// abandonTransfer resumes the writes at once if they wait for a transfer to m, which has failed.
+func (ms *membership) abandonTransfer(m *member) {
+	if r := ms.replica; r.raft.BasicStatus().LeadTransferee == uint64(m.ID) {
+		r.raft.TransferLeader(uint64(r.id)) // The library takes a transfer to the leader as a cancellation.
+		r.store.pending.addReplica(r)
 	}
 }
 

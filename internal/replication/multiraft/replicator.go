@@ -239,6 +239,7 @@ func (rp *replicator) handleFollowerChange(m *member) {
 		return
 	}
 	m.pacedIndex = 0
+	r.membership.abandonTransfer(m)
 	r.raft.ReportUnreachable(uint64(m.ID))
 	if !r.descriptor.HasQuorum(r.membership.isUp) {
 		// The first check clears the members' activity, so the second one steps down.

@@ -133,7 +133,6 @@ func (sp *splitter) applySplit(data []byte) {
 		child.continueRecovery(r)
 	case r.isLeader():
 		s.options.Logger.Info("split range", "range_id", left.ID, "new_range_id", right.ID, "key", fmt.Sprintf("%x", right.StartKey))
-		child.election.plannedTerm = child.log.term + 1
 		child.election.startElection()
 	default:
 		child.election.scheduleFirstCampaign(startupStagger)
