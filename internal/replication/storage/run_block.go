@@ -85,6 +85,10 @@ type indexEntry struct {
 
 const indexEntryBytes = 16
 
+func (e indexEntry) getHandle() block.Handle {
+	return block.Handle{Offset: uint64(e.offset), Length: uint64(e.length)}
+}
+
 // abbreviateKey maps Pebble keys to integers in the same order. Within the run that is the first 8 bytes of the row's key.
 func abbreviateKey(runID uint64, pebbleKey []byte) uint64 {
 	var buffer [runPrefixBytes]byte
@@ -139,7 +143,7 @@ func (t *tableFilter) findBlock(runID uint64, pebbleKey []byte) (handle block.Ha
 	if isSeparator || index == len(t.index) || measureFilterPrefix(pebbleKey) < runPrefixBytes+8 {
 		return block.Handle{}, false
 	}
-	return block.Handle{Offset: uint64(t.index[index].offset), Length: uint64(t.index[index].length)}, true
+	return t.index[index].getHandle(), true
 }
 
 // blockScanner holds the memory that the scans of a view reuse.

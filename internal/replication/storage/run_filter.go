@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 )
 
-// runFilter holds the Bloom filters and block indexes of the sstables of one run of the account table, in key order. Testing
+// runFilter holds the Bloom filters and block indexes of the sstables of one run, in key order. Testing
 // a filter through Pebble opens its sstable, which takes 20 times as long (journal/account-misses.md). A run
 // never changes, so the filters stay valid when Pebble rewrites or excises those sstables.
 type runFilter struct {
@@ -27,7 +27,7 @@ type tableFilter struct {
 	// bounds holds whole accounts, so those of consecutive sstables can share one.
 	bounds keyInterval
 	block  []byte
-	// index and reader serve scanAccount.
+	// index and reader serve scanAccount and runCursor.
 	index  []indexEntry
 	reader *sharedReader
 }
@@ -94,13 +94,16 @@ func (s runFilterSet) findTable(runID uint64, pebbleKey []byte) (verdict filterV
 }
 
 // updateRunFilters loads the filters of new runs and drops those of removed ones. Small runs have priority.
+// The merged runs of the archive, which are rarely read, have none in memory.
 func (e *Engine) updateRunFilters() {
 	e.runFilters.updateMutex.Lock()
 	defer e.runFilters.updateMutex.Unlock()
 	var runs []run
 	for id, f := range e.runs.Load().iterateFamilies {
-		if id.region == accountRegion {
-			runs = append(runs, f.runs...)
+		for _, r := range f.runs {
+			if id.region != archiveRegion || r.tier == 0 {
+				runs = append(runs, r)
+			}
 		}
 	}
 	slices.SortFunc(runs, func(a, b run) int { return cmp.Or(cmp.Compare(a.byteCount, b.byteCount), cmp.Compare(a.id, b.id)) })

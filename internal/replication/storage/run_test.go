@@ -314,7 +314,7 @@ func TestLimitCacheEvictsBlocks(t *testing.T) {
 	flushRanges(t, engine, nil, rows)
 	for _, limitBytes := range []int64{cacheBytes, 2 << 20, cacheBytes} {
 		engine.LimitCache(limitBytes)
-		rows.Scan(ColumnData, nil, nil, func(_, _ []byte) bool { return true })
+		rows.ScanReverse(ColumnData, nil, nil, func(_, _ []byte) bool { return true })
 		require.Equal(t, limitBytes == cacheBytes, engine.database.Metrics().BlockCache.Size > 4<<20, "limit_bytes=%d", limitBytes)
 	}
 	require.NoError(t, engine.Close())

@@ -9,7 +9,9 @@ import (
 
 // source is an iterator over one run or over the base.
 type source struct {
+	// iterator is nil while run reads the rows.
 	iterator *pebble.Iterator
+	run      *runCursor
 	// key is that of the current row, without the prefixBytes that Pebble has before it.
 	key         []byte
 	prefixBytes int
@@ -22,16 +24,19 @@ type storedCursor struct {
 	// sources is a binary heap whose root holds the current row.
 	sources   []source
 	isReverse bool
-	clones    []*pebble.Iterator
-	lastKey   []byte
-	err       error
+	// original is the view's iterator. closeCursor closes clones and runs.
+	original *pebble.Iterator
+	clones   []*pebble.Iterator
+	runs     []*runCursor
+	lastKey  []byte
+	err      error
 }
 
 // openCursor positions v.cursor at the first row of scanned, or if isReverse at its last. baseColumn is
 // zero to omit the base. The caller must call closeCursor.
 func (v *view) openCursor(scanned segment, baseColumn Column, isReverse bool) *storedCursor {
 	c := &v.cursor
-	c.isReverse, c.err = isReverse, nil
+	c.original, c.isReverse, c.err = v.iterator, isReverse, nil
 	usesFilters := isInOneAccount(scanned.start, scanned.end)
 	if usesFilters && baseColumn != 0 && v.testBase(baseColumn, scanned.start) == verdictAbsent {
 		baseColumn = 0
@@ -54,14 +59,24 @@ func (v *view) openCursor(scanned segment, baseColumn Column, isReverse bool) *s
 		if verdict == verdictAbsent {
 			continue
 		}
+		if !usesFilters && !isReverse && rank < len(scanned.runs) {
+			if filter := v.filters[scanned.runs[rank].id]; filter != nil && filter.tables != nil {
+				opened, hasRow := openRunCursor(scanned.runs[rank].id, filter.tables, lower, upper)
+				if c.runs = append(c.runs, opened); hasRow {
+					c.sources = append(c.sources, source{nil, opened, opened.key[prefixBytes:], prefixBytes, rank})
+				}
+				if !opened.hasFailed {
+					continue
+				}
+			}
+		}
 		if iterator == nil {
-			if iterator, c.err = v.iterator.Clone(pebble.CloneOptions{}); c.err != nil {
+			if iterator = c.cloneIterator(); iterator == nil {
 				break
 			}
-			c.clones = append(c.clones, iterator)
 		}
 		if seekFirstRow(iterator, lower, upper, verdict == verdictUnknown, isReverse) {
-			c.sources, iterator = append(c.sources, source{iterator, iterator.Key()[prefixBytes:], prefixBytes, rank}), nil
+			c.sources, iterator = append(c.sources, source{iterator, nil, iterator.Key()[prefixBytes:], prefixBytes, rank}), nil
 		} else {
 			c.err = iterator.Error()
 		}
@@ -70,6 +85,15 @@ func (v *view) openCursor(scanned segment, baseColumn Column, isReverse bool) *s
 		c.siftDown(index)
 	}
 	return c
+}
+
+// cloneIterator returns nil after an error.
+func (c *storedCursor) cloneIterator() (clone *pebble.Iterator) {
+	if clone, c.err = c.original.Clone(pebble.CloneOptions{}); c.err != nil {
+		return nil
+	}
+	c.clones = append(c.clones, clone)
+	return clone
 }
 
 func seekFirstRow(iterator *pebble.Iterator, lower, upper []byte, usesFilter, isReverse bool) bool {
@@ -88,9 +112,13 @@ func (c *storedCursor) closeCursor() {
 	for _, clone := range c.clones {
 		closeIterator(clone)
 	}
+	for _, opened := range c.runs {
+		opened.closeCursor()
+	}
 	clear(c.clones)
+	clear(c.runs)
 	clear(c.sources)
-	c.sources, c.clones = c.sources[:0], c.clones[:0]
+	c.sources, c.clones, c.runs = c.sources[:0], c.clones[:0], c.runs[:0]
 }
 
 // isValid is false at the end, and after an error.
@@ -100,6 +128,9 @@ func (c *storedCursor) getKey() []byte { return c.sources[0].key }
 
 // readValue returns nil for a tombstone, and after an error.
 func (c *storedCursor) readValue() []byte {
+	if c.sources[0].iterator == nil {
+		return decodeRunValue(c.sources[0].run.value)
+	}
 	value, err := c.sources[0].iterator.ValueAndErr()
 	switch {
 	case err != nil:
@@ -127,11 +158,24 @@ func (c *storedCursor) advanceRow() {
 }
 
 func (c *storedCursor) advanceSource() {
-	root := &c.sources[0]
-	if c.isReverse && root.iterator.Prev() || !c.isReverse && root.iterator.Next() {
+	root, hasRow := &c.sources[0], false
+	switch {
+	case root.iterator != nil:
+		hasRow = c.isReverse && root.iterator.Prev() || !c.isReverse && root.iterator.Next()
+	case root.run.advanceRow():
+		root.key = root.run.key[root.prefixBytes:]
+		c.siftDown(0)
+		return
+	case root.run.hasFailed && c.err == nil:
+		root.iterator = c.cloneIterator()
+		hasRow = root.iterator != nil && seekFirstRow(root.iterator, root.run.lower, root.run.upper, false, false)
+	}
+	if hasRow {
 		root.key = root.iterator.Key()[root.prefixBytes:]
 	} else {
-		c.err = errors.Join(c.err, root.iterator.Error())
+		if root.iterator != nil {
+			c.err = errors.Join(c.err, root.iterator.Error())
+		}
 		last := len(c.sources) - 1
 		c.sources[0], c.sources[last] = c.sources[last], source{}
 		c.sources = c.sources[:last]
