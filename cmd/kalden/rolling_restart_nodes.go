@@ -14,6 +14,9 @@ import (
 // minLiveNodeCount is the number of live nodes below which none can stop, and no repair changes that.
 const minLiveNodeCount = 3
 
+// errNodeDown reports a node that has failed during its drain.
+var errNodeDown = errors.New("the node is down")
+
 // listActiveNodes returns the active nodes by name, and the names of those that are down.
 func (r *rollingRestart) listActiveNodes(ctx context.Context) (nodes map[string]*kaldenv1.NodeInfo, downNames []string, err error) {
 	listed, err := r.admin.ListNodes(ctx, &kaldenv1.ListNodesRequest{})
@@ -48,10 +51,12 @@ func (r *rollingRestart) restartNodes(ctx context.Context) error {
 		if node == nil || err != nil {
 			return err
 		}
-		if err := r.restartNode(ctx, node); err != nil {
+		switch err := r.restartNode(ctx, node); {
+		case err == nil:
+			r.recordRestart(&r.pendingNodes, node.Name)
+		case !errors.Is(err, errNodeDown):
 			return fmt.Errorf("restart %s: %w", node.Name, err)
 		}
-		r.recordRestart(&r.pendingNodes, node.Name)
 	}
 	if len(r.restartedNames) == 0 {
 		return nil
@@ -133,7 +138,13 @@ func (r *rollingRestart) restartNode(ctx context.Context, node *kaldenv1.NodeInf
 		request := &kaldenv1.ChangeNodesRequest{Names: []string{name}}
 		// A node that stayed drained would count as stopped, so it returns to service after a failure too.
 		defer func() {
-			_, undrainErr := r.admin.UndrainNodes(context.WithoutCancel(ctx), request)
+			undrainErr := r.waitUntil(context.WithoutCancel(ctx), restartCheckTimeout, "the undrain", func(ctx context.Context) error {
+				_, err := r.admin.UndrainNodes(ctx, request)
+				return err
+			})
+			if undrainErr != nil && errors.Is(err, errNodeDown) {
+				err = nil // The caller would continue beside a drained node.
+			}
 			err = errors.Join(err, undrainErr)
 		}()
 		if node, err = r.drainNode(ctx, request); err != nil {
@@ -143,7 +154,9 @@ func (r *rollingRestart) restartNode(ctx context.Context, node *kaldenv1.NodeInf
 	if err := r.runProgram(ctx, "node", name); err != nil {
 		return err
 	}
-	_, err = r.waitForNode(ctx, name, "a report of the new process", func(current *kaldenv1.NodeInfo) bool { return current.StartTime != node.StartTime })
+	_, err = r.waitForNode(ctx, name, "a report of the new process", func(current *kaldenv1.NodeInfo) bool {
+		return current.IsLive && current.StartTime != node.StartTime
+	})
 	return err
 }
 
@@ -155,15 +168,18 @@ func (r *rollingRestart) drainNode(ctx context.Context, request *kaldenv1.Change
 	if err != nil {
 		return nil, err
 	}
-	drained, err := r.waitForNode(ctx, request.Names[0], "the drain", func(node *kaldenv1.NodeInfo) bool { return node.State == "drained" })
+	drained, err := r.waitForNode(ctx, request.Names[0], "the drain", func(node *kaldenv1.NodeInfo) bool { return node.State == "drained" || !node.IsLive })
 	if err != nil {
 		return nil, err
+	}
+	if !drained.IsLive {
+		return nil, errNodeDown
 	}
 	// Another node may have failed during the drain.
 	return drained, r.waitUntil(ctx, r.waitTimeout, "full replication", func(ctx context.Context) error { return r.checkStop(ctx, drained.Name) })
 }
 
-// waitForNode returns the node with name once it is live and meets condition.
+// waitForNode returns the node with name once it meets condition.
 func (r *rollingRestart) waitForNode(ctx context.Context, name, description string, condition func(*kaldenv1.NodeInfo) bool) (node *kaldenv1.NodeInfo, err error) {
 	err = r.waitUntil(ctx, r.waitTimeout, description, func(ctx context.Context) error {
 		listed, err := r.admin.ListNodes(ctx, &kaldenv1.ListNodesRequest{})
@@ -171,7 +187,7 @@ func (r *rollingRestart) waitForNode(ctx context.Context, name, description stri
 			return err
 		}
 		for _, node = range listed.Nodes {
-			if node.Name == name && node.IsLive && condition(node) {
+			if node.Name == name && condition(node) {
 				return nil
 			} else if node.Name == name {
 				return fmt.Errorf("node has is_live=%t state=%q leader_count=%d start_time=%d", node.IsLive, node.State, node.LeaderCount, node.StartTime)

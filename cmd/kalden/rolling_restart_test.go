@@ -145,13 +145,17 @@ func TestRollingRestartSkipsDeadProcesses(t *testing.T) {
 	local := startAdminClusterWith(t, devcluster.Options{NodeCount: 4, GatewayCount: 3, Placement: config.Placement{ReplaceAfter: config.Duration(3 * time.Second)}})
 	waitForDifferences(t)
 	finishLoad := startLoad(t, local.GetClusterFile(), "dead")
-	devcluster.KillProcesses([]*devcluster.Process{local.Nodes[1], local.Gateways[0]})
-	waitUntil(t, "node-2 counts as down", func() bool { return runKaldenJSON(t, "status")["live_node_count"] == 3.0 })
+	// node-1 comes first, and usually still counts as live when its drain starts. That drain would never end.
+	waitUntil(t, "node-1 has reported a leader", func() bool {
+		return runKaldenJSON(t, "node", "list")["nodes"].([]any)[0].(map[string]any)["leader_count"] != 0.0
+	})
+	local.Gateways[0].Kill()
+	require.NoError(t, local.Nodes[0].Pause())
 
 	result := runKaldenJSON(t, "rolling-restart", "--command", createRestartProgram(t, local.FindProcess), "--gateway-pause", "0")
 	finishLoad()
-	require.ElementsMatch(t, []any{"node-1", "node-3", "node-4", "gateway-2", "gateway-3"}, result["restarted"])
-	require.Equal(t, []any{"node-2", "gateway-1"}, result["skipped"])
+	require.ElementsMatch(t, []any{"node-2", "node-3", "node-4", "gateway-2", "gateway-3"}, result["restarted"])
+	require.Equal(t, []any{"node-1", "gateway-1"}, result["skipped"])
 
 	local.Gateways[1].Kill()
 	waitUntil(t, "gateway-2 counts as down", func() bool { return strings.Count(runKalden(t, "processes"), " false ") == 3 })
