@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,4 +18,13 @@ func BenchmarkDecodeBatchOf1000(b *testing.B) {
 		decodeMessage(content, &batch)
 	}
 	require.Len(b, batch.Transfers, 1000)
+}
+
+func BenchmarkEncodeBatchOf1000(b *testing.B) {
+	result := &kaldenv1.TransferResult{Identity: "payments", RequestKey: "invoice-2027-0000042", Outcome: kaldenv1.Outcome_COMMITTED, TransferId: 1 << 60, CommitTimestamp: 1 << 60}
+	response, marshaler := &kaldenv1.BatchPostTransfersResponse{Results: slices.Repeat([]*kaldenv1.TransferResult{result}, 1000)}, newJSONMarshaler()
+	for b.Loop() {
+		_, err := marshaler.Marshal(response)
+		require.NoError(b, err)
+	}
 }

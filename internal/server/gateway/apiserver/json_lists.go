@@ -18,8 +18,12 @@ const jsonExpansion = 5
 // Marshal implements runtime.Marshaler. Transfer results and long lists bypass protojson, which
 // takes as long to encode a transfer's result as the gateway takes to coordinate the transfer.
 func (m *jsonMarshaler) Marshal(value any) ([]byte, error) {
-	switch value.(type) {
-	case *kaldenv1.TransferResult, *kaldenv1.BatchPostTransfersResponse, *kaldenv1.ListEntriesResponse, *kaldenv1.ReadBalancesResponse:
+	switch value := value.(type) {
+	case *kaldenv1.TransferResult:
+		return appendJSONResult(make([]byte, 0, resultJSONBytes), value), nil
+	case *kaldenv1.BatchPostTransfersResponse:
+		return encodeJSONResults(value.Results), nil
+	case *kaldenv1.ListEntriesResponse, *kaldenv1.ReadBalancesResponse:
 		message := value.(proto.Message)
 		return appendJSONMessage(make([]byte, 0, jsonExpansion*proto.Size(message)), message.ProtoReflect()), nil
 	default:
