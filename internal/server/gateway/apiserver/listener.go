@@ -93,7 +93,7 @@ func (a *acceptor) acceptConnections(ctx context.Context, listener net.Listener,
 		socket := a.limiter.AddConnection(context.Background(), raw)
 		a.mutex.Unlock()
 		go func() {
-			connection, err := a.establishConnection(ctx, socket, raw, settings)
+			connection, err := a.establishConnection(ctx, socket, settings)
 			if err != nil {
 				slog.Debug("establish an API connection", "peer", socket.RemoteAddr(), "error", err)
 				_ = socket.Close()
@@ -112,10 +112,10 @@ func (a *acceptor) acceptConnections(ctx context.Context, listener net.Listener,
 	}
 }
 
-func (a *acceptor) establishConnection(ctx context.Context, socket *inbound.Connection, raw net.Conn, settings *tls.Config) (*apiConnection, error) {
+func (a *acceptor) establishConnection(ctx context.Context, socket *inbound.Connection, settings *tls.Config) (*apiConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	paced := a.pacer.PaceReads(socket, raw)
+	paced := a.pacer.PaceReads(socket)
 	secured := tls.Server(paced, settings)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		if plaintext, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext && plaintext.Conn != nil {

@@ -34,13 +34,11 @@ type Connection struct {
 	// These fields belong to Read. hasMoreInput means that the last read filled its buffer.
 	isMultiplexed, hasMoreInput bool
 	lastReadBytes               int
-	lowWater                    *lowWaterReader
 }
 
-// PaceReads returns socket with scheduled reads. raw is socket without wrappers, which the reads of an
-// authenticated connection may bypass.
-func (p *Pacer) PaceReads(socket, raw net.Conn) *Connection {
-	c := &Connection{Conn: socket, pacer: p, released: make(chan struct{}, 1), lowWater: newLowWaterReader(raw)}
+// PaceReads returns socket with scheduled reads.
+func (p *Pacer) PaceReads(socket net.Conn) *Connection {
+	c := &Connection{Conn: socket, pacer: p, released: make(chan struct{}, 1)}
 	c.readDeadline.applyDeadline, c.writeDeadline.applyDeadline = socket.SetReadDeadline, socket.SetWriteDeadline
 	return c
 }
@@ -72,10 +70,6 @@ func (c *Connection) Write(data []byte) (int, error) {
 func (c *Connection) readSocket(buffer []byte) (int, error) {
 	c.readDeadline.addUsers(1)
 	defer c.readDeadline.addUsers(-1)
-	// All three conditions stay true, so no other read meets a raised low-water mark.
-	if c.isMultiplexed && c.lowWater != nil && c.identity.Load() != nil {
-		return c.lowWater.Read(buffer)
-	}
 	return c.Conn.Read(buffer)
 }
 

@@ -1,7 +1,6 @@
 package pacing
 
 import (
-	"io"
 	"net"
 	"os"
 	"testing"
@@ -11,42 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestBusySocketDeliversSingleBytes(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	client, err := net.Dial("tcp", listener.Addr().String())
-	require.NoError(t, err)
-	defer client.Close()
-	socket, err := listener.Accept()
-	require.NoError(t, err)
-	defer socket.Close()
-	connection := NewPacer().PaceReads(socket, socket)
-	connection.EnableMultiplexing(connection)
-	connection.RecordCall("client")
-	require.NoError(t, connection.SetReadDeadline(time.Now().Add(time.Minute)))
-	readBytes := func(count int) {
-		for range count {
-			_, err := io.ReadFull(connection, make([]byte, 1))
-			require.NoError(t, err)
-		}
-	}
-	for range 3 {
-		// These reads find input without waiting, and so raise the low-water mark. The last one must wait.
-		_, err = client.Write(make([]byte, 2*minBusyReadCount))
-		require.NoError(t, err)
-		time.AfterFunc(10*time.Millisecond, func() { _, _ = client.Write([]byte{1}) })
-		readBytes(2*minBusyReadCount + 1)
-	}
-	require.NoError(t, client.Close())
-	_, err = connection.Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF)
-}
-
 func TestLazyDeadlinesEndReadsAndWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		socket, _ := net.Pipe()
-		connection := NewPacer().PaceReads(socket, socket)
+		connection := NewPacer().PaceReads(socket)
 		for _, transfer := range []func([]byte) (int, error){connection.Read, connection.Write} {
 			requireTimeout := func(expected, tolerance time.Duration) {
 				startTime := time.Now()

@@ -49,7 +49,7 @@ func TestInputWaitsForProcessorsAndIdentitiesTakeTurns(t *testing.T) {
 		var readers sync.WaitGroup
 		for identity, connectionCount := range map[string]int{"many": 100, "few": 4} {
 			for range connectionCount {
-				connection := pacer.PaceReads(&fakeSocket{}, nil)
+				connection := pacer.PaceReads(&fakeSocket{})
 				connection.RecordCall(identity)
 				readers.Go(func() {
 					for buffer := make([]byte, getTickBytes()/2); !isStopped.Load(); readCounts[identity].Add(1) {
@@ -73,7 +73,7 @@ func TestWritesOfOneTickAreJoinedInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer, _ := startPacer(t)
 		socket := &fakeSocket{}
-		paced := pacer.PaceReads(socket, nil)
+		paced := pacer.PaceReads(socket)
 		connection, large := paced.EnableMultiplexing(socket), make([]byte, maxOutputBytes)
 		writeParts := func(parts ...[]byte) {
 			for _, part := range parts {
@@ -95,7 +95,7 @@ func TestBatchesAreReadFasterThanSingleCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer, isBacklogged := startPacer(t)
 		isBacklogged.Store(false)
-		connection, buffer := pacer.PaceReads(&fakeSocket{}, nil), make([]byte, getTickBytes())
+		connection, buffer := pacer.PaceReads(&fakeSocket{}), make([]byte, getTickBytes())
 		countTicks := func(requestBytes int) time.Duration {
 			startTime := time.Now()
 			connection.RecordRequestSize(requestBytes)
