@@ -53,9 +53,40 @@ allowance, of two thirds, gave 54 ms in the model, and has not been tried on a r
   of the same identity were refused. Reads now leave a quarter of it. With 9,500 Go clients behind a pause of 12 s, 17,182 transfers failed before
   both changes and none after, and the last receipt came after 4 s instead of 18 (one run each, load average 93).
 
+## A window from each item's latency
+
+The 34 to 41% had two causes. The window grew by 3% per tick once latency had risen by an eighth. And it was divided among all
+bulk flows, also those that had been idle for up to 5 s. On separate machines, with a usual p99 of 27 ms, three more cases were unprotected: the Go client's
+batches (online p99 327 ms), batches on another gateway (136 ms), and another identity that kept 20,000 online transfers pending and was never refused (338 ms).
+
+| Part | Rule | Rejected on paper |
+|---|---|---|
+| Window | As in FAST TCP: an item that started beside W of heavy work and took L shows that W × target / L fits. Starts are paced at 1.5 times the mean rate. | Doubling per round trip, which overshoots by a factor of two |
+| Other gateways | Their health probes carry a Bloom filter of the online identities, and nodes answer with the union. | Queues by identity on nodes: a transfer that waits on one node holds locks on others, and the leader's queue does not protect its followers. |
+| Go client | Large batches get streams of their own, with `is_bulk`. They open at the first such batch. | One stream, in which an online transfer waits behind 10,000 items |
+| Memory of locks | Nodes need no identities for it: a delay on a node shrinks the bulk window first. | |
+
+One run each on 32 vCPUs at a load average of 55, with a round trip of 5 ms:
+
+| Target latency | Bulk part of the idle capacity | Online p99, as a multiple of the usual one |
+|---|---|---|
+| 1.8 times the baseline | 72 to 92% | 1.8 to 2.3 |
+| **1.6 times** | 71 to 82% | 1.6 to 1.9 |
+
+With the three nodes on one machine of 8 vCPUs behind a tunnel, batches got only 26 to 77% in four runs of earlier versions, at 1.3 to 3.5 times the usual p99.
+Latency there rises long before capacity, and the usual p99 itself varied from 20 to 95 ms between runs.
+
+- **A baseline beside the minimum window is too high.** 256 items in flight are 25,000/s at 10 ms. A probe now lowers the window to 32, for 96 samples every 5 s.
+- A flow that begins to yield has already spoiled the baseline, which gave 67 ms in the model instead of 49. It now starts a probe.
+  During that probe it loses its claim to as much as the others have in flight, which its own delay had inflated (107 ms).
+- Three concurrent reads of 10,000 balances kept the mean at its target, and raised the p99 to 2.7 times. One at a time gives 2.3, at half the rate.
+- An online flow counted for 5 s after its last call, so a program that posted one transfer and then a batch yielded to itself: 10,000 transfers took
+  260 to 310 ms. It now counts for twice its longest recent gap, which gave 138 ms by gRPC and 59 by the Go client.
+- The rest of that gap was one batch of the loop that started all 10,000, so that the gateway, the signer and the nodes worked one after the other. With 512 per batch, gRPC took 86 ms.
+
 ## What remains
 
-- Nodes do not know identities. Exports, audits and backups [yield on nodes](background-work.md), but the batches of a gateway without
-  online calls do not yield to those of another.
-- An online flow yields only once it is refused, after about 2 s. Yielding sooner would slow the recovery from every failover.
+- An online flow yields only after 2 s of backlog, and only if it fills half of the window. Yielding sooner would slow the recovery from every failover,
+  and would let a minor identity hold the bank's main traffic below capacity.
 - A read of 10,000 balances is one item, and delays the loop and the nodes as a whole.
+- A gateway with fewer than about ten online transfers a second sends no probes, so other gateways do not yield to it.

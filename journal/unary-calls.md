@@ -59,6 +59,23 @@ Both targets are missed. Not built: taking the sockets out of Go's poller, which
 The first version slept between batches in `nanosleep`, which keeps the goroutine's processor. A gateway with one CPU then
 served 570 calls/s instead of 5,100.
 
+## A second profile
+
+The profile is flat, and its largest parts are atomic operations on lines that another CPU holds. Alternating runs of 3 s with the stock Go clients, on 4 vCPUs
+of a machine whose speed drifted by 20% between series. Each row has the costs in µs with and without that change alone.
+
+| Change | With | Without | Verdict |
+|---|---|---|---|
+| HTTP/1.1: deadlines reach the socket only when a read or write needs them | 121, 125, 119; 107, 103, 102 | 131, 128, 129; 87, 107, 107 | Kept |
+| HTTP/1.1: no read that detects a disconnect, while the transfer can start at once | the same | 147, 118, 143; 97, 108, 121 | Kept |
+| Both of those, with `vegeta` at 13,000 to 20,000/s | 107, 106, 110 | 118, 119, 123 | |
+| gRPC: `SO_RCVLOWAT` on busy sockets, so that packets do not wake the poller | mean of ten: 82 | 85 | Removed: within the noise, and nothing with `ghz` |
+| gRPC: a pooled timer instead of a context | 80, 74, 78 | 71, 82, 83 | Removed |
+| Profile-guided optimization: gRPC; HTTP/1.1 | 71, 83, 80; 110, 106, 109 | 80, 74, 78; 113, 113, 111 | Not adopted: 0 to 4% for a rebuild of every package |
+| `GOMAXPROCS` 3 | 77, 77, 83 | 80, 74, 78 | No gain |
+| `GOMAXPROCS` 2 | 75, 81, 80 | 94, 100, 99 | Not adopted: p99 rose from 42 to 70 ms |
+| A result as JSON without reflection, in a microbenchmark | 0.5 | 2.1 | Kept |
+
 ## Overload
 
 A refused unary call costs nearly as much as an executed one. With thousands of runnable handlers the loop waited for a processor in
@@ -71,3 +88,9 @@ on 16 to 4,000 (14,000 on one). It spent less CPU time per transfer than below i
 
 The excess waits in the sockets, and ages there. The limit of 1,024 streams bounds that to a fraction of a second per connection.
 A client that overloads a gateway through very many connections, with short deadlines, can still have its calls expire unread.
+
+The stock Go clients, against a gateway of one vCPU, showed two more faults:
+
+- A tick's allowance is in bytes, so it held JSON batches to 28,000/s, and to 77% of that under overload. With a batch charged a quarter of its bytes, they reach 33,000 to 52,000/s.
+- gRPC through `net/http` had a goodput of 55 to 80%. The client's window updates wait unread behind its calls, so 7,000 responses were blocked, and the
+  write scheduler tried each after every event, for 17% of the CPU time. It now tries 16.
