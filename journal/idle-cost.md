@@ -62,3 +62,20 @@ ranges is also not idle while placement evens out the leaders of a staggered sta
 Under load, `stallbench` measured stalls of at most 337 ms for a silent oracle or merchant leader (three trials
 each at 10,000/s), as before. In the simulation, a silent leader stalls a write for at most 400 ms under load and 500 ms after an idle
 period (`TestSilentLeaderIsReplaced`).
+
+## A low rate
+
+At 1,000 `peak` transfers/s a node uses about one core, and so does a single gateway. Nothing spins. At that rate few transfers share a batch, and one by itself
+takes about 37 frames: five rounds of a quorum at four frames each, and their requests and responses. A frame costs a send, a wake-up and a receive.
+In a node's profile, sends take 14 to 19%, disk interrupts 19%, syncs 11%, the Go scheduler 23% and applying 6%. Frames with only a commit index are already
+omitted, and followers already apply in batches.
+
+| Option | CPU per transfer, µs: three nodes; gateway | p50, ms |
+|---|---|---|
+| As it is, on a quiet machine of 8 vCPUs | 3,020, 3,030, 3,060; 1,010, 1,040, 1,030 | 4.9, 5.1, 4.9 |
+| The gateway's batches 2 ms apart | 2,320, 2,300, 2,300; 510, 510, 510 | 9.0, 11.9, 11.1 |
+| 4 ms apart | 1,700, 1,700, 1,710; 440, 440, 430 | 24, 20, 23 |
+| Nodes with `GOMAXPROCS` 1, 2, 4 and 16; one run each on a busy machine | 2,600, 3,450, 2,960, 2,760 | 6.2, 4.8, 4.2, 5.1 |
+
+Only batching lowers the cost much, and it doubles the latency to save a quarter of a node's. None of these was adopted, so **the goal is missed**.
+Applying on the loop would save 15% on a leader, but the loop must not wait for a disk.
