@@ -61,7 +61,6 @@ On a machine with a load average of 50 to 60, where the normal p99 was 56 to 65 
 
 ## What remains
 
-- The batches of a ledger client yield only on their gateway, because they are transfers themselves.
 - Flushes and compactions are not paced: transfers cause them, and wait if they fall behind.
 - A node that serves only reads has no signal, and so no limit.
 - The search for the split key of a range with few sstables, and the key index's scan of a frozen period, give up their processor but are not paced.
