@@ -170,8 +170,7 @@ func (t *archiveTable) readArchivedEntries(key []byte, purgedID uint64, reader *
 		return appendStatus(result, StatusRejected)
 	}
 	rows, next := t.rows.NewScanSnapshot(storage.ColumnData, startKey, endKey), Continuation{ResumeTimestamp: t.getNextRangeTimestamp(&read)}
-	t.detachedScan = func() []byte {
-		defer rows.Close()
+	t.detachedRows, t.detachedScan = rows, func() []byte {
 		read.beginResult(nil)
 		rows.ScanInOrder(!read.isDescending, func(key, row []byte) bool {
 			entry, _ := decodeStoredEntry(key, row)

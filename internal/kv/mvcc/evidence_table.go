@@ -115,8 +115,7 @@ func (t *evidenceTable) scanRows(key []byte, reader *codec.Reader, result []byte
 	}
 	// The sealer reads every record, which would take a third of the tail's only thread.
 	rows := t.rows.NewScanSnapshot(storage.ColumnData, key, scan.EndKey)
-	t.detachedScan = func() []byte {
-		defer rows.Close()
+	t.detachedRows, t.detachedScan = rows, func() []byte {
 		if scan.Kind == ScanEvidence || scan.Kind == ScanClosedEvidence {
 			return t.scanLeaves(scan, rows.Scan)
 		}

@@ -58,6 +58,7 @@ type Machine struct {
 	electedAt     time.Duration
 	deferredCount int
 	detachedScan  func() []byte
+	detachedRows  *storage.Snapshot
 	readyReads    []*deferredRead
 	load          loadSampler
 	// predecessor is Cache.closed as of Open, until restoreLocks has run.

@@ -153,8 +153,7 @@ func (m *Machine) readFrozenRows(key, arguments, result []byte) []byte {
 	})
 	s.rowLimit = int(min(rowCount, MaxScannedRowCount))
 	frozen, startKey := m.rows.NewScanSnapshot(getPeriodColumn(m.periods.PurgedCount), key, endKey), bytes.Clone(key)
-	m.detachedScan = func() []byte {
-		defer frozen.Close()
+	m.detachedRows, m.detachedScan = frozen, func() []byte {
 		if frozen.Scan(s.visitRow); bytes.Compare(endKey, m.span.EndKey) >= 0 {
 			pageEndKey := m.span.EndKey
 			if s.resumeKey != nil {

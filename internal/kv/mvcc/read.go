@@ -115,9 +115,9 @@ func (m *Machine) executeQuery(operation, result []byte, wait *lockWait) []byte 
 
 // detachScan hands over the scan that the latest query left in m.detachedScan, if there is one.
 func (m *Machine) detachScan(ticket multiraft.ReadTicket) bool {
-	scan := m.detachedScan
-	if m.detachedScan = nil; scan != nil {
-		m.host.DetachRead(ticket, scan)
+	rows, scan := m.detachedRows, m.detachedScan
+	if m.detachedRows, m.detachedScan = nil, nil; scan != nil {
+		m.host.DetachRead(ticket, rows, scan)
 	}
 	return scan != nil
 }

@@ -22,7 +22,8 @@ type executor struct {
 	delayed              replicaList
 	triggerDelayedRounds func()
 	refinementJobCount   int
-	prefetchJobCount     int
+	detachedReads
+	prefetchJobCount int
 }
 
 // executionJob runs the rounds of some replicas of one shard outside the loop, which meanwhile goes on

@@ -8,6 +8,9 @@ import (
 // MaxRoundBytes is the size of an entry that fills a round.
 const MaxRoundBytes = maxRoundBytes
 
+// MaxDetachedJobCount is the number of online detached reads that run at once.
+const MaxDetachedJobCount = maxDetachedJobCount
+
 // OfferSnapshot makes the leader of rangeID send a snapshot to replicaID, which may not need one.
 func (s *Store) OfferSnapshot(rangeID protocol.RangeID, replicaID protocol.ReplicaID) {
 	r := s.replicas[rangeID]

@@ -134,6 +134,8 @@ type Statistics struct {
 	RebuildingReplicaCount, StoppedReplicaCount int
 	// ProposedEntryCount counts the Raft entries with writes that the store's leaders have proposed.
 	ProposedEntryCount uint64
+	// DroppedReadCount counts the detached reads that were not run, because too many were waiting.
+	DroppedReadCount uint64
 }
 
 // GetStatistics returns the current statistics.

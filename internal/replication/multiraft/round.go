@@ -57,11 +57,6 @@ type answer struct {
 	refinement *startedRefinement
 }
 
-type detachedRead struct {
-	ticket  ReadTicket
-	compute func() []byte
-}
-
 // beginRound moves entries up to the next control entry, and reads, into the round. It returns their cost.
 func (a *applier) beginRound() (costBytes int) {
 	r := a.replica
@@ -248,7 +243,7 @@ func (a *applier) finishRound() {
 	r.proposer.setWaitingReads(len(a.deferred) > 0)
 	a.sendOutcomes()
 	for _, read := range a.detachedReads {
-		r.runOnLoop(func() { s.executor.startDetachedRead(r, read) })
+		r.runOnLoop(func() { s.executor.addDetachedRead(read) })
 	}
 	a.detachedReads = nil
 	if len(a.writes) > 0 {
@@ -306,28 +301,6 @@ func (a *applier) completeRead(ticket ReadTicket, result []byte) {
 	if a.answers = append(a.answers, answer{request: ticket.request, index: ticket.index, results: codec.AppendBytes(nil, result)}); a.job == nil {
 		a.sendAnswers()
 	}
-}
-
-func (a *applier) detachRead(ticket ReadTicket, compute func() []byte) {
-	ticket.request.deferredCount--
-	a.detachedReads = append(a.detachedReads, detachedRead{ticket, compute})
-}
-
-// startDetachedRead responds even after a leader change: the read's data was fixed under confirmed leadership.
-func (e *executor) startDetachedRead(r *replica, read detachedRead) {
-	request := read.ticket.request
-	response := &protocol.Response{RequestID: request.ID, Status: protocol.StatusOK, FirstIndex: read.ticket.index}
-	var failure error
-	e.store.options.Loop.Go(func() {
-		failure = catchFailure(func() { response.Results = codec.AppendBytes(nil, read.compute()) })
-	}, func() {
-		if failure == nil {
-			e.store.frameSender.sendResponse(request, response)
-			return
-		}
-		r.applier.runAfterRound(func() { r.applier.recordFailure(failure) })
-		e.store.requestRouter.redirectRequest(request, r)
-	})
 }
 
 func (a *applier) redirectDeferred() {

@@ -122,7 +122,8 @@ type Host interface {
 	CompleteRead(ticket ReadTicket, result []byte)
 	// DetachRead answers a deferred Read with the result of compute, which runs beside the range's
 	// later operations and so may use only immutable data. Only Apply and Read may call it.
-	DetachRead(ticket ReadTicket, compute func() []byte)
+	// The host closes rows, which compute reads. Under overload it omits compute and the answer.
+	DetachRead(ticket ReadTicket, rows *storage.Snapshot, compute func() []byte)
 }
 
 // OpenStateMachine creates the state machine of a range. state is the value that Save returned,

@@ -61,7 +61,8 @@ func (h *host) CompleteRead(ticket multiraft.ReadTicket, result []byte) {
 	done(bytes.Clone(result))
 }
 
-func (h *host) DetachRead(ticket multiraft.ReadTicket, compute func() []byte) {
+func (h *host) DetachRead(ticket multiraft.ReadTicket, rows *storage.Snapshot, compute func() []byte) {
+	defer rows.Close()
 	h.CompleteRead(ticket, compute())
 }
 

@@ -1,0 +1,51 @@
+package multiraft_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// detachingKeySet answers each read from a job, and counts those jobs.
+type detachingKeySet struct {
+	keySet
+	computedCount *int
+}
+
+func (k detachingKeySet) Read(_, result []byte, ticket multiraft.ReadTicket) []byte {
+	k.host.DetachRead(ticket, k.host.GetRows().NewScanSnapshot(storage.ColumnLock, nil, nil), func() []byte {
+		*k.computedCount++
+		return []byte{1}
+	})
+	return result
+}
+
+func TestDetachedReadsAreBoundedAndRepeated(t *testing.T) {
+	const readCount, jobDelay = 2000, 5 * time.Millisecond
+	computedCount, answeredCount := 0, 0
+	c := startClusterWithOptions(t, 1, clusterOptions{
+		nodeCount: 3, rangeCount: 1, bufferBytes: 16 << 10,
+		openMachine: func(_ *testNode, host multiraft.Host) multiraft.StateMachine {
+			return detachingKeySet{keySet{host}, &computedCount}
+		},
+	})
+	key, leader := c.writeKeys(1)[0], c.nodes[0]
+	leader.process.DrawJobDelay = func() time.Duration { return jobDelay }
+	for range readCount {
+		c.sendOperation(protocol.KindRead, key, 5*time.Second, func(_ []byte, err error) {
+			require.NoError(t, err)
+			answeredCount++
+		})
+	}
+	c.world.RunFor(10 * jobDelay)
+	require.Positive(t, answeredCount)
+	require.LessOrEqual(t, computedCount, 10*multiraft.MaxDetachedJobCount)
+	require.Positive(t, leader.store.GetStatistics().DroppedReadCount)
+	require.True(t, c.world.RunUntil(5*time.Second, func() bool { return answeredCount == readCount }))
+	require.Equal(t, readCount, computedCount, "a read was computed twice")
+}
