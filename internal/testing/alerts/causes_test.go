@@ -83,7 +83,9 @@ func (f *fixture) isolateGateway(gateway *devcluster.Process) {
 	require.NoError(f.t, err)
 	settings.Seeds = []string{listener.Addr().String()}
 	require.NoError(f.t, config.WriteJSON(path, settings, config.PublicMode))
-	require.NoError(f.t, gateway.Restart())
+	gateway.Kill()
+	require.NoError(f.t, os.RemoveAll(settings.StateFile)) // It holds further seeds.
+	require.NoError(f.t, gateway.Start())
 	f.waitForScrape(func(current scrape) bool { return current.getValue("up", gateway) == 1 })
 }
 
