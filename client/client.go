@@ -44,6 +44,7 @@ type Client struct {
 	options     Options
 	startTime   time.Time
 	connections []*grpc.ClientConn
+	schedule    *gatewaySchedule
 	transfers   *transferDispatcher
 	reads       *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
 	// ctx ends when Close calls stop.
@@ -75,7 +76,7 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{options: options, startTime: time.Now()}
+	c := &Client{options: options, startTime: time.Now(), schedule: newGatewaySchedule(len(options.URLs))}
 	for _, gatewayURL := range options.URLs {
 		connection, err := createConnection(gatewayURL, dialOptions)
 		if err != nil {

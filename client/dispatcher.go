@@ -33,6 +33,8 @@ var (
 // streamProtocol describes one streaming call of the API.
 type streamProtocol[Request, Result any] interface {
 	getMethod() string
+	// getMaxPreferringCallCount returns the calls per tick that one gateway keeps up with, or 0 if none is to be preferred.
+	getMaxPreferringCallCount() int64
 	getSize(request Request) int
 	// buildMessage returns the request message for calls, whose item IDs count up from firstID.
 	buildMessage(calls []*call[Request, Result], firstID uint64, now time.Duration) any
@@ -82,6 +84,10 @@ type dispatcher[Request, Result any] struct {
 	callNumber     atomic.Uint64
 	pendingCount   atomic.Int64
 	silenceTimeout time.Duration
+	// preferredStream, unless nil, takes the new calls of this tick, which tickCallCount counts.
+	preferredStream        atomic.Pointer[stream[Request, Result]]
+	tickCallCount          atomic.Int64
+	maxPreferringCallCount int64
 	// pendingLimitErr refuses a call while pendingCount is MaxPendingCalls.
 	pendingLimitErr error
 	// budget limits the retries after attemptOverloaded, and outageBudget delays those after attemptUnavailable.
@@ -100,6 +106,7 @@ func startDispatcher[Request, Result any](ctx context.Context, c *Client, protoc
 	d := &dispatcher[Request, Result]{client: c, protocol: protocol, silenceTimeout: cmp.Or(c.options.SilenceTimeout, defaultSilenceTimeout)}
 	d.backoff, d.awaitingBudget = callSchedule[call[Request, Result]]{}, callSchedule[call[Request, Result]]{}
 	d.pendingLimitErr = status.Errorf(codes.ResourceExhausted, "the client has MaxPendingCalls=%d unfinished calls", c.options.MaxPendingCalls)
+	d.maxPreferringCallCount = protocol.getMaxPreferringCallCount()
 	d.callNumber.Store(uint64(rand.Uint32()))
 	for range c.options.StreamsPerGateway {
 		for gatewayIndex := range c.connections {
@@ -117,7 +124,7 @@ func startDispatcher[Request, Result any](ctx context.Context, c *Client, protoc
 // caller must then pass the call to startCall. A refusal allocates and retains nothing: refusals that
 // waited for a goroutine of the client would have no bound.
 func (d *dispatcher[Request, Result]) admitCall() (*stream[Request, Result], error) {
-	s := d.selectStream(-1, false)
+	s := d.selectStreamForNewCall()
 	if s != nil && !s.throttle.admitCall() {
 		if s = d.selectStream(s.gatewayIndex, true); s != nil && !s.throttle.admitCall() {
 			return nil, errThrottled
@@ -324,6 +331,9 @@ func (d *dispatcher[Request, Result]) runTimers(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+		}
+		if d.maxPreferringCallCount > 0 {
+			d.updatePreferredStream(d.client.getTime())
 		}
 		d.detectSilence()
 		for _, s := range d.streams {

@@ -77,6 +77,8 @@ type readCall = call[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
 // readProtocol is the streamProtocol of StreamReads.
 type readProtocol struct{}
 
+func (readProtocol) getMaxPreferringCallCount() int64 { return maxPreferringReadCount }
+
 func (readProtocol) getMethod() string { return kaldenv1.Ledger_StreamReads_FullMethodName }
 
 func (readProtocol) getSize(item *kaldenv1.ReadItem) int { return item.SizeVT() }

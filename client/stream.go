@@ -42,6 +42,8 @@ type stream[Request, Result any] struct {
 	isUnready      atomic.Bool
 	stuckTickCount atomic.Int64
 	throttle       throttle
+	// finishedCount counts the final results since the latest tick.
+	finishedCount atomic.Int64
 
 	// encodeMutex is held while requests are being encoded. No such call may finish meanwhile,
 	// because its caller could then modify the request. It is acquired before mutex.
@@ -225,6 +227,7 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 		finalCount := counts[attemptFinal]
 		if finalCount > 0 {
 			s.stuckTickCount.Store(0)
+			s.finishedCount.Add(int64(finalCount))
 		}
 		s.throttle.recordResults(finalCount, counts[attemptOverloaded])
 		d.budget.addTokens(finalCount)

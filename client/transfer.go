@@ -145,6 +145,13 @@ type (
 // transferProtocol is the streamProtocol of StreamTransfers.
 type transferProtocol struct{ isBulk bool }
 
+func (p transferProtocol) getMaxPreferringCallCount() int64 {
+	if p.isBulk {
+		return 0
+	}
+	return maxPreferringTransferCount
+}
+
 func (transferProtocol) getMethod() string { return kaldenv1.Ledger_StreamTransfers_FullMethodName }
 
 func (transferProtocol) getSize(transfer *kaldenv1.TransferRequest) int { return transfer.SizeVT() }

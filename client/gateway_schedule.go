@@ -1,0 +1,87 @@
+package client
+
+import (
+	"math"
+	"slices"
+	"sync"
+)
+
+const (
+	// A period has ticksPerGateway ticks for each gateway. A slow gateway gets one tick of the period, which measures it.
+	ticksPerGateway = 16
+	// A gateway is slow if its latency exceeds the median's by slowGatewayFactor. At least half are not slow, and at least two.
+	slowGatewayFactor = 1.1
+	// latencyPeriodCount is about the number of periods that gatewayLatency.mean covers.
+	latencyPeriodCount = 4
+)
+
+// gatewaySchedule assigns a gateway to each tick of a client. It is safe for concurrent use.
+type gatewaySchedule struct {
+	mutex     sync.Mutex
+	latencies []gatewayLatency
+	// fastIndexes lists the gateways that are not slow during periodNumber.
+	fastIndexes  []int
+	periodNumber uint64
+}
+
+// gatewayLatency estimates the latency of a gateway by Little's law, so that calls need no clock reading.
+type gatewayLatency struct {
+	// inFlightSum adds up the calls in flight at each tick of the period, and finishedCount those that finished in it.
+	inFlightSum, finishedCount int64
+	// mean is in ticks. It is infinite until a period has finished a call, and after one that has not.
+	mean float64
+}
+
+func newGatewaySchedule(gatewayCount int) *gatewaySchedule {
+	return &gatewaySchedule{latencies: slices.Repeat([]gatewayLatency{{mean: math.Inf(1)}}, gatewayCount)}
+}
+
+// recordTick adds one tick of one stream.
+func (g *gatewaySchedule) recordTick(gatewayIndex int, inFlightCount, finishedCount int64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.latencies[gatewayIndex].inFlightSum += inFlightCount
+	g.latencies[gatewayIndex].finishedCount += finishedCount
+}
+
+// getGatewayIndex returns the gateway of the tick with tickNumber.
+func (g *gatewaySchedule) getGatewayIndex(tickNumber uint64) int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	gatewayCount := uint64(len(g.latencies))
+	periodNumber, offset := tickNumber/(ticksPerGateway*gatewayCount), tickNumber%(ticksPerGateway*gatewayCount)
+	if periodNumber > g.periodNumber || g.fastIndexes == nil {
+		g.periodNumber = periodNumber
+		g.findFastGateways()
+	}
+	if offset < gatewayCount {
+		return int(offset)
+	}
+	return g.fastIndexes[offset%uint64(len(g.fastIndexes))]
+}
+
+func (g *gatewaySchedule) findFastGateways() {
+	means := make([]float64, len(g.latencies))
+	for index := range g.latencies {
+		g.latencies[index].endPeriod()
+		means[index] = g.latencies[index].mean
+	}
+	slices.Sort(means)
+	limit := slowGatewayFactor * means[min(max((len(means)-1)/2, 1), len(means)-1)]
+	g.fastIndexes = g.fastIndexes[:0]
+	for index, latency := range g.latencies {
+		if latency.mean <= limit {
+			g.fastIndexes = append(g.fastIndexes, index)
+		}
+	}
+}
+
+func (l *gatewayLatency) endPeriod() {
+	mean := math.Inf(1)
+	if l.finishedCount > 0 {
+		if mean = float64(l.inFlightSum) / float64(l.finishedCount); !math.IsInf(l.mean, 1) {
+			mean = l.mean + (mean-l.mean)/latencyPeriodCount
+		}
+	}
+	*l = gatewayLatency{mean: mean}
+}
