@@ -208,6 +208,7 @@ func (m *model) runStep() bool {
 				share := float64(set.weight) / totalWeight / dataVoterCount
 				nodeReport.Usage.Disk += share * m.totalUsage.Disk
 				nodeReport.Usage.Memory += share * m.totalUsage.Memory
+				nodeReport.Usage.HasUncachedAccounts = m.totalUsage.HasUncachedAccounts
 				nodeReport.Usage.Reads += share * m.totalUsage.Reads
 			}
 			if _, err := leader.handleReport(node.Node, nodeReport, nil); err != nil {

@@ -9,20 +9,24 @@ import (
 // Only the leader of an account range reads from its disk, and a full cache keeps the accounts that its node leads.
 // Equal shares of the account leaders thus give a copyset three disks and three caches (journal/old-ledger.md).
 
-// exceedsCaches records the reads of the copysets whose caches evict, and returns the new hotSet.ExceedsCaches.
+// exceedsCaches records the reads of the copysets whose accounts do not fit one cache, and returns the new hotSet.ExceedsCaches.
 func (s *scheduler) exceedsCaches() bool {
 	leaderCount, demand := 1, 0.0
 	if s.hotSet.ExceedsCaches {
 		leaderCount = dataVoterCount
 	}
 	for _, hot := range s.hotCopysets {
-		if slices.ContainsFunc(hot.stores, func(store *storeState) bool { return store.report.Usage.Memory > 1 }) {
-			var reads float64
-			for _, store := range hot.stores {
-				reads += store.report.Usage.Reads
-			}
+		var reads float64
+		hasUncachedAccounts, isEvicting := false, false
+		for _, store := range hot.stores {
+			used := store.report.Usage
+			reads, hasUncachedAccounts, isEvicting = reads+used.Reads, hasUncachedAccounts || used.HasUncachedAccounts, isEvicting || used.Memory > 1
+		}
+		if isEvicting {
 			// Three caches can spare all the reads that one would need.
 			demand = max(demand, reads, float64(leaderCount))
+		} else if hasUncachedAccounts {
+			demand = max(demand, reads)
 		}
 	}
 	return s.cacheHistory.adjustCount(leaderCount, demand, s.clock, s.settings.ShrinkAfter) > 1

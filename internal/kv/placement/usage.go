@@ -24,6 +24,8 @@ const (
 	minEvictionRatio, maxEvictionRatio = 0.05, 0.5
 	// maxAccountLoadRate accounts a second take a node half a core or more, and as many reads of its disk.
 	maxAccountLoadRate = 5000
+	// maxStoredAccountBytes covers an account's row, and the outdated copies that no merge has dropped.
+	maxStoredAccountBytes = 200
 )
 
 // usage holds the fractions that a node uses of what it carries with slack.
@@ -34,6 +36,8 @@ type usage struct {
 	Memory float64 `json:"memory,omitempty"`
 	// Reads is that of the accounts which it loads from storage, mostly as their leader.
 	Reads float64 `json:"reads,omitempty"`
+	// HasUncachedAccounts is set if the stored accounts cannot fit the cache. Unlike evictions it shows at once after a restart.
+	HasUncachedAccounts bool `json:"has_uncached_accounts,omitempty"`
 }
 
 // diskMeasurement is in bytes.
@@ -126,5 +130,7 @@ func (a *Agent) computeUsage(load float64) usage {
 		Disk:   roundFraction(float64(a.disk.accounts+a.disk.requests) / hashedDiskFraction / float64(max(1, a.disk.stored+a.disk.available))),
 		Memory: roundFraction(max(a.cache.getUsage(), filterUsage)),
 		Reads:  roundFraction(a.cache.loadRate / maxAccountLoadRate),
+
+		HasUncachedAccounts: a.disk.accounts/maxStoredAccountBytes > a.cache.latest.SlotCount,
 	}
 }

@@ -27,8 +27,13 @@ func TestAllMembersLeadWhileAccountsMissTheCache(t *testing.T) {
 }
 
 func TestAccountsBeyondTheCachesStaySpreadWithoutLoad(t *testing.T) {
+	t.Run("evicting", func(t *testing.T) { testSpreadOfAccounts(t, usage{Memory: 2 * 3 * 1.5}) })
+	t.Run("restarted", func(t *testing.T) { testSpreadOfAccounts(t, usage{HasUncachedAccounts: true}) })
+}
+
+func testSpreadOfAccounts(t *testing.T, totalUsage usage) {
 	m := newModel(t, makeNodes(9, 3), 1)
-	m.totalLoad, m.totalUsage.Memory = modelOperationRate, 2*3*1.5
+	m.totalLoad, m.totalUsage = modelOperationRate, totalUsage
 	m.runUntilIdle()
 	m.requireSingleLeaders(2)
 
