@@ -48,16 +48,21 @@ type pauseDetector struct {
 // ReportPauses makes the loop call onPause after each of its pauses. Call it before Run.
 func (r *Runner) ReportPauses(onPause func(Pause)) { r.pauses.onPause = onPause }
 
+// MeasureProcessUsage returns the totals since the process started.
+func MeasureProcessUsage() ProcessUsage {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return ProcessUsage{time.Duration(usage.Utime.Nano()), time.Duration(usage.Stime.Nano()), usage.Minflt + usage.Majflt, usage.Nivcsw}
+}
+
 // checkInterval reports the interval from startTime to now if it is a pause.
 func (d *pauseDetector) checkInterval(startTime, now time.Duration, isInBatch bool) {
 	isPause := now-startTime >= minPauseDuration
 	if d.onPause == nil || !isPause && now-d.sampleTime < usageSampleInterval {
 		return
 	}
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	previous := d.usage
-	d.sampleTime, d.usage = now, ProcessUsage{time.Duration(usage.Utime.Nano()), time.Duration(usage.Stime.Nano()), usage.Minflt + usage.Majflt, usage.Nivcsw}
+	d.sampleTime, d.usage = now, MeasureProcessUsage()
 	if isPause {
 		d.onPause(Pause{startTime, now - startTime, isInBatch, ProcessUsage{
 			d.usage.UserTime - previous.UserTime, d.usage.SystemTime - previous.SystemTime,

@@ -14,6 +14,9 @@ import (
 // A node is busy in a period with minBusyWriteCount log writes, or with writes during half of it.
 const minBusyWriteCount = 5
 
+// A process that uses highCPUPercent of its CPUs during a period needs all of them in its bursts.
+const highCPUPercent = 40
+
 // Store is the part of multiraft.Store that a Monitor uses.
 type Store interface {
 	IsIdle() bool
@@ -30,6 +33,8 @@ type Options struct {
 	Store Store
 	// IsLoadHigh reports whether the node's own leaders can explain a late event loop.
 	IsLoadHigh func() bool
+	// MeasureCPUTime, if set, returns the CPU time of the process so far, divided by its number of CPUs.
+	MeasureCPUTime func() time.Duration
 	// MaxWriteCost is the cost of the writes, in flight on all gateways together, whose locks fit the node's memory.
 	MaxWriteCost uint64
 	// OnPeriod is called after each comparison.
@@ -58,6 +63,8 @@ type Monitor struct {
 	// These are the log's counters at the start of the current period.
 	logWriteTime  time.Duration
 	logWriteCount uint64
+	// cpuTime is the result of MeasureCPUTime at that time.
+	cpuTime time.Duration
 }
 
 // NewMonitor returns the Monitor of a healthy node.
@@ -171,7 +178,11 @@ func (m *Monitor) endPeriod() {
 			degradedCount++
 		}
 	}
-	cause := cmp.Or(m.findCause(getUpperMedians(peers), timerDelay), m.judgeLinks())
+	cause := m.findCause(getUpperMedians(peers), timerDelay)
+	if m.isCPUUsageHigh(elapsed) && cause == CauseCPU {
+		cause = "" // Its own flushes, merges and scans delay it, and nothing else takes its CPUs.
+	}
+	cause = cmp.Or(cause, m.judgeLinks())
 	if m.options.Store.IsFlushOverdue() {
 		cause = CauseDisk
 	}
@@ -190,6 +201,15 @@ func (m *Monitor) endPeriod() {
 		m.Logger.Info("node is no longer degraded")
 	}
 	m.options.OnPeriod(status)
+}
+
+// isCPUUsageHigh must be called at the end of each period.
+func (m *Monitor) isCPUUsageHigh(elapsed time.Duration) bool {
+	previous := m.cpuTime
+	if m.options.MeasureCPUTime != nil {
+		m.cpuTime = m.options.MeasureCPUTime()
+	}
+	return 100*(m.cpuTime-previous) >= highCPUPercent*elapsed
 }
 
 func (m *Monitor) measureDisk(elapsed time.Duration) {

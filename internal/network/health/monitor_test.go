@@ -21,6 +21,7 @@ type testNode struct {
 	*Monitor
 	process                 *simworld.Process
 	isLoadHigh, wasDegraded bool
+	cpuPercent              time.Duration
 }
 
 func (*testNode) HandleDisconnect(string)                   {}
@@ -52,8 +53,9 @@ func startCluster() *testCluster {
 		node := &testNode{process: c.NewProcess(address)}
 		node.Monitor = NewMonitor(Options{
 			Environment: Environment{Loop: node.process, Network: node.process, Logger: slog.New(slog.DiscardHandler)}, Store: node,
-			IsLoadHigh: func() bool { return node.isLoadHigh },
-			OnPeriod:   func(status Status) { node.wasDegraded = node.wasDegraded || status.IsDegraded() },
+			IsLoadHigh:     func() bool { return node.isLoadHigh },
+			MeasureCPUTime: func() time.Duration { return node.process.Now() * node.cpuPercent / 100 },
+			OnPeriod:       func(status Status) { node.wasDegraded = node.wasDegraded || status.IsDegraded() },
 		})
 		node.process.Handler, c.nodes = node, append(c.nodes, node)
 		eventloop.Repeat(node.process, protocol.Timing{}.GetHeartbeatInterval(), node.HandleTick)
@@ -91,6 +93,9 @@ func TestOnlyLastingFaultOfOneNodeDegradesIt(t *testing.T) {
 		"stolen CPU":             {stealCPU, true},
 		"stolen time slices":     {func(c *testCluster) { c.pauseFirstNode(25, 55*time.Millisecond, 25*time.Millisecond) }, true},
 		"own load":               {func(c *testCluster) { c.nodes[0].isLoadHigh = true; stealCPU(c) }, false},
+		"own CPU use":            {func(c *testCluster) { c.nodes[0].cpuPercent = 50; stealCPU(c) }, false},
+		"stolen CPU at low use":  {func(c *testCluster) { c.nodes[0].cpuPercent = 30; stealCPU(c) }, true},
+		"delay at high CPU use":  {func(c *testCluster) { c.nodes[0].cpuPercent = 50; c.sendDelays["a"] = 10 * time.Millisecond }, true},
 		"unreachable":            {func(c *testCluster) { c.RunFor(startupTime); c.reportFirstNodeUnreachable(500 * time.Millisecond) }, true},
 		"unreachable at startup": {func(c *testCluster) { c.reportFirstNodeUnreachable(500 * time.Millisecond) }, false},
 		"gateway reconnection":   {func(c *testCluster) { c.RunFor(startupTime); c.reportFirstNodeUnreachable(150 * time.Millisecond) }, false},

@@ -9,7 +9,7 @@ import (
 func (n *Node) startHealthMonitor(options Options, direct transport.Network) {
 	n.Health = health.NewMonitor(health.Options{
 		Environment: health.Environment{Loop: options.Loop, Network: direct, Timing: options.Timing, Logger: options.Logger},
-		Store:       n.Store, IsLoadHigh: n.agent.IsLoadHigh,
+		Store:       n.Store, IsLoadHigh: n.agent.IsLoadHigh, MeasureCPUTime: options.MeasureCPUTime,
 		MaxWriteCost: uint64(max(options.MemoryBytes, minBoundedBytes) / lockDivisor / lockBytesPerCost),
 		OnPeriod: func(status health.Status) {
 			n.agent.SetHealth(status, n.Health.ListDegradedLinks())

@@ -75,6 +75,8 @@ type Options struct {
 	// CPUCount and GetDiskUsage are passed to placement.AgentOptions.
 	CPUCount     int
 	GetDiskUsage func() (availableBytes, totalBytes uint64, err error)
+	// MeasureCPUTime is passed to health.Options.
+	MeasureCPUTime func() time.Duration
 	// IsDeterministic is set by the simulation.
 	IsDeterministic bool
 }

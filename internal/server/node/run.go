@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -82,6 +83,10 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 		DataDirectory: settings.DataDirectory, Timing: settings.GetTiming(), MemoryBytes: memoryBytes,
 		Provenance: anchors, HasSharedAnchor: hasSharedAnchor, Forwarders: settings.Forwarders, Version: member.Version,
 		Placement: settings.Placement.GetSettings(), Archive: settings.Archive.GetSettings(), CPUCount: runtime.GOMAXPROCS(0),
+		MeasureCPUTime: func() time.Duration {
+			usage := eventloop.MeasureProcessUsage()
+			return (usage.UserTime + usage.SystemTime) / time.Duration(runtime.GOMAXPROCS(0))
+		},
 		GetDiskUsage: func() (uint64, uint64, error) {
 			usage, err := vfs.Default.GetDiskUsage(settings.DataDirectory)
 			return usage.AvailBytes, usage.TotalBytes, err
