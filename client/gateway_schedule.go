@@ -11,6 +11,8 @@ const (
 	ticksPerGateway = 16
 	// A gateway is slow if its latency exceeds the median's by slowGatewayFactor. At least half are not slow, and at least two.
 	slowGatewayFactor = 1.1
+	// Below a median latency of minLatencyTickCount, packets are cheap, and calls finish sooner if gateways share each tick.
+	minLatencyTickCount = 1
 	// latencyPeriodCount is about the number of periods that gatewayLatency.mean covers.
 	latencyPeriodCount = 4
 )
@@ -19,7 +21,7 @@ const (
 type gatewaySchedule struct {
 	mutex     sync.Mutex
 	latencies []gatewayLatency
-	// fastIndexes lists the gateways that are not slow during periodNumber.
+	// fastIndexes lists the gateways that are not slow during periodNumber. It is empty if ticks have no gateway.
 	fastIndexes  []int
 	periodNumber uint64
 }
@@ -44,20 +46,24 @@ func (g *gatewaySchedule) recordTick(gatewayIndex int, inFlightCount, finishedCo
 	g.latencies[gatewayIndex].finishedCount += finishedCount
 }
 
-// getGatewayIndex returns the gateway of the tick with tickNumber.
-func (g *gatewaySchedule) getGatewayIndex(tickNumber uint64) int {
+// getGatewayIndex returns the gateway of the tick with tickNumber, unless the median latency is low or unknown.
+func (g *gatewaySchedule) getGatewayIndex(tickNumber uint64) (index int, isAssigned bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	gatewayCount := uint64(len(g.latencies))
 	periodNumber, offset := tickNumber/(ticksPerGateway*gatewayCount), tickNumber%(ticksPerGateway*gatewayCount)
-	if periodNumber > g.periodNumber || g.fastIndexes == nil {
+	if periodNumber > g.periodNumber {
 		g.periodNumber = periodNumber
 		g.findFastGateways()
 	}
-	if offset < gatewayCount {
-		return int(offset)
+	switch {
+	case len(g.fastIndexes) == 0:
+		return 0, false
+	case offset < gatewayCount:
+		return int(offset), true
+	default:
+		return g.fastIndexes[offset%uint64(len(g.fastIndexes))], true
 	}
-	return g.fastIndexes[offset%uint64(len(g.fastIndexes))]
 }
 
 func (g *gatewaySchedule) findFastGateways() {
@@ -67,10 +73,13 @@ func (g *gatewaySchedule) findFastGateways() {
 		means[index] = g.latencies[index].mean
 	}
 	slices.Sort(means)
-	limit := slowGatewayFactor * means[min(max((len(means)-1)/2, 1), len(means)-1)]
+	median := means[min(max((len(means)-1)/2, 1), len(means)-1)]
 	g.fastIndexes = g.fastIndexes[:0]
+	if median < minLatencyTickCount || math.IsInf(median, 1) {
+		return
+	}
 	for index, latency := range g.latencies {
-		if latency.mean <= limit {
+		if latency.mean <= slowGatewayFactor*median {
 			g.fastIndexes = append(g.fastIndexes, index)
 		}
 	}

@@ -6,16 +6,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// runPeriods returns the ticks that each gateway gets in the last period. A latency of zero finishes no call.
+// runPeriods returns the ticks that each gateway gets in the last period. latencies are in ms; zero finishes no call.
 func runPeriods(schedule *gatewaySchedule, periodCount int, latencies []int64) (tickCounts []int) {
 	periodTickCount := uint64(ticksPerGateway * len(latencies))
 	for range periodCount {
 		tickCounts = make([]int, len(latencies))
 		firstTick := (schedule.periodNumber + 1) * periodTickCount
 		for offset := range periodTickCount {
-			index := schedule.getGatewayIndex(firstTick + offset)
+			index, isAssigned := schedule.getGatewayIndex(firstTick + offset)
+			if isAssigned {
+				tickCounts[index]++
+			} else {
+				index = int(offset) % len(latencies)
+			}
 			schedule.recordTick(index, latencies[index], 10*min(latencies[index], 1))
-			tickCounts[index]++
 		}
 	}
 	return tickCounts
@@ -31,7 +35,8 @@ func TestSlowGatewaysGetOneTickPerPeriod(t *testing.T) {
 		{[]int64{20, 21, 19, 21}, []int{16, 16, 16, 16}},
 		{[]int64{30, 20, 30, 10}, []int{1, 31, 1, 31}},
 		{[]int64{20, 20, 0, 20}, []int{21, 21, 1, 21}},
-		{[]int64{0, 0, 0}, []int{16, 16, 16}},
+		{[]int64{0, 0, 0}, []int{0, 0, 0}},
+		{[]int64{5, 6, 30}, []int{0, 0, 0}},
 	} {
 		schedule := newGatewaySchedule(len(test.latencies))
 		require.Equal(t, test.expectedTickCounts, runPeriods(schedule, 3, test.latencies), "latencies=%v", test.latencies)

@@ -25,7 +25,9 @@ func (d *dispatcher[Request, Result]) updatePreferredStream(now time.Duration) {
 	if callCount := d.tickCallCount.Swap(0); callCount >= minPreferringCallCount && callCount <= d.maxPreferringCallCount {
 		// The dispatchers of a client get the same number, and different clients unrelated ones.
 		tickNumber := uint64(now.Round(tickInterval)/tickInterval) + uint64(d.client.startTime.UnixMicro())
-		preferred = d.streams[d.client.schedule.getGatewayIndex(tickNumber)]
+		if gatewayIndex, isAssigned := d.client.schedule.getGatewayIndex(tickNumber); isAssigned {
+			preferred = d.streams[gatewayIndex]
+		}
 	}
 	d.preferredStream.Store(preferred)
 }

@@ -7,6 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// newClientWithEqualGateways returns a client whose three gateways have had a latency of two ticks.
+func newClientWithEqualGateways() *Client {
+	c := &Client{startTime: time.UnixMicro(3 * ticksPerGateway), schedule: newGatewaySchedule(3)}
+	for gatewayIndex := range 3 {
+		c.schedule.recordTick(gatewayIndex, 200, 100)
+	}
+	return c
+}
+
 func newOpenDispatcher(c *Client, gatewayCount int) *dispatcher[int, int] {
 	d := &dispatcher[int, int]{client: c, maxPreferringCallCount: maxPreferringTransferCount}
 	for gatewayIndex := range gatewayCount {
@@ -27,7 +36,7 @@ func countCallsByGateway(d *dispatcher[int, int], now time.Duration, callCount i
 }
 
 func TestTransfersAndReadsOfOneTickShareAGateway(t *testing.T) {
-	c := &Client{startTime: time.Now(), schedule: newGatewaySchedule(3)}
+	c := newClientWithEqualGateways()
 	transfers, reads := newOpenDispatcher(c, 3), newOpenDispatcher(c, 3)
 	countCallsByGateway(transfers, 0, 250)
 	countCallsByGateway(reads, 0, 250)
@@ -54,7 +63,7 @@ func TestCallsAreSpreadWithinATickUnlessOneGatewaySuffices(t *testing.T) {
 		"closed stream":      {250, 2, func(d *dispatcher[int, int]) { d.streams[1].isOpen.Store(false) }},
 		"unready gateway":    {250, 2, func(d *dispatcher[int, int]) { d.streams[1].isUnready.Store(true) }},
 	} {
-		d := newOpenDispatcher(&Client{startTime: time.UnixMicro(0), schedule: newGatewaySchedule(3)}, 3)
+		d := newOpenDispatcher(newClientWithEqualGateways(), 3)
 		countCallsByGateway(d, 0, test.previousCallCount)
 		test.prepare(d)
 		require.Len(t, countCallsByGateway(d, tickInterval, 6*runLength), test.expectedGatewayCount, name)

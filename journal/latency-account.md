@@ -91,6 +91,19 @@ p50/p99 in ms, in slices of 2 s:
 
 At 25,000/s a gateway used 1.10, 0.89 and 0.78 cores. A limit of 1,024 calls per tick and 2,048 pending ones gave 34.3/71 at 50,000/s, where the reads kept crossing it.
 
+## Loopback
+
+Where packets are cheap, the burst on one gateway costs time. On one shared machine with a load average of 60 to 70, in alternating runs of 4 s:
+
+| `mixed` | p50 (ms): runs of 64 calls; one gateway per tick | p99 | CPU per transfer (µs) |
+|---|---|---|---|
+| 25,000/s | 7.2, 5.7, 5.7; 7.4, 5.6, 6.5 | 21, 20, 21; 26, 23, 18 | 441, 447, 463; 361, 370, 385 |
+| 55,000/s | 9.5, 8.4; 10.2, 9.5 | 29, 24; 42, 100 | 257, 245; 216, 209 |
+
+We chose latency over that sixth of the CPU time: the client prefers no gateway while its calls take under 10 ms on average. `bfd9a3f` used 465 to 497 µs at 25,000/s there.
+
+With one gateway per tick, three trials each of `stallbench gateway-killed gateway-silent` had stalls of at most 11 and 18 ms, and no error.
+
 ## Wrong guesses
 
 - **Hand-offs.** Removing them gains nothing, because the loop then does the work and its other messages wait.
