@@ -63,6 +63,7 @@ func newBenchCommand() *cobra.Command {
 	flags.Float64Var(&settings.load.Rate, "rate", 0, "transfers per second; 0 searches for the highest rate with p99 <= 50 ms")
 	flags.DurationVar(&settings.load.Duration, "duration", 10*time.Second, "length of the measurement")
 	flags.DurationVar(&settings.load.Warmup, "warmup", time.Second, "load before the measurement")
+	flags.DurationVar(&settings.load.Ramp, "ramp", 0, "time before the warm-up in which the rate rises from zero")
 	flags.DurationVar(&settings.load.TimelineInterval, "timeline", 0, "also report each interval of this length")
 	flags.DurationVar(&settings.timeout, "timeout", 5*time.Second, "deadline of each call, retries included")
 	flags.IntVar(&settings.options.EvidenceSampleSize, "evidence-sample", evidenceChecksPerCore*coreCount, "most transfers whose evidence is verified")

@@ -47,7 +47,7 @@ type Report struct {
 
 // Interval is the transfers of one part of a run.
 type Interval struct {
-	// StartSeconds counts from the end of the warm-up.
+	// StartSeconds counts from the end of the warm-up. It is negative for the earlier intervals of a run with a ramp.
 	StartSeconds       float64 `json:"start_seconds"`
 	TransfersPerSecond float64 `json:"transfers_per_second"`
 	Latency
@@ -101,10 +101,10 @@ type resourceUsage struct {
 
 func (s *statistics) summarizeTimeline(load *Load) (intervals []Interval) {
 	for index, interval := range s.timeline {
-		start := time.Duration(index) * load.TimelineInterval
+		start := load.getTimelineStart() + time.Duration(index)*load.TimelineInterval
 		intervals = append(intervals, Interval{
-			StartSeconds:       start.Seconds(),
-			TransfersPerSecond: divideRounded(float64(interval.answeredCount), min(load.TimelineInterval, load.Duration-start).Seconds()),
+			StartSeconds:       (start - load.getMeasurementStart()).Seconds(),
+			TransfersPerSecond: divideRounded(float64(interval.answeredCount), (min(start+load.TimelineInterval, load.getEnd()) - max(start, 0)).Seconds()),
 			Latency:            interval.summarizeLatencies(), ErrorCount: interval.missCount,
 		})
 	}

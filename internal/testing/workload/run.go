@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -47,7 +48,7 @@ const (
 // Result describes one finished call.
 type Result struct {
 	Kind Kind
-	// Scheduled and Completed count from the start of the run, which is the start of the warm-up.
+	// Scheduled and Completed count from the start of the run, which is the start of the ramp.
 	Scheduled, Completed time.Duration
 	// IsMiss is set if the call got no final answer: it timed out or was refused for overload.
 	IsMiss     bool
@@ -62,8 +63,8 @@ type Result struct {
 type Load struct {
 	// Rate is transfers per second. Reads come on top.
 	Rate float64
-	// The measured Duration follows Warmup, which has the same rate.
-	Warmup, Duration time.Duration
+	// The rate rises linearly from zero during Ramp. Warmup and then the measured Duration follow at the full rate.
+	Ramp, Warmup, Duration time.Duration
 	// TimelineInterval, if set, is the resolution of Report.Timeline.
 	TimelineInterval time.Duration
 	// OnStart, if set, is called with the time from which Result counts.
@@ -87,17 +88,52 @@ func (l *Load) Validate() error {
 		return fmt.Errorf("duration=%s must be from 1ms to %s", l.Duration, maxDuration)
 	case l.Warmup < 0 || l.Warmup > maxDuration:
 		return fmt.Errorf("warmup=%s must be from 0 to %s", l.Warmup, maxDuration)
-	case l.TimelineInterval != 0 && l.TimelineInterval < l.Duration/maxIntervalCount:
-		return fmt.Errorf("timeline=%s must be at least %s", l.TimelineInterval, l.Duration/maxIntervalCount)
+	case l.Ramp < 0 || l.Ramp > maxDuration:
+		return fmt.Errorf("ramp=%s must be from 0 to %s", l.Ramp, maxDuration)
+	case l.TimelineInterval != 0 && l.TimelineInterval < l.getTimelineLength()/maxIntervalCount:
+		return fmt.Errorf("timeline=%s must be at least %s", l.TimelineInterval, l.getTimelineLength()/maxIntervalCount)
 	}
 	return nil
 }
 
-func (l *Load) getEnd() time.Duration { return l.Warmup + l.Duration }
+func (l *Load) getMeasurementStart() time.Duration { return l.Ramp + l.Warmup }
+
+func (l *Load) getEnd() time.Duration { return l.getMeasurementStart() + l.Duration }
+
+// getScheduledTime returns the time of the run at which the transfer with a zero-based number is due.
+func (l *Load) getScheduledTime(number int) time.Duration {
+	timeAtFullRate := float64(number) / l.Rate * float64(time.Second)
+	if timeAtFullRate < float64(l.Ramp/2) {
+		return time.Duration(math.Sqrt(2 * float64(l.Ramp) * timeAtFullRate))
+	}
+	return time.Duration(timeAtFullRate) + l.Ramp/2
+}
+
+// getTimelineLength returns the time that the timeline covers: the measurement, or the whole of a run with a ramp.
+func (l *Load) getTimelineLength() time.Duration {
+	if l.Ramp > 0 {
+		return l.getEnd()
+	}
+	return l.Duration
+}
+
+// getTimelineStart returns the time of the run at which interval 0 starts. The measurement starts with an interval.
+func (l *Load) getTimelineStart() time.Duration {
+	earlierCount := (l.getTimelineLength() - l.Duration + l.TimelineInterval - 1) / l.TimelineInterval
+	return l.getMeasurementStart() - earlierCount*l.TimelineInterval
+}
+
+// findInterval returns the index of the interval of the timeline that contains offset, a time of the run.
+func (l *Load) findInterval(offset time.Duration) (index int, exists bool) {
+	if l.TimelineInterval == 0 || offset < l.getEnd()-l.getTimelineLength() || offset >= l.getEnd() {
+		return 0, false
+	}
+	return int((offset - l.getTimelineStart()) / l.TimelineInterval), true
+}
 
 // isMeasured reports whether a time of the run is after the warm-up and before the end.
 func (l *Load) isMeasured(offset time.Duration) bool {
-	return offset >= l.Warmup && offset < l.getEnd()
+	return offset >= l.getMeasurementStart() && offset < l.getEnd()
 }
 
 // run is the state that the generators of one run share.
@@ -108,7 +144,7 @@ type run struct {
 	history   *history
 	load      Load
 	startTime time.Time
-	// getElapsedTime returns the time since the start of the warm-up.
+	// getElapsedTime returns the time since the start of the run.
 	getElapsedTime func() time.Duration
 	// The measured milliseconds in which any transfer, or one of the merchant, committed.
 	anyCommits, merchantCommits activityMap
@@ -174,7 +210,7 @@ func (r *run) executeLoad(ctx context.Context, stopOnFailure bool, onProgress fu
 		}
 		return usage, err
 	}
-	startUsage, startErr := waitUntil(r.load.Warmup)
+	startUsage, startErr := waitUntil(r.load.getMeasurementStart())
 	endUsage, endErr := waitUntil(r.load.getEnd())
 	schedulers.Wait()
 
@@ -200,13 +236,13 @@ func (r *run) hasFailed(generators []*generator) bool {
 	return float64(lateCount) > r.load.Rate*r.load.Duration.Seconds()/100
 }
 
-// runSchedule sends transfers number first, first+step and so on at evenly spaced times, however
+// runSchedule sends transfers number first, first+step and so on at their scheduled times, however
 // late the results are, and then waits for the results.
 func (g *generator) runSchedule(first, step int) {
 	defer g.inFlight.Wait()
 	var now time.Duration
 	for number := first; !g.isStopped.Load(); number += step {
-		scheduled := time.Duration(float64(number) / g.load.Rate * float64(time.Second))
+		scheduled := g.load.getScheduledTime(number)
 		if scheduled >= g.load.getEnd() {
 			return
 		}
@@ -221,9 +257,9 @@ func (g *generator) runSchedule(first, step int) {
 
 func (r *run) markAcknowledgement(result *Result) {
 	if result.Kind == KindTransfer && !result.IsMiss && r.load.isMeasured(result.Completed) {
-		r.anyCommits.markTime(result.Completed - r.load.Warmup)
+		r.anyCommits.markTime(result.Completed - r.load.getMeasurementStart())
 		if result.IsMerchant {
-			r.merchantCommits.markTime(result.Completed - r.load.Warmup)
+			r.merchantCommits.markTime(result.Completed - r.load.getMeasurementStart())
 		}
 	}
 }

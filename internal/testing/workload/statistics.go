@@ -136,22 +136,22 @@ func (s *statistics) addResult(load *Load, result *Result) {
 			s.firstError = describeMiss(result)
 		}
 	}
-	total, hasTimeline := &s.reads, false
+	total := &s.reads
 	if result.Transfer != nil {
-		total, hasTimeline = &s.transfers, load.TimelineInterval > 0
+		total = &s.transfers
+		if index, exists := load.findInterval(result.Scheduled); exists {
+			s.getInterval(index).addResult(result)
+		}
+		if index, exists := load.findInterval(result.Completed); exists && !result.IsMiss {
+			s.getInterval(index).answeredCount++
+		}
 	}
 	if load.isMeasured(result.Scheduled) {
 		total.addResult(result)
 		s.getClass(callClass{result.Kind, result.IsMerchant}).addResult(result)
-		if hasTimeline {
-			s.getInterval(int((result.Scheduled - load.Warmup) / load.TimelineInterval)).addResult(result)
-		}
 	}
 	if !result.IsMiss && load.isMeasured(result.Completed) {
 		total.answeredCount++
-		if hasTimeline {
-			s.getInterval(int((result.Completed-load.Warmup)/load.TimelineInterval)).answeredCount++
-		}
 	}
 }
 

@@ -137,6 +137,24 @@ func TestStallCountsFromTheScheduledTime(t *testing.T) {
 	require.Less(t, report.Timeline[2].Max, 3.0)
 }
 
+func TestRampRaisesTheRateBeforeTheMeasurement(t *testing.T) {
+	load := Load{Rate: 1000, Ramp: 4 * time.Second, Warmup: time.Second, Duration: 2 * time.Second, TimelineInterval: 2 * time.Second}
+	report, _ := runFakeLoad(t, "uniform", load, func(now time.Duration, _ *kaldenv1.TransferResult) time.Duration {
+		if now < time.Second {
+			return 5 * time.Millisecond
+		}
+		return 0
+	})
+	require.Zero(t, report.Max)
+	require.InDelta(t, 1000, report.TransfersPerSecond, 1)
+	require.Len(t, report.Timeline, 4)
+	require.Equal(t, 5.0, report.Timeline[0].Max)
+	for index, expectedRate := range []float64{125, 500, 937.5, 1000} {
+		require.Equal(t, float64(2*index-6), report.Timeline[index].StartSeconds)
+		require.InDelta(t, expectedRate, report.Timeline[index].TransfersPerSecond, 2)
+	}
+}
+
 func TestFastRefusalsForOverloadAreMisses(t *testing.T) {
 	report, recorded := runFakeLoad(t, "uniform", Load{Rate: 1000, Duration: time.Second}, func(_ time.Duration, result *kaldenv1.TransferResult) time.Duration {
 		switch result.TransferId % 100 {
