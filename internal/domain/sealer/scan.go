@@ -138,7 +138,7 @@ func (r *roundScan) scanTail(task *eventloop.Task, interval *scannedInterval, ta
 	query := txn.EvidenceQuery{TailIndex: tailIndex, MinTimestamp: interval.minTimestamp, MaxTimestamp: interval.maxTimestamp, CloseTimestamp: r.maxTimestamp}
 	for {
 		page, err := eventloop.Await(task, func(done func(txn.EvidencePage, error)) {
-			s.options.Transactions.GetBackgroundClient().ScanEvidence(query, s.getDeadline(), done)
+			s.options.Transactions.ScanEvidence(query, s.getDeadline(), done)
 		})
 		if err != nil {
 			r.err = cmp.Or(r.err, fmt.Errorf("scan evidence tail %d up to timestamp %d: %w", tailIndex, query.MaxTimestamp, err))
