@@ -45,7 +45,7 @@ func TestCallsAreBatchedAndSpreadOverGateways(t *testing.T) {
 	first, second := (&mockGateway{answerTransfer: commitTransfer}).startServer(t), (&mockGateway{answerTransfer: commitTransfer}).startServer(t)
 	requireOutcomes(t, connectClient(t, Options{SilenceTimeout: testTimeout}, first, second), 200*runLength, kaldenv1.Outcome_COMMITTED)
 	for _, gateway := range []*mockGateway{first, second} {
-		require.EqualValues(t, 100*runLength, gateway.itemCount.Load())
+		require.GreaterOrEqual(t, gateway.itemCount.Load(), int64(40*runLength))
 		require.Less(t, gateway.messageCount.Load(), gateway.itemCount.Load())
 	}
 }
@@ -59,6 +59,31 @@ func TestOnlyLargeBatchesAreBulkWork(t *testing.T) {
 	require.EqualValues(t, maxOnlinePostingCount+1, gateway.bulkItemCount.Load())
 	require.NoError(t, c.Close())
 	requireOutcomes(t, c, maxOnlinePostingCount+1, kaldenv1.Outcome_NOT_ATTEMPTED)
+}
+
+func TestStreamWithMoreUnansweredCallsGetsFewerRuns(t *testing.T) {
+	for _, test := range []struct {
+		unansweredCounts  [3]int64
+		expectedRunCounts [3]int
+	}{
+		{[3]int64{1000, 1050, 950}, [3]int{90, 90, 90}},
+		{[3]int64{1000, 1500, 950}, [3]int{120, 30, 120}},
+		{[3]int64{0, 5000, 5000}, [3]int{180, 45, 45}},
+	} {
+		d := &dispatcher[int, int]{}
+		for index, count := range test.unansweredCounts {
+			d.streams = append(d.streams, newStream(d, index))
+			d.streams[index].isOpen.Store(true)
+			d.streams[index].unansweredCount.Store(count)
+		}
+		var callCounts [3]int
+		for range 270 * runLength {
+			callCounts[d.selectStream(-1, false).gatewayIndex]++
+		}
+		for index, expected := range test.expectedRunCounts {
+			require.InDelta(t, expected, callCounts[index]/runLength, 2, "unanswered_counts=%v", test.unansweredCounts)
+		}
+	}
 }
 
 func TestOutcomeAfterRetries(t *testing.T) {

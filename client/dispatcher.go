@@ -21,6 +21,8 @@ const (
 	maxItemBytes = 1 << 20
 	// runLength consecutive calls go to one stream, so that batches do not thin out as gateways are added.
 	runLength = 64
+	// One of unskippedRotationPeriod rotations skips no stream, so that a gateway that fails quickly cannot attract all calls.
+	unskippedRotationPeriod = 4
 	// maxDeadlineMargin limits subtractMargin.
 	maxDeadlineMargin = 100 * time.Millisecond
 )
@@ -196,7 +198,7 @@ func (d *dispatcher[Request, Result]) selectStream(avoidedGatewayIndex int, isOv
 	for range d.streams {
 		number := d.callNumber.Add(1)
 		s := d.streams[number/runLength%uint64(len(d.streams))]
-		if s.isOpen.Load() && !s.isUnready.Load() && s.gatewayIndex != avoidedGatewayIndex {
+		if s.isOpen.Load() && !s.isUnready.Load() && s.gatewayIndex != avoidedGatewayIndex && (avoidedGatewayIndex >= 0 || !d.shouldSkipRun(s, number)) {
 			return s
 		}
 		// Skipping the rest of the run spreads a dead gateway's share over all the others.
@@ -220,6 +222,21 @@ func (d *dispatcher[Request, Result]) selectStream(avoidedGatewayIndex int, isOv
 		}
 	}
 	return fallback
+}
+
+// shouldSkipRun reports whether the call with number starts a run of s, and s has clearly more unanswered calls than
+// the mean ready stream. A slower gateway then gets fewer calls, instead of a queue that sets the p99 of all.
+func (d *dispatcher[Request, Result]) shouldSkipRun(s *stream[Request, Result], number uint64) bool {
+	if number%runLength != 0 || number/runLength/uint64(len(d.streams))%unskippedRotationPeriod == 0 {
+		return false
+	}
+	var readyCount, totalCount int64
+	for _, other := range d.streams {
+		if other.isOpen.Load() && !other.isUnready.Load() {
+			readyCount, totalCount = readyCount+1, totalCount+other.unansweredCount.Load()
+		}
+	}
+	return (s.unansweredCount.Load()-runLength)*readyCount > totalCount
 }
 
 func (d *dispatcher[Request, Result]) assignStream(c *call[Request, Result]) bool {

@@ -44,6 +44,8 @@ type stream[Request, Result any] struct {
 	throttle       throttle
 	// finishedCount counts the final results since the latest tick.
 	finishedCount atomic.Int64
+	// unansweredCount is the size of unsent and inFlight after the latest call or result.
+	unansweredCount atomic.Int64
 
 	// encodeMutex is held while requests are being encoded. No such call may finish meanwhile,
 	// because its caller could then modify the request. It is acquired before mutex.
@@ -78,6 +80,7 @@ func (s *stream[Request, Result]) enqueueCall(c *call[Request, Result]) bool {
 	}
 	s.unsent = append(s.unsent, c)
 	s.minDeadline = min(s.minDeadline, c.deadline)
+	s.updateUnansweredCount()
 	isFirst := len(s.unsent) == 1
 	s.mutex.Unlock()
 	if isFirst {
@@ -87,6 +90,11 @@ func (s *stream[Request, Result]) enqueueCall(c *call[Request, Result]) bool {
 		}
 	}
 	return true
+}
+
+// updateUnansweredCount requires mutex.
+func (s *stream[Request, Result]) updateUnansweredCount() {
+	s.unansweredCount.Store(int64(len(s.unsent) + s.inFlight.callCount))
 }
 
 func (s *stream[Request, Result]) runSessions(ctx context.Context) {
@@ -216,6 +224,7 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 		for _, item := range results {
 			calls = append(calls, s.inFlight.removeCall(item.id))
 		}
+		s.updateUnansweredCount()
 		s.mutex.Unlock()
 		var counts [attemptAmbiguous + 1]int
 		for index, c := range calls {
