@@ -1,8 +1,10 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,6 +14,9 @@ import (
 
 // concurrentCallCount single-item calls are in flight during verification. The client batches them.
 const concurrentCallCount = 512
+
+// statementSegmentCount pages of a shared merchant's statement are in flight.
+const statementSegmentCount = 16
 
 // Verification is the comparison of the ledger with everything that the benchmark was told.
 type Verification struct {
@@ -110,43 +115,83 @@ func (b *Benchmark) verifyBalances(ctx context.Context) (int, error) {
 	return int(balanceCount.Load()), err
 }
 
-// verifyMerchantStatement checks that the merchant's statement is gapless and has each of the
-// sampled transfers of the merchant exactly once.
+// verifyMerchantStatement checks that the merchant's statement is gapless from the first to the last of its
+// sampled transfers, and has each of them exactly once. It reads statementSegmentCount periods concurrently.
 func (b *Benchmark) verifyMerchantStatement(ctx context.Context, sample []transfer) error {
-	request := &kaldenv1.ListEntriesRequest{Id: b.accounts.merchantID, PageSize: 1000, Descending: true}
 	expectedAmounts, entryCounts := map[uint64]int64{}, map[uint64]int{}
+	minTimestamp, maxTimestamp := uint64(math.MaxUint64), uint64(0)
 	for _, t := range sample {
 		switch b.accounts.getMerchantIndex() {
 		case int(t.creditIndex):
 			expectedAmounts[t.transferID] = t.amount
 		case int(t.debitIndex):
 			expectedAmounts[t.transferID] = -t.amount
+		default:
+			continue
 		}
-		if request.MinTimestamp == 0 || t.transferID < request.MinTimestamp {
-			request.MinTimestamp = t.transferID
-		}
+		minTimestamp, maxTimestamp = min(minTimestamp, t.transferID), max(maxTimestamp, t.commitTimestamp)
 	}
-	var entries []*kaldenv1.Entry
-	for hasNextPage := len(expectedAmounts) > 0; hasNextPage; hasNextPage = request.PageToken != "" {
-		page, err := callUntilAvailable(ctx, b.client.Ledger.ListEntries, request)
-		if err != nil {
-			return err
+	if len(expectedAmounts) == 0 {
+		return nil
+	}
+	// Segments are in descending order. The first has no upper bound, so it also has a late duplicate.
+	var segments [statementSegmentCount]statementSegment
+	segmentLength := (maxTimestamp - minTimestamp) / statementSegmentCount
+	err := forEachIndex(ctx, len(segments), len(segments), func(ctx context.Context, index int) (err error) {
+		request := &kaldenv1.ListEntriesRequest{Id: b.accounts.merchantID, PageSize: 1000, Descending: true}
+		if request.MinTimestamp = minTimestamp + uint64(len(segments)-1-index)*segmentLength; index > 0 {
+			request.MaxTimestamp = request.MinTimestamp + segmentLength - 1
 		}
-		// The last entry of the previous page stays, to check the boundary.
-		entries, request.PageToken = slices.Concat(entries[max(len(entries)-1, 0):], page.Entries), page.NextPageToken
-		if !isStatementConsistent(entries) {
-			b.history.addViolation("statement of %q is inconsistent before page_token=%q", request.Id, request.PageToken)
+		if index == 0 || segmentLength > 0 {
+			segments[index], err = b.readStatementSegment(ctx, request, expectedAmounts)
 		}
-		for _, entry := range page.Entries {
-			if amount, isSampled := expectedAmounts[entry.TransferId]; isSampled && amount == entry.Amount {
-				entryCounts[entry.TransferId]++
-			}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var oldest *kaldenv1.Entry
+	for _, segment := range segments {
+		if oldest != nil && segment.newest != nil && !isStatementConsistent([]*kaldenv1.Entry{oldest, segment.newest}) {
+			b.history.addViolation("statement of %q is inconsistent below sequence_number=%d", b.accounts.merchantID, oldest.SequenceNumber)
+		}
+		oldest = cmp.Or(segment.oldest, oldest)
+		for _, transferID := range segment.sampledIDs {
+			entryCounts[transferID]++
 		}
 	}
 	for transferID, amount := range expectedAmounts {
 		if entryCounts[transferID] != 1 {
-			b.history.addViolation("statement of %q has %d entries with transfer_id=%d amount=%d", request.Id, entryCounts[transferID], transferID, amount)
+			b.history.addViolation("statement of %q has %d entries with transfer_id=%d amount=%d", b.accounts.merchantID, entryCounts[transferID], transferID, amount)
 		}
 	}
 	return nil
+}
+
+// statementSegment summarizes the entries of a period. newest and oldest are nil if there are none.
+type statementSegment struct {
+	newest, oldest *kaldenv1.Entry
+	// sampledIDs has the transfer ID of each entry that has its expected amount.
+	sampledIDs []uint64
+}
+
+// readStatementSegment reads all pages of a descending request, and checks that they are gapless.
+func (b *Benchmark) readStatementSegment(ctx context.Context, request *kaldenv1.ListEntriesRequest, expectedAmounts map[uint64]int64) (segment statementSegment, err error) {
+	for hasNextPage := true; hasNextPage; hasNextPage = request.PageToken != "" {
+		page, err := callUntilAvailable(ctx, b.client.Ledger.ListEntries, request)
+		if err != nil {
+			return segment, err
+		}
+		request.PageToken = page.NextPageToken
+		for _, entry := range page.Entries {
+			if segment.oldest != nil && !isStatementConsistent([]*kaldenv1.Entry{segment.oldest, entry}) {
+				b.history.addViolation("statement of %q is inconsistent below sequence_number=%d", request.Id, segment.oldest.SequenceNumber)
+			}
+			segment.newest, segment.oldest = cmp.Or(segment.newest, entry), entry
+			if amount, isSampled := expectedAmounts[entry.TransferId]; isSampled && amount == entry.Amount {
+				segment.sampledIDs = append(segment.sampledIDs, entry.TransferId)
+			}
+		}
+	}
+	return segment, nil
 }
