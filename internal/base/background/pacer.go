@@ -18,7 +18,7 @@ type Class int
 const (
 	// ClassReplication restores copies: catch-up and snapshots, and so repair and balancing.
 	ClassReplication Class = iota
-	// ClassRequest is the reads and writes of sealing, archiving, audits, exports and backups.
+	// ClassRequest is the reads and writes of archiving, audits, exports and backups.
 	ClassRequest
 	// ClassVerification is scrubbing and the checksums of replicas.
 	ClassVerification

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -88,7 +89,7 @@ func (s *Sealer) appendLeaves(task *eventloop.Task, head *Head, result scanResul
 	var items [][]byte
 	var carried []txn.Leaf
 	task.RunBlocking(func() {
-		records := slices.Concat(result.pages...)
+		records := sortLeaves(result.pages)
 		next, items, carried = extendHead(head, records, result.bound)
 		if err = checkOrder(head, records, result.bound); err != nil {
 			return
@@ -114,12 +115,11 @@ func (s *Sealer) appendLeaves(task *eventloop.Task, head *Head, result scanResul
 	return next, nil
 }
 
-// extendHead appends the records that committed by bound, in commit order. records, which it
-// reorders, must hold every unsealed record that started by bound. It returns the new head without
+// extendHead appends the records that committed by bound. records must be in commit order,
+// and hold every unsealed record that started by bound. It returns the new head without
 // its checkpoint, the items of the completed bundles, and the records that started by bound but
 // committed after it.
 func extendHead(head *Head, records []txn.Leaf, bound uint64) (next *Head, items [][]byte, carried []txn.Leaf) {
-	slices.SortFunc(records, func(left, right txn.Leaf) int { return cmp.Compare(left.CommitTimestamp, right.CommitTimestamp) })
 	next = &Head{
 		Format: journalFormat, RootKey: head.RootKey, TailCount: head.TailCount, IsIdle: len(records) == 0,
 		Tree: head.Tree.Clone(), Timestamp: bound, RescanTimestamp: bound + 1, RevokedKeys: slices.Clone(head.RevokedKeys),
@@ -132,6 +132,10 @@ func extendHead(head *Head, records []txn.Leaf, bound uint64) (next *Head, items
 			current.hashes = append(current.hashes, hash)
 		}
 	}
+	// The records after the first headCount form whole bundles, which are hashed in parallel, and a rest.
+	sealedCount := sort.Search(len(records), func(index int) bool { return records[index].CommitTimestamp > bound })
+	headCount := min(sealedCount, int(-head.Tree.Size%evidence.BundleSize))
+	bundleRoots := computeBundleRoots(records[headCount:sealedCount])
 	for index := range records {
 		record := &records[index]
 		if record.CommitTimestamp > bound {
@@ -144,7 +148,11 @@ func extendHead(head *Head, records []txn.Leaf, bound uint64) (next *Head, items
 		if record.KeyChange != nil {
 			next.applyKeyChange(record.KeyChange)
 		}
-		next.Tree.AppendSubtree(0, record.Hash, collectHash)
+		if offset := index - headCount; offset < 0 || offset >= len(bundleRoots)*evidence.BundleSize {
+			next.Tree.AppendSubtree(0, record.Hash, collectHash)
+		} else if offset%evidence.BundleSize == 0 {
+			next.Tree.AppendSubtree(evidence.BundleHeight, bundleRoots[offset/evidence.BundleSize], collectHash)
+		}
 		if current.transferIDs = append(current.transferIDs, record.StartTimestamp); len(current.transferIDs) == evidence.BundleSize {
 			current.lastCommitTimestamp = record.CommitTimestamp
 			items = append(items, current.encodeBundle())

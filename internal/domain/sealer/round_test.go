@@ -1,16 +1,20 @@
 package sealer
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
 func FuzzDecodeBundle(f *testing.F) {
-	_, items, _ := extendHead(&Head{}, computeLeaves(newRows(2*evidence.BundleSize)), 1<<62)
+	_, items, _ := extendHead(&Head{}, sortLeaves([][]txn.Leaf{computeLeaves(newRows(2 * evidence.BundleSize))}), 1<<62)
 	f.Add(items[1])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, err := decodeBundle(encoded); err == nil {
@@ -45,10 +49,43 @@ func newRows(count int) []txn.Evidence {
 	return rows
 }
 
+func TestParallelRoundsBuildTheTreeOfSingleAppends(t *testing.T) {
+	leaves := computeLeaves(newRows(3*leavesPerThread + 1000))
+	ordered := slices.SortedFunc(slices.Values(leaves), func(left, right txn.Leaf) int { return cmp.Compare(left.CommitTimestamp, right.CommitTimestamp) })
+	ordered = slices.CompactFunc(ordered, func(left, right txn.Leaf) bool { return left.CommitTimestamp == right.CommitTimestamp })
+	head, expectedTree := &Head{}, evidence.Tree{}
+	for _, count := range []int{0, 1, 100, evidence.BundleSize - 101, evidence.BundleSize, 300, len(ordered) - 2*evidence.BundleSize - 300} {
+		expected := ordered[head.Tree.Size:][:count]
+		shuffled := slices.Clone(expected)
+		slices.SortFunc(shuffled, func(left, right txn.Leaf) int { return bytes.Compare(left.Hash[:], right.Hash[:]) })
+		records := sortLeaves(slices.Collect(slices.Chunk(shuffled, 1000)))
+		require.True(t, slices.Equal(expected, records), "count=%d", count)
+
+		var expectedHashes, hashes []tlog.Hash
+		for _, leaf := range expected {
+			expectedTree.AppendSubtree(0, leaf.Hash, func(height int, hash tlog.Hash) {
+				if height >= evidence.BundleHeight {
+					expectedHashes = append(expectedHashes, hash)
+				}
+			})
+		}
+		var items [][]byte
+		head, items, _ = extendHead(head, records, 1<<62)
+		for _, item := range items {
+			decoded, err := decodeBundle(item)
+			require.NoError(t, err)
+			hashes = append(hashes, decoded.hashes...)
+		}
+		require.Equal(t, expectedHashes, hashes, "count=%d", count)
+		require.Equal(t, expectedTree.ComputeRoot(nil), head.Tree.ComputeRoot(nil), "count=%d", count)
+	}
+}
+
 func BenchmarkSealRecords(b *testing.B) {
-	rows := newRows(100_000)
+	rows := newRows(300_000)
+	pages := slices.Collect(slices.Chunk(computeLeaves(rows), targetRowCount))
 	for b.Loop() {
-		extendHead(&Head{}, computeLeaves(rows), 1<<62)
+		extendHead(&Head{}, sortLeaves(pages), 1<<62)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(rows)), "ns/record")
 }

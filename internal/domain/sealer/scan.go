@@ -17,7 +17,7 @@ const (
 	// that share their links. Concurrency therefore grows with the backlog, and at fullConcurrencyBacklog
 	// reaches maxPagesPerTail or, over all tails, maxPageCount.
 	maxPagesPerTail        = 8
-	maxPageCount           = 48
+	maxPageCount           = 192
 	fullConcurrencyBacklog = time.Second
 	// pageSpacing, the time of a page at 1 Gbit/s, separates a round's first requests, so that their
 	// results do not queue on the gateway's link. It describes a network, so it is not scaled.

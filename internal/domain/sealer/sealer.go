@@ -37,8 +37,8 @@ const (
 	operationTimeout = 4 * time.Second
 )
 
-// defaultMaxRoundSize keeps a round of a catch-up at about 15 MB, and shorter than takeoverDelay.
-const defaultMaxRoundSize = 1 << 18
+// defaultMaxRoundSize keeps a round of a catch-up at about 60 MB, and its append shorter than takeoverDelay.
+const defaultMaxRoundSize = 1 << 19
 
 // Options configures a Sealer.
 type Options struct {
@@ -110,6 +110,15 @@ func Start(options Options) *Sealer {
 
 // GetLastHead returns the newest head that the gateway has seen, without reading it again.
 func (s *Sealer) GetLastHead() *Head { return s.head }
+
+// GetNewestSample returns the timestamp that the latest round has obtained and the loop time of its arrival, or zeros.
+func (s *Sealer) GetNewestSample() (timestamp uint64, arrivalTime time.Duration) {
+	if len(s.samples) == 0 {
+		return 0, 0
+	}
+	newest := s.samples[len(s.samples)-1]
+	return newest.timestamp, newest.arrivalTime
+}
 
 // IsActive reports whether this gateway wrote the newest head that it has seen.
 func (s *Sealer) IsActive() bool { return s.head.SealerID == s.sealerID }
