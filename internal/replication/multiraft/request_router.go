@@ -44,7 +44,8 @@ func (rr *requestRouter) acceptRequest(request *clientRequest) bool {
 	if operations.Err() != nil || request.Kind < protocol.KindWrite || request.Kind > protocol.KindReplicaRead {
 		return false
 	}
-	if rr.queuedBytes.Load() > maxQueuedBytes {
+	// Admin requests move the load off an overloaded node, so they are never refused.
+	if rr.queuedBytes.Load() > maxQueuedBytes && request.Kind != protocol.KindAdmin {
 		if r := s.replicas[request.RangeID]; rr.canQueueRequest(r, request) && !r.isSystem() {
 			s.frameSender.sendResponse(request, &protocol.Response{RequestID: request.ID, Status: protocol.StatusOverloaded})
 			return true
