@@ -59,6 +59,9 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 	if canFormHotSet(rackSizes, hotCount) {
 		hotNodes, coldNodes = plan.drawHotCopysets(hotCount)
 		plan.hasSingleLeaders = tailCount == 1
+	} else if spanningCount := getSpanningCopysetCount(rackSizes); spanningCount > 0 && !canFormHotSet(rackSizes, divideRoundingUp(tailCount, dataVoterCount)) {
+		hotNodes, _ = plan.drawHotCopysets(spanningCount)
+		plan.spansCluster = true
 	}
 	rangeCount := cmp.Or(options.RangesPerTable, divideRoundingUp(minDefaultRangeCount, len(hotNodes))*len(hotNodes))
 	if rangeCount < 1 || rangeCount > maxRangesPerTable {
@@ -119,6 +122,8 @@ type bootstrapPlan struct {
 	hotCopysets, dataCopysets [][]*bootstrapNode
 	// hasSingleLeaders gives all hashed ranges of a hot copyset to its first member.
 	hasSingleLeaders bool
+	// spansCluster gives the tails to hotCopysets too.
+	spansCluster bool
 	// machineCounts counts the members of hotCopysets per machine.
 	machineCounts map[string]int
 	splitKeys     [][]byte
@@ -212,7 +217,7 @@ func (p *bootstrapPlan) addTable(table keyspace.Table, rangeCount int, getBounda
 // account or request range per member in a row, so that each member leads one. Tails get a copyset each.
 func (p *bootstrapPlan) takeCopyset(bounds *protocol.Descriptor) []*bootstrapNode {
 	copysetSize := len(p.dataCopysets[0])
-	if getRangeClass(bounds) != classHashed {
+	if class := getRangeClass(bounds); class != classHashed && (class != classTail || !p.spansCluster) {
 		p.slotCount += copysetSize - 1
 	} else if len(p.hotCopysets) > 0 {
 		return p.hotCopysets[p.rangeCount%len(p.hotCopysets)]

@@ -8,7 +8,7 @@ import (
 )
 
 // PrepareTails gives each evidence tail with an index in [oldCount, newCount) a range of its own, and waits
-// tailLeadTime for the scheduler to move the new ranges while they are empty. No safety property needs it.
+// for the scheduler to move the new ranges while they are empty. No safety property needs it.
 func (c Client) PrepareTails(oldCount, newCount int) error {
 	announcement := request{Action: actionAnnounceTails}
 	// In descending order, no new range is split again.
@@ -35,9 +35,22 @@ func (c Client) PrepareTails(oldCount, newCount int) error {
 	}
 	// While placement is down, the tails stay on their nodes until they split.
 	if _, err := c.WithTimeout(requestTimeout).executeRequest(protocol.KindRead, announcement); err == nil {
-		c.Task.Sleep(min(c.Timing.Apply(tailLeadTime), max(0, c.Deadline-c.Loop.Now())/2))
+		c.waitForTailMoves(announcement.Tails)
 	}
 	return nil
+}
+
+// waitForTailMoves waits tailLeadTime for the moves of tails to start, and then for their end. It leaves half of the time until the deadline.
+func (c Client) waitForTailMoves(tails []announcedTail) {
+	c.Deadline = (c.Loop.Now() + c.Deadline) / 2
+	c.Task.Sleep(min(c.Timing.Apply(tailLeadTime), max(0, c.Deadline-c.Loop.Now())))
+	for len(tails) > 0 {
+		if status, err := c.DescribeRange(tails[0].Descriptor.StartKey); err == nil && hasOnlyVoters(status.Descriptor) {
+			tails = tails[1:]
+		} else if c.WaitToPoll() != nil {
+			return
+		}
+	}
 }
 
 // announcedTail is the range of an added tail.

@@ -20,6 +20,7 @@ type clusterState struct {
 	// The scheduler updates hotSet and the histories, and the leader keeps the results.
 	hotSet                                                hotSet
 	loadHistory, dataHistory, leaderHistory, cacheHistory demandHistory
+	loadTrend                                             loadTrend
 	hotCopysets                                           []*hotCopyset
 	// isLivenessKnown is false while a new leader still awaits the first report of some store.
 	isLivenessKnown bool
@@ -49,6 +50,8 @@ type storeState struct {
 	hotCopyset *hotCopyset
 	// acceptsColdRanges is set if the hot set has most disks of the cluster, which would otherwise stay empty.
 	acceptsColdRanges bool
+	// acceptsTails is hotSet.SpansCluster.
+	acceptsTails bool
 	// isAvoided is set while the loop delay of the store is too high or it is degraded, and for some time after either.
 	isOverloaded, isAvoided bool
 	// staysDegraded is set after degradedReplaceAfter.

@@ -14,10 +14,12 @@ import (
 const (
 	scheduleInterval = reportInterval
 	// moveTimeout bounds one membership change, which includes sending snapshots.
-	moveTimeout      = 30 * time.Minute
-	maxPollInterval  = 500 * time.Millisecond
-	failedMoveDelay  = time.Second
-	loadHoldDuration = 3 * loadTimeConstant
+	moveTimeout = 30 * time.Minute
+	// moveRequestTimeout outlasts the queue of an overloaded node.
+	moveRequestTimeout = 3 * requestTimeout
+	maxPollInterval    = 500 * time.Millisecond
+	failedMoveDelay    = time.Second
+	loadHoldDuration   = 3 * loadTimeConstant
 )
 
 // errMoveObsolete ends a move that was planned from an outdated descriptor or report.
@@ -41,11 +43,12 @@ func (l *leader) planStep() []*move {
 	l.detectOverload()
 	state := l.getClusterState()
 	result := planMoves(state)
-	l.newTails, l.meanLoad = nil, result.meanLoad
+	l.newTails, l.meanLoad, l.weightLimits = nil, result.meanLoad, state.getWeightLimits()
 	l.loadHistory, l.dataHistory, l.leaderHistory, l.cacheHistory = state.loadHistory, state.dataHistory, state.leaderHistory, state.cacheHistory
+	l.loadTrend = state.loadTrend
 	if next := state.hotSet; next.Revision != l.hotSet.Revision {
 		l.logger.Info("changing hot set", "copysets", next.Copysets, "copyset_count", next.CopysetCount, "load_copyset_count", next.LoadCopysetCount,
-			"all_members_lead", next.AllMembersLead)
+			"all_members_lead", next.AllMembersLead, "spans_cluster", next.SpansCluster)
 		l.host.Propose(protocol.EncodeJSON(request{Version: formatVersion, Action: actionSetHotSet, HotSet: &next}))
 	}
 	for storeID, observed := range l.observations {
@@ -98,7 +101,7 @@ func (l *leader) finishMove(planned *move) {
 // executeMove returns the last descriptor that it saw, if that differs from the planned one.
 func (l *leader) executeMove(task *eventloop.Task, planned *move) (*protocol.Descriptor, error) {
 	key := planned.descriptor.StartKey
-	status, err := l.newClient(task, requestTimeout).DescribeRange(key)
+	status, err := l.newClient(task, moveRequestTimeout).DescribeRange(key)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +128,7 @@ func (l *leader) setVoters(task *eventloop.Task, planned *move, status *protocol
 		if err := l.checkNewVoters(planned, status.Descriptor); err != nil {
 			return err
 		}
-		result, err := l.newClient(task, requestTimeout).SendAdmin(protocol.AdminRequest{
+		result, err := l.newClient(task, moveRequestTimeout).SendAdmin(protocol.AdminRequest{
 			Action: protocol.ActionSetReplicas, Key: planned.descriptor.StartKey, Targets: planned.voters, Generation: status.Descriptor.Generation,
 		})
 		if err != nil {

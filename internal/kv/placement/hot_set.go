@@ -31,6 +31,9 @@ type hotSet struct {
 	// ExceedsCaches is set from when the reads of accounts that do not fit the caches need all members to lead, until they have
 	// fitted for a whole Settings.ShrinkAfter. A restart or a quiet night thus does not return those reads to one disk.
 	ExceedsCaches bool `json:"exceeds_caches,omitempty"`
+	// SpansCluster is set while the load needs more copysets than leave a third of the nodes cold. There are
+	// then as many as the racks allow, and they hold the tails too.
+	SpansCluster bool `json:"spans_cluster,omitempty"`
 	// Tails excludes the tails that a decrease has left with an idle last range.
 	Tails TailCount `json:"tails,omitzero"`
 }
@@ -80,7 +83,7 @@ func (s *clusterState) assignRoles() {
 	s.hotCopysets = nil
 	isMajority := 2*dataVoterCount*len(s.hotSet.Copysets) > s.nodeCount
 	for _, store := range s.stores {
-		switch store.hotCopyset, store.acceptsColdRanges = nil, isMajority; {
+		switch store.hotCopyset, store.acceptsColdRanges, store.acceptsTails = nil, isMajority, s.hotSet.SpansCluster; {
 		case len(s.hotSet.Copysets) == 0:
 			store.role = RoleMixed
 		case store.replicaCounts[classTail] > 0:
@@ -136,7 +139,7 @@ func (s *clusterState) hasHotSet() bool { return len(s.hotCopysets) > 0 }
 // isSuitedTo reports whether the role of the store includes ranges of class.
 func (s *storeState) isSuitedTo(class rangeClass) bool {
 	return s.role == RoleMixed || class.belongsOnHotSet() == (s.hotCopyset != nil) ||
-		s.acceptsColdRanges && !class.belongsOnHotSet() && class != classTail
+		s.acceptsColdRanges && !class.belongsOnHotSet() && (class != classTail || s.acceptsTails)
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

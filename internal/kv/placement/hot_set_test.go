@@ -228,10 +228,74 @@ func TestLoadOfMostNodesSpreadsOverAll(t *testing.T) {
 	m.runUntilIdle()
 	m.totalLoad = 20 * modelOperationRate
 	m.runUntilIdle()
-	require.Len(t, m.listRole(RoleMixed), 24)
-	lowestLoad, highestLoad := m.getExtremes(func(store *storeState) int { return int(store.report.Load) })
-	require.Positive(t, lowestLoad)
-	require.LessOrEqual(t, highestLoad, modelOperationRate*3/2)
+	requireEvenLoad := func(nodeCount int) {
+		t.Helper()
+		require.Len(t, m.listRole(RoleHotLeader), nodeCount)
+		require.Equal(t, nodeCount, m.getSummary().MinTailCount)
+		for _, node := range m.listRole(RoleHotLeader) {
+			load := m.machine.leader.observations[node.Store].report.Usage.Load
+			require.Positive(t, load)
+			require.LessOrEqual(t, load, 1.5)
+		}
+	}
+	requireEvenLoad(24)
+
+	m.copyCount, m.nodes[3].isDown = 0, true
+	m.runFor(m.machine.settings.ReplaceAfter / 2)
+	require.Zero(t, m.copyCount, "without standbys, a node has the usual timeout")
+	m.runFor(m.machine.settings.ReplaceAfter)
+	m.runUntilIdle()
+	m.requireHealthy(3)
+	m.nodes[3].isDown = false
+	m.runUntilIdle()
+	requireEvenLoad(24)
+
+	m.totalLoad, m.machine.settings.ShrinkAfter = modelOperationRate, time.Hour
+	m.runFor(3 * time.Hour)
+	m.runUntilIdle()
+	m.requireHotSet(3, 9)
+	require.Zero(t, m.getSummary().MinTailCount)
+}
+
+func TestHotSetGrowsAheadOfARampButNotOfAStep(t *testing.T) {
+	const finalLoad = 8.5 * modelOperationRate
+	stepped := newModel(t, makeNodes(30, 3), 1)
+	stepped.totalLoad = finalLoad
+	stepped.runUntilIdle()
+	require.Equal(t, 3, stepped.machine.hotSet.CopysetCount)
+
+	ramped := newModel(t, makeNodes(30, 3), 1)
+	for ramped.totalLoad < finalLoad {
+		ramped.totalLoad += finalLoad / 200
+		ramped.runStep()
+	}
+	require.Greater(t, ramped.machine.hotSet.CopysetCount, 3)
+}
+
+func TestPartitionKeysGiveEqualPartsThatNeedNoFurtherSplit(t *testing.T) {
+	limits := weightLimits{Hashed: totalWeight / 21, Archive: totalWeight / 21}
+	for expectedCount, descriptor := range map[int]protocol.Descriptor{
+		14: {StartKey: keyspace.TableAccount.GetStartKey(), EndKey: keyspace.TableAccount.GetEndKey()},
+		7:  {StartKey: keyspace.TableRequest.GetStartKey(), EndKey: keyspace.TableRequest.GetEndKey()},
+		21: {StartKey: keyspace.GetArchiveStartKey(), EndKey: keyspace.TableJournal.GetEndKey()},
+		1:  {StartKey: keyspace.TableEvidence.GetStartKey(), EndKey: keyspace.TableEvidence.GetEndKey()},
+	} {
+		require.Empty(t, weightLimits{}.listPartitionKeys(&descriptor))
+		bounds := slices.Concat([][]byte{descriptor.EndKey}, limits.listPartitionKeys(&descriptor), [][]byte{descriptor.StartKey})
+		require.Len(t, bounds, expectedCount+1)
+		for index := range expectedCount {
+			require.Greater(t, bounds[index], bounds[index+1])
+			require.Empty(t, limits.listPartitionKeys(&protocol.Descriptor{StartKey: bounds[index+1], EndKey: bounds[index]}))
+		}
+	}
+}
+
+func TestClusterCreatedWithATailPerNodeNeedsNoCopy(t *testing.T) {
+	m := openModel(t, vfs.NewMem(), "/rows", protocol.Timing{Scale: 30})
+	m.bootstrapCluster(makeNodes(32, 3), BootstrapOptions{TailCount: 30}, 1)
+	require.Len(t, m.listRole(RoleHotLeader), 30)
+	m.runUntilIdle()
+	require.Zero(t, m.copyCount)
 }
 
 func TestDiskEndsTheHotSetButMemoryDoesNot(t *testing.T) {

@@ -47,6 +47,8 @@ type leader struct {
 	clock                                                 time.Duration
 	lastArrivalTime                                       time.Duration
 	observations                                          map[protocol.StoreID]*observation
+	loadTrend                                             loadTrend
+	weightLimits                                          weightLimits
 	meanLoad                                              float64
 	loadHistory, dataHistory, leaderHistory, cacheHistory demandHistory
 	newTails                                              []newTail
@@ -111,7 +113,7 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 		l.addNewTail(descriptor, node.Store)
 	}
 
-	feedback := &reportFeedback{IsSampleRequested: observed.isSampleRequested, MeanLoad: l.meanLoad, AvoidDuration: max(observed.avoidDeadline-l.clock, 0)}
+	feedback := &reportFeedback{IsSampleRequested: observed.isSampleRequested, MeanLoad: l.meanLoad, WeightLimits: l.weightLimits, AvoidDuration: max(observed.avoidDeadline-l.clock, 0)}
 	if entry, found := l.registry.stores.Get(node.Store); found {
 		feedback.IsDraining = entry.State != StateActive
 	}
@@ -188,6 +190,7 @@ func (l *leader) getClusterState() *clusterState {
 		hotReplaceAfter:   l.timing.Apply(hotReplaceAfter),
 		leaderShrinkAfter: l.timing.Apply(leaderShrinkAfter),
 		hotSet:            l.hotSet,
+		loadTrend:         l.loadTrend,
 		loadHistory:       l.loadHistory,
 		dataHistory:       l.dataHistory,
 		leaderHistory:     l.leaderHistory,

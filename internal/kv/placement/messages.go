@@ -155,6 +155,8 @@ type reportFeedback struct {
 	Revision               uint64  `json:"revision,omitempty"`
 	IsSampleRequested      bool    `json:"is_sample_requested,omitempty"`
 	MeanLoad               float64 `json:"mean_load,omitempty"`
+	// WeightLimits makes the node partition the ranges that it leads.
+	WeightLimits weightLimits `json:"weight_limits,omitzero"`
 	// HasSurplusVoters asks the node to check its replicas against the directory at every report.
 	HasSurplusVoters bool `json:"has_surplus_voters,omitempty"`
 	// IsDraining is set unless the node is in StateActive.
@@ -209,6 +211,8 @@ type Summary struct {
 	NodeCount     int `json:"node_count"`
 	LiveNodeCount int `json:"live_node_count"`
 	RangeCount    int `json:"range_count"`
+	// MinTailCount is the number of hot nodes while the hot set spans the cluster, and otherwise zero.
+	MinTailCount int `json:"min_tail_count,omitempty"`
 	// UnavailableRangeCount counts ranges without a live quorum, plus one if part of the key space
 	// has not been reported.
 	UnavailableRangeCount int `json:"unavailable_range_count"`

@@ -59,8 +59,6 @@ type modelNode struct {
 const (
 	modelDiskBytes     = 1 << 40
 	modelOperationRate = 100_000
-	// totalWeight is the sum of getRangeWeight.
-	totalWeight = 3 << 32
 )
 
 func (*model) RunOffLoop(task func()) { task() }
@@ -193,6 +191,7 @@ func (m *model) runStep() bool {
 		m.applyMove(running)
 		leader.finishMove(running)
 	}
+	m.partitionRanges()
 	m.flushIfFull()
 	state := leader.getClusterState()
 	for _, node := range m.nodes {
@@ -253,6 +252,30 @@ func (m *model) advanceMoves() []*move {
 		delete(m.copiedBytes, running)
 		return false
 	})
+}
+
+// partitionRanges applies the weight limits to the ranges whose leaders the test models.
+func (m *model) partitionRanges() {
+	limits := m.machine.leader.weightLimits
+	if limits == (weightLimits{}) {
+		return
+	}
+	for _, node := range m.nodes {
+		for _, led := range node.leaders {
+			left := *m.machine.directory.findRange(led.StartKey)
+			if _, isMoving := m.machine.leader.runningMoves.Get(led.ID); isMoving {
+				continue
+			}
+			for _, key := range limits.listPartitionKeys(&left) {
+				m.nextRangeID, left.Generation = m.nextRangeID+1, left.Generation+1
+				right := left
+				right.ID, right.StartKey, left.EndKey = m.nextRangeID, key, key
+				m.machine.directory.recordDescriptor(new(left))
+				m.machine.directory.recordDescriptor(&right)
+				node.leaders = append(node.leaders, leaderReport{ID: right.ID, StartKey: key})
+			}
+		}
+	}
 }
 
 func (m *model) divideLoad(node *modelNode) {

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"bytes"
-	"encoding/binary"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -78,14 +77,9 @@ func getRangeWeight(descriptor *protocol.Descriptor) int64 {
 	if getRangeClass(descriptor) != classHashed {
 		return 0
 	}
-	getPosition := func(key []byte) int64 {
-		var padded [8]byte
-		copy(padded[3:], key) // The table byte, which is one higher in the table's end key, and the prefix.
-		return int64(binary.BigEndian.Uint64(padded[:]))
-	}
-	weight := max(1, getPosition(descriptor.EndKey)-getPosition(descriptor.StartKey))
+	minWeight := int64(1)
 	if keyspace.GetTable(descriptor.StartKey) == keyspace.TableAccount {
-		return 2 * weight
+		minWeight = 2
 	}
-	return weight
+	return max(minWeight, getHashPosition(descriptor.EndKey)-getHashPosition(descriptor.StartKey))
 }

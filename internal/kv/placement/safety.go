@@ -91,6 +91,9 @@ func (s *clusterState) buildSummary() *Summary {
 		summary.LockCount += store.report.Locks.Count
 		summary.OldestLockAge = max(summary.OldestLockAge, store.report.Locks.OldestAge)
 	}
+	if s.hotSet.SpansCluster {
+		summary.MinTailCount = dataVoterCount * len(s.hotCopysets)
+	}
 	degradedCounts := make(map[*copysetState]int)
 	s.visitDegraded(func(set *copysetState, degraded degradedRanges) { degradedCounts[set] += degraded.RangeCount })
 	damagedCount, rackDependentCount := 0, 0

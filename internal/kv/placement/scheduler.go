@@ -184,7 +184,7 @@ func (s *scheduler) classifyStores() {
 		}
 		// A drained node is expected back, and so is one that went down together with its whole rack.
 		hasFailedAlone := memberCounts[store.Rack] <= 1 || 2*rackUptimes[store.Rack] > store.downtime && store.downtime-rackUptimes[store.Rack] < s.hotReplaceAfter
-		store.isLost = s.hasHotSet() && store.downtime >= s.hotReplaceAfter && store.State == StateActive && hasFailedAlone
+		store.isLost = s.hasHotSet() && !s.hotSet.SpansCluster && store.downtime >= s.hotReplaceAfter && store.State == StateActive && hasFailedAlone
 		s.remainingCount++
 		s.remainingRackSizes[store.Rack]++
 		freeFraction := store.getFreeFraction()
@@ -286,7 +286,9 @@ func (s *scheduler) moveRange(reason moveReason, source *copysetState, voters []
 		return false
 	}
 	for _, descriptor := range s.directory.listRanges(source.id, 2*s.settings.MovesPerNode+hotRangeCount) {
-		if !s.isMoving[descriptor.ID] && (isEligible == nil || isEligible(descriptor)) {
+		// A range cannot be partitioned during a move, and its parts are quicker to copy.
+		awaitsPartition := reason != reasonRepair && len(s.getWeightLimits().listPartitionKeys(descriptor)) > 0
+		if !s.isMoving[descriptor.ID] && !awaitsPartition && (isEligible == nil || isEligible(descriptor)) {
 			s.addMove(&move{reason: reason, descriptor: descriptor, voters: getLocations(voters)})
 			return true
 		}

@@ -21,8 +21,8 @@ func (s *scheduler) planHotSet() (isDecided bool) {
 	}
 	previous := s.hotSet
 	var copysets [][]*storeState
-	if s.sizeHotSet() {
-		copysets = s.chooseHotCopysets()
+	if count := s.sizeHotSet(); count > 0 {
+		copysets = s.chooseHotCopysets(count)
 	}
 	s.hotSet.Copysets = nil
 	for _, members := range copysets {
@@ -97,12 +97,12 @@ func (h *hotSelection) replaceMembers(members []*storeState) {
 	}
 }
 
-// chooseHotCopysets returns up to hotSet.CopysetCount copysets: the current ones, then those that
+// chooseHotCopysets returns up to count copysets: the current ones, then those that
 // already hold hashed ranges, then new ones.
-func (s *scheduler) chooseHotCopysets() (copysets [][]*storeState) {
+func (s *scheduler) chooseHotCopysets(count int) (copysets [][]*storeState) {
 	selection := hotSelection{stores: s.stores, isMember: make(map[*storeState]bool), machineCounts: make(map[string]int)}
 	addCopyset := func(members []*storeState) {
-		if len(copysets) < s.hotSet.CopysetCount {
+		if len(copysets) < count {
 			copysets = append(copysets, slices.Clone(members))
 			for _, member := range members {
 				selection.setMember(member, true)
@@ -118,7 +118,7 @@ func (s *scheduler) chooseHotCopysets() (copysets [][]*storeState) {
 			addCopyset(set.stores)
 		}
 	}
-	copysets = append(copysets, make([][]*storeState, s.hotSet.CopysetCount-len(copysets))...)
+	copysets = append(copysets, make([][]*storeState, count-len(copysets))...)
 	for index, members := range copysets {
 		selection.replaceMembers(members)
 		for range dataVoterCount - len(members) {

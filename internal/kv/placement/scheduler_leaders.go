@@ -17,6 +17,8 @@ const (
 	// A leader moves only if its old store stays heavier than its new store was by this margin.
 	minLeaderMargin      = 200
 	leaderMarginFraction = 0.25
+	// spanningMarginFraction replaces it while the hot set spans the cluster, whose busiest node then limits it.
+	spanningMarginFraction = 0.1
 )
 
 // tailSurplusFactor is between the load of one tail and that of two, which are equally busy.
@@ -71,10 +73,13 @@ func findLightestLeader(stores []*storeState, excluded protocol.StoreID) (best *
 }
 
 // improvesBalance reports whether moving a leader with load from one store to another is worthwhile.
-// A tail keeps leaders from coming but makes none leave, because it moves on at its next split.
+// A tail keeps leaders from coming but makes none leave, because it moves on at its next split, unless all nodes lead one.
 func (s *scheduler) improvesBalance(from, to *storeState, load float64) bool {
-	lastingWeight := from.leaderWeight - from.tailLoad
-	margin := max(minLeaderMargin, leaderMarginFraction*lastingWeight)
+	lastingWeight, marginFraction := from.leaderWeight-from.tailLoad, leaderMarginFraction
+	if s.hotSet.SpansCluster {
+		lastingWeight, marginFraction = from.leaderWeight, spanningMarginFraction
+	}
+	margin := max(minLeaderMargin, marginFraction*lastingWeight)
 	return to != nil && to.canTakeLeader() && to.role != RoleHotFollower && lastingWeight-to.leaderWeight > load+s.idleLeaderWeight+margin
 }
 

@@ -15,7 +15,7 @@ const maxSerialRepairCount = 80
 // and whether some of it is for the ranges of the hot set.
 func (s *scheduler) planRepairs() (isRepairing, isRepairingHotSet bool) {
 	for _, running := range s.runningMoves {
-		if running.reason == reasonRepair {
+		if running.reason == reasonRepair && !s.resumesMove(running.descriptor) {
 			isRepairing, isRepairingHotSet = true, isRepairingHotSet || getRangeClass(running.descriptor).belongsOnHotSet()
 		}
 	}
@@ -39,13 +39,22 @@ func (s *scheduler) planRepairs() (isRepairing, isRepairingHotSet bool) {
 		if set.isSettled && len(voters) == len(set.stores) && containsAll(voters, set.stores) {
 			continue
 		}
-		isRepairing, isRepairingHotSet = true, isRepairingHotSet || set.class.belongsOnHotSet()
+		if !s.resumesMove(set.template) {
+			isRepairing, isRepairingHotSet = true, isRepairingHotSet || set.class.belongsOnHotSet()
+		}
 		for s.moveRange(reasonRepair, set, voters, nil) {
 			voters = s.chooseVoters(set)
 		}
 		s.addSecondReceiver(set, voters)
 	}
 	return isRepairing, isRepairingHotSet
+}
+
+// resumesMove reports whether the repair of a range only ends an abandoned move: it has enough voters, which all stay.
+// Moves are abandoned on overloaded nodes, which need the other moves to continue.
+func (s *scheduler) resumesMove(descriptor *protocol.Descriptor) bool {
+	set := s.copysetsByID[newCopyset(descriptor).id]
+	return set != nil && !set.isSettled && len(set.listVoters()) == s.getVoterCount(set) && !slices.ContainsFunc(set.stores, set.mustVacate)
 }
 
 // addSecondReceiver starts to repair a large copyset on another store than that of voters, because its two

@@ -15,6 +15,29 @@ const (
 	leaderShrinkAfter = 30 * time.Second
 )
 
+// A load that has risen over each of the last two periods of trendRunCount scheduler runs is taken to continue for forecastPeriodCount
+// of them, the time in which moves end, but to at most maxForecastFactor times its value. An overloaded node would delay those moves.
+const (
+	trendRunCount       = 15
+	forecastPeriodCount = 10
+	maxForecastFactor   = 1.5
+)
+
+// loadTrend holds the demand of every trendRunCount-th scheduler run, newest first.
+type loadTrend struct {
+	runCount int
+	samples  [3]float64
+}
+
+// forecastDemand records the demand of one scheduler run, and returns the expected one.
+func (t *loadTrend) forecastDemand(demand float64) float64 {
+	if t.runCount++; t.runCount%trendRunCount == 0 {
+		t.samples = [3]float64{demand, t.samples[0], t.samples[1]}
+	}
+	increase := max(0, min(t.samples[0]-t.samples[1], t.samples[1]-t.samples[2]))
+	return min(demand+forecastPeriodCount*increase, maxForecastFactor*demand)
+}
+
 // demandHistory is the leader's memory of one demand. A new leader starts anew, which only delays changes.
 type demandHistory struct {
 	excessRunCount int
@@ -81,8 +104,8 @@ func (s *scheduler) needsAllLeaders() bool {
 	return s.leaderHistory.adjustCount(leaderCount, demand, s.clock, s.leaderShrinkAfter) > 1
 }
 
-// sizeHotSet updates the counts of the hot set, and reports whether the cluster is large enough for it.
-func (s *scheduler) sizeHotSet() (hasRoom bool) {
+// sizeHotSet updates the counts of the hot set, and returns its number of copysets, which is 0 if the cluster is too small.
+func (s *scheduler) sizeHotSet() int {
 	tailCount, rackSizes := 0, make(map[string]int)
 	for _, set := range s.copysets {
 		if set.class == classTail {
@@ -100,6 +123,7 @@ func (s *scheduler) sizeHotSet() (hasRoom bool) {
 		}
 	}
 	loadDemand, diskDemand, memoryDemand := s.measureDemand()
+	loadDemand = s.loadTrend.forecastDemand(loadDemand)
 	// Memory never ends the hot set: the other nodes would add at most half to its caches, and a miss costs one read.
 	maxCount := 0
 	for canFormHotSet(rackSizes, maxCount+1) {
@@ -114,11 +138,43 @@ func (s *scheduler) sizeHotSet() (hasRoom bool) {
 	hot.CopysetCount = adjustCount(&s.dataHistory, hot.CopysetCount, hot.LoadCopysetCount, dataDemand)
 	hot.ExceedsCaches = s.exceedsCaches()
 	hot.AllMembersLead = s.needsAllLeaders() || tailCount > 1 || hot.ExceedsCaches
-	if s.hasHotSet() {
-		// It needs less room than to form, so that removing a few nodes does not scatter its ranges.
-		return hasRoomForCopysets(rackSizes, hot.CopysetCount+divideRoundingUp(hot.CopysetCount, 3))
+	fitsCluster := func(count int) bool {
+		if s.hasHotSet() && !hot.SpansCluster {
+			// It needs less room than to form, so that removing a few nodes does not scatter its ranges.
+			return hasRoomForCopysets(rackSizes, count+divideRoundingUp(count, 3))
+		}
+		return canFormHotSet(rackSizes, count)
 	}
-	return canFormHotSet(rackSizes, hot.CopysetCount)
+	// A count that only a setting or a formerly larger cluster explains does not make the set span the cluster.
+	spanningCount, neededCount := getSpanningCopysetCount(rackSizes), hot.LoadCopysetCount
+	if !hot.SpansCluster {
+		neededCount = min(neededCount, max(int(math.Ceil(growthSlack*loadDemand)), divideRoundingUp(tailCount, dataVoterCount)))
+	}
+	isSpanning, hasRoom := spanningCount > 0 && !fitsCluster(neededCount), fitsCluster(hot.CopysetCount)
+	switch hot.SpansCluster = isSpanning; {
+	case isSpanning:
+		hot.AllMembersLead = true
+		return spanningCount
+	case hasRoom:
+		return hot.CopysetCount
+	}
+	return 0
+}
+
+// getSpanningCopysetCount returns the highest number of disjoint copysets, or 0 if they are too few for a
+// hot set or leave over a quarter of the nodes unused.
+func getSpanningCopysetCount(rackSizes map[string]int) int {
+	count, nodeCount := 0, 0
+	for _, size := range rackSizes {
+		nodeCount += size
+	}
+	for nodeCount > 0 && hasRoomForCopysets(rackSizes, count+1) {
+		count++
+	}
+	if count < defaultMinHotCopysets || 4*dataVoterCount*count < 3*nodeCount {
+		return 0
+	}
+	return count
 }
 
 // canFormHotSet reports whether copysetCount copysets leave a third of the nodes for tails and as standbys.

@@ -57,6 +57,9 @@ func (s *scheduler) planNewTail(tail newTail) {
 	if isDestination(source, created) && (voters == nil || compare(created, voters) <= 0) {
 		voters = created
 	}
+	if hot := s.findHotCopysetForTail(source, compare); hot != nil {
+		voters = hot
+	}
 	planned := &move{reason: reasonNewTail, descriptor: tail.descriptor, oldLeader: tail.leader}
 	if voters == nil || countCopies(source.stores, voters) == 0 {
 		voters = source.stores
@@ -69,6 +72,23 @@ func (s *scheduler) planNewTail(tail newTail) {
 	if planned.newLeader.Store != 0 || len(planned.voters) > 0 {
 		s.addMove(planned)
 	}
+}
+
+// findHotCopysetForTail returns the best copyset of a hot set that spans the cluster, among those whose members
+// have less than their share of tails, or nil. A tail there adds no peer to a member.
+func (s *scheduler) findHotCopysetForTail(source *copysetState, compare func(a, b []*storeState) int) (best []*storeState) {
+	if !s.hotSet.SpansCluster {
+		return nil
+	}
+	hasItsShare := func(store *storeState) bool {
+		return store.replicaCounts[classTail]-countFunc(source.stores, func(holder *storeState) bool { return holder == store }) >= dataVoterCount
+	}
+	for _, hot := range s.hotCopysets {
+		if isDestination(source, hot.stores) && !slices.ContainsFunc(hot.stores, hasItsShare) && (best == nil || compare(hot.stores, best) < 0) {
+			best = hot.stores
+		}
+	}
+	return best
 }
 
 // findTailLeader returns the voter that should take a new tail from oldLeader, or nil if it should stay.

@@ -59,7 +59,7 @@ func (a *Agent) startSplit() {
 		oversized = cmp.Or(a.findGrownRange(), oversized)
 	}
 	switch {
-	case a.isSplitting:
+	case a.isSplitting || oversized == nil && a.startPartition():
 	case overloaded != nil:
 		overloaded.overloadedTickCount = 0
 		a.spawnSplit(overloaded.status.Descriptor, func(client Client, key []byte) error {

@@ -43,6 +43,8 @@ type Options struct {
 	Archive      archive.Settings
 	// KeyIndexBytes is that of node.Options.
 	KeyIndexBytes int64
+	// MaxTailRate is that of core.Options.
+	MaxTailRate int
 	// Workload defaults to mixed, and AccountCount to 10,000.
 	Workload     string
 	AccountCount int
@@ -70,7 +72,7 @@ func Start(options Options) (*Bench, error) {
 	}
 	b.Cluster, err = simulation.NewCluster(world, cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), simulation.ClusterOptions{
 		NodeCount: options.NodeCount, MachineCount: options.MachineCount, Bootstrap: options.Bootstrap, Placement: options.Placement,
-		Archive: options.Archive, KeyIndexBytes: options.KeyIndexBytes,
+		Archive: options.Archive, KeyIndexBytes: options.KeyIndexBytes, MaxTailRate: options.MaxTailRate,
 		MemoryBytes: cmp.Or(options.MemoryBytes, nodeMemoryBytes), SyncTime: options.SyncTime, ExcludesPowerLoss: true,
 		OmitsForwarders: options.NodeCount <= provision.MaxDirectNodeCount,
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/workload"
@@ -75,4 +76,35 @@ func TestHotSetConvergesGrowsAndSurvivesARackUnderLoad(t *testing.T) {
 	}
 	runLoad(t, bench, workload.Load{Rate: 40, Duration: 14 * time.Second})
 	require.Equal(t, grownCount, bench.countHashedNodes())
+}
+
+// The rates are those of nodes with 8 CPUs, divided by 4,000.
+func TestRisingLoadSpreadsOverAllNodes(t *testing.T) {
+	const nodeCount = 12
+	bench := startBench(t, Options{
+		Hardware: VirtualMachines, NodeCount: nodeCount, GatewayCount: 1, AccountCount: 200, Workload: "uniform",
+		Placement: placement.Settings{NodeOperationRate: 50}, MaxTailRate: 30, Archive: archive.Settings{PeriodBytes: 16 << 10},
+	})
+	getTailCount := func() int { return bench.Gateways[0].Transactions.GetTailSchedule().GetLatestCount() }
+	runLoad(t, bench, workload.Load{Rate: 20, Duration: 10 * time.Second})
+	require.Equal(t, 6, bench.countHashedNodes())
+	require.Equal(t, 1, getTailCount())
+	runLoad(t, bench, workload.Load{Rate: 90, Duration: 30 * time.Second})
+	require.Equal(t, nodeCount, getTailCount())
+	for _, node := range bench.Nodes {
+		var hashedCount, tailCount, archiveCount int
+		node.GetStore().VisitRanges(func(status protocol.RangeStatus) {
+			switch key := status.Descriptor.StartKey; keyspace.GetTable(key) {
+			case keyspace.TableAccount, keyspace.TableRequest:
+				hashedCount++
+			case keyspace.TableEvidence:
+				tailCount++
+			case keyspace.TableJournal:
+				archiveCount++
+			}
+		})
+		require.InDelta(t, 9, hashedCount, 1, "node=%s", node.Name)
+		require.InDelta(t, 3, tailCount, 1, "node=%s", node.Name)
+		require.InDelta(t, 6, archiveCount, 3, "node=%s", node.Name)
+	}
 }

@@ -22,7 +22,7 @@ func TestTailsGrowWithTheRecordRate(t *testing.T) {
 	gateway := cluster.AddGateway()
 	require.NoError(t, cluster.WaitUntilReady(10*time.Second))
 	accountCount := 0
-	for _, phase := range []struct{ recordRate, expectedTailCount int }{{35, 1}, {50, 2}, {160, 3}, {1, 3}} {
+	for _, phase := range []struct{ recordRate, expectedTailCount int }{{35, 1}, {50, 3}, {1, 3}} {
 		for range 15 * phase.recordRate {
 			accountCount++
 			request := &kaldenv1.OpenAccountRequest{Id: fmt.Sprint("account-", accountCount), Currency: "EUR"}

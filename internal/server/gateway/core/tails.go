@@ -15,12 +15,14 @@ import (
 )
 
 const (
-	// defaultMaxTailRate is 80% of the records per second that one tail can take.
-	defaultMaxTailRate = 200_000
+	// defaultMaxTailRate is 60% of the records per second that one tail can take. Above it, p99 rises (journal/scale-out.md).
+	defaultMaxTailRate = 150_000
 	// tailGrowthSlack is the ratio of the capacity after an automatic change to the measured rate.
-	tailGrowthSlack = 1.25
+	tailGrowthSlack = 3
+	// The count never falls by itself, so a burst shorter than minExcessWindowCount windows does not raise it.
+	minExcessWindowCount = 3
 	// Durations before scaling.
-	tailRateWindow    = 5 * time.Second
+	tailRateWindow    = 2500 * time.Millisecond
 	tailGrowthTimeout = 30 * time.Second
 )
 
@@ -76,28 +78,46 @@ func (c *Core) replaceTailCount(client placement.Client, previous keyspace.TailS
 	return err
 }
 
-// runTailGrowth adds tails while this gateway seals more than Options.MaxTailRate records per second and tail.
+// measureRecordRate returns the records per second that are sealed during the next tailRateWindow, if sealing advances.
+func (c *Core) measureRecordRate(task *eventloop.Task) (rate float64, isKnown bool) {
+	firstHead := c.Sealer.GetLastHead()
+	firstTimestamp, firstTime := c.Sealer.GetNewestSample()
+	task.Sleep(c.Timing.Apply(tailRateWindow))
+	lastHead := c.Sealer.GetLastHead()
+	lastTimestamp, lastTime := c.Sealer.GetNewestSample()
+	if firstHead.Timestamp == 0 || lastHead.Timestamp <= firstHead.Timestamp || lastTime <= firstTime {
+		return 0, false
+	}
+	// The sealer may be falling behind or catching up, and timestamps do not always advance like the loop's clock.
+	recordsPerTimestamp := float64(lastHead.Tree.Size-firstHead.Tree.Size) / float64(lastHead.Timestamp-firstHead.Timestamp)
+	return recordsPerTimestamp * min(float64(time.Second), float64(lastTimestamp-firstTimestamp)/(lastTime-firstTime).Seconds()), true
+}
+
+// runTailGrowth adds tails while the log grows by more than Options.MaxTailRate records per second and tail.
+// Above the rate of one tail, it also adds those that placement asks for.
 func (c *Core) runTailGrowth(task *eventloop.Task, options Options) {
 	maxTailRate, logger := float64(cmp.Or(options.MaxTailRate, defaultMaxTailRate)), cmp.Or(options.Logger, slog.Default())
-	for {
-		firstHead, wasActive, startTime := c.Sealer.GetLastHead(), c.Sealer.IsActive(), c.Loop.Now()
-		task.Sleep(c.Timing.Apply(tailRateWindow))
-		if !wasActive || !c.Sealer.IsActive() {
+	for excessWindowCount := 0; ; {
+		recordRate, isKnown := c.measureRecordRate(task)
+		if !isKnown {
 			continue
 		}
-		// Timestamps cover the longer time while the sealer catches up, and the loop while they are ahead of the ledger clock.
-		lastHead := c.Sealer.GetLastHead()
-		duration := max(c.Loop.Now()-startTime, time.Duration(lastHead.Timestamp-firstHead.Timestamp))
-		recordRate, schedule := float64(lastHead.Tree.Size-firstHead.Tree.Size)/duration.Seconds(), c.Transactions.GetTailSchedule()
-		if recordRate <= maxTailRate*float64(schedule.GetLatestCount()) {
+		if excessWindowCount++; recordRate <= maxTailRate {
+			excessWindowCount = 0
+		}
+		// Every gateway measures, because an overload makes them take turns at sealing.
+		if excessWindowCount < minExcessWindowCount || !c.Sealer.IsActive() {
 			continue
 		}
 		client := placement.Client{Loop: c.Loop, Task: task, Sender: c.Router, Timing: c.Timing, Deadline: c.Loop.Now() + c.Timing.Apply(tailGrowthTimeout)}
 		summary, err := client.GetSummary()
 		if err == nil {
+			schedule, tailCount := c.Transactions.GetTailSchedule(), summary.MinTailCount
+			if recordRate > maxTailRate*float64(schedule.GetLatestCount()) {
+				tailCount = max(tailCount, int(math.Ceil(tailGrowthSlack*recordRate/maxTailRate)))
+			}
 			// A second tail on a node adds no capacity.
-			tailCount := min(int(math.Ceil(tailGrowthSlack*recordRate/maxTailRate)), summary.LiveNodeCount, keyspace.MaxTailCount)
-			if tailCount <= schedule.GetLatestCount() {
+			if tailCount = min(tailCount, summary.LiveNodeCount, keyspace.MaxTailCount); tailCount <= schedule.GetLatestCount() {
 				continue
 			}
 			logger.Info("adding evidence tails", "tail_count", tailCount, "records_per_second", math.Round(recordRate))
