@@ -36,9 +36,11 @@ type modelledGateway struct {
 	process *simworld.Process
 	store   *mvcctest.Store
 	latency time.Duration
+	// scanDelay is added to the latency of evidence scans.
+	scanDelay time.Duration
 
 	linkIdleTime, maxLinkDelay time.Duration
-	receivedBytes              int
+	receivedBytes, scanCount   int
 }
 
 type modelledSender struct{ *modelledGateway }
@@ -69,7 +71,11 @@ func (g *modelledGateway) Send(kind protocol.Kind, _ time.Duration, operation pr
 		g.maxLinkDelay, g.receivedBytes = max(g.maxLinkDelay, g.linkIdleTime-now), g.receivedBytes+len(result)
 		g.process.After(g.linkIdleTime-now, func() { operation.Complete(result, nil) })
 	}
-	g.process.After(g.latency, func() {
+	latency := g.latency
+	if keyspace.GetTable(operation.GetKey()) == keyspace.TableEvidence {
+		latency, g.scanCount = latency+g.scanDelay, g.scanCount+1
+	}
+	g.process.After(latency, func() {
 		if kind&^protocol.KindBackground == protocol.KindRead {
 			g.store.Read(operation.GetKey(), operation.AppendTo(nil), sendResult)
 		} else {

@@ -33,6 +33,10 @@ const (
 	// A standby takes over once the head is overdue by takeoverDelay and a random part of takeoverJitter.
 	takeoverDelay  = 750 * time.Millisecond
 	takeoverJitter = 500 * time.Millisecond
+	// A head that is written more than normalLag behind shows a slow sealer, which a takeover would only interrupt.
+	// Standbys then wait longer by once to twice the excess, which counts up to maxExcessLag.
+	normalLag    = 2500 * time.Millisecond
+	maxExcessLag = 4 * time.Second
 	// operationTimeout limits each operation of the background tasks.
 	operationTimeout = 4 * time.Second
 )
@@ -66,6 +70,8 @@ type Sealer struct {
 	// head is the newest head seen, and headChangeTime the loop time at which it was first seen.
 	head           *Head
 	headChangeTime time.Duration
+	// excessLag is that of head when it replaced an earlier one.
+	excessLag time.Duration
 	// headReadTime is the loop time at which the last read of the head started.
 	headReadTime time.Duration
 	// sharedRelease is the newest release that any caller has read.
@@ -140,7 +146,7 @@ func (s *Sealer) runSealing(task *eventloop.Task) {
 	jitter := time.Duration(s.options.Loop.GetRandom().Int64N(int64(takeoverJitter)))
 	for {
 		startTime := s.options.Loop.Now()
-		isBehind, err := s.runStep(task, s.options.Timing.Apply(takeoverDelay+jitter))
+		isBehind, err := s.runStep(task, jitter)
 		s.logRoundFailure(err)
 		if !isBehind {
 			task.Sleep(max(0, startTime+s.getInterval()-s.options.Loop.Now()))
@@ -196,7 +202,7 @@ func (s *Sealer) openLog(task *eventloop.Task) error {
 
 // runStep seals one round if this gateway is the active sealer or should take over. isBehind
 // reports that the round ended early.
-func (s *Sealer) runStep(task *eventloop.Task, overdueLimit time.Duration) (isBehind bool, err error) {
+func (s *Sealer) runStep(task *eventloop.Task, jitter time.Duration) (isBehind bool, err error) {
 	bound, err := s.chooseBound(task)
 	if err != nil {
 		return false, err
@@ -208,6 +214,7 @@ func (s *Sealer) runStep(task *eventloop.Task, overdueLimit time.Duration) (isBe
 	if err != nil {
 		return false, err
 	}
+	overdueLimit := s.options.Timing.Apply(takeoverDelay+jitter) + time.Duration(float64(s.excessLag)*(1+float64(jitter)/float64(takeoverJitter)))
 	isOverdue := s.options.Loop.Now()-s.headChangeTime > s.getInterval()+overdueLimit
 	if s.HasRevokedCheckpointKey() || bound <= head.Timestamp || (!s.IsActive() && !isOverdue) {
 		return false, nil
@@ -258,6 +265,10 @@ func (s *Sealer) ReadHead(task *eventloop.Task, deadline time.Duration) (*Head, 
 
 func (s *Sealer) observeHead(head *Head) {
 	if head.version > s.head.version {
+		s.excessLag = 0
+		if newest, _ := s.GetNewestSample(); s.head.Timestamp > 0 && !head.IsIdle && newest > head.Timestamp {
+			s.excessLag = min(max(time.Duration(newest-head.Timestamp)-s.options.Timing.Apply(normalLag), 0), s.options.Timing.Apply(maxExcessLag))
+		}
 		s.head, s.headChangeTime = head, s.options.Loop.Now()
 	}
 }

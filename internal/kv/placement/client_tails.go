@@ -7,6 +7,9 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
+// maxUnusedTailBytes is small enough to be copied within tailLeadTime.
+const maxUnusedTailBytes = 1 << 20
+
 // PrepareTails gives each evidence tail with an index in [oldCount, newCount) a range of its own, and waits
 // for the scheduler to move the new ranges while they are empty. No safety property needs it.
 func (c Client) PrepareTails(oldCount, newCount int) error {
@@ -18,14 +21,15 @@ func (c Client) PrepareTails(oldCount, newCount int) error {
 		if err != nil {
 			return err
 		}
-		if bytes.Equal(status.Descriptor.StartKey, startKey) {
-			continue
-		}
-		if _, err = c.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: startKey}); err != nil {
-			return err
-		}
-		if status, err = c.DescribeRange(startKey); err != nil {
-			return err
+		if !bytes.Equal(status.Descriptor.StartKey, startKey) {
+			if _, err = c.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: startKey}); err != nil {
+				return err
+			}
+			if status, err = c.DescribeRange(startKey); err != nil {
+				return err
+			}
+		} else if status.SizeBytes > maxUnusedTailBytes || getRangeClass(status.Descriptor) != classTail {
+			continue // An earlier count has used it. An unused one is from a call that has timed out.
 		}
 		leader, _ := status.Descriptor.FindReplica(status.Leader)
 		announcement.Tails = append(announcement.Tails, announcedTail{Descriptor: status.Descriptor, Leader: leader.Store})

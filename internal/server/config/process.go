@@ -71,7 +71,7 @@ type Gateway struct {
 	GRPCListenAddress string `json:"grpc_listen_address,omitempty"`
 	// EvidenceTailCount is the number of evidence tails that the cluster was created with.
 	EvidenceTailCount int `json:"evidence_tail_count"`
-	// MaxTailRate is the number of records per second and tail above which tails are added. Zero selects the default.
+	// MaxTailRate is the number of records per second above which tails are added. Zero selects the default.
 	MaxTailRate int `json:"max_tail_rate,omitempty"`
 	// SignatureBatchSize is the most records under one signature. Zero selects the default. 1 signs
 	// each record, for consumers that cannot check a batch proof, at about 23 µs more CPU per

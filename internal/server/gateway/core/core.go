@@ -41,7 +41,7 @@ type Options struct {
 	Seeds []string
 	// TailCount is the number of evidence tails that the cluster was created with. Zero means 1.
 	TailCount int
-	// MaxTailRate is the number of records per second and tail above which tails are added. Zero selects the default.
+	// MaxTailRate is the number of records per second above which tails are added. Zero selects the default.
 	MaxTailRate int
 	// RecordSigner signs evidence records, and CheckpointSigner checkpoints.
 	RecordSigner, CheckpointSigner *evidence.Signer

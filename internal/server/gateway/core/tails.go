@@ -93,8 +93,8 @@ func (c *Core) measureRecordRate(task *eventloop.Task) (rate float64, isKnown bo
 	return recordsPerTimestamp * min(float64(time.Second), float64(lastTimestamp-firstTimestamp)/(lastTime-firstTime).Seconds()), true
 }
 
-// runTailGrowth adds tails while the log grows by more than Options.MaxTailRate records per second and tail.
-// Above the rate of one tail, it also adds those that placement asks for.
+// runTailGrowth adds tails while the log grows by more than Options.MaxTailRate records per second, which one
+// tail takes. It then also adds those that placement asks for.
 func (c *Core) runTailGrowth(task *eventloop.Task, options Options) {
 	maxTailRate, logger := float64(cmp.Or(options.MaxTailRate, defaultMaxTailRate)), cmp.Or(options.Logger, slog.Default())
 	for excessWindowCount := 0; ; {
@@ -113,7 +113,8 @@ func (c *Core) runTailGrowth(task *eventloop.Task, options Options) {
 		summary, err := client.GetSummary()
 		if err == nil {
 			schedule, tailCount := c.Transactions.GetTailSchedule(), summary.MinTailCount
-			if recordRate > maxTailRate*float64(schedule.GetLatestCount()) {
+			// Only the first addition costs latency, so later ones come at half the rate, while the tails still split quickly.
+			if 2*recordRate > maxTailRate*float64(schedule.GetLatestCount()) {
 				tailCount = max(tailCount, int(math.Ceil(tailGrowthSlack*recordRate/maxTailRate)))
 			}
 			// A second tail on a node adds no capacity.
