@@ -35,7 +35,7 @@ So the rate needs every node equally busy, and nothing that one range or one gat
 |---|---|---|
 | The load needs over three quarters of the nodes | The hot set spans the cluster, so its balancing by weight applies and a node has two peers for most ranges | Ending the hot set, as before, balances replica counts within three, which is half of a node's hashed ranges. Keeping a third of the nodes for tails would give each 130,000 records/s to lead, and the whole archive; not run. |
 | When to split | At once, by weight, when the set grows | Load splits halve one range per node and 10 s, and only on a node that is near its limit. |
-| When to partition the archive | When all members lead | At creation it would give every cluster some hundred ranges. By size it takes 17 million transfers for the first split. |
+| When to partition the archive | When all members lead | At creation it would give every cluster up to a hundred more ranges. By size it takes 18 million transfers for the first split. |
 | When to grow | On a forecast from two consecutive increases | A lower threshold would also make a step to a steady load copy data. |
 | When to add tails | From 150,000/s for 7.5 s, then from 75,000/s per tail | At 120,000/s for 3 s, opening a million accounts added six tails for good. At 200,000/s p99 was already 200 ms. |
 | Pacing of the sealer | None | Its work is proportional to the load, so a limit only delays it. A catch-up is bounded by eight pages per tail. |
@@ -51,6 +51,6 @@ A gateway with several loops would need a third as many machines, and so fewer f
 
 ## Wrong guesses
 
-- "The oracle or the log's range will be next." Neither showed in any run: the wait for a commit timestamp was an eighth of a slow call at most.
+- "The oracle or the log's range will be next." Neither showed in any run: the slow calls that waited for a commit timestamp did so for 18 ms on average.
 - "Packets will saturate the nodes as batches thin out." Their number fell from 32,000/s at 200,000 transfers/s to 20,000/s at 1.2 million, because queued frames merge. They cost latency, not throughput.
 - The simulation grew to 30 nodes without an error before the first real attempt collapsed. Its nodes have unlimited processors, so no move there meets an overloaded node.

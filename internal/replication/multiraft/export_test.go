@@ -82,3 +82,6 @@ func (s *Store) SuspendFlushing() bool {
 	s.flusher.isRunning, s.flusher.startTick = true, s.tickCount
 	return !wasRunning
 }
+
+// FillRequestQueue makes the store act as if more than maxQueuedBytes of requests were waiting.
+func (s *Store) FillRequestQueue() { s.requestRouter.queuedBytes.Add(maxQueuedBytes + 1) }
