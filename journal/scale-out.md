@@ -29,6 +29,16 @@ So the rate needs every node equally busy, and nothing that one range or one gat
 | 32, 20 | `set-tails 30` on the empty cluster | 1.2 million/s for two minutes, p50 89 and p99 190 ms, lag 2.1 s, no error | |
 | 32, 20 | Defaults, 7,000/s each second; forecast | Overloaded at 590,000/s; lag 67 s | Four tails took 140,000/s each, and splitting 26 more off one of them outlasted the timeout. The second attempt did not announce those of the first, so twelve stayed on one copyset. Nineteen standbys scanned beside a slow sealer, and made its appends conflict. |
 
+## Final runs
+
+They added the earlier growth of tails, the second announcement, and the longer wait of standbys.
+
+- The first tail still limits the ramp. It saturated at about 190,000/s with 20 gateways, before the 7.5 s above the threshold and the 3 s of the change had passed.
+- The run at 550,000/s **failed its verification**: each generator's balances summed to about -495.5 million, and one's to 10 billion less. That is what the `peak` run before it had paid
+  to the shared merchant (8.25 million transfers, 12% of them, 500.5 on average), and the merchant's funding. Every single balance matched. The merchant's balance was not read to confirm this.
+  A benchmark with a shared merchant now has accounts of its own.
+- On the ramp, the last 5 s with a p99 within 100 ms were at 300,000/s, while nine nodes were hot. No rate below 550,000/s was held for two minutes.
+
 ## Decisions
 
 | Question | Choice | Alternative |

@@ -156,4 +156,4 @@ One reader stays the default, because its effect on transfers is the one that ha
 - A gateway with 600 peers sends about one packet per operation, which a tunnel cannot carry quickly. Batching needs fewer peers or a delay.
 - A rack's return cost 31,745 transfers. The scheduler had moved 42 leaders off overloaded nodes, yet gave a new tail to a node that
   had slowed the tail a minute earlier. It had been killed and restarted in between. See [failover-under-load.md](failover-under-load.md#the-rack-that-returned).
-- With many tails the sealer was the first limit. Its [redesign](sealer-speed.md) has not been measured on separate machines.
+- With many tails the sealer was the first limit. Its [redesign](sealer-speed.md) was [measured](scale-out.md) later.

@@ -32,7 +32,7 @@ the twelfth second, from one run each. An unloaded sealer's is about 1.3 s.
 With all three, the lag in the eighth second was 1.6, 2.0 and 2.4 s, so it does not grow.
 
 Nine simulated machines with a 4 ms round trip served 100,000/s of `peak` with p50 and p99 of 34.0 and 56.5 ms before, and of
-31.7 and 49.2 ms with all three changes, in one seed. Separate machines have not been measured again.
+31.7 and 49.2 ms with all three changes, in one seed. [scale-out.md](scale-out.md) has the later runs on separate machines, which led to the parallel sort.
 
 ## Options that were not built
 

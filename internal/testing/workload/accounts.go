@@ -35,7 +35,12 @@ type accountSet struct {
 }
 
 func newAccountSet(options Options) *accountSet {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%d/%s", options.AccountCount, options.Namespace))
+	name := fmt.Appendf(nil, "%d/%s", options.AccountCount, options.Namespace)
+	if options.SharedMerchant != "" {
+		// Money leaves these accounts for good, so a benchmark that checks the sum of its balances must not reuse them.
+		name = fmt.Appendf(name, "\x00%s", options.SharedMerchant)
+	}
+	digest := sha256.Sum256(name)
 	prefix := base32.StdEncoding.EncodeToString(digest[:])[:prefixLength]
 	sampleSize := min(cmp.Or(options.BalanceSampleSize, DefaultBalanceSampleSize), options.AccountCount)
 	leadingCount := sampleSize / 2

@@ -24,6 +24,12 @@ func TestEachSlotHasOneSampledAccount(t *testing.T) {
 	}
 }
 
+func TestAccountsOfASharedMerchantAreNotReusedWithoutIt(t *testing.T) {
+	alone, sharing := newAccountSet(Options{AccountCount: 10}), newAccountSet(Options{AccountCount: 10, SharedMerchant: "shop"})
+	require.NotEqual(t, alone.getID(0), sharing.getID(0))
+	require.NotEqual(t, alone.sourceID, sharing.sourceID)
+}
+
 func TestCustomerIDsHaveNineDigits(t *testing.T) {
 	accounts := newAccountSet(Options{AccountCount: maxAccountCount})
 	require.Equal(t, accounts.prefix+"-000000007", accounts.getID(7))

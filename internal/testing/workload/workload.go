@@ -45,7 +45,7 @@ type Options struct {
 	// Workload is mixed, peak, uniform or hot.
 	Workload     string
 	AccountCount int
-	// Namespace and AccountCount determine the account IDs. Benchmarks that run at the same time
+	// Namespace, AccountCount and SharedMerchant determine the account IDs. Benchmarks that run at the same time
 	// need different namespaces; a later one with the same namespace reuses the accounts.
 	Namespace string
 	// SharedMerchant is the ID of a merchant account that other benchmarks use too. Empty gives
