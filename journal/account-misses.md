@@ -111,7 +111,24 @@ The large ledger has one run: in two more the script started the load before the
 while it opened them. This is not comparable with the first result, whose nodes had half the memory. With 1 million accounts, rates that were
 sustained before the overloaded probes of a search failed after them, which is not explained.
 
-**Next:** a warm cache and longer runs at 2 GiB or more; one hash for all filters; merges of runs, which took 2 to 17% of the nodes' CPU time.
+## Caches that differ between replicas
+
+Every replica cached every account, although only the leader needs it. A full cache now keeps the accounts of its leaders, and a follower replaces only those of followers. In
+`TestFullCachePrefersTheAccountsOfLeaders`, with 2.25 accounts per slot, a leader hits over 98% of the time. Weighted reference counts were rejected by calculation: the
+followers' insertions age a leader's account 64 times between two uses. The mark has an epoch, so that the accounts of a former leader lose their protection at once.
+
+`kalden bench --workload uniform --memory-mib 512` with 6.3 million accounts, one whole cluster on each of three machines of 8 vCPUs. A rate is the highest with p99 within 50 ms.
+
+| | `f721b90` | `71f54f2` |
+|---|---|---|
+| For 8 s, 1 million accounts | 5,500; 15,800; 16,900 | 21,700; 21,100; 19,000 |
+| For 8 s, 6.3 million | 1,100; 1,400; 1,800 | 13,000; 2,100; 3,800 |
+| Share | 20%; 9%; 11% | 60%; **10%**; 20% |
+
+The target is still missed, and these runs say little. At the low rates the nodes still used over three cores, so background work set the p99, and the search descended while it lasted.
+At 512 MiB the governor had also halved the account cache, in the one heap profile.
+
+**Next:** runs at 2 GiB or more on a quiet machine with spare cores; the lookups of lock rows in each flush, which took 5 to 8% of a node's CPU time with a shrunk block cache.
 
 ## Checks
 

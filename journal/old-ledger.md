@@ -69,12 +69,38 @@ The benchmarks and the audit found no wrong answer in the 30 minutes, which had 
 Its parts were not measured apart. All members led, which is slower also on a [young ledger](hot-set.md); a round waits for its slowest read, on a
 disk that also syncs the log; and the hosts took up to 1.5 cores from a machine. An earlier young ledger, at a round trip of 1.9 ms, had nearly the same p99: 37 and 40 ms.
 
+## The causes, at a quarter of the size
+
+48 million accounts on nine nodes of 6 vCPUs reproduced the latency: after a restart, p99 per 5 s was 75 to 1,268 ms, against 35 ms on a young ledger.
+A temporary probe timed the rounds of the leading account ranges. Rows are cumulative, and each is one run of `uniform` at 25,000/s for 40 s. The hosts
+took up to a core from a machine, so small differences mean nothing.
+
+| Version | p50, p99 (ms) | Mean round (ms) | Young ledger at that time |
+|---|---|---|---|
+| `f721b90` | 39, 1,038 | | 19, 35 |
+| `readahead` of the probable block when a request arrives; `FADV_RANDOM`; a full cache prefers its leaders' accounts | 36, 99; warm 31, 63 | | 18, 31 |
+| The leader scans the rows that a pass retains outside its round | 34, 127; after the first 5 s, 54 to 71 | 1.1 to 3.1 | 26, 46 |
+| The job reads the row too, and the round takes it from a table | 25, 99 | 0.4 to 1.4 | 20, 33 |
+| Account leaders are spread by their share of the keys, also after a restart; other changes of the nodes | 27, 48 | | 27, 53 |
+
+- **The disk was not the limit here.** A read took 0.1 to 0.4 ms. A range was busy for 47 to 79% of the time, half of it loading accounts at about 70 µs each:
+  filter tests, the system call, decompression, and starting 16 goroutines.
+- **Wrong guess: that warming the page cache would suffice.** It added 12% of CPU time and left that work in the round. It also asked for a block of every run
+  for each statement, although a read has no replication to hide behind. `3609b58` has that version.
+- Putting a loaded account into the account cache was rejected: only the round knows whether a buffer or a lock has a newer state. The table holds a fact about immutable runs instead.
+- **Each page of a pass stopped its range for about 10 ms,** 3.5% of the time, to scan the rows that it retains. Smaller steps would have cost a round trip each.
+- **Balancing by load left two account ranges on one node and none on another,** for good, because request ranges made the sums equal. It also returned to one leader after 30 idle
+  seconds, which explains the failed calls after the restart of the full run. The first rule for spreading waited for evictions, which take minutes after a restart, and never fired.
+- Small account runs got 18 bits per key instead of 10. No run measured that alone. Opening these accounts made at most 1,300 reads a second per node in its first two minutes, and ran at 144,000/s on these smaller machines.
+- A snapshot of accounts becomes a run, because a miss in the base loads a filter of 400 KB through a block cache that is the first to shrink. That comes from the code, and was not timed.
+
+Two load generators at once, by mistake, offered twice the rate. Three nodes were killed at their memory limit: see [node-memory.md](node-memory.md#reads-of-the-archive).
+
 ## What remains
 
-- A leader could start its reads when it proposes an entry, during the replication. It reads when it applies.
-- A miss takes 90 to 140 µs of CPU time on these machines, 40% of it in the system call.
-- After a restart, one leader per copyset serves everything until placement has seen the reads.
-- A rebuilt replica holds its accounts in the base, with larger blocks and filters that are not resident. One led for 24 minutes, and was not profiled.
-- Balancing counts replicas, not bytes. With 57 ranges the nodes held 5.4 to 13.6 GiB.
+- A statement that reaches the archive merges every run of its node through Pebble. With three cold nodes that exceeded one of them under `mixed`.
+- The reads of a round, unlike its writes, still wait for the disk inside it.
+- The account cache stays shrunk after a burst until it has been replaced once.
 - Under the opening's load, up to 7 of 15 nodes were judged degraded at once, mostly for one link to one gateway.
-- The Go client sends `BatchPostTransfers` on its stream, so such a batch is never bulk work.
+- Balancing counts replicas, not bytes. The tolerance of three replicas per class is what made 57 ranges uneven, at 5.4 to 13.6 GiB per node. [Ten years](../docs/placement.md#ten-years-of-data-simulated) are even.
+- Ranges never merge. That would have to join the periods, the key index and the locks of two ranges, and saves an upgraded cluster about a fifth of its nodes' CPU time.

@@ -55,6 +55,11 @@ func BenchmarkTenYearsOfData(b *testing.B) {
 		lowest, highest := m.getExtremes(getDataReplicaCount)
 		b.ReportMetric(float64(lowest), "min-replicas")
 		b.ReportMetric(float64(highest), "max-replicas")
+		lowest, highest = m.getExtremes(func(store *storeState) int {
+			return int((float64(store.replicaCounts[classCold])*m.rangeBytes[classCold] + float64(store.replicaCounts[classArchive])*m.rangeBytes[classArchive]) / 1e9)
+		})
+		b.ReportMetric(float64(lowest), "min-GB")
+		b.ReportMetric(float64(highest), "max-GB")
 		_, highest = m.getExtremes(getMaxCopysetCount)
 		b.ReportMetric(float64(highest), "max-copysets")
 		b.ReportMetric(float64(m.getSummary().RangeCount), "ranges")
