@@ -40,7 +40,9 @@ Three alternating runs each:
 | Peak of the largest node, MiB | 316; 270; 293 | 251; **273**; 238 |
 | Transfers/s | 18,500; 16,700; 15,600 | 19,500; 21,400; 17,400 |
 
-The one excess was on the node that had been paused for 4 s, and was not profiled. Such a node receives its peers' buffered frames at once.
+The one excess was on the node that had been paused for 4 s. In a later run on a busy machine of 32 vCPUs, each paused node grew by 38 to 57 MiB after it resumed, to 278 and 290.
+Two seconds after the resume the first had a live heap of 147 MB, with 20 MB of locks. The likely cause is the backlog of frames, whose limits do not depend on `memory_mib`.
+A reserve for it would leave a node of 256 MiB no room for garbage, so the documented minimum stays 512.
 
 ## Reads of the archive
 
