@@ -3,6 +3,8 @@ package evidence
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
+	"time"
 )
 
 func appendString(buffer []byte, value string) []byte {
@@ -69,4 +71,33 @@ func (d *decoder) readBoundedUvarint(field string, minimum, maximum uint64) uint
 
 func (d *decoder) readString(field string) string {
 	return d.readFixed(field, d.readBoundedUvarint(field, 0, MaxLeafSize))
+}
+
+func (d *decoder) readAmount(field string, minimum uint64) int64 {
+	return int64(d.readBoundedUvarint(field, minimum, math.MaxInt64))
+}
+
+// readTimestamp accepts 1 to 2^63 - 1.
+func (d *decoder) readTimestamp(field string) uint64 {
+	value := d.readUint64(field)
+	if value == 0 || value > math.MaxInt64 {
+		d.setError("%s=%d is outside [1, %d]", field, value, int64(math.MaxInt64))
+	}
+	return value
+}
+
+func (d *decoder) readTime(field string) string {
+	value := d.readString(field)
+	if _, err := time.Parse(time.RFC3339, value); err != nil {
+		d.setError("%s=%q is not in RFC 3339", field, value)
+	}
+	return value
+}
+
+// getFlag returns flag if isSet, and otherwise 0.
+func getFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
 }

@@ -7,10 +7,19 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"strconv"
 )
 
-// RecordVersion is the first byte of every record.
-const RecordVersion = 1
+// The first byte of a record is its version.
+const (
+	// RecordVersion is the version of a record without a salt.
+	RecordVersion = 1
+	// SaltedRecordVersion differs from it only by Header.Salt.
+	SaltedRecordVersion = 2
+)
+
+// SaltSize is the length of a salt.
+const SaltSize = 16
 
 // DigestSize is the length of a request digest.
 const DigestSize = 16
@@ -18,11 +27,15 @@ const DigestSize = 16
 // RecordType is the second byte of a record. It selects the body.
 type RecordType byte
 
-// Record types. Other values are reserved for holds, reversals, freezing and closing.
+// Record types. Only a TypeTransfer changes balances; captures and reversals are transfers.
 const (
-	TypeTransfer  RecordType = 1
-	TypeOpening   RecordType = 2
-	TypeKeyChange RecordType = 3
+	TypeTransfer      RecordType = 1
+	TypeOpening       RecordType = 2
+	TypeKeyChange     RecordType = 3
+	TypeHold          RecordType = 4
+	TypeVoid          RecordType = 5
+	TypeExpiry        RecordType = 6
+	TypeAccountUpdate RecordType = 7
 )
 
 // String returns the name of the type in the API.
@@ -34,6 +47,14 @@ func (t RecordType) String() string {
 		return "account_opening"
 	case TypeKeyChange:
 		return "key_change"
+	case TypeHold:
+		return "hold"
+	case TypeVoid:
+		return "hold_void"
+	case TypeExpiry:
+		return "hold_expiry"
+	case TypeAccountUpdate:
+		return "account_update"
 	}
 	return fmt.Sprintf("unknown(%d)", byte(t))
 }
@@ -46,30 +67,10 @@ type Header struct {
 	TransferID uint64
 	// RequestDigest is the key of the request row. It occurs once in the log.
 	RequestDigest [DigestSize]byte
-	// Caller is the identity of the client.
+	// Salt is random, so that a hash of the record confirms no guess of its content. It is zero in version 1.
+	Salt [SaltSize]byte
+	// Caller is the identity of the client. It is empty in an expiry.
 	Caller string
-}
-
-// Posting subtracts Amount, which is positive, from one account and adds it to another.
-type Posting struct {
-	DebitAccountID  string `json:"debit_account_id"`
-	CreditAccountID string `json:"credit_account_id"`
-	Amount          int64  `json:"amount,string"`
-	Currency        string `json:"currency"`
-}
-
-// Transfer is the body of a TypeTransfer record. ValueDate and Reference may be empty.
-type Transfer struct {
-	Postings  []Posting `json:"postings"`
-	ValueDate string    `json:"value_date"`
-	Reference string    `json:"reference"`
-}
-
-// Opening is the body of a TypeOpening record.
-type Opening struct {
-	AccountID     string `json:"id"`
-	Currency      string `json:"currency"`
-	AllowNegative bool   `json:"allow_negative"`
 }
 
 // Record is a decoded record. Only the body that Type selects is set.
@@ -79,9 +80,13 @@ type Record struct {
 	Transfer  Transfer
 	Opening   Opening
 	KeyChange *KeyChange
+	Hold      *Hold
+	// Release is the body of a void or an expiry.
+	Release *Release
+	Update  *AccountUpdate
 }
 
-// ComputeRequestDigest returns the digest of a transfer that caller submitted with requestKey.
+// ComputeRequestDigest returns the digest of the request that caller submitted with requestKey.
 func ComputeRequestDigest(caller, requestKey string) [DigestSize]byte {
 	return computeDigest(TypeTransfer, caller, requestKey)
 }
@@ -89,6 +94,11 @@ func ComputeRequestDigest(caller, requestKey string) [DigestSize]byte {
 // ComputeOpeningDigest returns the request digest of the opening of accountID, for any caller.
 func ComputeOpeningDigest(accountID string) [DigestSize]byte {
 	return computeDigest(TypeOpening, "", accountID)
+}
+
+// ComputeExpiryDigest returns the request digest of the expiry of holdID.
+func ComputeExpiryDigest(holdID uint64) [DigestSize]byte {
+	return computeDigest(TypeExpiry, "", strconv.FormatUint(holdID, 10))
 }
 
 func computeDigest(recordType RecordType, scope, name string) [DigestSize]byte {
@@ -107,52 +117,69 @@ func AppendOpening(buffer []byte, header *Header, opening *Opening) []byte {
 	return opening.AppendBody(header.appendTo(buffer, TypeOpening))
 }
 
+// AppendRecord appends a record of any type but TypeKeyChange.
+func AppendRecord(buffer []byte, record *Record) []byte {
+	return record.AppendBody(record.appendTo(buffer, record.Type))
+}
+
+// AppendBody appends the canonical encoding of the body that Type selects. It appends nothing for a key change.
+func (r *Record) AppendBody(buffer []byte) []byte {
+	switch r.Type {
+	case TypeTransfer:
+		return r.Transfer.AppendBody(buffer)
+	case TypeOpening:
+		return r.Opening.AppendBody(buffer)
+	case TypeHold:
+		return r.Hold.appendTo(buffer)
+	case TypeVoid, TypeExpiry:
+		return r.Release.appendTo(buffer)
+	case TypeAccountUpdate:
+		return r.Update.appendTo(buffer)
+	default:
+		return buffer
+	}
+}
+
 func (h *Header) appendTo(buffer []byte, recordType RecordType) []byte {
-	buffer = append(buffer, RecordVersion, byte(recordType))
+	version, salt := byte(SaltedRecordVersion), h.Salt[:]
+	if h.Salt == [SaltSize]byte{} {
+		version, salt = RecordVersion, nil
+	}
+	buffer = append(buffer, version, byte(recordType))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.KeyID))
 	buffer = binary.BigEndian.AppendUint64(buffer, h.TransferID)
-	return appendString(append(buffer, h.RequestDigest[:]...), h.Caller)
-}
-
-// AppendBody appends the canonical encoding of the transfer, which is equal for all attempts of a
-// request and therefore a suitable input for its fingerprint.
-func (t *Transfer) AppendBody(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(len(t.Postings)))
-	for index := range t.Postings {
-		posting := &t.Postings[index]
-		buffer = appendString(appendString(buffer, posting.DebitAccountID), posting.CreditAccountID)
-		buffer = appendString(binary.AppendUvarint(buffer, uint64(posting.Amount)), posting.Currency)
-	}
-	return appendString(appendString(buffer, t.ValueDate), t.Reference)
-}
-
-// AppendBody appends the canonical encoding of the opening.
-func (o *Opening) AppendBody(buffer []byte) []byte {
-	buffer = appendString(appendString(buffer, o.AccountID), o.Currency)
-	if o.AllowNegative {
-		return append(buffer, 1)
-	}
-	return append(buffer, 0)
+	return appendString(append(append(buffer, h.RequestDigest[:]...), salt...), h.Caller)
 }
 
 // ParseRecord decodes a record. It accepts only the canonical encoding and checks no signature.
 // The result does not alias data.
 func ParseRecord(data []byte) (Record, error) {
 	input := decoder{rest: string(data)}
-	if version := input.readByte("version"); input.err == nil && version != RecordVersion {
-		return Record{}, fmt.Errorf("record version=%d is not supported, expected %d", version, RecordVersion)
+	version := input.readByte("version")
+	if input.err == nil && version != RecordVersion && version != SaltedRecordVersion {
+		return Record{}, fmt.Errorf("record version=%d is not supported, expected %d or %d", version, RecordVersion, SaltedRecordVersion)
 	}
 	record := Record{Type: RecordType(input.readByte("type"))}
 	record.KeyID = KeyID(input.readUint64("key_id"))
 	record.TransferID = input.readUint64("transfer_id")
 	copy(record.RequestDigest[:], input.readFixed("request_digest", DigestSize))
+	if version == SaltedRecordVersion {
+		if copy(record.Salt[:], input.readFixed("salt", SaltSize)); record.Salt == [SaltSize]byte{} || record.Type == TypeKeyChange {
+			input.setError("salt=%x is not valid in a record of type=%d", record.Salt, record.Type)
+		}
+	}
 	record.Caller = input.readString("caller")
 	switch record.Type {
 	case TypeTransfer:
 		record.Transfer = readTransfer(&input)
 	case TypeOpening:
-		record.Opening = Opening{AccountID: input.readString("account_id"), Currency: input.readString("currency")}
-		record.Opening.AllowNegative = input.readBoundedUvarint("allow_negative", 0, 1) == 1
+		record.Opening = readOpening(&input)
+	case TypeHold:
+		record.Hold = readHold(&input)
+	case TypeVoid, TypeExpiry:
+		record.Release = readRelease(&input)
+	case TypeAccountUpdate:
+		record.Update = readAccountUpdate(&input)
 	case TypeKeyChange:
 		record.KeyChange = readKeyChange(&input)
 	default:
@@ -162,18 +189,4 @@ func ParseRecord(data []byte) (Record, error) {
 		return Record{}, fmt.Errorf("malformed record: %w", err)
 	}
 	return record, nil
-}
-
-func readTransfer(input *decoder) Transfer {
-	const minimumPostingSize, maximumAmount = 4, 1<<63 - 1
-	postings := make([]Posting, input.readBoundedUvarint("posting_count", 1, uint64(len(input.rest)/minimumPostingSize)))
-	for index := range postings {
-		postings[index] = Posting{
-			DebitAccountID:  input.readString("debit_account_id"),
-			CreditAccountID: input.readString("credit_account_id"),
-			Amount:          int64(input.readBoundedUvarint("amount", 1, maximumAmount)),
-			Currency:        input.readString("currency"),
-		}
-	}
-	return Transfer{Postings: postings, ValueDate: input.readString("value_date"), Reference: input.readString("reference")}
 }

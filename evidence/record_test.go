@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,15 +31,49 @@ func TestParseRecordNamesTheMalformedField(t *testing.T) {
 	transfer := testlog.NewTransfer("a", "b", 5)
 	valid := evidence.AppendTransfer(nil, &evidence.Header{}, &transfer)
 	for message, record := range map[string][]byte{
-		"version=2 is not supported":     append([]byte{2}, valid[1:]...),
+		"version=3 is not supported":     append([]byte{3}, valid[1:]...),
 		"type=9 is not supported":        append([]byte{1, 9}, valid[2:]...),
-		"1 trailing bytes":               append(bytes.Clone(valid), 0),
+		"1 trailing bytes":               append(bytes.Clone(valid), 1, 0),
+		"options=0 is outside":           append(bytes.Clone(valid), 0),
+		"options=6 is not valid":         append(bytes.Clone(valid), 6),
+		"salt=0000":                      slices.Concat([]byte{2}, valid[1:34], make([]byte, evidence.SaltSize), valid[34:]),
 		"transfer_id needs 8 bytes":      valid[:12],
 		"amount=0 is outside":            bytes.Replace(valid, []byte("b\x05"), []byte("b\x00"), 1),
 		"amount is not a minimal varint": bytes.Replace(valid, []byte("b\x05"), []byte("b\x85\x00"), 1),
 	} {
 		_, err := evidence.ParseRecord(record)
 		require.ErrorContains(t, err, message)
+	}
+}
+
+// listSaltedRecords returns a record of each type and with each option.
+func listSaltedRecords() []evidence.Record {
+	postings := testlog.NewTransfer("a", "b", 5).Postings
+	change := evidence.HoldChange{HoldID: 1, ExpireTimestamp: 2, PreviousID: 3, Released: 4, Captured: 5}
+	records := []evidence.Record{
+		{Type: evidence.TypeTransfer, Transfer: evidence.Transfer{Postings: postings}},
+		{Type: evidence.TypeTransfer, Transfer: evidence.Transfer{Postings: postings, Force: true}},
+		{Type: evidence.TypeTransfer, Transfer: evidence.Transfer{Postings: postings, OriginalTime: "1969-12-31T00:00:00Z"}},
+		{Type: evidence.TypeTransfer, Transfer: evidence.Transfer{Postings: postings, Force: true, Reverses: 7}},
+		{Type: evidence.TypeTransfer, Transfer: evidence.Transfer{Postings: postings, Capture: &evidence.Capture{HoldChange: change, IsFinal: true}}},
+		{Type: evidence.TypeOpening, Opening: evidence.Opening{AccountID: "a", Currency: "EUR", OverdraftLimit: 300, OriginalTime: "2001-02-03T04:05:06.5Z"}},
+		{Type: evidence.TypeHold, Hold: &evidence.Hold{Posting: postings[0], TimeoutSeconds: 600, Reference: "fuel"}},
+		{Type: evidence.TypeVoid, Release: &evidence.Release{HoldChange: change, DebitAccountID: "a"}},
+		{Type: evidence.TypeExpiry, Release: &evidence.Release{HoldChange: change, DebitAccountID: "a"}},
+		{Type: evidence.TypeAccountUpdate, Update: &evidence.AccountUpdate{AccountID: "a", Status: evidence.StatusClosed}},
+		{Type: evidence.TypeAccountUpdate, Update: &evidence.AccountUpdate{AccountID: "a", OverdraftLimit: new(int64(0))}},
+	}
+	for index := range records {
+		records[index].Header = evidence.Header{TransferID: 8, Caller: "shop", Salt: [evidence.SaltSize]byte{15: 1}}
+	}
+	return records
+}
+
+func TestSaltedRecordsDecodeToTheirFields(t *testing.T) {
+	for _, record := range listSaltedRecords() {
+		decoded, err := evidence.ParseRecord(evidence.AppendRecord(nil, &record))
+		require.NoError(t, err)
+		require.Equal(t, record, decoded)
 	}
 }
 
@@ -77,18 +112,18 @@ func FuzzParseLeaf(f *testing.F) {
 	for _, leaf := range log.Leaves {
 		f.Add(leaf)
 	}
+	for _, record := range listSaltedRecords() {
+		f.Add(evidence.AppendLeaf(nil, 9, log.RecordSigner.SignBatches([][]byte{evidence.AppendRecord(nil, &record)}, 1)[0]))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		leaf, err := evidence.ParseLeaf(data)
 		if err != nil {
 			return
 		}
-		switch leaf.Type {
-		case evidence.TypeTransfer:
-			require.Equal(t, leaf.Signed.Record, evidence.AppendTransfer(nil, &leaf.Header, &leaf.Transfer))
-		case evidence.TypeOpening:
-			require.Equal(t, leaf.Signed.Record, evidence.AppendOpening(nil, &leaf.Header, &leaf.Opening))
-		case evidence.TypeKeyChange:
+		if leaf.Type == evidence.TypeKeyChange {
 			require.True(t, bytes.HasSuffix(data, leaf.KeyChange.AppendBody(nil)))
+		} else {
+			require.Equal(t, leaf.Signed.Record, evidence.AppendRecord(nil, &leaf.Record))
 		}
 	})
 }

@@ -38,6 +38,9 @@ func prepareTransfer(caller string, request *kaldenv1.TransferRequest) (*transfe
 	if err := validateTransfer(request); err != nil {
 		return nil, err
 	}
+	if request.Force || request.OriginalTime != "" {
+		return nil, newFieldError("force=%t and original_time=%s require a role that this call does not have", request.Force, quoteValue(request.OriginalTime))
+	}
 	call := &transferCall{requestKey: request.RequestKey}
 	postings := slices.Grow(call.postingBuffer[:0], len(request.Postings))
 	for _, posting := range request.Postings {

@@ -1,0 +1,103 @@
+package evidence
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+)
+
+// Hold is the body of a TypeHold record, whose transfer ID is the hold's ID. It adds Amount to the held
+// amount of the debit account, and does not change the credit account.
+type Hold struct {
+	Posting
+	TimeoutSeconds uint32 `json:"timeout_seconds"`
+	Reference      string `json:"reference"`
+}
+
+// GetExpireTimestamp returns the lowest transfer ID of the hold's expiry. Captures and voids have lower ones.
+func (h *Hold) GetExpireTimestamp(holdID uint64) uint64 {
+	return holdID + uint64(h.TimeoutSeconds)*uint64(time.Second)
+}
+
+func (h *Hold) appendTo(buffer []byte) []byte {
+	return appendString(binary.AppendUvarint(h.Posting.appendTo(buffer), uint64(h.TimeoutSeconds)), h.Reference)
+}
+
+func readHold(input *decoder) *Hold {
+	return &Hold{
+		Posting:        readPosting(input),
+		TimeoutSeconds: uint32(input.readBoundedUvarint("timeout_seconds", 1, math.MaxUint32)),
+		Reference:      input.readString("reference"),
+	}
+}
+
+// HoldChange is the effect of a capture, a void or an expiry on its hold.
+type HoldChange struct {
+	HoldID          uint64 `json:"hold_id,string"`
+	ExpireTimestamp uint64 `json:"expire_timestamp,string"`
+	// PreviousID is the transfer ID of the hold's previous record, which is HoldID before the first capture.
+	PreviousID uint64 `json:"previous_id,string"`
+	// Released is the positive amount by which the held amount of the debit account falls.
+	Released int64 `json:"released_amount,string"`
+	// Remaining is the amount that stays held. Zero closes the hold.
+	Remaining int64 `json:"remaining_amount,string"`
+	// Captured is the sum of the hold's captures, including this record.
+	Captured int64 `json:"captured_amount,string"`
+}
+
+func (c *HoldChange) appendTo(buffer []byte) []byte {
+	for _, timestamp := range [...]uint64{c.HoldID, c.ExpireTimestamp, c.PreviousID} {
+		buffer = binary.BigEndian.AppendUint64(buffer, timestamp)
+	}
+	for _, amount := range [...]int64{c.Released, c.Remaining, c.Captured} {
+		buffer = binary.AppendUvarint(buffer, uint64(amount))
+	}
+	return buffer
+}
+
+func readHoldChange(input *decoder) HoldChange {
+	return HoldChange{
+		HoldID: input.readTimestamp("hold_id"), ExpireTimestamp: input.readTimestamp("expire_timestamp"), PreviousID: input.readTimestamp("previous_id"),
+		Released: input.readAmount("released_amount", 1), Remaining: input.readAmount("remaining_amount", 0), Captured: input.readAmount("captured_amount", 0),
+	}
+}
+
+// Capture marks a transfer that spends a hold.
+type Capture struct {
+	HoldChange
+	// IsRemainder means that the request named no amount, and IsFinal that it asked to release the rest.
+	IsRemainder bool `json:"is_remainder"`
+	IsFinal     bool `json:"final_capture"`
+}
+
+const (
+	captureRemainder = 1 << iota
+	captureFinal
+)
+
+func (c *Capture) appendTo(buffer []byte) []byte {
+	return append(c.HoldChange.appendTo(buffer), getFlag(c.IsRemainder, captureRemainder)|getFlag(c.IsFinal, captureFinal))
+}
+
+func readCapture(input *decoder) *Capture {
+	change, flags := readHoldChange(input), input.readBoundedUvarint("capture_flags", 0, captureRemainder|captureFinal)
+	return &Capture{HoldChange: change, IsRemainder: flags&captureRemainder != 0, IsFinal: flags&captureFinal != 0}
+}
+
+// Release is the body of a TypeVoid or TypeExpiry record. Its Remaining is zero.
+type Release struct {
+	HoldChange
+	DebitAccountID string `json:"debit_account_id"`
+}
+
+func (r *Release) appendTo(buffer []byte) []byte {
+	return appendString(r.HoldChange.appendTo(buffer), r.DebitAccountID)
+}
+
+func readRelease(input *decoder) *Release {
+	release := &Release{HoldChange: readHoldChange(input), DebitAccountID: input.readString("debit_account_id")}
+	if release.Remaining != 0 {
+		input.setError("remaining_amount=%d must be 0 in a void or an expiry", release.Remaining)
+	}
+	return release
+}

@@ -1,0 +1,96 @@
+package evidence
+
+import "encoding/binary"
+
+// Posting subtracts Amount, which is positive, from one account and adds it to another.
+type Posting struct {
+	DebitAccountID  string `json:"debit_account_id"`
+	CreditAccountID string `json:"credit_account_id"`
+	Amount          int64  `json:"amount,string"`
+	Currency        string `json:"currency"`
+}
+
+// Transfer is the body of a TypeTransfer record. All fields but Postings may be zero.
+type Transfer struct {
+	Postings  []Posting `json:"postings"`
+	ValueDate string    `json:"value_date"`
+	Reference string    `json:"reference"`
+	// Force passes the overdraft limit and StatusDebitsFrozen.
+	Force bool `json:"force,omitempty"`
+	// OriginalTime is when another ledger posted an imported transfer, in RFC 3339.
+	OriginalTime string `json:"original_time,omitempty"`
+	// Reverses is the ID of the transfer that this one reverses. It excludes OriginalTime.
+	Reverses uint64 `json:"reverses,string,omitempty"`
+	// Capture requires exactly one posting, and excludes the three fields above.
+	Capture *Capture `json:"capture,omitempty"`
+}
+
+// The flags of a transfer's options.
+const (
+	optionForce = 1 << iota
+	optionOriginalTime
+	optionReverses
+	optionCapture
+)
+
+func (p *Posting) appendTo(buffer []byte) []byte {
+	buffer = appendString(appendString(buffer, p.DebitAccountID), p.CreditAccountID)
+	return appendString(binary.AppendUvarint(buffer, uint64(p.Amount)), p.Currency)
+}
+
+func readPosting(input *decoder) Posting {
+	return Posting{
+		DebitAccountID:  input.readString("debit_account_id"),
+		CreditAccountID: input.readString("credit_account_id"),
+		Amount:          input.readAmount("amount", 1),
+		Currency:        input.readString("currency"),
+	}
+}
+
+// AppendBody appends the canonical encoding of the transfer.
+func (t *Transfer) AppendBody(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(t.Postings)))
+	for index := range t.Postings {
+		buffer = t.Postings[index].appendTo(buffer)
+	}
+	buffer = appendString(appendString(buffer, t.ValueDate), t.Reference)
+	options := getFlag(t.Force, optionForce) | getFlag(t.OriginalTime != "", optionOriginalTime) |
+		getFlag(t.Reverses != 0, optionReverses) | getFlag(t.Capture != nil, optionCapture)
+	if options == 0 {
+		return buffer
+	}
+	if buffer = append(buffer, options); t.OriginalTime != "" {
+		buffer = appendString(buffer, t.OriginalTime)
+	}
+	if t.Reverses != 0 {
+		buffer = binary.BigEndian.AppendUint64(buffer, t.Reverses)
+	}
+	if t.Capture != nil {
+		buffer = t.Capture.appendTo(buffer)
+	}
+	return buffer
+}
+
+func readTransfer(input *decoder) Transfer {
+	const minimumPostingSize = 4
+	postings := make([]Posting, input.readBoundedUvarint("posting_count", 1, uint64(len(input.rest)/minimumPostingSize)))
+	for index := range postings {
+		postings[index] = readPosting(input)
+	}
+	transfer := Transfer{Postings: postings, ValueDate: input.readString("value_date"), Reference: input.readString("reference")}
+	if input.rest == "" {
+		return transfer
+	}
+	options := input.readBoundedUvarint("options", 1, optionCapture)
+	switch transfer.Force = options&optionForce != 0; {
+	case options&^optionForce == optionOriginalTime:
+		transfer.OriginalTime = input.readTime("original_time")
+	case options&^optionForce == optionReverses:
+		transfer.Reverses = input.readTimestamp("reverses")
+	case options == optionCapture && len(postings) == 1:
+		transfer.Capture = readCapture(input)
+	case options != optionForce:
+		input.setError("options=%d is not valid with posting_count=%d", options, len(postings))
+	}
+	return transfer
+}
