@@ -121,33 +121,81 @@ const (
 	Reason_UNAVAILABLE Reason = 8
 	// With NOT_ATTEMPTED or UNKNOWN.
 	Reason_DEADLINE_EXCEEDED Reason = 9
+	// With REFUSED.
+	Reason_ACCOUNT_FROZEN Reason = 10
+	// With REFUSED.
+	Reason_ACCOUNT_CLOSED Reason = 11
+	// With REFUSED: the account to close has a balance or a pending hold.
+	Reason_ACCOUNT_NOT_EMPTY Reason = 12
+	// With REFUSED.
+	Reason_HOLD_NOT_FOUND Reason = 13
+	// With REFUSED.
+	Reason_HOLD_CAPTURED Reason = 14
+	// With REFUSED.
+	Reason_HOLD_VOIDED Reason = 15
+	// With REFUSED.
+	Reason_HOLD_EXPIRED Reason = 16
+	// With REFUSED.
+	Reason_TRANSFER_NOT_FOUND Reason = 17
+	// With REFUSED.
+	Reason_ALREADY_REVERSED Reason = 18
+	// With REFUSED: the record is a reversal, or has moved no money.
+	Reason_NOT_REVERSIBLE Reason = 19
+	// With INVALID, for an item of a stream: the credential lacks a role that the item needs.
+	Reason_PERMISSION_DENIED Reason = 20
+	// With REFUSED: the account has an entry with a later original_time, or with none.
+	Reason_IMPORT_OUT_OF_ORDER Reason = 21
 )
 
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "INSUFFICIENT_FUNDS",
-		2: "ACCOUNT_NOT_FOUND",
-		3: "CURRENCY_MISMATCH",
-		4: "BALANCE_OVERFLOW",
-		5: "INVALID_FIELD",
-		6: "REQUEST_KEY_REUSED",
-		7: "OVERLOADED",
-		8: "UNAVAILABLE",
-		9: "DEADLINE_EXCEEDED",
+		0:  "REASON_UNSPECIFIED",
+		1:  "INSUFFICIENT_FUNDS",
+		2:  "ACCOUNT_NOT_FOUND",
+		3:  "CURRENCY_MISMATCH",
+		4:  "BALANCE_OVERFLOW",
+		5:  "INVALID_FIELD",
+		6:  "REQUEST_KEY_REUSED",
+		7:  "OVERLOADED",
+		8:  "UNAVAILABLE",
+		9:  "DEADLINE_EXCEEDED",
+		10: "ACCOUNT_FROZEN",
+		11: "ACCOUNT_CLOSED",
+		12: "ACCOUNT_NOT_EMPTY",
+		13: "HOLD_NOT_FOUND",
+		14: "HOLD_CAPTURED",
+		15: "HOLD_VOIDED",
+		16: "HOLD_EXPIRED",
+		17: "TRANSFER_NOT_FOUND",
+		18: "ALREADY_REVERSED",
+		19: "NOT_REVERSIBLE",
+		20: "PERMISSION_DENIED",
+		21: "IMPORT_OUT_OF_ORDER",
 	}
 	Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED": 0,
-		"INSUFFICIENT_FUNDS": 1,
-		"ACCOUNT_NOT_FOUND":  2,
-		"CURRENCY_MISMATCH":  3,
-		"BALANCE_OVERFLOW":   4,
-		"INVALID_FIELD":      5,
-		"REQUEST_KEY_REUSED": 6,
-		"OVERLOADED":         7,
-		"UNAVAILABLE":        8,
-		"DEADLINE_EXCEEDED":  9,
+		"REASON_UNSPECIFIED":  0,
+		"INSUFFICIENT_FUNDS":  1,
+		"ACCOUNT_NOT_FOUND":   2,
+		"CURRENCY_MISMATCH":   3,
+		"BALANCE_OVERFLOW":    4,
+		"INVALID_FIELD":       5,
+		"REQUEST_KEY_REUSED":  6,
+		"OVERLOADED":          7,
+		"UNAVAILABLE":         8,
+		"DEADLINE_EXCEEDED":   9,
+		"ACCOUNT_FROZEN":      10,
+		"ACCOUNT_CLOSED":      11,
+		"ACCOUNT_NOT_EMPTY":   12,
+		"HOLD_NOT_FOUND":      13,
+		"HOLD_CAPTURED":       14,
+		"HOLD_VOIDED":         15,
+		"HOLD_EXPIRED":        16,
+		"TRANSFER_NOT_FOUND":  17,
+		"ALREADY_REVERSED":    18,
+		"NOT_REVERSIBLE":      19,
+		"PERMISSION_DENIED":   20,
+		"IMPORT_OUT_OF_ORDER": 21,
 	}
 )
 
@@ -176,6 +224,119 @@ func (x Reason) Number() protoreflect.EnumNumber {
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+type Account_Status int32
+
+const (
+	Account_STATUS_UNSPECIFIED Account_Status = 0
+	Account_OPEN               Account_Status = 1
+	// Admits credits, captures within a hold, forced postings, voids and expiries.
+	Account_DEBITS_FROZEN Account_Status = 2
+	// Admits only voids and expiries.
+	Account_FROZEN Account_Status = 3
+	// Final. Closing needs a balance of zero and no pending hold.
+	Account_CLOSED Account_Status = 4
+)
+
+// Enum value maps for Account_Status.
+var (
+	Account_Status_name = map[int32]string{
+		0: "STATUS_UNSPECIFIED",
+		1: "OPEN",
+		2: "DEBITS_FROZEN",
+		3: "FROZEN",
+		4: "CLOSED",
+	}
+	Account_Status_value = map[string]int32{
+		"STATUS_UNSPECIFIED": 0,
+		"OPEN":               1,
+		"DEBITS_FROZEN":      2,
+		"FROZEN":             3,
+		"CLOSED":             4,
+	}
+)
+
+func (x Account_Status) Enum() *Account_Status {
+	p := new(Account_Status)
+	*p = x
+	return p
+}
+
+func (x Account_Status) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Account_Status) Descriptor() protoreflect.EnumDescriptor {
+	return file_kalden_v1_ledger_proto_enumTypes[2].Descriptor()
+}
+
+func (Account_Status) Type() protoreflect.EnumType {
+	return &file_kalden_v1_ledger_proto_enumTypes[2]
+}
+
+func (x Account_Status) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Account_Status.Descriptor instead.
+func (Account_Status) EnumDescriptor() ([]byte, []int) {
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{2, 0}
+}
+
+type Hold_State int32
+
+const (
+	Hold_STATE_UNSPECIFIED Hold_State = 0
+	Hold_PENDING           Hold_State = 1
+	Hold_CAPTURED          Hold_State = 2
+	Hold_VOIDED            Hold_State = 3
+	Hold_EXPIRED           Hold_State = 4
+)
+
+// Enum value maps for Hold_State.
+var (
+	Hold_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "PENDING",
+		2: "CAPTURED",
+		3: "VOIDED",
+		4: "EXPIRED",
+	}
+	Hold_State_value = map[string]int32{
+		"STATE_UNSPECIFIED": 0,
+		"PENDING":           1,
+		"CAPTURED":          2,
+		"VOIDED":            3,
+		"EXPIRED":           4,
+	}
+)
+
+func (x Hold_State) Enum() *Hold_State {
+	p := new(Hold_State)
+	*p = x
+	return p
+}
+
+func (x Hold_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Hold_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_kalden_v1_ledger_proto_enumTypes[3].Descriptor()
+}
+
+func (Hold_State) Type() protoreflect.EnumType {
+	return &file_kalden_v1_ledger_proto_enumTypes[3]
+}
+
+func (x Hold_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Hold_State.Descriptor instead.
+func (Hold_State) EnumDescriptor() ([]byte, []int) {
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // The failure of one item of a batch or stream.
@@ -240,6 +401,10 @@ type OpenAccountRequest struct {
 	Currency string `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
 	// Whether the balance may fall below zero.
 	AllowNegative bool `protobuf:"varint,3,opt,name=allow_negative,json=allowNegative,proto3" json:"allow_negative,omitempty"`
+	// How far the balance, less the held amount, may fall below zero. It must be 0 with allow_negative.
+	OverdraftLimit int64 `protobuf:"varint,4,opt,name=overdraft_limit,json=overdraftLimit,proto3" json:"overdraft_limit,omitempty"`
+	// For an import: when another ledger opened the account, in RFC 3339. It needs the role import.
+	OriginalTime  string `protobuf:"bytes,5,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +460,20 @@ func (x *OpenAccountRequest) GetAllowNegative() bool {
 	return false
 }
 
+func (x *OpenAccountRequest) GetOverdraftLimit() int64 {
+	if x != nil {
+		return x.OverdraftLimit
+	}
+	return 0
+}
+
+func (x *OpenAccountRequest) GetOriginalTime() string {
+	if x != nil {
+		return x.OriginalTime
+	}
+	return ""
+}
+
 type Account struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -303,7 +482,13 @@ type Account struct {
 	// The balance at timestamp.
 	Balance int64 `protobuf:"varint,4,opt,name=balance,proto3" json:"balance,omitempty"`
 	// The snapshot of a read, or the commit timestamp of an opening.
-	Timestamp     uint64 `protobuf:"varint,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp      uint64         `protobuf:"varint,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	OverdraftLimit int64          `protobuf:"varint,6,opt,name=overdraft_limit,json=overdraftLimit,proto3" json:"overdraft_limit,omitempty"`
+	Status         Account_Status `protobuf:"varint,7,opt,name=status,proto3,enum=kalden.v1.Account_Status" json:"status,omitempty"`
+	// The sum of the remainders of the pending holds that debit the account.
+	Held int64 `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"`
+	// balance - held + overdraft_limit. It is negative after a forced posting or a lowered limit.
+	Available     int64 `protobuf:"varint,9,opt,name=available,proto3" json:"available,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +558,105 @@ func (x *Account) GetTimestamp() uint64 {
 	return 0
 }
 
+func (x *Account) GetOverdraftLimit() int64 {
+	if x != nil {
+		return x.OverdraftLimit
+	}
+	return 0
+}
+
+func (x *Account) GetStatus() Account_Status {
+	if x != nil {
+		return x.Status
+	}
+	return Account_STATUS_UNSPECIFIED
+}
+
+func (x *Account) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Account) GetAvailable() int64 {
+	if x != nil {
+		return x.Available
+	}
+	return 0
+}
+
+// At least one of overdraft_limit and status is required; an omitted one is unchanged.
+type UpdateAccountRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in TransferRequest.
+	RequestKey string `protobuf:"bytes,1,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	// The account ID.
+	Id             string         `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	OverdraftLimit *int64         `protobuf:"varint,3,opt,name=overdraft_limit,json=overdraftLimit,proto3,oneof" json:"overdraft_limit,omitempty"`
+	Status         Account_Status `protobuf:"varint,4,opt,name=status,proto3,enum=kalden.v1.Account_Status" json:"status,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UpdateAccountRequest) Reset() {
+	*x = UpdateAccountRequest{}
+	mi := &file_kalden_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateAccountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateAccountRequest) ProtoMessage() {}
+
+func (x *UpdateAccountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateAccountRequest.ProtoReflect.Descriptor instead.
+func (*UpdateAccountRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UpdateAccountRequest) GetRequestKey() string {
+	if x != nil {
+		return x.RequestKey
+	}
+	return ""
+}
+
+func (x *UpdateAccountRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *UpdateAccountRequest) GetOverdraftLimit() int64 {
+	if x != nil && x.OverdraftLimit != nil {
+		return *x.OverdraftLimit
+	}
+	return 0
+}
+
+func (x *UpdateAccountRequest) GetStatus() Account_Status {
+	if x != nil {
+		return x.Status
+	}
+	return Account_STATUS_UNSPECIFIED
+}
+
 type BatchOpenAccountsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Accounts      []*OpenAccountRequest  `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
@@ -382,7 +666,7 @@ type BatchOpenAccountsRequest struct {
 
 func (x *BatchOpenAccountsRequest) Reset() {
 	*x = BatchOpenAccountsRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[3]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +678,7 @@ func (x *BatchOpenAccountsRequest) String() string {
 func (*BatchOpenAccountsRequest) ProtoMessage() {}
 
 func (x *BatchOpenAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[3]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +691,7 @@ func (x *BatchOpenAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchOpenAccountsRequest.ProtoReflect.Descriptor instead.
 func (*BatchOpenAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BatchOpenAccountsRequest) GetAccounts() []*OpenAccountRequest {
@@ -428,7 +712,7 @@ type OpenAccountResult struct {
 
 func (x *OpenAccountResult) Reset() {
 	*x = OpenAccountResult{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[4]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +724,7 @@ func (x *OpenAccountResult) String() string {
 func (*OpenAccountResult) ProtoMessage() {}
 
 func (x *OpenAccountResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[4]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +737,7 @@ func (x *OpenAccountResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenAccountResult.ProtoReflect.Descriptor instead.
 func (*OpenAccountResult) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OpenAccountResult) GetAccount() *Account {
@@ -480,7 +764,7 @@ type BatchOpenAccountsResponse struct {
 
 func (x *BatchOpenAccountsResponse) Reset() {
 	*x = BatchOpenAccountsResponse{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[5]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +776,7 @@ func (x *BatchOpenAccountsResponse) String() string {
 func (*BatchOpenAccountsResponse) ProtoMessage() {}
 
 func (x *BatchOpenAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[5]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +789,7 @@ func (x *BatchOpenAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchOpenAccountsResponse.ProtoReflect.Descriptor instead.
 func (*BatchOpenAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BatchOpenAccountsResponse) GetResults() []*OpenAccountResult {
@@ -526,7 +810,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[6]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +822,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[6]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +835,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetAccountRequest) GetId() string {
@@ -579,7 +863,7 @@ type ReadBalancesRequest struct {
 
 func (x *ReadBalancesRequest) Reset() {
 	*x = ReadBalancesRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[7]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +875,7 @@ func (x *ReadBalancesRequest) String() string {
 func (*ReadBalancesRequest) ProtoMessage() {}
 
 func (x *ReadBalancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[7]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +888,7 @@ func (x *ReadBalancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBalancesRequest.ProtoReflect.Descriptor instead.
 func (*ReadBalancesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadBalancesRequest) GetAccountIds() []string {
@@ -631,7 +915,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[8]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +927,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[8]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +940,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Balance) GetAccountId() string {
@@ -684,7 +968,7 @@ type ReadBalancesResponse struct {
 
 func (x *ReadBalancesResponse) Reset() {
 	*x = ReadBalancesResponse{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[9]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +980,7 @@ func (x *ReadBalancesResponse) String() string {
 func (*ReadBalancesResponse) ProtoMessage() {}
 
 func (x *ReadBalancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[9]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +993,7 @@ func (x *ReadBalancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBalancesResponse.ProtoReflect.Descriptor instead.
 func (*ReadBalancesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadBalancesResponse) GetTimestamp() uint64 {
@@ -746,7 +1030,7 @@ type ListEntriesRequest struct {
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[10]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +1042,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[10]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +1055,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListEntriesRequest) GetId() string {
@@ -833,7 +1117,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[11]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +1129,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[11]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +1142,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Entry) GetSequenceNumber() uint64 {
@@ -909,7 +1193,7 @@ type ListEntriesResponse struct {
 
 func (x *ListEntriesResponse) Reset() {
 	*x = ListEntriesResponse{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[12]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1205,7 @@ func (x *ListEntriesResponse) String() string {
 func (*ListEntriesResponse) ProtoMessage() {}
 
 func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[12]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1218,7 @@ func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListEntriesResponse) GetEntries() []*Entry {
@@ -973,7 +1257,7 @@ type Posting struct {
 
 func (x *Posting) Reset() {
 	*x = Posting{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[13]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1269,7 @@ func (x *Posting) String() string {
 func (*Posting) ProtoMessage() {}
 
 func (x *Posting) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[13]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1282,7 @@ func (x *Posting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Posting.ProtoReflect.Descriptor instead.
 func (*Posting) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Posting) GetDebitAccountId() string {
@@ -1039,14 +1323,18 @@ type TransferRequest struct {
 	// Optional, as YYYY-MM-DD.
 	ValueDate string `protobuf:"bytes,3,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
 	// Optional, up to 140 characters. It is stored permanently, so it is not for personal data.
-	Reference     string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
+	// Skips the check of funds, and debits an account with DEBITS_FROZEN. It needs the role force.
+	Force bool `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"`
+	// For an import: when another ledger posted the transfer, in RFC 3339. It needs the role import.
+	OriginalTime  string `protobuf:"bytes,6,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[14]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1346,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[14]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1359,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransferRequest) GetRequestKey() string {
@@ -1102,11 +1390,480 @@ func (x *TransferRequest) GetReference() string {
 	return ""
 }
 
+func (x *TransferRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *TransferRequest) GetOriginalTime() string {
+	if x != nil {
+		return x.OriginalTime
+	}
+	return ""
+}
+
+type ReverseTransferRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in TransferRequest.
+	RequestKey string `protobuf:"bytes,1,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	// The transfer or capture to reverse.
+	TransferId uint64 `protobuf:"varint,2,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	// As in TransferRequest.
+	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	// As in TransferRequest.
+	Reference     string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReverseTransferRequest) Reset() {
+	*x = ReverseTransferRequest{}
+	mi := &file_kalden_v1_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReverseTransferRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReverseTransferRequest) ProtoMessage() {}
+
+func (x *ReverseTransferRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReverseTransferRequest.ProtoReflect.Descriptor instead.
+func (*ReverseTransferRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ReverseTransferRequest) GetRequestKey() string {
+	if x != nil {
+		return x.RequestKey
+	}
+	return ""
+}
+
+func (x *ReverseTransferRequest) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *ReverseTransferRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *ReverseTransferRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+type CreateHoldRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in TransferRequest.
+	RequestKey      string `protobuf:"bytes,1,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	DebitAccountId  string `protobuf:"bytes,2,opt,name=debit_account_id,json=debitAccountId,proto3" json:"debit_account_id,omitempty"`
+	CreditAccountId string `protobuf:"bytes,3,opt,name=credit_account_id,json=creditAccountId,proto3" json:"credit_account_id,omitempty"`
+	// A positive whole number of minor units.
+	Amount int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The currency of both accounts.
+	Currency string `protobuf:"bytes,5,opt,name=currency,proto3" json:"currency,omitempty"`
+	// The time until the hold expires. Required.
+	TimeoutSeconds uint32 `protobuf:"varint,6,opt,name=timeout_seconds,json=timeoutSeconds,proto3" json:"timeout_seconds,omitempty"`
+	// As in TransferRequest. Each capture has it too.
+	Reference     string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateHoldRequest) Reset() {
+	*x = CreateHoldRequest{}
+	mi := &file_kalden_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateHoldRequest) ProtoMessage() {}
+
+func (x *CreateHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateHoldRequest.ProtoReflect.Descriptor instead.
+func (*CreateHoldRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CreateHoldRequest) GetRequestKey() string {
+	if x != nil {
+		return x.RequestKey
+	}
+	return ""
+}
+
+func (x *CreateHoldRequest) GetDebitAccountId() string {
+	if x != nil {
+		return x.DebitAccountId
+	}
+	return ""
+}
+
+func (x *CreateHoldRequest) GetCreditAccountId() string {
+	if x != nil {
+		return x.CreditAccountId
+	}
+	return ""
+}
+
+func (x *CreateHoldRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *CreateHoldRequest) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *CreateHoldRequest) GetTimeoutSeconds() uint32 {
+	if x != nil {
+		return x.TimeoutSeconds
+	}
+	return 0
+}
+
+func (x *CreateHoldRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+type CaptureHoldRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in TransferRequest.
+	RequestKey string `protobuf:"bytes,1,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	HoldId     uint64 `protobuf:"varint,2,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	// Positive; by default the remainder of the hold. An excess over the remainder is checked like a new debit.
+	Amount *int64 `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	// Whether to release what remains afterwards; by default true.
+	FinalCapture  *bool `protobuf:"varint,4,opt,name=final_capture,json=finalCapture,proto3,oneof" json:"final_capture,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptureHoldRequest) Reset() {
+	*x = CaptureHoldRequest{}
+	mi := &file_kalden_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureHoldRequest) ProtoMessage() {}
+
+func (x *CaptureHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureHoldRequest.ProtoReflect.Descriptor instead.
+func (*CaptureHoldRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CaptureHoldRequest) GetRequestKey() string {
+	if x != nil {
+		return x.RequestKey
+	}
+	return ""
+}
+
+func (x *CaptureHoldRequest) GetHoldId() uint64 {
+	if x != nil {
+		return x.HoldId
+	}
+	return 0
+}
+
+func (x *CaptureHoldRequest) GetAmount() int64 {
+	if x != nil && x.Amount != nil {
+		return *x.Amount
+	}
+	return 0
+}
+
+func (x *CaptureHoldRequest) GetFinalCapture() bool {
+	if x != nil && x.FinalCapture != nil {
+		return *x.FinalCapture
+	}
+	return false
+}
+
+type VoidHoldRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in TransferRequest.
+	RequestKey    string `protobuf:"bytes,1,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	HoldId        uint64 `protobuf:"varint,2,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoidHoldRequest) Reset() {
+	*x = VoidHoldRequest{}
+	mi := &file_kalden_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoidHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoidHoldRequest) ProtoMessage() {}
+
+func (x *VoidHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoidHoldRequest.ProtoReflect.Descriptor instead.
+func (*VoidHoldRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *VoidHoldRequest) GetRequestKey() string {
+	if x != nil {
+		return x.RequestKey
+	}
+	return ""
+}
+
+func (x *VoidHoldRequest) GetHoldId() uint64 {
+	if x != nil {
+		return x.HoldId
+	}
+	return 0
+}
+
+type GetHoldRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HoldId        uint64                 `protobuf:"varint,1,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHoldRequest) Reset() {
+	*x = GetHoldRequest{}
+	mi := &file_kalden_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHoldRequest) ProtoMessage() {}
+
+func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHoldRequest.ProtoReflect.Descriptor instead.
+func (*GetHoldRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GetHoldRequest) GetHoldId() uint64 {
+	if x != nil {
+		return x.HoldId
+	}
+	return 0
+}
+
+type Hold struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	HoldId          uint64                 `protobuf:"varint,1,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	DebitAccountId  string                 `protobuf:"bytes,2,opt,name=debit_account_id,json=debitAccountId,proto3" json:"debit_account_id,omitempty"`
+	CreditAccountId string                 `protobuf:"bytes,3,opt,name=credit_account_id,json=creditAccountId,proto3" json:"credit_account_id,omitempty"`
+	Amount          int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	Currency        string                 `protobuf:"bytes,5,opt,name=currency,proto3" json:"currency,omitempty"`
+	TimeoutSeconds  uint32                 `protobuf:"varint,6,opt,name=timeout_seconds,json=timeoutSeconds,proto3" json:"timeout_seconds,omitempty"`
+	Reference       string                 `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The sum of its captures.
+	CapturedAmount int64 `protobuf:"varint,8,opt,name=captured_amount,json=capturedAmount,proto3" json:"captured_amount,omitempty"`
+	// From when captures are refused, in RFC 3339, in UTC with nine fractional digits.
+	ExpireTime    string     `protobuf:"bytes,9,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	State         Hold_State `protobuf:"varint,10,opt,name=state,proto3,enum=kalden.v1.Hold_State" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_kalden_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Hold) GetHoldId() uint64 {
+	if x != nil {
+		return x.HoldId
+	}
+	return 0
+}
+
+func (x *Hold) GetDebitAccountId() string {
+	if x != nil {
+		return x.DebitAccountId
+	}
+	return ""
+}
+
+func (x *Hold) GetCreditAccountId() string {
+	if x != nil {
+		return x.CreditAccountId
+	}
+	return ""
+}
+
+func (x *Hold) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Hold) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *Hold) GetTimeoutSeconds() uint32 {
+	if x != nil {
+		return x.TimeoutSeconds
+	}
+	return 0
+}
+
+func (x *Hold) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Hold) GetCapturedAmount() int64 {
+	if x != nil {
+		return x.CapturedAmount
+	}
+	return 0
+}
+
+func (x *Hold) GetExpireTime() string {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return ""
+}
+
+func (x *Hold) GetState() Hold_State {
+	if x != nil {
+		return x.State
+	}
+	return Hold_STATE_UNSPECIFIED
+}
+
 type TransferResult struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	RequestKey string                 `protobuf:"bytes,1,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	Outcome    Outcome                `protobuf:"varint,2,opt,name=outcome,proto3,enum=kalden.v1.Outcome" json:"outcome,omitempty"`
-	// Set with COMMITTED.
+	// Set with COMMITTED: the ID of the evidence record, which for a new hold is the hold's ID.
 	TransferId uint64 `protobuf:"varint,3,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	// Set with COMMITTED.
 	CommitTimestamp uint64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
@@ -1131,7 +1888,7 @@ type TransferResult struct {
 
 func (x *TransferResult) Reset() {
 	*x = TransferResult{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[15]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1900,7 @@ func (x *TransferResult) String() string {
 func (*TransferResult) ProtoMessage() {}
 
 func (x *TransferResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[15]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1913,7 @@ func (x *TransferResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResult.ProtoReflect.Descriptor instead.
 func (*TransferResult) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TransferResult) GetRequestKey() string {
@@ -1252,7 +2009,7 @@ type BatchPostTransfersRequest struct {
 
 func (x *BatchPostTransfersRequest) Reset() {
 	*x = BatchPostTransfersRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[16]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +2021,7 @@ func (x *BatchPostTransfersRequest) String() string {
 func (*BatchPostTransfersRequest) ProtoMessage() {}
 
 func (x *BatchPostTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[16]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +2034,7 @@ func (x *BatchPostTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPostTransfersRequest.ProtoReflect.Descriptor instead.
 func (*BatchPostTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BatchPostTransfersRequest) GetTransfers() []*TransferRequest {
@@ -1297,7 +2054,7 @@ type BatchPostTransfersResponse struct {
 
 func (x *BatchPostTransfersResponse) Reset() {
 	*x = BatchPostTransfersResponse{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[17]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +2066,7 @@ func (x *BatchPostTransfersResponse) String() string {
 func (*BatchPostTransfersResponse) ProtoMessage() {}
 
 func (x *BatchPostTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[17]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +2079,7 @@ func (x *BatchPostTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPostTransfersResponse.ProtoReflect.Descriptor instead.
 func (*BatchPostTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BatchPostTransfersResponse) GetResults() []*TransferResult {
@@ -1341,7 +2098,7 @@ type GetRequestRequest struct {
 
 func (x *GetRequestRequest) Reset() {
 	*x = GetRequestRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[18]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +2110,7 @@ func (x *GetRequestRequest) String() string {
 func (*GetRequestRequest) ProtoMessage() {}
 
 func (x *GetRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[18]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +2123,7 @@ func (x *GetRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestRequest.ProtoReflect.Descriptor instead.
 func (*GetRequestRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetRequestRequest) GetRequestKey() string {
@@ -1385,7 +2142,7 @@ type CancelRequestRequest struct {
 
 func (x *CancelRequestRequest) Reset() {
 	*x = CancelRequestRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[19]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +2154,7 @@ func (x *CancelRequestRequest) String() string {
 func (*CancelRequestRequest) ProtoMessage() {}
 
 func (x *CancelRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[19]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +2167,7 @@ func (x *CancelRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequestRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequestRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CancelRequestRequest) GetRequestKey() string {
@@ -1429,7 +2186,7 @@ type GetTransferRequest struct {
 
 func (x *GetTransferRequest) Reset() {
 	*x = GetTransferRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[20]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +2198,7 @@ func (x *GetTransferRequest) String() string {
 func (*GetTransferRequest) ProtoMessage() {}
 
 func (x *GetTransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[20]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +2211,7 @@ func (x *GetTransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransferRequest.ProtoReflect.Descriptor instead.
 func (*GetTransferRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetTransferRequest) GetTransferId() uint64 {
@@ -1474,14 +2231,23 @@ type Transfer struct {
 	// commit_timestamp in RFC 3339, in UTC with nine fractional digits.
 	CommitTime string `protobuf:"bytes,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// The client identity that posted the transfer.
-	Identity      string `protobuf:"bytes,7,opt,name=identity,proto3" json:"identity,omitempty"`
+	Identity string `protobuf:"bytes,7,opt,name=identity,proto3" json:"identity,omitempty"`
+	// For a reversal, the transfer that it reverses; otherwise 0.
+	Reverses uint64 `protobuf:"varint,8,opt,name=reverses,proto3" json:"reverses,omitempty"`
+	// The reversal of this transfer, or 0.
+	ReversedBy uint64 `protobuf:"varint,9,opt,name=reversed_by,json=reversedBy,proto3" json:"reversed_by,omitempty"`
+	// For a capture, its hold; otherwise 0.
+	HoldId uint64 `protobuf:"varint,10,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	Force  bool   `protobuf:"varint,11,opt,name=force,proto3" json:"force,omitempty"`
+	// For an imported transfer, in RFC 3339, in UTC with nine fractional digits; otherwise empty.
+	OriginalTime  string `protobuf:"bytes,12,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[21]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +2259,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[21]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +2272,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Transfer) GetTransferId() uint64 {
@@ -1558,6 +2324,41 @@ func (x *Transfer) GetIdentity() string {
 	return ""
 }
 
+func (x *Transfer) GetReverses() uint64 {
+	if x != nil {
+		return x.Reverses
+	}
+	return 0
+}
+
+func (x *Transfer) GetReversedBy() uint64 {
+	if x != nil {
+		return x.ReversedBy
+	}
+	return 0
+}
+
+func (x *Transfer) GetHoldId() uint64 {
+	if x != nil {
+		return x.HoldId
+	}
+	return 0
+}
+
+func (x *Transfer) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *Transfer) GetOriginalTime() string {
+	if x != nil {
+		return x.OriginalTime
+	}
+	return ""
+}
+
 type GetEvidenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransferId    uint64                 `protobuf:"varint,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
@@ -1567,7 +2368,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[22]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +2380,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[22]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +2393,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetEvidenceRequest) GetTransferId() uint64 {
@@ -1627,7 +2428,7 @@ type TransferEvidence struct {
 
 func (x *TransferEvidence) Reset() {
 	*x = TransferEvidence{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[23]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +2440,7 @@ func (x *TransferEvidence) String() string {
 func (*TransferEvidence) ProtoMessage() {}
 
 func (x *TransferEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[23]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +2453,7 @@ func (x *TransferEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferEvidence.ProtoReflect.Descriptor instead.
 func (*TransferEvidence) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TransferEvidence) GetRecord() []byte {
@@ -1732,20 +2533,26 @@ func (x *TransferEvidence) GetReference() string {
 	return ""
 }
 
+// Exactly one of the requests is set.
 type TransferItem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller and returned with the result.
 	ItemId uint64 `protobuf:"varint,1,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
 	// Counted from the arrival of the item; 0 selects 5,000.
-	TimeoutMs     uint32           `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	Transfer      *TransferRequest `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeoutMs       uint32                  `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	Transfer        *TransferRequest        `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	CreateHold      *CreateHoldRequest      `protobuf:"bytes,4,opt,name=create_hold,json=createHold,proto3" json:"create_hold,omitempty"`
+	CaptureHold     *CaptureHoldRequest     `protobuf:"bytes,5,opt,name=capture_hold,json=captureHold,proto3" json:"capture_hold,omitempty"`
+	VoidHold        *VoidHoldRequest        `protobuf:"bytes,6,opt,name=void_hold,json=voidHold,proto3" json:"void_hold,omitempty"`
+	ReverseTransfer *ReverseTransferRequest `protobuf:"bytes,7,opt,name=reverse_transfer,json=reverseTransfer,proto3" json:"reverse_transfer,omitempty"`
+	UpdateAccount   *UpdateAccountRequest   `protobuf:"bytes,8,opt,name=update_account,json=updateAccount,proto3" json:"update_account,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TransferItem) Reset() {
 	*x = TransferItem{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[24]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +2564,7 @@ func (x *TransferItem) String() string {
 func (*TransferItem) ProtoMessage() {}
 
 func (x *TransferItem) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[24]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +2577,7 @@ func (x *TransferItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferItem.ProtoReflect.Descriptor instead.
 func (*TransferItem) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TransferItem) GetItemId() uint64 {
@@ -1794,6 +2601,41 @@ func (x *TransferItem) GetTransfer() *TransferRequest {
 	return nil
 }
 
+func (x *TransferItem) GetCreateHold() *CreateHoldRequest {
+	if x != nil {
+		return x.CreateHold
+	}
+	return nil
+}
+
+func (x *TransferItem) GetCaptureHold() *CaptureHoldRequest {
+	if x != nil {
+		return x.CaptureHold
+	}
+	return nil
+}
+
+func (x *TransferItem) GetVoidHold() *VoidHoldRequest {
+	if x != nil {
+		return x.VoidHold
+	}
+	return nil
+}
+
+func (x *TransferItem) GetReverseTransfer() *ReverseTransferRequest {
+	if x != nil {
+		return x.ReverseTransfer
+	}
+	return nil
+}
+
+func (x *TransferItem) GetUpdateAccount() *UpdateAccountRequest {
+	if x != nil {
+		return x.UpdateAccount
+	}
+	return nil
+}
+
 type TransferItemResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ItemId        uint64                 `protobuf:"varint,1,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
@@ -1804,7 +2646,7 @@ type TransferItemResult struct {
 
 func (x *TransferItemResult) Reset() {
 	*x = TransferItemResult{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[25]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +2658,7 @@ func (x *TransferItemResult) String() string {
 func (*TransferItemResult) ProtoMessage() {}
 
 func (x *TransferItemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[25]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +2671,7 @@ func (x *TransferItemResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferItemResult.ProtoReflect.Descriptor instead.
 func (*TransferItemResult) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TransferItemResult) GetItemId() uint64 {
@@ -1858,7 +2700,7 @@ type StreamTransfersRequest struct {
 
 func (x *StreamTransfersRequest) Reset() {
 	*x = StreamTransfersRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[26]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2712,7 @@ func (x *StreamTransfersRequest) String() string {
 func (*StreamTransfersRequest) ProtoMessage() {}
 
 func (x *StreamTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[26]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2725,7 @@ func (x *StreamTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamTransfersRequest.ProtoReflect.Descriptor instead.
 func (*StreamTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StreamTransfersRequest) GetItems() []*TransferItem {
@@ -1911,7 +2753,7 @@ type StreamTransfersResponse struct {
 
 func (x *StreamTransfersResponse) Reset() {
 	*x = StreamTransfersResponse{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[27]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2765,7 @@ func (x *StreamTransfersResponse) String() string {
 func (*StreamTransfersResponse) ProtoMessage() {}
 
 func (x *StreamTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[27]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2778,7 @@ func (x *StreamTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamTransfersResponse.ProtoReflect.Descriptor instead.
 func (*StreamTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StreamTransfersResponse) GetResults() []*TransferItemResult {
@@ -1966,6 +2808,8 @@ type ReadItem struct {
 	//	*ReadItem_ListEntries
 	//	*ReadItem_GetRequest
 	//	*ReadItem_GetEvidence
+	//	*ReadItem_GetHold
+	//	*ReadItem_GetTransfer
 	Request       isReadItem_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1973,7 +2817,7 @@ type ReadItem struct {
 
 func (x *ReadItem) Reset() {
 	*x = ReadItem{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[28]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2829,7 @@ func (x *ReadItem) String() string {
 func (*ReadItem) ProtoMessage() {}
 
 func (x *ReadItem) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[28]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2842,7 @@ func (x *ReadItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadItem.ProtoReflect.Descriptor instead.
 func (*ReadItem) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadItem) GetItemId() uint64 {
@@ -2067,6 +2911,24 @@ func (x *ReadItem) GetGetEvidence() *GetEvidenceRequest {
 	return nil
 }
 
+func (x *ReadItem) GetGetHold() *GetHoldRequest {
+	if x != nil {
+		if x, ok := x.Request.(*ReadItem_GetHold); ok {
+			return x.GetHold
+		}
+	}
+	return nil
+}
+
+func (x *ReadItem) GetGetTransfer() *GetTransferRequest {
+	if x != nil {
+		if x, ok := x.Request.(*ReadItem_GetTransfer); ok {
+			return x.GetTransfer
+		}
+	}
+	return nil
+}
+
 type isReadItem_Request interface {
 	isReadItem_Request()
 }
@@ -2091,6 +2953,14 @@ type ReadItem_GetEvidence struct {
 	GetEvidence *GetEvidenceRequest `protobuf:"bytes,7,opt,name=get_evidence,json=getEvidence,proto3,oneof"`
 }
 
+type ReadItem_GetHold struct {
+	GetHold *GetHoldRequest `protobuf:"bytes,8,opt,name=get_hold,json=getHold,proto3,oneof"`
+}
+
+type ReadItem_GetTransfer struct {
+	GetTransfer *GetTransferRequest `protobuf:"bytes,9,opt,name=get_transfer,json=getTransfer,proto3,oneof"`
+}
+
 func (*ReadItem_GetAccount) isReadItem_Request() {}
 
 func (*ReadItem_ReadBalances) isReadItem_Request() {}
@@ -2100,6 +2970,10 @@ func (*ReadItem_ListEntries) isReadItem_Request() {}
 func (*ReadItem_GetRequest) isReadItem_Request() {}
 
 func (*ReadItem_GetEvidence) isReadItem_Request() {}
+
+func (*ReadItem_GetHold) isReadItem_Request() {}
+
+func (*ReadItem_GetTransfer) isReadItem_Request() {}
 
 type ReadItemResult struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2112,6 +2986,8 @@ type ReadItemResult struct {
 	//	*ReadItemResult_Entries
 	//	*ReadItemResult_Request
 	//	*ReadItemResult_Evidence
+	//	*ReadItemResult_Hold
+	//	*ReadItemResult_Transfer
 	Response      isReadItemResult_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2119,7 +2995,7 @@ type ReadItemResult struct {
 
 func (x *ReadItemResult) Reset() {
 	*x = ReadItemResult{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[29]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +3007,7 @@ func (x *ReadItemResult) String() string {
 func (*ReadItemResult) ProtoMessage() {}
 
 func (x *ReadItemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[29]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +3020,7 @@ func (x *ReadItemResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadItemResult.ProtoReflect.Descriptor instead.
 func (*ReadItemResult) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadItemResult) GetItemId() uint64 {
@@ -2215,6 +3091,24 @@ func (x *ReadItemResult) GetEvidence() *TransferEvidence {
 	return nil
 }
 
+func (x *ReadItemResult) GetHold() *Hold {
+	if x != nil {
+		if x, ok := x.Response.(*ReadItemResult_Hold); ok {
+			return x.Hold
+		}
+	}
+	return nil
+}
+
+func (x *ReadItemResult) GetTransfer() *Transfer {
+	if x != nil {
+		if x, ok := x.Response.(*ReadItemResult_Transfer); ok {
+			return x.Transfer
+		}
+	}
+	return nil
+}
+
 type isReadItemResult_Response interface {
 	isReadItemResult_Response()
 }
@@ -2243,6 +3137,14 @@ type ReadItemResult_Evidence struct {
 	Evidence *TransferEvidence `protobuf:"bytes,7,opt,name=evidence,proto3,oneof"`
 }
 
+type ReadItemResult_Hold struct {
+	Hold *Hold `protobuf:"bytes,8,opt,name=hold,proto3,oneof"`
+}
+
+type ReadItemResult_Transfer struct {
+	Transfer *Transfer `protobuf:"bytes,9,opt,name=transfer,proto3,oneof"`
+}
+
 func (*ReadItemResult_Error) isReadItemResult_Response() {}
 
 func (*ReadItemResult_Account) isReadItemResult_Response() {}
@@ -2255,6 +3157,10 @@ func (*ReadItemResult_Request) isReadItemResult_Response() {}
 
 func (*ReadItemResult_Evidence) isReadItemResult_Response() {}
 
+func (*ReadItemResult_Hold) isReadItemResult_Response() {}
+
+func (*ReadItemResult_Transfer) isReadItemResult_Response() {}
+
 type StreamReadsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 10,000.
@@ -2265,7 +3171,7 @@ type StreamReadsRequest struct {
 
 func (x *StreamReadsRequest) Reset() {
 	*x = StreamReadsRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[30]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +3183,7 @@ func (x *StreamReadsRequest) String() string {
 func (*StreamReadsRequest) ProtoMessage() {}
 
 func (x *StreamReadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[30]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +3196,7 @@ func (x *StreamReadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamReadsRequest.ProtoReflect.Descriptor instead.
 func (*StreamReadsRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamReadsRequest) GetItems() []*ReadItem {
@@ -2311,7 +3217,7 @@ type StreamReadsResponse struct {
 
 func (x *StreamReadsResponse) Reset() {
 	*x = StreamReadsResponse{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[31]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +3229,7 @@ func (x *StreamReadsResponse) String() string {
 func (*StreamReadsResponse) ProtoMessage() {}
 
 func (x *StreamReadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[31]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +3242,7 @@ func (x *StreamReadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamReadsResponse.ProtoReflect.Descriptor instead.
 func (*StreamReadsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StreamReadsResponse) GetResults() []*ReadItemResult {
@@ -2360,17 +3266,38 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x16kalden/v1/ledger.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"g\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xb5\x01\n" +
 	"\x12OpenAccountRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12%\n" +
-	"\x0eallow_negative\x18\x03 \x01(\bR\rallowNegative\"\x94\x01\n" +
+	"\x0eallow_negative\x18\x03 \x01(\bR\rallowNegative\x12'\n" +
+	"\x0foverdraft_limit\x18\x04 \x01(\x03R\x0eoverdraftLimit\x12#\n" +
+	"\roriginal_time\x18\x05 \x01(\tR\foriginalTime\"\xf9\x02\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12%\n" +
 	"\x0eallow_negative\x18\x03 \x01(\bR\rallowNegative\x12\x18\n" +
 	"\abalance\x18\x04 \x01(\x03R\abalance\x12\x1c\n" +
-	"\ttimestamp\x18\x05 \x01(\x04R\ttimestamp\"U\n" +
+	"\ttimestamp\x18\x05 \x01(\x04R\ttimestamp\x12'\n" +
+	"\x0foverdraft_limit\x18\x06 \x01(\x03R\x0eoverdraftLimit\x121\n" +
+	"\x06status\x18\a \x01(\x0e2\x19.kalden.v1.Account.StatusR\x06status\x12\x12\n" +
+	"\x04held\x18\b \x01(\x03R\x04held\x12\x1c\n" +
+	"\tavailable\x18\t \x01(\x03R\tavailable\"U\n" +
+	"\x06Status\x12\x16\n" +
+	"\x12STATUS_UNSPECIFIED\x10\x00\x12\b\n" +
+	"\x04OPEN\x10\x01\x12\x11\n" +
+	"\rDEBITS_FROZEN\x10\x02\x12\n" +
+	"\n" +
+	"\x06FROZEN\x10\x03\x12\n" +
+	"\n" +
+	"\x06CLOSED\x10\x04\"\xbc\x01\n" +
+	"\x14UpdateAccountRequest\x12\x1f\n" +
+	"\vrequest_key\x18\x01 \x01(\tR\n" +
+	"requestKey\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12,\n" +
+	"\x0foverdraft_limit\x18\x03 \x01(\x03H\x00R\x0eoverdraftLimit\x88\x01\x01\x121\n" +
+	"\x06status\x18\x04 \x01(\x0e2\x19.kalden.v1.Account.StatusR\x06statusB\x12\n" +
+	"\x10_overdraft_limit\"U\n" +
 	"\x18BatchOpenAccountsRequest\x129\n" +
 	"\baccounts\x18\x01 \x03(\v2\x1d.kalden.v1.OpenAccountRequestR\baccounts\"\x89\x01\n" +
 	"\x11OpenAccountResult\x121\n" +
@@ -2420,14 +3347,66 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x10debit_account_id\x18\x01 \x01(\tR\x0edebitAccountId\x12*\n" +
 	"\x11credit_account_id\x18\x02 \x01(\tR\x0fcreditAccountId\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1a\n" +
-	"\bcurrency\x18\x04 \x01(\tR\bcurrency\"\x9f\x01\n" +
+	"\bcurrency\x18\x04 \x01(\tR\bcurrency\"\xda\x01\n" +
 	"\x0fTransferRequest\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x12.\n" +
 	"\bpostings\x18\x02 \x03(\v2\x12.kalden.v1.PostingR\bpostings\x12\x1d\n" +
 	"\n" +
 	"value_date\x18\x03 \x01(\tR\tvalueDate\x12\x1c\n" +
-	"\treference\x18\x04 \x01(\tR\treference\"\xd5\x03\n" +
+	"\treference\x18\x04 \x01(\tR\treference\x12\x14\n" +
+	"\x05force\x18\x05 \x01(\bR\x05force\x12#\n" +
+	"\roriginal_time\x18\x06 \x01(\tR\foriginalTime\"\x8e\x01\n" +
+	"\x16ReverseTransferRequest\x12\x1f\n" +
+	"\vrequest_key\x18\x01 \x01(\tR\n" +
+	"requestKey\x12\x1f\n" +
+	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
+	"transferId\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\x12\x1c\n" +
+	"\treference\x18\x04 \x01(\tR\treference\"\x85\x02\n" +
+	"\x11CreateHoldRequest\x12\x1f\n" +
+	"\vrequest_key\x18\x01 \x01(\tR\n" +
+	"requestKey\x12(\n" +
+	"\x10debit_account_id\x18\x02 \x01(\tR\x0edebitAccountId\x12*\n" +
+	"\x11credit_account_id\x18\x03 \x01(\tR\x0fcreditAccountId\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1a\n" +
+	"\bcurrency\x18\x05 \x01(\tR\bcurrency\x12'\n" +
+	"\x0ftimeout_seconds\x18\x06 \x01(\rR\x0etimeoutSeconds\x12\x1c\n" +
+	"\treference\x18\a \x01(\tR\treference\"\xb2\x01\n" +
+	"\x12CaptureHoldRequest\x12\x1f\n" +
+	"\vrequest_key\x18\x01 \x01(\tR\n" +
+	"requestKey\x12\x17\n" +
+	"\ahold_id\x18\x02 \x01(\x04R\x06holdId\x12\x1b\n" +
+	"\x06amount\x18\x03 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12(\n" +
+	"\rfinal_capture\x18\x04 \x01(\bH\x01R\ffinalCapture\x88\x01\x01B\t\n" +
+	"\a_amountB\x10\n" +
+	"\x0e_final_capture\"K\n" +
+	"\x0fVoidHoldRequest\x12\x1f\n" +
+	"\vrequest_key\x18\x01 \x01(\tR\n" +
+	"requestKey\x12\x17\n" +
+	"\ahold_id\x18\x02 \x01(\x04R\x06holdId\")\n" +
+	"\x0eGetHoldRequest\x12\x17\n" +
+	"\ahold_id\x18\x01 \x01(\x04R\x06holdId\"\xbb\x03\n" +
+	"\x04Hold\x12\x17\n" +
+	"\ahold_id\x18\x01 \x01(\x04R\x06holdId\x12(\n" +
+	"\x10debit_account_id\x18\x02 \x01(\tR\x0edebitAccountId\x12*\n" +
+	"\x11credit_account_id\x18\x03 \x01(\tR\x0fcreditAccountId\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1a\n" +
+	"\bcurrency\x18\x05 \x01(\tR\bcurrency\x12'\n" +
+	"\x0ftimeout_seconds\x18\x06 \x01(\rR\x0etimeoutSeconds\x12\x1c\n" +
+	"\treference\x18\a \x01(\tR\treference\x12'\n" +
+	"\x0fcaptured_amount\x18\b \x01(\x03R\x0ecapturedAmount\x12\x1f\n" +
+	"\vexpire_time\x18\t \x01(\tR\n" +
+	"expireTime\x12+\n" +
+	"\x05state\x18\n" +
+	" \x01(\x0e2\x15.kalden.v1.Hold.StateR\x05state\"R\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
+	"\aPENDING\x10\x01\x12\f\n" +
+	"\bCAPTURED\x10\x02\x12\n" +
+	"\n" +
+	"\x06VOIDED\x10\x03\x12\v\n" +
+	"\aEXPIRED\x10\x04\"\xd5\x03\n" +
 	"\x0eTransferResult\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x12,\n" +
@@ -2457,7 +3436,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"requestKey\"5\n" +
 	"\x12GetTransferRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
-	"transferId\"\x80\x02\n" +
+	"transferId\"\x91\x03\n" +
 	"\bTransfer\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x12.\n" +
@@ -2468,7 +3447,14 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x10commit_timestamp\x18\x05 \x01(\x04R\x0fcommitTimestamp\x12\x1f\n" +
 	"\vcommit_time\x18\x06 \x01(\tR\n" +
 	"commitTime\x12\x1a\n" +
-	"\bidentity\x18\a \x01(\tR\bidentity\"5\n" +
+	"\bidentity\x18\a \x01(\tR\bidentity\x12\x1a\n" +
+	"\breverses\x18\b \x01(\x04R\breverses\x12\x1f\n" +
+	"\vreversed_by\x18\t \x01(\x04R\n" +
+	"reversedBy\x12\x17\n" +
+	"\ahold_id\x18\n" +
+	" \x01(\x04R\x06holdId\x12\x14\n" +
+	"\x05force\x18\v \x01(\bR\x05force\x12#\n" +
+	"\roriginal_time\x18\f \x01(\tR\foriginalTime\"5\n" +
 	"\x12GetEvidenceRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\"\xf8\x02\n" +
@@ -2487,12 +3473,18 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"value_date\x18\t \x01(\tR\tvalueDate\x12\x1c\n" +
 	"\treference\x18\n" +
-	" \x01(\tR\treference\"~\n" +
+	" \x01(\tR\treference\"\xce\x03\n" +
 	"\fTransferItem\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x126\n" +
-	"\btransfer\x18\x03 \x01(\v2\x1a.kalden.v1.TransferRequestR\btransfer\"`\n" +
+	"\btransfer\x18\x03 \x01(\v2\x1a.kalden.v1.TransferRequestR\btransfer\x12=\n" +
+	"\vcreate_hold\x18\x04 \x01(\v2\x1c.kalden.v1.CreateHoldRequestR\n" +
+	"createHold\x12@\n" +
+	"\fcapture_hold\x18\x05 \x01(\v2\x1d.kalden.v1.CaptureHoldRequestR\vcaptureHold\x127\n" +
+	"\tvoid_hold\x18\x06 \x01(\v2\x1a.kalden.v1.VoidHoldRequestR\bvoidHold\x12L\n" +
+	"\x10reverse_transfer\x18\a \x01(\v2!.kalden.v1.ReverseTransferRequestR\x0freverseTransfer\x12F\n" +
+	"\x0eupdate_account\x18\b \x01(\v2\x1f.kalden.v1.UpdateAccountRequestR\rupdateAccount\"`\n" +
 	"\x12TransferItemResult\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x121\n" +
 	"\x06result\x18\x02 \x01(\v2\x19.kalden.v1.TransferResultR\x06result\"`\n" +
@@ -2501,7 +3493,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\ais_bulk\x18\x02 \x01(\bR\x06isBulk\"\x80\x01\n" +
 	"\x17StreamTransfersResponse\x127\n" +
 	"\aresults\x18\x01 \x03(\v2\x1d.kalden.v1.TransferItemResultR\aresults\x12,\n" +
-	"\x12is_gateway_unready\x18\x02 \x01(\bR\x10isGatewayUnready\"\x9e\x03\n" +
+	"\x12is_gateway_unready\x18\x02 \x01(\bR\x10isGatewayUnready\"\x9a\x04\n" +
 	"\bReadItem\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x12\x1d\n" +
 	"\n" +
@@ -2512,8 +3504,10 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\flist_entries\x18\x05 \x01(\v2\x1d.kalden.v1.ListEntriesRequestH\x00R\vlistEntries\x12?\n" +
 	"\vget_request\x18\x06 \x01(\v2\x1c.kalden.v1.GetRequestRequestH\x00R\n" +
 	"getRequest\x12B\n" +
-	"\fget_evidence\x18\a \x01(\v2\x1d.kalden.v1.GetEvidenceRequestH\x00R\vgetEvidenceB\t\n" +
-	"\arequest\"\xfc\x02\n" +
+	"\fget_evidence\x18\a \x01(\v2\x1d.kalden.v1.GetEvidenceRequestH\x00R\vgetEvidence\x126\n" +
+	"\bget_hold\x18\b \x01(\v2\x19.kalden.v1.GetHoldRequestH\x00R\agetHold\x12B\n" +
+	"\fget_transfer\x18\t \x01(\v2\x1d.kalden.v1.GetTransferRequestH\x00R\vgetTransferB\t\n" +
+	"\arequest\"\xd6\x03\n" +
 	"\x0eReadItemResult\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.kalden.v1.ErrorH\x00R\x05error\x12.\n" +
@@ -2521,7 +3515,9 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\bbalances\x18\x04 \x01(\v2\x1f.kalden.v1.ReadBalancesResponseH\x00R\bbalances\x12:\n" +
 	"\aentries\x18\x05 \x01(\v2\x1e.kalden.v1.ListEntriesResponseH\x00R\aentries\x125\n" +
 	"\arequest\x18\x06 \x01(\v2\x19.kalden.v1.TransferResultH\x00R\arequest\x129\n" +
-	"\bevidence\x18\a \x01(\v2\x1b.kalden.v1.TransferEvidenceH\x00R\bevidenceB\n" +
+	"\bevidence\x18\a \x01(\v2\x1b.kalden.v1.TransferEvidenceH\x00R\bevidence\x12%\n" +
+	"\x04hold\x18\b \x01(\v2\x0f.kalden.v1.HoldH\x00R\x04hold\x121\n" +
+	"\btransfer\x18\t \x01(\v2\x13.kalden.v1.TransferH\x00R\btransferB\n" +
 	"\n" +
 	"\bresponse\"?\n" +
 	"\x12StreamReadsRequest\x12)\n" +
@@ -2538,7 +3534,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\rNOT_ATTEMPTED\x10\x05\x12\v\n" +
 	"\aUNKNOWN\x10\x06\x12\v\n" +
 	"\aPENDING\x10\a\x12\r\n" +
-	"\tNOT_FOUND\x10\b*\xdf\x01\n" +
+	"\tNOT_FOUND\x10\b*\xda\x03\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12INSUFFICIENT_FUNDS\x10\x01\x12\x15\n" +
@@ -2550,17 +3546,36 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"OVERLOADED\x10\a\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\b\x12\x15\n" +
-	"\x11DEADLINE_EXCEEDED\x10\t2\xeb\n" +
-	"\n" +
+	"\x11DEADLINE_EXCEEDED\x10\t\x12\x12\n" +
+	"\x0eACCOUNT_FROZEN\x10\n" +
+	"\x12\x12\n" +
+	"\x0eACCOUNT_CLOSED\x10\v\x12\x15\n" +
+	"\x11ACCOUNT_NOT_EMPTY\x10\f\x12\x12\n" +
+	"\x0eHOLD_NOT_FOUND\x10\r\x12\x11\n" +
+	"\rHOLD_CAPTURED\x10\x0e\x12\x0f\n" +
+	"\vHOLD_VOIDED\x10\x0f\x12\x10\n" +
+	"\fHOLD_EXPIRED\x10\x10\x12\x16\n" +
+	"\x12TRANSFER_NOT_FOUND\x10\x11\x12\x14\n" +
+	"\x10ALREADY_REVERSED\x10\x12\x12\x12\n" +
+	"\x0eNOT_REVERSIBLE\x10\x13\x12\x15\n" +
+	"\x11PERMISSION_DENIED\x10\x14\x12\x17\n" +
+	"\x13IMPORT_OUT_OF_ORDER\x10\x152\xe8\x0f\n" +
 	"\x06Ledger\x12Y\n" +
 	"\vOpenAccount\x12\x1d.kalden.v1.OpenAccountRequest\x1a\x12.kalden.v1.Account\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12}\n" +
-	"\x11BatchOpenAccounts\x12#.kalden.v1.BatchOpenAccountsRequest\x1a$.kalden.v1.BatchOpenAccountsResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/accounts:batch\x12Y\n" +
+	"\x11BatchOpenAccounts\x12#.kalden.v1.BatchOpenAccountsRequest\x1a$.kalden.v1.BatchOpenAccountsResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/accounts:batch\x12p\n" +
+	"\rUpdateAccount\x12\x1f.kalden.v1.UpdateAccountRequest\x1a\x19.kalden.v1.TransferResult\"#\x82\xd3\xe4\x93\x02\x1d:\x01*\"\x18/v1/accounts/{id}:update\x12Y\n" +
 	"\n" +
 	"GetAccount\x12\x1c.kalden.v1.GetAccountRequest\x1a\x12.kalden.v1.Account\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/accounts/{id}\x12m\n" +
 	"\fReadBalances\x12\x1e.kalden.v1.ReadBalancesRequest\x1a\x1f.kalden.v1.ReadBalancesResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/balances:read\x12o\n" +
 	"\vListEntries\x12\x1d.kalden.v1.ListEntriesRequest\x1a\x1e.kalden.v1.ListEntriesResponse\"!\x82\xd3\xe4\x93\x02\x1b\x12\x19/v1/accounts/{id}/entries\x12_\n" +
 	"\fPostTransfer\x12\x1a.kalden.v1.TransferRequest\x1a\x19.kalden.v1.TransferResult\"\x18\x82\xd3\xe4\x93\x02\x12:\x01*\"\r/v1/transfers\x12\x81\x01\n" +
-	"\x12BatchPostTransfers\x12$.kalden.v1.BatchPostTransfersRequest\x1a%.kalden.v1.BatchPostTransfersResponse\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/transfers:batch\x12i\n" +
+	"\x12BatchPostTransfers\x12$.kalden.v1.BatchPostTransfersRequest\x1a%.kalden.v1.BatchPostTransfersResponse\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/transfers:batch\x12\x7f\n" +
+	"\x0fReverseTransfer\x12!.kalden.v1.ReverseTransferRequest\x1a\x19.kalden.v1.TransferResult\".\x82\xd3\xe4\x93\x02(:\x01*\"#/v1/transfers/{transfer_id}:reverse\x12[\n" +
+	"\n" +
+	"CreateHold\x12\x1c.kalden.v1.CreateHoldRequest\x1a\x19.kalden.v1.TransferResult\"\x14\x82\xd3\xe4\x93\x02\x0e:\x01*\"\t/v1/holds\x12o\n" +
+	"\vCaptureHold\x12\x1d.kalden.v1.CaptureHoldRequest\x1a\x19.kalden.v1.TransferResult\"&\x82\xd3\xe4\x93\x02 :\x01*\"\x1b/v1/holds/{hold_id}:capture\x12f\n" +
+	"\bVoidHold\x12\x1a.kalden.v1.VoidHoldRequest\x1a\x19.kalden.v1.TransferResult\"#\x82\xd3\xe4\x93\x02\x1d:\x01*\"\x18/v1/holds/{hold_id}:void\x12R\n" +
+	"\aGetHold\x12\x19.kalden.v1.GetHoldRequest\x1a\x0f.kalden.v1.Hold\"\x1b\x82\xd3\xe4\x93\x02\x15\x12\x13/v1/holds/{hold_id}\x12i\n" +
 	"\n" +
 	"GetRequest\x12\x1c.kalden.v1.GetRequestRequest\x1a\x19.kalden.v1.TransferResult\"\"\x82\xd3\xe4\x93\x02\x1c\x12\x1a/v1/requests/{request_key}\x12k\n" +
 	"\rCancelRequest\x12\x1f.kalden.v1.CancelRequestRequest\x1a\x19.kalden.v1.TransferResult\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/requests:cancel\x12f\n" +
@@ -2581,107 +3596,140 @@ func file_kalden_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_ledger_proto_rawDescData
 }
 
-var file_kalden_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kalden_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_kalden_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_kalden_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_kalden_v1_ledger_proto_goTypes = []any{
 	(Outcome)(0),                       // 0: kalden.v1.Outcome
 	(Reason)(0),                        // 1: kalden.v1.Reason
-	(*Error)(nil),                      // 2: kalden.v1.Error
-	(*OpenAccountRequest)(nil),         // 3: kalden.v1.OpenAccountRequest
-	(*Account)(nil),                    // 4: kalden.v1.Account
-	(*BatchOpenAccountsRequest)(nil),   // 5: kalden.v1.BatchOpenAccountsRequest
-	(*OpenAccountResult)(nil),          // 6: kalden.v1.OpenAccountResult
-	(*BatchOpenAccountsResponse)(nil),  // 7: kalden.v1.BatchOpenAccountsResponse
-	(*GetAccountRequest)(nil),          // 8: kalden.v1.GetAccountRequest
-	(*ReadBalancesRequest)(nil),        // 9: kalden.v1.ReadBalancesRequest
-	(*Balance)(nil),                    // 10: kalden.v1.Balance
-	(*ReadBalancesResponse)(nil),       // 11: kalden.v1.ReadBalancesResponse
-	(*ListEntriesRequest)(nil),         // 12: kalden.v1.ListEntriesRequest
-	(*Entry)(nil),                      // 13: kalden.v1.Entry
-	(*ListEntriesResponse)(nil),        // 14: kalden.v1.ListEntriesResponse
-	(*Posting)(nil),                    // 15: kalden.v1.Posting
-	(*TransferRequest)(nil),            // 16: kalden.v1.TransferRequest
-	(*TransferResult)(nil),             // 17: kalden.v1.TransferResult
-	(*BatchPostTransfersRequest)(nil),  // 18: kalden.v1.BatchPostTransfersRequest
-	(*BatchPostTransfersResponse)(nil), // 19: kalden.v1.BatchPostTransfersResponse
-	(*GetRequestRequest)(nil),          // 20: kalden.v1.GetRequestRequest
-	(*CancelRequestRequest)(nil),       // 21: kalden.v1.CancelRequestRequest
-	(*GetTransferRequest)(nil),         // 22: kalden.v1.GetTransferRequest
-	(*Transfer)(nil),                   // 23: kalden.v1.Transfer
-	(*GetEvidenceRequest)(nil),         // 24: kalden.v1.GetEvidenceRequest
-	(*TransferEvidence)(nil),           // 25: kalden.v1.TransferEvidence
-	(*TransferItem)(nil),               // 26: kalden.v1.TransferItem
-	(*TransferItemResult)(nil),         // 27: kalden.v1.TransferItemResult
-	(*StreamTransfersRequest)(nil),     // 28: kalden.v1.StreamTransfersRequest
-	(*StreamTransfersResponse)(nil),    // 29: kalden.v1.StreamTransfersResponse
-	(*ReadItem)(nil),                   // 30: kalden.v1.ReadItem
-	(*ReadItemResult)(nil),             // 31: kalden.v1.ReadItemResult
-	(*StreamReadsRequest)(nil),         // 32: kalden.v1.StreamReadsRequest
-	(*StreamReadsResponse)(nil),        // 33: kalden.v1.StreamReadsResponse
+	(Account_Status)(0),                // 2: kalden.v1.Account.Status
+	(Hold_State)(0),                    // 3: kalden.v1.Hold.State
+	(*Error)(nil),                      // 4: kalden.v1.Error
+	(*OpenAccountRequest)(nil),         // 5: kalden.v1.OpenAccountRequest
+	(*Account)(nil),                    // 6: kalden.v1.Account
+	(*UpdateAccountRequest)(nil),       // 7: kalden.v1.UpdateAccountRequest
+	(*BatchOpenAccountsRequest)(nil),   // 8: kalden.v1.BatchOpenAccountsRequest
+	(*OpenAccountResult)(nil),          // 9: kalden.v1.OpenAccountResult
+	(*BatchOpenAccountsResponse)(nil),  // 10: kalden.v1.BatchOpenAccountsResponse
+	(*GetAccountRequest)(nil),          // 11: kalden.v1.GetAccountRequest
+	(*ReadBalancesRequest)(nil),        // 12: kalden.v1.ReadBalancesRequest
+	(*Balance)(nil),                    // 13: kalden.v1.Balance
+	(*ReadBalancesResponse)(nil),       // 14: kalden.v1.ReadBalancesResponse
+	(*ListEntriesRequest)(nil),         // 15: kalden.v1.ListEntriesRequest
+	(*Entry)(nil),                      // 16: kalden.v1.Entry
+	(*ListEntriesResponse)(nil),        // 17: kalden.v1.ListEntriesResponse
+	(*Posting)(nil),                    // 18: kalden.v1.Posting
+	(*TransferRequest)(nil),            // 19: kalden.v1.TransferRequest
+	(*ReverseTransferRequest)(nil),     // 20: kalden.v1.ReverseTransferRequest
+	(*CreateHoldRequest)(nil),          // 21: kalden.v1.CreateHoldRequest
+	(*CaptureHoldRequest)(nil),         // 22: kalden.v1.CaptureHoldRequest
+	(*VoidHoldRequest)(nil),            // 23: kalden.v1.VoidHoldRequest
+	(*GetHoldRequest)(nil),             // 24: kalden.v1.GetHoldRequest
+	(*Hold)(nil),                       // 25: kalden.v1.Hold
+	(*TransferResult)(nil),             // 26: kalden.v1.TransferResult
+	(*BatchPostTransfersRequest)(nil),  // 27: kalden.v1.BatchPostTransfersRequest
+	(*BatchPostTransfersResponse)(nil), // 28: kalden.v1.BatchPostTransfersResponse
+	(*GetRequestRequest)(nil),          // 29: kalden.v1.GetRequestRequest
+	(*CancelRequestRequest)(nil),       // 30: kalden.v1.CancelRequestRequest
+	(*GetTransferRequest)(nil),         // 31: kalden.v1.GetTransferRequest
+	(*Transfer)(nil),                   // 32: kalden.v1.Transfer
+	(*GetEvidenceRequest)(nil),         // 33: kalden.v1.GetEvidenceRequest
+	(*TransferEvidence)(nil),           // 34: kalden.v1.TransferEvidence
+	(*TransferItem)(nil),               // 35: kalden.v1.TransferItem
+	(*TransferItemResult)(nil),         // 36: kalden.v1.TransferItemResult
+	(*StreamTransfersRequest)(nil),     // 37: kalden.v1.StreamTransfersRequest
+	(*StreamTransfersResponse)(nil),    // 38: kalden.v1.StreamTransfersResponse
+	(*ReadItem)(nil),                   // 39: kalden.v1.ReadItem
+	(*ReadItemResult)(nil),             // 40: kalden.v1.ReadItemResult
+	(*StreamReadsRequest)(nil),         // 41: kalden.v1.StreamReadsRequest
+	(*StreamReadsResponse)(nil),        // 42: kalden.v1.StreamReadsResponse
 }
 var file_kalden_v1_ledger_proto_depIdxs = []int32{
-	3,  // 0: kalden.v1.BatchOpenAccountsRequest.accounts:type_name -> kalden.v1.OpenAccountRequest
-	4,  // 1: kalden.v1.OpenAccountResult.account:type_name -> kalden.v1.Account
-	2,  // 2: kalden.v1.OpenAccountResult.error:type_name -> kalden.v1.Error
-	6,  // 3: kalden.v1.BatchOpenAccountsResponse.results:type_name -> kalden.v1.OpenAccountResult
-	10, // 4: kalden.v1.ReadBalancesResponse.balances:type_name -> kalden.v1.Balance
-	13, // 5: kalden.v1.ListEntriesResponse.entries:type_name -> kalden.v1.Entry
-	15, // 6: kalden.v1.TransferRequest.postings:type_name -> kalden.v1.Posting
-	0,  // 7: kalden.v1.TransferResult.outcome:type_name -> kalden.v1.Outcome
-	1,  // 8: kalden.v1.TransferResult.reason:type_name -> kalden.v1.Reason
-	0,  // 9: kalden.v1.TransferResult.original_outcome:type_name -> kalden.v1.Outcome
-	16, // 10: kalden.v1.BatchPostTransfersRequest.transfers:type_name -> kalden.v1.TransferRequest
-	17, // 11: kalden.v1.BatchPostTransfersResponse.results:type_name -> kalden.v1.TransferResult
-	15, // 12: kalden.v1.Transfer.postings:type_name -> kalden.v1.Posting
-	15, // 13: kalden.v1.TransferEvidence.postings:type_name -> kalden.v1.Posting
-	16, // 14: kalden.v1.TransferItem.transfer:type_name -> kalden.v1.TransferRequest
-	17, // 15: kalden.v1.TransferItemResult.result:type_name -> kalden.v1.TransferResult
-	26, // 16: kalden.v1.StreamTransfersRequest.items:type_name -> kalden.v1.TransferItem
-	27, // 17: kalden.v1.StreamTransfersResponse.results:type_name -> kalden.v1.TransferItemResult
-	8,  // 18: kalden.v1.ReadItem.get_account:type_name -> kalden.v1.GetAccountRequest
-	9,  // 19: kalden.v1.ReadItem.read_balances:type_name -> kalden.v1.ReadBalancesRequest
-	12, // 20: kalden.v1.ReadItem.list_entries:type_name -> kalden.v1.ListEntriesRequest
-	20, // 21: kalden.v1.ReadItem.get_request:type_name -> kalden.v1.GetRequestRequest
-	24, // 22: kalden.v1.ReadItem.get_evidence:type_name -> kalden.v1.GetEvidenceRequest
-	2,  // 23: kalden.v1.ReadItemResult.error:type_name -> kalden.v1.Error
-	4,  // 24: kalden.v1.ReadItemResult.account:type_name -> kalden.v1.Account
-	11, // 25: kalden.v1.ReadItemResult.balances:type_name -> kalden.v1.ReadBalancesResponse
-	14, // 26: kalden.v1.ReadItemResult.entries:type_name -> kalden.v1.ListEntriesResponse
-	17, // 27: kalden.v1.ReadItemResult.request:type_name -> kalden.v1.TransferResult
-	25, // 28: kalden.v1.ReadItemResult.evidence:type_name -> kalden.v1.TransferEvidence
-	30, // 29: kalden.v1.StreamReadsRequest.items:type_name -> kalden.v1.ReadItem
-	31, // 30: kalden.v1.StreamReadsResponse.results:type_name -> kalden.v1.ReadItemResult
-	3,  // 31: kalden.v1.Ledger.OpenAccount:input_type -> kalden.v1.OpenAccountRequest
-	5,  // 32: kalden.v1.Ledger.BatchOpenAccounts:input_type -> kalden.v1.BatchOpenAccountsRequest
-	8,  // 33: kalden.v1.Ledger.GetAccount:input_type -> kalden.v1.GetAccountRequest
-	9,  // 34: kalden.v1.Ledger.ReadBalances:input_type -> kalden.v1.ReadBalancesRequest
-	12, // 35: kalden.v1.Ledger.ListEntries:input_type -> kalden.v1.ListEntriesRequest
-	16, // 36: kalden.v1.Ledger.PostTransfer:input_type -> kalden.v1.TransferRequest
-	18, // 37: kalden.v1.Ledger.BatchPostTransfers:input_type -> kalden.v1.BatchPostTransfersRequest
-	20, // 38: kalden.v1.Ledger.GetRequest:input_type -> kalden.v1.GetRequestRequest
-	21, // 39: kalden.v1.Ledger.CancelRequest:input_type -> kalden.v1.CancelRequestRequest
-	22, // 40: kalden.v1.Ledger.GetTransfer:input_type -> kalden.v1.GetTransferRequest
-	24, // 41: kalden.v1.Ledger.GetEvidence:input_type -> kalden.v1.GetEvidenceRequest
-	28, // 42: kalden.v1.Ledger.StreamTransfers:input_type -> kalden.v1.StreamTransfersRequest
-	32, // 43: kalden.v1.Ledger.StreamReads:input_type -> kalden.v1.StreamReadsRequest
-	4,  // 44: kalden.v1.Ledger.OpenAccount:output_type -> kalden.v1.Account
-	7,  // 45: kalden.v1.Ledger.BatchOpenAccounts:output_type -> kalden.v1.BatchOpenAccountsResponse
-	4,  // 46: kalden.v1.Ledger.GetAccount:output_type -> kalden.v1.Account
-	11, // 47: kalden.v1.Ledger.ReadBalances:output_type -> kalden.v1.ReadBalancesResponse
-	14, // 48: kalden.v1.Ledger.ListEntries:output_type -> kalden.v1.ListEntriesResponse
-	17, // 49: kalden.v1.Ledger.PostTransfer:output_type -> kalden.v1.TransferResult
-	19, // 50: kalden.v1.Ledger.BatchPostTransfers:output_type -> kalden.v1.BatchPostTransfersResponse
-	17, // 51: kalden.v1.Ledger.GetRequest:output_type -> kalden.v1.TransferResult
-	17, // 52: kalden.v1.Ledger.CancelRequest:output_type -> kalden.v1.TransferResult
-	23, // 53: kalden.v1.Ledger.GetTransfer:output_type -> kalden.v1.Transfer
-	25, // 54: kalden.v1.Ledger.GetEvidence:output_type -> kalden.v1.TransferEvidence
-	29, // 55: kalden.v1.Ledger.StreamTransfers:output_type -> kalden.v1.StreamTransfersResponse
-	33, // 56: kalden.v1.Ledger.StreamReads:output_type -> kalden.v1.StreamReadsResponse
-	44, // [44:57] is the sub-list for method output_type
-	31, // [31:44] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	2,  // 0: kalden.v1.Account.status:type_name -> kalden.v1.Account.Status
+	2,  // 1: kalden.v1.UpdateAccountRequest.status:type_name -> kalden.v1.Account.Status
+	5,  // 2: kalden.v1.BatchOpenAccountsRequest.accounts:type_name -> kalden.v1.OpenAccountRequest
+	6,  // 3: kalden.v1.OpenAccountResult.account:type_name -> kalden.v1.Account
+	4,  // 4: kalden.v1.OpenAccountResult.error:type_name -> kalden.v1.Error
+	9,  // 5: kalden.v1.BatchOpenAccountsResponse.results:type_name -> kalden.v1.OpenAccountResult
+	13, // 6: kalden.v1.ReadBalancesResponse.balances:type_name -> kalden.v1.Balance
+	16, // 7: kalden.v1.ListEntriesResponse.entries:type_name -> kalden.v1.Entry
+	18, // 8: kalden.v1.TransferRequest.postings:type_name -> kalden.v1.Posting
+	3,  // 9: kalden.v1.Hold.state:type_name -> kalden.v1.Hold.State
+	0,  // 10: kalden.v1.TransferResult.outcome:type_name -> kalden.v1.Outcome
+	1,  // 11: kalden.v1.TransferResult.reason:type_name -> kalden.v1.Reason
+	0,  // 12: kalden.v1.TransferResult.original_outcome:type_name -> kalden.v1.Outcome
+	19, // 13: kalden.v1.BatchPostTransfersRequest.transfers:type_name -> kalden.v1.TransferRequest
+	26, // 14: kalden.v1.BatchPostTransfersResponse.results:type_name -> kalden.v1.TransferResult
+	18, // 15: kalden.v1.Transfer.postings:type_name -> kalden.v1.Posting
+	18, // 16: kalden.v1.TransferEvidence.postings:type_name -> kalden.v1.Posting
+	19, // 17: kalden.v1.TransferItem.transfer:type_name -> kalden.v1.TransferRequest
+	21, // 18: kalden.v1.TransferItem.create_hold:type_name -> kalden.v1.CreateHoldRequest
+	22, // 19: kalden.v1.TransferItem.capture_hold:type_name -> kalden.v1.CaptureHoldRequest
+	23, // 20: kalden.v1.TransferItem.void_hold:type_name -> kalden.v1.VoidHoldRequest
+	20, // 21: kalden.v1.TransferItem.reverse_transfer:type_name -> kalden.v1.ReverseTransferRequest
+	7,  // 22: kalden.v1.TransferItem.update_account:type_name -> kalden.v1.UpdateAccountRequest
+	26, // 23: kalden.v1.TransferItemResult.result:type_name -> kalden.v1.TransferResult
+	35, // 24: kalden.v1.StreamTransfersRequest.items:type_name -> kalden.v1.TransferItem
+	36, // 25: kalden.v1.StreamTransfersResponse.results:type_name -> kalden.v1.TransferItemResult
+	11, // 26: kalden.v1.ReadItem.get_account:type_name -> kalden.v1.GetAccountRequest
+	12, // 27: kalden.v1.ReadItem.read_balances:type_name -> kalden.v1.ReadBalancesRequest
+	15, // 28: kalden.v1.ReadItem.list_entries:type_name -> kalden.v1.ListEntriesRequest
+	29, // 29: kalden.v1.ReadItem.get_request:type_name -> kalden.v1.GetRequestRequest
+	33, // 30: kalden.v1.ReadItem.get_evidence:type_name -> kalden.v1.GetEvidenceRequest
+	24, // 31: kalden.v1.ReadItem.get_hold:type_name -> kalden.v1.GetHoldRequest
+	31, // 32: kalden.v1.ReadItem.get_transfer:type_name -> kalden.v1.GetTransferRequest
+	4,  // 33: kalden.v1.ReadItemResult.error:type_name -> kalden.v1.Error
+	6,  // 34: kalden.v1.ReadItemResult.account:type_name -> kalden.v1.Account
+	14, // 35: kalden.v1.ReadItemResult.balances:type_name -> kalden.v1.ReadBalancesResponse
+	17, // 36: kalden.v1.ReadItemResult.entries:type_name -> kalden.v1.ListEntriesResponse
+	26, // 37: kalden.v1.ReadItemResult.request:type_name -> kalden.v1.TransferResult
+	34, // 38: kalden.v1.ReadItemResult.evidence:type_name -> kalden.v1.TransferEvidence
+	25, // 39: kalden.v1.ReadItemResult.hold:type_name -> kalden.v1.Hold
+	32, // 40: kalden.v1.ReadItemResult.transfer:type_name -> kalden.v1.Transfer
+	39, // 41: kalden.v1.StreamReadsRequest.items:type_name -> kalden.v1.ReadItem
+	40, // 42: kalden.v1.StreamReadsResponse.results:type_name -> kalden.v1.ReadItemResult
+	5,  // 43: kalden.v1.Ledger.OpenAccount:input_type -> kalden.v1.OpenAccountRequest
+	8,  // 44: kalden.v1.Ledger.BatchOpenAccounts:input_type -> kalden.v1.BatchOpenAccountsRequest
+	7,  // 45: kalden.v1.Ledger.UpdateAccount:input_type -> kalden.v1.UpdateAccountRequest
+	11, // 46: kalden.v1.Ledger.GetAccount:input_type -> kalden.v1.GetAccountRequest
+	12, // 47: kalden.v1.Ledger.ReadBalances:input_type -> kalden.v1.ReadBalancesRequest
+	15, // 48: kalden.v1.Ledger.ListEntries:input_type -> kalden.v1.ListEntriesRequest
+	19, // 49: kalden.v1.Ledger.PostTransfer:input_type -> kalden.v1.TransferRequest
+	27, // 50: kalden.v1.Ledger.BatchPostTransfers:input_type -> kalden.v1.BatchPostTransfersRequest
+	20, // 51: kalden.v1.Ledger.ReverseTransfer:input_type -> kalden.v1.ReverseTransferRequest
+	21, // 52: kalden.v1.Ledger.CreateHold:input_type -> kalden.v1.CreateHoldRequest
+	22, // 53: kalden.v1.Ledger.CaptureHold:input_type -> kalden.v1.CaptureHoldRequest
+	23, // 54: kalden.v1.Ledger.VoidHold:input_type -> kalden.v1.VoidHoldRequest
+	24, // 55: kalden.v1.Ledger.GetHold:input_type -> kalden.v1.GetHoldRequest
+	29, // 56: kalden.v1.Ledger.GetRequest:input_type -> kalden.v1.GetRequestRequest
+	30, // 57: kalden.v1.Ledger.CancelRequest:input_type -> kalden.v1.CancelRequestRequest
+	31, // 58: kalden.v1.Ledger.GetTransfer:input_type -> kalden.v1.GetTransferRequest
+	33, // 59: kalden.v1.Ledger.GetEvidence:input_type -> kalden.v1.GetEvidenceRequest
+	37, // 60: kalden.v1.Ledger.StreamTransfers:input_type -> kalden.v1.StreamTransfersRequest
+	41, // 61: kalden.v1.Ledger.StreamReads:input_type -> kalden.v1.StreamReadsRequest
+	6,  // 62: kalden.v1.Ledger.OpenAccount:output_type -> kalden.v1.Account
+	10, // 63: kalden.v1.Ledger.BatchOpenAccounts:output_type -> kalden.v1.BatchOpenAccountsResponse
+	26, // 64: kalden.v1.Ledger.UpdateAccount:output_type -> kalden.v1.TransferResult
+	6,  // 65: kalden.v1.Ledger.GetAccount:output_type -> kalden.v1.Account
+	14, // 66: kalden.v1.Ledger.ReadBalances:output_type -> kalden.v1.ReadBalancesResponse
+	17, // 67: kalden.v1.Ledger.ListEntries:output_type -> kalden.v1.ListEntriesResponse
+	26, // 68: kalden.v1.Ledger.PostTransfer:output_type -> kalden.v1.TransferResult
+	28, // 69: kalden.v1.Ledger.BatchPostTransfers:output_type -> kalden.v1.BatchPostTransfersResponse
+	26, // 70: kalden.v1.Ledger.ReverseTransfer:output_type -> kalden.v1.TransferResult
+	26, // 71: kalden.v1.Ledger.CreateHold:output_type -> kalden.v1.TransferResult
+	26, // 72: kalden.v1.Ledger.CaptureHold:output_type -> kalden.v1.TransferResult
+	26, // 73: kalden.v1.Ledger.VoidHold:output_type -> kalden.v1.TransferResult
+	25, // 74: kalden.v1.Ledger.GetHold:output_type -> kalden.v1.Hold
+	26, // 75: kalden.v1.Ledger.GetRequest:output_type -> kalden.v1.TransferResult
+	26, // 76: kalden.v1.Ledger.CancelRequest:output_type -> kalden.v1.TransferResult
+	32, // 77: kalden.v1.Ledger.GetTransfer:output_type -> kalden.v1.Transfer
+	34, // 78: kalden.v1.Ledger.GetEvidence:output_type -> kalden.v1.TransferEvidence
+	38, // 79: kalden.v1.Ledger.StreamTransfers:output_type -> kalden.v1.StreamTransfersResponse
+	42, // 80: kalden.v1.Ledger.StreamReads:output_type -> kalden.v1.StreamReadsResponse
+	62, // [62:81] is the sub-list for method output_type
+	43, // [43:62] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_ledger_proto_init() }
@@ -2689,29 +3737,35 @@ func file_kalden_v1_ledger_proto_init() {
 	if File_kalden_v1_ledger_proto != nil {
 		return
 	}
-	file_kalden_v1_ledger_proto_msgTypes[4].OneofWrappers = []any{}
-	file_kalden_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{
+	file_kalden_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{}
+	file_kalden_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
+	file_kalden_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
+	file_kalden_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{
 		(*ReadItem_GetAccount)(nil),
 		(*ReadItem_ReadBalances)(nil),
 		(*ReadItem_ListEntries)(nil),
 		(*ReadItem_GetRequest)(nil),
 		(*ReadItem_GetEvidence)(nil),
+		(*ReadItem_GetHold)(nil),
+		(*ReadItem_GetTransfer)(nil),
 	}
-	file_kalden_v1_ledger_proto_msgTypes[29].OneofWrappers = []any{
+	file_kalden_v1_ledger_proto_msgTypes[36].OneofWrappers = []any{
 		(*ReadItemResult_Error)(nil),
 		(*ReadItemResult_Account)(nil),
 		(*ReadItemResult_Balances)(nil),
 		(*ReadItemResult_Entries)(nil),
 		(*ReadItemResult_Request)(nil),
 		(*ReadItemResult_Evidence)(nil),
+		(*ReadItemResult_Hold)(nil),
+		(*ReadItemResult_Transfer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_ledger_proto_rawDesc), len(file_kalden_v1_ledger_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   32,
+			NumEnums:      4,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,11 +21,17 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Ledger_OpenAccount_FullMethodName        = "/kalden.v1.Ledger/OpenAccount"
 	Ledger_BatchOpenAccounts_FullMethodName  = "/kalden.v1.Ledger/BatchOpenAccounts"
+	Ledger_UpdateAccount_FullMethodName      = "/kalden.v1.Ledger/UpdateAccount"
 	Ledger_GetAccount_FullMethodName         = "/kalden.v1.Ledger/GetAccount"
 	Ledger_ReadBalances_FullMethodName       = "/kalden.v1.Ledger/ReadBalances"
 	Ledger_ListEntries_FullMethodName        = "/kalden.v1.Ledger/ListEntries"
 	Ledger_PostTransfer_FullMethodName       = "/kalden.v1.Ledger/PostTransfer"
 	Ledger_BatchPostTransfers_FullMethodName = "/kalden.v1.Ledger/BatchPostTransfers"
+	Ledger_ReverseTransfer_FullMethodName    = "/kalden.v1.Ledger/ReverseTransfer"
+	Ledger_CreateHold_FullMethodName         = "/kalden.v1.Ledger/CreateHold"
+	Ledger_CaptureHold_FullMethodName        = "/kalden.v1.Ledger/CaptureHold"
+	Ledger_VoidHold_FullMethodName           = "/kalden.v1.Ledger/VoidHold"
+	Ledger_GetHold_FullMethodName            = "/kalden.v1.Ledger/GetHold"
 	Ledger_GetRequest_FullMethodName         = "/kalden.v1.Ledger/GetRequest"
 	Ledger_CancelRequest_FullMethodName      = "/kalden.v1.Ledger/CancelRequest"
 	Ledger_GetTransfer_FullMethodName        = "/kalden.v1.Ledger/GetTransfer"
@@ -38,7 +44,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Ledger opens accounts, posts transfers and reads balances, statements and evidence.
+// Ledger opens and changes accounts, posts transfers, holds and reversals, and reads balances, statements and evidence.
 //
 // Amounts are whole minor units; JSON with a fraction or an exponent, such as "25.00", is refused.
 // Timestamps are nanoseconds since the Unix epoch, issued by the cluster. In a request, one from 1,000
@@ -50,6 +56,8 @@ type LedgerClient interface {
 	OpenAccount(ctx context.Context, in *OpenAccountRequest, opts ...grpc.CallOption) (*Account, error)
 	// Opens up to 10,000 accounts, each independently.
 	BatchOpenAccounts(ctx context.Context, in *BatchOpenAccountsRequest, opts ...grpc.CallOption) (*BatchOpenAccountsResponse, error)
+	// Changes the overdraft limit or the status of an account, at the commit timestamp of the result.
+	UpdateAccount(ctx context.Context, in *UpdateAccountRequest, opts ...grpc.CallOption) (*TransferResult, error)
 	// Reads an account and its balance.
 	GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*Account, error)
 	// Reads up to 10,000 balances at one snapshot.
@@ -63,15 +71,25 @@ type LedgerClient interface {
 	PostTransfer(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*TransferResult, error)
 	// Posts up to 10,000 transfers, each independently and in no particular order.
 	BatchPostTransfers(ctx context.Context, in *BatchPostTransfersRequest, opts ...grpc.CallOption) (*BatchPostTransfersResponse, error)
+	// Posts the inverse of a committed transfer or capture, at most once.
+	ReverseTransfer(ctx context.Context, in *ReverseTransferRequest, opts ...grpc.CallOption) (*TransferResult, error)
+	// Reserves funds of the debit account. The transfer_id of the result is the ID of the hold.
+	CreateHold(ctx context.Context, in *CreateHoldRequest, opts ...grpc.CallOption) (*TransferResult, error)
+	// Moves money from the debit account of a pending hold to its credit account.
+	CaptureHold(ctx context.Context, in *CaptureHoldRequest, opts ...grpc.CallOption) (*TransferResult, error)
+	// Releases the remainder of a pending hold.
+	VoidHold(ctx context.Context, in *VoidHoldRequest, opts ...grpc.CallOption) (*TransferResult, error)
+	// Reads a hold.
+	GetHold(ctx context.Context, in *GetHoldRequest, opts ...grpc.CallOption) (*Hold, error)
 	// Looks up the outcome of one of the caller's request keys.
 	GetRequest(ctx context.Context, in *GetRequestRequest, opts ...grpc.CallOption) (*TransferResult, error)
 	// Makes the outcome of a request key final: the existing final outcome, otherwise CANCELLED.
 	CancelRequest(ctx context.Context, in *CancelRequestRequest, opts ...grpc.CallOption) (*TransferResult, error)
-	// Reads a committed transfer.
+	// Reads a committed transfer, capture or reversal.
 	GetTransfer(ctx context.Context, in *GetTransferRequest, opts ...grpc.CallOption) (*Transfer, error)
 	// Reads the signed record of a committed transfer.
 	GetEvidence(ctx context.Context, in *GetEvidenceRequest, opts ...grpc.CallOption) (*TransferEvidence, error)
-	// Posts transfers in batches. Every item gets one result, as soon as it is known and in any order.
+	// Executes requests with a request key in batches. Every item gets one result, as soon as it is known and in any order.
 	StreamTransfers(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StreamTransfersRequest, StreamTransfersResponse], error)
 	// Executes reads in batches. Every item gets one result, as soon as it is known and in any order.
 	StreamReads(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StreamReadsRequest, StreamReadsResponse], error)
@@ -99,6 +117,16 @@ func (c *ledgerClient) BatchOpenAccounts(ctx context.Context, in *BatchOpenAccou
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BatchOpenAccountsResponse)
 	err := c.cc.Invoke(ctx, Ledger_BatchOpenAccounts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) UpdateAccount(ctx context.Context, in *UpdateAccountRequest, opts ...grpc.CallOption) (*TransferResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TransferResult)
+	err := c.cc.Invoke(ctx, Ledger_UpdateAccount_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -149,6 +177,56 @@ func (c *ledgerClient) BatchPostTransfers(ctx context.Context, in *BatchPostTran
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BatchPostTransfersResponse)
 	err := c.cc.Invoke(ctx, Ledger_BatchPostTransfers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ReverseTransfer(ctx context.Context, in *ReverseTransferRequest, opts ...grpc.CallOption) (*TransferResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TransferResult)
+	err := c.cc.Invoke(ctx, Ledger_ReverseTransfer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) CreateHold(ctx context.Context, in *CreateHoldRequest, opts ...grpc.CallOption) (*TransferResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TransferResult)
+	err := c.cc.Invoke(ctx, Ledger_CreateHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) CaptureHold(ctx context.Context, in *CaptureHoldRequest, opts ...grpc.CallOption) (*TransferResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TransferResult)
+	err := c.cc.Invoke(ctx, Ledger_CaptureHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) VoidHold(ctx context.Context, in *VoidHoldRequest, opts ...grpc.CallOption) (*TransferResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TransferResult)
+	err := c.cc.Invoke(ctx, Ledger_VoidHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) GetHold(ctx context.Context, in *GetHoldRequest, opts ...grpc.CallOption) (*Hold, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Hold)
+	err := c.cc.Invoke(ctx, Ledger_GetHold_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -225,7 +303,7 @@ type Ledger_StreamReadsClient = grpc.BidiStreamingClient[StreamReadsRequest, Str
 // All implementations must embed UnimplementedLedgerServer
 // for forward compatibility.
 //
-// Ledger opens accounts, posts transfers and reads balances, statements and evidence.
+// Ledger opens and changes accounts, posts transfers, holds and reversals, and reads balances, statements and evidence.
 //
 // Amounts are whole minor units; JSON with a fraction or an exponent, such as "25.00", is refused.
 // Timestamps are nanoseconds since the Unix epoch, issued by the cluster. In a request, one from 1,000
@@ -237,6 +315,8 @@ type LedgerServer interface {
 	OpenAccount(context.Context, *OpenAccountRequest) (*Account, error)
 	// Opens up to 10,000 accounts, each independently.
 	BatchOpenAccounts(context.Context, *BatchOpenAccountsRequest) (*BatchOpenAccountsResponse, error)
+	// Changes the overdraft limit or the status of an account, at the commit timestamp of the result.
+	UpdateAccount(context.Context, *UpdateAccountRequest) (*TransferResult, error)
 	// Reads an account and its balance.
 	GetAccount(context.Context, *GetAccountRequest) (*Account, error)
 	// Reads up to 10,000 balances at one snapshot.
@@ -250,15 +330,25 @@ type LedgerServer interface {
 	PostTransfer(context.Context, *TransferRequest) (*TransferResult, error)
 	// Posts up to 10,000 transfers, each independently and in no particular order.
 	BatchPostTransfers(context.Context, *BatchPostTransfersRequest) (*BatchPostTransfersResponse, error)
+	// Posts the inverse of a committed transfer or capture, at most once.
+	ReverseTransfer(context.Context, *ReverseTransferRequest) (*TransferResult, error)
+	// Reserves funds of the debit account. The transfer_id of the result is the ID of the hold.
+	CreateHold(context.Context, *CreateHoldRequest) (*TransferResult, error)
+	// Moves money from the debit account of a pending hold to its credit account.
+	CaptureHold(context.Context, *CaptureHoldRequest) (*TransferResult, error)
+	// Releases the remainder of a pending hold.
+	VoidHold(context.Context, *VoidHoldRequest) (*TransferResult, error)
+	// Reads a hold.
+	GetHold(context.Context, *GetHoldRequest) (*Hold, error)
 	// Looks up the outcome of one of the caller's request keys.
 	GetRequest(context.Context, *GetRequestRequest) (*TransferResult, error)
 	// Makes the outcome of a request key final: the existing final outcome, otherwise CANCELLED.
 	CancelRequest(context.Context, *CancelRequestRequest) (*TransferResult, error)
-	// Reads a committed transfer.
+	// Reads a committed transfer, capture or reversal.
 	GetTransfer(context.Context, *GetTransferRequest) (*Transfer, error)
 	// Reads the signed record of a committed transfer.
 	GetEvidence(context.Context, *GetEvidenceRequest) (*TransferEvidence, error)
-	// Posts transfers in batches. Every item gets one result, as soon as it is known and in any order.
+	// Executes requests with a request key in batches. Every item gets one result, as soon as it is known and in any order.
 	StreamTransfers(grpc.BidiStreamingServer[StreamTransfersRequest, StreamTransfersResponse]) error
 	// Executes reads in batches. Every item gets one result, as soon as it is known and in any order.
 	StreamReads(grpc.BidiStreamingServer[StreamReadsRequest, StreamReadsResponse]) error
@@ -278,6 +368,9 @@ func (UnimplementedLedgerServer) OpenAccount(context.Context, *OpenAccountReques
 func (UnimplementedLedgerServer) BatchOpenAccounts(context.Context, *BatchOpenAccountsRequest) (*BatchOpenAccountsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method BatchOpenAccounts not implemented")
 }
+func (UnimplementedLedgerServer) UpdateAccount(context.Context, *UpdateAccountRequest) (*TransferResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateAccount not implemented")
+}
 func (UnimplementedLedgerServer) GetAccount(context.Context, *GetAccountRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAccount not implemented")
 }
@@ -292,6 +385,21 @@ func (UnimplementedLedgerServer) PostTransfer(context.Context, *TransferRequest)
 }
 func (UnimplementedLedgerServer) BatchPostTransfers(context.Context, *BatchPostTransfersRequest) (*BatchPostTransfersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method BatchPostTransfers not implemented")
+}
+func (UnimplementedLedgerServer) ReverseTransfer(context.Context, *ReverseTransferRequest) (*TransferResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReverseTransfer not implemented")
+}
+func (UnimplementedLedgerServer) CreateHold(context.Context, *CreateHoldRequest) (*TransferResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateHold not implemented")
+}
+func (UnimplementedLedgerServer) CaptureHold(context.Context, *CaptureHoldRequest) (*TransferResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method CaptureHold not implemented")
+}
+func (UnimplementedLedgerServer) VoidHold(context.Context, *VoidHoldRequest) (*TransferResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method VoidHold not implemented")
+}
+func (UnimplementedLedgerServer) GetHold(context.Context, *GetHoldRequest) (*Hold, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetHold not implemented")
 }
 func (UnimplementedLedgerServer) GetRequest(context.Context, *GetRequestRequest) (*TransferResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRequest not implemented")
@@ -364,6 +472,24 @@ func _Ledger_BatchOpenAccounts_Handler(srv interface{}, ctx context.Context, dec
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).BatchOpenAccounts(ctx, req.(*BatchOpenAccountsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_UpdateAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateAccountRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).UpdateAccount(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_UpdateAccount_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).UpdateAccount(ctx, req.(*UpdateAccountRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -454,6 +580,96 @@ func _Ledger_BatchPostTransfers_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).BatchPostTransfers(ctx, req.(*BatchPostTransfersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ReverseTransfer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReverseTransferRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ReverseTransfer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ReverseTransfer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ReverseTransfer(ctx, req.(*ReverseTransferRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_CreateHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).CreateHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_CreateHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).CreateHold(ctx, req.(*CreateHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_CaptureHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CaptureHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).CaptureHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_CaptureHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).CaptureHold(ctx, req.(*CaptureHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_VoidHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VoidHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).VoidHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_VoidHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).VoidHold(ctx, req.(*VoidHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_GetHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).GetHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_GetHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).GetHold(ctx, req.(*GetHoldRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -560,6 +776,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Ledger_BatchOpenAccounts_Handler,
 		},
 		{
+			MethodName: "UpdateAccount",
+			Handler:    _Ledger_UpdateAccount_Handler,
+		},
+		{
 			MethodName: "GetAccount",
 			Handler:    _Ledger_GetAccount_Handler,
 		},
@@ -578,6 +798,26 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "BatchPostTransfers",
 			Handler:    _Ledger_BatchPostTransfers_Handler,
+		},
+		{
+			MethodName: "ReverseTransfer",
+			Handler:    _Ledger_ReverseTransfer_Handler,
+		},
+		{
+			MethodName: "CreateHold",
+			Handler:    _Ledger_CreateHold_Handler,
+		},
+		{
+			MethodName: "CaptureHold",
+			Handler:    _Ledger_CaptureHold_Handler,
+		},
+		{
+			MethodName: "VoidHold",
+			Handler:    _Ledger_VoidHold_Handler,
+		},
+		{
+			MethodName: "GetHold",
+			Handler:    _Ledger_GetHold_Handler,
 		},
 		{
 			MethodName: "GetRequest",

@@ -34,6 +34,9 @@ func NewOpenAccountCall(caller string, request *kaldenv1.OpenAccountRequest) Cal
 	if err == nil {
 		err = validateCurrency(request.Currency)
 	}
+	if err == nil && (request.OverdraftLimit != 0 || request.OriginalTime != "") {
+		err = newFieldError("overdraft_limit=%d and original_time=%s are not supported", request.OverdraftLimit, quoteValue(request.OriginalTime))
+	}
 	if err != nil {
 		return &rejectedCall[*kaldenv1.Account]{err: err}
 	}

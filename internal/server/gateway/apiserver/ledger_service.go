@@ -23,6 +23,12 @@ var ledgerRoles = map[string]config.Role{
 	kaldenv1.Ledger_ReadBalances_FullMethodName:       config.RoleRead,
 	kaldenv1.Ledger_ListEntries_FullMethodName:        config.RoleRead,
 	kaldenv1.Ledger_GetTransfer_FullMethodName:        config.RoleRead,
+	kaldenv1.Ledger_GetHold_FullMethodName:            config.RoleRead,
+	kaldenv1.Ledger_CreateHold_FullMethodName:         config.RolePost,
+	kaldenv1.Ledger_CaptureHold_FullMethodName:        config.RolePost,
+	kaldenv1.Ledger_VoidHold_FullMethodName:           config.RolePost,
+	kaldenv1.Ledger_ReverseTransfer_FullMethodName:    config.RolePost,
+	kaldenv1.Ledger_UpdateAccount_FullMethodName:      config.RoleAdmin,
 	kaldenv1.Ledger_GetEvidence_FullMethodName:        config.RoleRead,
 }
 
