@@ -77,3 +77,10 @@ func newProgressBar(total int64, description string) *progressbar.ProgressBar {
 }
 
 func isTerminal() bool { return term.IsTerminal(int(os.Stderr.Fd())) }
+
+// printIfSet prints a row of a table unless value is the zero value.
+func printIfSet[T comparable](output io.Writer, label string, value T) {
+	if value != *new(T) {
+		fmt.Fprintf(output, "%s\t%v\n", label, value)
+	}
+}

@@ -103,9 +103,13 @@ func printExportSummary(output io.Writer, report *verifier.Report) {
 	fmt.Fprintf(output, "VERIFIED: this is the ledger that the bank signed as complete up to %s.\n\n", formatTimestamp(report.Timestamp))
 	fmt.Fprintf(output, "It has %d records: %d transfers, %d account openings and %d key changes.\n",
 		report.TreeSize, report.TransferCount, report.AccountCount, report.KeyChangeCount)
+	if report.HoldCount+report.UpdateCount > 0 {
+		fmt.Fprintf(output, "The others are %d holds, %d voids or expiries, and %d account updates.\n", report.HoldCount, report.ReleaseCount, report.UpdateCount)
+	}
 	fmt.Fprintln(output, "- Every record was signed with a key that the bank's key vouches for.")
 	fmt.Fprintln(output, "- No record was changed, removed, reordered or added after the bank signed the ledger.")
-	fmt.Fprintln(output, "- No request was applied twice, and no account ever went beyond its limit.")
+	fmt.Fprintln(output, "- No request was applied twice, no transfer was reversed twice, and no record broke a freeze, a closure or a hold.")
+	fmt.Fprintf(output, "- No debit went beyond its account's limit, apart from forced transfers (%d).\n", report.ForcedCount)
 	for _, currency := range report.Currencies {
 		fmt.Fprintf(output, "- The balances in %q add up to zero (accounts: %d).\n", currency.Currency, currency.AccountCount)
 	}
@@ -128,8 +132,8 @@ func printExportSummary(output io.Writer, report *verifier.Report) {
 }
 
 func printStatement(output io.Writer, statement *verifier.Statement) {
-	fmt.Fprintf(output, "\nAccount %q has %d entries and a balance of %d, in minor units of %q.\n\n",
-		statement.AccountID, len(statement.Entries), statement.Balance, statement.Currency)
+	fmt.Fprintf(output, "\nAccount %q has %d entries and a balance of %d, in minor units of %q. It is %s, with %d held.\n\n",
+		statement.AccountID, len(statement.Entries), statement.Balance, statement.Currency, statement.Status, statement.Held)
 	fmt.Fprintln(output, "ENTRY\tCOMMITTED\tTRANSFER\tAMOUNT\tBALANCE\tVALUE DATE\tREFERENCE")
 	for _, entry := range statement.Entries {
 		fmt.Fprintf(output, "%d\t%s\t%d\t%+d\t%d\t%q\t%q\n", entry.SequenceNumber, formatTimestamp(entry.CommitTimestamp),
@@ -139,16 +143,19 @@ func printStatement(output io.Writer, statement *verifier.Statement) {
 
 // receiptSummary is the JSON output for a verified receipt.
 type receiptSummary struct {
-	Index           uint64             `json:"index,string"`
-	TreeSize        uint64             `json:"tree_size,string"`
-	Type            string             `json:"type"`
-	TransferID      uint64             `json:"transfer_id,string"`
-	CommitTimestamp uint64             `json:"commit_timestamp,string"`
-	KeyID           evidence.KeyID     `json:"key_id,string"`
-	Caller          string             `json:"caller"`
-	RequestDigest   []byte             `json:"request_digest"`
-	Transfer        *evidence.Transfer `json:"transfer,omitempty"`
-	Account         *evidence.Opening  `json:"account,omitempty"`
+	Index           uint64                  `json:"index,string"`
+	TreeSize        uint64                  `json:"tree_size,string"`
+	Type            string                  `json:"type"`
+	TransferID      uint64                  `json:"transfer_id,string"`
+	CommitTimestamp uint64                  `json:"commit_timestamp,string"`
+	KeyID           evidence.KeyID          `json:"key_id,string"`
+	Caller          string                  `json:"caller"`
+	RequestDigest   []byte                  `json:"request_digest"`
+	Transfer        *evidence.Transfer      `json:"transfer,omitempty"`
+	Account         *evidence.Opening       `json:"account,omitempty"`
+	Hold            *evidence.Hold          `json:"hold,omitempty"`
+	Release         *evidence.Release       `json:"release,omitempty"`
+	Update          *evidence.AccountUpdate `json:"update,omitempty"`
 }
 
 func verifyReceipt(command *cobra.Command, path string, rootKey ed25519.PublicKey) error {
@@ -164,23 +171,54 @@ func verifyReceipt(command *cobra.Command, path string, rootKey ed25519.PublicKe
 	summary := receiptSummary{
 		Index: receipt.Index, TreeSize: receipt.Checkpoint.TreeSize, Type: leaf.Type.String(), TransferID: leaf.TransferID,
 		CommitTimestamp: leaf.CommitTimestamp, KeyID: leaf.KeyID, Caller: leaf.Caller, RequestDigest: leaf.RequestDigest[:],
+		Hold: leaf.Hold, Release: leaf.Release, Update: leaf.Update,
 	}
-	var details []string
 	switch leaf.Type {
 	case evidence.TypeTransfer:
 		summary.Transfer = &leaf.Transfer
-		for _, posting := range leaf.Transfer.Postings {
-			details = append(details, fmt.Sprintf("Posting\t%d minor units of %q from %q to %q", posting.Amount, posting.Currency, posting.DebitAccountID, posting.CreditAccountID))
-		}
-		details = append(details, fmt.Sprintf("Value date\t%q\nReference\t%q", leaf.Transfer.ValueDate, leaf.Transfer.Reference))
 	case evidence.TypeOpening:
 		summary.Account = &leaf.Opening
-		details = append(details, fmt.Sprintf("Opened account\t%q in %q, allow_negative=%t", leaf.Opening.AccountID, leaf.Opening.Currency, leaf.Opening.AllowNegative))
-	case evidence.TypeKeyChange:
-		details = append(details, fmt.Sprintf("Key change\t%s key %s of %q", leaf.KeyChange.Action, leaf.KeyID, leaf.KeyChange.Name))
 	}
 	return printResult(command, summary, func(output io.Writer) {
 		fmt.Fprintf(output, "VERIFIED: this record committed. It is record %d of the %d in the ledger that the bank signed.\n\n", summary.Index, summary.TreeSize)
-		fmt.Fprintf(output, "Transfer ID\t%d\nCommitted\t%s\nRequested by\t%q\n%s\n", leaf.TransferID, formatTimestamp(leaf.CommitTimestamp), leaf.Caller, strings.Join(details, "\n"))
+		fmt.Fprintf(output, "Transfer ID\t%d\nCommitted\t%s\nRequested by\t%q\n", leaf.TransferID, formatTimestamp(leaf.CommitTimestamp), leaf.Caller)
+		printRecordBody(output, &leaf.Record)
 	})
+}
+
+func formatPosting(posting evidence.Posting) string {
+	return fmt.Sprintf("%d minor units of %q from %q to %q", posting.Amount, posting.Currency, posting.DebitAccountID, posting.CreditAccountID)
+}
+
+func printRecordBody(output io.Writer, record *evidence.Record) {
+	switch transfer, opening := &record.Transfer, &record.Opening; record.Type {
+	case evidence.TypeTransfer:
+		for _, posting := range transfer.Postings {
+			fmt.Fprintf(output, "Posting\t%s\n", formatPosting(posting))
+		}
+		fmt.Fprintf(output, "Value date\t%q\nReference\t%q\n", transfer.ValueDate, transfer.Reference)
+		printIfSet(output, "Forced", transfer.Force)
+		printIfSet(output, "Reverses", transfer.Reverses)
+		printIfSet(output, "Original time", transfer.OriginalTime)
+		if capture := transfer.Capture; capture != nil {
+			fmt.Fprintf(output, "Captures hold\t%d, of which %d stay held\n", capture.HoldID, capture.Remaining)
+		}
+	case evidence.TypeOpening:
+		fmt.Fprintf(output, "Opened account\t%q in %q, allow_negative=%t\n", opening.AccountID, opening.Currency, opening.AllowNegative)
+		printIfSet(output, "Overdraft limit", opening.OverdraftLimit)
+		printIfSet(output, "Original time", opening.OriginalTime)
+	case evidence.TypeHold:
+		fmt.Fprintf(output, "Hold, not a payment\t%s\nExpires\t%s\nReference\t%q\n",
+			formatPosting(record.Hold.Posting), formatTimestamp(record.Hold.GetExpireTimestamp(record.TransferID)), record.Hold.Reference)
+	case evidence.TypeVoid, evidence.TypeExpiry:
+		fmt.Fprintf(output, "Released\t%d minor units of hold %d on %q, by a %s\n", record.Release.Released, record.Release.HoldID, record.Release.DebitAccountID, record.Type)
+	case evidence.TypeAccountUpdate:
+		fmt.Fprintf(output, "Updated account\t%q\n", record.Update.AccountID)
+		printIfSet(output, "Status", record.Update.Status)
+		if limit := record.Update.OverdraftLimit; limit != nil {
+			fmt.Fprintf(output, "Overdraft limit\t%d\n", *limit)
+		}
+	case evidence.TypeKeyChange:
+		fmt.Fprintf(output, "Key change\t%s key %s of %q\n", record.KeyChange.Action, record.KeyID, record.KeyChange.Name)
+	}
 }

@@ -16,13 +16,17 @@ type bundleResult struct {
 	first               evidence.Leaf
 	lastCommitTimestamp uint64
 	// events holds those of the current record, and eventGroups those of the earlier ones.
-	events      []byte
-	eventGroups *eventGroups
-	counts      Counts
-	// opening and statementEntries are those of Options.StatementAccountID, without running balances.
-	opening          *evidence.Opening
-	statementEntries []StatementEntry
-	entryBuffer      []evidence.Entry
+	events           []byte
+	eventGroups      *eventGroups
+	counts           Counts
+	statementEffects []statementEffect
+	effectBuffer     []evidence.Effect
+}
+
+// statementEffect is an effect on Options.StatementAccountID. entry has no sequence number or running balance yet.
+type statementEffect struct {
+	effect evidence.Effect
+	entry  StatementEntry
 }
 
 // checkBundle makes every check that needs no other bundle. It runs concurrently.
@@ -69,22 +73,9 @@ func (v *verification) checkRecord(index uint64, leaf *evidence.Leaf, keys keySe
 	if err := v.checkTimestamps(index, leaf); err != nil {
 		return err
 	}
-	result.events = appendUniquenessEvents(result.events[:0], index, &leaf.Header)
-	switch leaf.Type {
-	case evidence.TypeKeyChange:
-		result.counts.KeyChangeCount++
-	case evidence.TypeOpening:
-		result.counts.AccountCount++
-		result.events = appendOpeningEvent(result.events, index, leaf.TransferID, &leaf.Opening)
-		if leaf.Opening.AccountID == v.StatementAccountID && v.StatementAccountID != "" {
-			opening := leaf.Opening
-			result.opening = &opening
-		}
-	case evidence.TypeTransfer:
-		result.counts.TransferCount++
-		return v.addEntries(index, leaf, result)
-	}
-	return nil
+	result.counts.addRecord(&leaf.Record)
+	result.events = appendRecordEvents(result.events[:0], index, leaf)
+	return v.addEffects(index, leaf, result)
 }
 
 func (v *verification) checkAuthor(index uint64, leaf *evidence.Leaf, keys keySet, counts *Counts) error {
@@ -116,17 +107,18 @@ func (v *verification) checkTimestamps(index uint64, leaf *evidence.Leaf) error 
 	return nil
 }
 
-func (v *verification) addEntries(index uint64, leaf *evidence.Leaf, result *bundleResult) (err error) {
-	if result.entryBuffer, err = leaf.Transfer.ComputeEntries(result.entryBuffer); err != nil {
+func (v *verification) addEffects(index uint64, leaf *evidence.Leaf, result *bundleResult) (err error) {
+	if result.effectBuffer, err = leaf.ComputeEffects(result.effectBuffer); err != nil {
 		return err
 	}
-	for _, entry := range result.entryBuffer {
-		result.events = appendEntryEvent(result.events, index, leaf.TransferID, entry)
-		if entry.AccountID == v.StatementAccountID {
-			result.statementEntries = append(result.statementEntries, StatementEntry{
+	for effectIndex := range result.effectBuffer {
+		effect := &result.effectBuffer[effectIndex]
+		result.events = appendAccountEvent(result.events, index, leaf.TransferID, effect)
+		if effect.AccountID == v.StatementAccountID && v.StatementAccountID != "" {
+			result.statementEffects = append(result.statementEffects, statementEffect{*effect, StatementEntry{
 				RecordIndex: index, TransferID: leaf.TransferID, CommitTimestamp: leaf.CommitTimestamp,
-				Amount: entry.Amount, ValueDate: leaf.Transfer.ValueDate, Reference: leaf.Transfer.Reference,
-			})
+				Amount: effect.Amount, ValueDate: leaf.Transfer.ValueDate, Reference: leaf.Transfer.Reference,
+			}})
 		}
 	}
 	return nil

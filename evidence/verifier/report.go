@@ -26,7 +26,13 @@ func (e *RecordError) Error() string {
 
 // Counts holds numbers of records.
 type Counts struct {
-	TransferCount  uint64 `json:"transfer_count"`
+	// TransferCount includes captures, reversals and the ForcedCount forced transfers.
+	TransferCount uint64 `json:"transfer_count"`
+	ForcedCount   uint64 `json:"forced_count"`
+	HoldCount     uint64 `json:"hold_count"`
+	// ReleaseCount counts voids and expiries.
+	ReleaseCount   uint64 `json:"release_count"`
+	UpdateCount    uint64 `json:"update_count"`
 	AccountCount   uint64 `json:"account_count"`
 	KeyChangeCount uint64 `json:"key_change_count"`
 	// AfterRevocationCount counts valid records that follow the revocation of their signing key,
@@ -68,11 +74,15 @@ type KeySummary struct {
 
 // Statement is the complete history of one account.
 type Statement struct {
-	AccountID     string           `json:"account_id"`
-	Currency      string           `json:"currency"`
-	AllowNegative bool             `json:"allow_negative"`
-	Balance       int64            `json:"balance,string"`
-	Entries       []StatementEntry `json:"entries"`
+	AccountID      string           `json:"account_id"`
+	Currency       string           `json:"currency"`
+	AllowNegative  bool             `json:"allow_negative"`
+	Balance        int64            `json:"balance,string"`
+	Held           int64            `json:"held,string"`
+	OverdraftLimit int64            `json:"overdraft_limit,string"`
+	Status         string           `json:"status"`
+	Entries        []StatementEntry `json:"entries"`
+	account        evidence.AccountState
 }
 
 // StatementEntry is the net effect of one transfer on the account of a Statement.
@@ -87,22 +97,49 @@ type StatementEntry struct {
 	Reference       string `json:"reference"`
 }
 
+func (c *Counts) addRecord(record *evidence.Record) {
+	switch record.Type {
+	case evidence.TypeTransfer:
+		c.TransferCount++
+		if record.Transfer.Force {
+			c.ForcedCount++
+		}
+	case evidence.TypeOpening:
+		c.AccountCount++
+	case evidence.TypeKeyChange:
+		c.KeyChangeCount++
+	case evidence.TypeHold:
+		c.HoldCount++
+	case evidence.TypeVoid, evidence.TypeExpiry:
+		c.ReleaseCount++
+	case evidence.TypeAccountUpdate:
+		c.UpdateCount++
+	}
+}
+
 func (r *Report) addBundle(result *bundleResult) {
 	r.TransferCount += result.counts.TransferCount
+	r.ForcedCount += result.counts.ForcedCount
 	r.AccountCount += result.counts.AccountCount
+	r.HoldCount += result.counts.HoldCount
+	r.ReleaseCount += result.counts.ReleaseCount
+	r.UpdateCount += result.counts.UpdateCount
 	r.KeyChangeCount += result.counts.KeyChangeCount
 	r.AfterRevocationCount += result.counts.AfterRevocationCount
-	if opening := result.opening; opening != nil {
-		r.Statement = &Statement{
-			AccountID: opening.AccountID, Currency: opening.Currency, AllowNegative: opening.AllowNegative, Entries: []StatementEntry{},
+	for _, added := range result.statementEffects {
+		if r.Statement == nil {
+			r.Statement = &Statement{AccountID: added.effect.AccountID, Entries: []StatementEntry{}}
 		}
+		r.Statement.addEffect(&added)
 	}
-	if r.Statement == nil {
-		return // An entry that precedes the opening fails in replayEvents.
-	}
-	for _, entry := range result.statementEntries {
-		r.Statement.Balance += entry.Amount
-		entry.SequenceNumber, entry.Balance = uint64(len(r.Statement.Entries))+1, r.Statement.Balance
-		r.Statement.Entries = append(r.Statement.Entries, entry)
+}
+
+func (s *Statement) addEffect(added *statementEffect) {
+	_ = s.account.ApplyEffect(&added.effect) // replayEvents reports the same error.
+	s.Currency, s.Balance, s.Held = s.account.Currency, s.account.Balance, s.account.Held
+	s.Status, s.AllowNegative, s.OverdraftLimit = s.account.Status.String(), s.account.AllowNegative, s.account.OverdraftLimit
+	if added.effect.Type == evidence.TypeTransfer {
+		added.entry.SequenceNumber, added.entry.Balance = uint64(len(s.Entries))+1, s.Balance
+		s.Entries = append(s.Entries, added.entry)
 	}
 }

@@ -184,9 +184,9 @@ func TestSignedLogThatBreaksARuleFails(t *testing.T) {
 			log.Timestamp += 2000
 			log.AddStored(stored)
 		},
-		"may not go negative, to -1": func(log *testlog.Log) { log.AddTransfer("alice", "bob", 37) },
-		"overflows the balance":      func(log *testlog.Log) { log.AddTransfer("funding", "bob", math.MaxInt64) },
-		"has not been opened":        func(log *testlog.Log) { log.AddTransfer("funding", "carol", 1) },
+		"balance - held becomes -1":                   func(log *testlog.Log) { log.AddTransfer("alice", "bob", 37) },
+		"which amount -9223372036854775807 overflows": func(log *testlog.Log) { log.AddTransfer("funding", "bob", math.MaxInt64) },
+		"has not been opened":                         func(log *testlog.Log) { log.AddTransfer("funding", "carol", 1) },
 		`"alice" is already open`: func(log *testlog.Log) {
 			header := evidence.Header{KeyID: log.RecordSigner.GetKeyID(), TransferID: log.Timestamp + 1}
 			log.AddStored(log.RecordSigner.SignRecords([][]byte{evidence.AppendOpening(nil, &header, &evidence.Opening{AccountID: "alice"})})[0])

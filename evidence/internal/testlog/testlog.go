@@ -82,6 +82,13 @@ func (l *Log) SignTransfer(requestKey string, transfer evidence.Transfer) []byte
 	return l.RecordSigner.SignRecords([][]byte{l.EncodeTransfer(requestKey, transfer)})[0]
 }
 
+// AddRecord commits record with a new header and request key, and returns its transfer ID.
+func (l *Log) AddRecord(record evidence.Record) uint64 {
+	record.Header = *l.newHeader(evidence.ComputeRequestDigest("shop", fmt.Sprintf("key-%d", len(l.Leaves))))
+	l.AddStored(l.RecordSigner.SignRecords([][]byte{evidence.AppendRecord(nil, &record)})[0])
+	return record.TransferID
+}
+
 // NewTransfer returns a transfer with one posting in EUR.
 func NewTransfer(debitAccountID, creditAccountID string, amount int64) evidence.Transfer {
 	return evidence.Transfer{Postings: []evidence.Posting{

@@ -1,0 +1,70 @@
+package evidence
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// GetHoldChange returns the hold change of a capture, a void or an expiry, and otherwise nil.
+func (r *Record) GetHoldChange() *HoldChange {
+	switch {
+	case r.Release != nil:
+		return &r.Release.HoldChange
+	case r.Transfer.Capture != nil:
+		return &r.Transfer.Capture.HoldChange
+	}
+	return nil
+}
+
+// HoldState is a hold after a prefix of the log.
+type HoldState struct {
+	Hold
+	ID uint64
+	// LastID is the transfer ID of the hold's newest record.
+	LastID uint64
+	// Remaining is zero once the hold is captured, voided or expired.
+	Remaining, Captured int64
+}
+
+// NewHoldState returns the hold that a record of TypeHold creates.
+func NewHoldState(record *Record) *HoldState {
+	return &HoldState{Hold: *record.Hold, ID: record.TransferID, LastID: record.TransferID, Remaining: record.Hold.Amount}
+}
+
+// ApplyRecord advances the hold by its next record in commit order, which must have a hold change.
+// If that breaks rule 11 of docs/evidence-format.md, it returns an error and leaves the hold unchanged.
+func (h *HoldState) ApplyRecord(record *Record) error {
+	expected := HoldChange{HoldID: h.ID, ExpireTimestamp: h.GetExpireTimestamp(h.ID), PreviousID: h.LastID, Released: h.Remaining, Captured: h.Captured}
+	var err error
+	switch {
+	case h.Remaining == 0:
+		return fmt.Errorf("hold %d was already closed by transfer %d", h.ID, h.LastID)
+	case (record.Type == TypeExpiry) != (record.TransferID >= expected.ExpireTimestamp):
+		return fmt.Errorf("hold %d expires at timestamp %d, so it admits no %s with this transfer ID", h.ID, expected.ExpireTimestamp, record.Type)
+	case record.Release == nil:
+		err = h.computeCapture(&record.Transfer, &expected)
+	case record.Release.DebitAccountID != h.DebitAccountID:
+		err = fmt.Errorf("hold %d debits account %q, not %q", h.ID, h.DebitAccountID, record.Release.DebitAccountID)
+	}
+	if actual := *record.GetHoldChange(); err != nil || actual != expected {
+		return cmp.Or(err, fmt.Errorf("it changes hold %d by %+v, expected %+v", h.ID, actual, expected))
+	}
+	h.LastID, h.Remaining, h.Captured = record.TransferID, expected.Remaining, expected.Captured
+	return nil
+}
+
+// computeCapture changes expected from a release of the remainder to the change that transfer must have.
+func (h *HoldState) computeCapture(transfer *Transfer, expected *HoldChange) error {
+	posting, amount := h.Posting, transfer.Postings[0].Amount
+	if posting.Amount = h.Remaining; !transfer.Capture.IsRemainder {
+		posting.Amount = amount
+	}
+	if transfer.Postings[0] != posting || transfer.Reference != h.Reference {
+		return fmt.Errorf("a capture of hold %d must have the posting %+v and reference %q", h.ID, posting, h.Reference)
+	}
+	if amount < h.Remaining && !transfer.Capture.IsFinal {
+		expected.Released, expected.Remaining = amount, h.Remaining-amount
+	}
+	expected.Captured += amount // No decoded change equals a sum that has overflowed.
+	return nil
+}

@@ -1,0 +1,244 @@
+package verifier
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/maphash"
+	"unique"
+
+	"github.com/kalden/kalden/evidence"
+)
+
+// The first byte of an event's key. The value begins with the record's index and transfer ID.
+const (
+	namespaceRequest = 'r'
+	// namespaceRecord has a transfer ID as its key: first for that record, then for those that refer to it.
+	namespaceRecord  = 't'
+	namespaceAccount = 'a'
+)
+
+// The kind of an event in namespaceRecord follows.
+const (
+	kindIrreversible = iota
+	// These two continue with the result of hashPostings for the reversal.
+	kindReversible
+	kindReversal
+	// These two continue with the encoded record.
+	kindHold
+	kindHoldChange
+)
+
+// The flags of an event in namespaceAccount.
+const (
+	flagForce = 1 << iota
+	flagSetsLimit
+	flagAllowNegative
+	flagImported
+)
+
+// postingSeed is random, so that no log can be constructed to have two transfers with one hash.
+var postingSeed = maphash.MakeSeed()
+
+// hashPostings returns the hash of the value date and postings of transfer or, if isSwapped, of its reversal.
+func hashPostings(transfer *evidence.Transfer, isSwapped bool) uint64 {
+	var input struct {
+		previousHash uint64
+		posting      evidence.Posting
+	}
+	input.previousHash = maphash.String(postingSeed, transfer.ValueDate)
+	for _, posting := range transfer.Postings {
+		if input.posting = posting; isSwapped {
+			input.posting.DebitAccountID, input.posting.CreditAccountID = posting.CreditAccountID, posting.DebitAccountID
+		}
+		input.previousHash = maphash.Comparable(postingSeed, input)
+	}
+	return input.previousHash
+}
+
+func appendRecordPosition(buffer []byte, index, transferID uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.AppendUvarint(buffer, index), transferID)
+}
+
+// appendRecordEvents appends the events of leaf outside namespaceAccount.
+func appendRecordEvents(buffer []byte, index uint64, leaf *evidence.Leaf) []byte {
+	buffer = endEvent(appendRecordPosition(beginEvent(buffer, namespaceRequest, leaf.RequestDigest[:]), index, leaf.TransferID), len(buffer))
+	appendEvent := func(subjectID uint64, kind byte, content []byte) {
+		key := binary.BigEndian.AppendUint64(make([]byte, 0, 8), subjectID)
+		event := appendRecordPosition(beginEvent(buffer, namespaceRecord, key), index, leaf.TransferID)
+		buffer = endEvent(append(append(event, kind), content...), len(buffer))
+	}
+	hash := make([]byte, 0, 8)
+	switch transfer := &leaf.Transfer; {
+	case leaf.Type == evidence.TypeHold:
+		appendEvent(leaf.TransferID, kindHold, leaf.Signed.Record)
+	case leaf.Type != evidence.TypeTransfer:
+		appendEvent(leaf.TransferID, kindIrreversible, nil)
+	case transfer.Reverses != 0:
+		appendEvent(leaf.TransferID, kindIrreversible, nil)
+		appendEvent(transfer.Reverses, kindReversal, binary.BigEndian.AppendUint64(hash, hashPostings(transfer, false)))
+	default:
+		appendEvent(leaf.TransferID, kindReversible, binary.BigEndian.AppendUint64(hash, hashPostings(transfer, true)))
+	}
+	if change := leaf.GetHoldChange(); change != nil {
+		appendEvent(change.HoldID, kindHoldChange, leaf.Signed.Record)
+	}
+	return buffer
+}
+
+func appendAccountEvent(buffer []byte, index, transferID uint64, effect *evidence.Effect) []byte {
+	var flags byte
+	for bit, isSet := range [...]bool{effect.Force, effect.SetsLimit, effect.AllowNegative, effect.IsImported} {
+		if isSet {
+			flags |= 1 << bit
+		}
+	}
+	event := appendRecordPosition(beginEvent(buffer, namespaceAccount, effect.AccountID), index, transferID)
+	event = append(event, byte(effect.Type), byte(effect.Status), flags)
+	for _, number := range [...]int64{effect.Amount, effect.HeldChange, effect.OverdraftLimit} {
+		event = binary.AppendVarint(event, number)
+	}
+	return endEvent(append(event, effect.Currency...), len(buffer))
+}
+
+// decodeEffect leaves out the account ID and the currency, and returns the latter.
+func decodeEffect(content []byte) (_ evidence.Effect, currency []byte) {
+	flags, rest := content[2], content[3:]
+	var numbers [3]int64
+	for index := range numbers {
+		var length int
+		numbers[index], length = binary.Varint(rest)
+		rest = rest[length:]
+	}
+	return evidence.Effect{
+		Type: evidence.RecordType(content[0]), Status: evidence.AccountStatus(content[1]),
+		Force: flags&flagForce != 0, SetsLimit: flags&flagSetsLimit != 0, AllowNegative: flags&flagAllowNegative != 0,
+		Entry: evidence.Entry{Amount: numbers[0]}, HeldChange: numbers[1], OverdraftLimit: numbers[2], IsImported: flags&flagImported != 0,
+	}, rest
+}
+
+// recordState is what later records need of an earlier one.
+type recordState struct {
+	// index is that of the record, and reversalIndex that of its reversal or zero.
+	index, reversalIndex uint64
+	reversalHash         uint64
+	isReversible         bool
+}
+
+// partitionState is the state of the keys of one partition.
+type partitionState struct {
+	requestIndexes map[[evidence.DigestSize]byte]uint64
+	records        map[uint64]recordState
+	holds          map[uint64]*evidence.HoldState
+	accounts       map[string]*evidence.AccountState
+}
+
+func newPartitionState() *partitionState {
+	return &partitionState{
+		requestIndexes: map[[evidence.DigestSize]byte]uint64{}, records: map[uint64]recordState{},
+		holds: map[uint64]*evidence.HoldState{}, accounts: map[string]*evidence.AccountState{},
+	}
+}
+
+func (s *partitionState) clearKeys() {
+	clear(s.requestIndexes)
+	clear(s.records)
+	clear(s.holds)
+	clear(s.accounts)
+}
+
+func (s *partitionState) countKeys() int {
+	return len(s.requestIndexes) + len(s.records) + len(s.holds) + len(s.accounts)
+}
+
+func (s *partitionState) applyEvent(event []byte) error {
+	keyEnd, _ := getEventBounds(event)
+	namespace, key := event[eventHeaderSize], event[eventHeaderSize+1:keyEnd]
+	index, length := binary.Uvarint(event[keyEnd:])
+	transferID, content := binary.BigEndian.Uint64(event[keyEnd+length:]), event[keyEnd+length+8:]
+	var err error
+	switch namespace {
+	case namespaceRequest:
+		err = s.applyRequestEvent([evidence.DigestSize]byte(key), index)
+	case namespaceRecord:
+		err = s.applyRecordEvent(binary.BigEndian.Uint64(key), index, content[0], content[1:])
+	default:
+		err = s.applyAccountEvent(key, content)
+	}
+	if err != nil {
+		return &RecordError{Index: index, TransferID: transferID, Reason: err.Error()}
+	}
+	return nil
+}
+
+func (s *partitionState) applyRequestEvent(digest [evidence.DigestSize]byte, index uint64) error {
+	if firstIndex, isDuplicate := s.requestIndexes[digest]; isDuplicate {
+		return fmt.Errorf("its request key was already applied by record %d", firstIndex)
+	}
+	s.requestIndexes[digest] = index
+	return nil
+}
+
+func (s *partitionState) applyRecordEvent(subjectID, index uint64, kind byte, content []byte) error {
+	switch kind {
+	case kindReversal:
+		return s.applyReversal(subjectID, index, binary.BigEndian.Uint64(content))
+	case kindHoldChange:
+		hold := s.holds[subjectID]
+		if hold == nil {
+			return fmt.Errorf("no earlier record creates hold %d", subjectID)
+		}
+		record, err := evidence.ParseRecord(content)
+		if err != nil {
+			return err
+		}
+		return hold.ApplyRecord(&record)
+	}
+	if first, isDuplicate := s.records[subjectID]; isDuplicate {
+		return fmt.Errorf("its transfer ID is also that of record %d", first.index)
+	}
+	state := recordState{index: index, isReversible: kind == kindReversible}
+	if state.isReversible {
+		state.reversalHash = binary.BigEndian.Uint64(content)
+	} else if kind == kindHold {
+		record, err := evidence.ParseRecord(content)
+		if err != nil {
+			return err
+		}
+		s.holds[subjectID] = evidence.NewHoldState(&record)
+	}
+	s.records[subjectID] = state
+	return nil
+}
+
+func (s *partitionState) applyReversal(originalID, index, hash uint64) error {
+	switch original, exists := s.records[originalID]; {
+	case !exists:
+		return fmt.Errorf("it reverses transfer %d, which no earlier record is", originalID)
+	case !original.isReversible:
+		return fmt.Errorf("it reverses record %d, which is a reversal or no transfer", original.index)
+	case original.reversalIndex != 0:
+		return fmt.Errorf("transfer %d was already reversed by record %d", originalID, original.reversalIndex)
+	case original.reversalHash != hash:
+		return fmt.Errorf("its postings or value date are not those of the reversal of record %d", original.index)
+	default:
+		original.reversalIndex = index
+		s.records[originalID] = original
+		return nil
+	}
+}
+
+func (s *partitionState) applyAccountEvent(accountID, content []byte) error {
+	account := s.accounts[string(accountID)]
+	if account == nil {
+		account = &evidence.AccountState{}
+		s.accounts[string(accountID)] = account
+	}
+	effect, currency := decodeEffect(content)
+	if effect.Currency = account.Currency; string(currency) != account.Currency {
+		effect.Currency = unique.Make(string(currency)).Value()
+	}
+	if err := account.ApplyEffect(&effect); err != nil {
+		return fmt.Errorf("account %q %w", accountID, err)
+	}
+	return nil
+}
