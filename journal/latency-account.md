@@ -104,6 +104,24 @@ We chose latency over that sixth of the CPU time: the client prefers no gateway 
 
 With one gateway per tick, three trials each of `stallbench gateway-killed gateway-silent` had stalls of at most 11 and 18 ms, and no error.
 
+## Against the previous release
+
+The [figures](../docs/deployment.md#the-banks-cluster) are from a build of `2965e89` before its last rebase. Both clusters stayed up on the same machines, and the idle one used up to
+0.6 cores of two nodes for a minute of background work. 50 `uniform` transfers/s had a p50/p99 of 15/23 ms, against 31/76 for `bfd9a3f` just after its load.
+
+In the five-minute run, p50/p99 per 30 s were 19/35, 17/37, 18/37, 19/36, 29/68, 29/60, 27/54, 26/55, 26/53 and 23/49. One node was degraded by a starved CPU from the start, and after a minute the tail's leader
+replaced it in the hot set, which changed nothing. The step after two minutes coincided with the first archive pass of the request ranges. But a later run of `fbdbc78`'s client
+on that archived ledger had 18/35, 18/38, 21/46 and 26/51 per 10 s, so the archived state is not the cause. These runs had no histograms: whether the passes or the hosts slow such intervals is not known.
+
+Before this work, five minutes had 26/57 at `65f40c8` and 38/93 at `bfd9a3f`, on other machines. Alternating runs of `904d64d`, with a round trip of 2.2 ms:
+
+| Load | Transfers | `bfd9a3f` | Reads | `bfd9a3f` |
+|---|---|---|---|---|
+| Nine nodes, 25,000/s for 40 s | 27/50, 25/46, 27/51 | 34/81, 31/70, 35/72 | 14/51, 13/48, 14/51 | 17/83, 14/70, 17/79 |
+| Nine nodes, 50,000/s for 20 s | 36/77, 33/81, 33/91 | 39/104, 38/132, 38/71 | 22/90, 19/84, 20/116 | 21/155, 19/319, 19/90 |
+| Three nodes, 25,000/s for 15 s | 33/155, 37/105, 39/93 | 42/310, 46/581, 39/68 | 18/199, 20/116, 20/86 | 21/371, 25/649, 18/75 |
+| Nine nodes, 50 `uniform` transfers/s for 5 s, twice | 18/30, 18/29 | 22/34, 22/31 | | |
+
 ## Wrong guesses
 
 - **Hand-offs.** Removing them gains nothing, because the loop then does the work and its other messages wait.
