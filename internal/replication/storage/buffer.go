@@ -17,6 +17,7 @@ const (
 	maxChunkCount = 1 << (32 - offsetBits)
 	// indexBytesPerRow covers an item and its share of one index.
 	indexBytesPerRow = 40
+	cloneStepCount   = 4096
 )
 
 // item locates a record, and holds the first 12 bytes of its key, padded with zeros, so that most
@@ -115,9 +116,19 @@ func (b *buffer) compareItem(stored, probe item, key []byte) int {
 
 func (b *buffer) putRow(key, value []byte, isTombstone bool) {
 	if len(b.items) == cap(b.items) {
-		b.items = slices.Grow(b.items, len(b.items)) // append would grow a large slice by a quarter, and copy it five times over.
+		b.items = cloneItems(b.items, max(2*len(b.items), 1)) // append would grow a large slice by a quarter, and copy it five times over.
 	}
 	b.items = append(b.items, b.appendRecord(key, value, isTombstone))
+}
+
+// cloneItems copies in steps. A single copy cannot be preempted, so a garbage collection would stop
+// the whole process until it has faulted in all its pages.
+func cloneItems(items []item, capacity int) []item {
+	cloned := make([]item, 0, capacity)
+	for part := range slices.Chunk(items, cloneStepCount) {
+		cloned = append(cloned, part...)
+	}
+	return cloned
 }
 
 // newView returns, in constant time, a buffer of the present rows with indexes of its own.

@@ -60,7 +60,9 @@ func sortByPrefix(items, scratch []item) {
 		scratch[offsets[digit]] = moved
 		offsets[digit]++
 	}
-	copy(items, scratch)
+	for start := 0; start < len(items); start += cloneStepCount {
+		copy(items[start:], scratch[start:min(start+cloneStepCount, len(items))])
+	}
 	start := int32(0)
 	for _, end := range offsets[:1<<digitBits] {
 		if start/yieldItemCount != end/yieldItemCount {
@@ -74,7 +76,7 @@ func sortByPrefix(items, scratch []item) {
 // sortItems returns the latest item of each key, in key order. It does not use the indexes, so it
 // can run beside the reads of a buffer that is no longer written.
 func (b *buffer) sortItems() []item {
-	sorted := slices.Clone(b.items)
+	sorted := cloneItems(b.items, len(b.items))
 	sortByPrefix(sorted, make([]item, len(sorted)))
 	compareKeys := func(first, second item) int {
 		key, _ := b.readRecord(second)

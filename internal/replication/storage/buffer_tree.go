@@ -17,6 +17,8 @@ type tree struct {
 	leaves     [][]item
 	// orderedCount is the number of the buffer's items that the tree covers.
 	orderedCount int
+	// lastPosition and lastIndex locate the item that insertItem added last.
+	lastPosition, lastIndex int
 }
 
 func (b *buffer) isOrdered() bool { return b.orderedCount == len(b.items) }
@@ -126,9 +128,25 @@ func (b *buffer) searchKey(key []byte) (position, index int, found bool) {
 	return position, low, false
 }
 
+// followsLastItem reports whether key belongs directly after the last inserted item, as archived rows and evidence usually do.
+func (b *buffer) followsLastItem(probe item, key []byte) bool {
+	leaf := b.getLeaf(b.lastPosition)
+	switch {
+	case b.compareItem(leaf[b.lastIndex], probe, key) >= 0:
+		return false
+	case b.lastIndex+1 < len(leaf):
+		return b.compareItem(leaf[b.lastIndex+1], probe, key) > 0
+	default:
+		return b.lastPosition+1 == len(b.separators) || b.compareItem(b.separators[b.lastPosition+1].item, probe, key) > 0
+	}
+}
+
 func (b *buffer) insertItem(added item) {
 	key, _ := b.readRecord(added)
-	position, index, found := b.searchKey(key)
+	position, index, found := b.lastPosition, b.lastIndex+1, false
+	if !b.followsLastItem(added, key) {
+		position, index, found = b.searchKey(key)
+	}
 	leaf := &b.leaves[b.separators[position].leaf]
 	if found {
 		(*leaf)[index] = added
@@ -146,7 +164,7 @@ func (b *buffer) insertItem(added item) {
 	}
 	*leaf = append(*leaf, item{})
 	copy((*leaf)[index+1:], (*leaf)[index:])
-	(*leaf)[index] = added
+	(*leaf)[index], b.lastPosition, b.lastIndex = added, position, index
 }
 
 func (b *buffer) insertLeaf(position int, leaf []item) {
