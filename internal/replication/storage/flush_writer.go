@@ -193,6 +193,8 @@ func (p *flushPart) writePart(writer *tableWriter, base *baseProbe) error {
 				return err
 			}
 		}
+		// The sealer has read most evidence from the buffer. A compaction will read the head and the tail.
+		writer.isRarelyRead = headCount <= index && index < tailStart
 		var err error
 		if p.runID != 0 {
 			err = writer.addRunRow(p.runID, key, value)

@@ -19,14 +19,15 @@ var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, w
 
 // bufferedWritable implements objstorage.Writable.
 type bufferedWritable struct {
-	file   vfs.File
-	buffer *bufio.Writer
+	file         vfs.File
+	buffer       *bufio.Writer
+	isRarelyRead bool
 }
 
-func newBufferedWritable(file vfs.File) *bufferedWritable {
+func newBufferedWritable(file vfs.File, isRarelyRead bool) *bufferedWritable {
 	buffer := writeBuffers.Get().(*bufio.Writer)
 	buffer.Reset(file)
-	return &bufferedWritable{file, buffer}
+	return &bufferedWritable{file, buffer, isRarelyRead}
 }
 
 func (w *bufferedWritable) Write(block []byte) error {
@@ -40,6 +41,9 @@ func (w *bufferedWritable) Finish() error {
 	if writeBuffers.Put(w.buffer); err == nil {
 		err = w.file.Sync()
 	}
+	if w.isRarelyRead {
+		evictPages(w.file)
+	}
 	return errors.Join(err, w.file.Close())
 }
 
@@ -52,7 +56,10 @@ type tableWriter struct {
 	isRun, omitsFilters bool
 	// hasLargeFilters selects largeFilterPolicy.
 	hasLargeFilters bool
-	paths           []string
+	// isRarelyRead keeps the sstables out of the page cache. There they would displace the runs of
+	// accounts, and make a virtual machine touch new memory at the rate of its writes.
+	isRarelyRead bool
+	paths        []string
 	// file is nil between sstables. fileBytes is the uncompressed size of its rows.
 	file      *sstable.Writer
 	fileBytes int
@@ -84,7 +91,7 @@ func (w *tableWriter) ensureFile() error {
 	} else if w.hasLargeFilters {
 		writerOptions.FilterPolicy = largeFilterPolicy
 	}
-	w.file = sstable.NewWriter(newBufferedWritable(file), writerOptions)
+	w.file = sstable.NewWriter(newBufferedWritable(file, w.isRarelyRead), writerOptions)
 	return nil
 }
 
