@@ -48,7 +48,8 @@ const (
 	maxGrowthFactor      = 16
 )
 
-// maxCopyingCount passes copy at one time. A page takes three round trips, so a single pass falls behind a busy node.
+// One pass copies at a time, because ranges fill their periods together and a burst of passes delays transfers. A page takes
+// three round trips, so that can fall behind. A range that waits with N periods' size allows N passes, up to maxCopyingCount.
 const maxCopyingCount = 8
 
 // firstAccountPeriodDivisor ends period 0 of an account range early, because in its layout a miss of the cache reads two rows.
@@ -158,6 +159,7 @@ func (a *Archiver) checkRanges() {
 	previous, now := a.ranges, a.Loop.Now()
 	ranges, total := make(map[protocol.RangeID]*hotRange, len(previous)), Status{}
 	var next *pass
+	allowedCount := uint64(1)
 	a.Store.VisitLeaders(keyspace.TableAccount.GetStartKey(), keyspace.TableJournal.GetStartKey(), func(span *protocol.Descriptor, machine multiraft.StateMachine) {
 		periods, isArchived := machine.(*mvcc.Machine).GetPeriods()
 		if !isArchived || periods.ActiveBytes == 0 && !periods.HasFrozen() {
@@ -171,13 +173,16 @@ func (a *Archiver) checkRanges() {
 			status.FrozenAge, status.FrozenCount = activeAge, 1
 		}
 		total.Merge(status)
-		isDue := periods.HasFrozen() || periods.ActiveBytes >= a.Settings.getPeriodBytes(keyspace.GetTable(span.StartKey), periods.Active) || activeAge >= a.Settings.PeriodDuration
-		if isDue && !hot.isInPass && (next == nil || hot.passTime < next.hot.passTime) {
+		periodCount := periods.ActiveBytes / max(a.Settings.getPeriodBytes(keyspace.GetTable(span.StartKey), periods.Active), 1)
+		if isDue := periods.HasFrozen() || periodCount > 0 || activeAge >= a.Settings.PeriodDuration; !isDue || hot.isInPass {
+			return
+		}
+		if allowedCount = max(allowedCount, periodCount); next == nil || hot.passTime < next.hot.passTime {
 			next = &pass{Archiver: a, hot: hot, span: span, period: periods.PurgedCount, cursor: periods.Cursor}
 		}
 	}, func() {
 		a.ranges, a.status, a.checkTime, a.isChecking = ranges, total, now, false
-		if next != nil && a.copyingCount < maxCopyingCount {
+		if next != nil && a.copyingCount < int(min(allowedCount, maxCopyingCount)) {
 			next.hot.passTime = now
 			eventloop.Spawn(a.Loop, next.runPass)
 		}

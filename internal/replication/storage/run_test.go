@@ -184,6 +184,11 @@ func TestScanPrependedReadsOnlyTheNewestRunOfAnAccount(t *testing.T) {
 		metrics := engine.database.Metrics().BlockCache
 		return metrics.Hits + metrics.Misses
 	}
+	// Pebble reads blocks for its statistics in the background.
+	require.Eventually(t, func() bool {
+		tables := engine.database.Metrics().Table
+		return tables.InitialStatsCollectionComplete && tables.PendingStatsCollectionCount == 0
+	}, time.Minute, time.Millisecond)
 	engine.updateRunFilters()
 	require.Equal(t, []string{"3", "2", "1"}, readEntries(10))
 	previousCount, previousFilterCounts := countBlockReads(), getFilterCounts(engine)
