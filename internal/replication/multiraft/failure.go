@@ -57,10 +57,10 @@ type savedState struct {
 
 // takeFlushState returns what a flush must store of the replica, or nil. After a failure that is only
 // an unflushed split: the other side's flush ends the replay of the entries that both sides share.
-func (a *applier) takeFlushState() *savedState {
+func (a *applier) takeFlushState(metadata replicaMetadata) *savedState {
 	saved := a.splitState
 	a.splitState, a.bufferedBytes = nil, 0
-	if metadata, isSaved := a.saveMetadata(); isSaved {
+	if a.failure == nil {
 		saved = &savedState{metadata, a.replica.rows}
 	}
 	return saved

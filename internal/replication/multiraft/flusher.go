@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
@@ -59,15 +61,35 @@ func (a *applier) markDirty() {
 // saveMetadata moves all state of the replica into its rows, and returns what completes them.
 // isSaved is false if the replica has failed. No job may own the replica.
 func (a *applier) saveMetadata() (metadata replicaMetadata, isSaved bool) {
-	r := a.replica
-	isSaved = a.runGuarded(func() {
-		if r.isRunning() && (r.applied.index < r.log.flushedIndex || r.applied.index > r.log.commit || r.log.commit > r.log.getLastIndex()) {
-			invariant.Failf("flushed_index=%d applied_index=%d commit_index=%d last_index=%d are not ascending",
-				r.log.flushedIndex, r.applied.index, r.log.commit, r.log.getLastIndex())
-		}
-		metadata = replicaMetadata{descriptor: r.descriptor, applied: r.applied, state: r.machine.Save(), termGaps: r.log.termGaps}
-	})
+	isSaved = a.runGuarded(func() { metadata = a.buildMetadata() })
 	return metadata, isSaved
+}
+
+// buildMetadata is saveMetadata within catchFailure. Except for a system range, it may run on any thread.
+func (a *applier) buildMetadata() replicaMetadata {
+	r := a.replica
+	if r.isRunning() && (r.applied.index < r.log.flushedIndex || r.applied.index > r.log.commit || r.log.commit > r.log.getLastIndex()) {
+		invariant.Failf("flushed_index=%d applied_index=%d commit_index=%d last_index=%d are not ascending",
+			r.log.flushedIndex, r.applied.index, r.log.commit, r.log.getLastIndex())
+	}
+	return replicaMetadata{descriptor: r.descriptor, applied: r.applied, state: r.machine.Save(), termGaps: r.log.termGaps}
+}
+
+// saveReplicas is saveMetadata of all replicas, in parallel: the loop waits while they write their locks, of which
+// an overloaded store has a million. The result of a failed replica is invalid.
+func (f *flusher) saveReplicas(replicas []*replica) []replicaMetadata {
+	metadata, failures := make([]replicaMetadata, len(replicas)), make([]error, len(replicas))
+	f.store.options.Loop.RunParallel(len(replicas), len(replicas), func(index int) {
+		if r := replicas[index]; !r.isSystem() && r.applier.failure == nil {
+			failures[index] = catchFailure(func() { metadata[index] = r.applier.buildMetadata() })
+		}
+	})
+	for index, r := range replicas {
+		if r.applier.recordFailure(failures[index]); r.isSystem() {
+			metadata[index], _ = r.applier.saveMetadata()
+		}
+	}
+	return metadata
 }
 
 // LimitBlockCache is storage.Engine.LimitCache.
@@ -174,11 +196,10 @@ func (f *flusher) beginFlush(hasReplicas bool) (*storage.Flush, []flushedLog) {
 	}
 	var ranges []*storage.Range
 	var flushedLogs []flushedLog
-	for _, r := range f.dirty.takeReplicas() {
-		if s.replicas[r.descriptor.ID] != r || r.isOverwritten {
-			continue
-		}
-		if saved := r.applier.takeFlushState(); saved != nil {
+	replicas := slices.DeleteFunc(slices.Clone(f.dirty.takeReplicas()), func(r *replica) bool { return s.replicas[r.descriptor.ID] != r || r.isOverwritten })
+	for index, metadata := range f.saveReplicas(replicas) {
+		r := replicas[index]
+		if saved := r.applier.takeFlushState(metadata); saved != nil {
 			writes = append(writes, saved.metadata.newWrite())
 			ranges = append(ranges, saved.rows)
 			flushedLogs = append(flushedLogs, flushedLog{r.log, saved.metadata.applied.index})

@@ -29,7 +29,8 @@ type StateMachine interface {
 	Read(operation, result []byte, ticket ReadTicket) []byte
 	// Save writes all replicated state that is only in memory to the rows, and returns a small
 	// state value that belongs to the whole range. Both sides of a split inherit that value. After
-	// Save, rows and value must be the same on all replicas that applied the same log.
+	// Save, rows and value must be the same on all replicas that applied the same log. Except in a
+	// system range, Save runs on any thread, beside that of other ranges.
 	Save() (state []byte)
 	// SetLeader(true) is called once a new leader has applied all entries of earlier terms, before
 	// any Read. SetLeader(false) ends that term and invalidates all tickets.
