@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"time"
@@ -53,4 +54,24 @@ func TestRetransmissionOfReceivedSegmentIsNoLoss(t *testing.T) {
 		})
 		return sender.CountTraffic(receiver.name).LostCount < retransmittedCount
 	}, 5*time.Second, time.Millisecond)
+}
+
+func TestRetransmissionTimeoutIsBelowDefaultOfTCP(t *testing.T) {
+	issuer := newAuthority(t)
+	sender, receiver := issuer.newNode(t, listenLoopback(t)).startNetwork(t), issuer.newNode(t, listenLoopback(t)).startNetwork(t)
+	sender.Send(receiver.name, []byte("frame"))
+	receiveValue(t, receiver.events)
+	for local, remote := range map[*endpoint]*endpoint{sender: receiver, receiver: sender} {
+		var microseconds int
+		var err error
+		require.NoError(t, local.getConnection(remote.name).polled.raw.Control(func(descriptor uintptr) {
+			microseconds, err = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US)
+		}))
+		if errors.Is(err, unix.ENOPROTOOPT) {
+			t.Skip("the kernel lacks TCP_RTO_MIN_US")
+		}
+		require.NoError(t, err)
+		// The kernel rounds up to a tick, which is at most 10 ms.
+		require.InDelta(t, min(local.options.Timing.Apply(minRetransmissionTimeout), 200*time.Millisecond).Microseconds(), microseconds, 10_000)
+	}
 }

@@ -44,8 +44,8 @@ type election struct {
 	campaignCount    int
 	// leaderCheckTick is the store tick at which messageCheckLeader was last sent.
 	leaderCheckTick int
-	// handoverTerm is the term that the previous leader has told this replica to win.
-	handoverTerm uint64
+	// Until handoverEndTick the replica is the target of a handover, which can take several campaigns.
+	handoverEndTick int
 	failover
 }
 
@@ -67,7 +67,7 @@ func (e *election) setLeader(leaderID protocol.ReplicaID) {
 	if r.isLeader() {
 		e.logBaseIndex, e.termStartIndex = r.log.base.index, r.log.getLastIndex()
 		r.store.statistics.ElectionCount++
-		r.store.options.Logger.Info("elected leader", "range_id", r.descriptor.ID, "term", r.log.term, "is_planned", r.log.term == e.handoverTerm || r.applied == initialPosition)
+		r.store.options.Logger.Info("elected leader", "range_id", r.descriptor.ID, "term", r.log.term, "is_planned", r.store.tickCount < e.handoverEndTick || r.applied == initialPosition)
 		r.replicator.startTicking()
 	}
 	r.store.changed.addReplica(r)
@@ -223,7 +223,7 @@ func (e *election) startElection() {
 // the leader, which accepts no writes meanwhile, does not repeat it.
 func (e *election) acceptTransfer(message *raftpb.Message, endTick int) {
 	r := e.replica
-	e.handoverTerm = message.GetTerm() + 1
+	e.handoverEndTick = endTick
 	r.stepRaft(message)
 	r.store.options.Loop.After(r.store.options.Timing.Apply(transferRetryInterval), func() {
 		if r.isRunning() && r.raft.BasicStatus().GetTerm() == message.GetTerm() && r.store.tickCount < endTick {
