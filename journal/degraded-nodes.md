@@ -118,6 +118,19 @@ which takes 100 ms, and the answers to that gateway's transfers wait behind it. 
 
 The wrong guess behind the first three: that the link carried only the sealer's bytes. The prewrites in the other direction are 1.3 MB per period, and at 25 MB/s they excused 64 ms.
 
+Pauses of up to 99 ms then degraded a node in two of twelve simulated runs of five minutes: probes are 50 ms apart, so one link can see most of a pause while the median link sees little.
+A process whose tick is 10 ms late now counts that interval as its normal peak for half a second. Three more trials gave 90 to 99%, after 1.1 to 1.8 s.
+
+## Thirty minutes on separate machines
+
+In the first 26 minutes of [that run](overload.md#reads-of-the-archive), nodes were degraded eight times, and 79 leaders were elected.
+
+| Degraded | Evidence | Change |
+|---|---|---|
+| Nodes, seven times for `starved_cpu` | They led the busy cold range, and had almost no steal. The exemption for a node's own load counted only its leaders' operations. | No `starved_cpu` from 40% of the process's CPUs on. Such a node used 44 to 50%, and the others about 27%. |
+| A node, once for `slow_disk` | Its log writes were normal, so a flush was overdue | None |
+| One gateway, four times for `starved_cpu` | It was the only gateway with steal above 30%, and had twice the round trip | None: that is the fault to find |
+
 ## Faults on real processes
 
 `netem` needs privileges, and some kernels lack it. The relay of `--round-trip` delays, holds and limits each direction.

@@ -60,11 +60,24 @@ Four waits remained after that, and are gone too:
 
 ## What the trace of slow requests showed
 
-- The stalls of 187 and 605 ms did not recur in 280 s of `steady`, whose longest stall was 60 ms. They remain unexplained.
+- The stalls of 187 and 605 ms did not recur in 280 s of `steady`, whose longest stall was 60 ms. They recurred on separate machines, below.
 - The slowest calls of a new cluster, 234 and 408 ms, were in the burst of account openings. They spent all but 10 ms in the gateway's admission queue.
   Whether that explains the first seconds on 600 nodes was not measured.
 - Pauses of 20 to 54 ms were long batches with more system than user time, and hundreds to thousands of page faults.
 - In a search for the highest rate, a transfer spent 2.8 s in conflicts and retries, and 10 ms in its locks.
+
+## Stalls on separate machines
+
+Transfers had waited 187 ms without a fault, and 605 and 790 ms around faults. Those runs had no trace. In 73 new trials and a long run, every stall of that size had one of three causes.
+
+| Slowest transfer | Trace | Cause | Change |
+|---|---|---|---|
+| 429 and 694 ms, 2.4 s after a node went silent | `leader_search` of the new tail | The tail moved to other nodes before its first write. The resumed node still sent the old route, which reset the count of replicas that lack the range, so the directory was asked only after 500 ms. | The count is not reset. |
+| 535 and 557 ms after a kill | One range accepted no writes | Its leader had just begun a handover to the killed node, and waited 500 ms for it. | A handover ends when its target is suspected or down. |
+| 150 to 440 ms without a fault | Locks of one node, whose loop paused for up to 110 ms with hundreds of preemptions | An archive pass, a flush and the collector each took up to a core of its four, beside the tunnel. Acknowledgements continued. | None. The pacer's lowest rate lets a pass take 0.8 cores. |
+
+**Wrong guess: TCP's retransmission timeout.** The nine machines had no timeout during any of these stalls. Its minimum is now 20 ms all the same, because 200 ms exceeds
+the time after which a peer is suspected.LOSS Ten machines then had a few spurious timeouts a minute, mostly during the opening of accounts, and no link was judged lossy.
 
 ## Elections without a fault
 
@@ -79,14 +92,14 @@ each of five nodes stops for 10 to 99 ms about every 2 s, as in `TestNoElectionW
 | The same with a round trip of 3 ms | 30 min | 1; 1 | 2 |
 | Nine simulated nodes at 25,000/s, without pauses | 2.5 min, which took over 20 | 1; 1 | 2 |
 
-That test fails with `-pause-load-time 5m`, because it also counts planned elections. It lets placement settle at 20/s, so the higher rate causes one move for balance
-in its first 35 s, and one range splits. It once counted one and seven. A logged run at `97e55f7` had one in both cases, each a planned move. The seven were not reproduced, and remain unexplained.
+With `-pause-load-time 5m` that test once counted seven elections. The log now says whether an election was planned, and the long run fails only on an unplanned one or a degradation.
+The first such runs found one degradation in each of two runs out of twelve, with 8 and 12 elections: handovers, and the moves back. The new [check of bandwidth](degraded-nodes.md#a-link-with-little-bandwidth) caused them,
+so it cannot be the cause of the seven, but a false degradation probably was. After its fix, 24 runs of six seeds had no degradation, and at most three elections each, all for a split or a move.
 
 ## Not confirmed
 
 - **The cause of a `p99_recovery_ms` of 2,500 to 3,000.** It is the last half second with 1% of late transfers, in the worst of ten trials, so any burst sets it. In one run of
   `merchant-killed` with a round trip of 3 ms, at a load average of 100 to 200, bursts of 55 to 90 ms came about once a second before the first fault too, and followed no election or move.
-  The quiet machine's runs were not traced.
-- **No election in 30 minutes at 70% load.** The runs above were either shorter or had less load.
+  The quiet machine's runs were not traced. On machines of 8 vCPUs the normal p99 is itself about 50 ms, and the figure reached 3,000 in half of the scenarios.
 - **3,000 active ranges per node.** `many-ranges-killed` did not finish in 170 s on 16 vCPUs, and was overloaded before its first fault on a busy machine. There, the commits before and
   after the change to rounds both missed the latency target without a fault (p99 188 and 128 ms, one run each).

@@ -135,3 +135,26 @@ therefore reports both comparisons. The elections beyond one per split and move 
 could attribute them. The cause of run 1's slowest calls, all in its last seconds, was not found.
 
 The sealer does not keep up. It sealed about 42,000 records/s, so its lag grew steadily, to 143 s in run 2 and 135 s in run 3.
+
+## Reads of the archive
+
+A run of 30 minutes at 28,000/s of `mixed` on six separate machines of 4 vCPUs collapsed in its 27th minute, without a fault. Nine million calls failed until the load ended. The ledger was correct.
+
+One cold range held the archived entries of all accounts. A read of it seeks once in each run, so it got slower as the archive grew, until those reads needed more CPU time than its leader had.
+Each was a job of its own, and nothing bounded or expired them. The loop waited behind them for up to 7 s, the node was degraded, and the next leader followed within a second.
+All three replicas also held hot ranges, and a router's hedges are unlimited while a leader is silent.
+
+The same ledger then got 12,000 reads/s of old statement pages for 20 s, beside 20,000/s of `mixed`. One run each; the second binary also has other changes, and had just been restarted.
+
+| Online detached reads | Failed transfers | Pages answered, of 240,000 | Transfers' p99 | Afterwards |
+|---|---|---|---|---|
+| Unbounded | 452,647 | 158,000 | The deadline | Still failing after 17 s |
+| **16 jobs; 1,024 wait for up to 500 ms** | 0 | 118,000 | 413 ms in the worst 4 s | Normal at once |
+
+| Rejected on paper | Why |
+|---|---|
+| Refusing the request as overloaded | The router then sends its whole queue in one request, and discards the answers that were under way. |
+| One job per two CPUs | It protects the hot ranges better, but these reads often wait for the disk. |
+
+**Open:** in the 8 s before the extra reads, with cold caches, 1 to 2% of the reads of `mixed` failed too. Whether the bound or the CPU caused that was not separated.
+Placement does not split a cold range for its reads, and a read's cost still grows with the number of runs.
