@@ -87,3 +87,13 @@ Only 13 others failed, when a gateway was cut off together with one rack.
 
 Ten-minute runs at 25,000/s on 8 vCPUs **did not pass** when last tried, at `fb71f6a`: the machine had no capacity for the
 retries. Those that reached the check violated only `progress`.
+
+## Single trials, and nine separate machines
+
+| Run | Result |
+|---|---|
+| `late-gateway`, `lossy-gateway` at 25,000/s on a busy machine | p99 143 and 115% of normal |
+| `background-catch-up` at 25,000/s on a quiet machine, three trials | 117, 130 and 139% |
+| `steady` for 2 and 3.25 minutes at 29,400/s | Nothing was suspected or degraded |
+| Commit `5e1c74e` on nine separate machines, ten killed and ten silent leaders in each of three roles | Longest stall 227 ms. Slowest transfer 354 ms in a failover, and 479 and 790 ms between two. |
+| `background-balancing` at 2,500/s on 8 vCPUs, five trials | 147 to 220%, but the added processes share those CPUs |

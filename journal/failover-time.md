@@ -76,8 +76,9 @@ Transfers had waited 187 ms without a fault, and 605 and 790 ms around faults. T
 | 535 and 557 ms after a kill | One range accepted no writes | Its leader had just begun a handover to the killed node, and waited 500 ms for it. | A handover ends when its target is suspected or down. |
 | 150 to 440 ms without a fault | Locks of one node, whose loop paused for up to 110 ms with hundreds of preemptions | An archive pass, a flush and the collector each took up to a core of its four, beside the tunnel. Acknowledgements continued. | None. The pacer's lowest rate lets a pass take 0.8 cores. |
 
-**Wrong guess: TCP's retransmission timeout.** The nine machines had no timeout during any of these stalls. Its minimum is now 20 ms all the same, because 200 ms exceeds
-the time after which a peer is suspected.LOSS Ten machines then had a few spurious timeouts a minute, mostly during the opening of accounts, and no link was judged lossy.
+**Wrong guess: TCP's retransmission timeout.** The sampled machines had no timeout during these stalls. Its minimum is now 20 ms all the same, because 200 ms exceeds
+the time after which a peer is suspected. In three trials of `tail-packet-loss` the slowest transfer fell from 98 to 324 ms to 54 to 78 ms; the binaries also differed in other changes.
+Ten machines then had timeouts in 167 half seconds of six minutes, mostly needless ones, and no node was judged lossy.
 
 ## Elections without a fault
 
@@ -93,13 +94,13 @@ each of five nodes stops for 10 to 99 ms about every 2 s, as in `TestNoElectionW
 | Nine simulated nodes at 25,000/s, without pauses | 2.5 min, which took over 20 | 1; 1 | 2 |
 
 With `-pause-load-time 5m` that test once counted seven elections. The log now says whether an election was planned, and the long run fails only on an unplanned one or a degradation.
-The first such runs found one degradation in each of two runs out of twelve, with 8 and 12 elections: handovers, and the moves back. The new [check of bandwidth](degraded-nodes.md#a-link-with-little-bandwidth) caused them,
-so it cannot be the cause of the seven, but a false degradation probably was. After its fix, 24 runs of six seeds had no degradation, and at most three elections each, all for a split or a move.
+The first such runs found one degradation in each of two runs out of twelve, with 7 and 12 elections: handovers, and the moves back. The new [check of bandwidth](degraded-nodes.md#a-link-with-little-bandwidth) caused them,
+so it cannot be the cause of the seven, but a false degradation probably was. After its fix, 28 runs of seven seeds had no degradation and no failover. One failed only because a handover took two campaigns, and was logged as unplanned; that is corrected.
 
 ## Not confirmed
 
 - **The cause of a `p99_recovery_ms` of 2,500 to 3,000.** It is the last half second with 1% of late transfers, in the worst of ten trials, so any burst sets it. In one run of
   `merchant-killed` with a round trip of 3 ms, at a load average of 100 to 200, bursts of 55 to 90 ms came about once a second before the first fault too, and followed no election or move.
-  The quiet machine's runs were not traced. On machines of 8 vCPUs the normal p99 is itself about 50 ms, and the figure reached 3,000 in half of the scenarios.
+  The quiet machine's runs were not traced. On machines of 8 vCPUs the normal p99 is itself about 50 ms, and the worst of ten trials reached 3,000 in six of eleven scenarios.
 - **3,000 active ranges per node.** `many-ranges-killed` did not finish in 170 s on 16 vCPUs, and was overloaded before its first fault on a busy machine. There, the commits before and
   after the change to rounds both missed the latency target without a fault (p99 188 and 128 ms, one run each).

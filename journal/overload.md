@@ -157,4 +157,6 @@ The same ledger then got 12,000 reads/s of old statement pages for 20 s, beside 
 | One job per two CPUs | It protects the hot ranges better, but these reads often wait for the disk. |
 
 **Open:** in the 8 s before the extra reads, with cold caches, 1 to 2% of the reads of `mixed` failed too. Whether the bound or the CPU caused that was not separated.
+In 19 further minutes at 28,000/s, 213,000 reads (0.3%) timed out from the tenth minute on. Transfers continued at a p99 of 84 ms, and no node was degraded.
+The trace of the first collapse points to the archive; this run's failures were not traced beyond their first error, a statement.
 Placement does not split a cold range for its reads, and a read's cost still grows with the number of runs.
