@@ -36,7 +36,7 @@ cluster-steps: $(cluster_steps)
 timing-steps: $(timing_steps)
 build build-race build-static modules: download
 mutations: build
-alerts console load-balancers packages: debian-packages
+alerts console load-balancers packages test: debian-packages
 
 download:
 	$(report_result)
@@ -52,7 +52,7 @@ modules:
 
 build:
 	$(report_result)
-	go vet -tags loadbalancers,nodejs,promtool,s3 ./...
+	go vet -tags loadbalancers,nodejs,promtool,s3,xmllint ./...
 	go build ./...
 
 build-race:
@@ -70,14 +70,14 @@ lint:
 
 debian-packages:
 	$(report_result)
-	if ! PATH=$$PATH:bin/tools hash chromium dpkg-parsechangelog systemd-analyze promtool 2>/dev/null; then
+	if ! PATH=$$PATH:bin/tools hash chromium dpkg-parsechangelog xmllint systemd-analyze promtool 2>/dev/null; then
 		apt-get update -qq
-		DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends chromium dpkg-dev systemd >/dev/null
+		DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends chromium dpkg-dev libxml2-utils systemd >/dev/null
 	fi
 
 test:
 	$(report_result)
-	go test -count=1 -tags nodejs $$(go list -tags nodejs ./... | grep -vxFf <($(list_cluster_packages)))
+	go test -count=1 -tags nodejs,xmllint $$(go list -tags nodejs ./... | grep -vxFf <($(list_cluster_packages)))
 
 test-cluster:
 	$(report_result)

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -85,9 +86,10 @@ func newAccountEntriesCommand() *cobra.Command {
 				return err
 			}
 			return printResult(command, page, func(output io.Writer) {
-				fmt.Fprintln(output, "NUMBER\tCOMMITTED\tTRANSFER\tAMOUNT\tBALANCE")
+				fmt.Fprintln(output, "NUMBER\tCOMMITTED\tTRANSFER\tAMOUNT\tBALANCE\tCOUNTERPARTIES\tREFERENCE")
 				for _, entry := range page.Entries {
-					fmt.Fprintf(output, "%d\t%s\t%d\t%+d\t%d\n", entry.SequenceNumber, formatTimestamp(entry.CommitTimestamp), entry.TransferId, entry.Amount, entry.Balance)
+					fmt.Fprintf(output, "%d\t%s\t%d\t%+d\t%d\t%s\t%q\n", entry.SequenceNumber, entry.CommitTime, entry.TransferId, entry.Amount, entry.Balance,
+						strings.Join(entry.CounterpartyAccountIds, " "), entry.Reference)
 				}
 				if page.NextPageToken != "" {
 					fmt.Fprintf(output, "Next page: add --page-token=%s\n", page.NextPageToken)

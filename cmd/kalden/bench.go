@@ -68,6 +68,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&settings.timeout, "timeout", 5*time.Second, "deadline of each call, retries included")
 	flags.IntVar(&settings.options.EvidenceSampleSize, "evidence-sample", evidenceChecksPerCore*coreCount, "most transfers whose evidence is verified")
 	flags.IntVar(&settings.options.BalanceSampleSize, "balance-sample", workload.DefaultBalanceSampleSize, "most customers whose balances are verified")
+	flags.BoolVar(&settings.options.ShouldReadEntryDetails, "entry-details", false, "read statement pages with counterparties and references")
 	flags.StringVar(&settings.options.Namespace, "namespace", "", "name of the set of accounts (default: the host name and a number not in use on this host)")
 	flags.StringVar(&settings.options.SharedMerchant, "shared-merchant", "", "`ID` of a merchant account that several benchmarks use at once")
 	local := devcluster.Options{NodeCount: devcluster.DefaultNodeCount, GatewayCount: max(coreCount/10, 1)}

@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -27,13 +26,7 @@ func addTimestampFlag(command *cobra.Command, timestamp *uint64, name, usage str
 func parseTimestamp(value string) (uint64, error) {
 	const example = "a time with its zone, such as 2027-01-31T23:59:59Z"
 	if parsed, err := time.Parse(time.RFC3339Nano, strings.ToUpper(value)); err == nil {
-		switch {
-		case parsed.Before(time.Unix(0, ledger.MinTimestamp)):
-			return 1, nil // Before every commit; 0 would mean the present.
-		case parsed.After(time.Unix(0, math.MaxInt64)):
-			return math.MaxInt64, nil
-		}
-		return uint64(parsed.UnixNano()), nil
+		return max(ledger.ConvertTime(parsed), 1), nil
 	}
 	timestamp, err := strconv.ParseUint(value, 10, 64)
 	if err != nil {

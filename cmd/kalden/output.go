@@ -29,6 +29,14 @@ func escapeOutput(root *cobra.Command) {
 	log.SetOutput(standardError)
 }
 
+// getDataOutput returns the standard output for a file format, which is escaped only on a terminal.
+func getDataOutput(command *cobra.Command) io.Writer {
+	if term.IsTerminal(int(os.Stdout.Fd())) {
+		return command.OutOrStdout()
+	}
+	return os.Stdout
+}
+
 // addJSONFlag gives command the --json flag that printResult follows.
 func addJSONFlag(command *cobra.Command) *cobra.Command {
 	command.Flags().Bool("json", false, "print the result as JSON")

@@ -1023,7 +1023,15 @@ type ListEntriesRequest struct {
 	// Inclusive lower bound of commit_timestamp.
 	MinTimestamp uint64 `protobuf:"varint,5,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	// Inclusive upper bound of commit_timestamp; 0 selects the present.
-	MaxTimestamp  uint64 `protobuf:"varint,6,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
+	MaxTimestamp uint64 `protobuf:"varint,6,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
+	// In place of min_timestamp: the first day as YYYY-MM-DD, or a time in RFC 3339.
+	From string `protobuf:"bytes,7,opt,name=from,proto3" json:"from,omitempty"`
+	// In place of max_timestamp: the last day as YYYY-MM-DD, or a time in RFC 3339. Both are inclusive.
+	To string `protobuf:"bytes,8,opt,name=to,proto3" json:"to,omitempty"`
+	// The IANA time zone of those days, such as Europe/Berlin; UTC by default.
+	TimeZone string `protobuf:"bytes,9,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	// Omits the fields of an entry from commit_time on, which saves one read per entry.
+	AmountsOnly   bool `protobuf:"varint,10,opt,name=amounts_only,json=amountsOnly,proto3" json:"amounts_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,6 +1108,34 @@ func (x *ListEntriesRequest) GetMaxTimestamp() uint64 {
 	return 0
 }
 
+func (x *ListEntriesRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *ListEntriesRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *ListEntriesRequest) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
+}
+
+func (x *ListEntriesRequest) GetAmountsOnly() bool {
+	if x != nil {
+		return x.AmountsOnly
+	}
+	return false
+}
+
 // The net effect of one transfer on one account.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1110,7 +1146,19 @@ type Entry struct {
 	// Negative for a debit.
 	Amount int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
 	// The balance after this entry.
-	Balance       int64 `protobuf:"varint,5,opt,name=balance,proto3" json:"balance,omitempty"`
+	Balance int64 `protobuf:"varint,5,opt,name=balance,proto3" json:"balance,omitempty"`
+	// commit_timestamp in RFC 3339, in UTC with nine fractional digits.
+	CommitTime string `protobuf:"bytes,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// The other account of each posting that names this one, without repetitions.
+	CounterpartyAccountIds []string `protobuf:"bytes,7,rep,name=counterparty_account_ids,json=counterpartyAccountIds,proto3" json:"counterparty_account_ids,omitempty"`
+	Reference              string   `protobuf:"bytes,8,opt,name=reference,proto3" json:"reference,omitempty"`
+	ValueDate              string   `protobuf:"bytes,9,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
+	// For a reversal, the transfer that it reverses; otherwise 0.
+	Reverses uint64 `protobuf:"varint,10,opt,name=reverses,proto3" json:"reverses,omitempty"`
+	// For a capture, its hold; otherwise 0.
+	HoldId uint64 `protobuf:"varint,11,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	// For an imported transfer, when another ledger posted it, in the format of commit_time; otherwise empty.
+	OriginalTime  string `protobuf:"bytes,12,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1180,9 +1228,59 @@ func (x *Entry) GetBalance() int64 {
 	return 0
 }
 
+func (x *Entry) GetCommitTime() string {
+	if x != nil {
+		return x.CommitTime
+	}
+	return ""
+}
+
+func (x *Entry) GetCounterpartyAccountIds() []string {
+	if x != nil {
+		return x.CounterpartyAccountIds
+	}
+	return nil
+}
+
+func (x *Entry) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Entry) GetValueDate() string {
+	if x != nil {
+		return x.ValueDate
+	}
+	return ""
+}
+
+func (x *Entry) GetReverses() uint64 {
+	if x != nil {
+		return x.Reverses
+	}
+	return 0
+}
+
+func (x *Entry) GetHoldId() uint64 {
+	if x != nil {
+		return x.HoldId
+	}
+	return 0
+}
+
+func (x *Entry) GetOriginalTime() string {
+	if x != nil {
+		return x.OriginalTime
+	}
+	return ""
+}
+
 type ListEntriesResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Entries []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Fewer than page_size also if their records are large.
+	Entries []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// The snapshot, which is the same for all pages of a statement.
@@ -1315,7 +1413,7 @@ func (x *Posting) GetCurrency() string {
 
 type TransferRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The idempotency key, scoped to the client identity: 1 to 128 characters of [A-Za-z0-9._:-],
+	// The idempotency key, scoped to the client identity: 1 to 128 characters of [A-Za-z0-9._:/+=-],
 	// other than "." and "..".
 	RequestKey string `protobuf:"bytes,1,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	// 1 to 128 postings.
@@ -3321,7 +3419,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\abalance\x18\x02 \x01(\x03R\abalance\"d\n" +
 	"\x14ReadBalancesResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12.\n" +
-	"\bbalances\x18\x02 \x03(\v2\x12.kalden.v1.BalanceR\bbalances\"\xca\x01\n" +
+	"\bbalances\x18\x02 \x03(\v2\x12.kalden.v1.BalanceR\bbalances\"\xae\x02\n" +
 	"\x12ListEntriesRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
@@ -3331,14 +3429,29 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"descending\x18\x04 \x01(\bR\n" +
 	"descending\x12#\n" +
 	"\rmin_timestamp\x18\x05 \x01(\x04R\fminTimestamp\x12#\n" +
-	"\rmax_timestamp\x18\x06 \x01(\x04R\fmaxTimestamp\"\xae\x01\n" +
+	"\rmax_timestamp\x18\x06 \x01(\x04R\fmaxTimestamp\x12\x12\n" +
+	"\x04from\x18\a \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\b \x01(\tR\x02to\x12\x1b\n" +
+	"\ttime_zone\x18\t \x01(\tR\btimeZone\x12!\n" +
+	"\famounts_only\x18\n" +
+	" \x01(\bR\vamountsOnly\"\xa0\x03\n" +
 	"\x05Entry\x12'\n" +
 	"\x0fsequence_number\x18\x01 \x01(\x04R\x0esequenceNumber\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
 	"transferId\x12)\n" +
 	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x18\n" +
-	"\abalance\x18\x05 \x01(\x03R\abalance\"\x87\x01\n" +
+	"\abalance\x18\x05 \x01(\x03R\abalance\x12\x1f\n" +
+	"\vcommit_time\x18\x06 \x01(\tR\n" +
+	"commitTime\x128\n" +
+	"\x18counterparty_account_ids\x18\a \x03(\tR\x16counterpartyAccountIds\x12\x1c\n" +
+	"\treference\x18\b \x01(\tR\treference\x12\x1d\n" +
+	"\n" +
+	"value_date\x18\t \x01(\tR\tvalueDate\x12\x1a\n" +
+	"\breverses\x18\n" +
+	" \x01(\x04R\breverses\x12\x17\n" +
+	"\ahold_id\x18\v \x01(\x04R\x06holdId\x12#\n" +
+	"\roriginal_time\x18\f \x01(\tR\foriginalTime\"\x87\x01\n" +
 	"\x13ListEntriesResponse\x12*\n" +
 	"\aentries\x18\x01 \x03(\v2\x10.kalden.v1.EntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1c\n" +

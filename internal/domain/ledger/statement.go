@@ -5,9 +5,15 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
@@ -27,7 +33,11 @@ func NewListEntriesCall(request *kaldenv1.ListEntriesRequest) Call[*kaldenv1.Lis
 	}
 	return &queryCall[txn.StatementPage, *kaldenv1.ListEntriesResponse]{
 		query: func(client *txn.Client, deadline time.Duration, done func(txn.StatementPage, error)) {
-			client.ReadStatement(query, deadline, done)
+			if request.AmountsOnly {
+				client.ReadStatement(query, deadline, done)
+			} else {
+				client.ReadStatementWithEvidence(query, deadline, done)
+			}
 		},
 		convert: func(page txn.StatementPage, err error) (*kaldenv1.ListEntriesResponse, error) {
 			switch {
@@ -38,7 +48,7 @@ func NewListEntriesCall(request *kaldenv1.ListEntriesRequest) Call[*kaldenv1.Lis
 			case err != nil:
 				return nil, convertError(err)
 			}
-			return convertStatementPage(request, page), nil
+			return convertStatementPage(request, page)
 		},
 	}
 }
@@ -53,13 +63,21 @@ func newStatementQuery(request *kaldenv1.ListEntriesRequest) (query txn.Statemen
 	if err := cmp.Or(ValidateTimestamp("min_timestamp", request.MinTimestamp), ValidateTimestamp("max_timestamp", request.MaxTimestamp)); err != nil {
 		return query, err
 	}
+	if request.From != "" && request.MinTimestamp != 0 || request.To != "" && request.MaxTimestamp != 0 {
+		return query, newFieldError("from=%s and to=%s replace min_timestamp=%d and max_timestamp=%d: give each bound once",
+			quoteValue(request.From), quoteValue(request.To), request.MinTimestamp, request.MaxTimestamp)
+	}
 	if request.MaxTimestamp != 0 && request.MinTimestamp > request.MaxTimestamp {
 		return query, newFieldError("min_timestamp=%d must not exceed max_timestamp=%d", request.MinTimestamp, request.MaxTimestamp)
 	}
+	period, err := ParsePeriod(request.From, request.To, request.TimeZone)
+	if err != nil {
+		return query, err
+	}
 	query = txn.StatementQuery{
 		AccountID:    request.Id,
-		MinTimestamp: request.MinTimestamp,
-		MaxTimestamp: request.MaxTimestamp,
+		MinTimestamp: cmp.Or(request.MinTimestamp, ConvertTime(period.First)),
+		MaxTimestamp: cmp.Or(request.MaxTimestamp, ConvertTime(period.Last)),
 		IsDescending: request.Descending,
 		Limit:        cmp.Or(int(request.PageSize), DefaultPageSize),
 	}
@@ -69,17 +87,40 @@ func newStatementQuery(request *kaldenv1.ListEntriesRequest) (query txn.Statemen
 	return query, nil
 }
 
-func convertStatementPage(request *kaldenv1.ListEntriesRequest, page txn.StatementPage) *kaldenv1.ListEntriesResponse {
+func convertStatementPage(request *kaldenv1.ListEntriesRequest, page txn.StatementPage) (*kaldenv1.ListEntriesResponse, error) {
 	response := &kaldenv1.ListEntriesResponse{Entries: newMessages[kaldenv1.Entry](len(page.Entries)), Timestamp: page.Timestamp}
 	for index, entry := range response.Entries {
 		source := &page.Entries[index]
 		entry.SequenceNumber, entry.TransferId, entry.CommitTimestamp = source.SequenceNumber, source.StartTimestamp, source.CommitTimestamp
 		entry.Amount, entry.Balance = source.Amount, source.Balance
 	}
+	for index, row := range page.Evidence {
+		_, record, err := evidence.ParseStored(row.Value)
+		if err != nil {
+			return nil, status.Errorf(codes.Internal, "decode evidence of transfer_id=%d: %v", row.StartTimestamp, err)
+		}
+		setEntryDetails(response.Entries[index], request.Id, &record)
+	}
 	if page.Next != nil {
 		response.NextPageToken = encodePageToken(request, page.Next)
 	}
-	return response
+	return response, nil
+}
+
+// setEntryDetails copies from record what the holder of accountID may see. The payee of a payroll sees no other payee.
+func setEntryDetails(entry *kaldenv1.Entry, accountID string, record *evidence.Record) {
+	entry.CommitTime, entry.Reference, entry.ValueDate = FormatTimestamp(entry.CommitTimestamp), record.Transfer.Reference, record.Transfer.ValueDate
+	for _, posting := range record.Transfer.Postings {
+		counterpartyID := posting.DebitAccountID
+		if counterpartyID == accountID {
+			counterpartyID = posting.CreditAccountID
+		} else if posting.CreditAccountID != accountID {
+			continue
+		}
+		if !slices.Contains(entry.CounterpartyAccountIds, counterpartyID) {
+			entry.CounterpartyAccountIds = append(entry.CounterpartyAccountIds, counterpartyID)
+		}
+	}
 }
 
 // encodePageToken encodes the snapshot and the remaining bounds of next, with a checksum that
@@ -89,7 +130,11 @@ func encodePageToken(request *kaldenv1.ListEntriesRequest, next *txn.StatementQu
 	token := append(make([]byte, 0, 128), pageTokenVersion)
 	token = codec.AppendUint64(codec.AppendUint64(codec.AppendUint64(token, next.Timestamp), next.MinTimestamp), next.MaxTimestamp)
 	input := codec.AppendUint64(codec.AppendUint64(token, request.MinTimestamp), request.MaxTimestamp)
-	checksum := sha256.Sum256(append(codec.AppendBool(input, request.Descending), request.Id...))
+	input = append(codec.AppendBool(input, request.Descending), request.Id...)
+	if request.From != "" || request.To != "" {
+		input = fmt.Appendf(input, " %q %q %q", request.From, request.To, request.TimeZone)
+	}
+	checksum := sha256.Sum256(input)
 	return base64.RawURLEncoding.EncodeToString(append(token, checksum[:pageTokenChecksumSize]...))
 }
 
@@ -107,6 +152,6 @@ func decodePageToken(request *kaldenv1.ListEntriesRequest, query *txn.StatementQ
 }
 
 func newPageTokenError(request *kaldenv1.ListEntriesRequest) error {
-	return newFieldError("page_token=%s was not issued for id=%q, descending=%t, min_timestamp=%d and max_timestamp=%d",
-		quoteValue(request.PageToken), request.Id, request.Descending, request.MinTimestamp, request.MaxTimestamp)
+	return newFieldError("page_token=%s was not issued for id=%q, descending=%t, min_timestamp=%d, max_timestamp=%d, from=%q and to=%q",
+		quoteValue(request.PageToken), request.Id, request.Descending, request.MinTimestamp, request.MaxTimestamp, request.From, request.To)
 }

@@ -1,8 +1,10 @@
 package ledger_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,13 +16,14 @@ import (
 
 // appendEntry commits a transfer on alice and appends the entry that it must produce.
 func (f *fixture) appendEntry(entries []*kaldenv1.Entry) []*kaldenv1.Entry {
-	entry := &kaldenv1.Entry{SequenceNumber: uint64(len(entries) + 1), Amount: 5}
+	entry := &kaldenv1.Entry{SequenceNumber: uint64(len(entries) + 1), Amount: 5, CounterpartyAccountIds: []string{"bank"}}
 	var result *kaldenv1.TransferResult
 	if len(entries)%2 == 0 {
 		result = f.commitTransfer("bank", "alice", 5)
 	} else {
-		result, entry.Amount = f.commitTransfer("alice", "bob", 2), -2
+		result, entry.Amount, entry.CounterpartyAccountIds[0] = f.commitTransfer("alice", "bob", 2), -2, "bob"
 	}
+	entry.CommitTime = result.CommitTime
 	entry.TransferId, entry.CommitTimestamp, entry.Balance = result.TransferId, result.CommitTimestamp, entry.Amount
 	if len(entries) > 0 {
 		entry.Balance += entries[len(entries)-1].Balance
@@ -91,6 +94,7 @@ func TestAlteredOrForeignPageTokenIsRejected(t *testing.T) {
 		{Id: "alice", PageToken: token, Descending: true},
 		{Id: "alice", PageToken: token, MinTimestamp: 1},
 		{Id: "alice", PageToken: token, MaxTimestamp: math.MaxUint64},
+		{Id: "alice", PageToken: token, From: "2020-01-01"},
 		{Id: "alice", PageToken: token + "A"},
 		{Id: "alice", PageToken: token[1:]},
 	}
@@ -105,4 +109,43 @@ func TestAlteredOrForeignPageTokenIsRejected(t *testing.T) {
 		requireError(f, ledger.NewListEntriesCall(request), codes.InvalidArgument, "page_token=")
 	}
 	require.Len(t, f.listEntries(&kaldenv1.ListEntriesRequest{Id: "alice", PageToken: token}).Entries, 1)
+}
+
+func TestEntryShowsOnlyItsOwnCounterparties(t *testing.T) {
+	f := newFixture(t)
+	request := newTransfer("payroll", newPosting("bank", "alice", 3, "EUR"), newPosting("bank", "bob", 2, "EUR"), newPosting("alice", "bank", 1, "EUR"))
+	request.Reference, request.ValueDate = "Gehalt März", "2027-03-31"
+	result := f.postTransfer(request, kaldenv1.Outcome_COMMITTED)
+	for accountID, expected := range map[string][]string{"bank": {"alice", "bob"}, "alice": {"bank"}, "bob": {"bank"}} {
+		entry := f.listEntries(&kaldenv1.ListEntriesRequest{Id: accountID, From: result.CommitTime, To: result.CommitTime[:10]}).Entries[0]
+		require.Equal(t, []any{expected, "Gehalt März", "2027-03-31"}, []any{entry.CounterpartyAccountIds, entry.Reference, entry.ValueDate})
+	}
+	requireEqualMessages(t, &kaldenv1.Entry{SequenceNumber: 1, TransferId: result.TransferId, CommitTimestamp: result.CommitTimestamp, Amount: 2, Balance: 2},
+		f.listEntries(&kaldenv1.ListEntriesRequest{Id: "bob", AmountsOnly: true}).Entries[0])
+	require.Empty(t, f.listEntries(&kaldenv1.ListEntriesRequest{Id: "bob", To: "1999-12-31"}).Entries)
+	require.Empty(t, f.listEntries(&kaldenv1.ListEntriesRequest{Id: "bob", From: "9999-12-31"}).Entries)
+}
+
+func TestLargeRecordsShortenAPage(t *testing.T) {
+	f := newFixture(t)
+	debit, credit := f.openAccount(strings.Repeat("d", 64), "EUR", true), f.openAccount(strings.Repeat("c", 64), "EUR", false)
+	const transferCount = 100
+	for index := range transferCount {
+		postings := slices.Repeat([]*kaldenv1.Posting{newPosting(debit.Id, credit.Id, 1, "EUR")}, ledger.MaxPostingCount)
+		f.postTransfer(newTransfer(fmt.Sprint(index), postings...), kaldenv1.Outcome_COMMITTED)
+	}
+	for _, isDescending := range []bool{false, true} {
+		request := &kaldenv1.ListEntriesRequest{Id: credit.Id, Descending: isDescending}
+		first := f.listEntries(request)
+		require.Less(t, len(first.Entries), transferCount)
+		request.PageToken = first.NextPageToken
+		entries := append(first.Entries, f.listEntries(request).Entries...)
+		if isDescending {
+			slices.Reverse(entries)
+		}
+		require.Len(t, entries, transferCount)
+		for index, entry := range entries {
+			require.Equal(t, []any{uint64(index + 1), []string{debit.Id}}, []any{entry.SequenceNumber, entry.CounterpartyAccountIds})
+		}
+	}
 }

@@ -62,33 +62,46 @@ func ValidateBatchSize(field string, itemCount int) error {
 
 // ValidateAccountID returns an InvalidArgument error that names field if accountID is malformed.
 func ValidateAccountID(field, accountID string) error {
-	return validateName(field, accountID, maxAccountIDLength)
+	return accountIDSyntax.validateName(field, accountID)
 }
 
 func validateRequestKey(requestKey string) error {
-	return validateName("request_key", requestKey, maxRequestKeyLength)
+	return requestKeySyntax.validateName("request_key", requestKey)
 }
 
-// validateName accepts only names that are safe as one segment of a URL path.
-func validateName(field, name string, maxLength int) error {
-	isValid := name != "" && len(name) <= maxLength && name != "." && name != ".."
+var (
+	accountIDSyntax  = newNameSyntax("._:-", maxAccountIDLength)
+	requestKeySyntax = newNameSyntax("._:/+=-", maxRequestKeyLength)
+)
+
+// nameSyntax admits ASCII letters, digits and punctuation.
+type nameSyntax struct {
+	punctuation string
+	maxLength   int
+	// isAllowed is a table because random request keys defeat branch prediction.
+	isAllowed [256]bool
+}
+
+func newNameSyntax(punctuation string, maxLength int) *nameSyntax {
+	syntax := &nameSyntax{punctuation: punctuation, maxLength: maxLength}
+	for _, character := range "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789" + punctuation {
+		syntax.isAllowed[character] = true
+	}
+	return syntax
+}
+
+// validateName refuses "." and "..", which no encoding preserves as a segment of a URL path.
+func (s *nameSyntax) validateName(field, name string) error {
+	isValid := name != "" && len(name) <= s.maxLength && name != "." && name != ".."
 	for index := 0; isValid && index < len(name); index++ {
-		isValid = isNameCharacter[name[index]]
+		isValid = s.isAllowed[name[index]]
 	}
 	if !isValid {
-		return newFieldError(`%s=%s must be 1 to %d characters of [A-Za-z0-9._:-], other than "." and ".."`,
-			field, quoteValue(name), maxLength)
+		return newFieldError(`%s=%s must be 1 to %d characters of [A-Za-z0-9%s], other than "." and ".."`,
+			field, quoteValue(name), s.maxLength, s.punctuation)
 	}
 	return nil
 }
-
-// isNameCharacter is a table because random request keys defeat branch prediction.
-var isNameCharacter = func() (table [256]bool) {
-	for _, character := range "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789._:-" {
-		table[character] = true
-	}
-	return table
-}()
 
 func validateCurrency(currency string) error {
 	isValid := len(currency) >= minCurrencyLength && len(currency) <= maxCurrencyLength

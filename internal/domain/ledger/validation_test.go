@@ -16,7 +16,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/ledger"
 )
 
-var invalidNames = []string{"", ".", "..", "a b", "a/b", "a\x00", "é", "\xff", strings.Repeat("k", 129)}
+var invalidNames = []string{"", ".", "..", "a b", "a%2Fb", "a\x00", "é", "\xff", strings.Repeat("k", 129)}
 
 func TestInvalidTransferNamesFieldAndChangesNothing(t *testing.T) {
 	f := newFixture(t)
@@ -34,7 +34,7 @@ func TestInvalidTransferNamesFieldAndChangesNothing(t *testing.T) {
 	for _, name := range invalidNames {
 		requestsByMessage[fmt.Sprintf("request_key=%q must", name)] = newTransfer(name, valid)
 	}
-	for _, name := range append(invalidNames, strings.Repeat("a", 65)) {
+	for _, name := range append(invalidNames, strings.Repeat("a", 65), "a/b", "a+b", "a=") {
 		requestsByMessage[fmt.Sprintf("postings[0].debit_account_id=%q", name)] = newTransfer("key", newPosting(name, "bob", 1, "EUR"))
 		requestsByMessage[fmt.Sprintf("postings[0].credit_account_id=%q", name)] = newTransfer("key", newPosting("bank", name, 1, "EUR"))
 	}
@@ -62,7 +62,7 @@ func TestInvalidTransferNamesFieldAndChangesNothing(t *testing.T) {
 func TestLargestValidTransferCommits(t *testing.T) {
 	f := newFixture(t)
 	const currency = "ABCDEFGHIJ12"
-	request := &kaldenv1.TransferRequest{RequestKey: strings.Repeat("Az09._:-", 16), ValueDate: "2028-02-29", Reference: strings.Repeat("💶", 140)}
+	request := &kaldenv1.TransferRequest{RequestKey: strings.Repeat("Az09._:-/+=bcdef", 8), ValueDate: "2028-02-29", Reference: strings.Repeat("💶", 140)}
 	var accountIDs []string
 	for index := range ledger.MaxPostingCount {
 		debit, credit := f.openAccount(fmt.Sprintf("d%063d", index), currency, true), f.openAccount(fmt.Sprintf("c%063d", index), currency, false)
@@ -96,6 +96,8 @@ func TestInvalidArgumentsNameField(t *testing.T) {
 	requireError(f, ledger.NewListEntriesCall(&kaldenv1.ListEntriesRequest{Id: "bob", PageSize: -1}), code, "page_size=-1")
 	requireError(f, ledger.NewListEntriesCall(&kaldenv1.ListEntriesRequest{Id: "bob", PageSize: 1001}), code, "page_size=1001")
 	requireError(f, ledger.NewListEntriesCall(&kaldenv1.ListEntriesRequest{Id: "bob", MinTimestamp: 2, MaxTimestamp: 1}), code, "min_timestamp=2")
+	requireError(f, ledger.NewListEntriesCall(&kaldenv1.ListEntriesRequest{Id: "bob", MinTimestamp: 2, From: "2027-01-01"}), code, "give each bound once")
+	requireError(f, ledger.NewListEntriesCall(&kaldenv1.ListEntriesRequest{Id: "bob", To: "31.01.2027"}), code, `to="31.01.2027"`)
 	requireError(f, ledger.NewGetAccountCall(&kaldenv1.GetAccountRequest{Id: "carol"}), codes.NotFound, `"carol"`)
 
 	require.NoError(t, ledger.ValidateBatchSize("transfers", 10_000))

@@ -159,6 +159,8 @@ type StatementQuery struct {
 type StatementPage struct {
 	Timestamp uint64
 	Entries   []Entry
+	// Evidence has the row of each entry. Only ReadStatementWithEvidence sets it.
+	Evidence []Evidence
 	// Next selects the following page of the same snapshot. It is nil if no entry follows.
 	Next *StatementQuery
 }

@@ -187,7 +187,7 @@ type statementCursor struct {
 func (r *recorder) readPage(cursor statementCursor, done func(page StatementCall, next statementCursor)) {
 	request := &kaldenv1.ListEntriesRequest{
 		Id: formatAccountID(cursor.Account), PageSize: int32(cursor.PageSize), PageToken: cursor.pageToken,
-		Descending: cursor.IsDescending, MinTimestamp: cursor.MinTimestamp, MaxTimestamp: cursor.MaxTimestamp,
+		Descending: cursor.IsDescending, MinTimestamp: cursor.MinTimestamp, MaxTimestamp: cursor.MaxTimestamp, AmountsOnly: cursor.IsDescending,
 	}
 	sendRequest(r, 0, request, func(call Call, response *kaldenv1.ListEntriesResponse) {
 		row, next := cursor.StatementCall, cursor

@@ -53,6 +53,8 @@ func (f *fixture) testHTTPCalls(t *testing.T) {
 		"next_page_token": "",
 		"entries": []any{object{
 			"sequence_number": "1", "transfer_id": first["transfer_id"], "commit_timestamp": first["commit_timestamp"], "amount": "-100", "balance": "-100",
+			"commit_time": first["commit_time"], "counterparty_account_ids": []any{"http-alice"}, "reference": "", "value_date": "",
+			"reverses": "0", "hold_id": "0", "original_time": "",
 		}},
 	})
 	record := h.requireResponse(fmt.Sprintf("/v1/transfers/%s/evidence", first["transfer_id"]), "", http.StatusOK, object{"commit_timestamp": first["commit_timestamp"]})
@@ -60,6 +62,14 @@ func (f *fixture) testHTTPCalls(t *testing.T) {
 		require.NotEmpty(t, record[field], field)
 	}
 	h.requireResponse("/v1/transfers/1/evidence", "", http.StatusNotFound, nil)
+	for _, key := range []string{"http//+a/b==", "http/../x/", "/http:cancel"} {
+		h.requireResponse("/v1/requests:cancel", fmt.Sprintf(`{"request_key": %q}`, key), http.StatusOK, nil)
+		for _, spelling := range []string{key, url.PathEscape(key), url.QueryEscape(key)} {
+			h.requireResponse("/v1/requests/"+spelling, "", http.StatusOK, object{"request_key": key, "outcome": "CANCELLED"})
+		}
+	}
+	h.requireResponse("/v1/requests/http%252F1", "", http.StatusBadRequest, nil)
+	h.requireResponse("/v1/accounts/http-bank/entries?to=2020-01-01T00:00:00+01:00", "", http.StatusOK, object{"entries": []any{}})
 	h.requireResponse("/v1/nothing", "", http.StatusNotFound, nil)
 	h.requireResponse("/v1/transfers", "", http.StatusMethodNotAllowed, nil)
 	h.requireResponse("/v1/status", "", http.StatusOK, object{"live_node_count": 3.0})

@@ -63,7 +63,8 @@ func requireDocumentedResponse(t *testing.T, request *http.Request, httpStatus i
 	call := fmt.Sprintf("%s %.200s answered %d", request.Method, request.URL, httpStatus)
 	for path, item := range getOpenAPI(t).Paths.Map() {
 		operation := item.GetOperation(request.Method)
-		if operation == nil || !regexp.MustCompile("^"+pathVariable.ReplaceAllString(regexp.QuoteMeta(path), "[^/]+")+"$").MatchString(request.URL.Path) {
+		pattern := pathVariable.ReplaceAllString(strings.Replace(regexp.QuoteMeta(path), `\{request_key\}`, ".+", 1), "[^/]+")
+		if operation == nil || !regexp.MustCompile("^"+pattern+"$").MatchString(request.URL.Path) {
 			continue
 		}
 		response := operation.Responses.Status(httpStatus)

@@ -198,7 +198,7 @@ func (g *generator) drawReadCall() *readCall {
 	}
 	if choice >= 1-statementShare {
 		call.result.Kind = KindStatement
-		request := &kaldenv1.ListEntriesRequest{Id: call.subject, PageSize: statementPageSize, Descending: true}
+		request := &kaldenv1.ListEntriesRequest{Id: call.subject, PageSize: statementPageSize, Descending: true, AmountsOnly: !g.mix.hasEntryDetails}
 		return prepareRead(g, call, AsyncClient.ListEntriesAsync, request, func(response *kaldenv1.ListEntriesResponse) bool {
 			return isStatementConsistent(response.Entries)
 		})

@@ -138,7 +138,7 @@ func (b *Benchmark) verifyMerchantStatement(ctx context.Context, sample []transf
 	var segments [statementSegmentCount]statementSegment
 	segmentLength := (maxTimestamp - minTimestamp) / statementSegmentCount
 	err := forEachIndex(ctx, len(segments), len(segments), func(ctx context.Context, index int) (err error) {
-		request := &kaldenv1.ListEntriesRequest{Id: b.accounts.merchantID, PageSize: 1000, Descending: true}
+		request := &kaldenv1.ListEntriesRequest{Id: b.accounts.merchantID, PageSize: 1000, Descending: true, AmountsOnly: true}
 		if request.MinTimestamp = minTimestamp + uint64(len(segments)-1-index)*segmentLength; index > 0 {
 			request.MaxTimestamp = request.MinTimestamp + segmentLength - 1
 		}

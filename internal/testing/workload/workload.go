@@ -22,6 +22,7 @@ type mix struct {
 	merchantShare, merchantDebitShare float64
 	retryShare, refusalShare          float64
 	readsPerTransfer                  int
+	hasEntryDetails                   bool
 }
 
 // MixedReadsPerTransfer is the number of reads that the workload mixed adds to each transfer.
@@ -58,6 +59,9 @@ type Options struct {
 	EvidenceSampleSize int
 	// BalanceSampleSize is the most customers whose balances Verify checks. Zero selects DefaultBalanceSampleSize.
 	BalanceSampleSize int
+	// ShouldReadEntryDetails omits amounts_only from statement pages. It is off so that the figures of mixed stay
+	// comparable; turn it on to size a cluster for customers' statements (journal/statement-details.md).
+	ShouldReadEntryDetails bool
 	// ShouldLimitThreads lowers GOMAXPROCS during each run to what its rate needs.
 	ShouldLimitThreads bool
 	// OnProgress, if set, is called from any goroutine with the state of the current stage.
@@ -104,6 +108,7 @@ func Prepare(ctx context.Context, cluster *client.Client, options Options) (*Ben
 		client: cluster, options: options, mix: mixes[options.Workload],
 		accounts: accounts, history: newHistory(accounts, options.EvidenceSampleSize),
 	}
+	b.mix.hasEntryDetails = options.ShouldReadEntryDetails
 	if err := b.prepareAccounts(ctx); err != nil {
 		return nil, fmt.Errorf("prepare accounts: %w", err)
 	}

@@ -53,6 +53,7 @@ func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, h.marshaler),
 		runtime.WithMiddlewares(h.admitRequest),
 		runtime.WithDisablePathLengthFallback(),
+		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
 		runtime.WithForwardResponseOption(writeResponseHeader),
 		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, request *http.Request, err error) {
 			h.writeError(writer, request, err)
@@ -97,7 +98,20 @@ func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
 	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace} {
 		mux.Handle("/debug/pprof/"+name, h.requireCredential(config.RoleAdmin, handler))
 	}
-	return mux, nil
+	return escapeRequestKey(mux), nil
+}
+
+// escapeRequestKey makes the rest of a path under /v1/requests/ one segment, whether or not the client has escaped its
+// slashes. http.ServeMux would otherwise redirect "a//b" to the key "a/b". Other paths are routed in their decoded form.
+func escapeRequestKey(next http.Handler) http.Handler {
+	const prefix = "/v1/requests/"
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request.URL.RawPath = ""
+		if requestKey, hasKey := strings.CutPrefix(request.URL.Path, prefix); hasKey {
+			request.URL.RawPath = prefix + url.PathEscape(requestKey)
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 // newProbe returns a handler that succeeds if probe does.

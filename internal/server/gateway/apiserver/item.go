@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -110,7 +111,11 @@ func (i *item) setRequest(identity string, request any) {
 		}
 	case *kaldenv1.ListEntriesRequest:
 		i.call, i.keyHash = ledger.NewListEntriesCall(request), hashKey(request.GetId())
-		i.cost += min(max(int(request.GetPageSize()), 0), ledger.MaxPageSize) / entriesPerCost
+		if pageSize := min(max(int(request.GetPageSize()), 0), ledger.MaxPageSize); request.GetAmountsOnly() {
+			i.cost += pageSize / entriesPerCost
+		} else {
+			i.cost += cmp.Or(pageSize, ledger.DefaultPageSize) / rowsPerCost
+		}
 	case *kaldenv1.GetRequestRequest:
 		i.call = ledger.NewGetRequestCall(identity, request)
 	case *kaldenv1.GetEvidenceRequest:

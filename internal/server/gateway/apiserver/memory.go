@@ -24,11 +24,12 @@ const (
 	itemBytes    = 1 << 10
 	postingBytes = 128
 	// These bound the results that can be large, also in their encoding.
-	balanceBytes  = 256
-	entryBytes    = 128
-	evidenceBytes = 48 << 10
-	reportBytes   = 1 << 20
-	scanPageBytes = maxResponseBytes
+	balanceBytes     = 256
+	entryBytes       = 256
+	entryDetailBytes = 1 << 10
+	evidenceBytes    = 48 << 10
+	reportBytes      = 1 << 20
+	scanPageBytes    = maxResponseBytes
 )
 
 // estimateCallBytes returns the memory that executing request takes, beside the request itself.
@@ -54,7 +55,11 @@ func estimateResultBytes(request any) int {
 	case *kaldenv1.ReadBalancesRequest:
 		return balanceBytes * min(len(request.GetAccountIds()), ledger.MaxBatchSize)
 	case *kaldenv1.ListEntriesRequest:
-		return entryBytes * min(max(cmp.Or(int(request.GetPageSize()), ledger.DefaultPageSize), 0), ledger.MaxPageSize)
+		pageSize := min(max(cmp.Or(int(request.GetPageSize()), ledger.DefaultPageSize), 0), ledger.MaxPageSize)
+		if request.GetAmountsOnly() {
+			return entryBytes * pageSize
+		}
+		return (entryBytes + entryDetailBytes) * pageSize
 	case *kaldenv1.GetEvidenceRequest, *kaldenv1.GetTransferRequest, *kaldenv1.GetReceiptRequest:
 		return evidenceBytes
 	default:

@@ -1,0 +1,178 @@
+// Package statement reads an account's statement through the API, and writes it as CSV, JSON or camt.053.
+package statement
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/moov-io/iso4217"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/domain/ledger"
+)
+
+// Statement is the entries of one account in one period. Amounts are minor units.
+type Statement struct {
+	AccountID, Currency string
+	// DecimalPlaces is the currency's exponent in ISO 4217, or 0 unless IsISOCurrency.
+	DecimalPlaces int
+	IsISOCurrency bool
+	// CreateTime is the snapshot. Period has both bounds, and ends by CreateTime unless it starts later.
+	CreateTime                     time.Time
+	Period                         ledger.Period
+	OpeningBalance, ClosingBalance int64
+	// Entries reads the entries a page at a time, oldest first. An error is its last element.
+	Entries iter.Seq2[Entry, error]
+}
+
+// Entry is an entry of the API.
+type Entry struct {
+	*kaldenv1.Entry
+	// BookingTime is the original time of an imported entry, and otherwise the commit time. It is in the period's zone.
+	BookingTime time.Time
+}
+
+// reader reads one account up to one snapshot.
+type reader struct {
+	ctx       context.Context
+	api       kaldenv1.LedgerClient
+	accountID string
+	snapshot  uint64
+	location  *time.Location
+}
+
+// Read returns the statement of the entries whose booking time is in period.
+func Read(ctx context.Context, api kaldenv1.LedgerClient, accountID string, period ledger.Period) (*Statement, error) {
+	account, err := api.GetAccount(ctx, &kaldenv1.GetAccountRequest{Id: accountID})
+	if err != nil {
+		return nil, err
+	}
+	r := &reader{ctx: ctx, api: api, accountID: accountID, snapshot: account.Timestamp, location: period.Location}
+	currency, isISOCurrency := iso4217.Lookup(account.Currency)
+	s := &Statement{
+		AccountID: accountID, Currency: account.Currency, DecimalPlaces: int(currency.DecimalPlaces), IsISOCurrency: isISOCurrency,
+		CreateTime: r.convertTimestamp(r.snapshot), Period: period,
+	}
+	if period.Last.IsZero() || period.Last.After(s.CreateTime) {
+		s.Period.Last = s.CreateTime
+	}
+	if period.First.After(s.CreateTime) {
+		return nil, fmt.Errorf("from=%s is after the ledger's present time, %s", period.First.Format(time.RFC3339), s.CreateTime.Format(time.RFC3339))
+	}
+	if period.First.IsZero() {
+		first, err := r.readNearestEntry(1, false)
+		if err != nil {
+			return nil, err
+		}
+		if s.Period.First = s.Period.Last; first.Entry != nil && first.BookingTime.Before(s.Period.Last) {
+			s.Period.First = first.BookingTime
+		}
+	}
+	s.Period.First, s.Period.Last = s.Period.First.In(r.location), s.Period.Last.In(r.location)
+	var before, last Entry
+	if !period.First.IsZero() {
+		if before, err = r.findLastEntryBefore(period.First); err != nil {
+			return nil, err
+		}
+	}
+	if last, err = r.findLastEntryBefore(s.Period.Last.Add(time.Nanosecond)); err != nil {
+		return nil, err
+	}
+	if last.GetCommitTimestamp() < before.GetCommitTimestamp() {
+		last = before
+	}
+	s.OpeningBalance, s.ClosingBalance = before.GetBalance(), last.GetBalance()
+	s.Entries = r.iterateEntries(before.GetCommitTimestamp()+1, last.GetCommitTimestamp())
+	return s, nil
+}
+
+func (r *reader) convertTimestamp(timestamp uint64) time.Time {
+	return time.Unix(0, int64(timestamp)).In(r.location)
+}
+
+func (r *reader) convertEntry(entry *kaldenv1.Entry) Entry {
+	if originalTime, err := time.Parse(time.RFC3339Nano, entry.OriginalTime); err == nil {
+		return Entry{entry, originalTime.In(r.location)}
+	}
+	return Entry{entry, r.convertTimestamp(entry.CommitTimestamp)}
+}
+
+// readNearestEntry returns the first entry from timestamp on, or the last one up to it if isDescending, or the zero value.
+func (r *reader) readNearestEntry(timestamp uint64, isDescending bool) (Entry, error) {
+	request := &kaldenv1.ListEntriesRequest{Id: r.accountID, PageSize: 1, Descending: isDescending, MaxTimestamp: r.snapshot}
+	switch {
+	case isDescending && timestamp < ledger.MinTimestamp, !isDescending && timestamp > r.snapshot:
+		return Entry{}, nil
+	case isDescending:
+		request.MaxTimestamp = min(timestamp, r.snapshot)
+	default:
+		request.MinTimestamp = timestamp
+	}
+	page, err := r.api.ListEntries(r.ctx, request)
+	if err != nil || len(page.Entries) == 0 {
+		return Entry{}, err
+	}
+	return r.convertEntry(page.Entries[0]), nil
+}
+
+// findLastEntryBefore returns the last entry that was booked before instant, or the zero value. An imported entry
+// commits after its booking time, so it bisects the commit timestamps from instant on if one of them follows.
+func (r *reader) findLastEntryBefore(instant time.Time) (Entry, error) {
+	low, high := max(ledger.ConvertTime(instant), ledger.MinTimestamp), r.snapshot+1
+	for probe := low; low < high; probe = low + (high-low)/2 {
+		next, err := r.readNearestEntry(probe, false)
+		switch {
+		case err != nil:
+			return Entry{}, err
+		case next.Entry != nil && next.BookingTime.Before(instant):
+			low = next.CommitTimestamp + 1
+		default:
+			high = probe
+		}
+	}
+	return r.readNearestEntry(low-1, true)
+}
+
+func (r *reader) iterateEntries(minTimestamp, maxTimestamp uint64) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		request := &kaldenv1.ListEntriesRequest{Id: r.accountID, PageSize: ledger.MaxPageSize, MinTimestamp: minTimestamp, MaxTimestamp: maxTimestamp}
+		for hasPage := minTimestamp <= maxTimestamp; hasPage; hasPage = request.PageToken != "" {
+			page, err := r.api.ListEntries(r.ctx, request)
+			if err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			for _, entry := range page.Entries {
+				if !yield(r.convertEntry(entry), nil) {
+					return
+				}
+			}
+			request.PageToken = page.NextPageToken
+		}
+	}
+}
+
+// formatAmount returns minorUnits in major units, such as -12.50.
+func (s *Statement) formatAmount(minorUnits int64) string {
+	text := strconv.FormatInt(minorUnits, 10)
+	if s.DecimalPlaces == 0 {
+		return text
+	}
+	digits := strings.TrimPrefix(text, "-")
+	sign := text[:len(text)-len(digits)]
+	digits = strings.Repeat("0", max(s.DecimalPlaces+1-len(digits), 0)) + digits
+	pointIndex := len(digits) - s.DecimalPlaces
+	return sign + digits[:pointIndex] + "." + digits[pointIndex:]
+}
+
+// formatID returns the empty string for 0.
+func formatID(id uint64) string {
+	if id == 0 {
+		return ""
+	}
+	return strconv.FormatUint(id, 10)
+}

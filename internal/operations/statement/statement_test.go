@@ -1,0 +1,182 @@
+package statement
+
+import (
+	"bytes"
+	"context"
+	"encoding/csv"
+	"encoding/json"
+	"encoding/xml"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/moov-io/iso20022/pkg/camt_v08"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/domain/ledger"
+)
+
+const longAccountID = "customers:retail:DE89370400440532013000:savings"
+
+// mockLedger has one account, and returns at most two entries per page.
+type mockLedger struct {
+	kaldenv1.LedgerClient
+	currency string
+	entries  []*kaldenv1.Entry
+}
+
+func parseTimestamp(text string) uint64 {
+	parsed, _ := time.Parse(time.RFC3339, text)
+	return ledger.ConvertTime(parsed)
+}
+
+func newMockLedger(currency string) *mockLedger {
+	m := &mockLedger{currency: currency}
+	m.addEntry("2027-01-05T10:00:00Z", &kaldenv1.Entry{Amount: 100_000, OriginalTime: "1998-06-30T12:00:00Z", CounterpartyAccountIds: []string{"bank"}})
+	m.addEntry("2027-01-05T10:00:01Z", &kaldenv1.Entry{Amount: -5, OriginalTime: "2019-03-01T00:00:00Z", CounterpartyAccountIds: []string{"-fees"}})
+	m.addEntry("2027-01-31T22:59:59Z", &kaldenv1.Entry{Amount: -1250, Reference: "=1+1", ValueDate: "2027-02-01", CounterpartyAccountIds: []string{longAccountID}, HoldId: 7})
+	m.addEntry("2027-01-31T23:00:00Z", &kaldenv1.Entry{Amount: 1250, Reference: "Miete <März> & \"Strom\"\x00;@x", CounterpartyAccountIds: []string{"shop"}, Reverses: 3})
+	m.addEntry("2027-02-02T08:00:00Z", &kaldenv1.Entry{Amount: -200_000, Reference: strings.Repeat("💶", 140), CounterpartyAccountIds: []string{"bob", "carol"}, ValueDate: "0000-01-01"})
+	return m
+}
+
+func (m *mockLedger) addEntry(commitTime string, entry *kaldenv1.Entry) {
+	entry.SequenceNumber, entry.CommitTimestamp, entry.CommitTime, entry.Balance = uint64(len(m.entries)+1), parseTimestamp(commitTime), commitTime, entry.Amount
+	if entry.TransferId = entry.SequenceNumber; len(m.entries) > 0 {
+		entry.Balance += m.entries[len(m.entries)-1].Balance
+	}
+	m.entries = append(m.entries, entry)
+}
+
+func (m *mockLedger) GetAccount(context.Context, *kaldenv1.GetAccountRequest, ...grpc.CallOption) (*kaldenv1.Account, error) {
+	return &kaldenv1.Account{Currency: m.currency, Timestamp: parseTimestamp("2027-03-01T00:00:00Z")}, nil
+}
+
+func (m *mockLedger) ListEntries(_ context.Context, request *kaldenv1.ListEntriesRequest, _ ...grpc.CallOption) (*kaldenv1.ListEntriesResponse, error) {
+	entries := slices.DeleteFunc(slices.Clone(m.entries), func(entry *kaldenv1.Entry) bool {
+		return entry.CommitTimestamp < request.MinTimestamp || entry.CommitTimestamp > request.MaxTimestamp
+	})[len(request.PageToken):]
+	if request.Descending {
+		slices.Reverse(entries)
+	}
+	if len(entries) > 2 {
+		return &kaldenv1.ListEntriesResponse{Entries: entries[:2], NextPageToken: request.PageToken + "xx"}, nil
+	}
+	return &kaldenv1.ListEntriesResponse{Entries: entries}, nil
+}
+
+func readStatement(t *testing.T, api *mockLedger, from, to, timeZone string) *Statement {
+	period, err := ledger.ParsePeriod(from, to, timeZone)
+	require.NoError(t, err)
+	s, err := Read(t.Context(), api, "alice", period)
+	require.NoError(t, err)
+	return s
+}
+
+func captureOutput(t *testing.T, write func(io.Writer) error) []byte {
+	var output bytes.Buffer
+	require.NoError(t, write(&output))
+	return output.Bytes()
+}
+
+func TestPeriodSelectsEntriesByBookingTime(t *testing.T) {
+	for _, test := range []struct {
+		from, to, timeZone string
+		opening, closing   int64
+		sequenceNumbers    []uint64
+	}{
+		{"", "", "", 0, -100_005, []uint64{1, 2, 3, 4, 5}},
+		{"2027-01-01", "2027-01-31", "", 99_995, 99_995, []uint64{3, 4}},
+		{"2027-01-01", "2027-01-31", "Europe/Berlin", 99_995, 98_745, []uint64{3}},
+		{"2027-01-31T23:00:00Z", "2099-01-01", "", 98_745, -100_005, []uint64{4, 5}},
+		{"2019-03-01", "2019-03-01", "", 100_000, 99_995, []uint64{2}},
+		{"", "1999-12-31", "", 0, 100_000, []uint64{1}},
+		{"2020-01-01", "2026-12-31", "", 99_995, 99_995, nil},
+		{"", "1990-01-01", "", 0, 0, nil},
+	} {
+		s := readStatement(t, newMockLedger("EUR"), test.from, test.to, test.timeZone)
+		var sequenceNumbers []uint64
+		for entry, err := range s.Entries {
+			require.NoError(t, err)
+			sequenceNumbers = append(sequenceNumbers, entry.SequenceNumber)
+		}
+		require.Equal(t, []any{test.opening, test.closing, test.sequenceNumbers}, []any{s.OpeningBalance, s.ClosingBalance, sequenceNumbers}, "%+v", test)
+	}
+}
+
+func TestAmountsUseTheCurrencysMinorUnits(t *testing.T) {
+	for currency, expected := range map[string][]string{
+		"EUR":    {"-0.05", "0.00", "-92233720368547758.08"},
+		"IQD":    {"-0.005", "0.000", "-9223372036854775.808"},
+		"JPY":    {"-5", "0", "-9223372036854775808"},
+		"POINTS": {"-5", "0", "-9223372036854775808"},
+	} {
+		s := readStatement(t, newMockLedger(currency), "", "", "")
+		require.Equal(t, expected, []string{s.formatAmount(-5), s.formatAmount(0), s.formatAmount(math.MinInt64)})
+	}
+}
+
+func TestCSVHasNoFormula(t *testing.T) {
+	rows, err := csv.NewReader(bytes.NewReader(captureOutput(t, readStatement(t, newMockLedger("EUR"), "2019-01-01", "2027-02-01", "Europe/Berlin").WriteCSV))).ReadAll()
+	require.NoError(t, err)
+	require.Equal(t, [][]string{
+		{"2", "2019-03-01", "", "-0.05", "EUR", "999.95", "'-fees", "", "2", "", "", "2027-01-05T10:00:01Z", "2019-03-01T00:00:00Z"},
+		{"3", "2027-01-31", "2027-02-01", "-12.50", "EUR", "987.45", longAccountID, "'=1+1", "3", "", "7", "2027-01-31T22:59:59Z", ""},
+		{"4", "2027-02-01", "", "12.50", "EUR", "999.95", "shop", "Miete <März> & \"Strom\"\x00;'@x", "4", "3", "", "2027-01-31T23:00:00Z", ""},
+	}, rows[1:])
+	for _, text := range []string{"+1", "@SUM(A1)", "\t=1", "\r=1", "  -2", `"=1`} {
+		require.Equal(t, "'"+text, escapeFormula(text))
+	}
+	require.Equal(t, "a-b; c=d", escapeFormula("a-b; c=d"))
+}
+
+func TestJSON(t *testing.T) {
+	output := captureOutput(t, readStatement(t, newMockLedger("EUR"), "2027-01-01", "2027-01-31", "Europe/Berlin").WriteJSON)
+	require.True(t, json.Valid(output))
+	require.JSONEq(t, `{"account_id": "alice", "currency": "EUR", "decimal_places": 2, "time_zone": "Europe/Berlin",
+		"from": "2027-01-01T00:00:00+01:00", "to": "2027-01-31T23:59:59.999999999+01:00", "opening_balance": "999.95", "closing_balance": "987.45",
+		"entries": [{"sequence_number": "3", "booking_date": "2027-01-31", "value_date": "2027-02-01", "amount": "-12.50", "balance": "987.45",
+		"counterparty_account_ids": ["`+longAccountID+`"], "reference": "=1+1", "transfer_id": "3", "hold_id": "7", "commit_time": "2027-01-31T22:59:59Z"}]}`, string(output))
+}
+
+func TestIndependentParserReadsCamt053(t *testing.T) {
+	var document struct {
+		Message camt_v08.BankToCustomerStatementV08 `xml:"BkToCstmrStmt"`
+	}
+	require.NoError(t, xml.Unmarshal(captureOutput(t, readStatement(t, newMockLedger("EUR"), "2027-01-01", "2027-02-28", "Europe/Berlin").WriteCamt053), &document))
+	parsed := document.Message.Stmt[0]
+	require.EqualValues(t, "alice", parsed.Acct.Id.Othr.Id)
+	var balances, entries [][]any
+	for _, balance := range parsed.Bal {
+		balances = append(balances, []any{string(balance.Tp.CdOrPrtry.Cd), balance.Amt.Value, string(balance.CdtDbtInd), time.Time(balance.Dt.Dt).Format(time.DateOnly)})
+	}
+	require.Equal(t, [][]any{{"OPBD", 999.95, "CRDT", "2027-01-01"}, {"CLBD", 1000.05, "DBIT", "2027-02-28"}}, balances)
+	for _, entry := range parsed.Ntry {
+		entries = append(entries, []any{
+			entry.Amt.Value, string(entry.CdtDbtInd), entry.RvslInd, time.Time(entry.BookgDt.Dt).Format(time.DateOnly), time.Time(entry.ValDt.Dt).Format(time.DateOnly),
+			string(entry.NtryDtls[0].TxDtls[0].RmtInf.Ustrd[0]),
+		})
+	}
+	require.Equal(t, [][]any{
+		{12.5, "DBIT", false, "2027-01-31", "2027-02-01", "=1+1"},
+		{12.5, "CRDT", true, "2027-02-01", "2027-02-01", "Miete <März> & \"Strom\"\ufffd;@x"},
+		{2000.0, "DBIT", false, "2027-02-02", "2027-02-02", strings.Repeat("💶", 140)},
+	}, entries)
+	creditor := parsed.Ntry[0].NtryDtls[0].TxDtls[0].RltdPties.CdtrAcct
+	require.EqualValues(t, longAccountID, *creditor.Nm)
+	require.Regexp(t, "^/[0-9a-f]{32}$", creditor.Id.Othr.Id)
+}
+
+func TestCamt053RefusesWhatItCannotRepresent(t *testing.T) {
+	require.ErrorContains(t, readStatement(t, newMockLedger("POINTS"), "", "", "").WriteCamt053(io.Discard), `currency="POINTS" is not in ISO 4217`)
+	api := newMockLedger("EUR")
+	api.addEntry("2027-02-03T00:00:00Z", &kaldenv1.Entry{Amount: math.MaxInt64})
+	require.ErrorContains(t, readStatement(t, api, "", "", "").WriteCamt053(io.Discard), "closing balance=92233720368546758.02 has more than")
+	api.addEntry("2027-02-04T00:00:00Z", &kaldenv1.Entry{Amount: -math.MaxInt64})
+	require.ErrorContains(t, readStatement(t, api, "", "", "").WriteCamt053(io.Discard), "transfer_id=6: amount=92233720368547758.07 has more than")
+}
