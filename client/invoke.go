@@ -112,6 +112,11 @@ func waitForRetry(ctx context.Context, delay time.Duration) bool {
 	if deadline, _ := ctx.Deadline(); time.Until(deadline) < delay+tickInterval {
 		return false
 	}
+	return sleepUntilDone(ctx, delay)
+}
+
+// sleepUntilDone waits for delay, and returns false if ctx ends first.
+func sleepUntilDone(ctx context.Context, delay time.Duration) bool {
 	select {
 	case <-time.After(delay):
 		return true

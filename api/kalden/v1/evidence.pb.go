@@ -404,7 +404,11 @@ type SealedRecord struct {
 	ValueDate       string     `protobuf:"bytes,10,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
 	Reference       string     `protobuf:"bytes,11,opt,name=reference,proto3" json:"reference,omitempty"`
 	// Set for an account opening.
-	Account       *OpenAccountRequest `protobuf:"bytes,12,opt,name=account,proto3" json:"account,omitempty"`
+	Account *OpenAccountRequest `protobuf:"bytes,12,opt,name=account,proto3" json:"account,omitempty"`
+	// Set by the feed: resumes after this record.
+	Cursor string `protobuf:"bytes,30,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Set by the feed: commit_timestamp in RFC 3339, in UTC with nine fractional digits.
+	CommitTime    string `protobuf:"bytes,31,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +525,20 @@ func (x *SealedRecord) GetAccount() *OpenAccountRequest {
 		return x.Account
 	}
 	return nil
+}
+
+func (x *SealedRecord) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *SealedRecord) GetCommitTime() string {
+	if x != nil {
+		return x.CommitTime
+	}
+	return ""
 }
 
 type ListSealedRecordsResponse struct {
@@ -1543,7 +1561,7 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1f\n" +
 	"\vleaves_only\x18\x03 \x01(\bR\n" +
 	"leavesOnly\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\x94\x03\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xcd\x03\n" +
 	"\fSealedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04leaf\x18\x02 \x01(\fR\x04leaf\x12\x12\n" +
@@ -1559,7 +1577,10 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"value_date\x18\n" +
 	" \x01(\tR\tvalueDate\x12\x1c\n" +
 	"\treference\x18\v \x01(\tR\treference\x127\n" +
-	"\aaccount\x18\f \x01(\v2\x1d.kalden.v1.OpenAccountRequestR\aaccount\"\xcb\x01\n" +
+	"\aaccount\x18\f \x01(\v2\x1d.kalden.v1.OpenAccountRequestR\aaccount\x12\x16\n" +
+	"\x06cursor\x18\x1e \x01(\tR\x06cursor\x12\x1f\n" +
+	"\vcommit_time\x18\x1f \x01(\tR\n" +
+	"commitTime\"\xcb\x01\n" +
 	"\x19ListSealedRecordsResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.kalden.v1.SealedRecordR\arecords\x12\x1d\n" +
 	"\n" +

@@ -90,6 +90,16 @@ func (s *Sealer) ReadAfterCursor(task *eventloop.Task, cursor Cursor, count int,
 	return page, err
 }
 
+// ReadEndCursor returns the position after the newest released leaf.
+func (s *Sealer) ReadEndCursor(task *eventloop.Task, deadline time.Duration) (Cursor, error) {
+	release, err := s.WaitForRelease(task, 0, deadline)
+	if err != nil {
+		return Cursor{}, err
+	}
+	page, err := s.ReadReleasedLeaves(task, release.TreeSize, 0, deadline)
+	return NewCursor(page.Prefix, nil), err
+}
+
 // getCoveringRelease returns the newest release, or ErrInvalidArgument naming field if that or the head
 // of reader has fewer than treeSize leaves.
 func (s *Sealer) getCoveringRelease(reader *logReader, field string, treeSize uint64) (Release, error) {

@@ -94,6 +94,7 @@ func (f *fixture) testGRPC(t *testing.T) {
 	t.Run("calls", func(t *testing.T) {
 		testLedgerCalls(attachToken(t.Context(), f.admin), t, f.prefix+"grpc", f.dialGRPC(t, f.admin))
 	})
+	t.Run("feed", f.testFeed)
 	t.Run("refusals", f.testGRPCRefusals)
 	t.Run("health and reflection", f.testHealthAndReflection)
 	t.Run("compression", f.testCompression)

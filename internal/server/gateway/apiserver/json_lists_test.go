@@ -18,6 +18,10 @@ func drawFields(t *rapid.T, message protoreflect.Message) {
 		field := fields.Get(index)
 		switch name := string(field.Name()); {
 		case rapid.IntRange(0, 4).Draw(t, "omission") == 0:
+		case field.IsList() && field.Kind() == protoreflect.StringKind:
+			for _, text := range rapid.SliceOfN(rapid.String(), 1, 3).Draw(t, name) {
+				message.Mutable(field).List().Append(protoreflect.ValueOf(text))
+			}
 		case field.IsList():
 			for range rapid.IntRange(1, 3).Draw(t, name) {
 				drawFields(t, message.Mutable(field).List().AppendMutable().Message())

@@ -17,7 +17,7 @@ func TestEveryUnaryMethodHasARole(t *testing.T) {
 			require.Contains(t, registered.roles, "/"+registered.descriptor.ServiceName+"/"+method.MethodName)
 		}
 		// A stream passes no interceptor, so its handler must authorize each item itself.
-		if registered.descriptor != &kaldenv1.Ledger_ServiceDesc {
+		if registered.descriptor != &kaldenv1.Ledger_ServiceDesc && registered.descriptor.ServiceName != kaldenv1.Feed_ServiceDesc.ServiceName {
 			require.Empty(t, registered.descriptor.Streams, registered.descriptor.ServiceName)
 		}
 	}

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/client"
+)
+
+// feedChunkSize records are encoded by one goroutine.
+const feedChunkSize = 512
+
+func init() { rootCommand.AddCommand(newFeedCommand()) }
+
+func newFeedCommand() *cobra.Command {
+	request := &kaldenv1.FeedRequest{}
+	var shouldFollow bool
+	command := newClientCommand(&cobra.Command{Use: "feed", Short: "Print every record in commit order as JSON Lines, and follow the log", Args: cobra.NoArgs},
+		func(command *cobra.Command, _ []string, cluster *client.Client) error {
+			var endIndex uint64
+			if !shouldFollow {
+				checkpoint, err := cluster.Evidence.GetCheckpoint(command.Context(), &kaldenv1.GetCheckpointRequest{Wait: true})
+				if err != nil {
+					return err
+				}
+				endIndex = checkpoint.TreeSize
+			}
+			hasPage := false
+			for page, err := range cluster.FollowFeed(command.Context(), request) {
+				if hasPage && shouldFollow && client.IsTransient(err) {
+					fmt.Fprintln(standardError, "kalden: retrying:", err)
+					continue
+				}
+				if hasPage = true; err == nil {
+					err = writeRecords(getDataOutput(command), page.Records)
+				}
+				if err != nil || !shouldFollow && (page.RemainingCount == 0 || page.Records[len(page.Records)-1].Index+1 >= endIndex) {
+					return err
+				}
+			}
+			if shouldFollow {
+				return nil
+			}
+			return command.Context().Err()
+		})
+	command.Flags().StringVar(&request.Cursor, "cursor", "", "start after the record that has this cursor (default: at the first record)")
+	command.Flags().BoolVar(&request.FromEnd, "from-end", false, "start after the newest record")
+	command.Flags().BoolVar(&shouldFollow, "follow", true, "wait for new records; with false, end after those acknowledged so far")
+	return command
+}
+
+// writeRecords writes one line for each record.
+func writeRecords(output io.Writer, records []*kaldenv1.SealedRecord) error {
+	chunks := slices.Collect(slices.Chunk(records, feedChunkSize))
+	buffers := make([]bytes.Buffer, len(chunks))
+	var encoders errgroup.Group
+	for index, chunk := range chunks {
+		encoders.Go(func() (err error) {
+			var encoded []byte
+			for _, record := range chunk {
+				if encoded, err = (protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}).MarshalAppend(encoded[:0], record); err == nil {
+					err = json.Compact(&buffers[index], encoded)
+				}
+				if err != nil {
+					return fmt.Errorf("encode record %d: %w", record.Index, err)
+				}
+				buffers[index].WriteByte('\n')
+			}
+			return nil
+		})
+	}
+	err := encoders.Wait()
+	for index := 0; err == nil && index < len(buffers); index++ {
+		_, err = buffers[index].WriteTo(output)
+	}
+	return err
+}

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
+)
+
+type feedRecord struct{ Index, Cursor, Type, Reference string }
+
+func parseFeedRecord(t *testing.T, line string) (record feedRecord) {
+	require.NoError(t, json.Unmarshal([]byte(line), &record), line)
+	return record
+}
+
+func TestStatementAndFeed(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{NodeCount: 3, GatewayCount: 2})
+	t.Setenv(clusterVariable, cluster.GetClusterFile())
+	runKalden(t, "account", "open", "funding", "--currency=KWD", "--allow-negative")
+	runKalden(t, "account", "open", "alice", "--currency=KWD")
+	commitTime := runKaldenJSON(t, "transfer", "funding", "alice", "1250", "KWD", "--reference==1+1", "--request-key=a/b+c==")["commit_time"].(string)
+	require.Equal(t, "COMMITTED", runKaldenJSON(t, "request", "show", "a/b+c==")["outcome"])
+
+	day := commitTime[:len("2027-01-31")]
+	require.Contains(t, runKalden(t, "statement", "alice", "--from", day, "--to", day), "\n1,"+day+",,1.250,KWD,1.250,funding,'=1+1,")
+	require.Equal(t, "-1.250", runKaldenJSON(t, "statement", "funding")["closing_balance"])
+	require.Equal(t, "0.000", runKaldenJSON(t, "statement", "funding", "--to=2020-01-01")["closing_balance"])
+	require.Contains(t, runKalden(t, "statement", "alice", "--format=camt053", "--time-zone=Asia/Kuwait"), `<Amt Ccy="KWD">1.250</Amt>`)
+	requireKaldenFailure(t, `"carol"`, "statement", "carol")
+	requireKaldenFailure(t, `format="pdf"`, "statement", "alice", "--format=pdf")
+
+	lines := strings.Split(strings.TrimSpace(runKalden(t, "feed", "--follow=false")), "\n")
+	opening, transfer := parseFeedRecord(t, lines[len(lines)-2]), parseFeedRecord(t, lines[len(lines)-1])
+	require.Equal(t, []string{"0", "account_opening", "=1+1"}, []string{parseFeedRecord(t, lines[0]).Index, opening.Type, transfer.Reference})
+	requireKaldenFailure(t, "was altered", "feed", "--cursor", transfer.Cursor[1:])
+
+	follower := newKaldenCommand(t, "feed", "--cursor", opening.Cursor)
+	output, err := follower.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, follower.Start())
+	scanner := bufio.NewScanner(output)
+	require.True(t, scanner.Scan())
+	require.Equal(t, transfer, parseFeedRecord(t, scanner.Text()))
+	require.NoError(t, syscall.Kill(cluster.Gateways[0].GetPID(), syscall.SIGKILL))
+	runKalden(t, "transfer", "funding", "alice", "1", "KWD", "--reference=after the kill", "--timeout=1m")
+	require.True(t, scanner.Scan())
+	require.Equal(t, "after the kill", parseFeedRecord(t, scanner.Text()).Reference)
+	require.NoError(t, follower.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, follower.Wait())
+}

@@ -1,0 +1,136 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/core"
+)
+
+const maxFeedWait = 2 * time.Second
+
+var feedRoles = map[string]config.Role{
+	kaldenv1.Feed_ReadFeed_FullMethodName:   config.RoleAudit,
+	kaldenv1.Feed_StreamFeed_FullMethodName: config.RoleAudit,
+}
+
+type feedService struct {
+	kaldenv1.UnimplementedFeedServer
+	*Server
+}
+
+// newFeedService lets the generated handler of StreamFeed exchange decoded messages.
+func (s *Server) newFeedService() service {
+	descriptor := kaldenv1.Feed_ServiceDesc
+	descriptor.Streams = slices.Clone(descriptor.Streams)
+	stream := &descriptor.Streams[0]
+	stream.ClientStreams, stream.Handler = true, s.adaptStandardHandler(stream.Handler, true)
+	return newService(&descriptor, &feedService{Server: s}, feedRoles, kaldenv1.NewFeedClient, kaldenv1.RegisterFeedHandlerClient)
+}
+
+func (f *feedService) ReadFeed(ctx context.Context, request *kaldenv1.FeedRequest) (*kaldenv1.FeedPage, error) {
+	if request.PageSize > maxRecordPageSize {
+		return nil, status.Errorf(codes.InvalidArgument, "page_size=%d exceeds %d", request.PageSize, maxRecordPageSize)
+	}
+	cursor, err := f.findStartCursor(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	readPage := func(task *eventloop.Task, deadline time.Duration) (sealer.ReleasedPage, error) {
+		return f.core.Sealer.ReadAfterCursor(task, cursor, cmp.Or(int(request.PageSize), evidence.BundleSize), deadline)
+	}
+	page, err := runBulkTask(ctx, f.Server, pageCost, readPage)
+	if err == nil && request.Wait && len(page.Leaves) == 0 {
+		var hasGrown bool
+		if hasGrown, err = f.waitForGrowth(ctx, page.Release); hasGrown {
+			page, err = runBulkTask(ctx, f.Server, pageCost, readPage)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return convertFeedPage(page, cursor)
+}
+
+func (f *feedService) findStartCursor(ctx context.Context, request *kaldenv1.FeedRequest) (sealer.Cursor, error) {
+	switch {
+	case request.FromEnd && request.Cursor != "":
+		return sealer.Cursor{}, status.Error(codes.InvalidArgument, "from_end=true must not be given with a cursor")
+	case request.FromEnd:
+		return runBulkTask(ctx, f.Server, pageCost, f.core.Sealer.ReadEndCursor)
+	case request.Cursor == "":
+		return sealer.NewCursor(evidence.Tree{}, nil), nil
+	}
+	cursor, err := sealer.ParseCursor(request.Cursor)
+	if err != nil {
+		return sealer.Cursor{}, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return *cursor, nil
+}
+
+// waitForGrowth waits for a release with more records than known, outside admission control. It leaves half of the
+// call's time for the page.
+func (f *feedService) waitForGrowth(ctx context.Context, known sealer.Release) (bool, error) {
+	return runEvidenceTask(ctx, f.Server, func(task *eventloop.Task, deadline time.Duration) (hasGrown bool, err error) {
+		now := f.core.Loop.Now()
+		deadline = now + min(maxFeedWait, (deadline-now)/2)
+		for release := known; err == nil && !hasGrown && f.core.Loop.Now() < deadline; hasGrown = release.TreeSize > known.TreeSize {
+			release, err = f.core.Sealer.WaitForRelease(task, release.Timestamp+1, deadline)
+		}
+		if errors.Is(err, protocol.ErrDeadlineExceeded) || errors.Is(err, sealer.ErrBackupBehind) {
+			return false, nil
+		}
+		return hasGrown, err
+	})
+}
+
+// convertFeedPage returns the records of page, which follow cursor.
+func convertFeedPage(page sealer.ReleasedPage, cursor sealer.Cursor) (*kaldenv1.FeedPage, error) {
+	response := &kaldenv1.FeedPage{NextCursor: cursor.String(), Records: make([]*kaldenv1.SealedRecord, len(page.Leaves))}
+	tree := page.Prefix.Clone()
+	for index, hash := range evidence.HashLeaves(page.Leaves) {
+		record := &kaldenv1.SealedRecord{Index: tree.Size, Leaf: page.Leaves[index]}
+		if err := decodeSealedRecord(record); err != nil {
+			return nil, status.Errorf(codes.DataLoss, "record %d: %v", record.Index, err)
+		}
+		tree.AppendSubtree(0, hash, nil)
+		response.NextCursor = sealer.NewCursor(tree, nil).String()
+		record.Leaf, record.Cursor, record.CommitTime = nil, response.NextCursor, ledger.FormatTimestamp(record.CommitTimestamp)
+		response.Records[index] = record
+	}
+	response.RemainingCount = page.Release.TreeSize - tree.Size
+	return response, nil
+}
+
+// StreamFeed runs each page as a call of ReadFeed, so that it ends when its credential is revoked.
+func (f *feedService) StreamFeed(request *kaldenv1.FeedRequest, stream grpc.ServerStreamingServer[kaldenv1.FeedPage]) error {
+	for request.Wait = true; !f.isDraining.Load(); request.FromEnd = false {
+		call := &unaryCall{Server: f.Server, reservation: f.newReservation(stream.Context()), deadline: time.Now().Add(core.DefaultTimeout)}
+		response, err := call.executeCall(stream.Context(), request, kaldenv1.Feed_StreamFeed_FullMethodName, func(ctx context.Context, _ any) (any, error) {
+			return f.ReadFeed(ctx, request)
+		})
+		if call.reservation.Release(); err != nil {
+			return err
+		}
+		page := response.(*kaldenv1.FeedPage)
+		if err := stream.Send(page); err != nil {
+			return err
+		}
+		request.Cursor = page.NextCursor
+	}
+	return errShuttingDown
+}
