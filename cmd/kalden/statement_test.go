@@ -48,7 +48,7 @@ func TestStatementAndFeed(t *testing.T) {
 	scanner := bufio.NewScanner(output)
 	require.True(t, scanner.Scan())
 	require.Equal(t, transfer, parseFeedRecord(t, scanner.Text()))
-	require.NoError(t, syscall.Kill(cluster.Gateways[0].GetPID(), syscall.SIGKILL))
+	cluster.Gateways[0].Kill()
 	runKalden(t, "transfer", "funding", "alice", "1", "KWD", "--reference=after the kill", "--timeout=1m")
 	require.True(t, scanner.Scan())
 	require.Equal(t, "after the kill", parseFeedRecord(t, scanner.Text()).Reference)

@@ -1,0 +1,22 @@
+# The details of a statement's entries
+
+An entry row has amounts and timestamps. Counterparties, reference and value date are in the evidence record, in another range.
+`mixed` reads 0.4 pages of up to 10 entries per transfer, so fetching the records adds up to four reads to each transfer, nearly all on the
+leader of the evidence tail, which every transfer also writes to.
+
+| Option | Assessment |
+|---|---|
+| Copy the details into each entry | No further read. But every transfer would carry each account's counterparties and up to 560 bytes of reference through the account's prewrite, lock, Raft entry and row, read or not, and old rows would still need the fetch. Not built. |
+| Cache records on the gateway | By calculation, an account of `mixed` gets five entries for each page that is read, so half of a page is new even with one gateway. Not built. |
+| **Fetch the records in one batch, and let a caller decline them** | Chosen. The reads of all pages share the router's frames. |
+
+## Measurements
+
+`kalden bench --workload mixed --accounts 200000 --gateways 2 --duration 8s`, alternately, on 32 vCPUs with a load average of 29 to 45 from other work.
+
+| Rate | Pages | Page p50 (ms) | Transfer p50 (ms) | CPU per transfer (µs) |
+|---|---|---|---|---|
+| 25,000/s | `amounts_only` | 2.6, 3.4, 3.7 | 6.1, 7.7, 8.1 | 441, 444, 463 |
+| 25,000/s | with details | 8.0, 8.6, 6.0 | 8.9, 10.9, 8.4 | 439, 435, 476 |
+
+`mixed` sets `amounts_only`, which gives the response that it has always measured, by the same code. `--entry-details` measures the other.
