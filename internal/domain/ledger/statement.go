@@ -110,6 +110,9 @@ func convertStatementPage(request *kaldenv1.ListEntriesRequest, page txn.Stateme
 // setEntryDetails copies from record what the holder of accountID may see. The payee of a payroll sees no other payee.
 func setEntryDetails(entry *kaldenv1.Entry, accountID string, record *evidence.Record) {
 	entry.CommitTime, entry.Reference, entry.ValueDate = FormatTimestamp(entry.CommitTimestamp), record.Transfer.Reference, record.Transfer.ValueDate
+	if entry.Reverses, entry.OriginalTime = record.Transfer.Reverses, record.Transfer.OriginalTime; record.Transfer.Capture != nil {
+		entry.HoldId = record.Transfer.Capture.HoldID
+	}
 	for _, posting := range record.Transfer.Postings {
 		counterpartyID := posting.DebitAccountID
 		if counterpartyID == accountID {

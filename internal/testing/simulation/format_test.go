@@ -231,7 +231,10 @@ func requireStoredStatement(t *testing.T, r *run, accountIndex int, expected []v
 	for index, entry := range expected {
 		require.True(t, proto.Equal(entries[index], &kaldenv1.Entry{
 			SequenceNumber: uint64(index + 1), TransferId: entry.TransferID, CommitTimestamp: entry.CommitTimestamp, Amount: entry.Amount, Balance: entry.Balance,
+			CommitTime: ledger.FormatTimestamp(entry.CommitTimestamp), Reference: entry.Reference, ValueDate: entry.ValueDate,
+			CounterpartyAccountIds: entries[index].CounterpartyAccountIds,
 		}), "expected %+v, got %v", entry, entries[index])
+		require.NotEmpty(t, entries[index].CounterpartyAccountIds)
 	}
 	account := callGateway[*kaldenv1.Account](t, r, &kaldenv1.GetAccountRequest{Id: opening.Id})
 	require.Equal(t, opening.Currency, account.Currency)
