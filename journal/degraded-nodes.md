@@ -96,6 +96,20 @@ The price: real delay on such a link, and rare spikes of delay without late time
 - **A lossy link was named `cut`** if its last period held a retransmission timeout, which failed a test at one seed. Measured loss now takes precedence.
 - **`starved_cpu` was left.** In the four cases whose samples were read, the host took 0.8 to 2.4 of the machine's 8 vCPUs. That is the fault which it is meant to find.
 
+## Testing the recovery
+
+The simulated test compared the p99 of two windows of 2 s, with a limit of 1.25 times, and unrelated changes of timing made it fail: 37.5 against 29.5 ms.
+Without any fault that p99 ranged from 28.4 to 35.7 ms. The simulated network interfaces pause at random, and one long pause delays the 20 calls that decide it.
+
+| p99 of transfers (ms) | No fault | Received packets lost | Disk of 150 IOPS | Stolen CPU |
+|---|---|---|---|---|
+| Without pauses, 2 to 6 s after the fault began | 21.2 | 21.2 | 21.9 | 21.4 |
+| With pauses, the next 10 s | 31.0 | 32.6 | 33.3 | 32.6 |
+
+The system was therefore within 7%. One longer window would have hidden a late recovery, and one without pauses the dependence on a single healthy follower.
+The test now has both, with the same limit and seed: the same 2 s without pauses, which lowers its bound from 37 to 26 ms, and then 8 s with them.
+With `HandOverLeaders` disabled, all 13 cases fail. They take about three times the CPU time that they did.
+
 ## A hung flush
 
 A leader used to yield 500 ms after its buffers were full, and transfers waited that long. A flush that has run for 2 s while the next is due

@@ -20,6 +20,10 @@ import (
 const (
 	recoveryTime     = 2 * time.Second
 	maxLatencyFactor = 1.25
+	// One pause of a network interface delays 1% of the calls of 2 s, so it would decide their p99. The window
+	// after recoveryTime therefore has no pauses, and the one with pauses is longer (journal/degraded-nodes.md).
+	windowWithoutPauses = 2 * time.Second
+	windowWithPauses    = 8 * time.Second
 )
 
 var faultRate = flag.Float64("fault-rate", 1000, "transfers per second of the tests with degraded nodes")
@@ -160,9 +164,28 @@ func (b *Bench) countElections() (count uint64) {
 	return count
 }
 
+// measureWithoutPauses leaves the pauses of the network interfaces enabled until shortly before warmup ends.
+func measureWithoutPauses(t *testing.T, bench *Bench, warmup time.Duration) *Report {
+	pauseShare := bench.network.PauseShare
+	defer func() { bench.network.PauseShare = pauseShare }()
+	bench.World.After(warmup-100*time.Millisecond, func() { bench.network.PauseShare = 0 })
+	return runLoad(t, bench, workload.Load{Rate: *faultRate, Warmup: warmup, Duration: windowWithoutPauses})
+}
+
+func measureWithPauses(t *testing.T, bench *Bench) *Report {
+	return runLoad(t, bench, workload.Load{Rate: *faultRate, Warmup: 500 * time.Millisecond, Duration: windowWithPauses})
+}
+
+func assertLatencyWithinLimit(t *testing.T, normal, degraded *Report, window string) {
+	assert.LessOrEqual(t, degraded.Reads.P99, maxLatencyFactor*normal.Reads.P99, "p99 of reads %s", window)
+	assert.LessOrEqual(t, degraded.P50, maxLatencyFactor*normal.P50, "p50 of transfers %s", window)
+	assert.LessOrEqual(t, degraded.P99, maxLatencyFactor*normal.P99, "p99 of transfers %s", window)
+}
+
 // requireRecovery compares the latency from recoveryTime after the fault began with that before it.
-func requireRecovery(t *testing.T, bench *Bench, target *simulation.Node, fault degradation) {
-	normal := runLoad(t, bench, workload.Load{Rate: *faultRate, Warmup: 500 * time.Millisecond, Duration: 2 * time.Second})
+// normalWithPauses is the result of measureWithPauses on an equal cluster without the fault.
+func requireRecovery(t *testing.T, bench *Bench, target *simulation.Node, fault degradation, normalWithPauses *Report) {
+	normal := measureWithoutPauses(t, bench, 500*time.Millisecond)
 	for _, node := range bench.Nodes {
 		require.Zero(t, node.GetHealth(), node.Name)
 	}
@@ -175,25 +198,26 @@ func requireRecovery(t *testing.T, bench *Bench, target *simulation.Node, fault 
 			}
 		})
 	}
-	degraded := runLoad(t, bench, workload.Load{Rate: *faultRate, Warmup: recoveryTime, Duration: 2 * time.Second})
+	degraded := measureWithoutPauses(t, bench, recoveryTime)
 	assert.Equal(t, fault.expectedCause, target.GetHealth().Cause)
 	for _, gateway := range bench.Gateways {
 		assert.NoError(t, gateway.CheckReadiness())
 	}
 	t.Logf("handover=%s", handoverTime)
 	assert.LessOrEqual(t, handoverTime, recoveryTime)
-	assert.LessOrEqual(t, degraded.Reads.P99, maxLatencyFactor*normal.Reads.P99)
-	assert.LessOrEqual(t, degraded.P50, maxLatencyFactor*normal.P50)
-	assert.LessOrEqual(t, degraded.P99, maxLatencyFactor*normal.P99)
+	assertLatencyWithinLimit(t, normal, degraded, "without pauses")
+	assertLatencyWithinLimit(t, normalWithPauses, measureWithPauses(t, bench), "with pauses")
 }
 
 func TestLatencyRecoversWhileNodeIsDegraded(t *testing.T) {
+	t.Parallel()
+	normalWithPauses := measureWithPauses(t, startStableBench(t, 9))
 	for index, fault := range degradations {
 		t.Run(fault.name, func(t *testing.T) {
 			t.Parallel()
 			bench := startStableBench(t, 9)
 			roles := []keyspace.Table{keyspace.TableEvidence, keyspace.TableOracle, keyspace.TableAccount}
-			requireRecovery(t, bench, bench.findLeader(roles[(index+int(loadOptions.Seed))%len(roles)]), fault)
+			requireRecovery(t, bench, bench.findLeader(roles[(index+int(loadOptions.Seed))%len(roles)]), fault, normalWithPauses)
 		})
 	}
 }
@@ -201,7 +225,8 @@ func TestLatencyRecoversWhileNodeIsDegraded(t *testing.T) {
 func TestLeaderLeavesSlowLinksToItsFollowers(t *testing.T) {
 	t.Parallel()
 	bench := startStableBench(t, 9)
-	requireRecovery(t, bench, bench.findLeader(keyspace.TableEvidence), degradation{expectedCause: health.CauseQuorumLinks, inject: delayFollowers})
+	normalWithPauses := measureWithPauses(t, bench)
+	requireRecovery(t, bench, bench.findLeader(keyspace.TableEvidence), degradation{expectedCause: health.CauseQuorumLinks, inject: delayFollowers}, normalWithPauses)
 }
 
 func TestLeadersLeaveHungFlushBeforeBuffersAreFull(t *testing.T) {
@@ -220,7 +245,7 @@ func TestLeadersLeaveHungFlushBeforeBuffersAreFull(t *testing.T) {
 func TestDegradedNodeHandsOverWhilePlacementIsDown(t *testing.T) {
 	t.Parallel()
 	bench := startStableBench(t, 24)
-	pausedCount := 0
+	normalWithPauses, pausedCount := measureWithPauses(t, bench), 0
 	for _, node := range bench.Nodes {
 		countTables := func(tables ...keyspace.Table) int {
 			return countRanges(node, func(status protocol.RangeStatus) bool {
@@ -233,7 +258,7 @@ func TestDegradedNodeHandsOverWhilePlacementIsDown(t *testing.T) {
 		}
 	}
 	require.GreaterOrEqual(t, pausedCount, 3)
-	requireRecovery(t, bench, bench.findLeader(keyspace.TableEvidence), degradations[0])
+	requireRecovery(t, bench, bench.findLeader(keyspace.TableEvidence), degradations[0], normalWithPauses)
 }
 
 func TestNoLeaderMovesIfEveryNodeIsSlow(t *testing.T) {
