@@ -18,7 +18,8 @@ type Loop interface {
 	GetUptime() time.Duration
 	// GetWallTime returns the system clock, which can jump in either direction.
 	GetWallTime() time.Time
-	// GetRandom returns the loop's random number generator.
+	// GetRandom returns the loop's random number generator. Outside a simulation it is cryptographically
+	// strong, which the salts of records require.
 	GetRandom() *rand.Rand
 	// Post enqueues callback. Callbacks run in the order of their Post calls.
 	Post(callback func())

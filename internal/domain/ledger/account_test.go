@@ -19,14 +19,14 @@ import (
 func TestOpeningIsIdempotentAndConflictsWithOtherSettings(t *testing.T) {
 	f := newFixture(t)
 	opened := f.openAccount("carol", "EUR", true)
-	requireEqualMessages(t, &kaldenv1.Account{Id: "carol", Currency: "EUR", AllowNegative: true, Timestamp: opened.Timestamp}, opened)
+	requireEqualMessages(t, &kaldenv1.Account{Id: "carol", Currency: "EUR", AllowNegative: true, Status: kaldenv1.Account_OPEN, Timestamp: opened.Timestamp}, opened)
 	f.commitTransfer("carol", "bob", 9)
 
 	requireEqualMessages(t, opened, requireResponse(f, ledger.NewOpenAccountCall("other-client", &kaldenv1.OpenAccountRequest{Id: "carol", Currency: "EUR", AllowNegative: true})))
 	requireError(f, ledger.NewOpenAccountCall(caller, &kaldenv1.OpenAccountRequest{Id: "carol", Currency: "EUR"}), codes.AlreadyExists, `"carol"`)
 	requireError(f, ledger.NewOpenAccountCall(caller, &kaldenv1.OpenAccountRequest{Id: "carol", Currency: "USD", AllowNegative: true}), codes.AlreadyExists, `"carol"`)
 	current := requireResponse(f, ledger.NewGetAccountCall(&kaldenv1.GetAccountRequest{Id: "carol"}))
-	requireEqualMessages(t, &kaldenv1.Account{Id: "carol", Currency: "EUR", AllowNegative: true, Balance: -9, Timestamp: current.Timestamp}, current)
+	requireEqualMessages(t, &kaldenv1.Account{Id: "carol", Currency: "EUR", AllowNegative: true, Status: kaldenv1.Account_OPEN, Balance: -9, Available: -9, Timestamp: current.Timestamp}, current)
 
 	requireEqualMessages(t, opened, requireResponse(f, ledger.NewGetAccountCall(&kaldenv1.GetAccountRequest{Id: "carol", Timestamp: opened.Timestamp})))
 	requireError(f, ledger.NewGetAccountCall(&kaldenv1.GetAccountRequest{Id: "carol", Timestamp: opened.Timestamp - 1}), codes.NotFound, "at timestamp=")

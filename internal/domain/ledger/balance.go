@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -18,15 +19,20 @@ func NewGetAccountCall(request *kaldenv1.GetAccountRequest) Call[*kaldenv1.Accou
 		return &rejectedCall[*kaldenv1.Account]{err: err}
 	}
 	return newSnapshotCall([]string{request.Id}, request.Timestamp, func(snapshot txn.Snapshot) *kaldenv1.Account {
-		account := &snapshot.Accounts[0]
-		return &kaldenv1.Account{
-			Id:            account.ID,
-			Currency:      account.Guard,
-			AllowNegative: account.Minimum < 0,
-			Balance:       account.Balance,
-			Timestamp:     snapshot.Timestamp,
-		}
+		return convertAccount(&snapshot.Accounts[0], snapshot.Timestamp)
 	})
+}
+
+func convertAccount(source *txn.Account, timestamp uint64) *kaldenv1.Account {
+	account := &kaldenv1.Account{
+		Id: source.ID, Currency: source.Guard, AllowNegative: source.Minimum == math.MinInt64, Balance: source.Balance, Timestamp: timestamp,
+		Status: kaldenv1.Account_OPEN + kaldenv1.Account_Status(source.Status), Held: source.Held,
+	}
+	if !account.AllowNegative {
+		account.OverdraftLimit = -source.Minimum
+	}
+	account.Available = min(account.Balance-account.Held, math.MaxInt64-account.OverdraftLimit) + account.OverdraftLimit
+	return account
 }
 
 // NewReadBalancesCall prepares the read of several balances at one snapshot.

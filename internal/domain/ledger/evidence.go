@@ -48,14 +48,19 @@ func convertEvidence(row txn.Evidence) (*kaldenv1.TransferEvidence, error) {
 		TransferId:      record.TransferID,
 		Caller:          record.Caller,
 		RequestDigest:   record.RequestDigest[:],
-		Postings:        newMessages[kaldenv1.Posting](len(record.Transfer.Postings)),
+		Postings:        convertPostings(record.Transfer.Postings),
 		ValueDate:       record.Transfer.ValueDate,
 		Reference:       record.Transfer.Reference,
 	}
-	for index, posting := range response.Postings {
-		source := &record.Transfer.Postings[index]
+	return response, nil
+}
+
+func convertPostings(sources []evidence.Posting) []*kaldenv1.Posting {
+	postings := newMessages[kaldenv1.Posting](len(sources))
+	for index, posting := range postings {
+		source := &sources[index]
 		posting.DebitAccountId, posting.CreditAccountId = source.DebitAccountID, source.CreditAccountID
 		posting.Amount, posting.Currency = source.Amount, source.Currency
 	}
-	return response, nil
+	return postings
 }

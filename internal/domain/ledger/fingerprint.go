@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/codec"
 )
 
 const (
@@ -28,6 +29,26 @@ func ComputeTransferFingerprint(transfer *evidence.Transfer) Fingerprint {
 // ComputeOpeningFingerprint returns the fingerprint of the request that opened an account.
 func ComputeOpeningFingerprint(opening *evidence.Opening) Fingerprint {
 	return hashFingerprintInput(opening.AppendBody(append([]byte(fingerprintDomain), byte(evidence.TypeOpening))))
+}
+
+// computeFingerprint covers only the fields that the request determines. No transfer has zero postings, so
+// a zero byte marks a capture or a reversal.
+func computeFingerprint(record *evidence.Record) Fingerprint {
+	input := append(append(make([]byte, 0, inputBufferSize), fingerprintDomain...), byte(record.Type))
+	switch transfer := &record.Transfer; {
+	case record.Release != nil:
+		input = codec.AppendUint64(input, record.Release.HoldID)
+	case transfer.Capture != nil:
+		input = codec.AppendBool(codec.AppendUint64(append(input, 0, 'c'), transfer.Capture.HoldID), transfer.Capture.IsFinal)
+		if !transfer.Capture.IsRemainder {
+			input = codec.AppendUint64(input, uint64(transfer.Postings[0].Amount))
+		}
+	case transfer.Reverses != 0:
+		input = append(codec.AppendBool(codec.AppendUint64(append(input, 0, 'r'), transfer.Reverses), transfer.Force), transfer.Reference...)
+	default:
+		input = record.AppendBody(input)
+	}
+	return hashFingerprintInput(input)
 }
 
 func hashFingerprintInput(input []byte) Fingerprint {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -20,7 +21,7 @@ type openingCall struct {
 
 // NewPut returns the write that creates the account of opening.
 func NewPut(opening *evidence.Opening) txn.Put {
-	put := txn.Put{AccountID: opening.AccountID, Guard: opening.Currency}
+	put := txn.Put{AccountID: opening.AccountID, Guard: opening.Currency, Minimum: -opening.OverdraftLimit}
 	if opening.AllowNegative {
 		put.Minimum = math.MinInt64
 	}
@@ -30,17 +31,25 @@ func NewPut(opening *evidence.Opening) txn.Put {
 // NewOpenAccountCall prepares an account opening by the client identity caller. The request row
 // is derived from the account ID alone, so a repetition by any caller gets the original response.
 func NewOpenAccountCall(caller string, request *kaldenv1.OpenAccountRequest) Call[*kaldenv1.Account] {
-	err := ValidateAccountID("id", request.GetId())
-	if err == nil {
-		err = validateCurrency(request.Currency)
+	if request.GetOriginalTime() != "" {
+		return &rejectedCall[*kaldenv1.Account]{err: newFieldError("original_time=%s requires a role that this call does not have", quoteValue(request.OriginalTime))}
 	}
-	if err == nil && (request.OverdraftLimit != 0 || request.OriginalTime != "") {
-		err = newFieldError("overdraft_limit=%d and original_time=%s are not supported", request.OverdraftLimit, quoteValue(request.OriginalTime))
+	return NewPrivilegedOpenAccountCall(caller, request)
+}
+
+// NewPrivilegedOpenAccountCall is NewOpenAccountCall for a caller who is allowed request.OriginalTime.
+func NewPrivilegedOpenAccountCall(caller string, request *kaldenv1.OpenAccountRequest) Call[*kaldenv1.Account] {
+	originalTime, err := NormalizeOriginalTime(request.GetOriginalTime())
+	err = cmp.Or(ValidateAccountID("id", request.GetId()), validateCurrency(request.GetCurrency()), validateOverdraftLimit(request.GetOverdraftLimit()), err)
+	if err == nil && request.AllowNegative && request.OverdraftLimit != 0 {
+		err = newFieldError("overdraft_limit=%d must be 0 with allow_negative", request.OverdraftLimit)
 	}
 	if err != nil {
 		return &rejectedCall[*kaldenv1.Account]{err: err}
 	}
-	call := &openingCall{body: evidence.Opening{AccountID: request.Id, Currency: request.Currency, AllowNegative: request.AllowNegative}}
+	call := &openingCall{body: evidence.Opening{
+		AccountID: request.Id, Currency: request.Currency, AllowNegative: request.AllowNegative, OverdraftLimit: request.OverdraftLimit, OriginalTime: originalTime,
+	}}
 	call.put = NewPut(&call.body)
 	call.transaction.Put = &call.put
 	call.prepareTransaction(call, caller, evidence.ComputeOpeningDigest(request.Id), ComputeOpeningFingerprint(&call.body))
@@ -58,10 +67,10 @@ func (c *openingCall) GetResult() (*kaldenv1.Account, error) {
 	body := &c.body
 	switch c.result.Outcome {
 	case txn.OutcomeCommitted:
-		return &kaldenv1.Account{Id: body.AccountID, Currency: body.Currency, AllowNegative: body.AllowNegative, Timestamp: c.result.Timestamp}, nil
+		return convertAccount(&txn.Account{ID: body.AccountID, Guard: body.Currency, Minimum: c.put.Minimum}, c.result.Timestamp), nil
 	case txn.OutcomeKeyReused, txn.OutcomeRefused:
-		return nil, status.Errorf(codes.AlreadyExists, "account id=%q exists with settings other than currency=%q and allow_negative=%t",
-			body.AccountID, body.Currency, body.AllowNegative)
+		return nil, status.Errorf(codes.AlreadyExists, "account id=%q exists with settings other than currency=%q and allow_negative=%t, with overdraft_limit=%d and original_time=%q",
+			body.AccountID, body.Currency, body.AllowNegative, body.OverdraftLimit, body.OriginalTime)
 	case txn.OutcomeNotAttempted, txn.OutcomeUnknown:
 		return nil, convertError(fmt.Errorf("open account id=%q (repeating the request is safe): %w", body.AccountID, c.result.Err))
 	default:

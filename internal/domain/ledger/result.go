@@ -64,6 +64,17 @@ func convertResult(identity, requestKey string, source *txn.Result) *kaldenv1.Tr
 	return result
 }
 
+// The reasons that calls establish by their own reads. The values are stored, with the ID in place of an account's.
+const (
+	reasonHoldNotFound = txn.FirstCallerReason + iota
+	reasonHoldCaptured
+	reasonHoldVoided
+	reasonHoldExpired
+	reasonTransferNotFound
+	reasonAlreadyReversed
+	reasonNotReversible
+)
+
 func describeRefusal(reason txn.Reason, accountID string) (kaldenv1.Reason, string) {
 	account := `account "` + accountID + `"`
 	switch reason {
@@ -75,6 +86,28 @@ func describeRefusal(reason txn.Reason, accountID string) (kaldenv1.Reason, stri
 		return kaldenv1.Reason_INSUFFICIENT_FUNDS, account + " has insufficient funds"
 	case txn.ReasonOverflow:
 		return kaldenv1.Reason_BALANCE_OVERFLOW, "the balance or the net amount of " + account + " would overflow 64 bits"
+	case txn.ReasonAccountClosed:
+		return kaldenv1.Reason_ACCOUNT_CLOSED, account + " is closed"
+	case txn.ReasonAccountFrozen:
+		return kaldenv1.Reason_ACCOUNT_FROZEN, account + " is frozen"
+	case txn.ReasonAccountNotEmpty:
+		return kaldenv1.Reason_ACCOUNT_NOT_EMPTY, account + " has a balance or a pending hold"
+	case txn.ReasonOutOfOrder:
+		return kaldenv1.Reason_IMPORT_OUT_OF_ORDER, account + " has an entry with a later original_time, or with none"
+	case reasonHoldNotFound:
+		return kaldenv1.Reason_HOLD_NOT_FOUND, "hold_id=" + accountID + " does not identify a committed hold"
+	case reasonHoldCaptured:
+		return kaldenv1.Reason_HOLD_CAPTURED, "hold_id=" + accountID + " has had its final capture"
+	case reasonHoldVoided:
+		return kaldenv1.Reason_HOLD_VOIDED, "hold_id=" + accountID + " was voided"
+	case reasonHoldExpired:
+		return kaldenv1.Reason_HOLD_EXPIRED, "hold_id=" + accountID + " has expired"
+	case reasonTransferNotFound:
+		return kaldenv1.Reason_TRANSFER_NOT_FOUND, "transfer_id=" + accountID + " does not identify a committed transfer"
+	case reasonAlreadyReversed:
+		return kaldenv1.Reason_ALREADY_REVERSED, "transfer_id=" + accountID + " is already reversed"
+	case reasonNotReversible:
+		return kaldenv1.Reason_NOT_REVERSIBLE, "transfer_id=" + accountID + " identifies a reversal, or a record that has moved no money"
 	default:
 		// A newer gateway can store a reason that this one does not define.
 		return kaldenv1.Reason_REASON_UNSPECIFIED, fmt.Sprintf("%s caused a refusal with stored reason=%d", account, reason)

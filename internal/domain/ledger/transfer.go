@@ -20,11 +20,18 @@ type transferCall struct {
 // NewTransferCall prepares a transfer by the client identity caller. Its GetResult never returns
 // an error: the outcome reports every failure.
 func NewTransferCall(caller string, request *kaldenv1.TransferRequest) Call[*kaldenv1.TransferResult] {
+	if request.GetForce() || request.GetOriginalTime() != "" {
+		return newInvalidCall(caller, request.RequestKey,
+			newFieldError("force=%t and original_time=%s require a role that this call does not have", request.Force, quoteValue(request.OriginalTime)))
+	}
+	return NewPrivilegedTransferCall(caller, request)
+}
+
+// NewPrivilegedTransferCall is NewTransferCall for a caller who is allowed request.Force and request.OriginalTime.
+func NewPrivilegedTransferCall(caller string, request *kaldenv1.TransferRequest) Call[*kaldenv1.TransferResult] {
 	call, err := prepareTransfer(caller, request)
 	if err != nil {
-		return &rejectedCall[*kaldenv1.TransferResult]{
-			response: newRejection(caller, request.GetRequestKey(), kaldenv1.Outcome_INVALID, kaldenv1.Reason_INVALID_FIELD, err.Error()),
-		}
+		return newInvalidCall(caller, request.GetRequestKey(), err)
 	}
 	if err := checkNetting(call.transaction.Adds); err != nil {
 		return &rejectedCall[*kaldenv1.TransferResult]{
@@ -38,23 +45,23 @@ func prepareTransfer(caller string, request *kaldenv1.TransferRequest) (*transfe
 	if err := validateTransfer(request); err != nil {
 		return nil, err
 	}
-	if request.Force || request.OriginalTime != "" {
-		return nil, newFieldError("force=%t and original_time=%s require a role that this call does not have", request.Force, quoteValue(request.OriginalTime))
+	originalTime, err := NormalizeOriginalTime(request.OriginalTime)
+	if err != nil {
+		return nil, err
 	}
 	call := &transferCall{requestKey: request.RequestKey}
 	postings := slices.Grow(call.postingBuffer[:0], len(request.Postings))
 	for _, posting := range request.Postings {
-		postings = append(postings, evidence.Posting{
-			DebitAccountID:  posting.DebitAccountId,
-			CreditAccountID: posting.CreditAccountId,
-			Amount:          posting.Amount,
-			Currency:        posting.Currency,
-		})
+		postings = append(postings, convertPosting(posting))
 	}
-	call.transaction.Adds = netPostings(call.addBuffer[:], postings)
-	call.body = evidence.Transfer{Postings: postings, ValueDate: request.ValueDate, Reference: request.Reference}
+	call.body = evidence.Transfer{Postings: postings, ValueDate: request.ValueDate, Reference: request.Reference, Force: request.Force, OriginalTime: originalTime}
+	call.transaction.Adds, _ = planTransfer(call.addBuffer[:], &call.body)
 	call.prepareTransaction(call, caller, evidence.ComputeRequestDigest(caller, request.RequestKey), ComputeTransferFingerprint(&call.body))
 	return call, nil
+}
+
+func convertPosting(posting *kaldenv1.Posting) evidence.Posting {
+	return evidence.Posting{DebitAccountID: posting.DebitAccountId, CreditAccountID: posting.CreditAccountId, Amount: posting.Amount, Currency: posting.Currency}
 }
 
 // AppendEvidence implements txn.Handler.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -133,12 +134,42 @@ func validateTransfer(request *kaldenv1.TransferRequest) error {
 			return newFieldError("value_date=%s must be a calendar date in the format YYYY-MM-DD", quoteValue(request.ValueDate))
 		}
 	}
-	if !utf8.ValidString(request.Reference) {
-		return newFieldError("reference=%s must be valid UTF-8", quoteValue(request.Reference))
+	return validateReference(request.Reference)
+}
+
+func validateRecordID(field string, id uint64) error {
+	if id == 0 || id > math.MaxInt64 {
+		return newFieldError("%s=%d must be the transfer_id of a result, which is 1 to %d", field, id, int64(math.MaxInt64))
 	}
-	if length := utf8.RuneCountInString(request.Reference); length > maxReferenceLength {
+	return nil
+}
+
+func validateOverdraftLimit(limit int64) error {
+	if limit < 0 {
+		return newFieldError("overdraft_limit=%d must not be negative", limit)
+	}
+	return nil
+}
+
+// NormalizeOriginalTime returns text, which may be empty, in UTC with nine fractional digits.
+func NormalizeOriginalTime(text string) (string, error) {
+	if text == "" {
+		return "", nil
+	}
+	parsed, err := time.Parse(time.RFC3339, text)
+	if parsed = parsed.UTC(); err != nil || parsed.Year() < 1 || parsed.Year() > 9999 {
+		return "", newFieldError("original_time=%s must be a time in RFC 3339, such as 2019-03-01T14:30:00+01:00", quoteValue(text))
+	}
+	return parsed.Format("2006-01-02T15:04:05.000000000Z"), nil
+}
+
+func validateReference(reference string) error {
+	if !utf8.ValidString(reference) {
+		return newFieldError("reference=%s must be valid UTF-8", quoteValue(reference))
+	}
+	if length := utf8.RuneCountInString(reference); length > maxReferenceLength {
 		return newFieldError("reference=%s has %d characters, expected at most %d",
-			quoteValue(request.Reference), length, maxReferenceLength)
+			quoteValue(reference), length, maxReferenceLength)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/kalden/kalden/evidence"
@@ -27,6 +28,9 @@ func (c *writeCall) prepareTransaction(handler txn.Handler, caller string, diges
 // Start implements Call.
 func (c *writeCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
 	c.header.KeyID, c.transaction.Deadline, c.done = ledger.keyID, deadline, done
+	random := ledger.transactions.GetLoop().GetRandom()
+	binary.LittleEndian.PutUint64(c.header.Salt[:], random.Uint64())
+	binary.LittleEndian.PutUint64(c.header.Salt[8:], random.Uint64())
 	ledger.transactions.Execute(&c.transaction)
 }
 

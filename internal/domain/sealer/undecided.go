@@ -75,15 +75,18 @@ func (s *Sealer) listAccountLocks(task *eventloop.Task, rows []mvcc.AttemptRow, 
 		if _, locked.record, err = evidence.ParseStored(lock.Value); err != nil {
 			return nil, nil, err
 		}
-		entries, err := locked.record.Transfer.ComputeEntries(nil)
+		if locked.record.Type == evidence.TypeKeyChange {
+			continue
+		}
+		writes, err := ledger.PlanRecord(&locked.record)
 		if err != nil {
 			return nil, nil, err
 		}
-		if locked.record.Type == evidence.TypeOpening {
-			entries = []evidence.Entry{{AccountID: locked.record.Opening.AccountID}}
+		if writes.Put != nil {
+			writes.Adds = []txn.Add{{AccountID: writes.Put.AccountID}}
 		}
-		for _, entry := range entries {
-			ids, records = append(ids, txn.LockID{StartTimestamp: locked.row.StartTimestamp, AccountID: entry.AccountID}), append(records, locked)
+		for _, add := range writes.Adds {
+			ids, records = append(ids, txn.LockID{StartTimestamp: locked.row.StartTimestamp, AccountID: add.AccountID}), append(records, locked)
 		}
 	}
 	return ids, records, nil

@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 	"sort"
 
@@ -18,6 +17,9 @@ const retainedEntryCount = 2048
 // numbered.
 type recentEntry struct {
 	Entry
+	// held is the change of the held amount, and its total once the entry is numbered.
+	held         int64
+	originalTime uint64
 	// isStored means that storage.ColumnLock has a row for the unnumbered entry.
 	isStored bool
 }
@@ -27,17 +29,24 @@ type account struct {
 	indexLink[account]
 	block   *arenaBlock[account]
 	cacheID cacheID
-	// row is the encoding of profile, which aliases it. It is empty if the account does not exist.
-	row []byte
+	// row is profileSize bytes of profile, which aliases it, and then the terms of head. It is empty if the
+	// account does not exist.
+	row         []byte
+	profileSize int
 	profile
-	head head
+	terms Terms
+	head  head
 	// isCached means that the cache has had row and head since they last changed.
 	isCached, isIndexed bool
 
-	// balance includes the unnumbered entries. debitSum and creditSum are the magnitudes of the Add
-	// locks. Invariant: minimum <= balance-debitSum and balance+creditSum <= math.MaxInt64.
-	balance             int64
+	// balance, held and importFloor, the lowest original time that may follow, include the unnumbered
+	// entries, of which hiddenCount are hidden.
+	balance, held            int64
+	importFloor, hiddenCount uint64
+	// debitSum and creditSum are the magnitudes by which locks lower the available amount and raise the
+	// balance. assertEscrow has their invariant.
 	debitSum, creditSum uint64
+	modified            modifiedLocks
 	locks               lockList
 	lockCount           int
 	// reservations is ordered by start timestamp. waiters is nil if it would be empty.
@@ -82,11 +91,13 @@ func (t *accountTable) releaseAccount(released *account) {
 
 func (a *account) isPresent() bool { return len(a.row) > 0 }
 
-// setRow replaces the profile.
+// setRow replaces the profile and the terms.
 func (a *account) setRow(row []byte) {
 	a.row, a.isCached = append(a.row[:0], row...), false
 	reader := codec.NewReader(a.row)
 	a.profile = readProfile(&reader)
+	a.profileSize = len(a.row) - reader.Len()
+	a.terms = readTerms(&reader)
 	assertRowDecoded(reader.Finish(), a.key)
 }
 
@@ -107,7 +118,9 @@ func (a *account) attachLock(added *lock) {
 	case lockReservation:
 		a.attachReservation(added)
 	case lockAdd:
-		a.changeEscrow(added.amount, bits.Add64)
+		a.changeEscrow(added.amount, false)
+	case lockModified:
+		a.changeModifiedLocks(added, 1)
 	default:
 	}
 }
@@ -122,7 +135,9 @@ func (a *account) detachLock(removed *lock) {
 	case lockReservation:
 		a.detachReservation(removed)
 	case lockAdd:
-		a.changeEscrow(removed.amount, bits.Sub64)
+		a.changeEscrow(removed.amount, true)
+	case lockModified:
+		a.changeModifiedLocks(removed, -1)
 	default:
 	}
 }
@@ -151,7 +166,7 @@ func (t *accountTable) prewritePut(key []byte, reader *codec.Reader) Status {
 // resolveAccountLock removes held, after committing it if commit is above its start timestamp.
 func (t *accountTable) resolveAccountLock(held *lock, commit uint64) {
 	target := held.account
-	switch {
+	switch target.assertEscrow(); {
 	case commit == held.StartTimestamp:
 	case held.kind == lockPut:
 		opened := profile{openTimestamp: commit, minimum: held.amount, guard: held.value}
@@ -159,17 +174,18 @@ func (t *accountTable) resolveAccountLock(held *lock, commit uint64) {
 		target.setRow(t.valueBuffer)
 		t.storeOpening(target)
 	case held.kind == lockAdd:
-		target.addEntry(Entry{StartTimestamp: held.StartTimestamp, CommitTimestamp: commit, Amount: held.amount})
+		target.addEntry(recentEntry{Entry: Entry{StartTimestamp: held.StartTimestamp, CommitTimestamp: commit, Amount: held.amount}})
+	case held.kind == lockModified:
+		t.commitModified(held, commit)
 	}
 	t.removeAccountLock(held)
-	target.assertEscrow()
 	t.answerWaiters(target)
 	t.releaseAccount(target)
 }
 
 // addEntry records a commit, unless a delayed copy of a prewrite has locked the account again after
 // the same commit. The entry waits for all present locks, since any of them may commit below it.
-func (a *account) addEntry(entry Entry) {
+func (a *account) addEntry(entry recentEntry) {
 	index := len(a.entries)
 	if index > 0 && a.entries[index-1].CommitTimestamp >= entry.CommitTimestamp {
 		index = a.countEntriesUpTo(entry.CommitTimestamp)
@@ -177,10 +193,10 @@ func (a *account) addEntry(entry Entry) {
 	if entry.CommitTimestamp <= a.head.commitTimestamp || index > 0 && a.entries[index-1].CommitTimestamp == entry.CommitTimestamp {
 		return
 	}
-	if !a.insertEntry(index, recentEntry{Entry: entry}) {
+	if !a.insertEntry(index, entry) {
 		return
 	}
-	a.balance += entry.Amount
+	a.addToTotals(&entry)
 	a.unsavedCount++
 	a.locks.newest.raiseNumberingBound(entry.CommitTimestamp)
 }
@@ -212,7 +228,7 @@ func (t *accountTable) numberEntries(target *account, bound uint64) {
 		}
 		target.assertNextEntry(&entry.Entry)
 		target.head, target.isCached = target.head.numberEntry(&entry.Entry), false
-		if entry.isStored {
+		if target.numberTerms(entry); entry.isStored {
 			t.rows.Delete(storage.ColumnLock, t.buildTaggedKey(target.key, tagUnnumbered, entry.CommitTimestamp))
 		} else {
 			target.unsavedCount--
@@ -227,7 +243,7 @@ func (t *accountTable) numberEntries(target *account, bound uint64) {
 
 // numberEntry sets the sequence number and balance of the entry that follows h, and returns the new head.
 func (h head) numberEntry(entry *Entry) head {
-	entry.SequenceNumber, entry.Balance = h.sequenceNumber+1, h.balance+entry.Amount
+	entry.SequenceNumber, entry.Balance = h.sequenceNumber+1-entry.countHidden(), h.balance+entry.Amount
 	return entry.getHead()
 }
 

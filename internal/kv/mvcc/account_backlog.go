@@ -27,8 +27,9 @@ func (a *account) countUnnumbered() int {
 // They return to account.entries when they are numbered or read, after which nothing commits below them.
 type backlog struct {
 	byCommitTimestamp btree.Map[uint64, recentEntry]
-	// amountSum may wrap around, because it is only subtracted from a balance that includes it.
-	amountSum int64
+	// The sums may wrap around, because they are only subtracted from totals that include them.
+	amountSum, heldSum int64
+	hiddenCount        uint64
 }
 
 // insertEntry returns false if the backlog has an entry with the same commit timestamp.
@@ -37,7 +38,7 @@ func (b *backlog) insertEntry(entry recentEntry) bool {
 		b.byCommitTimestamp.Set(entry.CommitTimestamp, previous)
 		return false
 	}
-	b.amountSum += entry.Amount
+	b.amountSum, b.heldSum, b.hiddenCount = b.amountSum+entry.Amount, b.heldSum+entry.held, b.hiddenCount+entry.countHidden()
 	return true
 }
 
@@ -69,6 +70,7 @@ func (a *account) drainBacklog(timestamp uint64) {
 		}
 		a.backlog.byCommitTimestamp.PopMin()
 		a.entries, a.backlog.amountSum = append(a.entries, entry), a.backlog.amountSum-entry.Amount
+		a.backlog.heldSum, a.backlog.hiddenCount = a.backlog.heldSum-entry.held, a.backlog.hiddenCount-entry.countHidden()
 		if a.backlog.byCommitTimestamp.Len() == 0 {
 			a.backlog = nil
 		}

@@ -49,7 +49,7 @@ func (t *accountTable) acquireWithOutcome(key, outcome []byte, isOpening bool) *
 	case !isLoaded:
 		t.loadAccount(t.rows, target, isOpening)
 	}
-	target.balance = target.head.balance
+	target.resetTotals()
 	return target
 }
 
@@ -97,7 +97,7 @@ func (t *accountTable) readAhead(batches [][]byte) {
 				if key = read.accountKey; reader.Err() == nil && read.limit <= maxReadAheadEntryCount {
 					lookups = append(lookups, func(rows *storage.Range) { t.touchEntries(rows, read) })
 				}
-			} else if operationCode != codePrewriteAdd && operationCode != codePrewritePut && operationCode != codeReadAccount {
+			} else if !operationCode.isAdd() && operationCode != codePrewritePut && operationCode != codeReadAccount {
 				continue
 			}
 			hash := hashKey(key)
@@ -117,7 +117,7 @@ func (t *accountTable) readAhead(batches [][]byte) {
 func (m *Machine) PrefetchRows(batch []byte) {
 	var missingKeys [][]byte
 	for operations := codec.NewReader(batch); operations.Len() > 0; {
-		if operationCode, key, _ := cutOperation(operations.ReadBytes()); operationCode == codePrewriteAdd && isAccountKey(key, 0) {
+		if operationCode, key, _ := cutOperation(operations.ReadBytes()); operationCode.isAdd() && isAccountKey(key, 0) {
 			if _, isCached := m.cache.getSlot(m.cache.computeID(m.id, key), true); !isCached {
 				missingKeys = append(missingKeys, key)
 			}

@@ -6,28 +6,29 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 )
 
-// findHead returns the state of the account at timestamp if its entries in memory determine it.
-func (a *account) findHead(timestamp uint64) (head, bool) {
+// findHead returns the state and the held amount of the account at timestamp if its entries in memory determine them.
+func (a *account) findHead(timestamp uint64) (state head, held int64, isInMemory bool) {
 	a.drainBacklog(timestamp)
 	count := a.countEntriesUpTo(timestamp)
 	if timestamp < a.head.commitTimestamp {
 		if count == 0 {
-			return head{}, false
+			return head{}, 0, false
 		}
-		return a.entries[count-1].getHead(), true
+		return a.entries[count-1].getHead(), a.entries[count-1].held, true
 	}
-	// Recent timestamps are the common case, so subtract the newer entries from the total.
-	state := head{sequenceNumber: a.head.sequenceNumber + uint64(count-a.numberedCount), balance: a.balance}
+	// Recent timestamps are the common case, so subtract the newer entries from the totals.
+	state, held = head{sequenceNumber: a.head.sequenceNumber + uint64(count-a.numberedCount) - a.hiddenCount, balance: a.balance}, a.held
 	if a.backlog != nil {
-		state.balance -= a.backlog.amountSum
+		state.sequenceNumber, state.balance, held = state.sequenceNumber+a.backlog.hiddenCount, state.balance-a.backlog.amountSum, held-a.backlog.heldSum
 	}
 	for index := count; index < len(a.entries); index++ {
-		state.balance -= a.entries[index].Amount
+		newer := &a.entries[index]
+		state.sequenceNumber, state.balance, held = state.sequenceNumber+newer.countHidden(), state.balance-newer.Amount, held-newer.held
 	}
 	for _, queued := range a.getQueuedCommits(0, timestamp) {
 		state.sequenceNumber, state.balance = state.sequenceNumber+1, state.balance+queued.amount
 	}
-	return state, true
+	return state, held, true
 }
 
 func (t *accountTable) readAccount(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
@@ -44,13 +45,15 @@ func (t *accountTable) readAccount(key []byte, reader *codec.Reader, result []by
 	if !target.isPresent() || target.openTimestamp > timestamp {
 		return policy.finishResult(appendStatus(result, StatusNotFound), target)
 	}
-	state, isInMemory := target.findHead(timestamp)
-	if !isInMemory {
-		state = t.findStoredHead(key, timestamp)
+	state, held, isInMemory := target.findHead(timestamp)
+	terms := target.terms
+	if terms.Held = held; !isInMemory {
+		state, terms = t.findStoredHead(key, timestamp)
 	}
-	needsHistory := !isInMemory && state.sequenceNumber == 0 && (getHistorySplit(t.span.EndKey, key) != 0 || t.periods.PurgedCount > 0)
+	needsHistory := !isInMemory && state.commitTimestamp == 0 && (getHistorySplit(t.span.EndKey, key) != 0 || t.periods.PurgedCount > 0)
 	result = binary.AppendVarint(codec.AppendBool(appendStatus(result, StatusOK), needsHistory), state.balance)
-	return policy.finishResult(append(codec.AppendUvarint(result, state.sequenceNumber), target.row...), target)
+	result = append(codec.AppendUvarint(result, state.sequenceNumber), target.row[:target.profileSize]...)
+	return policy.finishResult(terms.appendTo(result), target)
 }
 
 // visitUnnumbered visits the unnumbered entries and queued commits in [low, high], with the sequence
@@ -66,11 +69,11 @@ func (a *account) visitUnnumbered(low, high uint64, isDescending bool, visit fun
 	if isDescending {
 		origin = high
 	}
-	for state, _ := a.findHead(origin); merger.hasEntry(); {
+	for state, _, _ := a.findHead(origin); merger.hasEntry(); {
 		entry := merger.takeEntry()
 		if isDescending {
 			entry.SequenceNumber, entry.Balance = state.sequenceNumber, state.balance
-			state.sequenceNumber, state.balance = state.sequenceNumber-1, state.balance-entry.Amount
+			state.sequenceNumber, state.balance = state.sequenceNumber-1+entry.countHidden(), state.balance-entry.Amount
 		} else {
 			state = state.numberEntry(&entry)
 		}

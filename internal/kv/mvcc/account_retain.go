@@ -29,7 +29,7 @@ func (p *retainedPage) collectRows(scanFrom func(startKey []byte, visit func(key
 	if accountKey, suffix, _ := keyspace.CutAccountKey(startKey); len(suffix) > 0 {
 		startKey = getKeyAfterAccount(accountKey)
 	}
-	var currentKey, profile, state []byte
+	var currentKey, profile, terms, state []byte
 	var newest head
 	finishAccount := func() {
 		if len(currentKey) == 0 {
@@ -38,7 +38,7 @@ func (p *retainedPage) collectRows(scanFrom func(startKey []byte, visit func(key
 		if len(profile) == 0 {
 			invariant.Failf("account key=%x has an entry at commit_timestamp=%d, but no profile", currentKey, newest.commitTimestamp)
 		}
-		state = appendAccountState(state[:0], newest, profile)
+		state = append(appendAccountState(state[:0], newest, profile), terms...)
 		p.rows = codec.AppendBytes(codec.AppendBytes(p.rows, currentKey), state)
 	}
 	scanFrom(startKey, func(key, row []byte) bool {
@@ -48,15 +48,19 @@ func (p *retainedPage) collectRows(scanFrom func(startKey []byte, visit func(key
 				return false
 			}
 			finishAccount()
-			currentKey, profile, newest = append(currentKey[:0], accountKey...), profile[:0], head{}
+			if currentKey, profile, terms, newest = currentKey[:0], profile[:0], terms[:0], (head{}); keyspace.IsInCellShard(key) {
+				return true
+			}
+			currentKey = append(currentKey, accountKey...)
 		}
 		switch {
 		case len(suffix) == 0:
 			profile = upgradeProfile(profile[:0], key, row)
 			return true
-		case newest.sequenceNumber == 0:
-			entry, entryProfile := decodeStoredEntry(key, row)
-			newest, profile = entry.getHead(), append(profile, entryProfile...)
+		case newest.commitTimestamp == 0:
+			entry, tail := decodeStoredEntry(key, row)
+			entryProfile, entryTerms := cutTerms(tail)
+			newest, profile, terms = entry.getHead(), append(profile, entryProfile...), append(terms, entryTerms...)
 		}
 		return bytes.Compare(key, p.endKey) < 0
 	})

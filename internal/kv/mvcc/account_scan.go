@@ -14,8 +14,14 @@ func (t *accountTable) scanRows(key []byte, reader *codec.Reader, result []byte,
 	if !isValid {
 		return appendStatus(result, StatusMalformed)
 	}
+	if scan.Kind == ScanOpenCells {
+		return t.scanOpenCells(scan, result)
+	}
 	if wait.blockOnQueue(t.queue.getNewestPrewrite()) || wait.blockOnList(t.locks, lockFilter{scope: scopeRange, maxStart: scan.MaxTimestamp}) {
 		return result
+	}
+	if scan.Kind == ScanCells {
+		return t.scanCells(scan, result)
 	}
 	if scan.Kind == ScanAccounts {
 		s := t.newScanner(scan, result, selectAccountRow)
@@ -27,11 +33,8 @@ func (t *accountTable) scanRows(key []byte, reader *codec.Reader, result []byte,
 		unnumbered = s.addRowsBelow(unnumbered, key)
 		return t.selectEntryRow(s, key, row)
 	})
-	if s.visitStoredRows(t.scanPeriods); s.resumeKey != nil {
-		s.addRowsBelow(unnumbered, s.resumeKey)
-	} else {
-		s.addRowsBelow(unnumbered, scan.EndKey)
-	}
+	s.visitStoredRows(t.scanPeriods)
+	s.addRowsBelow(unnumbered, s.getPageEndKey())
 	return s.finishResult()
 }
 
@@ -48,7 +51,9 @@ func (t *accountTable) scanAccountRows(startKey, endKey []byte, visit func(key, 
 }
 
 func selectAccountRow(s *scanner, key, _ []byte) bool {
-	if !isAccountKey(key, 0) {
+	if keyspace.IsInCellShard(key) {
+		return s.skipCells(key)
+	} else if !isAccountKey(key, 0) {
 		return s.skipEntry(key)
 	}
 	s.result, s.skippedCount = append(codec.AppendBytes(s.result, key), 0), 0
@@ -56,13 +61,23 @@ func selectAccountRow(s *scanner, key, _ []byte) bool {
 }
 
 func (t *accountTable) selectEntryRow(s *scanner, key, row []byte) bool {
+	if keyspace.IsInCellShard(key) {
+		return s.skipCells(key)
+	}
 	if row = t.getArchivedRow(key, row); row != nil && getDescending(key) < s.MinTimestamp {
 		return s.skipEntry(key)
 	}
-	if s.skippedCount = 0; row != nil {
+	if s.skippedCount = 0; row != nil && !isHiddenRow(row) {
 		s.addRow(getDescending(key), key, row)
 	}
 	return true
+}
+
+func isHiddenRow(row []byte) bool { return row[0] == 0 }
+
+func (s *scanner) skipCells(key []byte) bool {
+	s.seekKey = append(bytes.Clone(keyspace.GetCellShardPrefix(key)), bytes.Repeat([]byte{0xff}, keyspace.CellKeySize)...)
+	return false
 }
 
 // skipEntry passes an entry, and the older ones of its account if they are many.
@@ -80,7 +95,7 @@ func (s *scanner) skipEntry(key []byte) bool {
 func (t *accountTable) listUnnumberedRows(scan *Scan) (rows []storedRow) {
 	for locked := range t.iterateLockedAccounts {
 		locked.visitUnnumbered(scan.MinTimestamp, scan.MaxTimestamp, true, func(entry Entry) bool {
-			if key := keyspace.AppendDescending(bytes.Clone(locked.key), entry.CommitTimestamp); bytes.Compare(key, scan.StartKey) >= 0 {
+			if key := keyspace.AppendDescending(bytes.Clone(locked.key), entry.CommitTimestamp); bytes.Compare(key, scan.StartKey) >= 0 && !entry.IsHidden {
 				rows = append(rows, storedRow{key, entry.appendRow(nil)})
 			}
 			return true

@@ -1,16 +1,18 @@
 package mvcc
 
 import (
+	"slices"
+
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
 // The newest row of an account is its whole state, so a miss of the cache reads one row. That is an entry
-// in a period's column, which ends with the profile, or else the account's row in storage.ColumnRetained.
+// in a period's column, which ends with the profile and the terms, or else the account's row in storage.ColumnRetained.
 //
-// Period 0 has the layout of storage format 1 instead: the account row precedes its entries, which have no
-// profile. A replica may have applied the same log entries with the binary that wrote that format.
+// Period 0 has the layout of storage format 1 instead: the account row precedes its entries, which have
+// only terms. A replica may have applied the same log entries with the binary that wrote that format.
 
 func (t *accountTable) storeOpening(target *account) {
 	if t.periods.Active == 0 {
@@ -25,17 +27,26 @@ func (t *accountTable) storeOpening(target *account) {
 func (t *accountTable) storeEntry(target *account, entry *Entry) {
 	t.keyBuffer = keyspace.AppendDescending(append(t.keyBuffer[:0], target.key...), entry.CommitTimestamp)
 	if t.valueBuffer = entry.appendRow(t.valueBuffer[:0]); t.periods.Active > 0 {
-		t.valueBuffer = append(t.valueBuffer, target.row...)
+		t.valueBuffer = append(t.valueBuffer, target.row[:target.profileSize]...)
 	}
+	t.valueBuffer = append(t.valueBuffer, target.row[target.profileSize:]...)
 	t.setPeriodRow(t.keyBuffer, t.valueBuffer)
 }
 
-// decodeStoredEntry returns an empty profile for a row of period 0 or of the archive.
-func decodeStoredEntry(key, row []byte) (entry Entry, profile []byte) {
+// decodeStoredEntry returns a tail for cutTerms. That of a row of period 0 or of the archive has no profile.
+func decodeStoredEntry(key, row []byte) (entry Entry, tail []byte) {
 	reader := codec.NewReader(row)
 	entry = readEntry(&reader, getDescending(key))
 	assertRowDecoded(reader.Err(), key)
 	return entry, reader.ReadRest()
+}
+
+func decodeTail(key, tail []byte) Terms {
+	_, encoded := cutTerms(tail)
+	reader := codec.NewReader(encoded)
+	terms := readTerms(&reader)
+	assertRowDecoded(reader.Finish(), key)
+	return terms
 }
 
 // getEntryBounds returns the keys of an account's entries that committed in [low, high].
@@ -48,7 +59,7 @@ func getEntryBounds(accountKey []byte, low, high uint64) (startKey, endKey []byt
 
 // scanEntries visits the range's entry rows of an account that committed in [low, high]. Entries are
 // written in commit order, so the frozen ones precede the active ones.
-func (t *accountTable) scanEntries(rows *storage.Range, accountKey []byte, low, high uint64, isDescending bool, visit func(entry Entry, profile []byte) bool) {
+func (t *accountTable) scanEntries(rows *storage.Range, accountKey []byte, low, high uint64, isDescending bool, visit func(entry Entry, tail []byte) bool) {
 	startKey, endKey := getEntryBounds(accountKey, low, high)
 	needsMore := true
 	visitRow := func(key, row []byte) bool {
@@ -72,17 +83,19 @@ func (t *accountTable) loadAccount(rows *storage.Range, target *account, isOpeni
 	}
 	t.cache.loadCount.Add(1)
 	var newest head
-	t.scanEntries(rows, target.key, 0, maxTimestamp, true, func(entry Entry, profile []byte) bool {
-		if newest = entry.getHead(); len(profile) > 0 {
-			target.setRow(profile)
+	var terms Terms
+	t.scanEntries(rows, target.key, 0, maxTimestamp, true, func(entry Entry, tail []byte) bool {
+		if newest, terms = entry.getHead(), decodeTail(target.key, tail); len(tail) > 0 && tail[0]&termsMarker == 0 {
+			target.setRow(tail)
 		}
 		return false
 	})
 	if !target.isPresent() {
 		t.loadAccountRow(rows, target)
 	}
-	if newest.sequenceNumber > target.head.sequenceNumber {
+	if newest.commitTimestamp > target.head.commitTimestamp {
 		target.head = newest
+		target.setTerms(terms)
 	}
 }
 
@@ -103,28 +116,31 @@ func (t *accountTable) loadAccountRow(rows *storage.Range, target *account) (exi
 }
 
 // findStoredHead returns the newest entry of an account at timestamp, or the zero head if the range has none.
-func (t *accountTable) findStoredHead(accountKey []byte, timestamp uint64) (newest head) {
-	t.scanEntries(t.rows, accountKey, 0, timestamp, true, func(entry Entry, _ []byte) bool {
-		newest = entry.getHead()
+func (t *accountTable) findStoredHead(accountKey []byte, timestamp uint64) (newest head, terms Terms) {
+	t.scanEntries(t.rows, accountKey, 0, timestamp, true, func(entry Entry, tail []byte) bool {
+		newest, terms = entry.getHead(), decodeTail(accountKey, tail)
 		return false
 	})
-	if newest.sequenceNumber > 0 || t.periods.PurgedCount == 0 {
-		return newest
+	if newest.commitTimestamp > 0 || t.periods.PurgedCount == 0 {
+		return newest, terms
 	}
 	state, _ := t.rows.Get(storage.ColumnRetained, accountKey)
 	reader := codec.NewReader(state)
 	// The entries that follow the retained one can be in the next range.
 	if retained := readHead(&reader); getHistorySplit(t.span.EndKey, accountKey) < retained.commitTimestamp && retained.commitTimestamp <= timestamp {
-		return retained
+		return retained, decodeTail(accountKey, reader.ReadRest())
 	}
-	return head{}
+	return head{}, Terms{}
 }
 
 // getArchivedRow implements archivedTable. It omits account rows, and the profiles of entries.
 func (*accountTable) getArchivedRow(key, row []byte) []byte {
-	if isAccountKey(key, 0) {
+	if keyspace.IsInCellShard(key) {
+		return row
+	} else if isAccountKey(key, 0) {
 		return nil
 	}
-	_, profile := decodeStoredEntry(key, row)
-	return row[:len(row)-len(profile)]
+	_, tail := decodeStoredEntry(key, row)
+	_, terms := cutTerms(tail)
+	return append(slices.Clip(row[:len(row)-len(tail)]), terms...)
 }

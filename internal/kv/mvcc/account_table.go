@@ -20,18 +20,22 @@ type accountTable struct {
 	accountArena arena[account]
 	// prepared holds the accounts that readAhead has loaded and no operation has used.
 	prepared hashIndex[account]
+	// cellLocks holds the locks of cells by key.
+	cellLocks map[string]*lock
 	// preparedPage is from the latest call of prepareRetention.
 	preparedPage atomic.Pointer[retainedPage]
 }
 
 func isAccountKey(key []byte, suffixSize int) bool {
 	_, suffix, ok := keyspace.CutAccountKey(key)
-	return ok && len(suffix) == suffixSize
+	return ok && len(suffix) == suffixSize && !keyspace.IsInCellShard(key)
 }
 
 func (t *accountTable) applyWrite(operationCode code, key, arguments, result []byte) []byte {
 	reader := codec.NewReader(arguments)
 	switch {
+	case keyspace.IsInCellShard(key):
+		return appendStatus(result, t.applyCellWrite(operationCode, key, &reader))
 	case operationCode == codeResolveLock:
 		return appendStatus(result, t.resolveLock(key, &reader, t.resolveAccountLock))
 	case operationCode == codeReleaseDebit:
@@ -40,7 +44,7 @@ func (t *accountTable) applyWrite(operationCode code, key, arguments, result []b
 		return appendStatus(result, t.resolveLock(key, &reader, t.dropReservation))
 	case !isAccountKey(key, 0):
 		return appendStatus(result, StatusMalformed)
-	case operationCode == codePrewriteAdd, operationCode == codePrewriteAddFormat1:
+	case operationCode.isAdd(), operationCode == codePrewriteAddFormat1:
 		return appendStatus(result, t.prewriteAdd(operationCode, key, &reader))
 	case operationCode == codePrewritePut:
 		return appendStatus(result, t.prewritePut(key, &reader))
@@ -59,6 +63,8 @@ func (t *accountTable) executeQuery(operationCode code, key, arguments, result [
 		return t.readEntries(key, &reader, result, wait)
 	case operationCode == codeAwaitAdmission && isAccountKey(key, 0):
 		return t.awaitAdmission(key, &reader, result, wait)
+	case operationCode == codeReadCell:
+		return t.readCell(key, &reader, result, wait)
 	case operationCode == codeReadLoad:
 		return t.readLoad(&reader, result)
 	case operationCode == codeScan:
@@ -74,19 +80,26 @@ func (t *accountTable) prefetchWrite(operationCode code, key, arguments []byte) 
 	return t.baseTable.prefetchWrite(operationCode, key, arguments)
 }
 
-// alignSplitKey never separates an account row from its locks and its newest numbered entry.
+// alignSplitKey never separates an account row from its locks and its newest numbered entry. It never divides
+// a shard of cells, whose load moves with time and would leave ever more ranges behind.
 func (t *accountTable) alignSplitKey(key []byte) []byte {
+	if keyspace.IsInCellShard(key) {
+		return keyspace.GetCellShardPrefix(key)
+	}
 	accountKey, suffix, ok := keyspace.CutAccountKey(key)
 	if !ok || len(suffix) == 0 {
 		return key
 	}
-	return t.alignInSequence(key, accountKey, 1, func() uint64 { return t.findStoredHead(accountKey, maxTimestamp).commitTimestamp })
+	return t.alignInSequence(key, accountKey, 1, func() uint64 {
+		newest, _ := t.findStoredHead(accountKey, maxTimestamp)
+		return newest.commitTimestamp
+	})
 }
 
 // iterateLockedAccounts yields each account that has locks once.
 func (t *accountTable) iterateLockedAccounts(yield func(*account) bool) {
 	for held := t.locks.oldest; held != nil; held = held.links[scopeRange].newer {
-		if held.account.locks.oldest == held && !yield(held.account) {
+		if held.account != nil && held.account.locks.oldest == held && !yield(held.account) {
 			return
 		}
 	}
@@ -98,7 +111,7 @@ func (t *accountTable) saveMemory() {
 		t.saveUnnumberedEntries(locked)
 	}
 	if t.dropPrepared(); !t.IsBusy() {
-		t.accounts, t.prepared = hashIndex[account]{}, hashIndex[account]{}
+		t.accounts, t.prepared, t.cellLocks = hashIndex[account]{}, hashIndex[account]{}, nil
 	}
 }
 
@@ -109,6 +122,9 @@ func (t *accountTable) saveUnnumberedEntries(saved *account) {
 			entry.isStored = true
 			saved.unsavedCount--
 			t.valueBuffer = binary.AppendVarint(codec.AppendUint64(t.valueBuffer[:0], entry.StartTimestamp), entry.Amount)
+			if entry.held != 0 || entry.originalTime != 0 {
+				t.valueBuffer = codec.AppendUvarint(binary.AppendVarint(t.valueBuffer, entry.held), entry.originalTime)
+			}
 			t.rows.Set(storage.ColumnLock, t.buildTaggedKey(saved.key, tagUnnumbered, entry.CommitTimestamp), t.valueBuffer)
 		}
 	}
@@ -117,13 +133,21 @@ func (t *accountTable) saveUnnumberedEntries(saved *account) {
 func (t *accountTable) restoreMemory(rows []storedRow) {
 	var lockRows, entryRows []storedRow
 	for _, row := range rows {
-		if tagIndex := len(row.key) - taggedSize; row.key[tagIndex] == tagUnnumbered {
+		switch tagIndex := len(row.key) - taggedSize; {
+		case keyspace.IsInCellShard(row.key):
+			lockRows = append(lockRows, row)
+		case row.key[tagIndex] == tagUnnumbered:
 			entryRows = append(entryRows, row)
-		} else {
+		default:
 			lockRows = append(lockRows, storedRow{row.key[:tagIndex], row.value})
 		}
 	}
 	for _, stored := range t.decodeLocks(lockRows) {
+		if stored.kind == lockCell {
+			t.restoreLock(stored, nil)
+			t.indexCellLock(t.locks.newest)
+			continue
+		}
 		locked := t.acquireAccount(stored.key)
 		t.restoreLock(stored, locked)
 		t.releaseAccount(locked)
@@ -135,14 +159,19 @@ func (t *accountTable) restoreMemory(rows []storedRow) {
 
 func (t *accountTable) restoreUnnumberedEntry(row storedRow) {
 	tagIndex, reader := len(row.key)-taggedSize, codec.NewReader(row.value)
-	entry := Entry{CommitTimestamp: binary.BigEndian.Uint64(row.key[tagIndex+1:]), StartTimestamp: reader.ReadUint64(), Amount: reader.ReadVarint()}
+	entry := recentEntry{isStored: true}
+	entry.CommitTimestamp, entry.StartTimestamp, entry.Amount = binary.BigEndian.Uint64(row.key[tagIndex+1:]), reader.ReadUint64(), reader.ReadVarint()
+	if reader.Len() > 0 {
+		entry.held, entry.originalTime = reader.ReadVarint(), reader.ReadUvarint()
+		entry.IsHidden = entry.Amount == 0 && entry.held != 0
+	}
 	assertRowDecoded(reader.Finish(), row.key)
 	locked := t.acquireAccount(row.key[:tagIndex])
 	if locked.locks.oldest == nil {
 		invariant.Failf("account key=%x has an unnumbered entry at commit_timestamp=%d, but no lock", locked.key, entry.CommitTimestamp)
 	}
-	locked.entries = append(locked.entries, recentEntry{Entry: entry, isStored: true})
-	locked.balance += entry.Amount
+	locked.entries = append(locked.entries, entry)
+	locked.addToTotals(&entry)
 }
 
 // closeMemory also moves the locked accounts to the cache, whose slots both sides of a split keep.

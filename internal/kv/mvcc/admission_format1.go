@@ -5,6 +5,9 @@ package mvcc
 // binary that wrote it. No coordinator receives its status. own is the attempt's reservation, or nil.
 func (t *accountTable) admitAddFormat1(target *account, content lockContent, own *lock) Status {
 	found, magnitude := target.getFunds(), uint64(-content.amount)
+	if found.deficit > 0 || target.modified != (modifiedLocks{}) {
+		return StatusRejected // That format has neither.
+	}
 	if content.amount >= 0 {
 		if uint64(content.amount) > found.headroom-found.creditSum {
 			return StatusRejected

@@ -18,7 +18,7 @@ func (f *fixture) releaseDebit(start uint64) {
 }
 
 func (f *fixture) awaitAdmission(start uint64, amount int64) *pendingRead {
-	return f.startRead(accountKey, mvcc.AppendAwaitAdmission(nil, accountKey, start, amount, 0))
+	return f.startRead(accountKey, mvcc.AppendAwaitAdmission(nil, accountKey, start, amount, 0, nil))
 }
 
 func (f *fixture) getLockCount() int { return f.GetMachine(accountKey).GetLockStatus(0).Count }

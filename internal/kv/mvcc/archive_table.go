@@ -38,7 +38,7 @@ func AppendArchiveRows(buffer, startKey, endKey []byte, periodID uint64, rows []
 }
 
 // AppendReadArchived encodes read, whose key is an archive key, such that it yields StatusRejected unless
-// the range has the periods up to purgedID. read is the output of AppendReadRequest, AppendReadEntries or Scan.AppendTo.
+// the range has the periods up to purgedID. read is the output of AppendReadRequest, AppendReadCell, AppendReadEntries or Scan.AppendTo.
 func AppendReadArchived(buffer, read []byte, purgedID uint64) []byte {
 	_, key, _ := cutOperation(read)
 	return append(codec.AppendUvarint(beginOperation(buffer, codeReadArchived, key), purgedID), read...)
@@ -64,6 +64,10 @@ func getArchivedTimestamp(hotKey, row []byte) (timestamp uint64, isValid bool) {
 	if len(hotKey) == requestKeySize && keyspace.GetTable(hotKey) == keyspace.TableRequest {
 		request, err := DecodeRequest(row)
 		return request.Timestamp, err == nil && request.State.IsFinal()
+	}
+	if _, isCell := keyspace.ParseCellKey(hotKey); isCell {
+		cell, err := DecodeCell(row)
+		return cell.CommitTimestamp, err == nil && cell.IsFinal
 	}
 	_, entry, err := DecodeEntry(hotKey, row)
 	return entry.CommitTimestamp, err == nil && keyspace.GetTable(hotKey) == keyspace.TableAccount
@@ -100,7 +104,9 @@ func (t *archiveTable) executeQuery(operationCode code, key, arguments, result [
 	reader = codec.NewReader(readArguments)
 	switch readCode {
 	case codeReadRequest:
-		return t.readArchivedRequest(key, purgedID, result)
+		return t.readArchivedRow(key, purgedID, StatusFinal, result)
+	case codeReadCell:
+		return t.readArchivedRow(key, purgedID, StatusOK, result)
 	case codeReadEntries:
 		return t.readArchivedEntries(key, purgedID, &reader, result)
 	case codeScan:
@@ -110,12 +116,12 @@ func (t *archiveTable) executeQuery(operationCode code, key, arguments, result [
 	}
 }
 
-func (t *archiveTable) readArchivedRequest(key []byte, purgedID uint64, result []byte) []byte {
+func (t *archiveTable) readArchivedRow(key []byte, purgedID uint64, foundStatus Status, result []byte) []byte {
 	if t.coverage.getID(key) < purgedID {
 		return appendStatus(result, StatusRejected)
 	}
 	if row, found := t.rows.Get(storage.ColumnData, key); found {
-		return append(appendStatus(result, StatusFinal), row...)
+		return append(appendStatus(result, foundStatus), row...)
 	}
 	return appendStatus(result, StatusNotFound)
 }
@@ -137,7 +143,12 @@ func (t *archiveTable) scanArchivedRows(key []byte, purgedID uint64, reader *cod
 func selectArchivedRow(s *scanner, key, row []byte) bool {
 	hotKey := keyspace.GetHotKey(key)
 	timestamp, _ := getArchivedTimestamp(hotKey, row)
-	if keyspace.GetTable(hotKey) == s.Kind.GetTable() && (s.Kind != ScanUncommittedByDigest || RequestState(row[0]) != RequestCommitted) {
+	switch {
+	case keyspace.GetTable(hotKey) != s.Kind.GetTable():
+	case s.Kind == ScanCells:
+		s.addCell(hotKey, row)
+	case s.Kind == ScanEntries && (keyspace.IsInCellShard(hotKey) || isHiddenRow(row)):
+	case s.Kind != ScanUncommittedByDigest || RequestState(row[0]) != RequestCommitted:
 		s.addRow(timestamp, hotKey, row)
 	}
 	return true

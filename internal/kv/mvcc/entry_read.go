@@ -12,6 +12,9 @@ import (
 // MaxEntryLimit is the highest limit of a read of entries.
 const MaxEntryLimit = 1 << 14
 
+// limitIncludesHidden is a flag in the encoded limit.
+const limitIncludesHidden = 2 * MaxEntryLimit
+
 // Continuation tells where a read of entries that has not reached its limit continues, in this order.
 type Continuation struct {
 	// PurgedID, unless it is zero, is the period up to which the archive has the entries that
@@ -25,19 +28,33 @@ const continuationSize = 4 * 8
 
 // DecodeEntries appends the entries in the payload of a read of entries.
 func DecodeEntries(entries []Entry, payload []byte) (extended []Entry, next Continuation, err error) {
+	return DecodeVersions(entries, payload, nil)
+}
+
+// DecodeVersions is DecodeEntries for AppendReadVersions. It sets terms to those of the last version, if there
+// is one. They are zero for a version that was not numbered yet.
+func DecodeVersions(entries []Entry, payload []byte, terms *Terms) (extended []Entry, next Continuation, err error) {
 	reader := codec.NewReader(payload)
 	next = Continuation{PurgedID: reader.ReadUint64(), ArchivedLow: reader.ReadUint64(), ArchivedHigh: reader.ReadUint64(), ResumeTimestamp: reader.ReadUint64()}
 	for reader.Len() > 0 {
-		entries = append(entries, readEntry(&reader, reader.ReadUint64()))
+		if entries = append(entries, readEntry(&reader, reader.ReadUint64())); terms != nil {
+			encoded := codec.NewReader(reader.ReadBytes())
+			if *terms = readTerms(&encoded); encoded.Finish() != nil {
+				reader.Fail()
+			}
+		}
 	}
 	return entries, next, reader.Err()
 }
 
 // entryRead is a read of at most limit more entries that committed in [low, high], on a hot or a cold range.
 type entryRead struct {
-	accountKey       []byte
-	low, high, limit uint64
-	isDescending     bool
+	accountKey                   []byte
+	low, high, limit             uint64
+	isDescending, includesHidden bool
+	// skippedCount counts the hidden versions that were passed. stopTimestamp is that of the one that exceeded its bound, or zero.
+	skippedCount  int
+	stopTimestamp uint64
 	// The Continuation is at continuationOffset of result.
 	result             []byte
 	continuationOffset int
@@ -45,23 +62,44 @@ type entryRead struct {
 
 func decodeEntryRead(key []byte, reader *codec.Reader) entryRead {
 	first, last, limit := getDescending(key), reader.ReadUint64(), reader.ReadUvarint()
-	if limit == 0 || limit > MaxEntryLimit || max(first, last) > maxTimestamp {
+	includesHidden := limit&limitIncludesHidden != 0
+	if limit &^= limitIncludesHidden; limit == 0 || limit > MaxEntryLimit || max(first, last) > maxTimestamp {
 		reader.Fail()
 	}
-	return entryRead{accountKey: key[:len(key)-timestampSize], low: min(first, last), high: max(first, last), limit: limit, isDescending: first > last}
+	return entryRead{
+		accountKey: key[:len(key)-timestampSize], low: min(first, last), high: max(first, last), limit: limit,
+		isDescending: first > last, includesHidden: includesHidden,
+	}
 }
 
 func (r *entryRead) beginResult(result []byte) {
 	r.result, r.continuationOffset = append(appendStatus(result, StatusOK), make([]byte, continuationSize)...), len(result)+1
 }
 
-func (r *entryRead) addEntry(entry Entry) (needsMore bool) {
-	r.result = entry.appendRow(codec.AppendUint64(r.result, entry.CommitTimestamp))
+func (r *entryRead) addEntry(entry Entry, tail []byte) (needsMore bool) {
+	if entry.IsHidden && !r.includesHidden {
+		if r.skippedCount++; r.skippedCount > MaxScannedRowCount {
+			r.stopTimestamp = entry.CommitTimestamp
+		}
+		return r.stopTimestamp == 0
+	}
+	if r.result = entry.appendRow(codec.AppendUint64(r.result, entry.CommitTimestamp)); r.includesHidden {
+		_, terms := cutTerms(tail)
+		r.result = codec.AppendBytes(r.result, terms)
+	}
 	r.limit--
 	return r.limit > 0
 }
 
+// isFirst reports whether the account has no older version that the read would return.
+func (r *entryRead) isFirst(entry *Entry) bool {
+	return !r.includesHidden && entry.SequenceNumber+entry.countHidden() == 1
+}
+
 func (r *entryRead) finishResult(next Continuation) []byte {
+	if r.stopTimestamp != 0 {
+		next = Continuation{ResumeTimestamp: r.stopTimestamp}
+	}
 	if next.ResumeTimestamp < r.low || next.ResumeTimestamp > r.high {
 		next.ResumeTimestamp = 0
 	}
@@ -125,11 +163,11 @@ func (t *accountTable) readEntries(key []byte, reader *codec.Reader, result []by
 		next.ArchivedHigh = min(next.ArchivedHigh, getHistorySplit(t.span.StartKey, read.accountKey))
 	}
 	read.beginResult(result)
-	t.visitEntries(&read, target, func(entry Entry) bool {
-		if next.ArchivedHigh = min(next.ArchivedHigh, entry.CommitTimestamp-1); entry.SequenceNumber == 1 {
+	t.visitEntries(&read, target, func(entry Entry, tail []byte) bool {
+		if next.ArchivedHigh = min(next.ArchivedHigh, entry.CommitTimestamp-1); read.isFirst(&entry) {
 			next.ArchivedHigh = 0
 		}
-		return (read.isDescending || next.ArchivedLow > next.ArchivedHigh) && read.addEntry(entry)
+		return (read.isDescending || next.ArchivedLow > next.ArchivedHigh) && read.addEntry(entry, tail)
 	})
 	if next.ArchivedLow <= next.ArchivedHigh {
 		if next.PurgedID = t.periods.GetPurgedID(); !read.isDescending {
@@ -140,19 +178,19 @@ func (t *accountTable) readEntries(key []byte, reader *codec.Reader, result []by
 }
 
 // visitEntries visits the range's entries that read selects. target is nil if its row is in another range.
-func (t *accountTable) visitEntries(read *entryRead, target *account, visit func(Entry) bool) {
-	needsMore := true
+func (t *accountTable) visitEntries(read *entryRead, target *account, visit func(entry Entry, tail []byte) bool) {
+	needsMore, visitUnnumbered := true, func(entry Entry) bool { return visit(entry, nil) }
 	if read.isDescending && target != nil {
-		needsMore = target.visitUnnumbered(read.low, read.high, true, visit)
+		needsMore = target.visitUnnumbered(read.low, read.high, true, visitUnnumbered)
 	}
 	if needsMore {
-		t.scanEntries(t.rows, read.accountKey, read.low, read.high, read.isDescending, func(entry Entry, _ []byte) bool {
-			needsMore = visit(entry)
+		t.scanEntries(t.rows, read.accountKey, read.low, read.high, read.isDescending, func(entry Entry, tail []byte) bool {
+			needsMore = visit(entry, tail)
 			return needsMore
 		})
 	}
 	if needsMore && !read.isDescending && target != nil {
-		target.visitUnnumbered(read.low, read.high, false, visit)
+		target.visitUnnumbered(read.low, read.high, false, visitUnnumbered)
 	}
 }
 
@@ -173,8 +211,7 @@ func (t *archiveTable) readArchivedEntries(key []byte, purgedID uint64, reader *
 	t.detachedRows, t.detachedScan = rows, func() []byte {
 		read.beginResult(nil)
 		rows.ScanInOrder(!read.isDescending, func(key, row []byte) bool {
-			entry, _ := decodeStoredEntry(key, row)
-			return read.addEntry(entry)
+			return read.addEntry(decodeStoredEntry(key, row))
 		})
 		return read.finishResult(next)
 	}

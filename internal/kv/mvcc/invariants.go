@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/kalden/kalden/internal/base/invariant"
 )
@@ -9,22 +10,29 @@ import (
 // These checks hold for every sequence of operations, including those of a faulty gateway, which
 // FuzzOperations tests. A condition that depends on a sender is answered with a status instead.
 
-// assertEscrow requires that the balance stays within its bounds whichever locks commit. The
-// differences of two int64 values are exact in uint64.
+// assertEscrow requires that the balance stays within its bounds whichever locks commit. Only forced debits
+// may pass the minimum, and only while no other debit is locked. The differences of two int64 values are exact in uint64.
 func (a *account) assertEscrow() {
-	if a.balance < a.minimum || a.debitSum > uint64(a.balance-a.minimum) || a.creditSum > uint64(math.MaxInt64-a.balance) {
-		invariant.Failf("account key=%x: balance=%d with debit_sum=%d and credit_sum=%d can go below minimum=%d or overflow",
-			a.key, a.balance, a.debitSum, a.creditSum, a.minimum)
+	unheld, minimum := a.balance-a.held, int64(math.MinInt64)
+	if a.debitSum > a.modified.forcedSum {
+		minimum = a.terms.GetMinimum(a.minimum)
+	}
+	if a.held < 0 || unheld > a.balance || unheld < minimum || a.debitSum > uint64(unheld-minimum) || a.creditSum > uint64(math.MaxInt64-a.balance) {
+		invariant.Failf("account key=%x: balance=%d with held=%d, debit_sum=%d and credit_sum=%d can go below minimum=%d or overflow",
+			a.key, a.balance, a.held, a.debitSum, a.creditSum, minimum)
 	}
 }
 
-// changeEscrow applies bits.Add64 or bits.Sub64 to the sum that holds amount.
-func (a *account) changeEscrow(amount int64, change func(sum, magnitude, carry uint64) (uint64, uint64)) {
+// changeEscrow adds amount to its sum, or removes it.
+func (a *account) changeEscrow(amount int64, isRemoved bool) {
 	sum, magnitude := &a.creditSum, uint64(amount)
 	if amount < 0 {
 		sum, magnitude = &a.debitSum, uint64(-amount)
 	}
-	changed, carry := change(*sum, magnitude, 0)
+	changed, carry := bits.Add64(*sum, magnitude, 0)
+	if isRemoved {
+		changed, carry = bits.Sub64(*sum, magnitude, 0)
+	}
 	if carry != 0 {
 		invariant.Failf("account key=%x: escrow sum=%d wraps around with amount=%d", a.key, *sum, amount)
 	}
@@ -33,7 +41,7 @@ func (a *account) changeEscrow(amount int64, change func(sum, magnitude, carry u
 
 // assertSettled requires that an account without locks has no escrow, and has numbered all its entries.
 func (a *account) assertSettled() {
-	if a.debitSum|a.creditSum != 0 || a.balance != a.head.balance || a.numberedCount != len(a.entries) || a.backlog != nil {
+	if a.debitSum|a.creditSum != 0 || a.balance != a.head.balance || a.held != a.terms.Held || a.modified != (modifiedLocks{}) || a.numberedCount != len(a.entries) || a.backlog != nil {
 		invariant.Failf("account key=%x has no lock, but debit_sum=%d credit_sum=%d balance=%d numbered_balance=%d unnumbered_count=%d",
 			a.key, a.debitSum, a.creditSum, a.balance, a.head.balance, len(a.getUnnumbered()))
 	}
@@ -49,7 +57,7 @@ func (a *account) assertNextEntry(entry *Entry) {
 
 // assertStoredLock checks a lock that has been read from storage.
 func (m *Machine) assertStoredLock(stored *lock) {
-	if stored.kind < lockPrimary || stored.kind > lockReservation || stored.arrival > m.lastArrival {
+	if stored.kind < lockPrimary || stored.kind > lockCell || stored.arrival > m.lastArrival {
 		invariant.Failf("lock key=%x has kind=%d and arrival=%d, with last_arrival=%d", stored.key, stored.kind, stored.arrival, m.lastArrival)
 	}
 }

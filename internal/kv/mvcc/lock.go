@@ -18,8 +18,10 @@ const (
 	lockEvidence
 	lockPut
 	lockAdd
-	// lockReservation is a debit that waits for its next attempt. See reservation.go.
+	// lockReservation is a debit or an update that waits for its next attempt. See reservation.go.
 	lockReservation
+	lockModified
+	lockCell
 )
 
 // scope selects one of the two lists that a lock is on.
@@ -52,7 +54,7 @@ type lock struct {
 	// inlineBytes backs key and value when they fit, which saves two cache misses.
 	inlineBytes [48]byte
 	lockContent
-	// value is the fingerprint of a primary, the guard of a Put, or the evidence.
+	// value is the fingerprint of a primary, the guard of a Put, the evidence, the modifiers or the cell.
 	value []byte
 	// valueBuffer backs a larger value, and is recycled with the lock.
 	valueBuffer []byte

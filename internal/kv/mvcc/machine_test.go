@@ -167,7 +167,7 @@ func FuzzOperations(f *testing.F) {
 		mvcc.AppendResolveLock(nil, accountKey, 10, 20),
 		mvcc.AppendReleaseDebit(nil, accountKey, 10),
 		mvcc.AppendDropReservation(nil, accountKey, 10),
-		mvcc.AppendAwaitAdmission(nil, accountKey, 20, -100, 10),
+		mvcc.AppendAwaitAdmission(nil, accountKey, 20, -100, 10, nil),
 		buildFormat1Prewrite(20, -101, 1),
 		mvcc.AppendCloseRange(nil, evidenceKey, 20),
 		mvcc.AppendJournalAppend(nil, journalKey, 1, 0, []byte("head"), [][]byte{{1}}),

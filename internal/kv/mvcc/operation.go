@@ -47,14 +47,20 @@ const (
 	codePurgePeriod
 	codeArchiveRows
 	codeReadArchived
+	codePrewriteModified
+	codePrewriteCell
+	codeReadCell
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
 
 // isPrewrite must be true for every operation that takes a lock, so that reads wait while it is queued.
 func (c code) isPrewrite() bool {
-	return c == codePrewriteRequest || c == codePrewriteAdd || c == codePrewritePut || c == codePrewriteEvidence
+	return c == codePrewriteRequest || c == codePrewriteAdd || c == codePrewritePut || c == codePrewriteEvidence ||
+		c == codePrewriteModified || c == codePrewriteCell
 }
+
+func (c code) isAdd() bool { return c == codePrewriteAdd || c == codePrewriteModified }
 
 // maxTimestamp bounds the timestamps of writes. Entry keys then sort after their account's locks.
 const maxTimestamp = math.MaxInt64
@@ -92,6 +98,11 @@ const (
 	// StatusArchived means that the attempt can no longer change its request row, and that the archive may
 	// have its outcome. It has a payload for DecodePurgedID.
 	StatusArchived
+	// StatusClosed and the next three prove a refusal like StatusInsufficient.
+	StatusClosed
+	StatusFrozen
+	StatusNotEmpty
+	StatusOutOfOrder
 )
 
 // CutStatus splits a non-empty result into its status and its payload.
@@ -237,6 +248,11 @@ func AppendReadEntries(buffer, entryKey []byte, lastTimestamp uint64, limit int)
 	return codec.AppendUvarint(codec.AppendUint64(beginOperation(buffer, codeReadEntries, entryKey), lastTimestamp), limit)
 }
 
+// AppendReadVersions is AppendReadEntries with the hidden versions. Its payload is for DecodeVersions.
+func AppendReadVersions(buffer, entryKey []byte, lastTimestamp uint64, limit int) []byte {
+	return AppendReadEntries(buffer, entryKey, lastTimestamp, limit|limitIncludesHidden)
+}
+
 // AppendReadEvidence encodes a read of an evidence row, which waits for its lock. It yields
 // StatusOK with a payload for DecodeEvidence, or StatusNotFound.
 func AppendReadEvidence(buffer, key []byte) []byte {
@@ -273,6 +289,10 @@ const (
 	// ScanAttempts returns all rows of the evidence table, and an empty row for each locked key, in no
 	// particular order. It waits for no lock, and is otherwise like ScanClosedEvidence.
 	ScanAttempts
+	// ScanCells returns the latest version of each cell, for DecodeCell. Its timestamps select only the locks that it waits for.
+	ScanCells
+	// ScanOpenCells returns the open cells, and an empty row for each locked one. It waits for no lock.
+	ScanOpenCells
 )
 
 // Scan is a read of the rows in [StartKey, EndKey) whose timestamp is in [MinTimestamp,

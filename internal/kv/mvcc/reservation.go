@@ -12,6 +12,9 @@ import (
 // blocks no read, so losing one costs only time. Its start timestamp is that of the transaction's first
 // rejected attempt, which all later attempts name as their priority. It is the same on all accounts, and a
 // transaction yields only to older reservations, so no cycle can form.
+//
+// The reservation of an update has no amount, and is a barrier: the account admits no Add, so its locks drain.
+// An update waits for no reservation.
 
 // maxReservationCount bounds the work of a write to one account. The oldest reservations are kept.
 const maxReservationCount = 1024
@@ -41,12 +44,18 @@ func (a *account) countReservationsBefore(startTimestamp uint64) int {
 
 func (a *account) attachReservation(added *lock) {
 	a.reservations = slices.Insert(a.reservations, a.countReservationsBefore(added.StartTimestamp), reservation{added.StartTimestamp, uint64(-added.amount)})
+	if added.amount == 0 {
+		a.modified.barrierCount++
+	}
 }
 
 func (a *account) detachReservation(removed *lock) {
 	index := a.countReservationsBefore(removed.StartTimestamp)
 	if a.reservations = slices.Delete(a.reservations, index, index+1); a.waiters != nil {
-		a.waiters.observeLostReservation(removed.StartTimestamp)
+		a.waiters.observeLostReservation(removed)
+	}
+	if removed.amount == 0 {
+		a.modified.barrierCount--
 	}
 }
 
@@ -60,9 +69,9 @@ func (f *funds) addReservations(reservations []reservation, firstTimestamp uint6
 	return reservations[count:]
 }
 
-// createReservation does nothing unless content is a debit of a transaction without a reservation on target.
-func (t *accountTable) createReservation(target *account, content lockContent) {
-	if content.kind != lockAdd || content.amount >= 0 || t.findSecondaryLock(target.key, content.getFirstTimestamp()) != nil {
+// createReservation does nothing unless content is a debit or an update of a transaction without a reservation on target.
+func (t *accountTable) createReservation(target *account, content lockContent, isUpdate bool) {
+	if content.kind == lockPut || content.amount >= 0 && !isUpdate || t.findSecondaryLock(target.key, content.getFirstTimestamp()) != nil {
 		return
 	}
 	content.kind, content.StartTimestamp, content.numberingBound = lockReservation, content.getFirstTimestamp(), 0
@@ -74,7 +83,7 @@ func (t *accountTable) createReservation(target *account, content lockContent) {
 func (t *accountTable) releaseDebit(held *lock, _ uint64) {
 	if target, content := held.account, held.lockContent; content.kind != lockReservation {
 		t.removeAccountLock(held)
-		t.createReservation(target, content)
+		t.createReservation(target, content, false)
 		t.answerWaiters(target)
 		t.releaseAccount(target)
 	}

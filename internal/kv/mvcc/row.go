@@ -51,8 +51,7 @@ func DecodeRequest(row []byte) (Request, error) {
 	return request, reader.Finish()
 }
 
-// profile is the state of an account besides its head. A further field is appended to the encoding
-// and omitted while it has its default, so stored rows stay valid and most profiles fit in a cache slot.
+// profile is what the opening of an account has set. Its Terms follow it.
 type profile struct {
 	openTimestamp uint64
 	minimum       int64
@@ -96,12 +95,14 @@ func readHead(reader *codec.Reader) head {
 // Account is the result of a read of an account.
 type Account struct {
 	OpenTimestamp uint64
-	Minimum       int64
-	Guard         []byte
-	// NeedsHistory reports that the entry that holds Balance and EntryCount may be in another range.
+	// Minimum is that of the opening.
+	Minimum int64
+	Guard   []byte
+	// NeedsHistory reports that the entry that holds Balance, EntryCount and Terms may be in another range.
 	NeedsHistory bool
 	Balance      int64
 	EntryCount   uint64
+	Terms        Terms
 }
 
 // DecodeAccount decodes the payload of a read of an account. The result aliases payload.
@@ -109,20 +110,30 @@ func DecodeAccount(payload []byte) (Account, error) {
 	reader := codec.NewReader(payload)
 	result := Account{NeedsHistory: reader.ReadBool(), Balance: reader.ReadVarint(), EntryCount: reader.ReadUvarint()}
 	row := readProfile(&reader)
-	result.OpenTimestamp, result.Minimum, result.Guard = row.openTimestamp, row.minimum, row.guard
+	result.OpenTimestamp, result.Minimum, result.Guard, result.Terms = row.openTimestamp, row.minimum, row.guard, readTerms(&reader)
 	return result, reader.Finish()
 }
 
-// appendRow appends the value of the entry's row. The key holds the commit timestamp.
+// appendRow appends the value of the entry's row. The key holds the commit timestamp. A hidden version
+// starts with a zero byte, which no difference of timestamps does.
 func (e *Entry) appendRow(buffer []byte) []byte {
+	if e.IsHidden {
+		buffer = append(buffer, 0)
+	}
 	buffer = binary.AppendVarint(codec.AppendUvarint(buffer, e.CommitTimestamp-e.StartTimestamp), e.Amount)
 	return binary.AppendVarint(codec.AppendUvarint(buffer, e.SequenceNumber), e.Balance)
 }
 
 func readEntry(reader *codec.Reader, commitTimestamp uint64) Entry {
+	distance := reader.ReadUvarint()
+	isHidden := distance == 0
+	if isHidden {
+		distance = reader.ReadUvarint()
+	}
 	return Entry{
+		IsHidden:        isHidden,
 		CommitTimestamp: commitTimestamp,
-		StartTimestamp:  commitTimestamp - reader.ReadUvarint(),
+		StartTimestamp:  commitTimestamp - distance,
 		Amount:          reader.ReadVarint(),
 		SequenceNumber:  reader.ReadUvarint(),
 		Balance:         reader.ReadVarint(),
@@ -137,6 +148,7 @@ func DecodeEntry(key, row []byte) (accountKey []byte, entry Entry, err error) {
 	}
 	reader := codec.NewReader(row)
 	entry = readEntry(&reader, getDescending(key))
+	readTerms(&reader)
 	return accountKey, entry, reader.Finish()
 }
 

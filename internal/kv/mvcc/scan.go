@@ -33,7 +33,7 @@ type scanner struct {
 // GetTable returns the table that the kind applies to, or 0 for an invalid kind.
 func (k ScanKind) GetTable() keyspace.Table {
 	switch k {
-	case ScanAccounts, ScanEntries:
+	case ScanAccounts, ScanEntries, ScanCells, ScanOpenCells:
 		return keyspace.TableAccount
 	case ScanRequests, ScanUncommittedByDigest:
 		return keyspace.TableRequest
@@ -46,7 +46,7 @@ func (k ScanKind) GetTable() keyspace.Table {
 
 // HasArchivedRows reports whether the archive can hold rows that the kind selects.
 func (k ScanKind) HasArchivedRows() bool {
-	return k == ScanEntries || k.GetTable() == keyspace.TableRequest
+	return k == ScanEntries || k == ScanCells || k.GetTable() == keyspace.TableRequest
 }
 
 // decodeScan decodes the arguments of a scan that starts at key.
@@ -93,6 +93,14 @@ func (m *Machine) detachScanner(s *scanner, column storage.Column, startKey []by
 		rows.Scan(s.visitRow)
 		return s.finishResult()
 	}
+}
+
+// getPageEndKey returns the key below which a finished scan has visited the range's rows.
+func (s *scanner) getPageEndKey() []byte {
+	if s.resumeKey != nil {
+		return s.resumeKey
+	}
+	return s.EndKey
 }
 
 func (s *scanner) finishResult() []byte {

@@ -48,6 +48,9 @@ type Entry struct {
 	Amount          int64
 	// Balance includes Amount.
 	Balance int64
+	// IsHidden marks a version that changes only the Terms. It repeats the previous SequenceNumber and Balance,
+	// and only AppendReadVersions yields it.
+	IsHidden bool
 }
 
 // Evidence is a committed evidence row.

@@ -80,7 +80,7 @@ func (r *accountRead) handleReply(answer reply) {
 		OpenTimestamp: row.OpenTimestamp, Balance: row.Balance, EntryCount: row.EntryCount,
 	}
 	if err != nil || !row.NeedsHistory {
-		r.finishRead(account, err)
+		r.finishRead(account.withTerms(&row.Terms), err)
 		return
 	}
 	r.parent.choice.client.readHistoricalBalance(account, r.parent.snapshot.Timestamp, r.call.deadline, r.finishRead)
@@ -100,13 +100,20 @@ func (r *accountRead) finishRead(account Account, err error) {
 	}
 }
 
-// readHistoricalBalance completes account from an entry that a split or a purge has moved to another range.
+// withTerms takes an account that has the minimum of its opening.
+func (a Account) withTerms(terms *mvcc.Terms) Account {
+	a.Minimum, a.Status, a.Held = terms.GetMinimum(a.Minimum), terms.Status, terms.Held
+	return a
+}
+
+// readHistoricalBalance completes account from a version that a split or a purge has moved to another range.
 func (c *Client) readHistoricalBalance(account Account, timestamp uint64, deadline time.Duration, done func(Account, error)) {
-	read := &entriesRead{high: timestamp, isDescending: true, limit: 1, done: func(entries []Entry, err error) {
+	var terms mvcc.Terms
+	read := &entriesRead{high: timestamp, isDescending: true, terms: &terms, limit: 1, done: func(entries []Entry, err error) {
 		if len(entries) > 0 {
 			account.Balance, account.EntryCount = entries[0].Balance, entries[0].SequenceNumber
 		}
-		done(account, err)
+		done(account.withTerms(&terms), err)
 	}}
 	read.call.prepareCall(c, account.ID, deadline, read)
 	read.call.readAt(timestamp, oracle.Watch{})

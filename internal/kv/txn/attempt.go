@@ -49,7 +49,7 @@ type attempt struct {
 
 	primaryKey []byte
 	evidence   evidenceMutation
-	// secondaries holds the evidence row and then the accounts.
+	// secondaries holds the evidence row, the cell if there is one, and then the accounts.
 	secondaries       []secondary
 	inlineSecondaries [3]secondary
 	inlineKeys        [104]byte
@@ -175,6 +175,8 @@ func (a *attempt) startPrewrites(startTimestamp uint64) {
 	transaction, options, evidenceRow := a.transaction, a.getOptions(), a.getEvidenceRow()
 	a.identity = mvcc.Attempt{StartTimestamp: startTimestamp, Primary: transaction.Digest, Owner: options.Sender.GetOwner()}
 	evidenceRow.key = transaction.client.appendEvidenceKey(evidenceRow.key[:0], startTimestamp)
+	a.setCellKey()
+	isRefused := a.applyRefusal()
 	if a.isAnyRangeUnavailable() {
 		a.endUnattempted(ErrUnavailable)
 		return
@@ -188,7 +190,11 @@ func (a *attempt) startPrewrites(startTimestamp uint64) {
 	a.pendingCount = int32(1 + len(a.secondaries))
 	a.final.invisibleCount = a.pendingCount
 	transaction.startFloor = startTimestamp
-	transaction.client.enqueueSigning(a) // First, so that its trigger precedes the sender's flush.
+	if isRefused {
+		evidenceRow.sendPrewrite()
+	} else {
+		transaction.client.enqueueSigning(a) // First, so that its trigger precedes the sender's flush.
+	}
 	options.Sender.SendQueued(a.deadline, startTimestamp, a)
 	for index := range a.getAccountRows() {
 		a.getAccountRows()[index].sendPrewrite()
@@ -225,7 +231,7 @@ func (a *attempt) handleSecondaryPrewrite(row *secondary, answer reply) {
 	}
 	switch {
 	case answer.status == mvcc.StatusOK && a.state == statePrewriting:
-	case answer.err != nil || a.state == stateAborting || a.getEvidenceRow().state == secondaryRejected:
+	case answer.err != nil || a.state == stateAborting || a.getEvidenceRow().state == secondaryRejected || a.hasCellConflict():
 		a.abortAttempt(answer.err)
 	case a.state == stateRejected && !a.needsLock(row):
 		row.resolveLock()
@@ -245,6 +251,9 @@ func (a *attempt) finishPrewrite() {
 	case a.state == stateAborting:
 		a.finishAbort()
 	case a.state == stateRejected:
+		a.evaluateRejection()
+	case a.isRefusalProven:
+		a.enterState(stateRejected)
 		a.evaluateRejection()
 	default:
 		a.enterState(stateLocked)
@@ -304,7 +313,7 @@ func (a *attempt) resolveByRow(request *mvcc.Request) {
 
 // needsLock reports whether the attempt, in its current state, should take or keep the lock of row.
 func (a *attempt) needsLock(row *secondary) bool {
-	return a.state <= stateCommitting || a.state <= stateRefusing && row == a.getEvidenceRow()
+	return a.state <= stateCommitting || a.state <= stateRefusing && (row == a.getEvidenceRow() || row == a.getCellRow())
 }
 
 // resolveUnneededLocks applies commitTimestamp. It skips the rows whose prewrite is unanswered, and
@@ -341,6 +350,9 @@ func (a *attempt) finishAbort() {
 		transaction.finishUnattempted(a.cause)
 	case a.primaryStatus == mvcc.StatusLocked:
 		transaction.awaitPrimary(a.primaryKey)
+	case a.hasCellConflict():
+		a.releasePrimary()
+		transaction.finishTransaction(Result{Outcome: OutcomeConflict})
 	default:
 		a.releasePrimary()
 		transaction.hasTimedOut = transaction.hasTimedOut || a.cause != nil

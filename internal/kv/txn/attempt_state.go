@@ -18,7 +18,7 @@ const (
 	// stateCommitting waits for the primary commit. Only the request row can now decide the secondaries.
 	stateCommitting
 	// stateRejected waits for the remaining prewrites after an account has rejected one. The accounts
-	// are released; the primary and the evidence stay locked, as a refusal requires.
+	// are released; the primary, the evidence and the cell stay locked, as a refusal requires.
 	stateRejected
 	// stateRefusable has results that prove a refusal, and waits for its timestamp.
 	stateRefusable

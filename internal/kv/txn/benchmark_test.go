@@ -106,7 +106,7 @@ func (h *countingHandler) Finish(result Result) {
 func BenchmarkCoordinator(b *testing.B) {
 	fake, handler := &immediateCluster{}, &countingHandler{}
 	client := NewClient(Options{Loop: fake, Sender: fake, Oracle: immediateOracle{fake}})
-	adds := []Add{{"account-123456", testGuard, -5}, {"account-654321", testGuard, 5}}
+	adds := []Add{{AccountID: "account-123456", Guard: testGuard, Amount: -5}, {AccountID: "account-654321", Guard: testGuard, Amount: 5}}
 	b.ReportAllocs()
 	for index := range b.N {
 		client.Execute(&Transaction{Adds: adds, Deadline: time.Second, Handler: handler})

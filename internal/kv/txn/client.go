@@ -70,6 +70,9 @@ func NewClient(options Options) *Client {
 	return client
 }
 
+// GetLoop returns the loop on which the client runs.
+func (c *Client) GetLoop() eventloop.Loop { return c.options.Loop }
+
 func (c *Client) getCleanupDeadline() time.Duration {
 	return c.options.Loop.Now() + c.options.Timing.Apply(cleanupTimeout)
 }

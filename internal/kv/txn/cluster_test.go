@@ -259,7 +259,7 @@ func newCall(requestKey string, put *Put, adds ...Add) *testCall {
 }
 
 func newTransfer(requestKey, debitID, creditID string, amount int64) *testCall {
-	return newCall(requestKey, nil, Add{debitID, testGuard, -amount}, Add{creditID, testGuard, amount})
+	return newCall(requestKey, nil, Add{AccountID: debitID, Guard: testGuard, Amount: -amount}, Add{AccountID: creditID, Guard: testGuard, Amount: amount})
 }
 
 func newOpening(accountID string, minimum int64) *testCall {

@@ -49,10 +49,10 @@ func (c *cluster) requireNoLocks() {
 
 func TestContentionRetryTakesAllDebitsInParallel(t *testing.T) {
 	c, g := newTimedCluster(t)
-	credits, debits := []Add{{"mint", testGuard, -128}}, []Add{{"mint", testGuard, 128}}
+	credits, debits := []Add{{AccountID: "mint", Guard: testGuard, Amount: -128}}, []Add{{AccountID: "mint", Guard: testGuard, Amount: 128}}
 	for index := range 128 {
 		g.runCall(OutcomeCommitted, newOpening(fmt.Sprint(index), 0))
-		credits, debits = append(credits, Add{fmt.Sprint(index), testGuard, 1}), append(debits, Add{fmt.Sprint(index), testGuard, -1})
+		credits, debits = append(credits, Add{AccountID: fmt.Sprint(index), Guard: testGuard, Amount: 1}), append(debits, Add{AccountID: fmt.Sprint(index), Guard: testGuard, Amount: -1})
 	}
 	credit := g.startCall(newCall("credit", nil, credits...))
 	c.world.RunFor(testRoundTrip)
@@ -69,7 +69,7 @@ func TestContentionOlderOfTwoCrossedTransfersCommits(t *testing.T) {
 	c, g := newTimedCluster(t)
 	g.runCall(OutcomeCommitted, newTransfer("fund b", "mint", "b", 100))
 	c.requireNoLocks()
-	adds := []Add{{"a", testGuard, -100}, {"b", testGuard, -100}, {"c", testGuard, 200}}
+	adds := []Add{{AccountID: "a", Guard: testGuard, Amount: -100}, {AccountID: "b", Guard: testGuard, Amount: -100}, {AccountID: "c", Guard: testGuard, Amount: 200}}
 	older, younger := newCall("older", nil, adds...), newCall("younger", nil, adds...)
 	c.route = func(sent message) []time.Duration {
 		if row, isRow := sent.sent.(*secondary); isRow && row.attempt == &older.first && sent.isForAccount("b") {
@@ -101,7 +101,7 @@ func TestContentionTransferWithTwoDebitsDoesNotStarve(t *testing.T) {
 	}
 	startStream("a")
 	c.world.RunFor(10 * time.Millisecond)
-	large := g.startCall(newCall("large", nil, Add{"a", testGuard, -100}, Add{"b", testGuard, -100}, Add{"c", testGuard, 200}))
+	large := g.startCall(newCall("large", nil, Add{AccountID: "a", Guard: testGuard, Amount: -100}, Add{AccountID: "b", Guard: testGuard, Amount: -100}, Add{AccountID: "c", Guard: testGuard, Amount: 200}))
 	attempts := c.countAttempts(large)
 	c.world.RunFor(testRoundTrip)
 	startStream("b")

@@ -55,8 +55,8 @@ func (a *attempt) beginProvenRefusal() {
 }
 
 func (e *evaluation) awaitAdmission(row *secondary) {
-	a := e.attempt
-	operation := mvcc.AppendAwaitAdmission(newOperationBuffer(row.key), row.key, a.identity.StartTimestamp, row.mutation.(*Add).Amount, a.priority)
+	a, add := e.attempt, row.mutation.(*Add)
+	operation := mvcc.AppendAwaitAdmission(newOperationBuffer(row.key), row.key, a.identity.StartTimestamp, add.Amount, a.priority, add.Modifiers)
 	e.waitCount++
 	a.transaction.client.sendOperation(protocol.KindRead, a.transaction.Deadline, row.key, operation, func(answer reply) {
 		switch e.waitCount--; {

@@ -44,14 +44,14 @@ func (c *Client) InspectLocks(ids []LockID, deadline time.Duration, done func([]
 	}, done)
 }
 
-// FindEntryCommit yields the commit timestamp of the entry that replaced the account lock id, or 0 if there
+// FindEntryCommit yields the commit timestamp of the version that replaced the account lock id, or 0 if there
 // is none in [minTimestamp, maxTimestamp].
 func (c *Client) FindEntryCommit(id LockID, minTimestamp, maxTimestamp uint64, deadline time.Duration, done func(uint64, error)) {
 	if minTimestamp == 0 || minTimestamp > maxTimestamp {
 		done(0, nil)
 		return
 	}
-	read := &entriesRead{low: minTimestamp, high: maxTimestamp, ignoresLocks: true, limit: commitSearchPageSize, done: func(entries []Entry, err error) {
+	read := &entriesRead{low: minTimestamp, high: maxTimestamp, ignoresLocks: true, terms: &mvcc.Terms{}, limit: commitSearchPageSize, done: func(entries []Entry, err error) {
 		for _, entry := range entries {
 			if entry.StartTimestamp == id.StartTimestamp {
 				done(entry.CommitTimestamp, nil)

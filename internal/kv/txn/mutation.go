@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/kalden/kalden/internal/kv/mvcc"
@@ -32,27 +33,45 @@ func (e *evidenceMutation) appendPrewrite(buffer, key []byte, holder *attempt) [
 }
 
 func (a *Add) appendPrewrite(buffer, key []byte, holder *attempt) []byte {
+	if a.Modifiers != nil {
+		return mvcc.AppendPrewriteModified(buffer, key, &holder.identity, a.Amount, a.Guard, holder.priority, a.Modifiers)
+	}
 	return mvcc.AppendPrewriteAdd(buffer, key, &holder.identity, a.Amount, a.Guard, holder.priority)
 }
 
 func (a *Add) getAccountID() string { return a.AccountID }
 
+// findReason never returns ReasonOutOfOrder, which the prewrite of a retry proves.
 func (a *Add) findReason(account *Account) Reason {
-	switch {
+	switch m := cmp.Or(a.Modifiers, &Modifiers{}); {
 	case !account.Exists:
 		return ReasonAccountNotFound
 	case a.Guard == OverflowGuard:
 		return ReasonOverflow
-	case a.Guard != account.Guard:
+	case a.Guard != account.Guard && (a.Guard != "" || a.Modifiers == nil):
 		return ReasonGuardMismatch
-	case a.Amount >= 0 && account.Balance > math.MaxInt64-a.Amount:
-		return ReasonOverflow
-	case a.Amount >= 0 || uint64(-a.Amount) <= uint64(account.Balance-account.Minimum):
+	case account.Status == mvcc.AccountClosed:
+		return ReasonAccountClosed
+	case m.SetsStatus && m.Status == mvcc.AccountClosed && (account.Balance != 0 || account.Held != 0):
+		return ReasonAccountNotEmpty
+	case m.IsUpdate():
 		return 0
-	case account.Minimum == math.MinInt64:
+	case m.IsFrozenBy(account.Status, a.Amount):
+		return ReasonAccountFrozen
+	default:
+		return findFundsReason(account, a.Amount, m)
+	}
+}
+
+func findFundsReason(account *Account, amount int64, m *Modifiers) Reason {
+	unheld, magnitude := account.Balance-account.Held, uint64(m.HeldChange-amount)
+	switch isDebit := amount < m.HeldChange; {
+	case isDebit && !m.IsForced && account.Minimum != math.MinInt64 && magnitude > uint64(max(unheld, account.Minimum)-account.Minimum):
+		return ReasonBelowMinimum
+	case isDebit && magnitude > uint64(unheld)+1<<63, amount > 0 && account.Balance > math.MaxInt64-amount, m.HeldChange > math.MaxInt64-account.Held:
 		return ReasonOverflow
 	default:
-		return ReasonBelowMinimum
+		return 0
 	}
 }
 
@@ -66,6 +85,14 @@ func (a *Add) getProvenReason(status mvcc.Status) Reason {
 		return ReasonGuardMismatch
 	case status == mvcc.StatusInsufficient:
 		return ReasonBelowMinimum
+	case status == mvcc.StatusClosed:
+		return ReasonAccountClosed
+	case status == mvcc.StatusFrozen:
+		return ReasonAccountFrozen
+	case status == mvcc.StatusNotEmpty:
+		return ReasonAccountNotEmpty
+	case status == mvcc.StatusOutOfOrder:
+		return ReasonOutOfOrder
 	default:
 		return 0
 	}

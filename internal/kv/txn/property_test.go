@@ -176,9 +176,9 @@ func (e *execution) drawTransfer(requestKey string) *testCall {
 	case 0:
 		return newTransfer(requestKey, drawn[0], drawn[1], math.MaxInt64)
 	case 1:
-		return newCall(requestKey, nil, Add{drawn[0], "USD", -amount}, Add{drawn[1], testGuard, amount})
+		return newCall(requestKey, nil, Add{AccountID: drawn[0], Guard: "USD", Amount: -amount}, Add{AccountID: drawn[1], Guard: testGuard, Amount: amount})
 	case 2, 3, 4, 5, 6, 7:
-		return newCall(requestKey, nil, Add{drawn[0], testGuard, -amount}, Add{drawn[1], testGuard, 2 * amount}, Add{drawn[2], testGuard, -amount})
+		return newCall(requestKey, nil, Add{AccountID: drawn[0], Guard: testGuard, Amount: -amount}, Add{AccountID: drawn[1], Guard: testGuard, Amount: 2 * amount}, Add{AccountID: drawn[2], Guard: testGuard, Amount: -amount})
 	default:
 		return newTransfer(requestKey, drawn[0], drawn[1], amount)
 	}

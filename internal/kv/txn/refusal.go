@@ -1,14 +1,36 @@
 package txn
 
 import (
+	"slices"
+
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
+var reasonsByPrecedence = [...]Reason{
+	ReasonAccountNotFound, ReasonGuardMismatch, ReasonAccountClosed, ReasonAccountFrozen, ReasonOutOfOrder,
+	ReasonAccountNotEmpty, ReasonBelowMinimum, ReasonOverflow, ReasonAccountExists,
+}
+
+func (r Reason) getRank() int { return slices.Index(reasonsByPrecedence[:], r) }
+
+// applyRefusal drops the accounts if Transaction.Refusal applies to the attempt. The evidence row gets the reason and no record.
+func (a *attempt) applyRefusal() (isRefused bool) {
+	refusal, rowCount := a.transaction.Refusal, 1
+	if refusal == nil || a.identity.StartTimestamp < refusal.MinStartTimestamp {
+		return false
+	}
+	if a.getCellRow() != nil {
+		rowCount++
+	}
+	a.secondaries, a.getEvidenceRow().reason, a.isRefusalProven = a.secondaries[:rowCount], refusal.Reason, true
+	return true
+}
+
 // findRefusingRow returns the first row with the reason of the highest precedence, or nil.
 func (a *attempt) findRefusingRow() (refusing *secondary) {
 	for index := range a.secondaries {
-		if row := &a.secondaries[index]; row.reason != 0 && (refusing == nil || row.reason < refusing.reason) {
+		if row := &a.secondaries[index]; row.reason != 0 && (refusing == nil || row.reason.getRank() < refusing.reason.getRank()) {
 			refusing = row
 		}
 	}
@@ -20,12 +42,19 @@ func (a *attempt) findRefusingRow() (refusing *secondary) {
 func (a *attempt) storeRefusal(timestamp uint64) {
 	a.enterState(stateRefusing)
 	row := a.findRefusingRow()
-	refusal := Result{Outcome: OutcomeRefused, Timestamp: timestamp, Reason: row.reason, AccountID: row.getAccountMutation().getAccountID()}
+	refusal := Result{Outcome: OutcomeRefused, Timestamp: timestamp, Reason: row.reason}
+	if change := row.getAccountMutation(); change != nil {
+		refusal.AccountID = change.getAccountID()
+	} else {
+		refusal.AccountID = a.transaction.Refusal.Subject
+	}
 	transaction, start := a.transaction, a.identity.StartTimestamp
 	reason := append([]byte{byte(refusal.Reason)}, refusal.AccountID...)
 	operation := mvcc.AppendRefuseRequest(nil, a.primaryKey, start, refusal.Timestamp, reason)
 	transaction.client.sendRequestOperation(protocol.KindWrite, transaction.Deadline, a.primaryKey, operation, func(answer reply) {
-		a.enterState(stateEnded)
+		if a.enterState(stateEnded); a.getCellRow() != nil {
+			a.getCellRow().resolveLock()
+		}
 		evidenceKey := a.getEvidenceRow().key
 		if answer.status == mvcc.StatusOK {
 			transaction.client.resolveEvidence(evidenceKey, &a.identity, &mvcc.Request{

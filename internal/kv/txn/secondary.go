@@ -35,8 +35,8 @@ type secondary struct {
 	isContended, mayBeReserved bool
 }
 
-// buildSecondaries creates the keys and the secondaries. The evidence key is a placeholder until there
-// is a start timestamp.
+// buildSecondaries creates the keys and the secondaries. The keys of the evidence and the cell are
+// placeholders until there is a start timestamp.
 func (a *attempt) buildSecondaries() {
 	transaction := a.transaction
 	keys := keyspace.AppendRequestKey(a.inlineKeys[:0], transaction.Digest)
@@ -47,6 +47,9 @@ func (a *attempt) buildSecondaries() {
 		keys = extended
 	}
 	addSecondary(keyspace.AppendEvidenceKey(keys, 0, 0), &a.evidence)
+	if transaction.Cell != nil {
+		addSecondary(keyspace.AppendCellKey(keys, transaction.Cell.ID), transaction.Cell)
+	}
 	for index := range transaction.Adds {
 		addSecondary(keyspace.AppendAccountKey(keys, transaction.Adds[index].AccountID), &transaction.Adds[index])
 	}
@@ -58,14 +61,37 @@ func (a *attempt) buildSecondaries() {
 func (a *attempt) getEvidenceRow() *secondary  { return &a.secondaries[0] }
 func (a *attempt) getAccountRows() []secondary { return a.secondaries[1:] }
 
-// getAccountMutation returns nil for the evidence row.
+// getCellRow returns nil if the transaction writes no cell. That row is the first of getAccountRows.
+func (a *attempt) getCellRow() *secondary {
+	if a.transaction.Cell == nil {
+		return nil
+	}
+	return &a.secondaries[1]
+}
+
+func (a *attempt) setCellKey() {
+	if row := a.getCellRow(); row != nil {
+		row.key = keyspace.AppendCellKey(row.key[:0], a.transaction.Cell.GetID(a.identity.StartTimestamp))
+	}
+}
+
+func (a *attempt) hasCellConflict() bool {
+	row := a.getCellRow()
+	return row != nil && row.state == secondaryRejected
+}
+
+// getAccountMutation returns nil for the evidence row and the cell.
 func (s *secondary) getAccountMutation() accountMutation {
 	change, _ := s.mutation.(accountMutation)
 	return change
 }
 
+// isDebit is true also for a hold and an update, which leave reservations too.
 func (s *secondary) isDebit() bool {
 	add, isAdd := s.mutation.(*Add)
+	if isAdd && add.Modifiers != nil {
+		return add.Amount < add.Modifiers.HeldChange || add.Modifiers.IsUpdate()
+	}
 	return isAdd && add.Amount < 0
 }
 

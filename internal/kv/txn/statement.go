@@ -90,9 +90,11 @@ type entriesRead struct {
 	isDescending bool
 	// ignoresLocks makes the read one of mvcc.AppendReadWithoutWaiting.
 	ignoresLocks bool
-	limit        int
-	entries      []Entry
-	done         func([]Entry, error)
+	// terms, unless it is nil, makes the read one of mvcc.AppendReadVersions, and receives those of the last version.
+	terms   *mvcc.Terms
+	limit   int
+	entries []Entry
+	done    func([]Entry, error)
 }
 
 func (r *entriesRead) buildOperation(accountKey []byte, timestamp uint64) (key, operation []byte) {
@@ -107,7 +109,9 @@ func (r *entriesRead) buildRead(accountKey []byte, low, high uint64) (key, opera
 	if r.isDescending {
 		first, last = high, low
 	}
-	key = keyspace.AppendDescending(accountKey, first)
+	if key = keyspace.AppendDescending(accountKey, first); r.terms != nil {
+		return key, mvcc.AppendReadVersions(key[len(key):], key, last, r.limit-len(r.entries))
+	}
 	return key, mvcc.AppendReadEntries(key[len(key):], key, last, r.limit-len(r.entries))
 }
 
@@ -115,7 +119,7 @@ func (r *entriesRead) buildRead(accountKey []byte, low, high uint64) (key, opera
 func (r *entriesRead) addEntries(answer reply) (next mvcc.Continuation, needsMore bool) {
 	err := answer.err
 	if err == nil {
-		r.entries, next, err = mvcc.DecodeEntries(slices.Grow(r.entries, min(r.limit, len(answer.payload)/minEntrySize)), answer.payload)
+		r.entries, next, err = mvcc.DecodeVersions(slices.Grow(r.entries, min(r.limit, len(answer.payload)/minEntrySize)), answer.payload, r.terms)
 	}
 	switch {
 	case err != nil:

@@ -18,10 +18,15 @@ type Transaction struct {
 	// Fingerprint is stored with a commit or a refusal, and tells a retry from a reused key.
 	Fingerprint []byte
 	// Adds holds at most one Add per account, in any order, and none for the account of Put.
-	Adds     []Add
-	Put      *Put
-	Deadline time.Duration
-	Handler  Handler
+	Adds []Add
+	Put  *Put
+	// Cell and Refusal may be nil. An attempt to which Refusal applies locks no account.
+	Cell    *CellWrite
+	Refusal *Refusal
+	// StartFloor is zero, or a timestamp of the oracle that the start timestamps must exceed.
+	StartFloor uint64
+	Deadline   time.Duration
+	Handler    Handler
 	// IsPresigned bypasses Options.CanSign and Options.SignRecords.
 	IsPresigned bool
 	// Timeline is complete when Handler.Finish is called.
@@ -44,8 +49,19 @@ type Transaction struct {
 // Execute runs transaction until it has a final outcome or until its deadline, and then calls
 // Handler.Finish.
 func (c *Client) Execute(transaction *Transaction) {
-	transaction.client = c
+	transaction.client, transaction.startFloor = c, transaction.StartFloor
 	transaction.first.beginAttempt(transaction)
+}
+
+// VisitPrewrites yields the prewrites of the cell and the accounts that the attempt with identity would send.
+func (t *Transaction) VisitPrewrites(identity *mvcc.Attempt, visit func(key, prewrite []byte)) {
+	a := &t.first
+	a.transaction, a.identity = t, *identity
+	a.buildSecondaries()
+	a.setCellKey()
+	for _, row := range a.getAccountRows() {
+		visit(row.key, row.mutation.appendPrewrite(make([]byte, 0, len(row.key)+64), row.key, a))
+	}
 }
 
 func (t *Transaction) retryAttempt() {

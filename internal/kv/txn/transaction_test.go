@@ -45,7 +45,7 @@ func TestRefusalsNameTheAccountAndAreReplayed(t *testing.T) {
 	}{
 		{func() *testCall { return newTransfer("1", "a", "b", 101) }, ReasonBelowMinimum, "a"},
 		{func() *testCall { return newTransfer("2", "a", "missing", 101) }, ReasonAccountNotFound, "missing"},
-		{func() *testCall { return newCall("3", nil, Add{"b", "USD", 0}) }, ReasonGuardMismatch, "b"},
+		{func() *testCall { return newCall("3", nil, Add{AccountID: "b", Guard: "USD", Amount: 0}) }, ReasonGuardMismatch, "b"},
 		{func() *testCall { return newTransfer("4", "other mint", "a", math.MaxInt64) }, ReasonOverflow, "a"},
 		{func() *testCall { return newTransfer("5", "mint", "b", math.MaxInt64) }, ReasonOverflow, "mint"},
 		{func() *testCall { return newCall("6", &Put{"a", testGuard, 0}) }, ReasonAccountExists, "a"},
@@ -62,7 +62,7 @@ func TestRefusalsNameTheAccountAndAreReplayed(t *testing.T) {
 // Postings A->B and A->C arrive netted, as one debit of A.
 func TestTransferWithSeveralPostingsWritesOneEntryPerAccount(t *testing.T) {
 	_, g := newFundedCluster(t)
-	g.runCall(OutcomeCommitted, newCall("key", nil, Add{"a", testGuard, -70}, Add{"b", testGuard, 30}, Add{"c", testGuard, 40}, Add{"mint", testGuard, 0}))
+	g.runCall(OutcomeCommitted, newCall("key", nil, Add{AccountID: "a", Guard: testGuard, Amount: -70}, Add{AccountID: "b", Guard: testGuard, Amount: 30}, Add{AccountID: "c", Guard: testGuard, Amount: 40}, Add{AccountID: "mint", Guard: testGuard, Amount: 0}))
 	g.requireBalances(30, 30, 40)
 	for _, accountID := range []string{"a", "mint"} {
 		require.Len(t, requireCall(g, g.ReadStatement, StatementQuery{AccountID: accountID, Limit: 10}).Entries, 2)

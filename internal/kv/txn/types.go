@@ -32,6 +32,8 @@ type (
 	Digest = mvcc.Digest
 	// Entry is one committed change of an account.
 	Entry = mvcc.Entry
+	// Modifiers make an Add a hold, a release, a forced one, an import, an update or a check.
+	Modifiers = mvcc.Modifiers
 	// Evidence is a committed evidence row.
 	Evidence = mvcc.Evidence
 	// Leaf is what the sealed log needs of a committed evidence row.
@@ -47,10 +49,12 @@ const OverflowGuard = "!"
 // Add changes the balance of an existing account.
 type Add struct {
 	AccountID string
-	// Guard must equal the guard of the account.
+	// Guard must equal the guard of the account. With Modifiers it may be empty instead.
 	Guard string
 	// Amount is the signed net change. Zero is allowed and writes an entry.
 	Amount int64
+	// Modifiers may be nil.
+	Modifiers *Modifiers
 }
 
 // Put creates an account with a zero balance.
@@ -60,6 +64,15 @@ type Put struct {
 	Guard string
 	// Minimum is the lowest allowed balance. It is at most 0; math.MinInt64 means no limit.
 	Minimum int64
+}
+
+// Refusal is a reason that the caller has established by reads during its call.
+type Refusal struct {
+	Reason Reason
+	// Subject becomes Result.AccountID.
+	Subject string
+	// MinStartTimestamp exempts the attempts that start below it.
+	MinStartTimestamp uint64
 }
 
 // Handler is the caller's side of a transaction.
@@ -88,12 +101,14 @@ const (
 	// OutcomePending and OutcomeNotFound come only from LookUpRequest.
 	OutcomePending
 	OutcomeNotFound
+	// OutcomeConflict is OutcomeNotAttempted because of Transaction.Cell. Read the cell again.
+	OutcomeConflict
 )
 
 // Reason is the cause of a refusal.
 type Reason uint8
 
-// Reasons, in order of precedence. The values are stored.
+// Reasons. The values are stored.
 const (
 	ReasonAccountNotFound Reason = iota + 1
 	ReasonGuardMismatch
@@ -102,6 +117,12 @@ const (
 	ReasonOverflow
 	// ReasonAccountExists refuses a Put.
 	ReasonAccountExists
+	ReasonAccountClosed
+	ReasonAccountFrozen
+	ReasonAccountNotEmpty
+	ReasonOutOfOrder
+	// FirstCallerReason and the higher ones are for a Refusal.
+	FirstCallerReason Reason = 64
 )
 
 // Result is the outcome of a request.
@@ -131,8 +152,9 @@ type Account struct {
 	Exists        bool
 	Guard         string
 	Minimum       int64
+	Status        mvcc.AccountStatus
 	OpenTimestamp uint64
-	Balance       int64
+	Balance, Held int64
 	EntryCount    uint64
 }
 

@@ -40,7 +40,7 @@ func (r *recordBatch) addRecord(data []byte, tailCount int) error {
 	if err != nil {
 		return err
 	}
-	if leaf.Type == evidence.TypeTransfer {
+	if leaf.Type != evidence.TypeOpening && leaf.Type != evidence.TypeKeyChange && leaf.Type != evidence.TypeExpiry {
 		r.callers[leaf.Caller] = true
 	}
 	b, attempt := &r.writes, &mvcc.Attempt{StartTimestamp: leaf.TransferID, Primary: leaf.RequestDigest}
@@ -61,24 +61,12 @@ func (r *recordBatch) addRecord(data []byte, tailCount int) error {
 
 // addAccountWrites adds the record's effect on accounts, and returns the fingerprint of its request.
 func (b *batch) addAccountWrites(leaf *evidence.Leaf, attempt *mvcc.Attempt) ([]byte, error) {
-	switch leaf.Type {
-	case evidence.TypeKeyChange:
+	if leaf.Type == evidence.TypeKeyChange {
 		return sealer.ComputeKeyChangeFingerprint(leaf.KeyChange), nil
-	case evidence.TypeOpening:
-		put, fingerprint := ledger.NewPut(&leaf.Opening), ledger.ComputeOpeningFingerprint(&leaf.Opening)
-		key := keyspace.AppendAccountKey(nil, put.AccountID)
-		b.addSecondary(leaf, key, mvcc.AppendPrewritePut(newPayloadBuffer(), key, attempt, put.Minimum, put.Guard))
-		return fingerprint[:], nil
-	case evidence.TypeTransfer:
-		entries, err := leaf.Transfer.ComputeEntries(nil)
-		for _, entry := range entries {
-			key := keyspace.AppendAccountKey(nil, entry.AccountID)
-			b.addSecondary(leaf, key, mvcc.AppendPrewriteAdd(newPayloadBuffer(), key, attempt, entry.Amount, entry.Currency, 0))
-		}
-		fingerprint := ledger.ComputeTransferFingerprint(&leaf.Transfer)
-		return fingerprint[:], err
 	}
-	return nil, fmt.Errorf("a record of type=%s cannot be restored", leaf.Type)
+	writes, err := ledger.PlanRecord(&leaf.Record)
+	writes.VisitPrewrites(attempt, func(key, prewrite []byte) { b.addSecondary(leaf, key, prewrite) })
+	return writes.Fingerprint[:], err
 }
 
 // addUncommitted adds a refusal or a cancellation. Its prewrite fails if the request has another outcome.

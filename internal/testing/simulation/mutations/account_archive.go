@@ -5,8 +5,8 @@ func init() {
 	mutations = append(mutations, []mutation{
 		{
 			"account_retains_older_entry", "internal/kv/mvcc", "node_kill,cluster_kill",
-			"case newest.sequenceNumber == 0:\n\t\t\tentry, entryProfile := decodeStoredEntry(key, row)\n\t\t\tnewest, profile = entry.getHead(), append(profile, entryProfile...)",
-			"default:\n\t\t\tentry, entryProfile := decodeStoredEntry(key, row)\n\t\t\tif newest = entry.getHead(); len(profile) == 0 {\nprofile = bytes.Clone(entryProfile)\n}",
+			"case newest.commitTimestamp == 0:\n\t\t\tentry, tail := decodeStoredEntry(key, row)\n\t\t\tentryProfile, entryTerms := cutTerms(tail)\n",
+			"default:\nentry, tail := decodeStoredEntry(key, row)\nentryProfile, entryTerms := cutTerms(tail)\nif terms = nil; len(profile) > 0 {\nentryProfile = nil\n}\n",
 		},
 		{
 			"account_retains_rest_of_page", "internal/kv/mvcc", "",
@@ -30,8 +30,8 @@ func init() {
 		},
 		{
 			"account_statement_overlaps_archive", "internal/kv/mvcc", "",
-			"next.ArchivedHigh = min(next.ArchivedHigh, entry.CommitTimestamp-1); entry.SequenceNumber == 1",
-			"next.ArchivedHigh = min(next.ArchivedHigh, entry.CommitTimestamp); entry.SequenceNumber == 1",
+			"next.ArchivedHigh = min(next.ArchivedHigh, entry.CommitTimestamp-1); read.isFirst",
+			"next.ArchivedHigh = min(next.ArchivedHigh, entry.CommitTimestamp); read.isFirst",
 		},
 		{
 			"account_statement_ends_in_archive", "internal/kv/mvcc", "",

@@ -61,13 +61,13 @@ var progressMutations = []mutation{
 	},
 	{
 		"contention_waits_with_locks", "internal/kv/txn", "",
-		"a.state <= stateRefusing && row == a.getEvidenceRow()",
+		"a.state <= stateRefusing && (row == a.getEvidenceRow() || row == a.getCellRow())",
 		"a.state <= stateRefusing",
 	},
 	{
 		"contention_retries_without_waiting", "internal/kv/mvcc", "",
-		"(w.amount > 0 || hasReservation && found.isCovered(w.amount))",
-		"hasReservation && false",
+		"(isBehindBarrier || w.amount > 0 || hasReservation && found.isCovered(w.amount))",
+		"isBehindBarrier && hasReservation && false",
 	},
 	{
 		"contention_refusal_keeps_reservations", "internal/kv/txn", "",
@@ -81,8 +81,8 @@ var progressMutations = []mutation{
 	},
 	{
 		"contention_credits_never_wait", "internal/kv/mvcc", "",
-		"case amount > 0 && claimed/",
-		"case false && claimed/",
+		"case amount > 0 && (claimed-",
+		"case false && (claimed-",
 	},
 	{
 		"contention_reservations_never_expire", "internal/kv/mvcc", "",

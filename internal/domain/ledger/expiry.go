@@ -1,0 +1,176 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+const (
+	// expiryInterval is the time between two rounds without a backlog.
+	expiryInterval = time.Second
+	// expiryTimeout, before scaling, bounds a scan and an expiry.
+	expiryTimeout = 2 * time.Second
+	// At most expiriesPerTick expiries start per expiryTick, which is 20,000 a second. maxExpiryCount
+	// in flight reach that rate at a latency of 50 ms, and slow down with the cluster beyond it.
+	expiriesPerTick = 40
+	expiryTick      = 2 * time.Millisecond
+	maxExpiryCount  = 1024
+)
+
+// ExpiryOptions configures StartExpiry.
+type ExpiryOptions struct {
+	Timing protocol.Timing
+	Logger *slog.Logger
+	// GetSealedTimestamp returns a timestamp up to which all attempts are decided, and whether this gateway should
+	// expire holds. Any number of gateways may do so at once.
+	GetSealedTimestamp func() (timestamp uint64, isActive bool)
+}
+
+// expiryShard is the progress of the scans of one shard.
+type expiryShard struct {
+	// No hold that is due below floor is pending, or ever will be. Scans start there, because they
+	// step over the tombstone of each closed hold.
+	floor uint64
+	// window bounds the due timestamps of a pass, so that a long run of tombstones cannot make every scan time out.
+	window uint64
+	// next is the following page of the current pass, or nil. nextFloor is the floor after that pass.
+	next      *txn.Scan
+	nextFloor uint64
+}
+
+// expirer writes the expiry of each pending hold that is due.
+type expirer struct {
+	ExpiryOptions
+	ledger       *Ledger
+	loop         eventloop.Loop
+	shards       [keyspace.CellShardCount]expiryShard
+	runningCount int
+}
+
+// StartExpiry starts the task that expires holds. It may be called before the loop runs.
+func (l *Ledger) StartExpiry(options ExpiryOptions) {
+	e := &expirer{ExpiryOptions: options, ledger: l, loop: l.transactions.GetLoop()}
+	e.loop.Post(func() { eventloop.Spawn(e.loop, e.runRounds) })
+}
+
+func (e *expirer) getDeadline() time.Duration { return e.loop.Now() + e.Timing.Apply(expiryTimeout) }
+
+func (e *expirer) runRounds(task *eventloop.Task) {
+	for hasBacklog := false; ; {
+		if !hasBacklog {
+			task.Sleep(expiryInterval)
+		}
+		hasBacklog = false
+		sealedTimestamp, isActive := e.GetSealedTimestamp()
+		if !isActive {
+			continue
+		}
+		now, err := eventloop.Await(task, func(done func(uint64, error)) { e.ledger.transactions.GetTimestamp(e.getDeadline(), done) })
+		if err != nil {
+			continue
+		}
+		pages := e.scanShards(task, now, sealedTimestamp)
+		e.expireHolds(task, pages, now)
+		for index := range e.shards {
+			hasBacklog = hasBacklog || e.shards[index].next != nil
+		}
+	}
+}
+
+// scanShards returns one page of the due holds of each shard.
+func (e *expirer) scanShards(task *eventloop.Task, now, sealedTimestamp uint64) (pages [keyspace.CellShardCount][]txn.CellRow) {
+	task.Wait(func(done func()) {
+		pendingCount := len(e.shards)
+		for index := range e.shards {
+			e.scanShard(index, now, sealedTimestamp, func(rows []txn.CellRow) {
+				pages[index] = rows
+				if pendingCount--; pendingCount == 0 {
+					done()
+				}
+			})
+		}
+	})
+	return pages
+}
+
+// scanShard relies on a hold being due after its start timestamp: one that is due by sealedTimestamp
+// has its cell or its lock by now, or never commits.
+func (e *expirer) scanShard(index int, now, sealedTimestamp uint64, done func([]txn.CellRow)) {
+	shard := &e.shards[index]
+	if shard.next == nil {
+		end := now
+		if shard.window != 0 {
+			end = min(now, shard.floor+shard.window)
+		}
+		shard.nextFloor = max(shard.floor, min(end, sealedTimestamp))
+		shard.next = &txn.Scan{StartKey: keyspace.AppendCellBound(nil, index, shard.floor), EndKey: keyspace.AppendCellBound(nil, index, end), Timestamp: now}
+	}
+	e.ledger.transactions.GetBackgroundClient().ScanOpenCells(*shard.next, e.getDeadline(), func(page txn.Page[txn.CellRow], err error) {
+		shard.observePage(page, err, now)
+		done(page.Items)
+	})
+}
+
+func (s *expiryShard) observePage(page txn.Page[txn.CellRow], err error, now uint64) {
+	if len(page.Items) > 0 {
+		s.nextFloor = min(s.nextFloor, page.Items[0].ID.DueTimestamp)
+	}
+	switch s.next = page.Next; {
+	case errors.Is(err, protocol.ErrDeadlineExceeded):
+		s.window = max(min(cmp.Or(s.window, now), now-s.floor)/2, uint64(time.Minute))
+	case err == nil && s.next == nil:
+		s.floor, s.window = s.nextFloor, min(2*s.window, now)
+	}
+}
+
+// expireHolds takes from the shards in turn, and returns when all expiries have ended. A later pass repeats
+// those that fail.
+func (e *expirer) expireHolds(task *eventloop.Task, pages [keyspace.CellShardCount][]txn.CellRow, now uint64) {
+	startedCount := 0
+	for position, hasMore := 0, true; hasMore; position++ {
+		hasMore = false
+		for _, page := range pages {
+			if position >= len(page) {
+				continue
+			}
+			if hasMore = true; page[position].StartTimestamp == 0 {
+				continue
+			}
+			if startedCount++; startedCount%expiriesPerTick == 0 {
+				task.Sleep(expiryTick)
+			}
+			for e.runningCount >= maxExpiryCount {
+				task.Sleep(expiryTick)
+			}
+			e.startExpiry(&page[position], now)
+		}
+	}
+	for e.runningCount > 0 {
+		task.Sleep(expiryTick)
+	}
+}
+
+func (e *expirer) startExpiry(row *txn.CellRow, now uint64) {
+	hold, err := decodeHold(row)
+	if err != nil {
+		e.Logger.Error("cannot expire a hold", "error", err)
+		return
+	}
+	record := hold.newRelease(evidence.TypeExpiry)
+	write := newRecordWrite("", evidence.ComputeExpiryDigest(hold.id.RecordID), computeFingerprint(record), draft{record: record})
+	write.transaction.StartFloor = now
+	e.runningCount++
+	write.Start(e.ledger, e.getDeadline(), func() {
+		if e.runningCount--; write.result.Outcome == txn.OutcomeRefused {
+			e.Logger.Error("the expiry of a hold was refused", "hold_id", hold.id.RecordID, "reason", write.result.Reason)
+		}
+	})
+}

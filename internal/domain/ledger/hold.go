@@ -1,0 +1,196 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+// MaxHoldTimeoutSeconds is 366 days.
+const MaxHoldTimeoutSeconds = 366 * 24 * 3600
+
+// holdStatus is stored in the cell of a hold.
+type holdStatus = kaldenv1.Hold_State
+
+const (
+	holdPending  = kaldenv1.Hold_PENDING
+	holdCaptured = kaldenv1.Hold_CAPTURED
+	holdVoided   = kaldenv1.Hold_VOIDED
+	holdExpired  = kaldenv1.Hold_EXPIRED
+)
+
+// HoldState is the value of a hold's cell.
+type HoldState struct {
+	State               holdStatus
+	Captured, Remaining int64
+	// DebitAccountID is empty unless the hold is pending. With it, an expiry needs no read of the hold's record.
+	DebitAccountID string
+}
+
+func (s *HoldState) encodeValue() []byte {
+	value := append(make([]byte, 0, 16+len(s.DebitAccountID)), byte(s.State))
+	return append(codec.AppendUvarint(codec.AppendUvarint(value, uint64(s.Captured)), uint64(s.Remaining)), s.DebitAccountID...)
+}
+
+// storedHold is the cell of a hold.
+type storedHold struct {
+	HoldState
+	id      keyspace.CellID
+	version uint64
+	// body is nil if the record was not read.
+	body *evidence.Hold
+}
+
+func decodeHold(row *txn.CellRow) (*storedHold, error) {
+	reader := codec.NewReader(row.Value)
+	hold := &storedHold{id: row.ID, version: row.StartTimestamp, HoldState: HoldState{
+		State: holdStatus(reader.ReadUint8()), Captured: int64(reader.ReadUvarint()), Remaining: int64(reader.ReadUvarint()), DebitAccountID: string(reader.ReadRest()),
+	}}
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("decode the state of hold_id=%d: %w", row.ID.RecordID, err)
+	}
+	return hold, nil
+}
+
+// readHold yields nil if holdID does not identify a committed hold.
+func readHold(client *txn.Client, holdID uint64, deadline time.Duration, done func(*storedHold, error)) {
+	readRecord(client, holdID, deadline, func(record *evidence.Record, _ uint64, err error) {
+		if err != nil || record == nil || record.Type != evidence.TypeHold {
+			done(nil, err)
+			return
+		}
+		client.ReadCell(keyspace.CellID{DueTimestamp: record.Hold.GetExpireTimestamp(holdID), RecordID: holdID}, deadline, func(row txn.CellRow, err error) {
+			var hold *storedHold
+			if err == nil {
+				hold, err = decodeHold(&row)
+			}
+			if err == nil {
+				hold.body = record.Hold
+			}
+			done(hold, err)
+		})
+	})
+}
+
+// newChange returns the change that captures amount, which may be zero, and releases the rest if isFinal.
+func (h *storedHold) newChange(amount int64, isFinal bool) evidence.HoldChange {
+	released := min(amount, h.Remaining)
+	if isFinal {
+		released = h.Remaining
+	}
+	return evidence.HoldChange{
+		HoldID: h.id.RecordID, ExpireTimestamp: h.id.DueTimestamp, PreviousID: h.version,
+		Released: released, Remaining: h.Remaining - released, Captured: h.Captured + amount,
+	}
+}
+
+func (h *storedHold) newRelease(recordType evidence.RecordType) *evidence.Record {
+	return &evidence.Record{Type: recordType, Release: &evidence.Release{HoldChange: h.newChange(0, true), DebitAccountID: h.DebitAccountID}}
+}
+
+// newHoldDrafter refuses unless the hold is pending, and the attempt starts before it expires.
+func newHoldDrafter(holdID uint64, draftPending func(*storedHold) draft) drafter {
+	return func(client *txn.Client, deadline time.Duration, done func(draft, error)) {
+		readHold(client, holdID, deadline, func(hold *storedHold, err error) {
+			drafted, refusal := draft{}, &txn.Refusal{Reason: reasonHoldExpired, Subject: strconv.FormatUint(holdID, 10)}
+			switch {
+			case hold == nil:
+				refusal.Reason = reasonHoldNotFound
+			case hold.State == holdCaptured:
+				refusal.Reason = reasonHoldCaptured
+			case hold.State == holdVoided:
+				refusal.Reason = reasonHoldVoided
+			case hold.State == holdPending:
+				drafted, refusal.MinStartTimestamp = draftPending(hold), hold.id.DueTimestamp
+			}
+			drafted.refusal = cmp.Or(drafted.refusal, refusal)
+			done(drafted, err)
+		})
+	}
+}
+
+// NewCreateHoldCall prepares a hold by the client identity caller.
+func NewCreateHoldCall(caller string, request *kaldenv1.CreateHoldRequest) Call[*kaldenv1.TransferResult] {
+	posting := &kaldenv1.Posting{
+		DebitAccountId: request.GetDebitAccountId(), CreditAccountId: request.GetCreditAccountId(), Amount: request.GetAmount(), Currency: request.GetCurrency(),
+	}
+	err := cmp.Or(validateRequestKey(request.GetRequestKey()), validatePosting(posting), validateReference(request.GetReference()))
+	if seconds := request.GetTimeoutSeconds(); err == nil && (seconds == 0 || seconds > MaxHoldTimeoutSeconds) {
+		err = newFieldError("timeout_seconds=%d must be 1 to %d, which is 366 days", seconds, MaxHoldTimeoutSeconds)
+	}
+	if err != nil {
+		return newInvalidCall(caller, request.GetRequestKey(), err)
+	}
+	hold := &evidence.Hold{Posting: convertPosting(posting), TimeoutSeconds: request.TimeoutSeconds, Reference: request.Reference}
+	return newCompleteRecordCall(caller, request.RequestKey, &evidence.Record{Type: evidence.TypeHold, Hold: hold})
+}
+
+// NewCaptureHoldCall prepares a capture by the client identity caller, which need not have created the hold.
+func NewCaptureHoldCall(caller string, request *kaldenv1.CaptureHoldRequest) Call[*kaldenv1.TransferResult] {
+	err := cmp.Or(validateRequestKey(request.GetRequestKey()), validateRecordID("hold_id", request.GetHoldId()))
+	if err == nil && request.Amount != nil && *request.Amount <= 0 {
+		err = newFieldError("amount=%d must be positive, or omitted for the remainder", *request.Amount)
+	}
+	if err != nil {
+		return newInvalidCall(caller, request.GetRequestKey(), err)
+	}
+	requestedAmount, isFinal := request.GetAmount(), request.FinalCapture == nil || *request.FinalCapture
+	newCapture := func(posting evidence.Posting, change evidence.HoldChange, reference string) *evidence.Record {
+		capture := &evidence.Capture{HoldChange: change, IsRemainder: requestedAmount == 0, IsFinal: isFinal}
+		return &evidence.Record{Type: evidence.TypeTransfer, Transfer: evidence.Transfer{Postings: []evidence.Posting{posting}, Reference: reference, Capture: capture}}
+	}
+	requested := newCapture(evidence.Posting{Amount: requestedAmount}, evidence.HoldChange{HoldID: request.HoldId}, "")
+	return newRecordCall(caller, request.RequestKey, requested, newHoldDrafter(request.HoldId, func(hold *storedHold) draft {
+		posting := hold.body.Posting
+		if posting.Amount = cmp.Or(requestedAmount, hold.Remaining); posting.Amount > math.MaxInt64-hold.Captured {
+			return draft{refusal: &txn.Refusal{Reason: txn.ReasonOverflow, Subject: hold.DebitAccountID}}
+		}
+		return draft{record: newCapture(posting, hold.newChange(posting.Amount, isFinal), hold.body.Reference)}
+	}))
+}
+
+// NewVoidHoldCall prepares a void by the client identity caller.
+func NewVoidHoldCall(caller string, request *kaldenv1.VoidHoldRequest) Call[*kaldenv1.TransferResult] {
+	if err := cmp.Or(validateRequestKey(request.GetRequestKey()), validateRecordID("hold_id", request.GetHoldId())); err != nil {
+		return newInvalidCall(caller, request.GetRequestKey(), err)
+	}
+	requested := (&storedHold{id: keyspace.CellID{RecordID: request.HoldId}}).newRelease(evidence.TypeVoid)
+	return newRecordCall(caller, request.RequestKey, requested, newHoldDrafter(request.HoldId, func(hold *storedHold) draft {
+		return draft{record: hold.newRelease(evidence.TypeVoid)}
+	}))
+}
+
+// NewGetHoldCall prepares the read of a hold.
+func NewGetHoldCall(request *kaldenv1.GetHoldRequest) Call[*kaldenv1.Hold] {
+	holdID := request.GetHoldId()
+	return &queryCall[*storedHold, *kaldenv1.Hold]{
+		query: func(client *txn.Client, deadline time.Duration, done func(*storedHold, error)) {
+			readHold(client, holdID, deadline, done)
+		},
+		convert: func(hold *storedHold, err error) (*kaldenv1.Hold, error) {
+			if err != nil {
+				return nil, convertError(err)
+			}
+			if hold == nil {
+				return nil, status.Errorf(codes.NotFound, "hold_id=%d does not identify a committed hold", holdID)
+			}
+			body := hold.body
+			return &kaldenv1.Hold{
+				HoldId: holdID, DebitAccountId: body.DebitAccountID, CreditAccountId: body.CreditAccountID, Amount: body.Amount, Currency: body.Currency,
+				TimeoutSeconds: body.TimeoutSeconds, Reference: body.Reference,
+				CapturedAmount: hold.Captured, ExpireTime: FormatTimestamp(hold.id.DueTimestamp), State: hold.State,
+			}, nil
+		},
+	}
+}

@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"errors"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/slowtrace"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+// maxConflictDelay bounds the random pause after a conflict, which keeps two calls from rejecting each other again.
+const maxConflictDelay = 16 * time.Millisecond
+
+// draft is what a call has decided to write.
+type draft struct {
+	// record has no header. It is nil if refusal applies to every attempt.
+	record  *evidence.Record
+	refusal *txn.Refusal
+	// absenceBound is that of the read which found no cell.
+	absenceBound uint64
+}
+
+// drafter reads what a record depends on. It runs again after each conflict.
+type drafter func(client *txn.Client, deadline time.Duration, done func(draft, error))
+
+// recordWrite is the transaction of one draft.
+type recordWrite struct {
+	writeCall
+	record *evidence.Record
+}
+
+func newRecordWrite(caller string, digest txn.Digest, fingerprint Fingerprint, drafted draft) *recordWrite {
+	write := &recordWrite{record: drafted.record}
+	if transaction := &write.transaction; drafted.record != nil {
+		writes := planWrites(drafted.record)
+		if transaction.Adds, transaction.Cell = writes.Adds, writes.Cell; writes.Cell != nil {
+			writes.Cell.AbsenceBound = drafted.absenceBound
+		}
+	}
+	write.transaction.Refusal = drafted.refusal
+	write.prepareTransaction(write, caller, digest, fingerprint)
+	return write
+}
+
+// AppendEvidence implements txn.Handler.
+func (w *recordWrite) AppendEvidence(buffer []byte, startTimestamp uint64) []byte {
+	record := *w.record
+	record.Header = w.newHeader(startTimestamp)
+	return evidence.AppendRecord(buffer, &record)
+}
+
+// recordCall is a call with a request key, other than a transfer: it drafts a record and commits it, until
+// no other transaction has changed its cell in between.
+type recordCall struct {
+	caller, requestKey string
+	digest             txn.Digest
+	fingerprint        Fingerprint
+	draftRecord        drafter
+	conflictCount      int
+	timeline           slowtrace.Timeline
+	result             txn.Result
+}
+
+// newRecordCall takes a record with the fields that the request determines.
+func newRecordCall(caller, requestKey string, requested *evidence.Record, draftRecord drafter) Call[*kaldenv1.TransferResult] {
+	return &recordCall{
+		caller: caller, requestKey: requestKey, digest: evidence.ComputeRequestDigest(caller, requestKey),
+		fingerprint: computeFingerprint(requested), draftRecord: draftRecord,
+	}
+}
+
+// newCompleteRecordCall is newRecordCall for a record that depends on no read.
+func newCompleteRecordCall(caller, requestKey string, record *evidence.Record) Call[*kaldenv1.TransferResult] {
+	return newRecordCall(caller, requestKey, record, func(_ *txn.Client, _ time.Duration, done func(draft, error)) { done(draft{record: record}, nil) })
+}
+
+func newInvalidCall(caller, requestKey string, err error) Call[*kaldenv1.TransferResult] {
+	return &rejectedCall[*kaldenv1.TransferResult]{
+		response: newRejection(caller, requestKey, kaldenv1.Outcome_INVALID, kaldenv1.Reason_INVALID_FIELD, err.Error()),
+	}
+}
+
+// Start implements Call.
+func (c *recordCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
+	c.draftRecord(ledger.transactions, deadline, func(drafted draft, err error) {
+		if err != nil {
+			c.result = txn.Result{Outcome: txn.OutcomeNotAttempted, Err: err}
+			done()
+			return
+		}
+		write := newRecordWrite(c.caller, c.digest, c.fingerprint, drafted)
+		write.Start(ledger, deadline, func() {
+			if c.result, c.timeline = write.result, write.transaction.Timeline; c.result.Outcome != txn.OutcomeConflict {
+				done()
+				return
+			}
+			c.conflictCount++
+			loop, maxDelay := ledger.transactions.GetLoop(), min(time.Duration(c.conflictCount)*2*time.Millisecond, maxConflictDelay)
+			loop.After(time.Duration(loop.GetRandom().Int64N(int64(maxDelay))), func() { c.Start(ledger, deadline, done) })
+		})
+	})
+}
+
+// GetTimeline returns the phases of the last transaction of a finished call.
+func (c *recordCall) GetTimeline() *slowtrace.Timeline { return &c.timeline }
+
+// GetResult implements Call.
+func (c *recordCall) GetResult() (*kaldenv1.TransferResult, error) {
+	result := convertResult(c.caller, c.requestKey, &c.result)
+	result.Replayed = c.result.IsReplayed
+	return result, nil
+}
+
+// readRecord yields a nil record if no record with transferID has committed.
+func readRecord(client *txn.Client, transferID uint64, deadline time.Duration, done func(record *evidence.Record, commitTimestamp uint64, err error)) {
+	client.ReadEvidence(transferID, deadline, func(row txn.Evidence, err error) {
+		switch {
+		case errors.Is(err, txn.ErrNotFound):
+			done(nil, 0, nil)
+		case err != nil:
+			done(nil, 0, err)
+		default:
+			_, record, err := evidence.ParseStored(row.Value)
+			done(&record, row.CommitTimestamp, err)
+		}
+	})
+}

@@ -1,0 +1,206 @@
+package mvcc
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// A cell is a row of the account table that transactions change by compare-and-set, under an exclusive lock.
+// An open one is in storage.ColumnRetained. A final one never changes, and is archived with its period.
+
+// Cell is the latest version of a cell. The zero value is an absent one.
+type Cell struct {
+	// StartTimestamp identifies the attempt that wrote this version.
+	StartTimestamp, CommitTimestamp uint64
+	IsFinal                         bool
+	Value                           []byte
+}
+
+// CellWrite replaces a cell if it has not changed since it was read.
+type CellWrite struct {
+	// ExpectedVersion is the StartTimestamp of an open cell, or zero for an absent one.
+	ExpectedVersion uint64
+	// AbsenceBound applies to an absent cell: no version of it has committed at or below this timestamp.
+	AbsenceBound uint64
+	IsFinal      bool
+	Value        []byte
+}
+
+// AppendPrewriteCell encodes the write that locks a cell. It yields StatusOK, or StatusRejected if the cell
+// is locked, has another version, or may have one in the archive.
+func AppendPrewriteCell(buffer, key []byte, attempt *Attempt, write *CellWrite) []byte {
+	buffer = codec.AppendUint64(attempt.appendTo(beginOperation(buffer, codePrewriteCell, key)), write.ExpectedVersion)
+	return append(codec.AppendBool(codec.AppendUvarint(buffer, write.AbsenceBound), write.IsFinal), write.Value...)
+}
+
+// AppendReadCell encodes a read of a cell, which waits for its lock. It yields StatusOK with a payload for
+// DecodeCell, or StatusNotFound. From a hot range that has a payload for DecodeCellAbsence.
+func AppendReadCell(buffer, key []byte) []byte { return beginOperation(buffer, codeReadCell, key) }
+
+// DecodeCellAbsence returns the period up to which the archive may have the cell, or 0. Unless it does,
+// absenceBound is valid for a CellWrite.
+func DecodeCellAbsence(payload []byte) (purgedID, absenceBound uint64, err error) {
+	reader := codec.NewReader(payload)
+	purgedID, absenceBound = reader.ReadUvarint(), reader.ReadUvarint()
+	return purgedID, absenceBound, reader.Finish()
+}
+
+// DecodeCell decodes the row of a cell. The result aliases row.
+func DecodeCell(row []byte) (Cell, error) {
+	reader := codec.NewReader(row)
+	cell := Cell{StartTimestamp: readTimestamp(&reader)}
+	cell.CommitTimestamp, cell.IsFinal, cell.Value = readLaterTimestamp(&reader, cell.StartTimestamp), reader.ReadBool(), reader.ReadRest()
+	return cell, reader.Err()
+}
+
+func (t *accountTable) applyCellWrite(operationCode code, key []byte, reader *codec.Reader) Status {
+	switch _, isValid := keyspace.ParseCellKey(key); {
+	case isValid && operationCode == codePrewriteCell:
+		return t.prewriteCell(key, reader)
+	case isValid && operationCode == codeResolveLock:
+		return t.resolveLock(key, reader, t.resolveCellLock)
+	default:
+		return StatusMalformed
+	}
+}
+
+// prewriteCell rejects a delayed copy after the commit like any other write of an old version.
+func (t *accountTable) prewriteCell(key []byte, reader *codec.Reader) Status {
+	attempt, expectedVersion, absenceBound, value := readAttempt(reader), reader.ReadUint64(), reader.ReadUvarint(), reader.ReadRest()
+	if reader.Err() != nil || len(value) == 0 {
+		return StatusMalformed
+	}
+	if held := t.cellLocks[string(key)]; held != nil {
+		if held.StartTimestamp == attempt.StartTimestamp {
+			return StatusOK
+		}
+		return StatusRejected
+	}
+	if !t.hasCellVersion(key, expectedVersion, absenceBound) {
+		return StatusRejected
+	}
+	content := lockContent{Attempt: attempt, kind: lockCell, priority: expectedVersion}
+	t.createLock(content, key, value, nil)
+	t.indexCellLock(t.locks.newest)
+	return StatusOK
+}
+
+func (t *accountTable) hasCellVersion(key []byte, expectedVersion, absenceBound uint64) bool {
+	if row, isOpen := t.rows.Get(storage.ColumnRetained, key); isOpen || expectedVersion != 0 {
+		return isOpen && keyspace.GetKeyPrefix(row) == expectedVersion
+	}
+	_, isFinal := t.getPeriodRow(key)
+	return !isFinal && t.periods.PurgedBound <= absenceBound
+}
+
+func (t *accountTable) indexCellLock(held *lock) {
+	if t.cellLocks == nil {
+		t.cellLocks = map[string]*lock{}
+	}
+	t.cellLocks[string(held.key)] = held
+}
+
+// resolveCellLock relies on the lock's value being the end of the row, and its priority the version that it replaces.
+func (t *accountTable) resolveCellLock(held *lock, commit uint64) {
+	if commit > held.StartTimestamp {
+		t.valueBuffer = append(codec.AppendUvarint(codec.AppendUint64(t.valueBuffer[:0], held.StartTimestamp), commit-held.StartTimestamp), held.value...)
+		if isFinal := held.value[0] != 0; !isFinal {
+			t.rows.Set(storage.ColumnRetained, held.key, t.valueBuffer)
+		} else if t.setPeriodRow(held.key, t.valueBuffer); held.priority != 0 {
+			t.rows.Delete(storage.ColumnRetained, held.key)
+		}
+	}
+	delete(t.cellLocks, string(held.key))
+	t.removeLock(held)
+}
+
+func (t *accountTable) readCell(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
+	id, isValid := keyspace.ParseCellKey(key)
+	if !isValid || reader.Finish() != nil {
+		return appendStatus(result, StatusMalformed)
+	}
+	if wait.blockOnQueue(t.queue.findPrewrite(key)) || wait.blockOn(t.cellLocks[string(key)]) {
+		return result
+	}
+	row, found := t.rows.Get(storage.ColumnRetained, key)
+	if !found {
+		row, found = t.getPeriodRow(key)
+	}
+	if found {
+		return append(appendStatus(result, StatusOK), row...)
+	}
+	result = codec.AppendUvarint(appendStatus(result, StatusNotFound), t.periods.getPurgedIDSince(id.RecordID))
+	return codec.AppendUvarint(result, max(t.periods.PurgedBound, id.RecordID))
+}
+
+// scanOpenCells runs outside the range's own work, because it steps over the tombstones of final cells.
+func (t *accountTable) scanOpenCells(scan Scan, result []byte) []byte {
+	var lockedRows []storedRow
+	for _, held := range t.cellLocks {
+		if bytes.Compare(scan.StartKey, held.key) <= 0 && bytes.Compare(held.key, scan.EndKey) < 0 {
+			lockedRows = append(lockedRows, storedRow{key: bytes.Clone(held.key)})
+		}
+	}
+	slices.SortFunc(lockedRows, func(first, second storedRow) int { return bytes.Compare(first.key, second.key) })
+	rows := t.rows.NewScanSnapshot(storage.ColumnRetained, scan.StartKey, scan.EndKey)
+	scan.StartKey, scan.EndKey = nil, bytes.Clone(scan.EndKey)
+	s := t.newScanner(scan, nil, func(s *scanner, key, row []byte) bool {
+		if lockedRows = s.addCellsBelow(lockedRows, key); len(lockedRows) == 0 || !bytes.Equal(lockedRows[0].key, key) {
+			s.addCell(key, row)
+		}
+		return true
+	})
+	s.rowLimit = maxOpenCellCount
+	t.detachedRows, t.detachedScan = rows, func() []byte {
+		rows.Scan(s.visitRow)
+		s.addCellsBelow(lockedRows, s.getPageEndKey())
+		return s.finishResult()
+	}
+	return result
+}
+
+// maxOpenCellCount bounds the open cells in a page of a scan.
+const maxOpenCellCount = 512
+
+// scanCells merges the open cells into the final ones.
+func (t *accountTable) scanCells(scan Scan, result []byte) []byte {
+	var openRows []storedRow
+	var nextOpenKey []byte
+	t.rows.Scan(storage.ColumnRetained, scan.StartKey, scan.EndKey, func(key, row []byte) bool {
+		if len(openRows) == maxOpenCellCount {
+			nextOpenKey = bytes.Clone(key)
+			scan.EndKey = nextOpenKey
+			return false
+		}
+		openRows = append(openRows, storedRow{bytes.Clone(key), bytes.Clone(row)})
+		return true
+	})
+	s := t.newScanner(scan, result, func(s *scanner, key, row []byte) bool {
+		openRows = s.addCellsBelow(openRows, key)
+		s.addCell(key, row)
+		return true
+	})
+	if s.visitStoredRows(t.scanPeriods); s.resumeKey == nil {
+		s.resumeKey = nextOpenKey
+	}
+	s.addCellsBelow(openRows, s.getPageEndKey())
+	return s.finishResult()
+}
+
+// addCell ignores the timestamps of the scan, because a cell has only its latest version.
+func (s *scanner) addCell(key, row []byte) {
+	if keyspace.IsInCellShard(key) {
+		s.addRow(s.MaxTimestamp, key, row)
+	}
+}
+
+func (s *scanner) addCellsBelow(rows []storedRow, endKey []byte) []storedRow {
+	for ; len(rows) > 0 && bytes.Compare(rows[0].key, endKey) < 0; rows = rows[1:] {
+		s.addCell(rows[0].key, rows[0].value)
+	}
+	return rows
+}
