@@ -52,6 +52,7 @@ func TestCallsAwaitingOutageBudgetAreNotRescheduled(t *testing.T) {
 				var failedCount atomic.Int64
 				for range callCount {
 					d.scheduleRetry(&transferCall{
+						request:  &kaldenv1.TransferRequest{},
 						deadline: simulatedTimeout, attemptCount: 1, lastStatus: attemptUnavailable,
 						callback: func(*kaldenv1.TransferResult) { failedCount.Add(1) },
 					}, minRetryDelay)

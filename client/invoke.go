@@ -12,19 +12,21 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
-// Invoke implements grpc.ClientConnInterface. Transfers and reads join the batches of the streams.
+// Invoke implements grpc.ClientConnInterface. Operations and reads join the batches of the streams.
 // Any other call is sent by itself, and repeated on another gateway after UNAVAILABLE or
 // RESOURCE_EXHAUSTED, until the deadline.
 func (c *Client) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
-	switch method {
-	case kaldenv1.Ledger_PostTransfer_FullMethodName:
-		proto.Merge(response.(proto.Message), c.PostTransfer(ctx, request.(*kaldenv1.TransferRequest)))
+	if operation, isOperation := request.(kaldenv1.Operation); isOperation {
+		proto.Merge(response.(proto.Message), c.PostOperation(ctx, operation))
 		return nil
+	}
+	switch method {
 	case kaldenv1.Ledger_BatchPostTransfers_FullMethodName:
 		response.(*kaldenv1.BatchPostTransfersResponse).Results = c.PostTransfers(ctx, request.(*kaldenv1.BatchPostTransfersRequest).GetTransfers())
 		return nil
 	case kaldenv1.Ledger_GetAccount_FullMethodName, kaldenv1.Ledger_ReadBalances_FullMethodName, kaldenv1.Ledger_ListEntries_FullMethodName,
-		kaldenv1.Ledger_GetRequest_FullMethodName, kaldenv1.Ledger_GetEvidence_FullMethodName:
+		kaldenv1.Ledger_GetRequest_FullMethodName, kaldenv1.Ledger_GetEvidence_FullMethodName, kaldenv1.Ledger_GetHold_FullMethodName,
+		kaldenv1.Ledger_GetTransfer_FullMethodName:
 		return c.invokeRead(ctx, request.(proto.Message), response.(proto.Message))
 	}
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {

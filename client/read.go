@@ -36,6 +36,16 @@ func (c *Client) GetEvidenceAsync(request *kaldenv1.GetEvidenceRequest, callback
 	return submitRead(c, request, (*kaldenv1.ReadItemResult).GetEvidence, callback)
 }
 
+// GetTransferAsync is Ledger.GetTransfer with the error and callback rules of PostTransferAsync.
+func (c *Client) GetTransferAsync(request *kaldenv1.GetTransferRequest, callback func(*kaldenv1.Transfer, error)) error {
+	return submitRead(c, request, (*kaldenv1.ReadItemResult).GetTransfer, callback)
+}
+
+// GetHoldAsync is Ledger.GetHold with the error and callback rules of PostTransferAsync.
+func (c *Client) GetHoldAsync(request *kaldenv1.GetHoldRequest, callback func(*kaldenv1.Hold, error)) error {
+	return submitRead(c, request, (*kaldenv1.ReadItemResult).GetHold, callback)
+}
+
 func submitRead[Response any](c *Client, request any, getResponse func(*kaldenv1.ReadItemResult) Response, callback func(Response, error)) error {
 	s, err := c.reads.admitCall()
 	if err != nil {
@@ -60,6 +70,10 @@ func newReadItem(request any) *kaldenv1.ReadItem {
 		return &kaldenv1.ReadItem{Request: &kaldenv1.ReadItem_GetRequest{GetRequest: request}}
 	case *kaldenv1.GetEvidenceRequest:
 		return &kaldenv1.ReadItem{Request: &kaldenv1.ReadItem_GetEvidence{GetEvidence: request}}
+	case *kaldenv1.GetTransferRequest:
+		return &kaldenv1.ReadItem{Request: &kaldenv1.ReadItem_GetTransfer{GetTransfer: request}}
+	case *kaldenv1.GetHoldRequest:
+		return &kaldenv1.ReadItem{Request: &kaldenv1.ReadItem_GetHold{GetHold: request}}
 	default:
 		return nil
 	}

@@ -13,31 +13,41 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
-// PostTransfer posts transfer and retries it, with the same request key, until it has a final
-// outcome or ctx ends. Every failure is an outcome: NOT_ATTEMPTED if every attempt was turned away, and
-// UNKNOWN otherwise. Only a result with IsFinal says whether the request key has moved money. Identity is
-// empty if the result is not a gateway's.
-func (c *Client) PostTransfer(ctx context.Context, transfer *kaldenv1.TransferRequest) *kaldenv1.TransferResult {
+// PostOperation sends a transfer, hold, capture, void, reversal or account update, and retries it, with the
+// same request key, until it has a final outcome or ctx ends. Every failure is an outcome: NOT_ATTEMPTED if every
+// attempt was turned away, and UNKNOWN otherwise. Only a result with IsFinal says whether the request key has
+// taken effect. Identity is empty if the result is not a gateway's.
+func (c *Client) PostOperation(ctx context.Context, operation kaldenv1.Operation) *kaldenv1.TransferResult {
 	if ctx.Err() != nil {
-		return NewNotAttemptedResult(transfer, getContextError(ctx))
+		return NewNotAttemptedResult(operation, getContextError(ctx))
 	}
-	// The call can outlive ctx, and the caller may then modify transfer.
-	result, isFinished := c.transfers.awaitCall(ctx, proto.CloneOf(transfer))
+	// The call can outlive ctx, and the caller may then modify operation.
+	result, isFinished := c.transfers.awaitCall(ctx, proto.CloneOf(operation))
 	if !isFinished {
-		return buildTransferFailure(transfer, getContextError(ctx), true)
+		return buildTransferFailure(operation, getContextError(ctx), true)
 	}
 	return result
 }
 
-// PostTransferAsync is PostTransfer without blocking, bounded by Options.Timeout.
+// PostTransfer is PostOperation for a transfer.
+func (c *Client) PostTransfer(ctx context.Context, transfer *kaldenv1.TransferRequest) *kaldenv1.TransferResult {
+	return c.PostOperation(ctx, transfer)
+}
+
+// PostOperationAsync is PostOperation without blocking, bounded by Options.Timeout.
 //
-// An error means that the transfer was not attempted and that callback will not be called. Its code
+// An error means that the operation was not attempted and that callback will not be called. Its code
 // is RESOURCE_EXHAUSTED under overload, or CANCELLED after Close. Otherwise callback is called
 // exactly once, on a goroutine of the client. Callbacks run concurrently and must not block. The
-// caller must not modify transfer before the callback runs.
-func (c *Client) PostTransferAsync(transfer *kaldenv1.TransferRequest, callback func(*kaldenv1.TransferResult)) error {
-	_, err := c.transfers.submitCall(transfer, c.options.Timeout, callback)
+// caller must not modify operation before the callback runs.
+func (c *Client) PostOperationAsync(operation kaldenv1.Operation, callback func(*kaldenv1.TransferResult)) error {
+	_, err := c.transfers.submitCall(operation, c.options.Timeout, callback)
 	return err
+}
+
+// PostTransferAsync is PostOperationAsync for a transfer.
+func (c *Client) PostTransferAsync(transfer *kaldenv1.TransferRequest, callback func(*kaldenv1.TransferResult)) error {
+	return c.PostOperationAsync(transfer, callback)
 }
 
 // PostTransfers is PostTransfer for many independent transfers. Results are in request order.
@@ -110,14 +120,14 @@ func (c *Client) isOpeningBulkStream() bool {
 
 func getContextError(ctx context.Context) error { return status.FromContextError(ctx.Err()).Err() }
 
-// NewNotAttemptedResult converts an error of PostTransferAsync to the result that PostTransfer would return.
-func NewNotAttemptedResult(transfer *kaldenv1.TransferRequest, cause error) *kaldenv1.TransferResult {
-	return buildTransferFailure(transfer, cause, false)
+// NewNotAttemptedResult converts an error of PostOperationAsync to the result that PostOperation would return.
+func NewNotAttemptedResult(operation kaldenv1.Operation, cause error) *kaldenv1.TransferResult {
+	return buildTransferFailure(operation, cause, false)
 }
 
-func buildTransferFailure(transfer *kaldenv1.TransferRequest, cause error, isAmbiguous bool) *kaldenv1.TransferResult {
+func buildTransferFailure(operation kaldenv1.Operation, cause error, isAmbiguous bool) *kaldenv1.TransferResult {
 	result := &kaldenv1.TransferResult{
-		RequestKey: transfer.GetRequestKey(),
+		RequestKey: operation.GetRequestKey(),
 		Outcome:    kaldenv1.Outcome_NOT_ATTEMPTED,
 		Message:    status.Convert(cause).Message(),
 	}
@@ -138,8 +148,8 @@ func buildTransferFailure(transfer *kaldenv1.TransferRequest, cause error, isAmb
 }
 
 type (
-	transferCall       = call[*kaldenv1.TransferRequest, *kaldenv1.TransferResult]
-	transferDispatcher = dispatcher[*kaldenv1.TransferRequest, *kaldenv1.TransferResult]
+	transferCall       = call[kaldenv1.Operation, *kaldenv1.TransferResult]
+	transferDispatcher = dispatcher[kaldenv1.Operation, *kaldenv1.TransferResult]
 )
 
 // transferProtocol is the streamProtocol of StreamTransfers.
@@ -154,14 +164,15 @@ func (p transferProtocol) getMaxPreferringCallCount() int64 {
 
 func (transferProtocol) getMethod() string { return kaldenv1.Ledger_StreamTransfers_FullMethodName }
 
-func (transferProtocol) getSize(transfer *kaldenv1.TransferRequest) int { return transfer.SizeVT() }
+func (transferProtocol) getSize(operation kaldenv1.Operation) int { return operation.SizeVT() }
 
 func (p transferProtocol) buildMessage(calls []*transferCall, firstID uint64, now time.Duration) any {
 	items := make([]kaldenv1.TransferItem, len(calls))
 	message := &kaldenv1.StreamTransfersRequest{Items: make([]*kaldenv1.TransferItem, len(calls)), IsBulk: p.isBulk}
 	for index, c := range calls {
 		item := &items[index]
-		item.ItemId, item.TimeoutMs, item.Transfer = firstID+uint64(index), c.getTimeoutMilliseconds(now), c.request
+		item.ItemId, item.TimeoutMs = firstID+uint64(index), c.getTimeoutMilliseconds(now)
+		item.SetOperation(c.request)
 		message.Items[index] = item
 	}
 	return message

@@ -167,11 +167,15 @@ func runTimed(b *testing.B, name string, execute func(b *testing.B) time.Duratio
 		for b.Loop() {
 			latencies = append(latencies, execute(b))
 		}
-		slices.Sort(latencies)
-		b.ReportMetric(0, "ns/op")
-		b.ReportMetric(1000*latencies[len(latencies)/2].Seconds(), "median-ms")
-		b.ReportMetric(1000*latencies[len(latencies)-1].Seconds(), "max-ms")
+		reportLatencies(b, latencies)
 	})
+}
+
+func reportLatencies(b *testing.B, latencies []time.Duration) {
+	slices.Sort(latencies)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(1000*latencies[len(latencies)/2].Seconds(), "median-ms")
+	b.ReportMetric(1000*latencies[len(latencies)-1].Seconds(), "max-ms")
 }
 
 func readWholeStatement(b *testing.B, through apiInterface) (total time.Duration) {
@@ -202,7 +206,7 @@ func BenchmarkCalls(b *testing.B) {
 			runTimed(b, "statement/"+through.name, func(b *testing.B) time.Duration { return readWholeStatement(b, through) })
 		}
 	}
-	for _, named := range listCalls(sealed) {
+	for _, named := range append(listCalls(sealed), listOperationCalls(b, goClient, sealed)...) {
 		for _, through := range interfaces {
 			if through.name != commandLineName || named.newCall().arguments != nil {
 				runTimed(b, named.name+"/"+through.name, func(b *testing.B) time.Duration {

@@ -73,7 +73,7 @@ func (r *run) sendRequest(request *kaldenv1.TransferRequest, done func(isCommitt
 		r.failureCount++
 		r.scheduleCallback(retryDelay, func() { r.sendRequest(request, done) })
 	}
-	err := r.PostTransferAsync(request, func(result *kaldenv1.TransferResult) {
+	err := r.PostOperationAsync(request, func(result *kaldenv1.TransferResult) {
 		r.scheduleCallback(0, func() {
 			isCommitted := result.GetOutcome() == kaldenv1.Outcome_COMMITTED
 			if isCommitted {

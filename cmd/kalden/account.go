@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -12,14 +13,15 @@ import (
 )
 
 func init() {
-	rootCommand.AddCommand(newGroupCommand("account", "Open accounts, and read balances and statements",
-		newAccountOpenCommand(), newAccountShowCommand(), newAccountBalancesCommand(), newAccountEntriesCommand()))
+	rootCommand.AddCommand(newGroupCommand("account", "Open and update accounts, and read balances and statements",
+		newAccountOpenCommand(), newAccountUpdateCommand(), newAccountShowCommand(), newAccountBalancesCommand(), newAccountEntriesCommand()))
 }
 
 func printAccount(command *cobra.Command, account *kaldenv1.Account) error {
 	return printResult(command, account, func(output io.Writer) {
-		fmt.Fprintf(output, "Account\t%s\nCurrency\t%s\nAllow negative\t%t\nBalance\t%d\nAs of\t%s\n",
-			account.Id, account.Currency, account.AllowNegative, account.Balance, formatTimestamp(account.Timestamp))
+		fmt.Fprintf(output, "Account\t%s\nCurrency\t%s\nStatus\t%s\nAllow negative\t%t\nOverdraft limit\t%d\n",
+			account.Id, account.Currency, account.Status, account.AllowNegative, account.OverdraftLimit)
+		fmt.Fprintf(output, "Balance\t%d\nHeld\t%d\nAvailable\t%d\nAs of\t%s\n", account.Balance, account.Held, account.Available, formatTimestamp(account.Timestamp))
 	})
 }
 
@@ -36,7 +38,32 @@ func newAccountOpenCommand() *cobra.Command {
 		})
 	command.Flags().StringVar(&request.Currency, "currency", "", "currency, such as EUR")
 	command.Flags().BoolVar(&request.AllowNegative, "allow-negative", false, "let the balance fall below zero")
+	command.Flags().Int64Var(&request.OverdraftLimit, "overdraft-limit", 0, "how far the balance may fall below zero, in minor units")
 	cobra.CheckErr(command.MarkFlagRequired("currency"))
+	return command
+}
+
+func newAccountUpdateCommand() *cobra.Command {
+	request := &kaldenv1.UpdateAccountRequest{}
+	command := newOperationCommand(&cobra.Command{
+		Use:     "update ID",
+		Short:   "Change the overdraft limit, or freeze, unfreeze or close an account; fails unless it commits",
+		Example: "  kalden account update alice --overdraft-limit 50000\n  kalden account update alice --status frozen --request-key court-order-17",
+		Args:    cobra.ExactArgs(1),
+	}, "account update", request, &request.RequestKey, func(command *cobra.Command, args []string) error {
+		if request.Id = args[0]; !command.Flags().Changed("overdraft-limit") {
+			request.OverdraftLimit = nil
+		}
+		return nil
+	})
+	request.OverdraftLimit = command.Flags().Int64("overdraft-limit", 0, "how far the balance may fall below zero, in minor units")
+	command.Flags().Func("status", "`STATUS`: open, debits_frozen, frozen, or closed, which is final", func(value string) error {
+		if request.Status = kaldenv1.Account_Status(kaldenv1.Account_Status_value[strings.ToUpper(strings.ReplaceAll(value, "-", "_"))]); request.Status == 0 {
+			return errors.New("expected open, debits_frozen, frozen or closed")
+		}
+		return nil
+	})
+	command.MarkFlagsOneRequired("overdraft-limit", "status")
 	return command
 }
 

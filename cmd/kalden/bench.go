@@ -58,7 +58,7 @@ func newBenchCommand() *cobra.Command {
 	addClusterFlag(command)
 	settings := benchSettings{options: workload.Options{ShouldLimitThreads: true}}
 	flags, coreCount := command.Flags(), runtime.GOMAXPROCS(0)
-	flags.StringVar(&settings.options.Workload, "workload", "mixed", "mixed, peak, uniform or hot")
+	flags.StringVar(&settings.options.Workload, "workload", "mixed", "mixed, peak, cards, uniform or hot")
 	flags.IntVar(&settings.options.AccountCount, "accounts", 1_000_000, "number of funded accounts")
 	flags.Float64Var(&settings.load.Rate, "rate", 0, "transfers per second; 0 searches for the highest rate with p99 <= 50 ms")
 	flags.DurationVar(&settings.load.Duration, "duration", 10*time.Second, "length of the measurement")

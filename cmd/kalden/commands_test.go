@@ -114,7 +114,7 @@ func TestClientCommands(t *testing.T) {
 		require.Equal(t, "695", runKaldenJSON(t, "account", "show", "alice")["balance"])
 		require.Equal(t, "1000", runKaldenJSON(t, "account", "show", "alice", "--timestamp", first["commit_timestamp"].(string))["balance"])
 		require.Regexp(t, `bank +-995\nbob +300\n`, runKalden(t, "account", "balances", "bank", "bob"))
-		require.Regexp(t, `(?s)\n2 .* -305 +695\nNext page`, runKalden(t, "account", "entries", "alice", "--descending", "--page-size", "1"))
+		require.Regexp(t, `(?s)\n2 .* -305 +695 +bob bank +""\nNext page`, runKalden(t, "account", "entries", "alice", "--descending", "--page-size", "1"))
 
 		require.Equal(t, first["transfer_id"], runKaldenJSON(t, "request", "show", "deposit")["transfer_id"])
 		require.Equal(t, "COMMITTED", runKaldenJSON(t, "request", "cancel", "deposit")["outcome"])

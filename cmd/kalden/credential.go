@@ -18,8 +18,8 @@ import (
 const credentialCopyHint = "Copy credentials.json from each gateway's directory to its server; gateways load it within a second."
 
 func init() {
-	rootCommand.AddCommand(newGroupCommand("credential", "Create, rotate, list and revoke client credentials",
-		newCredentialCreateCommand(), newCredentialRotateCommand(), newCredentialRevokeCommand(), newCredentialListCommand()))
+	rootCommand.AddCommand(newGroupCommand("credential", "Create, extend, rotate, list and revoke client credentials",
+		newCredentialCreateCommand(), newCredentialGrantCommand(), newCredentialRotateCommand(), newCredentialRevokeCommand(), newCredentialListCommand()))
 }
 
 func newCredentialCreateCommand() *cobra.Command {
@@ -27,18 +27,45 @@ func newCredentialCreateCommand() *cobra.Command {
 	layout := addDirectoryFlag(command)
 	var grant config.Grant
 	command.Flags().StringVar(&grant.Identity, "identity", "", "client identity, which owns request keys; required for a new identity with the role post (default NAME)")
-	roleNames := command.Flags().StringSlice("roles", nil, "comma-separated roles: post, read, audit, backup, monitor, admin")
+	getRoles := addRolesFlag(command)
 	command.Flags().BoolVar(&grant.UseCertificate, "certificate", false, "issue a client certificate instead of a token")
 	isNewIdentity := command.Flags().Bool("new-identity", false, "require that the identity is new, and accept it even if it resembles an existing one")
-	cobra.CheckErr(command.MarkFlagRequired("roles"))
 	command.RunE = func(command *cobra.Command, args []string) error {
 		grant.Name = args[0]
-		for _, roleName := range *roleNames {
-			grant.Roles = append(grant.Roles, config.Role(strings.TrimSpace(roleName)))
-		}
+		grant.Roles = getRoles()
 		return issueCredential(command, *layout, func(knownIdentities []string) (_ config.Grant, err error) {
 			grant.Identity, err = selectIdentity(grant, knownIdentities, *isNewIdentity)
 			return grant, err
+		})
+	}
+	return addJSONFlag(command)
+}
+
+// addRolesFlag adds the required flag --roles, and returns the function that reads it.
+func addRolesFlag(command *cobra.Command) func() []config.Role {
+	roleNames := command.Flags().StringSlice("roles", nil, fmt.Sprintf("comma-separated roles, of %v", config.AllRoles))
+	cobra.CheckErr(command.MarkFlagRequired("roles"))
+	return func() (roles []config.Role) {
+		for _, roleName := range *roleNames {
+			roles = append(roles, config.Role(strings.TrimSpace(roleName)))
+		}
+		return roles
+	}
+}
+
+func newCredentialGrantCommand() *cobra.Command {
+	command := &cobra.Command{Use: "grant NAME", Short: "Add roles to a credential, which keeps its token or certificate", Args: cobra.ExactArgs(1)}
+	layout, getRoles := addDirectoryFlag(command), addRolesFlag(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if err := layout.Update(func(directory *provision.Directory) error { return directory.GrantRoles(args[0], getRoles()) }); err != nil {
+			return err
+		}
+		grant, err := layout.ReadGrant(args[0])
+		if err != nil {
+			return err
+		}
+		return printResult(command, grant, func(output io.Writer) {
+			fmt.Fprintf(output, "%s has the roles %v.\n%s\n", grant.Name, grant.Roles, credentialCopyHint)
 		})
 	}
 	return addJSONFlag(command)

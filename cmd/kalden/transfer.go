@@ -31,26 +31,53 @@ func parsePosting(fields []string) (*kaldenv1.Posting, error) {
 	return &kaldenv1.Posting{DebitAccountId: fields[0], CreditAccountId: fields[1], Amount: amount, Currency: fields[3]}, nil
 }
 
+// parseRecordID reads the ID of a transfer or a hold.
+func parseRecordID(field, text string) (uint64, error) {
+	id, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%s=%q must be the decimal ID in the result of a committed request; `kalden request show KEY` prints it", field, text)
+	}
+	return id, nil
+}
+
+const (
+	referenceUsage = "up to 140 characters; permanent, so not for personal data"
+	forceUsage     = "skip the check of funds; needs the role force"
+)
+
+// newOperationCommand makes command post operation once parseArguments has completed it, and fail unless it
+// commits. requestKey points into operation, and operationName is for error messages.
+func newOperationCommand(command *cobra.Command, operationName string, operation kaldenv1.Operation, requestKey *string,
+	parseArguments func(command *cobra.Command, args []string) error,
+) *cobra.Command {
+	command.Flags().StringVar(requestKey, "request-key", "", "idempotency key; a command that is repeated with the same one takes effect once (default: random)")
+	return newClientCommand(command, func(command *cobra.Command, args []string, cluster *client.Client) error {
+		if err := parseArguments(command, args); err != nil {
+			return err
+		}
+		if !command.Flags().Changed("request-key") {
+			*requestKey = rand.Text()
+		}
+		result := cluster.PostOperation(command.Context(), operation)
+		return errors.Join(printTransferResult(command, result), checkCommitted(operationName, result))
+	})
+}
+
 func newTransferCommand() *cobra.Command {
 	request := &kaldenv1.TransferRequest{}
-	command := newClientCommand(&cobra.Command{
+	command := newOperationCommand(&cobra.Command{
 		Use:   "transfer [DEBIT_ACCOUNT CREDIT_ACCOUNT AMOUNT CURRENCY]",
 		Short: "Post a transfer; fails unless it commits",
 		Example: `  kalden transfer alice bob 1250 EUR --request-key invoice-17
   kalden transfer --posting alice,bob,1200,EUR --posting alice,fees,50,EUR`,
-	}, func(command *cobra.Command, args []string, cluster *client.Client) error {
-		if len(args) > 0 || len(request.Postings) == 0 {
-			posting, err := parsePosting(args)
-			if err != nil {
-				return err
-			}
-			request.Postings = append([]*kaldenv1.Posting{posting}, request.Postings...)
+		Args: cobra.ArbitraryArgs,
+	}, "transfer", request, &request.RequestKey, func(_ *cobra.Command, args []string) error {
+		if len(args) == 0 && len(request.Postings) > 0 {
+			return nil
 		}
-		if !command.Flags().Changed("request-key") {
-			request.RequestKey = rand.Text()
-		}
-		result := cluster.PostTransfer(command.Context(), request)
-		return errors.Join(printTransferResult(command, result), checkCommitted(result))
+		posting, err := parsePosting(args)
+		request.Postings = append([]*kaldenv1.Posting{posting}, request.Postings...)
+		return err
 	})
 	flags := command.Flags()
 	flags.Func("posting", "a further posting as `DEBIT,CREDIT,AMOUNT,CURRENCY` (repeatable)", func(value string) error {
@@ -58,26 +85,67 @@ func newTransferCommand() *cobra.Command {
 		request.Postings = append(request.Postings, posting)
 		return err
 	})
-	flags.StringVar(&request.RequestKey, "request-key", "", "idempotency key; repeating a command with the same one moves money once (default: random)")
 	flags.StringVar(&request.ValueDate, "value-date", "", "value date as YYYY-MM-DD")
-	flags.StringVar(&request.Reference, "reference", "", "up to 140 characters; permanent, so not for personal data")
+	flags.StringVar(&request.Reference, "reference", "", referenceUsage)
+	flags.BoolVar(&request.Force, "force", false, forceUsage)
+	flags.StringVar(&request.OriginalTime, "original-time", "", "when another ledger posted the transfer, as an RFC 3339 `TIME`; needs the role import")
+	command.AddCommand(newTransferReverseCommand(), newTransferShowCommand())
 	return command
 }
 
-// checkCommitted says that no money moved only if the request key has a final outcome.
-func checkCommitted(result *kaldenv1.TransferResult) error {
+func newTransferReverseCommand() *cobra.Command {
+	request := &kaldenv1.ReverseTransferRequest{}
+	command := newOperationCommand(&cobra.Command{Use: "reverse TRANSFER_ID", Short: "Reverse a whole transfer or capture; fails unless it commits", Args: cobra.ExactArgs(1)},
+		"reversal", request, &request.RequestKey, func(_ *cobra.Command, args []string) (err error) {
+			request.TransferId, err = parseRecordID("transfer_id", args[0])
+			return err
+		})
+	command.Flags().StringVar(&request.Reference, "reference", "", referenceUsage)
+	command.Flags().BoolVar(&request.Force, "force", false, forceUsage)
+	return command
+}
+
+func newTransferShowCommand() *cobra.Command {
+	return newClientCommand(&cobra.Command{Use: "show TRANSFER_ID", Short: "Show a committed transfer, capture or reversal", Args: cobra.ExactArgs(1)},
+		func(command *cobra.Command, args []string, cluster *client.Client) error {
+			transferID, err := parseRecordID("transfer_id", args[0])
+			if err != nil {
+				return err
+			}
+			transfer, err := cluster.Ledger.GetTransfer(command.Context(), &kaldenv1.GetTransferRequest{TransferId: transferID})
+			if err != nil {
+				return err
+			}
+			return printResult(command, transfer, func(output io.Writer) {
+				fmt.Fprintf(output, "Transfer ID\t%d\nCommitted\t%s\nIdentity\t%s\n", transfer.TransferId, transfer.CommitTime, transfer.Identity)
+				for _, posting := range transfer.Postings {
+					fmt.Fprintf(output, "Posting\t%d %s from %s to %s\n", posting.Amount, posting.Currency, posting.DebitAccountId, posting.CreditAccountId)
+				}
+				fmt.Fprintf(output, "Reference\t%q\n", transfer.Reference)
+				printIfSet(output, "Value date", transfer.ValueDate)
+				printIfSet(output, "Original time", transfer.OriginalTime)
+				printIfSet(output, "Forced", transfer.Force)
+				printIfSet(output, "Captures hold", transfer.HoldId)
+				printIfSet(output, "Reverses", transfer.Reverses)
+				printIfSet(output, "Reversed by", transfer.ReversedBy)
+			})
+		})
+}
+
+// checkCommitted says that the operation had no effect only if the request key has a final outcome.
+func checkCommitted(operationName string, result *kaldenv1.TransferResult) error {
 	cause := fmt.Sprintf("outcome=%s reason=%s: %s", result.Outcome, result.Reason, result.Message)
 	switch {
 	case result.Outcome == kaldenv1.Outcome_COMMITTED:
 		return nil
 	case result.IsFinal:
-		return fmt.Errorf("the transfer did not commit: %s", cause)
+		return fmt.Errorf("the %s did not commit: %s", operationName, cause)
 	case result.Reason == kaldenv1.Reason_REQUEST_KEY_REUSED:
-		return fmt.Errorf("the request key belongs to another transfer, with original_outcome=%s: %s", result.OriginalOutcome, cause)
+		return fmt.Errorf("the request key belongs to another request, with original_outcome=%s: %s", result.OriginalOutcome, cause)
 	case result.Outcome == kaldenv1.Outcome_INVALID:
-		return fmt.Errorf("correct the transfer, and keep its request key: %s", cause)
+		return fmt.Errorf("correct the %s, and keep its request key: %s", operationName, cause)
 	}
-	return fmt.Errorf("the transfer may have committed: repeat it with --request-key=%q, or use `kalden request` with that key: %s", result.RequestKey, cause)
+	return fmt.Errorf("the %s may have committed: repeat it with --request-key=%q, or use `kalden request` with that key: %s", operationName, result.RequestKey, cause)
 }
 
 func printTransferResult(command *cobra.Command, result *kaldenv1.TransferResult) error {

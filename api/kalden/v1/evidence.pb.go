@@ -393,7 +393,8 @@ type SealedRecord struct {
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// The log entry. The remaining fields are decoded from it.
 	Leaf []byte `protobuf:"bytes,2,opt,name=leaf,proto3" json:"leaf,omitempty"`
-	// "transfer", "account_opening" or "key_change".
+	// "transfer", which includes captures and reversals, "account_opening", "account_update", "hold", "hold_void",
+	// "hold_expiry" or "key_change". Only a transfer moves money, and has postings.
 	Type            string     `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
 	TransferId      uint64     `protobuf:"varint,4,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	CommitTimestamp uint64     `protobuf:"varint,5,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
@@ -405,6 +406,16 @@ type SealedRecord struct {
 	Reference       string     `protobuf:"bytes,11,opt,name=reference,proto3" json:"reference,omitempty"`
 	// Set for an account opening.
 	Account *OpenAccountRequest `protobuf:"bytes,12,opt,name=account,proto3" json:"account,omitempty"`
+	// As in Transfer.
+	Force        bool   `protobuf:"varint,13,opt,name=force,proto3" json:"force,omitempty"`
+	OriginalTime string `protobuf:"bytes,14,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
+	Reverses     uint64 `protobuf:"varint,15,opt,name=reverses,proto3" json:"reverses,omitempty"`
+	// Set for a hold, without a request key.
+	Hold *CreateHoldRequest `protobuf:"bytes,16,opt,name=hold,proto3" json:"hold,omitempty"`
+	// Set for a capture, a void and an expiry.
+	HoldChange *HoldChange `protobuf:"bytes,17,opt,name=hold_change,json=holdChange,proto3" json:"hold_change,omitempty"`
+	// Set for an account update, without a request key.
+	Update *UpdateAccountRequest `protobuf:"bytes,18,opt,name=update,proto3" json:"update,omitempty"`
 	// Set by the feed: resumes after this record.
 	Cursor string `protobuf:"bytes,30,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Set by the feed: commit_timestamp in RFC 3339, in UTC with nine fractional digits.
@@ -527,6 +538,48 @@ func (x *SealedRecord) GetAccount() *OpenAccountRequest {
 	return nil
 }
 
+func (x *SealedRecord) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *SealedRecord) GetOriginalTime() string {
+	if x != nil {
+		return x.OriginalTime
+	}
+	return ""
+}
+
+func (x *SealedRecord) GetReverses() uint64 {
+	if x != nil {
+		return x.Reverses
+	}
+	return 0
+}
+
+func (x *SealedRecord) GetHold() *CreateHoldRequest {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+func (x *SealedRecord) GetHoldChange() *HoldChange {
+	if x != nil {
+		return x.HoldChange
+	}
+	return nil
+}
+
+func (x *SealedRecord) GetUpdate() *UpdateAccountRequest {
+	if x != nil {
+		return x.Update
+	}
+	return nil
+}
+
 func (x *SealedRecord) GetCursor() string {
 	if x != nil {
 		return x.Cursor
@@ -539,6 +592,85 @@ func (x *SealedRecord) GetCommitTime() string {
 		return x.CommitTime
 	}
 	return ""
+}
+
+type HoldChange struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	HoldId         uint64                 `protobuf:"varint,1,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	DebitAccountId string                 `protobuf:"bytes,2,opt,name=debit_account_id,json=debitAccountId,proto3" json:"debit_account_id,omitempty"`
+	// By how much the held amount of the debit account falls.
+	ReleasedAmount int64 `protobuf:"varint,3,opt,name=released_amount,json=releasedAmount,proto3" json:"released_amount,omitempty"`
+	// What stays held; 0 closes the hold.
+	RemainingAmount int64 `protobuf:"varint,4,opt,name=remaining_amount,json=remainingAmount,proto3" json:"remaining_amount,omitempty"`
+	// The sum of the hold's captures, including this record.
+	CapturedAmount int64 `protobuf:"varint,5,opt,name=captured_amount,json=capturedAmount,proto3" json:"captured_amount,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HoldChange) Reset() {
+	*x = HoldChange{}
+	mi := &file_kalden_v1_evidence_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldChange) ProtoMessage() {}
+
+func (x *HoldChange) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_evidence_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldChange.ProtoReflect.Descriptor instead.
+func (*HoldChange) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HoldChange) GetHoldId() uint64 {
+	if x != nil {
+		return x.HoldId
+	}
+	return 0
+}
+
+func (x *HoldChange) GetDebitAccountId() string {
+	if x != nil {
+		return x.DebitAccountId
+	}
+	return ""
+}
+
+func (x *HoldChange) GetReleasedAmount() int64 {
+	if x != nil {
+		return x.ReleasedAmount
+	}
+	return 0
+}
+
+func (x *HoldChange) GetRemainingAmount() int64 {
+	if x != nil {
+		return x.RemainingAmount
+	}
+	return 0
+}
+
+func (x *HoldChange) GetCapturedAmount() int64 {
+	if x != nil {
+		return x.CapturedAmount
+	}
+	return 0
 }
 
 type ListSealedRecordsResponse struct {
@@ -556,7 +688,7 @@ type ListSealedRecordsResponse struct {
 
 func (x *ListSealedRecordsResponse) Reset() {
 	*x = ListSealedRecordsResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[8]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +700,7 @@ func (x *ListSealedRecordsResponse) String() string {
 func (*ListSealedRecordsResponse) ProtoMessage() {}
 
 func (x *ListSealedRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[8]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +713,7 @@ func (x *ListSealedRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSealedRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListSealedRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{8}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListSealedRecordsResponse) GetRecords() []*SealedRecord {
@@ -621,7 +753,7 @@ type GetSigningKeyRequest struct {
 
 func (x *GetSigningKeyRequest) Reset() {
 	*x = GetSigningKeyRequest{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[9]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +765,7 @@ func (x *GetSigningKeyRequest) String() string {
 func (*GetSigningKeyRequest) ProtoMessage() {}
 
 func (x *GetSigningKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[9]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +778,7 @@ func (x *GetSigningKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSigningKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetSigningKeyRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{9}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetSigningKeyRequest) GetKeyId() string {
@@ -672,7 +804,7 @@ type SigningKey struct {
 
 func (x *SigningKey) Reset() {
 	*x = SigningKey{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[10]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +816,7 @@ func (x *SigningKey) String() string {
 func (*SigningKey) ProtoMessage() {}
 
 func (x *SigningKey) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[10]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +829,7 @@ func (x *SigningKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningKey.ProtoReflect.Descriptor instead.
 func (*SigningKey) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{10}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SigningKey) GetKeyId() string {
@@ -745,7 +877,7 @@ type RevokeSigningKeyRequest struct {
 
 func (x *RevokeSigningKeyRequest) Reset() {
 	*x = RevokeSigningKeyRequest{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[11]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +889,7 @@ func (x *RevokeSigningKeyRequest) String() string {
 func (*RevokeSigningKeyRequest) ProtoMessage() {}
 
 func (x *RevokeSigningKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[11]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +902,7 @@ func (x *RevokeSigningKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeSigningKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeSigningKeyRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{11}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RevokeSigningKeyRequest) GetRevocation() []byte {
@@ -792,7 +924,7 @@ type RevokeSigningKeyResponse struct {
 
 func (x *RevokeSigningKeyResponse) Reset() {
 	*x = RevokeSigningKeyResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[12]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +936,7 @@ func (x *RevokeSigningKeyResponse) String() string {
 func (*RevokeSigningKeyResponse) ProtoMessage() {}
 
 func (x *RevokeSigningKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[12]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +949,7 @@ func (x *RevokeSigningKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeSigningKeyResponse.ProtoReflect.Descriptor instead.
 func (*RevokeSigningKeyResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{12}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RevokeSigningKeyResponse) GetKeyId() string {
@@ -856,7 +988,7 @@ type AuditScanRequest struct {
 
 func (x *AuditScanRequest) Reset() {
 	*x = AuditScanRequest{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[13]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1000,7 @@ func (x *AuditScanRequest) String() string {
 func (*AuditScanRequest) ProtoMessage() {}
 
 func (x *AuditScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[13]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1013,7 @@ func (x *AuditScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditScanRequest.ProtoReflect.Descriptor instead.
 func (*AuditScanRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{13}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditScanRequest) GetTimestamp() uint64 {
@@ -913,20 +1045,23 @@ func (x *AuditScanRequest) GetSegmentIndex() uint32 {
 }
 
 type AuditAccount struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Currency      string                 `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
-	AllowNegative bool                   `protobuf:"varint,3,opt,name=allow_negative,json=allowNegative,proto3" json:"allow_negative,omitempty"`
-	OpenTimestamp uint64                 `protobuf:"varint,4,opt,name=open_timestamp,json=openTimestamp,proto3" json:"open_timestamp,omitempty"`
-	Balance       int64                  `protobuf:"varint,5,opt,name=balance,proto3" json:"balance,omitempty"`
-	EntryCount    uint64                 `protobuf:"varint,6,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Currency       string                 `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
+	AllowNegative  bool                   `protobuf:"varint,3,opt,name=allow_negative,json=allowNegative,proto3" json:"allow_negative,omitempty"`
+	OpenTimestamp  uint64                 `protobuf:"varint,4,opt,name=open_timestamp,json=openTimestamp,proto3" json:"open_timestamp,omitempty"`
+	Balance        int64                  `protobuf:"varint,5,opt,name=balance,proto3" json:"balance,omitempty"`
+	EntryCount     uint64                 `protobuf:"varint,6,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	OverdraftLimit int64                  `protobuf:"varint,7,opt,name=overdraft_limit,json=overdraftLimit,proto3" json:"overdraft_limit,omitempty"`
+	Status         Account_Status         `protobuf:"varint,8,opt,name=status,proto3,enum=kalden.v1.Account_Status" json:"status,omitempty"`
+	Held           int64                  `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AuditAccount) Reset() {
 	*x = AuditAccount{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[14]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1073,7 @@ func (x *AuditAccount) String() string {
 func (*AuditAccount) ProtoMessage() {}
 
 func (x *AuditAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[14]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1086,7 @@ func (x *AuditAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditAccount.ProtoReflect.Descriptor instead.
 func (*AuditAccount) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{14}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditAccount) GetId() string {
@@ -996,6 +1131,27 @@ func (x *AuditAccount) GetEntryCount() uint64 {
 	return 0
 }
 
+func (x *AuditAccount) GetOverdraftLimit() int64 {
+	if x != nil {
+		return x.OverdraftLimit
+	}
+	return 0
+}
+
+func (x *AuditAccount) GetStatus() Account_Status {
+	if x != nil {
+		return x.Status
+	}
+	return Account_STATUS_UNSPECIFIED
+}
+
+func (x *AuditAccount) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
 type ScanAccountsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Accounts []*AuditAccount        `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
@@ -1007,7 +1163,7 @@ type ScanAccountsResponse struct {
 
 func (x *ScanAccountsResponse) Reset() {
 	*x = ScanAccountsResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[15]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1175,7 @@ func (x *ScanAccountsResponse) String() string {
 func (*ScanAccountsResponse) ProtoMessage() {}
 
 func (x *ScanAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[15]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1188,7 @@ func (x *ScanAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ScanAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{15}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanAccountsResponse) GetAccounts() []*AuditAccount {
@@ -1063,7 +1219,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[16]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1231,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[16]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1244,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{16}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AuditEntry) GetAccountId() string {
@@ -1144,7 +1300,7 @@ type ScanEntriesResponse struct {
 
 func (x *ScanEntriesResponse) Reset() {
 	*x = ScanEntriesResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[17]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1312,7 @@ func (x *ScanEntriesResponse) String() string {
 func (*ScanEntriesResponse) ProtoMessage() {}
 
 func (x *ScanEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[17]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1325,7 @@ func (x *ScanEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ScanEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{17}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanEntriesResponse) GetEntries() []*AuditEntry {
@@ -1180,6 +1336,165 @@ func (x *ScanEntriesResponse) GetEntries() []*AuditEntry {
 }
 
 func (x *ScanEntriesResponse) GetNextPageToken() []byte {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return nil
+}
+
+// The row of a hold, or of a reversed transfer.
+type AuditCell struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of the hold or of the reversed transfer.
+	RecordId uint64 `protobuf:"varint,1,opt,name=record_id,json=recordId,proto3" json:"record_id,omitempty"`
+	// 0 for a reversed transfer.
+	ExpireTimestamp uint64 `protobuf:"varint,2,opt,name=expire_timestamp,json=expireTimestamp,proto3" json:"expire_timestamp,omitempty"`
+	// The record that wrote this version. It may have committed after the snapshot.
+	TransferId      uint64 `protobuf:"varint,3,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	CommitTimestamp uint64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	// The remaining fields are those of a hold.
+	State           Hold_State `protobuf:"varint,5,opt,name=state,proto3,enum=kalden.v1.Hold_State" json:"state,omitempty"`
+	RemainingAmount int64      `protobuf:"varint,6,opt,name=remaining_amount,json=remainingAmount,proto3" json:"remaining_amount,omitempty"`
+	CapturedAmount  int64      `protobuf:"varint,7,opt,name=captured_amount,json=capturedAmount,proto3" json:"captured_amount,omitempty"`
+	// Empty unless the hold is pending.
+	DebitAccountId string `protobuf:"bytes,8,opt,name=debit_account_id,json=debitAccountId,proto3" json:"debit_account_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AuditCell) Reset() {
+	*x = AuditCell{}
+	mi := &file_kalden_v1_evidence_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditCell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditCell) ProtoMessage() {}
+
+func (x *AuditCell) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_evidence_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditCell.ProtoReflect.Descriptor instead.
+func (*AuditCell) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *AuditCell) GetRecordId() uint64 {
+	if x != nil {
+		return x.RecordId
+	}
+	return 0
+}
+
+func (x *AuditCell) GetExpireTimestamp() uint64 {
+	if x != nil {
+		return x.ExpireTimestamp
+	}
+	return 0
+}
+
+func (x *AuditCell) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *AuditCell) GetCommitTimestamp() uint64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *AuditCell) GetState() Hold_State {
+	if x != nil {
+		return x.State
+	}
+	return Hold_STATE_UNSPECIFIED
+}
+
+func (x *AuditCell) GetRemainingAmount() int64 {
+	if x != nil {
+		return x.RemainingAmount
+	}
+	return 0
+}
+
+func (x *AuditCell) GetCapturedAmount() int64 {
+	if x != nil {
+		return x.CapturedAmount
+	}
+	return 0
+}
+
+func (x *AuditCell) GetDebitAccountId() string {
+	if x != nil {
+		return x.DebitAccountId
+	}
+	return ""
+}
+
+type ScanCellsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cells []*AuditCell           `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
+	// Empty after the last page. Earlier pages may have no cells.
+	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanCellsResponse) Reset() {
+	*x = ScanCellsResponse{}
+	mi := &file_kalden_v1_evidence_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanCellsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanCellsResponse) ProtoMessage() {}
+
+func (x *ScanCellsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_evidence_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanCellsResponse.ProtoReflect.Descriptor instead.
+func (*ScanCellsResponse) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ScanCellsResponse) GetCells() []*AuditCell {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *ScanCellsResponse) GetNextPageToken() []byte {
 	if x != nil {
 		return x.NextPageToken
 	}
@@ -1205,7 +1520,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[18]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1532,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[18]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1545,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{18}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AuditRequest) GetRequestDigest() []byte {
@@ -1286,7 +1601,7 @@ type ScanRequestsResponse struct {
 
 func (x *ScanRequestsResponse) Reset() {
 	*x = ScanRequestsResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[19]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1613,7 @@ func (x *ScanRequestsResponse) String() string {
 func (*ScanRequestsResponse) ProtoMessage() {}
 
 func (x *ScanRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[19]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1626,7 @@ func (x *ScanRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ScanRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{19}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanRequestsResponse) GetRequests() []*AuditRequest {
@@ -1338,7 +1653,7 @@ type ComputeChecksumsRequest struct {
 
 func (x *ComputeChecksumsRequest) Reset() {
 	*x = ComputeChecksumsRequest{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[20]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1665,7 @@ func (x *ComputeChecksumsRequest) String() string {
 func (*ComputeChecksumsRequest) ProtoMessage() {}
 
 func (x *ComputeChecksumsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[20]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1678,7 @@ func (x *ComputeChecksumsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumsRequest.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumsRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{20}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ComputeChecksumsRequest) GetPageToken() []byte {
@@ -1384,7 +1699,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[21]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1711,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[21]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1724,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{21}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaChecksum) GetAddress() string {
@@ -1436,7 +1751,7 @@ type RangeChecksums struct {
 
 func (x *RangeChecksums) Reset() {
 	*x = RangeChecksums{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[22]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1763,7 @@ func (x *RangeChecksums) String() string {
 func (*RangeChecksums) ProtoMessage() {}
 
 func (x *RangeChecksums) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[22]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1776,7 @@ func (x *RangeChecksums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeChecksums.ProtoReflect.Descriptor instead.
 func (*RangeChecksums) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{22}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RangeChecksums) GetRangeId() uint64 {
@@ -1490,7 +1805,7 @@ type ComputeChecksumsResponse struct {
 
 func (x *ComputeChecksumsResponse) Reset() {
 	*x = ComputeChecksumsResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[23]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1817,7 @@ func (x *ComputeChecksumsResponse) String() string {
 func (*ComputeChecksumsResponse) ProtoMessage() {}
 
 func (x *ComputeChecksumsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[23]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1830,7 @@ func (x *ComputeChecksumsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumsResponse.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{23}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ComputeChecksumsResponse) GetRanges() []*RangeChecksums {
@@ -1561,7 +1876,7 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1f\n" +
 	"\vleaves_only\x18\x03 \x01(\bR\n" +
 	"leavesOnly\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xcd\x03\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xc7\x05\n" +
 	"\fSealedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04leaf\x18\x02 \x01(\fR\x04leaf\x12\x12\n" +
@@ -1577,10 +1892,24 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"value_date\x18\n" +
 	" \x01(\tR\tvalueDate\x12\x1c\n" +
 	"\treference\x18\v \x01(\tR\treference\x127\n" +
-	"\aaccount\x18\f \x01(\v2\x1d.kalden.v1.OpenAccountRequestR\aaccount\x12\x16\n" +
+	"\aaccount\x18\f \x01(\v2\x1d.kalden.v1.OpenAccountRequestR\aaccount\x12\x14\n" +
+	"\x05force\x18\r \x01(\bR\x05force\x12#\n" +
+	"\roriginal_time\x18\x0e \x01(\tR\foriginalTime\x12\x1a\n" +
+	"\breverses\x18\x0f \x01(\x04R\breverses\x120\n" +
+	"\x04hold\x18\x10 \x01(\v2\x1c.kalden.v1.CreateHoldRequestR\x04hold\x126\n" +
+	"\vhold_change\x18\x11 \x01(\v2\x15.kalden.v1.HoldChangeR\n" +
+	"holdChange\x127\n" +
+	"\x06update\x18\x12 \x01(\v2\x1f.kalden.v1.UpdateAccountRequestR\x06update\x12\x16\n" +
 	"\x06cursor\x18\x1e \x01(\tR\x06cursor\x12\x1f\n" +
 	"\vcommit_time\x18\x1f \x01(\tR\n" +
-	"commitTime\"\xcb\x01\n" +
+	"commitTime\"\xcc\x01\n" +
+	"\n" +
+	"HoldChange\x12\x17\n" +
+	"\ahold_id\x18\x01 \x01(\x04R\x06holdId\x12(\n" +
+	"\x10debit_account_id\x18\x02 \x01(\tR\x0edebitAccountId\x12'\n" +
+	"\x0freleased_amount\x18\x03 \x01(\x03R\x0ereleasedAmount\x12)\n" +
+	"\x10remaining_amount\x18\x04 \x01(\x03R\x0fremainingAmount\x12'\n" +
+	"\x0fcaptured_amount\x18\x05 \x01(\x03R\x0ecapturedAmount\"\xcb\x01\n" +
 	"\x19ListSealedRecordsResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.kalden.v1.SealedRecordR\arecords\x12\x1d\n" +
 	"\n" +
@@ -1614,7 +1943,7 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\x12#\n" +
 	"\rsegment_count\x18\x03 \x01(\rR\fsegmentCount\x12#\n" +
-	"\rsegment_index\x18\x04 \x01(\rR\fsegmentIndex\"\xc3\x01\n" +
+	"\rsegment_index\x18\x04 \x01(\rR\fsegmentIndex\"\xb3\x02\n" +
 	"\fAuditAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12%\n" +
@@ -1622,7 +1951,10 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\x0eopen_timestamp\x18\x04 \x01(\x04R\ropenTimestamp\x12\x18\n" +
 	"\abalance\x18\x05 \x01(\x03R\abalance\x12\x1f\n" +
 	"\ventry_count\x18\x06 \x01(\x04R\n" +
-	"entryCount\"s\n" +
+	"entryCount\x12'\n" +
+	"\x0foverdraft_limit\x18\a \x01(\x03R\x0eoverdraftLimit\x121\n" +
+	"\x06status\x18\b \x01(\x0e2\x19.kalden.v1.Account.StatusR\x06status\x12\x12\n" +
+	"\x04held\x18\t \x01(\x03R\x04held\"s\n" +
 	"\x14ScanAccountsResponse\x123\n" +
 	"\baccounts\x18\x01 \x03(\v2\x17.kalden.v1.AuditAccountR\baccounts\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xd2\x01\n" +
@@ -1638,6 +1970,19 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\abalance\x18\x06 \x01(\x03R\abalance\"n\n" +
 	"\x13ScanEntriesResponse\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.kalden.v1.AuditEntryR\aentries\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xca\x02\n" +
+	"\tAuditCell\x12\x1b\n" +
+	"\trecord_id\x18\x01 \x01(\x04R\brecordId\x12)\n" +
+	"\x10expire_timestamp\x18\x02 \x01(\x04R\x0fexpireTimestamp\x12\x1f\n" +
+	"\vtransfer_id\x18\x03 \x01(\x04R\n" +
+	"transferId\x12)\n" +
+	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\x12+\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x15.kalden.v1.Hold.StateR\x05state\x12)\n" +
+	"\x10remaining_amount\x18\x06 \x01(\x03R\x0fremainingAmount\x12'\n" +
+	"\x0fcaptured_amount\x18\a \x01(\x03R\x0ecapturedAmount\x12(\n" +
+	"\x10debit_account_id\x18\b \x01(\tR\x0edebitAccountId\"g\n" +
+	"\x11ScanCellsResponse\x12*\n" +
+	"\x05cells\x18\x01 \x03(\v2\x14.kalden.v1.AuditCellR\x05cells\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xe9\x01\n" +
 	"\fAuditRequest\x12%\n" +
 	"\x0erequest_digest\x18\x01 \x01(\fR\rrequestDigest\x12\x1f\n" +
@@ -1661,7 +2006,8 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\x1a.kalden.v1.ReplicaChecksumR\breplicas\"u\n" +
 	"\x18ComputeChecksumsResponse\x121\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x19.kalden.v1.RangeChecksumsR\x06ranges\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken2\xe4\t\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken2\xc5\n" +
+	"\n" +
 	"\bEvidence\x12e\n" +
 	"\rGetCheckpoint\x12\x1f.kalden.v1.GetCheckpointRequest\x1a\x1b.kalden.v1.SignedCheckpoint\"\x16\x82\xd3\xe4\x93\x02\x10\x12\x0e/v1/checkpoint\x12}\n" +
 	"\x13GetConsistencyProof\x12%.kalden.v1.GetConsistencyProofRequest\x1a\x1b.kalden.v1.ConsistencyProof\"\"\x82\xd3\xe4\x93\x02\x1c\x12\x1a/v1/checkpoint/consistency\x12s\n" +
@@ -1673,7 +2019,8 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\fScanAccounts\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanAccountsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14\x12\x12/v1/audit/accounts\x12e\n" +
 	"\vScanEntries\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1e.kalden.v1.ScanEntriesResponse\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/audit/entries\x12h\n" +
 	"\fScanRequests\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanRequestsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14\x12\x12/v1/audit/requests\x12s\n" +
-	"\x11ScanRequestCopies\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanRequestsResponse\" \x82\xd3\xe4\x93\x02\x1a\x12\x18/v1/audit/request-copies\x12{\n" +
+	"\x11ScanRequestCopies\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanRequestsResponse\" \x82\xd3\xe4\x93\x02\x1a\x12\x18/v1/audit/request-copies\x12_\n" +
+	"\tScanCells\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1c.kalden.v1.ScanCellsResponse\"\x17\x82\xd3\xe4\x93\x02\x11\x12\x0f/v1/audit/cells\x12{\n" +
 	"\x10ComputeChecksums\x12\".kalden.v1.ComputeChecksumsRequest\x1a#.kalden.v1.ComputeChecksumsResponse\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/audit/checksumsB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
@@ -1688,7 +2035,7 @@ func file_kalden_v1_evidence_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_evidence_proto_rawDescData
 }
 
-var file_kalden_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_kalden_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_kalden_v1_evidence_proto_goTypes = []any{
 	(*GetCheckpointRequest)(nil),       // 0: kalden.v1.GetCheckpointRequest
 	(*SignedCheckpoint)(nil),           // 1: kalden.v1.SignedCheckpoint
@@ -1698,64 +2045,79 @@ var file_kalden_v1_evidence_proto_goTypes = []any{
 	(*TransferReceipt)(nil),            // 5: kalden.v1.TransferReceipt
 	(*ListSealedRecordsRequest)(nil),   // 6: kalden.v1.ListSealedRecordsRequest
 	(*SealedRecord)(nil),               // 7: kalden.v1.SealedRecord
-	(*ListSealedRecordsResponse)(nil),  // 8: kalden.v1.ListSealedRecordsResponse
-	(*GetSigningKeyRequest)(nil),       // 9: kalden.v1.GetSigningKeyRequest
-	(*SigningKey)(nil),                 // 10: kalden.v1.SigningKey
-	(*RevokeSigningKeyRequest)(nil),    // 11: kalden.v1.RevokeSigningKeyRequest
-	(*RevokeSigningKeyResponse)(nil),   // 12: kalden.v1.RevokeSigningKeyResponse
-	(*AuditScanRequest)(nil),           // 13: kalden.v1.AuditScanRequest
-	(*AuditAccount)(nil),               // 14: kalden.v1.AuditAccount
-	(*ScanAccountsResponse)(nil),       // 15: kalden.v1.ScanAccountsResponse
-	(*AuditEntry)(nil),                 // 16: kalden.v1.AuditEntry
-	(*ScanEntriesResponse)(nil),        // 17: kalden.v1.ScanEntriesResponse
-	(*AuditRequest)(nil),               // 18: kalden.v1.AuditRequest
-	(*ScanRequestsResponse)(nil),       // 19: kalden.v1.ScanRequestsResponse
-	(*ComputeChecksumsRequest)(nil),    // 20: kalden.v1.ComputeChecksumsRequest
-	(*ReplicaChecksum)(nil),            // 21: kalden.v1.ReplicaChecksum
-	(*RangeChecksums)(nil),             // 22: kalden.v1.RangeChecksums
-	(*ComputeChecksumsResponse)(nil),   // 23: kalden.v1.ComputeChecksumsResponse
-	(*Posting)(nil),                    // 24: kalden.v1.Posting
-	(*OpenAccountRequest)(nil),         // 25: kalden.v1.OpenAccountRequest
-	(Outcome)(0),                       // 26: kalden.v1.Outcome
+	(*HoldChange)(nil),                 // 8: kalden.v1.HoldChange
+	(*ListSealedRecordsResponse)(nil),  // 9: kalden.v1.ListSealedRecordsResponse
+	(*GetSigningKeyRequest)(nil),       // 10: kalden.v1.GetSigningKeyRequest
+	(*SigningKey)(nil),                 // 11: kalden.v1.SigningKey
+	(*RevokeSigningKeyRequest)(nil),    // 12: kalden.v1.RevokeSigningKeyRequest
+	(*RevokeSigningKeyResponse)(nil),   // 13: kalden.v1.RevokeSigningKeyResponse
+	(*AuditScanRequest)(nil),           // 14: kalden.v1.AuditScanRequest
+	(*AuditAccount)(nil),               // 15: kalden.v1.AuditAccount
+	(*ScanAccountsResponse)(nil),       // 16: kalden.v1.ScanAccountsResponse
+	(*AuditEntry)(nil),                 // 17: kalden.v1.AuditEntry
+	(*ScanEntriesResponse)(nil),        // 18: kalden.v1.ScanEntriesResponse
+	(*AuditCell)(nil),                  // 19: kalden.v1.AuditCell
+	(*ScanCellsResponse)(nil),          // 20: kalden.v1.ScanCellsResponse
+	(*AuditRequest)(nil),               // 21: kalden.v1.AuditRequest
+	(*ScanRequestsResponse)(nil),       // 22: kalden.v1.ScanRequestsResponse
+	(*ComputeChecksumsRequest)(nil),    // 23: kalden.v1.ComputeChecksumsRequest
+	(*ReplicaChecksum)(nil),            // 24: kalden.v1.ReplicaChecksum
+	(*RangeChecksums)(nil),             // 25: kalden.v1.RangeChecksums
+	(*ComputeChecksumsResponse)(nil),   // 26: kalden.v1.ComputeChecksumsResponse
+	(*Posting)(nil),                    // 27: kalden.v1.Posting
+	(*OpenAccountRequest)(nil),         // 28: kalden.v1.OpenAccountRequest
+	(*CreateHoldRequest)(nil),          // 29: kalden.v1.CreateHoldRequest
+	(*UpdateAccountRequest)(nil),       // 30: kalden.v1.UpdateAccountRequest
+	(Account_Status)(0),                // 31: kalden.v1.Account.Status
+	(Hold_State)(0),                    // 32: kalden.v1.Hold.State
+	(Outcome)(0),                       // 33: kalden.v1.Outcome
 }
 var file_kalden_v1_evidence_proto_depIdxs = []int32{
-	24, // 0: kalden.v1.SealedRecord.postings:type_name -> kalden.v1.Posting
-	25, // 1: kalden.v1.SealedRecord.account:type_name -> kalden.v1.OpenAccountRequest
-	7,  // 2: kalden.v1.ListSealedRecordsResponse.records:type_name -> kalden.v1.SealedRecord
-	1,  // 3: kalden.v1.ListSealedRecordsResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
-	14, // 4: kalden.v1.ScanAccountsResponse.accounts:type_name -> kalden.v1.AuditAccount
-	16, // 5: kalden.v1.ScanEntriesResponse.entries:type_name -> kalden.v1.AuditEntry
-	26, // 6: kalden.v1.AuditRequest.outcome:type_name -> kalden.v1.Outcome
-	18, // 7: kalden.v1.ScanRequestsResponse.requests:type_name -> kalden.v1.AuditRequest
-	21, // 8: kalden.v1.RangeChecksums.replicas:type_name -> kalden.v1.ReplicaChecksum
-	22, // 9: kalden.v1.ComputeChecksumsResponse.ranges:type_name -> kalden.v1.RangeChecksums
-	0,  // 10: kalden.v1.Evidence.GetCheckpoint:input_type -> kalden.v1.GetCheckpointRequest
-	2,  // 11: kalden.v1.Evidence.GetConsistencyProof:input_type -> kalden.v1.GetConsistencyProofRequest
-	4,  // 12: kalden.v1.Evidence.GetReceipt:input_type -> kalden.v1.GetReceiptRequest
-	6,  // 13: kalden.v1.Evidence.ListSealedRecords:input_type -> kalden.v1.ListSealedRecordsRequest
-	9,  // 14: kalden.v1.Evidence.GetSigningKey:input_type -> kalden.v1.GetSigningKeyRequest
-	11, // 15: kalden.v1.Evidence.RevokeSigningKey:input_type -> kalden.v1.RevokeSigningKeyRequest
-	13, // 16: kalden.v1.Evidence.ScanAccounts:input_type -> kalden.v1.AuditScanRequest
-	13, // 17: kalden.v1.Evidence.ScanEntries:input_type -> kalden.v1.AuditScanRequest
-	13, // 18: kalden.v1.Evidence.ScanRequests:input_type -> kalden.v1.AuditScanRequest
-	13, // 19: kalden.v1.Evidence.ScanRequestCopies:input_type -> kalden.v1.AuditScanRequest
-	20, // 20: kalden.v1.Evidence.ComputeChecksums:input_type -> kalden.v1.ComputeChecksumsRequest
-	1,  // 21: kalden.v1.Evidence.GetCheckpoint:output_type -> kalden.v1.SignedCheckpoint
-	3,  // 22: kalden.v1.Evidence.GetConsistencyProof:output_type -> kalden.v1.ConsistencyProof
-	5,  // 23: kalden.v1.Evidence.GetReceipt:output_type -> kalden.v1.TransferReceipt
-	8,  // 24: kalden.v1.Evidence.ListSealedRecords:output_type -> kalden.v1.ListSealedRecordsResponse
-	10, // 25: kalden.v1.Evidence.GetSigningKey:output_type -> kalden.v1.SigningKey
-	12, // 26: kalden.v1.Evidence.RevokeSigningKey:output_type -> kalden.v1.RevokeSigningKeyResponse
-	15, // 27: kalden.v1.Evidence.ScanAccounts:output_type -> kalden.v1.ScanAccountsResponse
-	17, // 28: kalden.v1.Evidence.ScanEntries:output_type -> kalden.v1.ScanEntriesResponse
-	19, // 29: kalden.v1.Evidence.ScanRequests:output_type -> kalden.v1.ScanRequestsResponse
-	19, // 30: kalden.v1.Evidence.ScanRequestCopies:output_type -> kalden.v1.ScanRequestsResponse
-	23, // 31: kalden.v1.Evidence.ComputeChecksums:output_type -> kalden.v1.ComputeChecksumsResponse
-	21, // [21:32] is the sub-list for method output_type
-	10, // [10:21] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	27, // 0: kalden.v1.SealedRecord.postings:type_name -> kalden.v1.Posting
+	28, // 1: kalden.v1.SealedRecord.account:type_name -> kalden.v1.OpenAccountRequest
+	29, // 2: kalden.v1.SealedRecord.hold:type_name -> kalden.v1.CreateHoldRequest
+	8,  // 3: kalden.v1.SealedRecord.hold_change:type_name -> kalden.v1.HoldChange
+	30, // 4: kalden.v1.SealedRecord.update:type_name -> kalden.v1.UpdateAccountRequest
+	7,  // 5: kalden.v1.ListSealedRecordsResponse.records:type_name -> kalden.v1.SealedRecord
+	1,  // 6: kalden.v1.ListSealedRecordsResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
+	31, // 7: kalden.v1.AuditAccount.status:type_name -> kalden.v1.Account.Status
+	15, // 8: kalden.v1.ScanAccountsResponse.accounts:type_name -> kalden.v1.AuditAccount
+	17, // 9: kalden.v1.ScanEntriesResponse.entries:type_name -> kalden.v1.AuditEntry
+	32, // 10: kalden.v1.AuditCell.state:type_name -> kalden.v1.Hold.State
+	19, // 11: kalden.v1.ScanCellsResponse.cells:type_name -> kalden.v1.AuditCell
+	33, // 12: kalden.v1.AuditRequest.outcome:type_name -> kalden.v1.Outcome
+	21, // 13: kalden.v1.ScanRequestsResponse.requests:type_name -> kalden.v1.AuditRequest
+	24, // 14: kalden.v1.RangeChecksums.replicas:type_name -> kalden.v1.ReplicaChecksum
+	25, // 15: kalden.v1.ComputeChecksumsResponse.ranges:type_name -> kalden.v1.RangeChecksums
+	0,  // 16: kalden.v1.Evidence.GetCheckpoint:input_type -> kalden.v1.GetCheckpointRequest
+	2,  // 17: kalden.v1.Evidence.GetConsistencyProof:input_type -> kalden.v1.GetConsistencyProofRequest
+	4,  // 18: kalden.v1.Evidence.GetReceipt:input_type -> kalden.v1.GetReceiptRequest
+	6,  // 19: kalden.v1.Evidence.ListSealedRecords:input_type -> kalden.v1.ListSealedRecordsRequest
+	10, // 20: kalden.v1.Evidence.GetSigningKey:input_type -> kalden.v1.GetSigningKeyRequest
+	12, // 21: kalden.v1.Evidence.RevokeSigningKey:input_type -> kalden.v1.RevokeSigningKeyRequest
+	14, // 22: kalden.v1.Evidence.ScanAccounts:input_type -> kalden.v1.AuditScanRequest
+	14, // 23: kalden.v1.Evidence.ScanEntries:input_type -> kalden.v1.AuditScanRequest
+	14, // 24: kalden.v1.Evidence.ScanRequests:input_type -> kalden.v1.AuditScanRequest
+	14, // 25: kalden.v1.Evidence.ScanRequestCopies:input_type -> kalden.v1.AuditScanRequest
+	14, // 26: kalden.v1.Evidence.ScanCells:input_type -> kalden.v1.AuditScanRequest
+	23, // 27: kalden.v1.Evidence.ComputeChecksums:input_type -> kalden.v1.ComputeChecksumsRequest
+	1,  // 28: kalden.v1.Evidence.GetCheckpoint:output_type -> kalden.v1.SignedCheckpoint
+	3,  // 29: kalden.v1.Evidence.GetConsistencyProof:output_type -> kalden.v1.ConsistencyProof
+	5,  // 30: kalden.v1.Evidence.GetReceipt:output_type -> kalden.v1.TransferReceipt
+	9,  // 31: kalden.v1.Evidence.ListSealedRecords:output_type -> kalden.v1.ListSealedRecordsResponse
+	11, // 32: kalden.v1.Evidence.GetSigningKey:output_type -> kalden.v1.SigningKey
+	13, // 33: kalden.v1.Evidence.RevokeSigningKey:output_type -> kalden.v1.RevokeSigningKeyResponse
+	16, // 34: kalden.v1.Evidence.ScanAccounts:output_type -> kalden.v1.ScanAccountsResponse
+	18, // 35: kalden.v1.Evidence.ScanEntries:output_type -> kalden.v1.ScanEntriesResponse
+	22, // 36: kalden.v1.Evidence.ScanRequests:output_type -> kalden.v1.ScanRequestsResponse
+	22, // 37: kalden.v1.Evidence.ScanRequestCopies:output_type -> kalden.v1.ScanRequestsResponse
+	20, // 38: kalden.v1.Evidence.ScanCells:output_type -> kalden.v1.ScanCellsResponse
+	26, // 39: kalden.v1.Evidence.ComputeChecksums:output_type -> kalden.v1.ComputeChecksumsResponse
+	28, // [28:40] is the sub-list for method output_type
+	16, // [16:28] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_evidence_proto_init() }
@@ -1770,7 +2132,7 @@ func file_kalden_v1_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_evidence_proto_rawDesc), len(file_kalden_v1_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

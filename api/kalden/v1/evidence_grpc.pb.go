@@ -29,6 +29,7 @@ const (
 	Evidence_ScanEntries_FullMethodName         = "/kalden.v1.Evidence/ScanEntries"
 	Evidence_ScanRequests_FullMethodName        = "/kalden.v1.Evidence/ScanRequests"
 	Evidence_ScanRequestCopies_FullMethodName   = "/kalden.v1.Evidence/ScanRequestCopies"
+	Evidence_ScanCells_FullMethodName           = "/kalden.v1.Evidence/ScanCells"
 	Evidence_ComputeChecksums_FullMethodName    = "/kalden.v1.Evidence/ComputeChecksums"
 )
 
@@ -61,6 +62,8 @@ type EvidenceClient interface {
 	ScanRequests(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanRequestsResponse, error)
 	// Reads one page of the evidence table's copies of refusals and cancellations, at a sealed snapshot.
 	ScanRequestCopies(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanRequestsResponse, error)
+	// Reads one page of the rows of holds and reversed transfers, each in its latest version.
+	ScanCells(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanCellsResponse, error)
 	// Has the live replicas of each range of one page hash their data at the same log index.
 	ComputeChecksums(ctx context.Context, in *ComputeChecksumsRequest, opts ...grpc.CallOption) (*ComputeChecksumsResponse, error)
 }
@@ -173,6 +176,16 @@ func (c *evidenceClient) ScanRequestCopies(ctx context.Context, in *AuditScanReq
 	return out, nil
 }
 
+func (c *evidenceClient) ScanCells(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanCellsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ScanCellsResponse)
+	err := c.cc.Invoke(ctx, Evidence_ScanCells_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *evidenceClient) ComputeChecksums(ctx context.Context, in *ComputeChecksumsRequest, opts ...grpc.CallOption) (*ComputeChecksumsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ComputeChecksumsResponse)
@@ -212,6 +225,8 @@ type EvidenceServer interface {
 	ScanRequests(context.Context, *AuditScanRequest) (*ScanRequestsResponse, error)
 	// Reads one page of the evidence table's copies of refusals and cancellations, at a sealed snapshot.
 	ScanRequestCopies(context.Context, *AuditScanRequest) (*ScanRequestsResponse, error)
+	// Reads one page of the rows of holds and reversed transfers, each in its latest version.
+	ScanCells(context.Context, *AuditScanRequest) (*ScanCellsResponse, error)
 	// Has the live replicas of each range of one page hash their data at the same log index.
 	ComputeChecksums(context.Context, *ComputeChecksumsRequest) (*ComputeChecksumsResponse, error)
 	mustEmbedUnimplementedEvidenceServer()
@@ -253,6 +268,9 @@ func (UnimplementedEvidenceServer) ScanRequests(context.Context, *AuditScanReque
 }
 func (UnimplementedEvidenceServer) ScanRequestCopies(context.Context, *AuditScanRequest) (*ScanRequestsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ScanRequestCopies not implemented")
+}
+func (UnimplementedEvidenceServer) ScanCells(context.Context, *AuditScanRequest) (*ScanCellsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ScanCells not implemented")
 }
 func (UnimplementedEvidenceServer) ComputeChecksums(context.Context, *ComputeChecksumsRequest) (*ComputeChecksumsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ComputeChecksums not implemented")
@@ -458,6 +476,24 @@ func _Evidence_ScanRequestCopies_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Evidence_ScanCells_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AuditScanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EvidenceServer).ScanCells(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Evidence_ScanCells_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EvidenceServer).ScanCells(ctx, req.(*AuditScanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Evidence_ComputeChecksums_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ComputeChecksumsRequest)
 	if err := dec(in); err != nil {
@@ -522,6 +558,10 @@ var Evidence_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ScanRequestCopies",
 			Handler:    _Evidence_ScanRequestCopies_Handler,
+		},
+		{
+			MethodName: "ScanCells",
+			Handler:    _Evidence_ScanCells_Handler,
 		},
 		{
 			MethodName: "ComputeChecksums",

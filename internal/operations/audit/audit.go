@@ -1,5 +1,5 @@
 // Package audit checks a running cluster through its API: that balances sum to zero at one
-// snapshot, that accounts, entries and request outcomes are exactly those that the evidence
+// snapshot, that accounts, entries, holds, reversals and request outcomes are exactly those that the evidence
 // implies, and that the replicas of each range are identical.
 package audit
 
@@ -48,6 +48,8 @@ type Report struct {
 	EntryCount   uint64 `json:"entry_count"`
 	// RequestCount counts the stored commits, refusals and cancellations.
 	RequestCount uint64 `json:"request_count"`
+	// CellCount counts the holds and reversed transfers that were compared. It omits holds that have changed since the snapshot.
+	CellCount uint64 `json:"cell_count"`
 	// Totals holds the sum of the balances in each currency, in decimal.
 	Totals       map[string]string `json:"totals"`
 	RangeCount   int               `json:"range_count"`
@@ -73,6 +75,9 @@ type auditor struct {
 	Options
 	checkpoint evidence.Checkpoint
 	limiter    *rate.Limiter
+	// terms and cells belong to the current call of visitFacts.
+	terms termsTable
+	cells scratchTable
 	// visitMutex is held while a page is visited.
 	visitMutex sync.Mutex
 	// pageCount counts the pages that have arrived.

@@ -23,6 +23,7 @@ type fakeCluster struct {
 	accounts []*kaldenv1.AuditAccount
 	entries  []*kaldenv1.AuditEntry
 	requests []*kaldenv1.AuditRequest
+	cells    []*kaldenv1.AuditCell
 	replicas []*kaldenv1.ReplicaChecksum
 }
 
@@ -55,6 +56,11 @@ func (c *fakeCluster) ScanRequests(_ context.Context, request *kaldenv1.AuditSca
 	return &kaldenv1.ScanRequestsResponse{Requests: page, NextPageToken: nextToken}, nil
 }
 
+func (c *fakeCluster) ScanCells(_ context.Context, request *kaldenv1.AuditScanRequest, _ ...grpc.CallOption) (*kaldenv1.ScanCellsResponse, error) {
+	page, nextToken := getPage(c.cells, func(cell *kaldenv1.AuditCell) string { return string(rune(cell.RecordId)) }, request)
+	return &kaldenv1.ScanCellsResponse{Cells: page, NextPageToken: nextToken}, nil
+}
+
 func (c *fakeCluster) ScanRequestCopies(context.Context, *kaldenv1.AuditScanRequest, ...grpc.CallOption) (*kaldenv1.ScanRequestsResponse, error) {
 	return &kaldenv1.ScanRequestsResponse{}, nil
 }
@@ -74,8 +80,8 @@ func newFakeCluster() (*fakeCluster, Options) {
 	}
 	cluster := &fakeCluster{
 		accounts: []*kaldenv1.AuditAccount{
-			{Id: "alice", Currency: "EUR", OpenTimestamp: 20, Balance: 12, EntryCount: 2},
-			{Id: "funding", Currency: "EUR", AllowNegative: true, OpenTimestamp: 10, Balance: -12, EntryCount: 2},
+			{Id: "alice", Currency: "EUR", Status: kaldenv1.Account_OPEN, OpenTimestamp: 20, Balance: 12, EntryCount: 2},
+			{Id: "funding", Currency: "EUR", Status: kaldenv1.Account_OPEN, AllowNegative: true, OpenTimestamp: 10, Balance: -12, EntryCount: 2},
 		},
 		entries: []*kaldenv1.AuditEntry{
 			{AccountId: "alice", SequenceNumber: 2, TransferId: 39, CommitTimestamp: 40, Amount: 7, Balance: 12},
@@ -121,8 +127,8 @@ func TestEachInconsistencyIsNamed(t *testing.T) {
 	for problem, damage := range map[string]func(c *fakeCluster){
 		`the balances in "EUR" sum to 1`:                                 func(c *fakeCluster) { c.accounts[0].Balance++ },
 		`"alice": balance 12 after 3 entries is shown by the account`:    func(c *fakeCluster) { c.accounts[0].EntryCount++ },
-		`"funding" may not go negative`:                                  func(c *fakeCluster) { c.accounts[1].AllowNegative = false },
-		`allow_negative=true commit_timestamp=20 is in the account but`:  func(c *fakeCluster) { c.accounts[0].AllowNegative = true },
+		`"funding" has status=OPEN allow_negative=false`:                 func(c *fakeCluster) { c.accounts[1].AllowNegative = false },
+		`"alice" has status=OPEN allow_negative=true`:                    func(c *fakeCluster) { c.accounts[0].AllowNegative = true },
 		`transfer_id=39 commit_timestamp=40 amount=7 is in the log but`:  func(c *fakeCluster) { c.entries = c.entries[1:] },
 		`transfer_id=28 commit_timestamp=30 amount=5 is in the account`:  func(c *fakeCluster) { c.entries[1].TransferId-- },
 		`transfer_id=29 commit_timestamp=30 amount=5 is in the account`:  func(c *fakeCluster) { c.entries = slices.Insert(c.entries, 1, c.entries[1]) },

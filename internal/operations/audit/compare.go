@@ -25,6 +25,11 @@ const (
 	factEntry
 	// factBalance follows from an account's newest entry, and must be what a read of the account returns.
 	factBalance
+	// factHeld has the held amount of an account as its weight: the changes in the log, less the stored amount.
+	factHeld
+	// factCellVersion and factCellContent follow from the log, and must be stored in a cell.
+	factCellVersion
+	factCellContent
 	// factRequest follows from the log or from a copy in the evidence table, and must be stored in the request table.
 	factRequest
 )
@@ -34,12 +39,12 @@ type fact struct {
 	kind          factKind
 	accountID     string
 	currency      string
-	allowNegative bool
 	requestDigest string
 	fingerprint   string
 	outcome       kaldenv1.Outcome
 	reason        string
 	transferID    uint64
+	cell          cellFact
 	// position is a commit timestamp, or the entry count of a factBalance.
 	position uint64
 	amount   int64
@@ -53,6 +58,12 @@ const (
 
 func (f fact) describeMismatch(weight int) string {
 	isExpected := weight > 0
+	if f.kind == factCellVersion || f.kind == factCellContent {
+		return f.describeCell() + map[bool]string{true: " is in the log but not in its row", false: " is in its row but not in the log"}[isExpected]
+	}
+	if f.kind == factHeld {
+		return fmt.Sprintf("account %q: the log's held amount differs from the account's by %+d", f.accountID, weight)
+	}
 	if f.kind == factRequest && f.outcome != kaldenv1.Outcome_COMMITTED {
 		source := map[bool]string{true: "the evidence table but not in the request table", false: "the request table but not in the evidence table"}[isExpected]
 		return fmt.Sprintf("request_digest=%x: outcome=%s with start_timestamp=%d timestamp=%d fingerprint=%x reason=%x is in %s",
@@ -69,8 +80,8 @@ func (f fact) describeMismatch(weight int) string {
 	}
 	source := map[bool]string{true: "the log but not in the account", false: "the account but not in the log"}[isExpected]
 	if f.kind == factOpening {
-		return fmt.Sprintf("account %q: the opening with currency=%q allow_negative=%t commit_timestamp=%d is in %s",
-			f.accountID, f.currency, f.allowNegative, f.position, source)
+		return fmt.Sprintf("account %q: the opening with currency=%q commit_timestamp=%d is in %s",
+			f.accountID, f.currency, f.position, source)
 	}
 	return fmt.Sprintf("account %q: the entry with transfer_id=%d commit_timestamp=%d amount=%d is in %s",
 		f.accountID, f.transferID, f.position, f.amount, source)
@@ -81,7 +92,7 @@ func (f fact) describeMismatch(weight int) string {
 func (a *auditor) compareWithLog(ctx context.Context, report *Report) error {
 	seed := maphash.MakeSeed()
 	hashFact := func(hashed fact) (bucket, value uint64) {
-		value = maphash.Comparable(seed, hashed)
+		value = maphash.Comparable(seed, hashed) | 1 // An odd value has no zero multiple.
 		return maphash.Comparable(seed, value) % bucketCount, value
 	}
 	sums := make([]uint64, bucketCount)
@@ -92,7 +103,7 @@ func (a *auditor) compareWithLog(ctx context.Context, report *Report) error {
 	if err != nil {
 		return err
 	}
-	expectedFactsPerBucket := 1 + (max(report.RecordCount, report.RequestCount)+report.EntryCount+2*report.AccountCount)/bucketCount
+	expectedFactsPerBucket := 1 + (max(report.RecordCount, report.RequestCount)+report.EntryCount+2*report.AccountCount+4*report.CellCount)/bucketCount
 	listedBucketCount := uint64(0)
 	for index := range sums {
 		if sums[index] == 0 {

@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -20,17 +21,31 @@ func newRequestFact(leaf *evidence.Leaf) fact {
 // computeFingerprint follows the stored format, independently of the code that writes the rows.
 func computeFingerprint(leaf *evidence.Leaf) string {
 	input := append([]byte("kalden fingerprint v1\n"), byte(leaf.Type))
-	switch leaf.Type {
-	case evidence.TypeKeyChange:
+	switch transfer := &leaf.Transfer; {
+	case leaf.Type == evidence.TypeKeyChange:
 		hash := sha256.Sum256(leaf.KeyChange.AppendBody(nil))
 		return string(hash[:])
-	case evidence.TypeOpening:
-		input = leaf.Opening.AppendBody(input)
+	case leaf.Release != nil:
+		input = binary.BigEndian.AppendUint64(input, leaf.Release.HoldID)
+	case transfer.Capture != nil:
+		input = appendBool(binary.BigEndian.AppendUint64(append(input, 0, 'c'), transfer.Capture.HoldID), transfer.Capture.IsFinal)
+		if !transfer.Capture.IsRemainder {
+			input = binary.BigEndian.AppendUint64(input, uint64(transfer.Postings[0].Amount))
+		}
+	case transfer.Reverses != 0:
+		input = append(appendBool(binary.BigEndian.AppendUint64(append(input, 0, 'r'), transfer.Reverses), transfer.Force), transfer.Reference...)
 	default:
-		input = leaf.Transfer.AppendBody(input)
+		input = leaf.AppendBody(input)
 	}
 	hash := sha256.Sum256(input)
 	return "\x01" + string(hash[:15])
+}
+
+func appendBool(buffer []byte, value bool) []byte {
+	if value {
+		return append(buffer, 1)
+	}
+	return append(buffer, 0)
 }
 
 func convertRequest(request *kaldenv1.AuditRequest) fact {

@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/big"
@@ -22,14 +24,26 @@ const recordPageSize = 1024
 // segmentsPerReader is the most segments of the log for each concurrent reader, so that all finish at about the same time.
 const segmentsPerReader = 8
 
-// visitFacts reads the log, the accounts, the entries and the requests of the snapshot. It adds counts, and the
+// visitFacts reads the cells, the log, the accounts, the entries and the requests of the snapshot. It adds counts, and the
 // problems that one source shows by itself, to report. It calls visit concurrently.
-func (a *auditor) visitFacts(ctx context.Context, report *Report, visit func(fact, int)) error {
+func (a *auditor) visitFacts(ctx context.Context, report *Report, visit func(fact, int)) (err error) {
+	for _, table := range []*scratchTable{&a.terms.scratchTable, &a.cells} {
+		if *table, err = openScratchTable(a.checkpoint.TreeSize); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, table.deleteTable()) }()
+	}
+	if err := a.scanCells(ctx, report, visit); err != nil {
+		return fmt.Errorf("read holds and reversals: %w", err)
+	}
 	if err := a.scanLog(ctx, report, visit); err != nil {
 		return err
 	}
 	if err := a.scanAccounts(ctx, report, visit); err != nil {
 		return fmt.Errorf("read accounts: %w", err)
+	}
+	if err := a.terms.reportDifferences(report); err != nil {
+		return fmt.Errorf("read temporary files: %w", err)
 	}
 	if err := a.scanEntries(ctx, report, visit); err != nil {
 		return fmt.Errorf("read entries: %w", err)
@@ -86,10 +100,17 @@ func (a *auditor) scanRecords(ctx context.Context, startIndex, endIndex uint64, 
 			return fmt.Errorf("the log has no record at index %d, below tree_size=%d", index, a.checkpoint.TreeSize)
 		}
 		var pageReport Report
+		var effects []evidence.Effect
 		for offset, record := range page.Records {
 			tree.AppendSubtree(0, tlog.RecordHash(record.Leaf), nil)
-			if err := visitLeaf(record.Leaf, visit); err != nil {
+			leaf, err := evidence.ParseLeaf(record.Leaf)
+			if err == nil {
+				effects, err = leaf.ComputeEffects(effects)
+			}
+			if err != nil {
 				pageReport.addProblem("record %d: %v", index+uint64(offset), err)
+			} else if err := a.visitLeaf(&leaf, effects, visit); err != nil {
+				return err
 			}
 		}
 		if err := a.visitPage(ctx, len(page.Records), func() { report.addProblems(&pageReport) }); err != nil {
@@ -99,25 +120,30 @@ func (a *auditor) scanRecords(ctx context.Context, startIndex, endIndex uint64, 
 	return nil
 }
 
-func visitLeaf(data []byte, visit func(fact, int)) error {
-	leaf, err := evidence.ParseLeaf(data)
-	if err != nil {
-		return err
+// visitLeaf fails only if it cannot use its temporary files.
+func (a *auditor) visitLeaf(leaf *evidence.Leaf, effects []evidence.Effect, visit func(fact, int)) error {
+	visit(newRequestFact(leaf), expectedWeight)
+	if cell, previousID := deriveCell(leaf, effects); cell != nil {
+		if err := a.visitCell(cell, previousID, visit); err != nil {
+			return fmt.Errorf("read temporary files: %w", err)
+		}
 	}
-	visit(newRequestFact(&leaf), expectedWeight)
-	if leaf.Type == evidence.TypeOpening {
-		visit(fact{
-			kind: factOpening, accountID: leaf.Opening.AccountID, currency: leaf.Opening.Currency,
-			allowNegative: leaf.Opening.AllowNegative, position: leaf.CommitTimestamp,
-		}, expectedWeight)
+	for index := range effects {
+		effect := &effects[index]
+		switch leaf.Type {
+		case evidence.TypeOpening:
+			visit(fact{kind: factOpening, accountID: effect.AccountID, currency: effect.Currency, position: leaf.CommitTimestamp}, expectedWeight)
+		case evidence.TypeTransfer:
+			visit(fact{kind: factEntry, accountID: effect.AccountID, transferID: leaf.TransferID, position: leaf.CommitTimestamp, amount: effect.Amount}, expectedWeight)
+		}
+		if effect.HeldChange != 0 {
+			visit(fact{kind: factHeld, accountID: effect.AccountID}, expectedWeight*int(effect.HeldChange))
+		}
+		if err := a.terms.addEffect(effect, leaf.CommitTimestamp); err != nil {
+			return fmt.Errorf("write temporary files: %w", err)
+		}
 	}
-	entries, err := leaf.Transfer.ComputeEntries(nil)
-	for _, entry := range entries {
-		visit(fact{
-			kind: factEntry, accountID: entry.AccountID, transferID: leaf.TransferID, position: leaf.CommitTimestamp, amount: entry.Amount,
-		}, expectedWeight)
-	}
-	return err
+	return nil
 }
 
 // runConcurrently calls run for each index in [0, count), and returns the first error.
@@ -156,18 +182,18 @@ func scanSegments[Page interface{ GetNextPageToken() []byte }, Row any](ctx cont
 
 func (a *auditor) scanAccounts(ctx context.Context, report *Report, visit func(fact, int)) error {
 	totals := map[string]*big.Int{}
+	var termsErr error
 	err := scanSegments(ctx, a, a.Client.ScanAccounts, (*kaldenv1.ScanAccountsResponse).GetAccounts, func(_ int, account *kaldenv1.AuditAccount) {
 		report.AccountCount++
 		if totals[account.Currency] == nil {
 			totals[account.Currency] = new(big.Int)
 		}
 		totals[account.Currency].Add(totals[account.Currency], big.NewInt(account.Balance))
-		if account.Balance < 0 && !account.AllowNegative {
-			report.addProblem("account %q may not go negative, but has balance %d", account.Id, account.Balance)
+		termsErr = cmp.Or(termsErr, a.terms.addAccount(account))
+		visit(fact{kind: factOpening, accountID: account.Id, currency: account.Currency, position: account.OpenTimestamp}, storedWeight)
+		if account.Held != 0 {
+			visit(fact{kind: factHeld, accountID: account.Id}, storedWeight*int(account.Held))
 		}
-		visit(fact{
-			kind: factOpening, accountID: account.Id, currency: account.Currency, allowNegative: account.AllowNegative, position: account.OpenTimestamp,
-		}, storedWeight)
 		if account.EntryCount != 0 || account.Balance != 0 {
 			visit(fact{kind: factBalance, accountID: account.Id, position: account.EntryCount, amount: account.Balance}, storedWeight)
 		}
@@ -179,7 +205,7 @@ func (a *auditor) scanAccounts(ctx context.Context, report *Report, visit func(f
 			report.addProblem("the balances in %q sum to %s, expected 0", currency, totals[currency])
 		}
 	}
-	return err
+	return cmp.Or(err, termsErr)
 }
 
 func (a *auditor) scanEntries(ctx context.Context, report *Report, visit func(fact, int)) error {

@@ -153,6 +153,12 @@ func (c *Cluster) prepareDirectory(ctx context.Context) (isNew bool, err error) 
 			if err := directory.ApplySettings(settings); err != nil {
 				return err
 			}
+			// An earlier release has created the credential with fewer roles.
+			if _, err := c.layout.ReadGrant(provision.AdminCredential); err == nil {
+				if err := directory.GrantRoles(provision.AdminCredential, config.AllRoles); err != nil {
+					return err
+				}
+			}
 			return directory.AddMembers(nodes, gateways)
 		})
 	}

@@ -116,6 +116,28 @@ func (d *Directory) CreateCredential(name, identity string, roles []config.Role,
 	return d.writeCredentials(file, append(file.Credentials, credential))
 }
 
+// GrantRoles adds roles to credential name, in the credentials file of every gateway. Its token or certificate stays.
+func (d *Directory) GrantRoles(name string, roles []config.Role) error {
+	file, err := d.ReadCredentials()
+	if err != nil {
+		return err
+	}
+	index, err := findCredential(file, name)
+	if err != nil {
+		return err
+	}
+	credential := &file.Credentials[index]
+	for _, role := range roles {
+		if !credential.HasRole(role) {
+			credential.Roles = append(credential.Roles, role)
+		}
+	}
+	if err := credential.Validate(); err != nil {
+		return err
+	}
+	return d.writeCredentials(file, file.Credentials)
+}
+
 // RevokeCredential removes credential name from the credentials file of every gateway. Its identity stays known.
 func (d *Directory) RevokeCredential(name string) error {
 	file, err := d.ReadCredentials()

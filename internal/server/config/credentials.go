@@ -16,8 +16,14 @@ type Role string
 
 // Roles.
 const (
-	// RolePost opens accounts, and posts, looks up and cancels transfers.
+	// RolePost opens accounts, posts transfers, holds and reversals, and looks up and cancels request keys.
 	RolePost Role = "post"
+	// RoleManage, with RolePost, changes the overdraft limit and the status of accounts.
+	RoleManage Role = "manage"
+	// RoleForce, with RolePost, posts transfers and reversals that skip the check of funds.
+	RoleForce Role = "force"
+	// RoleImport, with RolePost, gives openings and transfers the time that they had in another ledger.
+	RoleImport Role = "import"
 	// RoleRead reads accounts, balances, statements and the evidence of single transfers.
 	RoleRead Role = "read"
 	// RoleAudit reads the whole evidence log and runs audits.
@@ -31,7 +37,7 @@ const (
 )
 
 // AllRoles lists every role.
-var AllRoles = []Role{RolePost, RoleRead, RoleAudit, RoleBackup, RoleMonitor, RoleAdmin}
+var AllRoles = []Role{RolePost, RoleManage, RoleForce, RoleImport, RoleRead, RoleAudit, RoleBackup, RoleMonitor, RoleAdmin}
 
 // Credential maps one token or client certificate to an identity. Several credentials can have
 // the same identity, which scopes request keys.

@@ -56,8 +56,8 @@ func (e *environment) Send(_ int, message proto.Message, onResponse func(proto.M
 		e.Post(func() { onResponse(response, err, endTime) })
 	}
 	switch request := message.(type) {
-	case *kaldenv1.TransferRequest:
-		e.postTransfer(request, done)
+	case kaldenv1.Operation:
+		e.postOperation(request, done)
 	case *kaldenv1.GetAccountRequest:
 		startAsyncRead(e.client.GetAccountAsync, request, done)
 	case *kaldenv1.ReadBalancesRequest:
@@ -68,6 +68,10 @@ func (e *environment) Send(_ int, message proto.Message, onResponse func(proto.M
 		startAsyncRead(e.client.GetRequestAsync, request, done)
 	case *kaldenv1.GetEvidenceRequest:
 		startAsyncRead(e.client.GetEvidenceAsync, request, done)
+	case *kaldenv1.GetTransferRequest:
+		startAsyncRead(e.client.GetTransferAsync, request, done)
+	case *kaldenv1.GetHoldRequest:
+		startAsyncRead(e.client.GetHoldAsync, request, done)
 	case *kaldenv1.OpenAccountRequest:
 		startUnaryCall(e.ctx, e.client.Ledger.OpenAccount, request, done)
 	case *kaldenv1.CancelRequestRequest:
@@ -83,7 +87,7 @@ func (e *environment) Send(_ int, message proto.Message, onResponse func(proto.M
 	}
 }
 
-func (e *environment) postTransfer(request *kaldenv1.TransferRequest, done responseCallback) {
+func (e *environment) postOperation(request kaldenv1.Operation, done responseCallback) {
 	current, sendTime := e.measurement.Load(), time.Now()
 	onResult := func(result *kaldenv1.TransferResult) {
 		if current != nil {
@@ -94,7 +98,7 @@ func (e *environment) postTransfer(request *kaldenv1.TransferRequest, done respo
 		}
 		done(result, nil)
 	}
-	if err := e.client.PostTransferAsync(request, onResult); err != nil {
+	if err := e.client.PostOperationAsync(request, onResult); err != nil {
 		onResult(client.NewNotAttemptedResult(request, err))
 	}
 }

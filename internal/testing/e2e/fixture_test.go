@@ -65,10 +65,15 @@ func TestAPI(t *testing.T) {
 	t.Run("HTTP calls", f.testHTTPCalls)
 	t.Run("HTTP bad input", f.testHTTPBadInput)
 	t.Run("HTTP batches", f.testHTTPBatches)
+	t.Run("HTTP holds", f.testHTTPHolds)
+	t.Run("HTTP account updates", f.testHTTPAccountUpdates)
+	t.Run("HTTP reversals", f.testHTTPReversals)
+	t.Run("HTTP invalid operations", f.testHTTPInvalidOperations)
 	t.Run("OpenAPI", f.testOpenAPI)
 	t.Run("HTTP versions", f.testHTTPVersions)
 	t.Run("operational endpoints", f.testOperationalEndpoints)
 	t.Run("client calls", func(t *testing.T) { testLedgerCalls(t.Context(), t, "client", openClient(t, f.admin).Ledger) })
+	t.Run("client operations", func(t *testing.T) { testOperationCalls(t.Context(), t, "client", openClient(t, f.admin).Ledger) })
 	t.Run("gRPC", f.testGRPC)
 	t.Run("gRPC-only address", func(t *testing.T) {
 		topology, err := f.layout.ReadTopology()
@@ -79,6 +84,7 @@ func TestAPI(t *testing.T) {
 	})
 	t.Run("both protocols on one connection", f.testSharedConnection)
 	t.Run("roles", f.testRoles)
+	t.Run("roles of fields", f.testContentRoles)
 	t.Run("client certificate", f.testClientCertificate)
 	t.Run("metrics", f.testMetrics)
 	t.Run("console calls", f.testConsoleCalls)
@@ -93,6 +99,7 @@ func TestAPI(t *testing.T) {
 func (f *fixture) testGRPC(t *testing.T) {
 	t.Run("calls", func(t *testing.T) {
 		testLedgerCalls(attachToken(t.Context(), f.admin), t, f.prefix+"grpc", f.dialGRPC(t, f.admin))
+		testOperationCalls(attachToken(t.Context(), f.admin), t, f.prefix+"grpc", f.dialGRPC(t, f.admin))
 	})
 	t.Run("feed", f.testFeed)
 	t.Run("refusals", f.testGRPCRefusals)

@@ -114,10 +114,11 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 		"commit_time": h.requireResponse("/v1/requests/openapi-1", "", http.StatusOK, nil)["commit_time"],
 	})
 	h.requireResponse("/v1/transfers/1", "", http.StatusNotFound, nil)
+	holdID := h.requireCommit("/v1/holds", formatHold("openapi", "hold", 1, 3600))
 	h.requireResponse("/v1/checkpoint?wait=true", "", http.StatusOK, nil)
 	parameterValues := object{
 		"id": "openapi-alice", "selector.account_id": "openapi-alice", "request_key": "openapi-1", "identity": "admin",
-		"transfer_id": transferID, "key_id": record["key_id"], "timestamp": record["commit_timestamp"], "old_tree_size": 1, "new_tree_size": 1,
+		"transfer_id": transferID, "hold_id": holdID, "key_id": record["key_id"], "timestamp": record["commit_timestamp"], "old_tree_size": 1, "new_tree_size": 1,
 	}
 	paths := getOpenAPI(t).Paths.Map()
 	for _, template := range slices.Sorted(maps.Keys(paths)) {

@@ -80,7 +80,7 @@ func sendCall[Response proto.Message](c *client, request proto.Message, done fun
 	})
 }
 
-func (c *client) PostTransferAsync(request *kaldenv1.TransferRequest, done func(*kaldenv1.TransferResult)) error {
+func (c *client) PostOperationAsync(request kaldenv1.Operation, done func(*kaldenv1.TransferResult)) error {
 	sendCall(c, request, func(result *kaldenv1.TransferResult, _ error) { done(result) })
 	return nil
 }

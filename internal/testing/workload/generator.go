@@ -23,7 +23,7 @@ const (
 
 // AsyncClient is the part of client.Client that generates load.
 type AsyncClient interface {
-	PostTransferAsync(*kaldenv1.TransferRequest, func(*kaldenv1.TransferResult)) error
+	PostOperationAsync(kaldenv1.Operation, func(*kaldenv1.TransferResult)) error
 	ReadBalancesAsync(*kaldenv1.ReadBalancesRequest, func(*kaldenv1.ReadBalancesResponse, error)) error
 	GetRequestAsync(*kaldenv1.GetRequestRequest, func(*kaldenv1.TransferResult, error)) error
 	ListEntriesAsync(*kaldenv1.ListEntriesRequest, func(*kaldenv1.ListEntriesResponse, error)) error
@@ -137,12 +137,19 @@ func (g *generator) sendTransfer(scheduled time.Duration) {
 	}
 	call.scheduled, g.refusedTransfer = scheduled, nil
 	g.inFlight.Add(1)
-	if err := g.client.PostTransferAsync(&call.request, call.callback); err != nil {
+	if err := call.submitTransfer(); err != nil {
 		if g.refusedTransfer = call; call.refusal == nil {
 			call.refusal = client.NewNotAttemptedResult(&call.request, err)
 		}
 		call.handleResult(call.refusal)
 	}
+}
+
+func (c *transferCall) submitTransfer() error {
+	if c.generator.mix.usesHolds {
+		return c.submitCardPayment()
+	}
+	return c.generator.client.PostOperationAsync(&c.request, c.callback)
 }
 
 func (c *transferCall) handleResult(result *kaldenv1.TransferResult) {

@@ -18,6 +18,8 @@ import (
 // mix is the traffic of a workload. Shares are fractions of the transfers.
 type mix struct {
 	isZipf bool
+	// usesHolds makes each transfer a cardPayment.
+	usesHolds bool
 	// merchantDebitShare is a fraction of merchantShare.
 	merchantShare, merchantDebitShare float64
 	retryShare, refusalShare          float64
@@ -31,6 +33,7 @@ const MixedReadsPerTransfer = 2
 var mixes = map[string]mix{
 	"mixed":   {isZipf: true, merchantShare: 0.12, merchantDebitShare: 0.1, retryShare: 0.01, refusalShare: 0.01, readsPerTransfer: MixedReadsPerTransfer},
 	"peak":    {merchantShare: 0.12},
+	"cards":   {merchantShare: 0.12, usesHolds: true},
 	"uniform": {},
 	"hot":     {merchantShare: 1, merchantDebitShare: 0.5},
 }
@@ -43,7 +46,7 @@ const (
 
 // Options selects the traffic and the accounts.
 type Options struct {
-	// Workload is mixed, peak, uniform or hot.
+	// Workload is mixed, peak, cards, uniform or hot.
 	Workload     string
 	AccountCount int
 	// Namespace, AccountCount and SharedMerchant determine the account IDs. Benchmarks that run at the same time

@@ -34,10 +34,10 @@ func (l *fakeLedger) getResult(requestKey string) *kaldenv1.TransferResult {
 	return &kaldenv1.TransferResult{Outcome: kaldenv1.Outcome_COMMITTED, TransferId: timestamp, CommitTimestamp: timestamp + 1, Replayed: exists}
 }
 
-func (l *fakeLedger) PostTransferAsync(request *kaldenv1.TransferRequest, callback func(*kaldenv1.TransferResult)) error {
+func (l *fakeLedger) PostOperationAsync(request kaldenv1.Operation, callback func(*kaldenv1.TransferResult)) error {
 	result := &kaldenv1.TransferResult{Outcome: kaldenv1.Outcome_REFUSED, Reason: kaldenv1.Reason_INSUFFICIENT_FUNDS}
-	if request.Postings[0].Amount <= fundingAmount {
-		result = l.getResult(request.RequestKey)
+	if transfer, isTransfer := request.(*kaldenv1.TransferRequest); !isTransfer || transfer.Postings[0].Amount <= fundingAmount {
+		result = l.getResult(request.GetRequestKey())
 	}
 	time.AfterFunc(l.hook(result), func() { callback(result) })
 	return nil
@@ -180,11 +180,11 @@ type refusingLedger struct {
 
 var errRefused = status.Error(codes.ResourceExhausted, "refused")
 
-func (l *refusingLedger) PostTransferAsync(request *kaldenv1.TransferRequest, callback func(*kaldenv1.TransferResult)) error {
+func (l *refusingLedger) PostOperationAsync(request kaldenv1.Operation, callback func(*kaldenv1.TransferResult)) error {
 	if l.transferCount++; l.transferCount%3 != 0 {
 		return errRefused
 	}
-	return l.fakeLedger.PostTransferAsync(request, callback)
+	return l.fakeLedger.PostOperationAsync(request, callback)
 }
 
 func (l *refusingLedger) ReadBalancesAsync(request *kaldenv1.ReadBalancesRequest, callback func(*kaldenv1.ReadBalancesResponse, error)) error {
@@ -268,7 +268,7 @@ type instantLedger struct {
 	result *kaldenv1.TransferResult
 }
 
-func (l instantLedger) PostTransferAsync(_ *kaldenv1.TransferRequest, callback func(*kaldenv1.TransferResult)) error {
+func (l instantLedger) PostOperationAsync(_ kaldenv1.Operation, callback func(*kaldenv1.TransferResult)) error {
 	callback(l.result)
 	return nil
 }

@@ -96,10 +96,7 @@ func (s *evidenceService) ScanAccounts(ctx context.Context, request *kaldenv1.Au
 	}
 	response := &kaldenv1.ScanAccountsResponse{NextPageToken: nextPageToken}
 	for _, account := range accounts {
-		response.Accounts = append(response.Accounts, &kaldenv1.AuditAccount{
-			Id: account.ID, Currency: account.Guard, AllowNegative: account.Minimum < 0,
-			OpenTimestamp: account.OpenTimestamp, Balance: account.Balance, EntryCount: account.EntryCount,
-		})
+		response.Accounts = append(response.Accounts, ledger.NewAuditAccount(&account))
 	}
 	return response, nil
 }
@@ -115,6 +112,46 @@ func (s *evidenceService) ScanEntries(ctx context.Context, request *kaldenv1.Aud
 			AccountId: entry.AccountID, SequenceNumber: entry.SequenceNumber, TransferId: entry.StartTimestamp,
 			CommitTimestamp: entry.CommitTimestamp, Amount: entry.Amount, Balance: entry.Balance,
 		})
+	}
+	return response, nil
+}
+
+// scanCellSegment is txn.Client.ScanCells for the shards that start in the span of scan.
+func scanCellSegment(client *txn.Client, scan txn.Scan, deadline time.Duration, done func(txn.Page[txn.CellRow], error)) {
+	for shard := range keyspace.CellShardCount {
+		startKey := keyspace.AppendCellBound(nil, shard, 0)
+		if _, endKey := keyspace.GetCellShard(startKey); bytes.Compare(scan.StartKey, endKey) >= 0 || bytes.Compare(startKey, scan.EndKey) >= 0 {
+			continue
+		}
+		if bytes.Compare(scan.StartKey, startKey) < 0 {
+			scan.StartKey = startKey
+		}
+		client.ScanCells(scan, deadline, func(page txn.Page[txn.CellRow], err error) {
+			if page.Next != nil && bytes.Compare(page.Next.StartKey, scan.EndKey) >= 0 {
+				page.Next = nil
+			}
+			done(page, err)
+		})
+		return
+	}
+	done(txn.Page[txn.CellRow]{}, nil)
+}
+
+func (s *evidenceService) ScanCells(ctx context.Context, request *kaldenv1.AuditScanRequest) (*kaldenv1.ScanCellsResponse, error) {
+	cells, nextPageToken, err := scanTable(ctx, s, keyspace.TableAccount, request, scanCellSegment)
+	if err != nil {
+		return nil, err
+	}
+	response := &kaldenv1.ScanCellsResponse{NextPageToken: nextPageToken}
+	for _, cell := range cells {
+		if cell.ID.RecordID > request.Timestamp {
+			continue
+		}
+		converted, err := ledger.NewAuditCell(&cell)
+		if err != nil {
+			return nil, status.Error(codes.DataLoss, err.Error())
+		}
+		response.Cells = append(response.Cells, converted)
 	}
 	return response, nil
 }

@@ -34,6 +34,7 @@ var evidenceRoles = map[string]config.Role{
 	kaldenv1.Evidence_GetSigningKey_FullMethodName:       config.RoleRead,
 	kaldenv1.Evidence_ListSealedRecords_FullMethodName:   config.RoleAudit,
 	kaldenv1.Evidence_ScanAccounts_FullMethodName:        config.RoleAudit,
+	kaldenv1.Evidence_ScanCells_FullMethodName:           config.RoleAudit,
 	kaldenv1.Evidence_ScanEntries_FullMethodName:         config.RoleAudit,
 	kaldenv1.Evidence_ScanRequests_FullMethodName:        config.RoleAudit,
 	kaldenv1.Evidence_ScanRequestCopies_FullMethodName:   config.RoleAudit,
@@ -129,26 +130,6 @@ func (s *evidenceService) ListSealedRecords(ctx context.Context, request *kalden
 		response.Records, response.NextIndex = append(response.Records, record), response.NextIndex+1
 	}
 	return response, nil
-}
-
-// decodeSealedRecord sets the fields that record.Leaf holds.
-func decodeSealedRecord(record *kaldenv1.SealedRecord) error {
-	leaf, err := evidence.ParseLeaf(record.Leaf)
-	if err != nil {
-		return err
-	}
-	record.Type, record.TransferId, record.CommitTimestamp = leaf.Type.String(), leaf.TransferID, leaf.CommitTimestamp
-	record.KeyId, record.Caller, record.RequestDigest = leaf.KeyID.String(), leaf.Caller, leaf.RequestDigest[:]
-	record.ValueDate, record.Reference = leaf.Transfer.ValueDate, leaf.Transfer.Reference
-	for _, posting := range leaf.Transfer.Postings {
-		record.Postings = append(record.Postings, &kaldenv1.Posting{
-			DebitAccountId: posting.DebitAccountID, CreditAccountId: posting.CreditAccountID, Amount: posting.Amount, Currency: posting.Currency,
-		})
-	}
-	if leaf.Type == evidence.TypeOpening {
-		record.Account = &kaldenv1.OpenAccountRequest{Id: leaf.Opening.AccountID, Currency: leaf.Opening.Currency, AllowNegative: leaf.Opening.AllowNegative}
-	}
-	return nil
 }
 
 func (s *evidenceService) GetSigningKey(ctx context.Context, request *kaldenv1.GetSigningKeyRequest) (*kaldenv1.SigningKey, error) {

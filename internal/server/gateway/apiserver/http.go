@@ -207,7 +207,3 @@ func findQueryField(fields protoreflect.FieldDescriptors, path string) protorefl
 	}
 	return findQueryField(field.Message().Fields(), nestedPath)
 }
-
-func isTransferRequest(request *http.Request) bool {
-	return request.Method == http.MethodPost && request.URL.Path == "/v1/transfers"
-}

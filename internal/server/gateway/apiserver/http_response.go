@@ -18,7 +18,7 @@ import (
 
 func writeResponseHeader(ctx context.Context, writer http.ResponseWriter, response proto.Message) error {
 	httpStatus := http.StatusOK
-	if isTransferRequest(ctx.Value(httpRequestKey{}).(*http.Request)) {
+	if isOperationRequest(ctx.Value(httpRequestKey{}).(*http.Request)) {
 		httpStatus = getTransferStatus(response.(*kaldenv1.TransferResult))
 	}
 	writeHeader(writer, httpStatus)
@@ -61,10 +61,10 @@ func getTransferStatus(result *kaldenv1.TransferResult) int {
 	}
 }
 
-// writeError answers with err. A transfer gets a result instead, unless its credential is at fault.
+// writeError answers with err. A kaldenv1.Operation gets a result instead, unless its credential is at fault.
 func (h *httpAPI) writeError(writer http.ResponseWriter, request *http.Request, err error) {
 	failure := status.New(status.Code(err), strings.ToValidUTF8(status.Convert(err).Message(), "?"))
-	if code := failure.Code(); isTransferRequest(request) && code != codes.Unauthenticated && code != codes.PermissionDenied {
+	if code := failure.Code(); isOperationRequest(request) && code != codes.Unauthenticated && code != codes.PermissionDenied {
 		result := buildTransferFailure(authentication.GetIdentity(request.Context()), "", failure.Err())
 		h.metrics.recordTransfer(result.Outcome, 0)
 		h.writeMessage(writer, getTransferStatus(result), result)

@@ -58,7 +58,7 @@ type item struct {
 	// keyHash is set for a read of one account.
 	keyHash  uint32
 	deadline time.Duration
-	// requestKey is set for transfers.
+	// requestKey is set for a kaldenv1.Operation.
 	requestKey  string
 	state       atomic.Int32
 	arrivalTime time.Duration
@@ -83,22 +83,23 @@ func getTransferCost(transfer *kaldenv1.TransferRequest) int {
 	return min(max(len(transfer.GetPostings()), 1), ledger.MaxPostingCount)
 }
 
+// setTransfer, like setRequest and setOperation, requires that authorizeContent has passed.
 func (i *item) setTransfer(identity string, transfer *kaldenv1.TransferRequest) {
 	i.requestKey = transfer.GetRequestKey()
 	i.cost = getTransferCost(transfer)
 	if transfer == nil {
 		i.err = status.Error(codes.InvalidArgument, "transfer is required")
 	} else if i.err = checkTransferFields(transfer); i.err == nil {
-		i.call = ledger.NewTransferCall(identity, transfer)
+		i.call = ledger.NewPrivilegedTransferCall(identity, transfer)
 	}
 }
 
-// setRequest prepares any ledger call other than a transfer.
+// setRequest prepares any ledger call other than a kaldenv1.Operation.
 func (i *item) setRequest(identity string, request any) {
 	i.cost = 1
 	switch request := request.(type) {
 	case *kaldenv1.OpenAccountRequest:
-		i.call = ledger.NewOpenAccountCall(identity, request)
+		i.call = ledger.NewPrivilegedOpenAccountCall(identity, request)
 	case *kaldenv1.CancelRequestRequest:
 		i.call, i.isCancellation = ledger.NewCancelRequestCall(identity, request), true
 	case *kaldenv1.GetAccountRequest:
@@ -120,6 +121,10 @@ func (i *item) setRequest(identity string, request any) {
 		i.call = ledger.NewGetRequestCall(identity, request)
 	case *kaldenv1.GetEvidenceRequest:
 		i.call = ledger.NewGetEvidenceCall(request)
+	case *kaldenv1.GetTransferRequest:
+		i.call = ledger.NewGetTransferCall(request)
+	case *kaldenv1.GetHoldRequest:
+		i.call = ledger.NewGetHoldCall(request)
 	}
 }
 
@@ -167,6 +172,8 @@ func buildTransferFailure(identity, requestKey string, err error) *kaldenv1.Tran
 	switch code := status.Code(err); {
 	case code == codes.InvalidArgument:
 		result.Outcome, result.Reason = kaldenv1.Outcome_INVALID, kaldenv1.Reason_INVALID_FIELD
+	case code == codes.PermissionDenied:
+		result.Outcome, result.Reason = kaldenv1.Outcome_INVALID, kaldenv1.Reason_PERMISSION_DENIED
 	case code == codes.ResourceExhausted:
 		result.Reason = kaldenv1.Reason_OVERLOADED
 	case errors.Is(err, admission.ErrQueueDeadline):

@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/domain/ledger"
@@ -66,12 +67,13 @@ func decodeMessage(content []byte, message proto.Message) {
 		message.Transfers, err = decodeItems[kaldenv1.TransferRequest](content, "transfers")
 	case *kaldenv1.BatchOpenAccountsRequest:
 		message.Accounts, err = decodeItems[kaldenv1.OpenAccountRequest](content, "accounts")
-	case *kaldenv1.TransferRequest:
+	case kaldenv1.Operation:
 		var partial struct {
 			RequestKey string `json:"request_key"`
 		}
 		_ = json.Unmarshal(content, &partial) // The result echoes the key only if it can be read.
-		message.RequestKey = partial.RequestKey
+		fields := message.ProtoReflect()
+		fields.Set(fields.Descriptor().Fields().ByName("request_key"), protoreflect.ValueOfString(partial.RequestKey))
 	}
 	if err != nil {
 		setDecodeError(message, fmt.Errorf("invalid JSON: %.*s", maxDecodeErrorLength, protojsonPrefix.ReplaceAllString(err.Error(), "")))

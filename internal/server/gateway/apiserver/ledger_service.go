@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/domain/ledger"
@@ -10,25 +11,25 @@ import (
 	"github.com/kalden/kalden/internal/server/gateway/authentication"
 )
 
-// Each item of a stream needs the role of the equivalent unary call.
+// Each item of a stream needs the role of the equivalent unary call. authorizeContent adds further roles.
 var ledgerRoles = map[string]config.Role{
 	kaldenv1.Ledger_StreamReads_FullMethodName:        config.RoleRead,
 	kaldenv1.Ledger_OpenAccount_FullMethodName:        config.RolePost,
 	kaldenv1.Ledger_BatchOpenAccounts_FullMethodName:  config.RolePost,
 	kaldenv1.Ledger_PostTransfer_FullMethodName:       config.RolePost,
 	kaldenv1.Ledger_BatchPostTransfers_FullMethodName: config.RolePost,
+	kaldenv1.Ledger_ReverseTransfer_FullMethodName:    config.RolePost,
+	kaldenv1.Ledger_CreateHold_FullMethodName:         config.RolePost,
+	kaldenv1.Ledger_CaptureHold_FullMethodName:        config.RolePost,
+	kaldenv1.Ledger_VoidHold_FullMethodName:           config.RolePost,
+	kaldenv1.Ledger_UpdateAccount_FullMethodName:      config.RolePost,
 	kaldenv1.Ledger_GetRequest_FullMethodName:         config.RolePost,
 	kaldenv1.Ledger_CancelRequest_FullMethodName:      config.RolePost,
 	kaldenv1.Ledger_GetAccount_FullMethodName:         config.RoleRead,
 	kaldenv1.Ledger_ReadBalances_FullMethodName:       config.RoleRead,
 	kaldenv1.Ledger_ListEntries_FullMethodName:        config.RoleRead,
-	kaldenv1.Ledger_GetTransfer_FullMethodName:        config.RoleRead,
 	kaldenv1.Ledger_GetHold_FullMethodName:            config.RoleRead,
-	kaldenv1.Ledger_CreateHold_FullMethodName:         config.RolePost,
-	kaldenv1.Ledger_CaptureHold_FullMethodName:        config.RolePost,
-	kaldenv1.Ledger_VoidHold_FullMethodName:           config.RolePost,
-	kaldenv1.Ledger_ReverseTransfer_FullMethodName:    config.RolePost,
-	kaldenv1.Ledger_UpdateAccount_FullMethodName:      config.RoleAdmin,
+	kaldenv1.Ledger_GetTransfer_FullMethodName:        config.RoleRead,
 	kaldenv1.Ledger_GetEvidence_FullMethodName:        config.RoleRead,
 }
 
@@ -76,14 +77,11 @@ func (l *ledgerService) GetRequest(ctx context.Context, request *kaldenv1.GetReq
 }
 
 func (l *ledgerService) GetTransfer(ctx context.Context, request *kaldenv1.GetTransferRequest) (*kaldenv1.Transfer, error) {
-	record, err := l.GetEvidence(ctx, &kaldenv1.GetEvidenceRequest{TransferId: request.TransferId})
-	if err != nil {
-		return nil, err
-	}
-	return &kaldenv1.Transfer{
-		TransferId: record.TransferId, Postings: record.Postings, Reference: record.Reference, ValueDate: record.ValueDate,
-		CommitTimestamp: record.CommitTimestamp, CommitTime: ledger.FormatTimestamp(record.CommitTimestamp), Identity: record.Caller,
-	}, nil
+	return executeRequest[*kaldenv1.Transfer](ctx, l.Server, l.reads, request)
+}
+
+func (l *ledgerService) GetHold(ctx context.Context, request *kaldenv1.GetHoldRequest) (*kaldenv1.Hold, error) {
+	return executeRequest[*kaldenv1.Hold](ctx, l.Server, l.reads, request)
 }
 
 func (l *ledgerService) GetEvidence(ctx context.Context, request *kaldenv1.GetEvidenceRequest) (*kaldenv1.TransferEvidence, error) {
@@ -151,12 +149,17 @@ func (l *ledgerService) postTransfers(ctx context.Context, transfers []*kaldenv1
 	latency := l.core.Loop.Now() - startTime
 	results := make([]*kaldenv1.TransferResult, len(items))
 	for index := range items {
-		result, err := takeResult[*kaldenv1.TransferResult](&items[index])
-		if err != nil {
-			result = buildTransferFailure(identity, items[index].requestKey, err)
-		}
-		l.metrics.recordTransfer(result.Outcome, latency)
-		results[index] = result
+		results[index] = l.takeOperationResult(identity, &items[index], latency)
 	}
 	return results
+}
+
+// takeOperationResult is takeResult for a kaldenv1.Operation, and records its latency.
+func (l *ledgerService) takeOperationResult(identity string, taken *item, latency time.Duration) *kaldenv1.TransferResult {
+	result, err := takeResult[*kaldenv1.TransferResult](taken)
+	if err != nil {
+		result = buildTransferFailure(identity, taken.requestKey, err)
+	}
+	l.metrics.recordTransfer(result.Outcome, latency)
+	return result
 }

@@ -28,12 +28,8 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 		items := make([]item, len(message.Items))
 		for index, received := range message.Items {
 			items[index].setStreamFields(received.ItemId, received.TimeoutMs, now)
-			if items[index].isBulk = message.IsBulk; refusal != nil {
-				items[index].err, items[index].requestKey = refusal, received.Transfer.GetRequestKey()
-			} else {
-				items[index].setTransfer(credential.Identity, received.Transfer)
-				items[index].reservedBytes = estimateCallBytes(received.Transfer)
-			}
+			items[index].isBulk = message.IsBulk
+			items[index].setStreamOperation(credential, received, refusal)
 		}
 		return items, decodedBytes, nil
 	}
@@ -113,6 +109,10 @@ func (s *Server) checkReadItem(credential *config.Credential, received *kaldenv1
 		request, method = variant.GetRequest, kaldenv1.Ledger_GetRequest_FullMethodName
 	case *kaldenv1.ReadItem_GetEvidence:
 		request, method = variant.GetEvidence, kaldenv1.Ledger_GetEvidence_FullMethodName
+	case *kaldenv1.ReadItem_GetHold:
+		request, method = variant.GetHold, kaldenv1.Ledger_GetHold_FullMethodName
+	case *kaldenv1.ReadItem_GetTransfer:
+		request, method = variant.GetTransfer, kaldenv1.Ledger_GetTransfer_FullMethodName
 	default:
 		return nil, status.Error(codes.InvalidArgument, "request is required")
 	}
@@ -144,6 +144,14 @@ func setReadResponse(result *kaldenv1.ReadItemResult, finished *item) error {
 	case ledger.Call[*kaldenv1.TransferEvidence]:
 		response := &kaldenv1.ReadItemResult_Evidence{}
 		response.Evidence, err = call.GetResult()
+		result.Response = response
+	case ledger.Call[*kaldenv1.Hold]:
+		response := &kaldenv1.ReadItemResult_Hold{}
+		response.Hold, err = call.GetResult()
+		result.Response = response
+	case ledger.Call[*kaldenv1.Transfer]:
+		response := &kaldenv1.ReadItemResult_Transfer{}
+		response.Transfer, err = call.GetResult()
 		result.Response = response
 	}
 	return err

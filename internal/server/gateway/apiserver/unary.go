@@ -43,20 +43,24 @@ func (c *unaryCall) interceptCall(ctx context.Context, request any, info *grpc.U
 }
 
 func (c *unaryCall) executeCall(ctx context.Context, request proto.Message, method string, handler grpc.UnaryHandler) (any, error) {
-	if _, err := c.authorizeCaller(ctx, method); err != nil {
+	credential, err := c.authorizeCaller(ctx, method)
+	if err == nil {
+		err = authorizeContent(credential, request)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if c.roles[method] == config.RoleRead {
 		c.reservation.MarkAsRead()
 	}
-	err := cmp.Or(c.receiveErr, checkFields(request))
+	err = cmp.Or(c.receiveErr, checkFields(request))
 	if err == nil {
 		err = c.reservation.ReserveBytes(estimateCallBytes(request) + resultBytesByRole[c.roles[method]])
 	}
 	// A message above maxRequestBytes keeps its status: as a result it would be OVERLOADED, which invites a retry.
 	isOversized := status.Code(err) == codes.ResourceExhausted && !errors.Is(err, admission.ErrMemoryExhausted)
-	if transfer, isTransfer := request.(*kaldenv1.TransferRequest); isTransfer && err != nil && !isOversized {
-		result := buildTransferFailure(authentication.GetCaller(ctx).Identity, transfer.RequestKey, err)
+	if operation, isOperation := request.(kaldenv1.Operation); isOperation && err != nil && !isOversized {
+		result := buildTransferFailure(authentication.GetCaller(ctx).Identity, operation.GetRequestKey(), err)
 		c.metrics.recordTransfer(result.Outcome, 0)
 		return result, nil
 	} else if err != nil {
