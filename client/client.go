@@ -35,11 +35,12 @@ const (
 
 // Client calls the gateways of one cluster. It implements grpc.ClientConnInterface.
 type Client struct {
-	// Ledger, Evidence, Feed and Admin have a blocking method for every API call, with failover and
+	// Ledger, Evidence, Feed, Proofs and Admin have a blocking method for every API call, with failover and
 	// retries. Their errors are gRPC status errors. They ignore call options.
 	Ledger   kaldenv1.LedgerClient
 	Evidence kaldenv1.EvidenceClient
 	Feed     kaldenv1.FeedClient
+	Proofs   kaldenv1.ProofsClient
 	Admin    kaldenv1.AdminClient
 
 	options     Options
@@ -87,7 +88,7 @@ func New(options Options) (*Client, error) {
 		c.connections = append(c.connections, connection)
 	}
 	c.Ledger, c.Evidence, c.Admin = kaldenv1.NewLedgerClient(c), kaldenv1.NewEvidenceClient(c), kaldenv1.NewAdminClient(c)
-	c.Feed = kaldenv1.NewFeedClient(c)
+	c.Feed, c.Proofs = kaldenv1.NewFeedClient(c), kaldenv1.NewProofsClient(c)
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.transfers = startDispatcher(c.ctx, c, transferProtocol{}, transferSilenceTimeout)
 	c.reads = startDispatcher(c.ctx, c, readProtocol{}, readSilenceTimeout)

@@ -36,6 +36,9 @@ const (
 	TypeVoid          RecordType = 5
 	TypeExpiry        RecordType = 6
 	TypeAccountUpdate RecordType = 7
+	// TypeStateSecret has no body. Its Header.Salt is the secret from which all salts of statement proofs derive.
+	TypeStateSecret RecordType = 8
+	TypeStateRoot   RecordType = 9
 )
 
 // String returns the name of the type in the API.
@@ -55,6 +58,10 @@ func (t RecordType) String() string {
 		return "hold_expiry"
 	case TypeAccountUpdate:
 		return "account_update"
+	case TypeStateSecret:
+		return "state_secret"
+	case TypeStateRoot:
+		return "state_root"
 	}
 	return fmt.Sprintf("unknown(%d)", byte(t))
 }
@@ -82,8 +89,9 @@ type Record struct {
 	KeyChange *KeyChange
 	Hold      *Hold
 	// Release is the body of a void or an expiry.
-	Release *Release
-	Update  *AccountUpdate
+	Release   *Release
+	Update    *AccountUpdate
+	StateRoot *StateRoot
 }
 
 // ComputeRequestDigest returns the digest of the request that caller submitted with requestKey.
@@ -135,6 +143,8 @@ func (r *Record) AppendBody(buffer []byte) []byte {
 		return r.Release.appendTo(buffer)
 	case TypeAccountUpdate:
 		return r.Update.appendTo(buffer)
+	case TypeStateRoot:
+		return r.StateRoot.appendTo(buffer)
 	default:
 		return buffer
 	}
@@ -180,6 +190,9 @@ func ParseRecord(data []byte) (Record, error) {
 		record.Release = readRelease(&input)
 	case TypeAccountUpdate:
 		record.Update = readAccountUpdate(&input)
+	case TypeStateSecret:
+	case TypeStateRoot:
+		record.StateRoot = readStateRoot(&input)
 	case TypeKeyChange:
 		record.KeyChange = readKeyChange(&input)
 	default:

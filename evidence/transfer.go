@@ -1,6 +1,9 @@
 package evidence
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // Posting subtracts Amount, which is positive, from one account and adds it to another.
 type Posting struct {
@@ -23,6 +26,23 @@ type Transfer struct {
 	Reverses uint64 `json:"reverses,string,omitempty"`
 	// Capture requires exactly one posting, and excludes the three fields above.
 	Capture *Capture `json:"capture,omitempty"`
+}
+
+// ListCounterparties returns the other account of each posting that names accountID, in order and without
+// repetitions. The payee of a payroll thus sees no other payee.
+func (t *Transfer) ListCounterparties(accountID string) (counterpartyIDs []string) {
+	for _, posting := range t.Postings {
+		counterpartyID := posting.DebitAccountID
+		if counterpartyID == accountID {
+			counterpartyID = posting.CreditAccountID
+		} else if posting.CreditAccountID != accountID {
+			continue
+		}
+		if !slices.Contains(counterpartyIDs, counterpartyID) {
+			counterpartyIDs = append(counterpartyIDs, counterpartyID)
+		}
+	}
+	return counterpartyIDs
 }
 
 // The flags of a transfer's options.

@@ -22,7 +22,8 @@ const sealingTimeout = 15 * time.Second
 
 func init() {
 	rootCommand.AddCommand(newGroupCommand("evidence", "Export the sealed log, fetch proofs and manage signing keys",
-		newExportCommand(), newCheckpointCommand(), newReceiptCommand(), newRotateKeyCommand(), newRevokeKeyCommand(), newSetTailsCommand()))
+		newExportCommand(), newCheckpointCommand(), newReceiptCommand(), newRotateKeyCommand(), newRevokeKeyCommand(), newSetTailsCommand(),
+		newPublishStateCommand()))
 }
 
 // newSealingContext returns the context of a call that waits for the sealer.

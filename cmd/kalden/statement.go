@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/operations/statement"
@@ -32,9 +33,17 @@ func (p *periodFlags) parsePeriod() (ledger.Period, error) {
 
 func newStatementCommand() *cobra.Command {
 	var bounds periodFlags
-	var format string
+	var format, proofPath string
+	var transferID uint64
 	command := newClientCommand(&cobra.Command{Use: "statement ACCOUNT", Short: "Write an account's statement as CSV, JSON or camt.053", Args: cobra.ExactArgs(1)},
 		func(command *cobra.Command, args []string, cluster *client.Client) error {
+			if command.Flags().Changed("proof") {
+				request := &kaldenv1.ProveStatementRequest{Id: args[0], From: bounds.from, To: bounds.to, TimeZone: bounds.timeZone}
+				return writeStatementProof(command, cluster, request, transferID, proofPath)
+			}
+			if command.Flags().Changed("transfer") {
+				return fmt.Errorf("--transfer=%d needs --proof", transferID)
+			}
 			if isJSON, _ := command.Flags().GetBool("json"); isJSON && !command.Flags().Changed("format") {
 				format = "json"
 			}
@@ -54,5 +63,10 @@ func newStatementCommand() *cobra.Command {
 		})
 	bounds.addFlags(command)
 	command.Flags().StringVar(&format, "format", "csv", "csv, json or camt053")
-	return command
+	command.Flags().StringVar(&proofPath, "proof", "", "write the statement with its proof to `FILE`; by default it ends at the newest state root")
+	command.Flags().Uint64Var(&transferID, "transfer", 0, "with --proof: prove only the account's entry of the transfer with this `ID`")
+	command.MarkFlagsMutuallyExclusive("proof", "format")
+	command.MarkFlagsMutuallyExclusive("transfer", "from")
+	command.MarkFlagsMutuallyExclusive("transfer", "to")
+	return addKeyFlag(command)
 }

@@ -22,8 +22,8 @@ func init() { rootCommand.AddCommand(newVerifyCommand()) }
 
 func newVerifyCommand() *cobra.Command {
 	command := addJSONFlag(&cobra.Command{
-		Use:   "verify DIR|RECEIPT --key FILE",
-		Short: "Verify an export or a receipt offline, against the bank's public key",
+		Use:   "verify DIR|FILE --key FILE",
+		Short: "Verify an export, a receipt or a statement's proof offline, against the bank's public key",
 		Args:  cobra.ExactArgs(1),
 	})
 	var options verifier.Options
@@ -44,7 +44,7 @@ func newVerifyCommand() *cobra.Command {
 			if *checkpointPath != "" || options.StatementAccountID != "" {
 				return fmt.Errorf("--checkpoint and --account need an export directory, but %q is a file", args[0])
 			}
-			return verifyReceipt(command, args[0], options.RootKey)
+			return verifyProofFile(command, args[0], options.RootKey)
 		}
 		if *checkpointPath != "" {
 			if options.EarlierCheckpoint, err = readProofFile(*checkpointPath, "checkpoint"); err != nil {
@@ -63,7 +63,11 @@ func readProofFile(path, field string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, maxProofFileSize))
+	return readProof(file, path, field)
+}
+
+func readProof(input io.Reader, path, field string) ([]byte, error) {
+	content, err := io.ReadAll(io.LimitReader(input, maxProofFileSize))
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +114,9 @@ func printExportSummary(output io.Writer, report *verifier.Report) {
 	fmt.Fprintln(output, "- No record was changed, removed, reordered or added after the bank signed the ledger.")
 	fmt.Fprintln(output, "- No request was applied twice, no transfer was reversed twice, and no record broke a freeze, a closure or a hold.")
 	fmt.Fprintf(output, "- No debit went beyond its account's limit, apart from forced transfers (%d).\n", report.ForcedCount)
+	if report.StateRootCount > 0 {
+		fmt.Fprintf(output, "- Every state root (%d) is that of the records, so the statement proofs against them are true.\n", report.StateRootCount)
+	}
 	for _, currency := range report.Currencies {
 		fmt.Fprintf(output, "- The balances in %q add up to zero (accounts: %d).\n", currency.Currency, currency.AccountCount)
 	}
@@ -156,10 +163,11 @@ type receiptSummary struct {
 	Hold            *evidence.Hold          `json:"hold,omitempty"`
 	Release         *evidence.Release       `json:"release,omitempty"`
 	Update          *evidence.AccountUpdate `json:"update,omitempty"`
+	StateRoot       *evidence.StateRoot     `json:"state_root,omitempty"`
 }
 
-func verifyReceipt(command *cobra.Command, path string, rootKey ed25519.PublicKey) error {
-	content, err := readProofFile(path, "receipt")
+func verifyReceipt(command *cobra.Command, input io.Reader, path string, rootKey ed25519.PublicKey) error {
+	content, err := readProof(input, path, "receipt")
 	if err != nil {
 		return err
 	}
@@ -171,7 +179,7 @@ func verifyReceipt(command *cobra.Command, path string, rootKey ed25519.PublicKe
 	summary := receiptSummary{
 		Index: receipt.Index, TreeSize: receipt.Checkpoint.TreeSize, Type: leaf.Type.String(), TransferID: leaf.TransferID,
 		CommitTimestamp: leaf.CommitTimestamp, KeyID: leaf.KeyID, Caller: leaf.Caller, RequestDigest: leaf.RequestDigest[:],
-		Hold: leaf.Hold, Release: leaf.Release, Update: leaf.Update,
+		Hold: leaf.Hold, Release: leaf.Release, Update: leaf.Update, StateRoot: leaf.StateRoot,
 	}
 	switch leaf.Type {
 	case evidence.TypeTransfer:
@@ -218,6 +226,8 @@ func printRecordBody(output io.Writer, record *evidence.Record) {
 		if limit := record.Update.OverdraftLimit; limit != nil {
 			fmt.Fprintf(output, "Overdraft limit\t%d\n", *limit)
 		}
+	case evidence.TypeStateRoot:
+		fmt.Fprintf(output, "State root\t%s, of %s\n", record.StateRoot.RootHash, formatTimestamp(record.StateRoot.CutoffTimestamp))
 	case evidence.TypeKeyChange:
 		fmt.Fprintf(output, "Key change\t%s key %s of %q\n", record.KeyChange.Action, record.KeyID, record.KeyChange.Name)
 	}

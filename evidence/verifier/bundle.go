@@ -21,6 +21,7 @@ type bundleResult struct {
 	counts           Counts
 	statementEffects []statementEffect
 	effectBuffer     []evidence.Effect
+	stateRecords     []stateRecord
 }
 
 // statementEffect is an effect on Options.StatementAccountID. entry has no sequence number or running balance yet.
@@ -72,6 +73,12 @@ func (v *verification) checkRecord(index uint64, leaf *evidence.Leaf, keys keySe
 	}
 	if err := v.checkTimestamps(index, leaf); err != nil {
 		return err
+	}
+	if leaf.Type == evidence.TypeStateSecret || leaf.Type == evidence.TypeStateRoot {
+		if err := leaf.CheckStateRecord(); err != nil {
+			return err
+		}
+		result.stateRecords = append(result.stateRecords, stateRecord{leaf.Record, index})
 	}
 	result.counts.addRecord(&leaf.Record)
 	result.events = appendRecordEvents(result.events[:0], index, leaf)

@@ -10,7 +10,10 @@ import (
 	"os"
 )
 
-const partitionCount = 128
+const (
+	partitionBitCount = 7
+	partitionCount    = 1 << partitionBitCount
+)
 
 // eventHeaderSize covers the two uint32 lengths, of the key and of the value, that begin an event.
 const eventHeaderSize = 8
@@ -37,13 +40,19 @@ func getEventBounds(data []byte) (keyEnd, valueEnd int) {
 // partitions distributes events over temporary files by a hash of their key. The events of one key
 // stay in order, in one file.
 type partitions struct {
-	seed    maphash.Seed
+	// hashKey selects the partition of a key, modulo partitionCount.
+	hashKey func(key []byte) uint64
 	files   []*os.File
 	writers []*bufio.Writer
 }
 
 func createPartitions(pathPrefix string) (*partitions, error) {
-	created := &partitions{seed: maphash.MakeSeed()}
+	seed := maphash.MakeSeed()
+	return createPartitionsByHash(pathPrefix, func(key []byte) uint64 { return maphash.Bytes(seed, key) })
+}
+
+func createPartitionsByHash(pathPrefix string, hashKey func(key []byte) uint64) (*partitions, error) {
+	created := &partitions{hashKey: hashKey}
 	for index := range partitionCount {
 		file, err := os.Create(fmt.Sprintf("%s.%d", pathPrefix, index))
 		if err != nil {
@@ -61,7 +70,7 @@ type eventGroups [partitionCount][]byte
 // selectPartition returns the partition index and the length of the event at the start of data.
 func (p *partitions) selectPartition(data []byte) (index uint64, length int) {
 	keyEnd, valueEnd := getEventBounds(data)
-	return maphash.Bytes(p.seed, data[eventHeaderSize:keyEnd]) % partitionCount, valueEnd
+	return p.hashKey(data[eventHeaderSize:keyEnd]) % partitionCount, valueEnd
 }
 
 // groupEvents distributes a concatenation of events over groups. It is safe for concurrent use.

@@ -50,9 +50,11 @@ type Report struct {
 	// EarlierTreeSize is nil if no earlier checkpoint was given.
 	EarlierTreeSize *uint64 `json:"earlier_tree_size,string"`
 	Counts
-	Currencies []CurrencySummary `json:"currencies"`
-	Keys       []KeySummary      `json:"keys"`
-	Statement  *Statement        `json:"statement,omitempty"`
+	// StateRootCount is the number of state roots that were recomputed from the records.
+	StateRootCount int               `json:"state_root_count"`
+	Currencies     []CurrencySummary `json:"currencies"`
+	Keys           []KeySummary      `json:"keys"`
+	Statement      *Statement        `json:"statement,omitempty"`
 }
 
 // CurrencySummary describes the accounts in one currency, whose balances sum to zero.

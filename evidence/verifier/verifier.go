@@ -39,6 +39,8 @@ type Options struct {
 	TemporaryDirectory string
 	// ReportProgress, if not nil, receives the number of records read so far and their total.
 	ReportProgress func(recordCount, treeSize uint64)
+	// SkipsStateRoots omits the recomputation of the state roots, on which no account depends.
+	SkipsStateRoots bool
 	// maxPartitionKeys overrides defaultMaxPartitionKeys in tests.
 	maxPartitionKeys int
 }
@@ -74,6 +76,10 @@ func VerifySnapshot(ctx context.Context, snapshot *tiles.Snapshot, options Optio
 	if run.report.Currencies, err = replayEvents(ctx, run.events, options.maxPartitionKeys); err != nil {
 		return nil, err
 	}
+	run.events.closeFiles()
+	if err := run.checkStateRoots(ctx, temporaryDirectory+"/states"); err != nil {
+		return nil, err
+	}
 	if options.StatementAccountID != "" && run.report.Statement == nil {
 		return nil, fmt.Errorf("the export is valid, but it has no account %q", options.StatementAccountID)
 	}
@@ -94,6 +100,7 @@ type verification struct {
 	partialHashes       []tlog.Hash
 	events              *partitions
 	lastCommitTimestamp uint64
+	stateRecords        []stateRecord
 }
 
 func (v *verification) openCheckpoints() error {
@@ -166,6 +173,7 @@ func (v *verification) consumeBundle(result *bundleResult) error {
 		return fmt.Errorf("records 0 to %d differ from those under the earlier checkpoint: history was rewritten", earlier.TreeSize-1)
 	}
 	v.report.addBundle(result)
+	v.stateRecords = append(v.stateRecords, result.stateRecords...)
 	if err := v.events.writeGroups(result.eventGroups); err != nil {
 		return err
 	}

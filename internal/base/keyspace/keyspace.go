@@ -25,7 +25,7 @@ const (
 	TableRequest Table = 5
 	// TableJournal holds append-only sequences, such as the sealed log. A key is a journal ID
 	// byte, which is the head row; items follow, suffixed with the complement of their index. The
-	// highest journal ID is the prefix of the archive.
+	// two highest journal IDs are the prefixes of the derived rows and of the archive.
 	TableJournal Table = 6
 )
 

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"os"
 
 	"golang.org/x/text/encoding/unicode"
@@ -17,6 +18,11 @@ func DecodeText(content []byte) ([]byte, error) {
 	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	// A concatenation of files, such as a certificate chain, has a mark at the start of each part.
 	return bytes.ReplaceAll(decoded, []byte("\n\ufeff"), []byte("\n")), err
+}
+
+// NewReader decodes input like DecodeText, but only a mark at its start.
+func NewReader(input io.Reader) io.Reader {
+	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
 }
 
 // ReadFile is os.ReadFile followed by DecodeText.

@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -107,23 +106,13 @@ func convertStatementPage(request *kaldenv1.ListEntriesRequest, page txn.Stateme
 	return response, nil
 }
 
-// setEntryDetails copies from record what the holder of accountID may see. The payee of a payroll sees no other payee.
+// setEntryDetails copies from record what the holder of accountID may see.
 func setEntryDetails(entry *kaldenv1.Entry, accountID string, record *evidence.Record) {
 	entry.CommitTime, entry.Reference, entry.ValueDate = FormatTimestamp(entry.CommitTimestamp), record.Transfer.Reference, record.Transfer.ValueDate
 	if entry.Reverses, entry.OriginalTime = record.Transfer.Reverses, record.Transfer.OriginalTime; record.Transfer.Capture != nil {
 		entry.HoldId = record.Transfer.Capture.HoldID
 	}
-	for _, posting := range record.Transfer.Postings {
-		counterpartyID := posting.DebitAccountID
-		if counterpartyID == accountID {
-			counterpartyID = posting.CreditAccountID
-		} else if posting.CreditAccountID != accountID {
-			continue
-		}
-		if !slices.Contains(entry.CounterpartyAccountIds, counterpartyID) {
-			entry.CounterpartyAccountIds = append(entry.CounterpartyAccountIds, counterpartyID)
-		}
-	}
+	entry.CounterpartyAccountIds = record.Transfer.ListCounterparties(accountID)
 }
 
 // encodePageToken encodes the snapshot and the remaining bounds of next, with a checksum that

@@ -132,6 +132,9 @@ func (s *Sealer) WaitForRecord(task *eventloop.Task, transferID uint64, deadline
 	if err != nil {
 		return ReleasedRecord{}, err
 	}
+	if record.Type == evidence.TypeStateSecret {
+		return ReleasedRecord{}, fmt.Errorf("%w: transfer_id=%d is the secret of statement proofs, which has no receipt", ErrInvalidArgument, transferID)
+	}
 	var certificate *evidence.KeyChange
 	if record.Type != evidence.TypeKeyChange {
 		if certificate, err = s.ReadCertificate(task, record.KeyID, deadline); err != nil {

@@ -6,10 +6,13 @@ import (
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
-// journalTable holds append-only lists: a head row, followed by the items in descending order.
+// journalTable holds append-only lists: a head row, followed by the items in descending order. It also holds the derived rows.
 type journalTable struct{ baseTable }
 
 func (t *journalTable) applyWrite(operationCode code, key, arguments, result []byte) []byte {
+	if operationCode == codePutDerivedRow && keyspace.IsDerivedKey(key) {
+		return t.putDerivedRow(key, arguments, result)
+	}
 	if operationCode != codeAppendJournal || len(key) != journalKeySize {
 		return appendStatus(result, StatusMalformed)
 	}
@@ -27,7 +30,7 @@ func (t *journalTable) executeQuery(operationCode code, key, arguments, result [
 
 // alignSplitKey never separates a journal's head from its future items.
 func (t *journalTable) alignSplitKey(key []byte) []byte {
-	if len(key) <= journalKeySize {
+	if len(key) <= journalKeySize || keyspace.IsDerivedKey(key) {
 		return key
 	}
 	headKey := key[:journalKeySize]

@@ -50,6 +50,7 @@ const (
 	codePrewriteModified
 	codePrewriteCell
 	codeReadCell
+	codePutDerivedRow
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )

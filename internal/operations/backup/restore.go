@@ -113,7 +113,7 @@ func buildCluster(ctx context.Context, backup *source, options RestoreOptions, t
 	// The replay does not wait for the verifier, whose error is the more precise of the two.
 	var replayErr error
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return backup.verifyExport(groupCtx, nil) })
+	group.Go(func() error { return backup.verifyExport(groupCtx, true, nil) })
 	group.Go(func() error {
 		tailCount := cmp.Or(target.TailCount, 1)
 		if replayErr = backup.replayLog(groupCtx, staged, tailCount); replayErr == nil {

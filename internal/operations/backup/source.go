@@ -63,7 +63,7 @@ func Verify(ctx context.Context, options VerifyOptions, workDirectory string) (*
 		return nil, err
 	}
 	if err = backup.prepareExport(ctx); err == nil {
-		err = backup.verifyExport(ctx, func(recordCount, treeSize uint64) {
+		err = backup.verifyExport(ctx, false, func(recordCount, treeSize uint64) {
 			options.ReportProgress("verifying", int64(recordCount), int64(treeSize))
 		})
 	}
@@ -134,9 +134,10 @@ func (s *source) downloadExport(ctx context.Context) error {
 	return err
 }
 
-func (s *source) verifyExport(ctx context.Context, reportProgress func(recordCount, treeSize uint64)) error {
+func (s *source) verifyExport(ctx context.Context, skipsStateRoots bool, reportProgress func(recordCount, treeSize uint64)) error {
 	verified, err := verifier.VerifySnapshot(ctx, s.export, verifier.Options{
 		RootKey: s.RootKey, EarlierCheckpoint: s.ReleasedCheckpoint, TemporaryDirectory: s.workDirectory, ReportProgress: reportProgress,
+		SkipsStateRoots: skipsStateRoots,
 	})
 	if err != nil {
 		return fmt.Errorf("NOT VERIFIED: %w", err)

@@ -68,6 +68,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 		TailCount: settings.EvidenceTailCount, RecordSigner: recordSigner, CheckpointSigner: checkpointSigner,
 		SignatureBatchSize: settings.SignatureBatchSize, MaxTailRate: settings.MaxTailRate, CPUCount: runtime.GOMAXPROCS(0),
 	})
+	loop.Post(logic.Proofs.StartPolling)
 	server := apiserver.New(apiserver.Options{
 		Settings: settings, Credentials: clientCredentials, Loop: loop, Core: logic,
 		Registry: monitoring.NewRegistry(map[string]*tls.Config{"cluster": clusterTLS, "api": apiTLS}),

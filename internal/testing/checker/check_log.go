@@ -107,7 +107,7 @@ func (c *checker) replayLog() {
 			c.addViolation(CheckTimestamps, "record %d has commit_timestamp=%d, not above its transfer_id=%d and the preceding commit", index, leaf.CommitTimestamp, leaf.TransferID)
 		}
 		switch {
-		case leaf.Type == evidence.TypeKeyChange:
+		case leaf.Type == evidence.TypeKeyChange, leaf.Type == evidence.TypeStateSecret, leaf.Type == evidence.TypeStateRoot:
 		case leaf.Type == evidence.TypeTransfer && leaf.Subject < c.Keys.Length:
 			c.replayTransfer(leaf)
 		case leaf.Type != evidence.TypeOpening || leaf.Subject >= c.Accounts.Length:

@@ -115,7 +115,10 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	})
 	h.requireResponse("/v1/transfers/1", "", http.StatusNotFound, nil)
 	holdID := h.requireCommit("/v1/holds", formatHold("openapi", "hold", 1, 3600))
-	h.requireResponse("/v1/checkpoint?wait=true", "", http.StatusOK, nil)
+	for publication := (object{"min_cutoff_timestamp": "0"}); publication["sealed"] != true; {
+		body := fmt.Sprintf(`{"min_cutoff_timestamp": %q}`, publication["min_cutoff_timestamp"])
+		publication = h.requireResponse("/v1/evidence:publish-state", body, http.StatusOK, nil)
+	}
 	parameterValues := object{
 		"id": "openapi-alice", "selector.account_id": "openapi-alice", "request_key": "openapi-1", "identity": "admin",
 		"transfer_id": transferID, "hold_id": holdID, "key_id": record["key_id"], "timestamp": record["commit_timestamp"], "old_tree_size": 1, "new_tree_size": 1,

@@ -62,6 +62,8 @@ func estimateResultBytes(request any) int {
 		return (entryBytes + entryDetailBytes) * pageSize
 	case *kaldenv1.GetEvidenceRequest, *kaldenv1.GetTransferRequest, *kaldenv1.GetReceiptRequest:
 		return evidenceBytes
+	case *kaldenv1.ProveStatementRequest:
+		return scanPageBytes
 	default:
 		return 0
 	}

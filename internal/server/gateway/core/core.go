@@ -11,6 +11,7 @@ import (
 	"github.com/kalden/kalden/internal/base/background"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/domain/proofs"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/placement"
@@ -67,6 +68,7 @@ type Core struct {
 	Transactions *txn.Client
 	Sealer       *sealer.Sealer
 	Ledger       *ledger.Ledger
+	Proofs       *proofs.Service
 	Recovery     *RecoveryClient
 	Health       *health.GatewayMonitor
 
@@ -105,6 +107,7 @@ func New(options Options) *Core {
 	core.Ledger.StartExpiry(ledger.ExpiryOptions{Timing: timing, Logger: cmp.Or(options.Logger, slog.Default()), GetSealedTimestamp: func() (uint64, bool) {
 		return core.Sealer.GetLastHead().Timestamp, core.Sealer.IsActive()
 	}})
+	core.Proofs = proofs.New(proofs.Options{Loop: loop, Logger: options.Logger, Transactions: core.Transactions, Sealer: core.Sealer, Ledger: core.Ledger})
 	core.Health = health.StartGatewayMonitor(health.GatewayOptions{
 		Environment: health.Environment{Loop: loop, Network: options.Network, Timing: timing, Logger: options.Logger},
 		Router:      core.Router, CPUCount: cmp.Or(options.CPUCount, defaultCPUCount), CanServe: func() bool { return core.checkService() == nil },

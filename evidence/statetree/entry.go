@@ -1,0 +1,96 @@
+// Package statetree defines the state root, which commits to every entry of every account, and the
+// proof of one statement against it. docs/statement-proofs.md is the specification.
+package statetree
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/kalden/kalden/evidence"
+)
+
+// The first byte of the input of each hash. RFC 6962 uses 0 for a leaf and 1 for an interior node.
+const (
+	tagLeaf byte = iota
+	_
+	tagDetails
+	tagContent
+	tagEntrySalt
+	tagAccountSalt
+	tagEmptySubtree
+)
+
+// Secret is the salt of the log's evidence.TypeStateSecret record.
+type Secret [evidence.SaltSize]byte
+
+// deriveSalt returns the salt of the transfer ID or cutoff timestamp of an account.
+func (s *Secret) deriveSalt(tag byte, timestamp uint64, accountID string) []byte {
+	input := binary.BigEndian.AppendUint64(append(append(make([]byte, 0, 128), tag), s[:]...), timestamp)
+	hash := sha256.Sum256(appendString(input, accountID))
+	return hash[:evidence.SaltSize]
+}
+
+func appendString[T string | []byte](buffer []byte, value T) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
+}
+
+// Entry is what the holder of one account may see of a transfer.
+type Entry struct {
+	SequenceNumber         uint64   `json:"sequence_number,string"`
+	TransferID             uint64   `json:"transfer_id,string"`
+	CommitTimestamp        uint64   `json:"commit_timestamp,string"`
+	Amount                 int64    `json:"amount,string"`
+	Balance                int64    `json:"balance,string"`
+	CounterpartyAccountIDs []string `json:"counterparty_account_ids"`
+	ValueDate              string   `json:"value_date,omitempty"`
+	Reference              string   `json:"reference,omitempty"`
+	OriginalTime           string   `json:"original_time,omitempty"`
+	Reverses               uint64   `json:"reverses,string,omitempty"`
+	HoldID                 uint64   `json:"hold_id,string,omitempty"`
+	Salt                   []byte   `json:"salt"`
+}
+
+// NewEntry returns the entry of a transfer record that changes accountID by amount. The caller sets
+// SequenceNumber, CommitTimestamp and Balance.
+func (s *Secret) NewEntry(record *evidence.Record, accountID string, amount int64) Entry {
+	transfer := &record.Transfer
+	entry := Entry{
+		TransferID: record.TransferID, Amount: amount, CounterpartyAccountIDs: transfer.ListCounterparties(accountID),
+		ValueDate: transfer.ValueDate, Reference: transfer.Reference, OriginalTime: transfer.OriginalTime, Reverses: transfer.Reverses,
+		Salt: s.deriveSalt(tagEntrySalt, record.TransferID, accountID),
+	}
+	if transfer.Capture != nil {
+		entry.HoldID = transfer.Capture.HoldID
+	}
+	return entry
+}
+
+// HashDetails returns the hash of all fields but SequenceNumber, CommitTimestamp and Balance.
+func (e *Entry) HashDetails() tlog.Hash {
+	input := appendString(append(make([]byte, 0, 512), tagDetails), e.Salt)
+	for _, number := range [...]uint64{e.TransferID, uint64(e.Amount), e.Reverses, e.HoldID} {
+		input = binary.BigEndian.AppendUint64(input, number)
+	}
+	input = appendString(appendString(appendString(input, e.ValueDate), e.Reference), e.OriginalTime)
+	for _, accountID := range e.CounterpartyAccountIDs {
+		input = appendString(input, accountID)
+	}
+	return sha256.Sum256(input)
+}
+
+// ComputeLeafHash returns the hash of the entry in the tree of its account.
+func (e *Entry) ComputeLeafHash() tlog.Hash {
+	return HashEntry(e.CommitTimestamp, e.Balance, e.HashDetails())
+}
+
+// HashEntry is Entry.ComputeLeafHash for the result of Entry.HashDetails. The hashes are nested, so that a
+// proof can disclose the commit timestamp alone, or with the balance.
+func HashEntry(commitTimestamp uint64, balance int64, detailsHash tlog.Hash) tlog.Hash {
+	return hashNumber(tagLeaf, commitTimestamp, hashNumber(tagContent, uint64(balance), detailsHash))
+}
+
+func hashNumber(tag byte, number uint64, hash tlog.Hash) tlog.Hash {
+	return sha256.Sum256(append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), tag), number), hash[:]...))
+}

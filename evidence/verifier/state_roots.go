@@ -1,0 +1,198 @@
+package verifier
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/statetree"
+	"github.com/kalden/kalden/evidence/tiles"
+)
+
+// stateRecord is a state secret or a state root, and its index.
+type stateRecord struct {
+	evidence.Record
+	index uint64
+}
+
+// stateReplay recomputes all state roots in one further pass over the log. Its partitions are subtrees.
+type stateReplay struct {
+	// trees has one element per root, by ascending cutoff.
+	trees           []statetree.Tree
+	maxAccountCount int
+}
+
+// checkStateRoots requires that the log obeys all other rules.
+func (v *verification) checkStateRoots(ctx context.Context, pathPrefix string) error {
+	if len(v.stateRecords) == 0 || v.SkipsStateRoots {
+		return nil
+	}
+	secret, roots := v.stateRecords[0], v.stateRecords[1:]
+	if secret.Type != evidence.TypeStateSecret {
+		return &RecordError{Index: secret.index, TransferID: secret.TransferID, Reason: "it is a state root, but no state secret precedes it"}
+	}
+	if len(roots) == 0 {
+		return nil
+	}
+	slices.SortFunc(roots, func(left, right stateRecord) int {
+		return cmp.Compare(left.StateRoot.CutoffTimestamp, right.StateRoot.CutoffTimestamp)
+	})
+	replay := stateReplay{maxAccountCount: cmp.Or(v.maxPartitionKeys, defaultMaxPartitionKeys)}
+	for _, root := range roots {
+		replay.trees = append(replay.trees, statetree.Tree{Secret: secret.Salt, CutoffTimestamp: root.StateRoot.CutoffTimestamp})
+	}
+	children, err := replay.hashChildren(ctx, pathPrefix, 0, min(runtime.GOMAXPROCS(0), maxReplayWorkerCount), func(events *partitions) error {
+		return v.writeStateEvents(ctx, events, &replay.trees[0].Secret, roots[len(roots)-1].index)
+	})
+	if err != nil {
+		return err
+	}
+	for rootIndex, root := range roots {
+		if replay.trees[rootIndex].HashSubtree(children[rootIndex], partitionBitCount, 0) != root.StateRoot.RootHash {
+			return &RecordError{Index: root.index, TransferID: root.TransferID, Reason: fmt.Sprintf(
+				"its state root is not that of the records up to cutoff_timestamp=%d, so statement proofs against it may be false", root.StateRoot.CutoffTimestamp)}
+		}
+	}
+	v.report.StateRootCount = len(roots)
+	return nil
+}
+
+// writeStateEvents writes the openings and entries of the bundles up to that of lastIndex. The key of an event is the account
+// ID. Its value is the commit timestamp, and then the currency or the amount and the hash of the details.
+func (v *verification) writeStateEvents(ctx context.Context, events *partitions, secret *statetree.Secret, lastIndex uint64) error {
+	return tiles.RunPipeline(ctx, 0, lastIndex/evidence.BundleSize+1, runtime.GOMAXPROCS(0), func(bundleIndex uint64) func() (*eventGroups, error) {
+		return func() (*eventGroups, error) {
+			leaves, err := tiles.ReadLeaves(v.store, tiles.GetBundle(bundleIndex, v.checkpoint.TreeSize))
+			var buffer []byte
+			for index := 0; index < len(leaves) && err == nil; index++ {
+				buffer, err = appendStateEvents(buffer, leaves[index], secret)
+			}
+			groups := v.emptyGroups.Get().(*eventGroups)
+			events.groupEvents(groups, buffer)
+			return groups, err
+		}
+	}, func(groups *eventGroups) error {
+		defer v.emptyGroups.Put(groups)
+		return events.writeGroups(groups)
+	})
+}
+
+func appendStateEvents(buffer, data []byte, secret *statetree.Secret) ([]byte, error) {
+	leaf, err := evidence.ParseLeaf(data)
+	if err != nil || leaf.Type != evidence.TypeOpening && leaf.Type != evidence.TypeTransfer {
+		return buffer, err
+	}
+	effects, err := leaf.ComputeEffects(make([]evidence.Effect, 0, 2))
+	for _, effect := range effects {
+		event := binary.BigEndian.AppendUint64(beginEvent(buffer, namespaceAccount, effect.AccountID), leaf.CommitTimestamp)
+		if leaf.Type == evidence.TypeOpening {
+			event = append(event, effect.Currency...)
+		} else {
+			entry := secret.NewEntry(&leaf.Record, effect.AccountID, effect.Amount)
+			detailsHash := entry.HashDetails()
+			event = append(binary.BigEndian.AppendUint64(event, uint64(effect.Amount)), detailsHash[:]...)
+		}
+		buffer = endEvent(event, len(buffer))
+	}
+	return buffer, err
+}
+
+// hashChildren partitions the events of a subtree at depth. For each root it returns the subtrees partitionBitCount
+// levels further down that are not empty, sorted.
+func (r *stateReplay) hashChildren(
+	ctx context.Context, pathPrefix string, depth, workerCount int, writeEvents func(*partitions) error,
+) ([][]statetree.Node, error) {
+	events, err := createPartitionsByHash(pathPrefix, func(key []byte) uint64 {
+		position := statetree.ComputePosition(key[1:])
+		return position.GetBits(depth, partitionBitCount)
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer events.closeFiles()
+	if err := writeEvents(events); err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	children := make([][]statetree.Node, len(r.trees))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(workerCount)
+	for index := range partitionCount {
+		group.Go(func() error {
+			subtrees, err := r.hashPartition(ctx, events, index, depth+partitionBitCount)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for rootIndex, subtree := range subtrees {
+				children[rootIndex] = append(children[rootIndex], subtree)
+			}
+			return cmp.Or(err, ctx.Err())
+		})
+	}
+	err = group.Wait()
+	for _, nodes := range children {
+		statetree.SortNodes(nodes)
+	}
+	return children, err
+}
+
+// hashPartition returns the partition's subtree, by the index of each root in which it is not empty.
+func (r *stateReplay) hashPartition(ctx context.Context, events *partitions, index, depth int) (map[int]statetree.Node, error) {
+	type accountState struct {
+		statetree.Account
+		balance int64
+	}
+	subtrees, accounts, rootIndex := map[int]statetree.Node{}, map[string]*accountState{}, 0
+	addSubtree := func(rootIndex int, nodes []statetree.Node, level statetree.Level) {
+		if len(nodes) > 0 {
+			subtrees[rootIndex] = statetree.Node{Position: nodes[0].Position, Hash: r.trees[rootIndex].HashSubtree(nodes, level, depth)}
+		}
+	}
+	var leaves []statetree.Node
+	hashRootsBefore := func(timestamp uint64) {
+		for ; rootIndex < len(r.trees) && r.trees[rootIndex].CutoffTimestamp < timestamp && ctx.Err() == nil; rootIndex++ {
+			leaves = leaves[:0]
+			for _, account := range accounts {
+				leaves = append(leaves, r.trees[rootIndex].NewLeaf(&account.Account))
+			}
+			statetree.SortNodes(leaves)
+			addSubtree(rootIndex, leaves, statetree.LeafLevel)
+		}
+	}
+	err := events.readEvents(index, func(event []byte) error {
+		keyEnd, _ := getEventBounds(event)
+		accountID, commitTimestamp, content := event[eventHeaderSize+1:keyEnd], binary.BigEndian.Uint64(event[keyEnd:]), event[keyEnd+8:]
+		hashRootsBefore(commitTimestamp)
+		if account := accounts[string(accountID)]; account != nil {
+			account.balance += int64(binary.BigEndian.Uint64(content))
+			account.Entries.AppendSubtree(0, statetree.HashEntry(commitTimestamp, account.balance, tlog.Hash(content[8:])), nil)
+			return nil
+		}
+		if len(accounts) >= r.maxAccountCount && depth+partitionBitCount <= int(statetree.LeafLevel) {
+			return errTooManyKeys
+		}
+		opened := &accountState{Account: statetree.Account{ID: string(accountID), Currency: string(content)}}
+		accounts[opened.ID] = opened
+		return nil
+	})
+	if !errors.Is(err, errTooManyKeys) {
+		hashRootsBefore(1 << 63)
+		return subtrees, err
+	}
+	accounts, leaves = nil, nil
+	children, err := r.hashChildren(ctx, events.files[index].Name(), depth, 1, func(smaller *partitions) error {
+		return events.readEvents(index, smaller.writeEvent)
+	})
+	for rootIndex, nodes := range children {
+		addSubtree(rootIndex, nodes, statetree.Level(depth+partitionBitCount))
+	}
+	return subtrees, err
+}

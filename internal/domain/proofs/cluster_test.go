@@ -1,0 +1,222 @@
+package proofs_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/statetree"
+	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/evidence/verifier"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/domain/proofs"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/testing/testcluster"
+)
+
+const customerCount = 40
+
+// harness is a simulated cluster in which customers pay "merchant". Calls go to gateway.
+type harness struct {
+	*testcluster.Cluster
+	t             *testing.T
+	gateway       *testcluster.Gateway
+	transferCount int
+}
+
+func newHarness(t *testing.T, seed uint64) *harness {
+	h := &harness{Cluster: testcluster.Start(t, seed), t: t}
+	for _, h.gateway = range h.Gateways {
+		h.gateway.Process.Post(h.gateway.Proofs.StartPolling)
+	}
+	h.openAccount("merchant")
+	for index := range customerCount {
+		h.openAccount(fmt.Sprintf("customer-%d", index))
+	}
+	return h
+}
+
+func (h *harness) openAccount(accountID string) {
+	_, err := testcluster.RunCall(h.gateway, ledger.NewOpenAccountCall("shop", &kaldenv1.OpenAccountRequest{Id: accountID, Currency: "EUR", AllowNegative: true}))
+	require.NoError(h.t, err)
+}
+
+func (h *harness) postPayments(count int) {
+	var futures []*testcluster.Future[*kaldenv1.TransferResult]
+	for range count {
+		h.transferCount++
+		futures = append(futures, testcluster.StartCall(h.gateway, ledger.NewTransferCall("shop", &kaldenv1.TransferRequest{
+			RequestKey: fmt.Sprintf("key-%d", h.transferCount), Reference: fmt.Sprintf("order %d", h.transferCount),
+			Postings: []*kaldenv1.Posting{{
+				DebitAccountId: fmt.Sprintf("customer-%d", h.transferCount%customerCount), CreditAccountId: "merchant", Amount: 3, Currency: "EUR",
+			}},
+		})))
+	}
+	for _, future := range futures {
+		result, err := future.WaitForResult()
+		require.NoError(h.t, err)
+		require.Equal(h.t, kaldenv1.Outcome_COMMITTED, result.Outcome)
+	}
+}
+
+func runTask[T any](h *harness, body func(task *eventloop.Task, deadline time.Duration) (T, error)) (value T, err error) {
+	isDone, process := false, h.gateway.Process
+	process.Post(func() {
+		eventloop.Spawn(process, func(task *eventloop.Task) {
+			value, err = body(task, process.Now()+time.Minute)
+			isDone = true
+		})
+	})
+	require.True(h.t, h.World.RunUntil(2*time.Minute, func() bool { return isDone }))
+	return value, err
+}
+
+func (h *harness) publishState() proofs.Root {
+	publication, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (proofs.Publication, error) {
+		return h.gateway.Proofs.Publish(task, 0, deadline-5*time.Second, deadline)
+	})
+	require.NoError(h.t, err)
+	require.NotZero(h.t, publication.Root.TransferID)
+	return publication.Root
+}
+
+// proveStatement returns the verified header and entries.
+func (h *harness) proveStatement(query proofs.Query) (*statetree.Header, []statetree.Entry, error) {
+	var file []byte
+	header, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (*statetree.Header, error) {
+		header, err := h.gateway.Proofs.ProveStatement(task, query, deadline)
+		if err != nil {
+			return nil, err
+		}
+		file, query.MaxTimestamp = statetree.AppendLine(nil, header), header.MaxTimestamp
+		for {
+			lines, err := h.gateway.Proofs.ReadLines(task, query, deadline)
+			if file, query.MinTimestamp = append(file, lines.Text...), lines.NextTimestamp; err != nil || lines.NextTimestamp == 0 {
+				return header, err
+			}
+		}
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	var entries []statetree.Entry
+	_, err = statetree.VerifyProof(bytes.NewReader(file), evidence.GetPublicKey(h.RootKey), func(entry *statetree.Entry) { entries = append(entries, *entry) })
+	require.NoError(h.t, err, "query=%+v", query)
+	return header, entries, nil
+}
+
+// countVerifiedRoots recomputes all roots from the log.
+func (h *harness) countVerifiedRoots() int {
+	head, err := runTask(h, h.gateway.Sealer.WaitForCurrentHead)
+	require.NoError(h.t, err)
+	var leaves [][]byte
+	for uint64(len(leaves)) < head.Tree.Size {
+		page, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (sealer.LeafPage, error) {
+			return h.gateway.Sealer.ReadLeaves(task, uint64(len(leaves)), int(head.Tree.Size)-len(leaves), deadline)
+		})
+		require.NoError(h.t, err)
+		leaves = append(leaves, page.Leaves...)
+	}
+	directory, rootKey := h.t.TempDir(), evidence.GetPublicKey(h.RootKey)
+	_, err = tiles.Directory(directory).Export(h.t.Context(), tiles.ExportOptions{
+		RootKey: rootKey, SignedCheckpoint: head.SignedCheckpoint,
+		FetchLeaves: func(_ context.Context, startIndex uint64, count int) ([][]byte, error) {
+			return leaves[startIndex:][:count], nil
+		},
+	})
+	require.NoError(h.t, err)
+	report, err := verifier.VerifyExport(h.t.Context(), directory, verifier.Options{RootKey: rootKey})
+	require.NoError(h.t, err)
+	return report.StateRootCount
+}
+
+func TestNewestRootProvesEveryPeriod(t *testing.T) {
+	h := newHarness(t, 1)
+	_, _, err := h.proveStatement(proofs.Query{AccountID: "merchant"})
+	require.ErrorIs(t, err, proofs.ErrNoRoot)
+	for _, count := range []int{0, 300, 0, 1100} {
+		h.postPayments(count)
+		h.publishState()
+	}
+	h.postPayments(1)
+	h.openAccount("late")
+	header, entries, err := h.proveStatement(proofs.Query{AccountID: "merchant"})
+	require.NoError(t, err)
+	require.Len(t, entries, 1400)
+	require.EqualValues(t, 3*1400, header.ClosingBalance)
+
+	bounds := []int{0, 1, 254, 255, 256, 257, 511, 512, 1023, 1024, 1279, 1280, 1398, 1399}
+	for index, first := range bounds {
+		for _, last := range bounds[index:min(index+2, len(bounds))] {
+			header, actual, err := h.proveStatement(proofs.Query{AccountID: "merchant", MinTimestamp: entries[first].CommitTimestamp, MaxTimestamp: entries[last].CommitTimestamp})
+			require.NoError(t, err)
+			require.Equal(t, entries[first:last+1], actual)
+			require.EqualValues(t, 3*first, header.OpeningBalance)
+		}
+	}
+	for _, query := range []proofs.Query{{AccountID: "merchant", MaxTimestamp: 1}, {AccountID: "merchant", MinTimestamp: header.MaxTimestamp}} {
+		_, actual, err := h.proveStatement(query)
+		require.NoError(t, err)
+		require.Empty(t, actual)
+	}
+	_, _, err = h.proveStatement(proofs.Query{AccountID: "late"})
+	require.ErrorIs(t, err, txn.ErrNotFound)
+	_, _, err = h.proveStatement(proofs.Query{AccountID: "merchant", MaxTimestamp: header.MaxTimestamp + 1})
+	require.ErrorIs(t, err, proofs.ErrNoRoot)
+	require.Equal(t, 4, h.countVerifiedRoots())
+}
+
+func TestRootFollowsEachMidnight(t *testing.T) {
+	h := newHarness(t, 2)
+	for day := range 3 {
+		h.World.RunFor(10 * time.Second)
+		h.postPayments(10)
+		require.Equal(t, day, h.countVerifiedRoots())
+		h.gateway.StepClock(24 * time.Hour)
+	}
+}
+
+// Every gateway is killed before it can compute the root alone.
+func TestRootSurvivesGatewayFailures(t *testing.T) {
+	for seed := range uint64(3) {
+		h := newHarness(t, seed)
+		h.postPayments(100)
+		previous := h.publishState()
+		h.postPayments(4500)
+		_, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (proofs.Publication, error) {
+			return h.gateway.Proofs.Publish(task, 0, 0, deadline)
+		})
+		require.NoError(t, err)
+		killCount := 0
+		for ; h.gateway.Proofs.GetLastHead().Newest.CutoffTimestamp <= previous.CutoffTimestamp; killCount++ {
+			require.Less(t, killCount, 100, "the publication makes no progress")
+			for _, gateway := range h.Gateways[len(h.Gateways)-2:] {
+				gateway.Process.Kill(false)
+			}
+			started := []*testcluster.Gateway{h.StartGateway(), h.StartGateway()}
+			h.World.RunFor(2 * time.Second)
+			h.gateway = started[0]
+			header, _, err := h.proveStatement(proofs.Query{AccountID: "customer-1"})
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, header.MaxTimestamp, previous.CutoffTimestamp)
+			for _, gateway := range started {
+				gateway.Process.Post(gateway.Proofs.StartPolling)
+			}
+			h.World.RunFor(50 * time.Millisecond)
+		}
+		t.Logf("seed=%d kill_count=%d", seed, killCount)
+		require.Greater(t, killCount, 3)
+		_, entries, err := h.proveStatement(proofs.Query{AccountID: "merchant"})
+		require.NoError(t, err)
+		require.Len(t, entries, 4600)
+		require.Equal(t, 2, h.countVerifiedRoots())
+	}
+}

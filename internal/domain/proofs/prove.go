@@ -1,0 +1,208 @@
+package proofs
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/statetree"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+// PageSize is the most entries that ReadLines returns.
+const PageSize = 1000
+
+// ErrNoRoot reports a period that no state root covers.
+var ErrNoRoot = errors.New("no state root covers the period")
+
+// Query selects the entries of an account by commit timestamp, inclusively.
+type Query struct {
+	AccountID                  string
+	MinTimestamp, MaxTimestamp uint64
+}
+
+// ProveStatement returns the header of a proof against the newest root. A MaxTimestamp that is zero or in the future selects
+// its cutoff. It fails with txn.ErrNotFound if the account was not open then.
+func (s *Service) ProveStatement(task *eventloop.Task, query Query, deadline time.Duration) (*statetree.Header, error) {
+	rows := s.newStore(task, deadline)
+	root, err := s.selectRoot(rows, &query)
+	if err != nil {
+		return nil, err
+	}
+	tree := &statetree.Tree{Secret: *s.secret, CutoffTimestamp: root.CutoffTimestamp}
+	account, path, err := readAccountPath(rows, tree, root, query.AccountID)
+	if err != nil {
+		return nil, err
+	}
+	period, leafHashes, err := readBoundaries(rows, tree, query)
+	if err != nil {
+		return nil, err
+	}
+	header, err := tree.NewHeader(account, period, func(subtrees []statetree.Subtree) ([]tlog.Hash, error) {
+		return readSubtrees(rows, account.ID, subtrees, leafHashes)
+	})
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := s.options.Sealer.BuildReceipt(task, root.TransferID, deadline)
+	header.Path, header.Receipt = path, string(receipt)
+	return header, err
+}
+
+func (s *Service) selectRoot(rows *store, query *Query) (Root, error) {
+	if err := s.loadSecret(rows); err != nil {
+		return Root{}, err
+	}
+	head, err := s.readHead(rows)
+	if err != nil {
+		return Root{}, err
+	}
+	cutoff := head.Newest.CutoffTimestamp
+	if cutoff == 0 {
+		return Root{}, fmt.Errorf("%w: this cluster is still computing its first state root; `kalden evidence publish-state` shows the progress", txn.ErrUnavailable)
+	}
+	timestamp, err := rows.getTimestamp()
+	if query.MaxTimestamp == 0 || query.MaxTimestamp > timestamp {
+		query.MaxTimestamp = cutoff
+	}
+	if err == nil && max(query.MinTimestamp, query.MaxTimestamp) > cutoff {
+		err = fmt.Errorf("%w: the newest ends at %s; wait for the next, or run `kalden evidence publish-state`",
+			ErrNoRoot, time.Unix(0, int64(cutoff)).UTC().Format(time.RFC3339Nano))
+	}
+	return head.Newest, err
+}
+
+func readAccountPath(rows *store, tree *statetree.Tree, root Root, accountID string) (account *statetree.Account, path []tlog.Hash, err error) {
+	position := statetree.ComputePosition(accountID)
+	stored, err := rows.readRows(getRowName(kindDirectory, root, position.GetBits(0, segmentLevel)), getRowName(kindPage, root, position.GetBits(0, pageLevel)))
+	if err != nil {
+		return nil, nil, err
+	}
+	segments, missing, err := rows.readSegments(root)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(missing) > 0 || max(stored[0].Version, stored[1].Version) > root.CutoffTimestamp {
+		return nil, nil, newReplacedError(root)
+	}
+	rows.task.RunBlocking(func() {
+		pages, pagesErr := decodeNodes(stored[0].Value)
+		accounts, accountsErr := decodeAccounts(stored[1].Value)
+		index := slices.IndexFunc(accounts, func(candidate statetree.Account) bool { return candidate.ID == accountID })
+		if err = errors.Join(pagesErr, accountsErr); err != nil || index < 0 {
+			return
+		}
+		leaves := make([]statetree.Node, len(accounts))
+		for index := range accounts {
+			leaves[index] = tree.NewLeaf(&accounts[index])
+		}
+		statetree.SortNodes(leaves)
+		path = tree.AppendPath(tree.AppendPath(nil, segments, segmentLevel, 0, position), pages, pageLevel, segmentLevel, position)
+		account, path = &accounts[index], tree.AppendPath(path, leaves, statetree.LeafLevel, pageLevel, position)
+	})
+	switch {
+	case err == nil && account == nil:
+		err = fmt.Errorf("account %q at the newest state root, with cutoff_timestamp=%d: %w", accountID, root.CutoffTimestamp, txn.ErrNotFound)
+	case err == nil && min(stored[0].Version, stored[1].Version) < root.CutoffTimestamp:
+		err = newReplacedError(root)
+	}
+	return account, path, err
+}
+
+// readBoundaries also returns, by index, the leaf hashes of the chunks of period.Previous and period.Next outside the period.
+func readBoundaries(rows *store, tree *statetree.Tree, query Query) (period statetree.Period, leafHashes map[uint64]tlog.Hash, err error) {
+	newQuery := func(minTimestamp, maxTimestamp uint64, isDescending bool, limit int) txn.StatementQuery {
+		return txn.StatementQuery{
+			AccountID: query.AccountID, Timestamp: tree.CutoffTimestamp, MinTimestamp: minTimestamp, MaxTimestamp: maxTimestamp, IsDescending: isDescending, Limit: limit,
+		}
+	}
+	// No record commits at timestamp 1, and 0 would be no bound.
+	pages, err := rows.readEntries([]txn.StatementQuery{
+		newQuery(0, max(query.MinTimestamp, 2)-1, true, chunkSize), newQuery(0, query.MaxTimestamp, true, 1), newQuery(query.MaxTimestamp+1, 0, false, chunkSize),
+	})
+	if err != nil {
+		return period, nil, err
+	}
+	period, leafHashes = statetree.Period{MinTimestamp: query.MinTimestamp, MaxTimestamp: query.MaxTimestamp}, map[uint64]tlog.Hash{}
+	rows.task.RunBlocking(func() {
+		for index, first := range []**statetree.Entry{&period.Previous, &period.Last, &period.Next} {
+			var entries []statetree.Entry
+			if entries, err = convertEntries(&tree.Secret, query.AccountID, &pages[index]); err != nil {
+				return
+			}
+			for entryIndex := range slices.Backward(entries) {
+				*first = &entries[entryIndex]
+				leafHashes[(*first).SequenceNumber-1] = (*first).ComputeLeafHash()
+			}
+		}
+	})
+	return period, leafHashes, err
+}
+
+func readSubtrees(rows *store, accountID string, subtrees []statetree.Subtree, leafHashes map[uint64]tlog.Hash) ([]tlog.Hash, error) {
+	var names [][]byte
+	for _, subtree := range subtrees {
+		if subtree.Height >= chunkHeight {
+			names = append(names, getChunkName(accountID, subtree.GetEndIndex()/chunkSize-1))
+		}
+	}
+	chunks, err := rows.readRows(names...)
+	if err != nil {
+		return nil, err
+	}
+	hashes := make([]tlog.Hash, len(subtrees))
+	for index, subtree := range subtrees {
+		if subtree.Height < chunkHeight {
+			var tree evidence.Tree
+			for leafIndex := subtree.StartIndex; leafIndex < subtree.GetEndIndex(); leafIndex++ {
+				tree.AppendSubtree(0, leafHashes[leafIndex], nil)
+			}
+			hashes[index] = tree.ComputeRoot(nil)
+			continue
+		}
+		stored, err := statetree.ParseHashList(chunks[0].Value)
+		if chunks = chunks[1:]; err != nil || len(stored) <= subtree.Height-chunkHeight {
+			return nil, fmt.Errorf("the stored hashes of account %q up to sequence_number=%d are lost", accountID, subtree.GetEndIndex())
+		}
+		hashes[index] = stored[subtree.Height-chunkHeight]
+	}
+	return hashes, nil
+}
+
+// Lines is a part of the entries of a proof file.
+type Lines struct {
+	Text []byte
+	// NextTimestamp is the MinTimestamp of the remaining entries, or zero if there are none.
+	NextTimestamp uint64
+}
+
+// ReadLines returns the first entries of query, whose MaxTimestamp is that of a header. They do not depend on the root.
+func (s *Service) ReadLines(task *eventloop.Task, query Query, deadline time.Duration) (lines Lines, err error) {
+	rows := s.newStore(task, deadline)
+	if err := s.loadSecret(rows); err != nil {
+		return lines, err
+	}
+	page, err := callClient(rows, (*txn.Client).ReadStatementWithEvidence, txn.StatementQuery{
+		AccountID: query.AccountID, MinTimestamp: query.MinTimestamp, MaxTimestamp: query.MaxTimestamp, Limit: PageSize,
+	})
+	if err != nil {
+		return lines, err
+	}
+	if page.Next != nil {
+		lines.NextTimestamp = page.Next.MinTimestamp
+	}
+	secret := s.secret
+	task.RunBlocking(func() {
+		var entries []statetree.Entry
+		entries, err = convertEntries(secret, query.AccountID, &page)
+		for index := range entries {
+			lines.Text = statetree.AppendLine(lines.Text, &entries[index])
+		}
+	})
+	return lines, err
+}

@@ -1,0 +1,283 @@
+// Package proofs publishes state roots and proves statements against the newest one. docs/statement-proofs.md
+// describes both.
+//
+// Everything that it stores is a function of the log and a cutoff, so any number of gateways may compute any part
+// at once. The head only fixes the cutoff, and leases only avoid repeated work.
+package proofs
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/statetree"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+const (
+	headJournalID = 0xfd
+	pollInterval  = 2 * time.Second
+	// waitPollInterval replaces pollInterval while a caller of Publish waits.
+	waitPollInterval = 100 * time.Millisecond
+	// stepTimeout bounds each call of a publication, which the pacers can delay.
+	stepTimeout  = 20 * time.Second
+	rootInterval = uint64(24 * time.Hour)
+)
+
+// Options configures a Service.
+type Options struct {
+	Loop         eventloop.Loop
+	Logger       *slog.Logger
+	Transactions *txn.Client
+	Sealer       *sealer.Sealer
+	Ledger       *ledger.Ledger
+}
+
+// Service is the part of one gateway. It may be used only on the loop.
+type Service struct {
+	options Options
+	// secret is nil until it has been read.
+	secret *statetree.Secret
+	// startTimestamp is that of the first poll.
+	startTimestamp uint64
+	isPolling      bool
+	head           Head
+}
+
+// Root is a state root whose record has committed.
+type Root struct {
+	CutoffTimestamp uint64 `json:"cutoff_timestamp"`
+	TransferID      uint64 `json:"transfer_id"`
+	// Slot is 0 or 1. It selects the rows of the root, so that they stay intact while the next one is computed.
+	Slot byte `json:"slot"`
+}
+
+// Head is the replicated state of the publication.
+type Head struct {
+	// Newest is the zero value in a new or restored cluster.
+	Newest Root `json:"newest"`
+	// PendingCutoff is that of the root that is being computed, or zero.
+	PendingCutoff uint64 `json:"pending_cutoff"`
+	// RequestedTimestamp is the highest argument of Publish.
+	RequestedTimestamp uint64 `json:"requested_timestamp"`
+
+	version uint64
+}
+
+// New returns a service that publishes only during calls of Publish, until StartPolling is called.
+func New(options Options) *Service { return &Service{options: options} }
+
+// StartPolling makes the gateway begin a root after each midnight in UTC, and take part in every pending one.
+func (s *Service) StartPolling() {
+	s.triggerPoll()
+	eventloop.Repeat(s.options.Loop, pollInterval, s.triggerPoll)
+}
+
+// GetLastHead returns the head that the gateway read last.
+func (s *Service) GetLastHead() Head { return s.head }
+
+func (s *Service) triggerPoll() {
+	if s.isPolling || !s.options.Sealer.IsReady() {
+		return
+	}
+	s.isPolling = true
+	eventloop.Spawn(s.options.Loop, func(task *eventloop.Task) {
+		err := s.advancePublication(s.newStore(task, 0))
+		if s.isPolling = false; err != nil && s.head.PendingCutoff != 0 && !errors.Is(err, txn.ErrJournalConflict) {
+			s.options.Logger.Warn("publishing a state root failed, and is repeated", "cutoff_timestamp", s.head.PendingCutoff, "error", err)
+		}
+	})
+}
+
+func (s *Service) readHead(rows *store) (Head, error) {
+	stored, err := eventloop.Await(rows.task, func(done func(txn.JournalHead, error)) {
+		s.options.Transactions.ReadJournalHead(headJournalID, rows.getDeadline(), done)
+	})
+	head := Head{version: stored.Version}
+	if err == nil && stored.Version > 0 {
+		err = json.Unmarshal(stored.Value, &head)
+	}
+	if err == nil && head.version >= s.head.version {
+		s.head = head
+	}
+	return head, err
+}
+
+// writeHead fails with txn.ErrJournalConflict if the stored head has changed since head was read.
+func (s *Service) writeHead(rows *store, head *Head) error {
+	stored, err := eventloop.Await(rows.task, func(done func(txn.JournalHead, error)) {
+		change := txn.JournalAppend{JournalID: headJournalID, ExpectedVersion: head.version, HeadValue: protocol.EncodeJSON(head)}
+		s.options.Transactions.AppendJournal(change, rows.getDeadline(), done)
+	})
+	if head.version = stored.Version; head.version > s.head.version {
+		s.head = *head
+	}
+	return err
+}
+
+// Publication is the progress of a call of Publish.
+type Publication struct {
+	MinCutoffTimestamp uint64
+	// Root is the zero value until the root is under a released checkpoint.
+	Root Root
+	// CompletedPercent is that of the pending root.
+	CompletedPercent int
+}
+
+// Publish requests a root with at least minCutoffTimestamp, or the current timestamp if that is zero. It waits
+// for the root until waitDeadline. The request stays in effect after that.
+func (s *Service) Publish(task *eventloop.Task, minCutoffTimestamp uint64, waitDeadline, deadline time.Duration) (Publication, error) {
+	rows := s.newStore(task, deadline)
+	timestamp, err := rows.getTimestamp()
+	if err == nil && minCutoffTimestamp > timestamp {
+		err = fmt.Errorf("min_cutoff_timestamp=%d: %w", minCutoffTimestamp, txn.ErrFutureTimestamp)
+	}
+	if minCutoffTimestamp == 0 {
+		minCutoffTimestamp = timestamp
+	}
+	publication := Publication{MinCutoffTimestamp: minCutoffTimestamp}
+	for err == nil || errors.Is(err, txn.ErrJournalConflict) {
+		var head Head
+		switch head, err = s.readHead(rows); {
+		case err != nil:
+		case head.Newest.CutoffTimestamp >= minCutoffTimestamp:
+			_, err = s.options.Sealer.WaitForRecord(task, head.Newest.TransferID, deadline)
+			return Publication{MinCutoffTimestamp: minCutoffTimestamp, Root: head.Newest, CompletedPercent: 100}, err
+		case head.RequestedTimestamp < minCutoffTimestamp:
+			head.RequestedTimestamp = minCutoffTimestamp
+			err = s.writeHead(rows, &head)
+		case s.options.Loop.Now() < waitDeadline:
+			s.triggerPoll()
+			task.Sleep(waitPollInterval)
+		default:
+			return s.measureProgress(rows, head, publication)
+		}
+	}
+	return publication, err
+}
+
+func (s *Service) measureProgress(rows *store, head Head, publication Publication) (Publication, error) {
+	if head.PendingCutoff == 0 {
+		return publication, nil
+	}
+	// A root is computed only for a released cutoff, so the caller has to learn of a backup that has stopped.
+	if _, err := s.options.Sealer.WaitForRelease(rows.task, head.PendingCutoff, rows.deadline); err != nil {
+		return publication, err
+	}
+	_, missing, err := rows.readSegments(head.getPendingRoot())
+	publication.CompletedPercent = 100 * (segmentCount - len(missing)) / segmentCount
+	return publication, err
+}
+
+func (h *Head) getPendingRoot() Root {
+	return Root{CutoffTimestamp: h.PendingCutoff, Slot: 1 - h.Newest.Slot}
+}
+
+// advancePublication begins a root if one is due, computes the segments that no other gateway does, and commits the root once all exist.
+func (s *Service) advancePublication(rows *store) error {
+	head, err := s.readHead(rows)
+	if err == nil && head.PendingCutoff == 0 {
+		err = s.beginRootIfDue(rows, &head)
+	}
+	if err != nil || head.PendingCutoff == 0 {
+		return err
+	}
+	if err := s.loadSecret(rows); err != nil {
+		return err
+	}
+	root := head.getPendingRoot()
+	tree := &statetree.Tree{Secret: *s.secret, CutoffTimestamp: root.CutoffTimestamp}
+	if err := s.buildSegments(rows, tree, root); err != nil {
+		return err
+	}
+	segments, missing, err := rows.readSegments(root)
+	if err != nil || len(missing) > 0 {
+		return err
+	}
+	// A backup that has the record of the root must have all records that it covers.
+	if _, err := s.options.Sealer.WaitForRelease(rows.task, root.CutoffTimestamp, rows.getDeadline()); err != nil {
+		return err
+	}
+	body := &evidence.StateRoot{CutoffTimestamp: root.CutoffTimestamp, RootHash: tree.HashSubtree(segments, segmentLevel, 0)}
+	if root.TransferID, err = s.commitRecord(rows, evidence.Record{Type: evidence.TypeStateRoot, StateRoot: body}); err != nil {
+		return err
+	}
+	if head, err = s.readHead(rows); err != nil || head.PendingCutoff != root.CutoffTimestamp {
+		return err
+	}
+	head.Newest, head.PendingCutoff = root, 0
+	return s.writeHead(rows, &head)
+}
+
+func (s *Service) beginRootIfDue(rows *store, head *Head) error {
+	timestamp, err := rows.getTimestamp()
+	if err != nil {
+		return err
+	}
+	isDue := head.RequestedTimestamp > head.Newest.CutoffTimestamp
+	if s.startTimestamp == 0 {
+		// A cluster with a secret but no head was restored, which keeps no derived row.
+		if err := s.loadSecret(rows); err != nil && !errors.Is(err, ErrNoRoot) {
+			return err
+		}
+		if s.secret == nil || head.version > 0 {
+			s.startTimestamp = timestamp
+		} else {
+			isDue = true
+		}
+	}
+	lastTimestamp := head.Newest.CutoffTimestamp
+	if lastTimestamp == 0 {
+		lastTimestamp = s.startTimestamp
+	}
+	if !isDue && timestamp/rootInterval <= lastTimestamp/rootInterval {
+		return nil
+	}
+	if s.secret == nil {
+		if _, err := s.commitRecord(rows, evidence.Record{Type: evidence.TypeStateSecret}); err != nil {
+			return err
+		}
+	}
+	if head.PendingCutoff, err = rows.getTimestamp(); err != nil {
+		return err
+	}
+	return s.writeHead(rows, head)
+}
+
+// loadSecret sets s.secret, or fails with ErrNoRoot if the log has none.
+func (s *Service) loadSecret(rows *store) error {
+	if s.secret != nil {
+		return nil
+	}
+	result, err := eventloop.Await(rows.task, func(done func(txn.Result, error)) {
+		s.options.Transactions.LookUpRequest((&evidence.Record{Type: evidence.TypeStateSecret}).ComputeStateDigest(), rows.getDeadline(), done)
+	})
+	if err != nil {
+		return err
+	}
+	if result.Outcome != txn.OutcomeCommitted {
+		return fmt.Errorf("%w yet: wait until after midnight in UTC, or run `kalden evidence publish-state`", ErrNoRoot)
+	}
+	stored, err := rows.readEvidence([]uint64{result.StartTimestamp})
+	if err != nil {
+		return err
+	}
+	_, record, err := evidence.ParseStored(stored[0].Value)
+	if err == nil {
+		s.secret = (*statetree.Secret)(&record.Salt)
+	}
+	return err
+}
+
+func (s *Service) commitRecord(rows *store, record evidence.Record) (transferID uint64, err error) {
+	return eventloop.Await(rows.task, func(done func(uint64, error)) {
+		ledger.Run(s.options.Ledger, ledger.NewStateRecordCall(record), rows.getDeadline(), done)
+	})
+}

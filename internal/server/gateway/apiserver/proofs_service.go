@@ -1,0 +1,91 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence/statetree"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/domain/proofs"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/core"
+)
+
+// proofTokenFormat holds the bounds of the remaining entries. It selects nothing that its holder could not request without it.
+const proofTokenFormat = "%d-%d"
+
+var proofsRoles = map[string]config.Role{
+	kaldenv1.Proofs_ProveStatement_FullMethodName: config.RoleRead,
+	kaldenv1.Proofs_PublishState_FullMethodName:   config.RoleAdmin,
+}
+
+type proofsService struct {
+	kaldenv1.UnimplementedProofsServer
+	*Server
+}
+
+func parseProofQuery(request *kaldenv1.ProveStatementRequest) (proofs.Query, error) {
+	query := proofs.Query{AccountID: request.Id}
+	if err := ledger.ValidateAccountID("id", request.Id); err != nil {
+		return query, err
+	}
+	if request.PageToken == "" {
+		period, err := ledger.ParsePeriod(request.From, request.To, request.TimeZone)
+		query.MinTimestamp, query.MaxTimestamp = ledger.ConvertTime(period.First), ledger.ConvertTime(period.Last)
+		return query, err
+	}
+	_, _ = fmt.Sscanf(request.PageToken, proofTokenFormat, &query.MinTimestamp, &query.MaxTimestamp) // The comparison detects a failure.
+	if fmt.Sprintf(proofTokenFormat, query.MinTimestamp, query.MaxTimestamp) != request.PageToken || query.MinTimestamp == 0 || query.MinTimestamp > query.MaxTimestamp {
+		return query, status.Errorf(codes.InvalidArgument, "page_token=%.64q was not returned by this call", request.PageToken)
+	}
+	return query, nil
+}
+
+func (s *proofsService) ProveStatement(ctx context.Context, request *kaldenv1.ProveStatementRequest) (*kaldenv1.ProveStatementResponse, error) {
+	query, err := parseProofQuery(request)
+	if err != nil {
+		return nil, err
+	}
+	var text []byte
+	if request.PageToken == "" {
+		header, err := runBulkTask(ctx, s.Server, 3*proofCost, func(task *eventloop.Task, deadline time.Duration) (*statetree.Header, error) {
+			return s.core.Proofs.ProveStatement(task, query, min(deadline, s.core.Loop.Now()+core.DefaultTimeout))
+		})
+		if err != nil {
+			return nil, err
+		}
+		text, query.MaxTimestamp = statetree.AppendLine(nil, header), header.MaxTimestamp
+	}
+	lines, err := runBulkTask(ctx, s.Server, proofs.PageSize/rowsPerCost, func(task *eventloop.Task, deadline time.Duration) (proofs.Lines, error) {
+		return s.core.Proofs.ReadLines(task, query, min(deadline, s.core.Loop.Now()+core.DefaultTimeout))
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &kaldenv1.ProveStatementResponse{Text: string(text) + string(lines.Text)}
+	if lines.NextTimestamp != 0 {
+		response.NextPageToken = fmt.Sprintf(proofTokenFormat, lines.NextTimestamp, query.MaxTimestamp)
+	}
+	return response, nil
+}
+
+func (s *proofsService) PublishState(ctx context.Context, request *kaldenv1.PublishStateRequest) (*kaldenv1.PublishStateResponse, error) {
+	publication, err := runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (proofs.Publication, error) {
+		now := s.core.Loop.Now()
+		timeout := min(deadline-now, 2*core.DefaultTimeout)
+		return s.core.Proofs.Publish(task, request.MinCutoffTimestamp, now+timeout/2, now+timeout)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &kaldenv1.PublishStateResponse{
+		MinCutoffTimestamp: publication.MinCutoffTimestamp, Sealed: publication.Root.TransferID != 0, CompletedPercent: uint32(publication.CompletedPercent),
+		CutoffTimestamp: publication.Root.CutoffTimestamp, TransferId: publication.Root.TransferID,
+	}, nil
+}
