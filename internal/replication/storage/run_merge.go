@@ -142,7 +142,6 @@ func (e *Engine) maintainRuns() {
 // runMerge reports whether it has replaced the inputs. A merge that finds damage is repeated after a later flush.
 func (e *Engine) runMerge(m *merge) bool {
 	writer := tableWriter{engine: e, isRun: true, omitsFilters: m.family.region == archiveRegion && m.getTier()+1 >= minUnfilteredTier}
-	writer.isRarelyRead = m.family.region == archiveRegion
 	writer.hasLargeFilters = m.family.region == accountRegion && sumRunBytes(m.inputs) <= maxLargeFilterRunBytes
 	output := run{id: e.lastRunID.Add(1), sequence: m.inputs[0].sequence, tier: m.getTier() + 1}
 	if m.inputs[0].tier != m.getTier() {
