@@ -23,12 +23,13 @@ const maxPrintedEntryCount = 100_000
 
 func newPublishStateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "publish-state", Short: "Publish a state root now, so that statements up to now can be proved", Args: cobra.NoArgs}
+	rebuilds := command.Flags().Bool("rebuild", false, "read the whole ledger again, after a range has lost stored hashes")
 	return newClientCommand(command, func(command *cobra.Command, _ []string, cluster *client.Client) (err error) {
 		var progress stageProgress
 		response := &kaldenv1.PublishStateResponse{}
 		for !response.Sealed {
 			ctx, cancel := newSealingContext(command)
-			response, err = cluster.Proofs.PublishState(ctx, &kaldenv1.PublishStateRequest{MinCutoffTimestamp: response.MinCutoffTimestamp})
+			response, err = cluster.Proofs.PublishState(ctx, &kaldenv1.PublishStateRequest{MinCutoffTimestamp: response.MinCutoffTimestamp, Rebuild: *rebuilds})
 			if cancel(); err != nil {
 				return err
 			}

@@ -159,8 +159,10 @@ type PublishStateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 selects the present. To wait for the same root again, pass the value from the response.
 	MinCutoffTimestamp uint64 `protobuf:"varint,1,opt,name=min_cutoff_timestamp,json=minCutoffTimestamp,proto3" json:"min_cutoff_timestamp,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Reads the whole ledger instead of continuing from the previous root. This replaces stored hashes that a range has lost.
+	Rebuild       bool `protobuf:"varint,2,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PublishStateRequest) Reset() {
@@ -198,6 +200,13 @@ func (x *PublishStateRequest) GetMinCutoffTimestamp() uint64 {
 		return x.MinCutoffTimestamp
 	}
 	return 0
+}
+
+func (x *PublishStateRequest) GetRebuild() bool {
+	if x != nil {
+		return x.Rebuild
+	}
+	return false
 }
 
 type PublishStateResponse struct {
@@ -293,9 +302,10 @@ const file_kalden_v1_proofs_proto_rawDesc = "" +
 	"page_token\x18\x05 \x01(\tR\tpageToken\"T\n" +
 	"\x16ProveStatementResponse\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"G\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"a\n" +
 	"\x13PublishStateRequest\x120\n" +
-	"\x14min_cutoff_timestamp\x18\x01 \x01(\x04R\x12minCutoffTimestamp\"\xd9\x01\n" +
+	"\x14min_cutoff_timestamp\x18\x01 \x01(\x04R\x12minCutoffTimestamp\x12\x18\n" +
+	"\arebuild\x18\x02 \x01(\bR\arebuild\"\xd9\x01\n" +
 	"\x14PublishStateResponse\x120\n" +
 	"\x14min_cutoff_timestamp\x18\x01 \x01(\x04R\x12minCutoffTimestamp\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\bR\x06sealed\x12)\n" +

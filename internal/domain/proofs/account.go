@@ -68,7 +68,7 @@ func (b *segmentBuilder) loadProgress(account *accountBuilder) error {
 	if account.countMissingEntries() <= maxRoundEntryCount {
 		return nil
 	}
-	stored, err := b.readRows(getProgressName(account.ID))
+	stored, err := b.readRows(getProgressName(account.ID, b.root))
 	if err != nil || stored[0].Version <= account.timestamp || stored[0].Version > b.root.CutoffTimestamp {
 		return err
 	}
@@ -94,7 +94,7 @@ func (b *segmentBuilder) runRound(accounts []*accountBuilder, queries []txn.Stat
 		err = b.putRows(chunks...)
 	}
 	if first := accounts[0]; err == nil && queries[0].Limit == maxRoundEntryCount {
-		err = b.putRows(newWrite(getProgressName(first.ID), first.timestamp, appendAccount(nil, &first.Account)))
+		err = b.putRows(newWrite(getProgressName(first.ID, b.root), first.timestamp, appendAccount(nil, &first.Account)))
 	}
 	return err
 }

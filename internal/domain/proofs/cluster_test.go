@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -15,10 +16,12 @@ import (
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/evidence/verifier"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/domain/proofs"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
@@ -34,9 +37,7 @@ type harness struct {
 
 func newHarness(t *testing.T, seed uint64) *harness {
 	h := &harness{Cluster: testcluster.Start(t, seed), t: t}
-	for _, h.gateway = range h.Gateways {
-		h.gateway.Process.Post(h.gateway.Proofs.StartPolling)
-	}
+	h.gateway = h.Gateways[0]
 	h.openAccount("merchant")
 	for index := range customerCount {
 		h.openAccount(fmt.Sprintf("customer-%d", index))
@@ -79,9 +80,9 @@ func runTask[T any](h *harness, body func(task *eventloop.Task, deadline time.Du
 	return value, err
 }
 
-func (h *harness) publishState() proofs.Root {
+func (h *harness) publishState(request proofs.Request) proofs.Root {
 	publication, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (proofs.Publication, error) {
-		return h.gateway.Proofs.Publish(task, 0, deadline-5*time.Second, deadline)
+		return h.gateway.Proofs.Publish(task, request, deadline-5*time.Second, deadline)
 	})
 	require.NoError(h.t, err)
 	require.NotZero(h.t, publication.Root.TransferID)
@@ -144,7 +145,7 @@ func TestNewestRootProvesEveryPeriod(t *testing.T) {
 	require.ErrorIs(t, err, proofs.ErrNoRoot)
 	for _, count := range []int{0, 300, 0, 1100} {
 		h.postPayments(count)
-		h.publishState()
+		h.publishState(proofs.Request{})
 	}
 	h.postPayments(1)
 	h.openAccount("late")
@@ -176,6 +177,9 @@ func TestNewestRootProvesEveryPeriod(t *testing.T) {
 
 func TestRootFollowsEachMidnight(t *testing.T) {
 	h := newHarness(t, 2)
+	for _, gateway := range h.Gateways {
+		gateway.Process.Post(gateway.Proofs.StartPolling)
+	}
 	for day := range 3 {
 		h.World.RunFor(10 * time.Second)
 		h.postPayments(10)
@@ -189,10 +193,10 @@ func TestRootSurvivesGatewayFailures(t *testing.T) {
 	for seed := range uint64(3) {
 		h := newHarness(t, seed)
 		h.postPayments(100)
-		previous := h.publishState()
+		previous := h.publishState(proofs.Request{})
 		h.postPayments(4500)
 		_, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (proofs.Publication, error) {
-			return h.gateway.Proofs.Publish(task, 0, 0, deadline)
+			return h.gateway.Proofs.Publish(task, proofs.Request{}, 0, deadline)
 		})
 		require.NoError(t, err)
 		killCount := 0
@@ -219,4 +223,66 @@ func TestRootSurvivesGatewayFailures(t *testing.T) {
 		require.Len(t, entries, 4600)
 		require.Equal(t, 2, h.countVerifiedRoots())
 	}
+}
+
+// lossySender moves the derived rows of one kind to keys that no other sender reads.
+type lossySender struct {
+	protocol.QueueingSender
+	kind byte
+}
+
+type renamedOperation struct {
+	protocol.Operation
+	key []byte
+}
+
+func (o renamedOperation) GetKey() []byte { return o.key }
+
+func (o renamedOperation) AppendTo(buffer []byte) []byte {
+	return append(buffer, bytes.Replace(o.Operation.AppendTo(nil), o.Operation.GetKey(), o.key, 1)...)
+}
+
+func (s lossySender) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
+	if key := operation.GetKey(); bytes.HasPrefix(key, keyspace.AppendDerivedKey(nil, []byte{s.kind})) {
+		key = bytes.Clone(key)
+		key[2] += 0x80
+		operation = renamedOperation{operation, key}
+	}
+	s.QueueingSender.Send(kind, deadline, operation)
+}
+
+func TestRebuildReplacesLostRows(t *testing.T) {
+	for _, kind := range proofs.ProofRowKinds {
+		h := newHarness(t, 3)
+		h.postPayments(2100)
+		intact := h.gateway.Proofs
+		h.gateway.Proofs = proofs.New(proofs.Options{
+			Loop: h.gateway.Process, Logger: slog.New(slog.DiscardHandler), Sealer: h.gateway.Sealer, Ledger: h.gateway.Ledger,
+			Transactions: txn.NewClient(txn.Options{Loop: h.gateway.Process, Sender: lossySender{h.gateway.Router, kind}, Oracle: h.gateway.Oracle}),
+		})
+		query := proofs.Query{AccountID: "merchant", MinTimestamp: h.publishState(proofs.Request{}).CutoffTimestamp}
+		h.gateway.Proofs = intact
+		_, _, err := h.proveStatement(query)
+		require.ErrorContains(t, err, "--rebuild", "kind=%d", kind)
+		h.publishState(proofs.Request{Rebuilds: true})
+		_, _, err = h.proveStatement(query)
+		require.NoError(t, err, "kind=%d", kind)
+	}
+}
+
+// A recovered range can have an older head than the ranges of the pages.
+func TestPublicationContinuesAfterTheHeadIsSetBack(t *testing.T) {
+	h := newHarness(t, 4)
+	first := h.publishState(proofs.Request{})
+	h.publishState(proofs.Request{})
+	h.postPayments(1)
+	h.publishState(proofs.Request{})
+	_, err := runTask(h, func(task *eventloop.Task, _ time.Duration) (any, error) {
+		return nil, h.gateway.Proofs.SetPendingRoot(task, first)
+	})
+	require.NoError(t, err)
+	h.publishState(proofs.Request{})
+	_, entries, err := h.proveStatement(proofs.Query{AccountID: "merchant"})
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
 }

@@ -6,7 +6,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/evidence/statetree"
+	"github.com/kalden/kalden/internal/base/eventloop"
 )
+
+// ProofRowKinds are the kinds of rows that a proof reads.
+var ProofRowKinds = []byte{kindPage, kindDirectory, kindSegment, kindChunk}
+
+// SetPendingRoot restores the head from the time at which the cluster computed its first root.
+func (s *Service) SetPendingRoot(task *eventloop.Task, root Root) error {
+	return s.writeHead(s.newStore(task, 0), &Head{Pending: root, version: s.head.version})
+}
 
 func TestPositionsFollowTheAccountTable(t *testing.T) {
 	for _, accountID := range []string{"a", "alice", "account-179999999"} {

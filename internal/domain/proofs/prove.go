@@ -87,14 +87,18 @@ func readAccountPath(rows *store, tree *statetree.Tree, root Root, accountID str
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(missing) > 0 || max(stored[0].Version, stored[1].Version) > root.CutoffTimestamp {
-		return nil, nil, newReplacedError(root)
+	pages, pagesErr := decodeNodes(stored[0].Value)
+	hasNode := func(nodes []statetree.Node, level int) bool {
+		return slices.ContainsFunc(nodes, func(node statetree.Node) bool { return node.Position.GetBits(0, level) == position.GetBits(0, level) })
+	}
+	if len(missing) > 0 || hasNode(segments, segmentLevel) && stored[0].Version != root.CutoffTimestamp ||
+		hasNode(pages, pageLevel) && stored[1].Version != root.CutoffTimestamp {
+		return nil, nil, errLostRows
 	}
 	rows.task.RunBlocking(func() {
-		pages, pagesErr := decodeNodes(stored[0].Value)
 		accounts, accountsErr := decodeAccounts(stored[1].Value)
 		index := slices.IndexFunc(accounts, func(candidate statetree.Account) bool { return candidate.ID == accountID })
-		if err = errors.Join(pagesErr, accountsErr); err != nil || index < 0 {
+		if err = errors.Join(pagesErr, accountsErr); err != nil || index < 0 || stored[1].Version != root.CutoffTimestamp {
 			return
 		}
 		leaves := make([]statetree.Node, len(accounts))
@@ -105,11 +109,8 @@ func readAccountPath(rows *store, tree *statetree.Tree, root Root, accountID str
 		path = tree.AppendPath(tree.AppendPath(nil, segments, segmentLevel, 0, position), pages, pageLevel, segmentLevel, position)
 		account, path = &accounts[index], tree.AppendPath(path, leaves, statetree.LeafLevel, pageLevel, position)
 	})
-	switch {
-	case err == nil && account == nil:
+	if err == nil && account == nil {
 		err = fmt.Errorf("account %q at the newest state root, with cutoff_timestamp=%d: %w", accountID, root.CutoffTimestamp, txn.ErrNotFound)
-	case err == nil && min(stored[0].Version, stored[1].Version) < root.CutoffTimestamp:
-		err = newReplacedError(root)
 	}
 	return account, path, err
 }
@@ -167,7 +168,7 @@ func readSubtrees(rows *store, accountID string, subtrees []statetree.Subtree, l
 		}
 		stored, err := statetree.ParseHashList(chunks[0].Value)
 		if chunks = chunks[1:]; err != nil || len(stored) <= subtree.Height-chunkHeight {
-			return nil, fmt.Errorf("the stored hashes of account %q up to sequence_number=%d are lost", accountID, subtree.GetEndIndex())
+			return nil, errLostRows
 		}
 		hashes[index] = stored[subtree.Height-chunkHeight]
 	}

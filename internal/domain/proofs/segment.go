@@ -193,15 +193,16 @@ func (b *segmentBuilder) readStartingRows(pages []*page) ([]txn.DerivedRow, erro
 	if err != nil {
 		return nil, err
 	}
+	newest := make([]txn.DerivedRow, len(pages))
 	for index, row := range stored {
 		if row.Version > b.root.CutoffTimestamp {
-			return nil, newReplacedError(b.root)
+			return nil, errLostRows
 		}
-		if row.Version > stored[index%len(pages)].Version {
-			stored[index%len(pages)] = row
+		if row.Version >= max(b.root.RebuildTimestamp, newest[index%len(pages)].Version) {
+			newest[index%len(pages)] = row
 		}
 	}
-	return stored[:len(pages)], nil
+	return newest, nil
 }
 
 // loadAccounts sets p.accounts from stored, and appends those that lack entries to changed.

@@ -6,6 +6,7 @@
 package proofs
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -51,10 +52,13 @@ type Service struct {
 	head           Head
 }
 
-// Root is a state root whose record has committed.
+// Root identifies a state root and its rows.
 type Root struct {
 	CutoffTimestamp uint64 `json:"cutoff_timestamp"`
-	TransferID      uint64 `json:"transfer_id"`
+	// TransferID is zero until the record has committed.
+	TransferID uint64 `json:"transfer_id"`
+	// RebuildTimestamp is Head.RebuildTimestamp at the cutoff. The root depends on no row of an earlier cutoff.
+	RebuildTimestamp uint64 `json:"rebuild_timestamp"`
 	// Slot is 0 or 1. It selects the rows of the root, so that they stay intact while the next one is computed.
 	Slot byte `json:"slot"`
 }
@@ -63,10 +67,11 @@ type Root struct {
 type Head struct {
 	// Newest is the zero value in a new or restored cluster.
 	Newest Root `json:"newest"`
-	// PendingCutoff is that of the root that is being computed, or zero.
-	PendingCutoff uint64 `json:"pending_cutoff"`
-	// RequestedTimestamp is the highest argument of Publish.
+	// Pending is the root that is being computed, or the zero value.
+	Pending Root `json:"pending"`
+	// RequestedTimestamp is the highest Request.MinCutoffTimestamp, and RebuildTimestamp the highest with Rebuilds.
 	RequestedTimestamp uint64 `json:"requested_timestamp"`
+	RebuildTimestamp   uint64 `json:"rebuild_timestamp"`
 
 	version uint64
 }
@@ -90,8 +95,8 @@ func (s *Service) triggerPoll() {
 	s.isPolling = true
 	eventloop.Spawn(s.options.Loop, func(task *eventloop.Task) {
 		err := s.advancePublication(s.newStore(task, 0))
-		if s.isPolling = false; err != nil && s.head.PendingCutoff != 0 && !errors.Is(err, txn.ErrJournalConflict) {
-			s.options.Logger.Warn("publishing a state root failed, and is repeated", "cutoff_timestamp", s.head.PendingCutoff, "error", err)
+		if s.isPolling = false; err != nil && s.head.Pending.CutoffTimestamp != 0 && !errors.Is(err, txn.ErrJournalConflict) {
+			s.options.Logger.Warn("publishing a state root failed, and is repeated", "cutoff_timestamp", s.head.Pending.CutoffTimestamp, "error", err)
 		}
 	})
 }
@@ -131,27 +136,35 @@ type Publication struct {
 	CompletedPercent int
 }
 
-// Publish requests a root with at least minCutoffTimestamp, or the current timestamp if that is zero. It waits
-// for the root until waitDeadline. The request stays in effect after that.
-func (s *Service) Publish(task *eventloop.Task, minCutoffTimestamp uint64, waitDeadline, deadline time.Duration) (Publication, error) {
+// Request asks for a root.
+type Request struct {
+	// MinCutoffTimestamp is zero for the current timestamp.
+	MinCutoffTimestamp uint64
+	// Rebuilds computes the root from the whole ledger, which replaces lost rows.
+	Rebuilds bool
+}
+
+// Publish waits for the root of request until waitDeadline. The request stays in effect after that.
+func (s *Service) Publish(task *eventloop.Task, request Request, waitDeadline, deadline time.Duration) (Publication, error) {
 	rows := s.newStore(task, deadline)
 	timestamp, err := rows.getTimestamp()
-	if err == nil && minCutoffTimestamp > timestamp {
-		err = fmt.Errorf("min_cutoff_timestamp=%d: %w", minCutoffTimestamp, txn.ErrFutureTimestamp)
+	if err == nil && request.MinCutoffTimestamp > timestamp {
+		err = fmt.Errorf("min_cutoff_timestamp=%d: %w", request.MinCutoffTimestamp, txn.ErrFutureTimestamp)
 	}
-	if minCutoffTimestamp == 0 {
-		minCutoffTimestamp = timestamp
+	minCutoff, minRebuild := cmp.Or(request.MinCutoffTimestamp, timestamp), uint64(0)
+	if request.Rebuilds {
+		minRebuild = minCutoff
 	}
-	publication := Publication{MinCutoffTimestamp: minCutoffTimestamp}
+	publication := Publication{MinCutoffTimestamp: minCutoff}
 	for err == nil || errors.Is(err, txn.ErrJournalConflict) {
 		var head Head
 		switch head, err = s.readHead(rows); {
 		case err != nil:
-		case head.Newest.CutoffTimestamp >= minCutoffTimestamp:
+		case head.Newest.CutoffTimestamp >= minCutoff && head.Newest.RebuildTimestamp >= minRebuild:
 			_, err = s.options.Sealer.WaitForRecord(task, head.Newest.TransferID, deadline)
-			return Publication{MinCutoffTimestamp: minCutoffTimestamp, Root: head.Newest, CompletedPercent: 100}, err
-		case head.RequestedTimestamp < minCutoffTimestamp:
-			head.RequestedTimestamp = minCutoffTimestamp
+			return Publication{MinCutoffTimestamp: minCutoff, Root: head.Newest, CompletedPercent: 100}, err
+		case head.RequestedTimestamp < minCutoff || head.RebuildTimestamp < minRebuild:
+			head.RequestedTimestamp, head.RebuildTimestamp = max(head.RequestedTimestamp, minCutoff), max(head.RebuildTimestamp, minRebuild)
 			err = s.writeHead(rows, &head)
 		case s.options.Loop.Now() < waitDeadline:
 			s.triggerPoll()
@@ -164,37 +177,36 @@ func (s *Service) Publish(task *eventloop.Task, minCutoffTimestamp uint64, waitD
 }
 
 func (s *Service) measureProgress(rows *store, head Head, publication Publication) (Publication, error) {
-	if head.PendingCutoff == 0 {
+	if head.Pending.CutoffTimestamp == 0 {
 		return publication, nil
 	}
 	// A root is computed only for a released cutoff, so the caller has to learn of a backup that has stopped.
-	if _, err := s.options.Sealer.WaitForRelease(rows.task, head.PendingCutoff, rows.deadline); err != nil {
+	if _, err := s.options.Sealer.WaitForRelease(rows.task, head.Pending.CutoffTimestamp, rows.deadline); err != nil {
 		return publication, err
 	}
-	_, missing, err := rows.readSegments(head.getPendingRoot())
+	_, missing, err := rows.readSegments(head.Pending)
 	publication.CompletedPercent = 100 * (segmentCount - len(missing)) / segmentCount
 	return publication, err
-}
-
-func (h *Head) getPendingRoot() Root {
-	return Root{CutoffTimestamp: h.PendingCutoff, Slot: 1 - h.Newest.Slot}
 }
 
 // advancePublication begins a root if one is due, computes the segments that no other gateway does, and commits the root once all exist.
 func (s *Service) advancePublication(rows *store) error {
 	head, err := s.readHead(rows)
-	if err == nil && head.PendingCutoff == 0 {
+	if err == nil && head.Pending.CutoffTimestamp == 0 {
 		err = s.beginRootIfDue(rows, &head)
 	}
-	if err != nil || head.PendingCutoff == 0 {
+	if err != nil || head.Pending.CutoffTimestamp == 0 {
 		return err
 	}
 	if err := s.loadSecret(rows); err != nil {
 		return err
 	}
-	root := head.getPendingRoot()
+	root := head.Pending
 	tree := &statetree.Tree{Secret: *s.secret, CutoffTimestamp: root.CutoffTimestamp}
-	if err := s.buildSegments(rows, tree, root); err != nil {
+	if err := s.buildSegments(rows, tree, root); errors.Is(err, errLostRows) {
+		// Either the head has changed, and this write fails, or a recovery of its range has set it back.
+		return s.beginRoot(rows, &head)
+	} else if err != nil {
 		return err
 	}
 	segments, missing, err := rows.readSegments(root)
@@ -209,10 +221,10 @@ func (s *Service) advancePublication(rows *store) error {
 	if root.TransferID, err = s.commitRecord(rows, evidence.Record{Type: evidence.TypeStateRoot, StateRoot: body}); err != nil {
 		return err
 	}
-	if head, err = s.readHead(rows); err != nil || head.PendingCutoff != root.CutoffTimestamp {
+	if head, err = s.readHead(rows); err != nil || head.Pending.CutoffTimestamp != root.CutoffTimestamp {
 		return err
 	}
-	head.Newest, head.PendingCutoff = root, 0
+	head.Newest, head.Pending = root, Root{}
 	return s.writeHead(rows, &head)
 }
 
@@ -221,7 +233,7 @@ func (s *Service) beginRootIfDue(rows *store, head *Head) error {
 	if err != nil {
 		return err
 	}
-	isDue := head.RequestedTimestamp > head.Newest.CutoffTimestamp
+	isDue := head.RequestedTimestamp > head.Newest.CutoffTimestamp || head.RebuildTimestamp > head.Newest.RebuildTimestamp
 	if s.startTimestamp == 0 {
 		// A cluster with a secret but no head was restored, which keeps no derived row.
 		if err := s.loadSecret(rows); err != nil && !errors.Is(err, ErrNoRoot) {
@@ -233,11 +245,7 @@ func (s *Service) beginRootIfDue(rows *store, head *Head) error {
 			isDue = true
 		}
 	}
-	lastTimestamp := head.Newest.CutoffTimestamp
-	if lastTimestamp == 0 {
-		lastTimestamp = s.startTimestamp
-	}
-	if !isDue && timestamp/rootInterval <= lastTimestamp/rootInterval {
+	if !isDue && timestamp/rootInterval <= cmp.Or(head.Newest.CutoffTimestamp, s.startTimestamp)/rootInterval {
 		return nil
 	}
 	if s.secret == nil {
@@ -245,9 +253,15 @@ func (s *Service) beginRootIfDue(rows *store, head *Head) error {
 			return err
 		}
 	}
-	if head.PendingCutoff, err = rows.getTimestamp(); err != nil {
+	return s.beginRoot(rows, head)
+}
+
+func (s *Service) beginRoot(rows *store, head *Head) error {
+	cutoff, err := rows.getTimestamp()
+	if err != nil {
 		return err
 	}
+	head.Pending = Root{CutoffTimestamp: cutoff, RebuildTimestamp: head.RebuildTimestamp, Slot: 1 - head.Newest.Slot}
 	return s.writeHead(rows, head)
 }
 

@@ -36,7 +36,7 @@ const (
 	kindLease
 	// kindChunk continues with an account key and an index. It lists the subtrees of chunkHeight and above that end with the chunk.
 	kindChunk
-	// kindProgress continues with an account key. It has the account as of its version, and all chunks up to then are stored.
+	// kindProgress continues with an account key and Root.RebuildTimestamp. It has the account as of its version, and all chunks up to then are stored.
 	kindProgress
 )
 
@@ -48,8 +48,8 @@ func getChunkName(accountID string, chunkIndex uint64) []byte {
 	return binary.BigEndian.AppendUint64(keyspace.AppendAccountKey([]byte{kindChunk}, accountID), chunkIndex)
 }
 
-func getProgressName(accountID string) []byte {
-	return keyspace.AppendAccountKey([]byte{kindProgress}, accountID)
+func getProgressName(accountID string, root Root) []byte {
+	return binary.BigEndian.AppendUint64(keyspace.AppendAccountKey([]byte{kindProgress}, accountID), root.RebuildTimestamp)
 }
 
 func newWrite(name []byte, version uint64, value []byte) txn.DerivedWrite {
@@ -147,7 +147,7 @@ func (s *store) readSegments(root Root) (nodes []statetree.Node, missingIndexes 
 	for index, row := range stored {
 		switch {
 		case row.Version > root.CutoffTimestamp:
-			return nil, nil, newReplacedError(root)
+			return nil, nil, errLostRows
 		case row.Version < root.CutoffTimestamp:
 			missingIndexes = append(missingIndexes, uint64(index))
 		default:
@@ -158,6 +158,5 @@ func (s *store) readSegments(root Root) (nodes []statetree.Node, missingIndexes 
 	return nodes, missingIndexes, err
 }
 
-func newReplacedError(root Root) error {
-	return fmt.Errorf("%w: the rows of the state root with cutoff_timestamp=%d are replaced or lost", txn.ErrUnavailable, root.CutoffTimestamp)
-}
+// errLostRows is also the result of a read that two later roots have overtaken.
+var errLostRows = fmt.Errorf("%w: stored hashes of the state root are missing; if that persists, run `kalden evidence publish-state --rebuild`", txn.ErrUnavailable)

@@ -79,7 +79,7 @@ func (s *proofsService) PublishState(ctx context.Context, request *kaldenv1.Publ
 	publication, err := runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (proofs.Publication, error) {
 		now := s.core.Loop.Now()
 		timeout := min(deadline-now, 2*core.DefaultTimeout)
-		return s.core.Proofs.Publish(task, request.MinCutoffTimestamp, now+timeout/2, now+timeout)
+		return s.core.Proofs.Publish(task, proofs.Request{MinCutoffTimestamp: request.MinCutoffTimestamp, Rebuilds: request.Rebuild}, now+timeout/2, now+timeout)
 	})
 	if err != nil {
 		return nil, err
