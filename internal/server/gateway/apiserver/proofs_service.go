@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -28,6 +30,15 @@ var proofsRoles = map[string]config.Role{
 type proofsService struct {
 	kaldenv1.UnimplementedProofsServer
 	*Server
+}
+
+func (s *Server) publishStateRootMetric(registry *prometheus.Registry) {
+	gauge := promauto.With(registry).NewGauge(prometheus.GaugeOpts{
+		Name: "kalden_gateway_state_root_timestamp_seconds", Help: "The cutoff of the newest state root, up to which statements can be proved; 0 without one.",
+	})
+	eventloop.Repeat(s.core.Loop, time.Second, func() {
+		gauge.Set(float64(s.core.Proofs.GetLastHead().Newest.CutoffTimestamp) / float64(time.Second))
+	})
 }
 
 func parseProofQuery(request *kaldenv1.ProveStatementRequest) (proofs.Query, error) {

@@ -94,6 +94,7 @@ func New(options Options) *Server {
 	s.adaptBatchInterval(options.Loop)
 	s.startTracing(options.Loop)
 	s.publishReadiness(options.Registry)
+	s.publishStateRootMetric(options.Registry)
 	s.watchdog.post = options.Loop.Post
 	s.memory.PublishMetrics(options.Registry)
 	s.writes.PublishMetrics(options.Registry, "writes")
