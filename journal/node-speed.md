@@ -186,7 +186,7 @@ The cause was not isolated. The nodes reached their memory limit, and logged abo
 page faults, so they were in the part of the heap that has small pages and is not faulted in ahead. Archiving and compactions also begin only in a long run.
 
 `peak` at 130,000/s had no error, but a p99 of 51 to 422 ms per 15 s, on a host that withheld 1.4% of the CPU time. The nodes used 111 µs, against about 60 in short runs. A profile of
-the whole machine after 100 s was flat, and a third idle. `mixed` at 80,000/s held 22 to 30 ms. The next experiments are to fault in the whole heap, and to turn archiving off.
+the whole machine after 100 s was flat, and a third idle. `mixed` at 80,000/s held 22 to 30 ms. [Later runs](sustained-rate.md) isolated the heap and archiving.
 
 With `MADV_COLD`, at most 18 huge pages were partly released in the test of [huge-pages.md](huge-pages.md#released-parts), and the largest node had 905 of 1,024 MiB.
 
