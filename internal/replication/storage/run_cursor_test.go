@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -46,5 +47,68 @@ func TestScansOfRunsBypassTheBlockCacheAndSurviveClosedReaders(t *testing.T) {
 	}
 	requireRows(0, lastIndex, lastIndex/2)
 	requireRows(1, lastIndex, 0)
+	require.NoError(t, engine.Close())
+}
+
+func TestArchivedAccountsAreReadFromMergedRunsWithoutTheBlockCache(t *testing.T) {
+	// The runs of these flushes are in the tiers 0, 1 and 2, and the last tier has no Bloom filters.
+	const flushCount, accountCount = 13, 200
+	engine := openEngine(t, vfs.NewMem(), true)
+	rows := engine.OpenRange(keyspace.GetArchiveStartKey(), keyspace.TableJournal.GetEndKey())
+	getEntryKey := func(account int, timestamp uint64) []byte {
+		return keyspace.AppendArchiveKey(nil, getBlockTestKey(account, timestamp))
+	}
+	var expected [accountCount][]byte
+	for flushIndex := range flushCount {
+		for account := range accountCount {
+			if account%(flushIndex+2) == 0 {
+				rows.Set(ColumnData, getEntryKey(account, uint64(flushIndex+1)), bytes.Repeat([]byte{byte(flushIndex + 1)}, 200))
+				expected[account] = slices.Insert(expected[account], 0, byte(flushIndex+1))
+			}
+		}
+		flushRanges(t, engine, nil, rows)
+	}
+	require.Len(t, engine.runs.Load().families[ColumnData][archiveRegion].runs, 3)
+	countCacheLookups := func() int64 {
+		before := engine.database.Metrics().BlockCache
+		for account := range accountCount {
+			var values []byte
+			rows.Scan(ColumnData, getEntryKey(account, flushCount), getEntryKey(account, 0), func(_, value []byte) bool {
+				values = append(values, value[0])
+				return true
+			})
+			require.Equal(t, expected[account], values, "account=%d", account)
+		}
+		after := engine.database.Metrics().BlockCache
+		return after.Hits + after.Misses - before.Hits - before.Misses
+	}
+	require.Zero(t, countCacheLookups())
+	engine.LimitRunFilters(0)
+	engine.updateRunFilters()
+	require.Positive(t, countCacheLookups())
+	require.NoError(t, engine.Close())
+}
+
+func TestRequestTablesOfMergedArchiveRunsAreLeftToPebble(t *testing.T) {
+	engine := openEngine(t, vfs.NewMem(), true)
+	rows := engine.OpenRange(keyspace.GetArchiveStartKey(), keyspace.TableJournal.GetEndKey())
+	var keys [][]byte
+	for index := range byte(deterministicMergeFanIn) {
+		keys = append(keys, keyspace.AppendArchiveKey(nil, append(keyspace.TableRequest.GetStartKey(), index)))
+		rows.Set(ColumnData, keys[index], []byte{1})
+		flushRanges(t, engine, nil, rows)
+	}
+	merged := engine.runs.Load().families[ColumnData][archiveRegion].runs[0]
+	require.Zero(t, engine.runFilters.getSet()[merged.id].byteCount)
+	var scannedKeys [][]byte
+	rows.Scan(ColumnData, nil, nil, func(key, _ []byte) bool {
+		scannedKeys = append(scannedKeys, bytes.Clone(key))
+		return true
+	})
+	require.Equal(t, keys, scannedKeys)
+	for _, key := range keys {
+		_, found := rows.Get(ColumnData, key)
+		require.True(t, found, "key=%x", key)
+	}
 	require.NoError(t, engine.Close())
 }

@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
 	"sort"
@@ -12,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
 // runFilter holds the Bloom filters and block indexes of the sstables of one run, in key order. Testing
@@ -26,8 +27,9 @@ type runFilter struct {
 type tableFilter struct {
 	// bounds holds whole accounts, so those of consecutive sstables can share one.
 	bounds keyInterval
-	block  []byte
-	// index and reader serve scanAccount and runCursor.
+	// block is nil if the sstable has no filter.
+	block []byte
+	// index and reader serve scanAccount and runCursor. reader is nil if the sstable is left to Pebble.
 	index  []indexEntry
 	reader *sharedReader
 }
@@ -83,7 +85,10 @@ func (s runFilterSet) findTable(runID uint64, pebbleKey []byte) (verdict filterV
 	prefix := pebbleKey[:measureFilterPrefix(pebbleKey)]
 	tables := filter.tables[sort.Search(len(filter.tables), func(index int) bool { return bytes.Compare(prefix, filter.tables[index].bounds.end) < 0 }):]
 	for verdict = verdictAbsent; len(tables) > 0 && bytes.Compare(tables[0].bounds.start, prefix) <= 0; tables = tables[1:] {
-		if filterPolicy.MayContain(pebble.TableFilter, tables[0].block, prefix) {
+		if tables[0].reader == nil {
+			return verdictUnknown, nil
+		}
+		if tables[0].block == nil || filterPolicy.MayContain(pebble.TableFilter, tables[0].block, prefix) {
 			if table != nil {
 				return verdictRead, nil
 			}
@@ -93,28 +98,49 @@ func (s runFilterSet) findTable(runID uint64, pebbleKey []byte) (verdict filterV
 	return verdict, table
 }
 
-// updateRunFilters loads the filters of new runs and drops those of removed ones. Small runs have priority.
-// The merged runs of the archive, which are rarely read, have none in memory.
-func (e *Engine) updateRunFilters() {
-	e.runFilters.updateMutex.Lock()
-	defer e.runFilters.updateMutex.Unlock()
-	var runs []run
-	for id, f := range e.runs.Load().iterateFamilies {
+// maxResidentArchiveBytes bounds the merged runs of the archive that have a runFilter, which keeps their sstables open.
+const maxResidentArchiveBytes = 128 << 30
+
+// archivedAccountKeys is the part of the archive that statements read. The key index spares the rest most lookups.
+var archivedAccountKeys = keyInterval{
+	keyspace.AppendArchiveKey(nil, keyspace.TableAccount.GetStartKey()), keyspace.AppendArchiveKey(nil, keyspace.TableAccount.GetEndKey()),
+}
+
+// listFilteredRuns returns the runs that may have a runFilter, small ones first. The merged runs of the archive, which no
+// transfer reads, follow from archiveIndex on.
+func (l *runList) listFilteredRuns() (runs []run, archiveIndex int) {
+	var archived []run
+	for id, f := range l.iterateFamilies {
 		for _, r := range f.runs {
-			if id.region != archiveRegion || r.tier == 0 {
+			if id.region == archiveRegion && r.tier > 0 {
+				archived = append(archived, r)
+			} else {
 				runs = append(runs, r)
 			}
 		}
 	}
-	slices.SortFunc(runs, func(a, b run) int { return cmp.Or(cmp.Compare(a.byteCount, b.byteCount), cmp.Compare(a.id, b.id)) })
+	compareSizes := func(a, b run) int { return cmp.Or(cmp.Compare(a.byteCount, b.byteCount), cmp.Compare(a.id, b.id)) }
+	slices.SortFunc(runs, compareSizes)
+	slices.SortFunc(archived, compareSizes)
+	for sumRunBytes(archived) > maxResidentArchiveBytes {
+		archived = archived[:len(archived)-1]
+	}
+	return append(runs, archived...), len(runs)
+}
+
+// updateRunFilters loads the filters of new runs and drops those of removed ones.
+func (e *Engine) updateRunFilters() {
+	e.runFilters.updateMutex.Lock()
+	defer e.runFilters.updateMutex.Unlock()
+	runs, archiveIndex := e.runs.Load().listFilteredRuns()
 	previous := e.runFilters.getSet()
 	updated, budgetBytes, listTables := runFilterSet{}, e.options.CacheBytes-e.runFilters.yieldedBytes.Load(), sync.OnceValue(e.ListTables)
-	for _, r := range runs {
+	for index, r := range runs {
 		filter := previous[r.id]
 		if filter != nil && filter.byteCount > budgetBytes {
 			filter = &runFilter{byteCount: filter.byteCount}
 		} else if filter == nil || filter.tables == nil {
-			filter = e.loadRunFilter(r.id, listTables(), budgetBytes)
+			filter = e.loadRunFilter(r.id, listTables(), budgetBytes, index >= archiveIndex)
 		}
 		if updated[r.id] = filter; filter != nil && filter.tables != nil {
 			budgetBytes -= filter.byteCount
@@ -128,8 +154,9 @@ func (e *Engine) updateRunFilters() {
 }
 
 // loadRunFilter returns nil if it cannot read the filters now. The next update tries again, and the reads
-// of rows report any damage.
-func (e *Engine) loadRunFilter(runID uint64, tables []Table, maxBytes int64) *runFilter {
+// of rows report any damage. If isArchived, it loads only the sstables that overlap archivedAccountKeys.
+func (e *Engine) loadRunFilter(runID uint64, tables []Table, maxBytes int64, isArchived bool) *runFilter {
+	accountKeys := keyInterval{appendRunKey(nil, runID, archivedAccountKeys.start), appendRunKey(nil, runID, archivedAccountKeys.end)}
 	filter, runKeys := &runFilter{}, keyInterval{appendRunKey(nil, runID, nil), appendRunKey(nil, runID+1, nil)}
 	tables = slices.DeleteFunc(slices.Clone(tables), func(table Table) bool { return !table.bounds.overlapsInterval(runKeys) })
 	slices.SortFunc(tables, func(a, b Table) int { return bytes.Compare(a.bounds.start, b.bounds.start) })
@@ -137,8 +164,9 @@ func (e *Engine) loadRunFilter(runID uint64, tables []Table, maxBytes int64) *ru
 		if e.isClosing() || index > 0 && table.bounds.overlapsInterval(tables[index-1].bounds) {
 			return nil
 		}
-		loaded, err := e.loadTableFilter(runID, table)
-		if err != nil {
+		bounds := table.bounds.alignToPrefixes()
+		loaded := tableFilter{bounds: keyInterval{bytes.Clone(bounds.start), bytes.Clone(bounds.end)}}
+		if (!isArchived || bounds.overlapsInterval(accountKeys)) && e.loadTableFilter(runID, table.path, &loaded) != nil {
 			return nil
 		}
 		if filter.byteCount += int64(len(loaded.block) + len(loaded.index)*indexEntryBytes); filter.byteCount > maxBytes {
@@ -149,27 +177,22 @@ func (e *Engine) loadRunFilter(runID uint64, tables []Table, maxBytes int64) *ru
 	return filter
 }
 
-var errNoFilter = errors.New("sstable has no filter block")
-
-func (e *Engine) loadTableFilter(runID uint64, table Table) (filter tableFilter, err error) {
-	if filter.reader, err = e.openSharedReader(table.path); err != nil {
-		return filter, err
+func (e *Engine) loadTableFilter(runID uint64, path string, filter *tableFilter) (err error) {
+	if filter.reader, err = e.openSharedReader(path); err != nil {
+		return err
 	}
 	layout, err := filter.reader.readLayout()
 	if err != nil {
-		return filter, err
+		return err
 	}
-	handle, hasFilter := layout.FilterByName("fullfilter." + filterPolicy.Name())
-	if !hasFilter {
-		return filter, errNoFilter
+	if handle, hasFilter := layout.FilterByName("fullfilter." + filterPolicy.Name()); hasFilter {
+		buffer, err := filter.reader.readBlock(handle, blockkind.Filter, nil)
+		if err != nil {
+			return err
+		}
+		filter.block = bytes.Clone(buffer.BlockData())
+		buffer.Release()
 	}
-	buffer, err := filter.reader.readBlock(handle, blockkind.Filter, nil)
-	if err != nil {
-		return filter, err
-	}
-	defer buffer.Release()
-	bounds := table.bounds.alignToPrefixes()
-	filter.bounds, filter.block = keyInterval{bytes.Clone(bounds.start), bytes.Clone(bounds.end)}, bytes.Clone(buffer.BlockData())
 	filter.index, err = filter.reader.readIndex(runID, layout)
-	return filter, err
+	return err
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
 // source is an iterator over one run or over the base.
@@ -59,7 +61,7 @@ func (v *view) openCursor(scanned segment, baseColumn Column, isReverse bool) *s
 		if verdict == verdictAbsent {
 			continue
 		}
-		if !usesFilters && !isReverse && rank < len(scanned.runs) {
+		if (!usesFilters || keyspace.IsArchiveKey(scanned.start)) && !isReverse && rank < len(scanned.runs) {
 			if filter := v.filters[scanned.runs[rank].id]; filter != nil && filter.tables != nil {
 				opened, hasRow := openRunCursor(scanned.runs[rank].id, filter.tables, lower, upper)
 				if c.runs = append(c.runs, opened); hasRow {
