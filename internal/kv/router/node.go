@@ -32,6 +32,7 @@ type node struct {
 	// idleCount and silentCount count consecutive intervals without use and without a response.
 	idleCount, silentCount int
 	latency                latencyEstimate
+	replicaLoad            replicaLoad
 }
 
 func (r *Router) getNode(address string) *node {

@@ -9,11 +9,14 @@ import (
 )
 
 // The online detached reads of a store are bounded, because the loop and all rounds wait for a processor behind
-// them (journal/overload.md). A dropped read gets no answer, so its sender asks another replica or repeats it.
+// them (journal/overload.md). A refused replica read moves to another replica. Any other read shares its
+// request with operations that have run, so it is dropped without an answer, and its sender repeats it.
 const (
 	// maxDetachedJobCount exceeds the number of processors, because these reads often wait for the disk.
 	maxDetachedJobCount = 16
 	maxWaitingReadCount = 1024
+	// From maxWaitingReplicaReadCount on, replica reads are refused on arrival, which leaves room for the reads that only this store can answer.
+	maxWaitingReplicaReadCount = 256
 	// maxDetachedReadWait, before scaling, is less than the time after which a router repeats a request.
 	maxDetachedReadWait = 500 * time.Millisecond
 )
@@ -54,8 +57,16 @@ func (e *executor) addDetachedRead(read detachedRead) {
 }
 
 func (e *executor) dropDetachedRead(read detachedRead) {
+	if read.rows.Close(); read.ticket.request.Kind == protocol.KindReplicaRead {
+		e.refuseReplicaRead(read.ticket.request)
+	} else {
+		e.store.statistics.DroppedReadCount++
+	}
+}
+
+func (e *executor) refuseReplicaRead(request *clientRequest) {
 	e.store.statistics.DroppedReadCount++
-	read.rows.Close()
+	e.store.frameSender.sendResponse(request, &protocol.Response{RequestID: request.ID, Status: protocol.StatusOverloaded})
 }
 
 func (e *executor) startWaitingReads() {

@@ -49,3 +49,43 @@ func TestDetachedReadsAreBoundedAndRepeated(t *testing.T) {
 	require.True(t, c.world.RunUntil(5*time.Second, func() bool { return answeredCount == readCount }))
 	require.Equal(t, readCount, computedCount, "a read was computed twice")
 }
+
+// replicaKeySet is a detachingKeySet that any replica may read.
+type replicaKeySet struct{ detachingKeySet }
+
+func (replicaKeySet) AllowsReplicaReads() bool { return true }
+
+type replicaOperation struct{ protocol.EncodedOperation }
+
+func (*replicaOperation) IsCurrent([]byte) bool { return true }
+
+func TestFullNodeRefusesReplicaReadsAtOnce(t *testing.T) {
+	const burstCount, burstSize = 3, 500
+	computedCount, answeredCount := 0, 0
+	c := startClusterWithOptions(t, 1, clusterOptions{
+		nodeCount: 3, rangeCount: 1, bufferBytes: 16 << 10,
+		openMachine: func(_ *testNode, host multiraft.Host) multiraft.StateMachine {
+			return replicaKeySet{detachingKeySet{keySet{host}, &computedCount}}
+		},
+	})
+	key, leader := c.writeKeys(1)[0], c.nodes[0]
+	sendReads := func(kind protocol.Kind, readCount int, done func([]byte, error)) {
+		for range readCount {
+			c.router.Send(kind, c.client.Now()+time.Minute, &replicaOperation{protocol.EncodedOperation{Key: key, Payload: key, Done: done}})
+		}
+	}
+	// Reads that only the leader answers fill its queue for 250 ms.
+	leader.process.DrawJobDelay = func() time.Duration { return 5 * time.Millisecond }
+	sendReads(protocol.KindRead, 1000, func([]byte, error) {})
+	c.world.RunFor(20 * time.Millisecond)
+	require.Zero(t, leader.store.GetStatistics().DroppedReadCount)
+	for burstIndex := range burstCount {
+		sendReads(protocol.KindReplicaRead, burstSize, func(_ []byte, err error) {
+			require.NoError(t, err)
+			answeredCount++
+		})
+		c.world.RunFor(14 * time.Millisecond) // The router hedges after 15 ms.
+		require.Equal(t, (burstIndex+1)*burstSize, answeredCount)
+	}
+	require.Positive(t, leader.store.GetStatistics().DroppedReadCount)
+}

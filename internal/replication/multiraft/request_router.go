@@ -44,6 +44,10 @@ func (rr *requestRouter) acceptRequest(request *clientRequest) bool {
 	if operations.Err() != nil || request.Kind < protocol.KindWrite || request.Kind > protocol.KindReplicaRead {
 		return false
 	}
+	if request.Kind == protocol.KindReplicaRead && !request.IsBackground && len(s.executor.waitingReads) >= maxWaitingReplicaReadCount {
+		s.executor.refuseReplicaRead(request)
+		return true
+	}
 	// Admin requests move the load off an overloaded node, so they are never refused.
 	if rr.queuedBytes.Load() > maxQueuedBytes && request.Kind != protocol.KindAdmin {
 		if r := s.replicas[request.RangeID]; rr.canQueueRequest(r, request) && !r.isSystem() {
