@@ -23,7 +23,20 @@ A cluster without a change sends the same bytes as before. After one, each alloc
 A backup needs nothing: a restore lays all records out by its own count.
 
 The sealing gateway decides on growth, because it knows the exact rate of all tails from two heads. That omits refusals, which also write
-to a tail, and underestimates while the sealer falls behind. The count does not fall by itself: that would spend the bounded schedule on daily peaks.
+to a tail, and underestimates while the sealer falls behind.
+
+## Ramps and the end of a peak
+
+On 32 nodes a ramp saturated the first tail about 8 s before others took over, and a burst left several tails, and with them a hot set on all nodes, for good.
+
+| Question | Choice | Alternative |
+|---|---|---|
+| When to add tails on a ramp | After three consecutive increases of at least 7,500/s each, if the smallest, continued for 7.5 s, passes the limit | A shorter wait above the limit would also add tails for the opening of a million accounts. |
+| Which tails may go | Only those added automatically; the oracle's schedule marks such changes | Without the mark, an operator's preparation for a peak would be undone. In a gateway's memory it would not survive a change of the sealer. |
+| When | After an hour, doubled with every 16 changes | A fixed hour would spend the 1,024 changes on daily peaks within two years. In the model, ten years of them use under 100. |
+
+In a model with the measured delays (1.2 s of sealing lag, 3 s for a change), the tails are in use before 190,000/s on ramps of up to 11,000/s each second.
+A step looks like a burst, and still waits 7.5 s. In the simulation nine tails and nine hot nodes return to one and six. Neither change has run on separate machines.
 
 ## Measurements
 

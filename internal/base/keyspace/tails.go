@@ -1,5 +1,7 @@
 package keyspace
 
+import "slices"
+
 // MaxTailCount is the number of values of the tail index byte.
 const MaxTailCount = 1 << 8
 
@@ -7,6 +9,8 @@ const MaxTailCount = 1 << 8
 type TailChange struct {
 	MinTimestamp uint64
 	TailCount    int
+	// IsAutomatic is false for a change by an operator.
+	IsAutomatic bool
 }
 
 // TailSchedule maps each start timestamp to the number of evidence tails.
@@ -32,3 +36,13 @@ func (s TailSchedule) GetMaxCount(minTimestamp, maxTimestamp uint64) (maxCount i
 
 // GetLatestCount returns the count of the last change, which may not be in effect yet.
 func (s TailSchedule) GetLatestCount() int { return s.GetMaxCount(^uint64(0), ^uint64(0)) }
+
+// GetConfiguredCount returns the count of the last change by an operator, or InitialCount.
+func (s TailSchedule) GetConfiguredCount() int {
+	for _, change := range slices.Backward(s.Changes) {
+		if !change.IsAutomatic {
+			return change.TailCount
+		}
+	}
+	return s.InitialCount
+}

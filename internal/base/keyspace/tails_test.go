@@ -7,7 +7,7 @@ import (
 )
 
 func TestMaxCountCoversEveryTimestampOfTheInterval(t *testing.T) {
-	schedule := TailSchedule{InitialCount: 3, Changes: []TailChange{{2, 1}, {4, 9}, {4, 2}, {5, 4}, {7, 1}}}
+	schedule := TailSchedule{InitialCount: 3, Changes: []TailChange{{2, 1, false}, {4, 9, true}, {4, 2, false}, {5, 4, true}, {7, 1, true}}}
 	expectedCounts := []int{3, 3, 1, 1, 2, 4, 4, 1, 1}
 	for minTimestamp := range expectedCounts {
 		expected := 0

@@ -32,7 +32,8 @@ const (
 	// operationAllocateForKeys is operationAllocate, followed by the length-prefixed hashes of its
 	// Watches and of its Writes, and by writeList.details. Its result ends with the answers to the Watches.
 	operationAllocateForKeys byte = 6
-	// operationChangeTailCount is a write, followed by the index of the change as 8 bytes and the highest tail index.
+	// operationChangeTailCount is a write, followed by the index of the change as 8 bytes, the highest tail index,
+	// and one more byte if the change is automatic.
 	operationChangeTailCount byte = 7
 	// operationKnownChanges is followed by the uvarint number of tail changes that the client has, and by
 	// an allocation. Without this prefix the number is zero.
@@ -141,8 +142,8 @@ func (m *stateMachine) Apply(operation, result []byte) []byte {
 		m.limit = max(m.limit, value)
 	case operationType == operationBeginEpoch && reader.Len() == 8 && value <= uint64(math.MaxInt64-clockWindow):
 		m.beginEpoch(reader.ReadUint64(), int64(value))
-	case operationType == operationChangeTailCount && reader.Len() == 1:
-		m.addTailChange(value, int(reader.ReadUint8())+1)
+	case operationType == operationChangeTailCount && (reader.Len() == 1 || reader.Len() == 2):
+		m.addTailChange(value, int(reader.ReadUint8())+1, reader.Len() > 0)
 	case m.IsUnknownWrite(operation):
 		invariant.Failf("committed oracle operation has unknown code=%d", operationType)
 	default:

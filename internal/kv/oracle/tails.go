@@ -19,8 +19,12 @@ import (
 // MaxTailChangeCount bounds the saved state. The oracle ignores further changes.
 const MaxTailChangeCount = 1024
 
+// appendTailChanges puts a zero, which is no MinTimestamp, before each automatic change.
 func appendTailChanges(buffer []byte, changes []keyspace.TailChange) []byte {
 	for _, change := range changes {
+		if change.IsAutomatic {
+			buffer = codec.AppendUint64(buffer, uint64(0))
+		}
 		buffer = append(codec.AppendUint64(buffer, change.MinTimestamp), byte(change.TailCount-1))
 	}
 	return buffer
@@ -29,15 +33,20 @@ func appendTailChanges(buffer []byte, changes []keyspace.TailChange) []byte {
 // readTailChanges consumes all of reader.
 func readTailChanges(reader *codec.Reader) (changes []keyspace.TailChange) {
 	for reader.Len() > 0 && reader.Err() == nil {
-		changes = append(changes, keyspace.TailChange{MinTimestamp: reader.ReadUint64(), TailCount: int(reader.ReadUint8()) + 1})
+		change := keyspace.TailChange{MinTimestamp: reader.ReadUint64()}
+		if change.IsAutomatic = change.MinTimestamp == 0; change.IsAutomatic {
+			change.MinTimestamp = reader.ReadUint64()
+		}
+		change.TailCount = int(reader.ReadUint8()) + 1
+		changes = append(changes, change)
 	}
 	return changes
 }
 
 // addTailChange applies an operationChangeTailCount. changeIndex makes a delayed duplicate harmless.
-func (m *stateMachine) addTailChange(changeIndex uint64, tailCount int) {
+func (m *stateMachine) addTailChange(changeIndex uint64, tailCount int, isAutomatic bool) {
 	if changeIndex == uint64(len(m.tailChanges)) && changeIndex < MaxTailChangeCount {
-		m.tailChanges = append(m.tailChanges, keyspace.TailChange{MinTimestamp: m.limit + 1, TailCount: tailCount})
+		m.tailChanges = append(m.tailChanges, keyspace.TailChange{MinTimestamp: m.limit + 1, TailCount: tailCount, IsAutomatic: isAutomatic})
 	}
 }
 
@@ -86,8 +95,11 @@ func (c *Client) GetTailChanges() (changes []keyspace.TailChange, knownTimestamp
 
 // ProposeTailCount makes tailCount, from 1 to keyspace.MaxTailCount, the change with changeIndex, if that
 // is the next index. GetTailChanges shows the outcome after the next timestamp.
-func (c *Client) ProposeTailCount(task *eventloop.Task, changeIndex, tailCount int, deadline time.Duration) error {
+func (c *Client) ProposeTailCount(task *eventloop.Task, changeIndex, tailCount int, isAutomatic bool, deadline time.Duration) error {
 	operation := append(codec.AppendUint64([]byte{operationChangeTailCount}, uint64(changeIndex)), byte(tailCount-1))
+	if isAutomatic {
+		operation = append(operation, 1)
+	}
 	_, err := eventloop.Await(task, func(done func([]byte, error)) {
 		c.sender.Send(protocol.KindWrite, deadline, &protocol.EncodedOperation{Key: oracleKey, Payload: operation, Done: done})
 	})

@@ -36,7 +36,12 @@ func TestTailCountOfADeliveredTimestampIsFinal(t *testing.T) {
 			case 2:
 				fake.process.LostUptime += fake.world.DrawDuration(-time.Hour, time.Hour)
 			case 3:
-				fake.machine.Apply(encodeTailChange(len(applied), 1+random.IntN(keyspace.MaxTailCount)), nil)
+				isAutomatic, operation := len(applied)%3 == 1, encodeTailChange(len(applied), 1+random.IntN(keyspace.MaxTailCount))
+				if isAutomatic {
+					operation = append(operation, 1)
+				}
+				fake.machine.Apply(operation, nil)
+				require.Equal(t, isAutomatic, fake.clock.machine.tailChanges[len(applied)].IsAutomatic)
 				applied = append(applied, fake.clock.machine.tailChanges[len(applied)])
 			case 4, 5, 6:
 				client.GetBlock(100, math.MaxInt64, waiter)

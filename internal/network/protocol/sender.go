@@ -26,7 +26,7 @@ type Operation interface {
 // ReplicaOperation is a read whose result tells whether the replica had applied enough.
 type ReplicaOperation interface {
 	Operation
-	// IsCurrent is not asked about a result of the leader.
+	// IsCurrent is not asked about a result that the leader has confirmed with a quorum.
 	IsCurrent(result []byte) bool
 }
 

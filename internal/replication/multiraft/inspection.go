@@ -134,7 +134,7 @@ type Statistics struct {
 	RebuildingReplicaCount, StoppedReplicaCount int
 	// ProposedEntryCount counts the Raft entries with writes that the store's leaders have proposed.
 	ProposedEntryCount uint64
-	// DroppedReadCount counts the detached reads that were not run, because too many were waiting.
+	// DroppedReadCount counts the detached reads that were dropped or refused, because too many were waiting.
 	DroppedReadCount uint64
 }
 

@@ -22,8 +22,8 @@ const (
 	largeMergeBytes = 1 << 30
 	// The rows of ColumnRetained are overwritten. All its runs merge once they are retainedGrowthFactor times the oldest.
 	retainedGrowthFactor = 4
-	// minUnfilteredTier is the tier from which archived runs have no Bloom filters. A rare lookup
-	// reads less without them, because Pebble loads the filter of an sstable whole.
+	// minUnfilteredTier is the tier from which archived runs have no Bloom filters. Such a run has most
+	// active accounts, and beyond the budget of runFilters Pebble would load the filter of an sstable whole.
 	minUnfilteredTier = 2
 )
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"regexp"
 	"strconv"
+	"time"
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -73,6 +74,8 @@ type Gateway struct {
 	EvidenceTailCount int `json:"evidence_tail_count"`
 	// MaxTailRate is the number of records per second above which tails are added. Zero selects the default.
 	MaxTailRate int `json:"max_tail_rate,omitempty"`
+	// TailShrinkAfter is the period of low rates after which those tails are removed. Zero selects the default.
+	TailShrinkAfter Duration `json:"tail_shrink_after,omitempty"`
 	// SignatureBatchSize is the most records under one signature. Zero selects the default. 1 signs
 	// each record, for consumers that cannot check a batch proof, at about 23 µs more CPU per
 	// transfer (journal/batch-signatures.md).
@@ -167,6 +170,7 @@ func (g *Gateway) Validate() error {
 		g.validateFields(), addressErr, g.APITLS.validateFields("api_tls"),
 		validateMinimum("evidence_tail_count", g.EvidenceTailCount, 1),
 		validateMinimum("max_tail_rate", g.MaxTailRate, 0),
+		validateMinimum("tail_shrink_after", time.Duration(g.TailShrinkAfter), 0),
 		validateSignatureBatchSize(g.SignatureBatchSize),
 		validatePresent("credentials_file", g.CredentialsFile),
 		validatePresent("signing_key_file", g.SigningKeyFile),

@@ -11,6 +11,7 @@ import (
 	"net"
 	"runtime"
 	"runtime/debug"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -66,7 +67,8 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	logic := core.New(core.Options{
 		Loop: loop, Network: network, Timing: timing, Seeds: settings.Seeds, Logger: slog.Default(), Version: member.Version,
 		TailCount: settings.EvidenceTailCount, RecordSigner: recordSigner, CheckpointSigner: checkpointSigner,
-		SignatureBatchSize: settings.SignatureBatchSize, MaxTailRate: settings.MaxTailRate, CPUCount: runtime.GOMAXPROCS(0),
+		SignatureBatchSize: settings.SignatureBatchSize, CPUCount: runtime.GOMAXPROCS(0),
+		MaxTailRate: settings.MaxTailRate, TailShrinkAfter: time.Duration(settings.TailShrinkAfter),
 	})
 	loop.Post(logic.Proofs.StartPolling)
 	server := apiserver.New(apiserver.Options{

@@ -78,6 +78,7 @@ func DescribeGateway(settings *config.Gateway, clusterTLS, apiTLS *tls.Config, c
 	d := newDescription(&settings.Process)
 	d.addSettings("evidence_tail_count", settings.EvidenceTailCount)
 	d.addSettings("max_tail_rate", settings.MaxTailRate)
+	d.addSettings("tail_shrink_after", settings.TailShrinkAfter)
 	d.addSettings("signature_batch_size", settings.SignatureBatchSize)
 	err := errors.Join(d.addAuthority("cluster", settings.ClusterTLS, clusterTLS), d.addAuthority("api", settings.APITLS, apiTLS))
 	return func() placement.Process {

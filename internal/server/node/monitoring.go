@@ -108,7 +108,7 @@ func registerMetrics(registry prometheus.Registerer, getSample func() *sample) {
 	addCounter("log_syncs_total", "Batches written to the Raft log.", func(s *sample) uint64 { return s.LogSyncCount })
 	addCounter("log_bytes_total", "Bytes written to the Raft log.", func(s *sample) uint64 { return s.LogWrittenBytes })
 	addCounter("flushes_total", "Flushes of the write-back buffers.", func(s *sample) uint64 { return s.FlushCount })
-	addCounter("dropped_reads_total", "Scans and archive reads dropped under overload.", func(s *sample) uint64 { return s.DroppedReadCount })
+	addCounter("dropped_reads_total", "Scans and archive reads dropped or refused under overload.", func(s *sample) uint64 { return s.DroppedReadCount })
 	addCounter("elections_total", "Elections won.", func(s *sample) uint64 { return s.ElectionCount })
 	addCounter("snapshots_total", "Snapshots sent and installed.", func(s *sample) uint64 { return s.SnapshotCount })
 	addCounter("archived_rows_total", "Rows copied to cold ranges.", func(s *sample) uint64 { return s.archive.CopiedRowCount })

@@ -45,6 +45,8 @@ type Options struct {
 	KeyIndexBytes int64
 	// MaxTailRate is that of core.Options.
 	MaxTailRate int
+	// TailShrinkAfter is that of core.Options.
+	TailShrinkAfter time.Duration
 	// Workload defaults to mixed, and AccountCount to 10,000.
 	Workload     string
 	AccountCount int
@@ -72,7 +74,7 @@ func Start(options Options) (*Bench, error) {
 	}
 	b.Cluster, err = simulation.NewCluster(world, cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), simulation.ClusterOptions{
 		NodeCount: options.NodeCount, MachineCount: options.MachineCount, Bootstrap: options.Bootstrap, Placement: options.Placement,
-		Archive: options.Archive, KeyIndexBytes: options.KeyIndexBytes, MaxTailRate: options.MaxTailRate,
+		Archive: options.Archive, KeyIndexBytes: options.KeyIndexBytes, MaxTailRate: options.MaxTailRate, TailShrinkAfter: options.TailShrinkAfter,
 		MemoryBytes: cmp.Or(options.MemoryBytes, nodeMemoryBytes), SyncTime: options.SyncTime, ExcludesPowerLoss: true,
 		OmitsForwarders: options.NodeCount <= provision.MaxDirectNodeCount,
 	})

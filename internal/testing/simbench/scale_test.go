@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/placement"
@@ -107,4 +109,39 @@ func TestRisingLoadSpreadsOverAllNodes(t *testing.T) {
 		require.InDelta(t, 3, tailCount, 1, "node=%s", node.Name)
 		require.InDelta(t, 6, archiveCount, 3, "node=%s", node.Name)
 	}
+}
+
+// The nodes have capacity to spare, so only the tails spread the hot set.
+func TestTailsAndHotSetShrinkAfterAPeak(t *testing.T) {
+	t.Parallel()
+	const nodeCount, shrinkAfter = 9, 8 * time.Second
+	bench := startBench(t, Options{
+		Hardware: VirtualMachines, NodeCount: nodeCount, GatewayCount: 2, AccountCount: 50, Workload: "uniform",
+		Placement: placement.Settings{ShrinkAfter: shrinkAfter}, MaxTailRate: 30, TailShrinkAfter: shrinkAfter,
+	})
+	gateway := bench.Gateways[0]
+	newClient := func(task *eventloop.Task) placement.Client {
+		return placement.Client{Loop: gateway.Process, Task: task, Sender: gateway.Router, Deadline: gateway.Process.Now() + time.Minute}
+	}
+	// Simulated gateways have no Admin service, which makes these announcements.
+	eventloop.Spawn(gateway.Process, func(task *eventloop.Task) {
+		for ; ; task.Sleep(placement.AnnouncementInterval) {
+			schedule := gateway.Transactions.GetTailSchedule()
+			tails := placement.TailCount{Count: schedule.GetLatestCount(), ChangeCount: len(schedule.Changes)}
+			assert.NoError(t, newClient(task).AnnounceGateway(placement.Gateway{Name: "gateway", Tails: tails}))
+		}
+	})
+	requireCounts := func(rate float64, duration time.Duration, tailCount, hashedNodeCount int) {
+		t.Helper()
+		runLoad(t, bench, workload.Load{Rate: rate, Duration: duration})
+		require.Equal(t, tailCount, gateway.Transactions.GetTailSchedule().GetLatestCount())
+		require.Equal(t, hashedNodeCount, bench.countHashedNodes())
+	}
+	requireCounts(95, 25*time.Second, nodeCount, nodeCount)
+	requireCounts(5, 6*shrinkAfter, 1, 6)
+
+	// The count returns to that of an operator, and never falls below it.
+	eventloop.Spawn(gateway.Process, func(task *eventloop.Task) { assert.NoError(t, gateway.SetTailCount(newClient(task), 2)) })
+	requireCounts(95, 25*time.Second, nodeCount, nodeCount)
+	requireCounts(5, 6*shrinkAfter, 2, 6)
 }

@@ -59,6 +59,8 @@ type ClusterOptions struct {
 	MaxSealingRoundSize int
 	// MaxTailRate is that of core.Options.
 	MaxTailRate int
+	// TailShrinkAfter is that of core.Options.
+	TailShrinkAfter time.Duration
 }
 
 // Cluster is the nodes and gateways of one world.
@@ -244,7 +246,7 @@ func (c *Cluster) startGateway(g *Gateway) {
 	g.Core = core.New(core.Options{
 		Loop: g.Process, Network: g.Process, Logger: c.logger.With("process", g.name), Seeds: c.seeds,
 		TailCount: c.options.Bootstrap.TailCount, RecordSigner: g.RecordSigner, CheckpointSigner: c.checkpointSigner,
-		MaxSealingRoundSize: c.options.MaxSealingRoundSize, MaxTailRate: c.options.MaxTailRate,
+		MaxSealingRoundSize: c.options.MaxSealingRoundSize, MaxTailRate: c.options.MaxTailRate, TailShrinkAfter: c.options.TailShrinkAfter,
 	})
 	g.Process.Handler = g.Core
 }

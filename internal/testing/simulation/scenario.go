@@ -70,6 +70,7 @@ func drawScenario(random *rand.Rand) Scenario {
 	drawHotSet(random, &scenario)
 	drawArchive(random, &scenario)
 	scenario.Cluster.MaxTailRate = faults.DrawElement(random, 0, 0, 0, 20)
+	scenario.Cluster.TailShrinkAfter = 5 * time.Second
 	return scenario
 }
 

@@ -44,6 +44,8 @@ type Options struct {
 	TailCount int
 	// MaxTailRate is the number of records per second above which tails are added. Zero selects the default.
 	MaxTailRate int
+	// TailShrinkAfter is the period of low rates after which those tails are removed. Zero selects the default.
+	TailShrinkAfter time.Duration
 	// RecordSigner signs evidence records, and CheckpointSigner checkpoints.
 	RecordSigner, CheckpointSigner *evidence.Signer
 	// WrapSender, if set, intercepts the operations of transactions. The stall benchmark uses it to
@@ -112,7 +114,7 @@ func New(options Options) *Core {
 		Environment: health.Environment{Loop: loop, Network: options.Network, Timing: timing, Logger: options.Logger},
 		Router:      core.Router, CPUCount: cmp.Or(options.CPUCount, defaultCPUCount), CanServe: func() bool { return core.checkService() == nil },
 	})
-	loop.Post(func() { eventloop.Spawn(loop, func(task *eventloop.Task) { core.runTailGrowth(task, options) }) })
+	loop.Post(func() { eventloop.Spawn(loop, func(task *eventloop.Task) { core.runTailSizing(task, options) }) })
 	return core
 }
 

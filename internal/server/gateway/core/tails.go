@@ -14,16 +14,10 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 )
 
+// Durations before scaling.
 const (
-	// defaultMaxTailRate is 60% of the records per second that one tail can take. Above it, p99 rises (journal/scale-out.md).
-	defaultMaxTailRate = 150_000
-	// tailGrowthSlack is the ratio of the capacity after an automatic change to the measured rate.
-	tailGrowthSlack = 3
-	// The count never falls by itself, so a burst shorter than minExcessWindowCount windows does not raise it.
-	minExcessWindowCount = 3
-	// Durations before scaling.
 	tailRateWindow    = 2500 * time.Millisecond
-	tailGrowthTimeout = 30 * time.Second
+	tailChangeTimeout = 30 * time.Second
 )
 
 // ErrTailCountRefused reports that SetTailCount has not changed the count.
@@ -43,8 +37,8 @@ func (c *Core) SetTailCount(client placement.Client, tailCount int) error {
 		return fmt.Errorf("%w: %w", ErrTailCountRefused, err)
 	}
 	schedule, _, err := c.readTailSchedule(client)
-	if err == nil && schedule.GetLatestCount() != tailCount {
-		err = c.replaceTailCount(client, schedule, tailCount)
+	if err == nil && (schedule.GetLatestCount() != tailCount || schedule.GetConfiguredCount() != tailCount) {
+		err = c.replaceTailCount(client, schedule, tailCount, false)
 	}
 	for err == nil {
 		var timestamp uint64
@@ -60,7 +54,7 @@ func (c *Core) SetTailCount(client placement.Client, tailCount int) error {
 }
 
 // replaceTailCount appends a change to previous, unless the oracle has a later schedule.
-func (c *Core) replaceTailCount(client placement.Client, previous keyspace.TailSchedule, tailCount int) error {
+func (c *Core) replaceTailCount(client placement.Client, previous keyspace.TailSchedule, tailCount int, isAutomatic bool) error {
 	changeIndex := len(previous.Changes)
 	if changeIndex >= oracle.MaxTailChangeCount {
 		return fmt.Errorf("%w: the cluster has reached the limit of %d changes", ErrTailCountRefused, oracle.MaxTailChangeCount)
@@ -68,11 +62,11 @@ func (c *Core) replaceTailCount(client placement.Client, previous keyspace.TailS
 	if err := client.PrepareTails(previous.GetLatestCount(), tailCount); err != nil {
 		return err
 	}
-	if err := c.Oracle.ProposeTailCount(client.Task, changeIndex, tailCount, client.Deadline); err != nil {
+	if err := c.Oracle.ProposeTailCount(client.Task, changeIndex, tailCount, isAutomatic, client.Deadline); err != nil {
 		return err
 	}
 	schedule, _, err := c.readTailSchedule(client)
-	if err == nil && schedule.GetLatestCount() != tailCount {
+	if err == nil && (schedule.GetLatestCount() != tailCount || !isAutomatic && schedule.GetConfiguredCount() != tailCount) {
 		return fmt.Errorf("%w: a concurrent change has set tail_count=%d", ErrTailCountRefused, schedule.GetLatestCount())
 	}
 	return err
@@ -93,39 +87,46 @@ func (c *Core) measureRecordRate(task *eventloop.Task) (rate float64, isKnown bo
 	return recordsPerTimestamp * min(float64(time.Second), float64(lastTimestamp-firstTimestamp)/(lastTime-firstTime).Seconds()), true
 }
 
-// runTailGrowth adds tails while the log grows by more than Options.MaxTailRate records per second, which one
-// tail takes. It then also adds those that placement asks for.
-func (c *Core) runTailGrowth(task *eventloop.Task, options Options) {
-	maxTailRate, logger := float64(cmp.Or(options.MaxTailRate, defaultMaxTailRate)), cmp.Or(options.Logger, slog.Default())
-	for excessWindowCount := 0; ; {
+// runTailSizing adds tails while the log grows by more than Options.MaxTailRate records per second, which one
+// tail takes, or is about to. It then also adds those that placement asks for. It removes them after Options.TailShrinkAfter.
+func (c *Core) runTailSizing(task *eventloop.Task, options Options) {
+	policy := tailPolicy{maxRate: float64(cmp.Or(options.MaxTailRate, defaultMaxTailRate)), shrinkAfter: cmp.Or(options.TailShrinkAfter, defaultTailShrinkAfter)}
+	logger := cmp.Or(options.Logger, slog.Default())
+	for {
 		recordRate, isKnown := c.measureRecordRate(task)
 		if !isKnown {
 			continue
 		}
-		if excessWindowCount++; recordRate <= maxTailRate {
-			excessWindowCount = 0
-		}
 		// Every gateway measures, because an overload makes them take turns at sealing.
-		if excessWindowCount < minExcessWindowCount || !c.Sealer.IsActive() {
+		if policy.recordRate(recordRate, c.Loop.Now()); !c.Sealer.IsActive() {
 			continue
 		}
-		client := placement.Client{Loop: c.Loop, Task: task, Sender: c.Router, Timing: c.Timing, Deadline: c.Loop.Now() + c.Timing.Apply(tailGrowthTimeout)}
-		summary, err := client.GetSummary()
-		if err == nil {
-			schedule, tailCount := c.Transactions.GetTailSchedule(), summary.MinTailCount
-			// Only the first addition costs latency, so later ones come at half the rate, while the tails still split quickly.
-			if 2*recordRate > maxTailRate*float64(schedule.GetLatestCount()) {
-				tailCount = max(tailCount, int(math.Ceil(tailGrowthSlack*recordRate/maxTailRate)))
-			}
-			// A second tail on a node adds no capacity.
-			if tailCount = min(tailCount, summary.LiveNodeCount, keyspace.MaxTailCount); tailCount <= schedule.GetLatestCount() {
-				continue
-			}
-			logger.Info("adding evidence tails", "tail_count", tailCount, "records_per_second", math.Round(recordRate))
-			err = c.replaceTailCount(client, schedule, tailCount)
+		client := placement.Client{Loop: c.Loop, Task: task, Sender: c.Router, Timing: c.Timing, Deadline: c.Loop.Now() + c.Timing.Apply(tailChangeTimeout)}
+		schedule := c.Transactions.GetTailSchedule()
+		tailCount, err := selectTailCount(client, &policy, schedule)
+		if err == nil && tailCount != schedule.GetLatestCount() {
+			logger.Info("changing the number of evidence tails", "tail_count", tailCount, "records_per_second", math.Round(recordRate))
+			err = c.replaceTailCount(client, schedule, tailCount, true)
+			policy.lowRateTime = c.Loop.Now()
 		}
 		if err != nil {
-			logger.Warn("could not add evidence tails", "error", err)
+			logger.Warn("could not change the number of evidence tails", "error", err)
 		}
 	}
+}
+
+func selectTailCount(client placement.Client, policy *tailPolicy, schedule keyspace.TailSchedule) (int, error) {
+	tailCount, excessRate := schedule.GetLatestCount(), policy.getExcessRate()
+	if excessRate == 0 {
+		if policy.shouldShrink(schedule, client.Loop.Now()) {
+			return schedule.GetConfiguredCount(), nil
+		}
+		return tailCount, nil
+	}
+	summary, err := client.GetSummary()
+	if err != nil {
+		return 0, err
+	}
+	// A second tail on a node adds no capacity.
+	return max(tailCount, min(max(summary.MinTailCount, policy.getCountForRate(excessRate, tailCount)), summary.LiveNodeCount, keyspace.MaxTailCount)), nil
 }
