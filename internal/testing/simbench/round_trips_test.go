@@ -42,6 +42,9 @@ var countedCalls = []struct {
 	}},
 	{"balance", 2, 0, 0, func(int) proto.Message { return &kaldenv1.ReadBalancesRequest{AccountIds: []string{"alice"}} }},
 	{"statement", 2, 0, 0, func(int) proto.Message {
+		return &kaldenv1.ListEntriesRequest{Id: "alice", PageSize: 10, Descending: true, AmountsOnly: true}
+	}},
+	{"statement_with_details", 3, 0, 0, func(int) proto.Message {
 		return &kaldenv1.ListEntriesRequest{Id: "alice", PageSize: 10, Descending: true}
 	}},
 }
