@@ -15,21 +15,37 @@ import (
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
-func TestTailsGrowWithTheRecordRate(t *testing.T) {
+// startTailCluster has a MaxTailRate of 40. openAccounts adds records at recordRate for duration, and returns the tail count.
+func startTailCluster(t *testing.T) (cluster *Cluster, openAccounts func(recordRate int, duration time.Duration) int) {
 	cluster, err := NewCluster(simworld.New(1), slog.New(slog.DiscardHandler), ClusterOptions{NodeCount: 3, MemoryBytes: 16 << 20, MaxTailRate: 40})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
 	gateway := cluster.AddGateway()
 	require.NoError(t, cluster.WaitUntilReady(10*time.Second))
 	accountCount := 0
-	for _, phase := range []struct{ recordRate, expectedTailCount int }{{35, 1}, {50, 3}, {1, 3}} {
-		for range 15 * phase.recordRate {
+	return cluster, func(recordRate int, duration time.Duration) int {
+		for range int(duration.Seconds()) * recordRate {
 			accountCount++
 			request := &kaldenv1.OpenAccountRequest{Id: fmt.Sprint("account-", accountCount), Currency: "EUR"}
 			gateway.StartCall("shop", request, time.Second, func(_ proto.Message, err error) { require.NoError(t, err) })
-			cluster.World.RunFor(time.Second / time.Duration(phase.recordRate))
+			cluster.World.RunFor(time.Second / time.Duration(recordRate))
 		}
-		require.Equal(t, phase.expectedTailCount, gateway.Transactions.GetTailSchedule().GetLatestCount(), "record_rate=%d", phase.recordRate)
+		return gateway.Transactions.GetTailSchedule().GetLatestCount()
+	}
+}
+
+// A tail saturates at 1.27 times MaxTailRate.
+func TestTailsGrowBeforeARampSaturatesTheFirst(t *testing.T) {
+	_, openAccounts := startTailCluster(t)
+	for recordRate := 2; openAccounts(recordRate, time.Second) == 1; recordRate += 2 {
+		require.Less(t, recordRate, 50)
+	}
+}
+
+func TestTailsGrowWithTheRecordRate(t *testing.T) {
+	cluster, openAccounts := startTailCluster(t)
+	for _, phase := range []struct{ recordRate, expectedTailCount int }{{35, 1}, {50, 3}, {1, 3}} {
+		require.Equal(t, phase.expectedTailCount, openAccounts(phase.recordRate, 15*time.Second), "record_rate=%d", phase.recordRate)
 	}
 	for _, n := range cluster.Nodes {
 		ledTailCount := 0
