@@ -36,6 +36,7 @@ On 32 nodes a ramp saturated the first tail about 8 s before others took over, a
 | When | After an hour, doubled with every 16 changes | A fixed hour would spend the 1,024 changes on daily peaks within two years. In the model, ten years of them use under 100. |
 
 In a model with the measured delays (1.2 s of sealing lag, 3 s for a change), the tails are in use before 190,000/s on ramps of up to 11,000/s each second.
+One simulation of 12 nodes then added nine tails instead of ten, and all stayed on the three nodes outside the grown hot set. Tails that need over two thirds of the nodes now make it span the cluster at once, as at its creation.
 A step looks like a burst, and still waits 7.5 s. In the simulation nine tails and nine hot nodes return to one and six. Neither change has run on separate machines.
 
 ## Measurements

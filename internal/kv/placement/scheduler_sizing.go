@@ -150,7 +150,9 @@ func (s *scheduler) sizeHotSet() int {
 	if !hot.SpansCluster {
 		neededCount = min(neededCount, max(int(math.Ceil(growthSlack*loadDemand)), divideRoundingUp(tailCount, dataVoterCount)))
 	}
-	isSpanning, hasRoom := spanningCount > 0 && !fitsCluster(neededCount), fitsCluster(hot.CopysetCount)
+	// New tails are placed once, while they are empty. On under a third of the nodes they would add little capacity.
+	hasRoomForTails := canFormHotSet(rackSizes, divideRoundingUp(tailCount, dataVoterCount))
+	isSpanning, hasRoom := spanningCount > 0 && !(hasRoomForTails && fitsCluster(neededCount)), fitsCluster(hot.CopysetCount)
 	switch hot.SpansCluster = isSpanning; {
 	case isSpanning:
 		hot.AllMembersLead = true
