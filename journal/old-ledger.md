@@ -96,9 +96,31 @@ took up to a core from a machine, so small differences mean nothing.
 
 Two load generators at once, by mistake, offered twice the rate. Three nodes were killed at their memory limit: see [node-memory.md](node-memory.md#reads-of-the-archive).
 
+## Statements from the archive
+
+At `58a1c0c`, `mixed` had a p99 of 117 ms against 49 on a young ledger, and 2,337 statements timed out: one node led the archive of most accounts, and dropped reads while its followers were idle.
+
+- A read now goes to the replica with the lowest product of pending reads and latency, and needs no quorum. Choosing by key would use the page caches better, but send a third of the reads to a slow node.
+- A full node refuses on arrival, and the read moves on at once. Before, only one dropped read in 20 was hedged.
+- Merged runs keep the filters and indexes of their accounts in memory. Through Pebble a page opened an iterator on every run.
+
+These are alternating runs of 30 s on nine machines with 48 million accounts. The three changes were deployed together, so their own gains are not known.
+
+| | `ec1095d` | With the changes | Young ledger |
+|---|---|---|---|
+| 25,000/s: p99 of transfers (ms) | 53, 45, 71 | 42, 42, 54 | 34, 61, 47 |
+| p99 of statements (ms) | 40, 43, 61 | 38, 43, 49 | 32, 54, 43 |
+| 50,000/s, one run: failed calls | 12,742 | 0 | |
+| p99 of statements; of transfers (ms) | 4,989; 95 | 239; **313** | |
+| Cores of the three cold nodes | 3.8, 2.5, 2.6 | 1.5, 2.2, 1.4 | |
+
+- **Wrong guess: that the fault would recur at 25,000/s.** `ec1095d` already partitions the archive, so its leaders were spread, and it took twice the rate.
+- At 50,000/s the transfers were slower with the changes. Hot nodes hold archive replicas in so small a cluster, and most now read more from their disks, which may be the cause. That run was not repeated or profiled.
+
 ## What remains
 
-- A statement that reaches the archive merges every run of its node through Pebble. With three cold nodes that exceeded one of them under `mixed`.
+- A statement page reads a block of every run that has its account, although the newest runs would often fill it. A delayed write can put old entries into a new run, so stopping early needs a check of the sequence numbers.
+- Snapshots of cold ranges go to the base, which has no resident index.
 - The reads of a round, unlike its writes, still wait for the disk inside it.
 - The account cache stays shrunk after a burst until it has been replaced once.
 - Under the opening's load, up to 7 of 15 nodes were judged degraded at once, mostly for one link to one gateway.
