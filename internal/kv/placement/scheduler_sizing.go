@@ -152,7 +152,7 @@ func (s *scheduler) sizeHotSet() int {
 	}
 	// New tails are placed once, while they are empty. On under a third of the nodes they would add little capacity.
 	hasRoomForTails := canFormHotSet(rackSizes, divideRoundingUp(tailCount, dataVoterCount))
-	isSpanning, hasRoom := spanningCount > 0 && !(hasRoomForTails && fitsCluster(neededCount)), fitsCluster(hot.CopysetCount)
+	isSpanning, hasRoom := spanningCount > 0 && (!hasRoomForTails || !fitsCluster(neededCount)), fitsCluster(hot.CopysetCount)
 	switch hot.SpansCluster = isSpanning; {
 	case isSpanning:
 		hot.AllMembersLead = true
