@@ -92,14 +92,15 @@ func planTransfer(buffer []txn.Add, transfer *evidence.Transfer) (adds []txn.Add
 	return adds, nil
 }
 
-// convertOriginalTime maps a valid time to a positive number of microseconds, and an empty one to zero.
+// convertOriginalTime maps a valid time to a positive number of seconds, and an empty one to zero. A finer unit would
+// make the row of an imported account with an overdraft limit too large for the account cache.
 func convertOriginalTime(text string) uint64 {
-	const epochOffset = 1 << 56 // The year 0 is about 2^55.8 microseconds before 1970.
+	const epochOffset = 1 << 34 // Each time of the years 1426 to 2514 then takes five bytes.
 	if text == "" {
 		return 0
 	}
 	parsed, _ := time.Parse(time.RFC3339, text)
-	return uint64(parsed.UnixMicro() + epochOffset)
+	return uint64(max(parsed.Unix()+epochOffset, 1))
 }
 
 // getReversalCellID names the cell whose existence means that transferID is reversed, by the record that wrote it.

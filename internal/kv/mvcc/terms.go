@@ -58,7 +58,7 @@ func (t *Terms) appendTo(buffer []byte) []byte {
 	}
 	if t.originalTime != 0 {
 		buffer[flagIndex] |= termsOriginalTime
-		buffer = codec.AppendUint64(buffer, t.originalTime)
+		buffer = codec.AppendUvarint(buffer, t.originalTime)
 	}
 	return buffer
 }
@@ -79,7 +79,7 @@ func readTerms(reader *codec.Reader) (terms Terms) {
 		terms.Minimum = -int64(reader.ReadUvarint())
 	}
 	if flags&termsOriginalTime != 0 {
-		terms.originalTime = reader.ReadUint64()
+		terms.originalTime = reader.ReadUvarint()
 	}
 	return terms
 }
