@@ -37,14 +37,19 @@ func NewOpenAccountCall(caller string, request *kaldenv1.OpenAccountRequest) Cal
 	return NewPrivilegedOpenAccountCall(caller, request)
 }
 
+// ValidateOpening returns an InvalidArgument error that names the first malformed field, other than original_time.
+func ValidateOpening(request *kaldenv1.OpenAccountRequest) error {
+	err := cmp.Or(ValidateAccountID("id", request.GetId()), validateCurrency(request.GetCurrency()), validateOverdraftLimit(request.GetOverdraftLimit()))
+	if err == nil && request.AllowNegative && request.OverdraftLimit != 0 {
+		return newFieldError("overdraft_limit=%d must be 0 with allow_negative", request.OverdraftLimit)
+	}
+	return err
+}
+
 // NewPrivilegedOpenAccountCall is NewOpenAccountCall for a caller who is allowed request.OriginalTime.
 func NewPrivilegedOpenAccountCall(caller string, request *kaldenv1.OpenAccountRequest) Call[*kaldenv1.Account] {
 	originalTime, err := NormalizeOriginalTime(request.GetOriginalTime())
-	err = cmp.Or(ValidateAccountID("id", request.GetId()), validateCurrency(request.GetCurrency()), validateOverdraftLimit(request.GetOverdraftLimit()), err)
-	if err == nil && request.AllowNegative && request.OverdraftLimit != 0 {
-		err = newFieldError("overdraft_limit=%d must be 0 with allow_negative", request.OverdraftLimit)
-	}
-	if err != nil {
+	if err = cmp.Or(ValidateOpening(request), err); err != nil {
 		return &rejectedCall[*kaldenv1.Account]{err: err}
 	}
 	call := &openingCall{body: evidence.Opening{

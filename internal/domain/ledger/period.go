@@ -58,7 +58,7 @@ func parseBound(field, text string, location *time.Location) (first, last time.T
 		return first, last, nil
 	}
 	if day, err := time.Parse(time.DateOnly, text); err == nil && day.Year() > 1 {
-		return getStartOfDay(day, location), getStartOfDay(day.AddDate(0, 0, 1), location).Add(-time.Nanosecond), nil
+		return GetStartOfDay(day, location), GetStartOfDay(day.AddDate(0, 0, 1), location).Add(-time.Nanosecond), nil
 	}
 	// The + of an offset arrives as a space if a URL's query does not escape it.
 	if instant, err := time.Parse(time.RFC3339Nano, strings.ToUpper(strings.Replace(text, " ", "+", 1))); err == nil && instant.Year() > 1 {
@@ -67,8 +67,8 @@ func parseBound(field, text string, location *time.Location) (first, last time.T
 	return first, last, newFieldError("%s=%s must be a date such as 2027-01-31, or a time with its zone such as 2027-01-31T23:59:59Z", field, quoteValue(text))
 }
 
-// getStartOfDay returns the first instant with the date of day in location, where a change of offset can skip or repeat midnight.
-func getStartOfDay(day time.Time, location *time.Location) time.Time {
+// GetStartOfDay returns the first instant with the date of day in location, where a change of offset can skip or repeat midnight.
+func GetStartOfDay(day time.Time, location *time.Location) time.Time {
 	midnight := time.Date(day.Year(), day.Month(), day.Day(), 0, 0, 0, 0, location)
 	zoneStart, zoneEnd := midnight.ZoneBounds()
 	if midnight.Day() != day.Day() {

@@ -27,10 +27,15 @@ func ValidateTimestamp(field string, timestamp uint64) error {
 // sort like the timestamps. It runs for every commit, and a custom layout would miss the fast path of package time.
 func FormatTimestamp(timestamp uint64) string {
 	const second = uint64(time.Second)
-	text := time.Unix(int64(timestamp/second), 0).UTC().AppendFormat(make([]byte, 0, 32), time.RFC3339)
+	return FormatTime(time.Unix(int64(timestamp/second), int64(timestamp%second)))
+}
+
+// FormatTime is FormatTimestamp for any time of the years 0 to 9999.
+func FormatTime(instant time.Time) string {
+	text := instant.UTC().AppendFormat(make([]byte, 0, 32), time.RFC3339)
 	zoneIndex := len(text) - 1
 	// The leading 1 pads the fraction with zeros, and is replaced by the decimal point.
-	text = strconv.AppendUint(text[:zoneIndex], second+timestamp%second, 10)
+	text = strconv.AppendUint(text[:zoneIndex], uint64(time.Second)+uint64(instant.Nanosecond()), 10)
 	text[zoneIndex] = '.'
 	return string(append(text, 'Z'))
 }

@@ -160,7 +160,7 @@ func NormalizeOriginalTime(text string) (string, error) {
 	if parsed = parsed.UTC(); err != nil || parsed.Year() < 1 || parsed.Year() > 9999 {
 		return "", newFieldError("original_time=%s must be a time in RFC 3339, such as 2019-03-01T14:30:00+01:00", quoteValue(text))
 	}
-	return parsed.Format("2006-01-02T15:04:05.000000000Z"), nil
+	return FormatTime(parsed), nil
 }
 
 func validateReference(reference string) error {

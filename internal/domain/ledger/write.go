@@ -27,11 +27,15 @@ func (c *writeCall) prepareTransaction(handler txn.Handler, caller string, diges
 
 // Start implements Call.
 func (c *writeCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
+	c.bindCall(ledger, deadline, done)
+	ledger.transactions.Execute(&c.transaction)
+}
+
+func (c *writeCall) bindCall(ledger *Ledger, deadline time.Duration, done func()) {
 	c.header.KeyID, c.transaction.Deadline, c.done = ledger.keyID, deadline, done
 	random := ledger.transactions.GetLoop().GetRandom()
 	binary.LittleEndian.PutUint64(c.header.Salt[:], random.Uint64())
 	binary.LittleEndian.PutUint64(c.header.Salt[8:], random.Uint64())
-	ledger.transactions.Execute(&c.transaction)
 }
 
 // GetTimeline returns the phases of a finished call.

@@ -15,6 +15,8 @@ import (
 const (
 	// maxPageBytes ends a page of ReadLeaves early.
 	maxPageBytes = 1 << 20
+	// maxLeafBatchSize bounds the records that it reads at once.
+	maxLeafBatchSize = 1280
 	// searchProbeCount bundles are read at once, so a search gains 4 bits per round trip.
 	searchProbeCount = 15
 	// waitPollInterval is how often the callers of WaitForHead, together, read the head.
@@ -77,9 +79,17 @@ func (s *Sealer) ReadLeaves(task *eventloop.Task, startIndex uint64, count int, 
 	if err := reader.loadBundles(bundleIndexes...); err != nil {
 		return LeafPage{}, err
 	}
-	for index := startIndex; index < endIndex; index = startIndex + uint64(len(page)) {
-		transferIDs := reader.bundles[index/evidence.BundleSize].transferIDs[index%evidence.BundleSize:]
-		leaves, err := reader.readLeaves(transferIDs[:min(uint64(len(transferIDs)), endIndex-index)])
+	transferIDs := make([]uint64, 0, endIndex-startIndex)
+	for index := startIndex; index < endIndex; index++ {
+		transferIDs = append(transferIDs, reader.bundles[index/evidence.BundleSize].transferIDs[index%evidence.BundleSize])
+	}
+	for len(page) < len(transferIDs) {
+		// A bundle of the largest records fills a page, so only small records are read in larger batches.
+		batchSize := evidence.BundleSize
+		if pageBytes > 0 {
+			batchSize = min(len(page)*(maxPageBytes-pageBytes)/pageBytes+1, maxLeafBatchSize)
+		}
+		leaves, err := reader.readLeaves(transferIDs[len(page):min(len(page)+batchSize, len(transferIDs))])
 		if err != nil {
 			return LeafPage{}, err
 		}

@@ -51,6 +51,7 @@ const (
 	codePrewriteCell
 	codeReadCell
 	codePutDerivedRow
+	codeCommitInChain
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
@@ -161,6 +162,13 @@ func AppendPrewriteRequest(buffer, key []byte, attempt *Attempt, fingerprint []b
 func AppendCommitRequest(buffer, key []byte, startTimestamp, commitTimestamp uint64) []byte {
 	buffer = codec.AppendUint64(beginOperation(buffer, codeCommitRequest, key), startTimestamp)
 	return codec.AppendUvarint(buffer, commitTimestamp-startTimestamp)
+}
+
+// AppendCommitInChain is AppendCommitRequest that rolls the attempt back instead, unless the same range has the
+// commit of the request predecessor at a lower timestamp.
+func AppendCommitInChain(buffer, key []byte, startTimestamp, commitTimestamp uint64, predecessor Digest) []byte {
+	buffer = codec.AppendUint64(beginOperation(buffer, codeCommitInChain, key), startTimestamp)
+	return append(codec.AppendUvarint(buffer, commitTimestamp-startTimestamp), predecessor[:]...)
 }
 
 // AppendRefuseRequest encodes the write that stores a refusal. It yields what a commit yields.

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
@@ -28,6 +29,8 @@ func (t *requestTable) applyWrite(operationCode code, key, arguments, result []b
 		return t.prewriteRequest(key, &reader, result)
 	case operationCode == codeCommitRequest:
 		return t.finishRequest(key, RequestCommitted, &reader, result)
+	case operationCode == codeCommitInChain:
+		return t.commitInChain(key, arguments, result)
 	case operationCode == codeRefuseRequest:
 		return t.finishRequest(key, RequestRefused, &reader, result)
 	case operationCode == codeCheckRequest:
@@ -137,6 +140,29 @@ func (t *requestTable) finishRequest(key []byte, state RequestState, reader *cod
 	t.storeRequest(key, &final)
 	t.removeLock(held)
 	return appendStatus(result, StatusOK)
+}
+
+func (t *requestTable) commitInChain(key, arguments, result []byte) []byte {
+	reader := codec.NewReader(arguments)
+	start := readTimestamp(&reader)
+	commit, digest := readLaterTimestamp(&reader, start), reader.ReadFixed(keyspace.DigestSize)
+	if reader.Finish() != nil {
+		return appendStatus(result, StatusMalformed)
+	}
+	if !t.isKnownToSucceed && !t.hasCommittedBefore(Digest(digest), commit) {
+		return t.rollBackRequest(key, start, result)
+	}
+	reader = codec.NewReader(arguments[:len(arguments)-keyspace.DigestSize])
+	return t.finishRequest(key, RequestCommitted, &reader, result)
+}
+
+func (t *requestTable) hasCommittedBefore(digest Digest, timestamp uint64) bool {
+	key := keyspace.AppendRequestKey(make([]byte, 0, requestKeySize), digest)
+	if !t.span.ContainsKey(key) {
+		return false
+	}
+	stored := t.loadRequest(key)
+	return stored.State == RequestCommitted && stored.Timestamp < timestamp
 }
 
 func (t *requestTable) checkRequest(key []byte, reader *codec.Reader, result []byte) []byte {

@@ -77,6 +77,9 @@ func (a *attempt) GetKey() []byte { return a.primaryKey }
 
 // AppendTo implements protocol.Operation.
 func (a *attempt) AppendTo(buffer []byte) []byte {
+	if link := a.transaction.link; a.state == stateCommitting && link != nil && link.isConditional {
+		return mvcc.AppendCommitInChain(buffer, a.primaryKey, a.identity.StartTimestamp, a.final.value, link.previous.digest)
+	}
 	if a.state == stateCommitting {
 		return mvcc.AppendCommitRequest(buffer, a.primaryKey, a.identity.StartTimestamp, a.final.value)
 	}
@@ -255,6 +258,9 @@ func (a *attempt) finishPrewrite() {
 	case a.isRefusalProven:
 		a.enterState(stateRejected)
 		a.evaluateRejection()
+	case a.transaction.link != nil:
+		a.enterState(stateLocked)
+		a.transaction.link.awaitPredecessor(a)
 	default:
 		a.enterState(stateLocked)
 		a.awaitTimestamp()

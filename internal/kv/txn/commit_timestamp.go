@@ -54,7 +54,7 @@ func (a *attempt) markVisible(row *visibility, position protocol.QueuePosition) 
 }
 
 func (a *attempt) requestTimestampEarly() {
-	if a.final.invisibleCount == 0 && a.final.state == timestampAbsent && (a.state == statePrewriting || a.state == stateRejected) {
+	if a.final.invisibleCount == 0 && a.final.state == timestampAbsent && a.transaction.link == nil && (a.state == statePrewriting || a.state == stateRejected) {
 		a.requestTimestamp()
 	}
 }

@@ -49,6 +49,10 @@ func (a *attempt) storeRefusal(timestamp uint64) {
 		refusal.AccountID = a.transaction.Refusal.Subject
 	}
 	transaction, start := a.transaction, a.identity.StartTimestamp
+	if transaction.link != nil {
+		a.endWithUnstoredRefusal(refusal)
+		return
+	}
 	reason := append([]byte{byte(refusal.Reason)}, refusal.AccountID...)
 	operation := mvcc.AppendRefuseRequest(nil, a.primaryKey, start, refusal.Timestamp, reason)
 	transaction.client.sendRequestOperation(protocol.KindWrite, transaction.Deadline, a.primaryKey, operation, func(answer reply) {

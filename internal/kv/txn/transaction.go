@@ -42,6 +42,8 @@ type Transaction struct {
 	// startFloor is the timestamp that a prefetched start timestamp must exceed.
 	startFloor uint64
 	client     *Client
+	// link is nil outside a chain.
+	link *chainLink
 	// first is the first attempt. The operations of an attempt can outlive it, so a retry allocates.
 	first attempt
 }

@@ -65,6 +65,7 @@ func TestAPI(t *testing.T) {
 	t.Run("HTTP calls", f.testHTTPCalls)
 	t.Run("HTTP bad input", f.testHTTPBadInput)
 	t.Run("HTTP batches", f.testHTTPBatches)
+	t.Run("HTTP import", f.testImport)
 	t.Run("HTTP holds", f.testHTTPHolds)
 	t.Run("HTTP account updates", f.testHTTPAccountUpdates)
 	t.Run("HTTP reversals", f.testHTTPReversals)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -21,7 +23,10 @@ import (
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
-const maxFeedWait = 2 * time.Second
+const (
+	maxFeedWait   = 2 * time.Second
+	feedChunkSize = 512
+)
 
 var feedRoles = map[string]config.Role{
 	kaldenv1.Feed_ReadFeed_FullMethodName:   config.RoleAudit,
@@ -98,22 +103,42 @@ func (f *feedService) waitForGrowth(ctx context.Context, known sealer.Release) (
 	})
 }
 
-// convertFeedPage returns the records of page, which follow cursor.
+// convertFeedPage returns the records of page, which follow cursor. A cursor takes about 20 hashes, and the next page
+// waits for the last one, so chunks are converted concurrently.
 func convertFeedPage(page sealer.ReleasedPage, cursor sealer.Cursor) (*kaldenv1.FeedPage, error) {
 	response := &kaldenv1.FeedPage{NextCursor: cursor.String(), Records: make([]*kaldenv1.SealedRecord, len(page.Leaves))}
+	var converters errgroup.Group
 	tree := page.Prefix.Clone()
-	for index, hash := range evidence.HashLeaves(page.Leaves) {
-		record := &kaldenv1.SealedRecord{Index: tree.Size, Leaf: page.Leaves[index]}
-		if err := decodeSealedRecord(record); err != nil {
-			return nil, status.Errorf(codes.DataLoss, "record %d: %v", record.Index, err)
+	for leaves := range slices.Chunk(page.Leaves, feedChunkSize) {
+		prefix, hashes := tree.Clone(), evidence.HashLeaves(leaves)
+		converters.Go(func() error {
+			return convertFeedRecords(response.Records[prefix.Size-page.Prefix.Size:], prefix, leaves, hashes)
+		})
+		for _, hash := range hashes {
+			tree.AppendSubtree(0, hash, nil)
 		}
-		tree.AppendSubtree(0, hash, nil)
-		response.NextCursor = sealer.NewCursor(tree, nil).String()
-		record.Leaf, record.Cursor, record.CommitTime = nil, response.NextCursor, ledger.FormatTimestamp(record.CommitTimestamp)
-		response.Records[index] = record
 	}
-	response.RemainingCount = page.Release.TreeSize - tree.Size
+	if err := converters.Wait(); err != nil {
+		return nil, err
+	}
+	if response.RemainingCount = page.Release.TreeSize - tree.Size; len(page.Leaves) > 0 {
+		response.NextCursor = response.Records[len(page.Leaves)-1].Cursor
+	}
 	return response, nil
+}
+
+// convertFeedRecords fills records with the leaves that follow tree.
+func convertFeedRecords(records []*kaldenv1.SealedRecord, tree evidence.Tree, leaves [][]byte, hashes []tlog.Hash) error {
+	for index, leaf := range leaves {
+		record := &kaldenv1.SealedRecord{Index: tree.Size, Leaf: leaf}
+		if err := decodeSealedRecord(record); err != nil {
+			return status.Errorf(codes.DataLoss, "record %d: %v", record.Index, err)
+		}
+		tree.AppendSubtree(0, hashes[index], nil)
+		record.Leaf, record.Cursor, record.CommitTime = nil, sealer.NewCursor(tree, nil).String(), ledger.FormatTimestamp(record.CommitTimestamp)
+		records[index] = record
+	}
+	return nil
 }
 
 // StreamFeed runs each page as a call of ReadFeed, so that it ends when its credential is revoked.

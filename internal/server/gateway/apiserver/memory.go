@@ -42,6 +42,8 @@ func estimateCallBytes(request any) (byteCount int) {
 			byteCount += estimateCallBytes(transfer)
 		}
 		return byteCount
+	case *kaldenv1.ImportTransfersRequest:
+		return (itemBytes + postingBytes) * min(ledger.CountImportPostings(request), ledger.MaxImportPostingCount)
 	case *kaldenv1.BatchOpenAccountsRequest:
 		return itemBytes * len(request.Accounts)
 	default:

@@ -1,0 +1,138 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+// MaxImportPostingCount is the largest number of postings in one call of an import.
+const MaxImportPostingCount = 4096
+
+// importSegmentSize consecutive transfers of an import have adjacent request rows.
+const importSegmentSize = 1 << 12
+
+// computeImportDigest returns the request digest of the transfer at index, which must never change. It is
+// a hash of the segment in 4 bytes, the
+// offset in the segment in 2, and a hash of index in 10. A chain is thus mostly in one range, and a large import in all.
+func computeImportDigest(importID string, index uint64) (digest txn.Digest) {
+	input := append(append(make([]byte, 0, 192), "kalden import v1\n"...), importID...)
+	segmentHash := sha256.Sum256(binary.BigEndian.AppendUint64(append(input, 0), index/importSegmentSize))
+	indexHash := sha256.Sum256(binary.BigEndian.AppendUint64(append(input, 1), index))
+	copy(digest[:txn.ChainPrefixSize], segmentHash[:])
+	binary.BigEndian.PutUint16(digest[txn.ChainPrefixSize:], uint16(index%importSegmentSize))
+	copy(digest[txn.ChainPrefixSize+2:], indexHash[:])
+	return digest
+}
+
+func convertImportedTransfer(importID string, transfer *kaldenv1.ImportedTransfer) *kaldenv1.TransferRequest {
+	return &kaldenv1.TransferRequest{
+		RequestKey: importID, Postings: transfer.GetPostings(), ValueDate: transfer.GetValueDate(), Reference: transfer.GetReference(),
+		OriginalTime: transfer.GetOriginalTime(), Force: true,
+	}
+}
+
+// ValidateImportedTransfer returns an InvalidArgument error that names the first malformed field.
+func ValidateImportedTransfer(transfer *kaldenv1.ImportedTransfer) error {
+	return validateTransfer(convertImportedTransfer("import", transfer))
+}
+
+type importCall struct {
+	request      *kaldenv1.ImportTransfersRequest
+	calls        []*transferCall
+	transactions []*txn.Transaction
+}
+
+// NewImportCall prepares a part of an import by the client identity caller.
+func NewImportCall(caller string, request *kaldenv1.ImportTransfersRequest) Call[*kaldenv1.ImportTransfersResponse] {
+	call := &importCall{request: request}
+	if err := call.prepareTransfers(caller); err != nil {
+		return &rejectedCall[*kaldenv1.ImportTransfersResponse]{err: err}
+	}
+	return call
+}
+
+// CountImportPostings returns the number of postings in request, and at least one for each transfer.
+func CountImportPostings(request *kaldenv1.ImportTransfersRequest) (postingCount int) {
+	for _, transfer := range request.GetTransfers() {
+		postingCount += max(len(transfer.GetPostings()), 1)
+	}
+	return postingCount
+}
+
+func (c *importCall) prepareTransfers(caller string) error {
+	request := c.request
+	if err := requestKeySyntax.validateName("import_id", request.GetImportId()); err != nil {
+		return err
+	}
+	if count := CountImportPostings(request); count == 0 || count > MaxImportPostingCount {
+		return newFieldError("transfers has %d postings, expected 1 to %d", count, MaxImportPostingCount)
+	}
+	if request.StartIndex >= 1<<63 {
+		return newFieldError("start_index=%d must be below 2^63", request.StartIndex)
+	}
+	for index, transfer := range request.Transfers {
+		if transfer.GetOriginalTime() == "" {
+			return newFieldError("transfers[%d].original_time is required", index)
+		}
+		call, err := prepareTransfer(caller, convertImportedTransfer(request.ImportId, transfer))
+		if err == nil {
+			err = checkNetting(call.transaction.Adds)
+		}
+		if err != nil {
+			return newFieldError("transfers[%d].%v", index, err)
+		}
+		digest := computeImportDigest(request.ImportId, request.StartIndex+uint64(index))
+		call.header.RequestDigest, call.transaction.Digest = digest, digest
+		c.calls, c.transactions = append(c.calls, call), append(c.transactions, &call.transaction)
+	}
+	return nil
+}
+
+// Start implements Call.
+func (c *importCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
+	pendingCount := len(c.calls)
+	finishTransfer := func() {
+		if pendingCount--; pendingCount == 0 {
+			done()
+		}
+	}
+	for _, call := range c.calls {
+		call.bindCall(ledger, deadline, finishTransfer)
+	}
+	switch {
+	case c.request.CompareOnly:
+		for _, transaction := range c.transactions {
+			ledger.transactions.LookUpTransaction(transaction)
+		}
+	case c.request.StartIndex == 0:
+		ledger.transactions.ExecuteChain(nil, c.transactions)
+	default:
+		ledger.transactions.ExecuteChain(new(computeImportDigest(c.request.ImportId, c.request.StartIndex-1)), c.transactions)
+	}
+}
+
+// GetResult implements Call.
+func (c *importCall) GetResult() (*kaldenv1.ImportTransfersResponse, error) {
+	for index, call := range c.calls {
+		if call.result.Outcome == txn.OutcomeCommitted {
+			continue
+		}
+		failure := convertResult(call.header.Caller, "", &call.result)
+		switch failure.IsFinal = false; {
+		case call.result.Err != nil:
+			failure.Message = fmt.Sprintf("%v; repeating the call is safe", call.result.Err)
+		case call.result.Outcome == txn.OutcomeKeyReused:
+			failure.Message = fmt.Sprintf("import_id=%q has a different transfer at index %d, as transfer_id=%d",
+				c.request.ImportId, c.request.StartIndex+uint64(index), failure.OriginalTransferId)
+		case call.result.Outcome != txn.OutcomeRefused:
+			failure.Message = "the transfer has not committed"
+		}
+		return &kaldenv1.ImportTransfersResponse{CommittedCount: uint32(index), Failure: failure}, nil
+	}
+	return &kaldenv1.ImportTransfersResponse{CommittedCount: uint32(len(c.calls))}, nil
+}

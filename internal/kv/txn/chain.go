@@ -1,0 +1,143 @@
+package txn
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// A chain is a sequence of transactions of which a prefix commits, with ascending commit timestamps, whatever fails.
+// All of them lock at once. Each then takes its commit timestamp after its predecessor, and its primary commits only
+// if the range of its request row has the predecessor's commit at a lower timestamp (docs/transactions.md#chains).
+
+const (
+	// predecessorTimeout bounds the time for which a chain holds its locks for a request of another call.
+	predecessorTimeout      = time.Second
+	predecessorPollInterval = time.Millisecond
+	// chainBatchSize transactions start in one batch of the loop.
+	chainBatchSize = 256
+)
+
+// ChainPrefixSize is the number of leading bytes that consecutive digests of a chain must share to commit together.
+const ChainPrefixSize = 4
+
+// ErrPredecessorUncommitted is the cause of OutcomeNotAttempted in a chain.
+var ErrPredecessorUncommitted = errors.New("the preceding request has not committed")
+
+// chainLink is the position of one transaction in a chain, and wraps its Handler.
+type chainLink struct {
+	Handler
+	previous, next *chainLink
+	digest         Digest
+	// locked is an attempt that holds its locks and waits for the predecessor. released is the latest one that has continued.
+	locked, released *attempt
+	// isConditional means that the predecessor's commit was unconfirmed when released asked for its timestamp.
+	isConditional           bool
+	isFinished, isCommitted bool
+}
+
+// ExecuteChain is Execute for transactions that must commit in their order, and after the request predecessor unless that
+// is nil. It stores no refusal. No Add may depend on the funds of another. The transactions have one deadline, and commit
+// within one Raft round if their request rows are in one range.
+func (c *Client) ExecuteChain(predecessor *Digest, transactions []*Transaction) {
+	links := make([]chainLink, 1+len(transactions))
+	for index, transaction := range transactions {
+		link := &links[index+1]
+		*link = chainLink{Handler: transaction.Handler, previous: &links[index], digest: transaction.Digest}
+		links[index].next, transaction.link, transaction.Handler = link, link, link
+	}
+	if predecessor == nil {
+		links[0].finishLink(true)
+	} else {
+		deadline := min(transactions[0].Deadline, c.options.Loop.Now()+c.options.Timing.Apply(predecessorTimeout))
+		c.awaitCommit(*predecessor, deadline, links[0].finishLink)
+	}
+	c.executeInBatches(transactions)
+}
+
+// executeInBatches lets other calls use the loop in between, and the nodes work on the first transactions meanwhile.
+func (c *Client) executeInBatches(transactions []*Transaction) {
+	count := min(len(transactions), chainBatchSize)
+	for _, transaction := range transactions[:count] {
+		c.Execute(transaction)
+	}
+	if count < len(transactions) {
+		c.options.Loop.Post(func() { c.executeInBatches(transactions[count:]) })
+	}
+}
+
+// awaitCommit reports whether the request has committed by deadline. It need not have started yet.
+func (c *Client) awaitCommit(digest Digest, deadline time.Duration, done func(isCommitted bool)) {
+	key := keyspace.AppendRequestKey(nil, digest)
+	c.sendRequestOperation(protocol.KindRead, deadline, key, mvcc.AppendReadRequest(nil, key, true), func(answer reply) {
+		if request, err := decodeRequest(answer); err != nil || request.State.IsFinal() {
+			done(err == nil && request.State == mvcc.RequestCommitted)
+			return
+		}
+		c.options.Loop.After(predecessorPollInterval, func() { c.awaitCommit(digest, deadline, done) })
+	})
+}
+
+// LookUpTransaction yields, without writing, the final result that Execute would replay, OutcomePending or OutcomeNotFound.
+func (c *Client) LookUpTransaction(transaction *Transaction) {
+	c.readRequest(transaction.Digest, transaction.Deadline, func(answer reply) {
+		request, err := decodeRequest(answer)
+		result := convertRequest(&request)
+		switch {
+		case err != nil:
+			result = Result{Outcome: OutcomeNotAttempted, Err: err}
+		case request.State.IsFinal() && !bytes.Equal(request.Fingerprint, transaction.Fingerprint):
+			result.Outcome, result.OriginalOutcome = OutcomeKeyReused, result.Outcome
+		}
+		transaction.Handler.Finish(result)
+	})
+}
+
+// Finish implements Handler.
+func (l *chainLink) Finish(result Result) {
+	l.finishLink(result.Outcome == OutcomeCommitted)
+	l.Handler.Finish(result)
+}
+
+func (l *chainLink) finishLink(isCommitted bool) {
+	l.isFinished, l.isCommitted = true, isCommitted
+	l.next.releaseAttempts()
+}
+
+// awaitPredecessor follows the last prewrite of locked.
+func (l *chainLink) awaitPredecessor(locked *attempt) {
+	l.locked = locked
+	l.releaseAttempts()
+}
+
+// releaseAttempts continues the waiting attempts from l on, each once its predecessor has ended or has asked for its timestamp.
+func (l *chainLink) releaseAttempts() {
+	for ; l != nil && l.locked != nil; l = l.next {
+		previous, a := l.previous, l.locked
+		isCommitting := previous.released != nil && (previous.released.state == stateLocked || previous.released.state == stateCommitting)
+		mayShareRange := bytes.Equal(previous.digest[:ChainPrefixSize], l.digest[:ChainPrefixSize])
+		if !previous.isFinished && (!isCommitting || !mayShareRange) {
+			return
+		}
+		if l.locked = nil; previous.isFinished && !previous.isCommitted {
+			a.sendDecision(ErrPredecessorUncommitted)
+			continue
+		}
+		l.released, l.isConditional = a, !previous.isFinished
+		options := a.getOptions()
+		a.deadline = min(a.transaction.Deadline, options.Loop.Now()+options.Timing.Apply(attemptTimeout))
+		a.awaitTimestamp()
+	}
+}
+
+// endWithUnstoredRefusal releases the locks of a chained attempt, whose request may be executed again.
+func (a *attempt) endWithUnstoredRefusal(refusal Result) {
+	a.enterState(stateEnded)
+	a.resolveUnneededLocks()
+	a.releasePrimary()
+	a.transaction.finishTransaction(refusal)
+}

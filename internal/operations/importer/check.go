@@ -1,0 +1,253 @@
+package importer
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/domain/ledger"
+)
+
+// accountReaderCount accounts are read at once.
+const accountReaderCount = 1024
+
+// account is what the file says of one account.
+type account struct {
+	id, currency string
+	// opening is nil unless the file opens the account, at openingLine.
+	opening     *kaldenv1.OpenAccountRequest
+	openingLine int
+	// firstLine and lastLine are those of its transfers, or zero.
+	firstLine, lastLine int
+	firstTime, lastTime time.Time
+	// change is the sum of its entries. lowestChange is the lowest negative sum after a debit, at lowestLine.
+	change, lowestChange int64
+	lowestLine           int
+	// committedChange is the sum of the entries that an earlier run has imported, the last of them at committedLine.
+	committedChange int64
+	committedLine   int
+	exists          bool
+}
+
+func (i *importer) getAccount(id, currency string) (*account, error) {
+	found := i.accounts[id]
+	if found == nil {
+		found = &account{id: strings.Clone(id), currency: strings.Clone(currency)} // The arguments alias a whole line.
+		i.accounts[found.id] = found
+	}
+	if found.currency != currency {
+		return nil, fmt.Errorf("account %q has currency=%q at line %d, not %q", id, found.currency, max(found.openingLine, found.firstLine), currency)
+	}
+	return found, nil
+}
+
+func convertTransfer(transfer *kaldenv1.ImportedTransfer) *evidence.Transfer {
+	body := &evidence.Transfer{ValueDate: transfer.ValueDate, Reference: transfer.Reference, OriginalTime: transfer.OriginalTime}
+	for _, posting := range transfer.Postings {
+		body.Postings = append(body.Postings, evidence.Posting{
+			DebitAccountID: posting.DebitAccountId, CreditAccountID: posting.CreditAccountId, Amount: posting.Amount, Currency: posting.Currency,
+		})
+	}
+	return body
+}
+
+// checkFile needs no cluster.
+func (i *importer) checkFile(ctx context.Context) error {
+	// The clock of this machine may differ from the ledger's, and the check is for mistyped years.
+	maxTime := time.Now().Add(time.Hour)
+	err := i.readRecords(ctx, "checking the file", func(next record) bool {
+		err := next.fault
+		switch {
+		case err != nil:
+		case next.time.After(maxTime):
+			err = fmt.Errorf("original_time=%s is in the future", next.time.Format(time.RFC3339))
+		case !next.time.IsZero() && next.time.Year() < 1900, next.transfer != nil && next.time.IsZero():
+			err = fmt.Errorf("original_time=%s precedes the year 1900", next.time.Format(time.RFC3339))
+		case next.opening != nil:
+			err = i.addOpening(next)
+		default:
+			err = i.addTransfer(next)
+		}
+		return err == nil || i.addFault(&LineError{next.line, err})
+	})
+	if err == nil && len(i.accounts)+len(i.faults) == 0 {
+		return errors.New("the file has no account and no transfer")
+	}
+	return err
+}
+
+func (i *importer) addOpening(next record) error {
+	opened, err := i.getAccount(next.opening.Id, next.opening.Currency)
+	if err != nil {
+		return err
+	}
+	if opened.opening != nil {
+		return fmt.Errorf("account %q is also opened at line %d", opened.id, opened.openingLine)
+	}
+	next.opening.Id, next.opening.Currency = opened.id, opened.currency
+	opened.opening, opened.openingLine = next.opening, next.line
+	i.report.AccountCount++
+	return nil
+}
+
+func (i *importer) addTransfer(next record) error {
+	body := convertTransfer(next.transfer)
+	if i.report.TransferCount++; i.report.ImportID == "" {
+		i.report.ImportID = fmt.Sprintf("%.16x", sha256.Sum256(body.AppendBody(nil)))
+	}
+	entries, err := body.ComputeEntries(make([]evidence.Entry, 0, 2))
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		changed, err := i.getAccount(entry.AccountID, entry.Currency)
+		if err != nil {
+			return err
+		}
+		if changed.firstLine == 0 {
+			changed.firstLine, changed.firstTime = next.line, next.time
+		} else if next.time.Before(changed.lastTime) {
+			return fmt.Errorf("original_time=%s precedes that of line %d, which also has account %q; sort the file by time, oldest first",
+				next.time.Format(time.RFC3339Nano), changed.lastLine, changed.id)
+		}
+		if entry.Amount > 0 && changed.change > math.MaxInt64-entry.Amount || entry.Amount < 0 && changed.change < math.MinInt64-entry.Amount {
+			return fmt.Errorf("the balance of account %q would overflow 64 bits", changed.id)
+		}
+		changed.lastLine, changed.lastTime, changed.change = next.line, next.time, changed.change+entry.Amount
+		if changed.change < changed.lowestChange {
+			changed.lowestChange, changed.lowestLine = changed.change, next.line
+		}
+	}
+	return nil
+}
+
+// checkLedger starts again if it has found faults while the calls of a killed run were still committing.
+func (i *importer) checkLedger(ctx context.Context) error {
+	for err := i.compareTransfers(ctx); ; i.faults = nil {
+		if err == nil {
+			err = i.checkAccounts(ctx)
+		}
+		if err != nil || len(i.faults) == 0 {
+			return err
+		}
+		checkedCount := i.report.ExistingTransferCount
+		if err = i.compareTransfers(ctx); i.report.ExistingTransferCount == checkedCount {
+			return err
+		}
+	}
+}
+
+// checkAccounts compares the file's accounts with the cluster's.
+func (i *importer) checkAccounts(ctx context.Context) error {
+	readers, readerCtx := errgroup.WithContext(ctx)
+	accounts := make(chan *account, accountReaderCount)
+	for range min(accountReaderCount, len(i.accounts)) {
+		readers.Go(func() error {
+			for checked := range accounts {
+				if err := i.retryCall(readerCtx, func() error { return i.checkAccount(readerCtx, checked) }); err != nil {
+					return fmt.Errorf("read account %q: %w", checked.id, err)
+				}
+			}
+			return nil
+		})
+	}
+	sentCount := int64(0)
+	for _, checked := range i.accounts {
+		select {
+		case accounts <- checked:
+			sentCount++
+			i.OnProgress("checking accounts", sentCount, int64(len(i.accounts)))
+		case <-readerCtx.Done():
+		}
+	}
+	close(accounts)
+	err := readers.Wait()
+	i.report.ExistingAccountCount = 0
+	for _, checked := range i.accounts {
+		if checked.exists && checked.opening != nil {
+			i.report.ExistingAccountCount++
+		}
+	}
+	return err
+}
+
+// checkAccount adds at most one fault, and returns the error of a call.
+func (i *importer) checkAccount(ctx context.Context, checked *account) error {
+	existing, err := i.Ledger.GetAccount(ctx, &kaldenv1.GetAccountRequest{Id: checked.id})
+	if checked.exists = err == nil; err != nil && status.Code(err) != codes.NotFound {
+		return err
+	}
+	var lastEntry *kaldenv1.Entry
+	hasNewTransfers := checked.lastLine > checked.committedLine
+	if checked.exists && hasNewTransfers {
+		page, err := i.Ledger.ListEntries(ctx, &kaldenv1.ListEntriesRequest{Id: checked.id, Descending: true, PageSize: 1, MaxTimestamp: existing.Timestamp})
+		if err != nil {
+			return err
+		}
+		if len(page.Entries) > 0 {
+			lastEntry = page.Entries[0]
+		}
+	}
+	fault := checked.checkSettings(existing)
+	if fault == nil && hasNewTransfers {
+		fault = checked.checkHistory(existing, lastEntry, i.ImportID != "")
+	}
+	if fault == nil && hasNewTransfers && !i.AllowOverdrawn {
+		fault = checked.checkFunds(existing)
+	}
+	if fault != nil {
+		i.addFault(fault)
+	}
+	return nil
+}
+
+// checkSettings takes nil if the account does not exist.
+func (a *account) checkSettings(existing *kaldenv1.Account) *LineError {
+	switch {
+	case existing == nil && a.opening == nil:
+		return newLineError(a.firstLine, "account %q is neither in the file nor in the ledger", a.id)
+	case existing == nil:
+	case existing.Currency != a.currency:
+		return newLineError(max(a.openingLine, a.firstLine), "account %q exists with currency=%q, not %q", a.id, existing.Currency, a.currency)
+	case a.opening != nil && (existing.AllowNegative != a.opening.AllowNegative || existing.OverdraftLimit != a.opening.OverdraftLimit):
+		return newLineError(a.openingLine, "account %q exists with allow_negative=%t and overdraft_limit=%d", a.id, existing.AllowNegative, existing.OverdraftLimit)
+	}
+	return nil
+}
+
+// checkHistory refuses transfers that cannot follow lastEntry, which is nil if the account has none.
+func (a *account) checkHistory(existing *kaldenv1.Account, lastEntry *kaldenv1.Entry, hasImportID bool) *LineError {
+	switch accountStatus := existing.GetStatus(); {
+	case accountStatus == kaldenv1.Account_FROZEN || accountStatus == kaldenv1.Account_CLOSED:
+		return newLineError(a.lastLine, "account %q has status=%s", a.id, accountStatus)
+	case lastEntry == nil:
+	case lastEntry.OriginalTime == "":
+		return newLineError(a.lastLine, "account %q has transfer_id=%d, which was not imported; history must precede all other transfers", a.id, lastEntry.TransferId)
+	case a.committedLine == 0 && lastEntry.OriginalTime > ledger.FormatTime(a.firstTime):
+		return newLineError(a.firstLine, "account %q already has a later entry, with original_time=%s; another file may have had these rows", a.id, lastEntry.OriginalTime)
+	case a.committedLine == 0 && lastEntry.OriginalTime == ledger.FormatTime(a.firstTime) && !hasImportID:
+		return newLineError(a.firstLine, "account %q already has an entry at this time from another file; if this row is not a copy of it, set --import-id", a.id)
+	}
+	return nil
+}
+
+func (a *account) checkFunds(existing *kaldenv1.Account) *LineError {
+	allowNegative, limit := a.opening.GetAllowNegative(), a.opening.GetOverdraftLimit()
+	if existing != nil {
+		allowNegative, limit = existing.AllowNegative, existing.OverdraftLimit
+	}
+	if balance := existing.GetBalance() - a.committedChange + a.lowestChange; a.lowestLine > a.committedLine && !allowNegative && balance < -limit {
+		return newLineError(a.lowestLine, "account %q would fall to balance=%d with overdraft_limit=%d; if it did, set --allow-overdrawn", a.id, balance, limit)
+	}
+	return nil
+}

@@ -1,0 +1,190 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"golang.org/x/text/runes"
+	"golang.org/x/text/transform"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/textfile"
+	"github.com/kalden/kalden/internal/domain/ledger"
+)
+
+const readBufferBytes = 64 << 10
+
+// record is an opening, a transfer or a fault, and the line at which it starts.
+type record struct {
+	line     int
+	opening  *kaldenv1.OpenAccountRequest
+	transfer *kaldenv1.ImportedTransfer
+	time     time.Time
+	fault    error
+}
+
+// source is the file, which each pass reads from its start.
+type source struct {
+	file   *os.File
+	info   os.FileInfo
+	format Format
+	// onRead gets the number of bytes that the current pass has read.
+	onRead func(byteCount int64)
+	offset int64
+}
+
+// Read implements io.Reader. A pass must not import what an earlier one has not checked.
+func (s *source) Read(buffer []byte) (int, error) {
+	byteCount, err := s.file.ReadAt(buffer, s.offset)
+	if info, statErr := s.file.Stat(); statErr != nil || info.Size() != s.info.Size() || !info.ModTime().Equal(s.info.ModTime()) {
+		return 0, cmp.Or(statErr, errors.New("the file changed during the import"))
+	}
+	s.offset += int64(byteCount)
+	s.onRead(s.offset)
+	return byteCount, err
+}
+
+// readRecords calls visit for each record, in order, until it returns false.
+func (s *source) readRecords(onRead func(byteCount int64), visit func(record) bool) error {
+	s.offset, s.onRead = 0, onRead
+	input := bufio.NewReaderSize(textfile.NewReader(s), readBufferBytes)
+	start, err := input.Peek(readBufferBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if !bytes.Contains(start, []byte("\n")) && bytes.Contains(start, []byte("\r")) {
+		input = bufio.NewReaderSize(transform.NewReader(input, runes.Map(replaceCarriageReturn)), readBufferBytes)
+	}
+	readRows := readCSV
+	switch start = bytes.TrimSpace(start); {
+	case bytes.IndexByte(start, 0) >= 0 && bytes.IndexByte(start, 0) < 32:
+		return errors.New("it is not text in UTF-8, or in UTF-16 with a byte order mark; save it as CSV in UTF-8")
+	case bytes.HasPrefix(start, []byte("{")), bytes.HasPrefix(start, []byte("[")):
+		readRows = readJSONLines
+	}
+	var pending record
+	pendingID, needsMore := "", true
+	flushPending := func() {
+		if pending.transfer != nil && pending.fault == nil {
+			pending.fault = ledger.ValidateImportedTransfer(pending.transfer)
+		}
+		needsMore = pending.line == 0 || visit(pending)
+	}
+	err = readRows(input, newColumnTable(s.format.IgnoredColumns), func(current *row, fault *LineError) bool {
+		next, id := record{}, ""
+		if fault != nil {
+			next = record{line: fault.Line, fault: fault.Err}
+		} else if next = s.format.convertRow(current); next.transfer != nil {
+			id = current.values[columnID]
+		}
+		if pending.transfer != nil && next.transfer != nil && (current.continuesTransfer || id != "" && id == pendingID) {
+			pending.addPosting(next, id)
+			return true
+		}
+		flushPending()
+		pending, pendingID = next, id
+		return needsMore
+	})
+	if err == nil && needsMore {
+		flushPending()
+	}
+	return err
+}
+
+// replaceCarriageReturn converts the line ends that Excel writes for "CSV (Macintosh)".
+func replaceCarriageReturn(character rune) rune {
+	if character == '\r' {
+		return '\n'
+	}
+	return character
+}
+
+// addPosting adds the posting of next, which belongs to the same transfer.
+func (r *record) addPosting(next record, id string) {
+	transfer := r.transfer
+	switch {
+	case r.fault != nil:
+	case !next.time.Equal(r.time) || next.transfer.ValueDate != transfer.ValueDate || next.transfer.Reference != transfer.Reference:
+		r.fault = fmt.Errorf("line %d continues the transfer id=%.60q, but has another original_time, value_date or reference", next.line, id)
+	case len(transfer.Postings) == ledger.MaxPostingCount:
+		r.fault = fmt.Errorf("the transfer has more than %d postings", ledger.MaxPostingCount)
+	default:
+		transfer.Postings = append(transfer.Postings, next.transfer.Postings...)
+	}
+}
+
+func (f *Format) convertRow(current *row) (converted record) {
+	values := &current.values
+	for index, value := range values[:columnCount] {
+		if strings.ContainsRune(value, utf8.RuneError) { // That also finds invalid bytes.
+			return record{line: current.line, fault: fmt.Errorf("%s=%.60q is not UTF-8, or has U+FFFD from an earlier conversion; save the file in UTF-8", columnNames[index], value)}
+		}
+		values[index] = strings.TrimSpace(value)
+	}
+	values[columnCurrency] = strings.ToUpper(values[columnCurrency])
+	convert, foreignColumns, kind := f.convertOpening, []column{columnDebitAccountID, columnCreditAccountID, columnAmount, columnValueDate, columnReference}, "an account"
+	switch rowType := strings.ToLower(values[columnType]); {
+	case rowType == "transfer", rowType == "" && values[columnDebitAccountID]+values[columnCreditAccountID]+values[columnAmount] != "":
+		convert, foreignColumns, kind = f.convertPosting, []column{columnAllowNegative, columnOverdraftLimit}, "a transfer"
+	case rowType != "account" && rowType != "":
+		return record{line: current.line, fault: fmt.Errorf("type=%.40q must be account or transfer", values[columnType])}
+	}
+	for _, foreign := range foreignColumns {
+		if values[foreign] != "" {
+			return record{line: current.line, fault: fmt.Errorf("%s=%.60q must be empty for %s", columnNames[foreign], values[foreign], kind)}
+		}
+	}
+	converted, err := convert(current)
+	if err != nil {
+		converted = record{fault: err}
+	}
+	converted.line = current.line
+	return converted
+}
+
+func (f *Format) convertOpening(current *row) (converted record, err error) {
+	values := &current.values
+	opening := &kaldenv1.OpenAccountRequest{Id: values[columnID], Currency: values[columnCurrency]}
+	if opening.AllowNegative, err = parseBool(columnAllowNegative, values[columnAllowNegative]); err != nil {
+		return record{}, err
+	}
+	if text := values[columnOverdraftLimit]; text != "" {
+		if opening.OverdraftLimit, err = f.parseAmount(columnOverdraftLimit, text, opening.Currency); err != nil {
+			return record{}, err
+		}
+	}
+	if text := values[columnOriginalTime]; text != "" {
+		if converted.time, err = f.parseTime(text); err != nil {
+			return record{}, err
+		}
+		opening.OriginalTime = ledger.FormatTime(converted.time)
+	}
+	converted.opening = opening
+	return converted, ledger.ValidateOpening(opening)
+}
+
+func (f *Format) convertPosting(current *row) (converted record, err error) {
+	values := &current.values
+	posting := &kaldenv1.Posting{DebitAccountId: values[columnDebitAccountID], CreditAccountId: values[columnCreditAccountID], Currency: values[columnCurrency]}
+	if posting.Amount, err = f.parseAmount(columnAmount, values[columnAmount], posting.Currency); err != nil {
+		return record{}, err
+	}
+	if converted.time, err = f.parseTime(values[columnOriginalTime]); err != nil {
+		return record{}, err
+	}
+	valueDate, err := f.normalizeDate(columnValueDate, values[columnValueDate])
+	converted.transfer = &kaldenv1.ImportedTransfer{
+		Postings: []*kaldenv1.Posting{posting}, Reference: values[columnReference], OriginalTime: ledger.FormatTime(converted.time),
+		// Databases and spreadsheets give a date the time midnight.
+		ValueDate: strings.TrimSuffix(strings.TrimSuffix(valueDate, " 00:00:00"), "T00:00:00"),
+	}
+	return converted, err
+}

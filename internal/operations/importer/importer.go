@@ -1,0 +1,147 @@
+// Package importer loads the accounts and the history of another ledger from CSV or JSON Lines.
+//
+// It keeps no state of its own. The cluster knows each transfer by its position in the import, and commits them in
+// order, so a later run compares the file with what has committed and continues after it.
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+// maxFaultCount faults end the checks.
+const maxFaultCount = 100
+
+// Options configures Run.
+type Options struct {
+	Format
+	Ledger kaldenv1.LedgerClient
+	Import kaldenv1.ImportClient
+	// ImportID names the import. If it is empty, the file's first transfer determines it.
+	ImportID string
+	// IsDryRun ends the run before its first write.
+	IsDryRun bool
+	// AllowOverdrawn accepts a history in which a balance falls below its account's limit.
+	AllowOverdrawn bool
+	// RetryTimeout is how long a call is repeated without progress.
+	RetryTimeout time.Duration
+	// OnProgress is called from any goroutine with the state of the current stage.
+	OnProgress func(stage string, doneCount, totalCount int64)
+}
+
+// Report counts the rows of the file, and those of them that the cluster had before the run.
+type Report struct {
+	ImportID              string `json:"import_id"`
+	AccountCount          int    `json:"account_count"`
+	ExistingAccountCount  int    `json:"existing_account_count"`
+	TransferCount         int    `json:"transfer_count"`
+	ExistingTransferCount int    `json:"existing_transfer_count"`
+}
+
+type importer struct {
+	Options
+	source   *source
+	report   Report
+	accounts map[string]*account
+	// mutex guards faults.
+	mutex  sync.Mutex
+	faults []*LineError
+}
+
+// Run imports the file at path. It writes nothing unless the whole file passes its checks.
+func Run(ctx context.Context, path string, options Options) (Report, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return Report{}, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return Report{}, err
+	}
+	if !info.Mode().IsRegular() {
+		return Report{}, fmt.Errorf("%s must be a regular file, because an import reads it several times", path)
+	}
+	i := &importer{Options: options, source: &source{file: file, info: info, format: options.Format}, accounts: map[string]*account{}}
+	i.report.ImportID = options.ImportID
+	for _, check := range []func(context.Context) error{i.checkFile, i.checkLedger} {
+		if err := cmp.Or(check(ctx), ctx.Err()); err != nil || len(i.faults) > 0 {
+			return i.report, fmt.Errorf("%s: this run has written nothing:\n%w", path, errors.Join(i.joinFaults(), err))
+		}
+	}
+	if options.IsDryRun {
+		return i.report, nil
+	}
+	if err = i.openAccounts(ctx); err == nil {
+		err = i.postTransfers(ctx)
+	}
+	if err != nil {
+		return i.report, fmt.Errorf("%s: %w\nrun the command again to continue", path, err)
+	}
+	return i.report, nil
+}
+
+// addFault reports whether the checks continue.
+func (i *importer) addFault(fault *LineError) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if len(i.faults) < maxFaultCount {
+		i.faults = append(i.faults, fault)
+	}
+	return len(i.faults) < maxFaultCount
+}
+
+func (i *importer) joinFaults() error {
+	slices.SortFunc(i.faults, func(left, right *LineError) int {
+		return cmp.Or(cmp.Compare(left.Line, right.Line), cmp.Compare(left.Error(), right.Error()))
+	})
+	var joined []error
+	for _, fault := range i.faults {
+		joined = append(joined, fault)
+	}
+	if len(joined) == maxFaultCount {
+		joined = append(joined, fmt.Errorf("the checks ended after %d errors", maxFaultCount))
+	}
+	return errors.Join(joined...)
+}
+
+// readRecords is one pass over the file. It parses on a separate goroutine.
+func (i *importer) readRecords(ctx context.Context, stage string, visit func(record) bool) error {
+	const chunkSize = 1024
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	chunks := make(chan []record, 4)
+	var err error
+	go func() {
+		defer close(chunks)
+		var chunk []record
+		err = i.source.readRecords(func(byteCount int64) { i.OnProgress(stage, byteCount, i.source.info.Size()) }, func(next record) bool {
+			if chunk = append(chunk, next); len(chunk) == chunkSize {
+				chunks <- chunk
+				chunk = make([]record, 0, chunkSize)
+			}
+			return ctx.Err() == nil
+		})
+		chunks <- chunk
+	}()
+	isStopped := false
+	for chunk := range chunks {
+		for index := 0; index < len(chunk) && !isStopped; index++ {
+			if isStopped = !visit(chunk[index]); isStopped {
+				cancel()
+			}
+		}
+	}
+	if isStopped {
+		return nil
+	}
+	return cmp.Or(err, ctx.Err())
+}

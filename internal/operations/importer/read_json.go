@@ -1,0 +1,89 @@
+package importer
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+const maxLineBytes = 1 << 20
+
+// readJSONLines calls visit for each row, or with the fault of its line, until visit returns false.
+func readJSONLines(input *bufio.Reader, table columnTable, visit func(*row, *LineError) bool) error {
+	scanner := bufio.NewScanner(input)
+	scanner.Buffer(nil, maxLineBytes)
+	var rows []row
+	line := 1
+	for ; scanner.Scan(); line++ {
+		text := strings.TrimPrefix(strings.TrimSpace(scanner.Text()), "\ufeff")
+		if text == "" {
+			continue
+		}
+		var err error
+		if rows, err = parseJSONLine(rows[:0], text, line, table); err != nil && !visit(nil, &LineError{line, err}) {
+			return nil
+		}
+		for index := range rows {
+			if !visit(&rows[index], nil) {
+				return nil
+			}
+		}
+	}
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return newLineError(line, "it has more than %d bytes; expected one JSON object per line", maxLineBytes)
+	}
+	return scanner.Err()
+}
+
+// parseJSONLine appends one row, or one for each element of postings.
+func parseJSONLine(rows []row, text string, line int, table columnTable) ([]row, error) {
+	if text[0] != '{' || !gjson.Valid(text) {
+		return nil, fmt.Errorf("%.60q is not one complete JSON object, as each line of JSON Lines must be", text)
+	}
+	shared := row{line: line}
+	postings, err := shared.setFields(gjson.Parse(text), table)
+	if err != nil {
+		return nil, err
+	}
+	if postings.Type == gjson.Null {
+		return append(rows, shared), nil
+	}
+	for index, posting := range postings.Array() {
+		rows = append(rows, shared)
+		rows[index].continuesTransfer = index > 0
+		if nested, err := rows[index].setFields(posting, table); err != nil || nested.Exists() || !posting.IsObject() {
+			return nil, errors.Join(fmt.Errorf("postings[%d] is not a posting", index), err)
+		}
+	}
+	if len(rows) == 0 {
+		return nil, errors.New("postings is empty")
+	}
+	return rows, nil
+}
+
+// setFields copies the members of object, and returns the one named postings.
+func (r *row) setFields(object gjson.Result, table columnTable) (postings gjson.Result, err error) {
+	object.ForEach(func(name, value gjson.Result) bool {
+		if strings.EqualFold(name.Str, "postings") && !postings.Exists() {
+			postings = value
+			return true
+		}
+		var position column
+		switch position, err = table.findColumn(name.Str); {
+		case err != nil, position == columnIgnored, value.Type == gjson.Null:
+		case r.values[position] != "":
+			err = fmt.Errorf("%s occurs twice", columnNames[position])
+		case value.Type == gjson.JSON:
+			err = fmt.Errorf("%s=%.60s must be a string, a number or a boolean", columnNames[position], value.Raw)
+		case value.Type == gjson.String:
+			r.values[position] = value.Str
+		default:
+			r.values[position] = value.Raw
+		}
+		return err == nil
+	})
+	return postings, err
+}

@@ -1,0 +1,207 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/domain/ledger"
+)
+
+const (
+	openingBatchSize = 2000
+	// maxCallCount calls are in flight. Their locks delay the reads of their accounts.
+	maxCallCount = 6
+)
+
+// retryCall repeats call while it fails with a transient error, for up to RetryTimeout.
+func (i *importer) retryCall(ctx context.Context, call func() error) error {
+	if err := call(); !client.IsTransient(err) {
+		return err
+	}
+	_, err := backoff.Retry(ctx, func() (struct{}, error) {
+		err := call()
+		if err != nil && !client.IsTransient(err) {
+			err = backoff.Permanent(err)
+		}
+		return struct{}{}, err
+	}, backoff.WithMaxElapsedTime(i.RetryTimeout), backoff.WithBackOff(&backoff.ExponentialBackOff{
+		InitialInterval: 10 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: time.Second,
+	}))
+	return err
+}
+
+func (i *importer) openAccounts(ctx context.Context) error {
+	var missing []*account
+	for _, candidate := range i.accounts {
+		if !candidate.exists {
+			missing = append(missing, candidate)
+		}
+	}
+	slices.SortFunc(missing, func(left, right *account) int { return cmp.Compare(left.openingLine, right.openingLine) })
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxCallCount)
+	var openedCount atomic.Int64
+	for accounts := range slices.Chunk(missing, openingBatchSize) {
+		calls.Go(func() error {
+			err := i.retryCall(ctx, func() error { return i.openBatch(ctx, accounts) })
+			i.OnProgress("opening accounts", openedCount.Add(int64(len(accounts))), int64(len(missing)))
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+func (i *importer) openBatch(ctx context.Context, accounts []*account) error {
+	request := &kaldenv1.BatchOpenAccountsRequest{}
+	for _, opened := range accounts {
+		request.Accounts = append(request.Accounts, opened.opening)
+	}
+	response, err := i.Ledger.BatchOpenAccounts(ctx, request)
+	for index, result := range response.GetResults() {
+		if result.Error != nil {
+			return status.Errorf(codes.Code(result.Error.Code), "line %d: %s", accounts[index].openingLine, result.Error.Message)
+		}
+	}
+	return err
+}
+
+// batch is the transfers of one call that are not known to have committed, and their lines.
+type batch struct {
+	request *kaldenv1.ImportTransfersRequest
+	lines   []int
+}
+
+// readBatches calls visit for the transfers from startIndex on, until it returns false.
+func (i *importer) readBatches(ctx context.Context, stage string, startIndex int, visit func(*batch) bool) error {
+	var current *batch
+	index, postingCount, needsMore := 0, 0, true
+	err := i.readRecords(ctx, stage, func(next record) bool {
+		if next.transfer == nil {
+			return true
+		}
+		if index++; index <= startIndex {
+			return true
+		}
+		if postingCount += len(next.transfer.Postings); postingCount > ledger.MaxImportPostingCount {
+			needsMore, current, postingCount = visit(current), nil, len(next.transfer.Postings)
+		}
+		if current == nil {
+			current = &batch{request: &kaldenv1.ImportTransfersRequest{ImportId: i.report.ImportID, StartIndex: uint64(index - 1)}}
+		}
+		current.request.Transfers, current.lines = append(current.request.Transfers, next.transfer), append(current.lines, next.line)
+		return needsMore
+	})
+	if err == nil && needsMore && current != nil {
+		visit(current)
+	}
+	return err
+}
+
+// errUncommitted is the first transfer of a comparison that has not committed.
+var errUncommitted = errors.New("the transfer has not committed")
+
+// sendBatch makes one call, and removes the transfers that have committed from b.
+func (i *importer) sendBatch(ctx context.Context, b *batch) error {
+	response, err := i.Import.ImportTransfers(ctx, b.request)
+	if err != nil {
+		return err
+	}
+	count, failure := response.CommittedCount, response.Failure
+	b.request.StartIndex, b.request.Transfers, b.lines = b.request.StartIndex+uint64(count), b.request.Transfers[count:], b.lines[count:]
+	switch {
+	case failure == nil:
+		return nil
+	case failure.Outcome == kaldenv1.Outcome_NOT_FOUND:
+		return errUncommitted
+	case failure.Reason == kaldenv1.Reason_REQUEST_KEY_REUSED:
+		return newLineError(b.lines[0], "an earlier run has imported another transfer at this position, as transfer_id=%d; imported rows cannot change", failure.OriginalTransferId)
+	case failure.Outcome == kaldenv1.Outcome_REFUSED:
+		return newLineError(b.lines[0], "%s: %s", failure.Reason, failure.Message)
+	}
+	return status.Errorf(codes.Unavailable, "line %d: %s", b.lines[0], failure.Message)
+}
+
+// compareTransfers finds the transfers that earlier runs have imported. It waits for those that a killed run has left in flight.
+func (i *importer) compareTransfers(ctx context.Context) error {
+	err := i.sendBatches(ctx, "comparing with the ledger", true, func(transfer *kaldenv1.ImportedTransfer, line int) {
+		for _, posting := range transfer.Postings {
+			debited, credited := i.accounts[posting.DebitAccountId], i.accounts[posting.CreditAccountId]
+			debited.committedLine, debited.committedChange = line, debited.committedChange-posting.Amount
+			credited.committedLine, credited.committedChange = line, credited.committedChange+posting.Amount
+		}
+		i.report.ExistingTransferCount++
+	})
+	if errors.Is(err, errUncommitted) {
+		return nil
+	}
+	return err
+}
+
+func (i *importer) postTransfers(ctx context.Context) error {
+	lastLine := 0
+	err := i.sendBatches(ctx, "importing transfers", false, func(_ *kaldenv1.ImportedTransfer, line int) { lastLine = line })
+	if err != nil && lastLine > 0 {
+		return fmt.Errorf("%w; the transfers up to line %d are imported", err, lastLine)
+	}
+	return err
+}
+
+// sendBatches sends the transfers that are not known to exist, and calls onCommitted for them in order. Its calls overlap,
+// and the cluster orders them. One that fails is repeated once its predecessor has succeeded.
+func (i *importer) sendBatches(ctx context.Context, stage string, isComparison bool, onCommitted func(_ *kaldenv1.ImportedTransfer, line int)) error {
+	if i.report.ExistingTransferCount == i.report.TransferCount {
+		return nil
+	}
+	calls, callCtx := errgroup.WithContext(ctx)
+	// A gateway may admit overlapping calls out of order until it has measured its capacity, so their number grows by one per call.
+	permits, permitCount := make(chan struct{}, maxCallCount), 1
+	permits <- struct{}{}
+	previousDone := make(chan struct{})
+	close(previousDone)
+	readErr := i.readBatches(callCtx, stage, i.report.ExistingTransferCount, func(b *batch) bool {
+		select {
+		case <-permits:
+		case <-callCtx.Done():
+			return false
+		}
+		transfers, lines, predecessorDone, done := b.request.Transfers, b.lines, previousDone, make(chan struct{})
+		b.request.CompareOnly, previousDone = isComparison, done
+		calls.Go(func() error {
+			err := i.sendBatch(callCtx, b)
+			select {
+			case <-predecessorDone:
+			case <-callCtx.Done():
+				return callCtx.Err()
+			}
+			if client.IsTransient(err) {
+				err = i.retryCall(callCtx, func() error { return i.sendBatch(callCtx, b) })
+			}
+			for index, transfer := range transfers[:len(transfers)-len(b.lines)] {
+				onCommitted(transfer, lines[index])
+			}
+			if err != nil {
+				return err
+			}
+			if permits <- struct{}{}; permitCount < maxCallCount {
+				permitCount++
+				permits <- struct{}{}
+			}
+			close(done)
+			return nil
+		})
+		return true
+	})
+	return cmp.Or(calls.Wait(), readErr, ctx.Err())
+}

@@ -1,0 +1,36 @@
+package apiserver
+
+import (
+	"context"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/authentication"
+)
+
+var importRoles = map[string]config.Role{kaldenv1.Import_ImportTransfers_FullMethodName: config.RoleImport}
+
+type importService struct {
+	kaldenv1.UnimplementedImportServer
+	*Server
+}
+
+// ImportTransfers is one item of admission control, because its transfers wait for each other.
+func (s *importService) ImportTransfers(ctx context.Context, request *kaldenv1.ImportTransfersRequest) (*kaldenv1.ImportTransfersResponse, error) {
+	caller := authentication.GetCaller(ctx)
+	credential, err := caller.FindCredential()
+	if err == nil {
+		err = authentication.CheckRole(credential, config.RoleForce, kaldenv1.Import_ImportTransfers_FullMethodName)
+	}
+	if err != nil {
+		return nil, err
+	}
+	queue := s.writes
+	if request.CompareOnly {
+		queue = s.reads
+	}
+	items := []item{{cost: min(max(ledger.CountImportPostings(request), 1), ledger.MaxImportPostingCount), call: ledger.NewImportCall(caller.Identity, request)}}
+	s.executeItems(ctx, queue, items)
+	return takeResult[*kaldenv1.ImportTransfersResponse](&items[0])
+}
