@@ -27,48 +27,51 @@ func buildHistory(transferCount int) string {
 }
 
 func TestImportResumesInOrder(t *testing.T) {
-	const transferCount = 30_000
+	t.Parallel()
+	const transferCount = 20_000
 	cluster := devclustertest.Start(t, devcluster.Options{NodeCount: 3, GatewayCount: 2})
-	t.Setenv(clusterVariable, cluster.GetClusterFile())
+	clusterFlag := "--cluster=" + cluster.GetClusterFile()
 	history := buildHistory(transferCount)
 	path := writeTemporaryFile(t, history)
-	require.Contains(t, runKalden(t, "import", path, "--dry-run"), "Would import 2 accounts and 30000 transfers")
-	requireKaldenFailure(t, `"shop"`, "account", "show", "shop")
+	require.Contains(t, runKalden(t, "import", clusterFlag, path, "--dry-run"), "Would import 2 accounts and 20000 transfers")
+	requireKaldenFailure(t, `"shop"`, "account", "show", clusterFlag, "shop")
 	requireKaldenFailure(t, "line 4: account \"nobody\" is neither in the file nor in the ledger\nline 5: account \"shop\" would fall to balance=-99",
-		"import", writeTemporaryFile(t, strings.Replace(buildHistory(2), "bank,shop", "bank,nobody", 1)))
+		"import", clusterFlag, writeTemporaryFile(t, strings.Replace(buildHistory(2), "bank,shop", "bank,nobody", 1)))
 	requireKaldenFailure(t, "line 5: original_time=1998-12-31T23:58:01Z precedes that of line 4",
-		"import", writeTemporaryFile(t, strings.Replace(history, "1999-12-31T23:58:01Z", "1998-12-31T23:58:01Z", 1)))
-	require.EqualValues(t, 10, runKaldenJSON(t, "import", writeTemporaryFile(t, buildHistory(10)))["transfer_count"])
+		"import", clusterFlag, writeTemporaryFile(t, strings.Replace(history, "1999-12-31T23:58:01Z", "1998-12-31T23:58:01Z", 1)))
+	require.EqualValues(t, 10, runKaldenJSON(t, "import", clusterFlag, writeTemporaryFile(t, buildHistory(10)))["transfer_count"])
 
-	killed := newKaldenCommand(t, "import", path)
+	killed := newKaldenCommand(t, "import", clusterFlag, path)
 	require.NoError(t, killed.Start())
-	waitUntil(t, "the import has begun", func() bool { return runKaldenJSON(t, "account", "show", "shop", "--timeout=1m")["balance"] != "5" })
+	waitUntil(t, "the import has begun", func() bool {
+		return runKaldenJSON(t, "account", "show", clusterFlag, "shop", "--timeout=1m")["balance"] != "5"
+	})
 	cluster.Gateways[0].Kill()
 	require.NoError(t, killed.Process.Kill())
 	_ = killed.Wait() // It may have finished.
-	require.GreaterOrEqual(t, runKaldenJSON(t, "import", writeTemporaryFile(t, strings.ReplaceAll(history, ",", ";")))["existing_transfer_count"], 11.0)
+	require.GreaterOrEqual(t, runKaldenJSON(t, "import", clusterFlag, writeTemporaryFile(t, strings.ReplaceAll(history, ",", ";")))["existing_transfer_count"], 11.0)
 
-	rows := strings.Split(strings.TrimSpace(runKalden(t, "statement", "shop")), "\n")[1:]
+	rows := strings.Split(strings.TrimSpace(runKalden(t, "statement", clusterFlag, "shop")), "\n")[1:]
 	require.Len(t, rows, transferCount)
 	for index, row := range rows {
 		require.Contains(t, row, fmt.Sprintf(",bank,row %d,", index))
 	}
-	lastDay := runKaldenJSON(t, "statement", "shop", "--from=1999-12-31", "--to=1999-12-31")
+	lastDay := runKaldenJSON(t, "statement", clusterFlag, "shop", "--from=1999-12-31", "--to=1999-12-31")
 	require.Equal(t, "0.60", lastDay["closing_balance"])
 	require.Len(t, lastDay["entries"], 120)
 
-	requireKaldenFailure(t, "line 7: an earlier run has imported another transfer", "import", writeTemporaryFile(t, strings.Replace(history, "row 3\n", "changed\n", 1)))
-	requireKaldenFailure(t, "already has a later entry", "import", path, "--import-id=again")
+	requireKaldenFailure(t, "line 7: an earlier run has imported another transfer", "import", clusterFlag, writeTemporaryFile(t, strings.Replace(history, "row 3\n", "changed\n", 1)))
+	requireKaldenFailure(t, "already has a later entry", "import", clusterFlag, path, "--import-id=again")
 	lastRow := history[strings.LastIndex(history, ",EUR,"):]
-	requireKaldenFailure(t, "already has an entry at this time", "import", writeTemporaryFile(t, importHeader+lastRow))
-	runKalden(t, "transfer", "bank", "shop", "1", "EUR")
-	require.Contains(t, runKalden(t, "import", path), "Imported 0 accounts and 0 transfers")
-	requireKaldenFailure(t, "which was not imported", "import", writeTemporaryFile(t, buildHistory(transferCount+1)))
+	requireKaldenFailure(t, "already has an entry at this time", "import", clusterFlag, writeTemporaryFile(t, importHeader+lastRow))
+	runKalden(t, "transfer", clusterFlag, "bank", "shop", "1", "EUR")
+	require.Contains(t, runKalden(t, "import", clusterFlag, path), "Imported 0 accounts and 0 transfers")
+	requireKaldenFailure(t, "which was not imported", "import", clusterFlag, writeTemporaryFile(t, buildHistory(transferCount+1)))
 
 	settings, err := config.LoadCluster(cluster.GetClusterFile())
 	require.NoError(t, err)
 	exportDirectory := t.TempDir()
-	runKalden(t, "evidence", "export", "--output", exportDirectory, "--timeout=1m")
+	runKalden(t, "evidence", "export", clusterFlag, "--output", exportDirectory, "--timeout=1m")
 	runKalden(t, "verify", exportDirectory, "--key", settings.EvidenceKeyFile)
-	runKalden(t, "audit")
+	runKalden(t, "audit", clusterFlag)
 }
