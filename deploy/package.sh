@@ -27,6 +27,7 @@ GOOS='' GOARCH='' go build -buildvcs=true -trimpath -ldflags=-w -o "$host_binary
 install -D -m 644 -t "$prefix/lib/systemd/system" deploy/systemd/*.service
 install -D -m 644 deploy/systemd/sysusers.conf "$prefix/lib/sysusers.d/kalden.conf"
 install -D -m 644 -t "$prefix/share/kalden/prometheus" deploy/prometheus/{alerts,prometheus}.yml
+install -D -m 644 -t "$prefix/share/kalden" deploy/s3-backup-policy.json
 install -D -m 644 -t "$prefix/share/doc/kalden" docs/*.{md,png}
 deploy/write-notices.sh "$prefix/bin/kalden" >"$prefix/share/doc/kalden/third-party-notices.txt"
 gzip -9n <CHANGELOG.md >"$prefix/share/doc/kalden/NEWS.gz"

@@ -90,3 +90,32 @@ A second writer could replace the checkpoint by an older one, whose partial tile
 Conditional writes alone still let a paused writer read its successor's checkpoint and replace it by an older one of the same
 tree size. An export now compares timestamps too. A paused writer of *another* ledger can still overwrite the tiles that it
 had begun to write; `backup verify` reports that.
+
+## S3 against its documentation
+
+| S3, or its client library | What the backup did | Now |
+|---|---|---|
+| A concurrent conditional write gets 409, and must be retried. The library does not. | Failed. A retry that overtook its original did so too. | Retries, then compares the content on 412 |
+| `If-Match` on a deleted key gets 404. | Took the write's error for a lost file | A conflict |
+| Without `s3:ListBucket`, an absent key gets 403. | "Access Denied" | Names the permission |
+| The library replaces an AWS endpoint by the dual-stack one of its region option. | Sent a European endpoint's requests to the default, `us-east-1` | Region from the endpoint; dual-stack only if named |
+| A body can end early. | A whole restore failed | Retries |
+| A bank grants no `s3:DeleteObject`. | No writer or restore started, because both delete a probe | A denied removal is skipped. An export that may have reused a refused one's bundles fetches them again. |
+
+Only SeaweedFS and a scripted server were tested, not AWS.
+
+## The idle backup
+
+Under Object Lock each write is a version that stays for years. An idle second had a lock renewal and a round, which rewrote the partial bundle,
+each partial tile, the checkpoint and the manifest.
+
+| Change | Writes left, with two tile levels |
+|---|---|
+| None | 6 a second |
+| Write no tile twice | 3 a second |
+| The holder reads its lock, and writes it only when challenged | 2 a second |
+| Release checkpoints that add nothing, up to a stored limit | 2 a minute |
+
+Not releasing idle checkpoints was rejected: waiting callers would have to wake the writer through the cluster, and the lag would stop meaning that the
+writer is dead. Releasing them without a limit would let a restore with a slow clock commit records below a released timestamp. The limit hides a running
+writer from a short restore, so the restore waits it out; it grows with the idle time, so a short pause costs a short wait.

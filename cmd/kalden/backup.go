@@ -33,7 +33,7 @@ func addStoreFlags(command *cobra.Command) func(location string) (backup.Store, 
 		AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
 	}
 	command.Flags().StringVar(&options.Endpoint, "s3-endpoint", "", "`URL` of the S3-compatible server")
-	command.Flags().StringVar(&options.Region, "s3-region", "us-east-1", "region of the bucket")
+	command.Flags().StringVar(&options.Region, "s3-region", "", "region of the bucket (default: that of an AWS endpoint, or us-east-1)")
 	command.Long += "\n\n" + backupLocationHelp
 	return func(location string) (backup.Store, error) {
 		return backup.OpenStore(command.Context(), location, options)

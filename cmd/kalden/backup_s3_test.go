@@ -11,6 +11,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,8 +25,8 @@ import (
 	"github.com/kalden/kalden/internal/operations/backup"
 )
 
-// createBucket needs the server that .ci/check-backup-s3 starts.
-func createBucket(t *testing.T, bucket string) backup.S3Options {
+// openAdminClient needs the server that .ci/check-backup-s3 starts.
+func openAdminClient(t *testing.T) (*minio.Client, backup.S3Options) {
 	options := backup.S3Options{
 		Endpoint: os.Getenv("KALDEN_TEST_S3_ENDPOINT"), Region: "us-east-1",
 		AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"),
@@ -35,10 +36,43 @@ func createBucket(t *testing.T, bucket string) backup.S3Options {
 	require.Equal(t, "127.0.0.1", endpoint.Hostname(), "KALDEN_TEST_S3_ENDPOINT")
 	admin, err := minio.New(endpoint.Host, &minio.Options{Creds: credentials.NewStaticV4(options.AccessKeyID, options.SecretAccessKey, ""), Region: options.Region})
 	require.NoError(t, err)
+	return admin, options
+}
+
+// writeOnceBucket is the bucket of deploy/s3-backup-policy.json. It has Object Lock.
+const writeOnceBucket = "kalden-backup"
+
+func createBucket(t *testing.T, bucket string) backup.S3Options {
+	admin, options := openAdminClient(t)
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		assert.NoError(t, admin.MakeBucket(context.Background(), bucket, minio.MakeBucketOptions{}))
+		assert.NoError(t, admin.MakeBucket(context.Background(), bucket, minio.MakeBucketOptions{ObjectLocking: bucket == writeOnceBucket}))
 	}, 2*time.Minute, 200*time.Millisecond)
 	return options
+}
+
+func TestWriteOnceBucketAndLeastPermissionsWithS3(t *testing.T) {
+	options := createBucket(t, writeOnceBucket)
+	admin, _ := openAdminClient(t)
+	require.NoError(t, admin.SetObjectLockConfig(t.Context(), writeOnceBucket, new(minio.Compliance), new(uint(1)), new(minio.Days)))
+	policy := strings.ReplaceAll(readTextFile(t, "../../deploy/s3-backup-policy.json"), `"Effect"`, `"Principal": "*", "Effect"`)
+	require.NoError(t, admin.SetBucketPolicy(t.Context(), writeOnceBucket, policy))
+	t.Setenv("AWS_ACCESS_KEY_ID", "kalden-writer")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "kalden-writer-secret")
+	checkBackupAndRestore(t, "s3://"+writeOnceBucket+"/bank", "--s3-endpoint="+options.Endpoint)
+
+	versionCounts := map[string]int{}
+	for version := range admin.ListObjectsIter(t.Context(), writeOnceBucket, minio.ListObjectsOptions{Recursive: true, WithVersions: true}) {
+		require.NoError(t, version.Err)
+		require.False(t, version.IsDeleteMarker, "the policy let %s be deleted", version.Key)
+		versionCounts[version.Key]++
+		if version.Key == "bank/restored" {
+			require.Error(t, admin.RemoveObject(t.Context(), writeOnceBucket, version.Key, minio.RemoveObjectOptions{VersionID: version.VersionID}), "retention")
+		}
+	}
+	require.Subset(t, versionCounts, map[string]int{"bank/restored": 1, "bank/probe": 1, "bank/tile/entries/000": 1})
+	info, err := admin.StatObject(t.Context(), writeOnceBucket, "bank/checkpoint", minio.StatObjectOptions{})
+	require.NoError(t, err)
+	require.Equal(t, "text/plain; charset=utf-8", info.ContentType)
 }
 
 func TestBackupAndRestoreWithS3(t *testing.T) {
@@ -96,6 +130,19 @@ func TestWritersExcludeEachOtherWithS3(t *testing.T) {
 	released, err := store.ReadFile("lock")
 	require.NoError(t, err)
 	require.Empty(t, released)
+
+	// A holder writes its lock only to answer a challenge.
+	require.NoError(t, backup.RunAsOnlyWriter(store, func(locked backup.Store) error {
+		acquired, err := store.ReadFile("lock")
+		require.NoError(t, err)
+		time.Sleep(6 * time.Second) // Longer than the validity of one renewal.
+		require.NoError(t, locked.WriteFile("tile/000", nil))
+		current, err := store.ReadFile("lock")
+		require.NoError(t, err)
+		require.Equal(t, acquired, current)
+		require.ErrorIs(t, backup.RunAsOnlyWriter(store, func(backup.Store) error { return nil }), backup.ErrLocked)
+		return locked.WriteFile("tile/000", nil)
+	}))
 
 	// The writes through store are those of a successor, while the holder is paused.
 	require.NoError(t, backup.RunAsOnlyWriter(store, func(locked backup.Store) error {

@@ -77,7 +77,7 @@ type Store interface {
 	ReadFile(path string) ([]byte, error)
 	// WriteFile creates or replaces path atomically and durably.
 	WriteFile(path string, content []byte) error
-	// RemoveAll removes the file path, or the files below it. There may be none.
+	// RemoveAll removes the file path, or the files below it. There may be none. A write-once store does nothing.
 	RemoveAll(path string) error
 }
 

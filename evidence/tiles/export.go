@@ -1,6 +1,7 @@
 package tiles
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -19,6 +21,8 @@ import (
 )
 
 const exportWorkerCount = 8
+
+var errRootMismatch = errors.New("the root hash differs")
 
 // ExportOptions configures Export.
 type ExportOptions struct {
@@ -53,18 +57,19 @@ func (d Directory) Export(ctx context.Context, options ExportOptions) (ExportRes
 
 // Export extends store, which has no other writer, to options.SignedCheckpoint. It fetches only
 // bundles that store lacks. The checkpoint file is replaced last, and only if the new tree extends
-// the old one, so an interrupted or refused export leaves the previous one valid.
+// the old one, so an interrupted or refused export leaves the previous one valid. It never
+// writes a tile of the previous checkpoint again, unless that is a lost entry bundle.
 func Export(ctx context.Context, store Store, options ExportOptions) (ExportResult, error) {
 	checkpoint, err := evidence.OpenCheckpoint(options.SignedCheckpoint, options.RootKey)
 	if err != nil {
 		return ExportResult{}, err
 	}
-	run := export{ExportOptions: options, store: store, checkpoint: checkpoint}
-	run.builder.Emit = func(tile Tile, hashes []tlog.Hash) error {
-		return store.WriteFile(tile.GetPath(), EncodeHashes(hashes))
-	}
-	if err = run.loadPrevious(); err == nil {
-		err = run.extendTree(ctx)
+	run := &export{ExportOptions: options, store: store, checkpoint: checkpoint, reusesBundles: true}
+	err = run.extendStore(ctx)
+	// A store that refuses removals keeps the bundles of a refused export.
+	if errors.Is(err, errRootMismatch) && run.hasReusedBundle.Load() {
+		run = &export{ExportOptions: options, store: store, checkpoint: checkpoint}
+		err = run.extendStore(ctx)
 	}
 	if err != nil {
 		return ExportResult{}, fmt.Errorf("export to %q: %w", store, err)
@@ -95,6 +100,26 @@ type export struct {
 	builder    Builder
 	// previousHashes and partialHashes are the leaf hashes of the partial bundle of each checkpoint.
 	previousHashes, partialHashes []tlog.Hash
+	previousSigned                []byte
+	// reusesBundles accepts the full bundles that an interrupted export has left.
+	reusesBundles   bool
+	hasReusedBundle atomic.Bool
+}
+
+func (e *export) extendStore(ctx context.Context) error {
+	e.builder.Emit = e.writeHashes
+	if err := e.loadPrevious(); err != nil {
+		return err
+	}
+	return e.extendTree(ctx)
+}
+
+// writeHashes skips the partial tiles of the previous checkpoint, which loadPrevious has verified.
+func (e *export) writeHashes(tile Tile, hashes []tlog.Hash) error {
+	if slices.Contains(ListPartialTiles(e.previous.TreeSize), tile) {
+		return nil
+	}
+	return e.store.WriteFile(tile.GetPath(), EncodeHashes(hashes))
 }
 
 // loadPrevious restores the builder from the partial tiles of the directory's checkpoint.
@@ -104,6 +129,7 @@ func (e *export) loadPrevious() error {
 		return nil
 	}
 	if err == nil {
+		e.previousSigned = signed
 		e.previous, err = evidence.OpenCheckpoint(signed, e.RootKey)
 	}
 	if err != nil {
@@ -133,15 +159,10 @@ func (e *export) extendTree(ctx context.Context) error {
 		return err
 	}
 	if e.builder.Tree.ComputeRoot(e.partialHashes) != e.checkpoint.RootHash {
-		// The next export must not resume from these bundles.
-		err = fmt.Errorf("the checkpoint of %d records does not match the %d records exported earlier followed by the new ones",
-			e.checkpoint.TreeSize, e.previous.TreeSize)
-		for bundleIndex := firstBundle; bundleIndex < e.checkpoint.TreeSize/evidence.BundleSize; bundleIndex++ {
-			err = errors.Join(err, e.store.RemoveAll(GetBundle(bundleIndex, e.checkpoint.TreeSize).GetPath()))
-		}
-		return err
+		return errors.Join(fmt.Errorf("the checkpoint of %d records does not match the %d records exported earlier followed by the new ones: %w",
+			e.checkpoint.TreeSize, e.previous.TreeSize, errRootMismatch), e.removeNewTiles())
 	}
-	if err := e.builder.EmitPartialTiles(); err != nil {
+	if err := e.builder.EmitPartialTiles(); err != nil || bytes.Equal(e.previousSigned, e.SignedCheckpoint) {
 		return err
 	}
 	if err := e.store.WriteFile(CheckpointPath, e.SignedCheckpoint); err != nil {
@@ -171,7 +192,15 @@ func (e *export) copyBundles(ctx context.Context, startBundle, endBundle uint64)
 func (e *export) copyBundle(ctx context.Context, bundle Tile) ([]tlog.Hash, error) {
 	// An interrupted export may have written a full bundle already. The root hash verifies it.
 	leaves, err := ReadLeaves(e.store, bundle)
-	needsFetch := err != nil || bundle.Width < evidence.BundleSize
+	var needsFetch bool
+	switch {
+	case bundle.Width < evidence.BundleSize:
+		needsFetch = err != nil || !slices.Equal(evidence.HashLeaves(leaves), e.previousHashes) || e.previous.RootHash != e.checkpoint.RootHash
+	case err == nil && e.reusesBundles:
+		e.hasReusedBundle.Store(true)
+	default:
+		needsFetch = true
+	}
 	startIndex := bundle.Index * evidence.BundleSize
 	if needsFetch {
 		if leaves, err = e.FetchLeaves(ctx, startIndex, bundle.Width); err != nil {
@@ -190,7 +219,23 @@ func (e *export) copyBundle(ctx context.Context, bundle Tile) ([]tlog.Hash, erro
 			return nil, err
 		}
 	}
-	return hashes, e.store.WriteFile(bundle.GetLeafTile().GetPath(), EncodeHashes(hashes))
+	return hashes, e.writeHashes(bundle.GetLeafTile(), hashes)
+}
+
+// removeNewTiles removes what a refused export has written, because readers may cache any tile forever.
+func (e *export) removeNewTiles() (err error) {
+	previousCount, count := e.previous.TreeSize, e.checkpoint.TreeSize
+	for level := 0; count > previousCount; level++ {
+		for index := previousCount / evidence.BundleSize; index < CountBundles(count); index++ {
+			bundle := GetBundle(index, count)
+			if level == 0 {
+				err = errors.Join(err, e.store.RemoveAll(bundle.GetPath()))
+			}
+			err = errors.Join(err, e.store.RemoveAll(Tile{Level: level, Index: index, Width: bundle.Width}.GetPath()))
+		}
+		previousCount, count = previousCount/evidence.BundleSize, count/evidence.BundleSize
+	}
+	return err
 }
 
 // removeSupersededTiles removes the partial versions of the tiles that have become full. tlog-tiles requires

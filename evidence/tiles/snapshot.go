@@ -3,7 +3,9 @@ package tiles
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/kalden/kalden/evidence"
 )
@@ -48,13 +50,28 @@ func (s *Snapshot) readPartialTiles() (isComplete bool) {
 		partialTiles = append(partialTiles, GetBundle(partialTiles[0].Index, s.Checkpoint.TreeSize))
 	}
 	for _, tile := range partialTiles {
-		content, err := s.Store.ReadFile(tile.GetPath())
+		content, err := readPartialTile(s.Store, tile)
 		if err != nil {
 			return false
 		}
 		s.partialFiles[tile.GetPath()] = content
 	}
 	return true
+}
+
+// readPartialTile falls back to the full tile, whose existence lets a log delete the partial one.
+func readPartialTile(store Store, tile Tile) ([]byte, error) {
+	content, err := store.ReadFile(tile.GetPath())
+	if !errors.Is(err, fs.ErrNotExist) {
+		return content, err
+	}
+	full := Tile{Level: tile.Level, Index: tile.Index, Width: evidence.BundleSize}
+	if tile.Level == EntriesLevel {
+		leaves, err := ReadLeaves(store, full)
+		return EncodeBundle(leaves[:min(len(leaves), tile.Width)]), err
+	}
+	hashes, err := ReadHashes(store, full)
+	return EncodeHashes(hashes[:min(len(hashes), tile.Width)]), err
 }
 
 // ReadFile implements Store.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -103,7 +104,7 @@ func TestExportRefusesALogThatDoesNotExtendIt(t *testing.T) {
 		forked.Leaves[changedIndex], forked.Leaves[600] = []byte("forked"), []byte("forked")
 		_, err := directory.Export(t.Context(), forked.GetExportOptions())
 		require.ErrorContains(t, err, "exported earlier")
-		require.Subset(t, readFiles(t, directory), filesBefore)
+		require.Equal(t, filesBefore, readFiles(t, directory))
 	}
 	_, err := directory.Export(t.Context(), newOpaqueLog(299).GetExportOptions())
 	require.ErrorContains(t, err, "holds 300 records")
@@ -113,6 +114,60 @@ func TestExportRefusesALogThatDoesNotExtendIt(t *testing.T) {
 	expectedFiles := readFiles(t, tiles.Directory(newOpaqueLog(1000).Export(t)))
 	expectedFiles["tile/1/000.p/1"] = filesBefore["tile/1/000.p/1"]
 	require.Equal(t, expectedFiles, readFiles(t, directory))
+}
+
+// writeOnceStore removes nothing, and counts the writes of each path.
+type writeOnceStore struct {
+	tiles.Directory
+	writeCounts *sync.Map
+}
+
+func (writeOnceStore) RemoveAll(string) error { return nil }
+
+func (s writeOnceStore) WriteFile(path string, content []byte) error {
+	count, _ := s.writeCounts.LoadOrStore(path, new(atomic.Int64))
+	count.(*atomic.Int64).Add(1)
+	return s.Directory.WriteFile(path, content)
+}
+
+func TestExportWritesEachTileOnce(t *testing.T) {
+	store := writeOnceStore{tiles.Directory(t.TempDir()), new(sync.Map)}
+	for _, treeSize := range []int{3, 3, 300, 300, 301, 512, 512, 513} {
+		_, err := tiles.Export(t.Context(), store, newOpaqueLog(treeSize).GetExportOptions())
+		require.NoError(t, err)
+	}
+	for path, count := range store.writeCounts.Range {
+		expectedCount := 1
+		if path == tiles.CheckpointPath {
+			expectedCount = 5
+		}
+		require.EqualValues(t, expectedCount, count.(*atomic.Int64).Load(), path)
+	}
+}
+
+func TestExportReplacesTheBundlesOfARefusedOneThatItCouldNotRemove(t *testing.T) {
+	store := writeOnceStore{tiles.Directory(newOpaqueLog(300).Export(t)), new(sync.Map)}
+	forked := newOpaqueLog(1000)
+	forked.Leaves[5], forked.Leaves[600] = []byte("forked"), []byte("forked")
+	_, err := tiles.Export(t.Context(), store, forked.GetExportOptions())
+	require.ErrorContains(t, err, "exported earlier")
+	_, err = tiles.Export(t.Context(), store, newOpaqueLog(1000).GetExportOptions())
+	require.NoError(t, err)
+	require.Subset(t, readFiles(t, store.Directory), readFiles(t, tiles.Directory(newOpaqueLog(1000).Export(t))))
+}
+
+// A copy of a growing export can have a checkpoint whose partial tiles were replaced by full ones.
+func TestSnapshotFallsBackToFullTiles(t *testing.T) {
+	earlierLog, directory := newOpaqueLog(300), tiles.Directory(newOpaqueLog(66000).Export(t))
+	options := earlierLog.GetExportOptions()
+	require.NoError(t, directory.WriteFile(tiles.CheckpointPath, options.SignedCheckpoint))
+	snapshot, err := tiles.OpenSnapshot(directory, options.RootKey)
+	require.NoError(t, err)
+	for path, expected := range readFiles(t, tiles.Directory(earlierLog.Export(t))) {
+		content, err := snapshot.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(content), path)
+	}
 }
 
 func FuzzDecodeBundle(f *testing.F) {

@@ -12,7 +12,7 @@ import (
 const (
 	// restoredMarkerPath holds the Target.RestoreID of the one restore that may publish a cluster.
 	restoredMarkerPath = "restored"
-	// probePath exists only while a restore checks its write access.
+	// probePath is written when a restore checks its write access.
 	probePath = "probe"
 )
 

@@ -17,13 +17,17 @@ import (
 )
 
 // lockPath is empty in a directory. In an S3 store it holds the ID of the writer and a random value that
-// each renewal changes, or nothing after a release.
+// each write changes, or nothing after a release.
 const lockPath = "lock"
 
-// lockProbePath exists while the holder of the lock checks the server's conditional writes.
+// challengeSuffix ends a lock whose holder must write it again to keep it. A holder otherwise only reads
+// its lock, because a write-once bucket stores every write for years.
+const challengeSuffix = " challenged"
+
+// lockProbePath is written when the holder of the lock checks the server's conditional writes.
 const lockProbePath = "lock-probe"
 
-// Durations on the local monotonic clock. A lock that does not change for lockTimeout is taken over.
+// Durations on the local monotonic clock. A challenged lock that does not change for lockTimeout is taken over.
 const (
 	lockRenewalInterval = time.Second
 	lockTimeout         = 10 * time.Second
@@ -84,30 +88,50 @@ type lockedS3Store struct {
 	readETags map[string]string
 }
 
+// lockState is one version of the lock. That of an absent file is zero.
+type lockState struct {
+	holderID, etag string
+	isChallenged   bool
+}
+
 func (s *lockedS3Store) acquireLock() error {
-	holderID, etag, err := s.readLock()
-	for startTime := time.Now(); err == nil && holderID != "" && time.Since(startTime) < lockTimeout; {
-		select {
-		case <-time.After(lockRenewalInterval / 4):
-		case <-s.ctx.Done():
-		}
-		previousETag := etag
-		if holderID, etag, err = s.readLock(); err == nil && holderID != "" && etag != previousETag {
-			err = ErrLocked
-		}
+	observed, err := s.readLock()
+	if err == nil && observed.holderID != "" {
+		observed, err = s.challengeHolder(observed)
 	}
 	if err != nil {
 		return err
 	}
-	if err := s.writeLock(etag, s3CallTimeout); err != nil {
+	if err := s.writeLock(observed.etag, s3CallTimeout); err != nil {
 		// Of concurrent writes, the losers may also time out or get status 409, so the lock shows who has won.
-		holderID, currentETag, readErr := s.readLock()
-		if errors.Is(err, errChanged) || readErr == nil && currentETag != etag && holderID != s.holderID {
+		current, readErr := s.readLock()
+		if errors.Is(err, errChanged) || readErr == nil && current.etag != observed.etag && current.holderID != s.holderID {
 			return ErrLocked
 		}
 		return err
 	}
 	return nil
+}
+
+// challengeHolder returns the lock once it has been released, or has stayed challenged for lockTimeout.
+func (s *lockedS3Store) challengeHolder(held lockState) (current lockState, err error) {
+	if !held.isChallenged {
+		err = s.replaceObject(lockPath, []byte(held.holderID+" "+rand.Text()+challengeSuffix), held.etag)
+		if err == nil || errors.Is(err, errChanged) {
+			held, err = s.readLock()
+		}
+	}
+	current = held
+	for startTime := time.Now(); err == nil && current.holderID != ""; current, err = s.readLock() {
+		if !current.isChallenged || current.etag != held.etag {
+			return current, ErrLocked
+		}
+		if time.Since(startTime) >= lockTimeout {
+			break
+		}
+		sleepUntil(s.ctx, time.Now().Add(lockRenewalInterval/4))
+	}
+	return current, err
 }
 
 // checkConditionalWrites uses its own file, because writes of the lock may queue behind those of refused writers.
@@ -126,13 +150,35 @@ func (s *lockedS3Store) checkConditionalWrites() error {
 	return s.s3Store.RemoveAll(lockProbePath)
 }
 
-func (s *lockedS3Store) readLock() (holderID, etag string, err error) {
+func (s *lockedS3Store) readLock() (lockState, error) {
 	content, etag, err := s.readObject(lockPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	holderID, _, _ = strings.Cut(string(content), " ")
-	return holderID, etag, err
+	holderID, _, _ := strings.Cut(string(content), " ")
+	return lockState{holderID: holderID, etag: etag, isChallenged: strings.HasSuffix(string(content), challengeSuffix)}, err
+}
+
+func (s *lockedS3Store) setRenewalTime(startTime time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.renewalTime = startTime
+}
+
+// renewLock needs no write without a challenge: a later one takes lockTimeout from after the start of this read.
+func (s *lockedS3Store) renewLock() error {
+	startTime := time.Now()
+	current, err := s.readLock()
+	switch {
+	case err != nil:
+		return err
+	case current.holderID != s.holderID:
+		return ErrLocked
+	case current.isChallenged:
+		return s.writeLock(current.etag, lockValidity) // A later success would permit no write.
+	}
+	s.setRenewalTime(startTime)
+	return nil
 }
 
 func (s *lockedS3Store) writeLock(expectedETag string, timeout time.Duration) error {
@@ -141,14 +187,11 @@ func (s *lockedS3Store) writeLock(expectedETag string, timeout time.Duration) er
 	defer cancel()
 	err := s.withContext(ctx).replaceObject(lockPath, []byte(s.holderID+" "+rand.Text()), expectedETag)
 	if err == nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.renewalTime = startTime
+		s.setRenewalTime(startTime)
 	}
 	return err
 }
 
-// runLockRenewal reads the lock before each renewal, because a write that failed may have been applied.
 func (s *lockedS3Store) runLockRenewal(ctx context.Context) {
 	for {
 		select {
@@ -156,13 +199,7 @@ func (s *lockedS3Store) runLockRenewal(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		holderID, etag, err := s.readLock()
-		if err == nil && holderID != s.holderID {
-			err = ErrLocked
-		}
-		if err == nil {
-			err = s.writeLock(etag, lockValidity) // A later success would permit no write.
-		}
+		err := s.renewLock()
 		s.mutex.Lock()
 		s.renewalErr = err
 		s.mutex.Unlock()
@@ -177,8 +214,8 @@ func (s *lockedS3Store) releaseLock() {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), lockValidity)
 	defer cancel()
 	s.s3Store = s.withContext(ctx)
-	if holderID, etag, err := s.readLock(); err == nil && holderID == s.holderID {
-		_ = s.replaceObject(lockPath, nil, etag)
+	if current, err := s.readLock(); err == nil && current.holderID == s.holderID {
+		_ = s.replaceObject(lockPath, nil, current.etag)
 	}
 }
 

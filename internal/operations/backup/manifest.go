@@ -24,7 +24,7 @@ type manifest struct {
 	BackupID uint64 `json:"backup_id,string"`
 	// Timestamp is that of the checkpoint up to which the segments and the export are complete.
 	Timestamp uint64 `json:"timestamp,string"`
-	// IsAttached reports that the cluster releases no checkpoint after Timestamp.
+	// IsAttached reports that the cluster releases no checkpoint after Timestamp, except under ReleaseLimit.
 	IsAttached bool `json:"is_attached"`
 	// The segments each hold a kaldenv1.ScanUncommittedRequestsResponse.
 	segmentList
@@ -33,6 +33,9 @@ type manifest struct {
 	LocationID       string `json:"location_id"`
 	TreeSize         uint64 `json:"tree_size,string"`
 	SignedCheckpoint string `json:"checkpoint"`
+	// ReleaseLimit is the timestamp up to which checkpoints that add nothing are released without being stored.
+	// It never falls, and a restored cluster starts above it.
+	ReleaseLimit uint64 `json:"release_limit,string,omitempty"`
 	// Identities is that of the newest kaldenv1.PrepareBackupResponse.
 	Identities []byte           `json:"identities,omitempty"`
 	Clock      clockSample      `json:"clock,omitzero"`
@@ -47,6 +50,8 @@ type Status struct {
 	Timestamp uint64 `json:"timestamp,string"`
 	// SealedTimestamp is that of the newest checkpoint. It is below Timestamp only if sealing had stopped.
 	SealedTimestamp uint64 `json:"sealed_timestamp,string"`
+	// ReleaseLimit, if above SealedTimestamp, bounds the released checkpoints that add nothing to this one.
+	ReleaseLimit uint64 `json:"release_limit,string,omitempty"`
 	// UndecidedCount counts the attempts between the two whose outcome only an unavailable range has.
 	UndecidedCount int `json:"undecided_count"`
 	// IsAttached reports that the backup holds every checkpoint that the cluster has released.
@@ -63,7 +68,7 @@ func (m *manifest) getRecoveryPoint() uint64 { return max(m.Timestamp, m.Unseale
 
 func (m *manifest) getStatus() Status {
 	return Status{
-		TreeSize: m.TreeSize, Timestamp: m.getRecoveryPoint(), SealedTimestamp: m.Timestamp,
+		TreeSize: m.TreeSize, Timestamp: m.getRecoveryPoint(), SealedTimestamp: m.Timestamp, ReleaseLimit: m.ReleaseLimit,
 		UndecidedCount: len(m.Unsealed.UndecidedTimestamps), IsAttached: m.IsAttached,
 	}
 }

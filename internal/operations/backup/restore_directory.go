@@ -44,6 +44,11 @@ func RestoreToDirectory(ctx context.Context, options RestoreOptions, layout prov
 	if _, err := os.Lstat(directory); !errors.Is(err, fs.ErrNotExist) {
 		return nil, cmp.Or(err, fmt.Errorf("directory=%q exists; a restore only creates a new one", directory))
 	}
+	if !options.AllowsFork {
+		if err := waitForIdleWriter(ctx, options.Store, options.GetWallTime()); err != nil {
+			return nil, err
+		}
+	}
 	workDirectory := directory + workSuffix
 	lock, err := lockWorkDirectory(workDirectory)
 	if err != nil {

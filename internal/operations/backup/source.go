@@ -88,7 +88,7 @@ func openSource(options VerifyOptions, workDirectory string) (_ *source, err err
 	if timestamp < s.manifest.Timestamp {
 		return nil, fmt.Errorf("file %s has timestamp=%d, which is older than the manifest's %d", tiles.CheckpointPath, timestamp, s.manifest.Timestamp)
 	}
-	if s.storedStatus, s.highestTimestamp = s.manifest.getStatus(), max(timestamp, s.manifest.Clock.Timestamp); s.IsSealedOnly {
+	if s.storedStatus, s.highestTimestamp = s.manifest.getStatus(), max(timestamp, s.manifest.Clock.Timestamp, s.manifest.ReleaseLimit); s.IsSealedOnly {
 		s.manifest.Unsealed = unsealedOutcomes{}
 	}
 	return s, nil

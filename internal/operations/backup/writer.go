@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"reflect"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -40,7 +39,9 @@ type Writer struct {
 	attachment attachmentView
 	// sealTimestamp is the oracle's timestamp in the first round that saw the newest checkpoint.
 	sealTimestamp uint64
-	shared        sharedState
+	// changeTimestamp is that of the last round that had something to store, or of the first.
+	changeTimestamp uint64
+	shared          sharedState
 }
 
 // RoundOptions are the fields of a kaldenv1.PrepareBackupRequest. The first round of a Writer never attaches.
@@ -78,7 +79,7 @@ func (w *Writer) RunRound(ctx context.Context, options RoundOptions) (Status, er
 	if len(prepared.Identities) > 0 {
 		next.Identities = prepared.Identities
 	}
-	if next.Format, next.Scan = manifestFormat, scanned.getProgress(&next); !reflect.DeepEqual(next, stored) {
+	if next.Format, next.Scan = manifestFormat, scanned.getProgress(&next); w.planWrite(&stored, &next, options) {
 		next.Clock = clockSample{Timestamp: prepared.CurrentTimestamp, WallTime: wallTime.UTC()}
 		if err := w.exportLog(ctx, stored.SignedCheckpoint, next.SignedCheckpoint); err != nil {
 			return Status{}, err

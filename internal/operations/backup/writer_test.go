@@ -6,12 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"io"
-	"io/fs"
-	"net/http"
-	"net/http/httptest"
 	"os"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -112,55 +107,6 @@ func TestWriterOnAnotherHostIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	defer lock.Close()
 	require.ErrorContains(t, backup.RunAsOnlyWriter(store, func(backup.Store) error { return nil }), "another host")
-}
-
-// The server applies the first write and answers with an error, so that the library's retry finds the file.
-func TestRetriedS3WriteIsNoConflict(t *testing.T) {
-	var writeCount atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		switch {
-		case request.Method == http.MethodGet:
-			response.Header().Set("Last-Modified", "Fri, 01 Jan 2027 00:00:00 GMT")
-			_, _ = io.WriteString(response, "first")
-		case writeCount.Add(1) == 1:
-			response.WriteHeader(http.StatusServiceUnavailable)
-		default:
-			response.WriteHeader(http.StatusPreconditionFailed)
-		}
-	}))
-	defer server.Close()
-	store, err := backup.OpenStore(t.Context(), "s3://bucket", backup.S3Options{Endpoint: server.URL, Region: "us-east-1", AccessKeyID: "id", SecretAccessKey: "secret"})
-	require.NoError(t, err)
-	require.NoError(t, store.CreateFile("restored", []byte("first")))
-	require.EqualValues(t, 2, writeCount.Load())
-	require.ErrorIs(t, store.CreateFile("restored", []byte("second")), fs.ErrExist)
-}
-
-func TestS3LocationNeedsAnEndpointAndCredentials(t *testing.T) {
-	for expectedMessage, options := range map[string]backup.S3Options{
-		"AWS_ACCESS_KEY_ID":            {Endpoint: "http://127.0.0.1:1"},
-		`s3-endpoint=""`:               {AccessKeyID: "id", SecretAccessKey: "secret"},
-		`s3-endpoint="127.0.0.1:9000"`: {AccessKeyID: "id", SecretAccessKey: "secret", Endpoint: "127.0.0.1:9000"},
-	} {
-		_, err := backup.OpenStore(t.Context(), "s3://bucket/prefix", options)
-		require.ErrorContains(t, err, expectedMessage)
-	}
-	for _, location := range []string{"", "s3://", "gs://bucket"} {
-		_, err := backup.OpenStore(t.Context(), location, backup.S3Options{})
-		require.ErrorContains(t, err, "neither a directory nor")
-	}
-}
-
-func TestServerWithoutConditionalWritesIsRefused(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodGet {
-			response.WriteHeader(http.StatusNotFound)
-		}
-	}))
-	defer server.Close()
-	store, err := backup.OpenStore(t.Context(), "s3://bucket", backup.S3Options{Endpoint: server.URL, Region: "us-east-1", AccessKeyID: "id", SecretAccessKey: "secret"})
-	require.NoError(t, err)
-	require.ErrorContains(t, backup.RunAsOnlyWriter(store, func(backup.Store) error { return nil }), "the server ignores If-Match")
 }
 
 // A writer is paused after it has read the manifest, and another stores a later checkpoint of the same tree.

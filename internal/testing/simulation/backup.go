@@ -27,7 +27,7 @@ type backupState struct {
 	primary                     *location
 	commandCount, scanPassCount int
 
-	releasedTimestamp uint64
+	releasedTimestamp, releasedTreeSize uint64
 	// outcomes holds the final results, in the order of their acknowledgement.
 	outcomes []reportedOutcome
 }
@@ -85,11 +85,16 @@ func (t faultTarget) StartDetach(isLost bool) faults.Command {
 	})
 }
 
+// isReleaseCovered accepts a released checkpoint after the stored one only under its limit, and only of the same tree.
+func (b *backupState) isReleaseCovered(status backup.Status) bool {
+	return b.releasedTimestamp <= status.SealedTimestamp || b.releasedTimestamp <= status.ReleaseLimit && b.releasedTreeSize <= status.TreeSize
+}
+
 // checkRelease requires that checkpoints never go back, and that a backup which claims to be attached covers them.
 func (r *run) checkRelease() {
 	r.World.After(releasePollInterval, r.checkRelease)
 	b := &r.backup
-	if status := b.getStatus(); status.IsAttached && status.SealedTimestamp < b.releasedTimestamp {
+	if status := b.getStatus(); status.IsAttached && !b.isReleaseCovered(status) {
 		r.reportFailure(fmt.Errorf("a checkpoint with timestamp=%d was released, but the attached backup has %+v", b.releasedTimestamp, status))
 	}
 	earlierTimestamp := b.releasedTimestamp
@@ -98,7 +103,7 @@ func (r *run) checkRelease() {
 		if err == nil && release.Timestamp < earlierTimestamp {
 			r.reportFailure(fmt.Errorf("a checkpoint with timestamp=%d was released after one with %d", release.Timestamp, earlierTimestamp))
 		}
-		b.releasedTimestamp = max(b.releasedTimestamp, release.Timestamp)
+		b.releasedTimestamp, b.releasedTreeSize = max(b.releasedTimestamp, release.Timestamp), max(b.releasedTreeSize, release.TreeSize)
 	})
 }
 

@@ -286,7 +286,7 @@ func (r *run) checkRestoredCluster(restored restoredCluster) error {
 	if r.counts["backup_restore"]++; report.SealedTimestamp < report.Timestamp {
 		r.counts["backup_restore_unsealed"]++
 	}
-	if report.SealedTimestamp < b.releasedTimestamp {
+	if !b.isReleaseCovered(report.Status) || report.StartTimestamp < b.releasedTimestamp {
 		return fmt.Errorf("a checkpoint with timestamp=%d was released, but the restore has %+v", b.releasedTimestamp, report.Status)
 	}
 	restored.AddGateway()
