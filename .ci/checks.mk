@@ -23,7 +23,7 @@ build_steps := mutations generated-code lint build build-race build-static forma
 # These steps saturate the processors with simulations, and start no cluster.
 unit_steps := test race
 # These steps run real processes with real timeouts.
-cluster_steps := test-cluster evidence backup-s3 console load-balancers packages
+cluster_steps := test-cluster evidence backup-s3 witnesses console load-balancers packages
 # These steps assert that no process is degraded, or that a transfer rate is reached.
 timing_steps := race-cluster alerts
 
@@ -52,7 +52,7 @@ modules:
 
 build:
 	$(report_result)
-	go vet -tags loadbalancers,nodejs,promtool,s3,xmllint ./...
+	go vet -tags litewitness,loadbalancers,nodejs,promtool,s3,xmllint ./...
 	go build ./...
 
 build-race:
@@ -93,6 +93,6 @@ race-cluster:
 	$(report_result)
 	GOFLAGS=-race GORACE=halt_on_error=1 go test -count=1 -run SIGKILL ./cmd/kalden
 
-alerts backup-s3 console evidence generated-code load-balancers mutations packages:
+alerts backup-s3 console evidence generated-code load-balancers mutations packages witnesses:
 	$(report_result)
 	bash .ci/check-$@

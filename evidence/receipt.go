@@ -19,6 +19,8 @@ type Receipt struct {
 	Leaf       Leaf
 	Index      uint64
 	Checkpoint Checkpoint
+	// SignedCheckpoint is the note, with any cosignatures.
+	SignedCheckpoint []byte
 	// Certificate is that of the key that signed the record. It is nil for a key change.
 	Certificate *KeyChange
 }
@@ -47,7 +49,7 @@ func OpenReceipt(data []byte, rootKey ed25519.PublicKey) (*Receipt, error) {
 	input.readBoundedUvarint("version", receiptVersion, receiptVersion)
 	leafLength := uint64(input.readByte("leaf_length"))<<8 | uint64(input.readByte("leaf_length"))
 	leaf := []byte(input.readFixed("leaf", leafLength))
-	receipt := &Receipt{Index: encoded.Index}
+	receipt := &Receipt{Index: encoded.Index, SignedCheckpoint: encoded.Checkpoint}
 	if input.rest != "" {
 		receipt.Certificate = readKeyChange(&input)
 	}

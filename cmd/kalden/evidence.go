@@ -22,8 +22,8 @@ const sealingTimeout = 15 * time.Second
 
 func init() {
 	rootCommand.AddCommand(newGroupCommand("evidence", "Export the sealed log, fetch proofs and manage signing keys",
-		newExportCommand(), newCheckpointCommand(), newReceiptCommand(), newRotateKeyCommand(), newRevokeKeyCommand(), newSetTailsCommand(),
-		newPublishStateCommand()))
+		addCosignedFlag(newExportCommand()), addCosignedFlag(newCheckpointCommand()), addCosignedFlag(newReceiptCommand()), newConsistencyCommand(),
+		newRotateKeyCommand(), newRevokeKeyCommand(), newSetTailsCommand(), newPublishStateCommand()))
 }
 
 // newSealingContext returns the context of a call that waits for the sealer.
@@ -45,7 +45,7 @@ func fetchCheckpoint(command *cobra.Command, cluster *client.Client) (*kaldenv1.
 	skipsWait, _ := command.Flags().GetBool("no-wait") // addNoWaitFlag defines the flag.
 	ctx, cancel := newSealingContext(command)
 	defer cancel()
-	checkpoint, err := cluster.Evidence.GetCheckpoint(ctx, &kaldenv1.GetCheckpointRequest{Wait: !skipsWait})
+	checkpoint, err := cluster.Evidence.GetCheckpoint(ctx, &kaldenv1.GetCheckpointRequest{Wait: !skipsWait, Cosigned: isCosignedRequested(command)})
 	if err != nil {
 		return nil, fmt.Errorf("get checkpoint: %w", err)
 	}
@@ -86,7 +86,7 @@ func newReceiptCommand() *cobra.Command {
 		}
 		ctx, cancel := newSealingContext(command)
 		defer cancel()
-		receipt, err := cluster.Evidence.GetReceipt(ctx, &kaldenv1.GetReceiptRequest{TransferId: transferID})
+		receipt, err := cluster.Evidence.GetReceipt(ctx, &kaldenv1.GetReceiptRequest{TransferId: transferID, Cosigned: isCosignedRequested(command)})
 		if err != nil {
 			return err
 		}

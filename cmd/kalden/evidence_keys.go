@@ -50,6 +50,9 @@ func newRotateKeyCommand() *cobra.Command {
 		return printResult(command, summary, func(output io.Writer) {
 			fmt.Fprintf(output, "%s now holds key %s. Restart each gateway that reads it, then run:\n", args[0], summary.KeyID)
 			fmt.Fprintf(output, "  kalden evidence revoke-key %s --root-key %s\n", summary.PreviousKeyID, *rootKeyPath)
+			if previous.Purpose == evidence.PurposeCheckpoints {
+				fmt.Fprintf(output, "Before the restart, give any witnesses this verifier key:\n  %s\n", signer.GetCertificate().GetVerifierKey())
+			}
 		})
 	}
 	return command

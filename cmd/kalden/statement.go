@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -44,6 +45,9 @@ func newStatementCommand() *cobra.Command {
 			if command.Flags().Changed("transfer") {
 				return fmt.Errorf("--transfer=%d needs --proof", transferID)
 			}
+			if isCosignedRequested(command) {
+				return errors.New("--cosigned needs --proof")
+			}
 			if isJSON, _ := command.Flags().GetBool("json"); isJSON && !command.Flags().Changed("format") {
 				format = "json"
 			}
@@ -65,7 +69,7 @@ func newStatementCommand() *cobra.Command {
 	command.Flags().StringVar(&format, "format", "csv", "csv, json or camt053")
 	command.Flags().StringVar(&proofPath, "proof", "", "write the statement with its proof to `FILE`; by default it ends at the newest state root")
 	command.Flags().Uint64Var(&transferID, "transfer", 0, "with --proof: prove only the account's entry of the transfer with this `ID`")
-	command.MarkFlagsMutuallyExclusive("proof", "format")
+	addCosignedFlag(command).MarkFlagsMutuallyExclusive("proof", "format")
 	command.MarkFlagsMutuallyExclusive("transfer", "from")
 	command.MarkFlagsMutuallyExclusive("transfer", "to")
 	return addKeyFlag(command)

@@ -57,6 +57,7 @@ func writeStatementProof(command *cobra.Command, cluster *client.Client, request
 		}
 		request.From, request.To = formatTimestamp(transfer.CommitTimestamp), formatTimestamp(transfer.CommitTimestamp)
 	}
+	request.Cosigned = isCosignedRequested(command)
 	if info, err := os.Stat(path); path == "" || err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("--proof=%q must name a regular file", path)
 	}
@@ -108,6 +109,7 @@ func downloadProof(command *cobra.Command, cluster *client.Client, request *kald
 
 // statementSummary is the JSON output for a verified statement.
 type statementSummary struct {
+	trustSummary
 	AccountID       string `json:"account_id"`
 	Currency        string `json:"currency"`
 	MinTimestamp    uint64 `json:"min_timestamp,string"`
@@ -142,7 +144,7 @@ func (s *statementSummary) printPeriod(output io.Writer) {
 }
 
 // verifyProofFile verifies a statement or a receipt. It reads path once, so that may be a pipe.
-func verifyProofFile(command *cobra.Command, path string, rootKey ed25519.PublicKey) error {
+func verifyProofFile(command *cobra.Command, path string, rootKey ed25519.PublicKey, trust *trustFlags) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -150,12 +152,12 @@ func verifyProofFile(command *cobra.Command, path string, rootKey ed25519.Public
 	defer file.Close()
 	input := bufio.NewReader(textfile.NewReader(file))
 	if start, _ := input.Peek(256); strings.HasPrefix(strings.TrimSpace(string(start)), statetree.FilePrefix) {
-		return verifyStatement(command, input, rootKey)
+		return verifyStatement(command, input, rootKey, trust)
 	}
-	return verifyReceipt(command, input, path, rootKey)
+	return verifyReceipt(command, input, path, rootKey, trust)
 }
 
-func verifyStatement(command *cobra.Command, input io.Reader, rootKey ed25519.PublicKey) error {
+func verifyStatement(command *cobra.Command, input io.Reader, rootKey ed25519.PublicKey, trust *trustFlags) error {
 	entries := []statetree.Entry{}
 	statement, err := statetree.VerifyProof(input, rootKey, func(entry *statetree.Entry) {
 		if len(entries) < maxPrintedEntryCount {
@@ -167,6 +169,9 @@ func verifyStatement(command *cobra.Command, input io.Reader, rootKey ed25519.Pu
 	}
 	summary := summarizeStatement(statement)
 	summary.Entries = entries
+	if summary.trustSummary, err = trust.checkReceipt(statement.Receipt, rootKey); err != nil {
+		return err
+	}
 	if omittedCount := summary.EntryCount - uint64(len(entries)); omittedCount > 0 {
 		fmt.Fprintf(standardError, "The last %d entries are verified, but not printed: read them in the file.\n", omittedCount)
 	}
@@ -174,6 +179,7 @@ func verifyStatement(command *cobra.Command, input io.Reader, rootKey ed25519.Pu
 		fmt.Fprintf(output, "VERIFIED: these are all entries of the period, by the state that the bank signed for %s as record %d of its ledger.\n\n",
 			formatTimestamp(summary.CutoffTimestamp), summary.RootIndex)
 		summary.printPeriod(output)
+		summary.printTrust(output)
 		fmt.Fprintln(output, "\nENTRY\tCOMMITTED\tTRANSFER\tAMOUNT\tBALANCE\tCOUNTERPARTIES\tVALUE DATE\tREFERENCE")
 		for _, entry := range entries {
 			fmt.Fprintf(output, "%d\t%s\t%d\t%+d\t%d\t%q\t%q\t%q\n", entry.SequenceNumber, formatTimestamp(entry.CommitTimestamp), entry.TransferID,

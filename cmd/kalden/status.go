@@ -47,6 +47,7 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 			}
 			fmt.Fprintf(output, "Backup scan\t%s\n", scan)
 		}
+		printCosigningStatus(output, status.Cosigning)
 		printDifferences(output, status)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/evidence/verifier"
 	"github.com/kalden/kalden/internal/base/textfile"
 )
@@ -29,7 +30,7 @@ func newVerifyCommand() *cobra.Command {
 	var options verifier.Options
 	keyPath := command.Flags().String("key", "", "the bank's public key")
 	cobra.CheckErr(command.MarkFlagRequired("key"))
-	checkpointPath := command.Flags().String("checkpoint", "", "an earlier checkpoint that the export must extend")
+	trust := addTrustFlags(command)
 	command.Flags().StringVar(&options.StatementAccountID, "account", "", "print the complete statement of this account")
 	command.Flags().StringVar(&options.TemporaryDirectory, "temporary-directory", "", "directory for about 150 bytes per record (default: the system's)")
 	command.RunE = func(command *cobra.Command, args []string) (err error) {
@@ -41,17 +42,20 @@ func newVerifyCommand() *cobra.Command {
 			return err
 		}
 		if !info.IsDir() {
-			if *checkpointPath != "" || options.StatementAccountID != "" {
-				return fmt.Errorf("--checkpoint and --account need an export directory, but %q is a file", args[0])
+			if options.StatementAccountID != "" {
+				return fmt.Errorf("--account needs an export directory, but %q is a file", args[0])
 			}
-			return verifyProofFile(command, args[0], options.RootKey)
+			return verifyProofFile(command, args[0], options.RootKey, trust)
 		}
-		if *checkpointPath != "" {
-			if options.EarlierCheckpoint, err = readProofFile(*checkpointPath, "checkpoint"); err != nil {
+		if trust.consistencyPath != "" {
+			return fmt.Errorf("--consistency needs a receipt or a statement, but %q is a directory", args[0])
+		}
+		if trust.checkpointPath != "" {
+			if options.EarlierCheckpoint, err = readProofFile(trust.checkpointPath, "checkpoint"); err != nil {
 				return err
 			}
 		}
-		return verifyExport(command, args[0], options)
+		return verifyExport(command, args[0], options, trust)
 	}
 	return command
 }
@@ -82,21 +86,37 @@ func readProof(input io.Reader, path, field string) ([]byte, error) {
 		}
 		content = []byte(text)
 	}
-	// Editors, mail programs and `jq -r` change line endings, which are not part of the evidence.
-	text := strings.TrimSpace(strings.ReplaceAll(string(content), "\r\n", "\n"))
-	return []byte(text + "\n"), nil
+	return normalizeLineEndings(content), nil
 }
 
-func verifyExport(command *cobra.Command, directory string, options verifier.Options) error {
+// normalizeLineEndings undoes what editors, mail programs and `jq -r` do to a signed text.
+func normalizeLineEndings(content []byte) []byte {
+	return []byte(strings.TrimSpace(strings.ReplaceAll(string(content), "\r\n", "\n")) + "\n")
+}
+
+func verifyExport(command *cobra.Command, directory string, options verifier.Options, trust *trustFlags) error {
+	snapshot, err := tiles.OpenSnapshot(tiles.Directory(directory), options.RootKey)
+	if err != nil {
+		return fmt.Errorf("NOT VERIFIED: %w", err)
+	}
+	trusted, err := trust.checkCosignatures(snapshot.SignedCheckpoint)
+	if err != nil {
+		return err
+	}
 	bar := newProgressBar(100, "verifying (percent)")
 	options.ReportProgress = func(recordCount, treeSize uint64) { _ = bar.Set64(int64(100 * recordCount / treeSize)) }
-	report, err := verifier.VerifyExport(command.Context(), directory, options)
+	report, err := verifier.VerifySnapshot(command.Context(), snapshot, options)
 	_ = bar.Finish()
 	if err != nil {
 		return fmt.Errorf("NOT VERIFIED: %w", err)
 	}
-	return printResult(command, report, func(output io.Writer) {
+	summary := struct {
+		*verifier.Report
+		trustSummary
+	}{report, trusted}
+	return printResult(command, summary, func(output io.Writer) {
 		printExportSummary(output, report)
+		trusted.printTrust(output)
 		if report.Statement != nil {
 			printStatement(output, report.Statement)
 		}
@@ -150,6 +170,7 @@ func printStatement(output io.Writer, statement *verifier.Statement) {
 
 // receiptSummary is the JSON output for a verified receipt.
 type receiptSummary struct {
+	trustSummary
 	Index           uint64                  `json:"index,string"`
 	TreeSize        uint64                  `json:"tree_size,string"`
 	Type            string                  `json:"type"`
@@ -166,7 +187,7 @@ type receiptSummary struct {
 	StateRoot       *evidence.StateRoot     `json:"state_root,omitempty"`
 }
 
-func verifyReceipt(command *cobra.Command, input io.Reader, path string, rootKey ed25519.PublicKey) error {
+func verifyReceipt(command *cobra.Command, input io.Reader, path string, rootKey ed25519.PublicKey, trust *trustFlags) error {
 	content, err := readProof(input, path, "receipt")
 	if err != nil {
 		return err
@@ -181,6 +202,9 @@ func verifyReceipt(command *cobra.Command, input io.Reader, path string, rootKey
 		CommitTimestamp: leaf.CommitTimestamp, KeyID: leaf.KeyID, Caller: leaf.Caller, RequestDigest: leaf.RequestDigest[:],
 		Hold: leaf.Hold, Release: leaf.Release, Update: leaf.Update, StateRoot: leaf.StateRoot,
 	}
+	if summary.trustSummary, err = trust.checkReceipt(receipt, rootKey); err != nil {
+		return err
+	}
 	switch leaf.Type {
 	case evidence.TypeTransfer:
 		summary.Transfer = &leaf.Transfer
@@ -191,6 +215,7 @@ func verifyReceipt(command *cobra.Command, input io.Reader, path string, rootKey
 		fmt.Fprintf(output, "VERIFIED: this record committed. It is record %d of the %d in the ledger that the bank signed.\n\n", summary.Index, summary.TreeSize)
 		fmt.Fprintf(output, "Transfer ID\t%d\nCommitted\t%s\nRequested by\t%q\n", leaf.TransferID, formatTimestamp(leaf.CommitTimestamp), leaf.Caller)
 		printRecordBody(output, &leaf.Record)
+		summary.printTrust(output)
 	})
 }
 

@@ -48,6 +48,18 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The backup is {{ $value | humanizeDuration }} behind, and receipts wait for it."}
 
+      - alert: KaldenCosigningLagHigh
+        expr: max by (cluster) (kalden_cluster_cosigning_lag_seconds) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No quorum of witnesses has cosigned for {{ $value | humanizeDuration }}."}
+
+      - alert: KaldenWitnessLagHigh
+        expr: max by (cluster, witness) (kalden_cluster_witness_lag_seconds) > 30
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Witness {{ $labels.witness }} has not cosigned for {{ $value | humanizeDuration }}."}
+
       - alert: KaldenReplicaStopped
         expr: kalden_node_stopped_replicas > 0
         labels: {severity: critical}

@@ -194,6 +194,8 @@ type ClusterStatus struct {
 	BackupScanTimestamp uint64 `protobuf:"varint,61,opt,name=backup_scan_timestamp,json=backupScanTimestamp,proto3" json:"backup_scan_timestamp,omitempty"`
 	// The age of the newest checkpoint in the attached backup. Zero if none is attached, or if that is unknown.
 	BackupLagMs uint32 `protobuf:"varint,16,opt,name=backup_lag_ms,json=backupLagMs,proto3" json:"backup_lag_ms,omitempty"`
+	// Absent if the cluster has no witnesses, or if their state is unknown.
+	Cosigning *CosigningStatus `protobuf:"bytes,190,opt,name=cosigning,proto3" json:"cosigning,omitempty"`
 	// The highest age of a purged bound, among the hot ranges that have rows to archive.
 	PurgedBoundAgeMs uint32 `protobuf:"varint,110,opt,name=purged_bound_age_ms,json=purgedBoundAgeMs,proto3" json:"purged_bound_age_ms,omitempty"`
 	// The longest time for which a hot range has been moving a period to the archive, or zero.
@@ -415,6 +417,13 @@ func (x *ClusterStatus) GetBackupLagMs() uint32 {
 		return x.BackupLagMs
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetCosigning() *CosigningStatus {
+	if x != nil {
+		return x.Cosigning
+	}
+	return nil
 }
 
 func (x *ClusterStatus) GetPurgedBoundAgeMs() uint32 {
@@ -2396,14 +2405,14 @@ var File_kalden_v1_admin_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x19kalden/v1/diagnosis.proto\x1a\x16kalden/v1/ledger.proto\x1a\x19kalden/v1/processes.proto\x1a\x15kalden/v1/trace.proto\"<\n" +
+	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x19kalden/v1/cosigning.proto\x1a\x19kalden/v1/diagnosis.proto\x1a\x16kalden/v1/ledger.proto\x1a\x19kalden/v1/processes.proto\x1a\x15kalden/v1/trace.proto\"<\n" +
 	"\x1bSetEvidenceTailCountRequest\x12\x1d\n" +
 	"\n" +
 	"tail_count\x18\x01 \x01(\rR\ttailCount\"=\n" +
 	"\x1cSetEvidenceTailCountResponse\x12\x1d\n" +
 	"\n" +
 	"tail_count\x18\x01 \x01(\rR\ttailCount\"\x12\n" +
-	"\x10GetStatusRequest\"\xd3\f\n" +
+	"\x10GetStatusRequest\"\x8e\r\n" +
 	"\rClusterStatus\x123\n" +
 	"\tdiagnosis\x18\x96\x01 \x01(\v2\x14.kalden.v1.DiagnosisR\tdiagnosis\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
@@ -2434,7 +2443,8 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x0esealing_lag_ms\x18\x0f \x01(\rR\fsealingLagMs\x121\n" +
 	"\x12is_backup_attached\x18< \x01(\bH\x00R\x10isBackupAttached\x88\x01\x01\x122\n" +
 	"\x15backup_scan_timestamp\x18= \x01(\x04R\x13backupScanTimestamp\x12\"\n" +
-	"\rbackup_lag_ms\x18\x10 \x01(\rR\vbackupLagMs\x12-\n" +
+	"\rbackup_lag_ms\x18\x10 \x01(\rR\vbackupLagMs\x129\n" +
+	"\tcosigning\x18\xbe\x01 \x01(\v2\x1a.kalden.v1.CosigningStatusR\tcosigning\x12-\n" +
 	"\x13purged_bound_age_ms\x18n \x01(\rR\x10purgedBoundAgeMs\x12-\n" +
 	"\x13archive_pass_age_ms\x18o \x01(\rR\x10archivePassAgeMs\x12E\n" +
 	"\x10stopped_replicas\x18F \x03(\v2\x1a.kalden.v1.StoppedReplicasR\x0fstoppedReplicas\x12>\n" +
@@ -2670,16 +2680,17 @@ var file_kalden_v1_admin_proto_goTypes = []any{
 	(*ChangeNodesResponse)(nil),          // 33: kalden.v1.ChangeNodesResponse
 	(*Diagnosis)(nil),                    // 34: kalden.v1.Diagnosis
 	(*LedgerClock)(nil),                  // 35: kalden.v1.LedgerClock
-	(*ProcessDifference)(nil),            // 36: kalden.v1.ProcessDifference
-	(Outcome)(0),                         // 37: kalden.v1.Outcome
-	(*ListSlowRequestsRequest)(nil),      // 38: kalden.v1.ListSlowRequestsRequest
-	(*StepClockRequest)(nil),             // 39: kalden.v1.StepClockRequest
-	(*RemoveGatewayRequest)(nil),         // 40: kalden.v1.RemoveGatewayRequest
-	(*ListProcessesRequest)(nil),         // 41: kalden.v1.ListProcessesRequest
-	(*TransferResult)(nil),               // 42: kalden.v1.TransferResult
-	(*ListSlowRequestsResponse)(nil),     // 43: kalden.v1.ListSlowRequestsResponse
-	(*RemoveGatewayResponse)(nil),        // 44: kalden.v1.RemoveGatewayResponse
-	(*ListProcessesResponse)(nil),        // 45: kalden.v1.ListProcessesResponse
+	(*CosigningStatus)(nil),              // 36: kalden.v1.CosigningStatus
+	(*ProcessDifference)(nil),            // 37: kalden.v1.ProcessDifference
+	(Outcome)(0),                         // 38: kalden.v1.Outcome
+	(*ListSlowRequestsRequest)(nil),      // 39: kalden.v1.ListSlowRequestsRequest
+	(*StepClockRequest)(nil),             // 40: kalden.v1.StepClockRequest
+	(*RemoveGatewayRequest)(nil),         // 41: kalden.v1.RemoveGatewayRequest
+	(*ListProcessesRequest)(nil),         // 42: kalden.v1.ListProcessesRequest
+	(*TransferResult)(nil),               // 43: kalden.v1.TransferResult
+	(*ListSlowRequestsResponse)(nil),     // 44: kalden.v1.ListSlowRequestsResponse
+	(*RemoveGatewayResponse)(nil),        // 45: kalden.v1.RemoveGatewayResponse
+	(*ListProcessesResponse)(nil),        // 46: kalden.v1.ListProcessesResponse
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
 	34, // 0: kalden.v1.ClusterStatus.diagnosis:type_name -> kalden.v1.Diagnosis
@@ -2688,72 +2699,73 @@ var file_kalden_v1_admin_proto_depIdxs = []int32{
 	17, // 3: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
 	35, // 4: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
 	7,  // 5: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
-	6,  // 6: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
-	5,  // 7: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
-	4,  // 8: kalden.v1.ClusterStatus.degraded_links:type_name -> kalden.v1.DegradedLink
-	36, // 9: kalden.v1.ClusterStatus.differences:type_name -> kalden.v1.ProcessDifference
-	7,  // 10: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
-	12, // 11: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
-	3,  // 12: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
-	31, // 13: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
-	19, // 14: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
-	19, // 15: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
-	14, // 16: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
-	15, // 17: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
-	28, // 18: kalden.v1.Overview.gateways:type_name -> kalden.v1.GatewayInfo
-	37, // 19: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
-	13, // 20: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
-	17, // 21: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
-	19, // 22: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
-	18, // 23: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	18, // 24: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	19, // 25: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
-	19, // 26: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
-	18, // 27: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
-	28, // 28: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
-	31, // 29: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
-	19, // 30: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
-	2,  // 31: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
-	10, // 32: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
-	16, // 33: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
-	38, // 34: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
-	39, // 35: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
-	0,  // 36: kalden.v1.Admin.SetEvidenceTailCount:input_type -> kalden.v1.SetEvidenceTailCountRequest
-	20, // 37: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
-	22, // 38: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
-	23, // 39: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
-	25, // 40: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
-	29, // 41: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
-	26, // 42: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
-	40, // 43: kalden.v1.Admin.RemoveGateway:input_type -> kalden.v1.RemoveGatewayRequest
-	41, // 44: kalden.v1.Admin.ListProcesses:input_type -> kalden.v1.ListProcessesRequest
-	32, // 45: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	32, // 46: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
-	8,  // 47: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
-	32, // 48: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	3,  // 49: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	11, // 50: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
-	42, // 51: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
-	43, // 52: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
-	35, // 53: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
-	1,  // 54: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
-	21, // 55: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	19, // 56: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	24, // 57: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	19, // 58: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	30, // 59: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	27, // 60: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
-	44, // 61: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
-	45, // 62: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
-	33, // 63: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	33, // 64: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	9,  // 65: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
-	33, // 66: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	49, // [49:67] is the sub-list for method output_type
-	31, // [31:49] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	36, // 6: kalden.v1.ClusterStatus.cosigning:type_name -> kalden.v1.CosigningStatus
+	6,  // 7: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
+	5,  // 8: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
+	4,  // 9: kalden.v1.ClusterStatus.degraded_links:type_name -> kalden.v1.DegradedLink
+	37, // 10: kalden.v1.ClusterStatus.differences:type_name -> kalden.v1.ProcessDifference
+	7,  // 11: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
+	12, // 12: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
+	3,  // 13: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
+	31, // 14: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
+	19, // 15: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
+	19, // 16: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
+	14, // 17: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
+	15, // 18: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
+	28, // 19: kalden.v1.Overview.gateways:type_name -> kalden.v1.GatewayInfo
+	38, // 20: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
+	13, // 21: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
+	17, // 22: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
+	19, // 23: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
+	18, // 24: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	18, // 25: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	19, // 26: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
+	19, // 27: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
+	18, // 28: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
+	28, // 29: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
+	31, // 30: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
+	19, // 31: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
+	2,  // 32: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
+	10, // 33: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
+	16, // 34: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
+	39, // 35: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
+	40, // 36: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
+	0,  // 37: kalden.v1.Admin.SetEvidenceTailCount:input_type -> kalden.v1.SetEvidenceTailCountRequest
+	20, // 38: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
+	22, // 39: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
+	23, // 40: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
+	25, // 41: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
+	29, // 42: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
+	26, // 43: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
+	41, // 44: kalden.v1.Admin.RemoveGateway:input_type -> kalden.v1.RemoveGatewayRequest
+	42, // 45: kalden.v1.Admin.ListProcesses:input_type -> kalden.v1.ListProcessesRequest
+	32, // 46: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	32, // 47: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
+	8,  // 48: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
+	32, // 49: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	3,  // 50: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	11, // 51: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	43, // 52: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	44, // 53: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
+	35, // 54: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
+	1,  // 55: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
+	21, // 56: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	19, // 57: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	24, // 58: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	19, // 59: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	30, // 60: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	27, // 61: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
+	45, // 62: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
+	46, // 63: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
+	33, // 64: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	33, // 65: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	9,  // 66: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
+	33, // 67: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	50, // [50:68] is the sub-list for method output_type
+	32, // [32:50] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_admin_proto_init() }
@@ -2762,6 +2774,7 @@ func file_kalden_v1_admin_proto_init() {
 		return
 	}
 	file_kalden_v1_clock_proto_init()
+	file_kalden_v1_cosigning_proto_init()
 	file_kalden_v1_diagnosis_proto_init()
 	file_kalden_v1_ledger_proto_init()
 	file_kalden_v1_processes_proto_init()

@@ -25,7 +25,9 @@ const (
 type GetCheckpointRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Waits for a checkpoint that covers every transfer acknowledged before this call.
-	Wait          bool `protobuf:"varint,1,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,1,opt,name=wait,proto3" json:"wait,omitempty"`
+	// Returns a checkpoint that a quorum of witnesses has cosigned. FAILED_PRECONDITION if the cluster has no witnesses.
+	Cosigned      bool `protobuf:"varint,2,opt,name=cosigned,proto3" json:"cosigned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +65,13 @@ func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
 func (x *GetCheckpointRequest) GetWait() bool {
 	if x != nil {
 		return x.Wait
+	}
+	return false
+}
+
+func (x *GetCheckpointRequest) GetCosigned() bool {
+	if x != nil {
+		return x.Cosigned
 	}
 	return false
 }
@@ -227,8 +236,10 @@ func (x *ConsistencyProof) GetHashes() [][]byte {
 }
 
 type GetReceiptRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TransferId    uint64                 `protobuf:"varint,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TransferId uint64                 `protobuf:"varint,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	// Waits until a quorum of witnesses has cosigned the receipt's checkpoint. FAILED_PRECONDITION if the cluster has no witnesses.
+	Cosigned      bool `protobuf:"varint,2,opt,name=cosigned,proto3" json:"cosigned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +279,13 @@ func (x *GetReceiptRequest) GetTransferId() uint64 {
 		return x.TransferId
 	}
 	return 0
+}
+
+func (x *GetReceiptRequest) GetCosigned() bool {
+	if x != nil {
+		return x.Cosigned
+	}
+	return false
 }
 
 type TransferReceipt struct {
@@ -1851,9 +1869,10 @@ var File_kalden_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x18kalden/v1/evidence.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x16kalden/v1/ledger.proto\"*\n" +
+	"\x18kalden/v1/evidence.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x16kalden/v1/ledger.proto\"F\n" +
 	"\x14GetCheckpointRequest\x12\x12\n" +
-	"\x04wait\x18\x01 \x01(\bR\x04wait\"m\n" +
+	"\x04wait\x18\x01 \x01(\bR\x04wait\x12\x1a\n" +
+	"\bcosigned\x18\x02 \x01(\bR\bcosigned\"m\n" +
 	"\x10SignedCheckpoint\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\tR\n" +
@@ -1864,10 +1883,11 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\rold_tree_size\x18\x01 \x01(\x04R\voldTreeSize\x12\"\n" +
 	"\rnew_tree_size\x18\x02 \x01(\x04R\vnewTreeSize\"*\n" +
 	"\x10ConsistencyProof\x12\x16\n" +
-	"\x06hashes\x18\x01 \x03(\fR\x06hashes\"4\n" +
+	"\x06hashes\x18\x01 \x03(\fR\x06hashes\"P\n" +
 	"\x11GetReceiptRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
-	"transferId\"+\n" +
+	"transferId\x12\x1a\n" +
+	"\bcosigned\x18\x02 \x01(\bR\bcosigned\"+\n" +
 	"\x0fTransferReceipt\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\tR\areceipt\"\x91\x01\n" +
 	"\x18ListSealedRecordsRequest\x12\x1f\n" +

@@ -107,6 +107,8 @@ func local_request_Evidence_GetConsistencyProof_0(ctx context.Context, marshaler
 	return msg, metadata, err
 }
 
+var filter_Evidence_GetReceipt_0 = &utilities.DoubleArray{Encoding: map[string]int{"transfer_id": 0}, Base: []int{1, 1, 0}, Check: []int{0, 1, 2}}
+
 func request_Evidence_GetReceipt_0(ctx context.Context, marshaler runtime.Marshaler, client EvidenceClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
 	var (
 		protoReq GetReceiptRequest
@@ -120,6 +122,12 @@ func request_Evidence_GetReceipt_0(ctx context.Context, marshaler runtime.Marsha
 	protoReq.TransferId, err = runtime.Uint64(val)
 	if err != nil {
 		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "transfer_id", err)
+	}
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_Evidence_GetReceipt_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
 	}
 	if req.Body != nil {
 		_, _ = io.Copy(io.Discard, req.Body)
@@ -141,6 +149,12 @@ func local_request_Evidence_GetReceipt_0(ctx context.Context, marshaler runtime.
 	protoReq.TransferId, err = runtime.Uint64(val)
 	if err != nil {
 		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "transfer_id", err)
+	}
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_Evidence_GetReceipt_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
 	}
 	msg, err := server.GetReceipt(ctx, &protoReq)
 	return msg, metadata, err

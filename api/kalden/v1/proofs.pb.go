@@ -30,8 +30,10 @@ type ProveStatementRequest struct {
 	// Its end, inclusively. If that is empty or in the future, the period ends at the newest state root.
 	To string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	// The IANA time zone of the dates. Empty for UTC.
-	TimeZone      string `protobuf:"bytes,4,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
-	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	TimeZone  string `protobuf:"bytes,4,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	PageToken string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// As in GetReceiptRequest, for the receipt of the state root.
+	Cosigned      bool `protobuf:"varint,6,opt,name=cosigned,proto3" json:"cosigned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *ProveStatementRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ProveStatementRequest) GetCosigned() bool {
+	if x != nil {
+		return x.Cosigned
+	}
+	return false
 }
 
 type ProveStatementResponse struct {
@@ -292,14 +301,15 @@ var File_kalden_v1_proofs_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_proofs_proto_rawDesc = "" +
 	"\n" +
-	"\x16kalden/v1/proofs.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\"\x87\x01\n" +
+	"\x16kalden/v1/proofs.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\"\xa3\x01\n" +
 	"\x15ProveStatementRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x1b\n" +
 	"\ttime_zone\x18\x04 \x01(\tR\btimeZone\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\tR\tpageToken\"T\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\x12\x1a\n" +
+	"\bcosigned\x18\x06 \x01(\bR\bcosigned\"T\n" +
 	"\x16ProveStatementResponse\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"a\n" +

@@ -24,6 +24,8 @@ var ErrNoRoot = errors.New("no state root covers the period")
 type Query struct {
 	AccountID                  string
 	MinTimestamp, MaxTimestamp uint64
+	// IsCosigned makes the receipt of the root have a checkpoint that witnesses have cosigned.
+	IsCosigned bool
 }
 
 // ProveStatement returns the header of a proof against the newest root. A MaxTimestamp that is zero or in the future selects
@@ -49,7 +51,15 @@ func (s *Service) ProveStatement(task *eventloop.Task, query Query, deadline tim
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := s.options.Sealer.BuildReceipt(task, root.TransferID, deadline)
+	waitForRecord := s.options.Sealer.WaitForRecord
+	if query.IsCosigned {
+		waitForRecord = s.options.Sealer.WaitForCosignedRecord
+	}
+	record, err := waitForRecord(task, root.TransferID, deadline)
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := s.options.Sealer.ProveRecord(task, record, deadline)
 	header.Path, header.Receipt = path, string(receipt)
 	return header, err
 }

@@ -32,12 +32,14 @@ const (
 	RoleMonitor Role = "monitor"
 	// RoleBackup reads refusals and cancellations, and attaches a backup. A backup also needs RoleAudit.
 	RoleBackup Role = "backup"
+	// RoleWitness reads checkpoints and consistency proofs, and reports their cosignatures.
+	RoleWitness Role = "witness"
 	// RoleAdmin changes ranges and nodes.
 	RoleAdmin Role = "admin"
 )
 
 // AllRoles lists every role.
-var AllRoles = []Role{RolePost, RoleManage, RoleForce, RoleImport, RoleRead, RoleAudit, RoleBackup, RoleMonitor, RoleAdmin}
+var AllRoles = []Role{RolePost, RoleManage, RoleForce, RoleImport, RoleRead, RoleAudit, RoleBackup, RoleWitness, RoleMonitor, RoleAdmin}
 
 // Credential maps one token or client certificate to an identity. Several credentials can have
 // the same identity, which scopes request keys.

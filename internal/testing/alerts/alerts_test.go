@@ -43,6 +43,7 @@ var causes = []cause{
 		f.startBackup()()
 		f.isolateGateway(f.Gateways[1])
 	}, expected: []string{"KaldenBackupLagHigh", `KaldenProcessNotReady instance="gateway-2"`}},
+	{name: "silent_witness", start: (*fixture).startSilentWitness, expected: []string{"KaldenCosigningLagHigh", `KaldenWitnessLagHigh witness="silent"`}},
 	{name: "killed_gateway", start: func(f *fixture) { f.Gateways[0].Kill() }, expected: []string{`KaldenProcessDown instance="gateway-1"`}},
 	{name: "killed_node", start: func(f *fixture) { f.Nodes[0].Kill() }, expected: []string{
 		`KaldenProcessDown instance="node-1"`, "KaldenNodesDown", "KaldenRangesUnderReplicated",

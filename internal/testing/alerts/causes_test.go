@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/mod/sumdb/note"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
@@ -61,6 +62,25 @@ func (f *fixture) stopBackup() {
 	f.waitUntilAbove("kalden_cluster_backup_lag_seconds", 30)
 	require.NoError(f.t, f.Gateways[1].Restart())
 	f.waitUntilHealthy()
+}
+
+// startSilentWitness submits checkpoints to a witness that never answers, during transfers. No alert about
+// transfers or sealing may fire.
+func (f *fixture) startSilentWitness() {
+	listener, err := new(net.ListenConfig).Listen(f.t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { require.NoError(f.t, listener.Close()) })
+	_, key, err := note.GenerateKey(rand.Reader, "silent")
+	require.NoError(f.t, err)
+	policyPath := filepath.Join(f.t.TempDir(), "policy")
+	require.NoError(f.t, os.WriteFile(policyPath, fmt.Appendf(nil, "witness silent %s http://%s\nquorum silent\n", key, listener.Addr()), config.PublicMode))
+	submitter := &devcluster.Process{Name: "submitter", LogFile: policyPath + ".log", Command: []string{
+		devclustertest.GetBinary(f.t), "witness", "run", policyPath, "--cluster", f.GetClusterFile(),
+	}}
+	require.NoError(f.t, submitter.Start())
+	f.t.Cleanup(submitter.Kill)
+	f.waitUntilAbove("kalden_cluster_cosigning_lag_seconds", 30)
+	f.startTransfers()
 }
 
 func (f *fixture) postTransfers(transferCount int) {

@@ -17,6 +17,7 @@ import (
 // diagnosesByCause holds regular expressions for the money state, followed by the kind and description of each problem.
 var diagnosesByCause = map[string]string{
 	"stopped_backup":               "^MOVING.*backup_behind",
+	"silent_witness":               "^MOVING.*cosigning_behind",
 	"killed_gateway":               "^MOVING.*gateways_down[^;]*gateway-1",
 	"killed_node":                  "^MOVING.*nodes_down[^;]*node-1.*under_replicated",
 	"killed_majority":              "^STOPPED.*oracle_down.*placement_down.*nodes_down[^;]*node-1 and node-2",

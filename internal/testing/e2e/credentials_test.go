@@ -58,6 +58,7 @@ func (f *fixture) testRoles(t *testing.T) {
 		{"/v1/audit/accounts", "", config.RoleAudit},
 		{"/v1/feed", "", config.RoleAudit},
 		{"/v1/transfers:import", `{}`, "import and force"},
+		{"/v1/cosigning/checkpoint", "", config.RoleWitness},
 		{"/v1/overview", "", config.RoleMonitor},
 		{"/v1/requests:look-up?identity=admin&request_key=roles-1", "", config.RoleMonitor},
 		{"/v1/nodes:undrain", `{}`, config.RoleAdmin},

@@ -114,6 +114,12 @@ func TestDiagnosisOfEachFailure(t *testing.T) {
 		"background work": {func(s *survey) {
 			s.status.OldestLockAgeMs, s.status.SealingLagMs, s.status.BackupLagMs, s.status.ArchivePassAgeMs = 11_000, 31_000, 31_000, 26*60_000
 		}, moving, []string{"lock_stuck", "sealing_behind", "backup_behind", "archive_stalled"}, ""},
+		"one witness": {func(s *survey) {
+			s.status.Cosigning = &kaldenv1.CosigningStatus{LagMs: 3000, Witnesses: []*kaldenv1.WitnessStatus{{Name: "first", LagMs: 3000}, {Name: "second", LagMs: 31_000}}}
+		}, moving, []string{"witnesses_behind"}, `without second\.`},
+		"quorum of witnesses": {func(s *survey) {
+			s.status.Cosigning = &kaldenv1.CosigningStatus{LagMs: 31_000, Witnesses: []*kaldenv1.WitnessStatus{{Name: "first", LagMs: 31_000}}}
+		}, moving, []string{"cosigning_behind"}, "for 31s"},
 		"unfinished upgrade": {func(s *survey) {
 			s.status.Differences = []*kaldenv1.ProcessDifference{{Attribute: "version", Processes: []string{"node-2"}}}
 		},

@@ -97,6 +97,7 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 		BackupLagMs:               convertToMilliseconds(backupLag),
 		IsBackupAttached:          isBackupAttached,
 		BackupScanTimestamp:       probed.attachment.ScanTimestamp,
+		Cosigning:                 buildCosigningStatus(probed.cosigning, clock),
 	}
 }
 
@@ -110,6 +111,7 @@ type statusProbes struct {
 	timestamp               uint64
 	attachment              sealer.Attachment
 	attachmentErr           error
+	cosigning               sealer.Cosigning
 }
 
 func (s *Service) probeStatus(client placement.Client) (probed statusProbes) {
@@ -129,6 +131,9 @@ func (s *Service) probeStatus(client placement.Client) (probed statusProbes) {
 		func(client placement.Client) {
 			// The status reports an unavailable range through the counts, not as an error.
 			probed.attachment, probed.attachmentErr = s.core.Sealer.ReadAttachment(client.Task, client.Deadline)
+		},
+		func(client placement.Client) {
+			probed.cosigning, _ = s.core.Sealer.ReadCosigning(client.Task, client.Deadline)
 		},
 	}
 	core.RunConcurrently(client.WithTimeout(leaderProbeTimeout), len(probes), func(client placement.Client, index int) { probes[index](client) })

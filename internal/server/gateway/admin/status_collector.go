@@ -58,6 +58,7 @@ func (c StatusCollector) Collect(output chan<- prometheus.Metric) {
 		return
 	}
 	collectClockMetrics(output, status.Clock)
+	collectCosigningMetrics(output, status.Cosigning)
 	addGauge("kalden_cluster_waiting_replicas", "Replicas that stay out of their ranges until a node returns or an operator acts.", countWaitingReplicas(status))
 	addGauge("kalden_cluster_oracle_up", "1 if the oracle's leader answered this gateway.", monitoring.ConvertBool(status.Oracle.Leader != ""))
 	addGauge("kalden_cluster_evidence_tail_up", "1 if the leader of the evidence tail answered this gateway.", monitoring.ConvertBool(status.EvidenceTail.Leader != ""))

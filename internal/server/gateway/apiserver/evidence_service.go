@@ -53,11 +53,11 @@ func convertEvidenceError(err error) error {
 	switch {
 	case errors.Is(err, sealer.ErrInvalidArgument), errors.Is(err, txn.ErrFutureTimestamp):
 		err = status.Error(codes.InvalidArgument, err.Error())
-	case errors.Is(err, sealer.ErrLostHistory), errors.Is(err, proofs.ErrNoRoot):
+	case errors.Is(err, sealer.ErrLostHistory), errors.Is(err, proofs.ErrNoRoot), errors.Is(err, sealer.ErrNoWitnesses):
 		err = status.Error(codes.FailedPrecondition, err.Error())
 	case errors.Is(err, txn.ErrNotFound):
 		err = status.Error(codes.NotFound, err.Error())
-	case errors.Is(err, txn.ErrUnavailable), errors.Is(err, sealer.ErrBackupBehind):
+	case errors.Is(err, txn.ErrUnavailable), errors.Is(err, sealer.ErrBackupBehind), errors.Is(err, sealer.ErrWitnessesBehind):
 		err = status.Error(codes.Unavailable, err.Error())
 	}
 	return err
@@ -69,7 +69,12 @@ func newSignedCheckpoint(release sealer.Release) *kaldenv1.SignedCheckpoint {
 
 func (s *evidenceService) GetCheckpoint(ctx context.Context, request *kaldenv1.GetCheckpointRequest) (*kaldenv1.SignedCheckpoint, error) {
 	release, err := waitForEvidence(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (sealer.Release, error) {
-		if request.Wait {
+		switch {
+		case request.Cosigned && request.Wait:
+			return s.core.Sealer.WaitForCurrentCosigned(task, deadline)
+		case request.Cosigned:
+			return s.core.Sealer.WaitForCosigned(task, 0, deadline)
+		case request.Wait:
 			return s.core.Sealer.WaitForCurrentRelease(task, deadline)
 		}
 		return s.core.Sealer.WaitForRelease(task, 0, deadline)

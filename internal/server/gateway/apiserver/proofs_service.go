@@ -63,6 +63,7 @@ func (s *proofsService) ProveStatement(ctx context.Context, request *kaldenv1.Pr
 	if err != nil {
 		return nil, err
 	}
+	query.IsCosigned = request.Cosigned
 	var text []byte
 	if request.PageToken == "" {
 		header, err := runBulkTask(ctx, s.Server, 3*proofCost, func(task *eventloop.Task, deadline time.Duration) (*statetree.Header, error) {

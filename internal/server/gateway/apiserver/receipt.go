@@ -16,6 +16,9 @@ const proofCost = evidence.BundleSize / rowsPerCost
 // GetReceipt holds no capacity while it waits for a checkpoint. The proof then passes admission control.
 func (s *evidenceService) GetReceipt(ctx context.Context, request *kaldenv1.GetReceiptRequest) (*kaldenv1.TransferReceipt, error) {
 	record, err := waitForEvidence(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (sealer.ReleasedRecord, error) {
+		if request.Cosigned {
+			return s.core.Sealer.WaitForCosignedRecord(task, request.TransferId, deadline)
+		}
 		return s.core.Sealer.WaitForRecord(task, request.TransferId, deadline)
 	})
 	if err != nil {

@@ -1,0 +1,217 @@
+package sealer
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/witness"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+const (
+	// cosigningJournalID is the journal whose head is the Cosigning. It has no items.
+	cosigningJournalID = 2
+	// cosigningPollInterval is how often the callers of WaitForCosigned, together, read that head.
+	cosigningPollInterval = 200 * time.Millisecond
+	// maxCosignedCheckpointBytes fits an ML-DSA-44 cosignature of each witness.
+	maxCosignedCheckpointBytes = 128 << 10
+	// MaxWitnessErrorBytes limits kaldenv1.WitnessStatus.Error.
+	MaxWitnessErrorBytes = 1024
+)
+
+// Errors of WaitForCosigned.
+var (
+	ErrNoWitnesses     = errors.New("no witness cosigns this log; start `kalden witness run`")
+	ErrWitnessesBehind = errors.New("no quorum of witnesses has cosigned a checkpoint that is new enough")
+)
+
+// Cosigning is what `kalden witness run` has last reported. Sealing and releases never read it. The cluster
+// checks no cosignature: a verifier does, against its own policy.
+type Cosigning struct {
+	Format int `json:"format"`
+	// Witnesses is empty before the first report, and after a detach.
+	Witnesses []WitnessState `json:"witnesses"`
+	// Release is the newest checkpoint with a quorum of cosignatures, or zero.
+	Release Release `json:"release"`
+	// FirstTimestamp is that of the log's head at the first report.
+	FirstTimestamp uint64 `json:"first_timestamp"`
+
+	version uint64
+}
+
+// WitnessState is a kaldenv1.WitnessStatus.
+type WitnessState struct {
+	Name      string `json:"name"`
+	TreeSize  uint64 `json:"tree_size"`
+	Timestamp uint64 `json:"timestamp"`
+	Error     string `json:"error"`
+	// FirstTimestamp is that of the log's head at the first report that named the witness.
+	FirstTimestamp uint64 `json:"first_timestamp"`
+}
+
+// ReadCosigning returns the stored state. Its slices must not be changed.
+func (s *Sealer) ReadCosigning(task *eventloop.Task, deadline time.Duration) (Cosigning, error) {
+	s.cosigningReadTime = s.options.Loop.Now()
+	stored, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) {
+		s.options.Transactions.ReadJournalHead(cosigningJournalID, deadline, done)
+	})
+	current := Cosigning{Format: journalFormat, version: stored.Version}
+	if err == nil && stored.Version > 0 {
+		err = json.Unmarshal(stored.Value, &current)
+	}
+	if err == nil && current.Format != journalFormat {
+		err = fmt.Errorf("it has format=%d, but this binary supports %d", current.Format, journalFormat)
+	}
+	if err != nil {
+		return Cosigning{}, fmt.Errorf("read the state of the witnesses: %w", err)
+	}
+	if current.Release.Timestamp > s.cosignedRelease.Timestamp {
+		s.cosignedRelease = current.Release
+	}
+	return current, nil
+}
+
+func (s *Sealer) updateCosigning(task *eventloop.Task, deadline time.Duration, change func(*Cosigning)) error {
+	for {
+		current, err := s.ReadCosigning(task, deadline)
+		if err != nil {
+			return err
+		}
+		change(&current)
+		write := txn.JournalAppend{JournalID: cosigningJournalID, ExpectedVersion: current.version, HeadValue: protocol.EncodeJSON(current)}
+		_, err = eventloop.Await(task, func(done func(txn.JournalHead, error)) { s.options.Transactions.AppendJournal(write, deadline, done) })
+		if !errors.Is(err, txn.ErrJournalConflict) {
+			return err
+		}
+	}
+}
+
+// WaitForCosigned returns a cosigned checkpoint whose tree holds every record that committed by timestamp.
+func (s *Sealer) WaitForCosigned(task *eventloop.Task, timestamp uint64, deadline time.Duration) (Release, error) {
+	for shouldRead := true; ; shouldRead = s.options.Loop.Now()-s.cosigningReadTime >= cosigningPollInterval {
+		if shouldRead {
+			current, err := s.ReadCosigning(task, deadline)
+			if err != nil {
+				return Release{}, err
+			}
+			if len(current.Witnesses) == 0 {
+				return Release{}, ErrNoWitnesses
+			}
+		}
+		if release := s.cosignedRelease; release.Timestamp >= max(timestamp, 1) {
+			return release, nil
+		}
+		if s.options.Loop.Now()+cosigningPollInterval >= deadline {
+			return Release{}, fmt.Errorf("%w: it has timestamp %d, not yet %d, and `kalden status` shows why: %w",
+				ErrWitnessesBehind, s.cosignedRelease.Timestamp, timestamp, protocol.ErrDeadlineExceeded)
+		}
+		task.Sleep(cosigningPollInterval)
+	}
+}
+
+// WaitForCurrentCosigned returns a cosigned checkpoint that holds every record that committed before the call.
+func (s *Sealer) WaitForCurrentCosigned(task *eventloop.Task, deadline time.Duration) (Release, error) {
+	timestamp, err := s.getTimestamp(task, deadline)
+	if err != nil {
+		return Release{}, err
+	}
+	return s.WaitForCosigned(task, timestamp, deadline)
+}
+
+// WaitForCosignedRecord is WaitForRecord with a cosigned checkpoint.
+func (s *Sealer) WaitForCosignedRecord(task *eventloop.Task, transferID uint64, deadline time.Duration) (ReleasedRecord, error) {
+	record, err := s.WaitForRecord(task, transferID, deadline)
+	if err == nil {
+		record.release, err = s.WaitForCosigned(task, record.row.CommitTimestamp, deadline)
+	}
+	return record, err
+}
+
+func validateReport(request *kaldenv1.ReportCosigningRequest, head *Head) error {
+	if count := len(request.Witnesses); count < 1 || count > witness.MaxWitnessCount {
+		return fmt.Errorf("witnesses has length=%d, expected 1 to %d", count, witness.MaxWitnessCount)
+	}
+	for index, reported := range request.Witnesses {
+		isRepeated := slices.ContainsFunc(request.Witnesses[:index], func(other *kaldenv1.WitnessStatus) bool { return other.Name == reported.Name })
+		switch {
+		case reported.Name == "" || len(reported.Name) > witness.MaxNameLength || isRepeated:
+			return fmt.Errorf("witnesses[%d].name=%.80q is empty, repeated or longer than %d bytes", index, reported.Name, witness.MaxNameLength)
+		case len(reported.Error) > MaxWitnessErrorBytes:
+			return fmt.Errorf("witnesses[%d].error has %d bytes, more than %d", index, len(reported.Error), MaxWitnessErrorBytes)
+		case reported.Timestamp > head.Timestamp:
+			return fmt.Errorf("witnesses[%d].timestamp=%d is ahead of the log", index, reported.Timestamp)
+		}
+	}
+	if len(request.Checkpoint) > maxCosignedCheckpointBytes {
+		return fmt.Errorf("checkpoint has %d bytes, more than %d", len(request.Checkpoint), maxCosignedCheckpointBytes)
+	}
+	return nil
+}
+
+// openCosigned returns a reported checkpoint, which must be one of this log that has been released.
+func (s *Sealer) openCosigned(task *eventloop.Task, signed []byte, head *Head, deadline time.Duration) (Release, error) {
+	checkpoint, err := evidence.OpenCheckpoint(signed, head.RootKey)
+	if err != nil {
+		return Release{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	newest, err := s.GetRelease(task, head, deadline)
+	if err == nil && (checkpoint.TreeSize > newest.TreeSize || checkpoint.Timestamp > newest.Timestamp) {
+		err = fmt.Errorf("%w: checkpoint with tree_size=%d timestamp=%d has not been released", ErrInvalidArgument, checkpoint.TreeSize, checkpoint.Timestamp)
+	}
+	return Release{SignedCheckpoint: signed, TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp}, err
+}
+
+// ReportCosigning implements the call of that name.
+func (s *Sealer) ReportCosigning(task *eventloop.Task, request *kaldenv1.ReportCosigningRequest, deadline time.Duration) (*kaldenv1.ReportCosigningResponse, error) {
+	head, err := s.WaitForHead(task, 1, deadline)
+	if err != nil {
+		return nil, err
+	}
+	if err := validateReport(request, head); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	var release Release
+	if request.Checkpoint != "" {
+		if release, err = s.openCosigned(task, []byte(request.Checkpoint), head, deadline); err != nil {
+			return nil, err
+		}
+	}
+	return &kaldenv1.ReportCosigningResponse{}, s.updateCosigning(task, deadline, func(current *Cosigning) {
+		if len(current.Witnesses) == 0 {
+			current.FirstTimestamp = head.Timestamp
+		}
+		if release.Timestamp > current.Release.Timestamp {
+			current.Release = release
+		}
+		current.Witnesses = mergeWitnesses(current.Witnesses, request.Witnesses, head.Timestamp)
+	})
+}
+
+// mergeWitnesses keeps what a restarted reporter has forgotten, so that a restart does not reset a lag.
+func mergeWitnesses(stored []WitnessState, reports []*kaldenv1.WitnessStatus, headTimestamp uint64) (merged []WitnessState) {
+	for _, report := range reports {
+		state := WitnessState{Name: report.Name, FirstTimestamp: headTimestamp}
+		if index := slices.IndexFunc(stored, func(other WitnessState) bool { return other.Name == report.Name }); index >= 0 {
+			state = stored[index]
+		}
+		if state.Error = report.Error; report.Timestamp > state.Timestamp {
+			state.TreeSize, state.Timestamp = report.TreeSize, report.Timestamp
+		}
+		merged = append(merged, state)
+	}
+	return merged
+}
+
+// DetachWitnesses implements the call of that name.
+func (s *Sealer) DetachWitnesses(task *eventloop.Task, _ *kaldenv1.DetachWitnessesRequest, deadline time.Duration) (*kaldenv1.DetachWitnessesResponse, error) {
+	return &kaldenv1.DetachWitnessesResponse{}, s.updateCosigning(task, deadline, func(current *Cosigning) {
+		*current = Cosigning{Format: journalFormat, version: current.version}
+	})
+}

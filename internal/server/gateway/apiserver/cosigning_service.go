@@ -1,0 +1,46 @@
+package apiserver
+
+import (
+	"context"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/server/config"
+)
+
+type cosigningService struct {
+	kaldenv1.UnimplementedCosigningServer
+	*Server
+}
+
+var cosigningRoles = map[string]config.Role{
+	kaldenv1.Cosigning_GetCheckpointToCosign_FullMethodName: config.RoleWitness,
+	kaldenv1.Cosigning_GetProofToCosign_FullMethodName:      config.RoleWitness,
+	kaldenv1.Cosigning_ReportCosigning_FullMethodName:       config.RoleWitness,
+	kaldenv1.Cosigning_DetachWitnesses_FullMethodName:       config.RoleAdmin,
+}
+
+func (s *Server) newCosigningService() service {
+	return newService(&kaldenv1.Cosigning_ServiceDesc, &cosigningService{Server: s}, cosigningRoles, kaldenv1.NewCosigningClient, kaldenv1.RegisterCosigningHandlerClient)
+}
+
+func (s *cosigningService) GetCheckpointToCosign(ctx context.Context, _ *kaldenv1.GetCheckpointToCosignRequest) (*kaldenv1.SignedCheckpoint, error) {
+	return (&evidenceService{Server: s.Server}).GetCheckpoint(ctx, &kaldenv1.GetCheckpointRequest{})
+}
+
+func (s *cosigningService) GetProofToCosign(ctx context.Context, request *kaldenv1.GetConsistencyProofRequest) (*kaldenv1.ConsistencyProof, error) {
+	return (&evidenceService{Server: s.Server}).GetConsistencyProof(ctx, request)
+}
+
+func (s *cosigningService) ReportCosigning(ctx context.Context, request *kaldenv1.ReportCosigningRequest) (*kaldenv1.ReportCosigningResponse, error) {
+	return runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.ReportCosigningResponse, error) {
+		return s.core.Sealer.ReportCosigning(task, request, deadline)
+	})
+}
+
+func (s *cosigningService) DetachWitnesses(ctx context.Context, request *kaldenv1.DetachWitnessesRequest) (*kaldenv1.DetachWitnessesResponse, error) {
+	return runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.DetachWitnessesResponse, error) {
+		return s.core.Sealer.DetachWitnesses(task, request, deadline)
+	})
+}
