@@ -75,8 +75,10 @@ func (f *fixture) testRoles(t *testing.T) {
 			httpStatus, content := h.sendRequest(call.path, call.body)
 			require.Equal(t, role != call.role, httpStatus == http.StatusForbidden, "role=%s path=%s: %d %s", role, call.path, httpStatus, content)
 		}
-		// The client uses the streams.
+		// The client uses the streams, also to select the gateway of a unary call.
 		c := openClient(t, options)
+		_, statusErr := c.Admin.GetStatus(t.Context(), &kaldenv1.GetStatusRequest{})
+		require.NoError(t, statusErr, "role=%s", role)
 		result := c.PostTransfer(t.Context(), buildDeposit("roles", "2", 1))
 		require.Equal(t, role == config.RolePost, result.Outcome == kaldenv1.Outcome_COMMITTED, "role=%s: %v", role, result)
 		require.Equal(t, role != config.RolePost, result.Outcome == kaldenv1.Outcome_NOT_ATTEMPTED, "role=%s: %v", role, result)
@@ -86,7 +88,10 @@ func (f *fixture) testRoles(t *testing.T) {
 		require.Equal(t, role != config.RoleRead, status.Code(err) == codes.PermissionDenied, "role=%s: %v", role, err)
 		stream, err := f.dialGRPC(t, options).StreamReads(attachToken(t.Context(), options))
 		require.NoError(t, err)
-		_, err = stream.Recv()
+		require.NoError(t, stream.Send(&kaldenv1.StreamReadsRequest{Items: []*kaldenv1.ReadItem{{ItemId: 1}}}))
+		for response := new(kaldenv1.StreamReadsResponse); err == nil && len(response.Results) == 0; { // It skips heartbeats.
+			response, err = stream.Recv()
+		}
 		require.Equal(t, role != config.RoleRead && role != config.RolePost, status.Code(err) == codes.PermissionDenied, "role=%s: %v", role, err)
 	}
 

@@ -88,8 +88,9 @@ func (s *Server) authorizeGRPC(ctx context.Context, method string, authorization
 		return withAnonymousCaller(ctx), nil
 	}
 	ctx, err := s.authenticateCaller(ctx, authorization)
-	// The server refuses an unknown method, and StreamTransfers needs its role from its first message on.
-	if _, isListed := s.roles[method]; err == nil && isListed {
+	// The server refuses an unknown method, and a stream needs its role from its first message on. Whatever its
+	// roles, the Go client opens StreamReads, whose heartbeats tell it which gateways to send unary calls to.
+	if _, isListed := s.roles[method]; err == nil && isListed && method != kaldenv1.Ledger_StreamReads_FullMethodName {
 		if err = s.authorizeMethod(authentication.GetCaller(ctx).Credential, method); err != nil {
 			s.metrics.recordCall(method, status.Code(err), 0)
 		}
