@@ -38,6 +38,13 @@ func getMetricValues(t *testing.T, exposition, name string) (values []float64) {
 
 func (f *fixture) testMetrics(t *testing.T) {
 	waitUntilAccepted(t, f.createCredential(t, "expiring", "expiring", config.RoleRead, true))
+	// The metrics of witnesses exist only after a report.
+	admin := newHTTPClient(t, f.admin)
+	for _, invalid := range []string{`{}`, `{"witnesses": [{"name": "a"}, {"name": "a"}]}`, `{"witnesses": [{"name": "a"}], "checkpoint": "unsigned"}`} {
+		admin.requireResponse("/v1/cosigning:report", invalid, http.StatusBadRequest, nil)
+	}
+	admin.requireResponse("/v1/cosigning:report", `{"witnesses": [{"name": "auditor"}]}`, http.StatusOK, nil)
+	defer admin.requireResponse("/v1/cosigning:detach", `{}`, http.StatusOK, nil)
 	var exposition string
 	waitUntil(t, func() bool {
 		exposition = f.scrapeMetrics(t)
