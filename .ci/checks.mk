@@ -10,7 +10,7 @@ golangci_lint_version := v2.15.0
 # take ten times as long under it. Of those, only the tests that start goroutines run.
 race_packages := ./client/... ./evidence/... \
 	./internal/{base/eventloop,network/transport,replication/storage,server/config}/... \
-	./internal/{operations/{devcluster,provision},testing/{chaos,workload}}/... \
+	./internal/{operations/{cosigning,devcluster,provision},testing/{chaos,workload}}/... \
 	$$(go list ./internal/server/gateway/... | grep -v '/admission$$')
 
 # The packages whose tests start clusters of real processes.

@@ -16,5 +16,6 @@ A customer could detect a rewritten log only with an export of the whole bank an
 - A credential with only the new role could make no call. Neither could one with only `backup`, `audit`, `monitor` or `admin`: the gateway refused to open
   `StreamReads` for them, and the Go client sends unary calls only to a gateway whose stream is open. Every test of a command had used a credential with all roles.
   The role is now checked at the first message, still before it is decoded.
+- A round first waited for every witness unless it had a quorum, so one silent witness delayed the report of the others' refusals by 10 s. It now also ends once a quorum is impossible.
 - litewitness answers 403 for an unknown log, where the specification says 404. Both mean that a key must be registered.
 - A receipt's inclusion proof does not yield an arbitrary earlier root, so checking it against a kept checkpoint needs a second file, the consistency proof.

@@ -156,6 +156,9 @@ func (g *group) isSatisfied(witnessNames []string) bool {
 	return count >= g.threshold
 }
 
+// IsQuorum reports whether cosignatures of the named witnesses would make a quorum.
+func (p *Policy) IsQuorum(witnessNames []string) bool { return p.quorum.isSatisfied(witnessNames) }
+
 // Cosignature is a witness's statement that, at Time, a tree was the largest that it had seen, and extended all others.
 type Cosignature struct {
 	Witness string    `json:"witness"`
@@ -183,7 +186,7 @@ func (p *Policy) CheckQuorum(signedCheckpoint []byte) (cosignatures []Cosignatur
 		signTime, _ := formatsnote.CoSigV1Timestamp(signature) // A valid cosignature has one.
 		cosignatures, names = append(cosignatures, Cosignature{listed.Name, signTime.UTC()}), append(names, listed.Name)
 	}
-	if !p.quorum.isSatisfied(names) {
+	if !p.IsQuorum(names) {
 		return cosignatures, fmt.Errorf("the checkpoint has valid cosignatures of the witnesses %q, which do not make quorum %q", names, p.quorum.name)
 	}
 	return cosignatures, nil

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -126,8 +127,12 @@ func (s *Submitter) collectCosignatures(ctx context.Context, current *release) [
 	for len(s.finished) > 0 {
 		s.recordSubmission(<-s.finished)
 	}
+	// possibleNames has the witnesses that have not failed. It includes the skipped ones, so that a round waits for
+	// its slow witnesses, and the next round can start them all together.
+	var signedNames, possibleNames []string
 	pendingCount := 0
 	for _, peer := range s.peers {
+		possibleNames = append(possibleNames, peer.Name)
 		if oldSize := peer.status.TreeSize; !peer.isBusy {
 			peer.isBusy, pendingCount = true, pendingCount+1
 			go func() {
@@ -136,23 +141,27 @@ func (s *Submitter) collectCosignatures(ctx context.Context, current *release) [
 			}()
 		}
 	}
-	cosigned, graceTimer := current.signed[:len(current.signed):len(current.signed)], time.After(s.Interval/2)
-	var quorumTimer <-chan time.Time // It is nil until there is a quorum.
+	cosigned, graceTimer := slices.Clone(current.signed), time.After(s.Interval/2)
+	var endTimer <-chan time.Time // It is nil until the quorum is reached or impossible.
 	for pendingCount > 0 {
 		select {
-		case <-quorumTimer:
-			return cosigned
+		case <-endTimer:
+			pendingCount = 0
 		case finished := <-s.finished:
 			if s.recordSubmission(finished); finished.release != current {
 				continue
 			}
-			cosigned, pendingCount = append(cosigned, finished.signatureLine...), pendingCount-1
-			if _, err := s.Policy.CheckQuorum(cosigned); err == nil {
-				quorumTimer = graceTimer
+			if pendingCount--; finished.err == nil {
+				cosigned, signedNames = append(cosigned, finished.signatureLine...), append(signedNames, finished.peer.Name)
+			} else {
+				possibleNames = slices.DeleteFunc(possibleNames, func(name string) bool { return name == finished.peer.Name })
+			}
+			if s.Policy.IsQuorum(signedNames) || !s.Policy.IsQuorum(possibleNames) {
+				endTimer = graceTimer
 			}
 		}
 	}
-	if quorumTimer == nil {
+	if !s.Policy.IsQuorum(signedNames) {
 		return nil
 	}
 	return cosigned
