@@ -17,6 +17,7 @@ const (
 	CheckAtMostOnce  = "at_most_once"
 	CheckOutcomes    = "outcomes"
 	CheckRefusals    = "refusals"
+	CheckHolds       = "holds"
 	CheckOpenings    = "openings"
 	CheckSnapshots   = "snapshots"
 	CheckStatements  = "statements"
@@ -72,6 +73,7 @@ func Check(history *History) Report {
 	for _, message := range history.Malformed {
 		c.addViolation(CheckResponses, "%s", message)
 	}
+	c.listTargets()
 	c.replayLog()
 	c.checkSignatures()
 	c.collectOutcomes()
@@ -80,6 +82,8 @@ func Check(history *History) Report {
 	c.checkDates()
 	c.checkKeyCalls()
 	c.checkRefusals()
+	c.checkLinks()
+	c.countOperations()
 	c.checkOpenings()
 	c.checkSnapshots()
 	c.checkStatements()

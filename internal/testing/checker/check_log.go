@@ -16,12 +16,15 @@ type ledgerModel struct {
 	accounts []accountModel
 	// leavesByID holds the indexes of the log in transfer ID order.
 	leavesByID []uint32
+	// records holds, by transfer ID, the holds and the records that calls name.
+	records map[uint64]*recordModel
 }
 
 type accountModel struct {
 	// opening is nil if the account never existed.
 	opening *Leaf
 	entries []entryModel
+	terms   []termsModel
 }
 
 type entryModel struct {
@@ -54,26 +57,12 @@ func (a *accountModel) getEntry(index int) *kaldenv1.Entry {
 	}
 }
 
-// change is the net effect of a transfer on one account. The traffic's net amounts fit in 64 bits.
-type change struct {
-	account uint32
-	amount  int64
-	// currencyMask has one bit for each currency that a posting uses the account with.
-	currencyMask uint8
-}
-
-func (h *History) netPostings(body Body) (changes []change) {
+func (h *History) listPostings(body Body) []Posting {
+	postings := make([]Posting, 0, body.PostingCount)
 	for posting := range h.Postings.IterateRange(body.FirstPosting, uint32(body.PostingCount)) {
-		for _, side := range [2]change{{account: posting.Debit, amount: -posting.Amount}, {account: posting.Credit, amount: posting.Amount}} {
-			index := slices.IndexFunc(changes, func(other change) bool { return other.account == side.account })
-			if index < 0 {
-				index, changes = len(changes), append(changes, change{account: side.account})
-			}
-			changes[index].amount += side.amount
-			changes[index].currencyMask |= 1 << posting.Currency
-		}
+		postings = append(postings, *posting)
 	}
-	return changes
+	return postings
 }
 
 func (h *History) isValid(body Body) bool {
@@ -82,19 +71,7 @@ func (h *History) isValid(body Body) bool {
 			return false
 		}
 	}
-	return body.PostingCount > 0
-}
-
-func (c change) hasCurrencyMismatch(settings Account) bool {
-	return c.currencyMask != 1<<settings.Currency
-}
-
-func (c change) causesOverflow(balance int64) bool {
-	return c.amount > 0 && balance > math.MaxInt64-c.amount || c.amount < 0 && balance < math.MinInt64-c.amount
-}
-
-func (c change) causesOverdraft(settings Account, balance int64) bool {
-	return !settings.AllowNegative && c.amount < 0 && balance < -c.amount
+	return body.PostingCount > 0 || body.OperationNumber != 0
 }
 
 // replayLog builds the model, and checks that each record was legal at its position.
@@ -106,10 +83,13 @@ func (c *checker) replayLog() {
 		if leaf.TransferID >= leaf.CommitTimestamp || index > 0 && c.Log[index-1].CommitTimestamp >= leaf.CommitTimestamp {
 			c.addViolation(CheckTimestamps, "record %d has commit_timestamp=%d, not above its transfer_id=%d and the preceding commit", index, leaf.CommitTimestamp, leaf.TransferID)
 		}
+		var committed plan
 		switch {
 		case leaf.Type == evidence.TypeKeyChange, leaf.Type == evidence.TypeStateSecret, leaf.Type == evidence.TypeStateRoot:
-		case leaf.Type == evidence.TypeTransfer && leaf.Subject < c.Keys.Length:
-			c.replayTransfer(leaf)
+		case leaf.Type == evidence.TypeExpiry:
+			committed = c.replayExpiry(leaf)
+		case leaf.Type != evidence.TypeOpening && leaf.Subject < c.Keys.Length:
+			committed = c.replayRequest(leaf)
 		case leaf.Type != evidence.TypeOpening || leaf.Subject >= c.Accounts.Length:
 			c.addViolation(CheckEvidence, "record %d of type=%s matches no request", index, leaf.Type)
 		case c.ledger.accounts[leaf.Subject].opening != nil:
@@ -117,32 +97,31 @@ func (c *checker) replayLog() {
 		default:
 			c.ledger.accounts[leaf.Subject].opening = leaf
 		}
+		for _, change := range committed.changes {
+			c.replayChange(leaf, change)
+		}
+		c.replayLinks(leaf, &committed)
 	}
 	slices.SortFunc(c.ledger.leavesByID, func(left, right uint32) int { return cmp.Compare(c.Log[left].TransferID, c.Log[right].TransferID) })
 }
 
-func (c *checker) replayTransfer(leaf *Leaf) {
+// replayRequest returns the plan of the body that leaf has committed.
+func (c *checker) replayRequest(leaf *Leaf) (p plan) {
 	key, bodies := &c.keys[leaf.Subject], c.Keys.GetRow(leaf.Subject).Bodies
 	bodyIndex := slices.IndexFunc(bodies[:], func(body Body) bool {
-		record := c.buildRecord(leaf.Subject, body)
-		return c.isValid(body) && computeFingerprint(&record) == leaf.Fingerprint
+		p = c.planBody(leaf.Subject, body, math.MaxUint64)
+		return c.isValid(body) && p.reason == 0 && computeFingerprint(&p.record) == leaf.Fingerprint
 	})
 	if bodyIndex < 0 {
-		c.addViolation(CheckEvidence, "the record of transfer_id=%d differs from every valid body of key %d", leaf.TransferID, leaf.Subject)
-		return
+		c.addViolation(CheckEvidence, "the record of transfer_id=%d differs from what every valid body of key %d writes at its position: operation=%+v",
+			leaf.TransferID, leaf.Subject, c.getOperation(bodies[0]))
+		return plan{}
 	}
 	if key.leaf != nil {
 		c.addViolation(CheckAtMostOnce, "key %d committed as transfer_id=%d and as transfer_id=%d", leaf.Subject, key.leaf.TransferID, leaf.TransferID)
 	}
 	key.leaf, key.excludedBodies[1-bodyIndex] = leaf, true
-	for _, change := range c.netPostings(bodies[bodyIndex]) {
-		account := &c.ledger.accounts[change.account]
-		balance := account.getBalance(len(account.entries))
-		if account.opening == nil || change.hasCurrencyMismatch(account.opening.Settings) || change.causesOverflow(balance) || change.causesOverdraft(account.opening.Settings, balance) {
-			c.addViolation(CheckSerialOrder, "transfer_id=%d must be refused: change=%+v, balance=%d, opening=%+v", leaf.TransferID, change, balance, account.opening)
-		}
-		account.entries = append(account.entries, entryModel{leaf: leaf, balance: balance + change.amount})
-	}
+	return p
 }
 
 // findLeaf returns nil if the log has no record with transferID.

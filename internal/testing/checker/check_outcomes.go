@@ -183,33 +183,12 @@ func (c *checker) checkRefusals() {
 		minimum, maximum := c.order.getLowerBound(key.origin.Start), c.order.getUpperBound(key.final.End)
 		isJustified := false
 		for bodyIndex, body := range c.Keys.GetRow(uint32(index)).Bodies {
-			isJustified = isJustified || !key.excludedBodies[bodyIndex] && slices.ContainsFunc(c.netPostings(body), func(change change) bool {
-				return change.account == key.final.Account && c.ledger.accounts[change.account].justifiesRefusal(key.final.Reason, change, minimum, maximum)
-			})
+			isJustified = isJustified || !key.excludedBodies[bodyIndex] && c.isValid(body) && c.justifiesRefusal(uint32(index), body, key.final.Result, minimum, maximum)
 		}
 		if !isJustified {
 			c.addViolation(CheckRefusals, "the reason of %+v held at no timestamp from %d to %d", *key.final, minimum, maximum)
 		}
 	}
-}
-
-func (a *accountModel) justifiesRefusal(reason kaldenv1.Reason, change change, minimum, maximum uint64) bool {
-	switch {
-	case reason == kaldenv1.Reason_ACCOUNT_NOT_FOUND:
-		return !a.existsAt(minimum)
-	case !a.existsAt(maximum):
-		return false
-	case reason == kaldenv1.Reason_CURRENCY_MISMATCH:
-		return change.hasCurrencyMismatch(a.opening.Settings)
-	}
-	for count, maxCount := a.countEntries(minimum), a.countEntries(maximum); count <= maxCount; count++ {
-		balance := a.getBalance(count)
-		if reason == kaldenv1.Reason_INSUFFICIENT_FUNDS && change.causesOverdraft(a.opening.Settings, balance) ||
-			reason == kaldenv1.Reason_BALANCE_OVERFLOW && change.causesOverflow(balance) {
-			return true
-		}
-	}
-	return false
 }
 
 func (c *checker) checkOpenings() {

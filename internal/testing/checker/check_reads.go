@@ -42,6 +42,8 @@ func (c *checker) checkBalances(call *SnapshotCall) {
 		account := &c.ledger.accounts[balance.Account]
 		if !account.existsAt(call.Timestamp) || call.HasSettings && call.Settings != account.opening.Settings {
 			c.addViolation(CheckSnapshots, "read %+v of account %d disagrees with the opening %+v", *call, balance.Account, account.opening)
+		} else if expected := account.getTerms(call.Timestamp).Terms; call.HasSettings && call.Terms != expected {
+			c.addViolation(CheckSnapshots, "read %+v of account %d differs from the terms %+v", *call, balance.Account, expected)
 		} else if expected := account.getBalance(account.countEntries(call.Timestamp)); balance.Balance != expected {
 			c.addViolation(CheckSnapshots, "read %+v of account %d has balance=%d, expected %d", *call, balance.Account, balance.Balance, expected)
 		}

@@ -22,7 +22,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 )
 
-const historyVersion = 2
+const historyVersion = 3
 
 // History is every call of a run, including those of the final read-out. Accounts and request keys
 // are indexes from which their names follow. The large tables hold no pointers.
@@ -39,10 +39,11 @@ type History struct {
 	// Excused exempts the calls that overlap it from Progress.
 	Excused Span
 
-	Accounts Table[Account]
-	Keys     Table[Key]
-	Postings Table[Posting]
-	Balances Table[Balance]
+	Accounts   Table[Account]
+	Keys       Table[Key]
+	Postings   Table[Posting]
+	Balances   Table[Balance]
+	Operations Table[Operation]
 
 	KeyCalls        Table[KeyCall]
 	OpeningCalls    Table[OpeningCall]
@@ -51,6 +52,7 @@ type History struct {
 	Audits          []Audit
 	EvidenceCalls   Table[EvidenceCall]
 	CheckpointCalls Table[CheckpointCall]
+	LinkCalls       Table[LinkCall]
 
 	// Log is the sealed log, read after every request key had a final outcome.
 	Log []Leaf
@@ -75,14 +77,22 @@ type Account struct {
 	AllowNegative bool
 }
 
-// Key holds the bodies that were posted with one request key. An unused body has no postings.
+// Terms holds what GetAccount shows of an account besides its settings and its balance.
+type Terms struct {
+	Held, OverdraftLimit int64
+	Status               kaldenv1.Account_Status
+}
+
+// Key holds the bodies that were posted with one request key. An unused body is zero.
 type Key struct{ Bodies [2]Body }
 
-// Body is a transfer request. Style selects its value date and reference.
+// Body is a request with a request key. Style selects its value date and reference.
 type Body struct {
-	FirstPosting uint32
-	PostingCount uint8
-	Style        uint8
+	// OperationNumber counts the rows of History.Operations from 1. It is zero for a plain transfer.
+	OperationNumber uint32
+	FirstPosting    uint32
+	PostingCount    uint8
+	Style           uint8
 }
 
 // Posting moves Amount between two accounts.
@@ -141,7 +151,8 @@ type SnapshotCall struct {
 	Call
 	RequestedTimestamp, Timestamp uint64
 	FirstBalance, BalanceCount    uint32
-	// Settings is the response of GetAccount, if HasSettings.
+	// Terms and Settings are the response of GetAccount, if HasSettings.
+	Terms       Terms
 	Settings    Account
 	HasSettings bool
 }
@@ -185,9 +196,11 @@ type CheckpointCall struct {
 type Leaf struct {
 	Hash                        tlog.Hash
 	TransferID, CommitTimestamp uint64
-	// Fingerprint covers the fields of a transfer.
+	// Fingerprint covers the type, the caller, the request digest and the body.
 	Fingerprint uint64
-	// Subject is the key of a transfer or the account of an opening, or unknownIndex.
+	// ExpiredID is the hold of an expiry.
+	ExpiredID uint64
+	// Subject is the request key, or the account of an opening, or unknownIndex.
 	Subject  uint32
 	Settings Account
 	Type     evidence.RecordType

@@ -73,25 +73,30 @@ func (h *History) formatRequestKey(key uint32) string {
 }
 
 func (h *History) buildRequest(key uint32, body Body) *kaldenv1.TransferRequest {
-	request := &kaldenv1.TransferRequest{
+	return &kaldenv1.TransferRequest{
 		RequestKey: h.formatRequestKey(key),
+		Postings:   formatPostings(h.listPostings(body)),
 		ValueDate:  styles[body.Style].valueDate,
 		Reference:  strconv.Itoa(int(key)) + " " + styles[body.Style].suffix,
 	}
-	for posting := range h.Postings.IterateRange(body.FirstPosting, uint32(body.PostingCount)) {
-		request.Postings = append(request.Postings, &kaldenv1.Posting{
+}
+
+func formatPostings(postings []Posting) (formatted []*kaldenv1.Posting) {
+	for _, posting := range postings {
+		formatted = append(formatted, &kaldenv1.Posting{
 			DebitAccountId: formatAccountID(posting.Debit), CreditAccountId: formatAccountID(posting.Credit),
 			Amount: posting.Amount, Currency: currencies[posting.Currency],
 		})
 	}
-	return request
+	return formatted
 }
 
-// buildRecord returns the record that body must produce, without its transfer ID and key ID.
+// buildRecord returns the record that body must produce as a plain transfer, without its transfer ID and key ID.
 func (h *History) buildRecord(key uint32, body Body) evidence.Record {
 	request, caller := h.buildRequest(key, body), h.Callers[h.getCallerIndex(key)]
 	return evidence.Record{
 		Header:   evidence.Header{Caller: caller, RequestDigest: evidence.ComputeRequestDigest(caller, request.RequestKey)},
+		Type:     evidence.TypeTransfer,
 		Transfer: convertTransfer(request.Postings, request.ValueDate, request.Reference),
 	}
 }
@@ -106,10 +111,11 @@ func convertTransfer(postings []*kaldenv1.Posting, valueDate, reference string) 
 	return transfer
 }
 
-// computeFingerprint hashes the fields of a transfer record that its caller determines.
+// computeFingerprint hashes the fields of a record that its request and the ledger's state determine.
 func computeFingerprint(record *evidence.Record) uint64 {
-	hash := fnv.New64a()
-	_, _ = hash.Write(evidence.AppendTransfer(make([]byte, 0, 256), &evidence.Header{RequestDigest: record.RequestDigest, Caller: record.Caller}, &record.Transfer))
+	hash, unsigned := fnv.New64a(), *record
+	unsigned.Header = evidence.Header{RequestDigest: record.RequestDigest, Caller: record.Caller}
+	_, _ = hash.Write(evidence.AppendRecord(make([]byte, 0, 256), &unsigned))
 	return hash.Sum64()
 }
 

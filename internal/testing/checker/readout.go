@@ -111,11 +111,12 @@ func (t *Traffic) planFunding() (int, step) {
 func (t *Traffic) Finish(done func(*History, error)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.history.Progress.End = min(t.history.Progress.End, t.environment.Now())
+	t.history.Progress.End, t.isFinishing = min(t.history.Progress.End, t.environment.Now()), true
 	t.runPhases([]phase{
 		{"wait for calls in flight", 1, t.planDrain},
 		{"settle request keys", stepConcurrency, t.planCancellations},
 		{"settle openings", stepConcurrency, t.planOpeningRetries},
+		{"wait for expiries", stepConcurrency, t.planLinks},
 		{"read the final checkpoint", 1, t.planFinalCheckpoint},
 		{"read the sealed log", pageConcurrency, t.planLog},
 		{"read balances", pageConcurrency, t.planBalances},
@@ -185,7 +186,7 @@ func (t *Traffic) readLeaves(startIndex, endIndex int, done func(bool)) {
 			return
 		}
 		for _, record := range records {
-			leaf, err := convertLeaf(record.Leaf)
+			leaf, err := t.convertLeaf(record.Leaf)
 			if err != nil || record.Index != uint64(startIndex) {
 				t.addMalformed("record %d of the log has index=%d and error=%v", startIndex, record.Index, err)
 			}

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -79,7 +80,7 @@ func (r *recorder) callKey(method Method, key uint32, bodyIndex uint8, done func
 	var request proto.Message
 	switch method {
 	case MethodPost:
-		request = r.history.buildRequest(key, r.history.Keys.GetRow(key).Bodies[bodyIndex])
+		request = r.history.buildOperationRequest(key, r.history.Keys.GetRow(key).Bodies[bodyIndex])
 	case MethodLookup:
 		request = &kaldenv1.GetRequestRequest{RequestKey: requestKey}
 	case MethodCancel:
@@ -107,7 +108,7 @@ func (r *recorder) callKey(method Method, key uint32, bodyIndex uint8, done func
 func findWrongField(response *kaldenv1.TransferResult, identity, requestKey string, hasHiddenRetries bool) string {
 	result, expectedTime := Result{Outcome: response.Outcome}, ""
 	if response.Outcome == kaldenv1.Outcome_COMMITTED {
-		expectedTime = time.Unix(0, int64(response.CommitTimestamp)).UTC().Format("2006-01-02T15:04:05.000000000Z")
+		expectedTime = formatTimestamp(response.CommitTimestamp)
 	}
 	switch {
 	case response.RequestKey != requestKey:
@@ -137,13 +138,14 @@ func (r *recorder) openAccount(callerIndex int, account uint32, settings Account
 func (r *recorder) readAccount(account uint32, timestamp uint64, done func(SnapshotCall)) {
 	request := &kaldenv1.GetAccountRequest{Id: formatAccountID(account), Timestamp: timestamp}
 	sendRequest(r, 0, request, func(call Call, response *kaldenv1.Account) {
-		if response != nil && response.Id != request.Id {
-			r.addMalformed("the read of id=%q returned id=%q", request.Id, response.Id)
+		if response != nil && (response.Id != request.Id || response.Available != response.Balance-response.Held+response.OverdraftLimit) {
+			r.addMalformed("the read of id=%q returned {%v}", request.Id, response)
 		}
 		row := SnapshotCall{
 			Call: call, RequestedTimestamp: timestamp, Timestamp: response.GetTimestamp(), BalanceCount: 1,
 			FirstBalance: r.history.Balances.Append(Balance{Account: account, Balance: response.GetBalance()}),
 			Settings:     parseSettings(response.GetCurrency(), response.GetAllowNegative()), HasSettings: true,
+			Terms: Terms{Held: response.GetHeld(), OverdraftLimit: response.GetOverdraftLimit(), Status: response.GetStatus()},
 		}
 		r.history.SnapshotCalls.Append(row)
 		done(row)
@@ -209,7 +211,10 @@ func (r *recorder) readEvidence(transferID uint64, done func(Call)) {
 	sendRequest(r, 0, &kaldenv1.GetEvidenceRequest{TransferId: transferID}, func(call Call, response *kaldenv1.TransferEvidence) {
 		row := EvidenceCall{Call: call, TransferID: transferID}
 		if response != nil {
-			record := evidence.Record{Header: evidence.Header{Caller: response.Caller}, Transfer: convertTransfer(response.Postings, response.ValueDate, response.Reference)}
+			// The signed bytes supply only what the response does not decode.
+			record, _ := evidence.ParseRecord(response.Record)
+			decoded := convertTransfer(response.Postings, response.ValueDate, response.Reference)
+			record.Caller, record.Transfer.Postings, record.Transfer.ValueDate, record.Transfer.Reference = response.Caller, decoded.Postings, decoded.ValueDate, decoded.Reference
 			copy(record.RequestDigest[:], response.RequestDigest)
 			row.Fingerprint = computeFingerprint(&record)
 			row.LeafHashPrefix = hashSignedRecord(response.CommitTimestamp, evidence.JoinSigned(response.Signature, response.BatchProof, response.Record))
@@ -263,13 +268,21 @@ func (r *recorder) addCheckpoint(call Call, checkpoint evidence.Checkpoint, isCu
 	return row
 }
 
-func convertLeaf(data []byte) (Leaf, error) {
+func (t *Traffic) convertLeaf(data []byte) (Leaf, error) {
 	parsed, err := evidence.ParseLeaf(data)
 	leaf := Leaf{Hash: tlog.RecordHash(data), TransferID: parsed.TransferID, CommitTimestamp: parsed.CommitTimestamp, Type: parsed.Type}
 	if parsed.Type == evidence.TypeOpening {
 		leaf.Subject, leaf.Settings = parseAccountID(parsed.Opening.AccountID), parseSettings(parsed.Opening.Currency, parsed.Opening.AllowNegative)
 	} else {
 		leaf.Subject, leaf.Fingerprint = parseReference(parsed.Transfer.Reference), computeFingerprint(&parsed.Record)
+	}
+	if key, isOperation := t.operationKeys[parsed.RequestDigest]; isOperation {
+		leaf.Subject = key
+	} else if err == nil && parsed.Type == evidence.TypeExpiry {
+		leaf.ExpiredID = parsed.Release.HoldID
+	}
+	if err == nil && parsed.Type != evidence.TypeKeyChange && parsed.Salt == [evidence.SaltSize]byte{} {
+		err = errors.New("the record has no salt")
 	}
 	return leaf, err
 }

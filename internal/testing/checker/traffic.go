@@ -8,6 +8,7 @@ import (
 	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
 )
 
 // Options configures a Traffic.
@@ -21,6 +22,9 @@ type Options struct {
 	RootKey ed25519.PublicKey
 	// ContentionRate is the fraction of transfers between nearly empty or nearly overflowing accounts.
 	ContentionRate float64
+	// OperationRate is the fraction of transfers beside which a hold, an account update or another operation starts.
+	// Their follow-ups make about three times as many. Callers need the roles for all of them.
+	OperationRate float64
 	// OldKeyRate is the fraction of transfers beside which any earlier key is retried, looked up or cancelled. Default: 0.01.
 	OldKeyRate float64
 	// HasHiddenRetries means that Environment.Send can repeat a request, so that a call can be told
@@ -39,7 +43,10 @@ const (
 	firstOverflow  = 4 // Two accounts that allow any balance and exchange huge amounts.
 	firstContended = 6
 	contendedCount = 4
-	firstOrdinary  = firstContended + contendedCount
+	// Operations use the card accounts, which are nearly empty too.
+	firstCard     = firstContended + contendedCount
+	cardCount     = 3
+	firstOrdinary = firstCard + cardCount
 )
 
 const (
@@ -63,11 +70,16 @@ type Traffic struct {
 	commitCount                int
 	// newestTimestamp is the highest timestamp that an acknowledgement held.
 	newestTimestamp uint64
+	// operationKeys holds, by request digest, the keys whose first body is an Operation. operationIDs holds their transfer IDs.
+	operationKeys map[[evidence.DigestSize]byte]uint32
+	operationIDs  []uint64
+	// isFinishing ends the follow-ups of operations.
+	isFinishing bool
 }
 
 // NewTraffic returns a Traffic that has made no call yet.
 func NewTraffic(environment Environment, options Options) *Traffic {
-	t := &Traffic{options: options, random: rand.New(rand.NewPCG(options.Seed, 1))}
+	t := &Traffic{options: options, random: rand.New(rand.NewPCG(options.Seed, 1)), operationKeys: map[[evidence.DigestSize]byte]uint32{}}
 	t.environment = environment
 	t.history = &History{
 		Version: historyVersion, Callers: options.Callers, RootKey: options.RootKey,
@@ -111,7 +123,12 @@ func (t *Traffic) drawDelay(maximum time.Duration) time.Duration {
 func (t *Traffic) StartTransfer() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	key := t.addKey(t.drawPostings())
+	if t.startKey(t.addKey(t.drawPostings())); t.drawChance(t.options.OperationRate) {
+		t.startOperation()
+	}
+}
+
+func (t *Traffic) startKey(key uint32) {
 	t.postTransfer(key, 0, 1)
 	// Concurrent calls on one key are as frequent as contention on accounts.
 	for t.drawChance(min(0.02+t.options.ContentionRate/2, 0.5)) {
@@ -135,10 +152,15 @@ func (t *Traffic) addBody(postings []Posting, style uint8) Body {
 	return body
 }
 
-// addSecondBody gives key a body that differs from its first in one amount, or only in its style.
+// addSecondBody gives key a body that differs from its first in one amount, or only in its style. That of an
+// operation is a plain transfer.
 func (t *Traffic) addSecondBody(key uint32) {
 	bodies := &t.history.Keys.GetRow(key).Bodies
 	if bodies[1].PostingCount > 0 {
+		return
+	}
+	if bodies[0].OperationNumber != 0 {
+		bodies[1] = t.addBody([]Posting{t.drawCardPosting()}, bodies[0].Style)
 		return
 	}
 	bodies[1] = bodies[0]
@@ -146,10 +168,7 @@ func (t *Traffic) addSecondBody(key uint32) {
 		bodies[1].Style = (bodies[0].Style + 1) % uint8(len(styles))
 		return
 	}
-	var postings []Posting
-	for posting := range t.history.Postings.IterateRange(bodies[0].FirstPosting, uint32(bodies[0].PostingCount)) {
-		postings = append(postings, *posting)
-	}
+	postings := t.history.listPostings(bodies[0])
 	postings[0].Amount++
 	bodies[1] = t.addBody(postings, bodies[0].Style)
 }
@@ -193,6 +212,9 @@ func (t *Traffic) observeResult(call KeyCall) {
 	t.isSettled[call.Key] = true
 	if call.Outcome != kaldenv1.Outcome_COMMITTED {
 		return
+	}
+	if body := t.history.Keys.GetRow(call.Key).Bodies[0]; body.OperationNumber != 0 && !t.isFinishing {
+		t.observeOperation(call.TransferID, t.history.getOperation(body))
 	}
 	t.newestTimestamp = max(t.newestTimestamp, call.CommitTimestamp)
 	if t.commitCount < recentCount {

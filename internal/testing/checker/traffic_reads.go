@@ -33,7 +33,12 @@ func (t *Traffic) StartRead() {
 
 // readOwnWrite reads the effects of a transfer that has just been acknowledged.
 func (t *Traffic) readOwnWrite(call KeyCall) {
-	posting := *t.history.Postings.GetRow(t.history.Keys.GetRow(call.Key).Bodies[call.BodyIndex].FirstPosting)
+	body := t.history.Keys.GetRow(call.Key).Bodies[call.BodyIndex]
+	if body.OperationNumber != 0 {
+		t.readAccount(firstCard+t.random.Uint32N(cardCount), 0, ignoreCall)
+		return
+	}
+	posting := *t.history.Postings.GetRow(body.FirstPosting)
 	switch t.random.IntN(4) {
 	case 0:
 		t.readEvidence(call.TransferID, ignoreCall)
@@ -67,6 +72,8 @@ func (t *Traffic) drawTimestamp() uint64 {
 
 func (t *Traffic) drawReadAccount() uint32 {
 	switch {
+	case t.drawChance(t.options.OperationRate):
+		return firstCard + t.random.Uint32N(cardCount)
 	case t.drawChance(0.02 + t.options.ContentionRate):
 		return t.random.Uint32N(firstOrdinary)
 	case t.drawChance(0.02):

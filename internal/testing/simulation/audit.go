@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
@@ -43,7 +44,7 @@ func (r *run) runAudit(task *eventloop.Task, g *Gateway) {
 		})
 	}) && scanPages(r, task, g, timestamp, g.Transactions.ScanAccounts, func(account txn.Account) {
 		accounts = append(accounts, &kaldenv1.AuditAccount{
-			Id: account.ID, Currency: account.Guard, AllowNegative: account.Minimum < 0,
+			Id: account.ID, Currency: account.Guard, AllowNegative: account.Minimum == math.MinInt64,
 			OpenTimestamp: account.OpenTimestamp, Balance: account.Balance, EntryCount: account.EntryCount,
 		})
 	})

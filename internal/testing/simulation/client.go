@@ -88,7 +88,21 @@ func runCall[R proto.Message](target *Gateway, call ledger.Call[R], deadline tim
 func startCall(target *Gateway, caller string, message proto.Message, deadline time.Duration, done responseCallback) {
 	switch request := message.(type) {
 	case *kaldenv1.TransferRequest:
-		runCall(target, ledger.NewTransferCall(caller, request), deadline, done)
+		runCall(target, ledger.NewPrivilegedTransferCall(caller, request), deadline, done)
+	case *kaldenv1.CreateHoldRequest:
+		runCall(target, ledger.NewCreateHoldCall(caller, request), deadline, done)
+	case *kaldenv1.CaptureHoldRequest:
+		runCall(target, ledger.NewCaptureHoldCall(caller, request), deadline, done)
+	case *kaldenv1.VoidHoldRequest:
+		runCall(target, ledger.NewVoidHoldCall(caller, request), deadline, done)
+	case *kaldenv1.ReverseTransferRequest:
+		runCall(target, ledger.NewReverseTransferCall(caller, request), deadline, done)
+	case *kaldenv1.UpdateAccountRequest:
+		runCall(target, ledger.NewUpdateAccountCall(caller, request), deadline, done)
+	case *kaldenv1.GetHoldRequest:
+		runCall(target, ledger.NewGetHoldCall(request), deadline, done)
+	case *kaldenv1.GetTransferRequest:
+		runCall(target, ledger.NewGetTransferCall(request), deadline, done)
 	case *kaldenv1.OpenAccountRequest:
 		runCall(target, ledger.NewOpenAccountCall(caller, request), deadline, done)
 	case *kaldenv1.GetAccountRequest:

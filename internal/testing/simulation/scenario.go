@@ -17,8 +17,8 @@ type Scenario struct {
 
 	AccountCount   int
 	ContentionRate float64
-	// OldKeyRate is that of checker.Options.
-	OldKeyRate float64
+	// OldKeyRate and OperationRate are those of checker.Options.
+	OldKeyRate, OperationRate float64
 	// BurstSize is the largest number of calls that start together.
 	BurstSize int
 	// ShortTimeoutRate is the fraction of calls whose deadline is below one second.
@@ -71,6 +71,7 @@ func drawScenario(random *rand.Rand) Scenario {
 	drawArchive(random, &scenario)
 	scenario.Cluster.MaxTailRate = faults.DrawElement(random, 0, 0, 0, 20)
 	scenario.Cluster.TailShrinkAfter = 5 * time.Second
+	scenario.OperationRate = faults.DrawElement(random, 0, 0.05, 0.2, 0.3)
 	return scenario
 }
 
