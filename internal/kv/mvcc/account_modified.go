@@ -18,7 +18,7 @@ type modifiedLocks struct {
 	// holdSum and releaseSum are the magnitudes of the changes of the held amount. gainSum is the part
 	// of releaseSum that becomes available, and forcedSum the part of debitSum that is forced.
 	holdSum, releaseSum, gainSum, forcedSum uint64
-	importCount, updateCount                int32
+	importCount, chainedCount, updateCount  int32
 	// barrierCount counts the reservations of updates.
 	barrierCount int32
 }
@@ -64,6 +64,9 @@ func (a *account) changeModifiedLocks(held *lock, sign int32) {
 	if m.OriginalTime != 0 {
 		sums.importCount += sign
 	}
+	if m.OriginalTime != 0 && m.IsChained {
+		sums.chainedCount += sign
+	}
 	if m.IsUpdate() {
 		sums.updateCount += sign
 	}
@@ -103,7 +106,7 @@ func (a *account) checkTerms(amount int64, m *Modifiers) Status {
 		return StatusOutOfOrder
 	case sums.barrierCount > 0:
 		return StatusContended
-	case m.OriginalTime != 0 && sums.importCount < lockCount, m.OriginalTime == 0 && sums.importCount > 0:
+	case m.OriginalTime != 0 && lockCount > 0 && (!m.IsChained || sums.chainedCount < lockCount), m.OriginalTime == 0 && sums.importCount > 0:
 		return StatusRejected // Either could commit first.
 	case m.HeldChange > 0 && uint64(m.HeldChange) > uint64(math.MaxInt64-a.held)-sums.holdSum:
 		return StatusRejected

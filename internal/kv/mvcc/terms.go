@@ -120,7 +120,9 @@ type Modifiers struct {
 	Status                  AccountStatus
 	SetsMinimum, SetsStatus bool
 	IsForced, IsCheck       bool
-	// IgnoresOrder admits an OriginalTime below a committed one, which concurrent imports can have left in a log.
+	// IsChained lets an import share the account with other chained ones, whose sender orders their commits.
+	IsChained bool
+	// IgnoresOrder admits an OriginalTime below a committed one, which two concurrent chains can have left in a log.
 	IgnoresOrder bool
 }
 
@@ -132,8 +134,8 @@ func (m *Modifiers) IsFrozenBy(status AccountStatus, amount int64) bool {
 	return status == AccountFrozen && (amount != 0 || m.HeldChange >= 0) || status == AccountDebitsFrozen && amount < m.HeldChange && !m.IsForced
 }
 
-func (m *Modifiers) listFlags() [5]*bool {
-	return [...]*bool{&m.SetsMinimum, &m.SetsStatus, &m.IsForced, &m.IsCheck, &m.IgnoresOrder}
+func (m *Modifiers) listFlags() [6]*bool {
+	return [...]*bool{&m.SetsMinimum, &m.SetsStatus, &m.IsForced, &m.IsCheck, &m.IgnoresOrder, &m.IsChained}
 }
 
 func (m *Modifiers) appendTo(buffer []byte) []byte {

@@ -113,6 +113,7 @@ func Run(ctx context.Context, cluster *client.Client, local *devcluster.Cluster,
 	traffic := checker.NewTraffic(connection, checker.Options{
 		Seed: options.Seed, AccountCount: options.AccountCount, Callers: []string{options.Identity}, RootKey: options.RootKey,
 		ContentionRate: min(contendedRate/options.Rate, maxContendedShare), HasHiddenRetries: true, SampleSize: sampleSize,
+		OperationRate: min(contendedRate/options.Rate, maxContendedShare) / 2,
 	})
 	if err := waitForCallback(ctx, traffic.Prepare); err != nil {
 		return nil, fmt.Errorf("prepare accounts: %w", err)

@@ -16,6 +16,7 @@ type Audit struct {
 type AuditedAccount struct {
 	Account                   uint32
 	Settings                  Account
+	Terms                     Terms
 	OpenTimestamp, EntryCount uint64
 	Balance                   int64
 	// Digest is the result of addEntry over the account's entries, newest first.
@@ -31,6 +32,7 @@ func (t *Traffic) RecordAudit(timestamp uint64, accounts []*kaldenv1.AuditAccoun
 		audited := AuditedAccount{
 			Account: parseAccountID(account.Id), Settings: parseSettings(account.Currency, account.AllowNegative),
 			OpenTimestamp: account.OpenTimestamp, EntryCount: account.EntryCount, Balance: account.Balance,
+			Terms: Terms{Held: account.Held, OverdraftLimit: account.OverdraftLimit, Status: account.Status},
 		}
 		for ; len(entries) > 0 && entries[0].AccountId == account.Id; entries = entries[1:] {
 			entry := entries[0]
@@ -71,6 +73,7 @@ func (a *accountModel) getAudited(account uint32, timestamp uint64) AuditedAccou
 	count := a.countEntries(timestamp)
 	audited := AuditedAccount{
 		Account: account, Settings: a.opening.Settings, OpenTimestamp: a.opening.CommitTimestamp, EntryCount: uint64(count), Balance: a.getBalance(count),
+		Terms: a.getTerms(timestamp).Terms,
 	}
 	for index := count - 1; index >= 0; index-- {
 		audited.Digest = addEntry(audited.Digest, a.getEntry(index))

@@ -188,11 +188,11 @@ func (c *checker) replayLinks(leaf *Leaf, p *plan) {
 }
 
 func (c *checker) replayExpiry(leaf *Leaf) (p plan) {
-	if c.planHoldChange(&p, Operation{Kind: KindVoid, TargetID: leaf.ExpiredID}, math.MaxUint64); p.reason == 0 {
-		p.record.Type, p.record.RequestDigest, p.version.State = evidence.TypeExpiry, evidence.ComputeExpiryDigest(leaf.ExpiredID), kaldenv1.Hold_EXPIRED
+	if c.planHoldChange(&p, Operation{Kind: KindVoid, TargetID: leaf.TargetID}, math.MaxUint64); p.reason == 0 {
+		p.record.Type, p.record.RequestDigest, p.version.State = evidence.TypeExpiry, evidence.ComputeExpiryDigest(leaf.TargetID), kaldenv1.Hold_EXPIRED
 	}
 	if p.reason != 0 || computeFingerprint(&p.record) != leaf.Fingerprint {
-		c.addViolation(CheckHolds, "the expiry with transfer_id=%d does not release the remainder of a pending hold_id=%d: reason=%s", leaf.TransferID, leaf.ExpiredID, p.reason)
+		c.addViolation(CheckHolds, "the expiry with transfer_id=%d does not release the remainder of a pending hold_id=%d: reason=%s", leaf.TransferID, leaf.TargetID, p.reason)
 		return plan{}
 	}
 	return p

@@ -198,8 +198,8 @@ type Leaf struct {
 	TransferID, CommitTimestamp uint64
 	// Fingerprint covers the type, the caller, the request digest and the body.
 	Fingerprint uint64
-	// ExpiredID is the hold of an expiry.
-	ExpiredID uint64
+	// TargetID is the hold of an expiry, or the transfer that a reversal reverses.
+	TargetID uint64
 	// Subject is the request key, or the account of an opening, or unknownIndex.
 	Subject  uint32
 	Settings Account

@@ -277,9 +277,9 @@ func (t *Traffic) convertLeaf(data []byte) (Leaf, error) {
 		leaf.Subject, leaf.Fingerprint = parseReference(parsed.Transfer.Reference), computeFingerprint(&parsed.Record)
 	}
 	if key, isOperation := t.operationKeys[parsed.RequestDigest]; isOperation {
-		leaf.Subject = key
+		leaf.Subject, leaf.TargetID = key, parsed.Transfer.Reverses
 	} else if err == nil && parsed.Type == evidence.TypeExpiry {
-		leaf.ExpiredID = parsed.Release.HoldID
+		leaf.TargetID = parsed.Release.HoldID
 	}
 	if err == nil && parsed.Type != evidence.TypeKeyChange && parsed.Salt == [evidence.SaltSize]byte{} {
 		err = errors.New("the record has no salt")

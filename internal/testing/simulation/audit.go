@@ -3,11 +3,11 @@ package simulation
 import (
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
@@ -43,10 +43,7 @@ func (r *run) runAudit(task *eventloop.Task, g *Gateway) {
 			CommitTimestamp: entry.CommitTimestamp, Amount: entry.Amount, Balance: entry.Balance,
 		})
 	}) && scanPages(r, task, g, timestamp, g.Transactions.ScanAccounts, func(account txn.Account) {
-		accounts = append(accounts, &kaldenv1.AuditAccount{
-			Id: account.ID, Currency: account.Guard, AllowNegative: account.Minimum == math.MinInt64,
-			OpenTimestamp: account.OpenTimestamp, Balance: account.Balance, EntryCount: account.EntryCount,
-		})
+		accounts = append(accounts, ledger.NewAuditAccount(&account))
 	})
 	if isComplete {
 		r.traffic.RecordAudit(timestamp, accounts, entries)

@@ -293,6 +293,9 @@ func (r *run) checkRestoredCluster(restored restoredCluster) error {
 	if err := restored.WaitUntilReady(stageTimeout); err != nil {
 		return err
 	}
+	if err := r.compareRestoredState(restored.run); err != nil {
+		return err
+	}
 	calls := []pendingCall{{callers[0], newFinalTransfer("restored", sourceAccountID, sinkAccountID, 1)}, {callers[0], &kaldenv1.GetCheckpointRequest{Wait: true}}}
 	for _, outcome := range b.outcomes {
 		calls = append(calls, pendingCall{outcome.caller, &kaldenv1.GetRequestRequest{RequestKey: outcome.RequestKey}})

@@ -55,6 +55,8 @@ type run struct {
 	monitor  statusMonitor
 
 	requestScans []requestScan
+	// finalState is that of the read-out, which a restore must reproduce.
+	finalState ledgerState
 	// isDegraded is set from the start of Scenario.Degradation on.
 	isReadingOut, isDegraded bool
 	// pendingCallCount counts the unfinished calls that have started since degradedCallTime.
@@ -173,7 +175,7 @@ func (r *run) runStages() (*checker.History, error) {
 	if history == nil {
 		return nil, err
 	}
-	return history, errors.Join(err, r.waitForRepair(), r.checkArchive(len(history.Log)), r.runMaintenance(), r.checkBackup())
+	return history, errors.Join(err, r.waitForRepair(), r.checkArchive(len(history.Log)), r.checkCells(history), r.runMaintenance(), r.checkBackup())
 }
 
 // checkHistory returns no history if the read-out fails.

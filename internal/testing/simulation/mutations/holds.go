@@ -1,0 +1,27 @@
+package main
+
+// These bugs each remove a rule of holds, account updates, reversals or imports.
+func init() {
+	const mvccDirectory, ledgerDirectory = "internal/kv/mvcc", "internal/domain/ledger"
+	mutations = append(mutations, []mutation{
+		{"hold_cell_ignores_version", mvccDirectory, "", "if !t.hasCellVersion(key, expectedVersion, absenceBound) {", "if _ = absenceBound; false {"},
+		{"hold_cell_read_ignores_archive", "internal/kv/txn", "", "if answer.err != nil || purgedID == 0 {", "if true {"},
+		{"hold_is_spendable", mvccDirectory, "", "unheld, minimum := a.balance-a.held, a.terms.GetMinimum(a.minimum)", "unheld, minimum := a.balance, a.terms.GetMinimum(a.minimum)"},
+		{"hold_is_captured_after_deadline", ledgerDirectory, "", "draftPending(hold), hold.id.DueTimestamp", "draftPending(hold), math.MaxUint64"},
+		{"hold_expiry_passes_pending_holds", ledgerDirectory, "", "max(shard.floor, min(end, sealedTimestamp))", "end + uint64(time.Hour)"},
+		{"hold_archive_drops_terms", mvccDirectory, "", "return append(slices.Clip(row[:len(row)-len(tail)]), terms...)", "return append(slices.Clip(row[:len(row)-len(tail)]), terms[:0]...)"},
+		{"hold_update_ignores_locks", mvccDirectory, "", "case m.IsUpdate() && lockCount > 0:", "case false:"},
+		{"hold_update_lock_admits_adds", mvccDirectory, "", "case sums.updateCount > 0:", "case false:"},
+		{"hold_imports_share_account", mvccDirectory, "", "m.OriginalTime != 0 && lockCount > 0 && (", "false && ("},
+		{"hold_forced_debit_ignores_locks", mvccDirectory, "", "case f.isForced && f.debitSum == f.forcedSum:", "case f.isForced:"},
+		{"hold_cell_ignores_purge", mvccDirectory, "", " && t.periods.PurgedBound <= absenceBound", ""},
+		{"hold_update_has_no_barrier", mvccDirectory, "", "case sums.barrierCount > 0:", "case false:"},
+	}...)
+	for name, pattern := range map[string]string{
+		"hold_forced_debit_ignores_locks": "^TestForcedDebitWaitsOnlyForUnforcedDebits$",
+		"hold_cell_ignores_purge":         "^TestArchivedCellIsNeverWrittenAgain$",
+		"hold_update_has_no_barrier":      "^TestUpdateDrainsTheAccount$",
+	} {
+		targetedTests[name] = targetedTest{mvccDirectory, pattern}
+	}
+}
