@@ -169,6 +169,14 @@ func FuzzOperations(f *testing.F) {
 		mvcc.AppendDropReservation(nil, accountKey, 10),
 		mvcc.AppendAwaitAdmission(nil, accountKey, 20, -100, 10, nil),
 		buildFormat1Prewrite(20, -101, 1),
+		mvcc.AppendPrewriteModified(nil, accountKey, newAttempt(20), 0, testGuard, 0, &mvcc.Modifiers{HeldChange: 50}),
+		mvcc.AppendPrewriteModified(nil, accountKey, newAttempt(10), -500, "", 10, &mvcc.Modifiers{IsForced: true}),
+		mvcc.AppendPrewriteModified(nil, accountKey, newAttempt(20), 0, "", 10, &mvcc.Modifiers{SetsMinimum: true, Minimum: -5}),
+		mvcc.AppendPrewriteCell(nil, cellKey, newAttempt(20), &mvcc.CellWrite{Value: []byte("value")}),
+		mvcc.AppendResolveLock(nil, cellKey, 20, 21),
+		mvcc.AppendReadCell(nil, cellKey),
+		mvcc.AppendReadVersions(nil, getEntryKey(9), 0, 5),
+		(&mvcc.Scan{Kind: mvcc.ScanCells, StartKey: cellKey, EndKey: evidenceKey, MaxTimestamp: 1}).AppendTo(nil),
 		mvcc.AppendCloseRange(nil, evidenceKey, 20),
 		mvcc.AppendJournalAppend(nil, journalKey, 1, 0, []byte("head"), [][]byte{{1}}),
 		mvcc.AppendReadRequest(nil, requestKey, true),
@@ -221,6 +229,8 @@ func FuzzResults(f *testing.F) {
 		_, _ = mvcc.DecodeHotAccounts(payload)
 		_, _, _ = mvcc.DecodeEntry(key, payload)
 		_, _, _ = mvcc.DecodeEntries(nil, payload)
+		_, _, _ = mvcc.DecodeVersions(nil, payload, &mvcc.Terms{})
+		_, _ = mvcc.DecodeCell(payload)
 		_, _ = mvcc.DecodeEvidence(key, payload)
 		_, _, _ = mvcc.DecodeJournalHead(payload)
 		_, _ = mvcc.DecodeRows(payload, func(_, _ []byte) error { return nil })

@@ -181,14 +181,20 @@ func (e *Engine) isClosing() bool {
 	}
 }
 
-// writeMergedRun omits the masked rows. It keeps tombstones, which may hide rows of older runs or of the base.
+// writeMergedRun omits the masked rows. It keeps the tombstones that may hide rows of older runs or of the base.
+// Only those of ColumnRetained could accumulate, because the other columns are cleared.
 func (e *Engine) writeMergedRun(m *merge, writer *tableWriter, runID uint64) error {
 	source := e.newView()
 	defer source.closeView()
-	region := regions[m.family.region]
+	region, needsTombstone := regions[m.family.region], func([]byte) (bool, error) { return true, nil }
+	if runs := source.runs.getFamily(m.family).runs; m.family.column == ColumnRetained && containsRun(m.inputs, runs[len(runs)-1].id) {
+		base := e.newView()
+		defer base.closeView()
+		needsTombstone = func(key []byte) (bool, error) { return base.hasBaseRow(ColumnRetained, key) }
+	}
 	for _, merged := range source.runs.appendSegments(nil, m.family.column, region.start, region.end) {
 		merged.runs = slices.DeleteFunc(slices.Clone(merged.runs), func(r run) bool { return !containsRun(m.inputs, r.id) })
-		if err := e.copyRows(source.openCursor(merged, 0, false), writer, runID); err != nil {
+		if err := e.copyRows(source.openCursor(merged, 0, false), writer, runID, needsTombstone); err != nil {
 			return err
 		}
 		// Ranges are cleared one at a time, and only whole sstables are deleted.
@@ -201,9 +207,17 @@ func (e *Engine) writeMergedRun(m *merge, writer *tableWriter, runID uint64) err
 	return writer.finishFile()
 }
 
-func (e *Engine) copyRows(rows *storedCursor, writer *tableWriter, runID uint64) error {
+func (e *Engine) copyRows(rows *storedCursor, writer *tableWriter, runID uint64, needsTombstone func(key []byte) (bool, error)) error {
 	defer rows.closeCursor()
 	for ; rows.isValid(); rows.advanceRow() {
+		value := rows.readValue()
+		if value == nil {
+			if isNeeded, err := needsTombstone(rows.getKey()); err != nil {
+				return err
+			} else if !isNeeded {
+				continue
+			}
+		}
 		if writer.isFileFull() {
 			if e.isClosing() {
 				return errClosing
@@ -212,7 +226,7 @@ func (e *Engine) copyRows(rows *storedCursor, writer *tableWriter, runID uint64)
 				return err
 			}
 		}
-		if err := writer.addRunRow(runID, rows.getKey(), rows.readValue()); err != nil {
+		if err := writer.addRunRow(runID, rows.getKey(), value); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -404,4 +405,25 @@ func TestBitFlipAnywhereInRunIsFoundAndExcised(t *testing.T) {
 		countDamagedRows(engine, damage)
 		require.NoError(t, engine.Close())
 	}
+}
+
+func TestMergeOfTheOldestRetainedRunDropsTombstones(t *testing.T) {
+	engine := openEngine(t, vfs.NewMem(), true)
+	rows, keptKey := openTable(engine, keyspace.TableAccount), keyspace.AppendAccountKey(nil, "kept")
+	rows.Set(ColumnRetained, keptKey, []byte("value"))
+	for flushIndex := range deterministicMergeFanIn {
+		for index := range 5000 {
+			if key := keyspace.AppendAccountKey(nil, strconv.Itoa(index)); flushIndex == 0 {
+				rows.Set(ColumnRetained, key, key)
+			} else {
+				rows.Delete(ColumnRetained, key)
+			}
+		}
+		flushRanges(t, engine, nil, rows)
+	}
+	runs := engine.runs.Load().getFamily(familyID{ColumnRetained, accountRegion}).runs
+	require.Len(t, runs, 1)
+	require.Less(t, runs[0].byteCount, uint64(4<<10))
+	require.Equal(t, rowModel{string(appendPebbleKey(nil, ColumnRetained, keptKey)): "value"}, readAllRows(t, engine))
+	require.NoError(t, engine.Close())
 }

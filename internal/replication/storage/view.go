@@ -107,6 +107,13 @@ func (v *view) testBase(column Column, key []byte) filterVerdict {
 	return verdictUnknown
 }
 
+func (v *view) hasBaseRow(column Column, key []byte) (bool, error) {
+	verdict := v.testBase(column, key)
+	v.pebbleKey = appendPebbleKey(v.pebbleKey[:0], column, key)
+	_, found, err := v.seekExactly(verdict)
+	return found, err
+}
+
 // seekExactly looks up v.pebbleKey. Unlike DB.Get, a prefix seek uses the Bloom filters of the last level.
 func (v *view) seekExactly(verdict filterVerdict) (value []byte, found bool, err error) {
 	switch verdict {

@@ -1,0 +1,150 @@
+package mvcc_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+func (f *fixture) prewriteModified(expected mvcc.Status, start uint64, amount int64, priority uint64, modifiers mvcc.Modifiers) {
+	f.t.Helper()
+	f.requireStatus(expected, accountKey, mvcc.AppendPrewriteModified(nil, accountKey, newAttempt(start), amount, testGuard, priority, &modifiers))
+}
+
+func TestForcedDebitWaitsOnlyForUnforcedDebits(t *testing.T) {
+	f, forced := newFundedFixture(t, 100), mvcc.Modifiers{IsForced: true}
+	f.prewriteAdd(mvcc.StatusOK, 10, -60)
+	f.prewriteModified(mvcc.StatusOK, 11, -40, 0, forced)
+	f.prewriteModified(mvcc.StatusContended, 12, -500, 0, forced)
+	f.resolveLock(accountKey, 10, 13)
+	f.prewriteModified(mvcc.StatusOK, 14, -500, 12, forced)
+	f.prewriteModified(mvcc.StatusOK, 15, -500, 0, forced)
+	f.prewriteAdd(mvcc.StatusOK, 16, 1)
+	f.prewriteAdd(mvcc.StatusContended, 17, -1)
+}
+
+func TestUpdateDrainsTheAccount(t *testing.T) {
+	f, freeze := newFundedFixture(t, 100), mvcc.Modifiers{SetsStatus: true, Status: mvcc.AccountFrozen}
+	f.prewriteAdd(mvcc.StatusOK, 10, 5)
+	f.prewriteModified(mvcc.StatusContended, 20, 0, 0, freeze)
+	update := f.startRead(accountKey, mvcc.AppendAwaitAdmission(nil, accountKey, 20, 0, 0, &freeze))
+	f.prewriteAdd(mvcc.StatusContended, 11, 5)
+	credit := f.awaitAdmission(11, 5)
+	require.Nil(t, update.result)
+
+	f.resolveLock(accountKey, 10, 21)
+	f.requireAnswer(mvcc.StatusOK, update)
+	require.Nil(t, credit.result)
+	f.prewriteModified(mvcc.StatusOK, 22, 0, 20, freeze)
+	f.requireAnswer(mvcc.StatusRejected, credit)
+	f.resolveLock(accountKey, 22, 23)
+	f.prewriteAdd(mvcc.StatusFrozen, 24, 5)
+	require.Zero(t, f.getLockCount())
+}
+
+func TestOnlyChainedImportsShareAnAccount(t *testing.T) {
+	f := newFixture(t)
+	f.openAccount(accountKey, 0)
+	f.prewriteModified(mvcc.StatusOK, 10, 1, 0, mvcc.Modifiers{OriginalTime: 7, IsChained: true})
+	f.prewriteModified(mvcc.StatusOK, 11, 1, 0, mvcc.Modifiers{OriginalTime: 6, IsChained: true})
+	f.prewriteModified(mvcc.StatusRejected, 12, 1, 0, mvcc.Modifiers{OriginalTime: 8})
+	f.prewriteAdd(mvcc.StatusRejected, 13, 1)
+	f.resolveLock(accountKey, 11, 14)
+	f.Reopen(accountKey)
+	f.prewriteModified(mvcc.StatusOutOfOrder, 15, 1, 0, mvcc.Modifiers{OriginalTime: 5, IsChained: true})
+}
+
+func TestStatementReadPassesBoundedHiddenVersions(t *testing.T) {
+	const holdCount = mvcc.MaxScannedRowCount + 2
+	f := newFundedFixture(t, math.MaxInt32)
+	for start := uint64(10); start < 10+2*holdCount; start += 2 {
+		f.prewriteModified(mvcc.StatusOK, start, 0, 0, mvcc.Modifiers{HeldChange: 1})
+		f.resolveLock(accountKey, start, start+1)
+	}
+	entries, resumeTimestamp := f.readEntries(math.MaxInt32, 1)
+	require.Empty(t, entries)
+	require.Equal(t, uint64(13), resumeTimestamp)
+	entries, _ = f.readEntries(resumeTimestamp, 1)
+	require.Len(t, entries, 1)
+}
+
+var cellKey = keyspace.AppendCellKey(nil, keyspace.CellID{DueTimestamp: 1000, RecordID: 10})
+
+func (f *fixture) prewriteCell(expected mvcc.Status, start uint64, write mvcc.CellWrite) {
+	f.t.Helper()
+	f.requireStatus(expected, cellKey, mvcc.AppendPrewriteCell(nil, cellKey, newAttempt(start), &write))
+}
+
+func TestArchivedCellIsNeverWrittenAgain(t *testing.T) {
+	f, creation := newFixture(t), mvcc.CellWrite{AbsenceBound: 10}
+	f.prewriteCell(mvcc.StatusOK, 10, creation)
+	f.Reopen(cellKey)
+	f.prewriteCell(mvcc.StatusRejected, 11, creation)
+	f.resolveLock(cellKey, 10, 12)
+	f.purgeAccounts(cellKey, 5)
+	f.prewriteCell(mvcc.StatusRejected, 10, creation)
+	f.prewriteCell(mvcc.StatusOK, 13, mvcc.CellWrite{ExpectedVersion: 10, IsFinal: true})
+	f.resolveLock(cellKey, 13, 14)
+	f.prewriteCell(mvcc.StatusRejected, 10, creation)
+	f.prewriteCell(mvcc.StatusRejected, 15, mvcc.CellWrite{ExpectedVersion: 13})
+
+	f.purgeAccounts(cellKey, 20)
+	require.Len(t, f.Dump(storage.ColumnData, storage.ColumnOdd, storage.ColumnRetained, storage.ColumnLock), len(f.Dump()), "a row remains")
+	f.prewriteCell(mvcc.StatusRejected, 10, creation)
+}
+
+func TestShardOfCellsIsNeverSplit(t *testing.T) {
+	key := keyspace.AppendCellBound(nil, 3, 1000)
+	require.Equal(t, keyspace.GetCellShardPrefix(key), newFixture(t).GetMachine(key).AlignSplitKey(key))
+}
+
+// TestHeldAmountsMatchASerialModel resolves commits in random order, far enough apart to fill the backlog.
+func TestHeldAmountsMatchASerialModel(t *testing.T) {
+	type version struct {
+		start, commit uint64
+		expected      mvcc.Account
+	}
+	f, random := newUncachedFixture(t), rand.New(rand.NewPCG(1, 2))
+	f.openAccount(accountKey, math.MinInt64)
+	f.prewriteModified(mvcc.StatusOK, 3, 0, 0, mvcc.Modifiers{HeldChange: 1 << 20})
+	f.resolveLock(accountKey, 3, 4)
+	state := f.readAccount(4)
+	var versions []version
+	for index := range uint64(600) {
+		amount, heldChange := -random.Int64N(3), random.Int64N(5)-2
+		if heldChange > 0 {
+			amount = 0
+		}
+		f.prewriteModified(mvcc.StatusOK, 10+index, amount, 0, mvcc.Modifiers{HeldChange: heldChange})
+		if state.Balance, state.Terms.Held = state.Balance+amount, state.Terms.Held+heldChange; amount != 0 || heldChange == 0 {
+			state.EntryCount++
+		}
+		versions = append(versions, version{10 + index, 1000 + index, state})
+	}
+	f.prewriteAdd(mvcc.StatusOK, 5000, 1) // It blocks no read below it, but keeps the entries unnumbered.
+	for position, index := range random.Perm(len(versions)) {
+		if f.resolveLock(accountKey, versions[index].start, versions[index].commit); position == len(versions)/2 {
+			f.Reopen(accountKey)
+		}
+	}
+	for range 2 {
+		for _, version := range versions {
+			require.Equal(t, version.expected, f.readAccount(version.commit))
+		}
+		entries, _ := f.readEntries(4000, 1)
+		slices.Reverse(entries)
+		require.Len(t, entries, int(state.EntryCount))
+		for index, entry := range entries {
+			require.Equal(t, uint64(index+1), entry.SequenceNumber)
+			require.Equal(t, versions[entry.CommitTimestamp-1000].expected.Balance, entry.Balance)
+		}
+		f.resolveLock(accountKey, 5000, 0)
+	}
+}

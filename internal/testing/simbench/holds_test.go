@@ -1,0 +1,80 @@
+package simbench
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+func startBankBench(t *testing.T) *Bench {
+	bench := startBench(t, Options{Hardware: VirtualMachines, NodeCount: 3, GatewayCount: 2, AccountCount: 100})
+	for _, id := range []string{"bank", "merchant"} {
+		_, _, err := bench.MeasureCall(&kaldenv1.OpenAccountRequest{Id: id, Currency: "EUR", AllowNegative: id == "bank"})
+		require.NoError(t, err)
+	}
+	return bench
+}
+
+// postTimed appends the latency of an operation that must commit.
+func (b *Bench) postTimed(t *testing.T, operation kaldenv1.Operation, latencies *[]time.Duration) {
+	startTime := b.World.Now()
+	sendCall(b.client, operation, func(result *kaldenv1.TransferResult, err error) {
+		require.NoError(t, err)
+		require.Equal(t, kaldenv1.Outcome_COMMITTED, result.Outcome, "%v", result)
+		*latencies = append(*latencies, b.World.Now()-startTime)
+	})
+}
+
+func getQuantile(latencies []time.Duration, quantile float64) time.Duration {
+	return slices.Sorted(slices.Values(latencies))[int(quantile*float64(len(latencies)-1))]
+}
+
+func TestUpdatesOfABusyAccountAreNotStarved(t *testing.T) {
+	bench := startBankBench(t)
+	var transfers, updates []time.Duration
+	for index := range 6000 {
+		accounts := [...]string{"bank", "merchant", "bank"}
+		if index%3 == 2 && index > 300 {
+			accounts = [...]string{"merchant", "bank", ""}
+		}
+		bench.postTimed(t, newTransfer("pay", index, accounts[0], accounts[1], 1).(kaldenv1.Operation), &transfers)
+		if bench.World.RunFor(time.Second / 3000); index%1000 == 500 {
+			bench.postTimed(t, &kaldenv1.UpdateAccountRequest{RequestKey: fmt.Sprint("limit", index), Id: "merchant", OverdraftLimit: new(int64(index))}, &updates)
+		}
+	}
+	require.NoError(t, bench.waitForResults())
+	t.Logf("transfers: p50=%s max=%s; updates: %s", getQuantile(transfers, 0.5), getQuantile(transfers, 1), updates)
+	require.Less(t, getQuantile(updates, 1), 4*getQuantile(transfers, 0.5))
+	require.Less(t, getQuantile(transfers, 1), 6*getQuantile(transfers, 0.5))
+}
+
+// The holds are due faster than a million in a minute, all on the account that the transfers use.
+func TestExpiriesKeepUpBesideTransfers(t *testing.T) {
+	const holdCount = 20_000
+	bench := startBankBench(t)
+	var holds, before, during []time.Duration
+	for index := range holdCount {
+		bench.postTimed(t, &kaldenv1.CreateHoldRequest{
+			RequestKey: fmt.Sprint("hold", index), DebitAccountId: "bank", CreditAccountId: "merchant", Amount: 1, Currency: "EUR", TimeoutSeconds: 2,
+		}, &holds)
+		bench.World.RunFor(time.Second / holdCount)
+	}
+	for index := range 700 {
+		latencies := &during
+		if index < 200 {
+			latencies = &before
+		}
+		bench.postTimed(t, newTransfer("pay", index, "bank", "merchant", 1).(kaldenv1.Operation), latencies)
+		bench.World.RunFor(5 * time.Millisecond)
+	}
+	response, _, err := bench.MeasureCall(&kaldenv1.GetAccountRequest{Id: "bank"})
+	require.NoError(t, err)
+	require.Zero(t, response.(*kaldenv1.Account).Held)
+	t.Logf("p99 of transfers: before=%s during=%s", getQuantile(before, 0.99), getQuantile(during, 0.99))
+	require.Less(t, getQuantile(during, 0.99), 3*getQuantile(before, 0.99)/2)
+}
