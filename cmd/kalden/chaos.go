@@ -41,7 +41,7 @@ func newChaosCommand() *cobra.Command {
 	var settings chaosSettings
 	options, flags := &settings.options, command.Flags()
 	// The environment variable is ignored, because it usually names a cluster that is in use.
-	clusterPath := flags.String("cluster", "", "cluster file of a new cluster, with the roles post, read and audit")
+	clusterPath := flags.String("cluster", "", "cluster file of a new cluster, with the roles post, read, audit, manage, force and import")
 	flags.StringVar(&options.Identity, "identity", provision.AdminCredential, "identity of the credential in the cluster file")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the traffic and the faults (0: random)")
 	flags.Float64Var(&options.Rate, "rate", 2000, "new transfers per second")

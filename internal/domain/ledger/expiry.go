@@ -14,13 +14,13 @@ import (
 )
 
 const (
-	// expiryInterval is the time between two rounds without a backlog.
+	// expiryInterval is the time between the starts of two rounds without a backlog.
 	expiryInterval = time.Second
 	// expiryTimeout, before scaling, bounds a scan and an expiry.
 	expiryTimeout = 2 * time.Second
-	// At most expiriesPerTick expiries start per expiryTick, which is 20,000 a second. maxExpiryCount
-	// in flight reach that rate at a latency of 50 ms, and slow down with the cluster beyond it.
-	expiriesPerTick = 40
+	// At most expiriesPerTick expiries start per expiryTick, which is 25,000 a second. maxExpiryCount
+	// in flight reach that rate at a latency of 40 ms, and slow down with the cluster beyond it.
+	expiriesPerTick = 50
 	expiryTick      = 2 * time.Millisecond
 	maxExpiryCount  = 1024
 )
@@ -64,11 +64,11 @@ func (l *Ledger) StartExpiry(options ExpiryOptions) {
 func (e *expirer) getDeadline() time.Duration { return e.loop.Now() + e.Timing.Apply(expiryTimeout) }
 
 func (e *expirer) runRounds(task *eventloop.Task) {
-	for hasBacklog := false; ; {
+	for hasBacklog, startTime := false, e.loop.Now(); ; {
 		if !hasBacklog {
-			task.Sleep(expiryInterval)
+			task.Sleep(max(0, startTime+expiryInterval-e.loop.Now()))
 		}
-		hasBacklog = false
+		hasBacklog, startTime = false, e.loop.Now()
 		sealedTimestamp, isActive := e.GetSealedTimestamp()
 		if !isActive {
 			continue

@@ -96,7 +96,10 @@ func TestArchivedCellIsNeverWrittenAgain(t *testing.T) {
 	f.prewriteCell(mvcc.StatusRejected, 15, mvcc.CellWrite{ExpectedVersion: 13})
 
 	f.purgeAccounts(cellKey, 20)
-	require.Len(t, f.Dump(storage.ColumnData, storage.ColumnOdd, storage.ColumnRetained, storage.ColumnLock), len(f.Dump()), "a row remains")
+	for _, column := range []storage.Column{storage.ColumnData, storage.ColumnOdd, storage.ColumnRetained} {
+		_, found := f.GetHost(cellKey).GetRows().Get(column, cellKey)
+		require.False(t, found, "column=%d", column)
+	}
 	f.prewriteCell(mvcc.StatusRejected, 10, creation)
 }
 

@@ -64,6 +64,7 @@ func TestExpiriesKeepUpBesideTransfers(t *testing.T) {
 		}, &holds)
 		bench.World.RunFor(time.Second / holdCount)
 	}
+	require.NoError(t, bench.waitForResults())
 	for index := range 700 {
 		latencies := &during
 		if index < 200 {
