@@ -34,7 +34,9 @@ func (e *evidenceMutation) appendPrewrite(buffer, key []byte, holder *attempt) [
 
 func (a *Add) appendPrewrite(buffer, key []byte, holder *attempt) []byte {
 	if a.Modifiers != nil {
-		return mvcc.AppendPrewriteModified(buffer, key, &holder.identity, a.Amount, a.Guard, holder.priority, a.Modifiers)
+		modifiers := *a.Modifiers
+		modifiers.IsChained = holder.transaction.link != nil
+		return mvcc.AppendPrewriteModified(buffer, key, &holder.identity, a.Amount, a.Guard, holder.priority, &modifiers)
 	}
 	return mvcc.AppendPrewriteAdd(buffer, key, &holder.identity, a.Amount, a.Guard, holder.priority)
 }
