@@ -119,3 +119,6 @@ each partial tile, the checkpoint and the manifest.
 Not releasing idle checkpoints was rejected: waiting callers would have to wake the writer through the cluster, and the lag would stop meaning that the
 writer is dead. Releasing them without a limit would let a restore with a slow clock commit records below a released timestamp. The limit hides a running
 writer from a short restore, so the restore waits it out; it grows with the idle time, so a short pause costs a short wait.
+
+On a real idle cluster, the manifest was written 1, 2, 4, 8, 16, 32, 64 and 124 s after the start. The first version compared each checkpoint with the stored one to
+see whether sealing advances. While idle, every checkpoint is newer than that, so a stall right after an idle period went unnoticed, and nothing was copied unsealed.

@@ -86,3 +86,19 @@ func (s readNotifyingStore) ReadFile(path string) ([]byte, error) {
 	}
 	return content, err
 }
+
+func TestSealingStallAfterAnIdlePeriodIsNoticed(t *testing.T) {
+	cluster := newMockCluster(3)
+	store := cluster.writeBackup(t)
+	writer := cluster.newWriter(store)
+	cluster.runIdleRounds(t, writer, 20)
+	stalled := &stalledCluster{mockCluster: cluster, signedCheckpoint: cluster.signCheckpoint()}
+	cluster.addTransfers(5)
+	writer.Service, stalled.unsealedLeaves = stalled, cluster.leaves[len(cluster.leaves)-5:]
+	cluster.timestamp += uint64(4 * time.Second)
+	_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
+	require.NoError(t, err)
+	report, err := backup.Verify(t.Context(), cluster.newVerifyOptions(store), t.TempDir())
+	require.NoError(t, err)
+	require.EqualValues(t, 5, report.TransferCount)
+}

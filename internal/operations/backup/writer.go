@@ -37,8 +37,9 @@ type Writer struct {
 	DrawRandom  func() uint64
 
 	attachment attachmentView
-	// sealTimestamp is the oracle's timestamp in the first round that saw the newest checkpoint.
-	sealTimestamp uint64
+	// sealTimestamp is the oracle's timestamp in the first round that saw the newest checkpoint, which has
+	// checkpointTimestamp and may not be stored.
+	sealTimestamp, checkpointTimestamp uint64
 	// changeTimestamp is that of the last round that had something to store, or of the first.
 	changeTimestamp uint64
 	shared          sharedState
@@ -117,8 +118,8 @@ func (w *Writer) copySegments(ctx context.Context, next *manifest, prepared *kal
 	if checkpoint.Timestamp < next.Timestamp {
 		return fmt.Errorf("backup %q has timestamp=%d, but the cluster's checkpoint only %d", w.Store, next.Timestamp, checkpoint.Timestamp)
 	}
-	if checkpoint.Timestamp > next.Timestamp || w.sealTimestamp == 0 {
-		w.sealTimestamp = prepared.CurrentTimestamp
+	if checkpoint.Timestamp > w.checkpointTimestamp || w.sealTimestamp == 0 {
+		w.sealTimestamp, w.checkpointTimestamp = prepared.CurrentTimestamp, checkpoint.Timestamp
 	}
 	scanned.replaceLists(next)
 	if added := (interval{next.Timestamp + 1, checkpoint.Timestamp}); added.Min <= added.Max {
