@@ -78,6 +78,20 @@ type Entry struct {
 	Amount    int64
 }
 
+// ComputeAmount returns the Amount that ComputeEntries gives accountID in a valid transfer, in linear time.
+func (t *Transfer) ComputeAmount(accountID string) (amount int64) {
+	for index := range t.Postings {
+		posting := &t.Postings[index]
+		if posting.DebitAccountID == accountID {
+			amount -= posting.Amount
+		}
+		if posting.CreditAccountID == accountID {
+			amount += posting.Amount
+		}
+	}
+	return amount
+}
+
 // ComputeEntries returns one entry for each account that the transfer names, even if its net
 // amount is zero. It reuses the capacity of buffer.
 func (t *Transfer) ComputeEntries(buffer []Entry) ([]Entry, error) {

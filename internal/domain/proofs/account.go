@@ -2,7 +2,6 @@ package proofs
 
 import (
 	"fmt"
-	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -151,21 +150,15 @@ func (s *store) readEntries(queries []txn.StatementQuery) ([]txn.StatementPage, 
 // convertEntries fails if an entry contradicts its record, because a verifier computes the root from the records.
 func convertEntries(secret *statetree.Secret, accountID string, page *txn.StatementPage) ([]statetree.Entry, error) {
 	entries := make([]statetree.Entry, len(page.Entries))
-	var effects []evidence.Effect
 	for index, stored := range page.Entries {
 		_, record, err := evidence.ParseStored(page.Evidence[index].Value)
-		if err == nil {
-			effects, err = record.ComputeEffects(effects)
-		}
 		if err != nil {
 			return nil, fmt.Errorf("transfer_id=%d: %w", stored.StartTimestamp, err)
 		}
-		if page.Evidence[index].CommitTimestamp != stored.CommitTimestamp || !slices.ContainsFunc(effects, func(effect evidence.Effect) bool {
-			return effect.Type == evidence.TypeTransfer && effect.AccountID == accountID && effect.Amount == stored.Amount
-		}) {
+		entry := secret.NewEntry(&record, accountID, record.Transfer.ComputeAmount(accountID))
+		if entry.Amount != stored.Amount || len(entry.CounterpartyAccountIDs) == 0 || page.Evidence[index].CommitTimestamp != stored.CommitTimestamp {
 			return nil, newMismatchError(accountID, "has an entry with sequence_number=%d that transfer_id=%d contradicts", stored.SequenceNumber, stored.StartTimestamp)
 		}
-		entry := secret.NewEntry(&record, accountID, stored.Amount)
 		entry.SequenceNumber, entry.CommitTimestamp, entry.Balance = stored.SequenceNumber, stored.CommitTimestamp, stored.Balance
 		entries[index] = entry
 	}
