@@ -176,14 +176,14 @@ func verifyStatement(command *cobra.Command, input io.Reader, rootKey ed25519.Pu
 		fmt.Fprintf(standardError, "The last %d entries are verified, but not printed: read them in the file.\n", omittedCount)
 	}
 	return printResult(command, summary, func(output io.Writer) {
-		fmt.Fprintf(output, "VERIFIED: these are all entries of the period, by the state that the bank signed for %s as record %d of its ledger.\n\n",
+		fmt.Fprintf(output, "VERIFIED: these are all entries that committed in the period, by the state that the bank signed for %s as record %d of its ledger.\n\n",
 			formatTimestamp(summary.CutoffTimestamp), summary.RootIndex)
 		summary.printPeriod(output)
 		summary.printTrust(output)
-		fmt.Fprintln(output, "\nENTRY\tCOMMITTED\tTRANSFER\tAMOUNT\tBALANCE\tCOUNTERPARTIES\tVALUE DATE\tREFERENCE")
+		fmt.Fprintln(output, "\nENTRY\tCOMMITTED\tTRANSFER\tAMOUNT\tBALANCE\tCOUNTERPARTIES\tVALUE DATE\tREFERENCE\tORIGINAL TIME")
 		for _, entry := range entries {
-			fmt.Fprintf(output, "%d\t%s\t%d\t%+d\t%d\t%q\t%q\t%q\n", entry.SequenceNumber, formatTimestamp(entry.CommitTimestamp), entry.TransferID,
-				entry.Amount, entry.Balance, strings.Join(entry.CounterpartyAccountIDs, " "), entry.ValueDate, entry.Reference)
+			fmt.Fprintf(output, "%d\t%s\t%d\t%+d\t%d\t%q\t%q\t%q\t%s\n", entry.SequenceNumber, formatTimestamp(entry.CommitTimestamp), entry.TransferID,
+				entry.Amount, entry.Balance, strings.Join(entry.CounterpartyAccountIDs, " "), entry.ValueDate, entry.Reference, entry.OriginalTime)
 		}
 	})
 }

@@ -16,18 +16,19 @@ import (
 )
 
 func TestStatementProofsAcrossARestore(t *testing.T) {
+	t.Parallel()
 	old := devclustertest.Start(t, devcluster.Options{NodeCount: 3, GatewayCount: 2})
-	t.Setenv(clusterVariable, old.GetClusterFile())
+	clusterFlag := "--cluster=" + old.GetClusterFile()
 	settings, err := config.LoadCluster(old.GetClusterFile())
 	require.NoError(t, err)
 	keyFlag, proofPath, cluster := "--key="+writeTemporaryFile(t, readTextFile(t, settings.EvidenceKeyFile)), filepath.Join(t.TempDir(), "proof"), devclustertest.OpenClient(t, old)
 	proveStatement := func(args ...string) map[string]any {
-		runKalden(t, append([]string{"statement", "--proof", proofPath}, args...)...)
+		runKalden(t, append([]string{"statement", clusterFlag, "--proof", proofPath}, args...)...)
 		return runKaldenJSON(t, "verify", proofPath, keyFlag)
 	}
-	runKalden(t, "account", "open", "funding", "--currency=EUR", "--allow-negative")
+	runKalden(t, "account", "open", clusterFlag, "funding", "--currency=EUR", "--allow-negative")
 	for _, accountID := range []string{"alice", "colleague", "unused"} {
-		runKalden(t, "account", "open", accountID, "--currency=EUR")
+		runKalden(t, "account", "open", clusterFlag, accountID, "--currency=EUR")
 	}
 	var requests []*kaldenv1.TransferRequest
 	for index := range 1100 {
@@ -39,38 +40,42 @@ func TestStatementProofsAcrossARestore(t *testing.T) {
 	salary := cluster.PostTransfer(t.Context(), payroll)
 	transferFlag, day := fmt.Sprint("--transfer=", salary.TransferId), formatTimestamp(salary.CommitTimestamp)[:len("2027-01-31")]
 
-	runKalden(t, "evidence", "publish-state")
-	lateTime := runKaldenJSON(t, "transfer", "alice", "funding", "100", "EUR")["commit_time"].(string)
+	runKalden(t, "import", clusterFlag, writeTemporaryFile(t, buildHistory(3)))
+	runKalden(t, "evidence", "publish-state", clusterFlag)
+	lateTime := runKaldenJSON(t, "transfer", clusterFlag, "alice", "funding", "100", "EUR")["commit_time"].(string)
 	require.Subset(t, proveStatement("alice"), map[string]any{"entry_count": "1101", "opening_balance": "0", "closing_balance": "6100"})
 	require.Subset(t, proveStatement("colleague", "--from", day, "--to", day), map[string]any{"entry_count": "1", "closing_balance": "7000"})
-	require.Subset(t, proveStatement("alice", "--to=2020-01-01"), map[string]any{"entry_count": "0", "closing_balance": "0"})
+	require.Subset(t, proveStatement("alice", "--to=1999-12-31"), map[string]any{"entry_count": "0", "max_timestamp": "946684799999999999", "closing_balance": "0"})
+	require.Subset(t, proveStatement("shop"), map[string]any{"entry_count": "3"})
+	require.Contains(t, runKalden(t, "verify", proofPath, keyFlag), "1999-12-31T23:58:")
+	requireKaldenFailure(t, "were imported", "statement", clusterFlag, "shop", "--to=1999-12-31", "--proof", proofPath)
 	require.Subset(t, proveStatement("alice", transferFlag), map[string]any{"entry_count": "1", "opening_balance": "1100"})
 	proof := readTextFile(t, proofPath)
 	require.NotContains(t, proof, "colleague")
 	require.Contains(t, runKalden(t, "verify", writeTemporaryFile(t, "\ufeff"+strings.ReplaceAll(proof, "\n", "\r\n")), keyFlag), "+5000")
 	requireKaldenFailure(t, "NOT VERIFIED", "verify", writeTemporaryFile(t, strings.Replace(proof, `"funding"`, `"employer"`, 1)), keyFlag)
-	requireKaldenFailure(t, "publish-state", "statement", "alice", "--to", lateTime, "--proof", proofPath)
-	requireKaldenFailure(t, `account "carol"`, "statement", "carol", "--proof", proofPath)
-	requireKaldenFailure(t, "has no posting that names", "statement", "unused", transferFlag, "--proof", proofPath)
+	requireKaldenFailure(t, "publish-state", "statement", clusterFlag, "alice", "--to", lateTime, "--proof", proofPath)
+	requireKaldenFailure(t, `account "carol"`, "statement", clusterFlag, "carol", "--proof", proofPath)
+	requireKaldenFailure(t, "has no posting that names", "statement", clusterFlag, "unused", transferFlag, "--proof", proofPath)
 	require.Equal(t, proof, readTextFile(t, proofPath))
 	_, err = cluster.Proofs.ProveStatement(t.Context(), &kaldenv1.ProveStatementRequest{Id: "alice", PageToken: "7-x"})
 	require.ErrorContains(t, err, `page_token="7-x"`)
 	page, err := cluster.Evidence.ListSealedRecords(t.Context(), &kaldenv1.ListSealedRecordsRequest{PageSize: 4096})
 	require.NoError(t, err)
 	secretIndex := slices.IndexFunc(page.Records, func(record *kaldenv1.SealedRecord) bool { return record.Type == "state_secret" })
-	requireKaldenFailure(t, "has no receipt", "evidence", "receipt", fmt.Sprint(page.Records[secretIndex].TransferId))
+	requireKaldenFailure(t, "has no receipt", "evidence", "receipt", clusterFlag, fmt.Sprint(page.Records[secretIndex].TransferId))
 
 	backupDirectory, newDirectory := t.TempDir(), filepath.Join(t.TempDir(), "restored")
-	runKalden(t, "backup", "run", "--once", backupDirectory)
+	runKalden(t, "backup", "run", clusterFlag, "--once", backupDirectory)
 	runKalden(t, "backup", "verify", backupDirectory, keyFlag)
 	devcluster.KillProcesses(old.ListProcesses())
 	runKalden(t, "restore", backupDirectory, "--allow-fork", "--root-key="+settings.EvidenceRootKeyFile, "--directory", newDirectory,
 		"--node=node-1,a,"+old.Nodes[0].Address, "--gateway=gateway-1,"+old.Gateways[0].Address)
 	old.Stop()
-	t.Setenv(clusterVariable, devclustertest.Start(t, devcluster.Options{Directory: newDirectory}).GetClusterFile())
+	clusterFlag = "--cluster=" + devclustertest.Start(t, devcluster.Options{Directory: newDirectory}).GetClusterFile()
 	require.Subset(t, proveStatement("alice", "--to", lateTime, "--timeout=1m"), map[string]any{"entry_count": "1102", "closing_balance": "6000"})
-	require.Equal(t, true, runKaldenJSON(t, "audit")["consistent"])
+	require.Equal(t, true, runKaldenJSON(t, "audit", clusterFlag)["consistent"])
 	exportDirectory := t.TempDir()
-	runKalden(t, "evidence", "export", "--no-wait", "--output", exportDirectory)
+	runKalden(t, "evidence", "export", clusterFlag, "--no-wait", "--output", exportDirectory)
 	require.GreaterOrEqual(t, runKaldenJSON(t, "verify", exportDirectory, keyFlag)["state_root_count"], 2.0)
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/statetree"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
@@ -19,6 +21,9 @@ const PageSize = 1000
 
 // ErrNoRoot reports a period that no state root covers.
 var ErrNoRoot = errors.New("no state root covers the period")
+
+// ErrRootUnavailable reports that the rows of the newest root cannot be read now.
+var ErrRootUnavailable = errors.New("no state root is available")
 
 // Query selects the entries of an account by commit timestamp, inclusively.
 type Query struct {
@@ -44,6 +49,11 @@ func (s *Service) ProveStatement(task *eventloop.Task, query Query, deadline tim
 	period, leafHashes, err := readBoundaries(rows, tree, query)
 	if err != nil {
 		return nil, err
+	}
+	// An ordinary statement goes by original times, so it can show entries for this period.
+	if next := period.Next; period.Last == nil && next != nil && next.OriginalTime != "" {
+		return nil, fmt.Errorf("%w: the period ends before the entries of account %q were imported at %s, and a proof selects entries by commit time",
+			sealer.ErrInvalidArgument, account.ID, ledger.FormatTimestamp(next.CommitTimestamp))
 	}
 	header, err := tree.NewHeader(account, period, func(subtrees []statetree.Subtree) ([]tlog.Hash, error) {
 		return readSubtrees(rows, account.ID, subtrees, leafHashes)
@@ -74,7 +84,7 @@ func (s *Service) selectRoot(rows *store, query *Query) (Root, error) {
 	}
 	cutoff := head.Newest.CutoffTimestamp
 	if cutoff == 0 {
-		return Root{}, fmt.Errorf("%w: this cluster is still computing its first state root; `kalden evidence publish-state` shows the progress", txn.ErrUnavailable)
+		return Root{}, fmt.Errorf("%w: this cluster is still computing its first; `kalden evidence publish-state` shows the progress", ErrRootUnavailable)
 	}
 	timestamp, err := rows.getTimestamp()
 	if query.MaxTimestamp == 0 || query.MaxTimestamp > timestamp {
@@ -82,7 +92,7 @@ func (s *Service) selectRoot(rows *store, query *Query) (Root, error) {
 	}
 	if err == nil && max(query.MinTimestamp, query.MaxTimestamp) > cutoff {
 		err = fmt.Errorf("%w: the newest ends at %s; wait for the next, or run `kalden evidence publish-state`",
-			ErrNoRoot, time.Unix(0, int64(cutoff)).UTC().Format(time.RFC3339Nano))
+			ErrNoRoot, ledger.FormatTimestamp(cutoff))
 	}
 	return head.Newest, err
 }

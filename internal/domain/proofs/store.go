@@ -159,4 +159,4 @@ func (s *store) readSegments(root Root) (nodes []statetree.Node, missingIndexes 
 }
 
 // errLostRows is also the result of a read that two later roots have overtaken.
-var errLostRows = fmt.Errorf("%w: stored hashes of the state root are missing; if that persists, run `kalden evidence publish-state --rebuild`", txn.ErrUnavailable)
+var errLostRows = fmt.Errorf("%w: stored hashes are missing; if that persists, run `kalden evidence publish-state --rebuild`", ErrRootUnavailable)

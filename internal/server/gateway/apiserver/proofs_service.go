@@ -41,6 +41,14 @@ func (s *Server) publishStateRootMetric(registry *prometheus.Registry) {
 	})
 }
 
+// convertProofBound keeps a time since 1970 that precedes every commit, because a proof states its bounds.
+func convertProofBound(instant time.Time) uint64 {
+	if timestamp := ledger.ConvertTime(instant); timestamp != 1 || !instant.After(time.Unix(0, 0)) {
+		return timestamp
+	}
+	return uint64(instant.UnixNano())
+}
+
 func parseProofQuery(request *kaldenv1.ProveStatementRequest) (proofs.Query, error) {
 	query := proofs.Query{AccountID: request.Id}
 	if err := ledger.ValidateAccountID("id", request.Id); err != nil {
@@ -48,7 +56,7 @@ func parseProofQuery(request *kaldenv1.ProveStatementRequest) (proofs.Query, err
 	}
 	if request.PageToken == "" {
 		period, err := ledger.ParsePeriod(request.From, request.To, request.TimeZone)
-		query.MinTimestamp, query.MaxTimestamp = ledger.ConvertTime(period.First), ledger.ConvertTime(period.Last)
+		query.MinTimestamp, query.MaxTimestamp = convertProofBound(period.First), convertProofBound(period.Last)
 		return query, err
 	}
 	_, _ = fmt.Sscanf(request.PageToken, proofTokenFormat, &query.MinTimestamp, &query.MaxTimestamp) // The comparison detects a failure.
