@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 
@@ -11,51 +12,69 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
-const maxFeedPageSize = 4096
+const (
+	// defaultFeedPageSize records of ordinary size stay below the limit in bytes, at which reading ahead fails.
+	defaultFeedPageSize = 2048
+	maxReadAheadCount   = 6
+)
 
-// FollowFeed yields the pages of the feed from the position of request on, and reads the next page meanwhile.
+type feedResult struct {
+	page *kaldenv1.FeedPage
+	err  error
+}
+
+// FollowFeed yields the pages of the feed from the position of request on, and reads ahead while it is behind.
 // A page without records means that the feed had none for a while. After an error of an outage or an overload, for which
 // IsTransient is true, it continues unless the caller stops. Any other error is the last element; none follows the end of ctx.
 func (c *Client) FollowFeed(ctx context.Context, request *kaldenv1.FeedRequest) iter.Seq2[*kaldenv1.FeedPage, error] {
-	type pageResult struct {
-		page *kaldenv1.FeedPage
-		err  error
-	}
 	return func(yield func(*kaldenv1.FeedPage, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		results := make(chan pageResult)
-		go func() {
-			defer close(results)
-			next := proto.CloneOf(request)
-			if next.PageSize == 0 {
-				next.PageSize = maxFeedPageSize
+		next := proto.CloneOf(request)
+		next.PageSize = cmp.Or(next.PageSize, defaultFeedPageSize)
+		// ahead holds the reads of the pages from next on, up to aheadIndex.
+		var ahead []<-chan feedResult
+		var aheadIndex uint64
+		for failureCount := 0; ; {
+			var result feedResult
+			if len(ahead) > 0 {
+				result, ahead = <-ahead[0], ahead[1:]
 			}
-			for failureCount := 0; ; {
-				attemptCtx, cancelAttempt := context.WithTimeout(ctx, c.options.Timeout)
-				page, err := c.Feed.ReadFeed(attemptCtx, next)
-				if cancelAttempt(); err == nil {
-					next.Cursor, next.FromEnd, next.Wait, failureCount = page.NextCursor, false, true, 0
-				}
-				select {
-				case results <- pageResult{page, err}:
-				case <-ctx.Done():
-					return
-				}
-				if err != nil {
-					if failureCount++; !IsTransient(err) {
-						return
+			if result.err != nil || result.page == nil || result.page.StartCursor != next.Cursor {
+				result, ahead = <-c.startFeedRead(ctx, next), nil
+			}
+			if page := result.page; result.err == nil {
+				next, failureCount = &kaldenv1.FeedRequest{Cursor: page.NextCursor, PageSize: next.PageSize, Wait: true}, 0
+				if pageSize := uint64(next.PageSize); uint64(len(page.Records)) == pageSize {
+					nextIndex := page.Records[pageSize-1].Index + 1
+					if len(ahead) == 0 {
+						aheadIndex = nextIndex
 					}
-					sleepUntilDone(ctx, getRetryDelay(failureCount))
+					for ; len(ahead) < maxReadAheadCount && aheadIndex < nextIndex+page.RemainingCount; aheadIndex += pageSize {
+						ahead = append(ahead, c.startFeedRead(ctx, &kaldenv1.FeedRequest{StartIndex: aheadIndex, PageSize: next.PageSize}))
+					}
 				}
 			}
-		}()
-		for result := range results {
-			if ctx.Err() != nil || !yield(result.page, result.err) {
+			if ctx.Err() != nil || !yield(result.page, result.err) || result.err != nil && !IsTransient(result.err) {
 				return
+			}
+			if result.err != nil {
+				failureCount++
+				sleepUntilDone(ctx, getRetryDelay(failureCount))
 			}
 		}
 	}
+}
+
+func (c *Client) startFeedRead(ctx context.Context, request *kaldenv1.FeedRequest) <-chan feedResult {
+	result := make(chan feedResult, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+		defer cancel()
+		page, err := c.Feed.ReadFeed(ctx, request)
+		result <- feedResult{page, err}
+	}()
+	return result
 }
 
 // IsTransient reports whether a call that failed with err may succeed if it is repeated.

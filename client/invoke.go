@@ -67,7 +67,7 @@ func (c *Client) invokeRead(ctx context.Context, request, response proto.Message
 func (c *Client) invokeUnary(ctx context.Context, method string, request, response any) error {
 	attemptCount, lastGatewayIndex := 0, -1
 	lastErr := errNoResponse
-	if method == kaldenv1.Import_ImportTransfers_FullMethodName || method == kaldenv1.Ledger_BatchOpenAccounts_FullMethodName {
+	if method == kaldenv1.Import_ImportTransfers_FullMethodName || method == kaldenv1.Feed_ReadFeed_FullMethodName || method == kaldenv1.Ledger_BatchOpenAccounts_FullMethodName {
 		c.reads.callNumber.Add(runLength - 1) // A batch is a run by itself, so that the next one goes to another gateway.
 	}
 	for {

@@ -16,7 +16,7 @@ import (
 )
 
 // feedChunkSize records are encoded by one goroutine.
-const feedChunkSize = 512
+const feedChunkSize = 256
 
 func init() { rootCommand.AddCommand(newFeedCommand()) }
 

@@ -32,7 +32,10 @@ type FeedRequest struct {
 	// Waits up to two seconds for a record if there is none. A stream always waits.
 	Wait bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
 	// In place of cursor: starts after the newest released record.
-	FromEnd       bool `protobuf:"varint,4,opt,name=from_end,json=fromEnd,proto3" json:"from_end,omitempty"`
+	FromEnd bool `protobuf:"varint,4,opt,name=from_end,json=fromEnd,proto3" json:"from_end,omitempty"`
+	// In place of cursor, to read ahead: the index of the first record. The page continues an earlier one only if its
+	// start_cursor equals that one's next_cursor.
+	StartIndex    uint64 `protobuf:"varint,5,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,6 +98,13 @@ func (x *FeedRequest) GetFromEnd() bool {
 	return false
 }
 
+func (x *FeedRequest) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
 type FeedPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each has its cursor, and no leaf.
@@ -103,8 +113,10 @@ type FeedPage struct {
 	NextCursor string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	// The number of released records after this page.
 	RemainingCount uint64 `protobuf:"varint,3,opt,name=remaining_count,json=remainingCount,proto3" json:"remaining_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The cursor that this page follows.
+	StartCursor   string `protobuf:"bytes,4,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedPage) Reset() {
@@ -158,21 +170,31 @@ func (x *FeedPage) GetRemainingCount() uint64 {
 	return 0
 }
 
+func (x *FeedPage) GetStartCursor() string {
+	if x != nil {
+		return x.StartCursor
+	}
+	return ""
+}
+
 var File_kalden_v1_feed_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x14kalden/v1/feed.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18kalden/v1/evidence.proto\"q\n" +
+	"\x14kalden/v1/feed.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18kalden/v1/evidence.proto\"\x92\x01\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x19\n" +
-	"\bfrom_end\x18\x04 \x01(\bR\afromEnd\"\x87\x01\n" +
+	"\bfrom_end\x18\x04 \x01(\bR\afromEnd\x12\x1f\n" +
+	"\vstart_index\x18\x05 \x01(\x04R\n" +
+	"startIndex\"\xaa\x01\n" +
 	"\bFeedPage\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.kalden.v1.SealedRecordR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12'\n" +
-	"\x0fremaining_count\x18\x03 \x01(\x04R\x0eremainingCount2\x8e\x01\n" +
+	"\x0fremaining_count\x18\x03 \x01(\x04R\x0eremainingCount\x12!\n" +
+	"\fstart_cursor\x18\x04 \x01(\tR\vstartCursor2\x8e\x01\n" +
 	"\x04Feed\x12I\n" +
 	"\bReadFeed\x12\x16.kalden.v1.FeedRequest\x1a\x13.kalden.v1.FeedPage\"\x10\x82\xd3\xe4\x93\x02\n" +
 	"\x12\b/v1/feed\x12;\n" +

@@ -56,7 +56,11 @@ func (f *feedService) ReadFeed(ctx context.Context, request *kaldenv1.FeedReques
 		return nil, err
 	}
 	readPage := func(task *eventloop.Task, deadline time.Duration) (sealer.ReleasedPage, error) {
-		return f.core.Sealer.ReadAfterCursor(task, cursor, cmp.Or(int(request.PageSize), evidence.BundleSize), deadline)
+		count := cmp.Or(int(request.PageSize), evidence.BundleSize)
+		if request.StartIndex != 0 {
+			return f.core.Sealer.ReadReleasedLeaves(task, request.StartIndex, count, deadline)
+		}
+		return f.core.Sealer.ReadAfterCursor(task, cursor, count, deadline)
 	}
 	page, err := runBulkTask(ctx, f.Server, pageCost, readPage)
 	if err == nil && request.Wait && len(page.Leaves) == 0 {
@@ -68,13 +72,13 @@ func (f *feedService) ReadFeed(ctx context.Context, request *kaldenv1.FeedReques
 	if err != nil {
 		return nil, err
 	}
-	return convertFeedPage(page, cursor)
+	return convertFeedPage(page)
 }
 
 func (f *feedService) findStartCursor(ctx context.Context, request *kaldenv1.FeedRequest) (sealer.Cursor, error) {
 	switch {
-	case request.FromEnd && request.Cursor != "":
-		return sealer.Cursor{}, status.Error(codes.InvalidArgument, "from_end=true must not be given with a cursor")
+	case request.FromEnd && request.Cursor != "", request.StartIndex != 0 && (request.FromEnd || request.Cursor != ""):
+		return sealer.Cursor{}, status.Errorf(codes.InvalidArgument, "give only one of cursor=%.80q, from_end=%t and start_index=%d", request.Cursor, request.FromEnd, request.StartIndex)
 	case request.FromEnd:
 		return runBulkTask(ctx, f.Server, pageCost, f.core.Sealer.ReadEndCursor)
 	case request.Cursor == "":
@@ -103,10 +107,11 @@ func (f *feedService) waitForGrowth(ctx context.Context, known sealer.Release) (
 	})
 }
 
-// convertFeedPage returns the records of page, which follow cursor. A cursor takes about 20 hashes, and the next page
+// convertFeedPage returns the records of page. A cursor takes about 20 hashes, and the next page
 // waits for the last one, so chunks are converted concurrently.
-func convertFeedPage(page sealer.ReleasedPage, cursor sealer.Cursor) (*kaldenv1.FeedPage, error) {
-	response := &kaldenv1.FeedPage{NextCursor: cursor.String(), Records: make([]*kaldenv1.SealedRecord, len(page.Leaves))}
+func convertFeedPage(page sealer.ReleasedPage) (*kaldenv1.FeedPage, error) {
+	cursor := sealer.NewCursor(page.Prefix, nil).String()
+	response := &kaldenv1.FeedPage{StartCursor: cursor, NextCursor: cursor, Records: make([]*kaldenv1.SealedRecord, len(page.Leaves))}
 	var converters errgroup.Group
 	tree := page.Prefix.Clone()
 	for leaves := range slices.Chunk(page.Leaves, feedChunkSize) {
@@ -143,7 +148,7 @@ func convertFeedRecords(records []*kaldenv1.SealedRecord, tree evidence.Tree, le
 
 // StreamFeed runs each page as a call of ReadFeed, so that it ends when its credential is revoked.
 func (f *feedService) StreamFeed(request *kaldenv1.FeedRequest, stream grpc.ServerStreamingServer[kaldenv1.FeedPage]) error {
-	for request.Wait = true; !f.isDraining.Load(); request.FromEnd = false {
+	for request.Wait = true; !f.isDraining.Load(); request.FromEnd, request.StartIndex = false, 0 {
 		call := &unaryCall{Server: f.Server, reservation: f.newReservation(stream.Context()), deadline: time.Now().Add(core.DefaultTimeout)}
 		response, err := call.executeCall(stream.Context(), request, kaldenv1.Feed_StreamFeed_FullMethodName, func(ctx context.Context, _ any) (any, error) {
 			return f.ReadFeed(ctx, request)

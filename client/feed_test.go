@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+// mockFeed has 100 records. The page at 20 is short, and the first two reads at 42 fail. From forkIndex on, it has another history.
+type mockFeed struct {
+	kaldenv1.FeedClient
+	forkIndex      uint64
+	failureCount   atomic.Int64
+	readAheadCount atomic.Int64
+}
+
+func (m *mockFeed) ReadFeed(_ context.Context, request *kaldenv1.FeedRequest, _ ...grpc.CallOption) (*kaldenv1.FeedPage, error) {
+	index, history := request.StartIndex, "original"
+	if index != 0 {
+		m.readAheadCount.Add(1)
+	}
+	if _, _ = fmt.Sscanf(request.Cursor, "original %d", &index); index >= m.forkIndex {
+		if history = "forked"; request.Cursor != "" {
+			return nil, status.Error(codes.FailedPrecondition, "lost history")
+		}
+	}
+	if index == 42 && m.failureCount.Add(1) <= 2 {
+		return nil, status.Error(codes.Unavailable, "outage")
+	}
+	endIndex := min(index+uint64(request.PageSize), 100)
+	if index == 20 {
+		endIndex = 22
+	}
+	page := &kaldenv1.FeedPage{StartCursor: fmt.Sprint(history, " ", index), NextCursor: fmt.Sprint(history, " ", endIndex), RemainingCount: 100 - endIndex}
+	for ; index < endIndex; index++ {
+		page.Records = append(page.Records, &kaldenv1.SealedRecord{Index: index})
+	}
+	return page, nil
+}
+
+func TestFollowFeedReadsAheadWithoutGapOrFork(t *testing.T) {
+	feed := &mockFeed{forkIndex: 82}
+	var nextIndex uint64
+	var errorCodes []codes.Code
+	for page, err := range (&Client{Feed: feed, options: Options{Timeout: time.Minute}}).FollowFeed(t.Context(), &kaldenv1.FeedRequest{PageSize: 5}) {
+		if err != nil {
+			errorCodes = append(errorCodes, status.Code(err))
+		}
+		for _, record := range page.GetRecords() {
+			require.Equal(t, nextIndex, record.Index)
+			nextIndex++
+		}
+	}
+	require.EqualValues(t, 82, nextIndex)
+	require.Equal(t, []codes.Code{codes.Unavailable, codes.FailedPrecondition}, errorCodes)
+	require.Positive(t, feed.readAheadCount.Load())
+}
