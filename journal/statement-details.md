@@ -18,5 +18,11 @@ leader of the evidence tail, which every transfer also writes to.
 |---|---|---|---|---|
 | 25,000/s | `amounts_only` | 2.6, 3.4, 3.7 | 6.1, 7.7, 8.1 | 441, 444, 463 |
 | 25,000/s | with details | 8.0, 8.6, 6.0 | 8.9, 10.9, 8.4 | 439, 435, 476 |
+| 60,000/s | `amounts_only` | 9.6, 8.0, 8.5 | 14, 12, 12 | 215, 227, 232 |
+| 60,000/s | with details | 536, 325, 96 | 431, 236, 76 | 247, 224, 228 |
+
+The runs at 60,000/s had 100,000 accounts, three gateways, 5 s and a load average of 90 to 100. With details the cluster is then overloaded. A profile at 30,000/s
+shows no single cause: the reads take 5% of the nodes' CPU time, on the tail's one thread, and the gateways' loops handle four more operations per transfer.
+Storing the counterparty of a one-posting transfer in its entries is the option that would remove the cost.
 
 `mixed` sets `amounts_only`, which gives the response that it has always measured, by the same code. `--entry-details` measures the other.
