@@ -20,10 +20,17 @@ func newAuditCommand() *cobra.Command {
 		Short: "Check zero-sum, entries against evidence, and replicas against each other",
 		Args:  cobra.NoArgs,
 	}
+	runAudit := addAuditFlags(command)
+	return newClientCommand(command, func(_ *cobra.Command, _ []string, cluster *client.Client) error { return runAudit(cluster) })
+}
+
+// addAuditFlags returns the function that runs an audit with those flags, and prints its report.
+func addAuditFlags(command *cobra.Command) func(*client.Client) error {
+	addKeyFlag(addNoWaitFlag(command))
 	rowsPerSecond := command.Flags().Int("rate", 200_000, "rows to read per second, at most")
 	// The default disturbs transfers least. Raise it, with --rate, on many nodes: journal/scale.md has the gain.
 	concurrency := command.Flags().Int("concurrency", 1, "pages to read at one time, up to 256")
-	return addKeyFlag(addNoWaitFlag(newClientCommand(command, func(command *cobra.Command, _ []string, cluster *client.Client) error {
+	return func(cluster *client.Client) error {
 		rootKey, err := readRootKey(command)
 		if err != nil {
 			return err
@@ -52,7 +59,7 @@ func newAuditCommand() *cobra.Command {
 			return fmt.Errorf("the audit failed: %s", report.Problems[0])
 		}
 		return nil
-	})))
+	}
 }
 
 func printAuditReport(output io.Writer, report *audit.Report) {

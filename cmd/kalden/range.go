@@ -14,8 +14,8 @@ import (
 )
 
 func init() {
-	rootCommand.AddCommand(newGroupCommand("range", "List, show and split ranges, and move their leaders",
-		newRangeListCommand(), newRangeShowCommand(), newRangeSplitCommand(), newRangeTransferLeaderCommand()))
+	rootCommand.AddCommand(newGroupCommand("range", "List, show, split and recover ranges, and move their leaders",
+		newRangeListCommand(), newRangeShowCommand(), newRangeSplitCommand(), newRangeTransferLeaderCommand(), newRangeRecoverCommand()))
 }
 
 func newRangeListCommand() *cobra.Command {

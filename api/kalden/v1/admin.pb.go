@@ -2405,7 +2405,7 @@ var File_kalden_v1_admin_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x19kalden/v1/cosigning.proto\x1a\x19kalden/v1/diagnosis.proto\x1a\x16kalden/v1/ledger.proto\x1a\x19kalden/v1/processes.proto\x1a\x15kalden/v1/trace.proto\"<\n" +
+	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x19kalden/v1/cosigning.proto\x1a\x19kalden/v1/diagnosis.proto\x1a\x16kalden/v1/ledger.proto\x1a\x19kalden/v1/processes.proto\x1a\x18kalden/v1/recovery.proto\x1a\x15kalden/v1/trace.proto\"<\n" +
 	"\x1bSetEvidenceTailCountRequest\x12\x1d\n" +
 	"\n" +
 	"tail_count\x18\x01 \x01(\rR\ttailCount\"=\n" +
@@ -2604,7 +2604,7 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x19\n" +
 	"\bcan_stop\x18\x02 \x01(\bR\acanStop\x120\n" +
 	"\x14blocking_range_count\x18\x03 \x01(\rR\x12blockingRangeCount\x12=\n" +
-	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\x80\x0f\n" +
+	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\xf3\x0f\n" +
 	"\x05Admin\x12V\n" +
 	"\tGetStatus\x12\x1b.kalden.v1.GetStatusRequest\x1a\x18.kalden.v1.ClusterStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12W\n" +
@@ -2627,7 +2627,8 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"DrainNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*\"\x0f/v1/nodes:drain\x12u\n" +
 	"\x11DecommissionNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"!\x82\xd3\xe4\x93\x02\x1b:\x01*\"\x16/v1/nodes:decommission\x12|\n" +
-	"\x0eAcceptDataLoss\x12 .kalden.v1.AcceptDataLossRequest\x1a!.kalden.v1.AcceptDataLossResponse\"%\x82\xd3\xe4\x93\x02\x1f:\x01*\"\x1a/v1/nodes:accept-data-loss\x12k\n" +
+	"\x0eAcceptDataLoss\x12 .kalden.v1.AcceptDataLossRequest\x1a!.kalden.v1.AcceptDataLossResponse\"%\x82\xd3\xe4\x93\x02\x1f:\x01*\"\x1a/v1/nodes:accept-data-loss\x12q\n" +
+	"\rRecoverRanges\x12\x1f.kalden.v1.RecoverRangesRequest\x1a .kalden.v1.RecoverRangesResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/ranges:recover\x12k\n" +
 	"\fUndrainNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/nodes:undrainB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
@@ -2687,10 +2688,12 @@ var file_kalden_v1_admin_proto_goTypes = []any{
 	(*StepClockRequest)(nil),             // 40: kalden.v1.StepClockRequest
 	(*RemoveGatewayRequest)(nil),         // 41: kalden.v1.RemoveGatewayRequest
 	(*ListProcessesRequest)(nil),         // 42: kalden.v1.ListProcessesRequest
-	(*TransferResult)(nil),               // 43: kalden.v1.TransferResult
-	(*ListSlowRequestsResponse)(nil),     // 44: kalden.v1.ListSlowRequestsResponse
-	(*RemoveGatewayResponse)(nil),        // 45: kalden.v1.RemoveGatewayResponse
-	(*ListProcessesResponse)(nil),        // 46: kalden.v1.ListProcessesResponse
+	(*RecoverRangesRequest)(nil),         // 43: kalden.v1.RecoverRangesRequest
+	(*TransferResult)(nil),               // 44: kalden.v1.TransferResult
+	(*ListSlowRequestsResponse)(nil),     // 45: kalden.v1.ListSlowRequestsResponse
+	(*RemoveGatewayResponse)(nil),        // 46: kalden.v1.RemoveGatewayResponse
+	(*ListProcessesResponse)(nil),        // 47: kalden.v1.ListProcessesResponse
+	(*RecoverRangesResponse)(nil),        // 48: kalden.v1.RecoverRangesResponse
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
 	34, // 0: kalden.v1.ClusterStatus.diagnosis:type_name -> kalden.v1.Diagnosis
@@ -2742,27 +2745,29 @@ var file_kalden_v1_admin_proto_depIdxs = []int32{
 	32, // 46: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
 	32, // 47: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
 	8,  // 48: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
-	32, // 49: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	3,  // 50: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	11, // 51: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
-	43, // 52: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
-	44, // 53: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
-	35, // 54: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
-	1,  // 55: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
-	21, // 56: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	19, // 57: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	24, // 58: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	19, // 59: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	30, // 60: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	27, // 61: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
-	45, // 62: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
-	46, // 63: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
-	33, // 64: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	33, // 65: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	9,  // 66: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
-	33, // 67: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	50, // [50:68] is the sub-list for method output_type
-	32, // [32:50] is the sub-list for method input_type
+	43, // 49: kalden.v1.Admin.RecoverRanges:input_type -> kalden.v1.RecoverRangesRequest
+	32, // 50: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	3,  // 51: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	11, // 52: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	44, // 53: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	45, // 54: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
+	35, // 55: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
+	1,  // 56: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
+	21, // 57: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	19, // 58: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	24, // 59: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	19, // 60: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	30, // 61: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	27, // 62: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
+	46, // 63: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
+	47, // 64: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
+	33, // 65: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	33, // 66: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	9,  // 67: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
+	48, // 68: kalden.v1.Admin.RecoverRanges:output_type -> kalden.v1.RecoverRangesResponse
+	33, // 69: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	51, // [51:70] is the sub-list for method output_type
+	32, // [32:51] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
 	32, // [32:32] is the sub-list for extension extendee
 	0,  // [0:32] is the sub-list for field type_name
@@ -2778,6 +2783,7 @@ func file_kalden_v1_admin_proto_init() {
 	file_kalden_v1_diagnosis_proto_init()
 	file_kalden_v1_ledger_proto_init()
 	file_kalden_v1_processes_proto_init()
+	file_kalden_v1_recovery_proto_init()
 	file_kalden_v1_trace_proto_init()
 	file_kalden_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}

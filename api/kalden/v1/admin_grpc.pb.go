@@ -36,6 +36,7 @@ const (
 	Admin_DrainNodes_FullMethodName           = "/kalden.v1.Admin/DrainNodes"
 	Admin_DecommissionNodes_FullMethodName    = "/kalden.v1.Admin/DecommissionNodes"
 	Admin_AcceptDataLoss_FullMethodName       = "/kalden.v1.Admin/AcceptDataLoss"
+	Admin_RecoverRanges_FullMethodName        = "/kalden.v1.Admin/RecoverRanges"
 	Admin_UndrainNodes_FullMethodName         = "/kalden.v1.Admin/UndrainNodes"
 )
 
@@ -84,6 +85,8 @@ type AdminClient interface {
 	// Lets the ranges in ClusterStatus.waiting_ranges continue without the data of the awaited node.
 	// Acknowledged transfers can be lost. It is refused unless a range waits for that node.
 	AcceptDataLoss(ctx context.Context, in *AcceptDataLossRequest, opts ...grpc.CallOption) (*AcceptDataLossResponse, error)
+	// Runs one step of the recovery of ranges that have lost their majority. A step can take minutes.
+	RecoverRanges(ctx context.Context, in *RecoverRangesRequest, opts ...grpc.CallOption) (*RecoverRangesResponse, error)
 	// Returns drained or decommissioned nodes to service.
 	UndrainNodes(ctx context.Context, in *ChangeNodesRequest, opts ...grpc.CallOption) (*ChangeNodesResponse, error)
 }
@@ -266,6 +269,16 @@ func (c *adminClient) AcceptDataLoss(ctx context.Context, in *AcceptDataLossRequ
 	return out, nil
 }
 
+func (c *adminClient) RecoverRanges(ctx context.Context, in *RecoverRangesRequest, opts ...grpc.CallOption) (*RecoverRangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoverRangesResponse)
+	err := c.cc.Invoke(ctx, Admin_RecoverRanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) UndrainNodes(ctx context.Context, in *ChangeNodesRequest, opts ...grpc.CallOption) (*ChangeNodesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ChangeNodesResponse)
@@ -321,6 +334,8 @@ type AdminServer interface {
 	// Lets the ranges in ClusterStatus.waiting_ranges continue without the data of the awaited node.
 	// Acknowledged transfers can be lost. It is refused unless a range waits for that node.
 	AcceptDataLoss(context.Context, *AcceptDataLossRequest) (*AcceptDataLossResponse, error)
+	// Runs one step of the recovery of ranges that have lost their majority. A step can take minutes.
+	RecoverRanges(context.Context, *RecoverRangesRequest) (*RecoverRangesResponse, error)
 	// Returns drained or decommissioned nodes to service.
 	UndrainNodes(context.Context, *ChangeNodesRequest) (*ChangeNodesResponse, error)
 	mustEmbedUnimplementedAdminServer()
@@ -383,6 +398,9 @@ func (UnimplementedAdminServer) DecommissionNodes(context.Context, *ChangeNodesR
 }
 func (UnimplementedAdminServer) AcceptDataLoss(context.Context, *AcceptDataLossRequest) (*AcceptDataLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptDataLoss not implemented")
+}
+func (UnimplementedAdminServer) RecoverRanges(context.Context, *RecoverRangesRequest) (*RecoverRangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecoverRanges not implemented")
 }
 func (UnimplementedAdminServer) UndrainNodes(context.Context, *ChangeNodesRequest) (*ChangeNodesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UndrainNodes not implemented")
@@ -714,6 +732,24 @@ func _Admin_AcceptDataLoss_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RecoverRanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoverRangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RecoverRanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RecoverRanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RecoverRanges(ctx, req.(*RecoverRangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_UndrainNodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChangeNodesRequest)
 	if err := dec(in); err != nil {
@@ -806,6 +842,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptDataLoss",
 			Handler:    _Admin_AcceptDataLoss_Handler,
+		},
+		{
+			MethodName: "RecoverRanges",
+			Handler:    _Admin_RecoverRanges_Handler,
 		},
 		{
 			MethodName: "UndrainNodes",

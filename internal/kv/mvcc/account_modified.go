@@ -119,9 +119,9 @@ func (a *account) checkTerms(amount int64, m *Modifiers) Status {
 
 func (t *accountTable) commitModified(held *lock, commit uint64) {
 	target, m := held.account, held.getModifiers()
-	entry := Entry{StartTimestamp: held.StartTimestamp, CommitTimestamp: commit, Amount: held.amount + m.HeldChange}
-	if entry.IsHidden = entry.Amount == 0 && (m.HeldChange != 0 || m.IsUpdate()); !m.IsUpdate() {
-		target.addEntry(recentEntry{Entry: entry, held: m.HeldChange, originalTime: m.OriginalTime})
+	entry := m.newEntry(held.StartTimestamp, commit, held.amount+m.HeldChange)
+	if !m.IsUpdate() {
+		target.addEntry(entry)
 		return
 	}
 	// No other lock can commit, so no entry has to wait. Those in memory must all have the current status and minimum.
@@ -129,16 +129,25 @@ func (t *accountTable) commitModified(held *lock, commit uint64) {
 	if commit <= target.head.commitTimestamp {
 		return // A delayed copy of the prewrite has locked the account again.
 	}
-	terms := target.terms
+	target.setTerms(m.updateTerms(target.terms))
+	target.entries, target.numberedCount, target.head = target.entries[:0], 0, target.head.numberEntry(&entry.Entry)
+	t.storeEntry(target, &entry.Entry)
+}
+
+// newEntry returns the unnumbered version that the commit of an Add of amount writes.
+func (m *Modifiers) newEntry(start, commit uint64, amount int64) recentEntry {
+	entry := Entry{StartTimestamp: start, CommitTimestamp: commit, Amount: amount, IsHidden: amount == 0 && (m.HeldChange != 0 || m.IsUpdate())}
+	return recentEntry{Entry: entry, held: m.HeldChange, originalTime: m.OriginalTime}
+}
+
+func (m *Modifiers) updateTerms(terms Terms) Terms {
 	if m.SetsStatus {
 		terms.Status = m.Status
 	}
 	if m.SetsMinimum {
 		terms.Minimum, terms.HasMinimum = m.Minimum, true
 	}
-	target.setTerms(terms)
-	target.entries, target.numberedCount, target.head = target.entries[:0], 0, target.head.numberEntry(&entry)
-	t.storeEntry(target, &entry)
+	return terms
 }
 
 // setTerms replaces the end of row.

@@ -104,10 +104,14 @@ func (t *accountTable) indexCellLock(held *lock) {
 	t.cellLocks[string(held.key)] = held
 }
 
+func appendCellRow(buffer []byte, start, commit uint64, value []byte) []byte {
+	return append(codec.AppendUvarint(codec.AppendUint64(buffer, start), commit-start), value...)
+}
+
 // resolveCellLock relies on the lock's value being the end of the row, and its priority the version that it replaces.
 func (t *accountTable) resolveCellLock(held *lock, commit uint64) {
 	if commit > held.StartTimestamp {
-		t.valueBuffer = append(codec.AppendUvarint(codec.AppendUint64(t.valueBuffer[:0], held.StartTimestamp), commit-held.StartTimestamp), held.value...)
+		t.valueBuffer = appendCellRow(t.valueBuffer[:0], held.StartTimestamp, commit, held.value)
 		if isFinal := held.value[0] != 0; !isFinal {
 			t.rows.Set(storage.ColumnRetained, held.key, t.valueBuffer)
 		} else if t.setPeriodRow(held.key, t.valueBuffer); held.priority != 0 {

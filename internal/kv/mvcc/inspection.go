@@ -14,7 +14,7 @@ func AppendReadLock(buffer, key []byte, startTimestamp uint64) []byte {
 	return codec.AppendUint64(beginOperation(buffer, codeReadLock, key), startTimestamp)
 }
 
-// AppendReadWithoutWaiting encodes the read of an account or of its entries such that it ignores all locks.
+// AppendReadWithoutWaiting encodes the read of an account or of its entries, or a scan, such that it ignores all locks.
 // The result is no snapshot: it has only commits that are final, but its balances and sequence numbers can be wrong.
 func AppendReadWithoutWaiting(buffer, read []byte) []byte {
 	_, key, _ := cutOperation(read)
@@ -24,7 +24,7 @@ func AppendReadWithoutWaiting(buffer, read []byte) []byte {
 func (m *Machine) inspectRow(operationCode code, key, arguments, result []byte, wait *lockWait) []byte {
 	if operationCode == codeReadWithoutWaiting {
 		readCode, readKey, readArguments := cutOperation(arguments)
-		if readCode != codeReadAccount && readCode != codeReadEntries || !bytes.Equal(readKey, key) {
+		if readCode != codeReadAccount && readCode != codeReadEntries && readCode != codeScan || !bytes.Equal(readKey, key) {
 			return appendStatus(result, StatusMalformed)
 		}
 		return m.table.executeQuery(readCode, key, readArguments, result, nil)

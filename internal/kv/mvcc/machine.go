@@ -127,9 +127,14 @@ func (m *Machine) Apply(operation, result []byte) []byte {
 	if m.IsUnknownWrite(operation) {
 		invariant.Failf("committed operation has unknown code=%d", operation[0])
 	}
-	operationCode, key, arguments := cutOperation(operation)
-	if !m.span.ContainsKey(key) {
+	operationCode, key, arguments, isAdmitted := m.admitOperation(operation)
+	switch {
+	case !m.span.ContainsKey(key):
 		return appendStatus(result, StatusMalformed)
+	case !isAdmitted:
+		return appendStatus(result, StatusIncomplete)
+	case operationCode == codeReplay:
+		return m.applyReplay(arguments, result)
 	}
 	if operationCode == codeFreezePeriod || operationCode == codeAdvanceCursor || operationCode == codePurgePeriod {
 		return m.applyPassStep(operationCode, key, arguments, result)

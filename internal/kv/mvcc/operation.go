@@ -52,6 +52,9 @@ const (
 	codeReadCell
 	codePutDerivedRow
 	codeCommitInChain
+	codePrivileged
+	codeSurvey
+	codeReplay
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
@@ -105,6 +108,8 @@ const (
 	StatusFrozen
 	StatusNotEmpty
 	StatusOutOfOrder
+	// StatusIncomplete means that the range is being recovered. Nothing was changed.
+	StatusIncomplete
 )
 
 // CutStatus splits a non-empty result into its status and its payload.

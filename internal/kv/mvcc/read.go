@@ -100,9 +100,14 @@ func (m *Machine) Read(operation, result []byte, ticket multiraft.ReadTicket) []
 }
 
 func (m *Machine) executeQuery(operation, result []byte, wait *lockWait) []byte {
-	operationCode, key, arguments := cutOperation(operation)
-	if !m.span.ContainsKey(key) {
+	operationCode, key, arguments, isAdmitted := m.admitOperation(operation)
+	switch {
+	case !m.span.ContainsKey(key):
 		return appendStatus(result, StatusMalformed)
+	case !isAdmitted:
+		return appendStatus(result, StatusIncomplete)
+	case operationCode == codeSurvey:
+		return m.surveyRange(key, arguments, result)
 	}
 	if operationCode == codeReadLock || operationCode == codeReadWithoutWaiting {
 		return m.inspectRow(operationCode, key, arguments, result, wait)

@@ -38,8 +38,10 @@ const (
 	// operationKnownChanges is followed by the uvarint number of tail changes that the client has, and by
 	// an allocation. Without this prefix the number is zero.
 	operationKnownChanges byte = 8
+	// operationRecover is a write, followed by the limit as 8 bytes and by tail changes.
+	operationRecover byte = 9
 	// operationLimit is the lowest unknown value.
-	operationLimit byte = 9
+	operationLimit byte = 10
 
 	// resultOK is followed, for an allocation, by the first of its consecutive timestamps as 8 bytes,
 	// and for the other reads by a ClockStatus in JSON.
@@ -144,6 +146,8 @@ func (m *stateMachine) Apply(operation, result []byte) []byte {
 		m.beginEpoch(reader.ReadUint64(), int64(value))
 	case operationType == operationChangeTailCount && (reader.Len() == 1 || reader.Len() == 2):
 		m.addTailChange(value, int(reader.ReadUint8())+1, reader.Len() > 0)
+	case operationType == operationRecover && reader.Err() == nil && value <= math.MaxInt64:
+		m.applyRecovery(value, &reader)
 	case m.IsUnknownWrite(operation):
 		invariant.Failf("committed oracle operation has unknown code=%d", operationType)
 	default:

@@ -82,7 +82,10 @@ func (c *Client) GetTimestamp(deadline time.Duration, done func(uint64, error)) 
 	c.chooseSnapshot(0, deadline, done)
 }
 
-var errOracleUnavailable = fmt.Errorf("timestamp oracle: %w", ErrUnavailable)
+var (
+	errOracleUnavailable = fmt.Errorf("timestamp oracle: %w", ErrUnavailable)
+	errIncomplete        = fmt.Errorf("a range is being recovered: %w", ErrUnavailable)
+)
 
 func (c *Client) chooseSnapshot(requested uint64, deadline time.Duration, done func(uint64, error)) {
 	new(snapshotChoice).chooseTimestamp(c, requested, nil, deadline, oracle.WaiterFunc(done))
@@ -141,11 +144,14 @@ func decodeReply(result []byte, err error) reply {
 	if err != nil {
 		return reply{err: err}
 	}
-	status, payload := mvcc.CutStatus(result)
-	if status == mvcc.StatusMalformed {
+	switch status, payload := mvcc.CutStatus(result); status {
+	case mvcc.StatusMalformed:
 		return reply{err: errMalformedOperation}
+	case mvcc.StatusIncomplete:
+		return reply{err: errIncomplete}
+	default:
+		return reply{status: status, payload: payload}
 	}
-	return reply{status: status, payload: payload}
 }
 
 // call is an operation outside the commit path.

@@ -188,6 +188,9 @@ func (m *Monitor) IsAbandoned(store protocol.StoreID) bool {
 	return slices.Contains(m.options.Witnesses.abandoned, store)
 }
 
+// ListAbandonedStores returns the stores that operators have given up. The result must not be modified.
+func (m *Monitor) ListAbandonedStores() []protocol.StoreID { return m.options.Witnesses.abandoned }
+
 // AbandonStores excludes stores forever: they are never up again, and retire when they learn of it.
 // The next log batch makes that durable, so it precedes every vote that depends on it.
 func (m *Monitor) AbandonStores(stores []protocol.StoreID) {

@@ -91,8 +91,15 @@ func (g *WitnessGroup) HandleDisconnect(peer string) {
 }
 
 // HasQuorumAnswered reports whether the hosts that have answered this incarnation form a quorum.
-// The local store counts if it is a host.
+// The local store counts if it is a host. Once an operator has given up their majority, all others suffice.
 func (g *WitnessGroup) HasQuorumAnswered() bool {
+	isRemaining := func(host protocol.Replica) bool { return !g.monitor.IsAbandoned(host.Store) }
+	isAwaited := func(host protocol.Replica) bool {
+		return host.Role != protocol.RoleLearner && isRemaining(host) && !g.hasAnswered(host)
+	}
+	if g.descriptor != nil && !g.descriptor.HasQuorum(isRemaining) {
+		return !slices.ContainsFunc(g.descriptor.Replicas, isAwaited)
+	}
 	return g.descriptor != nil && g.descriptor.HasQuorum(g.hasAnswered)
 }
 

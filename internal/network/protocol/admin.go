@@ -29,6 +29,8 @@ const (
 	ActionSetReplicas AdminAction = "set_replicas"
 	// ActionChecksum hashes every replica at one log index. It answers once all live ones have.
 	ActionChecksum AdminAction = "checksum"
+	// ActionSetRecovery advances an incomplete range with Epoch to Recovery.
+	ActionSetRecovery AdminAction = "set_recovery"
 )
 
 // AdminRequest is a KindAdmin operation for the range that contains Key.
@@ -39,6 +41,9 @@ type AdminRequest struct {
 	// Generation is the descriptor generation that the caller saw last. ActionSetReplicas takes no
 	// step under any other generation, so a delayed copy of a request cannot undo a later change.
 	Generation uint64 `json:"generation,omitempty"`
+
+	Epoch    uint64        `json:"epoch,omitempty"`
+	Recovery RangeRecovery `json:"recovery,omitzero"`
 }
 
 // AdminResponse is the result of an AdminRequest.

@@ -57,7 +57,12 @@ type Descriptor struct {
 	Generation    uint64    `json:"generation"`
 	Replicas      []Replica `json:"replicas"`
 	NextReplicaID ReplicaID `json:"next_replica_id"`
+	// Recovery is the zero value unless the range has continued from one replica, and is not complete yet.
+	Recovery RangeRecovery `json:"recovery,omitzero"`
 }
+
+// recoveryFlag, in the encoded role of the last replica, means that Descriptor.Recovery follows.
+const recoveryFlag = 0x80
 
 // ContainsKey reports whether key is in the range.
 func (d *Descriptor) ContainsKey(key []byte) bool {
@@ -129,6 +134,10 @@ func (d *Descriptor) AppendTo(buffer []byte) []byte {
 		buffer = codec.AppendBytes(buffer, replica.Address)
 		buffer = append(buffer, byte(replica.Role))
 	}
+	if d.IsIncomplete() {
+		buffer[len(buffer)-1] |= recoveryFlag
+		buffer = codec.AppendUvarint(append(buffer, byte(d.Recovery.Stage)), d.Recovery.Timestamp)
+	}
 	return buffer
 }
 
@@ -148,7 +157,9 @@ func ReadDescriptor(reader *codec.Reader) *Descriptor {
 		replica.ID = ReplicaID(reader.ReadUvarint())
 		replica.Store = StoreID(reader.ReadUint64())
 		replica.Address = string(reader.ReadBytes())
-		replica.Role = Role(reader.ReadUint8())
+		if replica.Role = Role(reader.ReadUint8()); replica.Role&recoveryFlag != 0 && index == len(descriptor.Replicas)-1 {
+			replica.Role, descriptor.Recovery = replica.Role&^recoveryFlag, RangeRecovery{RecoveryStage(reader.ReadUint8()), reader.ReadUvarint()}
+		}
 	}
 	if len(descriptor.StartKey) == 0 || len(descriptor.Replicas) == 0 {
 		reader.Fail()

@@ -19,6 +19,8 @@ const (
 	CauseConflict
 	// CauseNoMajority means that too few voters are up. Accepting a loss cannot end this wait.
 	CauseNoMajority
+	// CauseIncomplete means that the reporting store leads ranges whose recovery has not ended.
+	CauseIncomplete
 )
 
 // Wait counts the replicas of one store that wait for the store at Awaited.
@@ -46,6 +48,10 @@ type RecoveryQuery struct {
 	AbandonedStores []StoreID `json:"abandoned_stores,omitempty"`
 	// AcceptedIncarnations names the processes that are to end their waits with CauseLostEntries.
 	AcceptedIncarnations []uint64 `json:"accepted_incarnations,omitempty"`
+	// ForceCommands are executed after AbandonedStores.
+	ForceCommands []ForceCommand `json:"force_commands,omitempty"`
+	// Survey asks for the last three fields of RecoveryAnswer.
+	Survey *ReplicaSurvey `json:"survey,omitempty"`
 }
 
 // RecoveryAnswer answers the RecoveryQuery with ID.
@@ -58,4 +64,8 @@ type RecoveryAnswer struct {
 	Names map[string]string `json:"names,omitempty"`
 	// Registry is the placement.Registry of that replica.
 	Registry json.RawMessage `json:"registry,omitempty"`
+
+	Store           StoreID           `json:"store,omitempty"`
+	AbandonedStores []StoreID         `json:"abandoned_stores,omitempty"`
+	Replicas        []SurveyedReplica `json:"replicas,omitempty"`
 }

@@ -63,6 +63,8 @@ func (r *replica) runAdminOperation(ticket ReadTicket, operation []byte) error {
 		response.IsDone, err = r.membership.transferLeaderTo(request.Targets)
 	case protocol.ActionSetReplicas:
 		response.IsDone, err = r.membership.setReplicas(request.Targets, request.Generation)
+	case protocol.ActionSetRecovery:
+		response.IsDone, err = r.setRecovery(&request)
 	case protocol.ActionChecksum:
 		r.checksummer.startChecksum(ticket)
 		return nil

@@ -128,6 +128,10 @@ func (a *applier) applyControlEntry(entry *raftpb.Entry) {
 	case len(data) == 0: // The first entry of a term, or a membership change that the library dropped.
 	case data[0] == entrySplit:
 		r.splitter.applySplit(data[1:])
+	case data[0] == entryForce:
+		r.applyForce(data[1:])
+	case data[0] == entryRecoveryStage:
+		r.applyRecoveryStage(data[1:])
 	case data[0] == entryChecksum:
 		r.checksummer.applyChecksum(isOwn)
 		return

@@ -37,6 +37,7 @@ func isRemoved(descriptor *protocol.Descriptor, replicaID protocol.ReplicaID) bo
 func (ms *membership) setDescriptor(descriptor *protocol.Descriptor) {
 	r := ms.replica
 	r.descriptor = descriptor
+	r.store.mayHaveIncompleteRange = r.store.mayHaveIncompleteRange || descriptor.IsIncomplete()
 	ms.members = slices.DeleteFunc(ms.members, func(m *member) bool {
 		if !isRemoved(descriptor, m.ID) {
 			return false

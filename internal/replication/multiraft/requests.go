@@ -37,6 +37,9 @@ const (
 	entryChecksum
 	// entryEncodedWrite is followed by the epoch, the size of the operations and the output of an OperationCodec.
 	entryEncodedWrite
+	// entryForce is followed by a protocol.ForceCommand in JSON, and entryRecoveryStage by the new descriptor.
+	entryForce
+	entryRecoveryStage
 )
 
 // clientRequest is a protocol.Request that the store has accepted.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -20,6 +21,9 @@ type splitter struct {
 
 func (sp *splitter) isValidSplitKey(key []byte) bool {
 	r := sp.replica
+	if r.descriptor.IsIncomplete() && !bytes.Equal(key, keyspace.GetArchiveStartKey()) {
+		return false // Its recovery writes to a fixed span.
+	}
 	return !r.isSystem() && r.descriptor.ContainsKey(key) && !bytes.Equal(key, r.descriptor.StartKey) &&
 		bytes.Equal(sp.alignSplitKey(key), key)
 }
@@ -105,7 +109,28 @@ func (sp *splitter) applySplit(data []byte) {
 	if !bytes.Equal(left.StartKey, r.descriptor.StartKey) || !bytes.Equal(left.EndKey, right.StartKey) || !bytes.Equal(right.EndKey, r.descriptor.EndKey) {
 		invariant.Failf("split into [%x, %x) and [%x, %x) does not cover the span", left.StartKey, left.EndKey, right.StartKey, right.EndKey)
 	}
-	state := r.machine.Save()
+	child := sp.splitReplica(left, right)
+	if r.log.mayHaveForgotten(r.applied.term) {
+		child.scheduleTermSkip()
+	}
+	switch {
+	case child.id <= s.tombstones[right.ID]:
+		child.destroyReplica() // A snapshot created this replica earlier, and it has been removed since.
+	case r.recovery != nil:
+		child.continueRecovery(r)
+	case r.isLeader():
+		s.options.Logger.Info("split range", "range_id", left.ID, "new_range_id", right.ID, "key", fmt.Sprintf("%x", right.StartKey))
+		child.election.startElection()
+	default:
+		child.election.scheduleFirstCampaign(startupStagger)
+	}
+	s.peerRouter.replayEarlyMessages(right.ID)
+}
+
+// splitReplica gives the replica the descriptor left, and returns a new one with right.
+func (sp *splitter) splitReplica(left, right *protocol.Descriptor) *replica {
+	r := sp.replica
+	s, state := r.store, r.machine.Save()
 	r.machine.Close()
 	rightRows := r.rows.Split(right.StartKey)
 	r.membership.setDescriptor(left)
@@ -123,21 +148,7 @@ func (sp *splitter) applySplit(data []byte) {
 	if r.election.isServing {
 		r.setMachineLeader(true)
 	}
-	if r.log.mayHaveForgotten(r.applied.term) {
-		child.scheduleTermSkip()
-	}
-	switch {
-	case child.id <= s.tombstones[right.ID]:
-		child.destroyReplica() // A snapshot created this replica earlier, and it has been removed since.
-	case r.recovery != nil:
-		child.continueRecovery(r)
-	case r.isLeader():
-		s.options.Logger.Info("split range", "range_id", left.ID, "new_range_id", right.ID, "key", fmt.Sprintf("%x", right.StartKey))
-		child.election.startElection()
-	default:
-		child.election.scheduleFirstCampaign(startupStagger)
-	}
-	s.peerRouter.replayEarlyMessages(right.ID)
+	return child
 }
 
 func (sp *splitter) abandonSearch() { sp.medianKeySearch = nil }

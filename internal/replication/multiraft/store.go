@@ -107,6 +107,8 @@ type Store struct {
 	onBusyLeader       func()
 	onTick             func()
 	isSlow             bool
+	// mayHaveIncompleteRange is set with each incomplete descriptor, and cleared by listWaits.
+	mayHaveIncompleteRange bool
 }
 
 func newStore(options Options) *Store {

@@ -11,7 +11,7 @@ const waitTickCount = 2 * answerTickCount
 
 // listWaits counts the replicas that wait, by store and cause.
 func (s *Store) listWaits() (waits []protocol.Wait) {
-	if s.tickCount < answerTickCount || len(s.recoveries) == 0 && s.monitor.AreAllPeersUp() {
+	if s.tickCount < answerTickCount || len(s.recoveries) == 0 && s.monitor.AreAllPeersUp() && !s.mayHaveIncompleteRange {
 		return nil
 	}
 	addWait := func(awaited protocol.Location, cause protocol.WaitCause) {
@@ -21,9 +21,13 @@ func (s *Store) listWaits() (waits []protocol.Wait) {
 		}
 		waits[index].RangeCount++
 	}
+	s.mayHaveIncompleteRange = false
 	s.byStartKey.Scan(func(_ string, r *replica) bool {
+		s.mayHaveIncompleteRange = s.mayHaveIncompleteRange || r.descriptor.IsIncomplete()
 		if r.isRunning() && r.election.leaderID == 0 {
 			r.visitWaits(addWait)
+		} else if self, _ := r.descriptor.FindReplica(r.id); r.isLeader() && r.descriptor.IsIncomplete() {
+			addWait(self.Location, protocol.CauseIncomplete)
 		}
 		return true
 	})
@@ -96,7 +100,13 @@ func (s *Store) HandleRecoveryQuery(query protocol.RecoveryQuery) protocol.Recov
 			}
 		}
 	}
+	for _, command := range query.ForceCommands {
+		s.forceReplica(command)
+	}
 	answer := protocol.RecoveryAnswer{ID: query.ID}
+	if query.Survey != nil {
+		answer.Store, answer.AbandonedStores, answer.Replicas = s.id, s.monitor.ListAbandonedStores(), s.surveyReplicas(query.Survey)
+	}
 	answer.Reports, answer.SharedAnchorCount = s.handshake.witnessGroup.ListWaits()
 	return answer
 }

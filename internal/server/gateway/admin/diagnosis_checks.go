@@ -59,7 +59,7 @@ func (d *diagnosis) describeRecovery(isSelected func(table string) bool, fallbac
 	if len(names) == 0 {
 		return fallback
 	}
-	return "Bring back " + joinNames(names) + ", keeping the disks. If most disks of a range are gone, restore a backup."
+	return "Bring back " + joinNames(names) + ", keeping the disks. If most disks of a range are gone, run `kalden range recover`."
 }
 
 func (d *diagnosis) describeSystemRecovery(table keyspace.Table) string {
@@ -87,6 +87,9 @@ func (d *diagnosis) checkWaits() {
 			d.addProblem(cause, critical, describeWaits("wait for")+", which may have acknowledged entries that their disk lacks.", "Start "+awaited+alternative)
 		case causeNames[protocol.CauseLostEntries]:
 			d.addProblem(cause, critical, describeWaits("lack entries that were lost by the disk of")+".", "Restore a backup"+alternative)
+		case causeNames[protocol.CauseIncomplete]:
+			d.addProblem(cause, critical, fmt.Sprintf("%d ranges on %s are incomplete after the loss of their other replicas.", waitsByKey[key][0].RangeCount, awaited),
+				"Run `kalden range recover` until it has ended.")
 		case causeNames[protocol.CauseConflict]:
 			d.addProblem(cause, critical, describeWaits("have a history that conflicts with that of")+".", "Restore a backup"+alternative)
 		}

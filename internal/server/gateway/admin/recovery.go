@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/core"
+	"github.com/kalden/kalden/internal/server/gateway/recovery"
 )
 
 // acceptRetryInterval is before scaling.
@@ -21,7 +23,7 @@ const acceptRetryInterval = 100 * time.Millisecond
 
 var causeNames = map[protocol.WaitCause]string{
 	protocol.CauseAbsentVoter: "absent_voter", protocol.CauseLostEntries: "lost_entries", protocol.CauseConflict: "conflict",
-	protocol.CauseNoMajority: "no_majority",
+	protocol.CauseNoMajority: "no_majority", protocol.CauseIncomplete: "incomplete",
 }
 
 var errNoHostMajority = status.Error(codes.Unavailable, "a majority of the oracle's hosts did not answer")
@@ -89,6 +91,20 @@ func countWaitingReplicas(cluster *kaldenv1.ClusterStatus) (count float64) {
 	return count
 }
 
+// RecoverRanges runs one step of a recovery.
+func (s *Service) RecoverRanges(ctx context.Context, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
+	response, err := core.RunTask(ctx, s.core, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.RecoverRangesResponse, error) {
+		return recovery.RunStep(s.core, task, deadline, request)
+	})
+	switch {
+	case errors.Is(err, recovery.ErrRefused), errors.Is(err, protocol.ErrAdminRefused):
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	case err != nil:
+		return nil, status.Errorf(codes.Aborted, "step=%s has not finished, and may be repeated: %v", request.Step, err)
+	}
+	return response, nil
+}
+
 // AcceptDataLoss ends the waits for one node.
 func (s *Service) AcceptDataLoss(ctx context.Context, request *kaldenv1.AcceptDataLossRequest) (*kaldenv1.AcceptDataLossResponse, error) {
 	return core.RunTask(ctx, s.core, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.AcceptDataLossResponse, error) {
@@ -108,12 +124,12 @@ func (s *Service) EndWaits(task *eventloop.Task, deadline time.Duration, name st
 	isAccepted := make(map[protocol.StoreID]bool)
 	for index, report := range initial.Reports {
 		waits := slices.DeleteFunc(report.Waits, func(wait protocol.Wait) bool {
-			return initial.Names[wait.Awaited.Address] != name && wait.Awaited.Address != name
+			return wait.Cause == protocol.CauseIncomplete || initial.Names[wait.Awaited.Address] != name && wait.Awaited.Address != name
 		})
 		initial.Reports[index].Waits = waits
 		for _, wait := range waits {
 			if wait.Cause == protocol.CauseNoMajority {
-				return nil, status.Errorf(codes.FailedPrecondition, "%d ranges on %s have no majority without name=%q: start their nodes, or restore a backup; nothing was changed",
+				return nil, status.Errorf(codes.FailedPrecondition, "%d ranges on %s have no majority without name=%q: start their nodes, or run `kalden range recover`; nothing was changed",
 					wait.RangeCount, initial.Names[report.Address], name)
 			}
 			isAccepted[wait.Awaited.Store], waitingAddresses = true, append(waitingAddresses, report.Address)

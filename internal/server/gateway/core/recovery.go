@@ -47,7 +47,7 @@ func (c *RecoveryClient) ListHosts(table keyspace.Table) (addresses []string) {
 func (c *RecoveryClient) QueryNodes(task *eventloop.Task, addresses []string, query protocol.RecoveryQuery) (merged protocol.RecoveryAnswer, hasMajority bool) {
 	merged.Names = make(map[string]string)
 	majorityCount, timeout := len(addresses)/2+1, c.options.Timing.Apply(recoveryQueryTimeout)
-	hasAnswered := c.sendQuery(task, addresses, query, majorityCount, timeout, func(answer protocol.RecoveryAnswer) { mergeAnswer(&merged, answer) })
+	hasAnswered := c.sendQuery(task, addresses, query, majorityCount, timeout, func(_ string, answer protocol.RecoveryAnswer) { mergeAnswer(&merged, answer) })
 	return merged, len(hasAnswered) >= majorityCount
 }
 
@@ -55,7 +55,7 @@ func (c *RecoveryClient) QueryNodes(task *eventloop.Task, addresses []string, qu
 // in their answers if needsRegistry is set.
 func (c *RecoveryClient) PingNodes(task *eventloop.Task, addresses []string, needsRegistry bool, deadline time.Duration) (hasAnswered map[string]bool, registry []byte) {
 	query := protocol.RecoveryQuery{NeedsRegistry: needsRegistry}
-	hasAnswered = c.sendQuery(task, addresses, query, len(addresses), deadline-c.options.Loop.Now(), func(answer protocol.RecoveryAnswer) {
+	hasAnswered = c.sendQuery(task, addresses, query, len(addresses), deadline-c.options.Loop.Now(), func(_ string, answer protocol.RecoveryAnswer) {
 		if len(answer.Registry) > len(registry) {
 			registry = answer.Registry
 		}
@@ -63,9 +63,27 @@ func (c *RecoveryClient) PingNodes(task *eventloop.Task, addresses []string, nee
 	return hasAnswered, registry
 }
 
+// ListKnownNodes returns the addresses of the seeds and of the members of all cached ranges, in order.
+func (c *RecoveryClient) ListKnownNodes() []string {
+	addresses := slices.Clone(c.options.Seeds)
+	for _, descriptor := range c.router.ListCachedRanges() {
+		for _, member := range descriptor.Replicas {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(addresses)))
+}
+
+// CollectAnswers returns, by address, the answers to query that arrive within timeout from the distinct addresses.
+func (c *RecoveryClient) CollectAnswers(task *eventloop.Task, addresses []string, query protocol.RecoveryQuery, timeout time.Duration) map[string]protocol.RecoveryAnswer {
+	answers := make(map[string]protocol.RecoveryAnswer)
+	c.sendQuery(task, addresses, query, len(addresses), timeout, func(address string, answer protocol.RecoveryAnswer) { answers[address] = answer })
+	return answers
+}
+
 // sendQuery passes the answers to handle until requiredCount of addresses have answered, or until timeout.
 func (c *RecoveryClient) sendQuery(
-	task *eventloop.Task, addresses []string, query protocol.RecoveryQuery, requiredCount int, timeout time.Duration, handle func(protocol.RecoveryAnswer),
+	task *eventloop.Task, addresses []string, query protocol.RecoveryQuery, requiredCount int, timeout time.Duration, handle func(string, protocol.RecoveryAnswer),
 ) map[string]bool {
 	c.lastID++
 	query.ID = c.lastID
@@ -78,7 +96,7 @@ func (c *RecoveryClient) sendQuery(
 			}
 		}
 		c.handlers[query.ID] = func(address string, answer protocol.RecoveryAnswer) {
-			handle(answer)
+			handle(address, answer)
 			if hasAnswered[address] = true; len(hasAnswered) >= requiredCount {
 				finish()
 			}

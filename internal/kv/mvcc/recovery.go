@@ -1,0 +1,131 @@
+package mvcc
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// A range that continues from a lagging replica is incomplete (docs/range-recovery.md). It answers
+// StatusIncomplete to every operation but those of its recovery, and reads of the archive, which coverage protects.
+
+// measuredRowCount bounds the rows that Survey.Timestamp is taken from. Any of them gives a valid bound.
+const measuredRowCount = 1 << 16
+
+// AppendPrivileged encodes operation, a read or a write, such that an incomplete range executes it too.
+// A read of the archive then yields the rows that the range has, whatever its coverage.
+func AppendPrivileged(buffer, operation []byte) []byte {
+	operationCode, key, arguments := cutOperation(operation)
+	if reader := codec.NewReader(arguments); operationCode == codeReadArchived {
+		reader.ReadUvarint()
+		return AppendReadArchived(buffer, reader.ReadRest(), 0)
+	}
+	return append(beginOperation(buffer, codePrivileged, key), operation...)
+}
+
+// IsArchiveRead reports whether operation is a result of AppendReadArchived.
+func IsArchiveRead(operation []byte) bool { return code(operation[0]) == codeReadArchived }
+
+// admitOperation is cutOperation that unwraps a privileged operation. It returns false if the range must not execute it.
+func (m *Machine) admitOperation(operation []byte) (operationCode code, key, arguments []byte, isAdmitted bool) {
+	if operationCode, key, arguments = cutOperation(operation); operationCode == codePrivileged {
+		operationCode, key, arguments = cutOperation(arguments)
+		return operationCode, key, arguments, true
+	}
+	return operationCode, key, arguments, operationCode == codeReadArchived || !m.host.GetDescriptor().IsIncomplete()
+}
+
+// Survey is what a recovery needs to know of a range.
+type Survey struct {
+	EndKey []byte
+	// Timestamp was issued before the range's last entry, and precedes all its locks and unnumbered entries.
+	// An attempt whose writes the range lacks has a higher commit timestamp.
+	Timestamp   uint64
+	ClosedBound uint64
+	LockCount   int
+	// PrimaryLocks has the oldest locks of a request range, and EvidenceLock that of the surveyed evidence key, or nil.
+	PrimaryLocks []Attempt
+	EvidenceLock *SurveyedLock
+	// The archive must have the period PurgedID of a hot range, and FrozenID below Cursor.
+	PurgedID, FrozenID, PurgedBound uint64
+	Cursor                          []byte
+	// CoveredID is the lowest coverage of the surveyed keys of a cold range, and FirstRow the first row among them.
+	CoveredID uint64
+	FirstRow  Row
+}
+
+// SurveyedLock is a lock with its value.
+type SurveyedLock struct {
+	Attempt
+	Value []byte
+}
+
+// AppendSurvey encodes a read of the Survey of the range that contains key. It yields StatusOK with JSON.
+// endKey applies only to a cold range. Timestamp is set only if isMeasured.
+func AppendSurvey(buffer, key, endKey []byte, isMeasured bool) []byte {
+	return append(codec.AppendBool(beginOperation(buffer, codeSurvey, key), isMeasured), endKey...)
+}
+
+func (m *Machine) surveyRange(key, arguments, result []byte) []byte {
+	reader := codec.NewReader(arguments)
+	isMeasured, endKey := reader.ReadBool(), reader.ReadRest()
+	survey := Survey{
+		EndKey: m.span.EndKey, ClosedBound: m.closedBound, LockCount: m.index.count, PurgedID: m.periods.GetPurgedID(), PurgedBound: m.periods.PurgedBound,
+	}
+	if m.periods.HasFrozen() {
+		survey.FrozenID, survey.Cursor = m.periods.GetFreezeTimestamp(), m.periods.Cursor
+	}
+	if cold, isCold := m.table.(*archiveTable); isCold && bytes.Compare(key, endKey) < 0 {
+		survey.CoveredID, survey.FirstRow = cold.coverage.getLowestID(key, endKey), cold.findFirstRow(key, endKey)
+	} else if isMeasured {
+		survey.Timestamp = m.measureTimestamp()
+	}
+	for held := m.locks.oldest; held != nil && held.kind == lockPrimary && len(survey.PrimaryLocks) < MaxScannedRowCount; held = held.links[scopeRange].newer {
+		survey.PrimaryLocks = append(survey.PrimaryLocks, held.Attempt)
+	}
+	if held := m.findSecondaryLock(key, GetEvidenceTimestamp(key)); held != nil && held.kind == lockEvidence {
+		survey.EvidenceLock = &SurveyedLock{held.Attempt, held.value}
+	}
+	return append(appendStatus(result, StatusOK), protocol.EncodeJSON(survey)...)
+}
+
+func (m *Machine) measureTimestamp() uint64 {
+	highest, rowCount := max(m.periods.PurgedBound, m.periods.GetFreezeTimestamp(), m.highestEvidence, m.closedBound), 0
+	if _, isArchived := m.table.(archivedTable); isArchived {
+		m.scanPeriods(m.span.StartKey, m.span.EndKey, func(key, row []byte) bool {
+			if timestamp, isValid := getArchivedTimestamp(key, row); isValid {
+				highest = max(highest, timestamp)
+			}
+			rowCount++
+			return rowCount < measuredRowCount
+		})
+	}
+	lowest := uint64(math.MaxUint64)
+	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
+		if lowest = min(lowest, held.StartTimestamp); held.account != nil && held.account.locks.oldest == held {
+			for _, entry := range held.account.getUnnumbered() {
+				lowest = min(lowest, entry.StartTimestamp)
+			}
+		}
+	}
+	if lowest != math.MaxUint64 {
+		return lowest - 1 // A start timestamp precedes its prewrite too.
+	}
+	return highest
+}
+
+// advanceJournals raises the version of each head above those of the lost history, which gateways may have cached.
+func (t *journalTable) advanceJournals() {
+	const versionGap = 1 << 32
+	for journalID := range math.MaxUint8 {
+		if key := keyspace.AppendJournalKey(nil, byte(journalID)); t.span.ContainsKey(key) && !keyspace.IsDerivedKey(key) {
+			if stored, _ := t.loadJournalHead(key); stored.Version > 0 {
+				stored.Version += versionGap
+				t.setPeriodRow(key, stored.appendRow(nil, 0))
+			}
+		}
+	}
+}

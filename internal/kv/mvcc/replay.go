@@ -1,0 +1,246 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// The steps of a replay write outcomes that are final elsewhere into an incomplete range. Each may be repeated.
+const (
+	stepReset byte = iota + 1
+	stepRow
+	stepCommit
+)
+
+// AppendReplay encodes a write of steps, in order, to the incomplete range that contains key and has epoch.
+// It yields StatusOK, StatusRejected for any other range, or the status and key of the step that has failed.
+func AppendReplay(buffer, key []byte, epoch uint64, steps []byte) []byte {
+	return append(codec.AppendUvarint(beginOperation(buffer, codeReplay, key), epoch), steps...)
+}
+
+func appendStep(steps []byte, kind byte, key []byte, commit uint64, value []byte, previous Row) []byte {
+	steps = codec.AppendBytes(codec.AppendUvarint(codec.AppendBytes(append(steps, kind), key), commit), value)
+	return codec.AppendBytes(codec.AppendBytes(steps, previous.Key), previous.Value)
+}
+
+// AppendResetStep appends the step that drops the locks and unnumbered entries of an account range, or raises
+// the versions of the journals.
+func AppendResetStep(steps, key []byte) []byte {
+	return appendStep(steps, stepReset, key, 0, nil, Row{})
+}
+
+// AppendRequestStep appends the step that replaces the row and the lock of key, a request key or its archive key.
+func AppendRequestStep(steps, key []byte, request *Request) []byte {
+	return appendStep(steps, stepRow, key, 0, request.appendTo(nil), Row{})
+}
+
+// AppendEvidenceStep appends the step that replaces the lock of the evidence key by the outcome in row.
+func AppendEvidenceStep(steps, key []byte, row AttemptRow) []byte {
+	if row.Committed != nil {
+		value := append(codec.AppendUvarint(nil, row.Committed.CommitTimestamp-row.StartTimestamp), row.Committed.Value...)
+		return appendStep(steps, stepRow, key, 0, value, Row{})
+	}
+	return appendStep(steps, stepRow, key, 0, row.Uncommitted.appendTo(append([]byte{uncommittedMarker}, row.Uncommitted.Digest[:]...)), Row{})
+}
+
+// AppendCommitStep appends the step that commits the prewrite of an account or a cell, unless the range has it.
+// The steps of one key must be in commit order. In a cold range key is an archive key, and previous is the
+// account's newest row beyond the range, if it has one.
+func AppendCommitStep(steps, key, prewrite []byte, commit uint64, previous Row) []byte {
+	return appendStep(steps, stepCommit, key, commit, prewrite, previous)
+}
+
+// GetCommittedRowKey returns the key of the row that the commit of a prewrite of key adds to the archive, if it adds one.
+func GetCommittedRowKey(key []byte, commit uint64) []byte {
+	if keyspace.IsInCellShard(key) {
+		return keyspace.AppendArchiveKey(nil, key)
+	}
+	return keyspace.AppendDescending(keyspace.AppendArchiveKey(nil, key), commit)
+}
+
+func (m *Machine) applyReplay(arguments, result []byte) []byte {
+	reader, descriptor := codec.NewReader(arguments), m.host.GetDescriptor()
+	if reader.ReadUvarint() != descriptor.Epoch || !descriptor.IsIncomplete() {
+		return appendStatus(result, StatusRejected)
+	}
+	// An outcome describes the account of a single prewrite.
+	m.outcome, m.isRecording, m.isKnownToSucceed = nil, false, false
+	for reader.Len() > 0 {
+		kind, key, commit, value := reader.ReadUint8(), reader.ReadBytes(), reader.ReadUvarint(), reader.ReadBytes()
+		previous, status := Row{reader.ReadBytes(), reader.ReadBytes()}, StatusMalformed
+		if reader.Err() == nil && m.span.ContainsKey(key) && commit <= maxTimestamp {
+			status = m.applyStep(kind, key, commit, value, previous)
+		}
+		if status != StatusOK {
+			return append(appendStatus(result, status), key...)
+		}
+	}
+	return appendStatus(result, StatusOK)
+}
+
+func (m *Machine) applyStep(kind byte, key []byte, commit uint64, value []byte, previous Row) Status {
+	switch t := m.table.(type) {
+	case *accountTable:
+		if kind == stepReset {
+			return t.dropLocks()
+		}
+		return t.replayCommit(key, value, commit)
+	case *requestTable:
+		return t.replayRequest(key, value)
+	case *evidenceTable:
+		return t.replayEvidence(key, value)
+	case *archiveTable:
+		if kind == stepCommit {
+			return t.replayCommit(key, value, commit, previous)
+		}
+		return t.replayRow(key, value)
+	case *journalTable:
+		t.advanceJournals()
+		return StatusOK
+	default:
+		return StatusMalformed
+	}
+}
+
+// dropLocks leaves the numbered entries, which are a prefix of each account's history.
+func (t *accountTable) dropLocks() Status {
+	for _, key := range t.listClosedLocks().rowKeys {
+		t.rows.Delete(storage.ColumnLock, key)
+	}
+	t.locks, t.index, t.owners = lockList{}, hashIndex[lock]{}, nil
+	t.saveMemory()
+	return StatusOK
+}
+
+func (t *accountTable) replayCommit(key, prewrite []byte, commit uint64) Status {
+	operationCode, prewriteKey, arguments := cutOperation(prewrite)
+	reader := codec.NewReader(arguments)
+	attempt := readAttempt(&reader)
+	if reader.Err() != nil || !operationCode.isPrewrite() || !bytes.Equal(prewriteKey, key) || commit <= attempt.StartTimestamp || t.IsBusy() {
+		return StatusMalformed
+	}
+	if operationCode == codePrewriteCell {
+		return t.replayCell(key, attempt, &reader, commit)
+	}
+	if !isAccountKey(key, 0) {
+		return StatusMalformed
+	}
+	target := t.acquireAccount(key)
+	isApplied := target.isPresent() && commit <= max(target.head.commitTimestamp, target.openTimestamp)
+	if t.releaseAccount(target); isApplied {
+		return StatusOK
+	}
+	status := Status(t.applyWrite(operationCode, key, arguments, nil)[0])
+	if held := t.findSecondaryLock(key, attempt.StartTimestamp); held != nil && status == StatusOK {
+		t.resolveAccountLock(held, commit)
+	} else if held != nil {
+		t.resolveAccountLock(held, attempt.StartTimestamp)
+	}
+	return status
+}
+
+func (t *accountTable) replayCell(key []byte, attempt Attempt, reader *codec.Reader, commit uint64) Status {
+	expectedVersion, _, value := reader.ReadUint64(), reader.ReadUvarint(), reader.ReadRest()
+	if _, isCell := keyspace.ParseCellKey(key); !isCell || len(value) == 0 {
+		return StatusMalformed
+	}
+	// A cell that has another version already has this one, or a later one that may be archived.
+	if t.hasCellVersion(key, expectedVersion, maxTimestamp) {
+		t.createLock(lockContent{Attempt: attempt, kind: lockCell, priority: expectedVersion}, key, value, nil)
+		t.resolveCellLock(t.locks.newest, commit)
+	}
+	return StatusOK
+}
+
+// replayRequest also replaces a row that an entry has written which the range never committed.
+func (t *requestTable) replayRequest(key, row []byte) Status {
+	request, err := DecodeRequest(row)
+	if err != nil || len(key) != requestKeySize || request.State == RequestPending {
+		return StatusMalformed
+	}
+	if held := t.findPrimaryLock(key); held != nil {
+		t.removeLock(held)
+	}
+	if stored, _ := t.getPeriodRow(key); !bytes.Equal(stored, row) {
+		if column, hasFrozen := t.periods.getFrozenColumn(); hasFrozen && len(stored) > 0 {
+			t.rows.Delete(column, key)
+		}
+		t.storeRequest(key, &request)
+	}
+	return StatusOK
+}
+
+func (t *evidenceTable) replayEvidence(key, row []byte) Status {
+	if _, err := DecodeAttemptRow(key, row); err != nil || len(key) != evidenceKeySize || len(row) == 0 {
+		return StatusMalformed
+	}
+	start := GetEvidenceTimestamp(key)
+	t.storeEvidenceRow(key, start, row)
+	if held := t.findSecondaryLock(key, start); held != nil {
+		t.removeLock(held)
+	}
+	return StatusOK
+}
+
+func (t *archiveTable) replayRow(key, row []byte) Status {
+	if _, isValid := getArchivedTimestamp(keyspace.GetHotKey(key), row); !isValid {
+		return StatusMalformed
+	}
+	t.rows.Set(storage.ColumnData, key, row)
+	return StatusOK
+}
+
+func (t *archiveTable) findFirstRow(startKey, endKey []byte) (first Row) {
+	t.rows.Scan(storage.ColumnData, startKey, endKey, func(key, row []byte) bool {
+		first = Row{bytes.Clone(key), bytes.Clone(row)}
+		return false
+	})
+	return first
+}
+
+// replayCommit stores the row that the hot range has archived, or will archive. An entry continues the next older row.
+func (t *archiveTable) replayCommit(key, prewrite []byte, commit uint64, previous Row) Status {
+	operationCode, hotKey, arguments := cutOperation(prewrite)
+	reader := codec.NewReader(arguments)
+	start := readAttempt(&reader).StartTimestamp
+	switch {
+	case reader.Err() != nil || commit <= start || !bytes.Equal(key, GetCommittedRowKey(hotKey, commit)):
+		return StatusMalformed
+	case operationCode == codePrewriteCell:
+		if _, _, value := reader.ReadUint64(), reader.ReadUvarint(), reader.ReadRest(); len(value) > 0 && value[0] != 0 {
+			return t.replayRow(key, appendCellRow(nil, start, commit, value))
+		}
+		return StatusOK
+	case !operationCode.isAdd():
+		return StatusOK
+	}
+	amount, _ := reader.ReadVarint(), reader.ReadUvarint()
+	var modifiers Modifiers
+	if operationCode == codePrewriteModified {
+		modifiers = readModifiers(&reader)
+	}
+	if newest := t.findFirstRow(key, keyspace.AppendArchiveKey(nil, getKeyAfterAccount(hotKey))); bytes.Equal(newest.Key, key) {
+		return StatusOK
+	} else if newest.Key != nil {
+		previous = newest
+	}
+	var state account
+	if len(previous.Key) > 0 {
+		if _, isValid := getArchivedTimestamp(keyspace.GetHotKey(previous.Key), previous.Value); !isValid {
+			return StatusMalformed
+		}
+		entry, tail := decodeStoredEntry(previous.Key, previous.Value)
+		state.head, state.terms = entry.getHead(), decodeTail(previous.Key, tail)
+	}
+	entry := modifiers.newEntry(start, commit, amount)
+	if modifiers.IsUpdate() {
+		state.terms = modifiers.updateTerms(state.terms)
+	} else {
+		state.numberTerms(&entry)
+	}
+	state.head.numberEntry(&entry.Entry)
+	return t.replayRow(key, state.terms.appendTo(entry.appendRow(nil)))
+}

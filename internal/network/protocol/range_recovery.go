@@ -1,0 +1,58 @@
+package protocol
+
+// RecoveryStage tells how far the recovery of a range from one replica has come. The values are stored.
+type RecoveryStage uint8
+
+// Recovery stages, in order. A range at any stage but StageComplete answers only the operations of its recovery.
+const (
+	StageComplete RecoveryStage = iota
+	// StageForced means that the survivor has become the only voter.
+	StageForced
+	// StageMeasured means that RangeRecovery.Timestamp is set.
+	StageMeasured
+	// StageReplayed means that the range has all outcomes that can be established.
+	StageReplayed
+)
+
+// RangeRecovery is the replicated progress of a recovery.
+type RangeRecovery struct {
+	Stage RecoveryStage `json:"stage"`
+	// Timestamp is a bound up to which the survivor had every outcome.
+	Timestamp uint64 `json:"timestamp"`
+}
+
+// IsIncomplete reports whether the range may lack entries that it has committed.
+func (d *Descriptor) IsIncomplete() bool { return d.Recovery.Stage != StageComplete }
+
+// ReplicaSurvey selects the replicas that a RecoveryAnswer lists: the incomplete ones, and those that match a field.
+type ReplicaSurvey struct {
+	// LacksQuorum selects the replicas without a leader or without a quorum of members that are up.
+	LacksQuorum bool `json:"lacks_quorum,omitempty"`
+	// Spans selects the replicas that overlap one of these descriptors.
+	Spans []*Descriptor `json:"spans,omitempty"`
+}
+
+// SurveyedReplica describes a running replica.
+type SurveyedReplica struct {
+	Descriptor  *Descriptor `json:"descriptor"`
+	Term        uint64      `json:"term"`
+	CommitIndex uint64      `json:"commit_index"`
+	LastIndex   uint64      `json:"last_index"`
+	LastTerm    uint64      `json:"last_term"`
+}
+
+// ForceCommand makes a replica the only voter of its range. It has no effect unless the replica is still in
+// Term, and the range has no quorum without the abandoned stores.
+type ForceCommand struct {
+	Store   StoreID `json:"store"`
+	RangeID RangeID `json:"range_id"`
+	Term    uint64  `json:"term"`
+	// KeptIndex is the last entry to keep, unless the replica has committed more or has fewer.
+	KeptIndex uint64 `json:"kept_index"`
+	// EndKey, if it is below the end of the range, drops the rows from that key on. It must be a valid split key.
+	EndKey []byte `json:"end_key"`
+	// Newest has the highest Generation, Epoch and NextReplicaID that are known for the span.
+	Newest *Descriptor `json:"newest"`
+	// Operation, if not empty, is applied to the state machine before the range serves again.
+	Operation []byte `json:"operation,omitempty"`
+}

@@ -1,0 +1,145 @@
+package multiraft
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/invariant"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// A range whose majority is lost continues from one replica, at an operator's command (docs/range-recovery.md).
+// The command becomes a committed entry of a much later term, as if a leader had sent it. The log therefore
+// makes it durable, and a restart applies it again.
+
+const (
+	// forcedTermGap exceeds the terms that the lost replicas can have reached, and records a termGap.
+	forcedTermGap = 1 << 20
+	// forcedCounterGap exceeds the splits and membership changes that only the lost replicas can know.
+	forcedCounterGap = 1 << 10
+	// trimmedRangeMask derives the ID of the dropped side of a range.
+	trimmedRangeMask = 1<<62 | 1<<61
+)
+
+func (s *Store) surveyReplicas(survey *protocol.ReplicaSurvey) (replicas []protocol.SurveyedReplica) {
+	for _, r := range s.byStartKey.Values() {
+		if !r.isRunning() {
+			continue
+		}
+		lacksQuorum := r.election.leaderID == 0 || !r.descriptor.HasQuorum(r.membership.isUp)
+		if r.descriptor.IsIncomplete() || survey.LacksQuorum && lacksQuorum || slices.ContainsFunc(survey.Spans, r.descriptor.Overlaps) {
+			last := r.log.getLastPosition()
+			replicas = append(replicas, protocol.SurveyedReplica{
+				Descriptor: r.descriptor, Term: r.log.term, CommitIndex: r.log.commit, LastIndex: last.index, LastTerm: last.term,
+			})
+		}
+	}
+	return replicas
+}
+
+func (s *Store) isRemaining(listed protocol.Replica) bool {
+	return !s.monitor.IsAbandoned(listed.Store)
+}
+
+// forceReplica ignores a command that does not apply. Its sender surveys the replicas again.
+func (s *Store) forceReplica(command protocol.ForceCommand) {
+	r := s.replicas[command.RangeID]
+	if command.Store != s.id || command.Newest == nil || r == nil || !r.isRunning() || !s.handshake.hasJoined {
+		return
+	}
+	lostIndex := slices.IndexFunc(command.Newest.Replicas, func(listed protocol.Replica) bool { return !s.isRemaining(listed) })
+	if lostIndex < 0 || command.Newest.HasQuorum(s.isRemaining) || r.raft.HasReady() || r.raft.BasicStatus().GetTerm() != command.Term {
+		return
+	}
+	l := r.log
+	keptIndex, term := min(max(command.KeptIndex, l.commit), l.getLastIndex()), l.term+forcedTermGap
+	s.options.Logger.Warn("an operator makes this replica the only voter", "range_id", r.rangeID, "commit_index", l.commit, "kept_index", keptIndex)
+	s.clearFloor(l)
+	l.pendingSkipCount = 0
+	entry := &raftpb.Entry{Term: &term, Index: new(keptIndex + 1), Type: raftpb.EntryNormal.Enum(), Data: append([]byte{entryForce}, protocol.EncodeJSON(command)...)}
+	r.stepRaft(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(uint64(command.Newest.Replicas[lostIndex].ID)), To: new(uint64(r.id)), Term: &term,
+		Index: &keptIndex, LogTerm: new(l.findTerm(keptIndex)), Entries: []*raftpb.Entry{entry}, Commit: new(keptIndex + 1),
+	})
+	s.ticker.markActive()
+	s.scheduler.triggerStep()
+}
+
+func (r *replica) applyForce(data []byte) {
+	var command protocol.ForceCommand
+	if err := json.Unmarshal(data, &command); err != nil {
+		invariant.Failf("decode force command at index=%d: %v", r.applied.index, err)
+	}
+	if len(command.Operation) > 0 {
+		r.machine.Apply(command.Operation, nil)
+	}
+	r.removeOtherMembers()
+	next := r.membership.newNextDescriptor()
+	self, _ := next.FindReplica(r.id)
+	self.Role = protocol.RoleVoter
+	next.Replicas, next.NextReplicaID = []protocol.Replica{self}, max(next.NextReplicaID, command.Newest.NextReplicaID)+forcedCounterGap
+	next.Generation, next.Epoch = max(next.Generation, command.Newest.Generation)+forcedCounterGap, max(next.Epoch, command.Newest.Epoch)+forcedCounterGap
+	if !r.isSystem() {
+		next.Recovery.Stage = min(max(next.Recovery.Stage, protocol.StageForced), protocol.StageMeasured)
+	}
+	if bytes.Compare(command.EndKey, next.EndKey) < 0 {
+		// The dropped side keeps the old generation, so no directory takes it for the range that has its keys now.
+		dropped := *r.descriptor
+		dropped.ID, dropped.StartKey, next.EndKey = (dropped.ID^protocol.RangeID(r.applied.term))|trimmedRangeMask, command.EndKey, command.EndKey
+		r.splitter.splitReplica(next, &dropped).destroyReplica()
+	} else {
+		r.membership.setDescriptor(next)
+	}
+	if rc := r.recovery; rc != nil {
+		rc.conflict, rc.target, rc.leader = protocol.Location{}, position{}, nil
+		rc.adoptDescriptor(next)
+	}
+	_ = r.raft.ForgetLeader() // Step fails only for a nil message or a dropped proposal.
+	r.store.pending.addReplica(r)
+	r.election.restartCampaign(0)
+}
+
+// removeOtherMembers changes the library's configuration by one member at a time, as it requires.
+func (r *replica) removeOtherMembers() {
+	if r.descriptor.IsJoint() {
+		r.raft.ApplyConfChange(&raftpb.ConfChangeV2{})
+	}
+	applyChange := func(changeType raftpb.ConfChangeType, replicaID protocol.ReplicaID) {
+		r.raft.ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{newChange(changeType, replicaID)}})
+	}
+	applyChange(raftpb.ConfChangeAddNode, r.id)
+	for _, listed := range r.descriptor.Replicas {
+		if listed.ID != r.id {
+			applyChange(raftpb.ConfChangeRemoveNode, listed.ID)
+		}
+	}
+}
+
+// setRecovery reports whether the range has reached the stage of request, and otherwise proposes it.
+func (r *replica) setRecovery(request *protocol.AdminRequest) (isDone bool, err error) {
+	switch current := r.descriptor; {
+	case !current.IsIncomplete():
+		return true, nil
+	case request.Epoch != current.Epoch:
+		return false, fmt.Errorf("range %d has epoch=%d, expected epoch=%d", current.ID, current.Epoch, request.Epoch)
+	case request.Recovery.Stage != protocol.StageComplete && request.Recovery.Stage <= current.Recovery.Stage:
+		return true, nil
+	case r.membership.canChange() && !current.IsJoint():
+		next := r.membership.newNextDescriptor()
+		next.Recovery = request.Recovery
+		r.membership.beginChange(r.raft.Propose(next.AppendTo([]byte{entryRecoveryStage})))
+	}
+	return false, nil
+}
+
+func (r *replica) applyRecoveryStage(data []byte) {
+	reader := codec.NewReader(data)
+	if next := protocol.ReadDescriptor(&reader); next.Generation == r.descriptor.Generation+1 {
+		r.membership.setDescriptor(next)
+	}
+}

@@ -1,0 +1,257 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/archive"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/gateway/recovery"
+	"github.com/kalden/kalden/internal/testing/simworld"
+)
+
+var (
+	recoverySeedCount = flag.Uint64("recovery-seeds", 5, "number of seeds of TestLostRangesRecover")
+	logsRecovery      = flag.Bool("recovery-log", false, "print the logs of all processes in the tests of range recovery")
+)
+
+var errInterrupted = errors.New("the gateway was killed")
+
+// rangeLossTest loses the disks of victims, which hold two replicas of a range whose third is on survivor.
+type rangeLossTest struct {
+	*run
+	t        *testing.T
+	survivor *Node
+	victims  []*Node
+	// backup holds the outcomes of a backup that was complete when the disks were lost.
+	backup *kaldenv1.RecoverRangesRequest
+	// interruptionCount gateways are still to be killed during a step.
+	interruptionCount int
+}
+
+func startRangeLossTest(t *testing.T, seed uint64, changeScenario func(*Scenario)) *rangeLossTest {
+	world := simworld.New(seed)
+	scenario := drawScenario(world.GetRandom())
+	// A survivor that has missed messages just before the loss can lack records that no backup has yet.
+	scenario.Faults, scenario.LossRate, scenario.DelayRate, scenario.Cluster.Placement.ReplaceAfter = nil, 0, 0, 20*time.Second
+	scenario.Cluster.Placement.ReplaceRackAfter = scenario.Cluster.Placement.ReplaceAfter
+	changeScenario(&scenario)
+	var logOutput io.Writer
+	if *logsRecovery {
+		logOutput = os.Stdout
+	}
+	r, err := newRun(world, scenario, logOutput)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, r.Close()) })
+	require.NoError(t, r.prepareTraffic())
+	r.runLoad(time.Second, callInterval)
+	return &rangeLossTest{run: r, t: t, backup: &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_SUPPLY}}
+}
+
+func (c *rangeLossTest) chooseVictims(key []byte) {
+	var descriptor *protocol.Descriptor
+	require.True(c.t, c.World.RunUntil(stageTimeout, func() bool {
+		c.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
+			if status.IsLeader && status.Descriptor.ContainsKey(key) && len(status.Descriptor.Replicas) == minVoterCount {
+				descriptor = status.Descriptor
+			}
+		})
+		return descriptor != nil
+	}))
+	members := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool {
+		_, isMember := descriptor.FindStore(n.Store)
+		return !isMember
+	})
+	c.random.Shuffle(len(members), func(first, second int) { members[first], members[second] = members[second], members[first] })
+	c.survivor, c.victims = members[0], members[1:]
+}
+
+func (c *rangeLossTest) haveVictimsTable(table keyspace.Table) (hasTable bool) {
+	c.visitReplicas(func(n *Node, status protocol.RangeStatus) {
+		_, isShared := status.Descriptor.FindStore(c.victims[1].Store)
+		hasTable = hasTable || n == c.victims[0] && isShared && keyspace.GetTable(status.Descriptor.StartKey) == table
+	})
+	return hasTable
+}
+
+// takeBackup lets all calls end, and reads their outcomes.
+func (c *rangeLossTest) takeBackup() {
+	c.World.RunFor(time.Second)
+	require.NoError(c.t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
+		timestamp, err := eventloop.Await(admin.Task, func(done func(uint64, error)) { g.Transactions.GetTimestamp(admin.Deadline, done) })
+		c.backup.BackupTimestamp = timestamp
+		for scan := (&kaldenv1.ScanUnsealedRequest{MinTimestamp: 1, MaxTimestamp: timestamp}); err == nil; {
+			var page *kaldenv1.ScanUnsealedResponse
+			page, err = g.Sealer.ScanUnsealed(admin.Task, scan, admin.Deadline)
+			c.backup.Leaves, c.backup.Requests = append(c.backup.Leaves, page.Leaves...), append(c.backup.Requests, page.Requests...)
+			if scan.PageToken = page.NextPageToken; len(scan.PageToken) == 0 {
+				break
+			}
+		}
+		return err
+	}))
+}
+
+func (c *rangeLossTest) killVictims() {
+	for _, victim := range c.victims {
+		c.lostStores = append(c.lostStores, victim.Store)
+		c.killNode(victim, c.drawChance(0.5))
+	}
+}
+
+func (c *rangeLossTest) replaceDisk(n *Node) {
+	n.disk.files = vfs.NewCrashableMem()
+	c.startNode(n)
+}
+
+// runStep runs one step under load.
+func (c *rangeLossTest) runStep(request *kaldenv1.RecoverRangesRequest) (response *kaldenv1.RecoverRangesResponse, err error) {
+	g, isDone := c.drawGateway(), false
+	process, logic := g.Process, g.Core
+	process.Post(func() {
+		eventloop.Spawn(process, func(task *eventloop.Task) {
+			response, err = recovery.RunStep(logic, task, process.Now()+stageTimeout, request)
+			isDone = true
+		})
+	})
+	interruptionTime := c.World.Now() + c.World.DrawDuration(0, 6*time.Second)
+	for !isDone && c.failure == nil {
+		if c.runLoad(250*time.Millisecond, 20*callInterval); !isDone && c.interruptionCount > 0 && c.World.Now() > interruptionTime {
+			c.interruptionCount--
+			process.Kill(true)
+			c.startGateway(g)
+			return nil, errInterrupted
+		}
+	}
+	return response, errors.Join(err, c.failure)
+}
+
+// recoverRanges follows `kalden range recover`, and repeats it after an interruption.
+func (c *rangeLossTest) recoverRanges() (started, report *kaldenv1.RecoverRangesResponse, err error) {
+	for {
+		var listed *kaldenv1.RecoverRangesResponse
+		listed, err = c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: []string{c.victims[0].Name, c.victims[1].Name}})
+		if started == nil {
+			started = listed
+		}
+		if err == nil && listed.SupplyTimestamp != 0 {
+			_, err = c.runStep(c.backup)
+		}
+		if err == nil {
+			report, err = c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_REPLAY, BackupTimestamp: c.backup.BackupTimestamp})
+		}
+		if err == nil {
+			_, err = c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_RELEASE})
+		}
+		if !errors.Is(err, errInterrupted) {
+			return started, report, err
+		}
+	}
+}
+
+// requireCorrectHistory checks all answers, those during the recovery included, and compares the replicas.
+func (c *rangeLossTest) requireCorrectHistory() {
+	c.runLoad(recoveryDuration, 20*callInterval)
+	c.World.RunFor(10 * time.Second) // Gateways and ranges notice the replaced nodes.
+	c.traffic.RequireProgress()
+	c.runLoad(progressDuration, callInterval)
+	history, err := c.checkHistory()
+	require.NoError(c.t, errors.Join(err, c.failure))
+	require.NoError(c.t, errors.Join(c.waitForRepair(), c.checkArchive(len(history.Log)), c.failure))
+}
+
+func TestLostRangesRecover(t *testing.T) {
+	keys := [][]byte{
+		{byte(keyspace.TableAccount), 0x80}, {byte(keyspace.TableRequest), 0x80}, keyspace.AppendEvidenceKey(nil, 0, 1<<63),
+		keyspace.AppendJournalKey(nil, 0), keyspace.AppendArchiveKey(nil, []byte{byte(keyspace.TableAccount), 0x80}),
+	}
+	for seed := range *recoverySeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := startRangeLossTest(t, seed, func(scenario *Scenario) {
+				scenario.Cluster.NodeCount = []int{3, 9, 6, 9}[seed%4]
+			})
+			key, isLagging := keys[seed%uint64(len(keys))], seed%3 != 0
+			if c.chooseVictims(key); isLagging {
+				c.killNode(c.survivor, true)
+				c.runLoad(c.World.DrawDuration(time.Second, 3*time.Second), callInterval)
+				if c.haveVictimsTable(keyspace.TableEvidence) {
+					c.takeBackup()
+				}
+			}
+			if c.killVictims(); isLagging {
+				c.startNode(c.survivor)
+			}
+			c.runLoad(time.Second, 5*callInterval)
+			// In a cluster of three, the ranges need a new node. Elsewhere one old disk returns after the recovery.
+			c.replaceDisk(c.victims[0])
+			c.interruptionCount = c.random.IntN(3)
+			started, report, err := c.recoverRanges()
+			require.NoError(t, err, "report=%v", report)
+			t.Logf("node_count=%d key=%x is_lagging=%t range_count=%d outcome_count=%d undecided_count=%d",
+				len(c.Nodes), key, isLagging, len(started.Ranges), report.OutcomeCount, len(report.UndecidedAttempts))
+			if c.drawChance(0.5) {
+				c.startNode(c.victims[1])
+			} else {
+				c.replaceDisk(c.victims[1])
+			}
+			c.requireCorrectHistory()
+			require.NotContains(t, c.lostStores, c.victims[1].Store)
+		})
+	}
+}
+
+func TestRecoveryListsTransfersWithoutRecordsAndKeepsRangesIncomplete(t *testing.T) {
+	c := startRangeLossTest(t, 1, func(scenario *Scenario) {
+		scenario.Cluster.NodeCount, scenario.Cluster.Bootstrap.TailCount, scenario.Cluster.Archive = 9, 1, archive.Settings{}
+	})
+	tailKey := keyspace.AppendEvidenceKey(nil, 0, 1<<63)
+	c.chooseVictims(tailKey)
+	c.World.RunFor(time.Second)
+	c.killNode(c.survivor, true)
+	callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: "payer", Currency: "EUR", AllowNegative: true})
+	callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: "payee", Currency: "EUR"})
+	paid := callGateway[*kaldenv1.TransferResult](t, c.run, newFinalTransfer("lost", "payer", "payee", 7))
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, paid.Outcome)
+	c.takeBackup()
+	complete := c.backup
+	c.backup = &kaldenv1.RecoverRangesRequest{Step: complete.Step}
+	c.killVictims()
+	c.startNode(c.survivor)
+	c.World.RunFor(time.Second)
+
+	_, err := c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: []string{c.victims[0].Name}})
+	require.ErrorContains(t, err, "start those nodes, or name them")
+	_, err = c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: []string{c.victims[0].Name, c.victims[1].Name, "node-99"}})
+	require.ErrorContains(t, err, `name="node-99"`)
+
+	_, report, err := c.recoverRanges()
+	require.ErrorIs(t, err, recovery.ErrRefused)
+	index := slices.IndexFunc(report.MissingRecords, func(missing *kaldenv1.UnestablishedTransfer) bool { return missing.TransferId == paid.TransferId })
+	require.GreaterOrEqual(t, index, 0)
+	require.Equal(t, map[string]int64{"payer": -7, "payee": 7}, report.MissingRecords[index].AccountAmounts)
+	c.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
+		if status.IsLeader && bytes.Equal(status.Descriptor.StartKey, keyspace.TableEvidence.GetStartKey()) {
+			require.True(t, status.Descriptor.IsIncomplete())
+		}
+	})
+
+	c.backup = complete
+	_, report, err = c.recoverRanges()
+	require.NoError(t, err)
+	require.Zero(t, report.MissingRecordCount)
+}
