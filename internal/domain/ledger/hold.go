@@ -38,6 +38,10 @@ type HoldState struct {
 	DebitAccountID string
 }
 
+func newHoldState(hold *evidence.Hold) HoldState {
+	return HoldState{State: holdPending, Remaining: hold.Amount, DebitAccountID: hold.DebitAccountID}
+}
+
 func (s *HoldState) encodeValue() []byte {
 	value := append(make([]byte, 0, 16+len(s.DebitAccountID)), byte(s.State))
 	return append(codec.AppendUvarint(codec.AppendUvarint(value, uint64(s.Captured)), uint64(s.Remaining)), s.DebitAccountID...)
@@ -63,14 +67,20 @@ func decodeHold(row *txn.CellRow) (*storedHold, error) {
 	return hold, nil
 }
 
-// readHold yields nil if holdID does not identify a committed hold.
-func readHold(client *txn.Client, holdID uint64, deadline time.Duration, done func(*storedHold, error)) {
+// readHold yields nil if holdID does not identify a committed hold. With isOptimistic it does not read the
+// cell, and yields its first version.
+func readHold(client *txn.Client, holdID uint64, isOptimistic bool, deadline time.Duration, done func(*storedHold, error)) {
 	readRecord(client, holdID, deadline, func(record *evidence.Record, _ uint64, err error) {
 		if err != nil || record == nil || record.Type != evidence.TypeHold {
 			done(nil, err)
 			return
 		}
-		client.ReadCell(keyspace.CellID{DueTimestamp: record.Hold.GetExpireTimestamp(holdID), RecordID: holdID}, deadline, func(row txn.CellRow, err error) {
+		id := keyspace.CellID{DueTimestamp: record.Hold.GetExpireTimestamp(holdID), RecordID: holdID}
+		if isOptimistic {
+			done(&storedHold{HoldState: newHoldState(record.Hold), id: id, version: holdID, body: record.Hold}, nil)
+			return
+		}
+		client.ReadCell(id, deadline, func(row txn.CellRow, err error) {
 			var hold *storedHold
 			if err == nil {
 				hold, err = decodeHold(&row)
@@ -99,10 +109,13 @@ func (h *storedHold) newRelease(recordType evidence.RecordType) *evidence.Record
 	return &evidence.Record{Type: recordType, Release: &evidence.Release{HoldChange: h.newChange(0, true), DebitAccountID: h.DebitAccountID}}
 }
 
-// newHoldDrafter refuses unless the hold is pending, and the attempt starts before it expires.
-func newHoldDrafter(holdID uint64, draftPending func(*storedHold) draft) drafter {
+// newHoldDrafter refuses unless the hold is pending, and the attempt starts before it expires. Most holds change
+// once, so the first draft of a final change assumes that this one has not. Otherwise its cell conflicts, before any outcome is stored.
+func newHoldDrafter(holdID uint64, isFinal bool, draftPending func(*storedHold) draft) drafter {
+	draftCount := 0
 	return func(client *txn.Client, deadline time.Duration, done func(draft, error)) {
-		readHold(client, holdID, deadline, func(hold *storedHold, err error) {
+		draftCount++
+		readHold(client, holdID, isFinal && draftCount == 1, deadline, func(hold *storedHold, err error) {
 			drafted, refusal := draft{}, &txn.Refusal{Reason: reasonHoldExpired, Subject: strconv.FormatUint(holdID, 10)}
 			switch {
 			case hold == nil:
@@ -151,7 +164,7 @@ func NewCaptureHoldCall(caller string, request *kaldenv1.CaptureHoldRequest) Cal
 		return &evidence.Record{Type: evidence.TypeTransfer, Transfer: evidence.Transfer{Postings: []evidence.Posting{posting}, Reference: reference, Capture: capture}}
 	}
 	requested := newCapture(evidence.Posting{Amount: requestedAmount}, evidence.HoldChange{HoldID: request.HoldId}, "")
-	return newRecordCall(caller, request.RequestKey, requested, newHoldDrafter(request.HoldId, func(hold *storedHold) draft {
+	return newRecordCall(caller, request.RequestKey, requested, newHoldDrafter(request.HoldId, isFinal, func(hold *storedHold) draft {
 		posting := hold.body.Posting
 		if posting.Amount = cmp.Or(requestedAmount, hold.Remaining); posting.Amount > math.MaxInt64-hold.Captured {
 			return draft{refusal: &txn.Refusal{Reason: txn.ReasonOverflow, Subject: hold.DebitAccountID}}
@@ -166,7 +179,7 @@ func NewVoidHoldCall(caller string, request *kaldenv1.VoidHoldRequest) Call[*kal
 		return newInvalidCall(caller, request.GetRequestKey(), err)
 	}
 	requested := (&storedHold{id: keyspace.CellID{RecordID: request.HoldId}}).newRelease(evidence.TypeVoid)
-	return newRecordCall(caller, request.RequestKey, requested, newHoldDrafter(request.HoldId, func(hold *storedHold) draft {
+	return newRecordCall(caller, request.RequestKey, requested, newHoldDrafter(request.HoldId, true, func(hold *storedHold) draft {
 		return draft{record: hold.newRelease(evidence.TypeVoid)}
 	}))
 }
@@ -176,7 +189,7 @@ func NewGetHoldCall(request *kaldenv1.GetHoldRequest) Call[*kaldenv1.Hold] {
 	holdID := request.GetHoldId()
 	return &queryCall[*storedHold, *kaldenv1.Hold]{
 		query: func(client *txn.Client, deadline time.Duration, done func(*storedHold, error)) {
-			readHold(client, holdID, deadline, done)
+			readHold(client, holdID, false, deadline, done)
 		},
 		convert: func(hold *storedHold, err error) (*kaldenv1.Hold, error) {
 			if err != nil {

@@ -56,7 +56,7 @@ func planWrites(record *evidence.Record) Writes {
 			{AccountID: hold.CreditAccountID, Guard: hold.Currency, Modifiers: &txn.Modifiers{IsCheck: true}},
 		}
 		writes.Cell = &txn.CellWrite{Timeout: time.Duration(hold.TimeoutSeconds) * time.Second}
-		writes.Cell.Value = (&HoldState{State: holdPending, Remaining: hold.Amount, DebitAccountID: hold.DebitAccountID}).encodeValue()
+		writes.Cell.Value = new(newHoldState(hold)).encodeValue()
 	case evidence.TypeVoid, evidence.TypeExpiry:
 		release, state := record.Release, holdVoided
 		if record.Type == evidence.TypeExpiry {
