@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
@@ -160,7 +161,11 @@ func (t *Traffic) addSecondBody(key uint32) {
 		return
 	}
 	if bodies[0].OperationNumber != 0 {
-		bodies[1] = t.addBody([]Posting{t.drawCardPosting()}, bodies[0].Style)
+		postings := []Posting{t.drawCardPosting()}
+		if slices.Equal(postings, t.history.listPostings(bodies[0])) {
+			postings[0].Amount++ // The operation can be a plain transfer.
+		}
+		bodies[1] = t.addBody(postings, bodies[0].Style)
 		return
 	}
 	bodies[1] = bodies[0]
