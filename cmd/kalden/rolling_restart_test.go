@@ -136,6 +136,17 @@ func TestRollingRestartStopsBeforeItWouldCauseAnOutage(t *testing.T) {
 	requireKaldenFailure(t, "no node can stop while only 2 are live", "rolling-restart", "--command", "false", "--wait", "1ms", "node-1")
 	require.NotContains(t, runKalden(t, "node", "list"), "drain")
 
+	// A new node has no replicas of node-3 before replace_after, so their ranges still need node-1.
+	_, err := local.AddNode()
+	require.NoError(t, err)
+	waitUntil(t, "the missing replicas are the only cause of the refusal", func() bool {
+		_, stderr, err := captureKalden(t, "rolling-restart", "--command", "false", "--wait", "1ms", "node-1")
+		require.EqualError(t, err, "exit status 1")
+		require.Regexp(t, "wait up to 1ms for (the list of gateways|enough live processes|full replication)", stderr)
+		return strings.Contains(stderr, "Waiting for the repair")
+	})
+	require.NotContains(t, runKalden(t, "node", "list"), "drain")
+
 	// A named node that is down restarts before the others.
 	result := runKaldenJSON(t, "rolling-restart", "--command", createRestartProgram(t, local.FindProcess), "node-1", "node-3")
 	require.Equal(t, []any{"node-3", "node-1"}, result["restarted"])
