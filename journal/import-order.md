@@ -30,3 +30,4 @@ B is JSON Lines with 500,000, all to one account. Both open 50,000 accounts with
 - With calls of 1,000 no thread was busy. Each call waits for its predecessor's commit, then for its timestamps, then for a Raft round: 11 ms under load, whatever its size.
 - The checks before the first write take 2.2 s for A, of which parsing on one goroutine takes 1.7 s. They keep the whole command below the target.
 - Comparing 1 million imported rows took 12.6 s with one call at a time, and 2.6 s with overlapping calls.
+- At normal priority and a load average of 84, B took 14.3 s. Checking and opening 500,000 accounts then took 8.2 s and 6.9 s, and 470 MiB.
