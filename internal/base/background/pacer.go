@@ -20,7 +20,7 @@ const (
 	ClassReplication Class = iota
 	// ClassRequest is the reads and writes of archiving, audits, exports and backups.
 	ClassRequest
-	// ClassVerification is scrubbing and the checksums of replicas.
+	// ClassVerification is scrubbing, the checksums of replicas and the random reads of state roots.
 	ClassVerification
 	ClassCount
 )

@@ -225,6 +225,47 @@ func TestRootSurvivesGatewayFailures(t *testing.T) {
 	}
 }
 
+// replaceSender makes the gateway compute roots through sender.
+func (h *harness) replaceSender(sender protocol.QueueingSender) {
+	h.gateway.Proofs = proofs.New(proofs.Options{
+		Loop: h.gateway.Process, Logger: slog.New(slog.DiscardHandler), Sealer: h.gateway.Sealer, Ledger: h.gateway.Ledger, Transactions: h.gateway.Transactions,
+		PacedTransactions: txn.NewClient(txn.Options{Loop: h.gateway.Process, Sender: sender, Oracle: h.gateway.Oracle}),
+	})
+}
+
+// failingSender counts the reads of records, and fails the first three of failingID, which both of its accounts need.
+type failingSender struct {
+	protocol.QueueingSender
+	failingID               uint64
+	readCount, failureCount int
+}
+
+func (s *failingSender) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
+	if key := operation.GetKey(); keyspace.GetTable(key) == keyspace.TableEvidence {
+		if s.readCount++; s.failureCount < 3 && bytes.Equal(key, keyspace.AppendEvidenceKey(nil, 0, s.failingID)) {
+			s.failureCount++
+			operation.Complete(nil, protocol.ErrDeadlineExceeded)
+			return
+		}
+	}
+	s.QueueingSender.Send(kind, deadline, operation)
+}
+
+func TestBusyAccountResumesAfterAFailure(t *testing.T) {
+	h := newHarness(t, 5)
+	h.postPayments(4200)
+	h.openAccount("supplier")
+	last, err := testcluster.RunCall(h.gateway, ledger.NewTransferCall("shop", &kaldenv1.TransferRequest{
+		RequestKey: "last", Postings: []*kaldenv1.Posting{{DebitAccountId: "merchant", CreditAccountId: "supplier", Amount: 1, Currency: "EUR"}},
+	}))
+	require.NoError(t, err)
+	sender := &failingSender{QueueingSender: h.gateway.Router, failingID: last.TransferId}
+	h.replaceSender(sender)
+	h.publishState(proofs.Request{})
+	require.Less(t, sender.readCount, 2*4200+2048, "the entries before the failure were read again")
+	require.Equal(t, 1, h.countVerifiedRoots())
+}
+
 // lossySender moves the derived rows of one kind to keys that no other sender reads.
 type lossySender struct {
 	protocol.QueueingSender
@@ -256,10 +297,7 @@ func TestRebuildReplacesLostRows(t *testing.T) {
 		h := newHarness(t, 3)
 		h.postPayments(2100)
 		intact := h.gateway.Proofs
-		h.gateway.Proofs = proofs.New(proofs.Options{
-			Loop: h.gateway.Process, Logger: slog.New(slog.DiscardHandler), Sealer: h.gateway.Sealer, Ledger: h.gateway.Ledger,
-			Transactions: txn.NewClient(txn.Options{Loop: h.gateway.Process, Sender: lossySender{h.gateway.Router, kind}, Oracle: h.gateway.Oracle}),
-		})
+		h.replaceSender(lossySender{h.gateway.Router, kind})
 		query := proofs.Query{AccountID: "merchant", MinTimestamp: h.publishState(proofs.Request{}).CutoffTimestamp}
 		h.gateway.Proofs = intact
 		_, _, err := h.proveStatement(query)

@@ -34,11 +34,12 @@ const (
 
 // Options configures a Service.
 type Options struct {
-	Loop         eventloop.Loop
-	Logger       *slog.Logger
-	Transactions *txn.Client
-	Sealer       *sealer.Sealer
-	Ledger       *ledger.Ledger
+	Loop   eventloop.Loop
+	Logger *slog.Logger
+	// PacedTransactions computes the roots.
+	Transactions, PacedTransactions *txn.Client
+	Sealer                          *sealer.Sealer
+	Ledger                          *ledger.Ledger
 }
 
 // Service is the part of one gateway. It may be used only on the loop.

@@ -111,7 +111,7 @@ func (s *store) getDeadline() time.Duration { return cmp.Or(s.deadline, s.Loop.N
 func callClient[A, T any](s *store, method func(*txn.Client, A, time.Duration, func(T, error)), argument A) (T, error) {
 	client := s.Transactions
 	if s.deadline == 0 {
-		client = client.GetBackgroundClient()
+		client = s.PacedTransactions
 	}
 	return eventloop.Await(s.task, func(done func(T, error)) { method(client, argument, s.getDeadline(), done) })
 }

@@ -81,8 +81,9 @@ type Core struct {
 func New(options Options) *Core {
 	loop, timing := options.Loop, options.Timing
 	core := &Core{Loop: loop, Timing: timing, Version: cmp.Or(options.Version, versions.NewTracker(versions.Latest))}
+	pacer := background.NewPacer(loop)
 	core.Router = router.New(router.Options{
-		Loop: loop, Network: options.Network, Timing: timing, Seeds: options.Seeds, Pacer: background.NewPacer(loop),
+		Loop: loop, Network: options.Network, Timing: timing, Seeds: options.Seeds, Pacer: pacer,
 		Directory: func(key []byte, deadline time.Duration, done func([]protocol.Route, error)) {
 			placement.LookupRoutes(core.Router, deadline, key, done)
 		},
@@ -109,7 +110,10 @@ func New(options Options) *Core {
 	core.Ledger.StartExpiry(ledger.ExpiryOptions{Timing: timing, Logger: cmp.Or(options.Logger, slog.Default()), GetSealedTimestamp: func() (uint64, bool) {
 		return core.Sealer.GetLastHead().Timestamp, core.Sealer.IsActive()
 	}})
-	core.Proofs = proofs.New(proofs.Options{Loop: loop, Logger: options.Logger, Transactions: core.Transactions, Sealer: core.Sealer, Ledger: core.Ledger})
+	core.Proofs = proofs.New(proofs.Options{
+		Loop: loop, Logger: options.Logger, Sealer: core.Sealer, Ledger: core.Ledger,
+		Transactions: core.Transactions, PacedTransactions: core.Transactions.NewRandomReadClient(pacer),
+	})
 	core.Health = health.StartGatewayMonitor(health.GatewayOptions{
 		Environment: health.Environment{Loop: loop, Network: options.Network, Timing: timing, Logger: options.Logger},
 		Router:      core.Router, CPUCount: cmp.Or(options.CPUCount, defaultCPUCount), CanServe: func() bool { return core.checkService() == nil },
