@@ -93,7 +93,7 @@ each of five nodes stops for 10 to 99 ms about every 2 s, as in `TestNoElectionW
 | The same with a round trip of 3 ms | 30 min | 1; 1 | 2 |
 | Nine simulated nodes at 25,000/s, without pauses | 2.5 min, which took over 20 | 1; 1 | 2 |
 
-With `-pause-load-time 5m` that test once counted seven elections. The log now says whether an election was planned, and the long run fails only on an unplanned one or a degradation.
+With `-pause-load-time 5m` that test once counted seven elections. The log now says whether an election was planned, and the long run fails on an unplanned one, a degradation, or more elections than splits and moves by placement.
 The first such runs found one degradation in each of two runs out of twelve, with 7 and 12 elections: handovers, and the moves back. The new [check of bandwidth](degraded-nodes.md#a-link-with-little-bandwidth) caused them,
 so it cannot be the cause of the seven, but a false degradation probably was. After its fix, 28 runs of seven seeds had no degradation and no failover. One failed only because a handover took two campaigns, and was logged as unplanned; that is corrected.
 

@@ -106,10 +106,12 @@ func TestNoElectionWhileMachinesPause(t *testing.T) {
 				}
 				runLoad(t, bench, workload.Load{Rate: rate, Duration: *pauseLoadTime})
 				require.NotRegexp(t, "is_planned=false|node is degraded", logs.String())
-				// A longer load also makes placement split ranges and move leaders.
-				if *pauseLoadTime == defaultPauseLoadTime {
-					require.Equal(t, electionCount, bench.countElections())
+				// A longer load also makes placement split ranges and move leaders. Each explains one election.
+				maxElectionCount := electionCount
+				if *pauseLoadTime > defaultPauseLoadTime {
+					maxElectionCount += uint64(strings.Count(logs.String(), " new_range_id=") + strings.Count(logs.String(), `msg="moved range"`))
 				}
+				require.LessOrEqual(t, bench.countElections(), maxElectionCount)
 				t.Logf("election_count=%d\n%s", bench.countElections()-electionCount, &logs)
 			})
 		}
