@@ -121,7 +121,7 @@ func TestClientCommands(t *testing.T) {
 		require.Equal(t, "CANCELLED", runKaldenJSON(t, "request", "cancel", "late")["outcome"])
 		requireKaldenFailure(t, "CANCELLED", "transfer", "alice", "bob", "1", "EUR", "--request-key", "late")
 
-		requireKaldenFailure(t, "has already moved money, as transfer_id="+first["transfer_id"].(string), "transfer", "bank", "alice", "1", "EUR", "--request-key", "deposit")
+		requireKaldenFailure(t, "has already committed, as transfer_id="+first["transfer_id"].(string), "transfer", "bank", "alice", "1", "EUR", "--request-key", "deposit")
 		require.Len(t, runKaldenJSON(t, "account", "entries", "alice", "--since", "1990-01-01T00:00:00Z", "--until", "9999-12-31T00:00:00Z")["entries"], 2)
 		require.Empty(t, runKaldenJSON(t, "account", "entries", "alice", "--until", "1970-01-01T00:00:00Z")["entries"])
 

@@ -51,7 +51,7 @@ func writeStatementProof(command *cobra.Command, cluster *client.Client, request
 		return err
 	}
 	if command.Flags().Changed("transfer") {
-		transfer, err := cluster.Ledger.GetEvidence(command.Context(), &kaldenv1.GetEvidenceRequest{TransferId: transferID})
+		transfer, err := cluster.Ledger.GetTransfer(command.Context(), &kaldenv1.GetTransferRequest{TransferId: transferID})
 		if err != nil {
 			return err
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
-// NewGetEvidenceCall prepares the read of a transfer's evidence record.
+// NewGetEvidenceCall prepares the read of an operation's evidence record.
 func NewGetEvidenceCall(request *kaldenv1.GetEvidenceRequest) Call[*kaldenv1.TransferEvidence] {
 	transferID := request.GetTransferId()
 	return &queryCall[txn.Evidence, *kaldenv1.TransferEvidence]{
@@ -36,7 +36,7 @@ func convertEvidence(row txn.Evidence) (*kaldenv1.TransferEvidence, error) {
 	if err != nil {
 		return nil, status.Errorf(codes.Internal, "decode evidence of transfer_id=%d: %v", row.StartTimestamp, err)
 	}
-	if record.Type != evidence.TypeTransfer {
+	if record.Type != evidence.TypeTransfer && record.Hold == nil && record.Release == nil && record.Update == nil {
 		return nil, status.Errorf(codes.NotFound, "transfer_id=%d identifies a record of type %s, not a transfer", row.StartTimestamp, record.Type)
 	}
 	response := &kaldenv1.TransferEvidence{

@@ -75,6 +75,8 @@ func (c *importCall) prepareTransfers(caller string) error {
 	if request.StartIndex >= 1<<63 {
 		return newFieldError("start_index=%d must be below 2^63", request.StartIndex)
 	}
+	// The transfers lock their accounts at once, so an account compares each only with those of earlier calls.
+	lastIndexes := make(map[string]int, len(request.Transfers))
 	for index, transfer := range request.Transfers {
 		if transfer.GetOriginalTime() == "" {
 			return newFieldError("transfers[%d].original_time is required", index)
@@ -85,6 +87,13 @@ func (c *importCall) prepareTransfers(caller string) error {
 		}
 		if err != nil {
 			return newFieldError("transfers[%d].%v", index, err)
+		}
+		for _, add := range call.transaction.Adds {
+			if lastIndex, hasEntry := lastIndexes[add.AccountID]; hasEntry && call.body.OriginalTime < c.calls[lastIndex].body.OriginalTime {
+				return newFieldError("transfers[%d].original_time=%q precedes that of transfers[%d], which also has account %q",
+					index, transfer.OriginalTime, lastIndex, add.AccountID)
+			}
+			lastIndexes[add.AccountID] = index
 		}
 		digest := computeImportDigest(request.ImportId, request.StartIndex+uint64(index))
 		call.header.RequestDigest, call.transaction.Digest = digest, digest

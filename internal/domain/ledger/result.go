@@ -40,7 +40,7 @@ func convertResult(identity, requestKey string, source *txn.Result) *kaldenv1.Tr
 		result.Outcome, result.Reason = kaldenv1.Outcome_INVALID, kaldenv1.Reason_REQUEST_KEY_REUSED
 		if source.OriginalOutcome == txn.OutcomeCommitted {
 			result.OriginalOutcome, result.OriginalTransferId = kaldenv1.Outcome_COMMITTED, source.StartTimestamp
-			result.Message = fmt.Sprintf("request_key=%q has already moved money, as transfer_id=%d, with a different request body", requestKey, source.StartTimestamp)
+			result.Message = fmt.Sprintf("request_key=%q has already committed, as transfer_id=%d, with a different request body", requestKey, source.StartTimestamp)
 		} else {
 			result.OriginalOutcome = kaldenv1.Outcome_REFUSED
 			result.Message = fmt.Sprintf("request_key=%q was refused with a different request body, and can never commit", requestKey)
@@ -50,7 +50,7 @@ func convertResult(identity, requestKey string, source *txn.Result) *kaldenv1.Tr
 		result.Message = fmt.Sprintf("%v; another call with the request key may have committed: retry with the same request key", source.Err)
 	case txn.OutcomeUnknown:
 		result.Outcome, result.Reason = kaldenv1.Outcome_UNKNOWN, classifyFailure(source.Err)
-		result.Message = fmt.Sprintf("%v; the transfer may have committed: retry with the same request key, look it up or cancel it", source.Err)
+		result.Message = fmt.Sprintf("%v; the request may have committed: retry with the same request key, look it up or cancel it", source.Err)
 	case txn.OutcomePending:
 		result.Outcome = kaldenv1.Outcome_PENDING
 		result.Message = "an attempt holds the request key, and may still commit: look it up again, or cancel it"

@@ -33,10 +33,11 @@ func (f *fixture) testImport(t *testing.T) {
 	requireFailure(formatImport(1, "import-nobody"), 0, "INVALID", "different transfer at index 1")
 	requireFailure(strings.Replace(formatImport(1, "import-bank", "import-bank"), "{", `{"compare_only": true, `, 1), 1, "NOT_FOUND", "has not committed")
 	for messagePart, body := range map[string]string{
-		"transfers[0].original_time is required": strings.Replace(formatImport(2, "import-bank"), "1999-01-01T01:00:00+01:00", "", 1),
-		"transfers[1].postings[0].credit":        formatImport(2, "import-bank", "a b"),
-		"transfers has 0 postings":               formatImport(2),
-		"minor units":                            strings.Replace(formatImport(2, "import-bank"), "5,", "5.0,", 1),
+		"transfers[0].original_time is required":                                  strings.Replace(formatImport(2, "import-bank"), "1999-01-01T01:00:00+01:00", "", 1),
+		"transfers[1].postings[0].credit":                                         formatImport(2, "import-bank", "a b"),
+		`transfers[0].original_time="2999-01-01T01:00:00+01:00" is in the future`: strings.Replace(formatImport(2, "import-bank"), "1999", "2999", 1),
+		"transfers has 0 postings":                                                formatImport(2),
+		"minor units":                                                             strings.Replace(formatImport(2, "import-bank"), "5,", "5.0,", 1),
 	} {
 		require.Contains(t, h.requireResponse(path, body, http.StatusBadRequest, nil)["message"], messagePart)
 	}

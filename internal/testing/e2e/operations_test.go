@@ -145,10 +145,13 @@ func (f *fixture) testHTTPInvalidOperations(t *testing.T) {
 		{"/v1/accounts/a:update", `{"request_key": "invalid-1", "status": "frozen"}`, "frozen"},
 		{"/v1/accounts/a:update", `{"request_key": "invalid-1", "status": 9}`, "status=9"},
 		{"/v1/transfers", formatWithdrawal("invalid", "1", 1, `, "original_time": "2019-03-01"`), "original_time"},
+		{"/v1/transfers", formatWithdrawal("invalid", "1", 1, `, "original_time": "2919-03-01T00:00:00Z"`), "is in the future"},
 	} {
 		result := h.requireResponse(call.path, call.body, http.StatusBadRequest, object{"outcome": "INVALID", "reason": "INVALID_FIELD", "is_final": false})
 		require.Contains(t, result["message"], call.expectedText)
 	}
+	failure := h.requireResponse("/v1/accounts", `{"id": "invalid-a", "currency": "EUR", "original_time": "2919-03-01T00:00:00Z"}`, http.StatusBadRequest, nil)
+	require.Contains(t, failure["message"], "is in the future")
 	h.requireResponse("/v1/requests/invalid-1", "", http.StatusOK, object{"outcome": "NOT_FOUND"})
 }
 
