@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/kalden/kalden/evidence"
@@ -23,15 +24,20 @@ const (
 	expiriesPerTick = 50
 	expiryTick      = 2 * time.Millisecond
 	maxExpiryCount  = 1024
+	// While the log does not grow, a scan also covers the next idleLookahead, and its shard is not scanned again until a
+	// hold is due. Scans every second would keep the stores of an idle cluster active.
+	idleLookahead = 30 * time.Second
+	// maxIdleSealingLag bounds the age of a checkpoint whose record count shows that no hold is new.
+	maxIdleSealingLag = 3 * time.Second
 )
 
 // ExpiryOptions configures StartExpiry.
 type ExpiryOptions struct {
 	Timing protocol.Timing
 	Logger *slog.Logger
-	// GetSealedTimestamp returns a timestamp up to which all attempts are decided, and whether this gateway should
-	// expire holds. Any number of gateways may do so at once.
-	GetSealedTimestamp func() (timestamp uint64, isActive bool)
+	// GetSealedState returns a timestamp up to which all attempts are decided, the number of records up to it, and whether
+	// this gateway should expire holds. Any number of gateways may do so at once.
+	GetSealedState func() (timestamp, recordCount uint64, isActive bool)
 }
 
 // expiryShard is the progress of the scans of one shard.
@@ -44,6 +50,8 @@ type expiryShard struct {
 	// next is the following page of the current pass, or nil. nextFloor is the floor after that pass.
 	next      *txn.Scan
 	nextFloor uint64
+	// No hold is due below idleBound, unless the log has grown since the scan that set it.
+	idleBound uint64
 }
 
 // expirer writes the expiry of each pending hold that is due.
@@ -53,6 +61,8 @@ type expirer struct {
 	loop         eventloop.Loop
 	shards       [keyspace.CellShardCount]expiryShard
 	runningCount int
+	// recordCount is that of the previous round.
+	recordCount uint64
 }
 
 // StartExpiry starts the task that expires holds. It may be called before the loop runs.
@@ -69,7 +79,7 @@ func (e *expirer) runRounds(task *eventloop.Task) {
 			task.Sleep(max(0, startTime+expiryInterval-e.loop.Now()))
 		}
 		hasBacklog, startTime = false, e.loop.Now()
-		sealedTimestamp, isActive := e.GetSealedTimestamp()
+		sealedTimestamp, recordCount, isActive := e.GetSealedState()
 		if !isActive {
 			continue
 		}
@@ -77,7 +87,9 @@ func (e *expirer) runRounds(task *eventloop.Task) {
 		if err != nil {
 			continue
 		}
-		pages := e.scanShards(task, now, sealedTimestamp)
+		isIdle := recordCount == e.recordCount && now < sealedTimestamp+uint64(e.Timing.Apply(maxIdleSealingLag))
+		e.recordCount = recordCount
+		pages := e.scanShards(task, now, sealedTimestamp, isIdle)
 		e.expireHolds(task, pages, now)
 		for index := range e.shards {
 			hasBacklog = hasBacklog || e.shards[index].next != nil
@@ -86,11 +98,11 @@ func (e *expirer) runRounds(task *eventloop.Task) {
 }
 
 // scanShards returns one page of the due holds of each shard.
-func (e *expirer) scanShards(task *eventloop.Task, now, sealedTimestamp uint64) (pages [keyspace.CellShardCount][]txn.CellRow) {
+func (e *expirer) scanShards(task *eventloop.Task, now, sealedTimestamp uint64, isIdle bool) (pages [keyspace.CellShardCount][]txn.CellRow) {
 	task.Wait(func(done func()) {
 		pendingCount := len(e.shards)
 		for index := range e.shards {
-			e.scanShard(index, now, sealedTimestamp, func(rows []txn.CellRow) {
+			e.scanShard(index, now, sealedTimestamp, isIdle, func(rows []txn.CellRow) {
 				pages[index] = rows
 				if pendingCount--; pendingCount == 0 {
 					done()
@@ -103,17 +115,33 @@ func (e *expirer) scanShards(task *eventloop.Task, now, sealedTimestamp uint64) 
 
 // scanShard relies on a hold being due after its start timestamp: one that is due by sealedTimestamp
 // has its cell or its lock by now, or never commits.
-func (e *expirer) scanShard(index int, now, sealedTimestamp uint64, done func([]txn.CellRow)) {
+func (e *expirer) scanShard(index int, now, sealedTimestamp uint64, isIdle bool, done func([]txn.CellRow)) {
 	shard := &e.shards[index]
-	if shard.next == nil {
-		end := now
+	if isIdle && now < shard.idleBound {
+		done(nil)
+		return
+	}
+	// end remains zero for a later page of a pass, which does not show whether the earlier ones have gained a hold.
+	var end uint64
+	if shard.idleBound = 0; shard.next == nil {
+		if end = now; isIdle {
+			end += uint64(idleLookahead)
+		}
 		if shard.window != 0 {
-			end = min(now, shard.floor+shard.window)
+			end = min(end, shard.floor+shard.window)
 		}
 		shard.nextFloor = max(shard.floor, min(end, sealedTimestamp))
 		shard.next = &txn.Scan{StartKey: keyspace.AppendCellBound(nil, index, shard.floor), EndKey: keyspace.AppendCellBound(nil, index, end), Timestamp: now}
 	}
 	e.ledger.transactions.GetBackgroundClient().ScanOpenCells(*shard.next, e.getDeadline(), func(page txn.Page[txn.CellRow], err error) {
+		if len(page.Items) > 0 {
+			shard.idleBound = min(end, page.Items[0].ID.DueTimestamp)
+		} else if err == nil && page.Next == nil {
+			shard.idleBound = end
+		}
+		if dueCount := slices.IndexFunc(page.Items, func(row txn.CellRow) bool { return row.ID.DueTimestamp >= now }); dueCount >= 0 {
+			page.Items, page.Next = page.Items[:dueCount], nil
+		}
 		shard.observePage(page, err, now)
 		done(page.Items)
 	})

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/domain/ledger"
 )
 
@@ -140,6 +141,34 @@ func TestHoldExpires(t *testing.T) {
 	f.requireFunds(0, 80, 0, 80)
 }
 
+func TestHoldsOfAnIdleLedgerExpireOnTime(t *testing.T) {
+	f := newFixture(t)
+	f.commitTransfer("bank", "alice", 100)
+	// The scans have looked ahead before each hold is created. They do so again before the longer ones are due.
+	for _, timeoutSeconds := range []uint32{1, 10, 45} {
+		f.World.RunFor(4 * time.Second)
+		holdID := f.createHold(committed, "bob", 70, timeoutSeconds).TransferId
+		f.World.RunFor(time.Duration(timeoutSeconds)*time.Second - 300*time.Millisecond)
+		f.requireHold(holdID, kaldenv1.Hold_PENDING, 0)
+		f.World.RunFor(2500 * time.Millisecond)
+		f.requireHold(holdID, kaldenv1.Hold_EXPIRED, 0)
+	}
+}
+
+func TestEveryOperationHasEvidenceOnceItIsAcknowledged(t *testing.T) {
+	f := newFixture(t)
+	update, hold := f.updateAccount(committed, "alice", 0, new(int64(5))), f.createHold(committed, "bob", 5, 60)
+	void := f.requireReason(committed, ledger.NewVoidHoldCall(caller, &kaldenv1.VoidHoldRequest{RequestKey: "void", HoldId: hold.TransferId}))
+	for recordType, result := range map[evidence.RecordType]*kaldenv1.TransferResult{evidence.TypeAccountUpdate: update, evidence.TypeHold: hold, evidence.TypeVoid: void} {
+		response := requireResponse(f, ledger.NewGetEvidenceCall(&kaldenv1.GetEvidenceRequest{TransferId: result.TransferId}))
+		record, err := evidence.ParseRecord(response.Record)
+		require.NoError(t, err)
+		require.Equal(t, recordType, record.Type)
+		require.Equal(t, result.CommitTimestamp, response.CommitTimestamp)
+		require.Empty(t, response.Postings)
+	}
+}
+
 func TestStatusDecidesWhatAnAccountAdmits(t *testing.T) {
 	f := newFixture(t)
 	f.commitTransfer("bank", "alice", 100)
@@ -221,6 +250,22 @@ func TestImportsAreInOrderAndPrecedeOtherTransfers(t *testing.T) {
 	f.postPrivileged(committed, posting, false, "2020-01-01T00:00:00Z")
 	f.commitTransfer("alice", "bob", 1)
 	f.postPrivileged(kaldenv1.Reason_IMPORT_OUT_OF_ORDER, posting, false, "2021-01-01T00:00:00Z")
+}
+
+func TestImportCallIsInOrderPerAccount(t *testing.T) {
+	f := newFixture(t)
+	f.openAccount("carol", "EUR", false)
+	newImport := func(lastTime string) ledger.Call[*kaldenv1.ImportTransfersResponse] {
+		return ledger.NewImportCall(caller, &kaldenv1.ImportTransfersRequest{ImportId: "history", Transfers: []*kaldenv1.ImportedTransfer{
+			{Postings: []*kaldenv1.Posting{newPosting("bank", "alice", 1, "EUR")}, OriginalTime: "2021-01-01T00:00:00Z"},
+			{Postings: []*kaldenv1.Posting{newPosting("bob", "carol", 1, "EUR")}, OriginalTime: "2019-01-01T00:00:00Z"},
+			{Postings: []*kaldenv1.Posting{newPosting("carol", "alice", 1, "EUR")}, OriginalTime: lastTime},
+		}})
+	}
+	requireError(f, newImport("2021-01-01T00:30:00+01:00"), codes.InvalidArgument,
+		`transfers[2].original_time="2021-01-01T00:30:00+01:00" precedes that of transfers[0], which also has account "alice"`)
+	f.requireFunds(0, 0, 0, 0)
+	require.EqualValues(t, 3, requireResponse(f, newImport("2020-12-31T23:00:00-01:00")).CommittedCount)
 }
 
 func TestInvalidFieldsAreNamed(t *testing.T) {

@@ -107,8 +107,9 @@ func New(options Options) *Core {
 		RecordSigner: options.RecordSigner, CheckpointSigner: options.CheckpointSigner, MaxRoundSize: options.MaxSealingRoundSize,
 	})
 	core.Ledger = ledger.New(core.Transactions, options.RecordSigner.GetKeyID())
-	core.Ledger.StartExpiry(ledger.ExpiryOptions{Timing: timing, Logger: cmp.Or(options.Logger, slog.Default()), GetSealedTimestamp: func() (uint64, bool) {
-		return core.Sealer.GetLastHead().Timestamp, core.Sealer.IsActive()
+	core.Ledger.StartExpiry(ledger.ExpiryOptions{Timing: timing, Logger: cmp.Or(options.Logger, slog.Default()), GetSealedState: func() (uint64, uint64, bool) {
+		head := core.Sealer.GetLastHead()
+		return head.Timestamp, head.Tree.Size, core.Sealer.IsActive()
 	}})
 	core.Proofs = proofs.New(proofs.Options{
 		Loop: loop, Logger: options.Logger, Sealer: core.Sealer, Ledger: core.Ledger,
