@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -36,11 +35,11 @@ func newRangeRecoverCommand() *cobra.Command {
 		Long: "Bring back the ranges that have lost most of their replicas with the disks of LOST_NODE.\n\n" +
 			"Those disks are excluded forever, so start the nodes instead if the disks still exist. Each range continues from its\n" +
 			"surviving replica, and serves again once it is completed from the other tables. An audit follows.\n" +
-			"After any interruption, repeat the command.",
+			"Do not restart the gateways before: they hold the newest records. After any interruption, repeat the command.",
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "list the ranges and their survivors, and change nothing")
 	location := command.Flags().String("backup", "", "`LOCATION` of the backup, for the records that the survivor of an evidence range lacks")
-	command.Flags().Bool("without-backup", false, "continue although an evidence tail and a request range are both lost, and no backup exists")
+	isWithoutBackup := command.Flags().Bool("without-backup", false, "continue although an evidence tail and a request range are both lost, and no backup exists")
 	skipsAudit := command.Flags().Bool("no-audit", false, "end once the ranges serve, without the audit")
 	openStore, runAudit := addStoreFlags(command), addAuditFlags(command)
 	return newClientCommand(command, func(command *cobra.Command, lostNodes []string, cluster *client.Client) error {
@@ -66,7 +65,7 @@ func newRangeRecoverCommand() *cobra.Command {
 				return fmt.Errorf("--backup=%s: %w", *location, err)
 			}
 		}
-		if err := r.recoverRanges(lostNodes, store); err != nil || *skipsAudit {
+		if err := r.recoverRanges(lostNodes, store, *isWithoutBackup); err != nil || *skipsAudit {
 			return err
 		}
 		fmt.Fprintln(standardError, "Auditing the ledger, which serves meanwhile. `kalden audit` does the same.")
@@ -86,10 +85,15 @@ func (r rangeRecovery) runStep(request *kaldenv1.RecoverRangesRequest) (*kaldenv
 }
 
 // recoverRanges prints its report before the release, after which no step could compute it again.
-func (r rangeRecovery) recoverRanges(lostNodes []string, store backup.Store) error {
+func (r rangeRecovery) recoverRanges(lostNodes []string, store backup.Store, isWithoutBackup bool) error {
 	started, err := r.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: lostNodes})
 	if err != nil {
 		return err
+	}
+	if started.SupplyTimestamp != 0 {
+		if err := r.supplyRecentRecords(); err != nil {
+			return err
+		}
 	}
 	var recoveryPoint uint64
 	if started.SupplyTimestamp != 0 && store != nil {
@@ -98,7 +102,7 @@ func (r rangeRecovery) recoverRanges(lostNodes []string, store backup.Store) err
 		}
 	}
 	fmt.Fprintf(standardError, "Completing %d ranges from the other tables.\n", len(started.Ranges))
-	report, err := r.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_REPLAY, BackupTimestamp: recoveryPoint})
+	report, err := r.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_REPLAY, BackupTimestamp: recoveryPoint, WithoutBackup: isWithoutBackup})
 	if err != nil {
 		return err
 	}
@@ -112,11 +116,50 @@ func (r rangeRecovery) recoverRanges(lostNodes []string, store backup.Store) err
 	case report.MissingRecordCount > 0:
 		return fmt.Errorf("%d committed transfers lack their signed record, also in the backup, so the ranges stay incomplete: "+
 			"restore the backup, and have the clients repeat those transfers", report.MissingRecordCount)
-	case report.UnverifiedTimestamp != 0 && store == nil && !r.command.Flag("without-backup").Changed:
-		return errors.New("the survivors may lack transfers that a backup has, so the ranges stay incomplete: repeat the command with --backup, or with --without-backup if there is none")
 	}
 	fmt.Fprintln(standardError, "Each range serves once it has a second replica. Start another node if only one is left.")
 	_, err = r.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_RELEASE})
+	return err
+}
+
+// supplyRecentRecords asks each gateway of the cluster file and of the registry. The replay finds what a silent one had.
+func (r rangeRecovery) supplyRecentRecords() error {
+	path, err := getClusterPath(r.command)
+	if err != nil {
+		return err
+	}
+	options, err := client.LoadOptions(path)
+	if err != nil {
+		return err
+	}
+	urls := slices.Clone(options.URLs)
+	listed, _ := r.cluster.Admin.ListGateways(r.command.Context(), &kaldenv1.ListGatewaysRequest{})
+	for _, gateway := range listed.GetGateways() {
+		if gateway.Url != "" && !slices.Contains(urls, gateway.Url) {
+			urls = append(urls, gateway.Url)
+		}
+	}
+	for _, url := range urls {
+		options.URLs = []string{url}
+		if err := r.askGateway(options); err != nil {
+			fmt.Fprintf(standardError, "The newest records of gateway %s are not available: %v\n", url, err)
+		}
+	}
+	return nil
+}
+
+func (r rangeRecovery) askGateway(options client.Options) error {
+	gateway, err := client.New(options)
+	if err != nil {
+		return err
+	}
+	defer gateway.Close()
+	if _, err := gateway.Admin.GetStatus(r.command.Context(), &kaldenv1.GetStatusRequest{}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.command.Context(), time.Minute)
+	defer cancel()
+	_, err = gateway.Admin.RecoverRanges(ctx, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_SUPPLY_RECENT})
 	return err
 }
 
@@ -174,7 +217,7 @@ func printRecoveryReport(output io.Writer, report *kaldenv1.RecoverRangesRespons
 		printUnestablished(output, report.UndecidedAttempts)
 	}
 	if report.UnverifiedTimestamp != 0 {
-		fmt.Fprintf(output, "\nAn evidence tail and a request range were both lost. Outcomes after %s that no survivor has cannot be listed:\n"+
+		fmt.Fprintf(output, "\nAn evidence tail and a request range were both lost. Outcomes after %s that no survivor or gateway has cannot be listed:\n"+
 			"have the clients repeat their requests from that time on.\n", formatTimestamp(report.UnverifiedTimestamp))
 	} else if report.MissingRecordCount == 0 && len(report.UndecidedAttempts) == 0 {
 		fmt.Fprintln(output, "Every acknowledged transfer is established.")

@@ -21,7 +21,7 @@ import (
 // startRecoveryCluster also returns the flag that selects the cluster.
 func startRecoveryCluster(t *testing.T, nodeCount int) (local *devcluster.Cluster, benchmark *workload.Benchmark, clusterFlag string) {
 	t.Parallel()
-	local = devclustertest.Start(t, devcluster.Options{NodeCount: nodeCount, GatewayCount: 1, RangesPerTable: 4})
+	local = devclustertest.Start(t, devcluster.Options{NodeCount: nodeCount, GatewayCount: 2, RangesPerTable: 4})
 	require.NoError(t, local.WaitUntilHealthy(t.Context()))
 	options := workload.Options{Workload: "uniform", AccountCount: 300, EvidenceSampleSize: 1_000_000}
 	benchmark, err := prepareBenchmark(t.Context(), devclustertest.OpenClient(t, local), local.GetClusterFile(), options)
@@ -29,21 +29,20 @@ func startRecoveryCluster(t *testing.T, nodeCount int) (local *devcluster.Cluste
 	return local, benchmark, "--cluster=" + local.GetClusterFile()
 }
 
-func TestAccountRangeRecoversFromLaggingSurvivorWhileTransfersContinue(t *testing.T) {
-	local, benchmark, clusterFlag := startRecoveryCluster(t, 9)
-	var replicas []*devcluster.Process
-	for _, name := range runKaldenJSON(t, "range", "show", clusterFlag, "--account", benchmark.GetMerchantID())["replicas"].([]any) {
-		replicas = append(replicas, local.FindProcess(name.(string)))
+func findReplicas(t *testing.T, local *devcluster.Cluster, flags ...string) (survivor *devcluster.Process, victims []*devcluster.Process) {
+	for _, name := range runKaldenJSON(t, append([]string{"range", "show"}, flags...)...)["replicas"].([]any) {
+		victims = append(victims, local.FindProcess(name.(string)))
 	}
-	survivor, victims := replicas[0], replicas[1:]
-	require.Contains(t, runKalden(t, "range", "recover", clusterFlag, "--dry-run", victims[0].Name, victims[1].Name), "No range has lost its majority")
+	return victims[0], victims[1:]
+}
 
-	// Run ends once it knows the outcome of each transfer, so after the recovery.
+// loseDisksUnderLoad kills victims once survivor has missed 1,000 commits. The load ends only when it knows each outcome.
+func loseDisksUnderLoad(t *testing.T, benchmark *workload.Benchmark, duration time.Duration, survivor *devcluster.Process, victims []*devcluster.Process) (*atomic.Int64, *errgroup.Group) {
 	survivor.Kill()
 	var commitCount atomic.Int64
 	var load errgroup.Group
 	load.Go(func() error {
-		_, err := benchmark.Run(t.Context(), workload.Load{Rate: 1000, Duration: 15 * time.Second, OnResult: func(result workload.Result) {
+		_, err := benchmark.Run(t.Context(), workload.Load{Rate: 1000, Duration: duration, OnResult: func(result workload.Result) {
 			if result.Transfer.GetOutcome() == kaldenv1.Outcome_COMMITTED {
 				commitCount.Add(1)
 			}
@@ -53,6 +52,30 @@ func TestAccountRangeRecoversFromLaggingSurvivorWhileTransfersContinue(t *testin
 	waitUntil(t, "the survivor lags", func() bool { return commitCount.Load() >= 1000 })
 	devcluster.KillProcesses(victims)
 	require.NoError(t, survivor.Start())
+	return &commitCount, &load
+}
+
+func TestEvidenceTailRecoversFromLaggingSurvivorAndGateways(t *testing.T) {
+	local, benchmark, clusterFlag := startRecoveryCluster(t, 9)
+	survivor, victims := findReplicas(t, local, clusterFlag, "--evidence-tail")
+	_, load := loseDisksUnderLoad(t, benchmark, 3*time.Second, survivor, victims)
+	waitUntil(t, "the plan has the tail", func() bool {
+		plan, _, _ := captureKalden(t, "range", "recover", clusterFlag, "--dry-run", victims[0].Name, victims[1].Name)
+		return strings.Contains(plan, "evidence")
+	})
+	output := runKalden(t, "range", "recover", clusterFlag, victims[0].Name, victims[1].Name)
+	require.Contains(t, output, "Every acknowledged transfer is established.")
+	require.Contains(t, output, "PASSED")
+	require.NoError(t, load.Wait())
+	requireVerified(t, benchmark)
+}
+
+func TestAccountRangeRecoversFromLaggingSurvivorWhileTransfersContinue(t *testing.T) {
+	local, benchmark, clusterFlag := startRecoveryCluster(t, 9)
+	survivor, victims := findReplicas(t, local, clusterFlag, "--account", benchmark.GetMerchantID())
+	require.Contains(t, runKalden(t, "range", "recover", clusterFlag, "--dry-run", victims[0].Name, victims[1].Name), "No range has lost its majority")
+
+	commitCount, load := loseDisksUnderLoad(t, benchmark, 12*time.Second, survivor, victims)
 	waitUntil(t, "the plan has the survivor", func() bool {
 		plan, _, _ := captureKalden(t, "range", "recover", clusterFlag, "--dry-run", victims[0].Name, victims[1].Name)
 		return strings.Contains(plan, survivor.Name)
@@ -91,7 +114,8 @@ func TestAllRangesRecoverFromLaggingSurvivorAndBackup(t *testing.T) {
 	for _, victim := range victims {
 		require.NoError(t, victim.EraseData())
 	}
-	require.NoError(t, devcluster.StartProcesses(local.Nodes))
+	devcluster.KillProcesses(local.Gateways) // They have the newest records too.
+	require.NoError(t, devcluster.StartProcesses(local.ListProcesses()))
 	arguments := []string{"range", "recover", clusterFlag, victims[0].Name, victims[1].Name}
 	waitUntil(t, "the plan has the oracle", func() bool {
 		plan, _, _ := captureKalden(t, append(slices.Clip(arguments), "--dry-run")...)

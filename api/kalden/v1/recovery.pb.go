@@ -34,6 +34,8 @@ const (
 	RecoverRangesRequest_REPLAY RecoverRangesRequest_Step = 3
 	// Lets the ranges serve, once each has a second replica. It is refused until REPLAY has found no missing record.
 	RecoverRangesRequest_RELEASE RecoverRangesRequest_Step = 4
+	// SUPPLY with the newest records that this gateway has committed. Send it to each gateway.
+	RecoverRangesRequest_SUPPLY_RECENT RecoverRangesRequest_Step = 5
 )
 
 // Enum value maps for RecoverRangesRequest_Step.
@@ -44,13 +46,15 @@ var (
 		2: "SUPPLY",
 		3: "REPLAY",
 		4: "RELEASE",
+		5: "SUPPLY_RECENT",
 	}
 	RecoverRangesRequest_Step_value = map[string]int32{
-		"PLAN":    0,
-		"START":   1,
-		"SUPPLY":  2,
-		"REPLAY":  3,
-		"RELEASE": 4,
+		"PLAN":          0,
+		"START":         1,
+		"SUPPLY":        2,
+		"REPLAY":        3,
+		"RELEASE":       4,
+		"SUPPLY_RECENT": 5,
 	}
 )
 
@@ -92,8 +96,10 @@ type RecoverRangesRequest struct {
 	Requests []*UncommittedRequest `protobuf:"bytes,4,rep,name=requests,proto3" json:"requests,omitempty"`
 	// For REPLAY: the recovery point of the backup that has been supplied, or 0.
 	BackupTimestamp uint64 `protobuf:"varint,5,opt,name=backup_timestamp,json=backupTimestamp,proto3" json:"backup_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For REPLAY: continue without a backup, although the response has an unverified_timestamp.
+	WithoutBackup bool `protobuf:"varint,6,opt,name=without_backup,json=withoutBackup,proto3" json:"without_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverRangesRequest) Reset() {
@@ -161,6 +167,13 @@ func (x *RecoverRangesRequest) GetBackupTimestamp() uint64 {
 	return 0
 }
 
+func (x *RecoverRangesRequest) GetWithoutBackup() bool {
+	if x != nil {
+		return x.WithoutBackup
+	}
+	return false
+}
+
 type RecoverRangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ranges that the step concerns. SUPPLY lists none.
@@ -169,7 +182,7 @@ type RecoverRangesResponse struct {
 	SupplyTimestamp uint64 `protobuf:"varint,2,opt,name=supply_timestamp,json=supplyTimestamp,proto3" json:"supply_timestamp,omitempty"`
 	// The other fields are those of REPLAY. This one counts the outcomes that it has read.
 	OutcomeCount uint64 `protobuf:"varint,3,opt,name=outcome_count,json=outcomeCount,proto3" json:"outcome_count,omitempty"`
-	// Transfers that have committed, and whose signed record neither the survivor nor the backup has.
+	// Transfers that have committed, and whose signed record no survivor, gateway or backup has.
 	MissingRecords     []*UnestablishedTransfer `protobuf:"bytes,4,rep,name=missing_records,json=missingRecords,proto3" json:"missing_records,omitempty"`
 	MissingRecordCount uint64                   `protobuf:"varint,5,opt,name=missing_record_count,json=missingRecordCount,proto3" json:"missing_record_count,omitempty"`
 	// Attempts whose outcome only the lost replicas can have had. They are rolled back.
@@ -419,14 +432,15 @@ var File_kalden_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x18kalden/v1/recovery.proto\x12\tkalden.v1\x1a\x16kalden/v1/backup.proto\x1a\x16kalden/v1/ledger.proto\"\xaf\x02\n" +
+	"\x18kalden/v1/recovery.proto\x12\tkalden.v1\x1a\x16kalden/v1/backup.proto\x1a\x16kalden/v1/ledger.proto\"\xe9\x02\n" +
 	"\x14RecoverRangesRequest\x128\n" +
 	"\x04step\x18\x01 \x01(\x0e2$.kalden.v1.RecoverRangesRequest.StepR\x04step\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x02 \x03(\tR\tlostNodes\x12\x16\n" +
 	"\x06leaves\x18\x03 \x03(\fR\x06leaves\x129\n" +
 	"\brequests\x18\x04 \x03(\v2\x1d.kalden.v1.UncommittedRequestR\brequests\x12)\n" +
-	"\x10backup_timestamp\x18\x05 \x01(\x04R\x0fbackupTimestamp\"@\n" +
+	"\x10backup_timestamp\x18\x05 \x01(\x04R\x0fbackupTimestamp\x12%\n" +
+	"\x0ewithout_backup\x18\x06 \x01(\bR\rwithoutBackup\"S\n" +
 	"\x04Step\x12\b\n" +
 	"\x04PLAN\x10\x00\x12\t\n" +
 	"\x05START\x10\x01\x12\n" +
@@ -434,7 +448,8 @@ const file_kalden_v1_recovery_proto_rawDesc = "" +
 	"\x06SUPPLY\x10\x02\x12\n" +
 	"\n" +
 	"\x06REPLAY\x10\x03\x12\v\n" +
-	"\aRELEASE\x10\x04\"\x9b\x03\n" +
+	"\aRELEASE\x10\x04\x12\x11\n" +
+	"\rSUPPLY_RECENT\x10\x05\"\x9b\x03\n" +
 	"\x15RecoverRangesResponse\x121\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x19.kalden.v1.RecoveredRangeR\x06ranges\x12)\n" +
 	"\x10supply_timestamp\x18\x02 \x01(\x04R\x0fsupplyTimestamp\x12#\n" +

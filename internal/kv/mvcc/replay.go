@@ -130,7 +130,9 @@ func (t *accountTable) replayCommit(key, prewrite []byte, commit uint64) Status 
 	}
 	target := t.acquireAccount(key)
 	isApplied := target.isPresent() && commit <= max(target.head.commitTimestamp, target.openTimestamp)
-	if t.releaseAccount(target); isApplied {
+	if t.releaseAccount(target); isApplied && operationCode.isAdd() && t.lacksEntry(key, commit) {
+		return StatusNotFound
+	} else if isApplied {
 		return StatusOK
 	}
 	status := Status(t.applyWrite(operationCode, key, arguments, nil)[0])
@@ -140,6 +142,16 @@ func (t *accountTable) replayCommit(key, prewrite []byte, commit uint64) Status 
 		t.resolveAccountLock(held, attempt.StartTimestamp)
 	}
 	return status
+}
+
+// lacksEntry reports whether the range would hold an account's entry with the timestamp commit, and does not.
+func (t *accountTable) lacksEntry(accountKey []byte, commit uint64) bool {
+	key := keyspace.AppendDescending(bytes.Clone(accountKey), commit)
+	if commit <= t.periods.PurgedBound || !t.span.ContainsKey(key) {
+		return false
+	}
+	_, found := t.getPeriodRow(key)
+	return !found
 }
 
 func (t *accountTable) replayCell(key []byte, attempt Attempt, reader *codec.Reader, commit uint64) Status {

@@ -58,7 +58,8 @@ type Client struct {
 	writes         []oracle.Write
 	triggerSigning func()
 	// background is the result of GetBackgroundClient, or nil.
-	background *Client
+	background    *Client
+	recentRecords recentRecords
 }
 
 // NewClient returns a Client.

@@ -127,6 +127,9 @@ func (s *secondary) resolveLock() {
 	}
 	s.state = secondaryResolving
 	if a := s.attempt; a.commitTimestamp != 0 {
+		if s == a.getEvidenceRow() {
+			a.transaction.client.recentRecords.addRecord(int(s.key[1]), a.commitTimestamp, a.evidence.record)
+		}
 		a.getOptions().Sender.SendLazily(a.getCleanupDeadline(), s)
 	} else {
 		s.mayBeReserved = a.state == stateRejected && !a.isRefusalProven && s.isDebit()

@@ -62,12 +62,13 @@ func startRangeLossTest(t *testing.T, seed uint64, changeScenario func(*Scenario
 	return &rangeLossTest{run: r, t: t, backup: &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_SUPPLY}}
 }
 
-func (c *rangeLossTest) chooseVictims(key []byte) {
+func (c *rangeLossTest) chooseVictims(key []byte, keepsLeader bool) {
+	var leader *Node
 	var descriptor *protocol.Descriptor
 	require.True(c.t, c.World.RunUntil(stageTimeout, func() bool {
-		c.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
+		c.visitReplicas(func(n *Node, status protocol.RangeStatus) {
 			if status.IsLeader && status.Descriptor.ContainsKey(key) && len(status.Descriptor.Replicas) == minVoterCount {
-				descriptor = status.Descriptor
+				descriptor, leader = status.Descriptor, n
 			}
 		})
 		return descriptor != nil
@@ -77,6 +78,9 @@ func (c *rangeLossTest) chooseVictims(key []byte) {
 		return !isMember
 	})
 	c.random.Shuffle(len(members), func(first, second int) { members[first], members[second] = members[second], members[first] })
+	if index := slices.Index(members, leader); keepsLeader {
+		members[0], members[index] = members[index], members[0]
+	}
 	c.survivor, c.victims = members[0], members[1:]
 }
 
@@ -118,22 +122,29 @@ func (c *rangeLossTest) replaceDisk(n *Node) {
 	c.startNode(n)
 }
 
-// runStep runs one step under load.
-func (c *rangeLossTest) runStep(request *kaldenv1.RecoverRangesRequest) (response *kaldenv1.RecoverRangesResponse, err error) {
-	g, isDone := c.drawGateway(), false
-	process, logic := g.Process, g.Core
+func (c *rangeLossTest) runStep(request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
+	return c.runStepOn(c.drawGateway(), request)
+}
+
+// runStepOn runs one step under load. An interruption kills the gateway, and may restart the survivor too.
+func (c *rangeLossTest) runStepOn(g *Gateway, request *kaldenv1.RecoverRangesRequest) (response *kaldenv1.RecoverRangesResponse, err error) {
+	process, logic, isDone := g.Process, g.Core, false
 	process.Post(func() {
 		eventloop.Spawn(process, func(task *eventloop.Task) {
 			response, err = recovery.RunStep(logic, task, process.Now()+stageTimeout, request)
 			isDone = true
 		})
 	})
-	interruptionTime := c.World.Now() + c.World.DrawDuration(0, 6*time.Second)
+	interruptionTime := c.World.Now() + c.World.DrawDuration(0, 3*time.Second)
 	for !isDone && c.failure == nil {
 		if c.runLoad(250*time.Millisecond, 20*callInterval); !isDone && c.interruptionCount > 0 && c.World.Now() > interruptionTime {
 			c.interruptionCount--
 			process.Kill(true)
-			c.startGateway(g)
+			if c.startGateway(g); c.drawChance(0.5) {
+				c.killNode(c.survivor, true)
+				c.startNode(c.survivor)
+				c.World.RunFor(time.Second)
+			}
 			return nil, errInterrupted
 		}
 	}
@@ -150,9 +161,12 @@ func (c *rangeLossTest) recoverRanges() (started, report *kaldenv1.RecoverRanges
 		}
 		if err == nil && listed.SupplyTimestamp != 0 {
 			_, err = c.runStep(c.backup)
+			for index := 0; index < len(c.Gateways) && err == nil; index++ {
+				_, err = c.runStepOn(c.Gateways[index], &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_SUPPLY_RECENT})
+			}
 		}
 		if err == nil {
-			report, err = c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_REPLAY, BackupTimestamp: c.backup.BackupTimestamp})
+			report, err = c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_REPLAY, BackupTimestamp: c.backup.BackupTimestamp, WithoutBackup: true})
 		}
 		if err == nil {
 			_, err = c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_RELEASE})
@@ -186,7 +200,7 @@ func TestLostRangesRecover(t *testing.T) {
 				scenario.Cluster.NodeCount = []int{3, 9, 6, 9}[seed%4]
 			})
 			key, isLagging := keys[seed%uint64(len(keys))], seed%3 != 0
-			if c.chooseVictims(key); isLagging {
+			if c.chooseVictims(key, false); isLagging {
 				c.killNode(c.survivor, true)
 				c.runLoad(c.World.DrawDuration(time.Second, 3*time.Second), callInterval)
 				if c.haveVictimsTable(keyspace.TableEvidence) {
@@ -220,7 +234,7 @@ func TestRecoveryListsTransfersWithoutRecordsAndKeepsRangesIncomplete(t *testing
 		scenario.Cluster.NodeCount, scenario.Cluster.Bootstrap.TailCount, scenario.Cluster.Archive = 9, 1, archive.Settings{}
 	})
 	tailKey := keyspace.AppendEvidenceKey(nil, 0, 1<<63)
-	c.chooseVictims(tailKey)
+	c.chooseVictims(tailKey, false)
 	c.World.RunFor(time.Second)
 	c.killNode(c.survivor, true)
 	callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: "payer", Currency: "EUR", AllowNegative: true})
@@ -232,6 +246,7 @@ func TestRecoveryListsTransfersWithoutRecordsAndKeepsRangesIncomplete(t *testing
 	c.backup = &kaldenv1.RecoverRangesRequest{Step: complete.Step}
 	c.killVictims()
 	c.startNode(c.survivor)
+	c.restartGateways()
 	c.World.RunFor(time.Second)
 
 	_, err := c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: []string{c.victims[0].Name}})
@@ -254,4 +269,83 @@ func TestRecoveryListsTransfersWithoutRecordsAndKeepsRangesIncomplete(t *testing
 	_, report, err = c.recoverRanges()
 	require.NoError(t, err)
 	require.Zero(t, report.MissingRecordCount)
+}
+
+// The survivor leads when it is cut off from the others, so it keeps entries that they never commit.
+func TestDeposedLeaderRecoversItsRanges(t *testing.T) {
+	keys := [][]byte{{byte(keyspace.TableRequest), 0x80}, {byte(keyspace.TableAccount), 0x80}, keyspace.AppendEvidenceKey(nil, 0, 1<<63)}
+	for seed := range *recoverySeedCount * 3 / 5 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			// Without a backup, the archive must not lack a period that the evidence table lacks too.
+			c := startRangeLossTest(t, seed, func(scenario *Scenario) {
+				scenario.Cluster.NodeCount, scenario.Cluster.Bootstrap.MinHotCopysets, scenario.Cluster.Placement.MinHotCopysets = 9, 0, 0
+				scenario.Cluster.Placement.NodeOperationRate, scenario.Cluster.Archive, scenario.BurstSize = 0, archive.Settings{}, 24
+			})
+			c.chooseVictims(keys[seed%uint64(len(keys))], true)
+			c.runLoad(c.World.DrawDuration(0, 4*c.scenario.Latency), callInterval)
+			c.network.isHealed = false
+			faultTarget{c.run}.CutLinks(stageTimeout, false, func(from, to string) bool {
+				isVictim := func(address string) bool { return address == c.victims[0].Address || address == c.victims[1].Address }
+				return from == c.survivor.Address && isVictim(to) || to == c.survivor.Address && isVictim(from)
+			})
+			c.runLoad(c.World.DrawDuration(300*time.Millisecond, 2*time.Second), callInterval)
+			c.killVictims()
+			c.network.isHealed = true
+			c.runLoad(time.Second, 5*callInterval)
+			_, report, err := c.recoverRanges()
+			require.NoError(t, err, "report=%v", report)
+			c.replaceDisk(c.victims[0])
+			c.replaceDisk(c.victims[1])
+			c.requireCorrectHistory()
+		})
+	}
+}
+
+// The tail has split, and its new side has moved away, while the survivor was down.
+func TestSurvivorDropsKeysThatAnotherRangeHas(t *testing.T) {
+	c := startRangeLossTest(t, 2, func(scenario *Scenario) {
+		scenario.Cluster.NodeCount, scenario.Cluster.Bootstrap.TailCount, scenario.Cluster.Placement.MaxRangeBytes = 6, 1, 0
+		scenario.Cluster.Bootstrap.MinHotCopysets, scenario.Cluster.Placement.MinHotCopysets, scenario.Cluster.Archive = 0, 0, archive.Settings{}
+	})
+	tailKey := keyspace.AppendEvidenceKey(nil, 0, 1<<63)
+	c.chooseVictims(tailKey, false)
+	c.killNode(c.survivor, true)
+	c.runLoad(time.Second, callInterval)
+	var targets []protocol.Location
+	for _, n := range c.Nodes {
+		if n != c.survivor && !slices.Contains(c.victims, n) {
+			targets = append(targets, n.GetLocation())
+		}
+	}
+	var splitKey []byte
+	require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
+		timestamp, err := eventloop.Await(admin.Task, func(done func(uint64, error)) { g.Transactions.GetTimestamp(admin.Deadline, done) })
+		if splitKey = keyspace.AppendEvidenceKey(nil, 0, timestamp); err == nil {
+			_, err = admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: splitKey})
+		}
+		return errors.Join(err, moveRange(admin, splitKey, targets))
+	}))
+	c.runLoad(time.Second, callInterval)
+	c.takeBackup()
+	c.killVictims()
+	c.startNode(c.survivor)
+	c.World.RunFor(time.Second)
+	findSurvivorEndKey := func() (endKey []byte) {
+		c.survivor.GetStore().VisitRanges(func(status protocol.RangeStatus) {
+			if bytes.Equal(status.Descriptor.StartKey, keyspace.TableEvidence.GetStartKey()) {
+				endKey = status.Descriptor.EndKey
+			}
+		})
+		return endKey
+	}
+	require.Equal(t, keyspace.TableEvidence.GetEndKey(), findSurvivorEndKey())
+	_, err := c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: []string{c.victims[0].Name, c.victims[1].Name}})
+	require.NoError(t, err)
+	require.Equal(t, splitKey, findSurvivorEndKey())
+	_, _, err = c.recoverRanges()
+	require.NoError(t, err)
+	c.replaceDisk(c.victims[0])
+	c.replaceDisk(c.victims[1])
+	c.requireCorrectHistory()
 }

@@ -42,14 +42,14 @@ func (s *step) lacksEvidence(startTimestamp uint64) bool {
 	return target != nil && !target.isIntact
 }
 
-// supplyOutcomes stores the outcomes of a backup that belong to incomplete evidence ranges.
+// supplyOutcomes stores the outcomes in request that belong to incomplete evidence ranges.
 func (s *step) supplyOutcomes(request *kaldenv1.RecoverRangesRequest) error {
 	now, err := awaitCall(s, s.client.GetTimestamp)
 	if err != nil {
 		return err
 	}
-	rows, err := decodeOutcomes(request, now)
-	if err != nil {
+	var rows []mvcc.AttemptRow
+	if s.task.RunBlocking(func() { rows, err = decodeOutcomes(request, now) }); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	var complete []*protocol.Descriptor
@@ -60,7 +60,8 @@ func (s *step) supplyOutcomes(request *kaldenv1.RecoverRangesRequest) error {
 			if err != nil {
 				return err
 			}
-			if descriptor.Recovery.Stage >= protocol.StageMeasured {
+			// After the replay, other ranges may already serve without the outcome.
+			if descriptor.Recovery.Stage == protocol.StageMeasured {
 				s.addRange(descriptor)
 			} else {
 				complete = append(complete, descriptor)

@@ -54,7 +54,15 @@ func (s *step) surveyNodes(query protocol.RecoveryQuery) *clusterSurvey {
 		for _, address := range addresses {
 			isAsked[address] = true
 		}
+		addresses = slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(s.silentAddresses, address) })
+		if len(addresses) == 0 {
+			break
+		}
 		answers := s.Recovery.CollectAnswers(s.task, addresses, query, s.Timing.Apply(surveyTimeout))
+		// Only the first survey marks nodes, so the start does not give up on a survivor that is busy with it.
+		if !s.hasSurveyed {
+			s.silentAddresses = append(s.silentAddresses, slices.DeleteFunc(addresses, func(address string) bool { return answers[address].Store != 0 })...)
+		}
 		addresses = nil
 		for _, address := range slices.Sorted(maps.Keys(answers)) {
 			answer := answers[address]
@@ -73,7 +81,7 @@ func (s *step) surveyNodes(query protocol.RecoveryQuery) *clusterSurvey {
 		}
 		addresses = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addresses))), func(address string) bool { return isAsked[address] })
 	}
-	c.abandoned = slices.Compact(slices.Sorted(slices.Values(c.abandoned)))
+	s.hasSurveyed, c.abandoned = true, slices.Compact(slices.Sorted(slices.Values(c.abandoned)))
 	c.replicas = slices.DeleteFunc(c.replicas, func(replica surveyedReplica) bool { return slices.Contains(c.abandoned, replica.Store) })
 	return c
 }

@@ -25,9 +25,10 @@ const maxListedCount = 10_000
 // and then derives the accounts and the archive from the evidence table.
 type replay struct {
 	*step
+	request             *kaldenv1.RecoverRangesRequest
 	minTimestamp, bound uint64
-	// backupTimestamp is the recovery point of the supplied backup. Rows up to lostRowBound can be in neither a hot nor a cold range.
-	backupTimestamp, lostRowBound uint64
+	// Rows up to lostRowBound can be in neither a hot nor a cold range.
+	lostRowBound uint64
 	// unmatched holds, by start timestamp, the outcomes that other tables show and the evidence table has not shown yet.
 	// One that only an account shows has no digest.
 	unmatched map[uint64]mvcc.UncommittedRequest
@@ -35,8 +36,8 @@ type replay struct {
 	lockedTimestamps []uint64
 }
 
-func (s *step) replayOutcomes(backupTimestamp uint64) (err error) {
-	r := &replay{step: s, backupTimestamp: backupTimestamp, minTimestamp: math.MaxUint64, unmatched: map[uint64]mvcc.UncommittedRequest{}}
+func (s *step) replayOutcomes(request *kaldenv1.RecoverRangesRequest) (err error) {
+	r := &replay{step: s, request: request, minTimestamp: math.MaxUint64, unmatched: map[uint64]mvcc.UncommittedRequest{}}
 	if err := s.loadRanges(protocol.StageMeasured); err != nil {
 		return err
 	}
@@ -98,13 +99,18 @@ func (r *replay) collectOutcomes() error {
 	if len(tails) == 0 {
 		return nil
 	}
-	completeTimestamp := max(findLowestTimestamp(tails), r.backupTimestamp)
+	completeTimestamp := max(findLowestTimestamp(tails), r.request.BackupTimestamp)
 	if completeTimestamp < r.lostRowBound {
 		return fmt.Errorf("%w: the archive lacks rows up to timestamp=%d, and the evidence table has their records only up to timestamp=%d; "+
 			"give a backup that reaches the first, or restore one", ErrRefused, r.lostRowBound, completeTimestamp)
 	}
 	if err := collectRequests(txn.Scan{MinTimestamp: findLowestTimestamp(tails)}, r.lacksEvidence); err != nil || len(requestRanges) == 0 {
 		return err
+	}
+	// Once the accounts have later records, an earlier one of a backup can no longer be added.
+	if r.request.BackupTimestamp == 0 && !r.request.WithoutBackup {
+		return fmt.Errorf("%w: an evidence tail and a request range are both lost, so only a backup may have some transfers after timestamp=%d; "+
+			"repeat the command with --backup, or with --without-backup if there is none", ErrRefused, completeTimestamp)
 	}
 	r.response.UnverifiedTimestamp = completeTimestamp
 	return r.visitNewEntries(func(entry txn.AccountEntry) {

@@ -60,6 +60,9 @@ type step struct {
 	ranges   []*incompleteRange
 	client   *txn.Client
 	response *kaldenv1.RecoverRangesResponse
+	// silentAddresses have not answered a survey, and would delay each further one by its timeout.
+	silentAddresses []string
+	hasSurveyed     bool
 }
 
 // RunStep executes request.
@@ -80,8 +83,10 @@ func RunStep(logic *core.Core, task *eventloop.Task, deadline time.Duration, req
 		err = s.startRecovery(request.LostNodes)
 	case kaldenv1.RecoverRangesRequest_SUPPLY:
 		err = s.supplyOutcomes(request)
+	case kaldenv1.RecoverRangesRequest_SUPPLY_RECENT:
+		err = s.supplyOutcomes(&kaldenv1.RecoverRangesRequest{Leaves: logic.Transactions.ListRecentLeaves()})
 	case kaldenv1.RecoverRangesRequest_REPLAY:
-		err = s.replayOutcomes(request.BackupTimestamp)
+		err = s.replayOutcomes(request)
 	case kaldenv1.RecoverRangesRequest_RELEASE:
 		err = s.releaseRanges()
 	default:
