@@ -38,6 +38,17 @@ func (m *Machine) admitOperation(operation []byte) (operationCode code, key, arg
 	return operationCode, key, arguments, operationCode == codeReadArchived || !m.host.GetDescriptor().IsIncomplete()
 }
 
+// RejectWrites implements multiraft.IncompleteRejecter.
+func (*Machine) RejectWrites(operations []byte) (results []byte) {
+	for reader := codec.NewReader(operations); reader.Len() > 0; {
+		if operationCode, _, _ := cutOperation(reader.ReadBytes()); operationCode == codePrivileged {
+			return nil
+		}
+		results = codec.AppendBytes(results, []byte{byte(StatusIncomplete)})
+	}
+	return results
+}
+
 // Survey is what a recovery needs to know of a range.
 type Survey struct {
 	EndKey []byte

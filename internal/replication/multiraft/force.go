@@ -120,6 +120,26 @@ func (r *replica) removeOtherMembers() {
 	}
 }
 
+// IncompleteRejecter is a StateMachine that rejects most writes while its range is incomplete.
+type IncompleteRejecter interface {
+	// RejectWrites returns the length-prefixed results of such operations, or nil if one must be applied. It uses no state.
+	RejectWrites(operations []byte) []byte
+}
+
+// rejectIncompleteWrite answers a write without an entry. The retries of all callers would otherwise fill the log, and keep new replicas behind.
+func (r *replica) rejectIncompleteWrite(request *clientRequest) (isAnswered bool) {
+	rejecter, canReject := r.machine.(IncompleteRejecter)
+	if !canReject || !r.isLeader() || request.Kind != protocol.KindWrite && request.Kind != protocol.KindLazyWrite {
+		return false
+	}
+	results := rejecter.RejectWrites(request.Operations)
+	if results != nil {
+		r.store.requestRouter.queuedBytes.Add(-int64(len(request.Operations)))
+		r.store.frameSender.sendResponse(request, &protocol.Response{RequestID: request.ID, Status: protocol.StatusOK, Results: results})
+	}
+	return results != nil
+}
+
 // setRecovery reports whether the range has reached the stage of request, and otherwise proposes it.
 func (r *replica) setRecovery(request *protocol.AdminRequest) (isDone bool, err error) {
 	switch current := r.descriptor; {

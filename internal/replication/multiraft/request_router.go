@@ -81,6 +81,9 @@ func (rr *requestRouter) queueRequest(h *shard, request *clientRequest) {
 		r.readQueue.startReplicaRead(request)
 		return
 	}
+	if r.descriptor.IsIncomplete() && r.rejectIncompleteWrite(request) {
+		return
+	}
 	if r.election.leaderID == 0 {
 		r.election.addWaiter(request.peer)
 	}

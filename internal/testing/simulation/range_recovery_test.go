@@ -283,13 +283,17 @@ func TestDeposedLeaderRecoversItsRanges(t *testing.T) {
 				scenario.Cluster.Placement.NodeOperationRate, scenario.Cluster.Archive, scenario.BurstSize = 0, archive.Settings{}, 24
 			})
 			c.chooseVictims(keys[seed%uint64(len(keys))], true)
-			c.runLoad(c.World.DrawDuration(0, 4*c.scenario.Latency), callInterval)
+			c.runLoad(10*c.scenario.Latency, c.scenario.Latency)
 			c.network.isHealed = false
 			faultTarget{c.run}.CutLinks(stageTimeout, false, func(from, to string) bool {
 				isVictim := func(address string) bool { return address == c.victims[0].Address || address == c.victims[1].Address }
 				return from == c.survivor.Address && isVictim(to) || to == c.survivor.Address && isVictim(from)
 			})
-			c.runLoad(c.World.DrawDuration(300*time.Millisecond, 2*time.Second), callInterval)
+			// The commits of a dead gateway reach only the survivor, and the others roll their attempts back.
+			if c.runLoad(4*c.scenario.Latency, c.scenario.Latency); !c.haveVictimsTable(keyspace.TableEvidence) {
+				c.restartGateways()
+			}
+			c.runLoad(c.World.DrawDuration(time.Second, 2*time.Second), callInterval)
 			c.killVictims()
 			c.network.isHealed = true
 			c.runLoad(time.Second, 5*callInterval)
@@ -344,6 +348,27 @@ func TestSurvivorDropsKeysThatAnotherRangeHas(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, splitKey, findSurvivorEndKey())
 	_, _, err = c.recoverRanges()
+	require.NoError(t, err)
+	c.replaceDisk(c.victims[0])
+	c.replaceDisk(c.victims[1])
+	c.requireCorrectHistory()
+}
+
+func TestColdRangeRegainsPeriodsThatHotRangesHavePurged(t *testing.T) {
+	c := startRangeLossTest(t, 3, func(scenario *Scenario) {
+		scenario.Cluster.NodeCount, scenario.Cluster.Bootstrap.MinHotCopysets, scenario.Cluster.Placement.MinHotCopysets = 9, 0, 0
+		scenario.Cluster.Placement.NodeOperationRate, scenario.Cluster.Placement.MaxRangeBytes = 0, 0
+		scenario.Cluster.Archive = archive.Settings{PeriodBytes: 1 << 10, PurgeDelay: 50 * time.Millisecond, CheckInterval: 50 * time.Millisecond}
+	})
+	c.chooseVictims(keyspace.GetArchiveStartKey(), false)
+	require.False(t, c.haveVictimsTable(keyspace.TableAccount))
+	c.killNode(c.survivor, true)
+	c.runLoad(2*time.Second, callInterval)
+	c.takeBackup()
+	c.killVictims()
+	c.startNode(c.survivor)
+	c.World.RunFor(time.Second)
+	_, _, err := c.recoverRanges()
 	require.NoError(t, err)
 	c.replaceDisk(c.victims[0])
 	c.replaceDisk(c.victims[1])
