@@ -54,6 +54,8 @@ type account struct {
 	waiters      *admissionWaiters
 	// decided holds the locks with isDecided, ordered by queuedCommit.
 	decided []*lock
+	// index is nil until a read needs it.
+	index *accountIndex
 
 	// entries and then backlog are a suffix of the committed entries, in commit order. The first
 	// numberedCount are numbered. unsavedCount counts the unnumbered entries without isStored.
@@ -68,7 +70,7 @@ type account struct {
 	inlineEntries [1]recentEntry
 }
 
-func (a *account) clearReferences() { a.next, a.decided = nil, nil }
+func (a *account) clearReferences() { a.next, a.decided, a.index = nil, nil, nil }
 
 // releaseAccount keeps an account that has locks in t.accounts, and moves any other to the cache.
 func (t *accountTable) releaseAccount(released *account) {
@@ -113,7 +115,9 @@ func (a *account) countEntriesUpTo(timestamp uint64) int {
 
 func (a *account) attachLock(added *lock) {
 	a.locks.pushLock(added, scopeAccount)
-	a.lockCount++
+	if a.lockCount++; a.index != nil {
+		a.index.blockers.addLock(added)
+	}
 	switch added.kind {
 	case lockReservation:
 		a.attachReservation(added)
@@ -127,6 +131,7 @@ func (a *account) attachLock(added *lock) {
 
 func (a *account) detachLock(removed *lock) {
 	a.locks.removeLock(removed, scopeAccount)
+	a.excludeBlocker(removed)
 	if a.lockCount--; removed.isDecided {
 		index := slices.Index(a.decided, removed)
 		a.decided = slices.Delete(a.decided, index, index+1)
@@ -236,6 +241,7 @@ func (t *accountTable) numberEntries(target *account, bound uint64) {
 		t.storeEntry(target, &entry.Entry)
 	}
 	if droppedCount := target.numberedCount - retainedEntryCount; droppedCount >= max(retainedEntryCount, len(target.entries)/2) {
+		target.truncatePrefixSums(0)
 		target.entries = slices.Delete(target.entries, 0, droppedCount)
 		target.numberedCount = retainedEntryCount
 	}

@@ -48,7 +48,7 @@ func (a *account) insertEntry(index int, entry recentEntry) bool {
 	if index == len(a.entries) && a.backlog != nil {
 		return a.backlog.insertEntry(entry)
 	}
-	if len(a.entries)-index > maxShiftedEntryCount {
+	if a.truncatePrefixSums(index); len(a.entries)-index > maxShiftedEntryCount {
 		if a.backlog == nil {
 			a.backlog = &backlog{}
 		}

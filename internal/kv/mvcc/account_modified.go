@@ -130,6 +130,7 @@ func (t *accountTable) commitModified(held *lock, commit uint64) {
 		return // A delayed copy of the prewrite has locked the account again.
 	}
 	target.setTerms(m.updateTerms(target.terms))
+	target.truncatePrefixSums(0)
 	target.entries, target.numberedCount, target.head = target.entries[:0], 0, target.head.numberEntry(&entry.Entry)
 	t.storeEntry(target, &entry.Entry)
 }

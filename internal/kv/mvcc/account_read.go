@@ -21,10 +21,8 @@ func (a *account) findHead(timestamp uint64) (state head, held int64, isInMemory
 	if a.backlog != nil {
 		state.sequenceNumber, state.balance, held = state.sequenceNumber+a.backlog.hiddenCount, state.balance-a.backlog.amountSum, held-a.backlog.heldSum
 	}
-	for index := count; index < len(a.entries); index++ {
-		newer := &a.entries[index]
-		state.sequenceNumber, state.balance, held = state.sequenceNumber+newer.countHidden(), state.balance-newer.Amount, held-newer.held
-	}
+	newer := a.sumEntriesFrom(count)
+	state.sequenceNumber, state.balance, held = state.sequenceNumber+newer.hiddenCount, state.balance-newer.amount, held-newer.held
 	for _, queued := range a.getQueuedCommits(0, timestamp) {
 		state.sequenceNumber, state.balance = state.sequenceNumber+1, state.balance+queued.amount
 	}

@@ -31,6 +31,7 @@ func (t *accountTable) decideLock(held *lock, commit uint64) {
 		held.queuedCommit = commit
 	}
 	target.decided = slices.Insert(target.decided, target.countDecidedUpTo(held.queuedCommit), held)
+	target.excludeBlocker(held)
 	t.releaseReads(held)
 	t.answerWaiters(target)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // Transfer number index starts at 10+2*index, commits one later, and credits index+1.
@@ -80,6 +81,64 @@ func BenchmarkCommitsInRandomOrder(b *testing.B) {
 				}
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*lockCount), "ns/commit")
+		})
+	}
+}
+
+// Each read must wait for exactly the locks up to its timestamp, whether their commits are queued or applied first.
+func TestReadsOfBackloggedAccount(t *testing.T) {
+	const transferCount, maxDelay = 12_000, 1500
+	f, random := newFundedFixture(t, 100), rand.New(rand.NewPCG(1, 0))
+	order, arrivalTimes, reads := random.Perm(transferCount), make([]int, transferCount), make([]*pendingRead, transferCount)
+	for index := range transferCount {
+		f.prewriteAdd(mvcc.StatusOK, getStartTimestamp(index), int64(index+1))
+		if arrivalTimes[index] = index + random.IntN(200); random.IntN(500) == 0 {
+			arrivalTimes[index] += maxDelay
+		}
+	}
+	for index := range reads {
+		reads[index] = f.startAccountRead(getStartTimestamp(index) + 1)
+	}
+	slices.SortFunc(order, func(left, right int) int { return arrivalTimes[left] - arrivalTimes[right] })
+	isCommitted, readableCount := make([]bool, transferCount), 0
+	for _, index := range order {
+		commit := mvcc.AppendResolveLock(nil, accountKey, getStartTimestamp(index), getStartTimestamp(index)+1)
+		if _, apply := f.Enqueue(accountKey, commit, func([]byte, protocol.QueuePosition) {}); random.IntN(5) == 0 {
+			apply()
+		}
+		for isCommitted[index] = true; readableCount < transferCount && isCommitted[readableCount]; readableCount++ {
+			f.requireBalance(int64(100+(readableCount+1)*(readableCount+2)/2), reads[readableCount])
+		}
+		if readableCount < transferCount {
+			require.Nil(t, reads[readableCount].result)
+		}
+		if readableCount > 0 {
+			count := readableCount - random.IntN(min(readableCount, 100))
+			f.requireBalance(int64(100+count*(count+1)/2), f.startAccountRead(getStartTimestamp(count-1)+1))
+		}
+	}
+}
+
+// BenchmarkReadsOfBackloggedAccount starts a read for each of lock_count locks of one account. The oldest lock commits last.
+func BenchmarkReadsOfBackloggedAccount(b *testing.B) {
+	for _, lockCount := range []int{300, 3000, 30_000} {
+		b.Run(fmt.Sprintf("lock_count=%d", lockCount), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				f := newFundedFixture(b, 100)
+				for index := range lockCount {
+					f.prewriteAdd(mvcc.StatusOK, getStartTimestamp(index), 1)
+				}
+				b.StartTimer()
+				for index := range lockCount {
+					f.startAccountRead(getStartTimestamp(index) + 1)
+				}
+				for index := 1; index < lockCount; index++ {
+					f.Apply(accountKey, mvcc.AppendResolveLock(nil, accountKey, getStartTimestamp(index), getStartTimestamp(index)+1))
+				}
+				f.Enqueue(accountKey, mvcc.AppendResolveLock(nil, accountKey, getStartTimestamp(0), getStartTimestamp(0)+1), nil)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*lockCount), "ns/read")
 		})
 	}
 }

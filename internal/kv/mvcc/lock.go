@@ -66,8 +66,9 @@ type lock struct {
 	isStored, isSaved bool
 	// isDecided means that a leader has queued the commit or rollback. queuedCommit is the commit
 	// timestamp, or zero if the lock adds no entry. sequence is the queue number of the prewrite, or zero
-	// unless this replica was leading then. These three are not replicated, and only reads use them.
+	// unless this replica was leading then. treeIndex is for blockerTree. These four are not replicated, and only reads use them.
 	isDecided              bool
+	treeIndex              uint32
 	queuedCommit, sequence uint64
 	// createdAt and retryAt are local times that only the resolver uses.
 	createdAt, retryAt time.Duration
@@ -77,6 +78,8 @@ type lock struct {
 type lockIdentity struct{ startTimestamp, arrival uint64 }
 
 func (l *lock) getIdentity() lockIdentity { return lockIdentity{l.StartTimestamp, l.arrival} }
+
+func (l *lock) canBlockReads() bool { return l.kind != lockReservation && !l.isDecided }
 
 // ownerLocks counts the locks of one owner.
 type ownerLocks struct {

@@ -22,13 +22,18 @@ func (f lockFilter) findBlocker(candidate *lock) *lock {
 	if f.maxStart == 0 {
 		return nil
 	}
-	for ; candidate != nil; candidate = candidate.links[f.scope].older {
-		if start := candidate.StartTimestamp; f.minStart <= start && start <= f.maxStart && start != f.ignoredStart &&
-			candidate.kind != lockReservation && !candidate.isDecided && !f.bound.excludesLock(candidate.sequence, start) {
-			return candidate
+	for passedCount := 1; candidate != nil && !f.selectsLock(candidate); passedCount++ {
+		if f.scope == scopeAccount && passedCount == maxLinearSearchCount {
+			return candidate.account.findOlderBlocker(candidate, &f)
 		}
+		candidate = candidate.links[f.scope].older
 	}
-	return nil
+	return candidate
+}
+
+func (f *lockFilter) selectsLock(held *lock) bool {
+	start := held.StartTimestamp
+	return f.minStart <= start && start <= f.maxStart && start != f.ignoredStart && held.canBlockReads() && !f.bound.excludesLock(held.sequence, start)
 }
 
 // lockWait records the queued prewrite or the lock that a query must wait for. A query that has waited

@@ -18,6 +18,7 @@ var lowThresholds = []mutation{
 	{directory: "internal/kv/mvcc", original: "cacheSlotBytes = 64", replacement: "cacheSlotBytes = 1024"}, // The smaller nodes then have no account cache.
 	{directory: "internal/kv/mvcc", original: "maxDecidedCount = 512", replacement: "maxDecidedCount = 2"},
 	{directory: "internal/kv/mvcc", original: "maxSkippedLockCount = 2048", replacement: "maxSkippedLockCount = 2"},
+	{directory: "internal/kv/mvcc", original: "maxLinearSearchCount = 32", replacement: "maxLinearSearchCount = 1"},
 }
 
 func newThreshold(constant string, value int) mutation {
