@@ -72,7 +72,7 @@ func TestBufferOrdersManyKeys(t *testing.T) {
 }
 
 func TestWritesAreAtomicAtEveryCrashPoint(t *testing.T) {
-	memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
+	memory, random := newCrashableFS(), rand.New(rand.NewPCG(1, 0))
 	var mutex sync.Mutex
 	var clones []*vfs.MemFS
 	engine := openEngine(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {

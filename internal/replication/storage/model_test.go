@@ -91,7 +91,7 @@ type modelTest struct {
 	t               *testing.T
 	random          *rand.Rand
 	isDeterministic bool
-	fileSystem      *vfs.MemFS
+	fileSystem      *crashableFS
 	engine          *Engine
 	ranges          []*Range
 
@@ -234,7 +234,7 @@ func (m *modelTest) advanceSnapshot(source *Range) {
 }
 
 func (m *modelTest) crashAndReopen() {
-	m.fileSystem = m.fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: m.random.IntN(2) * 50, RNG: rand.New(rand.NewPCG(m.random.Uint64(), 0))})
+	m.fileSystem = &crashableFS{MemFS: m.fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: m.random.IntN(2) * 50, RNG: rand.New(rand.NewPCG(m.random.Uint64(), 0))})}
 	if m.engine != nil {
 		require.NoError(m.t, m.engine.Close())
 	}
@@ -281,7 +281,7 @@ func TestEngineMatchesModel(t *testing.T) {
 			t.Parallel()
 			test := &modelTest{
 				t: t, random: rand.New(rand.NewPCG(seed, 0)), isDeterministic: seed%2 == 0,
-				fileSystem: vfs.NewCrashableMem(), durable: rowModel{},
+				fileSystem: newCrashableFS(), durable: rowModel{},
 			}
 			test.crashAndReopen()
 			for range 1500 {

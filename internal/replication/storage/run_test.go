@@ -115,7 +115,7 @@ func TestSpanThatIsClearedDuringAMergeStaysEmpty(t *testing.T) {
 
 // A store of format 1 has all rows in the base and no run list, as a snapshot leaves them.
 func TestBaseRowsSurviveACrashAtEveryWriteOfFlushesMergesAndDeletions(t *testing.T) {
-	memory, random, expected := vfs.NewCrashableMem(), rand.NewChaCha8([32]byte{}), rowModel{}
+	memory, random, expected := newCrashableFS(), rand.NewChaCha8([32]byte{}), rowModel{}
 	source := openEngine(t, vfs.NewMem(), true)
 	rows, target := openTable(source, keyspace.TableRequest), openEngine(t, memory, true)
 	setRandomRows(rows, expected, random, 20)
