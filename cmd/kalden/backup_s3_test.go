@@ -76,6 +76,7 @@ func TestWriteOnceBucketAndLeastPermissionsWithS3(t *testing.T) {
 }
 
 func TestBackupAndRestoreWithS3(t *testing.T) {
+	t.Parallel()
 	options := createBucket(t, "ledger")
 	store, err := backup.OpenStore(t.Context(), "s3://ledger/store-test", options)
 	require.NoError(t, err)
@@ -105,6 +106,7 @@ func TestBackupAndRestoreWithS3(t *testing.T) {
 }
 
 func TestWritersExcludeEachOtherWithS3(t *testing.T) {
+	t.Parallel()
 	store, err := backup.OpenStore(t.Context(), "s3://locks", createBucket(t, "locks"))
 	require.NoError(t, err)
 
@@ -167,6 +169,7 @@ func TestWritersExcludeEachOtherWithS3(t *testing.T) {
 }
 
 func TestWriterWhoseLockWriteFailsIsRefusedWithS3(t *testing.T) {
+	t.Parallel()
 	options := createBucket(t, "contended")
 	direct, err := backup.OpenStore(t.Context(), "s3://contended", options)
 	require.NoError(t, err)

@@ -22,7 +22,10 @@ import (
 	"github.com/kalden/kalden/internal/server/config"
 )
 
-func TestBackupAndRestoreWithADirectory(t *testing.T) { checkBackupAndRestore(t, t.TempDir()) }
+func TestBackupAndRestoreWithADirectory(t *testing.T) {
+	t.Parallel()
+	checkBackupAndRestore(t, t.TempDir())
+}
 
 // backupLedger posts requests whose results it keeps, to compare them after a restore.
 type backupLedger struct {
@@ -122,7 +125,7 @@ func requireNoRelease(t *testing.T, cluster *client.Client, transferID uint64) {
 func checkBackupAndRestore(t *testing.T, location ...string) {
 	old := devclustertest.Start(t, devcluster.Options{NodeCount: 3, GatewayCount: 1, EvidenceTailCount: 2})
 	oldDirectory := filepath.Dir(old.GetClusterFile())
-	t.Setenv(clusterVariable, old.GetClusterFile())
+	selectCluster(t, old.GetClusterFile())
 	settings, err := config.LoadCluster(old.GetClusterFile())
 	require.NoError(t, err)
 	keyFlag := "--key=" + writeTemporaryFile(t, readTextFile(t, settings.EvidenceKeyFile))
@@ -164,7 +167,7 @@ func checkBackupAndRestore(t *testing.T, location ...string) {
 	require.NoError(t, os.RemoveAll(oldDirectory))
 
 	restored := devclustertest.Start(t, devcluster.Options{Directory: newDirectory})
-	t.Setenv(clusterVariable, restored.GetClusterFile())
+	selectCluster(t, restored.GetClusterFile())
 	ledger.cluster = devclustertest.OpenClient(t, restored)
 	// Both refused transfers would now succeed, if their refusals were lost.
 	runKalden(t, "account", "open", "carol", "--currency=EUR")
@@ -185,8 +188,9 @@ func checkBackupAndRestore(t *testing.T, location ...string) {
 }
 
 func TestDetachedBackupDelaysNothingAndNeedsAllowFork(t *testing.T) {
+	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1})
-	t.Setenv(clusterVariable, cluster.GetClusterFile())
+	selectCluster(t, cluster.GetClusterFile())
 	settings, err := config.LoadCluster(cluster.GetClusterFile())
 	require.NoError(t, err)
 	attached, secondCopy := t.TempDir(), t.TempDir()

@@ -21,6 +21,7 @@ import (
 
 // TestFilesWithByteOrderMark saves every configuration file, certificate and key as Windows does, and restarts the cluster.
 func TestFilesWithByteOrderMark(t *testing.T) {
+	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1})
 	encodings := map[string]encoding.Encoding{"UTF-8": unicode.UTF8BOM, "UTF-16": unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)}
 	for name, fileEncoding := range encodings {

@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/testing/checker"
 )
 
+// The test is not parallel, because it requires a number of transfers within a fixed duration.
 func TestChaosPassesOnLocalCluster(t *testing.T) {
 	report := runKaldenJSON(t, "chaos", "--seed=1", "--nodes=3", "--memory-mib=64", "--accounts=200", "--rate=200", "--read-rate=100",
 		"--duration=10s", "--fault-interval=300ms", "--recovery=6s")
@@ -23,6 +24,7 @@ func TestChaosPassesOnLocalCluster(t *testing.T) {
 }
 
 func TestChaosChecksExistingCluster(t *testing.T) {
+	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{})
 	historyPath := filepath.Join(t.TempDir(), "history")
 	args := []string{"chaos", "--cluster", cluster.GetClusterFile(), "--accounts=20", "--rate=100", "--read-rate=50", "--duration=100ms", "--recovery=0"}

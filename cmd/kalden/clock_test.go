@@ -8,6 +8,7 @@ import (
 )
 
 func TestClockStepNeedsThePresentTime(t *testing.T) {
+	t.Parallel()
 	startAdminCluster(t, 3)
 	requireKaldenFailure(t, `current_time="" must be an RFC 3339 time`, "clock", "step")
 	requireKaldenFailure(t, `current_time="2027-01-15T09:30:00" must be`, "clock", "step", "--current-time", "2027-01-15T09:30:00")

@@ -25,9 +25,10 @@ func waitUntil(t *testing.T, description string, isDone func() bool) {
 }
 
 func TestDemoVerifiesAndRemovesItsCluster(t *testing.T) {
+	t.Parallel()
 	temporaryDirectory := t.TempDir()
 	command := newKaldenCommand(t, "demo")
-	command.Env = append(os.Environ(), "TMPDIR="+temporaryDirectory)
+	command.Env = append(command.Env, "TMPDIR="+temporaryDirectory)
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "Verified: all 1002 balances")
@@ -37,6 +38,7 @@ func TestDemoVerifiesAndRemovesItsCluster(t *testing.T) {
 }
 
 func TestBadArgumentsNameTheValue(t *testing.T) {
+	t.Parallel()
 	requireKaldenFailure(t, "set --cluster or KALDEN_CLUSTER", "status")
 	requireKaldenFailure(t, `unknown command "opne"`, "account", "opne")
 	requireKaldenFailure(t, `workload="peek"`, "bench", "--workload", "peek")
@@ -54,6 +56,7 @@ func TestBadArgumentsNameTheValue(t *testing.T) {
 }
 
 func TestInitCreatesAndExtendsACluster(t *testing.T) {
+	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "bank")
 	silentGateway, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -90,8 +93,9 @@ func TestInitCreatesAndExtendsACluster(t *testing.T) {
 }
 
 func TestClientCommands(t *testing.T) {
+	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{GatewayCount: 1})
-	t.Setenv(clusterVariable, cluster.GetClusterFile())
+	selectCluster(t, cluster.GetClusterFile())
 
 	t.Run("ledger", func(t *testing.T) {
 		runKalden(t, "account", "open", "bank", "--currency", "EUR", "--allow-negative")

@@ -45,6 +45,7 @@ func requireVerified(t *testing.T, benchmark *workload.Benchmark) {
 	require.Equal(t, verification.CommittedCount, int64(verification.EvidenceCount))
 }
 
+// The test is not parallel, because it requires crashCommitCount transfers within crashDuration.
 func TestAcknowledgedTransfersSurviveSIGKILL(t *testing.T) {
 	local := devclustertest.Start(t, devcluster.Options{})
 	options := workload.Options{Workload: "mixed", AccountCount: 500, EvidenceSampleSize: 1_000_000}
@@ -72,6 +73,7 @@ func TestAcknowledgedTransfersSurviveSIGKILL(t *testing.T) {
 }
 
 func TestVerificationDetectsAnUnacknowledgedTransferAndAForeignKey(t *testing.T) {
+	t.Parallel()
 	local := devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1})
 	cluster := devclustertest.OpenClient(t, local)
 	options := workload.Options{Workload: "peak", AccountCount: 10, EvidenceSampleSize: 100}

@@ -8,6 +8,7 @@ import (
 )
 
 func TestNewPostingIdentityMustBeExplicit(t *testing.T) {
+	t.Parallel()
 	directory := "--directory=" + filepath.Join(t.TempDir(), "bank")
 	runKalden(t, "init", directory, "--node", "n1,a,127.0.0.1:7400", "--gateway", "g1,127.0.0.1:7401")
 	created := runKaldenJSON(t, "credential", "create", "cards-1", directory, "--identity=card-payments", "--roles=post,read", "--certificate")

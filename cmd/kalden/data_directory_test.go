@@ -12,6 +12,7 @@ import (
 )
 
 func TestForeignDirectoryIsRefusedAndOldCopyWaits(t *testing.T) {
+	t.Parallel()
 	local := startAdminCluster(t, 3)
 	absent, restored, lagging := local.Nodes[0], local.Nodes[1], local.Nodes[2]
 	runKalden(t, "account", "open", "bank", "--currency", "EUR", "--allow-negative")

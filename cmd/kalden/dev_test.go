@@ -40,8 +40,9 @@ func startDev(t *testing.T, directory string, args ...string) (cluster *config.C
 }
 
 func TestDevRestartsByCommandAndReopens(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
-	t.Setenv(clusterVariable, filepath.Join(directory, "cluster.json"))
+	selectCluster(t, filepath.Join(directory, "cluster.json"))
 	cluster, stop := startDev(t, directory, "--nodes", "3", "--gateways", "1", "--replace-after", "1s")
 	require.Equal(t, []string{"a", "b", "c"}, []string{cluster.Nodes[0].Rack, cluster.Nodes[1].Rack, cluster.Nodes[2].Rack})
 	requireKaldenFailure(t, "may still be running", "dev", "--directory", directory)
@@ -79,7 +80,8 @@ func TestDevRestartsByCommandAndReopens(t *testing.T) {
 
 // A transfer needs the client's round trip, and two to a leader and from there to a follower.
 func TestRoundTripDelaysEveryConnection(t *testing.T) {
-	t.Setenv(clusterVariable, "")
+	t.Parallel()
+	selectCluster(t, "")
 	report := runKaldenJSON(t, "bench", "--round-trip", "20ms", "--gateways", "1", "--memory-mib", "64", "--pin-loops=false",
 		"--workload", "uniform", "--accounts", "10", "--rate", "20", "--warmup", "0s", "--duration", "300ms")
 	require.GreaterOrEqual(t, report["p50_ms"], 5*20.0)

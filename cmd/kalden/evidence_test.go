@@ -25,8 +25,9 @@ func writeTemporaryFile(t *testing.T, content string) string {
 }
 
 func TestEvidenceCommands(t *testing.T) {
+	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{NodeCount: 3, GatewayCount: 1, EvidenceTailCount: 2})
-	t.Setenv(clusterVariable, cluster.GetClusterFile())
+	selectCluster(t, cluster.GetClusterFile())
 	settings, err := config.LoadCluster(cluster.GetClusterFile())
 	require.NoError(t, err)
 	keyFlag, rootKeyFlag, exportDirectory := "--key="+settings.EvidenceKeyFile, "--root-key="+settings.EvidenceRootKeyFile, t.TempDir()

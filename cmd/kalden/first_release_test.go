@@ -9,6 +9,7 @@ import (
 
 // The binary of the first release wrote these files. They must verify forever, so never regenerate them.
 func TestEvidenceOfTheFirstReleaseVerifies(t *testing.T) {
+	t.Parallel()
 	directory, err := filepath.Abs("testdata/first-release")
 	require.NoError(t, err)
 	directory += "/"

@@ -49,7 +49,7 @@ func startServerCluster(t *testing.T) *serverCluster {
 	}
 	topologyFile := filepath.Join(t.TempDir(), "topology.json")
 	require.NoError(t, config.WriteJSON(topologyFile, topology, config.PublicMode))
-	t.Setenv(clusterVariable, c.layout.GetClusterFile(provision.AdminCredential))
+	selectCluster(t, c.layout.GetClusterFile(provision.AdminCredential))
 	c.runAndDeploy("init", "--topology", topologyFile)
 	c.waitUntilHealthy(3, 2)
 	return c
@@ -63,7 +63,7 @@ func (c *serverCluster) withDirectory(args ...string) []string {
 func (c *serverCluster) requireRefusal(expectedMessage string, args ...string) {
 	c.t.Helper()
 	waitUntil(c.t, "the refusal is "+expectedMessage, func() bool {
-		_, stderr, err := captureKalden(c.t, c.withDirectory(append(args, "--timeout", "500ms", "--cluster", os.Getenv(clusterVariable))...)...)
+		_, stderr, err := captureKalden(c.t, c.withDirectory(append(args, "--timeout", "500ms", "--cluster", getSelectedCluster(c.t))...)...)
 		require.EqualError(c.t, err, "exit status 1")
 		return strings.Contains(stderr, expectedMessage)
 	})
@@ -116,8 +116,9 @@ func (c *serverCluster) waitUntilHealthy(nodeCount, gatewayCount int) {
 }
 
 func TestEachChangeOfMembersIsOneCommandAndOneCopy(t *testing.T) {
+	t.Parallel()
 	c := startServerCluster(t)
-	finishLoad := startLoad(t, os.Getenv(clusterVariable), "members")
+	finishLoad := startLoad(t, getSelectedCluster(t), "members")
 
 	c.requireRefusal("node-1 is running: stop it first", "init", "replace", "node-1")
 	c.processes["node-1"].Kill()
@@ -155,7 +156,7 @@ func TestEachChangeOfMembersIsOneCommandAndOneCopy(t *testing.T) {
 	c.processes["node-4"].Stop()
 	c.waitUntilHealthy(3, 2)
 	require.NoDirExists(t, c.sources["node-4"])
-	clusterFile, err := os.ReadFile(os.Getenv(clusterVariable))
+	clusterFile, err := os.ReadFile(getSelectedCluster(t))
 	require.NoError(t, err)
 	require.NotContains(t, string(clusterFile), "gateway-2")
 
@@ -166,16 +167,17 @@ func TestEachChangeOfMembersIsOneCommandAndOneCopy(t *testing.T) {
 
 	otherDirectory := filepath.Join(t.TempDir(), "other")
 	runKalden(t, "init", "--directory", otherDirectory, "--topology", filepath.Join(string(c.layout), "operator", "topology.json"))
-	requireKaldenFailure(t, "this is another cluster", "init", "remove", "node-4", "--directory", otherDirectory, "--cluster", os.Getenv(clusterVariable))
+	requireKaldenFailure(t, "this is another cluster", "init", "remove", "node-4", "--directory", otherDirectory, "--cluster", getSelectedCluster(t))
 }
 
 func TestRotationStepThatWouldCutOffAProcessIsRefused(t *testing.T) {
+	t.Parallel()
 	c := startServerCluster(t)
 	restart := func(names ...string) {
 		runKalden(t, append([]string{"rolling-restart", "--command", createRestartProgram(t, c.findProcess), "--gateway-pause", "0"}, names...)...)
 	}
 	rotate := func(step string) []string { return c.withDirectory("certificate", "rotate-ca", "cluster", step) }
-	finishLoad := startLoad(t, os.Getenv(clusterVariable), "rotation")
+	finishLoad := startLoad(t, getSelectedCluster(t), "rotation")
 
 	runKalden(t, rotate("trust")...)
 	c.copyFile("cluster-ca.crt", "node-1", "node-2", "gateway-1", "gateway-2")

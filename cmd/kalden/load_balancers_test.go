@@ -55,7 +55,7 @@ func startLoadBalancer(t *testing.T, c *serverCluster, program, content string) 
 		}
 	})
 
-	cluster, err := config.LoadCluster(os.Getenv(clusterVariable))
+	cluster, err := config.LoadCluster(getSelectedCluster(t))
 	require.NoError(t, err)
 	_, port, _ := net.SplitHostPort(address)
 	cluster.Gateways = []config.ClusterGateway{{Name: program, URL: "https://localhost:" + port}}

@@ -3,8 +3,13 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"flag"
 	"os"
 	"os/exec"
+	"path"
+	"runtime"
+	"strconv"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,10 +18,30 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	if err := os.Unsetenv(clusterVariable); err != nil {
+	// This is the default of -parallel. Most tests run a cluster, which needs several processors.
+	if err := flag.Set("test.parallel", strconv.Itoa(max(2, runtime.GOMAXPROCS(0)/4))); err != nil {
 		panic(err)
 	}
 	devclustertest.RunTests(m)
+}
+
+// selectedClusters maps the name of a test to its cluster file. It replaces t.Setenv, which excludes t.Parallel.
+var selectedClusters sync.Map
+
+// selectCluster sets KALDEN_CLUSTER for the commands of t and of its subtests.
+func selectCluster(t *testing.T, clusterFile string) {
+	selectedClusters.Store(t.Name(), clusterFile)
+	t.Cleanup(func() { selectedClusters.Delete(t.Name()) })
+}
+
+// getSelectedCluster returns the cluster file of t or of its nearest ancestor that has one, or "".
+func getSelectedCluster(t *testing.T) string {
+	for name := t.Name(); name != "."; name = path.Dir(name) {
+		if clusterFile, isSelected := selectedClusters.Load(name); isSelected {
+			return clusterFile.(string)
+		}
+	}
+	return ""
 }
 
 // newKaldenCommand returns a command of the real binary, in an empty working directory.
@@ -24,6 +49,7 @@ func newKaldenCommand(t *testing.T, args ...string) *exec.Cmd {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), devclustertest.GetBinary(t), args...)
 	command.Dir = t.TempDir()
+	command.Env = append(os.Environ(), clusterVariable+"="+getSelectedCluster(t))
 	return command
 }
 

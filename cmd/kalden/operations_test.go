@@ -48,8 +48,9 @@ func (l *operationLedger) repeatCommands() (outputs []string) {
 
 // TestOperationsSurviveRestore leaves accounts, holds and reversals in each state, and continues them in a restored cluster.
 func TestOperationsSurviveRestore(t *testing.T) {
+	t.Parallel()
 	old := devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1})
-	t.Setenv(clusterVariable, old.GetClusterFile())
+	selectCluster(t, old.GetClusterFile())
 	settings, err := config.LoadCluster(old.GetClusterFile())
 	require.NoError(t, err)
 	keyFlag := "--key=" + settings.EvidenceKeyFile
@@ -97,7 +98,7 @@ func TestOperationsSurviveRestore(t *testing.T) {
 	old.Stop()
 	runKalden(t, "restore", backupDirectory, "--allow-fork", "--root-key="+settings.EvidenceRootKeyFile, "--directory", newDirectory,
 		"--node=node-1,a,"+old.Nodes[0].Address, "--gateway=gateway-1,"+old.Gateways[0].Address)
-	t.Setenv(clusterVariable, devclustertest.Start(t, devcluster.Options{Directory: newDirectory}).GetClusterFile())
+	selectCluster(t, devclustertest.Start(t, devcluster.Options{Directory: newDirectory}).GetClusterFile())
 	require.True(t, slices.ContainsFunc(expectedOutputs, func(output string) bool { return strings.Contains(output, "Replayed") }))
 	require.Equal(t, expectedOutputs, l.repeatCommands())
 
@@ -117,6 +118,7 @@ func TestOperationsSurviveRestore(t *testing.T) {
 }
 
 func TestOperationCommandsRejectBadArguments(t *testing.T) {
+	t.Parallel()
 	requireKaldenFailure(t, `"expires-in" not set`, "hold", "create", "a", "b", "1", "EUR")
 	requireKaldenFailure(t, "[overdraft-limit status] is required", "account", "update", "a")
 	requireKaldenFailure(t, "expected open, debits_frozen, frozen or closed", "account", "update", "a", "--status=blocked")
@@ -124,6 +126,7 @@ func TestOperationCommandsRejectBadArguments(t *testing.T) {
 }
 
 func TestGrantAddsRolesAndKeepsTheToken(t *testing.T) {
+	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "bank")
 	runKalden(t, "init", "--directory", directory, "--node=node-1,a,127.0.0.1:7400", "--gateway=gateway-1,127.0.0.1:7401")
 	runKalden(t, "credential", "create", "fees", "--directory", directory, "--identity=fees", "--roles=post")

@@ -20,7 +20,7 @@ func startAdminCluster(t *testing.T, nodeCount int) *devcluster.Cluster {
 func startAdminClusterWith(t *testing.T, options devcluster.Options) *devcluster.Cluster {
 	cluster := devclustertest.Start(t, options)
 	require.NoError(t, cluster.WaitUntilHealthy(t.Context()))
-	t.Setenv(clusterVariable, cluster.GetClusterFile())
+	selectCluster(t, cluster.GetClusterFile())
 	return cluster
 }
 
@@ -29,6 +29,7 @@ func getObject(parent map[string]any, field string) map[string]any {
 }
 
 func TestRangeCommandsReturnOnceTheyHaveTakenEffect(t *testing.T) {
+	t.Parallel()
 	startAdminCluster(t, 3)
 	rangeCount := len(runKaldenJSON(t, "range", "list")["ranges"].([]any))
 	tail := runKaldenJSON(t, "range", "show", "--evidence-tail")
@@ -64,6 +65,7 @@ func TestRangeCommandsReturnOnceTheyHaveTakenEffect(t *testing.T) {
 }
 
 func TestNodeCommandsRefuseWhatWouldStopRanges(t *testing.T) {
+	t.Parallel()
 	cluster := startAdminCluster(t, 4)
 	getNode := func(name string) map[string]any {
 		nodes := runKaldenJSON(t, "node", "list")["nodes"].([]any)
@@ -96,6 +98,7 @@ func TestNodeCommandsRefuseWhatWouldStopRanges(t *testing.T) {
 }
 
 func TestProcessesRestartAfterAllConfiguredSeedsHaveLeft(t *testing.T) {
+	t.Parallel()
 	cluster := startAdminCluster(t, 3)
 	for range 3 {
 		_, err := cluster.AddNode()

@@ -16,8 +16,9 @@ import (
 )
 
 func TestRestoreKeepsIdentitiesAndRefusesLostCursors(t *testing.T) {
+	t.Parallel()
 	old := devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1})
-	t.Setenv(clusterVariable, old.GetClusterFile())
+	selectCluster(t, old.GetClusterFile())
 	oldDirectory, service := filepath.Dir(old.GetClusterFile()), devclustertest.OpenClient(t, old).Evidence
 	readPage := func(cursor string) *kaldenv1.ListSealedRecordsResponse {
 		t.Helper()
@@ -59,7 +60,7 @@ func TestRestoreKeepsIdentitiesAndRefusesLostCursors(t *testing.T) {
 	runKalden(t, "restore", location, "--allow-fork", "--root-key", provision.Layout(oldDirectory).GetRootKeyFile(), "--directory", directory,
 		"--node=node-1,a,"+old.Nodes[0].Address, "--gateway=gateway-1,"+old.Gateways[0].Address)
 	restored := devclustertest.Start(t, devcluster.Options{Directory: directory})
-	t.Setenv(clusterVariable, restored.GetClusterFile())
+	selectCluster(t, restored.GetClusterFile())
 	require.Equal(t, []any{"admin", "retired", "shop"}, runKaldenJSON(t, "credential", "list", "--directory", directory)["identities"])
 	newFlag := "--cluster=" + provision.Layout(directory).GetClusterFile("shop-1")
 	require.Subset(t, runKaldenJSON(t, append(payment, newFlag)...), map[string]any{"identity": "shop", "replayed": true, "transfer_id": paid["transfer_id"]})

@@ -84,6 +84,7 @@ func createRestartProgram(t *testing.T, findProcess func(name string) *devcluste
 }
 
 func TestRollingRestartFailsNoTransfer(t *testing.T) {
+	t.Parallel()
 	local := startAdminClusterWith(t, devcluster.Options{})
 	var oldPIDs []int
 	for _, process := range local.ListProcesses() {
@@ -107,6 +108,7 @@ func TestRollingRestartFailsNoTransfer(t *testing.T) {
 }
 
 func TestRollingRestartStopsBeforeItWouldCauseAnOutage(t *testing.T) {
+	t.Parallel()
 	local := startAdminCluster(t, 3)
 	requireKaldenFailure(t, `command="no-such-program"`, "rolling-restart", "--command", "no-such-program")
 	requireKaldenFailure(t, `name="node-9" is neither`, "rolling-restart", "--command", "true", "node-1", "node-9")
@@ -153,6 +155,7 @@ func TestRollingRestartStopsBeforeItWouldCauseAnOutage(t *testing.T) {
 }
 
 func TestRollingRestartSkipsDeadProcesses(t *testing.T) {
+	t.Parallel()
 	local := startAdminClusterWith(t, devcluster.Options{NodeCount: 4, GatewayCount: 3, Placement: config.Placement{ReplaceAfter: config.Duration(3 * time.Second)}})
 	waitForDifferences(t)
 	finishLoad := startLoad(t, local.GetClusterFile(), "dead")

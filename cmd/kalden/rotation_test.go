@@ -69,6 +69,7 @@ func renewCertificates(t *testing.T, local *devcluster.Cluster, renew func()) {
 }
 
 func TestRotationUnderLoadFailsNoTransfer(t *testing.T) {
+	t.Parallel()
 	local := startAdminClusterWith(t, devcluster.Options{})
 	directory := filepath.Dir(local.GetClusterFile())
 	createCredential := func(name string, flags ...string) string {
@@ -100,6 +101,7 @@ func TestRotationUnderLoadFailsNoTransfer(t *testing.T) {
 }
 
 func TestCARotationUnderLoadFailsNoTransfer(t *testing.T) {
+	t.Parallel()
 	local := startAdminClusterWith(t, devcluster.Options{})
 	directory, restartProgram := filepath.Dir(local.GetClusterFile()), createRestartProgram(t, local.FindProcess)
 	rotateBoth := func(step string) {

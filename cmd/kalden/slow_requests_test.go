@@ -8,6 +8,7 @@ import (
 )
 
 func TestSlowRequestsShowsWaitsAndPauses(t *testing.T) {
+	t.Parallel()
 	cluster := startAdminCluster(t, 3)
 	requireKaldenFailure(t, "--min-duration=-1s must be", "slow-requests", "--min-duration=-1s")
 	for _, gateway := range cluster.Gateways {

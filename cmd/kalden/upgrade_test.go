@@ -68,6 +68,7 @@ func waitForDifferences(t *testing.T, expected ...string) {
 }
 
 func TestRollingUpgradeFailsNoTransfer(t *testing.T) {
+	t.Parallel()
 	nextBinary := buildNextRelease(t)
 	local := startAdminClusterWith(t, devcluster.Options{GatewayCount: 3})
 	oldBinary, restartProgram := local.Nodes[0].Command[0], createRestartProgram(t, local.FindProcess)

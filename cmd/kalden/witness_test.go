@@ -148,14 +148,14 @@ func (b *witnessedBank) restoreCluster(location string, flags ...string) {
 	runKalden(b.T, append([]string{"restore", location, b.rootKeyFlag, "--directory", directory,
 		"--node=node-1,a," + b.cluster.Nodes[0].Address, "--gateway=gateway-1," + b.cluster.Gateways[0].Address}, flags...)...)
 	b.cluster = devclustertest.Start(b.T, devcluster.Options{Directory: directory})
-	b.Setenv(clusterVariable, b.cluster.GetClusterFile())
+	selectCluster(b.T, b.cluster.GetClusterFile())
 	b.startSubmitter()
 	b.registerCheckpointKey()
 }
 
 func newWitnessedBank(t *testing.T) *witnessedBank {
 	b := &witnessedBank{T: t, cluster: devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1})}
-	t.Setenv(clusterVariable, b.cluster.GetClusterFile())
+	selectCluster(t, b.cluster.GetClusterFile())
 	settings, err := config.LoadCluster(b.cluster.GetClusterFile())
 	require.NoError(t, err)
 	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {

@@ -33,6 +33,7 @@ func impairAllGatewayLinks(impairment Impairment) func(*Bench) {
 }
 
 func TestDegradedGatewayLosesItsClients(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		inject         func(*Bench)
 		expectedCauses []health.Cause
@@ -132,6 +133,7 @@ func TestSlowGatewayStaysReadyWhileOthersAreSaturated(t *testing.T) {
 }
 
 func TestFaultyLinkBetweenNodesIsNamedAndMovesNoLeader(t *testing.T) {
+	t.Parallel()
 	for cause, impairment := range map[health.Cause]Impairment{
 		health.CauseDelay: {Delay: 25 * time.Millisecond}, health.CauseLoss: {LossRate: 0.05}, health.CauseCut: {IsCut: true},
 	} {

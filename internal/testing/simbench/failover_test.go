@@ -50,6 +50,7 @@ func measureFailover(t *testing.T, seed uint64, table keyspace.Table, fail func(
 }
 
 func TestFailoverStall(t *testing.T) {
+	t.Parallel()
 	faults := []struct {
 		name     string
 		maxStall time.Duration
@@ -88,6 +89,7 @@ func pauseRepeatedly(b *Bench, target *simulation.Node) {
 }
 
 func TestNoElectionWhileMachinesPause(t *testing.T) {
+	t.Parallel()
 	// At a low rate only heartbeats and probes show that a leader is alive.
 	for _, rate := range []float64{20, *faultRate} {
 		for _, roundTrip := range []time.Duration{time.Millisecond, 8 * time.Millisecond} {

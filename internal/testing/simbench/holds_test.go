@@ -35,6 +35,7 @@ func getQuantile(latencies []time.Duration, quantile float64) time.Duration {
 }
 
 func TestUpdatesOfABusyAccountAreNotStarved(t *testing.T) {
+	t.Parallel()
 	bench := startBankBench(t)
 	var transfers, updates []time.Duration
 	for index := range 6000 {
@@ -55,6 +56,7 @@ func TestUpdatesOfABusyAccountAreNotStarved(t *testing.T) {
 
 // A scan of each shard every second adds 37 frames a second to these 75.
 func TestIdleClusterDoesNotScanForExpiriesEverySecond(t *testing.T) {
+	t.Parallel()
 	bench := startBankBench(t)
 	bench.World.RunFor(20 * time.Second)
 	frameCount := bench.network.gatewayFrameCount
@@ -64,6 +66,7 @@ func TestIdleClusterDoesNotScanForExpiriesEverySecond(t *testing.T) {
 
 // The holds are due faster than a million in a minute, all on the account that the transfers use.
 func TestExpiriesKeepUpBesideTransfers(t *testing.T) {
+	t.Parallel()
 	const holdCount = 20_000
 	bench := startBankBench(t)
 	var holds, before, during []time.Duration

@@ -16,6 +16,7 @@ import (
 
 // Only an archived key waits for a cold range, whether the key index is in memory or on disk.
 func TestNewKeysTakeNoFurtherRoundTripAfterArchiving(t *testing.T) {
+	t.Parallel()
 	const archiveDuration = 5 * time.Second
 	for _, keyIndexBytes := range []int64{0, 1} {
 		bench := startBench(t, Options{

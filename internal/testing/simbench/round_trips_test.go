@@ -75,6 +75,7 @@ func countSteps(t *testing.T, hardware Hardware) (counts [][]float64) {
 }
 
 func TestSequentialRoundTrips(t *testing.T) {
+	t.Parallel()
 	for index, samples := range countSteps(t, Hardware{RoundTrip: stepTime}) {
 		assert.InDelta(t, countedCalls[index].roundTripCount, samples[sampleCount/2], 0, countedCalls[index].name)
 	}
@@ -83,6 +84,7 @@ func TestSequentialRoundTrips(t *testing.T) {
 // An entry also waits for a sync that has already begun, which about half of the transfers meet in their own
 // prewrites. That only adds time, so the minimum is the protocol's count, and a call below it has skipped a sync.
 func TestSequentialSyncs(t *testing.T) {
+	t.Parallel()
 	for index, samples := range countSteps(t, Hardware{SyncTime: stepTime}) {
 		call := countedCalls[index]
 		assert.InDelta(t, call.syncCount, samples[0], 0, call.name)

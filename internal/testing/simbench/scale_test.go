@@ -17,6 +17,7 @@ import (
 )
 
 func TestFramesAndSyncsPerTransferStayLevel(t *testing.T) {
+	t.Parallel()
 	const rate = 25_000
 	measureCluster := func(nodeCount int) (report *Report) {
 		// Only the report outlives the subtest.
@@ -58,6 +59,7 @@ func (b *Bench) countHashedNodes() (count int) {
 }
 
 func TestHotSetConvergesGrowsAndSurvivesARackUnderLoad(t *testing.T) {
+	t.Parallel()
 	const nodeCount = 36
 	bench := startBench(t, Options{
 		Hardware: VirtualMachines, NodeCount: nodeCount, GatewayCount: 2, AccountCount: 1000,
@@ -82,6 +84,7 @@ func TestHotSetConvergesGrowsAndSurvivesARackUnderLoad(t *testing.T) {
 
 // The rates are those of nodes with 8 CPUs, divided by 4,000.
 func TestRisingLoadSpreadsOverAllNodes(t *testing.T) {
+	t.Parallel()
 	const nodeCount = 12
 	bench := startBench(t, Options{
 		Hardware: VirtualMachines, NodeCount: nodeCount, GatewayCount: 1, AccountCount: 200, Workload: "uniform",
