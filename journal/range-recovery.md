@@ -21,7 +21,7 @@
 - With real processes, a survivor without any head of the log sealed a new one at version 1, which gateways with a cached head ignored forever. The versions now rise after sealing.
 - An incomplete range first replicated the writes that it rejected. In one seed of 18, 600 such entries a second kept its learners behind its log for good. The leader now answers them itself.
 - A replay without a backup, followed by one with it, would have skipped the earlier records silently. Reading the code found that; the first replay is now refused.
-- The first five seeds passed with the replay of cold entries removed, and those of the deposed leader without the erasure of its request rows. Both got schedules of their own.
+- The first five seeds passed with the replay of cold entries removed, and those of the deposed leader without the erasure of its request rows. The latter had cut no link, because it named the nodes by address. Each got a directed test, which fails without that code.
 
 ## Not done
 

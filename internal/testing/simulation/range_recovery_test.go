@@ -18,6 +18,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/archive"
+	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
@@ -108,6 +109,15 @@ func (c *rangeLossTest) takeBackup() {
 		}
 		return err
 	}))
+}
+
+// isolateSurvivor cuts its links to the victims.
+func (c *rangeLossTest) isolateSurvivor() {
+	c.network.isHealed = false
+	faultTarget{c.run}.CutLinks(stageTimeout, false, func(from, to string) bool {
+		isVictim := func(name string) bool { return name == c.victims[0].Name || name == c.victims[1].Name }
+		return from == c.survivor.Name && isVictim(to) || to == c.survivor.Name && isVictim(from)
+	})
 }
 
 func (c *rangeLossTest) killVictims() {
@@ -284,11 +294,7 @@ func TestDeposedLeaderRecoversItsRanges(t *testing.T) {
 			})
 			c.chooseVictims(keys[seed%uint64(len(keys))], true)
 			c.runLoad(10*c.scenario.Latency, c.scenario.Latency)
-			c.network.isHealed = false
-			faultTarget{c.run}.CutLinks(stageTimeout, false, func(from, to string) bool {
-				isVictim := func(address string) bool { return address == c.victims[0].Address || address == c.victims[1].Address }
-				return from == c.survivor.Address && isVictim(to) || to == c.survivor.Address && isVictim(from)
-			})
+			c.isolateSurvivor()
 			// The commits of a dead gateway reach only the survivor, and the others roll their attempts back.
 			if c.runLoad(4*c.scenario.Latency, c.scenario.Latency); !c.haveVictimsTable(keyspace.TableEvidence) {
 				c.restartGateways()
@@ -373,4 +379,47 @@ func TestColdRangeRegainsPeriodsThatHotRangesHavePurged(t *testing.T) {
 	c.replaceDisk(c.victims[0])
 	c.replaceDisk(c.victims[1])
 	c.requireCorrectHistory()
+}
+
+func TestCommitThatOnlyDeposedLeaderHasIsErased(t *testing.T) {
+	c := startRangeLossTest(t, 1, func(scenario *Scenario) {
+		scenario.Cluster.NodeCount, scenario.Cluster.Bootstrap.MinHotCopysets, scenario.Cluster.Placement.MinHotCopysets = 9, 0, 0
+		scenario.Cluster.Placement.NodeOperationRate, scenario.Cluster.Archive, scenario.GatewayCount = 0, archive.Settings{}, 1
+	})
+	attempt := mvcc.Attempt{Primary: mvcc.Digest{0x80}}
+	key := keyspace.AppendRequestKey(nil, attempt.Primary)
+	execute := func(g *Gateway, admin placement.Client, kind protocol.Kind, operation []byte) (mvcc.Status, error) {
+		return eventloop.Await(admin.Task, func(done func(mvcc.Status, error)) {
+			g.Transactions.ExecuteOperation(kind, key, operation, admin.Deadline, func(status mvcc.Status, _ []byte, err error) { done(status, err) })
+		})
+	}
+	c.World.RunFor(3 * time.Second) // The hot set settles its leaders.
+	c.chooseVictims(key, true)
+	require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) (err error) {
+		attempt.StartTimestamp, err = eventloop.Await(admin.Task, func(done func(uint64, error)) { g.Transactions.GetTimestamp(admin.Deadline, done) })
+		if err == nil {
+			_, err = execute(g, admin, protocol.KindWrite, mvcc.AppendPrewriteRequest(nil, key, &attempt, []byte("fingerprint")))
+		}
+		if c.isolateSurvivor(); err == nil {
+			commit := mvcc.AppendCommitRequest(nil, key, attempt.StartTimestamp, attempt.StartTimestamp+1)
+			g.Transactions.ExecuteOperation(protocol.KindWrite, key, commit, admin.Deadline, func(status mvcc.Status, _ []byte, err error) {
+				t.Errorf("the commit has status=%d and error=%v, expected no answer", status, err)
+			})
+		}
+		return err
+	}))
+	c.World.RunFor(20 * time.Millisecond)
+	c.restartGateways()
+	c.World.RunFor(3 * time.Second) // The other replicas roll the attempt back.
+	c.killVictims()
+	c.network.isHealed = true
+	c.World.RunFor(time.Second)
+	_, _, err := c.recoverRanges()
+	require.NoError(t, err)
+	var status mvcc.Status
+	require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) (err error) {
+		status, err = execute(g, admin, protocol.KindRead, mvcc.AppendReadRequest(nil, key, false))
+		return err
+	}))
+	require.Equal(t, mvcc.StatusNotFound, status)
 }
