@@ -113,6 +113,10 @@ In the five-minute run, p50/p99 per 30 s were 19/35, 17/37, 18/37, 19/36, 29/68,
 replaced it in the hot set, which changed nothing. The step after two minutes coincided with the first archive pass of the request ranges. But a later run of `fbdbc78`'s client
 on that archived ledger had 18/35, 18/38, 21/46 and 26/51 per 10 s, so the archived state is not the cause. These runs had no histograms: whether the passes or the hosts slow such intervals is not known.
 
+A second set of machines separated the two, with one sample per second of the archived rows and of each machine's steal time. At `ec1095d` five minutes had 16/36 and no step:
+the median p99 per 10 s was 24 to 35 ms without a pass and 25 to 36 with one, but all six intervals with a second above 60 ms had a pass. In 30 minutes at 35,000/s, the passes were as busy throughout,
+while the median p99 per two minutes went from 39 to 43 ms with little steal time on the gateways to 64 to 72 with 1.3 to 1.7 cores of it. So the steps come from the hosts, and single slow seconds from the passes.
+
 Before this work, five minutes had 26/57 at `65f40c8` and 38/93 at `bfd9a3f`, on other machines. Alternating runs of `904d64d`, with a round trip of 2.2 ms:
 
 | Load | Transfers | `bfd9a3f` | Reads | `bfd9a3f` |
