@@ -23,6 +23,8 @@ Only the chosen options were built. The others were rejected by argument.
 - Merges of runs never dropped a tombstone, because no retained row had ever been deleted. Closed holds would have stayed as tombstones.
 - The first expirer slept for a second after each round, and started 20,000 a second. Of 20,000 holds that were due within one second,
   4,110 were pending 1.5 s later. With rounds that start a second apart, and 25,000 a second, none is. The two changes were not measured separately.
+- The expirer scanned all 32 shards every second. The stores of 9 or 60 idle nodes still went quiet, but in the simulation gateways and nodes exchanged 113, 152 and 208 frames
+  a second with 3, 9 and 60 nodes. With scans that look 30 s ahead while the log does not grow, they exchange 76, 111 and 134.
 
 ## Measurements
 
