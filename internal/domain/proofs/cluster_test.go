@@ -188,6 +188,21 @@ func TestRootFollowsEachMidnight(t *testing.T) {
 	}
 }
 
+// A client repeats a failed call, and each repetition without min_cutoff_timestamp would request a further root.
+func TestPublishReportsProgressWhenSealingOutlastsTheDeadline(t *testing.T) {
+	h := newHarness(t, 1)
+	const callCount = 12
+	for index := range callCount {
+		publication, err := runTask(h, func(task *eventloop.Task, _ time.Duration) (proofs.Publication, error) {
+			waitDeadline := h.gateway.Process.Now() + time.Duration(index)*300*time.Millisecond
+			return h.gateway.Proofs.Publish(task, proofs.Request{}, waitDeadline, waitDeadline+300*time.Millisecond)
+		})
+		require.NoError(t, err, "index=%d", index)
+		h.publishState(proofs.Request{MinCutoffTimestamp: publication.MinCutoffTimestamp})
+	}
+	require.Equal(t, callCount, h.countVerifiedRoots())
+}
+
 // Every gateway is killed before it can compute the root alone.
 func TestRootSurvivesGatewayFailures(t *testing.T) {
 	for seed := range uint64(3) {

@@ -146,6 +146,7 @@ type Request struct {
 }
 
 // Publish waits for the root of request until waitDeadline. The request stays in effect after that.
+// A late release fails only a call with MinCutoffTimestamp: the repetition of another would request a further root.
 func (s *Service) Publish(task *eventloop.Task, request Request, waitDeadline, deadline time.Duration) (Publication, error) {
 	rows := s.newStore(task, deadline)
 	timestamp, err := rows.getTimestamp()
@@ -162,8 +163,14 @@ func (s *Service) Publish(task *eventloop.Task, request Request, waitDeadline, d
 		switch head, err = s.readHead(rows); {
 		case err != nil:
 		case head.Newest.CutoffTimestamp >= minCutoff && head.Newest.RebuildTimestamp >= minRebuild:
-			_, err = s.options.Sealer.WaitForRecord(task, head.Newest.TransferID, deadline)
-			return Publication{MinCutoffTimestamp: minCutoff, Root: head.Newest, CompletedPercent: 100}, err
+			publication.CompletedPercent = 100
+			if request.MinCutoffTimestamp != 0 {
+				_, err = s.options.Sealer.WaitForRecord(task, head.Newest.TransferID, deadline)
+			} else if _, waitErr := s.options.Sealer.WaitForRecord(task, head.Newest.TransferID, waitDeadline); waitErr != nil {
+				return publication, nil
+			}
+			publication.Root = head.Newest
+			return publication, err
 		case head.RequestedTimestamp < minCutoff || head.RebuildTimestamp < minRebuild:
 			head.RequestedTimestamp, head.RebuildTimestamp = max(head.RequestedTimestamp, minCutoff), max(head.RebuildTimestamp, minRebuild)
 			err = s.writeHead(rows, &head)
@@ -171,19 +178,21 @@ func (s *Service) Publish(task *eventloop.Task, request Request, waitDeadline, d
 			s.triggerPoll()
 			task.Sleep(waitPollInterval)
 		default:
-			return s.measureProgress(rows, head, publication)
+			return s.measureProgress(rows, head, request, publication)
 		}
 	}
 	return publication, err
 }
 
-func (s *Service) measureProgress(rows *store, head Head, publication Publication) (Publication, error) {
+func (s *Service) measureProgress(rows *store, head Head, request Request, publication Publication) (Publication, error) {
 	if head.Pending.CutoffTimestamp == 0 {
 		return publication, nil
 	}
 	// A root is computed only for a released cutoff, so the caller has to learn of a backup that has stopped.
-	if _, err := s.options.Sealer.WaitForRelease(rows.task, head.Pending.CutoffTimestamp, rows.deadline); err != nil {
-		return publication, err
+	if request.MinCutoffTimestamp != 0 {
+		if _, err := s.options.Sealer.WaitForRelease(rows.task, head.Pending.CutoffTimestamp, rows.deadline); err != nil {
+			return publication, err
+		}
 	}
 	_, missing, err := rows.readSegments(head.Pending)
 	publication.CompletedPercent = 100 * (segmentCount - len(missing)) / segmentCount
