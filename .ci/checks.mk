@@ -6,6 +6,9 @@ SHELL := bash
 
 golangci_lint_version := v2.15.0
 
+# No test is skipped on a small machine, so a package can exceed the default timeout there.
+export KALDEN_TEST_LONG := 1
+
 # Packages that run on one goroutine in the simulation gain little from the race detector, and
 # take ten times as long under it. Of those, only the tests that start goroutines run.
 race_packages := ./client/... ./evidence/... \
@@ -77,11 +80,11 @@ debian-packages:
 
 test:
 	$(report_result)
-	go test -count=1 -tags nodejs,xmllint $$(go list -tags nodejs ./... | grep -vxFf <($(list_cluster_packages)))
+	go test -count=1 -timeout 30m -tags nodejs,xmllint $$(go list -tags nodejs ./... | grep -vxFf <($(list_cluster_packages)))
 
 test-cluster:
 	$(report_result)
-	go test -count=1 -tags nodejs $$($(list_cluster_packages))
+	go test -count=1 -timeout 30m -tags nodejs $$($(list_cluster_packages))
 
 race:
 	$(report_result)

@@ -15,11 +15,13 @@ import (
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
 	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/testing/longtest"
 	"github.com/kalden/kalden/internal/testing/workload"
 )
 
 // startRecoveryCluster also returns the flag that selects the cluster.
 func startRecoveryCluster(t *testing.T, nodeCount int) (local *devcluster.Cluster, benchmark *workload.Benchmark, clusterFlag string) {
+	longtest.SkipOnSmallMachine(t)
 	t.Parallel()
 	local = devclustertest.Start(t, devcluster.Options{NodeCount: nodeCount, GatewayCount: 2, RangesPerTable: 4})
 	require.NoError(t, local.WaitUntilHealthy(t.Context()))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/health"
+	"github.com/kalden/kalden/internal/testing/longtest"
 	"github.com/kalden/kalden/internal/testing/simulation"
 	"github.com/kalden/kalden/internal/testing/workload"
 )
@@ -33,6 +34,7 @@ func impairAllGatewayLinks(impairment Impairment) func(*Bench) {
 }
 
 func TestDegradedGatewayLosesItsClients(t *testing.T) {
+	longtest.SkipOnSmallMachine(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		inject         func(*Bench)

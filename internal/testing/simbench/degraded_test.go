@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/longtest"
 	"github.com/kalden/kalden/internal/testing/simulation"
 	"github.com/kalden/kalden/internal/testing/simworld"
 	"github.com/kalden/kalden/internal/testing/workload"
@@ -210,6 +211,7 @@ func requireRecovery(t *testing.T, bench *Bench, target *simulation.Node, fault 
 }
 
 func TestLatencyRecoversWhileNodeIsDegraded(t *testing.T) {
+	longtest.SkipOnSmallMachine(t)
 	t.Parallel()
 	normalWithPauses := measureWithPauses(t, startStableBench(t, 9))
 	for index, fault := range degradations {
