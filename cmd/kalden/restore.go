@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"log/slog"
 	"runtime/debug"
 	"time"
 
@@ -15,7 +16,46 @@ import (
 // minRestoreMemoryMiB leaves room for the verifier.
 const minRestoreMemoryMiB = 512
 
-func init() { rootCommand.AddCommand(newRestoreCommand()) }
+func init() { rootCommand.AddCommand(newRestoreCommand(), newRestoreNodeCommand()) }
+
+func newRestoreLogger() *slog.Logger { return slog.New(slog.NewTextHandler(standardError, nil)) }
+
+func addRestoreMemoryFlag(command *cobra.Command) (applyLimit func() (memoryBytes int64, err error)) {
+	memoryMiB := command.Flags().Int64("restore-memory-mib", 2048, "memory of this command's caches and buffers")
+	return func() (int64, error) {
+		if *memoryMiB < minRestoreMemoryMiB {
+			return 0, fmt.Errorf("--restore-memory-mib=%d must be at least %d", *memoryMiB, minRestoreMemoryMiB)
+		}
+		debug.SetMemoryLimit(backup.GetHeapLimit(*memoryMiB << 20))
+		return *memoryMiB << 20, nil
+	}
+}
+
+func newRestoreNodeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore-node LOCATION --node-directory DIR",
+		Short: "Do one node's part of a parallel restore",
+		Long: "Verify and replay a part of a backup, exchange rows with the other nodes, and write this node's data directory.\n" +
+			"It exits when `kalden restore --parallel` has created the cluster. After a crash, repeat it to resume.",
+		Example: "  kalden restore-node /mnt/backup --node-directory /var/lib/kalden/node-1",
+		Args:    cobra.ExactArgs(1),
+	}
+	openStore, applyMemoryLimit := addStoreFlags(command), addRestoreMemoryFlag(command)
+	options := backup.NodeOptions{Fail: exitWithError}
+	command.Flags().StringVar(&options.Directory, "node-directory", "", "this node's `DIR` from \"kalden restore --parallel\"")
+	cobra.CheckErr(command.MarkFlagRequired("node-directory"))
+	command.RunE = func(command *cobra.Command, args []string) (err error) {
+		if options.MemoryBytes, err = applyMemoryLimit(); err != nil {
+			return err
+		}
+		if options.Store, err = openStore(args[0]); err != nil {
+			return err
+		}
+		options.Logger = newRestoreLogger()
+		return backup.RestoreNode(command.Context(), options)
+	}
+	return command
+}
 
 func newRestoreCommand() *cobra.Command {
 	command := addJSONFlag(&cobra.Command{
@@ -33,17 +73,19 @@ func newRestoreCommand() *cobra.Command {
 	isMoved := command.Flags().Bool("moved", false, "accept a copy that has the backup's last round, and whose original will never be used again")
 	startTime := command.Flags().Time("start-time", time.Time{}, []string{time.RFC3339},
 		"RFC 3339 `TIME` after the old cluster's last timestamp, at which new timestamps start (default: computed from the clock)")
-	memoryMiB := command.Flags().Int64("restore-memory-mib", 2048, "memory of this command's caches and buffers")
-	command.RunE = func(command *cobra.Command, args []string) (err error) {
-		if *memoryMiB < minRestoreMemoryMiB {
-			return fmt.Errorf("--restore-memory-mib=%d must be at least %d", *memoryMiB, minRestoreMemoryMiB)
+	isParallel := command.Flags().Bool("parallel", false, "leave the work to \"kalden restore-node\" on every node, and wait for them")
+	applyMemoryLimit := addRestoreMemoryFlag(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		memoryBytes, err := applyMemoryLimit()
+		if err != nil {
+			return err
 		}
 		if !startTime.IsZero() && !time.Unix(0, startTime.UnixNano()).Equal(*startTime) {
 			return fmt.Errorf("--start-time=%s is outside the range of timestamps", startTime.Format(time.RFC3339))
 		}
-		debug.SetMemoryLimit(backup.GetHeapLimit(*memoryMiB << 20))
 		options := backup.RestoreOptions{
-			AllowsFork: *allowsFork, IsMoved: *isMoved, StartTime: *startTime, MemoryBytes: *memoryMiB << 20,
+			AllowsFork: *allowsFork, IsMoved: *isMoved, StartTime: *startTime, MemoryBytes: memoryBytes,
+			IsParallel: *isParallel, Logger: newRestoreLogger(),
 			Fail: exitWithError, GetWallTime: time.Now, CheckpointKey: evidence.GenerateKey(),
 		}
 		topology, err := readTopology()

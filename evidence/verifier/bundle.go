@@ -81,7 +81,7 @@ func (v *verification) checkRecord(index uint64, leaf *evidence.Leaf, keys keySe
 		result.stateRecords = append(result.stateRecords, stateRecord{leaf.Record, index})
 	}
 	result.counts.addRecord(&leaf.Record)
-	result.events = appendRecordEvents(result.events[:0], index, leaf)
+	result.events = appendRecordEvents(result.events[:0], v.postingSeed, index, leaf)
 	return v.addEffects(index, leaf, result)
 }
 

@@ -1,9 +1,9 @@
 package verifier
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"hash/maphash"
 	"unique"
 
 	"github.com/kalden/kalden/evidence"
@@ -36,23 +36,22 @@ const (
 	flagImported
 )
 
-// postingSeed is random, so that no log can be constructed to have two transfers with one hash.
-var postingSeed = maphash.MakeSeed()
-
 // hashPostings returns the hash of the value date and postings of transfer or, if isSwapped, of its reversal.
-func hashPostings(transfer *evidence.Transfer, isSwapped bool) uint64 {
-	var input struct {
-		previousHash uint64
-		posting      evidence.Posting
-	}
-	input.previousHash = maphash.String(postingSeed, transfer.ValueDate)
+// seed is random, so that no log can be constructed to have two transfers with one hash.
+func hashPostings(seed string, transfer *evidence.Transfer, isSwapped bool) uint64 {
+	input := append(make([]byte, 0, 256), seed...)
+	input = append(binary.AppendUvarint(input, uint64(len(transfer.ValueDate))), transfer.ValueDate...)
 	for _, posting := range transfer.Postings {
-		if input.posting = posting; isSwapped {
-			input.posting.DebitAccountID, input.posting.CreditAccountID = posting.CreditAccountID, posting.DebitAccountID
+		if isSwapped {
+			posting.DebitAccountID, posting.CreditAccountID = posting.CreditAccountID, posting.DebitAccountID
 		}
-		input.previousHash = maphash.Comparable(postingSeed, input)
+		for _, field := range [...]string{posting.DebitAccountID, posting.CreditAccountID, posting.Currency} {
+			input = append(binary.AppendUvarint(input, uint64(len(field))), field...)
+		}
+		input = binary.AppendVarint(input, posting.Amount)
 	}
-	return input.previousHash
+	hash := sha256.Sum256(input)
+	return binary.BigEndian.Uint64(hash[:])
 }
 
 func appendRecordPosition(buffer []byte, index, transferID uint64) []byte {
@@ -60,7 +59,7 @@ func appendRecordPosition(buffer []byte, index, transferID uint64) []byte {
 }
 
 // appendRecordEvents appends the events of leaf outside namespaceAccount.
-func appendRecordEvents(buffer []byte, index uint64, leaf *evidence.Leaf) []byte {
+func appendRecordEvents(buffer []byte, postingSeed string, index uint64, leaf *evidence.Leaf) []byte {
 	buffer = endEvent(appendRecordPosition(beginEvent(buffer, namespaceRequest, leaf.RequestDigest[:]), index, leaf.TransferID), len(buffer))
 	appendEvent := func(subjectID uint64, kind byte, content []byte) {
 		key := binary.BigEndian.AppendUint64(make([]byte, 0, 8), subjectID)
@@ -75,9 +74,9 @@ func appendRecordEvents(buffer []byte, index uint64, leaf *evidence.Leaf) []byte
 		appendEvent(leaf.TransferID, kindIrreversible, nil)
 	case transfer.Reverses != 0:
 		appendEvent(leaf.TransferID, kindIrreversible, nil)
-		appendEvent(transfer.Reverses, kindReversal, binary.BigEndian.AppendUint64(hash, hashPostings(transfer, false)))
+		appendEvent(transfer.Reverses, kindReversal, binary.BigEndian.AppendUint64(hash, hashPostings(postingSeed, transfer, false)))
 	default:
-		appendEvent(leaf.TransferID, kindReversible, binary.BigEndian.AppendUint64(hash, hashPostings(transfer, true)))
+		appendEvent(leaf.TransferID, kindReversible, binary.BigEndian.AppendUint64(hash, hashPostings(postingSeed, transfer, true)))
 	}
 	if change := leaf.GetHoldChange(); change != nil {
 		appendEvent(change.HoldID, kindHoldChange, leaf.Signed.Record)

@@ -29,25 +29,30 @@ func (s keySet) addKeyChanges(startIndex uint64, leaves [][]byte) keySet {
 		if _, stored, err := evidence.CutLeaf(data); err != nil || !evidence.IsKeyChange(stored) {
 			continue
 		}
-		leaf, err := evidence.ParseLeaf(data)
-		if err != nil {
-			continue
-		}
 		if !isCopied {
 			copied := make(keySet, len(s)+1)
 			maps.Copy(copied, s)
 			s, isCopied = copied, true
 		}
-		key, index := s[leaf.KeyID], startIndex+uint64(offset)
-		if leaf.KeyChange.Action == evidence.ActionCertify && key.certificate == nil {
-			key.certificate, key.certificateIndex = leaf.KeyChange, index
-		}
-		if leaf.KeyChange.Action == evidence.ActionRevoke && key.revocation == nil {
-			key.revocation, key.revocationIndex, key.revocationTimestamp = leaf.KeyChange, index, leaf.CommitTimestamp
-		}
-		s[leaf.KeyID] = key
+		s.addKeyChange(startIndex+uint64(offset), data)
 	}
 	return s
+}
+
+// addKeyChange may be called only before s is shared.
+func (s keySet) addKeyChange(index uint64, data []byte) {
+	leaf, err := evidence.ParseLeaf(data)
+	if err != nil || leaf.KeyChange == nil {
+		return
+	}
+	key := s[leaf.KeyID]
+	if leaf.KeyChange.Action == evidence.ActionCertify && key.certificate == nil {
+		key.certificate, key.certificateIndex = leaf.KeyChange, index
+	}
+	if leaf.KeyChange.Action == evidence.ActionRevoke && key.revocation == nil {
+		key.revocation, key.revocationIndex, key.revocationTimestamp = leaf.KeyChange, index, leaf.CommitTimestamp
+	}
+	s[leaf.KeyID] = key
 }
 
 // checkCheckpointKey returns an error if the checkpoint's tree holds the revocation of its own key.

@@ -42,7 +42,7 @@ type replay struct {
 }
 
 // replayEvents checks the rules that span records. maxKeyCount 0 selects the default.
-func replayEvents(ctx context.Context, events *partitions, maxKeyCount int) ([]CurrencySummary, error) {
+func replayEvents(ctx context.Context, events *partitions, maxKeyCount int) (map[string]*currencyTotal, error) {
 	run := replay{maxKeyCount: cmp.Or(maxKeyCount, defaultMaxPartitionKeys), totals: map[string]*currencyTotal{}}
 	if err := run.replayPartitions(ctx, events, min(runtime.GOMAXPROCS(0), maxReplayWorkerCount)); err != nil {
 		return nil, err
@@ -50,9 +50,13 @@ func replayEvents(ctx context.Context, events *partitions, maxKeyCount int) ([]C
 	if run.failure != nil {
 		return nil, run.failure
 	}
+	return run.totals, nil
+}
+
+func summarizeCurrencies(totals map[string]*currencyTotal) ([]CurrencySummary, error) {
 	summaries := []CurrencySummary{}
-	for _, currency := range slices.Sorted(maps.Keys(run.totals)) {
-		total := run.totals[currency]
+	for _, currency := range slices.Sorted(maps.Keys(totals)) {
+		total := totals[currency]
 		if total.sum.Sign() != 0 {
 			return nil, fmt.Errorf("the balances in %q sum to %s, expected 0", currency, &total.sum)
 		}

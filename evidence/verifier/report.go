@@ -119,15 +119,20 @@ func (c *Counts) addRecord(record *evidence.Record) {
 	}
 }
 
+// AddCounts adds the counts of other records.
+func (c *Counts) AddCounts(other Counts) {
+	c.TransferCount += other.TransferCount
+	c.ForcedCount += other.ForcedCount
+	c.AccountCount += other.AccountCount
+	c.HoldCount += other.HoldCount
+	c.ReleaseCount += other.ReleaseCount
+	c.UpdateCount += other.UpdateCount
+	c.KeyChangeCount += other.KeyChangeCount
+	c.AfterRevocationCount += other.AfterRevocationCount
+}
+
 func (r *Report) addBundle(result *bundleResult) {
-	r.TransferCount += result.counts.TransferCount
-	r.ForcedCount += result.counts.ForcedCount
-	r.AccountCount += result.counts.AccountCount
-	r.HoldCount += result.counts.HoldCount
-	r.ReleaseCount += result.counts.ReleaseCount
-	r.UpdateCount += result.counts.UpdateCount
-	r.KeyChangeCount += result.counts.KeyChangeCount
-	r.AfterRevocationCount += result.counts.AfterRevocationCount
+	r.AddCounts(result.counts)
 	for _, added := range result.statementEffects {
 		if r.Statement == nil {
 			r.Statement = &Statement{AccountID: added.effect.AccountID, Entries: []StatementEntry{}}

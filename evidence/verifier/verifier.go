@@ -8,6 +8,7 @@ package verifier
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"runtime"
@@ -57,7 +58,7 @@ func VerifyExport(ctx context.Context, directory string, options Options) (*Repo
 
 // VerifySnapshot is VerifyExport for a snapshot that was opened with options.RootKey.
 func VerifySnapshot(ctx context.Context, snapshot *tiles.Snapshot, options Options) (*Report, error) {
-	run := verification{Options: options, store: snapshot, checkpoint: snapshot.Checkpoint, report: &Report{}}
+	run := verification{Options: options, store: snapshot, checkpoint: snapshot.Checkpoint, report: &Report{}, postingSeed: rand.Text()}
 	if err := run.openCheckpoints(); err != nil {
 		return nil, err
 	}
@@ -73,7 +74,11 @@ func VerifySnapshot(ctx context.Context, snapshot *tiles.Snapshot, options Optio
 	if err := run.checkLog(ctx); err != nil {
 		return nil, err
 	}
-	if run.report.Currencies, err = replayEvents(ctx, run.events, options.maxPartitionKeys); err != nil {
+	totals, err := replayEvents(ctx, run.events, options.maxPartitionKeys)
+	if err == nil {
+		run.report.Currencies, err = summarizeCurrencies(totals)
+	}
+	if err != nil {
 		return nil, err
 	}
 	run.events.closeFiles()
@@ -93,6 +98,7 @@ type verification struct {
 	earlier     *evidence.Checkpoint
 	signatures  evidence.SignatureCache
 	emptyGroups sync.Pool
+	postingSeed string
 	// keys belongs to the pipeline's first stage, and the remaining fields to its last.
 	keys                keySet
 	report              *Report
@@ -125,10 +131,21 @@ func (v *verification) checkLog(ctx context.Context) error {
 	defer runtime.KeepAlive(make([]byte, min(v.checkpoint.TreeSize, ballastBytes/ballastBytesPerRecord)*ballastBytesPerRecord))
 	v.builder.Emit = v.compareTile
 	v.emptyGroups.New = func() any { return new(eventGroups) }
-	err := tiles.RunPipeline(ctx, 0, tiles.CountBundles(v.checkpoint.TreeSize), runtime.GOMAXPROCS(0), v.readBundle, v.consumeBundle)
+	err := tiles.RunPipeline(ctx, 0, tiles.CountBundles(v.checkpoint.TreeSize), runtime.GOMAXPROCS(0), v.readBundle, func(result *bundleResult) error {
+		defer v.emptyGroups.Put(result.eventGroups)
+		if err := v.consumeBundle(result); err != nil {
+			return err
+		}
+		return v.events.writeGroups(result.eventGroups)
+	})
 	if err != nil {
 		return err
 	}
+	return v.checkEnd()
+}
+
+// checkEnd follows the last bundle.
+func (v *verification) checkEnd() error {
 	if err := v.builder.EmitPartialTiles(); err != nil {
 		return err
 	}
@@ -174,10 +191,6 @@ func (v *verification) consumeBundle(result *bundleResult) error {
 	}
 	v.report.addBundle(result)
 	v.stateRecords = append(v.stateRecords, result.stateRecords...)
-	if err := v.events.writeGroups(result.eventGroups); err != nil {
-		return err
-	}
-	v.emptyGroups.Put(result.eventGroups)
 	if v.ReportProgress != nil {
 		v.ReportProgress(endIndex, v.checkpoint.TreeSize)
 	}

@@ -2,6 +2,7 @@ package sealer
 
 import (
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
@@ -19,6 +20,14 @@ type Rebuilder struct {
 func NewRebuilder(checkpoint evidence.Checkpoint, signedCheckpoint []byte, tailCount int) *Rebuilder {
 	return &Rebuilder{
 		head: &Head{RootKey: checkpoint.Certificate.RootKey, TailCount: tailCount, UncommittedFrom: 1}, timestamp: checkpoint.Timestamp, signedCheckpoint: signedCheckpoint,
+	}
+}
+
+// SkipRecords starts after the first records of the log, which form tree and fill whole bundles. keyChanges are those among them, in order.
+func (r *Rebuilder) SkipRecords(tree evidence.Tree, keyChanges []*evidence.KeyChange) {
+	r.head.Tree, r.head.ActiveKeys = tree, map[evidence.KeyID][]byte{}
+	for _, change := range keyChanges {
+		r.head.applyKeyChange(change)
 	}
 }
 
@@ -42,3 +51,6 @@ func computeLeaves(rows []txn.Evidence) []txn.Leaf {
 
 // GetTree returns the tree of the records added so far.
 func (r *Rebuilder) GetTree() evidence.Tree { return r.head.Tree.Clone() }
+
+// GetJournalKey returns the key of the head row of the sealed log.
+func GetJournalKey() []byte { return keyspace.AppendJournalKey(nil, journalID) }

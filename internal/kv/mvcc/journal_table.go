@@ -79,3 +79,8 @@ func (t *journalTable) appendJournal(key []byte, reader *codec.Reader, result []
 	t.rows.Set(storage.ColumnData, key, t.valueBuffer)
 	return append(appendStatus(result, StatusOK), t.valueBuffer...)
 }
+
+// EncodeJournalOffset returns the head row of a journal at version 0 whose next item has the index itemCount.
+func EncodeJournalOffset(itemCount uint64) []byte {
+	return (&JournalHead{ItemCount: itemCount}).appendRow(nil, 0)
+}

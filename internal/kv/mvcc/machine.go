@@ -120,6 +120,27 @@ func (m *Machine) Save() []byte {
 	return m.appendArchiveState(codec.AppendBool(codec.AppendUvarint(state, m.highestUncommitted), m.index.count > 0))
 }
 
+// MergeStates returns the Save state of a range that has the rows of two others. They must have no locks, and equal archive states.
+func MergeStates(left, right []byte) ([]byte, error) {
+	const counterCount = 4
+	leftReader, rightReader := codec.NewReader(left), codec.NewReader(right)
+	isCurrent, merged := leftReader.ReadUint8() == formatVersion && rightReader.ReadUint8() == formatVersion, []byte{formatVersion}
+	for range counterCount {
+		merged = codec.AppendUvarint(merged, max(leftReader.ReadUvarint(), rightReader.ReadUvarint()))
+	}
+	rest := leftReader.ReadRest()
+	if !isCurrent || len(rest) == 0 || rest[0] != 0 || string(rest) != string(rightReader.ReadRest()) {
+		return nil, fmt.Errorf("states left=%x and right=%x have locks, or differ in their version or archive state", left, right)
+	}
+	return append(merged, rest...), nil
+}
+
+// GetOperationKey returns the key by which operation is routed.
+func GetOperationKey(operation []byte) []byte {
+	_, key, _ := cutOperation(operation)
+	return key
+}
+
 func appendStatus(result []byte, status Status) []byte { return append(result, byte(status)) }
 
 // Apply implements multiraft.StateMachine.

@@ -70,7 +70,7 @@ func (s *source) alignExport(ctx context.Context) error {
 	if signed.Timestamp == s.manifest.Timestamp && signed.Timestamp == s.manifest.getRecoveryPoint() {
 		return nil
 	}
-	store := overlayStore{tiles.Directory(filepath.Join(s.workDirectory, "aligned")), s.export}
+	store := overlayStore{tiles.Directory(filepath.Join(s.workDirectory, overlayName)), s.export}
 	appender := &logAppender{store: store, maxTimestamp: s.manifest.Timestamp}
 	appender.builder.Emit = func(tile tiles.Tile, hashes []tlog.Hash) error {
 		return store.WriteFile(tile.GetPath(), tiles.EncodeHashes(hashes))

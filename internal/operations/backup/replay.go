@@ -36,9 +36,7 @@ func (s *source) replayLog(ctx context.Context, target *staging, tailCount int) 
 		},
 		func(records *recordBatch) error {
 			maps.Copy(s.callers, records.callers)
-			change := journal.AddRecords(records.rows)
-			key := keyspace.AppendJournalKey(nil, change.JournalID)
-			records.writes.addWrites(keyspace.TableJournal, mvcc.AppendJournalAppend(nil, key, 0, change.ExpectedVersion, change.HeadValue, change.Items))
+			records.addJournalWrite(journal)
 			s.ReportProgress("verifying and replaying", int64(journal.GetTree().Size), int64(s.export.Checkpoint.TreeSize))
 			return target.applyBatch(&records.writes)
 		})
@@ -50,6 +48,12 @@ func (s *source) replayLog(ctx context.Context, target *staging, tailCount int) 
 		return errors.New("the replayed records do not have the root hash of the checkpoint")
 	}
 	return nil
+}
+
+func (r *recordBatch) addJournalWrite(journal *sealer.Rebuilder) {
+	change := journal.AddRecords(r.rows)
+	key := keyspace.AppendJournalKey(nil, change.JournalID)
+	r.writes.addWrites(keyspace.TableJournal, mvcc.AppendJournalAppend(nil, key, 0, change.ExpectedVersion, change.HeadValue, change.Items))
 }
 
 func (s *source) readBatch(batchIndex uint64, tailCount int) (*recordBatch, error) {

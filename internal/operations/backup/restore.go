@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"log/slog"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -36,6 +38,10 @@ type RestoreOptions struct {
 	MemoryBytes int64
 	// RangeBytes is the size of the initial ranges. Zero selects the default.
 	RangeBytes int
+	// IsParallel makes RestoreToDirectory leave the work to RestoreNode on each node, and wait for it.
+	IsParallel bool
+	// Logger receives the instructions and waits of a parallel restore.
+	Logger *slog.Logger
 	// Fail is that of storage.Options.
 	Fail        func(error)
 	GetWallTime func() time.Time
@@ -98,12 +104,8 @@ func buildCluster(ctx context.Context, backup *source, options RestoreOptions, t
 	if err := backup.prepareExport(ctx); err != nil {
 		return err
 	}
-	if export := backup.export; export.SignedCheckpoint == nil {
-		signer := evidence.CertifyKey(options.RootPrivateKey, options.CheckpointKey, evidence.PurposeCheckpoints, "restore")
-		export.SignedCheckpoint = signer.SignCheckpoint(export.Checkpoint.TreeSize, export.Checkpoint.RootHash, export.Checkpoint.Timestamp)
-		if export.Checkpoint, err = evidence.OpenCheckpoint(export.SignedCheckpoint, options.RootKey); err != nil {
-			return err
-		}
+	if err := options.signExport(backup.export); err != nil {
+		return err
 	}
 	staged, err := openStaging(target.RowsFS, filepath.Join(target.WorkDirectory, "rows"), options.MemoryBytes, options.Fail)
 	if err != nil {
@@ -138,6 +140,16 @@ func buildCluster(ctx context.Context, backup *source, options RestoreOptions, t
 		SplitKeys: staged.listSplitKeys(rangeBytes), ReadRange: staged.readRange,
 		Identities: backup.manifest.Identities, Callers: slices.Sorted(maps.Keys(backup.callers)),
 	})
+}
+
+// signExport signs a checkpoint that alignExport has changed.
+func (o *RestoreOptions) signExport(export *tiles.Snapshot) (err error) {
+	if export.SignedCheckpoint == nil {
+		signer := evidence.CertifyKey(o.RootPrivateKey, o.CheckpointKey, evidence.PurposeCheckpoints, "restore")
+		export.SignedCheckpoint = signer.SignCheckpoint(export.Checkpoint.TreeSize, export.Checkpoint.RootHash, export.Checkpoint.Timestamp)
+		export.Checkpoint, err = evidence.OpenCheckpoint(export.SignedCheckpoint, o.RootKey)
+	}
+	return err
 }
 
 // computeStartTimestamp returns the timestamp above which the new oracle starts.

@@ -57,6 +57,9 @@ func RestoreToDirectory(ctx context.Context, options RestoreOptions, layout prov
 	defer lock.Close()
 	cluster := filepath.Join(workDirectory, clusterName)
 	restoreID, isRetry, err := loadRestoreID(cluster, directory)
+	if err == nil && options.IsParallel {
+		return coordinateRestore(ctx, options, topology, restoreID, workDirectory, directory)
+	}
 	if err = cmp.Or(err, clearWorkDirectory(workDirectory)); err != nil {
 		return nil, err
 	}
@@ -144,7 +147,11 @@ func writeCluster(ctx context.Context, options RestoreOptions, layout provision.
 	if err != nil {
 		return err
 	}
-	return filepath.WalkDir(string(layout), func(path string, entry fs.DirEntry, err error) error {
+	return syncDirectories(string(layout))
+}
+
+func syncDirectories(root string) error {
+	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.IsDir() {
 			return err
 		}

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type Content struct {
 	RootKey ed25519.PrivateKey
 	// SplitKeys are those of placement.BootstrapOptions.
 	SplitKeys [][]byte
+	// Seed, if not zero, is that of PlanManifests.
+	Seed uint64
 	// Identities is the result of config.ReadIdentities in the cluster that this one continues, or nil.
 	Identities []byte
 	// Callers are the identities that the ledger's records name.
@@ -50,13 +53,13 @@ type Content struct {
 
 // Validate returns the error for which Create would refuse the topology.
 func (t Topology) Validate() error {
-	_, err := planManifests(&t, nil)
+	_, err := PlanManifests(&t, nil, 0)
 	return err
 }
 
 // CreateWithContent is Create for a cluster that continues an existing ledger.
 func (l Layout) CreateWithContent(topology Topology, content Content) error {
-	manifests, err := planManifests(&topology, content.SplitKeys)
+	manifests, err := PlanManifests(&topology, content.SplitKeys, cmp.Or(content.Seed, rand.Uint64()))
 	if err != nil {
 		return err
 	}
@@ -92,21 +95,23 @@ func (l Layout) CreateWithContent(topology Topology, content Content) error {
 	return directory.writeTopology()
 }
 
-// planManifests validates topology, draws the store IDs and the initial ranges, and sets the default topology.Seeds.
-func planManifests(topology *Topology, splitKeys [][]byte) ([]multiraft.Manifest, error) {
+// PlanManifests validates topology, draws the store IDs and the initial ranges from seed, and sets the default topology.Seeds.
+// Split keys outside the account and request tables change neither the store IDs nor the replicas of system ranges.
+func PlanManifests(topology *Topology, splitKeys [][]byte, seed uint64) ([]multiraft.Manifest, error) {
+	random := rand.New(rand.NewPCG(seed, 0))
 	topology.Version = config.FormatVersion
 	if err := topology.validateFields(); err != nil {
 		return nil, err
 	}
 	nodes := make([]placement.Node, len(topology.Nodes))
 	for index, member := range topology.Nodes {
-		nodes[index] = placement.Node{Name: member.Name, Rack: member.Rack, Machine: member.Machine, Address: member.Address, Store: protocol.StoreID(rand.Uint64())}
+		nodes[index] = placement.Node{Name: member.Name, Rack: member.Rack, Machine: member.Machine, Address: member.Address, Store: protocol.StoreID(random.Uint64())}
 	}
 	options := placement.BootstrapOptions{
 		TailCount: topology.EvidenceTailCount, RangesPerTable: topology.RangesPerTable, SplitKeys: splitKeys,
 		MinHotCopysets: topology.Settings.Placement.MinHotCopysets,
 	}
-	manifests, err := placement.PlanBootstrap(nodes, options, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	manifests, err := placement.PlanBootstrap(nodes, options, random)
 	if err != nil || len(topology.Seeds) > 0 {
 		return manifests, err
 	}

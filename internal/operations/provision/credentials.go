@@ -70,6 +70,16 @@ func (d *Directory) createInitialCredentials(content Content) error {
 	return nil
 }
 
+// RetireIdentities is Content.Callers for a directory that exists.
+func (d *Directory) RetireIdentities(identities []string) error {
+	file, err := d.ReadCredentials()
+	if err != nil {
+		return err
+	}
+	file.RetiredIdentities = append(file.RetiredIdentities, identities...)
+	return d.writeCredentials(file, file.Credentials)
+}
+
 // CreateCredential issues a token, or a client certificate, and writes it to GetClusterFile(name)
 // and its digest to the credentials file of every gateway.
 func (d *Directory) CreateCredential(name, identity string, roles []config.Role, useCertificate bool) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,9 +23,40 @@ type ReadInitialRange func(descriptor *protocol.Descriptor) (rows *storage.Snaps
 
 // WritePrefilledStore is WriteManifest for a new cluster whose ranges start with content. After an
 // error, directory must be discarded.
-func WritePrefilledStore(ctx context.Context, fs vfs.FS, directory string, manifest Manifest, readRange ReadInitialRange) (err error) {
+func WritePrefilledStore(ctx context.Context, fs vfs.FS, directory string, manifest Manifest, readRange ReadInitialRange) error {
+	return PrefillStore(fs, directory, manifest.Store, func(writeReplica WriteReplica) error {
+		for _, descriptor := range manifest.Descriptors {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			rows, state := readRange(descriptor)
+			if err := writeReplica(descriptor, state, func(addChunk func([]byte) error) error { return VisitChunks(rows, addChunk) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// VisitChunks passes all of rows to visit, which must not keep a chunk, and closes it.
+func VisitChunks(rows *storage.Snapshot, visit func(chunk []byte) error) (err error) {
+	defer rows.Close()
+	var chunk []byte
+	for isLast := false; !isLast && err == nil; {
+		if chunk, isLast, err = rows.AppendChunk(chunk[:0], prefillChunkBytes); err == nil {
+			err = visit(chunk)
+		}
+	}
+	return err
+}
+
+// WriteReplica stores an initial range, whose chunks readRows yields. It may be called concurrently.
+type WriteReplica func(descriptor *protocol.Descriptor, state []byte, readRows func(addChunk func([]byte) error) error) error
+
+// PrefillStore replaces the store in directory, on which no node may have run, by one with the replicas that fill writes.
+func PrefillStore(fs vfs.FS, directory string, storeID protocol.StoreID, fill func(WriteReplica) error) (err error) {
 	d := dataDirectory{fs, directory}
-	if err := d.createDirectory(); err != nil {
+	if err := errors.Join(fs.RemoveAll(d.getPath(storeName, rowsName)), d.createDirectory()); err != nil {
 		return err
 	}
 	engine, err := storage.Open(storage.Options{FS: fs, Directory: d.getPath(storeName, rowsName), CacheBytes: prefillCacheBytes})
@@ -32,31 +64,24 @@ func WritePrefilledStore(ctx context.Context, fs vfs.FS, directory string, manif
 		return err
 	}
 	defer func() { err = errors.Join(err, engine.Close()) }()
-	for _, descriptor := range manifest.Descriptors {
-		if err := ctx.Err(); err != nil {
-			return err
+	var commitMutex sync.Mutex
+	err = fill(func(descriptor *protocol.Descriptor, state []byte, readRows func(func([]byte) error) error) error {
+		ingestion := engine.NewIngestion(descriptor.StartKey, descriptor.EndKey)
+		err := readRows(ingestion.AddChunk)
+		if err == nil {
+			commitMutex.Lock()
+			defer commitMutex.Unlock()
+			err = ingestion.Commit([]storage.MetadataWrite{replicaMetadata{descriptor: descriptor, applied: initialPosition, state: state}.newWrite()})
 		}
-		if err := prefillReplica(engine, descriptor, readRange); err != nil {
+		if err != nil {
 			return fmt.Errorf("write range %d to directory=%q: %w", descriptor.ID, directory, err)
 		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
-	flush := engine.BeginFlush(nil, []storage.MetadataWrite{storeMetadata{id: manifest.Store}.newWrite()})
+	flush := engine.BeginFlush(nil, []storage.MetadataWrite{storeMetadata{id: storeID}.newWrite()})
 	defer flush.Finish()
 	return flush.Write()
-}
-
-func prefillReplica(engine *storage.Engine, descriptor *protocol.Descriptor, readRange ReadInitialRange) (err error) {
-	rows, state := readRange(descriptor)
-	defer rows.Close()
-	ingestion := engine.NewIngestion(descriptor.StartKey, descriptor.EndKey)
-	var chunk []byte
-	for isLast := false; !isLast; {
-		if chunk, isLast, err = rows.AppendChunk(chunk[:0], prefillChunkBytes); err != nil {
-			return err
-		}
-		if err := ingestion.AddChunk(chunk); err != nil {
-			return err
-		}
-	}
-	return ingestion.Commit([]storage.MetadataWrite{replicaMetadata{descriptor: descriptor, applied: initialPosition, state: state}.newWrite()})
 }

@@ -134,6 +134,9 @@ func (s *Snapshot) AppendChunk(buffer []byte, maxBytes int) (extended []byte, is
 	return buffer, true, nil
 }
 
+// CutChunkHeader returns the rows of a snapshot's first chunk, with which it can continue another snapshot of lower keys.
+func CutChunkHeader(chunk []byte) []byte { return bytes.TrimPrefix(chunk, []byte{snapshotVersion}) }
+
 // medianSampleCount bounds the keys of one column among which FindMedianKey chooses.
 const medianSampleCount = 4096
 
