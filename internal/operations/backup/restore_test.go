@@ -44,17 +44,27 @@ func requireRefusal(ctx context.Context, t *testing.T, options restoreOptions, e
 
 // The ranges are so small that they divide one account's archived entries, each tail and the journal.
 func TestRestoredClusterContinuesALedgerFromTheFuture(t *testing.T) {
+	t.Parallel()
+	for _, isParallel := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_parallel=", isParallel), func(t *testing.T) {
+			t.Parallel()
+			testRestoredCluster(t, isParallel)
+		})
+	}
+}
+
+func testRestoredCluster(t *testing.T, isParallel bool) {
 	old := newMockCluster(50)
 	old.addTransfers(3600)
 	old.addCancellation("cancelled")
 	options := old.newRestoreOptions(t, old.writeBackup(t))
-	template := devclustertest.Start(t, devcluster.Options{NodeCount: 4, GatewayCount: 1, EvidenceTailCount: 3})
-	template.Stop()
+	options.Topology, options.RangeBytes, options.MemoryBytes = reserveTopology(t), 8<<10, 4<<20
 	var err error
-	options.Topology, err = provision.Layout(filepath.Dir(template.GetClusterFile())).ReadTopology()
-	require.NoError(t, err)
-	options.Topology.Seeds, options.RangeBytes, options.MemoryBytes = nil, 8<<10, 4<<20
-	_, err = runRestore(t.Context(), options)
+	if isParallel {
+		_, err = runParallelRestore(t, options)
+	} else {
+		_, err = runRestore(t.Context(), options)
+	}
 	require.NoError(t, err)
 
 	restored := devclustertest.Start(t, devcluster.Options{Directory: string(options.Layout)})
