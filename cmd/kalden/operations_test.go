@@ -96,8 +96,7 @@ func TestOperationsSurviveRestore(t *testing.T) {
 	backupDirectory, newDirectory := t.TempDir(), filepath.Join(t.TempDir(), "restored")
 	runKalden(t, "backup", "run", "--once", backupDirectory)
 	old.Stop()
-	runKalden(t, "restore", backupDirectory, "--allow-fork", "--root-key="+settings.EvidenceRootKeyFile, "--directory", newDirectory,
-		"--node=node-1,a,"+old.Nodes[0].Address, "--gateway=gateway-1,"+old.Gateways[0].Address)
+	restoreInParallel(t, old, backupDirectory, newDirectory)
 	selectCluster(t, devclustertest.Start(t, devcluster.Options{Directory: newDirectory}).GetClusterFile())
 	require.True(t, slices.ContainsFunc(expectedOutputs, func(output string) bool { return strings.Contains(output, "Replayed") }))
 	require.Equal(t, expectedOutputs, l.repeatCommands())

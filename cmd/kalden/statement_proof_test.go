@@ -69,9 +69,8 @@ func TestStatementProofsAcrossARestore(t *testing.T) {
 	runKalden(t, "backup", "run", clusterFlag, "--once", backupDirectory)
 	runKalden(t, "backup", "verify", backupDirectory, keyFlag)
 	devcluster.KillProcesses(old.ListProcesses())
-	runKalden(t, "restore", backupDirectory, "--allow-fork", "--root-key="+settings.EvidenceRootKeyFile, "--directory", newDirectory,
-		"--node=node-1,a,"+old.Nodes[0].Address, "--gateway=gateway-1,"+old.Gateways[0].Address)
 	old.Stop()
+	restoreInParallel(t, old, backupDirectory, newDirectory)
 	clusterFlag = "--cluster=" + devclustertest.Start(t, devcluster.Options{Directory: newDirectory}).GetClusterFile()
 	require.Subset(t, proveStatement("alice", "--to", lateTime, "--timeout=1m"), map[string]any{"entry_count": "1102", "closing_balance": "6000"})
 	require.Equal(t, true, runKaldenJSON(t, "audit", clusterFlag)["consistent"])
