@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/base/codec"
@@ -28,7 +30,7 @@ import (
 
 const (
 	summaryStream    = "summary"
-	pageBytes        = 2 << 20
+	pageBytes        = 1 << 20
 	fetchWorkerCount = 4
 	// maxTaskWait is how long a request waits for its task.
 	maxTaskWait     = 5 * time.Second
@@ -50,6 +52,7 @@ func (t task) String() string { return fmt.Sprint(t.stage, "-", t.index) }
 type taskOutput struct {
 	database    *pebble.DB
 	blockCounts map[string]uint64
+	compressed  []byte
 }
 
 func getBlockKey(stream string, index uint64) []byte {
@@ -58,15 +61,19 @@ func getBlockKey(stream string, index uint64) []byte {
 
 func (o *taskOutput) appendBlock(stream string, block []byte) error {
 	o.blockCounts[stream]++
-	return o.database.Set(getBlockKey(stream, o.blockCounts[stream]-1), block, pebble.NoSync)
+	o.compressed = s2.Encode(o.compressed[:cap(o.compressed)], block)
+	return o.database.Set(getBlockKey(stream, o.blockCounts[stream]-1), o.compressed, pebble.NoSync)
 }
 
 func openOutput(path string, isReadOnly bool) (*pebble.DB, error) {
 	// Each block is read about once, so few compactions pay off.
-	return pebble.Open(path, &pebble.Options{
+	options := &pebble.Options{
 		ReadOnly: isReadOnly, DisableWAL: true, MemTableSize: 16 << 20, CacheSize: 1 << 20, Logger: quietLogger{pebble.DefaultLogger},
 		L0CompactionThreshold: 64, L0CompactionFileThreshold: 4096, L0StopWritesThreshold: 1 << 20,
-	})
+	}
+	// Blocks are compressed once, for the disk and the network.
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	return pebble.Open(path, options)
 }
 
 // outputStore keeps the outputs of one node's tasks in a directory, and serves them.
@@ -226,8 +233,8 @@ func (c *outputClient) readStreams(ctx context.Context, count int, selectStream 
 		source, stream := selectStream(streamIndex)
 		for blockIndex := 0; err == nil; page, err = c.fetchPage(ctx, source, stream, blockIndex) {
 			for blocks := codec.NewReader(page); blocks.Len() > 0 && err == nil; blockIndex++ {
-				block := blocks.ReadBytes()
-				if err = cmp.Or(blocks.Err(), ctx.Err()); err == nil {
+				block, decodeErr := s2.Decode(nil, blocks.ReadBytes())
+				if err = cmp.Or(decodeErr, ctx.Err()); err == nil {
 					err = visit(streamIndex, blockIndex, block)
 				}
 			}

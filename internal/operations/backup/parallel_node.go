@@ -63,6 +63,8 @@ type nodeWorker struct {
 	// hotBounds has the start keys of the hot ranges.
 	hotBounds            [][]byte
 	nodeIndex, taskLimit int
+	// priorities orders the shards of the next stage, highest first.
+	priorities map[int]int
 }
 
 // RestoreNode runs one node's tasks of a parallel restore, except those that an earlier call has completed.
@@ -134,6 +136,7 @@ func (w *nodeWorker) listTasks(stage string) (tasks []task) {
 	for shard := w.nodeIndex; shard < w.plan.getShardCount(); shard += len(w.plan.Topology.Nodes) {
 		tasks = append(tasks, task{stage, shard})
 	}
+	slices.SortStableFunc(tasks, func(left, right task) int { return w.priorities[right.index] - w.priorities[left.index] })
 	return tasks
 }
 
@@ -212,6 +215,11 @@ func (w *nodeWorker) runStages(ctx context.Context) error {
 	report, err := w.plan.buildReport(verified, nil)
 	if err != nil {
 		return err
+	}
+	// One goroutine replays all entries of an account, so the shard of a busy one starts first.
+	w.priorities = map[int]int{}
+	for _, summary := range verified {
+		w.priorities[summary.BusiestShard]++
 	}
 	replayed, err := runStage(ctx, w, stageReplay, func(ctx context.Context, shard int, output *taskOutput, temporaryDirectory string) (replaySummary, error) {
 		return w.replayShard(ctx, shard, report.StartTimestamp, output, temporaryDirectory)

@@ -46,7 +46,9 @@ type shuffler struct {
 	ownShard      int
 	blocks        [][]byte
 	bufferedBytes int
-	err           error
+	// accountWriteCounts has an element for each shard.
+	accountWriteCounts []int
+	err                error
 }
 
 func (s *shuffler) addItem(shard int, tag byte, item operation) {
@@ -63,7 +65,9 @@ func (s *shuffler) addBatch(writes *batch) error {
 			if keyspace.Table(table) != keyspace.TableJournal {
 				shard = s.plan.selectShard(mvcc.GetOperationKey(write.payload))
 			}
-			s.addItem(shard, byte(table), write)
+			if s.addItem(shard, byte(table), write); keyspace.Table(table) == keyspace.TableAccount {
+				s.accountWriteCounts[shard]++
+			}
 		}
 	}
 	if s.bufferedBytes >= shuffleBufferBytes {
@@ -92,12 +96,15 @@ type verifySummary struct {
 	Slice                                             verifier.SliceReport
 	Callers                                           []string
 	RefusalCount, CancellationCount, HighestTimestamp uint64
+	// BusiestShard has the most account writes.
+	BusiestShard int
 }
 
 // verifyShard checks a slice of the log and a share of the segments, and sorts their writes and events by shard.
 func (w *nodeWorker) verifyShard(ctx context.Context, shard int, keyChanges []verifier.IndexedLeaf, output *taskOutput) (summary verifySummary, err error) {
 	plan, callers := w.plan, map[string]bool{}
 	items := shuffler{plan: plan, output: output, streamPrefix: recordsStream, ownShard: shard, blocks: make([][]byte, plan.getShardCount())}
+	items.accountWriteCounts = make([]int, plan.getShardCount())
 	var journal *sealer.Rebuilder
 	addLeaves := func(tree *evidence.Tree, leaves [][]byte) error {
 		if journal == nil {
@@ -129,6 +136,7 @@ func (w *nodeWorker) verifyShard(ctx context.Context, shard int, keyChanges []ve
 	if err = cmp.Or(err, items.writeBlocks()); err != nil {
 		return summary, err
 	}
+	summary.BusiestShard = slices.Index(items.accountWriteCounts, slices.Max(items.accountWriteCounts))
 	items.streamPrefix, summary.Callers = requestsStream, slices.Sorted(maps.Keys(callers))
 	requests := source{VerifyOptions: VerifyOptions{Store: w.Store}, manifest: plan.Manifest}
 	if requests.manifest.Previous = ""; shard == 0 {
