@@ -27,7 +27,7 @@ func TestStreamOfSeveralPagesSurvivesTruncatedResponses(t *testing.T) {
 		}
 		return true, nil
 	}))
-	defer store.closeOutputs()
+	defer func() { require.NoError(t, store.closeOutputs()) }()
 	var requestCount atomic.Int64
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /{task}/{stream}/{index}", func(response http.ResponseWriter, request *http.Request) {
