@@ -90,6 +90,7 @@ func (r rangeRecovery) recoverRanges(lostNodes []string, store backup.Store, isW
 	if err != nil {
 		return err
 	}
+	printRecoveryWarnings(standardError, started.Ranges)
 	if started.SupplyTimestamp != 0 {
 		if err := r.supplyRecentRecords(); err != nil {
 			return err
@@ -221,6 +222,22 @@ func printRecoveryReport(output io.Writer, report *kaldenv1.RecoverRangesRespons
 			"have the clients repeat their requests from that time on.\n", formatTimestamp(report.UnverifiedTimestamp))
 	} else if report.MissingRecordCount == 0 && len(report.UndecidedAttempts) == 0 {
 		fmt.Fprintln(output, "Every acknowledged transfer is established.")
+	}
+}
+
+// recoveryWarnings has, by table, what the survivor of a range can have missed without a trace.
+var recoveryWarnings = map[string]string{
+	"archive": "If the survivor of an archive range has missed the upgrade from storage format 1, it lacks the refusals and cancellations from before that.",
+	"journal": "The survivor of the journal may have missed the attachment of a backup. Keep `kalden backup run` running.",
+	"oracle": "The lost nodes held the oracle's majority, so together they could serve their old history: erase their disks before they start again. " +
+		"If the survivor has missed a change of the evidence tails, answers can be wrong until the audit shows it: keep clients away until that has passed.",
+}
+
+func printRecoveryWarnings(output io.Writer, ranges []*kaldenv1.RecoveredRange) {
+	for _, table := range slices.Sorted(maps.Keys(recoveryWarnings)) {
+		if slices.ContainsFunc(ranges, func(recovered *kaldenv1.RecoveredRange) bool { return recovered.Table == table }) {
+			fmt.Fprintln(output, "WARNING:", recoveryWarnings[table])
+		}
 	}
 }
 

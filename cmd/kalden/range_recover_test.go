@@ -124,7 +124,10 @@ func TestAllRangesRecoverFromLaggingSurvivorAndBackup(t *testing.T) {
 		return strings.Contains(plan, "oracle")
 	})
 
-	requireKaldenFailure(t, "repeat the command with --backup", arguments...)
+	_, messages, err := captureKalden(t, arguments...)
+	require.EqualError(t, err, "exit status 1")
+	require.Contains(t, messages, "repeat the command with --backup")
+	require.Contains(t, messages, "erase their disks before they start again")
 	requireKaldenFailure(t, "being recovered", "account", "show", clusterFlag, benchmark.GetMerchantID())
 	require.Contains(t, runKalden(t, append(arguments, "--backup", location)...), "PASSED")
 	requireVerified(t, benchmark)
