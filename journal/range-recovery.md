@@ -22,6 +22,7 @@
 - An incomplete range first replicated the writes that it rejected. In one seed of 18, 600 such entries a second kept its learners behind its log for good. The leader now answers them itself.
 - A replay without a backup, followed by one with it, would have skipped the earlier records silently. Reading the code found that; the first replay is now refused.
 - The first five seeds passed with the replay of cold entries removed, and those of the deposed leader without the erasure of its request rows. The latter had cut no link, because it named the nodes by address. Each got a directed test, which fails without that code.
+- Retiring a lost store at its first contact with a peer was not enough. Two that were only cut off kept their majority, and a gateway with their old route read an old balance with a fresh timestamp, in 4 of 6 seeds. No test had brought both back. Routers now reject such routes.
 
 ## Not done
 

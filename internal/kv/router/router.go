@@ -56,6 +56,8 @@ type Router struct {
 	owner     protocol.OwnerID
 	cache     *rangeCache
 
+	excludedStores []protocol.StoreID
+
 	isBackground    bool
 	backgroundPacer *background.Pacer
 
@@ -206,6 +208,9 @@ func (r *Router) AddRoutes(routes []protocol.Route) {
 }
 
 func (r *Router) addRoute(route protocol.Route) {
+	if r.isExcluded(route.Descriptor) {
+		return
+	}
 	entry, superseded := r.cache.insertRange(route.Descriptor)
 	if entry == nil {
 		return
@@ -232,7 +237,12 @@ func (r *Router) addRoute(route protocol.Route) {
 		}
 		r.releaseQueues(entry)
 	}
-	for _, old := range superseded {
+	r.rerouteQueues(superseded)
+}
+
+// rerouteQueues routes the queued operations of ranges that have left the cache again.
+func (r *Router) rerouteQueues(removed []*cachedRange) {
+	for _, old := range removed {
 		for index := range old.queues {
 			operations := old.queues[index].operations
 			old.queues[index].operations = nil

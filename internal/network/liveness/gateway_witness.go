@@ -18,15 +18,18 @@ func NewGatewayWitness(owner protocol.OwnerID, send func(address string, frame [
 	return &GatewayWitness{id: protocol.StoreID(owner), send: send, counters: make(map[protocol.StoreID]uint64)}
 }
 
-// HandleFrame handles a protocol.FrameWitness from the node at address.
-func (w *GatewayWitness) HandleFrame(address string, frame []byte) {
+// HandleFrame handles a protocol.FrameWitness from the node at address, and returns the abandoned stores that it lists.
+func (w *GatewayWitness) HandleFrame(address string, frame []byte) (abandoned []protocol.StoreID) {
 	reader := codec.NewReader(frame[1:])
-	switch report := readWitnessMessage(&reader); {
+	report := readWitnessMessage(&reader)
+	switch {
 	case reader.Finish() != nil:
+		return nil
 	case report.recipient == w.id:
 		w.counters[report.sender] = max(w.counters[report.sender], report.counter)
 	default:
 		answer := witnessMessage{isAnswer: true, sender: w.id, incarnation: report.incarnation, counter: w.counters[report.sender]}
 		w.send(address, answer.encodeFrame())
 	}
+	return report.abandoned
 }

@@ -74,10 +74,11 @@ func isNewer(descriptor, other *protocol.Descriptor) bool {
 }
 
 // ObserveGateway records a frame from the gateway peer. A new one is asked for its counter at once.
+// One that was idle learns the abandoned stores before it gets a response, such as a timestamp.
 func (g *WitnessGroup) ObserveGateway(peer string) {
 	if !g.gateways[peer] {
-		if g.gateways[peer] = true; g.answeredStores[peer] == 0 {
-			g.sendReport(peer, witnessMessage{})
+		if g.gateways[peer] = true; g.answeredStores[peer] == 0 || len(g.monitor.ListAbandonedStores()) > 0 {
+			g.sendReport(peer, witnessMessage{abandoned: g.newMessage().abandoned})
 		}
 	}
 }
@@ -149,7 +150,7 @@ func (g *WitnessGroup) Tick(tick int, isJoining bool) {
 		g.sendReport(address, report)
 	}
 	for _, peer := range slices.Sorted(maps.Keys(g.gateways)) {
-		g.sendReport(peer, witnessMessage{})
+		g.sendReport(peer, witnessMessage{abandoned: report.abandoned})
 	}
 	clear(g.gateways)
 }

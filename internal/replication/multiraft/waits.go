@@ -90,6 +90,9 @@ func (s *Store) handleAbandonedStore(store protocol.StoreID) {
 	}
 }
 
+// ListAbandonedStores returns the stores that operators have given up. The result must not be modified.
+func (s *Store) ListAbandonedStores() []protocol.StoreID { return s.monitor.ListAbandonedStores() }
+
 // HandleRecoveryQuery executes the commands in query, and returns the waits that stores have reported to this one.
 func (s *Store) HandleRecoveryQuery(query protocol.RecoveryQuery) protocol.RecoveryAnswer {
 	s.monitor.AbandonStores(query.AbandonedStores)

@@ -195,6 +195,9 @@ func (n *Node) dispatchFrame(peer string, frame []byte) {
 	default:
 		n.Store.HandleFrame(peer, frame)
 	}
+	if frame[0] == protocol.FrameWitness {
+		n.router.ExcludeStores(n.Store.ListAbandonedStores())
+	}
 }
 
 // HandleDisconnect implements transport.Handler.

@@ -13,6 +13,7 @@ func (n *Node) answerRecoveryQuery(peer string, frame []byte) {
 		return
 	}
 	answer := n.Store.HandleRecoveryQuery(query)
+	n.router.ExcludeStores(n.Store.ListAbandonedStores())
 	answer.Names = n.agent.FindNodeNames(query.Addresses)
 	if query.NeedsRegistry {
 		answer.Registry = n.agent.EncodeRegistry()

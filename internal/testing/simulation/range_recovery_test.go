@@ -423,3 +423,39 @@ func TestCommitThatOnlyDeposedLeaderHasIsErased(t *testing.T) {
 	}))
 	require.Equal(t, mvcc.StatusNotFound, status)
 }
+
+// The victims still run, and form a majority of their old range. They reach only a gateway that has missed the recovery.
+func TestGatewayDropsRoutesToExcludedStores(t *testing.T) {
+	for seed := range *recoverySeedCount * 3 / 5 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := startRangeLossTest(t, seed, func(scenario *Scenario) {
+				scenario.Cluster.NodeCount, scenario.Cluster.Bootstrap.MinHotCopysets, scenario.Cluster.Placement.MinHotCopysets = 9, 0, 0
+				scenario.Cluster.Placement.NodeOperationRate, scenario.Cluster.Archive, scenario.GatewayCount = 0, archive.Settings{}, 2
+			})
+			callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: "payer", Currency: "EUR", AllowNegative: true})
+			callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: "payee", Currency: "EUR"})
+			c.World.RunFor(3 * time.Second)
+			c.chooseVictims(keyspace.AppendAccountKey(nil, "payee"), false)
+			outdated, current := c.Gateways[0], c.Gateways[1]
+			isVictim := func(name string) bool { return name == c.victims[0].Name || name == c.victims[1].Name }
+			isIsolated := func(name string) bool { return isVictim(name) || name == outdated.name }
+			c.network.isHealed = false
+			faultTarget{c.run}.CutLinks(stageTimeout, false, func(from, to string) bool { return isIsolated(from) != isIsolated(to) })
+			c.World.RunFor(3 * time.Second)
+			for _, step := range []kaldenv1.RecoverRangesRequest_Step{
+				kaldenv1.RecoverRangesRequest_START, kaldenv1.RecoverRangesRequest_SUPPLY_RECENT, kaldenv1.RecoverRangesRequest_REPLAY, kaldenv1.RecoverRangesRequest_RELEASE,
+			} {
+				_, err := c.runStepOn(current, &kaldenv1.RecoverRangesRequest{Step: step, LostNodes: []string{c.victims[0].Name, c.victims[1].Name}, WithoutBackup: true})
+				require.NoError(t, err, "step=%s", step)
+			}
+			c.Gateways = []*Gateway{current, outdated}
+			require.Equal(t, kaldenv1.Outcome_COMMITTED, callGateway[*kaldenv1.TransferResult](t, c.run, newFinalTransfer("later", "payer", "payee", 7)).Outcome)
+
+			c.Gateways = []*Gateway{outdated, current}
+			faultTarget{c.run}.CutLinks(0, false, func(from, to string) bool { return from == outdated.name || to == outdated.name })
+			c.World.RunFor(3 * time.Second)
+			require.EqualValues(t, 7, callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.GetAccountRequest{Id: "payee"}).Balance)
+		})
+	}
+}

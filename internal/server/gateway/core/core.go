@@ -148,7 +148,7 @@ func (c *Core) HandleFrame(peer string, frame []byte) {
 	case protocol.FrameResponse:
 		c.Router.HandleFrame(peer, frame)
 	case protocol.FrameWitness:
-		c.witness.HandleFrame(peer, frame)
+		c.Router.ExcludeStores(c.witness.HandleFrame(peer, frame))
 	case protocol.FrameHealth:
 		c.Health.HandleFrame(peer, frame)
 	case protocol.FrameRecovery:
