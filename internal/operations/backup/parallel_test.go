@@ -190,6 +190,14 @@ func TestParallelRestoreHasTheRowsOfASequentialOne(t *testing.T) {
 		addReferences()
 	}
 	old.attachBackup(t, store)
+	// The export is ahead of the manifest, so both restores sign a shorter log.
+	old.addTransfers(300)
+	require.ErrorIs(t, old.runRound(t.Context(), hookedStore{store, func(path string) error {
+		if path == "manifest" {
+			return errInjected
+		}
+		return nil
+	}}), errInjected)
 	sequential := old.newRestoreOptions(t, store)
 	sequential.Topology, sequential.RangeBytes, sequential.StartTime = reserveTopology(t), 8<<10, time.Unix(0, int64(old.timestamp))
 	parallel := sequential
@@ -199,6 +207,7 @@ func TestParallelRestoreHasTheRowsOfASequentialOne(t *testing.T) {
 	report, err := runParallelRestore(t, parallel)
 	require.NoError(t, err)
 	require.Equal(t, expectedReport, report)
+	require.EqualValues(t, len(old.leaves)-300, report.TreeSize)
 	expectedRows, rows := readRows(t, sequential), readRows(t, parallel)
 	require.Greater(t, len(rows), 4*4000)
 	require.Len(t, rows, len(expectedRows))
