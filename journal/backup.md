@@ -1,5 +1,6 @@
 # Backup and restore
 
+[parallel-restore.md](parallel-restore.md) spreads the restore over the nodes.
 [backup-protocol.md](backup-protocol.md) replaces the design of refusals below, and tightens the attachment.
 
 ## Problem

@@ -103,6 +103,9 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if options.IsParallel {
+			topology.Nodes = nil // Their directories here have no data, and must not replace those on the servers.
+		}
 		summary := struct {
 			*backup.Report
 			memberSummary
@@ -110,6 +113,9 @@ func newRestoreCommand() *cobra.Command {
 		return printResult(command, summary, func(output io.Writer) {
 			printBackupReport(output, report)
 			fmt.Fprintf(output, "New timestamps start after %s.\n\n", formatTimestamp(report.StartTimestamp))
+			if options.IsParallel {
+				fmt.Fprintln(output, "The nodes have their data. Run `kalden node --config config.json` in each --node-directory.")
+			}
 			summary.printText(output)
 			fmt.Fprintln(output, "Give each client its new credential from the directory clients, and start a backup to a new location.")
 		})

@@ -47,7 +47,7 @@ func restoreInParallel(t *testing.T, old *devcluster.Cluster, location, director
 	node := newKaldenCommand(t, nodeArgs...)
 	node.Stderr = t.Output()
 	require.NoError(t, node.Start())
-	runKalden(t, restoreArgs...)
+	require.NotContains(t, runKalden(t, restoreArgs...), provision.Layout(directory).GetNodeDirectory("node-1"), "that directory has no data")
 	require.NoError(t, node.Wait())
 	requireKaldenFailure(t, "has no unfinished restore", nodeArgs...)
 	target := provision.Layout(directory).GetNodeDirectory("node-1")
