@@ -67,6 +67,8 @@ func (c *Client) invokeRead(ctx context.Context, request, response proto.Message
 func (c *Client) invokeUnary(ctx context.Context, method string, request, response any) error {
 	attemptCount, lastGatewayIndex := 0, -1
 	lastErr := errNoResponse
+	var longestErr error
+	var longestDuration time.Duration
 	if method == kaldenv1.Import_ImportTransfers_FullMethodName || method == kaldenv1.Feed_ReadFeed_FullMethodName || method == kaldenv1.Ledger_BatchOpenAccounts_FullMethodName {
 		c.reads.callNumber.Add(runLength - 1) // A batch is a run by itself, so that the next one goes to another gateway.
 	}
@@ -74,9 +76,16 @@ func (c *Client) invokeUnary(ctx context.Context, method string, request, respon
 		delay := tickInterval
 		if s := c.reads.selectStream(lastGatewayIndex, status.Code(lastErr) == codes.ResourceExhausted); s != nil {
 			attemptCount, lastGatewayIndex = attemptCount+1, s.gatewayIndex
+			startTime := time.Now()
 			lastErr = invokeInSession(ctx, s.session.Load(), c.connections[s.gatewayIndex], method, request, response)
 			if !c.shouldRetry(status.Code(lastErr), attemptCount) {
+				if status.Code(lastErr) == codes.DeadlineExceeded {
+					return appendEarlierError(lastErr, longestErr)
+				}
 				return lastErr
+			}
+			if duration := time.Since(startTime); duration > longestDuration {
+				longestErr, longestDuration = lastErr, duration
 			}
 			delay = getRetryDelay(attemptCount)
 		} else if c.reads.hasClosed() {
@@ -87,9 +96,20 @@ func (c *Client) invokeUnary(ctx context.Context, method string, request, respon
 			lastErr = err
 		}
 		if !waitForRetry(ctx, delay) {
-			return lastErr
+			return appendEarlierError(lastErr, longestErr)
 		}
 	}
+}
+
+// appendEarlierError adds the message of earlierErr, which may be nil, to the status lastErr. An attempt that
+// starts shortly before the deadline can fail for lack of time, which says nothing about the cause.
+func appendEarlierError(lastErr, earlierErr error) error {
+	combined, earlierMessage := status.Convert(lastErr).Proto(), status.Convert(earlierErr).Message()
+	if earlierMessage == "" || earlierMessage == combined.Message {
+		return lastErr
+	}
+	combined.Message += "; an earlier attempt failed with: " + earlierMessage
+	return status.ErrorProto(combined)
 }
 
 func invokeInSession(ctx context.Context, current *session, connection *grpc.ClientConn, method string, request, response any) error {

@@ -36,6 +36,7 @@ type mockGateway struct {
 	kaldenv1.UnimplementedLedgerServer
 	answerTransfer      func(*kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error)
 	openAccounts        func(context.Context, *kaldenv1.BatchOpenAccountsRequest) *kaldenv1.BatchOpenAccountsResponse
+	failOpenAccount     func(context.Context) error
 	isSilent, isUnready atomic.Bool
 	itemCount           atomic.Int64
 	messageCount        atomic.Int64
@@ -133,6 +134,10 @@ func (g *mockGateway) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.StreamRe
 
 func (g *mockGateway) BatchOpenAccounts(ctx context.Context, request *kaldenv1.BatchOpenAccountsRequest) (*kaldenv1.BatchOpenAccountsResponse, error) {
 	return g.openAccounts(ctx, request), nil
+}
+
+func (g *mockGateway) OpenAccount(ctx context.Context, _ *kaldenv1.OpenAccountRequest) (*kaldenv1.Account, error) {
+	return nil, g.failOpenAccount(ctx)
 }
 
 // connectClient returns a client whose streams to all gateways are open.
