@@ -32,6 +32,7 @@ The writes are those of the sequential restore, through the same state machine. 
 | Blocks compressed once with S2, and the busiest shard first | 25% | 45.1 | 23.6 | 17.0 |
 | The same | 12% | 43.1, 45.6, 45.8 | 25.0, 26.3, 27.7 | 15.4, 16.2, 16.4 |
 
+The last cluster of twelve started, and passed `kalden audit --concurrency 16 --rate 100000000` in 54 s, with all 622 replicas.
 The two changes were measured only together. The `store` stage, which only the first affects, fell from about 10 s to 7 s.
 
 ## Misses
