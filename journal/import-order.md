@@ -14,6 +14,19 @@ a transfer that commits after its successors can never be moved. The target is 1
 The digest comes from the row's position, not from a key in the file. Resumption is then a search for the end of a prefix, and needs no state file.
 The default identity is a hash of the first transfer. The file's name or hash would import a renamed or corrected file again.
 
+## Original times across calls
+
+An account first compared an import only with its committed entries, and any chained locks shared it. Overlapping calls could then commit falling original times.
+
+| Option | Assessment |
+|---|---|
+| Only the locks of one call share an account | A busy account ends the overlap of calls. Not built. |
+| A call reads its accounts after its predecessor's commit | One more round trip in the serial part of each call, and it does not order two imports. Not built. |
+| **A lock has its chain and index, and the account compares it with its two neighbors in a B-tree** | Chosen: a sorted import is never rejected by its own locks. Different chains share an account only at one original time, as parallel files of opening balances do. |
+
+A conflict with a lock is a rejection, not a refusal, because that lock may roll back. The retry is refused if the other entry has committed.
+The rejected transfer's read can wait for the locks of its own successors, until the resolver removes them after 2 s.
+
 ## Measurements
 
 `kalden dev --gateways 3`, 32 vCPUs, one run each. The load average from other work was 20 to 130. A is a CSV file of 1 million transfers, 12% of them to one account;

@@ -75,7 +75,7 @@ func (c *importCall) prepareTransfers(caller string) error {
 	if request.StartIndex >= 1<<63 {
 		return newFieldError("start_index=%d must be below 2^63", request.StartIndex)
 	}
-	// The transfers lock their accounts at once, so an account compares each only with those of earlier calls.
+	// An account would reject these inversions too, but only after a part of the call has committed, and in whole seconds.
 	lastIndexes := make(map[string]int, len(request.Transfers))
 	for index, transfer := range request.Transfers {
 		if transfer.GetOriginalTime() == "" {
@@ -113,16 +113,16 @@ func (c *importCall) Start(ledger *Ledger, deadline time.Duration, done func()) 
 	for _, call := range c.calls {
 		call.bindCall(ledger, deadline, finishTransfer)
 	}
-	switch {
-	case c.request.CompareOnly:
+	if c.request.CompareOnly {
 		for _, transaction := range c.transactions {
 			ledger.transactions.LookUpTransaction(transaction)
 		}
-	case c.request.StartIndex == 0:
-		ledger.transactions.ExecuteChain(nil, c.transactions)
-	default:
-		ledger.transactions.ExecuteChain(new(computeImportDigest(c.request.ImportId, c.request.StartIndex-1)), c.transactions)
+		return
 	}
+	importID, index := c.request.ImportId, c.request.StartIndex
+	idHash := sha256.Sum256([]byte(importID))
+	start := txn.ChainStart{ChainID: binary.BigEndian.Uint64(idHash[:]), Index: index, Predecessor: computeImportDigest(importID, index-1)}
+	ledger.transactions.ExecuteChain(start, c.transactions)
 }
 
 // GetResult implements Call.

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/tidwall/btree"
+
 	"github.com/kalden/kalden/internal/base/codec"
 )
 
@@ -21,6 +23,8 @@ type modifiedLocks struct {
 	importCount, chainedCount, updateCount  int32
 	// barrierCount counts the reservations of updates.
 	barrierCount int32
+	// chained is nil if chainedCount is zero.
+	chained *btree.BTreeG[chainedLocks]
 }
 
 // AppendPrewriteModified is AppendPrewriteAdd with modifiers. An empty guard matches any account. Both
@@ -65,7 +69,7 @@ func (a *account) changeModifiedLocks(held *lock, sign int32) {
 		sums.importCount += sign
 	}
 	if m.OriginalTime != 0 && m.IsChained {
-		sums.chainedCount += sign
+		sums.changeChainedLocks(&m, sign)
 	}
 	if m.IsUpdate() {
 		sums.updateCount += sign
@@ -106,8 +110,8 @@ func (a *account) checkTerms(amount int64, m *Modifiers) Status {
 		return StatusOutOfOrder
 	case sums.barrierCount > 0:
 		return StatusContended
-	case m.OriginalTime != 0 && lockCount > 0 && (!m.IsChained || sums.chainedCount < lockCount), m.OriginalTime == 0 && sums.importCount > 0:
-		return StatusRejected // Either could commit first.
+	case m.OriginalTime != 0 && lockCount > 0 && (!m.IsChained || sums.chainedCount < lockCount || !sums.admitsChainedImport(m)), m.OriginalTime == 0 && sums.importCount > 0:
+		return StatusRejected // The commits could violate the order of original times.
 	case m.HeldChange > 0 && uint64(m.HeldChange) > uint64(math.MaxInt64-a.held)-sums.holdSum:
 		return StatusRejected
 	case m.HeldChange < 0 && uint64(-m.HeldChange) > uint64(a.held)-sums.releaseSum:

@@ -52,13 +52,46 @@ func TestUpdateDrainsTheAccount(t *testing.T) {
 func TestOnlyChainedImportsShareAnAccount(t *testing.T) {
 	f := newFixture(t)
 	f.openAccount(accountKey, 0)
-	f.prewriteModified(mvcc.StatusOK, 10, 1, 0, mvcc.Modifiers{OriginalTime: 7, IsChained: true})
+	f.prewriteModified(mvcc.StatusOK, 10, 1, 0, mvcc.Modifiers{OriginalTime: 7, IsChained: true, ChainIndex: 1})
 	f.prewriteModified(mvcc.StatusOK, 11, 1, 0, mvcc.Modifiers{OriginalTime: 6, IsChained: true})
 	f.prewriteModified(mvcc.StatusRejected, 12, 1, 0, mvcc.Modifiers{OriginalTime: 8})
 	f.prewriteAdd(mvcc.StatusRejected, 13, 1)
 	f.resolveLock(accountKey, 11, 14)
 	f.Reopen(accountKey)
 	f.prewriteModified(mvcc.StatusOutOfOrder, 15, 1, 0, mvcc.Modifiers{OriginalTime: 5, IsChained: true})
+}
+
+func TestChainedImportLocksAreOrderedByIndex(t *testing.T) {
+	f := newFixture(t)
+	f.openAccount(accountKey, 0)
+	prewriteImport := func(expected mvcc.Status, start, chainID, index, originalTime uint64) {
+		t.Helper()
+		f.prewriteModified(expected, start, 1, 0, mvcc.Modifiers{OriginalTime: originalTime, IsChained: true, ChainID: chainID, ChainIndex: index})
+	}
+	prewriteImport(mvcc.StatusOK, 10, 1, 8, 80)
+	prewriteImport(mvcc.StatusOK, 11, 1, 2, 20)
+	prewriteImport(mvcc.StatusOK, 12, 1, 2, 20)
+	f.Reopen(accountKey)
+	f.resolveLock(accountKey, 11, 0)
+	prewriteImport(mvcc.StatusRejected, 13, 1, 5, 19)
+	prewriteImport(mvcc.StatusRejected, 14, 1, 5, 81)
+	prewriteImport(mvcc.StatusRejected, 15, 1, 2, 21)
+	prewriteImport(mvcc.StatusRejected, 16, 2, 5, 50)
+	prewriteImport(mvcc.StatusOK, 17, 1, 5, 80)
+
+	f.resolveLock(accountKey, 12, 0)
+	prewriteImport(mvcc.StatusOK, 18, 1, 3, 19)
+	for _, start := range []uint64{10, 17, 18} {
+		f.resolveLock(accountKey, start, 0)
+	}
+	prewriteImport(mvcc.StatusOK, 19, 2, 5, 50)
+	prewriteImport(mvcc.StatusOK, 20, 1, 9, 50)
+	prewriteImport(mvcc.StatusRejected, 21, 1, 10, 51)
+	prewriteImport(mvcc.StatusRejected, 22, 2, 6, 51)
+	f.resolveLock(accountKey, 20, 0)
+	prewriteImport(mvcc.StatusOK, 23, 2, 6, 51)
+	prewriteImport(mvcc.StatusRejected, 24, 1, 9, 50)
+	prewriteImport(mvcc.StatusRejected, 25, 1, 9, 51)
 }
 
 func TestStatementReadPassesBoundedHiddenVersions(t *testing.T) {

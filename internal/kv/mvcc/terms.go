@@ -115,14 +115,16 @@ type Modifiers struct {
 	HeldChange int64
 	// OriginalTime must be at least that of each committed entry of the account, all of which must have one.
 	OriginalTime uint64
+	// ChainID and ChainIndex apply with IsChained. The sender commits the imports of one ChainID by ascending ChainIndex.
+	ChainID, ChainIndex uint64
 	// Minimum applies with SetsMinimum, and is at most 0. Status applies with SetsStatus.
 	Minimum                 int64
 	Status                  AccountStatus
 	SetsMinimum, SetsStatus bool
 	IsForced, IsCheck       bool
-	// IsChained lets an import share the account with other chained ones, whose sender orders their commits.
+	// IsChained lets an import share the account with chained ones, unless their commits could make OriginalTime fall.
 	IsChained bool
-	// IgnoresOrder admits an OriginalTime below a committed one, which two concurrent chains can have left in a log.
+	// IgnoresOrder admits an OriginalTime below a committed one, so that a restore repeats whatever a log has.
 	IgnoresOrder bool
 }
 
@@ -145,7 +147,11 @@ func (m *Modifiers) appendTo(buffer []byte) []byte {
 			flags |= 4 << index
 		}
 	}
-	return binary.AppendVarint(codec.AppendUvarint(binary.AppendVarint(append(buffer, flags), m.HeldChange), m.OriginalTime), m.Minimum)
+	buffer = binary.AppendVarint(codec.AppendUvarint(binary.AppendVarint(append(buffer, flags), m.HeldChange), m.OriginalTime), m.Minimum)
+	if m.IsChained {
+		buffer = codec.AppendUvarint(codec.AppendUint64(buffer, m.ChainID), m.ChainIndex)
+	}
+	return buffer
 }
 
 func readModifiers(reader *codec.Reader) Modifiers {
@@ -153,6 +159,9 @@ func readModifiers(reader *codec.Reader) Modifiers {
 	m := Modifiers{Status: AccountStatus(flags & termsStatusMask), HeldChange: reader.ReadVarint(), OriginalTime: reader.ReadUvarint(), Minimum: reader.ReadVarint()}
 	for index, isSet := range m.listFlags() {
 		*isSet = flags&(4<<index) != 0
+	}
+	if m.IsChained {
+		m.ChainID, m.ChainIndex = reader.ReadUint64(), reader.ReadUvarint()
 	}
 	return m
 }

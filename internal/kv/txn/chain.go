@@ -33,6 +33,7 @@ type chainLink struct {
 	Handler
 	previous, next *chainLink
 	digest         Digest
+	chainID, index uint64
 	// locked is an attempt that holds its locks and waits for the predecessor. released is the latest one that has continued.
 	locked, released *attempt
 	// isConditional means that the predecessor's commit was unconfirmed when released asked for its timestamp.
@@ -40,21 +41,28 @@ type chainLink struct {
 	isFinished, isCommitted bool
 }
 
-// ExecuteChain is Execute for transactions that must commit in their order, and after the request predecessor unless that
-// is nil. It stores no refusal. No Add may depend on the funds of another. The transactions have one deadline, and commit
+// ChainStart locates the first transaction of a call in its chain.
+type ChainStart struct {
+	ChainID, Index uint64
+	// Predecessor is the request at Index-1. It is unused if Index is zero.
+	Predecessor Digest
+}
+
+// ExecuteChain is Execute for transactions that must commit in their order, and after start.Predecessor.
+// It stores no refusal. No Add may depend on the funds of another. The transactions have one deadline, and commit
 // within one Raft round if their request rows are in one range.
-func (c *Client) ExecuteChain(predecessor *Digest, transactions []*Transaction) {
+func (c *Client) ExecuteChain(start ChainStart, transactions []*Transaction) {
 	links := make([]chainLink, 1+len(transactions))
 	for index, transaction := range transactions {
 		link := &links[index+1]
-		*link = chainLink{Handler: transaction.Handler, previous: &links[index], digest: transaction.Digest}
+		*link = chainLink{Handler: transaction.Handler, previous: &links[index], digest: transaction.Digest, chainID: start.ChainID, index: start.Index + uint64(index)}
 		links[index].next, transaction.link, transaction.Handler = link, link, link
 	}
-	if predecessor == nil {
+	if start.Index == 0 {
 		links[0].finishLink(true)
 	} else {
 		deadline := min(transactions[0].Deadline, c.options.Loop.Now()+c.options.Timing.Apply(predecessorTimeout))
-		c.awaitCommit(*predecessor, deadline, links[0].finishLink)
+		c.awaitCommit(start.Predecessor, deadline, links[0].finishLink)
 	}
 	c.executeInBatches(transactions)
 }

@@ -22,11 +22,8 @@ func (g *gateway) startChain(startIndex int, calls ...*testCall) []*testCall {
 		started.t, started.Handler, started.Deadline = g.cluster.t, started, g.getDeadline()
 		transactions = append(transactions, &started.Transaction)
 	}
-	var predecessor *Digest
-	if startIndex > 0 {
-		predecessor = &newChainTransfer(startIndex - 1).Digest
-	}
-	g.process.Post(func() { g.ExecuteChain(predecessor, transactions) })
+	start := ChainStart{Index: uint64(startIndex), Predecessor: newChainTransfer(startIndex - 1).Digest}
+	g.process.Post(func() { g.ExecuteChain(start, transactions) })
 	return calls
 }
 
@@ -115,4 +112,60 @@ func TestChainCommitsAPrefixUnderFaults(t *testing.T) {
 		require.Equal(t, transferCount, g.requireChainPrefix(), "seed=%d", seed)
 	}
 	require.Greater(t, interruptedCount, 10, "most runs must end within the chain")
+}
+
+// startImports starts one call of a chain. The amount of each transfer to "b" is its original time.
+func (g *gateway) startImports(chainID uint64, startIndex int, originalTimes ...uint64) (calls []*testCall) {
+	newImport := func(index int, originalTime uint64) *testCall {
+		call := newTransfer(fmt.Sprintf("%04d %03d", chainID, index), "mint", "b", int64(originalTime))
+		for index := range call.Adds {
+			call.Adds[index].Modifiers = &Modifiers{IsForced: true, OriginalTime: originalTime}
+		}
+		call.t, call.Handler, call.Deadline = g.cluster.t, call, g.getDeadline()
+		return call
+	}
+	var transactions []*Transaction
+	for offset, originalTime := range originalTimes {
+		calls = append(calls, newImport(startIndex+offset, originalTime))
+		transactions = append(transactions, &calls[offset].Transaction)
+	}
+	start := ChainStart{ChainID: chainID, Index: uint64(startIndex), Predecessor: newImport(startIndex-1, 1).Digest}
+	g.process.Post(func() { g.ExecuteChain(start, transactions) })
+	return calls
+}
+
+// TestChainsCommitAscendingOriginalTimes overlaps two calls, of one chain or of two, whose original times conflict.
+func TestChainsCommitAscendingOriginalTimes(t *testing.T) {
+	for seed := range uint64(60) {
+		c := newCluster(t, seed, 1)
+		g, other := c.newGateway(), c.newGateway()
+		g.runCall(OutcomeCommitted, newOpening("mint", math.MinInt64))
+		g.runCall(OutcomeCommitted, newOpening("b", 0))
+		c.route = func(message) []time.Duration {
+			return []time.Duration{c.world.DrawDuration(100*time.Microsecond, 5*time.Millisecond)}
+		}
+		isOneChain := seed%2 == 0
+		startFirst := func() []*testCall { return g.startImports(1, 0, 10, 30, 50) }
+		startSecond := func() []*testCall {
+			if isOneChain {
+				return other.startImports(1, 3, 40, 60)
+			}
+			return other.startImports(2, 0, 20, 40, 60)
+		}
+		for _, call := range append(startFirst(), startSecond()...) {
+			c.waitUntil(call.hasResult)
+		}
+		c.waitUntil(func() bool { return c.getLockCount() == 0 })
+		c.requireOutcome(OutcomeCommitted, g.startImports(3, 0, 100)[0])
+		var originalTimes []int64
+		for _, entry := range requireCall(g, g.ReadStatement, StatementQuery{AccountID: "b", Limit: 1000}).Entries {
+			originalTimes = append(originalTimes, entry.Amount)
+		}
+		require.IsIncreasing(t, originalTimes, "seed=%d", seed)
+		require.Greater(t, len(originalTimes), 1, "seed=%d: one of the overlapping calls must commit a transfer", seed)
+		if isOneChain {
+			require.Equal(t, []int64{10, 30, 50, 100}, originalTimes, "seed=%d", seed)
+			require.Equal(t, ReasonOutOfOrder, c.requireOutcome(OutcomeRefused, startSecond()[0]).Reason)
+		}
+	}
 }

@@ -35,7 +35,9 @@ func (e *evidenceMutation) appendPrewrite(buffer, key []byte, holder *attempt) [
 func (a *Add) appendPrewrite(buffer, key []byte, holder *attempt) []byte {
 	if a.Modifiers != nil {
 		modifiers := *a.Modifiers
-		modifiers.IsChained = holder.transaction.link != nil
+		if link := holder.transaction.link; link != nil {
+			modifiers.IsChained, modifiers.ChainID, modifiers.ChainIndex = true, link.chainID, link.index
+		}
 		return mvcc.AppendPrewriteModified(buffer, key, &holder.identity, a.Amount, a.Guard, holder.priority, &modifiers)
 	}
 	return mvcc.AppendPrewriteAdd(buffer, key, &holder.identity, a.Amount, a.Guard, holder.priority)
