@@ -32,7 +32,8 @@ type Statement struct {
 // Entry is an entry of the API.
 type Entry struct {
 	*kaldenv1.Entry
-	// BookingTime is the original time of an imported entry, and otherwise the commit time. It is in the period's zone.
+	// BookingTime is the original time of an imported entry, in the whole seconds by which an account orders them,
+	// and otherwise the commit time. It is in the period's zone.
 	BookingTime time.Time
 }
 
@@ -96,7 +97,7 @@ func (r *reader) convertTimestamp(timestamp uint64) time.Time {
 
 func (r *reader) convertEntry(entry *kaldenv1.Entry) Entry {
 	if originalTime, err := time.Parse(time.RFC3339Nano, entry.OriginalTime); err == nil {
-		return Entry{entry, originalTime.In(r.location)}
+		return Entry{entry, originalTime.Truncate(time.Second).In(r.location)}
 	}
 	return Entry{entry, r.convertTimestamp(entry.CommitTimestamp)}
 }

@@ -109,6 +109,14 @@ func TestPeriodSelectsEntriesByBookingTime(t *testing.T) {
 	}
 }
 
+func TestPeriodSelectsImportedEntriesByWholeSeconds(t *testing.T) {
+	api := &mockLedger{currency: "EUR"}
+	api.addEntry("2027-01-05T10:00:00Z", &kaldenv1.Entry{Amount: 1, OriginalTime: "2019-03-01T12:00:00.7Z"})
+	api.addEntry("2027-01-05T10:00:01Z", &kaldenv1.Entry{Amount: 2, OriginalTime: "2019-03-01T12:00:00Z"})
+	require.EqualValues(t, 3, readStatement(t, api, "", "2019-03-01T12:00:00Z", "").ClosingBalance)
+	require.EqualValues(t, 3, readStatement(t, api, "2019-03-01T12:00:00.5Z", "", "").OpeningBalance)
+}
+
 func TestAmountsUseTheCurrencysMinorUnits(t *testing.T) {
 	for currency, expected := range map[string][]string{
 		"EUR":    {"-0.05", "0.00", "-92233720368547758.08"},
