@@ -26,6 +26,8 @@ An account first compared an import only with its committed entries, and any cha
 
 A conflict with a lock is a rejection, not a refusal, because that lock may roll back. The retry is refused if the other entry has committed.
 The rejected transfer's read can wait for the locks of its own successors, until the resolver removes them after 2 s.
+With one account in all of 500,000 rows, writing took 4.9 s and 3.9 s without the comparison, and 4.1 s and 3.7 s with it (3 gateways, load average 130 to 160).
+The cluster used 56 to 58 s of CPU time in each run.
 
 ## Measurements
 
