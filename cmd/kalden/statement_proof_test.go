@@ -64,6 +64,8 @@ func TestStatementProofsAcrossARestore(t *testing.T) {
 	require.NoError(t, err)
 	secretIndex := slices.IndexFunc(page.Records, func(record *kaldenv1.SealedRecord) bool { return record.Type == "state_secret" })
 	requireKaldenFailure(t, "has no receipt", "evidence", "receipt", clusterFlag, fmt.Sprint(page.Records[secretIndex].TransferId))
+	_, err = cluster.Ledger.GetEvidence(t.Context(), &kaldenv1.GetEvidenceRequest{TransferId: page.Records[secretIndex].TransferId})
+	require.ErrorContains(t, err, "record of type state_secret")
 
 	backupDirectory, newDirectory := t.TempDir(), filepath.Join(t.TempDir(), "restored")
 	runKalden(t, "backup", "run", clusterFlag, "--once", backupDirectory)
