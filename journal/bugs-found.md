@@ -306,3 +306,10 @@ luck. Each needs a narrow window, so faults now aim at it.
   but the first to value blocks. `ingestMerged`, which runs only beside damage, copied the handles of those values as the values.
   The scrubber did not read value blocks either.
 - **Fix:** flushes, merges and compactions write no value blocks. `TestRowsOfOneAccountKeepTheirValuesInPlace`.
+
+## The storage tests hung in a garbage collection
+
+- **Found:** once, for 600 s, at `aca72e3`; the only stack that was kept showed `collectGarbage` and `commitFiles`. It was a bug of the test file system, not of the product.
+- **Root cause:** `MemFS.Link` of Pebble read-locks the mutex of `CrashClone` twice. The model test clones while a background ingestion links its sstable,
+  and a writer between the two read locks blocks both. A loop of both calls hangs within 3 s.
+- **Fix:** `crashableFS` serializes them. `TestCrashCloneDoesNotDeadlockWithLink`.

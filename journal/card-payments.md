@@ -23,8 +23,14 @@ and a void assume; a capture that keeps the rest is probably one of several.
 | `cards` at 48,000/s, reading the cell | 44, 30, 30 | 94, 75, 134 | 295, 283, 296 |
 | `cards` at 48,000/s, assuming it | 33, 28, 28 | 67, 80, 63 | 274, 273, 287 |
 
-The goal is missed. The gateway's profile is flat. On nodes, cell writes take 17% of the CPU time, and 11% is the lookup of a cell's
+Those runs missed the goal. The gateway's profile is flat. On nodes, cell writes take 17% of the CPU time, and 11% is the lookup of a cell's
 present version, which for a new hold searches the retained column and every period on each replica. A bound on the record IDs that a shard has seen could skip that; it was not tried.
+
+## On a quiet machine
+
+`peak` at 150,000/s, in three alternating runs of 15 s, took 109.2, 109.6 and 110.1 µs of CPU time before holds (`97e7137`), and 109.1, 107.9 and 105.7 µs with them
+and other changes (`ca4bf61`). The limit was 3% more. In runs of 20 s, `cards` had a p99 of 38 ms at 60,000/s and 72 ms at 80,000/s;
+[the rate between them](../docs/performance.md#holds-updates-and-reversals) held for a minute.
 
 ## Verifying
 

@@ -49,14 +49,36 @@ The radix sort had been removed for showing no gain in 4 s runs. Those end befor
 
 ## Five minutes
 
-[No run of five minutes](../docs/performance.md#sustained-rates) held its rate.
+None of the first runs of five minutes held its rate.
 
 - `peak` at 210,000/s on a freshly started machine was overloaded for its first 80 s; over the run the host withheld 8% of the CPU time. It
   recovered at the same offered rate, and then had a p99 of 41 to 253 ms per 10 s.
 - `mixed` at 135,000/s had 22 to 55 ms per 10 s, and once 114, for 190 s. Then it collapsed for good, with a quarter of the CPUs idle.
 - The same at `3ba88b4`, on a freshly started machine, collapsed from 20 to 100 s, recovered, and then had 47 to 82 ms, and 165 at the end. During the collapse a node
-  reported a stalled read of its rows, and the first account range could not be split. **The cause of these two collapses is not known.** Long rounds of the merchant's range, and statements of
-  archived entries, are the suspects.
+  reported a stalled read of its rows, and the first account range could not be split.
+
+## The collapse of `mixed`
+
+We suspected the split of the merchant's range, archived statements and false handovers. Stopping all nodes for 2 s at 140,000/s brought the same two
+log messages. A timer that dumped the stack of each round over 120 ms showed `findBlocker`, in rounds of up to 3.7 s with up to 24,000 reads.
+
+Each read walked the list of its account's locks, past all that it need not wait for. A backlog multiplies both the reads and the locks, so the round grew
+quadratically, on one thread, and prolonged the backlog. The stalled "disk", the failed split and the 52 elections followed from that round. The same pause
+at 60,000/s produced no long round. `findHead` likewise summed all newer entries for each read.
+
+| After the pause; one run each | Longest round, ms | Overloaded for, s | `findBlocker`, s per 10 s |
+|---|---|---|---|
+| Linear searches | 3,738 | About 20 | Not profiled |
+| A segment tree of start timestamps, and prefix sums of entries; on a busy host | 156 | About 20 | 3.0 to 5.6 |
+| The tree also has queue numbers (`ca4bf61`) | 139 | Under 15 | Below the first 20 functions of `mvcc` |
+
+The first tree left the locks outside a read's commit bound to the list, because there are at most 2,048. They were most of the cost. The prefix sums were not measured
+by themselves. Waiting for an arbitrary lock after a bounded walk is simpler, but a read would then depend on an in-doubt lock that it does not need, so we did not build it.
+`BenchmarkReadsOfBackloggedAccount` takes 4 to 7 µs per read from 300 to 30,000 locks.
+
+`mixed` at 120,000/s then had 40 to 116 ms per 10 s while the host withheld 2 to 10% of the CPU time, and 32 to 70 ms afterwards. No call failed.
+
+**Left:** a cold range has rounds of 80 to 490 ms with few reads and no writes, probably to index its write buffer. A flush waits for all rounds of its store.
 
 ## What limits the goal
 
