@@ -160,3 +160,22 @@ The same ledger then got 12,000 reads/s of old statement pages for 20 s, beside 
 In 19 further minutes at 28,000/s, 213,000 reads (0.3%) timed out from the tenth minute on. Transfers continued at a p99 of 84 ms, and no node was degraded.
 The trace of the first collapse points to the archive; this run's failures were not traced beyond their first error, a statement.
 Placement does not split a cold range for its reads, and a read's cost still grows with the number of runs.
+
+## Reads within a round
+
+A round ran every read that was due. In a chaos run with the race detector (seed 91601), 16 pages of 4,096 sealed records were read at once, and one range
+changed its leader every 2 s until the reads timed out. A long round counts as a hung read, so the leader is handed over; the router then discards
+the old leader's answers and sends all reads to the next one. `TestSlowReadsNeitherBlockWritesNorMoveLeader` reproduces that in simulated time, with 6,000 reads of 0.5 ms:
+
+| Reads of a round | Writes | Leader changes |
+|---|---|---|
+| Unbounded | The first takes 3.5 s, and a later one exceeds its deadline of 5 s | 7 in 11 s |
+| **256, doubled up to 2,048 after each full round under 20 ms** | All under 300 ms | 0 |
+
+| Rejected on paper | Why |
+|---|---|
+| Detaching each read of a record | Each needs a storage snapshot, a job and a response, and one page exceeds the 1,024 reads that may wait. Other tables would stay unbounded. |
+| A fixed limit | One that suits a slow disk caps cached reads at 256 for each batch of a busy loop. |
+
+**Open:** from 2 ms a read, 256 reads still take the 500 ms that cause a handover. The router repeats the unanswered reads of a request
+after 750 ms even while its answers arrive, so a backlog of several seconds is partly executed twice.

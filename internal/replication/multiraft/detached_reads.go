@@ -87,7 +87,7 @@ func (e *executor) startWaitingReads() {
 // startDetachedRead responds even after a leader change: the read's data was fixed under confirmed leadership.
 func (e *executor) startDetachedRead(read detachedRead, done func()) {
 	r, request := read.replica, read.ticket.request
-	response := &protocol.Response{RequestID: request.ID, Status: protocol.StatusOK, FirstIndex: read.ticket.index}
+	response := &protocol.Response{RequestID: request.ID, Status: protocol.StatusOK, FirstIndex: request.firstIndex + read.ticket.index}
 	var failure error
 	e.store.options.Loop.Go(func() {
 		defer read.rows.Close()

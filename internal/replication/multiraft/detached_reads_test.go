@@ -77,7 +77,7 @@ func TestFullNodeRefusesReplicaReadsAtOnce(t *testing.T) {
 	// Reads that only the leader answers fill its queue for 250 ms.
 	leader.process.DrawJobDelay = func() time.Duration { return 5 * time.Millisecond }
 	sendReads(protocol.KindRead, 1000, func([]byte, error) {})
-	c.world.RunFor(20 * time.Millisecond)
+	c.world.RunFor(40 * time.Millisecond) // The reads are detached over three rounds.
 	require.Zero(t, leader.store.GetStatistics().DroppedReadCount)
 	for burstIndex := range burstCount {
 		sendReads(protocol.KindReplicaRead, burstSize, func(_ []byte, err error) {

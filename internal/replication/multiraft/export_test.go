@@ -85,3 +85,14 @@ func (s *Store) SuspendFlushing() bool {
 
 // FillRequestQueue makes the store act as if more than maxQueuedBytes of requests were waiting.
 func (s *Store) FillRequestQueue() { s.requestRouter.queuedBytes.Add(maxQueuedBytes + 1) }
+
+// MinRoundReadCount is the limit on the reads of a round while reads are slow.
+const MinRoundReadCount = minRoundReadCount
+
+// CountRoundReads returns the number of read operations in the current round of the replica of rangeID.
+func (s *Store) CountRoundReads(rangeID protocol.RangeID) (count int) {
+	for _, request := range s.replicas[rangeID].applier.reads {
+		count += request.operationCount
+	}
+	return count
+}

@@ -3,8 +3,21 @@ package multiraft
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// The reads of a round are bounded, because writes wait for the round, and executor.detectStall hands over
+// the leader if it is long. The limit starts at minRoundReadCount. It doubles, up to maxRoundReadCount, after each
+// round that reaches it within maxFastRoundDuration, before scaling. Any other round resets it.
+const (
+	minRoundReadCount    = 256
+	maxRoundReadCount    = 2048
+	maxFastRoundDuration = 20 * time.Millisecond
 )
 
 // readQueue holds a replica's reads and admin requests until its leadership is confirmed for them.
@@ -13,6 +26,10 @@ type readQueue struct {
 	queued   []*clientRequest
 	batches  []readBatch
 	sequence uint64
+	// roundReadCount is the number of operations that the latest round has taken.
+	roundReadCount int
+	// raisedReadLimit is zero while the limit is minRoundReadCount.
+	raisedReadLimit int
 }
 
 // readBatch holds the reads and admin requests that one quorum round confirms.
@@ -62,11 +79,50 @@ func (q *readQueue) hasReadsDueAt(appliedIndex uint64) bool {
 	return len(q.batches) > 0 && q.batches[0].index != 0 && q.batches[0].index <= appliedIndex
 }
 
-// takeBatch removes the oldest batch and returns its requests.
-func (q *readQueue) takeBatch() []*clientRequest {
-	requests := q.batches[0].requests
-	q.batches = slices.Delete(q.batches, 0, 1)
-	return requests
+func (q *readQueue) getReadLimit() int { return max(q.raisedReadLimit, minRoundReadCount) }
+
+// takeDueRequests moves the requests that are due at appliedIndex to the applier, up to the limit. It returns
+// the number of read operations. The rest stays queued, so that a split or the end of the term redirects it.
+func (q *readQueue) takeDueRequests(appliedIndex uint64) (readCount int) {
+	a, limit := &q.replica.applier, q.getReadLimit()
+	for readCount < limit && q.hasReadsDueAt(appliedIndex) {
+		batch := &q.batches[0]
+		request := batch.requests[0]
+		if request.Kind != protocol.KindAdmin && request.operationCount > limit-readCount {
+			request, batch.requests[0] = request.splitRead(limit - readCount)
+		} else if batch.requests = batch.requests[1:]; len(batch.requests) == 0 {
+			q.batches = slices.Delete(q.batches, 0, 1)
+		}
+		if request.Kind == protocol.KindAdmin {
+			a.confirmedAdmin = append(a.confirmedAdmin, request)
+		} else {
+			a.reads, readCount = append(a.reads, request), readCount+request.operationCount
+		}
+	}
+	q.roundReadCount = readCount
+	return readCount
+}
+
+// splitRead divides a read that has not started after operationCount operations. Both parts answer under its ID.
+func (c *clientRequest) splitRead(operationCount int) (head, tail *clientRequest) {
+	operations := codec.NewReader(c.Operations)
+	for range operationCount {
+		operations.ReadBytes()
+	}
+	head, tail = new(*c), new(*c)
+	offset := len(c.Operations) - operations.Len()
+	head.Operations, head.operationCount = c.Operations[:offset], operationCount
+	tail.Operations, tail.operationCount, tail.firstIndex = c.Operations[offset:], c.operationCount-operationCount, c.firstIndex+operationCount
+	return head, tail
+}
+
+// updateReadLimit follows a round that took roundDuration.
+func (q *readQueue) updateReadLimit(roundDuration time.Duration) {
+	if limit := q.getReadLimit(); q.roundReadCount == limit && roundDuration < q.replica.store.options.Timing.Apply(maxFastRoundDuration) {
+		q.raisedReadLimit = min(2*limit, maxRoundReadCount)
+	} else {
+		q.raisedReadLimit = 0
+	}
 }
 
 func (q *readQueue) redirectBatches() {

@@ -48,6 +48,8 @@ type clientRequest struct {
 	// peer is empty for a write that the state machine proposed.
 	peer           string
 	operationCount int
+	// firstIndex is the index of the first operation in the request on the wire. Only splitRead sets it.
+	firstIndex int
 	// deferredCount is the number of operations that were started and are not yet answered.
 	deferredCount int
 	arrivalTick   int

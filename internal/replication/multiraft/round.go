@@ -13,7 +13,7 @@ import (
 // Rounds share a thread until they cost jobCostBytes. Even the smallest leaves the loop, as it may read from the disk.
 const jobCostBytes = 8 << 10
 
-// round is one turn of a state machine: some write entries, and then the reads that are due. It is
+// round is one turn of a state machine: some write entries, and then some reads that are due. It is
 // all that runRound may change.
 type round struct {
 	// tasks come from Host.RunOffLoop.
@@ -77,16 +77,7 @@ func (a *applier) beginRound() (costBytes int) {
 	if a.committed = slices.Delete(a.committed, 0, count); len(a.committed) == 0 {
 		a.responses, a.applyResponses = a.applyResponses, a.responses
 	}
-	for r.readQueue.hasReadsDueAt(lastIndex) {
-		for _, request := range r.readQueue.takeBatch() {
-			if request.Kind == protocol.KindAdmin {
-				a.confirmedAdmin = append(a.confirmedAdmin, request)
-			} else {
-				a.reads = append(a.reads, request)
-				costBytes += readCostBytes * request.operationCount
-			}
-		}
-	}
+	costBytes += readCostBytes * r.readQueue.takeDueRequests(lastIndex)
 	a.prepareQueueUpdate()
 	a.startTime, a.areOutcomesRequested = r.store.now, r.store.now < a.outcomeRequestExpiry
 	if a.readsAhead = a.isMissingCache(); a.readsAhead {
@@ -241,6 +232,7 @@ func (a *applier) finishRound() {
 	s := r.store
 	a.sendAnswers()
 	r.proposer.setWaitingReads(len(a.deferred) > 0)
+	r.readQueue.updateReadLimit(s.now - a.startTime)
 	a.sendOutcomes()
 	for _, read := range a.detachedReads {
 		r.runOnLoop(func() { s.executor.addDetachedRead(read) })
@@ -275,7 +267,7 @@ func (a *applier) sendAnswers() {
 			continue
 		}
 		response := protocol.Response{
-			RequestID: unsent.request.ID, Status: protocol.StatusOK, FirstIndex: unsent.index, Results: unsent.results,
+			RequestID: unsent.request.ID, Status: protocol.StatusOK, FirstIndex: unsent.request.firstIndex + unsent.index, Results: unsent.results,
 			Position: unsent.request.getAcknowledgedPosition(),
 		}
 		if unsent.refinement == nil {
