@@ -15,6 +15,10 @@ const (
 
 // ReadStatementWithEvidence is ReadStatement that also reads the evidence row of each entry.
 func (c *Client) ReadStatementWithEvidence(query StatementQuery, deadline time.Duration, done func(StatementPage, error)) {
+	if c.recordWindow.isFull() {
+		done(StatementPage{}, errRecordWindowFull)
+		return
+	}
 	c.ReadStatement(query, deadline, func(page StatementPage, err error) {
 		if err != nil {
 			done(page, err)
@@ -32,9 +36,7 @@ func (c *Client) readStatementEvidence(query StatementQuery, page StatementPage,
 		done(page, nil)
 		return
 	}
-	gatherResults(min(len(remaining), statementEvidenceBatchSize), func(index int, done func(Evidence, error)) {
-		c.ReadEvidence(remaining[index].StartTimestamp, deadline, done)
-	}, func(rows []Evidence, err error) {
+	c.readEntryEvidence(remaining[:min(len(remaining), statementEvidenceBatchSize)], deadline, func(rows []Evidence, err error) {
 		if errors.Is(err, ErrNotFound) { // The caller would take that error for a missing account.
 			err = fmt.Errorf("account %q has an entry without evidence: %s", query.AccountID, err.Error())
 		}
@@ -53,5 +55,20 @@ func (c *Client) readStatementEvidence(query StatementQuery, page StatementPage,
 		}
 		page.Evidence = append(page.Evidence, rows...)
 		c.readStatementEvidence(query, page, byteCount, deadline, done)
+	})
+}
+
+func (c *Client) readEntryEvidence(entries []Entry, deadline time.Duration, done func([]Evidence, error)) {
+	c.recordWindow.acquire(len(entries), func(release func(), err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		gatherResults(len(entries), func(index int, done func(Evidence, error)) {
+			c.ReadEvidence(entries[index].StartTimestamp, deadline, done)
+		}, func(rows []Evidence, err error) {
+			release()
+			done(rows, err)
+		})
 	})
 }

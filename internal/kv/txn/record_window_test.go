@@ -1,0 +1,43 @@
+package txn
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/testing/simworld"
+)
+
+func TestRecordWindowBoundsReadsAndWaits(t *testing.T) {
+	world := simworld.New(1)
+	t.Cleanup(world.Close)
+	window := &recordWindow{loop: world.NewProcess("gateway")}
+	var releases []func()
+	refusedCount := 0
+	const batchCount = 4 + maxRecordWaiterCount + 1
+	for range batchCount {
+		window.acquire(recordWindowSize/4, func(release func(), err error) {
+			if err != nil {
+				require.ErrorIs(t, err, ErrUnavailable)
+				refusedCount++
+			} else {
+				releases = append(releases, release)
+			}
+		})
+	}
+	require.Len(t, releases, 4)
+	require.Equal(t, 1, refusedCount)
+
+	releases[0]()
+	releases[0]()
+	require.Len(t, releases, 5, "a repeated release frees nothing")
+
+	world.RunFor(recordHoldDuration + time.Millisecond)
+	require.Len(t, releases, 9, "unanswered reads leave the window")
+
+	world.RunFor(2 * recordHoldDuration)
+	require.Len(t, releases, 9)
+	require.Equal(t, batchCount-9, refusedCount)
+	require.Zero(t, window.usedCount)
+}
