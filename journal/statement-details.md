@@ -26,3 +26,17 @@ shows no single cause: the reads take 5% of the nodes' CPU time, on the tail's o
 Storing the counterparty of a one-posting transfer in its entries is the option that would remove the cost.
 
 `mixed` sets `amounts_only`, which gives the response that it has always measured, by the same code. `--entry-details` measures the other.
+
+## On separate machines
+
+Loopback and short runs hid a collapse. Nine nodes of 4 vCPUs, `mixed --entry-details` at 25,000/s for 100 s on a new ledger, one run each, both with bounded rounds:
+
+| Reads of records in flight per gateway | Failed calls | Transfers: p50, p99 (ms) | Pages | Sealing |
+|---|---|---|---|---|
+| Unbounded; one of three gateway machines was lost during the run | 1,358,099 | 42, 329 | 4,167 and 5,193 | Failed its rounds after about 55 s |
+| **1,024**, with two gateways | 0 | 23, 69 | 23 and 1,159 | No failed round |
+
+The tail's leader answers its reads in order, on one thread. Once it fell behind, its queue outlasted the deadlines, and the sealer's scans waited in the same queue.
+A window keeps the queue in the gateways, where only statements wait. The bound on a round's reads alone did not help.
+
+**Open:** the window limits the damage, and adds no capacity. Records are immutable, so followers could serve them outside the round, or an entry could hold its counterparty.

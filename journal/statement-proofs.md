@@ -50,6 +50,17 @@ The p99 of `kalden bench --workload peak --accounts 100000 --rate 25000` on that
 The pacer releases a step after 200 ms at the latest, so it passed each batch of 2,048 random reads almost at once. The slowest run had a stall of 1.2 s that carried over from its warm-up.
 The logs show no cause. Its load began 2 s into a root that was still unpaced, and three later starts of the load during a root did not repeat it.
 
+On nine separate machines, `mixed` at 25,000/s had a p99 of about 37 ms per second before the first root of a ledger of 70 million transfers. One run each during that root:
+
+| Code | p99 (ms) | Slowest transfer (ms) | Leaders |
+|---|---|---|---|
+| Unbounded rounds | 38 to 102 as the median of each 10 s | 618 | Evidence ranges changed theirs every 0.5 to 2 s, because a long round counts as a hung read |
+| [Bounded rounds](overload.md#reads-within-a-round) | 76 | 177 | Stable |
+| Also at most 16,000 random reads/s per gateway, for those without transfers | 68 | 144 | Stable |
+
+The last gain is within the noise. That limit also failed `TestRootSurvivesGatewayFailures`, whose publication then made no progress between the kills, so we dropped it.
+A root that reads the log in order would avoid the random reads.
+
 ## Wrong guesses
 
 - The test that kills all gateways passed without the stored progress of a busy account: one attempt is enough for 4,500 entries. A second test counts the reads after a failure.
