@@ -77,6 +77,7 @@ by themselves. Waiting for an arbitrary lock after a bounded walk is simpler, bu
 `BenchmarkReadsOfBackloggedAccount` takes 4 to 7 µs per read from 300 to 30,000 locks.
 
 `mixed` at 120,000/s then had 40 to 116 ms per 10 s while the host withheld 2 to 10% of the CPU time, and 32 to 70 ms afterwards. No call failed.
+At 135,000/s, the rate of both collapses, one run of five minutes had 36 to 87 ms per 10 s, and no failed call either.
 
 **Left:** a cold range has rounds of 80 to 490 ms with few reads and no writes, probably to index its write buffer. A flush waits for all rounds of its store.
 
