@@ -313,3 +313,9 @@ luck. Each needs a narrow window, so faults now aim at it.
 - **Root cause:** `MemFS.Link` of Pebble read-locks the mutex of `CrashClone` twice. The model test clones while a background ingestion links its sstable,
   and a writer between the two read locks blocks both. A loop of both calls hangs within 3 s.
 - **Fix:** `crashableFS` serializes them. `TestCrashCloneDoesNotDeadlockWithLink`.
+
+## A stale balance from the index of a busy account's locks
+
+A review found that the index kept the queue numbers of a former term, which `SetLeader` clears in the locks themselves. If the replica led again while over 32 of
+those locks remained, a bounded read could pass one that it had to wait for. No recorded history showed it. The index now ends with the term
+(`TestIndexedQueueNumbersEndWithTheirTerm`).

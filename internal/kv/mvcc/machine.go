@@ -180,7 +180,7 @@ func (m *Machine) SetLeader(isLeader bool) {
 	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
 		held.reads, held.sequence = nil, 0 // Another leader can give a copy of the prewrite a lower number.
 		if held.account != nil {
-			held.account.waiters = nil
+			held.account.waiters, held.account.index = nil, nil
 		}
 	}
 	m.deferredCount, m.queue = 0, writeQueue{}
