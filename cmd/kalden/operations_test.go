@@ -48,7 +48,10 @@ func (l *operationLedger) repeatCommands() (outputs []string) {
 
 // TestOperationsSurviveRestore leaves accounts, holds and reversals in each state, and continues them in a restored cluster.
 func TestOperationsSurviveRestore(t *testing.T) {
-	t.Parallel()
+	runWithEachRestore(t, checkOperationsSurviveRestore)
+}
+
+func checkOperationsSurviveRestore(t *testing.T, restore restoreFunction) {
 	old := devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1})
 	selectCluster(t, old.GetClusterFile())
 	settings, err := config.LoadCluster(old.GetClusterFile())
@@ -96,7 +99,7 @@ func TestOperationsSurviveRestore(t *testing.T) {
 	backupDirectory, newDirectory := t.TempDir(), filepath.Join(t.TempDir(), "restored")
 	runKalden(t, "backup", "run", "--once", backupDirectory)
 	old.Stop()
-	restoreInParallel(t, old, backupDirectory, newDirectory)
+	restore(t, old, backupDirectory, newDirectory)
 	selectCluster(t, devclustertest.Start(t, devcluster.Options{Directory: newDirectory}).GetClusterFile())
 	require.True(t, slices.ContainsFunc(expectedOutputs, func(output string) bool { return strings.Contains(output, "Replayed") }))
 	require.Equal(t, expectedOutputs, l.repeatCommands())

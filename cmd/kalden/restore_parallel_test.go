@@ -29,14 +29,35 @@ func killAtMessage(t *testing.T, message string, args ...string) {
 	require.EqualError(t, command.Wait(), "signal: killed")
 }
 
-// restoreInParallel restores location to directory, with the first node and gateway of old, which has stopped.
-// It kills the coordinator after its plan, and the node after its first tasks of two stages.
-func restoreInParallel(t *testing.T, old *devcluster.Cluster, location, directory string) {
-	t.Helper()
-	restoreArgs := []string{
-		"restore", location, "--parallel", "--allow-fork", "--directory", directory, "--node=node-1,a," + old.Nodes[0].Address,
+// restoreFunction restores location to directory, with the first node and gateway of old, which has stopped.
+type restoreFunction func(t *testing.T, old *devcluster.Cluster, location, directory string)
+
+func runWithEachRestore(t *testing.T, test func(*testing.T, restoreFunction)) {
+	t.Parallel()
+	for name, restore := range map[string]restoreFunction{"sequential": restoreSequentially, "parallel": restoreInParallel} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, restore)
+		})
+	}
+}
+
+func buildRestoreArgs(old *devcluster.Cluster, location, directory string) []string {
+	return []string{
+		"restore", location, "--allow-fork", "--directory", directory, "--node=node-1,a," + old.Nodes[0].Address,
 		"--gateway=gateway-1," + old.Gateways[0].Address, "--root-key=" + provision.Layout(filepath.Dir(old.GetClusterFile())).GetRootKeyFile(),
 	}
+}
+
+func restoreSequentially(t *testing.T, old *devcluster.Cluster, location, directory string) {
+	t.Helper()
+	runKalden(t, buildRestoreArgs(old, location, directory)...)
+}
+
+// restoreInParallel kills the coordinator after its plan, and the node after its first tasks of two stages.
+func restoreInParallel(t *testing.T, old *devcluster.Cluster, location, directory string) {
+	t.Helper()
+	restoreArgs := append(buildRestoreArgs(old, location, directory), "--parallel")
 	killAtMessage(t, "kalden restore-node", restoreArgs...)
 	nodeDirectory := filepath.Join(t.TempDir(), "node-1")
 	require.NoError(t, os.Rename(filepath.Join(directory+".restoring", "nodes", "node-1"), nodeDirectory))

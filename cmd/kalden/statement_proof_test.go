@@ -16,7 +16,10 @@ import (
 )
 
 func TestStatementProofsAcrossARestore(t *testing.T) {
-	t.Parallel()
+	runWithEachRestore(t, checkStatementProofsAcrossRestore)
+}
+
+func checkStatementProofsAcrossRestore(t *testing.T, restore restoreFunction) {
 	old := devclustertest.Start(t, devcluster.Options{NodeCount: 3, GatewayCount: 2})
 	clusterFlag := "--cluster=" + old.GetClusterFile()
 	settings, err := config.LoadCluster(old.GetClusterFile())
@@ -72,7 +75,7 @@ func TestStatementProofsAcrossARestore(t *testing.T) {
 	runKalden(t, "backup", "verify", backupDirectory, keyFlag)
 	devcluster.KillProcesses(old.ListProcesses())
 	old.Stop()
-	restoreInParallel(t, old, backupDirectory, newDirectory)
+	restore(t, old, backupDirectory, newDirectory)
 	clusterFlag = "--cluster=" + devclustertest.Start(t, devcluster.Options{Directory: newDirectory}).GetClusterFile()
 	require.Subset(t, proveStatement("alice", "--to", lateTime, "--timeout=1m"), map[string]any{"entry_count": "1102", "closing_balance": "6000"})
 	require.Equal(t, true, runKaldenJSON(t, "audit", clusterFlag)["consistent"])
