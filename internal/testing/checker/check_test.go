@@ -53,10 +53,15 @@ func findLast[T any](f forger, table *checker.Table[T], matches func(*T) bool) (
 	return found
 }
 
-// findCommit returns the last transfer that committed without being a replay.
+func (f forger) isPlainTransfer(key uint32) bool {
+	bodies := f.Keys.GetRow(key).Bodies
+	return bodies[0].OperationNumber == 0 && bodies[1].OperationNumber == 0
+}
+
+// findCommit returns the last plain transfer that committed without being a replay.
 func (f forger) findCommit() *checker.KeyCall {
 	return findLast(f, &f.KeyCalls, func(call *checker.KeyCall) bool {
-		return call.Method == checker.MethodPost && call.Outcome == kaldenv1.Outcome_COMMITTED && !call.IsReplayed
+		return call.Method == checker.MethodPost && call.Outcome == kaldenv1.Outcome_COMMITTED && !call.IsReplayed && f.isPlainTransfer(call.Key)
 	})
 }
 
@@ -76,8 +81,15 @@ func (f forger) findPage() *checker.StatementCall {
 	return findLast(f, &f.StatementCalls, func(call *checker.StatementCall) bool { return call.EntryCount > 1 })
 }
 
+// findEvidence returns the last read of a plain transfer's record. An expiry has no request that a forgery could contradict.
 func (f forger) findEvidence() *checker.EvidenceCall {
-	return findLast(f, &f.EvidenceCalls, func(call *checker.EvidenceCall) bool { return call.Code == codes.OK })
+	return findLast(f, &f.EvidenceCalls, func(call *checker.EvidenceCall) bool {
+		if call.Code != codes.OK {
+			return false
+		}
+		leaf := f.Log[f.findLeaf(call.TransferID)]
+		return leaf.Type == evidence.TypeTransfer && f.isPlainTransfer(leaf.Subject)
+	})
 }
 
 func (f forger) findCheckpoint() *checker.CheckpointCall {
