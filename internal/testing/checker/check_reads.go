@@ -91,6 +91,9 @@ func (c *checker) checkPage(call *StatementCall, account *accountModel) {
 	}
 }
 
+// servedRecordTypes are those that GetEvidence returns.
+var servedRecordTypes = []evidence.RecordType{evidence.TypeTransfer, evidence.TypeHold, evidence.TypeVoid, evidence.TypeExpiry, evidence.TypeAccountUpdate}
+
 func (c *checker) checkEvidence() {
 	for call := range c.EvidenceCalls.IterateRows() {
 		if !c.checkStatus("evidence", call.Call, codes.NotFound) {
@@ -100,7 +103,7 @@ func (c *checker) checkEvidence() {
 		if call.Code == codes.OK && (leaf == nil || getHashPrefix(leaf.Hash) != call.LeafHashPrefix || leaf.Fingerprint != call.Fingerprint) {
 			c.addViolation(CheckEvidence, "read %+v differs from the sealed record %+v", *call, leaf)
 		}
-		if call.Code == codes.NotFound && leaf != nil && leaf.Type == evidence.TypeTransfer && leaf.CommitTimestamp <= c.order.getLowerBound(call.Start) {
+		if call.Code == codes.NotFound && leaf != nil && slices.Contains(servedRecordTypes, leaf.Type) && leaf.CommitTimestamp <= c.order.getLowerBound(call.Start) {
 			c.addViolation(CheckEvidence, "read %+v missed a transfer with commit_timestamp=%d, which preceded it", *call, leaf.CommitTimestamp)
 		}
 	}

@@ -244,6 +244,11 @@ func TestForgedHistoriesFail(t *testing.T) {
 
 		{"record changed between reads", checker.CheckEvidence, "differs from the sealed record", func(f forger) { f.findEvidence().LeafHashPrefix++ }},
 		{"record missing", checker.CheckEvidence, "missed a transfer", func(f forger) { f.findEvidence().Code = codes.NotFound }},
+		{"record of an expiry missing", checker.CheckEvidence, "missed a transfer", func(f forger) {
+			expiry := f.Log[slices.IndexFunc(f.Log, func(leaf checker.Leaf) bool { return leaf.Type == evidence.TypeExpiry })]
+			call := f.findEvidence()
+			call.TransferID, call.Code = expiry.TransferID, codes.NotFound
+		}},
 		{"record differs from the request", checker.CheckEvidence, "every valid body", func(f forger) {
 			f.Log[f.findLeaf(f.findEvidence().TransferID)].Fingerprint++
 		}},
