@@ -43,7 +43,9 @@ func (h logHook) Handle(_ context.Context, record slog.Record) error {
 // reserveTopology returns four nodes and three tails, with addresses that this test owns.
 func reserveTopology(t *testing.T) provision.Topology {
 	template := devclustertest.Start(t, devcluster.Options{NodeCount: 4, GatewayCount: 1, EvidenceTailCount: 3})
-	template.Stop()
+	for _, process := range template.ListProcesses() {
+		process.Stop() // Cluster.Stop would release the ports to other tests.
+	}
 	topology, err := provision.Layout(filepath.Dir(template.GetClusterFile())).ReadTopology()
 	require.NoError(t, err)
 	topology.Seeds = nil
