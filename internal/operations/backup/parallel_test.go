@@ -40,8 +40,8 @@ func (h logHook) Handle(_ context.Context, record slog.Record) error {
 	return nil
 }
 
-// reserveTopology returns four nodes and three tails, with addresses that this test owns.
-func reserveTopology(t *testing.T) provision.Topology {
+// reserveTopology returns four nodes and three tails, with addresses that this test owns until it ends or calls releasePorts.
+func reserveTopology(t *testing.T) (topology provision.Topology, releasePorts func()) {
 	template := devclustertest.Start(t, devcluster.Options{NodeCount: 4, GatewayCount: 1, EvidenceTailCount: 3})
 	for _, process := range template.ListProcesses() {
 		process.Stop() // Cluster.Stop would release the ports to other tests.
@@ -49,7 +49,7 @@ func reserveTopology(t *testing.T) provision.Topology {
 	topology, err := provision.Layout(filepath.Dir(template.GetClusterFile())).ReadTopology()
 	require.NoError(t, err)
 	topology.Seeds = nil
-	return topology
+	return topology, template.Stop
 }
 
 // runParallelRestore interrupts the coordinator after its plan, and each node after random tasks. It requires that no task is
@@ -201,7 +201,8 @@ func TestParallelRestoreHasTheRowsOfASequentialOne(t *testing.T) {
 		return nil
 	}}), errInjected)
 	sequential := old.newRestoreOptions(t, store)
-	sequential.Topology, sequential.RangeBytes, sequential.StartTime = reserveTopology(t), 8<<10, time.Unix(0, int64(old.timestamp))
+	sequential.Topology, _ = reserveTopology(t)
+	sequential.RangeBytes, sequential.StartTime = 8<<10, time.Unix(0, int64(old.timestamp))
 	parallel := sequential
 	sequential.AllowsFork, parallel.Layout = true, provision.Layout(filepath.Join(t.TempDir(), "parallel"))
 	expectedReport, err := runRestore(t.Context(), sequential)
@@ -224,7 +225,7 @@ func TestParallelRestoreHasTheRowsOfASequentialOne(t *testing.T) {
 
 func TestParallelRestoreRefusals(t *testing.T) {
 	t.Parallel()
-	topology := reserveTopology(t)
+	topology, _ := reserveTopology(t)
 	// Each case changes a ledger of four slices, and may return another backup for the second node.
 	for expectedMessage, damage := range map[string]func(old *mockCluster) backup.Store{
 		"its postings or value date are not those of the reversal": func(old *mockCluster) backup.Store {

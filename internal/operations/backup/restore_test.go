@@ -58,7 +58,8 @@ func testRestoredCluster(t *testing.T, isParallel bool) {
 	old.addTransfers(3600)
 	old.addCancellation("cancelled")
 	options := old.newRestoreOptions(t, old.writeBackup(t))
-	options.Topology, options.RangeBytes, options.MemoryBytes = reserveTopology(t), 8<<10, 4<<20
+	topology, releasePorts := reserveTopology(t)
+	options.Topology, options.RangeBytes, options.MemoryBytes = topology, 8<<10, 4<<20
 	var err error
 	if isParallel {
 		_, err = runParallelRestore(t, options)
@@ -67,6 +68,7 @@ func testRestoredCluster(t *testing.T, isParallel bool) {
 	}
 	require.NoError(t, err)
 
+	releasePorts()
 	restored := devclustertest.Start(t, devcluster.Options{Directory: string(options.Layout)})
 	require.NoError(t, restored.WaitUntilHealthy(t.Context()))
 	cluster := devclustertest.OpenClient(t, restored)
