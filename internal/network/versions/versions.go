@@ -19,12 +19,15 @@ type Version uint16
 // exceed Latest of the previous release.
 const (
 	Oldest Version = 3
-	Latest Version = 3
+	Latest Version = 4
 )
 
 // Negotiation is the first version whose processes can connect to those of another. Each later feature has
 // such a constant, for Tracker.Require.
 const Negotiation Version = 3
+
+// SafetyChecks is the version of the frames and operations that fence stores and verify replicas and recoveries.
+const SafetyChecks Version = 4
 
 // ErrInactive reports an operation of a version above the cluster version.
 var ErrInactive = errors.New("the upgrade of the cluster is not finished")
