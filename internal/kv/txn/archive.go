@@ -87,7 +87,12 @@ func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest 
 // sendRequestOperation is sendOperation for the request row of digest, whether it is hot or archived.
 func (c *Client) sendRequestOperation(kind protocol.Kind, deadline time.Duration, key, payload []byte, done func(reply)) {
 	c.sendOperation(kind, deadline, key, payload, func(answer reply) {
-		completeFromArchive(c.options.Sender, deadline, Digest(key[1:]), answer, done)
+		completeFromArchive(c.options.Sender, deadline, Digest(key[1:]), answer, func(answer reply) {
+			if request, err := decodeRequest(answer); err == nil && request.State.IsFinal() {
+				c.rememberRequest(Digest(key[1:]), &request)
+			}
+			done(answer)
+		})
 	})
 }
 

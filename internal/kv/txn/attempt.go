@@ -63,8 +63,7 @@ func (a *attempt) getCleanupDeadline() time.Duration {
 
 // HandleTimestamp implements oracle.Waiter.
 func (a *attempt) HandleTimestamp(timestamp uint64, err error) {
-	client := a.transaction.client
-	client.highestTimestamp = max(client.highestTimestamp, timestamp)
+	a.transaction.client.observeTimestamp(timestamp)
 	if a.state == stateStarting {
 		a.handleStartTimestamp(timestamp, err)
 	} else {
@@ -303,6 +302,7 @@ func (a *attempt) handleCommit(answer reply) {
 	}
 	request, err := decodeRequest(answer)
 	if err != nil {
+		a.rememberRecord(recentUnansweredCommit)
 		checkPrimary(a.getOptions().Sender, a.getCleanupDeadline(), &a.identity, a.resolveByRow)
 		transaction.finishTransaction(Result{Outcome: OutcomeUnknown, Err: err})
 		return

@@ -79,6 +79,14 @@ func (c *Client) getCleanupDeadline() time.Duration {
 	return c.options.Loop.Now() + c.options.Timing.Apply(cleanupTimeout)
 }
 
+// observeTimestamp records a result of the oracle, which is zero after an error.
+func (c *Client) observeTimestamp(timestamp uint64) {
+	if c.highestTimestamp == 0 {
+		c.recentRecords.firstTimestamp = timestamp
+	}
+	c.highestTimestamp = max(c.highestTimestamp, timestamp)
+}
+
 // GetTimestamp obtains a fresh timestamp.
 func (c *Client) GetTimestamp(deadline time.Duration, done func(uint64, error)) {
 	c.chooseSnapshot(0, deadline, done)
@@ -118,7 +126,7 @@ func (s *snapshotChoice) chooseTimestamp(client *Client, requested uint64, watch
 
 // HandleTimestamp implements oracle.Waiter.
 func (s *snapshotChoice) HandleTimestamp(fresh uint64, err error) {
-	s.client.highestTimestamp = max(s.client.highestTimestamp, fresh)
+	s.client.observeTimestamp(fresh)
 	switch {
 	case err != nil || s.requested == 0:
 		s.next.HandleTimestamp(fresh, err)

@@ -61,9 +61,9 @@ func (a *attempt) storeRefusal(timestamp uint64) {
 		}
 		evidenceKey := a.getEvidenceRow().key
 		if answer.status == mvcc.StatusOK {
-			transaction.client.resolveEvidence(evidenceKey, &a.identity, &mvcc.Request{
-				State: mvcc.RequestRefused, StartTimestamp: start, Timestamp: refusal.Timestamp, Fingerprint: transaction.Fingerprint, Reason: reason,
-			})
+			request := mvcc.Request{State: mvcc.RequestRefused, StartTimestamp: start, Timestamp: refusal.Timestamp, Fingerprint: transaction.Fingerprint, Reason: reason}
+			transaction.client.rememberRequest(transaction.Digest, &request)
+			transaction.client.resolveEvidence(evidenceKey, &a.identity, &request)
 			transaction.finishTransaction(refusal)
 			return
 		}

@@ -128,7 +128,7 @@ func (s *secondary) resolveLock() {
 	s.state = secondaryResolving
 	if a := s.attempt; a.commitTimestamp != 0 {
 		if s == a.getEvidenceRow() {
-			a.transaction.client.recentRecords.addRecord(int(s.key[1]), a.commitTimestamp, a.evidence.record)
+			a.rememberRecord(recentCommit)
 		}
 		a.getOptions().Sender.SendLazily(a.getCleanupDeadline(), s)
 	} else {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
@@ -84,7 +85,11 @@ func RunStep(logic *core.Core, task *eventloop.Task, deadline time.Duration, req
 	case kaldenv1.RecoverRangesRequest_SUPPLY:
 		err = s.supplyOutcomes(request)
 	case kaldenv1.RecoverRangesRequest_SUPPLY_RECENT:
-		err = s.supplyOutcomes(&kaldenv1.RecoverRangesRequest{Leaves: logic.Transactions.ListRecentLeaves()})
+		recent := &kaldenv1.RecoverRangesRequest{}
+		for _, record := range logic.Transactions.ListRecentOutcomes().Committed {
+			recent.Leaves = append(recent.Leaves, evidence.AppendLeaf(nil, record.CommitTimestamp, record.Value))
+		}
+		err = s.supplyOutcomes(recent)
 	case kaldenv1.RecoverRangesRequest_REPLAY:
 		err = s.replayOutcomes(request)
 	case kaldenv1.RecoverRangesRequest_RELEASE:
