@@ -42,7 +42,7 @@ func newFeedCommand() *cobra.Command {
 				if hasPage = true; err == nil {
 					err = writeRecords(getDataOutput(command), page.Records)
 				}
-				if err != nil || !shouldFollow && (page.RemainingCount == 0 || page.Records[len(page.Records)-1].Index+1 >= endIndex) {
+				if err != nil || !shouldFollow && (len(page.Records) == 0 || page.Records[len(page.Records)-1].Index+1 >= endIndex) {
 					return err
 				}
 			}

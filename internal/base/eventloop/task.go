@@ -1,7 +1,10 @@
 package eventloop
 
 import (
+	"fmt"
 	"iter"
+	"runtime"
+	"runtime/debug"
 	"time"
 )
 
@@ -38,7 +41,12 @@ func Spawn(loop Loop, body func(task *Task)) {
 	task.resume, task.stop = iter.Pull(func(yield func(struct{}) bool) {
 		defer func() {
 			delete(set.tasks, task)
-			if value := recover(); value != nil && value != (taskStopped{}) {
+			switch value := recover().(type) {
+			case nil, taskStopped:
+			case runtime.Error:
+				// iter.Pull repeats the panic on the loop's stack, which does not name the faulty line.
+				panic(fmt.Errorf("%w\n\n%s", value, debug.Stack()))
+			default:
 				panic(value)
 			}
 		}()

@@ -64,13 +64,11 @@ type ReleasedPage struct {
 // ReadReleasedLeaves is ReadLeaves up to the newest released checkpoint. A restore from the attached
 // backup keeps those leaves at their indexes, but may give any later index to another record.
 func (s *Sealer) ReadReleasedLeaves(task *eventloop.Task, startIndex uint64, count int, deadline time.Duration) (page ReleasedPage, err error) {
-	reader, err := s.newLogReader(task, startIndex+uint64(count), deadline)
+	reader, release, err := s.newReleaseReader(task, "start_index", startIndex, deadline)
 	if err != nil {
 		return page, err
 	}
-	if page.Release, err = s.getCoveringRelease(reader, "start_index", startIndex); err != nil {
-		return page, err
-	}
+	page.Release = release
 	if page.Prefix, err = reader.readTree(startIndex); err != nil {
 		return page, err
 	}
@@ -97,17 +95,24 @@ func (s *Sealer) ReadEndCursor(task *eventloop.Task, deadline time.Duration) (Cu
 		return Cursor{}, err
 	}
 	page, err := s.ReadReleasedLeaves(task, release.TreeSize, 0, deadline)
-	return NewCursor(page.Prefix, nil), err
+	if err != nil {
+		return Cursor{}, err
+	}
+	return NewCursor(page.Prefix, nil), nil
 }
 
-// getCoveringRelease returns the newest release, or ErrInvalidArgument naming field if that or the head
-// of reader has fewer than treeSize leaves.
-func (s *Sealer) getCoveringRelease(reader *logReader, field string, treeSize uint64) (Release, error) {
-	release, err := s.GetRelease(reader.task, reader.head, reader.deadline)
-	if releasedSize := min(release.TreeSize, reader.head.Tree.Size); err == nil && treeSize > releasedSize {
-		err = fmt.Errorf("%w: %s=%d exceeds tree_size=%d of the newest released checkpoint", ErrInvalidArgument, field, treeSize, releasedSize)
+// newReleaseReader returns a release that is no older than any returned before the call, and a reader of its tree.
+// It fails with ErrInvalidArgument naming field if that release has fewer than treeSize leaves.
+func (s *Sealer) newReleaseReader(task *eventloop.Task, field string, treeSize uint64, deadline time.Duration) (*logReader, Release, error) {
+	observed, err := s.readRelease(task, deadline)
+	if err != nil {
+		return nil, Release{}, err
 	}
-	return release, err
+	if treeSize > observed.TreeSize {
+		return nil, Release{}, fmt.Errorf("%w: %s=%d exceeds tree_size=%d of the newest released checkpoint", ErrInvalidArgument, field, treeSize, observed.TreeSize)
+	}
+	reader, err := s.newLogReader(task, observed.TreeSize, deadline)
+	return reader, observed.Release, err
 }
 
 // readTree returns the tree of the first size leaves.
@@ -119,5 +124,8 @@ func (r *logReader) readTree(size uint64) (evidence.Tree, error) {
 		}
 	}
 	subtrees, err := r.ReadHashes(storedIndexes)
-	return evidence.Tree{Size: size, Subtrees: subtrees}, err
+	if err != nil {
+		return evidence.Tree{}, err
+	}
+	return evidence.Tree{Size: size, Subtrees: subtrees}, nil
 }

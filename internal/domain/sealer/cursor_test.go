@@ -6,9 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 func TestCursorResumesOnlyItsOwnHistory(t *testing.T) {
@@ -42,5 +44,39 @@ func TestCursorResumesOnlyItsOwnHistory(t *testing.T) {
 	for _, damaged := range []string{"", "17", text[1:], text + "A", text[:3] + "Z" + text[4:]} {
 		_, err := sealer.ParseCursor(damaged)
 		require.ErrorIs(t, err, sealer.ErrInvalidArgument)
+	}
+}
+
+func TestEndCursorFailsCleanlyAtEveryDeadline(t *testing.T) {
+	h := newHarness(t, 1, 1)
+	gateway := h.Gateways[0]
+	head, err := runTask(h, gateway, gateway.Sealer.WaitForCurrentHead)
+	require.NoError(t, err)
+	for timeout := time.Duration(0); ; timeout += 50 * time.Microsecond {
+		require.Less(t, timeout, time.Second)
+		cursor, err := runTask(h, gateway, func(task *eventloop.Task, _ time.Duration) (sealer.Cursor, error) {
+			return gateway.Sealer.ReadEndCursor(task, gateway.Process.Now()+timeout)
+		})
+		if err == nil {
+			require.Equal(t, sealer.NewCursor(head.Tree, nil), cursor)
+			return
+		}
+		require.ErrorIs(t, err, protocol.ErrDeadlineExceeded)
+	}
+}
+
+func TestPageHasTheReleaseThatAnotherGatewayReturned(t *testing.T) {
+	h := newHarness(t, 1, 1)
+	for range 5 {
+		active, standby := h.findActiveGateway()
+		h.waitForOutcome(h.startTransfer(active, "funding", "alice"), kaldenv1.Outcome_COMMITTED)
+		release, err := runTask(h, active, active.Sealer.WaitForCurrentRelease)
+		require.NoError(t, err)
+		page, err := runTask(h, standby, func(task *eventloop.Task, deadline time.Duration) (sealer.ReleasedPage, error) {
+			return standby.Sealer.ReadReleasedLeaves(task, 0, 1, deadline)
+		})
+		require.NoError(t, err)
+		require.Equal(t, release.TreeSize, page.Release.TreeSize)
+		require.GreaterOrEqual(t, page.Release.Timestamp, release.Timestamp)
 	}
 }

@@ -104,10 +104,7 @@ func (s *Sealer) ReadLeaves(task *eventloop.Task, startIndex uint64, count int, 
 
 // ProveConsistency returns the RFC 6962 proof that the tree of newSize leaves extends that of oldSize.
 func (s *Sealer) ProveConsistency(task *eventloop.Task, oldSize, newSize uint64, deadline time.Duration) (tlog.TreeProof, error) {
-	reader, err := s.newLogReader(task, newSize, deadline)
-	if err == nil {
-		_, err = s.getCoveringRelease(reader, "new_tree_size", newSize)
-	}
+	reader, _, err := s.newReleaseReader(task, "new_tree_size", newSize, deadline)
 	switch {
 	case err != nil:
 		return nil, err
