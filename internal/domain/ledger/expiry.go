@@ -17,6 +17,10 @@ import (
 const (
 	// expiryInterval is the time between the starts of two rounds without a backlog.
 	expiryInterval = time.Second
+	// A standby scans every standbyInterval, and expires the holds of a shard whose oldest due hold has been the same for
+	// expiryTakeoverDelay. Both are before scaling.
+	standbyInterval     = 2 * time.Second
+	expiryTakeoverDelay = 1500 * time.Millisecond
 	// expiryTimeout, before scaling, bounds a scan and an expiry.
 	expiryTimeout = 2 * time.Second
 	// At most expiriesPerTick expiries start per expiryTick, which is 25,000 a second. maxExpiryCount
@@ -36,7 +40,7 @@ type ExpiryOptions struct {
 	Timing protocol.Timing
 	Logger *slog.Logger
 	// GetSealedState returns a timestamp up to which all attempts are decided, the number of records up to it, and whether
-	// this gateway should expire holds. Any number of gateways may do so at once.
+	// this gateway should expire holds at once, or else be a standby. Any number of gateways may expire a hold concurrently.
 	GetSealedState func() (timestamp, recordCount uint64, isActive bool)
 }
 
@@ -52,6 +56,11 @@ type expiryShard struct {
 	nextFloor uint64
 	// No hold is due below idleBound, unless the log has grown since the scan that set it.
 	idleBound uint64
+	// isTruncated means that window ends the current or last pass before the present, and that no scan of it has failed.
+	isTruncated bool
+	// oldestID is the first due hold of the last pass, and oldestTime the loop time at which a pass first began with it.
+	oldestID   keyspace.CellID
+	oldestTime time.Duration
 }
 
 // expirer writes the expiry of each pending hold that is due.
@@ -63,6 +72,7 @@ type expirer struct {
 	runningCount int
 	// recordCount is that of the previous round.
 	recordCount uint64
+	isStandby   bool
 }
 
 // StartExpiry starts the task that expires holds. It may be called before the loop runs.
@@ -74,25 +84,33 @@ func (l *Ledger) StartExpiry(options ExpiryOptions) {
 func (e *expirer) getDeadline() time.Duration { return e.loop.Now() + e.Timing.Apply(expiryTimeout) }
 
 func (e *expirer) runRounds(task *eventloop.Task) {
+	var standbyScanTime time.Duration
 	for hasBacklog, startTime := false, e.loop.Now(); ; {
-		if !hasBacklog {
+		if hasBacklog {
+			standbyScanTime = 0
+		} else {
 			task.Sleep(max(0, startTime+expiryInterval-e.loop.Now()))
 		}
 		hasBacklog, startTime = false, e.loop.Now()
 		sealedTimestamp, recordCount, isActive := e.GetSealedState()
-		if !isActive {
-			continue
+		maxSealingLag := maxIdleSealingLag
+		if e.isStandby = !isActive; e.isStandby {
+			if startTime < standbyScanTime {
+				continue
+			}
+			// A standby's copy of the sealed state is older.
+			standbyScanTime, maxSealingLag = startTime+e.Timing.Apply(standbyInterval), maxSealingLag+standbyInterval
 		}
 		now, err := eventloop.Await(task, func(done func(uint64, error)) { e.ledger.transactions.GetTimestamp(e.getDeadline(), done) })
 		if err != nil {
 			continue
 		}
-		isIdle := recordCount == e.recordCount && now < sealedTimestamp+uint64(e.Timing.Apply(maxIdleSealingLag))
+		isIdle := recordCount == e.recordCount && now < sealedTimestamp+uint64(e.Timing.Apply(maxSealingLag))
 		e.recordCount = recordCount
 		pages := e.scanShards(task, now, sealedTimestamp, isIdle)
 		e.expireHolds(task, pages, now)
 		for index := range e.shards {
-			hasBacklog = hasBacklog || e.shards[index].next != nil
+			hasBacklog = hasBacklog || e.shards[index].next != nil || e.shards[index].isTruncated
 		}
 	}
 }
@@ -130,6 +148,7 @@ func (e *expirer) scanShard(index int, now, sealedTimestamp uint64, isIdle bool,
 		if shard.window != 0 {
 			end = min(end, shard.floor+shard.window)
 		}
+		shard.isTruncated = end < now
 		shard.nextFloor = max(shard.floor, min(end, sealedTimestamp))
 		shard.next = &txn.Scan{StartKey: keyspace.AppendCellBound(nil, index, shard.floor), EndKey: keyspace.AppendCellBound(nil, index, end), Timestamp: now}
 	}
@@ -142,20 +161,34 @@ func (e *expirer) scanShard(index int, now, sealedTimestamp uint64, isIdle bool,
 		if dueCount := slices.IndexFunc(page.Items, func(row txn.CellRow) bool { return row.ID.DueTimestamp >= now }); dueCount >= 0 {
 			page.Items, page.Next = page.Items[:dueCount], nil
 		}
+		dueRows, isFirstPage := page.Items, end != 0
+		if e.isStandby && isFirstPage && len(dueRows) > 0 && shard.measureStall(dueRows[0].ID, e.loop.Now()) < e.Timing.Apply(expiryTakeoverDelay) {
+			dueRows, page.Next = nil, nil
+		}
 		shard.observePage(page, err, now)
-		done(page.Items)
+		done(dueRows)
 	})
+}
+
+// measureStall returns for how long oldestID has been the first due hold.
+func (s *expiryShard) measureStall(oldestID keyspace.CellID, loopTime time.Duration) time.Duration {
+	if oldestID != s.oldestID {
+		s.oldestID, s.oldestTime = oldestID, loopTime
+	}
+	return loopTime - s.oldestTime
 }
 
 func (s *expiryShard) observePage(page txn.Page[txn.CellRow], err error, now uint64) {
 	if len(page.Items) > 0 {
 		s.nextFloor = min(s.nextFloor, page.Items[0].ID.DueTimestamp)
 	}
-	switch s.next = page.Next; {
+	switch s.next, s.isTruncated = page.Next, s.isTruncated && err == nil; {
 	case errors.Is(err, protocol.ErrDeadlineExceeded):
 		s.window = max(min(cmp.Or(s.window, now), now-s.floor)/2, uint64(time.Minute))
 	case err == nil && s.next == nil:
-		s.floor, s.window = s.nextFloor, min(2*s.window, now)
+		if s.floor, s.window = s.nextFloor, 2*s.window; s.window >= now {
+			s.window = 0
+		}
 	}
 }
 

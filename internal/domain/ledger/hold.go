@@ -67,29 +67,58 @@ func decodeHold(row *txn.CellRow) (*storedHold, error) {
 	return hold, nil
 }
 
-// readHold yields nil if holdID does not identify a committed hold. With isOptimistic it does not read the
-// cell, and yields its first version.
-func readHold(client *txn.Client, holdID uint64, isOptimistic bool, deadline time.Duration, done func(*storedHold, error)) {
+// readInitialHold yields the first version of the hold without a read of its cell, or nil if holdID does not
+// identify a committed hold.
+func readInitialHold(client *txn.Client, holdID uint64, deadline time.Duration, done func(*storedHold, error)) {
 	readRecord(client, holdID, deadline, func(record *evidence.Record, _ uint64, err error) {
 		if err != nil || record == nil || record.Type != evidence.TypeHold {
 			done(nil, err)
 			return
 		}
 		id := keyspace.CellID{DueTimestamp: record.Hold.GetExpireTimestamp(holdID), RecordID: holdID}
-		if isOptimistic {
-			done(&storedHold{HoldState: newHoldState(record.Hold), id: id, version: holdID, body: record.Hold}, nil)
+		done(&storedHold{HoldState: newHoldState(record.Hold), id: id, version: holdID, body: record.Hold}, nil)
+	})
+}
+
+func (h *storedHold) readLatestVersion(client *txn.Client, deadline time.Duration, done func(*storedHold, error)) {
+	client.ReadCell(h.id, deadline, func(row txn.CellRow, err error) {
+		var latest *storedHold
+		if err == nil {
+			latest, err = decodeHold(&row)
+		}
+		if err == nil {
+			latest.body = h.body
+		}
+		done(latest, err)
+	})
+}
+
+// readHoldToChange is readInitialHold, and also yields whether the hold is due at a fresh timestamp. It reads
+// the cell, after that timestamp, unless isOptimistic is set and the hold is not due.
+func readHoldToChange(client *txn.Client, holdID uint64, isOptimistic bool, deadline time.Duration, done func(hold *storedHold, isDue bool, err error)) {
+	var initial *storedHold
+	var timestamp uint64
+	var firstErr error
+	pendingCount := 2
+	finishRead := func(err error) {
+		if firstErr, pendingCount = cmp.Or(firstErr, err), pendingCount-1; pendingCount > 0 {
 			return
 		}
-		client.ReadCell(id, deadline, func(row txn.CellRow, err error) {
-			var hold *storedHold
-			if err == nil {
-				hold, err = decodeHold(&row)
-			}
-			if err == nil {
-				hold.body = record.Hold
-			}
-			done(hold, err)
-		})
+		if firstErr != nil || initial == nil {
+			done(nil, false, firstErr)
+		} else if isDue := timestamp >= initial.id.DueTimestamp; isDue || !isOptimistic {
+			initial.readLatestVersion(client, deadline, func(latest *storedHold, err error) { done(latest, isDue, err) })
+		} else {
+			done(initial, false, nil)
+		}
+	}
+	client.GetTimestamp(deadline, func(fresh uint64, err error) {
+		timestamp = fresh
+		finishRead(err)
+	})
+	readInitialHold(client, holdID, deadline, func(hold *storedHold, err error) {
+		initial = hold
+		finishRead(err)
 	})
 }
 
@@ -109,13 +138,14 @@ func (h *storedHold) newRelease(recordType evidence.RecordType) *evidence.Record
 	return &evidence.Record{Type: recordType, Release: &evidence.Release{HoldChange: h.newChange(0, true), DebitAccountID: h.DebitAccountID}}
 }
 
-// newHoldDrafter refuses unless the hold is pending, and the attempt starts before it expires. Most holds change
+// newHoldDrafter refuses unless the hold is pending, and both the call and the attempt start before it expires. Most holds change
 // once, so the first draft of a final change assumes that this one has not. Otherwise its cell conflicts, before any outcome is stored.
+// A call that starts later never locks the cell, which would keep the expiry from committing.
 func newHoldDrafter(holdID uint64, isFinal bool, draftPending func(*storedHold) draft) drafter {
 	draftCount := 0
 	return func(client *txn.Client, deadline time.Duration, done func(draft, error)) {
 		draftCount++
-		readHold(client, holdID, isFinal && draftCount == 1, deadline, func(hold *storedHold, err error) {
+		readHoldToChange(client, holdID, isFinal && draftCount == 1, deadline, func(hold *storedHold, isDue bool, err error) {
 			drafted, refusal := draft{}, &txn.Refusal{Reason: reasonHoldExpired, Subject: strconv.FormatUint(holdID, 10)}
 			switch {
 			case hold == nil:
@@ -124,7 +154,7 @@ func newHoldDrafter(holdID uint64, isFinal bool, draftPending func(*storedHold) 
 				refusal.Reason = reasonHoldCaptured
 			case hold.State == holdVoided:
 				refusal.Reason = reasonHoldVoided
-			case hold.State == holdPending:
+			case hold.State == holdPending && !isDue:
 				drafted, refusal.MinStartTimestamp = draftPending(hold), hold.id.DueTimestamp
 			}
 			drafted.refusal = cmp.Or(drafted.refusal, refusal)
@@ -189,7 +219,13 @@ func NewGetHoldCall(request *kaldenv1.GetHoldRequest) Call[*kaldenv1.Hold] {
 	holdID := request.GetHoldId()
 	return &queryCall[*storedHold, *kaldenv1.Hold]{
 		query: func(client *txn.Client, deadline time.Duration, done func(*storedHold, error)) {
-			readHold(client, holdID, false, deadline, done)
+			readInitialHold(client, holdID, deadline, func(initial *storedHold, err error) {
+				if initial == nil {
+					done(nil, err)
+					return
+				}
+				initial.readLatestVersion(client, deadline, done)
+			})
 		},
 		convert: func(hold *storedHold, err error) (*kaldenv1.Hold, error) {
 			if err != nil {
