@@ -56,3 +56,22 @@ func TestSealedLogDecidesOnSigningWhileRequestRangesAreDown(t *testing.T) {
 	require.False(t, restarted.IsReady())
 	require.False(t, startSealer(outageOptions).IsReady(), "the key is revoked")
 }
+
+func TestGatewayIsNotReadyWhileItCannotSign(t *testing.T) {
+	h := newHarness(t, 9, 1)
+	gateway := h.Gateways[0]
+	h.World.RunFor(4 * time.Second)
+	// This sealer extends its permission to sign only from the head, after each lookup has timed out.
+	gateway.Sealer = h.startExtraSealer(gateway, sealer.Options{
+		RecordSigner: gateway.RecordSigner, CheckpointSigner: h.newSigner("checkpoints", evidence.PurposeCheckpoints),
+		Transactions: txn.NewClient(txn.Options{Loop: gateway.Process, Sender: senderWithoutRequestRanges{gateway.Router, gateway.Process}, Oracle: gateway.Oracle}),
+	})
+	h.World.RunFor(5 * time.Second)
+	require.NoError(t, gateway.CheckReadiness())
+	gateway.StepClock(2 * time.Hour)
+	require.True(t, h.World.RunUntil(2*time.Second, func() bool {
+		timestamp, _ := gateway.Sealer.GetNewestSample()
+		return !gateway.Sealer.CanSign(timestamp)
+	}))
+	require.ErrorContains(t, gateway.CheckReadiness(), "cannot sign")
+}

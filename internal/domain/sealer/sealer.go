@@ -197,10 +197,8 @@ func (s *Sealer) openLog(task *eventloop.Task) error {
 	case !bytes.Equal(s.head.RootKey, rootKey):
 		return fmt.Errorf("the gateway's keys were issued by root key %s, but the log belongs to root key %s",
 			evidence.ComputeKeyID(rootKey), evidence.ComputeKeyID(s.head.RootKey))
-	case s.head.TailCount != tailCount:
-		return fmt.Errorf("evidence_tail_count=%d differs from the cluster's %d at its creation", tailCount, s.head.TailCount)
 	}
-	return nil
+	return s.checkTailCount(s.head)
 }
 
 // runStep seals one round if this gateway is the active sealer or should take over. isBehind

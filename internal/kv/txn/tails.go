@@ -28,17 +28,32 @@ func (c *Client) appendEvidenceKey(buffer []byte, startTimestamp uint64) []byte 
 	return keyspace.AppendEvidenceKey(buffer, keyspace.GetTailIndex(startTimestamp, c.CountTails(startTimestamp, startTimestamp)), startTimestamp)
 }
 
-// findEvidenceKey is appendEvidenceKey for any timestamp. It fails with ErrFutureTimestamp if the oracle has not reached it.
-func (c *Client) findEvidenceKey(startTimestamp uint64, deadline time.Duration, done func([]byte, error)) {
-	if _, knownTimestamp := c.options.Oracle.GetTailChanges(); startTimestamp <= knownTimestamp {
-		done(c.appendEvidenceKey(nil, startTimestamp), nil)
+func (c *Client) verifyTailCount(deadline time.Duration, done func(error)) {
+	if c.options.VerifyTailCount == nil {
+		done(nil)
 		return
 	}
-	c.chooseSnapshot(startTimestamp, deadline, func(_ uint64, err error) {
+	c.options.VerifyTailCount(c, deadline, done)
+}
+
+// findEvidenceKey is appendEvidenceKey for any timestamp. It fails with ErrFutureTimestamp if the oracle has not reached it.
+func (c *Client) findEvidenceKey(startTimestamp uint64, deadline time.Duration, done func([]byte, error)) {
+	finish := func(err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
 		done(c.appendEvidenceKey(nil, startTimestamp), nil)
+	}
+	if _, knownTimestamp := c.options.Oracle.GetTailChanges(); startTimestamp <= knownTimestamp {
+		c.verifyTailCount(deadline, finish)
+		return
+	}
+	c.chooseSnapshot(startTimestamp, deadline, func(_ uint64, err error) {
+		if err != nil {
+			finish(err)
+			return
+		}
+		c.verifyTailCount(deadline, finish)
 	})
 }

@@ -43,11 +43,17 @@ func scanTails[T any](c *Client, kind mvcc.ScanKind, scan Scan, deadline time.Du
 	}
 	tailIndex := scan.StartKey[1]
 	scan.EndKey = keyspace.AppendEvidenceKey(nil, tailIndex, scan.Timestamp+1)
-	scanPage(c, kind, scan, deadline, decode, func(page Page[T], err error) {
-		if err == nil && page.Next == nil && int(tailIndex)+1 < c.CountTails(scan.MinTimestamp, scan.Timestamp) {
-			scan.StartKey, page.Next = keyspace.AppendEvidenceKey(nil, tailIndex+1, scan.MinTimestamp), &scan
+	c.verifyTailCount(deadline, func(err error) {
+		if err != nil {
+			done(Page[T]{}, err)
+			return
 		}
-		done(page, err)
+		scanPage(c, kind, scan, deadline, decode, func(page Page[T], err error) {
+			if err == nil && page.Next == nil && int(tailIndex)+1 < c.CountTails(scan.MinTimestamp, scan.Timestamp) {
+				scan.StartKey, page.Next = keyspace.AppendEvidenceKey(nil, tailIndex+1, scan.MinTimestamp), &scan
+			}
+			done(page, err)
+		})
 	})
 }
 

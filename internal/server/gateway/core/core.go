@@ -101,6 +101,9 @@ func New(options Options) *Core {
 		SignRecords:        func(records [][]byte) [][]byte { return options.RecordSigner.SignBatches(records, batchSize) },
 		SignatureBatchSize: batchSize,
 		CanSign:            func(startTimestamp uint64) bool { return core.Sealer.CanSign(startTimestamp) },
+		VerifyTailCount: func(client *txn.Client, deadline time.Duration, done func(error)) {
+			core.Sealer.VerifyTailCount(client, deadline, done)
+		},
 	})
 	core.Sealer = sealer.Start(sealer.Options{
 		Loop: loop, Timing: timing, Logger: options.Logger, Transactions: core.Transactions,
@@ -128,11 +131,13 @@ func (c *Core) CheckReadiness() error { return cmp.Or(c.checkService(), c.Health
 
 // checkService returns why the gateway cannot post transfers, or nil.
 func (c *Core) checkService() error {
-	switch {
+	switch newestTimestamp, _ := c.Sealer.GetNewestSample(); {
 	case c.Oracle.CheckClock() != nil:
 		return c.Oracle.CheckClock()
 	case !c.Sealer.IsReady():
 		return errors.New("the gateway's signing key is not yet in the evidence log, or is revoked")
+	case !c.Sealer.CanSign(newestTimestamp):
+		return errors.New("the gateway cannot sign: its last check for a revocation of its key is over an hour old")
 	case c.Sealer.HasRevokedCheckpointKey():
 		return errors.New("the gateway's checkpoint key is revoked, so it cannot seal")
 	case c.Oracle.IsUnavailable():
