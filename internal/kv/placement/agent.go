@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -44,7 +45,12 @@ type AgentOptions struct {
 	Timing   protocol.Timing
 	Settings Settings
 
+	// Fail stops the process and does not return.
+	Fail func(error)
+
 	Name, Rack, Machine, Address string
+	// ServerGeneration is higher than that of every server which this one has replaced.
+	ServerGeneration uint64
 	// CPUCount is the number of CPUs that the node may use. Zero means any number.
 	CPUCount        int
 	BlockCacheBytes int64
@@ -171,6 +177,7 @@ func (a *Agent) sendReport() {
 	for _, descriptor := range a.store.ListStoppedRanges() {
 		nodeReport.StoppedRanges = append(nodeReport.StoppedRanges, stoppedRange{descriptor.ID, descriptor.StartKey})
 	}
+	nodeReport.ServerGeneration = a.options.ServerGeneration
 	nodeReport.NewTails, a.newTails = a.newTails, nil
 	operation := request{Action: actionReport, Node: &a.node, Report: nodeReport}
 	descriptors := a.ranges.listUnconfirmed(max(a.feedback.DescriptorLimit, minDescriptorLimit))
@@ -189,6 +196,9 @@ func (a *Agent) sendReport() {
 }
 
 func (a *Agent) handleFeedback(feedback reportFeedback, reported []*protocol.Descriptor) {
+	if feedback.StopReason != "" {
+		a.options.Fail(errors.New(feedback.StopReason))
+	}
 	a.feedback = feedback
 	a.updateCampaignOrder()
 	a.ranges.confirmReported(reported, feedback.Confirmed)
@@ -199,7 +209,7 @@ func (a *Agent) handleFeedback(feedback reportFeedback, reported []*protocol.Des
 		a.store.ConfirmRanges(feedback.StoreRanges)
 	}
 	if feedback.IsRegistrationRequired {
-		operation := request{Action: actionRegister, Node: &a.node, Revision: feedback.Revision}
+		operation := request{Action: actionRegister, Node: &a.node, ServerGeneration: a.options.ServerGeneration, Revision: feedback.Revision}
 		sendRequest(a.sender, protocol.KindWrite, a.loop.Now()+a.timing.Apply(requestTimeout), operation, func(_ response, err error) {
 			if err != nil {
 				a.logger.Warn("could not register with placement", "error", err)

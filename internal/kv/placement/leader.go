@@ -93,6 +93,9 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 	now := l.host.GetTime()
 	l.clock += min(now-l.lastArrivalTime, l.timing.Apply(getReportInterval(nodeReport.IsIdle)))
 	l.lastArrivalTime = now
+	if feedback, err := l.refuseReplacedServer(node, nodeReport.ServerGeneration); feedback != nil || err != nil {
+		return feedback, err
+	}
 	// Two processes with one name would otherwise supersede each other's store in turn.
 	if holder, found := l.registry.byName.Get(node.Name); found && holder.Store != node.Store && holder.Address != node.Address &&
 		(l.isLive(holder.Store) || l.clock < l.timing.Apply(silenceTimeout)) {
@@ -122,7 +125,7 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 	if nodeReport.NeedsRangeList && l.directory.isComplete() {
 		feedback.HasStoreRanges, feedback.StoreRanges = true, l.directory.listStoreRanges(node.Store)
 	}
-	if !l.registry.isRegistered(node) {
+	if !l.registry.isRegistered(node, l.getStoredGeneration(nodeReport.ServerGeneration)) {
 		feedback.IsRegistrationRequired = true
 		_, feedback.Revision = l.registry.findConflicts(node)
 	}

@@ -66,6 +66,8 @@ type request struct {
 	Gateway  Gateway            `json:"gateway,omitzero"`
 	Process  processChange      `json:"process,omitzero"`
 	Tails    []announcedTail    `json:"tails,omitempty"`
+	// ServerGeneration accompanies actionRegister.
+	ServerGeneration uint64 `json:"server_generation,omitempty"`
 	// Descriptors is a sequence of binary descriptors.
 	Descriptors []byte `json:"descriptors,omitempty"`
 }
@@ -99,6 +101,8 @@ type stoppedRange struct {
 type report struct {
 	// StartTime is the node's wall clock when it started, in nanoseconds. It reveals a restart.
 	StartTime uint64 `json:"start_time,omitempty"`
+	// ServerGeneration is that of AgentOptions.
+	ServerGeneration uint64 `json:"server_generation,omitempty"`
 	// RecoveringCount counts the replicas that have not caught up since they were opened.
 	RecoveringCount int `json:"recovering_count,omitempty"`
 	// StoppedRanges have a local replica that has stopped on a violated invariant.
@@ -150,6 +154,8 @@ type degradedRanges struct {
 }
 
 type reportFeedback struct {
+	// StopReason, unless it is empty, tells a replaced server to stop. No other field is set then.
+	StopReason string `json:"stop_reason,omitempty"`
 	// IsRegistrationRequired asks the node to send actionRegister with Revision.
 	IsRegistrationRequired bool    `json:"is_registration_required,omitempty"`
 	Revision               uint64  `json:"revision,omitempty"`

@@ -16,6 +16,8 @@ type registration struct {
 	Node
 	State    NodeState `json:"state"`
 	Revision uint64    `json:"revision"`
+	// ServerGeneration is that of AgentOptions, from cluster version versions.SafetyChecks on.
+	ServerGeneration uint64 `json:"server_generation,omitempty"`
 	// IsSuperseded is set once another store has registered with the same name or address.
 	IsSuperseded bool `json:"is_superseded,omitempty"`
 }
@@ -56,9 +58,9 @@ func (r *registry) writeRegistration(entry registration) {
 }
 
 // isRegistered reports whether node is the current registration of its name.
-func (r *registry) isRegistered(node Node) bool {
+func (r *registry) isRegistered(node Node, serverGeneration uint64) bool {
 	entry, found := r.byName.Get(node.Name)
-	return found && entry.Node == node
+	return found && entry.Node == node && entry.ServerGeneration == serverGeneration
 }
 
 // findConflicts returns the registrations that node would replace, and their highest revision.
@@ -73,7 +75,7 @@ func (r *registry) findConflicts(node Node) (conflicts []registration, revision 
 }
 
 // registerNode makes node the current store of its name and address. The name keeps its state.
-func (r *registry) registerNode(node Node, expectedRevision uint64) error {
+func (r *registry) registerNode(node Node, serverGeneration, expectedRevision uint64) error {
 	if err := validateNodes([]Node{node}); err != nil {
 		return err
 	}
@@ -91,7 +93,7 @@ func (r *registry) registerNode(node Node, expectedRevision uint64) error {
 			r.writeRegistration(entry)
 		}
 	}
-	r.writeRegistration(registration{Node: node, State: state, Revision: revision + 1})
+	r.writeRegistration(registration{Node: node, State: state, Revision: revision + 1, ServerGeneration: serverGeneration})
 	return nil
 }
 
@@ -108,7 +110,7 @@ func (r *registry) validateChange(change NodeChange) error {
 }
 
 func (r *registry) writeState(entry *registration, state NodeState) {
-	r.writeRegistration(registration{Node: entry.Node, State: state, Revision: entry.Revision + 1})
+	r.writeRegistration(registration{Node: entry.Node, State: state, Revision: entry.Revision + 1, ServerGeneration: entry.ServerGeneration})
 }
 
 // getState returns the empty state for a store that is not the current one of a node.

@@ -72,7 +72,7 @@ func TestMajorityInOneRackIsUnderReplicated(t *testing.T) {
 		},
 		"change of rack": func(m *model) {
 			m.nodes[1].Rack = "c"
-			require.NoError(m.t, m.machine.registry.registerNode(m.nodes[1].Node, 1))
+			require.NoError(m.t, m.machine.registry.registerNode(m.nodes[1].Node, 0, 1))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

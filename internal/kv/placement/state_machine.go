@@ -128,7 +128,7 @@ func (m *stateMachine) applyWrite(write request) (response, error) {
 	case write.Action == actionChangeNodes && write.Change != nil:
 		return m.applyNodeChange(*write.Change, write.Revision)
 	case write.Action == actionRegister && write.Node != nil:
-		return response{}, m.registry.registerNode(*write.Node, write.Revision)
+		return response{}, m.registry.registerNode(*write.Node, m.getStoredGeneration(write.ServerGeneration), write.Revision)
 	case write.Action == actionSetNodeState && write.Node != nil:
 		return response{}, m.registry.setState(write.Node.Name, write.State, write.Revision)
 	case write.Action == actionRecordRanges:

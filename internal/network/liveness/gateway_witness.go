@@ -11,23 +11,29 @@ type GatewayWitness struct {
 	id       protocol.StoreID
 	send     func(address string, frame []byte)
 	counters map[protocol.StoreID]uint64
+	// isSuperseded is set for an address whose latest report came from an earlier incarnation of its store.
+	isSuperseded map[string]bool
 }
 
 // NewGatewayWitness returns the witness of the gateway incarnation owner.
 func NewGatewayWitness(owner protocol.OwnerID, send func(address string, frame []byte)) *GatewayWitness {
-	return &GatewayWitness{id: protocol.StoreID(owner), send: send, counters: make(map[protocol.StoreID]uint64)}
+	return &GatewayWitness{id: protocol.StoreID(owner), send: send, counters: make(map[protocol.StoreID]uint64), isSuperseded: make(map[string]bool)}
 }
+
+// IsSuperseded reports whether the responses from address must be dropped. A report precedes the first on each connection.
+func (w *GatewayWitness) IsSuperseded(address string) bool { return w.isSuperseded[address] }
 
 // HandleFrame handles a protocol.FrameWitness from the node at address, and returns the abandoned stores that it lists.
 func (w *GatewayWitness) HandleFrame(address string, frame []byte) (abandoned []protocol.StoreID) {
 	reader := codec.NewReader(frame[1:])
 	report := readWitnessMessage(&reader)
-	switch {
-	case reader.Finish() != nil:
+	if reader.Finish() != nil {
 		return nil
-	case report.recipient == w.id:
+	}
+	w.isSuperseded[address] = isSuperseded(report.counter, w.counters[report.sender])
+	if report.recipient == w.id && !w.isSuperseded[address] {
 		w.counters[report.sender] = max(w.counters[report.sender], report.counter)
-	default:
+	} else {
 		answer := witnessMessage{isAnswer: true, sender: w.id, incarnation: report.incarnation, counter: w.counters[report.sender]}
 		w.send(address, answer.encodeFrame())
 	}

@@ -76,7 +76,8 @@ type Options struct {
 //
 // The store increments its sync counter with each log write, and headers carry the synced value.
 // Until a peer has answered the current incarnation, it is only told the recovered value. An answer
-// that reports a higher one therefore proves that the disk has lost writes.
+// that reports a higher one therefore proves that the disk has lost writes. A peer that has seen a later
+// incarnation of a store refuses the earlier ones.
 type Monitor struct {
 	options        Options
 	incarnation    uint64
@@ -259,26 +260,29 @@ func (m *Monitor) ReadHeader(address string, reader *codec.Reader) *Peer {
 	}
 	m.recordAnswer(address, peer.Store, incoming.witnessedCounter)
 	m.options.Witnesses.raiseCounter(peer.Store, incoming.counter)
-	if m.setUp(peer, incoming.isReceiving); !peer.isUp {
+	if m.setUp(peer, incoming.isReceiving && !m.isSuperseded(peer.Store, incoming.counter)); !peer.isUp {
 		return nil
 	}
 	m.recordFrame(peer, reader.Len() > 0)
 	return peer
 }
 
-// recordAnswer checks the first answer of store to this incarnation.
+func (m *Monitor) isSuperseded(store protocol.StoreID, counter uint64) bool {
+	return isSuperseded(counter, m.options.Witnesses.counters[store])
+}
+
+// recordAnswer checks an answer of store to this incarnation. Only the first cannot include its own counters.
 func (m *Monitor) recordAnswer(address string, store protocol.StoreID, witnessedCounter uint64) {
 	if witnessedCounter == abandonedCounter {
 		m.options.OnRollback(errAbandoned)
 	}
-	if m.hasAnswered[store] {
-		return
+	counter := m.counter
+	if !m.hasAnswered[store] {
+		counter, m.hasAnswered[store] = m.options.Counter, true
 	}
-	if witnessedCounter > m.options.Counter {
-		m.options.OnRollback(fmt.Errorf("witness %s has seen sync counter %d, but the disk holds %d",
-			address, witnessedCounter, m.options.Counter))
+	if witnessedCounter > counter {
+		m.options.OnRollback(fmt.Errorf("witness %s has seen sync counter %d, but the disk holds %d", address, witnessedCounter, counter))
 	}
-	m.hasAnswered[store] = true
 }
 
 // HandleDisconnect marks the peer at address as down.

@@ -21,7 +21,7 @@ const (
 // For the same reason it carries the status of each store to the hosts, and abandoned stores to all.
 //
 // A store sends a report every second to the hosts, and to the gateways that have used it since the
-// last one. A report is answered only until the answer has arrived, or if its descriptor of the range
+// last one. A report is answered only until the answer has arrived, or if its incarnation, its descriptor of the range
 // or its abandoned stores are outdated. Both carry that descriptor, so it is not persisted: a
 // restarted store learns it from the seeds or from its peers.
 type WitnessGroup struct {
@@ -240,7 +240,7 @@ func (g *WitnessGroup) handleReport(address string, report *witnessMessage) {
 		m.options.Witnesses.raiseCounter(report.sender, report.counter)
 	}
 	answer := g.newMessage()
-	if !isRecipient || isNewer(answer.descriptor, report.descriptor) || len(answer.abandoned) > len(report.abandoned) {
+	if !isRecipient || m.isSuperseded(report.sender, report.counter) || isNewer(answer.descriptor, report.descriptor) || len(answer.abandoned) > len(report.abandoned) {
 		answer.isAnswer, answer.sender = true, m.options.Store
 		answer.incarnation, answer.counter = report.incarnation, m.options.Witnesses.counters[report.sender]
 		g.send(address, answer.encodeFrame())

@@ -12,6 +12,16 @@ import (
 // abandonedCounter marks a store that an operator has given up. Every copy of that store is below it.
 const abandonedCounter = math.MaxUint64
 
+// StartIncrement is what the start of a store adds to its sync counter. If the directory was copied, the
+// process on the original may still run, and its own log writes must not take it to the counter of its successor.
+const StartIncrement = 1 << 32
+
+// isSuperseded reports whether counter is of an earlier incarnation than witnessedCounter. A delayed frame of
+// the same incarnation trails by far less, and zero is what a store sends while it may be foreign.
+func isSuperseded(counter, witnessedCounter uint64) bool {
+	return counter != 0 && witnessedCounter > counter && witnessedCounter-counter > StartIncrement/2
+}
+
 // Witnesses holds the highest sync counter seen from each other store. The store persists it.
 type Witnesses struct {
 	counters map[protocol.StoreID]uint64

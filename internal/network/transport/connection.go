@@ -37,6 +37,7 @@ type connection struct {
 	identity string
 	// peerVersion is versions.Latest of the peer.
 	peerVersion versions.Version
+	process     processID
 	isOutbound  bool
 	openTime    time.Time
 	// close cancels ctx, which closes the socket.

@@ -63,7 +63,10 @@ func (n *TLSNetwork) performHandshake(link *connection, dialedAddress string) er
 		return fmt.Errorf("certificate belongs to %q, expected the node with advertised address %q", identity, dialedAddress)
 	}
 	link.identity = identity
-	link.peerVersion, err = exchangeHello(link.secured, n.options.Version)
+	if link.peerVersion, err = exchangeHello(link.secured, n.options.Version); err != nil {
+		return err
+	}
+	link.process, err = exchangeProcessIDs(link.secured, n.process, link.peerVersion)
 	return err
 }
 

@@ -27,7 +27,9 @@ type peer struct {
 	queuedBytes int
 	// current is the connection that sends the queue, or nil. Any other connection to the peer only
 	// receives, until it fails or is closed for being idle.
-	current               *connection
+	current *connection
+	// process is that of all open connections.
+	process               processID
 	isDialing             bool
 	nextDialTime          time.Time
 	handshakeFailureCount int
@@ -103,7 +105,14 @@ func (n *TLSNetwork) serveInbound(accepted *inbound.Connection) {
 	if link == nil {
 		return
 	}
+	defer link.close()
+	if link.process == probeProcessID {
+		return
+	}
 	accepted.RecordUse(link.identity)
+	if n.isContested(link) && n.refuseDuplicate(link) {
+		return
+	}
 	n.mutex.Lock()
 	name := link.identity
 	if !IsNode(name) {
@@ -119,6 +128,7 @@ func (n *TLSNetwork) serveInbound(accepted *inbound.Connection) {
 // attachLocked makes link the current connection, because a peer that dials again has lost the
 // previous one. After a simultaneous dial, both sides keep the one dialed by the lower name.
 func (n *TLSNetwork) attachLocked(remote *peer, link *connection) {
+	n.closeOtherProcessesLocked(remote, link)
 	n.connections[link] = remote
 	previous := remote.current
 	if previous != nil && previous.isOutbound != link.isOutbound &&

@@ -3,6 +3,7 @@ package transport
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"syscall"
@@ -34,6 +35,9 @@ func (r *frameReader) readFrame(source io.Reader) ([]byte, error) {
 		size := binary.BigEndian.Uint32(r.header[:])
 		if size == acknowledgementHeader {
 			continue
+		}
+		if size == duplicateHeader {
+			return nil, ErrDuplicateProcess
 		}
 		if err := checkFrameSize(int(size)); err != nil {
 			return nil, err
@@ -67,6 +71,8 @@ func (n *TLSNetwork) readFrames(peerName string, link *connection, deliver func(
 			continue
 		case errors.Is(err, errWouldBlock):
 			return
+		case errors.Is(err, ErrDuplicateProcess) && link.isOutbound && n.options.Listener != nil:
+			n.cancel(fmt.Errorf("%w at address=%q, as the node at %s has found", err, n.options.Name, peerName))
 		case errors.Is(err, errFrameSize):
 			n.logWarning("closing a connection after an invalid frame", peerName, err)
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -58,6 +59,7 @@ type Options struct {
 // connection per peer in both directions. It is safe for concurrent use.
 type TLSNetwork struct {
 	options        Options
+	process        processID
 	tlsConfig      *tls.Config
 	idleTimeout    time.Duration
 	inbound        *inbound.Limiter
@@ -68,10 +70,11 @@ type TLSNetwork struct {
 	watcher    socketWatcher
 	lookUpHost func(ctx context.Context, host string) ([]string, error)
 
-	// mutex guards the fields below and those of every peer. ctx and handler are set once, by Run,
+	// mutex guards the fields below and those of every peer. ctx, cancel and handler are set once, by Run,
 	// before any goroutine starts.
 	mutex   sync.Mutex
 	ctx     context.Context // Send starts dials that must end with Run.
+	cancel  context.CancelCauseFunc
 	handler Handler
 	peers   map[string]*peer
 	// connections has the peer of every open connection.
@@ -92,6 +95,7 @@ func New(options Options) *TLSNetwork {
 	watcher, _ := options.Loop.(socketWatcher)
 	return &TLSNetwork{
 		watcher:        watcher,
+		process:        processID(rand.Uint64() | 1),
 		options:        options,
 		tlsConfig:      newTLSConfig(options.TLS),
 		idleTimeout:    max(idleTimeout, options.Timing.Apply(scaledIdleTimeout)),
@@ -105,11 +109,11 @@ func New(options Options) *TLSNetwork {
 }
 
 // Run posts events to handler until ctx is done, and then closes the listener and all connections
-// and waits for its goroutines. It returns an error only if the listener was closed earlier.
+// and waits for its goroutines. It fails only with ErrDuplicateProcess, or if the listener was closed earlier.
 func (n *TLSNetwork) Run(ctx context.Context, handler Handler) (err error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	n.mutex.Lock()
-	n.ctx, n.handler = ctx, handler
+	n.ctx, n.cancel, n.handler = ctx, cancel, handler
 	for _, send := range n.earlySends {
 		send()
 	}
@@ -126,7 +130,9 @@ func (n *TLSNetwork) Run(ctx context.Context, handler Handler) (err error) {
 	} else {
 		<-ctx.Done()
 	}
-	cancel()
+	if cancel(nil); errors.Is(context.Cause(ctx), ErrDuplicateProcess) {
+		err = context.Cause(ctx)
+	}
 	n.mutex.Lock()
 	n.isStopped = true
 	n.mutex.Unlock()

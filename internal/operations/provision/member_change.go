@@ -52,7 +52,15 @@ func (t Topology) ApplyChange(change MemberChange) (Topology, error) {
 			}
 		}
 	}
-	t.Nodes, t.Gateways = changeMembers(t.Nodes, change.Nodes), changeMembers(t.Gateways, change.Gateways)
+	if len(remainingNodes) < len(t.Nodes) {
+		// With the time, it also rises in an operator directory that was restored from a backup.
+		t.ServerGeneration = max(t.ServerGeneration+1, uint64(time.Now().Unix()))
+	}
+	addedNodes := slices.Clone(change.Nodes)
+	for index := range addedNodes {
+		addedNodes[index].ServerGeneration = t.ServerGeneration
+	}
+	t.Nodes, t.Gateways = changeMembers(t.Nodes, addedNodes), changeMembers(t.Gateways, change.Gateways)
 	return t, t.validateFields()
 }
 
@@ -78,7 +86,10 @@ func (d *Directory) ChangeMembers(change MemberChange) error {
 	}
 	d.topology = topology
 	err = errors.Join(
-		forEachMember(change.Nodes, func(_ int, member Member) error { return d.createNode(member) }),
+		forEachMember(change.Nodes, func(_ int, member Member) error {
+			member.ServerGeneration = topology.ServerGeneration
+			return d.createNode(member)
+		}),
 		d.createGateways(change.Gateways),
 	)
 	if err == nil {

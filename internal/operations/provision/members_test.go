@@ -40,3 +40,20 @@ func TestAddedGatewayEntersTheClusterFiles(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Dir(layout.GetClusterFile(AdminCredential))))
 	addGateway(t, layout, Member{Name: "g3", Address: "10.0.0.11:7401"})
 }
+
+func TestEachSuccessorOfANodeHasAHigherServerGeneration(t *testing.T) {
+	layout := createCluster(t)
+	topology, err := layout.ReadTopology()
+	require.NoError(t, err)
+	member, previousGeneration := topology.Nodes[0], uint64(0)
+	replacement := MemberChange{RemovedNames: []string{member.Name}, Nodes: []Member{member}}
+	for _, changes := range [][]MemberChange{{replacement}, {replacement}, {{RemovedNames: replacement.RemovedNames}, {Nodes: replacement.Nodes}}} {
+		for _, change := range changes {
+			require.NoError(t, layout.Update(func(directory *Directory) error { return directory.ChangeMembers(change) }))
+		}
+		var settings config.Node
+		require.NoError(t, config.ReadJSON(GetConfigFile(layout.GetNodeDirectory(member.Name)), &settings))
+		require.Greater(t, settings.ServerGeneration, previousGeneration)
+		previousGeneration = settings.ServerGeneration
+	}
+}

@@ -178,7 +178,9 @@ func (w *logWriter) startLogWrite() {
 	w.open, w.writing = w.writing, w.open
 	w.open.sequence = w.writing.sequence + 1
 	counter, truncateSegment := w.counter, w.writing.truncateSegment
-	if raisesCounter {
+	if raisesCounter && !s.handshake.hasJoined {
+		counter += liveness.StartIncrement
+	} else if raisesCounter {
 		counter++
 	}
 	header := batchHeader{s.id, counter, s.flusher.sequence}.encodeWithWitnesses(w.witnesses)

@@ -50,6 +50,8 @@ type Node struct {
 	// Address is the host:port at which other processes reach the node.
 	Address       string `json:"address"`
 	DataDirectory string `json:"data_directory"`
+	// ServerGeneration keeps a replaced server, whose value is lower, from taking the node's name back.
+	ServerGeneration uint64 `json:"server_generation,omitempty"`
 	// AnchorDirectory holds the anchor, which reveals an old copy of DataDirectory. Default: the
 	// flag --anchor-directory, or the directory of this file.
 	AnchorDirectory string `json:"anchor_directory,omitempty"`

@@ -151,7 +151,9 @@ func (c *Core) checkService() error {
 func (c *Core) HandleFrame(peer string, frame []byte) {
 	switch frame[0] {
 	case protocol.FrameResponse:
-		c.Router.HandleFrame(peer, frame)
+		if !c.witness.IsSuperseded(peer) {
+			c.Router.HandleFrame(peer, frame)
+		}
 	case protocol.FrameWitness:
 		c.Router.ExcludeStores(c.witness.HandleFrame(peer, frame))
 	case protocol.FrameHealth:

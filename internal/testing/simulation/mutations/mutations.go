@@ -28,7 +28,7 @@ var mutations = []mutation{
 	},
 	{
 		"old_disk_votes", "internal/network/liveness", "old_disk",
-		"if witnessedCounter > m.options.Counter {",
+		"if witnessedCounter > counter {",
 		"if false {",
 	},
 	{

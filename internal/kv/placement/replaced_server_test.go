@@ -1,0 +1,48 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
+)
+
+// reportAndRegister does what an Agent does, and returns the answer to the report.
+func (m *model) reportAndRegister(node Node, serverGeneration uint64) response {
+	answer := m.executeRead(request{Action: actionReport, Node: &node, Report: &report{ServerGeneration: serverGeneration}})
+	if answer.Feedback != nil && answer.Feedback.IsRegistrationRequired {
+		m.Propose(protocol.EncodeJSON(request{Version: formatVersion, Action: actionRegister, Node: &node, ServerGeneration: serverGeneration, Revision: answer.Feedback.Revision}))
+	}
+	return answer
+}
+
+func TestReplacedServerNeverTakesItsNameBack(t *testing.T) {
+	m := newModel(t, makeNodes(3, 3), 1)
+	m.machine.processes.header.Version = versions.SafetyChecks
+	lost, replacement := m.nodes[0], &modelNode{Node: makeNode(3, m.nodes[0].Rack), availableBytes: modelDiskBytes / 2}
+	getHolder := func() protocol.StoreID {
+		holder, _ := m.machine.registry.byName.Get(lost.Name)
+		return holder.Store
+	}
+	lost.isDown, replacement.Name = true, lost.Name
+	m.runSteps(2 * silentReportLimit)
+	m.reportAndRegister(replacement.Node, 0)
+	m.runSteps(2 * silentReportLimit)
+	m.reportAndRegister(lost.Node, 0)
+	require.Equal(t, lost.Store, getHolder(), "the node had only been started without its disk")
+
+	m.runSteps(2 * silentReportLimit)
+	m.reportAndRegister(replacement.Node, 1)
+	require.True(t, m.commitChange(StateActive, m.checkChange(StateActive, lost.Name).Check, lost.Name))
+	m.runSteps(2 * silentReportLimit)
+	require.Contains(t, m.reportAndRegister(lost.Node, 0).Error, "has been replaced", "ranges still list the store")
+
+	m.nodes = append(m.nodes, replacement)
+	m.runUntilIdle()
+	replacement.isDown = true
+	m.runSteps(2 * silentReportLimit)
+	require.Contains(t, m.reportAndRegister(lost.Node, 0).Feedback.StopReason, "has been replaced")
+	require.Equal(t, replacement.Store, getHolder())
+}

@@ -1,0 +1,93 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/kalden/kalden/internal/base/wait"
+	"github.com/kalden/kalden/internal/network/versions"
+)
+
+// A server that was replaced or moved while it was frozen or cut off still has a certificate for its address.
+// Of two processes that claim an address, its peers keep the one that answers there, and tell the other to stop.
+
+// duplicateHeader takes the place of a frame's length, and has no body. It refuses the process that has dialed.
+const duplicateHeader = math.MaxUint32 - 1
+
+// ErrDuplicateProcess ends Run if a peer has found another process at this one's advertised address.
+var ErrDuplicateProcess = errors.New("another process already runs this node")
+
+// processID is drawn for each TLSNetwork. It is zero for a binary before versions.SafetyChecks.
+type processID uint64
+
+// probeProcessID marks a connection that only asks for the other end's ID. All others are odd.
+const probeProcessID processID = 2
+
+// exchangeProcessIDs follows exchangeHello, which has returned peerVersion.
+func exchangeProcessIDs(stream io.ReadWriter, own processID, peerVersion versions.Version) (peer processID, err error) {
+	if peerVersion < versions.SafetyChecks {
+		return 0, nil
+	}
+	if err = binary.Write(stream, binary.BigEndian, own); err == nil {
+		err = binary.Read(stream, binary.BigEndian, &peer)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("exchange process IDs: %w", err)
+	}
+	return peer, nil
+}
+
+// isContested reports whether another process than that of link is connected under the same address.
+func (n *TLSNetwork) isContested(link *connection) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	remote := n.peers[link.identity]
+	return remote != nil && remote.current != nil && remote.process != link.process
+}
+
+// refuseDuplicate dials the address that the inbound link claims. If another process answers there, it
+// sends duplicateHeader and returns true. An address that does not answer proves nothing.
+func (n *TLSNetwork) refuseDuplicate(link *connection) bool {
+	ctx, cancel := context.WithTimeout(link.ctx, n.options.Timing.Apply(connectTimeout))
+	defer cancel()
+	socket, err := dialNode(ctx, link.identity, n.tlsConfig)
+	if err != nil {
+		return false
+	}
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	var owner processID
+	version, err := exchangeHello(socket, n.options.Version)
+	if err == nil {
+		owner, err = exchangeProcessIDs(socket, probeProcessID, version)
+	}
+	if err != nil || owner == link.process {
+		return false
+	}
+	n.logWarning("refusing a connection", link.socket.RemoteAddr().String(), fmt.Errorf("%w at address=%q", ErrDuplicateProcess, link.identity))
+	if link.process != 0 {
+		link.socket.isBuffering = false
+		_ = binary.Write(link.secured, binary.BigEndian, uint32(duplicateHeader)) // Otherwise the next dial is refused too.
+	}
+	// Closing with unread input could discard the header. The delay also paces the dials of an earlier binary.
+	wait.Sleep(link.ctx, slowRedialInterval)
+	return true
+}
+
+// closeOtherProcessesLocked closes the connections of remote that lead to another process than link does.
+func (n *TLSNetwork) closeOtherProcessesLocked(remote *peer, link *connection) {
+	if remote.process == link.process {
+		return
+	}
+	remote.process = link.process
+	for other, otherRemote := range n.connections {
+		if otherRemote == remote {
+			other.close()
+		}
+	}
+	remote.current = nil
+}
