@@ -2,14 +2,18 @@ package main
 
 import (
 	"bytes"
+	"cmp"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -39,6 +43,20 @@ func startDev(t *testing.T, directory string, args ...string) (cluster *config.C
 	}
 }
 
+// retainPorts connects to each port of the cluster in directory. When `kalden dev` has exited, the half-closed connections
+// keep the ports bound, so that the cluster of another test does not choose them.
+func retainPorts(t *testing.T, directory string) {
+	topology, err := provision.Layout(directory).ReadTopology()
+	require.NoError(t, err)
+	for _, member := range slices.Concat(topology.Nodes, topology.Gateways) {
+		for _, address := range []string{member.Address, cmp.Or(member.MonitoringAddress, member.GRPCListenAddress)} {
+			connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
+			require.NoError(t, err)
+			t.Cleanup(func() { connection.Close() })
+		}
+	}
+}
+
 func TestDevRestartsByCommandAndReopens(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
@@ -62,6 +80,7 @@ func TestDevRestartsByCommandAndReopens(t *testing.T) {
 	require.NoError(t, restarted.Start())
 	waitUntil(t, "the node is rebuilt", func() bool { return getUnderReplicatedCount() == 0 })
 
+	retainPorts(t, directory)
 	stop()
 	for _, pid := range []int{cluster.Nodes[1].PID, cluster.Nodes[2].PID, cluster.Gateways[0].PID} {
 		require.False(t, isProcessAlive(pid))

@@ -31,9 +31,9 @@ func TestReservedPortIsRefusedToOtherClusters(t *testing.T) {
 	var first, second portReservations
 	address, err := first.reserveFreeAddress()
 	require.NoError(t, err)
-	require.ErrorContains(t, second.reserveAddress(address), "another running cluster")
+	require.ErrorContains(t, second.reserveAddress(address, false), "another running cluster")
 	first.releaseAll()
-	require.NoError(t, second.reserveAddress(address))
+	require.NoError(t, second.reserveAddress(address, false))
 	second.releaseAll()
 }
 

@@ -16,7 +16,7 @@ func getProcessAttributes() *syscall.SysProcAttr { return nil }
 func startCommand(command *exec.Cmd, _ time.Duration) error { return command.Start() }
 
 // bindPort only checks that nothing listens at address: here, a bound socket would keep the process from listening.
-func bindPort(address netip.AddrPort) (io.Closer, error) {
+func bindPort(address netip.AddrPort, _ bool) (io.Closer, error) {
 	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
 	if err != nil {
 		return nil, err

@@ -33,14 +33,19 @@ func startCommand(command *exec.Cmd, timerSlack time.Duration) error {
 
 // bindPort binds a TCP socket to the IPv4 address without listening, and fails if a process listens there.
 // The kernel then gives the port to no outgoing connection, while a process can still listen on it.
-func bindPort(address netip.AddrPort) (io.Closer, error) {
+// With isExclusive, it also fails if any other socket is bound there.
+func bindPort(address netip.AddrPort, isExclusive bool) (io.Closer, error) {
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
 	socket, bound := os.NewFile(uintptr(descriptor), "tcp"), &unix.SockaddrInet4{Port: int(address.Port())}
 	copy(bound.Addr[:], address.Addr().AsSlice())
-	if err := errors.Join(unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), unix.Bind(descriptor, bound)); err != nil {
+	allowReuse := func() error { return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) }
+	if !isExclusive {
+		err = allowReuse()
+	}
+	if err := errors.Join(err, unix.Bind(descriptor, bound), allowReuse()); err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
 	return socket, nil

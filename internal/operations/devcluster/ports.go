@@ -23,23 +23,28 @@ const (
 
 const reclaimTimeout = 3 * time.Second
 
+// portRetention is how long the ports of a stopped cluster stay bound, for a restart or restore at the same addresses.
+const portRetention = 10 * time.Minute
+
 // portReservations keeps other local clusters off this one's ports. A reservation is a UDP socket
 // with the same port number: it does not block the TCP listener, and it ends with this process.
 // bindPort keeps outgoing connections off them, also where the ephemeral range includes them.
-type portReservations []io.Closer
+type portReservations []portReservation
 
-// reserveAddress fails if address is in use or reserved.
-func (r *portReservations) reserveAddress(address string) error {
+type portReservation struct{ udpSocket, tcpBinding io.Closer }
+
+// reserveAddress fails if address is in use or reserved, or if isExclusive and a stopped cluster retains it.
+func (r *portReservations) reserveAddress(address string, isExclusive bool) error {
 	reservation, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return fmt.Errorf("address=%s belongs to another running cluster: %w", address, err)
 	}
-	binding, err := bindPort(netip.MustParseAddrPort(reservation.LocalAddr().String()))
+	binding, err := bindPort(netip.MustParseAddrPort(reservation.LocalAddr().String()), isExclusive)
 	if err != nil {
 		reservation.Close()
 		return fmt.Errorf("address=%s is in use: %w", address, err)
 	}
-	*r = append(*r, reservation, binding)
+	*r = append(*r, portReservation{reservation, binding})
 	return nil
 }
 
@@ -49,19 +54,19 @@ func (r *portReservations) reclaimAddresses(ctx context.Context, addresses ...st
 		if address == "" {
 			continue
 		}
-		if err := wait.PollUntilSuccess(ctx, probeInterval, reclaimTimeout, func() error { return r.reserveAddress(address) }); err != nil {
+		if err := wait.PollUntilSuccess(ctx, probeInterval, reclaimTimeout, func() error { return r.reserveAddress(address, false) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// reserveFreeAddress returns a free loopback address.
+// reserveFreeAddress returns a free loopback address. It takes one of a stopped cluster only if nearly all others are taken.
 func (r *portReservations) reserveFreeAddress() (string, error) {
 	var err error
-	for range 1000 {
+	for attemptIndex := range 2000 {
 		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+rand.IntN(portCount)))
-		if err = r.reserveAddress(address); err == nil {
+		if err = r.reserveAddress(address, attemptIndex < 1000); err == nil {
 			return address, nil
 		}
 	}
@@ -77,7 +82,8 @@ func ReserveAddress() (address string, release func(), err error) {
 
 func (r *portReservations) releaseAll() {
 	for _, reservation := range *r {
-		reservation.Close()
+		reservation.udpSocket.Close()
+		time.AfterFunc(portRetention, func() { reservation.tcpBinding.Close() })
 	}
 	*r = nil
 }

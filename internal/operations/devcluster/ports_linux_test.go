@@ -23,3 +23,21 @@ func TestAReservedPortAdmitsAListenerButNoOutgoingConnection(t *testing.T) {
 	_, err = dialer.DialContext(t.Context(), "tcp", listenAddress)
 	require.ErrorIs(t, err, syscall.EADDRINUSE)
 }
+
+func TestNewClusterAvoidsThePortsOfAStoppedOne(t *testing.T) {
+	var stopped, other, restored portReservations
+	t.Cleanup(other.releaseAll)
+	t.Cleanup(restored.releaseAll)
+	reserveAddresses := func(ports *portReservations) (addresses []string) {
+		for range 250 { // Two independent choices of this size share about ten ports.
+			address, err := ports.reserveFreeAddress()
+			require.NoError(t, err)
+			addresses = append(addresses, address)
+		}
+		return addresses
+	}
+	addresses := reserveAddresses(&stopped)
+	stopped.releaseAll()
+	reserveAddresses(&other)
+	require.NoError(t, restored.reclaimAddresses(t.Context(), addresses...))
+}

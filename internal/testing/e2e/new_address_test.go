@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,13 +15,13 @@ import (
 
 // changeAddress follows docs/deployment.md, without restarting the node.
 func changeAddress(t *testing.T, layout provision.Layout, node *devcluster.Process) {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	address, release, err := devcluster.ReserveAddress()
 	require.NoError(t, err)
-	require.NoError(t, listener.Close())
+	t.Cleanup(release)
 	for _, path := range []string{filepath.Join(string(layout), "operator", "topology.json"), provision.GetConfigFile(layout.GetNodeDirectory(node.Name))} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(content), node.Address, listener.Addr().String())), 0o600))
+		require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(content), node.Address, address)), 0o600))
 	}
 	require.NoError(t, layout.Update(func(directory *provision.Directory) error {
 		_, err := directory.RenewCertificates([]string{node.Name})
