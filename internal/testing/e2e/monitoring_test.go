@@ -6,10 +6,12 @@ import (
 	"os"
 	"regexp"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/server/config"
@@ -80,6 +82,26 @@ func (f *fixture) testMetrics(t *testing.T) {
 	}
 }
 
+// holdLocks keeps the accounts of postings locked until stop is called. A node reports only the locks that it has at a tick of
+// its resolver, which those of a transfer rarely reach. An import call holds its own for a second while it awaits its predecessor.
+func holdLocks(t *testing.T, service kaldenv1.ImportClient, postings []*kaldenv1.Posting) (stop func()) {
+	var isStopped atomic.Bool
+	var calls errgroup.Group
+	request := &kaldenv1.ImportTransfersRequest{
+		ImportId: "without-predecessor", StartIndex: 1, Transfers: []*kaldenv1.ImportedTransfer{{Postings: postings, OriginalTime: "2019-03-01T00:00:00Z"}},
+	}
+	calls.Go(func() (err error) {
+		for err == nil && !isStopped.Load() {
+			_, err = service.ImportTransfers(t.Context(), request)
+		}
+		return err
+	})
+	return func() {
+		isStopped.Store(true)
+		require.NoError(t, calls.Wait())
+	}
+}
+
 func (f *fixture) testConsoleCalls(t *testing.T) {
 	admin, cluster := newHTTPClient(t, f.admin), openClient(t, f.admin)
 	admin.openAccounts("console")
@@ -94,6 +116,8 @@ func (f *fixture) testConsoleCalls(t *testing.T) {
 	monitor.requireResponse("/v1/requests:look-up?request_key=console-first", "", http.StatusBadRequest, nil)
 	monitor.requireResponse("/v1/requests:look-up?identity=admin", "", http.StatusBadRequest, nil)
 
+	admin.openAccounts("locked")
+	defer holdLocks(t, cluster.Import, buildDeposit("locked", "unused", 1).Postings)()
 	transferCount := 0
 	waitUntil(t, func() bool {
 		var transfers []*kaldenv1.TransferRequest
