@@ -16,10 +16,10 @@ const MaxImportPostingCount = 4096
 // importSegmentSize consecutive transfers of an import have adjacent request rows.
 const importSegmentSize = 1 << 12
 
-// computeImportDigest returns the request digest of the transfer at index, which must never change. It is
+// ComputeImportDigest returns the request digest of the transfer at index, which must never change. It is
 // a hash of the segment in 4 bytes, the
 // offset in the segment in 2, and a hash of index in 10. A chain is thus mostly in one range, and a large import in all.
-func computeImportDigest(importID string, index uint64) (digest txn.Digest) {
+func ComputeImportDigest(importID string, index uint64) (digest txn.Digest) {
 	input := append(append(make([]byte, 0, 192), "kalden import v1\n"...), importID...)
 	segmentHash := sha256.Sum256(binary.BigEndian.AppendUint64(append(input, 0), index/importSegmentSize))
 	indexHash := sha256.Sum256(binary.BigEndian.AppendUint64(append(input, 1), index))
@@ -95,7 +95,7 @@ func (c *importCall) prepareTransfers(caller string) error {
 			}
 			lastIndexes[add.AccountID] = index
 		}
-		digest := computeImportDigest(request.ImportId, request.StartIndex+uint64(index))
+		digest := ComputeImportDigest(request.ImportId, request.StartIndex+uint64(index))
 		call.header.RequestDigest, call.transaction.Digest = digest, digest
 		c.calls, c.transactions = append(c.calls, call), append(c.transactions, &call.transaction)
 	}
@@ -121,7 +121,7 @@ func (c *importCall) Start(ledger *Ledger, deadline time.Duration, done func()) 
 	}
 	importID, index := c.request.ImportId, c.request.StartIndex
 	idHash := sha256.Sum256([]byte(importID))
-	start := txn.ChainStart{ChainID: binary.BigEndian.Uint64(idHash[:]), Index: index, Predecessor: computeImportDigest(importID, index-1)}
+	start := txn.ChainStart{ChainID: binary.BigEndian.Uint64(idHash[:]), Index: index, Predecessor: ComputeImportDigest(importID, index-1)}
 	ledger.transactions.ExecuteChain(start, c.transactions)
 }
 

@@ -1,8 +1,8 @@
 package importer
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -27,16 +27,17 @@ type account struct {
 	// opening is nil unless the file opens the account, at openingLine.
 	opening     *kaldenv1.OpenAccountRequest
 	openingLine int
-	// firstLine and lastLine are those of its transfers, or zero.
+	// firstLine and lastLine are those of its transfers, or zero. skipCommittedLines moves firstLine past committedLine.
 	firstLine, lastLine int
 	firstTime, lastTime time.Time
 	// change is the sum of its entries. lowestChange is the lowest negative sum after a debit, at lowestLine.
 	change, lowestChange int64
 	lowestLine           int
-	// committedChange is the sum of the entries that an earlier run has imported, the last of them at committedLine.
-	committedChange int64
-	committedLine   int
-	exists          bool
+	// committedChange is the sum of the entries that an earlier run has imported, the last of them at committedLine,
+	// and at committedIndex of the import.
+	committedChange               int64
+	committedLine, committedIndex int
+	exists                        bool
 }
 
 func (i *importer) getAccount(id, currency string) (*account, error) {
@@ -63,8 +64,8 @@ func convertTransfer(transfer *kaldenv1.ImportedTransfer) *evidence.Transfer {
 
 // checkFile needs no cluster.
 func (i *importer) checkFile(ctx context.Context) error {
-	// The clock of this machine may differ from the ledger's, and the check is for mistyped years.
-	maxTime := time.Now().Add(time.Hour)
+	// A statement cannot book an entry after its commit.
+	maxTime := time.Now()
 	err := i.readRecords(ctx, "checking the file", func(next record) bool {
 		err := next.fault
 		switch {
@@ -102,9 +103,10 @@ func (i *importer) addOpening(next record) error {
 
 func (i *importer) addTransfer(next record) error {
 	body := convertTransfer(next.transfer)
-	if i.report.TransferCount++; i.report.ImportID == "" {
-		i.report.ImportID = fmt.Sprintf("%.16x", sha256.Sum256(body.AppendBody(nil)))
+	if i.report.TransferCount++; i.report.TransferCount == 1 {
+		i.firstTransfer, i.report.ImportID = next, cmp.Or(i.ImportID, computeImportID(next.transfer))
 	}
+	i.lastTransferLine = next.line
 	entries, err := body.ComputeEntries(make([]evidence.Entry, 0, 2))
 	if err != nil {
 		return err
@@ -135,6 +137,9 @@ func (i *importer) addTransfer(next record) error {
 func (i *importer) checkLedger(ctx context.Context) error {
 	for err := i.compareTransfers(ctx); ; i.faults = nil {
 		if err == nil {
+			err = i.skipCommittedLines(ctx)
+		}
+		if err == nil {
 			err = i.checkAccounts(ctx)
 		}
 		if err != nil || len(i.faults) == 0 {
@@ -145,6 +150,23 @@ func (i *importer) checkLedger(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// skipCommittedLines finds the first transfer of each account that this run would post.
+func (i *importer) skipCommittedLines(ctx context.Context) error {
+	if i.report.ExistingTransferCount == 0 || i.report.ExistingTransferCount == i.report.TransferCount {
+		return nil
+	}
+	return i.readRecords(ctx, "finding the new rows", func(next record) bool {
+		for _, posting := range next.transfer.GetPostings() {
+			for _, changed := range [...]*account{i.accounts[posting.DebitAccountId], i.accounts[posting.CreditAccountId]} {
+				if changed.firstLine <= changed.committedLine && next.line > changed.committedLine {
+					changed.firstLine, changed.firstTime = next.line, next.time
+				}
+			}
+		}
+		return true
+	})
 }
 
 // checkAccounts compares the file's accounts with the cluster's.
@@ -198,9 +220,15 @@ func (i *importer) checkAccount(ctx context.Context, checked *account) error {
 			lastEntry = page.Entries[0]
 		}
 	}
+	allowsSameTime := i.ImportID != ""
+	if !allowsSameTime && checked.committedLine > 0 && lastEntry.GetOriginalTime() == ledger.FormatTime(checked.firstTime) {
+		if allowsSameTime, err = i.isTransferAt(ctx, lastEntry.TransferId, checked.committedIndex); err != nil {
+			return err
+		}
+	}
 	fault := checked.checkSettings(existing)
 	if fault == nil && hasNewTransfers {
-		fault = checked.checkHistory(existing, lastEntry, i.ImportID != "")
+		fault = checked.checkHistory(existing, lastEntry, allowsSameTime, i.report.ImportID)
 	}
 	if fault == nil && hasNewTransfers && !i.AllowOverdrawn {
 		fault = checked.checkFunds(existing)
@@ -226,17 +254,17 @@ func (a *account) checkSettings(existing *kaldenv1.Account) *LineError {
 }
 
 // checkHistory refuses transfers that cannot follow lastEntry, which is nil if the account has none.
-func (a *account) checkHistory(existing *kaldenv1.Account, lastEntry *kaldenv1.Entry, hasImportID bool) *LineError {
+func (a *account) checkHistory(existing *kaldenv1.Account, lastEntry *kaldenv1.Entry, allowsSameTime bool, importID string) *LineError {
 	switch accountStatus := existing.GetStatus(); {
 	case accountStatus == kaldenv1.Account_FROZEN || accountStatus == kaldenv1.Account_CLOSED:
 		return newLineError(a.lastLine, "account %q has status=%s", a.id, accountStatus)
 	case lastEntry == nil:
 	case lastEntry.OriginalTime == "":
 		return newLineError(a.lastLine, "account %q has transfer_id=%d, which was not imported; history must precede all other transfers", a.id, lastEntry.TransferId)
-	case a.committedLine == 0 && lastEntry.OriginalTime > ledger.FormatTime(a.firstTime):
+	case lastEntry.OriginalTime > ledger.FormatTime(a.firstTime):
 		return newLineError(a.firstLine, "account %q already has a later entry, with original_time=%s; another file may have had these rows", a.id, lastEntry.OriginalTime)
-	case a.committedLine == 0 && lastEntry.OriginalTime == ledger.FormatTime(a.firstTime) && !hasImportID:
-		return newLineError(a.firstLine, "account %q already has an entry at this time from another file; if this row is not a copy of it, set --import-id", a.id)
+	case lastEntry.OriginalTime == ledger.FormatTime(a.firstTime) && !allowsSameTime:
+		return newLineError(a.firstLine, "account %q already has an entry at this time from another file; if this row is not a copy of it, set --import-id=%s", a.id, importID)
 	}
 	return nil
 }

@@ -29,6 +29,8 @@ type record struct {
 	transfer *kaldenv1.ImportedTransfer
 	time     time.Time
 	fault    error
+	// timeText and valueDateText are those of a transfer as the file has them.
+	timeText, valueDateText string
 }
 
 // source is the file, which each pass reads from its start.
@@ -177,14 +179,20 @@ func (f *Format) convertPosting(current *row) (converted record, err error) {
 	if posting.Amount, err = f.parseAmount(columnAmount, values[columnAmount], posting.Currency); err != nil {
 		return record{}, err
 	}
-	if converted.time, err = f.parseTime(values[columnOriginalTime]); err != nil {
-		return record{}, err
-	}
-	valueDate, err := f.normalizeDate(columnValueDate, values[columnValueDate])
-	converted.transfer = &kaldenv1.ImportedTransfer{
-		Postings: []*kaldenv1.Posting{posting}, Reference: values[columnReference], OriginalTime: ledger.FormatTime(converted.time),
-		// Databases and spreadsheets give a date the time midnight.
-		ValueDate: strings.TrimSuffix(strings.TrimSuffix(valueDate, " 00:00:00"), "T00:00:00"),
-	}
+	converted.transfer = &kaldenv1.ImportedTransfer{Postings: []*kaldenv1.Posting{posting}, Reference: values[columnReference]}
+	converted.timeText, converted.valueDateText = values[columnOriginalTime], values[columnValueDate]
+	err = f.parseDates(&converted)
 	return converted, err
+}
+
+// parseDates sets the original time and the value date of a transfer from their texts.
+func (f *Format) parseDates(converted *record) (err error) {
+	if converted.time, err = f.parseTime(converted.timeText); err != nil {
+		return err
+	}
+	valueDate, err := f.normalizeDate(columnValueDate, converted.valueDateText)
+	converted.transfer.OriginalTime = ledger.FormatTime(converted.time)
+	// Databases and spreadsheets give a date the time midnight.
+	converted.transfer.ValueDate = strings.TrimSuffix(strings.TrimSuffix(valueDate, " 00:00:00"), "T00:00:00")
+	return err
 }

@@ -51,6 +51,9 @@ type importer struct {
 	source   *source
 	report   Report
 	accounts map[string]*account
+	// firstTransfer and lastTransferLine are those of the file.
+	firstTransfer    record
+	lastTransferLine int
 	// mutex guards faults.
 	mutex  sync.Mutex
 	faults []*LineError
@@ -72,7 +75,7 @@ func Run(ctx context.Context, path string, options Options) (Report, error) {
 	}
 	i := &importer{Options: options, source: &source{file: file, info: info, format: options.Format}, accounts: map[string]*account{}}
 	i.report.ImportID = options.ImportID
-	for _, check := range []func(context.Context) error{i.checkFile, i.checkLedger} {
+	for _, check := range []func(context.Context) error{i.checkFile, i.checkLedger, i.checkEnd, i.checkOtherFormats} {
 		if err := cmp.Or(check(ctx), ctx.Err()); err != nil || len(i.faults) > 0 {
 			return i.report, fmt.Errorf("%s: this run has written nothing:\n%w", path, errors.Join(i.joinFaults(), err))
 		}

@@ -13,34 +13,78 @@ import (
 // maxTitleLineCount lines may precede the header.
 const maxTitleLineCount = 100
 
-// findHeader consumes input up to the first line that has the column currency and another one.
-func findHeader(input *bufio.Reader) (names []string, separator rune, line int, err error) {
-	for line = 1; line <= maxTitleLineCount && err == nil; line++ {
+// splitLine returns the fields of one line, which need not be valid CSV.
+func splitLine(text string, separator rune) []string {
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma, reader.LazyQuotes = separator, true
+	fields, _ := reader.Read() // An empty line has none.
+	return fields
+}
+
+// findHeader consumes input up to the first line that has the column currency and another one of table. The lines before it are titles.
+func findHeader(input *bufio.Reader, table columnTable) (names []string, separator rune, titles []string, err error) {
+	isCurrency := func(name string) bool { return normalizeName(name) == columnNames[columnCurrency] }
+	isOtherColumn := func(name string) bool {
+		_, err := table.findColumn(name)
+		return err == nil && !isCurrency(name)
+	}
+	for len(titles) < maxTitleLineCount && err == nil {
 		var text []byte
 		text, err = input.ReadSlice('\n')
 		for _, separator := range ",;\t|" {
-			reader := csv.NewReader(strings.NewReader(string(text)))
-			reader.Comma, reader.LazyQuotes = separator, true
-			names, _ := reader.Read() // Any other line is a title.
-			if len(names) > 1 && slices.ContainsFunc(names, func(name string) bool { return normalizeName(name) == columnNames[columnCurrency] }) {
-				return names, separator, line, nil
+			if names := splitLine(string(text), separator); slices.ContainsFunc(names, isCurrency) && slices.ContainsFunc(names, isOtherColumn) {
+				return names, separator, titles, nil
 			}
 		}
+		titles = append(titles, string(text))
 	}
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull) {
-		return nil, 0, 0, err
+		return nil, 0, nil, err
 	}
-	return nil, 0, 0, fmt.Errorf("expected JSON Lines, or CSV whose first %d lines have a header with the column currency, separated by commas, semicolons, tabs or bars", maxTitleLineCount)
+	return nil, 0, nil, fmt.Errorf("expected JSON Lines, or CSV whose first %d lines have a header with the column currency and more of %s, separated by commas, semicolons, tabs or bars",
+		maxTitleLineCount, strings.Join(columnNames[:], ", "))
+}
+
+// checkTitles refuses a title that names the accounts and the currency of a row.
+func checkTitles(titles []string, separator rune, columns []column) error {
+	for titleIndex, title := range titles {
+		var hasValue [columnCount + 1]bool
+		if fields := splitLine(title, separator); len(fields) >= len(columns) {
+			for index, position := range columns {
+				hasValue[position] = !isBlank(fields[index])
+			}
+		}
+		if hasValue[columnCurrency] && (hasValue[columnID] || hasValue[columnDebitAccountID] && hasValue[columnCreditAccountID]) {
+			return newLineError(titleIndex+1, "it has the fields of a row, but precedes the header at line %d; move it below the header, or remove it", len(titles)+1)
+		}
+	}
+	return nil
+}
+
+// spansRows reports whether several lines of one record have fieldCount fields each, as when two stray quotes enclose a line break.
+func spansRows(fields []string, separator rune, fieldCount int) bool {
+	if !slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(field, "\n") }) {
+		return false
+	}
+	rowCount := 0
+	for line := range strings.Lines(strings.Join(fields, string(separator))) {
+		if strings.Count(line, string(separator))+1 >= fieldCount {
+			rowCount++
+		}
+	}
+	return rowCount > 1
 }
 
 func isBlank(text string) bool { return strings.TrimSpace(text) == "" }
 
 // readCSV calls visit for each row, or with the fault of its line, until visit returns false.
 func readCSV(input *bufio.Reader, table columnTable, visit func(*row, *LineError) bool) error {
-	names, separator, headerLine, err := findHeader(input)
+	names, separator, titles, err := findHeader(input, table)
 	if err != nil {
 		return err
 	}
+	// Rows may omit the blank fields that end the header, but only all alike: an unquoted separator also adds a field.
+	headerLine, headerFieldCount, rowFieldCount := len(titles)+1, len(names), 0
 	for isBlank(names[len(names)-1]) {
 		names = names[:len(names)-1]
 	}
@@ -55,6 +99,9 @@ func readCSV(input *bufio.Reader, table columnTable, visit func(*row, *LineError
 		if columns[index] != columnIgnored && slices.Contains(columns[:index], columns[index]) {
 			return newLineError(headerLine, "column %q occurs twice", columnNames[columns[index]])
 		}
+	}
+	if err := checkTitles(titles, separator, columns); err != nil {
+		return err
 	}
 	reader := csv.NewReader(input)
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord, reader.TrimLeadingSpace = separator, -1, true, separator != '\t'
@@ -75,11 +122,19 @@ func readCSV(input *bufio.Reader, table columnTable, visit func(*row, *LineError
 		}
 		var fault *LineError
 		switch {
-		case valueCount == 0, valueCount == len(names) && slices.Equal(fields[1:valueCount], names[1:]):
+		case valueCount == 0:
+			continue
+		case valueCount == len(names) && slices.Equal(fields[1:valueCount], names[1:]) && normalizeName(fields[0]) == normalizeName(names[0]):
+			headerFieldCount, rowFieldCount = len(fields), 0
 			continue // Files that were concatenated repeat the header.
-		case len(fields) < len(names) || valueCount > len(names):
+		case len(fields) < len(names) || valueCount > len(names) || len(fields) > headerFieldCount:
 			fault = newLineError(current.line, "it has %d fields, and the header has %d; a field with %q must be in quotes", len(fields), len(names), separator)
+		case rowFieldCount != 0 && len(fields) != rowFieldCount:
+			fault = newLineError(current.line, "it has %d fields, and the first row has %d; a field with %q must be in quotes", len(fields), rowFieldCount, separator)
+		case spansRows(fields, separator, len(names)):
+			fault = newLineError(current.line, "a quoted field continues in a line that has the fields of another row; double a quote that is text, or use JSON Lines if this is one row")
 		default:
+			rowFieldCount = len(fields)
 			for index, position := range columns {
 				current.values[position] = fields[index]
 			}

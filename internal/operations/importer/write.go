@@ -21,7 +21,7 @@ import (
 
 const (
 	openingBatchSize = 2000
-	// maxCallCount calls are in flight. Their locks delay the reads of their accounts.
+	// maxCallCount calls that open accounts or compare transfers are in flight.
 	maxCallCount = 6
 )
 
@@ -140,6 +140,7 @@ func (i *importer) compareTransfers(ctx context.Context) error {
 			debited, credited := i.accounts[posting.DebitAccountId], i.accounts[posting.CreditAccountId]
 			debited.committedLine, debited.committedChange = line, debited.committedChange-posting.Amount
 			credited.committedLine, credited.committedChange = line, credited.committedChange+posting.Amount
+			debited.committedIndex, credited.committedIndex = i.report.ExistingTransferCount, i.report.ExistingTransferCount
 		}
 		i.report.ExistingTransferCount++
 	})
@@ -158,8 +159,8 @@ func (i *importer) postTransfers(ctx context.Context) error {
 	return err
 }
 
-// sendBatches sends the transfers that are not known to exist, and calls onCommitted for them in order. Its calls overlap,
-// and the cluster orders them. One that fails is repeated once its predecessor has succeeded.
+// sendBatches sends the transfers that are not known to exist, and calls onCommitted for them in order. Only comparisons overlap:
+// the cluster would commit a later call after the rows of another version of the file. A call that fails is repeated once its predecessor has succeeded.
 func (i *importer) sendBatches(ctx context.Context, stage string, isComparison bool, onCommitted func(_ *kaldenv1.ImportedTransfer, line int)) error {
 	if i.report.ExistingTransferCount == i.report.TransferCount {
 		return nil
@@ -194,7 +195,7 @@ func (i *importer) sendBatches(ctx context.Context, stage string, isComparison b
 			if err != nil {
 				return err
 			}
-			if permits <- struct{}{}; permitCount < maxCallCount {
+			if permits <- struct{}{}; isComparison && permitCount < maxCallCount {
 				permitCount++
 				permits <- struct{}{}
 			}

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
+)
+
+func TestImportPostsNoRowOfAnotherFileAgain(t *testing.T) {
+	t.Parallel()
+	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
+	buildArgs := func(timeZone, dateOrder string, rows ...string) []string {
+		path := writeTemporaryFile(t, importHeader+"bank,EUR,true,,,,,\nshop,EUR,,,,,,\n"+strings.Join(rows, "\n"))
+		return []string{"import", clusterFlag, path, "--time-zone", timeZone, "--date-order", dateOrder}
+	}
+	deposit, salary, bonus, interest := ",EUR,,bank,shop,1,03/01/2019,", ",EUR,,bank,shop,20,04/01/2019,", ",EUR,,bank,shop,300,04/01/2019,", ",EUR,,bank,shop,4000,05/01/2019,"
+	runKalden(t, buildArgs("Europe/Berlin", "dmy", deposit)...)
+	requireKaldenFailure(t, "line 4: an earlier import starts with this transfer", buildArgs("UTC", "dmy", deposit)...)
+	requireKaldenFailure(t, "line 4: an earlier import starts with this transfer", buildArgs("Europe/Berlin", "mdy", deposit)...)
+	runKalden(t, buildArgs("Europe/Berlin", "dmy", salary)...)
+	requireKaldenFailure(t, `line 5: account "shop" already has an entry at this time`, buildArgs("Europe/Berlin", "dmy", deposit, salary, interest)...)
+	runKalden(t, buildArgs("Europe/Berlin", "dmy", salary, bonus, interest)...)
+	requireKaldenFailure(t, `line 5: account "shop" already has a later entry`, buildArgs("Europe/Berlin", "dmy", deposit, salary, interest)...)
+	requireKaldenFailure(t, "line 5: the file's transfers end here", buildArgs("Europe/Berlin", "dmy", salary, bonus)...)
+	requireKaldenFailure(t, "is in the future", buildArgs("UTC", "dmy", ",EUR,,bank,shop,50000,"+time.Now().Add(30*time.Minute).Format(time.RFC3339)+",")...)
+	require.Equal(t, "4321", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
+}

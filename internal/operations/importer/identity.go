@@ -1,0 +1,94 @@
+package importer
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/domain/ledger"
+)
+
+// The offset of a time zone is a multiple of zoneOffsetStep between these bounds.
+const (
+	minZoneOffset  = -12 * time.Hour
+	maxZoneOffset  = 14 * time.Hour
+	zoneOffsetStep = 15 * time.Minute
+)
+
+// computeImportID returns the default identity of a file that starts with transfer.
+func computeImportID(transfer *kaldenv1.ImportedTransfer) string {
+	return fmt.Sprintf("%.16x", sha256.Sum256(convertTransfer(transfer).AppendBody(nil)))
+}
+
+// isTransferAt reports whether this import has committed transferID at index.
+func (i *importer) isTransferAt(ctx context.Context, transferID uint64, index int) (bool, error) {
+	signed, err := i.Ledger.GetEvidence(ctx, &kaldenv1.GetEvidenceRequest{TransferId: transferID})
+	if err != nil {
+		return false, err
+	}
+	committed, err := evidence.ParseRecord(signed.Record)
+	return committed.RequestDigest == ledger.ComputeImportDigest(i.report.ImportID, uint64(index)), err
+}
+
+// isIndexCommitted reports whether the import with importID has any transfer at index.
+func (i *importer) isIndexCommitted(ctx context.Context, importID string, index int) (isCommitted bool, err error) {
+	request := &kaldenv1.ImportTransfersRequest{
+		ImportId: importID, StartIndex: uint64(index), Transfers: []*kaldenv1.ImportedTransfer{i.firstTransfer.transfer}, CompareOnly: true,
+	}
+	err = i.retryCall(ctx, func() error { return i.sendBatch(ctx, &batch{request: request, lines: []int{i.firstTransfer.line}}) })
+	if errors.Is(err, errUncommitted) {
+		return false, nil
+	}
+	if _, differs := errors.AsType[*LineError](err); differs {
+		return true, nil
+	}
+	return err == nil, err
+}
+
+// checkEnd refuses a file that lacks the last transfers that its import has committed.
+func (i *importer) checkEnd(ctx context.Context) error {
+	if i.report.TransferCount == 0 || i.report.ExistingTransferCount < i.report.TransferCount {
+		return nil
+	}
+	isCommitted, err := i.isIndexCommitted(ctx, i.report.ImportID, i.report.TransferCount)
+	if isCommitted {
+		i.addFault(newLineError(i.lastTransferLine, "the file's transfers end here, but an earlier run has imported more of them; imported rows cannot be removed"))
+	}
+	return err
+}
+
+// checkOtherFormats refuses a file that was imported with another Location or DateOrder, which gave it another identity.
+func (i *importer) checkOtherFormats(ctx context.Context) error {
+	if i.ImportID != "" || i.report.TransferCount == 0 || i.report.ExistingTransferCount > 0 {
+		return nil
+	}
+	originalTimes := map[string]string{}
+	for offset := minZoneOffset; offset <= maxZoneOffset; offset += zoneOffsetStep {
+		for _, dateOrder := range [...]string{"dmy", "mdy"} {
+			format, other := Format{Location: time.FixedZone("", int(offset.Seconds())), DateOrder: dateOrder}, i.firstTransfer
+			if other.transfer = proto.CloneOf(other.transfer); format.parseDates(&other) == nil {
+				originalTimes[computeImportID(other.transfer)] = other.transfer.OriginalTime
+			}
+		}
+	}
+	delete(originalTimes, i.report.ImportID)
+	calls, ctx := errgroup.WithContext(ctx)
+	for importID, originalTime := range originalTimes {
+		calls.Go(func() error {
+			isCommitted, err := i.isIndexCommitted(ctx, importID, 0)
+			if isCommitted {
+				i.addFault(newLineError(i.firstTransfer.line, "an earlier import starts with this transfer at original_time=%s, as another --time-zone or --date-order reads it; "+
+					"if this row is not a copy of it, set --import-id=%s", originalTime, i.report.ImportID))
+			}
+			return err
+		})
+	}
+	return calls.Wait()
+}

@@ -1,0 +1,11 @@
+# A cumulative file posted a day twice
+
+**Found by** the independent connector test, a model.
+
+**Symptom.** After day 1 and day 2, a file with days 1 to 3 gave a balance of 320,107 for 160,107, with exit status 0.
+
+**Cause.** The file had the identity of day 1. The checks against the entries of other files applied only to accounts of which the import had committed nothing.
+
+**Fix.** They apply to the first uncommitted row of each account. If the last entry has that time, the request digest in its record shows whether it belongs to this import. A resumed import reads the file once more.
+
+**Test.** `TestImportPostsNoRowOfAnotherFileAgain`.
