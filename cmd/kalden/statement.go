@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -32,6 +33,23 @@ func (p *periodFlags) parsePeriod() (ledger.Period, error) {
 	return ledger.ParsePeriod(p.from, p.to, p.timeZone)
 }
 
+// buildProofRequest converts the booking times of the flags to the commit times by which a proof selects entries.
+func (p *periodFlags) buildProofRequest(ctx context.Context, cluster *client.Client, accountID string) (*kaldenv1.ProveStatementRequest, error) {
+	booked, err := p.parsePeriod()
+	if err != nil {
+		return nil, err
+	}
+	request := &kaldenv1.ProveStatementRequest{Id: accountID, From: p.from, To: p.to, TimeZone: p.timeZone}
+	committed, err := statement.FindCommitPeriod(ctx, cluster.Ledger, accountID, booked)
+	if !committed.First.Equal(booked.First) {
+		request.From = ledger.FormatTime(committed.First)
+	}
+	if !committed.Last.Equal(booked.Last) {
+		request.To = ledger.FormatTime(committed.Last)
+	}
+	return request, err
+}
+
 func newStatementCommand() *cobra.Command {
 	var bounds periodFlags
 	var format, proofPath string
@@ -39,7 +57,10 @@ func newStatementCommand() *cobra.Command {
 	command := newClientCommand(&cobra.Command{Use: "statement ACCOUNT", Short: "Write an account's statement as CSV, JSON or camt.053", Args: cobra.ExactArgs(1)},
 		func(command *cobra.Command, args []string, cluster *client.Client) error {
 			if command.Flags().Changed("proof") {
-				request := &kaldenv1.ProveStatementRequest{Id: args[0], From: bounds.from, To: bounds.to, TimeZone: bounds.timeZone}
+				request, err := bounds.buildProofRequest(command.Context(), cluster, args[0])
+				if err != nil {
+					return err
+				}
 				return writeStatementProof(command, cluster, request, transferID, proofPath)
 			}
 			if command.Flags().Changed("transfer") {

@@ -11,7 +11,12 @@ import (
 // formulaStart matches where a spreadsheet would start a formula: in a cell, or after a semicolon, which separates cells in many locales.
 var formulaStart = regexp.MustCompile(`(^|;)([\s"]*[=+\-@＝＋－＠])`)
 
-func escapeFormula(text string) string { return formulaStart.ReplaceAllString(text, "$1'$2") }
+// formulaAfterBreak matches the same after a tab or line break, whose quotes a spreadsheet ignores unless it splits cells at commas.
+var formulaAfterBreak = regexp.MustCompile(`([\t\r\n])([ \f"]*[=+\-@＝＋－＠])`)
+
+func escapeFormula(text string) string {
+	return formulaAfterBreak.ReplaceAllString(formulaStart.ReplaceAllString(text, "$1'$2"), "$1'$2")
+}
 
 // WriteCSV writes a header and one row per entry.
 func (s *Statement) WriteCSV(output io.Writer) error {

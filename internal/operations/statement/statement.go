@@ -33,7 +33,7 @@ type Statement struct {
 type Entry struct {
 	*kaldenv1.Entry
 	// BookingTime is the original time of an imported entry, in the whole seconds by which an account orders them,
-	// and otherwise the commit time. It is in the period's zone.
+	// or the commit time if there is none or it is later. It is in the period's zone.
 	BookingTime time.Time
 }
 
@@ -96,10 +96,11 @@ func (r *reader) convertTimestamp(timestamp uint64) time.Time {
 }
 
 func (r *reader) convertEntry(entry *kaldenv1.Entry) Entry {
-	if originalTime, err := time.Parse(time.RFC3339Nano, entry.OriginalTime); err == nil {
+	commitTime := r.convertTimestamp(entry.CommitTimestamp)
+	if originalTime, err := time.Parse(time.RFC3339Nano, entry.OriginalTime); err == nil && originalTime.Truncate(time.Second).Before(commitTime) {
 		return Entry{entry, originalTime.Truncate(time.Second).In(r.location)}
 	}
-	return Entry{entry, r.convertTimestamp(entry.CommitTimestamp)}
+	return Entry{entry, commitTime}
 }
 
 // readNearestEntry returns the first entry from timestamp on, or the last one up to it if isDescending, or the zero value.

@@ -117,6 +117,33 @@ func TestPeriodSelectsImportedEntriesByWholeSeconds(t *testing.T) {
 	require.EqualValues(t, 3, readStatement(t, api, "2019-03-01T12:00:00.5Z", "", "").OpeningBalance)
 }
 
+func TestPostdatedEntryIsBookedAtItsCommit(t *testing.T) {
+	api := &mockLedger{currency: "EUR"}
+	api.addEntry("2027-01-31T10:00:00Z", &kaldenv1.Entry{Amount: 1, OriginalTime: "2027-02-01T09:00:00Z"})
+	api.addEntry("2027-01-31T11:00:00Z", &kaldenv1.Entry{Amount: 2})
+	rows, err := csv.NewReader(bytes.NewReader(captureOutput(t, readStatement(t, api, "2027-01-01", "2027-01-31", "").WriteCSV))).ReadAll()
+	require.NoError(t, err)
+	require.Equal(t, []string{"2027-01-31", "2027-01-31"}, []string{rows[1][1], rows[2][1]})
+}
+
+func TestCommitPeriodHasTheEntriesOfTheStatement(t *testing.T) {
+	api := newMockLedger("EUR")
+	for _, bounds := range [][2]string{{"2027-01-01", "2027-01-31"}, {"2019-03-01", "2019-03-01"}, {"", "1999-12-31"}, {"2000-01-01", "2027-02-28"}} {
+		booked, err := ledger.ParsePeriod(bounds[0], bounds[1], "")
+		require.NoError(t, err)
+		committed, err := FindCommitPeriod(t.Context(), api, "alice", booked)
+		require.NoError(t, err)
+		var expected []*kaldenv1.Entry
+		for entry, err := range readStatement(t, api, bounds[0], bounds[1], "").Entries {
+			require.NoError(t, err)
+			expected = append(expected, entry.Entry)
+		}
+		require.Equal(t, expected, slices.DeleteFunc(slices.Clone(api.entries), func(entry *kaldenv1.Entry) bool {
+			return entry.CommitTimestamp < ledger.ConvertTime(committed.First) || entry.CommitTimestamp > ledger.ConvertTime(committed.Last)
+		}), bounds)
+	}
+}
+
 func TestAmountsUseTheCurrencysMinorUnits(t *testing.T) {
 	for currency, expected := range map[string][]string{
 		"EUR":    {"-0.05", "0.00", "-92233720368547758.08"},
@@ -137,8 +164,11 @@ func TestCSVHasNoFormula(t *testing.T) {
 		{"3", "2027-01-31", "2027-02-01", "-12.50", "EUR", "987.45", longAccountID, "'=1+1", "3", "", "7", "2027-01-31T22:59:59Z", ""},
 		{"4", "2027-02-01", "", "12.50", "EUR", "999.95", "shop", "Miete <März> & \"Strom\"\x00;'@x", "4", "3", "", "2027-01-31T23:00:00Z", ""},
 	}, rows[1:])
-	for _, text := range []string{"+1", "@SUM(A1)", "\t=1", "\r=1", "  -2", `"=1`} {
+	for _, text := range []string{"+1", "@SUM(A1)", "  -2", `"=1`} {
 		require.Equal(t, "'"+text, escapeFormula(text))
+	}
+	for text, expected := range map[string]string{"\t=1": "'\t'=1", "\r=1": "'\r'=1", "Invoice 17\n=1+1;": "Invoice 17\n'=1+1;", "a;\r\n -1": "a;'\r\n' -1"} {
+		require.Equal(t, expected, escapeFormula(text))
 	}
 	require.Equal(t, "a-b; c=d", escapeFormula("a-b; c=d"))
 }
