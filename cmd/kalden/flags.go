@@ -64,3 +64,13 @@ func requireDecimalFlags(command *cobra.Command) {
 		requireDecimalFlags(subcommand)
 	}
 }
+
+// refuseEmptyCheckFlags keeps an unset shell variable from silently disabling the check that its flag asks for.
+func refuseEmptyCheckFlags(command *cobra.Command, _ []string) error {
+	for _, name := range []string{"checkpoint", "witness-policy"} {
+		if flag := command.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
+			return fmt.Errorf(`--%s="" must name a file`, name)
+		}
+	}
+	return nil
+}

@@ -32,6 +32,7 @@ func main() {
 	escapeOutput(rootCommand)
 	acceptLeadingJSONFlag(rootCommand)
 	requireDecimalFlags(rootCommand)
+	rootCommand.PersistentPreRunE = refuseEmptyCheckFlags
 	if err := rootCommand.ExecuteContext(ctx); err != nil {
 		exitWithError(err)
 	}
