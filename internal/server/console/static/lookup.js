@@ -13,10 +13,10 @@ const MAX_TRANSFER_ID = 2n ** 64n - 1n;
 /** @type {Record<string, string>} */
 const OUTCOME_CLASSES = { COMMITTED: "healthy", REFUSED: "critical", CANCELLED: "critical" };
 /** @type {Record<string, string>} */
-const OUTCOME_MEANINGS = { COMMITTED: "The money has moved.", REFUSED: "No money has moved, and none will.", CANCELLED: "No money has moved, and none will." };
+const OUTCOME_MEANINGS = { COMMITTED: "The request has taken effect.", REFUSED: "No money has moved, and none will.", CANCELLED: "No money has moved, and none will." };
 
-/** @type {(maxLength: number) => (value: string) => boolean} */
-const createNameCheck = (maxLength) => (value) => /^(?!\.\.?$)[\w.:-]+$/.test(value) && value.length <= maxLength;
+/** @type {(pattern: RegExp) => (value: string) => boolean} */
+const createNameCheck = (pattern) => (value) => pattern.test(value) && value !== "." && value !== "..";
 
 /**
  * @type {Record<Kind, {
@@ -26,7 +26,7 @@ const createNameCheck = (maxLength) => (value) => /^(?!\.\.?$)[\w.:-]+$/.test(va
  */
 const KINDS = {
   request: {
-    label: "request key", format: "1 to 128 letters, digits and . _ : -", isValid: createNameCheck(128), describe: describeRequest,
+    label: "request key", format: "1 to 128 letters, digits and . _ : / + = -", isValid: createNameCheck(/^[\w.:/+=-]{1,128}$/), describe: describeRequest,
     explainAbsence: () => "This gateway cannot look up request keys.",
   },
   transfer: {
@@ -36,7 +36,7 @@ const KINDS = {
       "A refused or unfinished transfer has no ID: look up its request key.",
   },
   account: {
-    label: "account ID", format: "1 to 64 letters, digits and . _ : -", isValid: createNameCheck(64), describe: describeAccount,
+    label: "account ID", format: "1 to 64 letters, digits and . _ : -", isValid: createNameCheck(/^[\w.:-]{1,64}$/), describe: describeAccount,
     explainAbsence: (value) => `No account has the ID “${value}”. IDs are case-sensitive.`,
   },
 };
