@@ -29,6 +29,8 @@ const (
 	readSilenceTimeout     = 300 * time.Millisecond
 	// maxOnlinePostingCount is the size above which a gateway takes a batch call for bulk work.
 	maxOnlinePostingCount = 128
+	// maxOnlineRowCount is the number of balances or entries above which a read uses the bulk streams.
+	maxOnlineRowCount = 128
 	// maxBulkOpenDelay is how long the first such batch waits for the streams of all gateways.
 	maxBulkOpenDelay = 20 * time.Millisecond
 )
@@ -50,6 +52,8 @@ type Client struct {
 	schedule    *gatewaySchedule
 	transfers   *transferDispatcher
 	reads       *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
+	// transportCredentials has one element for each of connections.
+	transportCredentials []*rotatingCredentials
 	// ctx ends when Close calls stop.
 	ctx        context.Context
 	stop       context.CancelFunc
@@ -58,6 +62,9 @@ type Client struct {
 	// mutex guards bulkTransfers, which starts at its first use and never after stop.
 	mutex         sync.Mutex
 	bulkTransfers *transferDispatcher
+	// bulkReadsMutex guards bulkReads likewise. An asynchronous read must not wait for mutex.
+	bulkReadsMutex sync.Mutex
+	bulkReads      *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
 }
 
 // Open returns a Client for the cluster.json file at path.
@@ -75,18 +82,19 @@ func New(options Options) (*Client, error) {
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
-	dialOptions, err := getDialOptions(&options)
+	tlsSettings, err := options.loadTLS()
 	if err != nil {
 		return nil, err
 	}
 	c := &Client{options: options, startTime: time.Now(), schedule: newGatewaySchedule(len(options.URLs))}
 	for _, gatewayURL := range options.URLs {
-		connection, err := createConnection(gatewayURL, dialOptions)
+		transportCredentials := &rotatingCredentials{TransportCredentials: credentials.NewTLS(tlsSettings), certificateFile: options.CertificateFile}
+		connection, err := createConnection(gatewayURL, getDialOptions(&options, transportCredentials))
 		if err != nil {
 			c.closeConnections()
 			return nil, err
 		}
-		c.connections = append(c.connections, connection)
+		c.connections, c.transportCredentials = append(c.connections, connection), append(c.transportCredentials, transportCredentials)
 	}
 	c.Ledger, c.Evidence, c.Admin = kaldenv1.NewLedgerClient(c), kaldenv1.NewEvidenceClient(c), kaldenv1.NewAdminClient(c)
 	c.Feed, c.Import, c.Proofs = kaldenv1.NewFeedClient(c), kaldenv1.NewImportClient(c), kaldenv1.NewProofsClient(c)
@@ -100,11 +108,16 @@ func New(options Options) (*Client, error) {
 // that was in flight ends as UNKNOWN. Close must not be called from a callback.
 func (c *Client) Close() error {
 	c.mutex.Lock()
+	c.bulkReadsMutex.Lock()
 	c.stop()
+	c.bulkReadsMutex.Unlock()
 	c.mutex.Unlock()
 	c.goroutines.Wait()
 	if c.bulkTransfers != nil {
 		c.bulkTransfers.failRemainingCalls()
+	}
+	if c.bulkReads != nil {
+		c.bulkReads.failRemainingCalls()
 	}
 	c.transfers.failRemainingCalls()
 	c.reads.failRemainingCalls()
@@ -121,13 +134,9 @@ func (c *Client) closeConnections() {
 // getTime returns the monotonic time on whose scale deadlines are kept.
 func (c *Client) getTime() time.Duration { return time.Since(c.startTime) }
 
-func getDialOptions(options *Options) ([]grpc.DialOption, error) {
-	tlsSettings, err := options.loadTLS()
-	if err != nil {
-		return nil, err
-	}
+func getDialOptions(options *Options, transportCredentials credentials.TransportCredentials) []grpc.DialOption {
 	dialOptions := []grpc.DialOption{
-		grpc.WithTransportCredentials(credentials.NewTLS(tlsSettings)),
+		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(kaldenv1.Codec{})),
 		grpc.WithStaticConnWindowSize(4 * flowControlBytes),
 		grpc.WithStaticStreamWindowSize(flowControlBytes),
@@ -141,7 +150,7 @@ func getDialOptions(options *Options) ([]grpc.DialOption, error) {
 	if options.Token != "" {
 		dialOptions = append(dialOptions, grpc.WithPerRPCCredentials(bearerToken(options.Token)))
 	}
-	return dialOptions, nil
+	return dialOptions
 }
 
 func createConnection(gatewayURL string, dialOptions []grpc.DialOption) (*grpc.ClientConn, error) {

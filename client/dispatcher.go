@@ -25,6 +25,8 @@ const (
 	unskippedRotationPeriod = 4
 	// maxDeadlineMargin limits subtractMargin.
 	maxDeadlineMargin = 100 * time.Millisecond
+	// maxTimeout keeps a deadline from overflowing.
+	maxTimeout = math.MaxInt64 / 2
 )
 
 var (
@@ -42,7 +44,8 @@ type streamProtocol[Request, Result any] interface {
 	buildMessage(calls []*call[Request, Result], firstID uint64, now time.Duration) any
 	// receiveMessage appends the results of the stream's next message, and reports whether its gateway is not ready.
 	receiveMessage(stream grpc.ClientStream, results []itemResult[Result]) (_ []itemResult[Result], isUnready bool, err error)
-	classifyResult(result Result) attemptStatus
+	// classifyResult takes whether an earlier attempt of the call may have had an effect.
+	classifyResult(result Result, isAmbiguous bool) attemptStatus
 	// buildFailure returns the result of a call that ends without a final result from a gateway.
 	buildFailure(failed *call[Request, Result]) Result
 }
@@ -143,7 +146,7 @@ func (d *dispatcher[Request, Result]) admitCall() (*stream[Request, Result], err
 
 // startCall starts a call for which admitCall has returned s. It neither blocks nor runs the callback.
 func (d *dispatcher[Request, Result]) startCall(s *stream[Request, Result], request Request, timeout time.Duration, callback func(Result)) *call[Request, Result] {
-	c := &call[Request, Result]{request: request, callback: callback, size: d.protocol.getSize(request), deadline: d.client.getTime() + subtractMargin(timeout)}
+	c := &call[Request, Result]{request: request, callback: callback, size: d.protocol.getSize(request), deadline: d.client.getTime() + subtractMargin(min(timeout, maxTimeout))}
 	if c.size > maxItemBytes {
 		c.deadline, c.lastErr = 0, status.Errorf(codes.InvalidArgument, "the request has %d bytes; the limit is %d", c.size, maxItemBytes)
 	} else if s != nil && s.enqueueCall(c) {
@@ -272,7 +275,7 @@ func (d *dispatcher[Request, Result]) failCall(c *call[Request, Result]) {
 
 // handleResult finishes or retries c, and returns the status of result.
 func (d *dispatcher[Request, Result]) handleResult(c *call[Request, Result], result Result) attemptStatus {
-	attempt := d.protocol.classifyResult(result)
+	attempt := d.protocol.classifyResult(result, c.isAmbiguous)
 	if attempt == attemptFinal {
 		d.finishCall(c, result)
 		return attempt
@@ -362,20 +365,22 @@ func (d *dispatcher[Request, Result]) runTimers(ctx context.Context) {
 	}
 }
 
-// detectSilence ends each stream whose calls can move to a better gateway: a silent one, and an unready one that
+// detectSilence ends each stream whose calls can move to a better gateway: a silent or stalled one, and an unready one that
 // finishes none of them. It counts ticks instead of elapsed time, so a client that was itself paused does not suspect its gateways.
 func (d *dispatcher[Request, Result]) detectSilence() {
 	tickLimit := int64(d.silenceTimeout / tickInterval)
 	for _, s := range d.streams {
 		isSilent := s.isOpen.Load() && s.silentTickCount.Add(1) > tickLimit
-		isStuck := s.countStuckTick() > tickLimit
-		if !isSilent && !isStuck || !slices.ContainsFunc(d.streams, func(other *stream[Request, Result]) bool {
-			return other.gatewayIndex != s.gatewayIndex && other.isOpen.Load() && other.silentTickCount.Load() <= tickLimit/2 && (isSilent || !other.isUnready.Load())
+		isStuck, isStalled := s.countStuckTick() > tickLimit, s.detectStall(tickLimit)
+		if !isSilent && !isStuck && !isStalled || !slices.ContainsFunc(d.streams, func(other *stream[Request, Result]) bool {
+			return other.gatewayIndex != s.gatewayIndex && other.isOpen.Load() && other.silentTickCount.Load() <= tickLimit/2 && (isSilent || isStalled || !other.isUnready.Load())
 		}) {
 			continue
 		}
 		problem := "sent nothing"
-		if !isSilent {
+		if isStalled {
+			problem = "answered no probe, and finished no call"
+		} else if !isSilent {
 			problem = "is not ready, and finished no call"
 		}
 		s.session.Load().cancel(status.Errorf(codes.Unavailable, "gateway %s %s for SilenceTimeout=%s", s.getURL(), problem, d.silenceTimeout))

@@ -46,7 +46,7 @@ func (c *Client) NewStream(_ context.Context, _ *grpc.StreamDesc, method string,
 }
 
 func (c *Client) invokeRead(ctx context.Context, request, response proto.Message) error {
-	result, isFinished := c.reads.awaitCall(ctx, newReadItem(proto.Clone(request)))
+	result, isFinished := c.selectReadDispatcher(request).awaitCall(ctx, newReadItem(proto.Clone(request)))
 	if !isFinished {
 		return getContextError(ctx)
 	}
@@ -63,7 +63,7 @@ func (c *Client) invokeRead(ctx context.Context, request, response proto.Message
 }
 
 // invokeUnary sends a call to a gateway whose read stream is open, and abandons the attempt when
-// that stream ends, which is how it detects a silent gateway.
+// that stream ends, which is how it detects a silent, stalled or unready gateway.
 func (c *Client) invokeUnary(ctx context.Context, method string, request, response any) error {
 	attemptCount, lastGatewayIndex := 0, -1
 	lastErr := errNoResponse
@@ -77,7 +77,12 @@ func (c *Client) invokeUnary(ctx context.Context, method string, request, respon
 		if s := c.reads.selectStream(lastGatewayIndex, status.Code(lastErr) == codes.ResourceExhausted); s != nil {
 			attemptCount, lastGatewayIndex = attemptCount+1, s.gatewayIndex
 			startTime := time.Now()
+			s.unaryCallCount.Add(1)
 			lastErr = invokeInSession(ctx, s.session.Load(), c.connections[s.gatewayIndex], method, request, response)
+			if s.unaryCallCount.Add(-1); lastErr == nil {
+				s.stuckTickCount.Store(0)
+				s.unansweredTickCount.Store(0)
+			}
 			if !c.shouldRetry(status.Code(lastErr), attemptCount) {
 				if status.Code(lastErr) == codes.DeadlineExceeded {
 					return appendEarlierError(lastErr, longestErr)

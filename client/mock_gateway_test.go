@@ -36,6 +36,7 @@ type mockGateway struct {
 	kaldenv1.UnimplementedLedgerServer
 	answerTransfer      func(*kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error)
 	openAccounts        func(context.Context, *kaldenv1.BatchOpenAccountsRequest) *kaldenv1.BatchOpenAccountsResponse
+	answerReads         func(*kaldenv1.StreamReadsRequest) *kaldenv1.StreamReadsResponse
 	failOpenAccount     func(context.Context) error
 	isSilent, isUnready atomic.Bool
 	itemCount           atomic.Int64
@@ -101,6 +102,9 @@ func serveMockStream[Request, Response any](g *mockGateway, rpc grpc.BidiStreami
 		if transfers, isTransferStream := any(response).(*kaldenv1.StreamTransfersResponse); isTransferStream {
 			transfers.IsGatewayUnready = g.isUnready.Load()
 		}
+		if reads, isReadStream := any(response).(*kaldenv1.StreamReadsResponse); isReadStream {
+			reads.IsGatewayUnready = g.isUnready.Load()
+		}
 		if !g.isSilent.Load() {
 			_ = rpc.Send(response) // A failure also ends Recv.
 		}
@@ -127,7 +131,10 @@ func (g *mockGateway) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.Stre
 }
 
 func (g *mockGateway) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.StreamReadsRequest, kaldenv1.StreamReadsResponse]) error {
-	return serveMockStream(g, rpc, func(*kaldenv1.StreamReadsRequest) (*kaldenv1.StreamReadsResponse, error) {
+	return serveMockStream(g, rpc, func(request *kaldenv1.StreamReadsRequest) (*kaldenv1.StreamReadsResponse, error) {
+		if g.answerReads != nil {
+			return g.answerReads(request), nil
+		}
 		return &kaldenv1.StreamReadsResponse{}, nil
 	})
 }

@@ -47,14 +47,30 @@ func (c *Client) GetHoldAsync(request *kaldenv1.GetHoldRequest, callback func(*k
 }
 
 func submitRead[Response any](c *Client, request any, getResponse func(*kaldenv1.ReadItemResult) Response, callback func(Response, error)) error {
-	s, err := c.reads.admitCall()
+	reads := c.selectReadDispatcher(request)
+	s, err := reads.admitCall()
 	if err != nil {
 		return err
 	}
-	c.reads.startCall(s, newReadItem(request), c.options.Timeout, func(result *kaldenv1.ReadItemResult) {
+	reads.startCall(s, newReadItem(request), c.options.Timeout, func(result *kaldenv1.ReadItemResult) {
 		callback(getResponse(result), convertItemError(result.GetError()))
 	})
 	return nil
+}
+
+// selectReadDispatcher gives large reads streams of their own: a gateway pauses a stream whose unfinished reads have large results.
+func (c *Client) selectReadDispatcher(request any) *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult] {
+	balances, _ := request.(*kaldenv1.ReadBalancesRequest)
+	entries, _ := request.(*kaldenv1.ListEntriesRequest)
+	if len(balances.GetAccountIds()) <= maxOnlineRowCount && entries.GetPageSize() <= maxOnlineRowCount {
+		return c.reads
+	}
+	c.bulkReadsMutex.Lock()
+	defer c.bulkReadsMutex.Unlock()
+	if c.bulkReads == nil && c.ctx.Err() == nil {
+		c.bulkReads = startDispatcher(c.ctx, c, readProtocol{}, readSilenceTimeout)
+	}
+	return cmp.Or(c.bulkReads, c.reads)
 }
 
 // newReadItem returns the stream item for request, or nil if StreamReads cannot carry its type.
@@ -115,7 +131,7 @@ func (readProtocol) receiveMessage(rpc grpc.ClientStream, results []itemResult[*
 	return results, message.IsGatewayUnready, err
 }
 
-func (readProtocol) classifyResult(result *kaldenv1.ReadItemResult) attemptStatus {
+func (readProtocol) classifyResult(result *kaldenv1.ReadItemResult, _ bool) attemptStatus {
 	return classifyCode(codes.Code(result.GetError().GetCode()))
 }
 

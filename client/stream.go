@@ -42,6 +42,11 @@ type stream[Request, Result any] struct {
 	isUnready      atomic.Bool
 	stuckTickCount atomic.Int64
 	throttle       throttle
+	// unaryCallCount counts the unary calls in flight that end with the session.
+	unaryCallCount atomic.Int64
+	// unansweredTickCount counts the ticks for which calls or a probe have been in flight without any answer.
+	unansweredTickCount atomic.Int64
+	isProbing           atomic.Bool
 	// finishedCount counts the final results since the latest tick.
 	finishedCount atomic.Int64
 	// unansweredCount is the size of unsent and inFlight after the latest call or result.
@@ -119,12 +124,16 @@ func (s *stream[Request, Result]) runSession(ctx context.Context) {
 	if err != nil {
 		err = s.describeError(err)
 		s.openErr.Store(&err)
+		if status.Code(err) == codes.Unauthenticated {
+			d.client.transportCredentials[s.gatewayIndex].closeOutdatedConnection()
+		}
 		return
 	}
 	s.openErr.Store(nil)
 	s.isUnready.Store(isUnready)
 	s.session.Store(&session{ctx: ctx, cancel: cancel})
 	s.silentTickCount.Store(0)
+	s.unansweredTickCount.Store(0)
 	s.mutex.Lock()
 	s.isOpen.Store(true)
 	s.mutex.Unlock()
@@ -219,6 +228,9 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 		}
 		s.isUnready.Store(isUnready)
 		s.silentTickCount.Store(math.MinInt64) // Time spent in callbacks is not silence.
+		if len(results) > 0 {
+			s.unansweredTickCount.Store(0)
+		}
 		calls = calls[:0]
 		s.mutex.Lock()
 		for _, item := range results {
@@ -246,11 +258,15 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 	}
 }
 
-// countStuckTick updates and returns stuckTickCount.
-func (s *stream[Request, Result]) countStuckTick() int64 {
+func (s *stream[Request, Result]) hasCallsInFlight() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isUnready.Load() || s.inFlight.callCount == 0 {
+	return s.inFlight.callCount > 0 || s.unaryCallCount.Load() > 0
+}
+
+// countStuckTick updates and returns stuckTickCount.
+func (s *stream[Request, Result]) countStuckTick() int64 {
+	if !s.isUnready.Load() || !s.hasCallsInFlight() {
 		s.stuckTickCount.Store(0)
 		return 0
 	}

@@ -57,9 +57,9 @@ func (c *Client) PostTransfers(ctx context.Context, transfers []*kaldenv1.Transf
 	finished := make(chan itemResult[*kaldenv1.TransferResult], len(transfers))
 	var calls []*transferCall
 	dispatcher := c.selectDispatcher(transfers)
-	if timeout := c.getTimeout(ctx); ctx.Err() == nil {
+	if timeout, startTime := c.getTimeout(ctx), time.Now(); ctx.Err() == nil {
 		for index, transfer := range transfers {
-			started, err := dispatcher.submitCall(proto.CloneOf(transfer), timeout, func(result *kaldenv1.TransferResult) {
+			started, err := dispatcher.submitCall(proto.CloneOf(transfer), timeout-time.Since(startTime), func(result *kaldenv1.TransferResult) {
 				finished <- itemResult[*kaldenv1.TransferResult]{id: uint64(index), result: result}
 			})
 			if err != nil {
@@ -187,9 +187,15 @@ func (transferProtocol) receiveMessage(rpc grpc.ClientStream, results []itemResu
 	return results, message.IsGatewayUnready, err
 }
 
-func (transferProtocol) classifyResult(result *kaldenv1.TransferResult) attemptStatus {
+func (transferProtocol) classifyResult(result *kaldenv1.TransferResult, isAmbiguous bool) attemptStatus {
 	switch result.GetOutcome() {
-	case kaldenv1.Outcome_COMMITTED, kaldenv1.Outcome_REFUSED, kaldenv1.Outcome_CANCELLED, kaldenv1.Outcome_INVALID:
+	case kaldenv1.Outcome_COMMITTED, kaldenv1.Outcome_REFUSED, kaldenv1.Outcome_CANCELLED:
+		return attemptFinal
+	case kaldenv1.Outcome_INVALID:
+		// Gateways can differ in roles and validation, so only the outcome of another body disproves an earlier attempt.
+		if isAmbiguous && result.Reason != kaldenv1.Reason_REQUEST_KEY_REUSED {
+			return attemptAmbiguous
+		}
 		return attemptFinal
 	case kaldenv1.Outcome_NOT_ATTEMPTED:
 		if result.Reason == kaldenv1.Reason_OVERLOADED {

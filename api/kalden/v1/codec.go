@@ -37,11 +37,15 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 
 // Unmarshal implements encoding.CodecV2. Other messages use the standard codec.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
-	message, ok := value.(interface{ UnmarshalVT(data []byte) error })
+	message, ok := value.(interface {
+		Reset()
+		UnmarshalVT(data []byte) error
+	})
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, value)
 	}
 	buffer := data.MaterializeToBuffer(messageBuffers)
 	defer buffer.Free()
+	message.Reset() // UnmarshalVT merges, and a retry decodes into the message of the previous attempt.
 	return message.UnmarshalVT(buffer.ReadOnlyData())
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/tls"
 	"net/http"
+	"os"
 	"testing"
 	"time"
 
@@ -153,6 +154,23 @@ func (f *fixture) testRevocation(t *testing.T) {
 		_, err := c.Ledger.GetAccount(t.Context(), &kaldenv1.GetAccountRequest{Id: "any"})
 		return status.Code(err) == codes.Unauthenticated
 	})
+}
+
+func (f *fixture) testClientCertificateRotation(t *testing.T) {
+	previous, next := f.createCredential(t, "rotated-1", "rotated", config.RoleRead, true), f.createCredential(t, "rotated-2", "rotated", config.RoleRead, true)
+	waitUntilAccepted(t, next)
+	c := openClient(t, previous)
+	waitForStatus := func(expected codes.Code) {
+		waitUntil(t, func() bool {
+			_, err := c.Ledger.GetAccount(t.Context(), &kaldenv1.GetAccountRequest{Id: "any"})
+			return status.Code(err) == expected
+		})
+	}
+	waitForStatus(codes.NotFound)
+	require.NoError(t, f.layout.Update(func(directory *provision.Directory) error { return directory.RevokeCredential("rotated-1") }))
+	waitForStatus(codes.Unauthenticated)
+	require.NoError(t, os.Rename(next.CertificateFile, previous.CertificateFile)) // The file also has the key.
+	waitForStatus(codes.NotFound)
 }
 
 func (f *fixture) testCertificateRenewal(t *testing.T) {

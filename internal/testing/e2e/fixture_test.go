@@ -90,6 +90,7 @@ func TestAPI(t *testing.T) {
 	t.Run("metrics", f.testMetrics)
 	t.Run("console calls", f.testConsoleCalls)
 	t.Run("revocation", f.testRevocation)
+	t.Run("client certificate rotation", f.testClientCertificateRotation)
 	t.Run("certificate renewal", f.testCertificateRenewal)
 	t.Run("gateway failover", f.testGatewayFailover)
 	t.Run("deadlines", f.testDeadlines)

@@ -1,0 +1,30 @@
+package client
+
+import (
+	"time"
+
+	"google.golang.org/grpc/health/grpc_health_v1"
+)
+
+// probeTimeout is how long a probe may wait behind other requests on its connection.
+const probeTimeout = time.Second
+
+// detectStall counts a tick, and reports whether requests no longer reach the gateway. Heartbeats show only the
+// other direction, so it sends a probe once calls have had no answer for tickLimit ticks.
+func (s *stream[Request, Result]) detectStall(tickLimit int64) bool {
+	if !s.isOpen.Load() || !s.isProbing.Load() && !s.hasCallsInFlight() {
+		s.unansweredTickCount.Store(0)
+		return false
+	}
+	tickCount := s.unansweredTickCount.Add(1)
+	if tickCount > tickLimit && s.isProbing.CompareAndSwap(false, true) {
+		c, current := s.dispatcher.client, s.session.Load()
+		c.goroutines.Go(func() {
+			// Any status is an answer, and that of an unknown service needs nothing from the cluster.
+			_, _ = grpc_health_v1.NewHealthClient(c.connections[s.gatewayIndex]).Check(current.ctx, &grpc_health_v1.HealthCheckRequest{Service: "probe"})
+			s.unansweredTickCount.Store(0)
+			s.isProbing.Store(false)
+		})
+	}
+	return tickCount > tickLimit+int64(probeTimeout/tickInterval)
+}
