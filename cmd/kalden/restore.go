@@ -74,6 +74,7 @@ func newRestoreCommand() *cobra.Command {
 	startTime := command.Flags().Time("start-time", time.Time{}, []string{time.RFC3339},
 		"RFC 3339 `TIME` after the old cluster's last timestamp, at which new timestamps start (default: computed from the clock)")
 	isParallel := command.Flags().Bool("parallel", false, "leave the work to \"kalden restore-node\" on every node, and wait for them")
+	keepsPlan := command.Flags().Bool("keep-plan", false, "finish an interrupted --parallel --allow-fork at its recovery point, although the backup has grown")
 	applyMemoryLimit := addRestoreMemoryFlag(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		memoryBytes, err := applyMemoryLimit()
@@ -85,7 +86,7 @@ func newRestoreCommand() *cobra.Command {
 		}
 		options := backup.RestoreOptions{
 			AllowsFork: *allowsFork, IsMoved: *isMoved, StartTime: *startTime, MemoryBytes: memoryBytes,
-			IsParallel: *isParallel, Logger: newRestoreLogger(),
+			IsParallel: *isParallel, KeepsPlan: *keepsPlan, Logger: newRestoreLogger(),
 			Fail: exitWithError, GetWallTime: time.Now, CheckpointKey: evidence.GenerateKey(),
 		}
 		topology, err := readTopology()

@@ -18,6 +18,9 @@ import (
 // CheckpointPath is the path of the checkpoint within an export.
 const CheckpointPath = "checkpoint"
 
+// EntriesPrefix begins the path of every entry bundle.
+const EntriesPrefix = "tile/entries/"
+
 // MaxFileSize is the size of a bundle of the largest leaves.
 const MaxFileSize = evidence.BundleSize * (2 + evidence.MaxLeafSize)
 
@@ -65,7 +68,7 @@ func (t Tile) GetPath() string {
 		path = fmt.Sprintf("%s.p/%d", path, t.Width)
 	}
 	if t.Level == EntriesLevel {
-		return "tile/entries/" + path
+		return EntriesPrefix + path
 	}
 	return fmt.Sprintf("tile/%d/%s", t.Level, path)
 }
@@ -110,8 +113,12 @@ func (d Directory) WriteFile(path string, content []byte) error {
 	if err := durable.WriteFile(d.joinPath(path), content, 0o640); err != nil {
 		return err
 	}
-	// Every ancestor is synced: a concurrent call or a killed export may have created it without syncing.
-	for path = filepath.Dir(path); path != "."; {
+	return d.SyncPath(filepath.Dir(path))
+}
+
+// SyncPath syncs every ancestor of path: a concurrent call or a killed export may have changed it without a sync.
+func (d Directory) SyncPath(path string) error {
+	for path != "." {
 		path = filepath.Dir(path)
 		if err := durable.SyncDirectory(d.joinPath(path)); err != nil {
 			return err

@@ -162,13 +162,24 @@ func (e *export) extendTree(ctx context.Context) error {
 		return errors.Join(fmt.Errorf("the checkpoint of %d records does not match the %d records exported earlier followed by the new ones: %w",
 			e.checkpoint.TreeSize, e.previous.TreeSize, errRootMismatch), e.removeNewTiles())
 	}
-	if err := e.builder.EmitPartialTiles(); err != nil || bytes.Equal(e.previousSigned, e.SignedCheckpoint) {
+	if err := e.builder.EmitPartialTiles(); err != nil {
 		return err
+	}
+	if bytes.Equal(e.previousSigned, e.SignedCheckpoint) {
+		return e.syncReusedFile(CheckpointPath)
 	}
 	if err := e.store.WriteFile(CheckpointPath, e.SignedCheckpoint); err != nil {
 		return err
 	}
 	return e.removeSupersededTiles()
+}
+
+// syncReusedFile makes a file durable that an interrupted export may have renamed without a sync.
+func (e *export) syncReusedFile(path string) error {
+	if directory, isLocal := e.store.(interface{ SyncPath(string) error }); isLocal {
+		return directory.SyncPath(path)
+	}
+	return nil
 }
 
 func (e *export) copyBundles(ctx context.Context, startBundle, endBundle uint64) error {
@@ -198,6 +209,9 @@ func (e *export) copyBundle(ctx context.Context, bundle Tile) ([]tlog.Hash, erro
 		needsFetch = err != nil || !slices.Equal(evidence.HashLeaves(leaves), e.previousHashes) || e.previous.RootHash != e.checkpoint.RootHash
 	case err == nil && e.reusesBundles:
 		e.hasReusedBundle.Store(true)
+		if err := e.syncReusedFile(bundle.GetPath()); err != nil {
+			return nil, err
+		}
 	default:
 		needsFetch = true
 	}
@@ -212,7 +226,7 @@ func (e *export) copyBundle(ctx context.Context, bundle Tile) ([]tlog.Hash, erro
 		return nil, fmt.Errorf("received %d records from index %d, expected %d", len(hashes), startIndex, bundle.Width)
 	}
 	if bundle.Index == e.previous.TreeSize/evidence.BundleSize && !slices.Equal(hashes[:len(e.previousHashes)], e.previousHashes) {
-		return nil, fmt.Errorf("the records from index %d differ from those exported earlier", startIndex)
+		return nil, fmt.Errorf("the records from index %d differ from those exported earlier: %w", startIndex, errRootMismatch)
 	}
 	if needsFetch {
 		if err := e.store.WriteFile(bundle.GetPath(), EncodeBundle(leaves)); err != nil {

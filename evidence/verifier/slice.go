@@ -40,21 +40,27 @@ func selectKeyChanges(bundleIndex uint64, leaves [][]byte) (changes []IndexedLea
 	return changes
 }
 
-// ListKeyChanges returns the key changes of slice, unverified.
+// ListKeyChanges returns the key changes that the checkpoint has in slice. It does not check their signatures.
 func ListKeyChanges(ctx context.Context, snapshot *tiles.Snapshot, slice Slice) (changes []IndexedLeaf, err error) {
-	err = tiles.RunPipeline(ctx, slice.StartBundle, slice.EndBundle, slice.WorkerCount, func(bundleIndex uint64) func() ([]IndexedLeaf, error) {
-		return func() ([]IndexedLeaf, error) {
+	type scannedBundle struct {
+		index    uint64
+		rootHash tlog.Hash
+		changes  []IndexedLeaf
+	}
+	checker := tiles.BundleChecker{Snapshot: snapshot}
+	err = tiles.RunPipeline(ctx, slice.StartBundle, slice.EndBundle, slice.WorkerCount, func(bundleIndex uint64) func() (scannedBundle, error) {
+		return func() (scannedBundle, error) {
 			leaves, err := tiles.ReadLeaves(snapshot, tiles.GetBundle(bundleIndex, snapshot.Checkpoint.TreeSize))
-			return selectKeyChanges(bundleIndex, leaves), err
+			return scannedBundle{bundleIndex, evidence.ComputeRoot(evidence.HashLeaves(leaves)), selectKeyChanges(bundleIndex, leaves)}, err
 		}
-	}, func(found []IndexedLeaf) error {
-		changes = append(changes, found...)
-		return nil
+	}, func(scanned scannedBundle) error {
+		changes = append(changes, scanned.changes...)
+		return checker.CheckBundle(scanned.index, scanned.rootHash)
 	})
 	return changes, err
 }
 
-// SliceOptions configures VerifySlice. Of Options, only RootKey and EarlierCheckpoint apply.
+// SliceOptions configures VerifySlice. Of Options, only RootKey and the checkpoints apply.
 type SliceOptions struct {
 	Options
 	Slice
@@ -98,6 +104,8 @@ func VerifySlice(ctx context.Context, snapshot *tiles.Snapshot, options SliceOpt
 		*bundleResult
 		leaves [][]byte
 	}
+	// A caller may keep the result of a slice, so that must not depend on CheckSlices to be that of this log.
+	checker := tiles.BundleChecker{Snapshot: snapshot}
 	err = tiles.RunPipeline(ctx, options.StartBundle, options.EndBundle, options.WorkerCount, func(bundleIndex uint64) func() (checkedBundle, error) {
 		return func() (checked checkedBundle, err error) {
 			bundle := tiles.GetBundle(bundleIndex, v.checkpoint.TreeSize)
@@ -117,6 +125,11 @@ func VerifySlice(ctx context.Context, snapshot *tiles.Snapshot, options SliceOpt
 			report.FirstCommitTimestamp = checked.first.CommitTimestamp
 		}
 		tree := v.builder.Tree.Clone()
+		if len(checked.hashes) == evidence.BundleSize {
+			if err := checker.CheckBundle(tree.Size/evidence.BundleSize, checked.rootHash); err != nil {
+				return err
+			}
+		}
 		if err := v.consumeBundle(checked.bundleResult); err != nil {
 			return err
 		}

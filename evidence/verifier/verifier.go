@@ -34,6 +34,9 @@ type Options struct {
 	RootKey ed25519.PublicKey
 	// EarlierCheckpoint, if not nil, is a signed checkpoint that the export must extend.
 	EarlierCheckpoint []byte
+	// OriginalCheckpoint, if not nil, is the stored checkpoint from which the caller has derived that of the snapshot.
+	// Its key is then the one that must not be revoked.
+	OriginalCheckpoint []byte
 	// StatementAccountID, if not empty, selects the account for Report.Statement.
 	StatementAccountID string
 	// TemporaryDirectory receives about 150 bytes per record. Empty selects the system's default.
@@ -95,6 +98,7 @@ type verification struct {
 	Options
 	store       tiles.Store
 	checkpoint  evidence.Checkpoint
+	original    evidence.Checkpoint
 	earlier     *evidence.Checkpoint
 	signatures  evidence.SignatureCache
 	emptyGroups sync.Pool
@@ -109,9 +113,14 @@ type verification struct {
 	stateRecords        []stateRecord
 }
 
-func (v *verification) openCheckpoints() error {
+func (v *verification) openCheckpoints() (err error) {
 	v.report.TreeSize, v.report.Timestamp = v.checkpoint.TreeSize, v.checkpoint.Timestamp
 	v.report.RootHash, v.report.VerifierKey = v.checkpoint.RootHash, v.checkpoint.Certificate.GetVerifierKey()
+	if v.original = v.checkpoint; v.OriginalCheckpoint != nil {
+		if v.original, err = evidence.OpenCheckpoint(v.OriginalCheckpoint, v.RootKey); err != nil {
+			return err
+		}
+	}
 	if v.EarlierCheckpoint == nil {
 		return nil
 	}
@@ -153,7 +162,7 @@ func (v *verification) checkEnd() error {
 		return fmt.Errorf("the %d records do not have the root hash in the checkpoint: records were changed, removed, reordered or inserted",
 			v.checkpoint.TreeSize)
 	}
-	for _, checkpoint := range []*evidence.Checkpoint{&v.checkpoint, v.earlier} {
+	for _, checkpoint := range []*evidence.Checkpoint{&v.original, v.earlier} {
 		if checkpoint != nil {
 			if err := v.keys.checkCheckpointKey(checkpoint); err != nil {
 				return err

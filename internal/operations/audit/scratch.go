@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kalden/kalden/internal/base/scratchdb"
 )
 
 // maxInMemoryTreeSize is the longest log whose audit needs no temporary directory.
@@ -18,20 +20,15 @@ type scratchTable struct {
 	directory string
 }
 
-// quietLogger drops Pebble's informational messages.
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}
-
 func openScratchTable(treeSize uint64) (table scratchTable, err error) {
-	options := &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}}
+	options := &pebble.Options{FS: vfs.NewMem()}
 	if treeSize > maxInMemoryTreeSize {
 		if table.directory, err = os.MkdirTemp("", "kalden-audit-"); err != nil {
 			return table, fmt.Errorf("create a temporary directory: %w", err)
 		}
 		options.FS, options.MemTableSize, options.CacheSize = vfs.Default, 32<<20, 128<<20
 	}
-	if table.DB, err = pebble.Open(table.directory, options); err != nil {
+	if table.DB, err = scratchdb.Open(table.directory, options); err != nil {
 		return table, errors.Join(err, os.RemoveAll(table.directory))
 	}
 	return table, nil

@@ -31,12 +31,12 @@ func (v *attachmentView) hasAttached(backupID uint64) bool {
 // isCopy reports whether the manifest was written at another location than locationID. Format 1 names none,
 // so the first location to continue it takes its backup ID, and raises the epoch of that format, 1.
 func (m *manifest) isCopy(locationID string, epoch uint64) bool {
-	return m.LocationID != locationID && (m.LocationID != "" || epoch > 1)
+	return !m.isWrittenAt(locationID) && (m.LocationID != "" || epoch > 1)
 }
 
 func newCopyError(store Store, current *manifest, locationID string) error {
 	return fmt.Errorf("backup %q has location_id=%q, but its manifest %q: %w; run it with --no-attach, or first detach the original. "+
-		"If that is gone, or a mount has changed its inode numbers, run `kalden backup detach --lost`; the files here are then kept",
+		"If that is gone, or a mount or chown has changed the ID of this one, run `kalden backup detach --lost`; the files here are then kept",
 		store, locationID, current.LocationID, ErrCopied)
 }
 

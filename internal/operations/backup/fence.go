@@ -63,16 +63,33 @@ func (s *source) checkCanFence(restoreID string, isMoved bool) error {
 	if err := s.Store.CreateFile(probePath, nil); err != nil && !errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("a restore needs write access, and in a directory hard links, to mark the backup as restored; without them, copy it and use --moved: %w", err)
 	}
-	if err := s.Store.RemoveAll(probePath); err != nil || isMoved {
+	err := s.Store.RemoveAll(probePath)
+	if err == nil && !isMoved {
+		err = s.checkLocation()
+	}
+	if err != nil {
 		return err
 	}
-	return s.checkLocation()
+	return s.checkNoWriter()
 }
 
-// checkLocation refuses a copy: it may lack later rounds, and its marker stops no writer. Format 1 names no location.
+// checkNoWriter finds a writer whose next round would begin only after the restore.
+func (s *source) checkNoWriter() error {
+	if err := s.Store.CheckUnlocked(); err != nil {
+		return fmt.Errorf("`kalden backup run` or another restore may be still running; stop it first: %w", err)
+	}
+	return nil
+}
+
+// checkLocation refuses a copy: it may lack later rounds, and its marker stops no writer.
 func (s *source) checkLocation() error {
+	if s.manifest.LocationID == "" && s.ReleasedCheckpoint == nil {
+		return fmt.Errorf("backup %q is of format 1, which names no location, so it may be an old copy that lacks released receipts; it ends at %s. "+
+			"Give --checkpoint the newest released checkpoint or, if it has the last round of `kalden backup run`, add --moved",
+			s.Store, formatTime(convertTimestamp(s.storedStatus.Timestamp)))
+	}
 	locationID, err := s.Store.GetLocationID()
-	if err != nil || s.manifest.LocationID == "" || s.manifest.LocationID == locationID {
+	if err != nil || s.manifest.LocationID == "" || s.manifest.isWrittenAt(locationID) {
 		return err
 	}
 	return fmt.Errorf("backup %q has location_id=%q, but was written at %q, so it may be an old copy that lacks released receipts; it ends at %s. "+
@@ -91,8 +108,11 @@ func (s *source) checkUnchanged() error {
 // fenceOldCluster ensures that the old cluster releases no checkpoint after the restored one, and that no
 // other restore publishes a cluster.
 func (s *source) fenceOldCluster(restoreID string) error {
-	// Without this check, every restore beside a running writer would stop the old cluster's receipts.
+	// Without these checks, every restore beside a running writer would stop the old cluster's receipts.
 	if err := s.checkUnchanged(); err != nil {
+		return err
+	}
+	if err := s.checkNoWriter(); err != nil {
 		return err
 	}
 	err := s.Store.CreateFile(restoredMarkerPath, []byte(restoreID))

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -71,6 +72,13 @@ func RunAsOnlyWriter(store Store, write func(Store) error) error {
 	}
 	return write(locked)
 }
+
+func checkUnlocked(store Store) error {
+	return RunAsOnlyWriter(store, func(Store) error { return nil })
+}
+
+func (s directoryStore) CheckUnlocked() error { return checkUnlocked(s) }
+func (s *s3Store) CheckUnlocked() error       { return checkUnlocked(s) }
 
 // lockedS3Store is an s3Store with one writer.
 //
@@ -233,11 +241,29 @@ func isReplacedFile(path string) bool { return path == tiles.CheckpointPath || p
 func (s *lockedS3Store) ReadFile(path string) ([]byte, error) {
 	content, etag, err := s.readObject(path)
 	if isReplacedFile(path) && (err == nil || errors.Is(err, fs.ErrNotExist)) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.readETags[path] = etag
+		if err := s.recordETag(path, etag); err != nil {
+			return nil, err
+		}
 	}
 	return content, err
+}
+
+// recordETag fails with ErrLocked if a successor may have written the version etag. A detach changes the manifest before
+// the cluster, and a round reads it before it attaches, so a paused writer cannot undo a detach, whatever its clock shows.
+func (s *lockedS3Store) recordETag(path, etag string) error {
+	s.mutex.Lock()
+	previousETag := s.readETags[path]
+	s.mutex.Unlock()
+	if etag == previousETag {
+		return nil
+	}
+	if current, err := s.readLock(); err != nil || current.holderID != s.holderID {
+		return cmp.Or(err, ErrLocked)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.readETags[path] = etag
+	return nil
 }
 
 func (s *lockedS3Store) WriteFile(path string, content []byte) error {

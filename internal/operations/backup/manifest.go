@@ -13,12 +13,13 @@ import (
 const (
 	manifestPath = "manifest"
 	// manifestFormat covers the manifest and the segments. Format 1 has only the fields up to segmentList.
-	manifestFormat = 2
+	// Format 2 has no Revision, and a shorter LocationID.
+	manifestFormat = 3
 )
 
 var errDamaged = errors.New("is damaged")
 
-// manifest is stored as the hash of its JSON encoding, a newline, and that encoding.
+// manifest is stored with encodeHashedJSON.
 type manifest struct {
 	Format   int    `json:"format"`
 	BackupID uint64 `json:"backup_id,string"`
@@ -41,6 +42,8 @@ type manifest struct {
 	Clock      clockSample      `json:"clock,omitzero"`
 	Scan       scanProgress     `json:"scan,omitzero"`
 	Unsealed   unsealedOutcomes `json:"unsealed,omitzero"`
+	// Revision rises with every write, so no content repeats, and a delayed conditional write finds another ETag.
+	Revision uint64 `json:"revision"`
 }
 
 // Status describes the manifest of a backup.
@@ -79,9 +82,8 @@ func readManifest(store tiles.Store) (manifest, error) {
 	if err != nil {
 		return manifest{}, fmt.Errorf("read the manifest of backup %q: %w", store, err)
 	}
-	hash, encoded, _ := bytes.Cut(content, []byte("\n"))
 	var decoded manifest
-	if string(hash) != computeHash(encoded) || json.Unmarshal(encoded, &decoded) != nil {
+	if !decodeHashedJSON(content, &decoded) {
 		return manifest{}, fmt.Errorf("file %s of backup %q %w: its first line is not the SHA-256 hash of a manifest", manifestPath, store, errDamaged)
 	}
 	if decoded.Format < 1 || decoded.Format > manifestFormat {
@@ -91,6 +93,17 @@ func readManifest(store tiles.Store) (manifest, error) {
 }
 
 func (m *manifest) writeTo(store tiles.Store) error {
-	encoded := protocol.EncodeJSON(m)
-	return store.WriteFile(manifestPath, append([]byte(computeHash(encoded)+"\n"), encoded...))
+	m.Revision++
+	return store.WriteFile(manifestPath, encodeHashedJSON(m))
+}
+
+// encodeHashedJSON returns the hash of the JSON encoding of value, a newline, and that encoding.
+func encodeHashedJSON(value any) []byte {
+	encoded := protocol.EncodeJSON(value)
+	return append([]byte(computeHash(encoded)+"\n"), encoded...)
+}
+
+func decodeHashedJSON(content []byte, value any) (isIntact bool) {
+	hash, encoded, _ := bytes.Cut(content, []byte("\n"))
+	return string(hash) == computeHash(encoded) && json.Unmarshal(encoded, value) == nil
 }

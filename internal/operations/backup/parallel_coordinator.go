@@ -54,8 +54,8 @@ func coordinateRestore(ctx context.Context, options RestoreOptions, topology pro
 	if err != nil {
 		return nil, backup.addSealedOnlyAdvice(err)
 	}
-	if plan.Arguments != arguments || plan.StoredStatus != backup.storedStatus && !options.AllowsFork {
-		return nil, fmt.Errorf("the flags or the backup differ from those of the unfinished restore; to start again, delete %q and the nodes' directories", filepath.Join(workDirectory, planName))
+	if err := plan.checkReusable(arguments, backup, options); err != nil {
+		return nil, fmt.Errorf("%w; to start again, delete %q and the nodes' directories", err, filepath.Join(workDirectory, planName))
 	}
 	options.Logger.Info("copy each node's directory to its server, and run `kalden restore-node` there", "directories", filepath.Join(workDirectory, nodesName))
 	settings, err := config.LoadNode(filepath.Join(layout.GetNodeDirectory(topology.Nodes[0].Name), configName))
@@ -87,7 +87,24 @@ func coordinateRestore(ctx context.Context, options RestoreOptions, topology pro
 		})
 	}
 	requests.Wait()
+	if err := checkNoNodeStore(workDirectory); err != nil {
+		options.Logger.Warn("the work directory is not removed", "reason", err)
+		return report, durable.Remove(filepath.Join(workDirectory, planName))
+	}
 	return report, os.RemoveAll(workDirectory)
+}
+
+// checkReusable fails if the plan yields another ledger than the command asks for.
+func (p *parallelPlan) checkReusable(arguments string, backup *source, options RestoreOptions) error {
+	hasChanged := p.StoredStatus != backup.storedStatus
+	switch {
+	case p.Arguments != arguments || p.Manifest.BackupID != backup.manifest.BackupID || hasChanged && !options.AllowsFork:
+		return errors.New("the flags or the backup differ from those of the unfinished restore")
+	case hasChanged && !options.KeepsPlan:
+		return fmt.Errorf("the backup ends at %s, but the unfinished restore at %s; to finish it at that recovery point, add --keep-plan",
+			formatTime(convertTimestamp(backup.storedStatus.Timestamp)), formatTime(convertTimestamp(p.StoredStatus.Timestamp)))
+	}
+	return nil
 }
 
 func getBuildID() string {
@@ -117,13 +134,13 @@ func (p *parallelPlan) prepareNodes(ctx context.Context, backup *source, options
 	if err := backup.alignExport(ctx); err != nil {
 		return err
 	}
-	export := backup.export
-	if err := options.signExport(export); err != nil {
+	if err := options.signExport(backup); err != nil {
 		return err
 	}
+	export := backup.export
 	p.Build, p.PlacementSeed, p.VerifierSeed, p.RangeBytes = getBuildID(), mathrand.Uint64()|1, rand.Text(), cmp.Or(options.RangeBytes, defaultRangeBytes)
 	p.RootKey, p.SignedCheckpoint, p.ReleasedCheckpoint, p.TreeSize = options.RootKey, export.SignedCheckpoint, options.ReleasedCheckpoint, export.Checkpoint.TreeSize
-	p.Manifest, p.StoredStatus = backup.manifest, backup.storedStatus
+	p.Manifest, p.StoredStatus, p.StoredCheckpoint = backup.manifest, backup.storedStatus, backup.storedCheckpoint
 	overlay := tiles.Directory(filepath.Join(backup.workDirectory, overlayName))
 	if err := cmp.Or(copyPartialTiles(export, overlay), p.divideLog(ctx, export)); err != nil {
 		return err
@@ -134,9 +151,7 @@ func (p *parallelPlan) prepareNodes(ctx context.Context, backup *source, options
 			return cmp.Or(err, ctx.Err())
 		}
 	}
-	if p.MinStartTimestamp, err = options.computeStartTimestamp(backup); err != nil {
-		return err
-	}
+	p.MinStartTimestamp = options.computeStartTimestamp(backup)
 	err = layout.CreateWithContent(p.Topology, provision.Content{
 		RootKey: options.RootPrivateKey, Seed: p.PlacementSeed, Identities: p.Manifest.Identities,
 		WriteStore: func(string, multiraft.Manifest) error { return nil },
@@ -200,7 +215,7 @@ func (p *parallelPlan) waitForNodes(ctx context.Context, client *outputClient, l
 	// A node writes its store only after all checks, including those of the replay.
 	report, err := p.buildReport(verified, nil)
 	if err == nil {
-		_, err = fetchSummaries[bool](ctx, client, stageStore, len(p.Topology.Nodes))
+		err = p.waitForStores(ctx, client)
 	}
 	if err != nil {
 		return nil, err
@@ -211,6 +226,19 @@ func (p *parallelPlan) waitForNodes(ctx context.Context, client *outputClient, l
 	}
 	slices.Sort(callers)
 	return report, layout.Update(func(directory *provision.Directory) error { return directory.RetireIdentities(slices.Compact(callers)) })
+}
+
+// waitForStores returns after two consecutive passes in which each node has the same store, the second without a
+// retry. One pass is not enough: while it waits for a node, an earlier one may lose its disk.
+func (p *parallelPlan) waitForStores(ctx context.Context, client *outputClient) error {
+	for previous := []string(nil); ; {
+		retryCount := client.retryCount.Load()
+		writeIDs, err := fetchSummaries[string](ctx, client, stageStore, len(p.Topology.Nodes))
+		if err != nil || slices.Equal(writeIDs, previous) && client.retryCount.Load() == retryCount {
+			return err
+		}
+		previous = writeIDs
+	}
 }
 
 // buildReport makes the checks that span shards. Without replayed, it omits that of the balances.

@@ -4,26 +4,18 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"net/http"
-	"os"
-	"path/filepath"
-	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/klauspost/compress/s2"
 
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/base/codec"
-	"github.com/kalden/kalden/internal/base/durable"
-	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/server/config"
 )
@@ -47,132 +39,12 @@ type task struct {
 
 func (t task) String() string { return fmt.Sprint(t.stage, "-", t.index) }
 
-// taskOutput holds the result of a task: named streams of blocks. It is a function of the plan and the
-// backup, so a reader may continue in the output of another run.
-type taskOutput struct {
-	database    *pebble.DB
-	blockCounts map[string]uint64
-	compressed  []byte
-}
-
-func getBlockKey(stream string, index uint64) []byte {
-	return codec.AppendUint64(append([]byte(stream), 0), index)
-}
-
-func (o *taskOutput) appendBlock(stream string, block []byte) error {
-	o.blockCounts[stream]++
-	o.compressed = s2.Encode(o.compressed[:cap(o.compressed)], block)
-	return o.database.Set(getBlockKey(stream, o.blockCounts[stream]-1), o.compressed, pebble.NoSync)
-}
-
-func openOutput(path string, isReadOnly bool) (*pebble.DB, error) {
-	// Each block is read about once, so few compactions pay off.
-	options := &pebble.Options{
-		ReadOnly: isReadOnly, DisableWAL: true, MemTableSize: 16 << 20, CacheSize: 1 << 20, Logger: quietLogger{pebble.DefaultLogger},
-		L0CompactionThreshold: 64, L0CompactionFileThreshold: 4096, L0StopWritesThreshold: 1 << 20,
-	}
-	// Blocks are compressed once, for the disk and the network.
-	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-	return pebble.Open(path, options)
-}
-
-// outputStore keeps the outputs of one node's tasks in a directory, and serves them.
-type outputStore struct {
-	directory string
-	// outputs has an element for each task of the node, by its name. The map is immutable.
-	outputs map[string]*storedOutput
-}
-
-type storedOutput struct {
-	// isReady is closed once database is set.
-	isReady  chan struct{}
-	database *pebble.DB
-}
-
-// runTask calls compute unless an earlier process has completed the task. The output appears in one rename.
-func (s *outputStore) runTask(current task, compute func(output *taskOutput, temporaryDirectory string) (summary any, err error)) (err error) {
-	path := filepath.Join(s.directory, current.String())
-	temporaryDirectory := path + ".partial"
-	if err := os.RemoveAll(temporaryDirectory); err != nil {
-		return err
-	}
-	defer os.RemoveAll(temporaryDirectory)
-	if _, err = os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		output, outputPath := taskOutput{blockCounts: map[string]uint64{}}, filepath.Join(temporaryDirectory, "output")
-		if output.database, err = openOutput(outputPath, false); err != nil {
-			return err
-		}
-		var summary any
-		if summary, err = compute(&output, temporaryDirectory); err == nil {
-			err = errors.Join(output.appendBlock(summaryStream, protocol.EncodeJSON(summary)), output.database.Flush())
-		}
-		if err = errors.Join(err, output.database.Close()); err == nil {
-			err = durable.Rename(outputPath, path)
-		}
-	}
-	stored := s.outputs[current.String()]
-	if err == nil {
-		stored.database, err = openOutput(path, true)
-	}
-	if err != nil {
-		return fmt.Errorf("task %s: %w", current, err)
-	}
-	close(stored.isReady)
-	return nil
-}
-
-// servePage answers with the length-prefixed blocks of a stream from an index on: all of them, or at least pageBytes.
-func (s *outputStore) servePage(response http.ResponseWriter, request *http.Request) {
-	stored := s.outputs[request.PathValue("task")]
-	index, err := strconv.ParseUint(request.PathValue("index"), 10, 64)
-	if stored == nil || err != nil {
-		http.NotFound(response, request)
-		return
-	}
-	ctx, cancel := context.WithTimeout(request.Context(), maxTaskWait)
-	defer cancel()
-	select {
-	case <-stored.isReady:
-	case <-ctx.Done():
-		http.Error(response, "the task is not complete", http.StatusServiceUnavailable)
-		return
-	}
-	page, err := stored.readPage(request.PathValue("stream"), index)
-	if err != nil {
-		http.Error(response, fmt.Sprintf("%v; delete %q and repeat its restore-node", err, filepath.Join(s.directory, request.PathValue("task"))), http.StatusInternalServerError)
-		return
-	}
-	response.Header().Set("Content-Length", strconv.Itoa(len(page)))
-	_, _ = response.Write(page) // The client repeats an incomplete read.
-}
-
-func (o *storedOutput) readPage(stream string, index uint64) (page []byte, err error) {
-	iterator, err := o.database.NewIter(&pebble.IterOptions{LowerBound: getBlockKey(stream, index), UpperBound: append([]byte(stream), 1)})
-	if err != nil {
-		return nil, err
-	}
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		if page = codec.AppendBytes(page, iterator.Value()); len(page) >= pageBytes {
-			break
-		}
-	}
-	return page, iterator.Close()
-}
-
-func (s *outputStore) closeOutputs() (err error) {
-	for _, stored := range s.outputs {
-		if stored.database != nil {
-			err = errors.Join(err, stored.database.Close())
-		}
-	}
-	return err
-}
-
 // outputClient reads the outputs of all nodes, and waits for as long as one is absent.
 type outputClient struct {
 	*http.Client
-	nodes  []provision.Member
-	logger *slog.Logger
+	nodes      []provision.Member
+	logger     *slog.Logger
+	retryCount atomic.Int64
 	// logMutex protects logTime, the time of the last message about a wait.
 	logMutex sync.Mutex
 	logTime  time.Time
@@ -208,6 +80,7 @@ func (c *outputClient) fetchPage(ctx context.Context, source task, stream string
 		if err == nil || !isRetryable {
 			return page, err
 		}
+		c.retryCount.Add(1)
 		c.logMutex.Lock()
 		if time.Since(c.logTime) >= waitLogInterval {
 			c.logTime = time.Now()

@@ -15,7 +15,7 @@ import (
 
 func TestStreamOfSeveralPagesSurvivesTruncatedResponses(t *testing.T) {
 	source, random := task{stageVerify, 0}, rand.NewChaCha8([32]byte{})
-	store := outputStore{t.TempDir(), map[string]*storedOutput{source.String(): {isReady: make(chan struct{})}}}
+	store := outputStore{directory: t.TempDir(), outputs: map[string]*storedOutput{source.String(): {isReady: make(chan struct{})}}}
 	var expected [][]byte
 	require.NoError(t, store.runTask(source, func(output *taskOutput, _ string) (any, error) {
 		for _, size := range []int{1, pageBytes, 0, pageBytes / 2, pageBytes / 2, 7, 2 * pageBytes} {

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -71,7 +73,7 @@ type nodeWorker struct {
 // It serves their outputs until the coordinator has published the cluster, and then removes them.
 func RestoreNode(ctx context.Context, options NodeOptions) error {
 	workDirectory := filepath.Join(options.Directory, nodeWorkName)
-	w := &nodeWorker{NodeOptions: options, outputs: outputStore{workDirectory, map[string]*storedOutput{}}}
+	w := &nodeWorker{NodeOptions: options, outputs: outputStore{directory: workDirectory, outputs: map[string]*storedOutput{}}}
 	if err := w.loadPlan(workDirectory); err != nil {
 		return err
 	}
@@ -80,6 +82,9 @@ func RestoreNode(ctx context.Context, options NodeOptions) error {
 		return err
 	}
 	defer lock.Close()
+	if err := w.checkDirectory(); err != nil {
+		return err
+	}
 	if err := errors.Join(w.serveTasks(ctx), w.outputs.closeOutputs()); err != nil {
 		return err
 	}
@@ -125,6 +130,7 @@ func (w *nodeWorker) loadPlan(workDirectory string) (err error) {
 			w.outputs.outputs[own.String()] = &storedOutput{isReady: make(chan struct{})}
 		}
 	}
+	w.outputs.planID, w.outputs.outputs[task{stageStore, w.nodeIndex}.String()].checkResult = w.plan.VerifierSeed, w.checkStore
 	w.client, err = newOutputClient(w.settings, nodes, w.Logger)
 	return err
 }
@@ -201,7 +207,11 @@ func runStage[T any](ctx context.Context, w *nodeWorker, stage string, compute f
 
 func (w *nodeWorker) runStages(ctx context.Context) error {
 	keyChanges, err := runStage(ctx, w, stageKeys, func(ctx context.Context, shard int, _ *taskOutput, _ string) ([]verifier.IndexedLeaf, error) {
-		return verifier.ListKeyChanges(ctx, w.export, w.plan.getSlice(shard))
+		changes, err := verifier.ListKeyChanges(ctx, w.export, w.plan.getSlice(shard))
+		if err != nil {
+			return nil, cmp.Or(ctx.Err(), fmt.Errorf("NOT VERIFIED: %w", err))
+		}
+		return changes, nil
 	})
 	if err != nil {
 		return err
@@ -231,15 +241,16 @@ func (w *nodeWorker) runStages(ctx context.Context) error {
 		return err
 	}
 	pendingPath := filepath.Join(w.Directory, pendingConfigName)
-	_, err = runStage(ctx, w, stageStore, func(ctx context.Context, _ int, _ *taskOutput, _ string) (bool, error) {
+	// The summary is random, so that the coordinator can tell a repeated task.
+	_, err = runStage(ctx, w, stageStore, func(ctx context.Context, _ int, _ *taskOutput, _ string) (string, error) {
 		// The rename commits the store. After it the node may have run, so its store is never written again.
 		if _, err := os.Stat(pendingPath); errors.Is(err, fs.ErrNotExist) {
-			return true, nil
+			return rand.Text(), durable.SyncDirectory(w.Directory)
 		}
 		if err := w.writeStore(ctx, replayed, report.StartTimestamp); err != nil {
-			return false, err
+			return "", err
 		}
-		return true, durable.Rename(pendingPath, filepath.Join(w.Directory, configName))
+		return rand.Text(), durable.Rename(pendingPath, filepath.Join(w.Directory, configName))
 	})
 	return err
 }

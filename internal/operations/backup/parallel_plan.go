@@ -46,6 +46,7 @@ type parallelPlan struct {
 	VerifierSeed                         string
 	RootKey                              ed25519.PublicKey
 	SignedCheckpoint, ReleasedCheckpoint []byte
+	StoredCheckpoint                     []byte
 	Manifest                             manifest
 	StoredStatus                         Status
 	// SegmentLists has the hashes of the lists that precede the manifest's own.

@@ -121,7 +121,7 @@ func (w *nodeWorker) verifyShard(ctx context.Context, shard int, keyChanges []ve
 		return items.addBatch(&records.writes)
 	}
 	summary.Slice, err = verifier.VerifySlice(ctx, w.export, verifier.SliceOptions{
-		Options: verifier.Options{RootKey: plan.RootKey, EarlierCheckpoint: plan.ReleasedCheckpoint},
+		Options: verifier.Options{RootKey: plan.RootKey, EarlierCheckpoint: plan.ReleasedCheckpoint, OriginalCheckpoint: plan.StoredCheckpoint},
 		Slice:   plan.getSlice(shard), KeyChanges: keyChanges, Seed: plan.VerifierSeed, VisitLeaves: addLeaves,
 		VisitEvent: func(keyHash uint32, event []byte) {
 			items.addItem(int(keyHash)%plan.getShardCount(), eventTag, operation{payload: event})
@@ -262,7 +262,7 @@ func (w *nodeWorker) writeStore(ctx context.Context, replayed []replaySummary, s
 		return err
 	}
 	own := manifests[w.nodeIndex]
-	err = multiraft.PrefillStore(vfs.Default, w.settings.DataDirectory, own.Store, func(writeReplica multiraft.WriteReplica) error {
+	err = multiraft.PrefillStore(vfs.Default, w.settings.DataDirectory, own.Store, w.Fail, func(writeReplica multiraft.WriteReplica) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(2 * w.taskLimit)
 		for _, descriptor := range own.Descriptors {

@@ -18,6 +18,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/scratchdb"
 )
 
 // overlayStore reads the files that it lacks from base, which it never changes.
@@ -132,17 +133,12 @@ func (s *source) appendSealedEnd(appender *logAppender) error {
 	return nil
 }
 
-// quietLogger drops Pebble's informational messages.
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}
-
 // appendUnsealed passes appender the records after the manifest's checkpoint, which a temporary database sorts.
 func (s *source) appendUnsealed(ctx context.Context, appender *logAppender) (err error) {
 	if len(s.manifest.Unsealed.Segments) == 0 {
 		return nil
 	}
-	sorted, err := pebble.Open(filepath.Join(s.workDirectory, "unsealed"), &pebble.Options{DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}})
+	sorted, err := scratchdb.Open(filepath.Join(s.workDirectory, "unsealed"), &pebble.Options{})
 	if err != nil {
 		return err
 	}

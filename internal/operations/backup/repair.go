@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -41,7 +42,14 @@ func (s *scanner) replaceIfDifferent(tile tiles.Tile, stored, expected []byte) e
 		return nil
 	}
 	s.reportLoss(tile.GetPath())
-	return s.WriteFile(tile.GetPath(), expected)
+	err := s.WriteFile(tile.GetPath(), expected)
+	if err == nil {
+		stored, err = s.ReadFile(tile.GetPath())
+	}
+	if err == nil && !bytes.Equal(stored, expected) {
+		err = fmt.Errorf("file %s %w after its repair", tile.GetPath(), errDamaged)
+	}
+	return err
 }
 
 // repairBundle returns the hashes of a tile of level 0. It fetches the records if they do not match them, or if shouldFetch is set.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"path/filepath"
@@ -15,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -40,6 +40,8 @@ type RestoreOptions struct {
 	RangeBytes int
 	// IsParallel makes RestoreToDirectory leave the work to RestoreNode on each node, and wait for it.
 	IsParallel bool
+	// KeepsPlan lets a parallel restore with AllowsFork finish at its planned recovery point, although the backup has grown since.
+	KeepsPlan bool
 	// Logger receives the instructions and waits of a parallel restore.
 	Logger *slog.Logger
 	// Fail is that of storage.Options.
@@ -104,7 +106,7 @@ func buildCluster(ctx context.Context, backup *source, options RestoreOptions, t
 	if err := backup.prepareExport(ctx); err != nil {
 		return err
 	}
-	if err := options.signExport(backup.export); err != nil {
+	if err := options.signExport(backup); err != nil {
 		return err
 	}
 	staged, err := openStaging(target.RowsFS, filepath.Join(target.WorkDirectory, "rows"), options.MemoryBytes, options.Fail)
@@ -126,9 +128,7 @@ func buildCluster(ctx context.Context, backup *source, options RestoreOptions, t
 	if err := cmp.Or(group.Wait(), replayErr); err != nil {
 		return err
 	}
-	if backup.report.StartTimestamp, err = options.computeStartTimestamp(backup); err != nil {
-		return err
-	}
+	backup.report.StartTimestamp = options.computeStartTimestamp(backup)
 	rangeBytes := cmp.Or(options.RangeBytes, defaultRangeBytes)
 	if err := staged.archiveHistory(ctx, rangeBytes, backup.report.StartTimestamp); err != nil {
 		return err
@@ -142,25 +142,29 @@ func buildCluster(ctx context.Context, backup *source, options RestoreOptions, t
 	})
 }
 
-// signExport signs a checkpoint that alignExport has changed.
-func (o *RestoreOptions) signExport(export *tiles.Snapshot) (err error) {
-	if export.SignedCheckpoint == nil {
+// signExport signs a checkpoint that alignExport has changed, or that is older than a released one of the same tree.
+func (o *RestoreOptions) signExport(backup *source) (err error) {
+	var released evidence.Checkpoint
+	if o.ReleasedCheckpoint != nil {
+		if released, err = evidence.OpenCheckpoint(o.ReleasedCheckpoint, o.RootKey); err != nil {
+			return fmt.Errorf("earlier checkpoint: %w", err)
+		}
+	}
+	export := backup.export
+	timestamp := max(export.Checkpoint.Timestamp, backup.manifest.ReleaseLimit, released.Timestamp)
+	if backup.highestTimestamp = max(backup.highestTimestamp, timestamp); export.SignedCheckpoint == nil || export.Checkpoint.Timestamp < timestamp {
 		signer := evidence.CertifyKey(o.RootPrivateKey, o.CheckpointKey, evidence.PurposeCheckpoints, "restore")
-		export.SignedCheckpoint = signer.SignCheckpoint(export.Checkpoint.TreeSize, export.Checkpoint.RootHash, export.Checkpoint.Timestamp)
+		export.SignedCheckpoint = signer.SignCheckpoint(export.Checkpoint.TreeSize, export.Checkpoint.RootHash, timestamp)
 		export.Checkpoint, err = evidence.OpenCheckpoint(export.SignedCheckpoint, o.RootKey)
 	}
 	return err
 }
 
-// computeStartTimestamp returns the timestamp above which the new oracle starts.
-func (o *RestoreOptions) computeStartTimestamp(backup *source) (_ uint64, err error) {
+// computeStartTimestamp returns the timestamp above which the new oracle starts. It follows signExport.
+func (o *RestoreOptions) computeStartTimestamp(backup *source) uint64 {
 	startTime := o.StartTime
 	if startTime.IsZero() {
 		startTime = backup.manifest.Clock.computeStartTime(o.GetWallTime())
 	}
-	var released evidence.Checkpoint
-	if o.ReleasedCheckpoint != nil {
-		released, err = evidence.OpenCheckpoint(o.ReleasedCheckpoint, o.RootKey)
-	}
-	return max(uint64(max(startTime.UnixNano(), 1)), backup.highestTimestamp, released.Timestamp), err
+	return max(uint64(max(startTime.UnixNano(), 1)), backup.highestTimestamp)
 }

@@ -110,6 +110,9 @@ func loadRestoreID(cluster, directory string) (restoreID string, isRetry bool, e
 
 // clearWorkDirectory removes everything but the restore's ID.
 func clearWorkDirectory(workDirectory string) error {
+	if err := checkNoNodeStore(workDirectory); err != nil {
+		return err
+	}
 	return errors.Join(removeOtherEntries(workDirectory, clusterName), removeOtherEntries(filepath.Join(workDirectory, clusterName), restoreIDName))
 }
 
@@ -141,7 +144,7 @@ func writeCluster(ctx context.Context, options RestoreOptions, layout provision.
 		Callers:    content.Callers,
 		WriteStore: func(dataDirectory string, manifest multiraft.Manifest) error {
 			defer func() { reportProgress(storeCount.Add(1)) }()
-			return multiraft.WritePrefilledStore(ctx, vfs.Default, dataDirectory, manifest, content.ReadRange)
+			return multiraft.WritePrefilledStore(ctx, vfs.Default, dataDirectory, manifest, content.ReadRange, options.Fail)
 		},
 	})
 	if err != nil {

@@ -309,7 +309,9 @@ func TestRestoredClusterStartsAfterTheOldOnesTimestamps(t *testing.T) {
 			requireRefusal(t.Context(), t, options, "--start-time")
 			options.StartTime = ledgerTime.Add(max(test.restoreClock-min(test.writerClock, 0), 0) + time.Hour)
 			requireRefusal(t.Context(), t, options, "is in the future")
-			expected = ledgerTime.Add(time.Minute)
+			options.StartTime = options.StartTime.Add(10*time.Second - time.Hour)
+			requireRefusal(t.Context(), t, options, "is in the future")
+			expected = ledgerTime.Add(4 * time.Second)
 			options.StartTime = expected
 		}
 		report, err := runRestore(t.Context(), options)
@@ -322,6 +324,7 @@ func TestClockFarAheadDoesNotDateARestoreOfFormat1(t *testing.T) {
 	old := newMockCluster(3)
 	options := old.newRestoreOptions(t, old.writeBackup(t))
 	convertToFormat1(t, options.Store)
+	options.IsMoved = true
 	options.GetWallTime = func() time.Time { return time.Unix(0, int64(old.timestamp)).Add(400 * 24 * time.Hour) }
 	report, err := runRestore(t.Context(), options)
 	require.NoError(t, err)

@@ -19,7 +19,11 @@ const (
 	minScanFileBytes = 16 << 10
 )
 
-var errScanWaits = errors.New("the scan waits for a round")
+var (
+	errScanWaits  = errors.New("the scan waits for a round")
+	errUnreadable = errors.New("the store answers reads of other files, but not of this one")
+	errUnrepaired = errors.New("is lost and not yet repaired, so no checkpoint is confirmed")
+)
 
 // scanProgress is the position of the scan. A pass checks the files of the manifest with which it began:
 // the segments, newest first, and then the full bundles. Rounds check the files that change.
@@ -68,7 +72,7 @@ type sharedState struct {
 	// manifest is that of the last round, which has shown that the cluster holds the backup's ledger.
 	manifest *manifest
 	scanned  *scanResult
-	// lostPath names a lost file from its detection until a step has succeeded.
+	// lostPath names a lost file from its detection until a step that checks it has succeeded.
 	lostPath string
 }
 
@@ -90,10 +94,16 @@ func (s *sharedState) setLostPath(path string) {
 	s.lostPath = path
 }
 
-func (s *sharedState) finishScanStep(scanned *scanResult) {
+func (s *sharedState) getLostPath() string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.scanned, s.lostPath = scanned, ""
+	return s.lostPath
+}
+
+func (s *sharedState) setScanState(scanned *scanResult, lostPath string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.scanned, s.lostPath = scanned, lostPath
 }
 
 // finishRound records a stored manifest that includes applied. It fails if that manifest needs a lost file.
@@ -105,7 +115,7 @@ func (s *sharedState) finishRound(stored *manifest, applied *scanResult) error {
 	}
 	switch {
 	case s.lostPath != "":
-		return fmt.Errorf("file %s is lost and not yet repaired, so no checkpoint is confirmed", s.lostPath)
+		return fmt.Errorf("file %s %w", s.lostPath, errUnrepaired)
 	case s.scanned.needsRound():
 		return errors.New("a segment is lost, and the next round replaces it")
 	}
@@ -125,17 +135,32 @@ type scanner struct {
 	// markLost is called before the repair of a file.
 	markLost  func(path string)
 	byteCount atomic.Int64
+	// lostPath is that of sharedState at the start of the step.
+	lostPath        string
+	hasReadLostPath atomic.Bool
 }
 
+// ReadFile fails with errUnreadable if the reads of path before and after an answered read of another file fail.
 func (s *scanner) ReadFile(path string) ([]byte, error) {
+	if path == s.lostPath {
+		s.hasReadLostPath.Store(true)
+	}
 	content, err := s.Store.ReadFile(path)
+	if err != nil && !isLost(err) {
+		if _, probeErr := s.Store.ReadFile(probePath); probeErr != nil && !isLost(probeErr) {
+			return nil, err
+		}
+		if content, err = s.Store.ReadFile(path); err != nil {
+			err = fmt.Errorf("%w: %w", errUnreadable, err)
+		}
+	}
 	s.byteCount.Add(int64(max(len(content), minScanFileBytes)))
 	return content, err
 }
 
 // isLost tells the loss of a file from a failure to reach the store.
 func isLost(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) || errors.Is(err, errUnreadable) || errors.Is(err, syscall.EIO)
 }
 
 func (w *Writer) logLoss(path string) {
@@ -143,18 +168,22 @@ func (w *Writer) logLoss(path string) {
 }
 
 func (s *scanner) reportLoss(path string) {
-	s.writer.logLoss(path)
 	s.markLost(path)
+	s.writer.logLoss(path)
 }
 
 // RunScanStep checks the next few hundred files, and copies the lost ones from the cluster again. After an
 // error, the next call repeats the step.
 func (w *Writer) RunScanStep(ctx context.Context) (ScanStep, error) {
-	previous, stored := w.shared.getScanResult(), w.shared.getManifest()
+	stored, previous := w.shared.getManifest(), w.shared.getScanResult()
 	if stored == nil || stored.getRecoveryPoint() == 0 || previous.needsRound() {
 		return ScanStep{}, errScanWaits
 	}
-	s, result := &scanner{Store: w.Store, writer: w, markLost: w.shared.setLostPath}, &scanResult{progress: previous.getProgress(stored)}
+	s, result := &scanner{Store: w.Store, writer: w, lostPath: w.shared.getLostPath()}, &scanResult{progress: previous.getProgress(stored)}
+	var firstLoss sync.Once
+	s.markLost = func(path string) {
+		firstLoss.Do(func() { w.recordLoss(lossRecord{path, previous.getProgress(stored)}) })
+	}
 	var step ScanStep
 	var err error
 	switch progress := &result.progress; {
@@ -173,9 +202,23 @@ func (w *Writer) RunScanStep(ctx context.Context) (ScanStep, error) {
 		*progress, step.IsPassComplete = scanProgress{CompletedTimestamp: progress.Timestamp}, true
 	}
 	if step.ByteCount = s.byteCount.Load(); err == nil {
-		w.shared.finishScanStep(result)
+		err = s.finishStep(result)
 	}
 	return step, err
+}
+
+func (s *scanner) finishStep(result *scanResult) (err error) {
+	// Since its loss was found, rounds may have moved a segment from the manifest to an older list.
+	if s.lostPath != "" && !s.hasReadLostPath.Load() && (result.progress.NextList != "" || result.progress.NextUnsealedList != "") {
+		s.writer.shared.setScanState(result, s.lostPath)
+		return nil
+	}
+	// New lists are only in memory until the next round. The step after that round clears the record.
+	if !result.needsRound() {
+		err = s.writer.clearLossRecord()
+	}
+	s.writer.shared.setScanState(result, "")
+	return err
 }
 
 func (s *scanner) scanRequestList(ctx context.Context, stored *manifest, result *scanResult) (err error) {
@@ -220,7 +263,8 @@ func (s *scanner) repairSegment(ctx context.Context, list *segmentList, index in
 		return err
 	}
 	if err = s.writer.copyRequests(ctx, &segmentList{}, list.Intervals[index]); err == nil {
-		_, err = readObject(s, list.Segments[index])
+		// If the object is still unreadable, a new list that may have the same object is no repair.
+		_, err = readObject(s.Store, list.Segments[index])
 	}
 	return err
 }

@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -48,12 +51,16 @@ type source struct {
 	storedStatus Status
 	// highestTimestamp is the highest timestamp that has been read from the backup.
 	highestTimestamp uint64
+	// storedCheckpoint is that of the export in the store.
+	storedCheckpoint []byte
 	// export is the log. prepareExport replaces it.
 	export        *tiles.Snapshot
 	workDirectory string
 	report        Report
 	// callers holds the identities of the replayed transfers.
 	callers map[string]bool
+	// comparesRemoteTiles makes downloadExport check the stored hash tiles, which only a parallel restore needs.
+	comparesRemoteTiles bool
 }
 
 // Verify checks everything that a restore reads, and changes nothing. It writes temporary files to workDirectory.
@@ -62,6 +69,7 @@ func Verify(ctx context.Context, options VerifyOptions, workDirectory string) (*
 	if err != nil {
 		return nil, err
 	}
+	backup.comparesRemoteTiles = true
 	if err = backup.prepareExport(ctx); err == nil {
 		err = backup.verifyExport(ctx, false, func(recordCount, treeSize uint64) {
 			options.ReportProgress("verifying", int64(recordCount), int64(treeSize))
@@ -84,6 +92,7 @@ func openSource(options VerifyOptions, workDirectory string) (_ *source, err err
 	if s.export, err = tiles.OpenSnapshot(s.Store, s.RootKey); err != nil {
 		return nil, err
 	}
+	s.storedCheckpoint = s.export.SignedCheckpoint
 	timestamp := s.export.Checkpoint.Timestamp
 	if timestamp < s.manifest.Timestamp {
 		return nil, fmt.Errorf("file %s has timestamp=%d, which is older than the manifest's %d", tiles.CheckpointPath, timestamp, s.manifest.Timestamp)
@@ -113,13 +122,34 @@ func (s *source) prepareExport(ctx context.Context) error {
 	return err
 }
 
+// tileComparingStore accepts only the hash tiles that remote has too.
+type tileComparingStore struct {
+	tiles.Directory
+	remote tiles.Store
+}
+
+func (s tileComparingStore) String() string { return string(s.Directory) }
+
+func (s tileComparingStore) WriteFile(path string, content []byte) error {
+	if !strings.HasPrefix(path, tiles.EntriesPrefix) {
+		if stored, err := s.remote.ReadFile(path); err != nil || !bytes.Equal(stored, content) {
+			return fmt.Errorf("NOT VERIFIED: %w", cmp.Or(err, fmt.Errorf("file %s does not have the hashes of its records", path)))
+		}
+	}
+	return s.Directory.WriteFile(path, content)
+}
+
 // downloadExport copies a remote log, which would otherwise be read twice and one bundle at a time.
 func (s *source) downloadExport(ctx context.Context) error {
 	if !s.Store.IsRemote() {
 		return nil
 	}
 	local := tiles.Directory(filepath.Join(s.workDirectory, "export"))
-	_, err := local.Export(ctx, tiles.ExportOptions{
+	var target tiles.Store = local
+	if s.comparesRemoteTiles {
+		target = tileComparingStore{local, s.export}
+	}
+	_, err := tiles.Export(ctx, target, tiles.ExportOptions{
 		RootKey: s.RootKey, SignedCheckpoint: s.export.SignedCheckpoint,
 		FetchLeaves: func(_ context.Context, startIndex uint64, _ int) ([][]byte, error) {
 			return tiles.ReadLeaves(s.export, tiles.GetBundle(startIndex/evidence.BundleSize, s.export.Checkpoint.TreeSize))
@@ -137,7 +167,7 @@ func (s *source) downloadExport(ctx context.Context) error {
 func (s *source) verifyExport(ctx context.Context, skipsStateRoots bool, reportProgress func(recordCount, treeSize uint64)) error {
 	verified, err := verifier.VerifySnapshot(ctx, s.export, verifier.Options{
 		RootKey: s.RootKey, EarlierCheckpoint: s.ReleasedCheckpoint, TemporaryDirectory: s.workDirectory, ReportProgress: reportProgress,
-		SkipsStateRoots: skipsStateRoots,
+		OriginalCheckpoint: s.storedCheckpoint, SkipsStateRoots: skipsStateRoots,
 	})
 	if err != nil {
 		return fmt.Errorf("NOT VERIFIED: %w", err)

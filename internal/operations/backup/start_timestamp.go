@@ -12,8 +12,9 @@ const (
 	maxUnconfirmedLead = time.Minute
 	// maxUnconfirmedAge is the largest age of a backup that is accepted from the restoring machine's clock alone.
 	maxUnconfirmedAge = 24 * time.Hour
-	// maxStartTimeLead is how far an operator's start time may be ahead of all clocks. It is below every difference of time zones.
-	maxStartTimeLead = 10 * time.Minute
+	// maxStartTimeLead is how far an operator's start time may be ahead of all clocks. With startMargin, it is below
+	// the 10 s by which a timestamp may differ from true time.
+	maxStartTimeLead = 5 * time.Second
 )
 
 // clockSample relates the ledger's time to the writer's clock, which was read first.
@@ -50,7 +51,8 @@ func (m *manifest) checkClocks(startTime, now time.Time) (time.Time, error) {
 	isLeadUnconfirmed := m.Clock.getLead() > maxUnconfirmedLead && ledgerTime.Before(now.Add(startMargin))
 	switch {
 	case min(startTime.Sub(ledgerTime), startTime.Sub(m.Clock.computeStartTime(now))) > maxStartTimeLead:
-		return time.Time{}, fmt.Errorf("--start-time=%s is in the future, and would misdate all transfers until then: the backup ends at %s, and this machine's clock shows %s",
+		return time.Time{}, fmt.Errorf("--start-time=%s is in the future, and would misdate all transfers until then: the backup ends at %s, and this machine's clock shows %s; "+
+			"if that clock is behind, correct it",
 			formatTime(startTime), formatTime(ledgerTime), formatTime(now))
 	case !startTime.IsZero():
 	case m.Clock.Timestamp == 0 && isOld:

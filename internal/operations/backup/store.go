@@ -8,15 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/base/durable"
 )
-
-// locationPath is an empty directory whose inode number identifies a local backup. That of the backup's
-// own directory would not: the roots of most file systems have the same one.
-const locationPath = "location"
 
 // Store holds the files of a backup.
 type Store interface {
@@ -25,6 +20,8 @@ type Store interface {
 	CreateFile(path string, content []byte) error
 	// GetLocationID returns a value that differs for a copy of the files. It may write to the store.
 	GetLocationID() (string, error)
+	// CheckUnlocked fails if a process holds the lock of RunAsOnlyWriter. It may write to the store.
+	CheckUnlocked() error
 	// IsRemote reports whether reading a file twice costs more than copying it to a local disk.
 	IsRemote() bool
 }
@@ -56,16 +53,4 @@ func (s directoryStore) CreateFile(path string, content []byte) error {
 		return err
 	}
 	return errors.Join(os.Link(temporaryPath, path), durable.Remove(temporaryPath))
-}
-
-func (s directoryStore) GetLocationID() (string, error) {
-	path := filepath.Join(s.String(), locationPath)
-	if err := durable.MkdirAll(path, 0o750); err != nil {
-		return "", err
-	}
-	info, err := os.Stat(path)
-	if err != nil {
-		return "", err
-	}
-	return fmt.Sprint("inode ", info.Sys().(*syscall.Stat_t).Ino), nil
 }

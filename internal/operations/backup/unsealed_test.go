@@ -31,6 +31,17 @@ func (c *stalledCluster) ScanUnsealed(context.Context, *kaldenv1.ScanUnsealedReq
 	return &kaldenv1.ScanUnsealedResponse{Leaves: c.unsealedLeaves}, nil
 }
 
+// copyUnsealed runs the rounds in which a writer notices the stall and stores leaves.
+func (c *stalledCluster) copyUnsealed(t *testing.T, store backup.Store, leaves [][]byte) {
+	writer := c.newWriter(store)
+	writer.Service, c.unsealedLeaves = c, leaves
+	for range 2 {
+		_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
+		require.NoError(t, err)
+		c.timestamp += uint64(10 * time.Second)
+	}
+}
+
 func TestTransferThatDependsOnALostRecordCanBeOmittedAlone(t *testing.T) {
 	old := newMockCluster(3)
 	store, stalled := old.writeBackup(t), &stalledCluster{mockCluster: old, signedCheckpoint: old.signCheckpoint()}
@@ -40,13 +51,7 @@ func TestTransferThatDependsOnALostRecordCanBeOmittedAlone(t *testing.T) {
 		return evidence.AppendTransfer(nil, header, &evidence.Transfer{Postings: []evidence.Posting{posting}})
 	})
 	old.addTransfers(5)
-	writer := old.newWriter(store)
-	writer.Service, stalled.unsealedLeaves = stalled, old.leaves[len(old.leaves)-6:]
-	for range 2 {
-		_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
-		require.NoError(t, err)
-		old.timestamp += uint64(10 * time.Second)
-	}
+	stalled.copyUnsealed(t, store, old.leaves[len(old.leaves)-6:])
 	options := old.newRestoreOptions(t, store)
 	requireRefusal(t.Context(), t, options, fmt.Sprintf("(transfer %d)", header.TransferID))
 	options.OmittedTransferIDs = []uint64{header.TransferID}

@@ -42,7 +42,13 @@ type Writer struct {
 	sealTimestamp, checkpointTimestamp uint64
 	// changeTimestamp is that of the last round that had something to store, or of the first.
 	changeTimestamp uint64
-	shared          sharedState
+	// isManifestDurable is set if the last write of the manifest was this writer's, and succeeded. A manifest that
+	// is only readable may have been renamed without a sync, by a failed write or a killed process.
+	isManifestDurable bool
+	shared            sharedState
+	// These belong to the scan. hasLossRecord is set if the store may have one.
+	hasLossRecord    bool
+	storedLossRecord lossRecord
 }
 
 // RoundOptions are the fields of a kaldenv1.PrepareBackupRequest. The first round of a Writer never attaches.
@@ -58,11 +64,14 @@ func (w *Writer) RunRound(ctx context.Context, options RoundOptions) (Status, er
 		return Status{}, err
 	}
 	stored, next, err := w.loadManifest(locationID)
+	if err == nil && w.shared.getManifest() == nil {
+		err = w.loadLossRecord()
+	}
 	if err != nil {
 		return Status{}, err
 	}
 	// The ID must be stored at this location before the cluster can be attached to it.
-	shouldAttach := options.ShouldAttach && !w.NeverAttaches && stored.LocationID == locationID && !w.attachment.hasAttached(next.BackupID)
+	shouldAttach := options.ShouldAttach && !w.NeverAttaches && stored.isWrittenAt(locationID) && !w.attachment.hasAttached(next.BackupID)
 	wallTime := w.GetWallTime()
 	prepared, err := w.Service.PrepareBackup(ctx,
 		&kaldenv1.PrepareBackupRequest{BackupId: next.BackupID, Attach: shouldAttach, Epoch: w.attachment.epoch, Wait: options.ShouldWait})
@@ -80,12 +89,13 @@ func (w *Writer) RunRound(ctx context.Context, options RoundOptions) (Status, er
 	if len(prepared.Identities) > 0 {
 		next.Identities = prepared.Identities
 	}
-	if next.Format, next.Scan = manifestFormat, scanned.getProgress(&next); w.planWrite(&stored, &next, options) {
+	if next.Format, next.Scan = manifestFormat, scanned.getProgress(&next); w.planWrite(&stored, &next, options) || !w.isManifestDurable {
 		next.Clock = clockSample{Timestamp: prepared.CurrentTimestamp, WallTime: wallTime.UTC()}
 		if err := w.exportLog(ctx, stored.SignedCheckpoint, next.SignedCheckpoint); err != nil {
 			return Status{}, err
 		}
-		if err := next.writeTo(w.Store); err != nil {
+		err := next.writeTo(w.Store)
+		if w.isManifestDurable = err == nil; err != nil {
 			return Status{}, err
 		}
 	}

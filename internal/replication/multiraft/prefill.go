@@ -1,9 +1,11 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,8 +25,8 @@ type ReadInitialRange func(descriptor *protocol.Descriptor) (rows *storage.Snaps
 
 // WritePrefilledStore is WriteManifest for a new cluster whose ranges start with content. After an
 // error, directory must be discarded.
-func WritePrefilledStore(ctx context.Context, fs vfs.FS, directory string, manifest Manifest, readRange ReadInitialRange) error {
-	return PrefillStore(fs, directory, manifest.Store, func(writeReplica WriteReplica) error {
+func WritePrefilledStore(ctx context.Context, fs vfs.FS, directory string, manifest Manifest, readRange ReadInitialRange, fail func(error)) error {
+	return PrefillStore(fs, directory, manifest.Store, fail, func(writeReplica WriteReplica) error {
 		for _, descriptor := range manifest.Descriptors {
 			if err := ctx.Err(); err != nil {
 				return err
@@ -53,13 +55,38 @@ func VisitChunks(rows *storage.Snapshot, visit func(chunk []byte) error) (err er
 // WriteReplica stores an initial range, whose chunks readRows yields. It may be called concurrently.
 type WriteReplica func(descriptor *protocol.Descriptor, state []byte, readRows func(addChunk func([]byte) error) error) error
 
-// PrefillStore replaces the store in directory, on which no node may have run, by one with the replicas that fill writes.
-func PrefillStore(fs vfs.FS, directory string, storeID protocol.StoreID, fill func(WriteReplica) error) (err error) {
+// CheckUnusedDirectory fails if a node has run on directory, or if it has the manifest of WriteManifest.
+func CheckUnusedDirectory(fs vfs.FS, directory string) error {
+	d := dataDirectory{fs, directory}
+	for _, path := range []string{d.getPath(storeName, logName), d.getPath(storeName, retiredMarkerName), d.getPath(manifestName)} {
+		if _, err := fs.Stat(path); !errors.Is(err, os.ErrNotExist) {
+			return cmp.Or(err, fmt.Errorf("path=%q belongs to an existing store", path))
+		}
+	}
+	return nil
+}
+
+// CheckPrefilledStore fails if directory has no files of rows.
+func CheckPrefilledStore(fs vfs.FS, directory string) error {
+	path := dataDirectory{fs, directory}.getPath(storeName, rowsName)
+	names, err := fs.List(path)
+	if err == nil && len(names) == 0 {
+		return fmt.Errorf("directory=%q is empty", path)
+	}
+	return err
+}
+
+// PrefillStore replaces the store in directory, which must pass CheckUnusedDirectory, by one with the replicas that
+// fill writes. fail is that of storage.Options.
+func PrefillStore(fs vfs.FS, directory string, storeID protocol.StoreID, fail func(error), fill func(WriteReplica) error) (err error) {
+	if err := CheckUnusedDirectory(fs, directory); err != nil {
+		return err
+	}
 	d := dataDirectory{fs, directory}
 	if err := errors.Join(fs.RemoveAll(d.getPath(storeName, rowsName)), d.createDirectory()); err != nil {
 		return err
 	}
-	engine, err := storage.Open(storage.Options{FS: fs, Directory: d.getPath(storeName, rowsName), CacheBytes: prefillCacheBytes})
+	engine, err := storage.Open(storage.Options{FS: fs, Directory: d.getPath(storeName, rowsName), CacheBytes: prefillCacheBytes, Fail: fail})
 	if err != nil {
 		return err
 	}

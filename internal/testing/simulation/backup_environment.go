@@ -84,6 +84,9 @@ func (l *location) RemoveAll(path string) error {
 func (c *command) IsRemote() bool                 { return false }
 func (c *command) GetLocationID() (string, error) { return c.name, nil }
 
+// CheckUnlocked finds no writer, as if its lock had expired, so that restores overlap with rounds.
+func (c *command) CheckUnlocked() error { return nil }
+
 func (c *command) waitForStore() { c.task.Sleep(c.run.World.DrawDuration(0, 3*time.Millisecond)) }
 
 // ReadFile takes time only for the files that change. A restore reads the others from its own goroutines.

@@ -141,7 +141,7 @@ func NewCluster(world *simworld.World, logger *slog.Logger, options ClusterOptio
 
 func (o *ClusterOptions) writeStore(files vfs.FS, manifest multiraft.Manifest) error {
 	if o.ReadInitialRange != nil {
-		return multiraft.WritePrefilledStore(context.Background(), files, dataDirectory, manifest, o.ReadInitialRange)
+		return multiraft.WritePrefilledStore(context.Background(), files, dataDirectory, manifest, o.ReadInitialRange, nil)
 	}
 	return multiraft.WriteManifest(files, dataDirectory, manifest)
 }

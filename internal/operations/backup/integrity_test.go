@@ -1,0 +1,255 @@
+package backup_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+func flipBit(t *testing.T, store backup.Store, path string, offset int) {
+	content, err := store.ReadFile(path)
+	require.NoError(t, err)
+	content[offset] ^= 1
+	require.NoError(t, store.WriteFile(path, content))
+}
+
+// failWrites returns a store in which each write of failingPath fails.
+func failWrites(store backup.Store, failingPath string) backup.Store {
+	return hookedStore{store, func(path string) error {
+		if path == failingPath {
+			return errInjected
+		}
+		return nil
+	}}
+}
+
+// syncFailingStore keeps the manifest that a power loss would leave. While isFailing, the sync after its rename fails.
+type syncFailingStore struct {
+	backup.Store
+	isFailing       bool
+	durableManifest []byte
+}
+
+func (s *syncFailingStore) WriteFile(path string, content []byte) error {
+	if err := s.Store.WriteFile(path, content); err != nil || path != "manifest" {
+		return err
+	}
+	if s.isFailing {
+		return errInjected
+	}
+	s.durableManifest = content
+	return nil
+}
+
+func TestUnsyncedManifestIsWrittenAgainBeforeARelease(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		cluster := newMockCluster(3)
+		store := &syncFailingStore{Store: newStore(t)}
+		cluster.attachBackup(t, store)
+		writer := cluster.newWriter(store)
+		cluster.runIdleRounds(t, writer, 1)
+		cluster.addTransfers(1)
+		store.isFailing = true
+		_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
+		require.ErrorIs(t, err, errInjected)
+		if store.isFailing = false; isRestarted {
+			writer = cluster.newWriter(store)
+		}
+		_, err = writer.RunRound(t.Context(), backup.RoundOptions{})
+		require.NoError(t, err)
+
+		require.NoError(t, store.WriteFile("manifest", store.durableManifest))
+		options := cluster.newVerifyOptions(store)
+		options.ReleasedCheckpoint = []byte(cluster.releasedCheckpoint)
+		_, err = backup.Verify(t.Context(), options, t.TempDir())
+		require.NoError(t, err, "isRestarted=%t", isRestarted)
+	}
+}
+
+func TestLostFileIsRememberedAcrossRestarts(t *testing.T) {
+	for _, pattern := range []string{"tile/entries/000", "requests/*/*"} {
+		cluster := newMockCluster(300)
+		cluster.addCancellation("lost")
+		store := cluster.writeBackup(t)
+		paths, err := fs.Glob(os.DirFS(fmt.Sprint(store)), pattern)
+		require.NoError(t, err)
+		require.NoError(t, store.RemoveAll(paths[0]))
+		writer := cluster.newWriter(failWrites(store, paths[0]))
+		for _, err = writer.RunRound(t.Context(), backup.RoundOptions{}); err == nil; {
+			_, err = writer.RunScanStep(t.Context())
+		}
+		require.ErrorIs(t, err, errInjected)
+
+		// These rounds move the segment from the manifest to an older list.
+		writer, released := cluster.newWriter(writer.Store), cluster.releasedCheckpoint
+		for index := range 260 {
+			cluster.addCancellation(fmt.Sprint(index))
+			_, err = writer.RunRound(t.Context(), backup.RoundOptions{})
+			require.ErrorContains(t, err, paths[0])
+			_, _ = writer.RunScanStep(t.Context())
+		}
+		require.Equal(t, released, cluster.releasedCheckpoint)
+
+		writer.Store = store
+		_, err = writer.RunScanStep(t.Context())
+		require.NoError(t, err)
+		cluster.requireRepair(t, cluster.newWriter(store), paths[0])
+	}
+}
+
+// unreadableStore denies the reads of path until it has been written requiredWriteCount times.
+type unreadableStore struct {
+	backup.Store
+	path               string
+	requiredWriteCount atomic.Int64
+}
+
+func (s *unreadableStore) ReadFile(path string) ([]byte, error) {
+	if path == s.path && s.requiredWriteCount.Load() > 0 {
+		return nil, fs.ErrPermission
+	}
+	return s.Store.ReadFile(path)
+}
+
+func (s *unreadableStore) WriteFile(path string, content []byte) error {
+	if path == s.path {
+		s.requiredWriteCount.Add(-1)
+	}
+	return s.Store.WriteFile(path, content)
+}
+
+func TestUnreadableFileCountsAsLostUntilItIsReadable(t *testing.T) {
+	cluster := newMockCluster(300)
+	store := &unreadableStore{Store: cluster.writeBackup(t), path: tiles.GetBundle(0, 300).GetPath()}
+	store.requiredWriteCount.Store(2)
+	writer := cluster.newWriter(store)
+	_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
+	for err == nil {
+		_, err = writer.RunScanStep(t.Context())
+	}
+	require.ErrorIs(t, err, fs.ErrPermission)
+	_, err = writer.RunRound(t.Context(), backup.RoundOptions{})
+	require.ErrorContains(t, err, store.path)
+	_, err = writer.RunScanStep(t.Context())
+	require.NoError(t, err)
+	cluster.requireRepair(t, writer, store.path)
+}
+
+func TestDamagedBundleOfAFailedRoundIsFetchedAgain(t *testing.T) {
+	cluster := newMockCluster(10)
+	store := cluster.writeBackup(t)
+	cluster.addTransfers(600)
+	require.ErrorIs(t, cluster.runRound(t.Context(), failWrites(store, tiles.CheckpointPath)), errInjected)
+	flipBit(t, store, tiles.GetBundle(0, 600).GetPath(), 100)
+	cluster.requireRepair(t, cluster.newWriter(store), "first bundle")
+}
+
+func TestVerifyChecksTheHashTilesOfARemoteBackup(t *testing.T) {
+	cluster := newMockCluster(600)
+	store := cluster.writeBackup(t)
+	options := cluster.newVerifyOptions(newFailingStore(store, 0))
+	for _, path := range []string{"tile/0/001", "tile/0/002.p/89", "tile/1/000.p/2"} {
+		_, err := backup.Verify(t.Context(), options, t.TempDir())
+		require.NoError(t, err)
+		flipBit(t, store, path, 0)
+		_, err = backup.Verify(t.Context(), options, t.TempDir())
+		require.ErrorContains(t, err, path)
+		flipBit(t, store, path, 0)
+	}
+}
+
+func TestRestoreIsRefusedWhileAWriterHoldsTheLock(t *testing.T) {
+	cluster := newMockCluster(3)
+	store := cluster.writeBackup(t)
+	require.NoError(t, backup.RunAsOnlyWriter(store, func(backup.Store) error {
+		requireRefusal(t.Context(), t, cluster.newRestoreOptions(t, store), "still running")
+		return nil
+	}))
+
+	options := cluster.newRestoreOptions(t, store)
+	startWriter := sync.OnceValues(tiles.Directory(fmt.Sprint(store)).AcquireLock)
+	options.ReportProgress = func(string, int64, int64) { _, _ = startWriter() }
+	requireRefusal(t.Context(), t, options, "still running")
+	lock, err := startWriter()
+	require.NoError(t, err)
+	require.NoError(t, lock.Close())
+}
+
+func TestFirstRestoredCheckpointIsNotOlderThanAReleasedOne(t *testing.T) {
+	cluster := newMockCluster(3)
+	store := cluster.writeBackup(t)
+	writer := cluster.newWriter(store)
+	writer.GetWallTime = func() time.Time { return time.Now().Add(-time.Hour) }
+	cluster.runIdleRounds(t, writer, 100)
+	options := cluster.newRestoreOptions(t, store)
+	_, err := runRestore(t.Context(), options)
+	require.NoError(t, err)
+	row := readRows(t, options)[fmt.Sprintf("%d %x", storage.ColumnData, sealer.GetJournalKey())]
+	var head sealer.Head
+	require.NoError(t, json.Unmarshal([]byte(row[strings.Index(row, "{"):]), &head))
+	checkpoint, err := evidence.OpenCheckpoint(head.SignedCheckpoint, options.RootKey)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, checkpoint.Timestamp, cluster.timestamp)
+}
+
+func TestBackupOfFormat1NeedsACheckpointOrMoved(t *testing.T) {
+	cluster := newMockCluster(3)
+	options := cluster.newRestoreOptions(t, cluster.writeBackup(t))
+	convertToFormat1(t, options.Store)
+	requireRefusal(t.Context(), t, options, "--moved")
+	options.ReleasedCheckpoint = cluster.signCheckpoint()
+	_, err := runRestore(t.Context(), options)
+	require.NoError(t, err)
+}
+
+func TestKeyOfTheStoredCheckpointIsCheckedAgainstItsOwnTree(t *testing.T) {
+	old := newMockCluster(3)
+	store, stalled := old.writeBackup(t), &stalledCluster{mockCluster: old, signedCheckpoint: old.signCheckpoint()}
+	old.commitRecord(evidence.RevokeKey(old.rootKey, old.checkpointSigner.GetCertificate()).AppendStored(nil, old.issueTimestamp(), "admin"))
+	stalled.copyUnsealed(t, store, old.leaves[len(old.leaves)-1:])
+	_, err := backup.Verify(t.Context(), old.newVerifyOptions(store), t.TempDir())
+	require.NoError(t, err)
+
+	// The revoked key signs a tree with its own revocation.
+	stalled.signedCheckpoint = old.signCheckpoint()
+	old.addTransfers(1)
+	stalled.copyUnsealed(t, store, old.leaves[len(old.leaves)-1:])
+	requireRefusal(t.Context(), t, old.newRestoreOptions(t, store), "revoked")
+}
+
+// syncRecordingStore is a local store that records the calls of SyncPath.
+type syncRecordingStore struct {
+	backup.Store
+	syncedPaths sync.Map
+}
+
+func (s *syncRecordingStore) SyncPath(path string) error {
+	s.syncedPaths.Store(path, true)
+	return nil
+}
+
+func TestReusedFilesAreSynced(t *testing.T) {
+	cluster := newMockCluster(300)
+	store := &syncRecordingStore{Store: newStore(t)}
+	require.Implements(t, (*interface{ SyncPath(string) error })(nil), store.Store)
+	require.ErrorIs(t, cluster.runRound(t.Context(), failWrites(store, tiles.CheckpointPath)), errInjected)
+	for _, path := range []string{"tile/entries/000", tiles.CheckpointPath} {
+		require.NoError(t, cluster.runRound(t.Context(), store))
+		_, isSynced := store.syncedPaths.Load(path)
+		require.True(t, isSynced, path)
+	}
+}

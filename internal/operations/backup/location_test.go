@@ -1,0 +1,50 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/evidence/tiles"
+)
+
+func TestRecreatedDirectoryWithTheSameInodeIsAnotherLocation(t *testing.T) {
+	parent := t.TempDir()
+	getLocationID := func(name string) string {
+		locationID, err := directoryStore{tiles.Directory(filepath.Join(parent, name))}.GetLocationID()
+		require.NoError(t, err)
+		return locationID
+	}
+	stored := manifest{LocationID: getLocationID("backup"), Clock: clockSample{WallTime: time.Now()}}
+	inodePrefix := strings.Join(strings.Fields(stored.LocationID)[:2], " ")
+	format2 := manifest{LocationID: inodePrefix, Clock: stored.Clock}
+	time.Sleep(30 * time.Millisecond) // The times of files have the resolution of a kernel tick.
+	require.NoError(t, os.Rename(filepath.Join(parent, "backup"), filepath.Join(parent, "renamed")))
+	reusedID := inodePrefix + " " + strings.Join(strings.Fields(getLocationID("backup"))[2:], " ")
+	for _, current := range []manifest{stored, format2} {
+		require.True(t, current.isWrittenAt(getLocationID("renamed")))
+	}
+	require.False(t, stored.isWrittenAt(reusedID))
+}
+
+func TestLocationIDsWithMissingFields(t *testing.T) {
+	for _, test := range []struct {
+		stored, current string
+		isSame          bool
+	}{
+		{"inode 1 birth 5 change 5", "inode 1 birth 5 change 6", true},
+		{"inode 1 birth 5 change 5", "inode 1 birth 0 change 5", true},
+		{"inode 1 birth 0 change 5", "inode 1 birth 0 change 6", false},
+		{"inode 1 birth 5 change 5", "inode 2 birth 5 change 5", false},
+		{"inode 1", "inode 1 birth 5 change 11", true},
+		{"inode 1", "inode 1 birth 11 change 11", false},
+		{"host/bucket", "inode 1 birth 5 change 5", false},
+	} {
+		stored := manifest{LocationID: test.stored, Clock: clockSample{WallTime: time.Unix(0, 10)}}
+		require.Equal(t, test.isSame, stored.isWrittenAt(test.current), test)
+	}
+}
