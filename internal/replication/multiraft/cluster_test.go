@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
@@ -64,6 +65,8 @@ type testNode struct {
 	failureCause error
 	// listedRangeIDs stands for the ranges that placement lists for the store.
 	listedRangeIDs []protocol.RangeID
+	// areTablesUnreadable makes the reads of all sstables fail with EIO.
+	areTablesUnreadable bool
 }
 
 // clusterOptions.logBytes defaults to twice bufferBytes, and voterCount to three.
@@ -160,7 +163,7 @@ func (c *testCluster) startNode(node *testNode) {
 		c.startNode(node)
 	}
 	store, err := multiraft.Open(multiraft.Options{
-		Loop: concurrentLoop{node.process, &c.parallelCallCount}, Network: node.process, FS: node.fs, Directory: "/data", Logger: logger,
+		Loop: concurrentLoop{node.process, &c.parallelCallCount}, Network: node.process, FS: errorfs.Wrap(node.fs, errorfs.InjectorFunc(node.injectReadError)), Directory: "/data", Logger: logger,
 		Fail: node.process.Fail, IsDeterministic: true,
 		Provenance: provenancetest.NewOptions(node.address),
 		OpenStateMachine: func(host multiraft.Host, _ []byte) multiraft.StateMachine {

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/provenance"
 )
 
 // Names within a data directory. The last three are inside storeName.
@@ -71,7 +72,12 @@ func (d dataDirectory) createDirectory() error {
 	if errors.Is(err, os.ErrNotExist) {
 		err = d.writeFile(nil, markerName)
 	}
-	return errors.Join(err, d.syncDirectory(d.path), d.syncDirectory(d.fs.PathDir(d.path)))
+	return errors.Join(err, d.syncDirectory(d.path), provenance.SyncAncestors(d.fs, d.path))
+}
+
+// syncFiles makes the store and the files beside it durable.
+func (d dataDirectory) syncFiles() error {
+	return errors.Join(provenance.SyncFiles(d.fs, d.getPath(storeName), true), provenance.SyncFiles(d.fs, d.path, false))
 }
 
 // checkFormat fails if the directory has the marker of a newer storage format, whose files could

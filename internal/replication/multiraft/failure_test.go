@@ -106,25 +106,29 @@ func TestReadOfDamagedRowIsAnsweredByAnotherReplica(t *testing.T) {
 	require.Equal(t, 24, c.requireEqualReplicas())
 }
 
-func TestRebuiltReplicaDoesNotElectLaggingVoter(t *testing.T) {
-	c, _ := startFlushedCluster(t, 3)
-	leader, damaged, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
-	c.crashNode(lagging, true)
-	keys := c.writeKeysWithPrefix("00", 10)
-	c.crashNode(leader, true)
-	c.damageLargestTable(damaged, 0.05)
-	c.world.RunFor(15 * time.Second)
-	require.Equal(t, []string{"damaged-1"}, c.listLinkDirectories(damaged))
+func TestRebuiltReplicaKeepsEntriesThatLaggingVoterLacks(t *testing.T) {
+	for _, isFlushed := range []bool{false, true} {
+		c, _ := startFlushedCluster(t, 3)
+		leader, damaged, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.crashNode(lagging, true)
+		keys := c.writeKeysWithPrefix("00", 10)
+		if isFlushed {
+			c.world.RunFor(time.Minute)
+		}
+		c.crashNode(leader, true)
+		c.damageLargestTable(damaged, 0.05)
+		c.world.RunFor(15 * time.Second)
+		require.Equal(t, 1, damaged.store.GetStatistics().RebuildingReplicaCount)
+		require.True(t, damaged.hasWait(protocol.CauseAbsentVoter))
 
-	c.crashNode(damaged, true)
-	c.startNode(damaged)
-	c.startNode(lagging)
-	c.world.RunFor(10 * time.Second)
-	require.ErrorIs(t, c.executeOperation(protocol.KindRead, keys[0]), protocol.ErrDeadlineExceeded)
-	c.writeKeysWithPrefix("f0", 1)
-
-	c.startNode(leader)
-	c.requireKeys(keys)
+		c.crashNode(damaged, true)
+		c.restartNodes(damaged, lagging)
+		c.world.RunFor(15 * time.Second)
+		c.requireRepaired(damaged)
+		c.requireKeys(keys)
+		c.startNode(leader)
+		c.requireKeys(keys)
+	}
 }
 
 func TestViolationStopsOnlyItsRangeAndStoresNothing(t *testing.T) {

@@ -36,15 +36,12 @@ func (l *rangeLog) recordLoss(formerLast position) {
 	l.term, l.vote = l.term+1, raft.None
 }
 
-// discardLog empties the log of a replica that is not running, and calls done once the floor that
-// replaces the entries is durable. Only then may the rows of the replica be deleted.
-func (s *Store) discardLog(log *rangeLog, done func()) {
+// discardLog replaces the entries of a replica that has no rows by a floor.
+func (s *Store) discardLog(log *rangeLog) {
 	log.recordLoss(log.getLastPosition())
 	log.resetTo(position{})
 	log.commit, log.flushedIndex, log.markIndex, log.needsReset = 0, 0, 0, true
 	s.logWriter.addRecord(log, nil)
-	s.logWriter.open.callbacks = append(s.logWriter.open.callbacks, done)
-	s.scheduler.triggerStep()
 }
 
 // clearFloor accepts that the entries below the floor of log may be lost.

@@ -57,6 +57,9 @@ func (h *handshake) checkStore() error {
 		s.options.Logger.Info("store is untrusted, so its ranges wait for all their voters", "reason", reason)
 	}
 	h.isConfirmed, h.hasCaughtUp = h.isTrusted, h.isTrusted
+	if err == nil && (reason != "" || !h.anchor.HasOwner()) {
+		err = dataDirectory{s.options.FS, s.options.Directory}.syncFiles() // They may be a copy that is still in the page cache.
+	}
 	return err
 }
 

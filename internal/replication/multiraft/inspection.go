@@ -34,10 +34,12 @@ func (s *Store) IsPeer(address string) bool { return s.monitor.IsPeer(address) }
 // IsOwnerAlive reports whether owner is connected to this store and has sent a frame recently.
 func (s *Store) IsOwnerAlive(owner protocol.OwnerID) bool { return s.owners.IsAlive(owner) }
 
-// VisitRanges calls visit for every replica, in key order.
+// VisitRanges calls visit for every replica, in key order. It includes the damaged ones, which may have missed their removal.
 func (s *Store) VisitRanges(visit func(protocol.RangeStatus)) {
-	for _, status := range getStatuses(s.byStartKey.Values()) {
-		visit(status)
+	for _, r := range s.byStartKey.Values() {
+		if failed := s.repairer.findFailed(r.rangeID); r.isRunning() || failed != nil && failed.state == failureDamaged {
+			visit(r.getStatus())
+		}
 	}
 }
 
@@ -114,7 +116,9 @@ func (a *applier) updateBusyState() {
 // ObserveDescriptor deletes the local replica of a range if descriptor shows that it was removed. The
 // replica first asks the members in descriptor, whose messageRemoved shows whether they have its entries.
 func (s *Store) ObserveDescriptor(descriptor *protocol.Descriptor) {
-	if r := s.replicas[descriptor.ID]; r != nil && r.isRunning() && isRemoved(descriptor, r.id) {
+	if failed := s.repairer.findFailed(descriptor.ID); failed != nil && isRemoved(descriptor, failed.replica.id) {
+		s.repairer.deleteRemoved(failed)
+	} else if r := s.replicas[descriptor.ID]; r != nil && r.isRunning() && isRemoved(descriptor, r.id) {
 		if !r.isPassive {
 			r.beginRecovery()
 		}

@@ -17,8 +17,9 @@ import (
 // errInconsistent marks files that are each readable but cannot all be the store's latest.
 var errInconsistent = errors.New("store is inconsistent")
 
+// isDamage reports whether err proves the store lost. storage.ErrUnreadable does not, because read errors can end.
 func isDamage(err error) bool {
-	return errors.Is(err, errInconsistent) || errors.Is(err, storage.ErrCorrupt) || errors.Is(err, raftlog.ErrCorrupt)
+	return errors.Is(err, errInconsistent) || errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, storage.ErrCorrupt) && !errors.Is(err, storage.ErrUnreadable)
 }
 
 // Open recovers the store in options.Directory. An empty directory gets a new store, and so does
@@ -80,7 +81,10 @@ func recoverStore(options Options, anchor *provenance.Anchor) (_ *Store, err err
 		}
 	}()
 	stored, err := s.loadMetadata()
-	if err == nil && stored.id == 0 {
+	if err == nil && stored.id == 0 && len(s.engine.ListTables()) > 0 {
+		// The ID is lost with the end of a damaged MANIFEST.
+		err = fmt.Errorf("%w: the rows have no store ID", errInconsistent)
+	} else if err == nil && stored.id == 0 {
 		stored, err = s.initializeRows(directory)
 	}
 	if err != nil {

@@ -209,6 +209,11 @@ func (pr *peerRouter) handleMessage(peer *liveness.Peer, header envelope, body [
 	case messagePositionQuery:
 		pr.answerPositionQuery(peer, header, body)
 		return
+	case messagePosition:
+		if failed := pr.store.repairer.findFailed(header.rangeID); failed != nil && failed.replica.id == header.to {
+			failed.handlePositionAnswer(header.from, body)
+			return
+		}
 	}
 	r, m := pr.findRecipient(peer, header)
 	if r == nil {

@@ -200,7 +200,7 @@ func (rc *recovery) sendQuery(m *member) {
 
 func (rc *recovery) handleAnswer(m *member, answer positionAnswer) {
 	r := rc.replica
-	if answer.roundID != rc.round.id || rc.hasAnswered(m.ID) {
+	if answer.roundID == 0 || answer.roundID != rc.round.id || rc.hasAnswered(m.ID) {
 		return
 	}
 	// The leader never sends again what it counts as acknowledged. A higher local term deposes it.

@@ -74,8 +74,8 @@ func readPositionAnswer(reader *codec.Reader) positionAnswer {
 	return answer
 }
 
-// answerPositionQuery also answers for a replica that the store has yet to create, but not for one
-// that it has deleted, whose acknowledgements are gone.
+// answerPositionQuery also answers for a replica that the store has yet to create or to repair, but not
+// for one that it has deleted, whose acknowledgements are gone.
 func (pr *peerRouter) answerPositionQuery(peer *liveness.Peer, header envelope, body []byte) {
 	s, reader := pr.store, codec.NewReader(body)
 	query := readPositionQuery(&reader)
@@ -83,7 +83,7 @@ func (pr *peerRouter) answerPositionQuery(peer *liveness.Peer, header envelope, 
 		return
 	}
 	answer := positionAnswer{roundID: query.roundID}
-	if s.replicas[header.rangeID] == nil {
+	if failed := s.repairer.findFailed(header.rangeID); s.replicas[header.rangeID] == nil || failed != nil && failed.needsSnapshot() {
 		if log := s.logs[header.rangeID]; log != nil && log.replicaID == header.to {
 			answer.describeLog(log)
 		}

@@ -9,9 +9,14 @@ import (
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
-// noticeTickCount is the interval at which a failed replica tells the other members of its state.
-// Those of an idle range would not notice it otherwise.
-const noticeTickCount = 10
+const (
+	// noticeTickCount is the interval at which a failed replica tells the other members of its state.
+	// Those of an idle range would not notice it otherwise.
+	noticeTickCount = 10
+	// The interval at which known damage is read again doubles between these bounds.
+	minRecheckTickCount = 20
+	maxRecheckTickCount = 160
+)
 
 // failureState is the stage that a failed replica has reached.
 type failureState uint8
@@ -20,10 +25,11 @@ const (
 	// failureViolated keeps the stored rows and the log, and lasts until a restart. A snapshot is no
 	// repair, because a committed entry that violates an invariant does so on every replica.
 	failureViolated failureState = iota
-	// failureDamaged waits until the damage is located.
+	// failureDamaged keeps them until the rows can be read again, or a whole snapshot has arrived.
 	failureDamaged
+	failureReopening
 	failureDeleting
-	// failureMissing has no rows, and waits for a snapshot.
+	// failureMissing has its log but no rows, and waits for the installation of a snapshot.
 	failureMissing
 )
 
@@ -31,22 +37,32 @@ type failedReplica struct {
 	replica *replica
 	state   failureState
 	members []*member
-	// noticeTick is the store tick from which the next notice is due.
-	noticeTick int
+	// noticeTick is the store tick from which the next notice is due, and reopenTick that from which the replica may be reopened.
+	noticeTick, reopenTick int
+	// sourceTick is the last tick at which a member could have sent an acceptable snapshot.
+	sourceTick int
+	// canDiscardLog is set once a running voter's log has reached the end of this one, or an operator has accepted its loss.
+	canDiscardLog bool
 }
 
 // repairer takes failed replicas out of Raft, and has those with damaged rows rebuilt:
 //
-//  1. Storage locates the damaged keys. From then on no snapshot is accepted for them.
-//  2. Each replica that has such keys stops, and syncs a floor in place of its log.
-//  3. Its rows and metadata are deleted, without a tombstone.
-//  4. The damaged blocks are excised, and a snapshot creates the replica again under its former ID.
+//  1. Storage locates the damaged keys, and reads them again at intervals.
+//  2. Each replica that has such keys, or has failed on a read, stops and asks for a snapshot. It keeps its rows
+//     and its log, which may be the last copy. If the read errors end, it is reopened from them.
+//  3. Once a whole snapshot has arrived, its rows and metadata are deleted, without a tombstone.
+//  4. Once no replica has the damaged blocks, they are excised. The snapshots then create the replicas
+//     again, with their former IDs and logs.
 //
-// After a crash in between, the damage is found again.
+// After a crash in between, the damage is found again, and the replay turns a log without rows into a floor.
 type repairer struct {
 	store  *Store
 	failed []*failedReplica
 	damage storage.Damage
+	// storeDamage is nil, or the reason why the store could not be opened again.
+	storeDamage error
+	// Step 1 is repeated at recheckTick, which is recheckTickCount after its last end.
+	recheckTick, recheckTickCount int
 	// isBusy is set during steps 1 and 4.
 	isBusy bool
 }
@@ -61,10 +77,10 @@ func (rp *repairer) findFailed(rangeID protocol.RangeID) *failedReplica {
 }
 
 func (rp *repairer) stopReplica(r *replica, cause error) {
-	s, failed := rp.store, &failedReplica{replica: r}
+	s, failed := rp.store, &failedReplica{replica: r, reopenTick: rp.store.tickCount + minRecheckTickCount, sourceTick: rp.store.tickCount}
 	if errors.Is(cause, storage.ErrCorrupt) {
 		failed.state = failureDamaged
-		s.options.Logger.Error("replica is damaged and will be rebuilt", "range_id", r.rangeID, "error", cause)
+		s.options.Logger.Error("replica is damaged and will be rebuilt, unless its rows can be read again", "range_id", r.rangeID, "error", cause)
 	} else {
 		s.options.Logger.Error("replica is stopped until a restart; its rows and log are kept",
 			"range_id", r.rangeID, "applied_index", r.applied.index, "error", cause)
@@ -84,33 +100,52 @@ func (rp *repairer) handleTick() {
 			continue
 		}
 		failed.noticeTick = s.tickCount + noticeTickCount
-		kind := messageNotLeader
-		if failed.state == failureMissing {
-			kind = messageMissing
-		}
-		for _, m := range failed.members {
-			failed.replica.sendMessage(m, kind, nil)
-		}
+		failed.sendNotices()
 	}
 	switch {
 	case rp.isBusy:
-	case len(rp.damage) == 0 && s.engine.HasSuspectTables():
+	case rp.hasDamage() && s.tickCount >= rp.recheckTick, !rp.hasDamage() && s.engine.HasSuspectTables():
 		rp.locateDamage()
 	default:
 		rp.removeDamage()
 	}
 }
 
+func (rp *repairer) hasDamage() bool { return len(rp.damage) > 0 || rp.storeDamage != nil }
+
 func (rp *repairer) locateDamage() {
-	s, damage := rp.store, rp.damage
+	s := rp.store
+	var damage storage.Damage
+	var storeDamage error
 	rp.isBusy = true
 	s.options.Loop.Go(func() {
-		var err error
-		damage, err = s.engine.LocateDamage(damage)
-		s.checkIO("locate damage", err)
+		damage, storeDamage = s.engine.LocateDamage()
+		s.checkRead("locate damage", storeDamage)
 	}, func() {
-		rp.damage, rp.isBusy = damage, false
+		if storeDamage != nil && rp.storeDamage == nil {
+			s.options.Logger.Error("store is damaged and would not survive a restart; it runs on until its ranges can do without it", "error", storeDamage)
+		} else if storeDamage != nil && rp.isStoreRedundant() {
+			s.checkIO("locate damage", storeDamage)
+		}
+		if !rp.hasDamage() {
+			rp.recheckTickCount = 0
+		}
+		rp.recheckTickCount = min(max(2*rp.recheckTickCount, minRecheckTickCount), maxRecheckTickCount)
+		rp.damage, rp.storeDamage, rp.recheckTick, rp.isBusy = damage, storeDamage, s.tickCount+rp.recheckTickCount, false
 		rp.removeDamage()
+	})
+}
+
+// isStoreRedundant reports whether each range of the store has a quorum of live voters without it.
+func (rp *repairer) isStoreRedundant() bool {
+	return !slices.ContainsFunc(rp.store.byStartKey.Values(), func(r *replica) bool {
+		members := r.membership.members
+		if failed := rp.findFailed(r.rangeID); failed != nil {
+			members = failed.members
+		}
+		return !r.descriptor.HasQuorum(func(listed protocol.Replica) bool {
+			return slices.ContainsFunc(members, func(m *member) bool { return m.ID == listed.ID && m.isUp() })
+		})
 	})
 }
 
@@ -130,8 +165,11 @@ func (rp *repairer) removeDamage() {
 		}
 	}
 	for _, failed := range rp.failed {
-		if failed.state == failureDamaged || failed.state == failureViolated && rp.isDamaged(failed.replica.descriptor) {
-			rp.discardReplica(failed)
+		switch isDamaged := rp.isDamaged(failed.replica.descriptor); {
+		case failed.state == failureViolated && isDamaged:
+			failed.state = failureDamaged
+		case failed.state == failureDamaged && !isDamaged && s.tickCount >= failed.reopenTick && !s.snapshotReceiver.isReceivingRange(failed.replica.rangeID):
+			failed.reopenReplica()
 		}
 	}
 	if canExcise {
@@ -150,24 +188,25 @@ func (rp *repairer) getLinkDirectory(rangeID protocol.RangeID) string {
 	return options.FS.PathJoin(options.Directory, storeName, fmt.Sprintf("damaged-%d", rangeID))
 }
 
+// discardReplica is step 3. The last position of the log is durable first, because a replay takes it for the floor.
 func (rp *repairer) discardReplica(failed *failedReplica) {
 	s, r := rp.store, failed.replica
 	span := storage.Span{StartKey: r.descriptor.StartKey, EndKey: r.descriptor.EndKey}
 	failed.state = failureDeleting
 	s.statistics.DamagedReplicaCount++
-	s.discardLog(r.log, func() {
-		s.flusher.enqueueStorageJob(storageJob{
-			prepare: func() {
-				s.checkIO("keep damaged rows", s.engine.LinkSpan(rp.getLinkDirectory(r.rangeID), span.StartKey, span.EndKey))
-			},
-			spans:    []storage.Span{span},
-			metadata: []storage.MetadataWrite{newReplicaDeletion(r.rangeID)},
-			done: func() {
-				r.releaseRows()
-				r.log.flushedIndex = 0 // A flush may have ended since discardLog.
-				failed.state, failed.noticeTick = failureMissing, 0
-			},
-		})
+	failed.enqueueAfterLogSync(storageJob{
+		prepare: func() {
+			// An sstable may be missing.
+			if err := s.engine.LinkSpan(rp.getLinkDirectory(r.rangeID), span.StartKey, span.EndKey); err != nil {
+				s.options.Logger.Warn("cannot keep the damaged rows until their snapshot is installed", "range_id", r.rangeID, "error", err)
+			}
+		},
+		spans:    []storage.Span{span},
+		metadata: []storage.MetadataWrite{newReplicaDeletion(r.rangeID)},
+		done: func() {
+			r.releaseRows()
+			failed.state, failed.noticeTick = failureMissing, 0
+		},
 	})
 }
 
@@ -190,13 +229,14 @@ func (rp *repairer) exciseDamage() {
 // finishRepair is called when a replica that may have failed is created again or deleted.
 func (rp *repairer) finishRepair(log *rangeLog) {
 	s := rp.store
-	if failed := rp.findFailed(log.rangeID); failed != nil {
+	failed := rp.findFailed(log.rangeID)
+	if failed != nil {
 		for _, m := range failed.members {
 			s.monitor.Unwatch(m.peer)
 		}
 		rp.failed = slices.DeleteFunc(rp.failed, func(other *failedReplica) bool { return other == failed })
 	}
-	if log.isBelowFloor() && log.getLastIndex() == 0 {
+	if failed != nil && failed.state == failureMissing || log.isBelowFloor() && log.getLastIndex() == 0 {
 		s.flusher.enqueueStorageJob(storageJob{prepare: func() {
 			s.checkIO("delete damaged rows", s.options.FS.RemoveAll(rp.getLinkDirectory(log.rangeID)))
 		}, done: func() {}})
@@ -205,12 +245,15 @@ func (rp *repairer) finishRepair(log *rangeLog) {
 
 // handleRemoval deletes the failed replica to which header is addressed, if there is one, or its predecessor.
 func (rp *repairer) handleRemoval(header envelope) {
-	s, failed := rp.store, rp.findFailed(header.rangeID)
-	if failed == nil || header.to < failed.replica.id || header.to == failed.replica.id && header.kind != messageRemoved {
-		return
+	failed := rp.findFailed(header.rangeID)
+	if failed != nil && (header.to > failed.replica.id || header.to == failed.replica.id && header.kind == messageRemoved) {
+		rp.deleteRemoved(failed)
 	}
-	switch r := failed.replica; failed.state {
-	case failureViolated:
+}
+
+func (rp *repairer) deleteRemoved(failed *failedReplica) {
+	switch s, r := rp.store, failed.replica; failed.state {
+	case failureViolated, failureDamaged:
 		rp.finishRepair(r.log)
 		r.deleteReplica()
 	case failureMissing:
@@ -222,7 +265,7 @@ func (rp *repairer) handleRemoval(header envelope) {
 				delete(s.logs, r.rangeID)
 			}
 		}})
-	case failureDamaged, failureDeleting:
+	case failureReopening, failureDeleting:
 	}
 }
 

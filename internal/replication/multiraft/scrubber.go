@@ -16,7 +16,7 @@ const (
 	scrubPassDelay  = time.Minute
 )
 
-// scrubber reads all sstables in passes, so that damage to rows that nothing reads is repaired
+// scrubber reads the MANIFEST and all sstables in passes, so that damage to rows that nothing reads is repaired
 // before the other replicas of those rows are damaged too.
 type scrubber struct {
 	store *Store
@@ -28,7 +28,10 @@ type scrubber struct {
 func (sc *scrubber) startPass() {
 	loop := sc.store.options.Loop
 	var tables []storage.Table
-	loop.Go(func() { tables = sc.store.engine.ListTables() }, func() {
+	loop.Go(func() {
+		sc.store.engine.ScrubManifest()
+		tables = sc.store.engine.ListTables()
+	}, func() {
 		loop.GetRandom().Shuffle(len(tables), func(i, j int) { tables[i], tables[j] = tables[j], tables[i] })
 		sc.remaining = tables
 		sc.scrubNextTable()

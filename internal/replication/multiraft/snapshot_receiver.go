@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/liveness"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -135,7 +136,8 @@ func (sr *snapshotReceiver) handleSnapshotOffer(transferID uint64, peer *livenes
 	return snapshotContinue
 }
 
-// checkSnapshot returns snapshotContinue if the snapshot with metadata could be installed now.
+// checkSnapshot returns snapshotContinue if the snapshot with metadata could be installed now, or after the deletion
+// of the damaged rows that it replaces.
 func (sr *snapshotReceiver) checkSnapshot(metadata replicaMetadata) snapshotStatus {
 	s := sr.store
 	descriptor := metadata.descriptor
@@ -147,7 +149,13 @@ func (sr *snapshotReceiver) checkSnapshot(metadata replicaMetadata) snapshotStat
 		}
 		return snapshotRejected
 	}
+	failed := s.repairer.findFailed(descriptor.ID)
+	isReplacement := failed != nil && failed.replica.id == self.ID
 	switch r := s.replicas[descriptor.ID]; {
+	case isReplacement && !failed.acceptsSnapshot(metadata.applied):
+		return snapshotRejected
+	case isReplacement && failed.state == failureDamaged:
+		return snapshotContinue
 	case self.ID <= s.tombstones[descriptor.ID] || s.repairer.isDamaged(descriptor):
 		return snapshotRejected
 	case s.logs[descriptor.ID] != nil && self.ID < s.logs[descriptor.ID].replicaID:
@@ -172,6 +180,10 @@ func (sr *snapshotReceiver) installSnapshot(in *incomingSnapshot, reply func(sna
 		r.applier.runAfterRound(func() { sr.installSnapshot(in, reply) }) // The round may take the replica past the snapshot.
 		return
 	}
+	if s.repairer.delaysInstallation(in) {
+		s.options.Loop.After(s.options.Timing.GetHeartbeatInterval(), func() { sr.installSnapshot(in, reply) })
+		return
+	}
 	if status := sr.checkSnapshot(in.metadata); status != snapshotContinue {
 		sr.abortIncomingSnapshot(in)
 		reply(status)
@@ -184,14 +196,13 @@ func (sr *snapshotReceiver) installSnapshot(in *incomingSnapshot, reply func(sna
 	} else {
 		old.stopRaft()
 	}
+	if failed := s.repairer.findFailed(descriptor.ID); failed != nil && failed.replica.id == old.id {
+		failed.rebaseLog(in.metadata.applied)
+	}
 	oldEndKey := old.descriptor.EndKey
 	reopen := func() {
-		old.releaseRows()
-		r := s.openReplica(in.metadata, s.engine.OpenRange(descriptor.StartKey, descriptor.EndKey))
-		r.log.flushedIndex = r.applied.index
-		r.election.scheduleFirstCampaign(startupStagger)
-		r.recoverAfterSnapshot(old)
-		s.options.Logger.Info("installed snapshot", "range_id", descriptor.ID, "index", r.applied.index)
+		s.reopenReplica(old, in.metadata)
+		s.options.Logger.Info("installed snapshot", "range_id", descriptor.ID, "index", in.metadata.applied.index)
 		sr.forgetIncomingSnapshot(in)
 		reply(snapshotInstalled)
 	}
@@ -234,3 +245,7 @@ func (sr *snapshotReceiver) expireIncomingSnapshots(idleTickCount int) {
 }
 
 func (sr *snapshotReceiver) isReceiving() bool { return len(sr.incoming) > 0 }
+
+func (sr *snapshotReceiver) isReceivingRange(rangeID protocol.RangeID) bool {
+	return slices.ContainsFunc(sr.incoming, func(in *incomingSnapshot) bool { return in.metadata.descriptor.ID == rangeID })
+}

@@ -11,7 +11,7 @@ const waitTickCount = 2 * answerTickCount
 
 // listWaits counts the replicas that wait, by store and cause.
 func (s *Store) listWaits() (waits []protocol.Wait) {
-	if s.tickCount < answerTickCount || len(s.recoveries) == 0 && s.monitor.AreAllPeersUp() && !s.mayHaveIncompleteRange {
+	if s.tickCount < answerTickCount || len(s.recoveries)+len(s.repairer.failed) == 0 && s.monitor.AreAllPeersUp() && !s.mayHaveIncompleteRange {
 		return nil
 	}
 	addWait := func(awaited protocol.Location, cause protocol.WaitCause) {
@@ -31,6 +31,9 @@ func (s *Store) listWaits() (waits []protocol.Wait) {
 		}
 		return true
 	})
+	for _, failed := range s.repairer.failed {
+		failed.visitWaits(addWait)
+	}
 	return waits
 }
 
@@ -101,6 +104,9 @@ func (s *Store) HandleRecoveryQuery(query protocol.RecoveryQuery) protocol.Recov
 			if rc.replica.isRunning() && rc.hasLostEntries() {
 				rc.acceptLostEntries()
 			}
+		}
+		for _, failed := range s.repairer.failed {
+			failed.canDiscardLog = failed.canDiscardLog || failed.lacksSource()
 		}
 	}
 	for _, command := range query.ForceCommands {

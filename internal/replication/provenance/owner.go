@@ -99,16 +99,8 @@ func createFile(fs vfs.FS, path string, open func(string, vfs.DiskWriteCategory)
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(syncDirectory(fs, directory), syncDirectory(fs, fs.PathDir(directory))); err != nil {
+	if err := errors.Join(syncDirectory(fs, directory), SyncAncestors(fs, directory)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

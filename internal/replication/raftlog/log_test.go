@@ -298,3 +298,30 @@ func TestOpenRewritesLastBatchOfPreviousSegment(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, operations, errorfs.Op{Kind: errorfs.OpFileWriteAt, Path: getSegmentPath(1), Offset: firstBatchOffset + 6*minBatchBytes})
 }
+
+// A power loss can keep the new size of an extended spare without its content.
+func TestInterruptedExtensionOfSpareLeavesNoHole(t *testing.T) {
+	fileSystem, _ := createLog(t, 40, 3)
+	var extendedPath string
+	options := newOptions(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if info, err := fileSystem.Stat(operation.Path); err == nil && operation.Kind == errorfs.OpFileWriteAt && operation.Offset > 0 && operation.Offset == info.Size() {
+			extendedPath = operation.Path
+			overwriteFile(t, fileSystem, extendedPath, operation.Offset, make([]byte, 4*pageBytes))
+			return errorfs.ErrInjected
+		}
+		return nil
+	})))
+	options.SegmentBytes *= 4
+	log, err := Open(options, func(Batch) error { return nil })
+	require.NoError(t, err)
+	require.NotEmpty(t, log.spareNames)
+	_, err = log.createPreallocatedSegment(log.GetSegment() + 2)
+	require.ErrorIs(t, err, errorfs.ErrInjected)
+	require.NoError(t, log.Close())
+
+	log, _, err = openLog(fileSystem)
+	require.NoError(t, err)
+	_, err = fileSystem.Stat(extendedPath)
+	require.Error(t, err, "the file with the hole is deleted")
+	require.NoError(t, log.Close())
+}

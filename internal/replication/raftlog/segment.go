@@ -77,7 +77,14 @@ func (l *Log) createEmptySegment(number uint64) (*segment, error) {
 func (l *Log) createPreallocatedSegment(number uint64) (*segment, error) {
 	name := formatName(number, temporarySuffix)
 	if len(l.spareNames) > 0 {
-		name, l.spareNames = l.spareNames[0], l.spareNames[1:]
+		// A power loss can leave a hole in a spare that is being extended. Under this name, Open deletes it.
+		if err := l.options.FS.Rename(l.getPath(l.spareNames[0]), l.getPath(name)); err != nil {
+			return nil, err
+		}
+		l.spareNames = l.spareNames[1:]
+		if err := l.directory.Sync(); err != nil {
+			return nil, err
+		}
 	}
 	return l.createSegment(name, number, l.options.getEndOffset()+minBatchBytes)
 }

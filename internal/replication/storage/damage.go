@@ -2,10 +2,10 @@ package storage
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -72,6 +72,7 @@ func CatchCorruption(read func()) (err error) {
 
 // abortRead does not return. Damage unwinds to CatchCorruption, and any other error stops the process.
 func (e *Engine) abortRead(err error) {
+	e.invalidateViews() // An iterator repeats its error in later reads, also those of other ranges.
 	if pebble.IsCorruptionError(err) {
 		panic(corruptRead{classifyError(err)})
 	}
@@ -94,70 +95,62 @@ func (e *Engine) ScrubTable(table Table) {
 	}
 }
 
-// LocateDamage examines the suspect sstables, and returns their damage together with known. It
-// blocks. It returns ErrCorrupt if a file is missing or the metadata is damaged.
-func (e *Engine) LocateDamage(known Damage) (Damage, error) {
-	isSuspect := map[any]bool{}
+// LocateDamage reads the suspect sstables, and again those that the previous call found damaged, because read
+// errors can end. It returns the damage of the rows. If the metadata or the MANIFEST is damaged, it also returns
+// ErrCorrupt: the Engine still works, but cannot be opened again. It blocks, and its calls must not overlap.
+func (e *Engine) LocateDamage() (_ Damage, storeErr error) {
+	wasDamaged := e.damagedPaths
+	isSuspect := maps.Clone(wasDamaged)
 	for path := range e.suspectPaths.Range {
-		isSuspect[path] = true
+		isSuspect[path.(string)] = true
 		e.suspectPaths.Delete(path)
 	}
-	intervals := slices.Clone(known)
+	e.damagedPaths = map[string]bool{}
+	if isSuspect[manifestPrefix] {
+		storeErr = e.manifests.checkManifest()
+		e.damagedPaths[manifestPrefix] = storeErr != nil
+	}
+	var intervals []keyInterval
 	for _, table := range e.ListTables() {
 		if !isSuspect[table.path] {
 			continue
 		}
-		switch damaged, err := e.findDamagedInterval(table); {
-		case isDamage(err):
-			e.options.Logger.Error("sstable is damaged", "path", table.path, "error", err)
+		damaged, err := e.findDamagedInterval(table)
+		switch {
+		case err == nil || e.wasCompacted(table, err):
+			continue
+		case !isDamage(err):
+			return nil, err
+		case damaged.overlapsInterval(metadataKeys):
+			storeErr = fmt.Errorf("%w: the damage includes the store's metadata: %w", ErrCorrupt, err)
+		default:
 			intervals = append(intervals, damaged.alignToPrefixes())
-		case err != nil && !e.wasCompacted(table, err):
-			return nil, classifyOpenError(err)
+		}
+		if e.damagedPaths[table.path] = true; !wasDamaged[table.path] {
+			e.options.Logger.Error("sstable is damaged", "path", table.path, "error", err)
 		}
 	}
-	damage := mergeIntervals(intervals)
-	if damage.overlapsInterval(keyInterval{[]byte{byte(columnMetadata)}, []byte{byte(columnMetadata + 1)}}) {
-		return nil, fmt.Errorf("%w: the damage includes the store's metadata", ErrCorrupt)
+	return mergeIntervals(intervals), storeErr
+}
+
+var metadataKeys = keyInterval{[]byte{byte(columnMetadata)}, []byte{byte(columnMetadata + 1)}}
+
+// checkMetadataSectors returns ErrUnreadable if LocateDamage would, also for a block that ScanMetadata does not read.
+func (e *Engine) checkMetadataSectors() error {
+	for _, table := range e.ListTables() {
+		if !table.bounds.overlapsInterval(metadataKeys) {
+			continue
+		}
+		if damaged, err := e.findDamagedInterval(table); errors.Is(err, ErrUnreadable) && damaged.overlapsInterval(metadataKeys) {
+			return classifyError(err)
+		}
 	}
-	return damage, nil
+	return nil
 }
 
 // wasCompacted reports whether readErr only means that a compaction has deleted the file of table.
 func (e *Engine) wasCompacted(table Table, readErr error) bool {
 	return errors.Is(readErr, fs.ErrNotExist) && !slices.ContainsFunc(e.ListTables(), func(live Table) bool { return live.path == table.path })
-}
-
-// ExciseDamage deletes all rows in damage without reading them. A range deletion would leave the
-// damaged blocks for compactions to fail on. The rules of ReplaceSpans apply.
-//
-// Pebble drops the rest of an sstable, without an error, if the block at which it cuts is damaged.
-// In that case nothing is deleted, isDone is false, and LocateDamage will return wider intervals.
-func (e *Engine) ExciseDamage(damage Damage) (isDone bool, err error) {
-	return e.exciseIntervals(damage)
-}
-
-func (e *Engine) exciseIntervals(intervals []keyInterval) (isDone bool, err error) {
-	if len(intervals) == 0 {
-		return true, nil
-	}
-	for _, table := range e.ListTables() {
-		for _, excised := range intervals {
-			if e.checkBoundary(table, excised.start, true) != nil || e.checkBoundary(table, excised.end, false) != nil {
-				e.suspectPaths.Store(table.path, nil)
-				return false, nil
-			}
-		}
-	}
-	defer e.waitForFileDeletions()
-	defer e.invalidateViews()
-	for _, excised := range intervals {
-		if err := e.database.Excise(context.Background(), pebble.KeyRange{Start: excised.start, End: excised.end}); pebble.IsCorruptionError(err) {
-			return false, nil
-		} else if err != nil {
-			return false, fmt.Errorf("excise start=%x end=%x: %w", excised.start, excised.end, err)
-		}
-	}
-	return true, nil
 }
 
 // LinkSpan makes directory a database of hard links to the sstables that overlap [startKey, endKey).

@@ -113,7 +113,7 @@ func TestBitFlipAnywhereInTableIsFoundAndExcised(t *testing.T) {
 			f.flipBit(t, f.table.path, offset)
 			engine := f.openEngine(t)
 			scrubTables(engine)
-			damage, err := engine.LocateDamage(nil)
+			damage, err := engine.LocateDamage()
 			require.NoError(t, err)
 			require.Equal(t, offset >= paddingStart && offset < paddingEnd, len(damage) == 0, "only a flip in the padding is not found")
 			if damagedCount := requireRowsOutside(t, engine, damage); offset < dataBytes {
@@ -138,7 +138,7 @@ func TestTableWithTheVersionOfAnotherFormatIsDamaged(t *testing.T) {
 
 		engine := f.openEngine(t)
 		scrubTables(engine)
-		damage, err := engine.LocateDamage(nil)
+		damage, err := engine.LocateDamage()
 		require.NoError(t, err)
 		require.Equal(t, version == 4, len(damage) == 0, "version=%d", version)
 		requireRepair(t, engine, damage)
@@ -184,7 +184,7 @@ func TestMissingOrResizedTableDamagesOnlyItsRanges(t *testing.T) {
 			engine := f.openEngine(t)
 			require.True(t, engine.HasSuspectTables())
 			require.ErrorIs(t, CatchCorruption(func() { engine.OpenRange(getDamageSpan(0)).Get(ColumnData, []byte{firstDamageKey, 50}) }), ErrCorrupt)
-			damage, err := engine.LocateDamage(nil)
+			damage, err := engine.LocateDamage()
 			require.NoError(t, err)
 			require.Equal(t, damageRangeCount, requireRowsOutside(t, engine, damage))
 			require.False(t, damage.Overlaps(getDamageSpan(damageRangeCount)))
@@ -203,7 +203,7 @@ func TestUnreadableSectorDamagesOnlyItsRange(t *testing.T) {
 	}))})
 	require.NoError(t, err)
 	require.ErrorIs(t, CatchCorruption(func() { engine.OpenRange(getDamageSpan(0)).Get(ColumnData, []byte{firstDamageKey, 50}) }), ErrCorrupt)
-	damage, err := engine.LocateDamage(nil)
+	damage, err := engine.LocateDamage()
 	require.NoError(t, err)
 	require.Equal(t, 1, requireRowsOutside(t, engine, damage))
 	requireRepair(t, engine, damage)
@@ -223,7 +223,7 @@ func TestReadAndCompactionReportDamage(t *testing.T) {
 	} {
 		engine := f.cloneFiles().openEngine(t)
 		require.ErrorIs(t, access(engine), ErrCorrupt, name)
-		damage, err := engine.LocateDamage(nil)
+		damage, err := engine.LocateDamage()
 		require.NoError(t, err)
 		require.Equal(t, 1, requireRowsOutside(t, engine, damage), name)
 		require.NoError(t, engine.Close())
@@ -248,7 +248,7 @@ func TestWritesSucceedAboveDamagedBlock(t *testing.T) {
 		require.True(t, engine.HasSuspectTables(), name)
 		value, _ := engine.OpenRange(getDamageSpan(0)).Get(ColumnData, []byte{firstDamageKey + 1, 0})
 		require.Len(t, value, 500, name)
-		damage, err := engine.LocateDamage(nil)
+		damage, err := engine.LocateDamage()
 		require.NoError(t, err)
 		require.Equal(t, 1, requireRowsOutside(t, engine, damage), name)
 
@@ -277,7 +277,7 @@ func TestExcisionKeepsRowsBeyondUnreportedDamage(t *testing.T) {
 	var damage Damage
 	for _, expectedIsDone := range []bool{false, true} {
 		var err error
-		damage, err = engine.LocateDamage(damage)
+		damage, err = engine.LocateDamage()
 		require.NoError(t, err)
 		isDone, err := engine.ExciseDamage(damage)
 		require.NoError(t, err)

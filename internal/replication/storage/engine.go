@@ -82,6 +82,11 @@ type Engine struct {
 	readerOptions                   sstable.ReaderOptions
 	// suspectPaths has a key for each sstable that LocateDamage has yet to examine.
 	suspectPaths sync.Map
+	// damagedPaths holds those that it has found damaged.
+	damagedPaths map[string]bool
+	// tableSizes maps the path of each sstable that has been opened to its size.
+	tableSizes sync.Map
+	manifests  manifestFS
 
 	viewSlots        [viewSlotCount]viewSlot
 	openedRangeCount atomic.Uint64
@@ -129,11 +134,12 @@ func Open(options Options) (*Engine, error) {
 		return nil, err
 	}
 	files := &retainingFS{FS: options.FS, isRetaining: options.RetainsFiles}
-	options.FS = yieldingFS{badSectorFS{markerFS{files}}}
 	engine := &Engine{
 		options: options, files: files, scanSlots: make(chan struct{}, backgroundScanCount),
 		merger: merger{hasGarbage: true}, compactionEnded: make(chan struct{}, 1), closing: make(chan struct{}),
+		manifests: manifestFS{FS: markerFS{files}, directory: options.Directory}, damagedPaths: map[string]bool{},
 	}
+	engine.options.FS = yieldingFS{badSectorFS{&engine.manifests, engine}}
 	engine.cache.Cache = pebble.NewCache(cmp.Or(options.CacheBytes, defaultCacheBytes))
 	defer engine.cache.Unref() // The database has a reference of its own.
 	pebbleOptions := engine.newPebbleOptions()
@@ -149,7 +155,7 @@ func Open(options Options) (*Engine, error) {
 	// Pebble would take the entries of an account for old versions, and store their values in a second block.
 	engine.runWriterOptions.DisableValueBlocks = true
 	engine.readerOptions = pebbleOptions.MakeReaderOptions()
-	if err := engine.loadRunList(); err != nil {
+	if err := cmp.Or(engine.checkMetadataSectors(), engine.loadRunList()); err != nil {
 		return nil, fmt.Errorf("open storage directory=%q: %w", options.Directory, errors.Join(err, database.Close()))
 	}
 	staging := options.FS.PathJoin(options.Directory, stagingDirectoryName)
@@ -313,7 +319,8 @@ func (e *Engine) ingestFiles(paths []string) error {
 		err = e.ingestMerged(paths)
 	}
 	if err != nil {
-		return fmt.Errorf("ingest fileCount=%d: %w", len(paths), classifyError(err))
+		// ingestMerged reads only staged files, so this is never ErrCorrupt.
+		return fmt.Errorf("ingest fileCount=%d: %w", len(paths), err)
 	}
 	return nil
 }

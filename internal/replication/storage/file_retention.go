@@ -58,7 +58,7 @@ type retainingFS struct {
 
 func (f *retainingFS) Remove(path string) error {
 	f.mutex.Lock()
-	isRetained := f.isRetaining && (isTableName(path) || strings.HasPrefix(f.PathBase(path), "MANIFEST-"))
+	isRetained := f.isRetaining && (isTableName(path) || strings.HasPrefix(f.PathBase(path), manifestPrefix))
 	if isRetained {
 		f.retainedPaths = append(f.retainedPaths, path)
 	}

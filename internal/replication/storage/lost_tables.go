@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io/fs"
 	"regexp"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,6 +26,9 @@ var lostTablePattern = regexp.MustCompile(`(?m)^L\d+: (\d+): `)
 // openDatabase replaces each missing sstable by an empty file, and makes it and each resized one suspect.
 func (e *Engine) openDatabase(options *pebble.Options) (*pebble.DB, error) {
 	files, directory := e.options.FS, e.options.Directory
+	if err := removeOptionsFiles(files, directory); err != nil {
+		return nil, err
+	}
 	database, err := pebble.Open(directory, options)
 	if err == nil || !isLostFile(err) || !lostTablePattern.MatchString(err.Error()) {
 		return database, err
@@ -36,10 +41,26 @@ func (e *Engine) openDatabase(options *pebble.Options) (*pebble.DB, error) {
 		if err != nil {
 			return nil, err
 		}
+		e.tableSizes.Store(path, lostTableSize)
 		e.suspectPaths.Store(path, nil)
 	}
 	options.DisableConsistencyCheck = true
 	return pebble.Open(directory, options)
+}
+
+// removeOptionsFiles deletes Pebble's record of the previous options, which has no checksum. Pebble writes a new
+// one at each start, and reads the old one only to refuse a database whose options seem to have changed.
+func removeOptionsFiles(files vfs.FS, directory string) error {
+	names, err := files.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			err = errors.Join(err, files.Remove(files.PathJoin(directory, name)))
+		}
+	}
+	return err
 }
 
 func createEmptyFile(files vfs.FS, path string) error {
@@ -50,27 +71,64 @@ func createEmptyFile(files vfs.FS, path string) error {
 	return file.Close()
 }
 
-// badSectorFS reports a read of an sstable that fails twice with EIO as corruption. If the whole device
-// has failed, no replica is discarded: the log write that precedes that stops the process.
-type badSectorFS struct{ vfs.FS }
+// ErrUnreadable marks an ErrCorrupt that is caused by EIO. Unlike a failed checksum, it says nothing of the stored bytes.
+var ErrUnreadable = fmt.Errorf("%w: unreadable sector", pebble.ErrCorruption)
+
+func markUnreadable(err error) error {
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %s", ErrUnreadable, err.Error())
+	}
+	return err
+}
+
+// lostTableSize is the expected size of an sstable that has failed Pebble's consistency check. No file has it.
+const lostTableSize int64 = -1
+
+// badSectorFS reports a read of an sstable as corruption if it fails twice with EIO, or if the size of the file
+// has changed. The file may then be another sstable, whose checksums are valid.
+type badSectorFS struct {
+	vfs.FS
+	engine *Engine
+}
 
 func (f badSectorFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.FS.Open(name, options...)
-	if err != nil || !isTableName(name) {
+	if !isTableName(name) {
 		return file, err
+	} else if err != nil {
+		return nil, markUnreadable(err)
 	}
-	return badSectorFile{file}, nil
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	opened := badSectorFile{File: file, engine: f.engine}
+	if expectedSize, _ := f.engine.tableSizes.LoadOrStore(name, info.Size()); expectedSize != info.Size() {
+		opened.sizeErr = fmt.Errorf("%w: path=%q has size=%d, which differs from that in the MANIFEST", pebble.ErrCorruption, name, info.Size())
+	}
+	return opened, nil
 }
 
-type badSectorFile struct{ vfs.File }
+func (f badSectorFS) Remove(name string) error {
+	defer f.engine.tableSizes.Delete(name)
+	return f.FS.Remove(name)
+}
 
-func (f badSectorFile) ReadAt(buffer []byte, offset int64) (byteCount int, err error) {
-	for range 2 {
-		if byteCount, err = f.File.ReadAt(buffer, offset); !errors.Is(err, syscall.EIO) {
-			return byteCount, cmp.Or(f.checkVersion(buffer[:byteCount], offset), err)
-		}
+type badSectorFile struct {
+	vfs.File
+	engine  *Engine
+	sizeErr error
+}
+
+func (f badSectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	byteCount, err := f.File.ReadAt(buffer, offset)
+	if errors.Is(err, syscall.EIO) {
+		byteCount, err = f.File.ReadAt(buffer, offset)
 	}
-	return byteCount, fmt.Errorf("%w: %s", pebble.ErrCorruption, err.Error())
+	if err = cmp.Or(f.sizeErr, f.checkVersion(buffer[:byteCount], offset), markUnreadable(err)); err != nil {
+		f.engine.abortExcision(err)
+	}
+	return byteCount, err
 }
 
 // tableTrailer ends every sstable: its version, which no checksum covers, and the magic number.

@@ -48,10 +48,14 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 
 		EventListener: &pebble.EventListener{
 			// The read or compaction that finds corruption also returns it as an error.
-			DataCorruption: func(info pebble.DataCorruptionInfo) { e.suspectPaths.Store(info.Path, nil) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				e.suspectPaths.Store(info.Path, nil)
+				e.abortExcision(info.Details)
+			},
 			BackgroundError: func(err error) {
-				// Deterministic compactions are synchronous, and return their errors.
-				if !isDeterministic && !errors.Is(err, pebble.ErrCancelledCompaction) && pebble.ExtractDataCorruptionInfo(err) == nil {
+				// Deterministic compactions are synchronous, and return their errors. Table statistics
+				// find corruption without a DataCorruption event, and leave it to the scrubber.
+				if !isDeterministic && !errors.Is(err, pebble.ErrCancelledCompaction) && !pebble.IsCorruptionError(err) {
 					e.reportFailure(fmt.Errorf("background job: %w", err))
 				}
 			},

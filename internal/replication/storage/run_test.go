@@ -249,7 +249,7 @@ func TestDamageInARunIsLimitedToItsRangeAndBlocksNoLaterMerge(t *testing.T) {
 	for timestamp := range uint64(deterministicMergeFanIn - 1) {
 		flushEntries(timestamp + 2)
 	}
-	damage, err := engine.LocateDamage(nil)
+	damage, err := engine.LocateDamage()
 	require.NoError(t, err)
 	require.True(t, damage.Overlaps(left.startKey, left.endKey), "the merge has found the damage")
 	require.False(t, damage.Overlaps(right.startKey, right.endKey))
@@ -391,7 +391,7 @@ func TestBitFlipAnywhereInRunIsFoundAndExcised(t *testing.T) {
 		f.flipBit(t, f.table.path, offset)
 		engine := f.openEngine(t)
 		scrubTables(engine)
-		damage, err := engine.LocateDamage(nil)
+		damage, err := engine.LocateDamage()
 		require.NoError(t, err)
 		damagedCount := countDamagedRows(engine, damage)
 		require.Positive(t, damagedCount, "offset=%d", offset)

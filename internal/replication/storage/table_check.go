@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -98,9 +98,9 @@ func (e *Engine) checkSharedBlocks(table Table) error {
 		}))
 }
 
-// isDamage reports whether an error of readTable is caused by the file's content or by an unreadable sector.
+// isDamage reports whether an error of readTable is caused by the file's content, by its absence or by an unreadable sector.
 func isDamage(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
+	return pebble.IsCorruptionError(err) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist)
 }
 
 // findDamagedInterval reads all of table. If it finds damage, it returns that error and an interval

@@ -21,6 +21,7 @@ import (
 	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/replication/storage"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/membership"
 )
@@ -64,7 +65,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	}
 	defer lock.Close()
 	anchors, hasSharedAnchor, err := locateAnchors(settings)
-	if err != nil {
+	if err := errors.Join(err, syncConfiguration(vfs.Default, settings)); err != nil {
 		return err
 	}
 	if err := adoptNewAddress(ctx, settings, tlsConfig, anchors.Owner); err != nil {
@@ -95,7 +96,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	for _, override := range overrides {
 		override(&options)
 	}
-	node, err := Open(options)
+	node, err := openOrRetire(ctx, options, func() error { return checkRetirement(ctx, settings, tlsConfig) })
 	if err != nil {
 		return errors.Join(fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err), listener.Close())
 	}
@@ -118,7 +119,8 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	return group.Wait()
 }
 
-// stopProcess exits. A retired or adopted store restarts in place instead, to rejoin unattended.
+// stopProcess exits. A retired or adopted store restarts in place instead, to rejoin unattended, and so does
+// one that has aborted an excision.
 func stopProcess(loop *eventloop.Runner, cause error) {
 	isAdopted := errors.Is(cause, multiraft.ErrDirectoryAdopted)
 	if isAdopted {
@@ -126,7 +128,7 @@ func stopProcess(loop *eventloop.Runner, cause error) {
 	} else {
 		slog.Error("node stops", "error", cause)
 	}
-	if isAdopted || errors.Is(cause, multiraft.ErrStoreRetired) {
+	if isAdopted || errors.Is(cause, multiraft.ErrStoreRetired) || errors.Is(cause, storage.ErrExcisionAborted) {
 		executable, err := os.Executable()
 		if err == nil {
 			logqueue.StandardError.Flush()

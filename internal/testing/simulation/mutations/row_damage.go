@@ -6,8 +6,8 @@ func init() {
 	mutations = append(mutations, []mutation{
 		{
 			"damaged_rows_retire_store", storage, "damaged_rows",
-			"if damage.overlapsInterval(",
-			"if len(damage) > 0 || damage.overlapsInterval(",
+			"case damaged.overlapsInterval(metadataKeys):",
+			"case true:",
 		},
 		{
 			"damaged_rows_leave_no_floor", multiraft, "damaged_rows",
@@ -29,5 +29,17 @@ func init() {
 			"panic(corruptRead{classifyError(err)})",
 			"return",
 		},
+		{
+			"excision_ignores_failed_seek", storage, "damaged_rows",
+			"if cutFramePattern.Match(debug.Stack()) {",
+			"if false {",
+		},
+		{
+			"rebuilt_replica_discards_log", multiraft, "damaged_rows",
+			"case applied.index < log.base.index:",
+			"case true:",
+		},
 	}...)
+	targetedTests["excision_ignores_failed_seek"] = targetedTest{storage, "^TestReadErrorAtAnyMomentOfExcisionHidesNoRow$"}
+	targetedTests["rebuilt_replica_discards_log"] = targetedTest{multiraft, "^TestTwoDamagedReplicasAreRebuiltFromLaggingVoter$"}
 }
