@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -32,6 +33,9 @@ const (
 	// maxWallClockSpread is the largest difference of wall clocks that agree.
 	maxWallClockSpread = 2 * time.Second
 )
+
+// anySendTime is the minSendTime that excludes no sample.
+const anySendTime = math.MinInt64
 
 // maxWallTime keeps sums of times and durations within an int64.
 var maxWallTime = time.Date(2200, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -186,18 +190,18 @@ func (c *Clock) followMedian(uptime time.Duration) {
 }
 
 func (c *Clock) slewToWallTime(maxCorrection time.Duration) {
-	if wallTime, isAgreed := c.findAgreedWallTime(); isAgreed {
+	if wallTime, isAgreed := c.findAgreedWallTime(anySendTime); isAgreed {
 		c.offset += min(max(wallTime-c.readTime(), -int64(maxCorrection)), int64(maxCorrection))
 	}
 }
 
-// listVoterClocks estimates the present wall time of each voter that has a recent sample.
-func (c *Clock) listVoterClocks() (voters []VoterClock, silentCount int) {
+// listVoterClocks estimates the present wall time of each voter that has a recent sample, of a probe sent from minSendTime on.
+func (c *Clock) listVoterClocks(minSendTime time.Duration) (voters []VoterClock, silentCount int) {
 	uptime, ownWallTime := c.options.Loop.GetUptime(), c.readWallTime()
 	for _, replica := range c.machine.host.GetDescriptor().Replicas {
 		switch answer, hasAnswered := c.samples[replica.Address]; {
 		case replica.Role == protocol.RoleLearner:
-		case !hasAnswered || c.isExpired(&answer, uptime):
+		case !hasAnswered || answer.sendTime < minSendTime || c.isExpired(&answer, uptime):
 			silentCount++
 		default:
 			voters = append(voters, VoterClock{replica.Location, answer.estimateTime(answer.wallTime, ownWallTime, uptime)})
@@ -208,8 +212,8 @@ func (c *Clock) listVoterClocks() (voters []VoterClock, silentCount int) {
 
 // findAgreedWallTime returns the lower median of the largest group of wall clocks that agree, and
 // whether that group is a majority of all voters, including those that are down.
-func (c *Clock) findAgreedWallTime() (wallTime int64, isAgreed bool) {
-	voters, _ := c.listVoterClocks()
+func (c *Clock) findAgreedWallTime(minSendTime time.Duration) (wallTime int64, isAgreed bool) {
+	voters, _ := c.listVoterClocks(minSendTime)
 	if len(voters) == 0 {
 		return 0, false
 	}

@@ -44,6 +44,9 @@ func (m *stateMachine) maintainEpoch(interval time.Duration) {
 	if leader.proposal != nil && interval > 0 {
 		m.sendEpochProposal() // Raft drops proposals during a transfer of leadership.
 	}
+	for leader.proposal == nil && len(leader.steps) > 0 && m.stepClock(leader.steps[0]) {
+		leader.steps = leader.steps[1:]
+	}
 	if leader.proposal == nil && !m.clock.IsSet() {
 		leader.unsetDuration += interval
 		var wallTime int64
@@ -56,7 +59,7 @@ func (m *stateMachine) maintainEpoch(interval time.Duration) {
 
 // chooseTimeAfterOutage returns the time at which the ledger clock starts again, or why it cannot yet.
 func (m *stateMachine) chooseTimeAfterOutage() (wallTime int64, unsetReason string) {
-	wallTime, isAgreed := m.clock.findAgreedWallTime()
+	wallTime, isAgreed := m.clock.findAgreedWallTime(anySendTime)
 	if !isAgreed {
 		return 0, noAgreementReason
 	}
@@ -69,7 +72,7 @@ func (m *stateMachine) chooseTimeAfterOutage() (wallTime int64, unsetReason stri
 		return 0, fmt.Sprintf("the voters' wall clocks read %s, but the ledger clock had reached %s", formatTime(wallTime), formatTime(recordedTime))
 	}
 	waitDuration := min(outage.Abs()/silentVoterWaitDivisor, m.clock.options.Timing.Apply(maxSilentVoterWait))
-	if _, silentCount := m.clock.listVoterClocks(); silentCount > 0 && m.leader.unsetDuration < waitDuration {
+	if _, silentCount := m.clock.listVoterClocks(anySendTime); silentCount > 0 && m.leader.unsetDuration < waitDuration {
 		return 0, fmt.Sprintf("waiting up to %s for voters that may still have the ledger clock", waitDuration.Round(time.Millisecond))
 	}
 	return wallTime, ""
@@ -82,22 +85,39 @@ func (m *stateMachine) getRecordedTime() int64 {
 
 func formatTime(clockTime int64) string { return time.Unix(0, clockTime).UTC().Format(time.RFC3339) }
 
-// stepClock executes an operationStepClock. A step forward cannot be undone, so the operator's own
-// expectedTime must confirm the wall clocks. That also makes a delayed duplicate harmless.
-func (m *stateMachine) stepClock(expectedTime int64, result []byte, ticket multiraft.ReadTicket) []byte {
-	wallTime, isAgreed := m.clock.findAgreedWallTime()
-	if !isAgreed {
-		return append(append(result, resultStepRefused), noAgreementReason...)
-	}
-	if time.Duration(wallTime-expectedTime).Abs() > maxOperatorTimeError {
-		return fmt.Appendf(append(result, resultStepRefused), "the voters' wall clocks read %s, which is more than %s from current_time=%s",
-			formatTime(wallTime), maxOperatorTimeError, formatTime(expectedTime))
-	}
-	if m.leader.proposal == nil {
+// stepRequest is an operationStepClock that waits for the answers to probes sent from arrivalUptime on. An earlier
+// sample may precede the operator's correction of the wall clocks.
+type stepRequest struct {
+	ticket        multiraft.ReadTicket
+	expectedTime  int64
+	arrivalUptime time.Duration
+}
+
+func (m *stateMachine) requestStep(expectedTime int64, ticket multiraft.ReadTicket) {
+	m.leader.steps = append(m.leader.steps, stepRequest{ticket: ticket, expectedTime: expectedTime, arrivalUptime: m.clock.options.Loop.GetUptime()})
+	m.clock.scheduleTick(0)
+}
+
+// stepClock executes request, unless it must wait for more samples. A step forward cannot be undone, so the
+// operator's own expectedTime must confirm the wall clocks. That also makes a delayed duplicate harmless.
+func (m *stateMachine) stepClock(request stepRequest) (isDecided bool) {
+	options, expectedTime := &m.clock.options, request.expectedTime
+	switch wallTime, isAgreed := m.clock.findAgreedWallTime(request.arrivalUptime); {
+	case !isAgreed && options.Loop.GetUptime()-request.arrivalUptime < options.Timing.Apply(maxRoundTrip):
+		if _, silentCount := m.clock.listVoterClocks(request.arrivalUptime); silentCount > 0 {
+			return false
+		}
+		fallthrough
+	case !isAgreed:
+		m.host.CompleteRead(request.ticket, append([]byte{resultStepRefused}, noAgreementReason...))
+	case time.Duration(wallTime-expectedTime).Abs() > maxOperatorTimeError:
+		m.host.CompleteRead(request.ticket, fmt.Appendf([]byte{resultStepRefused}, "the voters' wall clocks read %s, which is more than %s from current_time=%s",
+			formatTime(wallTime), maxOperatorTimeError, formatTime(expectedTime)))
+	default:
 		m.proposeEpoch(wallTime)
+		m.leader.proposal.tickets = append(m.leader.proposal.tickets, request.ticket)
 	}
-	m.leader.proposal.tickets = append(m.leader.proposal.tickets, ticket)
-	return result
+	return true
 }
 
 func (m *stateMachine) proposeEpoch(wallTime int64) {
@@ -139,7 +159,7 @@ func (m *stateMachine) beginEpoch(epoch uint64, clockTime int64) {
 
 func (m *stateMachine) appendClockStatus(result []byte) []byte {
 	status := ClockStatus{Time: m.clock.readTime(), Timeline: m.timeline}
-	status.Voters, _ = m.clock.listVoterClocks()
+	status.Voters, _ = m.clock.listVoterClocks(anySendTime)
 	if !m.clock.IsSet() {
 		status.Time, status.UnsetReason = m.getRecordedTime(), m.getUnsetReason()
 	}

@@ -98,6 +98,7 @@ type leaderState struct {
 	deferredCount uint64
 
 	proposal *epochProposal
+	steps    []stepRequest
 	// unsetReason says why no epoch has been proposed, and unsetDuration for how long.
 	unsetReason   string
 	unsetDuration time.Duration
@@ -188,7 +189,8 @@ func (m *stateMachine) Read(operation, result []byte, ticket multiraft.ReadTicke
 		}
 	case operationStepClock:
 		if expectedTime := reader.ReadUint64(); reader.Finish() == nil && expectedTime <= math.MaxInt64 {
-			return m.stepClock(int64(expectedTime), result, ticket)
+			m.requestStep(int64(expectedTime), ticket)
+			return result
 		}
 	}
 	return append(result, resultMalformed)

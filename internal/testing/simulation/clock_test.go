@@ -275,6 +275,18 @@ func TestStepNeedsAMajorityOfClocksAndTheOperatorsTime(t *testing.T) {
 	f.requireTrueDates()
 }
 
+func TestStepUsesWallClocksThatWereJustCorrected(t *testing.T) {
+	f := startClockFixture(t, 3)
+	setClockOffsets(f.Nodes, 100*time.Second)
+	f.World.RunFor(2 * time.Second)
+	setClockOffsets(f.Nodes, 0)
+	_, err := f.callOracle(func(deadline time.Duration, done func(oracle.ClockStatus, error)) {
+		f.Gateways[0].Oracle.StepClock(f.World.GetTrueTime(), deadline, done)
+	})
+	require.NoError(t, err)
+	f.requireTrueDates()
+}
+
 func TestVoterThatMissedAStepDoesNotUndoIt(t *testing.T) {
 	f := startClockFixture(t, 3)
 	setClockOffsets(f.Nodes, 2*time.Hour)

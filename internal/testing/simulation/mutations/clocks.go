@@ -10,7 +10,7 @@ func init() {
 		{
 			"clock_steps_at_election", "internal/kv/oracle", "time_source_step,node_pause",
 			"m.leader = &leaderState{lastTimestamp: m.limit}",
-			"m.leader = &leaderState{lastTimestamp: m.limit}\nif wallTime, isAgreed := m.clock.findAgreedWallTime(); isAgreed { m.proposeEpoch(wallTime) }",
+			"m.leader = &leaderState{lastTimestamp: m.limit}\nif wallTime, isAgreed := m.clock.findAgreedWallTime(anySendTime); isAgreed { m.proposeEpoch(wallTime) }",
 		},
 		{
 			"clock_not_copied_at_restart", "internal/kv/oracle", "hardware_clock,node_kill,leader_transfer",
