@@ -22,6 +22,8 @@ type accountTable struct {
 	prepared hashIndex[account]
 	// cellLocks holds the locks of cells by key.
 	cellLocks map[string]*lock
+	// overtakenAdds is indexed by account key.
+	overtakenAdds map[string]overtakenAdd
 	// preparedPage is from the latest call of prepareRetention.
 	preparedPage atomic.Pointer[retainedPage]
 }

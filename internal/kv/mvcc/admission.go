@@ -134,6 +134,9 @@ func (t *accountTable) admitAdd(target *account, content lockContent, modifiers 
 	found := target.getFunds()
 	found.addReservations(target.reservations, content.getFirstTimestamp())
 	status := target.checkAdd(&found, content.amount, modifiers)
+	if content.priority != 0 && !modifiers.IsUpdate() {
+		t.observeRetry(target, content.priority)
+	}
 	switch {
 	case modifiers.IsCheck:
 	case status == StatusOK:

@@ -14,6 +14,7 @@ import (
 //
 //   - StatusOK if the prewrite would be admitted. This is advice, on which no safety property depends.
 //   - StatusInsufficient, which proves a refusal as it does for a prewrite.
+//   - StatusLocked if an update, which sends this read before each attempt too, should let an older Add go first.
 //   - Another status of a prewrite if waiting cannot help: the debit exceeds the balance or has no
 //     reservation, the balance would overflow, or an update has the lock or has committed.
 func AppendAwaitAdmission(buffer, key []byte, startTimestamp uint64, amount int64, priority uint64, modifiers *Modifiers) []byte {
@@ -43,6 +44,9 @@ func (t *accountTable) awaitAdmission(key []byte, reader *codec.Reader, result [
 	defer t.releaseAccount(target)
 	if reader.Finish() != nil || !target.isPresent() {
 		return appendStatus(result, StatusMalformed)
+	}
+	if modifiers.IsUpdate() && t.shouldUpdateYield(target, content.getFirstTimestamp()) {
+		return appendStatus(result, StatusLocked)
 	}
 	waiter, found := admissionWaiter{firstTimestamp: content.getFirstTimestamp(), amount: content.amount, modifiers: modifiers}, target.getFunds()
 	later := found.addReservations(target.reservations, waiter.firstTimestamp)

@@ -95,6 +95,11 @@ func (c *Client) GetTimestamp(deadline time.Duration, done func(uint64, error)) 
 	c.chooseSnapshot(0, deadline, done)
 }
 
+// CheckTimestampReached yields ErrFutureTimestamp unless the oracle has reached timestamp, which must not be zero.
+func (c *Client) CheckTimestampReached(timestamp uint64, deadline time.Duration, done func(error)) {
+	c.chooseSnapshot(timestamp, deadline, func(_ uint64, err error) { done(err) })
+}
+
 var (
 	errOracleUnavailable = fmt.Errorf("timestamp oracle: %w", ErrUnavailable)
 	errIncomplete        = fmt.Errorf("a range is being recovered: %w", ErrUnavailable)

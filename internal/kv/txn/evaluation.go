@@ -24,18 +24,23 @@ type evaluation struct {
 	waitCount int
 	// isRefusalLikely means that some account would reject a retry, so the retry waits for the snapshots.
 	isRefusalLikely bool
+	// A reason of higher precedence may be unknown: with needsSnapshot until the first snapshot, and with
+	// mayBeOutOfOrder until the prewrites of a retry.
+	needsSnapshot, mayBeOutOfOrder bool
 }
 
 // evaluateRejection follows the last result of a rejected attempt.
 func (a *attempt) evaluateRejection() {
-	// Only a snapshot tells the reason for a locked opening or a possible overflow, which may have precedence.
+	// Only a snapshot tells the reason for a locked opening or update, or a possible overflow, which may have precedence.
 	isUnexplained := func(row secondary) bool { return row.state == secondaryRejected && row.reason == 0 && !row.isContended }
-	if a.isRefusalProven && !slices.ContainsFunc(a.secondaries, isUnexplained) {
+	needsSnapshot, mayBeOutOfOrder := slices.ContainsFunc(a.secondaries, isUnexplained), slices.ContainsFunc(a.secondaries, isUnexplainedImport)
+	if a.isRefusalProven && !needsSnapshot && !mayBeOutOfOrder {
 		a.beginProvenRefusal()
 		return
 	}
 	a.enterState(stateEvaluating)
-	e := &evaluation{attempt: a, waitCount: 1} // An answer can arrive before its call returns.
+	e := &evaluation{attempt: a, needsSnapshot: needsSnapshot, mayBeOutOfOrder: mayBeOutOfOrder}
+	e.waitCount++ // An answer can arrive before its call returns.
 	for index := range a.secondaries {
 		if row := &a.secondaries[index]; row.isContended {
 			e.unread = append(e.unread, row)
@@ -46,6 +51,18 @@ func (a *attempt) evaluateRejection() {
 	}
 	e.waitCount--
 	e.takeNextStep(nil)
+}
+
+func isUnexplainedImport(row secondary) bool {
+	add, isAdd := row.mutation.(*Add)
+	return isAdd && add.Modifiers != nil && add.Modifiers.OriginalTime != 0 && row.state == secondaryRejected && row.reason == 0
+}
+
+// isReasonFinal reports whether the reasons of a snapshot may be stored. No retry would explain a rejection for an overflow.
+func (e *evaluation) isReasonFinal() bool {
+	return !e.mayBeOutOfOrder || slices.ContainsFunc(e.attempt.secondaries, func(row secondary) bool {
+		return row.reason == ReasonOverflow || row.reason != 0 && row.reason.getRank() <= ReasonOutOfOrder.getRank()
+	})
 }
 
 func (a *attempt) beginProvenRefusal() {
@@ -61,7 +78,7 @@ func (e *evaluation) awaitAdmission(row *secondary) {
 	a.transaction.client.sendOperation(protocol.KindRead, a.transaction.Deadline, row.key, operation, func(answer reply) {
 		switch e.waitCount--; {
 		case a.state != stateEvaluating || answer.status == mvcc.StatusOK:
-		case answer.status == mvcc.StatusInsufficient:
+		case answer.status == mvcc.StatusInsufficient && !e.needsSnapshot && !e.mayBeOutOfOrder:
 			row.reason = ReasonBelowMinimum
 			a.discardTimestamp() // The refusal must follow the commits that justify it.
 			a.beginProvenRefusal()
@@ -80,11 +97,11 @@ func (e *evaluation) readSnapshot() {
 		accountIDs[index] = row.getAccountMutation().getAccountID()
 	}
 	a.transaction.client.readSnapshot(accountIDs, 0, a.identity.StartTimestamp, a.transaction.Deadline, func(snapshot Snapshot, err error) {
-		if e.isReading = false; a.state == stateEvaluating && err == nil {
+		if e.isReading, e.needsSnapshot = false, false; a.state == stateEvaluating && err == nil {
 			for index, row := range rows {
 				row.reason = row.getAccountMutation().findReason(&snapshot.Accounts[index])
 			}
-			if a.findRefusingRow() != nil {
+			if a.findRefusingRow() != nil && e.isReasonFinal() {
 				a.dropReservations()
 				a.storeRefusal(snapshot.Timestamp)
 			}

@@ -71,6 +71,10 @@ func (a *attempt) storeRefusal(timestamp uint64) {
 			a.releasePrimary()
 		}
 		request, err := transaction.client.resolveEvidenceByReply(evidenceKey, &a.identity, answer)
+		if err != nil && !answer.isUnsent {
+			transaction.finishTransaction(Result{Outcome: OutcomeUnknown, Err: err})
+			return
+		}
 		transaction.finishOrRetry(&request, start, err)
 	})
 }

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -52,7 +53,29 @@ type Transaction struct {
 // Handler.Finish.
 func (c *Client) Execute(transaction *Transaction) {
 	transaction.client, transaction.startFloor = c, transaction.StartFloor
-	transaction.first.beginAttempt(transaction)
+	transaction.startAttempt(&transaction.first)
+}
+
+func (t *Transaction) startAttempt(a *attempt) {
+	if len(t.Adds) == 1 && t.Adds[0].Modifiers != nil && t.Adds[0].Modifiers.IsUpdate() {
+		t.yieldToOlderAdds(a, cmp.Or(t.priority, t.client.highestTimestamp, 1))
+	} else {
+		a.beginAttempt(t)
+	}
+}
+
+// yieldToOlderAdds begins the attempt of an update once the account knows of no overtaken Add below firstTimestamp.
+// The attempt reports any failure.
+func (t *Transaction) yieldToOlderAdds(a *attempt, firstTimestamp uint64) {
+	key := keyspace.AppendAccountKey(nil, t.Adds[0].AccountID)
+	operation := mvcc.AppendAwaitAdmission(nil, key, firstTimestamp, 0, 0, t.Adds[0].Modifiers)
+	t.client.sendOperation(protocol.KindRead, t.Deadline, key, operation, func(answer reply) {
+		if answer.status == mvcc.StatusLocked {
+			t.client.options.Loop.After(retryDelay, func() { t.yieldToOlderAdds(a, firstTimestamp) })
+		} else {
+			a.beginAttempt(t)
+		}
+	})
 }
 
 // VisitPrewrites yields the prewrites of the cell and the accounts that the attempt with identity would send.
@@ -68,7 +91,7 @@ func (t *Transaction) VisitPrewrites(identity *mvcc.Attempt, visit func(key, pre
 
 func (t *Transaction) retryAttempt() {
 	t.Timeline.EndPhase(t.client.options.Trace, slowtrace.PhaseConflict)
-	new(attempt).beginAttempt(t)
+	t.startAttempt(new(attempt))
 }
 
 func (t *Transaction) finishTransaction(result Result) {

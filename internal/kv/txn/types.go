@@ -96,7 +96,7 @@ const (
 	OutcomeKeyReused
 	// OutcomeNotAttempted means that no attempt of this call has committed or ever will.
 	OutcomeNotAttempted
-	// OutcomeUnknown means that a primary commit was sent and not answered.
+	// OutcomeUnknown means that a primary commit or a refusal was sent and not answered.
 	OutcomeUnknown
 	// OutcomePending and OutcomeNotFound come only from LookUpRequest.
 	OutcomePending

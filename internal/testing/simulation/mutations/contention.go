@@ -5,12 +5,12 @@ func init() {
 	mutations = append(mutations, []mutation{
 		{
 			"inexact_refusal", "internal/kv/txn", "",
-			"if a.findRefusingRow() != nil {",
+			"if a.findRefusingRow() != nil && e.isReasonFinal() {",
 			"if a.findRefusingRow() == nil && a.transaction.Put == nil { rows[0].reason = ReasonBelowMinimum }\nif a.findRefusingRow() != nil {",
 		},
 		{
 			"contention_wait_refuses_any_debit", "internal/kv/txn", "",
-			"case answer.status == mvcc.StatusInsufficient:",
+			"case answer.status == mvcc.StatusInsufficient && !e.needsSnapshot && !e.mayBeOutOfOrder:",
 			"case answer.err == nil && row.isDebit():",
 		},
 		{
