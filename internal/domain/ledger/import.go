@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -38,13 +39,15 @@ func convertImportedTransfer(importID string, transfer *kaldenv1.ImportedTransfe
 
 // ValidateImportedTransfer returns an InvalidArgument error that names the first malformed field.
 func ValidateImportedTransfer(transfer *kaldenv1.ImportedTransfer) error {
-	return validateTransfer(convertImportedTransfer("import", transfer))
+	return cmp.Or(validateTransfer(convertImportedTransfer("import", transfer)), validateOriginalYear(transfer.GetOriginalTime()))
 }
 
 type importCall struct {
 	request      *kaldenv1.ImportTransfersRequest
 	calls        []*transferCall
 	transactions []*txn.Transaction
+	// invalidErr is set if an original time is out of range.
+	invalidErr error
 }
 
 // NewImportCall prepares a part of an import by the client identity caller.
@@ -104,6 +107,29 @@ func (c *importCall) prepareTransfers(caller string) error {
 
 // Start implements Call.
 func (c *importCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
+	var firstErr error
+	pendingCount, failedIndex := len(c.calls), len(c.calls)
+	for index, call := range c.calls {
+		call.checkOriginalTime(ledger.transactions, c.request.Transfers[index].OriginalTime, deadline, func(err error) {
+			if err != nil && index < failedIndex {
+				firstErr, failedIndex = err, index
+			}
+			switch pendingCount--; {
+			case pendingCount > 0:
+			case firstErr == nil:
+				c.executeTransfers(ledger, deadline, done)
+			case isFieldError(firstErr):
+				c.invalidErr = newFieldError("transfers[%d].%v", failedIndex, firstErr)
+				done()
+			default:
+				c.calls[0].result = txn.Result{Outcome: txn.OutcomeNotAttempted, Err: firstErr}
+				done()
+			}
+		})
+	}
+}
+
+func (c *importCall) executeTransfers(ledger *Ledger, deadline time.Duration, done func()) {
 	pendingCount := len(c.calls)
 	finishTransfer := func() {
 		if pendingCount--; pendingCount == 0 {
@@ -127,6 +153,9 @@ func (c *importCall) Start(ledger *Ledger, deadline time.Duration, done func()) 
 
 // GetResult implements Call.
 func (c *importCall) GetResult() (*kaldenv1.ImportTransfersResponse, error) {
+	if c.invalidErr != nil {
+		return nil, c.invalidErr
+	}
 	for index, call := range c.calls {
 		if call.result.Outcome == txn.OutcomeCommitted {
 			continue

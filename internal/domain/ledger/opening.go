@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -67,8 +68,16 @@ func (c *openingCall) AppendEvidence(buffer []byte, startTimestamp uint64) []byt
 	return evidence.AppendOpening(buffer, &header, &c.body)
 }
 
+// Start implements Call.
+func (c *openingCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
+	c.startWithOriginalTime(ledger, c.body.OriginalTime, deadline, done)
+}
+
 // GetResult implements Call.
 func (c *openingCall) GetResult() (*kaldenv1.Account, error) {
+	if isFieldError(c.result.Err) {
+		return nil, c.result.Err
+	}
 	body := &c.body
 	switch c.result.Outcome {
 	case txn.OutcomeCommitted:

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -70,8 +71,16 @@ func (c *transferCall) AppendEvidence(buffer []byte, startTimestamp uint64) []by
 	return evidence.AppendTransfer(buffer, &header, &c.body)
 }
 
+// Start implements Call.
+func (c *transferCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
+	c.startWithOriginalTime(ledger, c.body.OriginalTime, deadline, done)
+}
+
 // GetResult implements Call.
 func (c *transferCall) GetResult() (*kaldenv1.TransferResult, error) {
+	if isFieldError(c.result.Err) {
+		return newInvalidCall(c.header.Caller, c.requestKey, c.result.Err).GetResult()
+	}
 	result := convertResult(c.header.Caller, c.requestKey, &c.result)
 	result.Replayed = c.result.IsReplayed
 	return result, nil

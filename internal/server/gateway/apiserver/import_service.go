@@ -3,9 +3,6 @@ package apiserver
 import (
 	"context"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/server/config"
@@ -28,11 +25,6 @@ func (s *importService) ImportTransfers(ctx context.Context, request *kaldenv1.I
 	}
 	if err != nil {
 		return nil, err
-	}
-	for index, transfer := range request.Transfers {
-		if err := checkOriginalTime(transfer.GetOriginalTime()); err != nil {
-			return nil, status.Errorf(codes.InvalidArgument, "transfers[%d].%s", index, status.Convert(err).Message())
-		}
 	}
 	queue := s.writes
 	if request.CompareOnly {

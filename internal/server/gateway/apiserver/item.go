@@ -89,7 +89,7 @@ func (i *item) setTransfer(identity string, transfer *kaldenv1.TransferRequest) 
 	i.cost = getTransferCost(transfer)
 	if transfer == nil {
 		i.err = status.Error(codes.InvalidArgument, "transfer is required")
-	} else if i.err = cmp.Or(checkTransferFields(transfer), checkOriginalTime(transfer.OriginalTime)); i.err == nil {
+	} else if i.err = checkTransferFields(transfer); i.err == nil {
 		i.call = ledger.NewPrivilegedTransferCall(identity, transfer)
 	}
 }
@@ -99,9 +99,7 @@ func (i *item) setRequest(identity string, request any) {
 	i.cost = 1
 	switch request := request.(type) {
 	case *kaldenv1.OpenAccountRequest:
-		if i.err = checkOriginalTime(request.GetOriginalTime()); i.err == nil {
-			i.call = ledger.NewPrivilegedOpenAccountCall(identity, request)
-		}
+		i.call = ledger.NewPrivilegedOpenAccountCall(identity, request)
 	case *kaldenv1.CancelRequestRequest:
 		i.call, i.isCancellation = ledger.NewCancelRequestCall(identity, request), true
 	case *kaldenv1.GetAccountRequest:

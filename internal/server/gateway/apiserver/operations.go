@@ -5,7 +5,6 @@ import (
 	"context"
 	"net/http"
 	"regexp"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -50,18 +49,6 @@ func authorizeContent(credential *config.Credential, request any) (err error) {
 		}
 	}
 	return err
-}
-
-// checkOriginalTime refuses a mistyped year, after which the accounts would admit no further import. It leaves malformed
-// text to the ledger, and tolerates a day of clock skew.
-func checkOriginalTime(text string) error {
-	if text == "" {
-		return nil
-	}
-	if parsed, err := time.Parse(time.RFC3339, text); err == nil && time.Until(parsed) > 24*time.Hour {
-		return status.Errorf(codes.InvalidArgument, "original_time=%q is in the future; the gateway's clock shows %s", parsed.Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339))
-	}
-	return nil
 }
 
 // setStreamOperation prepares an item of StreamTransfers, unless refusal is set.
