@@ -147,7 +147,7 @@ func (h *httpAPI) Invoke(ctx context.Context, method string, request, response a
 	if err := checkQuery(ctx, request.(proto.Message)); err != nil {
 		return err
 	}
-	call := &unaryCall{Server: h.Server, reservation: ctx.Value(reservationKey{}).(*admission.Reservation)}
+	call := ctx.Value(unaryCallKey{}).(*unaryCall)
 	result, err := h.handlers[method](ctx, call, func(decoded any) error {
 		moveFields(decoded.(proto.Message), request.(proto.Message))
 		return nil

@@ -35,7 +35,7 @@ const (
 
 var errBodyTooLarge = status.Errorf(codes.InvalidArgument, "the request body exceeds the limit of %d bytes; send smaller batches", maxRequestBytes)
 
-type reservationKey struct{}
+type unaryCallKey struct{}
 
 // getHTTPRoute returns the HTTP method and the path template of a method of service.
 func getHTTPRoute(service, method string) (string, error) {
@@ -56,7 +56,8 @@ func (h *httpAPI) admitRequest(next runtime.HandlerFunc) runtime.HandlerFunc {
 		pattern, _ := runtime.HTTPPattern(request.Context())
 		method := h.methodsByRoute[request.Method+" "+strings.ReplaceAll(pattern.String(), "=*}", "}")]
 		h.serveBody(writer, request, method, func(body []byte, reservation *admission.Reservation) {
-			request = request.WithContext(context.WithValue(request.Context(), reservationKey{}, reservation))
+			call := &unaryCall{Server: h.Server, reservation: reservation, receiveErr: checkPathConflict(body, parameters)}
+			request = request.WithContext(context.WithValue(request.Context(), unaryCallKey{}, call))
 			request.Body = io.NopCloser(bytes.NewReader(body))
 			next(writer, request, parameters)
 		})
