@@ -58,7 +58,8 @@ type WitnessState struct {
 
 // ReadCosigning returns the stored state. Its slices must not be changed.
 func (s *Sealer) ReadCosigning(task *eventloop.Task, deadline time.Duration) (Cosigning, error) {
-	s.cosigningReadTime = s.options.Loop.Now()
+	readNumber := s.cosigningReadCount + 1
+	s.cosigningReadCount, s.cosigningReadTime = readNumber, s.options.Loop.Now()
 	stored, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) {
 		s.options.Transactions.ReadJournalHead(cosigningJournalID, deadline, done)
 	})
@@ -72,8 +73,8 @@ func (s *Sealer) ReadCosigning(task *eventloop.Task, deadline time.Duration) (Co
 	if err != nil {
 		return Cosigning{}, fmt.Errorf("read the state of the witnesses: %w", err)
 	}
-	if current.Release.Timestamp > s.cosignedRelease.Timestamp {
-		s.cosignedRelease = current.Release
+	if readNumber > s.cosignedReadNumber {
+		s.cosignedRelease, s.cosignedReadNumber = current.Release, readNumber
 	}
 	return current, nil
 }
@@ -114,15 +115,6 @@ func (s *Sealer) WaitForCosigned(task *eventloop.Task, timestamp uint64, deadlin
 		}
 		task.Sleep(cosigningPollInterval)
 	}
-}
-
-// WaitForCurrentCosigned returns a cosigned checkpoint that holds every record that committed before the call.
-func (s *Sealer) WaitForCurrentCosigned(task *eventloop.Task, deadline time.Duration) (Release, error) {
-	timestamp, err := s.getTimestamp(task, deadline)
-	if err != nil {
-		return Release{}, err
-	}
-	return s.WaitForCosigned(task, timestamp, deadline)
 }
 
 // WaitForCosignedRecord is WaitForRecord with a cosigned checkpoint.
@@ -187,7 +179,10 @@ func (s *Sealer) ReportCosigning(task *eventloop.Task, request *kaldenv1.ReportC
 		if len(current.Witnesses) == 0 {
 			current.FirstTimestamp = head.Timestamp
 		}
-		if release.Timestamp > current.Release.Timestamp {
+		isSamePolicy := len(current.Witnesses) == len(request.Witnesses) && !slices.ContainsFunc(current.Witnesses, func(stored WitnessState) bool {
+			return !slices.ContainsFunc(request.Witnesses, func(reported *kaldenv1.WitnessStatus) bool { return reported.Name == stored.Name })
+		})
+		if release.Timestamp > current.Release.Timestamp || !isSamePolicy {
 			current.Release = release
 		}
 		current.Witnesses = mergeWitnesses(current.Witnesses, request.Witnesses, head.Timestamp)

@@ -78,9 +78,11 @@ type Sealer struct {
 	sharedRelease                              observedRelease
 	releaseWaiters                             []releaseWaiter
 	triggerReleasePoll, triggerReleasedWaiters func()
-	// cosignedRelease is the newest that any caller has read, and cosigningReadTime the start of the last read.
-	cosignedRelease   Release
-	cosigningReadTime time.Duration
+	// cosignedRelease is the result of read number cosignedReadNumber, which started last of the completed ones.
+	// cosigningReadCount reads have started, the last at cosigningReadTime.
+	cosignedRelease                        Release
+	cosignedReadNumber, cosigningReadCount uint64
+	cosigningReadTime                      time.Duration
 	// proofReader has the bundles and hashes that recent receipts needed. It may be nil.
 	proofReader *logReader
 	// samples is ordered by time, and holds at most one sample that is older than boundAge.

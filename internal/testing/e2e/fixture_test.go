@@ -89,6 +89,7 @@ func TestAPI(t *testing.T) {
 	t.Run("client certificate", f.testClientCertificate)
 	t.Run("metrics", f.testMetrics)
 	t.Run("console calls", f.testConsoleCalls)
+	t.Run("slow witness", f.testSlowWitness)
 	t.Run("revocation", f.testRevocation)
 	t.Run("client certificate rotation", f.testClientCertificateRotation)
 	t.Run("certificate renewal", f.testCertificateRenewal)

@@ -68,16 +68,18 @@ func newSignedCheckpoint(release sealer.Release) *kaldenv1.SignedCheckpoint {
 }
 
 func (s *evidenceService) GetCheckpoint(ctx context.Context, request *kaldenv1.GetCheckpointRequest) (*kaldenv1.SignedCheckpoint, error) {
-	release, err := waitForEvidence(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (sealer.Release, error) {
-		switch {
-		case request.Cosigned && request.Wait:
-			return s.core.Sealer.WaitForCurrentCosigned(task, deadline)
-		case request.Cosigned:
-			return s.core.Sealer.WaitForCosigned(task, 0, deadline)
-		case request.Wait:
-			return s.core.Sealer.WaitForCurrentRelease(task, deadline)
+	// Every attempt waits for the same timestamp. A slow backup or witness might never reach that of the latest.
+	var timestamp uint64
+	release, err := waitForEvidence(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (_ sealer.Release, err error) {
+		if request.Wait && timestamp == 0 {
+			if timestamp, err = eventloop.Await(task, func(done func(uint64, error)) { s.core.Transactions.GetTimestamp(deadline, done) }); err != nil {
+				return sealer.Release{}, err
+			}
 		}
-		return s.core.Sealer.WaitForRelease(task, 0, deadline)
+		if request.Cosigned {
+			return s.core.Sealer.WaitForCosigned(task, timestamp, deadline)
+		}
+		return s.core.Sealer.WaitForRelease(task, timestamp, deadline)
 	})
 	if err != nil {
 		return nil, err

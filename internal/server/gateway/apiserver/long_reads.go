@@ -34,7 +34,12 @@ func (i *item) startRead(ctx context.Context, c *core.Core, read ledger.Query, t
 
 // waitForEvidence is runEvidenceTask for a body that only reads, and that can wait for the sealer or the backup.
 func waitForEvidence[T any](ctx context.Context, s *Server, body func(task *eventloop.Task, deadline time.Duration) (T, error)) (T, error) {
-	return runEvidenceTask(ctx, s, func(task *eventloop.Task, deadline time.Duration) (T, error) {
+	return runEvidenceTask(ctx, s, repeatWhileCallerWaits(ctx, s, body))
+}
+
+// repeatWhileCallerWaits returns a function that runs body in attempts.
+func repeatWhileCallerWaits[T any](ctx context.Context, s *Server, body func(*eventloop.Task, time.Duration) (T, error)) func(*eventloop.Task, time.Duration) (T, error) {
+	return func(task *eventloop.Task, deadline time.Duration) (T, error) {
 		for timeout := core.DefaultTimeout; ; timeout *= 2 {
 			attemptDeadline := min(deadline, s.core.Loop.Now()+timeout)
 			value, err := body(task, attemptDeadline)
@@ -42,5 +47,5 @@ func waitForEvidence[T any](ctx context.Context, s *Server, body func(task *even
 				return value, err
 			}
 		}
-	})
+	}
 }

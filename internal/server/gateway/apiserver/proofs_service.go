@@ -74,9 +74,10 @@ func (s *proofsService) ProveStatement(ctx context.Context, request *kaldenv1.Pr
 	query.IsCosigned = request.Cosigned
 	var text []byte
 	if request.PageToken == "" {
-		header, err := runBulkTask(ctx, s.Server, 3*proofCost, func(task *eventloop.Task, deadline time.Duration) (*statetree.Header, error) {
-			return s.core.Proofs.ProveStatement(task, query, min(deadline, s.core.Loop.Now()+core.DefaultTimeout))
-		})
+		prove := func(task *eventloop.Task, deadline time.Duration) (*statetree.Header, error) {
+			return s.core.Proofs.ProveStatement(task, query, deadline)
+		}
+		header, err := runBulkTask(ctx, s.Server, 3*proofCost, repeatWhileCallerWaits(ctx, s.Server, prove))
 		if err != nil {
 			return nil, err
 		}

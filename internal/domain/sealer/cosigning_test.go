@@ -1,0 +1,45 @@
+package sealer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/sealer"
+)
+
+func (h *harness) reportCosigning(witnessName string, checkpoint []byte) error {
+	_, err := runTask(h, h.Gateways[0], func(task *eventloop.Task, deadline time.Duration) (any, error) {
+		report := &kaldenv1.ReportCosigningRequest{Witnesses: []*kaldenv1.WitnessStatus{{Name: witnessName}}, Checkpoint: string(checkpoint)}
+		return h.Gateways[0].Sealer.ReportCosigning(task, report, deadline)
+	})
+	return err
+}
+
+func TestCheckpointOfFormerWitnessesIsNotServed(t *testing.T) {
+	h := newHarness(t, 1, 1)
+	gateway := h.Gateways[1]
+	readCosigned := func(task *eventloop.Task, deadline time.Duration) (sealer.Release, error) {
+		return gateway.Sealer.WaitForCosigned(task, 0, deadline)
+	}
+	for _, shouldDetach := range []bool{true, false} {
+		release, err := runTask(h, gateway, gateway.Sealer.WaitForCurrentRelease)
+		require.NoError(t, err)
+		require.NoError(t, h.reportCosigning("former", release.SignedCheckpoint))
+		cosigned, err := runTask(h, gateway, readCosigned)
+		require.NoError(t, err)
+		require.Equal(t, release, cosigned)
+		if shouldDetach {
+			_, err = runTask(h, h.Gateways[0], func(task *eventloop.Task, deadline time.Duration) (any, error) {
+				return h.Gateways[0].Sealer.DetachWitnesses(task, nil, deadline)
+			})
+			require.NoError(t, err)
+		}
+		require.NoError(t, h.reportCosigning("current", nil))
+		_, err = runTask(h, gateway, readCosigned)
+		require.ErrorIs(t, err, sealer.ErrWitnessesBehind)
+	}
+}
