@@ -71,8 +71,8 @@ func (a *attempt) storeRefusal(timestamp uint64) {
 			a.releasePrimary()
 		}
 		request, err := transaction.client.resolveEvidenceByReply(evidenceKey, &a.identity, answer)
-		if err != nil && !answer.isUnsent {
-			transaction.finishTransaction(Result{Outcome: OutcomeUnknown, Err: err})
+		if answer.err != nil && !answer.isUnsent {
+			transaction.finishTransaction(Result{Outcome: OutcomeUnknown, Err: answer.err})
 			return
 		}
 		transaction.finishOrRetry(&request, start, err)

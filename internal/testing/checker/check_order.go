@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+
+	"github.com/kalden/kalden/evidence"
 )
 
 // observation bounds the time at which the oracle reached a timestamp.
@@ -90,13 +92,15 @@ func (c *checker) checkTimestamps() {
 		addResponse(call.Call, call.Timestamp, false)
 	}
 
-	// checkOrigins has added the commit timestamps to issued.
+	// checkOrigins has added the commit timestamps to issued, except those of expiries, which no call causes.
 	all := make([]uint64, 0, len(order.issued)+len(c.Log))
 	for _, issued := range order.issued {
 		all = append(all, issued.timestamp)
 	}
 	for index := range c.Log {
-		all = append(all, c.Log[index].TransferID)
+		if all = append(all, c.Log[index].TransferID); c.Log[index].Type == evidence.TypeExpiry {
+			all = append(all, c.Log[index].CommitTimestamp)
+		}
 	}
 	slices.Sort(all)
 	for index := 1; index < len(all); index++ {
