@@ -8,4 +8,7 @@
 
 **Fix.** The command sends a call only after the previous one has succeeded. Sending the preceding transfer for comparison was rejected: two versions can agree in that row and differ on both sides of it.
 
-**Test.** `TestNoRowFollowsThoseOfAnotherVersion`.
+The same mistake was possible within a call: if the resolver had rolled back a waiting attempt, its successor followed whatever had committed in that position.
+From cluster version 4, a chained commit also names the fingerprint of its predecessor.
+
+**Test.** `TestNoRowFollowsThoseOfAnotherVersion`, `TestChainDoesNotFollowAnotherBody`.

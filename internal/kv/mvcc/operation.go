@@ -170,10 +170,10 @@ func AppendCommitRequest(buffer, key []byte, startTimestamp, commitTimestamp uin
 }
 
 // AppendCommitInChain is AppendCommitRequest that rolls the attempt back instead, unless the same range has the
-// commit of the request predecessor at a lower timestamp.
-func AppendCommitInChain(buffer, key []byte, startTimestamp, commitTimestamp uint64, predecessor Digest) []byte {
+// commit of the request predecessor at a lower timestamp, with fingerprint unless that is empty. A fingerprint needs versions.SafetyChecks.
+func AppendCommitInChain(buffer, key []byte, startTimestamp, commitTimestamp uint64, predecessor Digest, fingerprint []byte) []byte {
 	buffer = codec.AppendUint64(beginOperation(buffer, codeCommitInChain, key), startTimestamp)
-	return append(codec.AppendUvarint(buffer, commitTimestamp-startTimestamp), predecessor[:]...)
+	return append(append(codec.AppendUvarint(buffer, commitTimestamp-startTimestamp), predecessor[:]...), fingerprint...)
 }
 
 // AppendRefuseRequest encodes the write that stores a refusal. It yields what a commit yields.

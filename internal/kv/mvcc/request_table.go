@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"bytes"
+
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -146,23 +148,24 @@ func (t *requestTable) commitInChain(key, arguments, result []byte) []byte {
 	reader := codec.NewReader(arguments)
 	start := readTimestamp(&reader)
 	commit, digest := readLaterTimestamp(&reader, start), reader.ReadFixed(keyspace.DigestSize)
+	fingerprint := reader.ReadFixed(reader.Len())
 	if reader.Finish() != nil {
 		return appendStatus(result, StatusMalformed)
 	}
-	if !t.isKnownToSucceed && !t.hasCommittedBefore(Digest(digest), commit) {
+	if !t.isKnownToSucceed && !t.hasCommittedBefore(Digest(digest), fingerprint, commit) {
 		return t.rollBackRequest(key, start, result)
 	}
-	reader = codec.NewReader(arguments[:len(arguments)-keyspace.DigestSize])
+	reader = codec.NewReader(arguments[:len(arguments)-keyspace.DigestSize-len(fingerprint)])
 	return t.finishRequest(key, RequestCommitted, &reader, result)
 }
 
-func (t *requestTable) hasCommittedBefore(digest Digest, timestamp uint64) bool {
+func (t *requestTable) hasCommittedBefore(digest Digest, fingerprint []byte, timestamp uint64) bool {
 	key := keyspace.AppendRequestKey(make([]byte, 0, requestKeySize), digest)
 	if !t.span.ContainsKey(key) {
 		return false
 	}
 	stored := t.loadRequest(key)
-	return stored.State == RequestCommitted && stored.Timestamp < timestamp
+	return stored.State == RequestCommitted && stored.Timestamp < timestamp && (len(fingerprint) == 0 || bytes.Equal(stored.Fingerprint, fingerprint))
 }
 
 func (t *requestTable) checkRequest(key []byte, reader *codec.Reader, result []byte) []byte {

@@ -77,7 +77,7 @@ func (a *attempt) GetKey() []byte { return a.primaryKey }
 // AppendTo implements protocol.Operation.
 func (a *attempt) AppendTo(buffer []byte) []byte {
 	if link := a.transaction.link; a.state == stateCommitting && link != nil && link.isConditional {
-		return mvcc.AppendCommitInChain(buffer, a.primaryKey, a.identity.StartTimestamp, a.final.value, link.previous.digest)
+		return mvcc.AppendCommitInChain(buffer, a.primaryKey, a.identity.StartTimestamp, a.final.value, link.previous.digest, link.previous.fingerprint)
 	}
 	if a.state == stateCommitting {
 		return mvcc.AppendCommitRequest(buffer, a.primaryKey, a.identity.StartTimestamp, a.final.value)

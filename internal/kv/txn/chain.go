@@ -8,6 +8,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // A chain is a sequence of transactions of which a prefix commits, with ascending commit timestamps, whatever fails.
@@ -34,6 +35,8 @@ type chainLink struct {
 	previous, next *chainLink
 	digest         Digest
 	chainID, index uint64
+	// fingerprint is that of the transaction, or nil while some node cannot compare it.
+	fingerprint []byte
 	// locked is an attempt that holds its locks and waits for the predecessor. released is the latest one that has continued.
 	locked, released *attempt
 	// isConditional means that the predecessor's commit was unconfirmed when released asked for its timestamp.
@@ -57,6 +60,9 @@ func (c *Client) ExecuteChain(start ChainStart, transactions []*Transaction) {
 		link := &links[index+1]
 		*link = chainLink{Handler: transaction.Handler, previous: &links[index], digest: transaction.Digest, chainID: start.ChainID, index: start.Index + uint64(index)}
 		links[index].next, transaction.link, transaction.Handler = link, link, link
+		if version := c.options.Version; version == nil || version.IsActive(versions.SafetyChecks) {
+			link.fingerprint = transaction.Fingerprint
+		}
 	}
 	if start.Index == 0 {
 		links[0].finishLink(true)

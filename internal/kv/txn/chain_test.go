@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
 )
 
 // newChainTransfer moves index+1 from "mint" to "b", so that a statement shows the order of commits.
@@ -168,4 +169,18 @@ func TestChainsCommitAscendingOriginalTimes(t *testing.T) {
 			require.Equal(t, ReasonOutOfOrder, c.requireOutcome(OutcomeRefused, startSecond()[0]).Reason)
 		}
 	}
+}
+
+// TestChainDoesNotFollowAnotherBody rolls back a waiting attempt, as the resolver does, and commits another body in its position.
+func TestChainDoesNotFollowAnotherBody(t *testing.T) {
+	c, g := newFundedCluster(t)
+	waiting := g.startChainTransfers(1, 3)
+	c.world.RunFor(100 * time.Millisecond)
+	isRolledBack := false
+	checkPrimary(g.testSender, g.getDeadline(), &waiting[0].link.locked.identity, func(*mvcc.Request) { isRolledBack = true })
+	c.waitUntil(func() bool { return isRolledBack })
+	other := c.newGateway().startChain(0, newChainTransfer(0), newTransfer("chain 001", "mint", "b", 100))
+	c.requireOutcome(OutcomeCommitted, other[1])
+	c.requireOutcome(OutcomeKeyReused, waiting[0])
+	c.requireOutcome(OutcomeNotAttempted, waiting[1])
 }

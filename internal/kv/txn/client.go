@@ -11,6 +11,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // retryDelay is the pause before repeating an expired read or an attempt that could not be signed.
@@ -34,6 +35,8 @@ type Options struct {
 	Sender protocol.QueueingSender
 	Oracle Oracle
 	Timing protocol.Timing
+	// Version tracks the cluster version. nil means that versions.Latest is active.
+	Version *versions.Tracker
 	// TailCount is the initial number of evidence tails, from 1 to 256. Zero means 1.
 	TailCount int
 	// VerifyTailCount, if set, yields nil only if TailCount is that of the cluster, which it may read through client.

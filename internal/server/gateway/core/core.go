@@ -97,7 +97,7 @@ func New(options Options) *Core {
 		sender = options.WrapSender(sender)
 	}
 	core.Transactions = txn.NewClient(txn.Options{
-		Loop: loop, Sender: sender, Oracle: core.Oracle, Timing: timing, TailCount: options.TailCount, Trace: core.Router.GetTrace(),
+		Loop: loop, Sender: sender, Oracle: core.Oracle, Timing: timing, TailCount: options.TailCount, Trace: core.Router.GetTrace(), Version: core.Version,
 		SignRecords:        func(records [][]byte) [][]byte { return options.RecordSigner.SignBatches(records, batchSize) },
 		SignatureBatchSize: batchSize,
 		CanSign:            func(startTimestamp uint64) bool { return core.Sealer.CanSign(startTimestamp) },
