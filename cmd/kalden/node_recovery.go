@@ -1,33 +1,34 @@
 package main
 
 import (
-	"fmt"
-	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/server/gateway/admin"
 )
 
 func init() {
-	nodeCommand.AddCommand(newClientCommand(&cobra.Command{
-		Use: "accept-data-loss NAME", Short: "Let the ranges that wait for a node continue without its data", Args: cobra.ExactArgs(1),
-		Long: "Let the ranges that wait for a node continue without its data.\n\n" +
-			"Acknowledged transfers that only NAME has are lost, and the signed log can fork. An absent node's store is\n" +
-			"excluded forever. Start the node instead if its disk still exists. `kalden status` names the node.",
-	}, runAcceptDataLoss))
-}
-
-func runAcceptDataLoss(command *cobra.Command, arguments []string, cluster *client.Client) error {
-	response, err := cluster.Admin.AcceptDataLoss(command.Context(), &kaldenv1.AcceptDataLossRequest{Name: arguments[0]})
-	if err != nil {
-		return err
+	command := &cobra.Command{
+		Use: "accept-data-loss NAME", Short: "Recover the ranges that wait for a node without its data", Args: cobra.ExactArgs(1),
+		Long: "Recover the ranges that wait for a node without its data.\n\n" +
+			"An absent node's store is excluded forever, so start the node instead if its disk still exists. `kalden status` names\n" +
+			"the node. The ranges are completed as by `kalden range recover`, without its audit. After any interruption, repeat the command.",
 	}
-	return printResult(command, response, func(output io.Writer) {
-		for _, wait := range response.EndedWaits {
-			fmt.Fprintf(output, "%d ranges on %s continue without the data of %s.\n", wait.RangeCount, wait.Node, wait.AwaitedNode)
+	r := addRecoveryFlags(command)
+	nodeCommand.AddCommand(newClientCommand(command, func(command *cobra.Command, arguments []string, cluster *client.Client) error {
+		status, err := cluster.Admin.GetStatus(command.Context(), &kaldenv1.GetStatusRequest{})
+		if err != nil {
+			return err
 		}
-		fmt.Fprintln(output, "Run `kalden audit`, and verify an export against your latest checkpoint.")
-	})
+		_, err = admin.SelectAcceptedWaits(status.WaitingRanges, arguments[0])
+		if err != nil && slices.ContainsFunc(status.WaitingRanges, func(wait *kaldenv1.WaitingRanges) bool { return wait.Cause == "incomplete" }) {
+			return r.recoverRanges(cluster, nil) // A repetition excludes no further store.
+		} else if err != nil {
+			return err
+		}
+		return r.recoverRanges(cluster, arguments)
+	}))
 }

@@ -57,6 +57,15 @@ func loseDisksUnderLoad(t *testing.T, benchmark *workload.Benchmark, duration ti
 	return &commitCount, &load
 }
 
+// runWithAcceptedLoss requires a recovery to stop at a possible loss, and repeats it with that loss accepted.
+func runWithAcceptedLoss(t *testing.T, arguments ...string) string {
+	report, messages, err := captureKalden(t, arguments...)
+	require.EqualError(t, err, "exit status 1")
+	require.Contains(t, report, "has restarted", messages)
+	_, lossID, _ := strings.Cut(messages, "--accept-loss ")
+	return runKalden(t, append(arguments, "--accept-loss", strings.TrimSpace(lossID))...)
+}
+
 func TestEvidenceTailRecoversFromLaggingSurvivorAndGateways(t *testing.T) {
 	local, benchmark, clusterFlag := startRecoveryCluster(t, 9)
 	survivor, victims := findReplicas(t, local, clusterFlag, "--evidence-tail")
@@ -127,9 +136,8 @@ func TestAllRangesRecoverFromLaggingSurvivorAndBackup(t *testing.T) {
 	_, messages, err := captureKalden(t, arguments...)
 	require.EqualError(t, err, "exit status 1")
 	require.Contains(t, messages, "repeat the command with --backup")
-	require.Contains(t, messages, "erase their disks before they start again")
 	requireKaldenFailure(t, "being recovered", "account", "show", clusterFlag, benchmark.GetMerchantID())
-	require.Contains(t, runKalden(t, append(arguments, "--backup", location)...), "PASSED")
+	require.Contains(t, runWithAcceptedLoss(t, append(arguments, "--backup", location, "--without-backup", "--checkpoint", checkpointPath)...), "PASSED")
 	requireVerified(t, benchmark)
 	export := filepath.Join(t.TempDir(), "export")
 	runKalden(t, "evidence", "export", clusterFlag, "--output", export)

@@ -28,14 +28,16 @@ const (
 	RecoverRangesRequest_PLAN RecoverRangesRequest_Step = 0
 	// Excludes the lost stores forever, and lets each range continue from its survivor, incomplete.
 	RecoverRangesRequest_START RecoverRangesRequest_Step = 1
-	// Stores leaves and requests of a backup in the incomplete evidence ranges.
+	// Stores those leaves and requests of a backup that the survivors may lack.
 	RecoverRangesRequest_SUPPLY RecoverRangesRequest_Step = 2
-	// Completes the ranges from the other tables, and reports what it cannot establish.
+	// Completes and checks the ranges, unless it reports a missing record or a loss that is not accepted.
 	RecoverRangesRequest_REPLAY RecoverRangesRequest_Step = 3
-	// Lets the ranges serve, once each has a second replica. It is refused until REPLAY has found no missing record.
+	// Lets the ranges serve, once each has a second replica. It is refused until REPLAY has completed them.
 	RecoverRangesRequest_RELEASE RecoverRangesRequest_Step = 4
-	// SUPPLY with the newest records that this gateway has committed. Send it to each gateway.
+	// SUPPLY with the newest outcomes that this gateway has answered. Send it to each gateway.
 	RecoverRangesRequest_SUPPLY_RECENT RecoverRangesRequest_Step = 5
+	// Returns gateway_state for START, and changes nothing. Send it to each gateway.
+	RecoverRangesRequest_DESCRIBE_GATEWAY RecoverRangesRequest_Step = 6
 )
 
 // Enum value maps for RecoverRangesRequest_Step.
@@ -47,14 +49,16 @@ var (
 		3: "REPLAY",
 		4: "RELEASE",
 		5: "SUPPLY_RECENT",
+		6: "DESCRIBE_GATEWAY",
 	}
 	RecoverRangesRequest_Step_value = map[string]int32{
-		"PLAN":          0,
-		"START":         1,
-		"SUPPLY":        2,
-		"REPLAY":        3,
-		"RELEASE":       4,
-		"SUPPLY_RECENT": 5,
+		"PLAN":             0,
+		"START":            1,
+		"SUPPLY":           2,
+		"REPLAY":           3,
+		"RELEASE":          4,
+		"SUPPLY_RECENT":    5,
+		"DESCRIBE_GATEWAY": 6,
 	}
 )
 
@@ -89,15 +93,21 @@ func (RecoverRangesRequest_Step) EnumDescriptor() ([]byte, []int) {
 type RecoverRangesRequest struct {
 	state protoimpl.MessageState    `protogen:"open.v1"`
 	Step  RecoverRangesRequest_Step `protobuf:"varint,1,opt,name=step,proto3,enum=kalden.v1.RecoverRangesRequest_Step" json:"step,omitempty"`
-	// For PLAN and START: the names of the nodes whose disks are lost. A recovery that has started needs none.
+	// For PLAN and START: the names of the nodes whose disks are lost, and of the gateways that are stopped. A recovery that has started needs none.
 	LostNodes []string `protobuf:"bytes,2,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	// For SUPPLY.
 	Leaves   [][]byte              `protobuf:"bytes,3,rep,name=leaves,proto3" json:"leaves,omitempty"`
 	Requests []*UncommittedRequest `protobuf:"bytes,4,rep,name=requests,proto3" json:"requests,omitempty"`
-	// For REPLAY: the recovery point of the backup that has been supplied, or 0.
+	// Ignored: sources describes the backup.
 	BackupTimestamp uint64 `protobuf:"varint,5,opt,name=backup_timestamp,json=backupTimestamp,proto3" json:"backup_timestamp,omitempty"`
-	// For REPLAY: continue without a backup, although the response has an unverified_timestamp.
+	// For REPLAY: the operator states that no backup is attached.
 	WithoutBackup bool `protobuf:"varint,6,opt,name=without_backup,json=withoutBackup,proto3" json:"without_backup,omitempty"`
+	// For START, SUPPLY and REPLAY: each gateway_state and the description of the backup. The encoding belongs to one release.
+	Sources []byte `protobuf:"bytes,7,opt,name=sources,proto3" json:"sources,omitempty"`
+	// For REPLAY: the loss_id of an earlier response, if the operator accepts that loss.
+	AcceptedLossId string `protobuf:"bytes,8,opt,name=accepted_loss_id,json=acceptedLossId,proto3" json:"accepted_loss_id,omitempty"`
+	// For REPLAY: the next_list_offset of the previous response.
+	ListOffset    uint32 `protobuf:"varint,9,opt,name=list_offset,json=listOffset,proto3" json:"list_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,23 +184,58 @@ func (x *RecoverRangesRequest) GetWithoutBackup() bool {
 	return false
 }
 
+func (x *RecoverRangesRequest) GetSources() []byte {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *RecoverRangesRequest) GetAcceptedLossId() string {
+	if x != nil {
+		return x.AcceptedLossId
+	}
+	return ""
+}
+
+func (x *RecoverRangesRequest) GetListOffset() uint32 {
+	if x != nil {
+		return x.ListOffset
+	}
+	return 0
+}
+
 type RecoverRangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The ranges that the step concerns. SUPPLY lists none.
+	// The ranges that the step concerns.
 	Ranges []*RecoveredRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	// Of START: the timestamp from which evidence ranges may lack outcomes, or 0 if none does.
+	// Of START: the timestamp from which the survivors may lack outcomes that a backup has, or 0 if they lack none.
 	SupplyTimestamp uint64 `protobuf:"varint,2,opt,name=supply_timestamp,json=supplyTimestamp,proto3" json:"supply_timestamp,omitempty"`
+	// Of PLAN and START: the URL of each registered gateway, by name.
+	GatewayUrls map[string]string `protobuf:"bytes,8,rep,name=gateway_urls,json=gatewayUrls,proto3" json:"gateway_urls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Of DESCRIBE_GATEWAY and SUPPLY_RECENT: what the gateway remembers.
+	GatewayState []byte `protobuf:"bytes,9,opt,name=gateway_state,json=gatewayState,proto3" json:"gateway_state,omitempty"`
 	// The other fields are those of REPLAY. This one counts the outcomes that it has read.
 	OutcomeCount uint64 `protobuf:"varint,3,opt,name=outcome_count,json=outcomeCount,proto3" json:"outcome_count,omitempty"`
 	// Transfers that have committed, and whose signed record no survivor, gateway or backup has.
 	MissingRecords     []*UnestablishedTransfer `protobuf:"bytes,4,rep,name=missing_records,json=missingRecords,proto3" json:"missing_records,omitempty"`
 	MissingRecordCount uint64                   `protobuf:"varint,5,opt,name=missing_record_count,json=missingRecordCount,proto3" json:"missing_record_count,omitempty"`
-	// Attempts whose outcome only the lost replicas can have had. They are rolled back.
+	// Attempts whose outcome only the lost replicas can have had. They are rolled back, unless they have an assumed_outcome.
 	UndecidedAttempts []*UnestablishedTransfer `protobuf:"bytes,6,rep,name=undecided_attempts,json=undecidedAttempts,proto3" json:"undecided_attempts,omitempty"`
-	// If not 0, an evidence tail and a request range were both lost. An outcome after this timestamp may have left no trace.
+	// If not 0, an acknowledged outcome of an attempt that started after this timestamp may have left no trace.
 	UnverifiedTimestamp uint64 `protobuf:"varint,7,opt,name=unverified_timestamp,json=unverifiedTimestamp,proto3" json:"unverified_timestamp,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If not empty, acknowledged outcomes may be lost. The ranges stay incomplete unless this is the accepted_loss_id.
+	LossId string `protobuf:"bytes,10,opt,name=loss_id,json=lossId,proto3" json:"loss_id,omitempty"`
+	// Why the sources cannot rule that loss out.
+	LossReasons []string `protobuf:"bytes,11,rep,name=loss_reasons,json=lossReasons,proto3" json:"loss_reasons,omitempty"`
+	// If not 0, the two lists continue in a further response, and the ranges are not completed yet.
+	NextListOffset uint32 `protobuf:"varint,12,opt,name=next_list_offset,json=nextListOffset,proto3" json:"next_list_offset,omitempty"`
+	// An earlier REPLAY has completed ranges. Its report may have had findings that this one lacks.
+	WasReplayed bool `protobuf:"varint,13,opt,name=was_replayed,json=wasReplayed,proto3" json:"was_replayed,omitempty"`
+	// The ranges are completed and checked, so RELEASE may follow.
+	IsCompleted   bool `protobuf:"varint,14,opt,name=is_completed,json=isCompleted,proto3" json:"is_completed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverRangesResponse) Reset() {
@@ -237,6 +282,20 @@ func (x *RecoverRangesResponse) GetSupplyTimestamp() uint64 {
 	return 0
 }
 
+func (x *RecoverRangesResponse) GetGatewayUrls() map[string]string {
+	if x != nil {
+		return x.GatewayUrls
+	}
+	return nil
+}
+
+func (x *RecoverRangesResponse) GetGatewayState() []byte {
+	if x != nil {
+		return x.GatewayState
+	}
+	return nil
+}
+
 func (x *RecoverRangesResponse) GetOutcomeCount() uint64 {
 	if x != nil {
 		return x.OutcomeCount
@@ -272,12 +331,48 @@ func (x *RecoverRangesResponse) GetUnverifiedTimestamp() uint64 {
 	return 0
 }
 
+func (x *RecoverRangesResponse) GetLossId() string {
+	if x != nil {
+		return x.LossId
+	}
+	return ""
+}
+
+func (x *RecoverRangesResponse) GetLossReasons() []string {
+	if x != nil {
+		return x.LossReasons
+	}
+	return nil
+}
+
+func (x *RecoverRangesResponse) GetNextListOffset() uint32 {
+	if x != nil {
+		return x.NextListOffset
+	}
+	return 0
+}
+
+func (x *RecoverRangesResponse) GetWasReplayed() bool {
+	if x != nil {
+		return x.WasReplayed
+	}
+	return false
+}
+
+func (x *RecoverRangesResponse) GetIsCompleted() bool {
+	if x != nil {
+		return x.IsCompleted
+	}
+	return false
+}
+
 type RecoveredRange struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	RangeId uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
 	Table   string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
 	// The node whose replica the range continues from. It is empty once the recovery has started.
 	Survivor      string `protobuf:"bytes,3,opt,name=survivor,proto3" json:"survivor,omitempty"`
+	StartKey      []byte `protobuf:"bytes,4,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +428,13 @@ func (x *RecoveredRange) GetSurvivor() string {
 	return ""
 }
 
+func (x *RecoveredRange) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
 // What is known of a transfer or another operation. Fields that no table has are not set.
 type UnestablishedTransfer struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -345,8 +447,12 @@ type UnestablishedTransfer struct {
 	AccountAmounts map[string]int64 `protobuf:"bytes,6,rep,name=account_amounts,json=accountAmounts,proto3" json:"account_amounts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Set for an undecided attempt that can at most have been refused or cancelled.
 	CannotHaveCommitted bool `protobuf:"varint,7,opt,name=cannot_have_committed,json=cannotHaveCommitted,proto3" json:"cannot_have_committed,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set for an undecided attempt that a gateway may have answered before it lost its memory. It is part of the loss.
+	MayBeAcknowledged bool `protobuf:"varint,8,opt,name=may_be_acknowledged,json=mayBeAcknowledged,proto3" json:"may_be_acknowledged,omitempty"`
+	// The outcome that such an attempt gets if a survivor suggests one. A commit then has commit_timestamp.
+	AssumedOutcome Outcome `protobuf:"varint,9,opt,name=assumed_outcome,json=assumedOutcome,proto3,enum=kalden.v1.Outcome" json:"assumed_outcome,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UnestablishedTransfer) Reset() {
@@ -428,11 +534,25 @@ func (x *UnestablishedTransfer) GetCannotHaveCommitted() bool {
 	return false
 }
 
+func (x *UnestablishedTransfer) GetMayBeAcknowledged() bool {
+	if x != nil {
+		return x.MayBeAcknowledged
+	}
+	return false
+}
+
+func (x *UnestablishedTransfer) GetAssumedOutcome() Outcome {
+	if x != nil {
+		return x.AssumedOutcome
+	}
+	return Outcome_OUTCOME_UNSPECIFIED
+}
+
 var File_kalden_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x18kalden/v1/recovery.proto\x12\tkalden.v1\x1a\x16kalden/v1/backup.proto\x1a\x16kalden/v1/ledger.proto\"\xe9\x02\n" +
+	"\x18kalden/v1/recovery.proto\x12\tkalden.v1\x1a\x16kalden/v1/backup.proto\x1a\x16kalden/v1/ledger.proto\"\xe4\x03\n" +
 	"\x14RecoverRangesRequest\x128\n" +
 	"\x04step\x18\x01 \x01(\x0e2$.kalden.v1.RecoverRangesRequest.StepR\x04step\x12\x1d\n" +
 	"\n" +
@@ -440,7 +560,11 @@ const file_kalden_v1_recovery_proto_rawDesc = "" +
 	"\x06leaves\x18\x03 \x03(\fR\x06leaves\x129\n" +
 	"\brequests\x18\x04 \x03(\v2\x1d.kalden.v1.UncommittedRequestR\brequests\x12)\n" +
 	"\x10backup_timestamp\x18\x05 \x01(\x04R\x0fbackupTimestamp\x12%\n" +
-	"\x0ewithout_backup\x18\x06 \x01(\bR\rwithoutBackup\"S\n" +
+	"\x0ewithout_backup\x18\x06 \x01(\bR\rwithoutBackup\x12\x18\n" +
+	"\asources\x18\a \x01(\fR\asources\x12(\n" +
+	"\x10accepted_loss_id\x18\b \x01(\tR\x0eacceptedLossId\x12\x1f\n" +
+	"\vlist_offset\x18\t \x01(\rR\n" +
+	"listOffset\"i\n" +
 	"\x04Step\x12\b\n" +
 	"\x04PLAN\x10\x00\x12\t\n" +
 	"\x05START\x10\x01\x12\n" +
@@ -449,19 +573,32 @@ const file_kalden_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x06REPLAY\x10\x03\x12\v\n" +
 	"\aRELEASE\x10\x04\x12\x11\n" +
-	"\rSUPPLY_RECENT\x10\x05\"\x9b\x03\n" +
+	"\rSUPPLY_RECENT\x10\x05\x12\x14\n" +
+	"\x10DESCRIBE_GATEWAY\x10\x06\"\x82\x06\n" +
 	"\x15RecoverRangesResponse\x121\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x19.kalden.v1.RecoveredRangeR\x06ranges\x12)\n" +
-	"\x10supply_timestamp\x18\x02 \x01(\x04R\x0fsupplyTimestamp\x12#\n" +
+	"\x10supply_timestamp\x18\x02 \x01(\x04R\x0fsupplyTimestamp\x12T\n" +
+	"\fgateway_urls\x18\b \x03(\v21.kalden.v1.RecoverRangesResponse.GatewayUrlsEntryR\vgatewayUrls\x12#\n" +
+	"\rgateway_state\x18\t \x01(\fR\fgatewayState\x12#\n" +
 	"\routcome_count\x18\x03 \x01(\x04R\foutcomeCount\x12I\n" +
 	"\x0fmissing_records\x18\x04 \x03(\v2 .kalden.v1.UnestablishedTransferR\x0emissingRecords\x120\n" +
 	"\x14missing_record_count\x18\x05 \x01(\x04R\x12missingRecordCount\x12O\n" +
 	"\x12undecided_attempts\x18\x06 \x03(\v2 .kalden.v1.UnestablishedTransferR\x11undecidedAttempts\x121\n" +
-	"\x14unverified_timestamp\x18\a \x01(\x04R\x13unverifiedTimestamp\"]\n" +
+	"\x14unverified_timestamp\x18\a \x01(\x04R\x13unverifiedTimestamp\x12\x17\n" +
+	"\aloss_id\x18\n" +
+	" \x01(\tR\x06lossId\x12!\n" +
+	"\floss_reasons\x18\v \x03(\tR\vlossReasons\x12(\n" +
+	"\x10next_list_offset\x18\f \x01(\rR\x0enextListOffset\x12!\n" +
+	"\fwas_replayed\x18\r \x01(\bR\vwasReplayed\x12!\n" +
+	"\fis_completed\x18\x0e \x01(\bR\visCompleted\x1a>\n" +
+	"\x10GatewayUrlsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"z\n" +
 	"\x0eRecoveredRange\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1a\n" +
-	"\bsurvivor\x18\x03 \x01(\tR\bsurvivor\"\xa8\x03\n" +
+	"\bsurvivor\x18\x03 \x01(\tR\bsurvivor\x12\x1b\n" +
+	"\tstart_key\x18\x04 \x01(\fR\bstartKey\"\x95\x04\n" +
 	"\x15UnestablishedTransfer\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x12)\n" +
@@ -470,7 +607,9 @@ const file_kalden_v1_recovery_proto_rawDesc = "" +
 	"\x06caller\x18\x04 \x01(\tR\x06caller\x12.\n" +
 	"\bpostings\x18\x05 \x03(\v2\x12.kalden.v1.PostingR\bpostings\x12]\n" +
 	"\x0faccount_amounts\x18\x06 \x03(\v24.kalden.v1.UnestablishedTransfer.AccountAmountsEntryR\x0eaccountAmounts\x122\n" +
-	"\x15cannot_have_committed\x18\a \x01(\bR\x13cannotHaveCommitted\x1aA\n" +
+	"\x15cannot_have_committed\x18\a \x01(\bR\x13cannotHaveCommitted\x12.\n" +
+	"\x13may_be_acknowledged\x18\b \x01(\bR\x11mayBeAcknowledged\x12;\n" +
+	"\x0fassumed_outcome\x18\t \x01(\x0e2\x12.kalden.v1.OutcomeR\x0eassumedOutcome\x1aA\n" +
 	"\x13AccountAmountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
@@ -488,30 +627,34 @@ func file_kalden_v1_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_kalden_v1_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_kalden_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_kalden_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_kalden_v1_recovery_proto_goTypes = []any{
 	(RecoverRangesRequest_Step)(0), // 0: kalden.v1.RecoverRangesRequest.Step
 	(*RecoverRangesRequest)(nil),   // 1: kalden.v1.RecoverRangesRequest
 	(*RecoverRangesResponse)(nil),  // 2: kalden.v1.RecoverRangesResponse
 	(*RecoveredRange)(nil),         // 3: kalden.v1.RecoveredRange
 	(*UnestablishedTransfer)(nil),  // 4: kalden.v1.UnestablishedTransfer
-	nil,                            // 5: kalden.v1.UnestablishedTransfer.AccountAmountsEntry
-	(*UncommittedRequest)(nil),     // 6: kalden.v1.UncommittedRequest
-	(*Posting)(nil),                // 7: kalden.v1.Posting
+	nil,                            // 5: kalden.v1.RecoverRangesResponse.GatewayUrlsEntry
+	nil,                            // 6: kalden.v1.UnestablishedTransfer.AccountAmountsEntry
+	(*UncommittedRequest)(nil),     // 7: kalden.v1.UncommittedRequest
+	(*Posting)(nil),                // 8: kalden.v1.Posting
+	(Outcome)(0),                   // 9: kalden.v1.Outcome
 }
 var file_kalden_v1_recovery_proto_depIdxs = []int32{
 	0, // 0: kalden.v1.RecoverRangesRequest.step:type_name -> kalden.v1.RecoverRangesRequest.Step
-	6, // 1: kalden.v1.RecoverRangesRequest.requests:type_name -> kalden.v1.UncommittedRequest
+	7, // 1: kalden.v1.RecoverRangesRequest.requests:type_name -> kalden.v1.UncommittedRequest
 	3, // 2: kalden.v1.RecoverRangesResponse.ranges:type_name -> kalden.v1.RecoveredRange
-	4, // 3: kalden.v1.RecoverRangesResponse.missing_records:type_name -> kalden.v1.UnestablishedTransfer
-	4, // 4: kalden.v1.RecoverRangesResponse.undecided_attempts:type_name -> kalden.v1.UnestablishedTransfer
-	7, // 5: kalden.v1.UnestablishedTransfer.postings:type_name -> kalden.v1.Posting
-	5, // 6: kalden.v1.UnestablishedTransfer.account_amounts:type_name -> kalden.v1.UnestablishedTransfer.AccountAmountsEntry
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 3: kalden.v1.RecoverRangesResponse.gateway_urls:type_name -> kalden.v1.RecoverRangesResponse.GatewayUrlsEntry
+	4, // 4: kalden.v1.RecoverRangesResponse.missing_records:type_name -> kalden.v1.UnestablishedTransfer
+	4, // 5: kalden.v1.RecoverRangesResponse.undecided_attempts:type_name -> kalden.v1.UnestablishedTransfer
+	8, // 6: kalden.v1.UnestablishedTransfer.postings:type_name -> kalden.v1.Posting
+	6, // 7: kalden.v1.UnestablishedTransfer.account_amounts:type_name -> kalden.v1.UnestablishedTransfer.AccountAmountsEntry
+	9, // 8: kalden.v1.UnestablishedTransfer.assumed_outcome:type_name -> kalden.v1.Outcome
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_recovery_proto_init() }
@@ -527,7 +670,7 @@ func file_kalden_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_recovery_proto_rawDesc), len(file_kalden_v1_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,6 +32,8 @@ type Attachment struct {
 	Release Release `json:"release"`
 	// ScanTimestamp is the recovery point up to which the backup's last complete scan checked its files.
 	ScanTimestamp uint64 `json:"scan_timestamp"`
+	// MinReleaseTimestamp withholds an earlier Release. The recovery of a journal sets it if a newer one may have been served.
+	MinReleaseTimestamp uint64 `json:"min_release_timestamp,omitempty"`
 
 	version uint64
 }
@@ -51,6 +53,9 @@ func (s *Sealer) readStoredAttachment(task *eventloop.Task, deadline time.Durati
 	}
 	if err != nil {
 		return Attachment{}, fmt.Errorf("read the backup attachment: %w", err)
+	}
+	if current.version > s.lastAttachment.version {
+		s.lastAttachment = current
 	}
 	return current, nil
 }

@@ -34,6 +34,10 @@ func newRelease(head *Head) Release {
 // GetRelease returns the newest checkpoint that may be released, given a head that was read earlier.
 func (s *Sealer) GetRelease(task *eventloop.Task, head *Head, deadline time.Duration) (Release, error) {
 	current, err := s.ReadAttachment(task, deadline)
+	if err == nil && current.Release.Timestamp < current.MinReleaseTimestamp {
+		return Release{}, fmt.Errorf("%w: it has confirmed no checkpoint since the recovery of the journal at timestamp=%d; start `kalden backup run`",
+			ErrBackupBehind, current.MinReleaseTimestamp)
+	}
 	if err != nil || current.BackupID != 0 {
 		return current.Release, err
 	}

@@ -83,6 +83,8 @@ type Sealer struct {
 	cosignedRelease                        Release
 	cosignedReadNumber, cosigningReadCount uint64
 	cosigningReadTime                      time.Duration
+	// lastAttachment is the newest that any caller has read.
+	lastAttachment Attachment
 	// proofReader has the bundles and hashes that recent receipts needed. It may be nil.
 	proofReader *logReader
 	// samples is ordered by time, and holds at most one sample that is older than boundAge.

@@ -12,7 +12,7 @@ import (
 // A range that continues from a lagging replica is incomplete (docs/range-recovery.md). It answers
 // StatusIncomplete to every operation but those of its recovery, and reads of the archive, which coverage protects.
 
-// measuredRowCount bounds the rows that Survey.Timestamp is taken from. Any of them gives a valid bound.
+// measuredRowCount bounds the rows that the watermark of an account range is taken from. Any of them gives a valid bound.
 const measuredRowCount = 1 << 16
 
 // AppendPrivileged encodes operation, a read or a write, such that an incomplete range executes it too.
@@ -51,12 +51,8 @@ func (*Machine) RejectWrites(operations []byte) (results []byte) {
 
 // Survey is what a recovery needs to know of a range.
 type Survey struct {
-	EndKey []byte
-	// Timestamp was issued before the range's last entry, and precedes all its locks and unnumbered entries.
-	// An attempt whose writes the range lacks has a higher commit timestamp.
-	Timestamp   uint64
+	EndKey      []byte
 	ClosedBound uint64
-	LockCount   int
 	// PrimaryLocks has the oldest locks of a request range, and EvidenceLock that of the surveyed evidence key, or nil.
 	PrimaryLocks []Attempt
 	EvidenceLock *SurveyedLock
@@ -75,24 +71,25 @@ type SurveyedLock struct {
 }
 
 // AppendSurvey encodes a read of the Survey of the range that contains key. It yields StatusOK with JSON.
-// endKey applies only to a cold range. Timestamp is set only if isMeasured.
-func AppendSurvey(buffer, key, endKey []byte, isMeasured bool) []byte {
-	return append(codec.AppendBool(beginOperation(buffer, codeSurvey, key), isMeasured), endKey...)
+// endKey applies only to a cold range.
+func AppendSurvey(buffer, key, endKey []byte) []byte {
+	return append(append(beginOperation(buffer, codeSurvey, key), 0), endKey...)
 }
 
 func (m *Machine) surveyRange(key, arguments, result []byte) []byte {
 	reader := codec.NewReader(arguments)
-	isMeasured, endKey := reader.ReadBool(), reader.ReadRest()
+	if source := TraceSource(reader.ReadUint8()); source >= TracesInPeriods {
+		return m.scanTraces(key, source, &reader, result)
+	}
+	endKey := reader.ReadRest()
 	survey := Survey{
-		EndKey: m.span.EndKey, ClosedBound: m.closedBound, LockCount: m.index.count, PurgedID: m.periods.GetPurgedID(), PurgedBound: m.periods.PurgedBound,
+		EndKey: m.span.EndKey, ClosedBound: m.closedBound, PurgedID: m.periods.GetPurgedID(), PurgedBound: m.periods.PurgedBound,
 	}
 	if m.periods.HasFrozen() {
 		survey.FrozenID, survey.Cursor = m.periods.GetFreezeTimestamp(), m.periods.Cursor
 	}
 	if cold, isCold := m.table.(*archiveTable); isCold && bytes.Compare(key, endKey) < 0 {
 		survey.CoveredID, survey.FirstRow = cold.coverage.getLowestID(key, endKey), cold.findFirstRow(key, endKey)
-	} else if isMeasured {
-		survey.Timestamp = m.measureTimestamp()
 	}
 	for held := m.locks.oldest; held != nil && held.kind == lockPrimary && len(survey.PrimaryLocks) < MaxScannedRowCount; held = held.links[scopeRange].newer {
 		survey.PrimaryLocks = append(survey.PrimaryLocks, held.Attempt)
@@ -103,28 +100,34 @@ func (m *Machine) surveyRange(key, arguments, result []byte) []byte {
 	return append(appendStatus(result, StatusOK), protocol.EncodeJSON(survey)...)
 }
 
-func (m *Machine) measureTimestamp() uint64 {
-	highest, rowCount := max(m.periods.PurgedBound, m.periods.GetFreezeTimestamp(), m.highestEvidence, m.closedBound), 0
-	if _, isArchived := m.table.(archivedTable); isArchived {
-		m.scanPeriods(m.span.StartKey, m.span.EndKey, func(key, row []byte) bool {
-			if timestamp, isValid := getArchivedTimestamp(key, row); isValid {
-				highest = max(highest, timestamp)
-			}
-			rowCount++
-			return rowCount < measuredRowCount
-		})
-	}
-	lowest := uint64(math.MaxUint64)
+// MeasureWatermark implements multiraft.WatermarkMeasurer. It uses no clock.
+//
+//   - An evidence range rejects new locks up to its closed bound, and a request range new locks and cancellations up to
+//     its purged bound. Any later entry thus concerns an attempt that started above that bound, or that holds a lock.
+//   - An attempt gets its commit timestamp after its prewrites are queued. If an account range lacks one of them, that
+//     timestamp exceeds each one in the range's entries.
+func (m *Machine) MeasureWatermark() uint64 {
+	belowLocks := uint64(math.MaxUint64)
 	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
-		if lowest = min(lowest, held.StartTimestamp); held.account != nil && held.account.locks.oldest == held {
+		if belowLocks = min(belowLocks, held.StartTimestamp-1); held.account != nil && held.account.locks.oldest == held {
 			for _, entry := range held.account.getUnnumbered() {
-				lowest = min(lowest, entry.StartTimestamp)
+				belowLocks = min(belowLocks, entry.StartTimestamp-1)
 			}
 		}
 	}
-	if lowest != math.MaxUint64 {
-		return lowest - 1 // A start timestamp precedes its prewrite too.
+	switch {
+	case m.tableID == keyspace.TableEvidence:
+		return min(belowLocks, m.closedBound)
+	case m.tableID != keyspace.TableAccount:
+		return min(belowLocks, m.periods.PurgedBound)
+	case m.locks.oldest != nil:
+		return belowLocks
 	}
+	highest, rowCount := max(m.periods.PurgedBound, m.periods.GetFreezeTimestamp()), 0
+	m.scanPeriods(m.span.StartKey, m.span.EndKey, func(key, row []byte) bool {
+		highest, rowCount = max(highest, decodeTrace(key, row, TracesInPeriods).Timestamp), rowCount+1
+		return rowCount < measuredRowCount
+	})
 	return highest
 }
 

@@ -19,3 +19,16 @@ func (m *stateMachine) applyRecovery(limit uint64, reader *codec.Reader) {
 	}
 	m.limit = max(m.limit, limit)
 }
+
+// DescribeState implements multiraft.StateDescriber.
+func (m *stateMachine) DescribeState() []byte {
+	return appendTailChanges(codec.AppendUint64(nil, m.limit), m.tailChanges)
+}
+
+// DecodeState decodes the result of DescribeState. changes has every one that applies to a timestamp up to limit.
+func DecodeState(state []byte) (limit uint64, changes []keyspace.TailChange, err error) {
+	reader := codec.NewReader(state)
+	limit = reader.ReadUint64()
+	changes = readTailChanges(&reader)
+	return limit, changes, reader.Finish()
+}

@@ -197,6 +197,10 @@ func (r *Router) HandleFrame(peer string, frame []byte) {
 func (r *Router) handleResponse(sent transmission, response *protocol.Response) {
 	batch := sent.request
 	entry := batch.entry
+	if r.isExcluded(entry.route.Descriptor) {
+		r.finishRequest(batch) // The recovery may already have decided otherwise.
+		return
+	}
 	switch response.Status {
 	case protocol.StatusQueued:
 		// A leader without a quorum sends this too, so it does not count as an answer of the range.

@@ -14,7 +14,7 @@ import (
 const (
 	// recentChunkBytes leaves several chunks for each of keyspace.MaxTailCount tails.
 	recentChunkBytes = 32 << 10
-	// maxRecentBytes holds about 130,000 records: more than a backup trails at the peak rate.
+	// maxRecentBytes holds about 120,000 records: more than a backup trails at the peak rate.
 	maxRecentBytes = 32 << 20
 	// recentHeaderBytes bounds the kind, the two timestamps and the length of an outcome.
 	recentHeaderBytes = 1 + 8 + 8 + binary.MaxVarintLen32

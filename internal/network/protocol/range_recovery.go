@@ -8,7 +8,7 @@ const (
 	StageComplete RecoveryStage = iota
 	// StageForced means that the survivor has become the only voter.
 	StageForced
-	// StageMeasured means that RangeRecovery.Timestamp is set.
+	// StageMeasured means that all lost ranges have been forced, and this one accepts the outcomes that it lacks.
 	StageMeasured
 	// StageReplayed means that the range has all outcomes that can be established.
 	StageReplayed
@@ -17,7 +17,8 @@ const (
 // RangeRecovery is the replicated progress of a recovery.
 type RangeRecovery struct {
 	Stage RecoveryStage `json:"stage"`
-	// Timestamp is a bound up to which the survivor had every outcome.
+	// Timestamp is the watermark: a bound up to which the survivor's committed entries had every outcome. The force
+	// sets it, and it never changes. It bounds commit timestamps in an account range, and start timestamps elsewhere.
 	Timestamp uint64 `json:"timestamp"`
 }
 
@@ -39,10 +40,14 @@ type SurveyedReplica struct {
 	CommitIndex uint64      `json:"commit_index"`
 	LastIndex   uint64      `json:"last_index"`
 	LastTerm    uint64      `json:"last_term"`
+	// Waits is set for a replica without a leader.
+	Waits []Wait `json:"waits,omitempty"`
+	// State is that of a multiraft.StateDescriber.
+	State []byte `json:"state,omitempty"`
 }
 
 // ForceCommand makes a replica the only voter of its range. It has no effect unless the replica is still in
-// Term, and the range has no quorum without the abandoned stores.
+// Term, and the range has no quorum without the abandoned stores and BlockedStores.
 type ForceCommand struct {
 	Store   StoreID `json:"store"`
 	RangeID RangeID `json:"range_id"`
@@ -53,6 +58,10 @@ type ForceCommand struct {
 	EndKey []byte `json:"end_key"`
 	// Newest has the highest Generation, Epoch and NextReplicaID that are known for the span.
 	Newest *Descriptor `json:"newest"`
+	// BlockedStores have a replica that may have lost entries which no other has, and therefore elects no leader.
+	BlockedStores []StoreID `json:"blocked_stores,omitempty"`
+	// Watermark is set by the replica, and becomes RangeRecovery.Timestamp.
+	Watermark uint64 `json:"watermark,omitempty"`
 	// Operation, if not empty, is applied to the state machine before the range serves again.
 	Operation []byte `json:"operation,omitempty"`
 }

@@ -13,7 +13,7 @@ type WaitCause uint8
 const (
 	// CauseAbsentVoter means that only the awaited store can show that no acknowledged entry is missing.
 	CauseAbsentVoter WaitCause = iota
-	// CauseLostEntries means that the reporting store has lost entries which no other voter can supply.
+	// CauseLostEntries means that the reporting store has, or may have, lost entries which no other voter can supply.
 	CauseLostEntries
 	// CauseConflict means that the awaited store has committed other entries at the same indexes.
 	CauseConflict
@@ -46,11 +46,11 @@ type RecoveryQuery struct {
 	NeedsRegistry bool `json:"needs_registry,omitempty"`
 	// AbandonedStores are excluded from the cluster forever, and no longer awaited.
 	AbandonedStores []StoreID `json:"abandoned_stores,omitempty"`
-	// AcceptedIncarnations names the processes that are to end their waits with CauseLostEntries.
-	AcceptedIncarnations []uint64 `json:"accepted_incarnations,omitempty"`
+	// AdoptedStores may convert their directories of storage format 1 without the other hosts of the oracle.
+	AdoptedStores []StoreID `json:"adopted_stores,omitempty"`
 	// ForceCommands are executed after AbandonedStores.
 	ForceCommands []ForceCommand `json:"force_commands,omitempty"`
-	// Survey asks for the last three fields of RecoveryAnswer.
+	// Survey asks for the last five fields of RecoveryAnswer.
 	Survey *ReplicaSurvey `json:"survey,omitempty"`
 }
 
@@ -68,4 +68,8 @@ type RecoveryAnswer struct {
 	Store           StoreID           `json:"store,omitempty"`
 	AbandonedStores []StoreID         `json:"abandoned_stores,omitempty"`
 	Replicas        []SurveyedReplica `json:"replicas,omitempty"`
+	// DamagedReplicas are stopped, and no member that is up can rebuild them. They have only Descriptor and Waits.
+	DamagedReplicas []SurveyedReplica `json:"damaged_replicas,omitempty"`
+	// UnconvertedOracle is the oracle's descriptor in a data directory of storage format 1 that waits for the other hosts.
+	UnconvertedOracle *Descriptor `json:"unconverted_oracle,omitempty"`
 }

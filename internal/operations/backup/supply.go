@@ -13,6 +13,8 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/server/gateway/recovery"
 )
 
 // tileReader implements tlog.TileReader.
@@ -48,19 +50,39 @@ func readVerifiedBundle(export *tiles.Snapshot, bundleIndex uint64) ([][]byte, e
 	return leaves, err
 }
 
-// VisitOutcomes yields the records, refusals and cancellations of a backup from minTimestamp on, and some
-// earlier ones. It reads no older file, and returns the recovery point.
-func VisitOutcomes(
-	ctx context.Context, store tiles.Store, rootKey ed25519.PublicKey, minTimestamp uint64, visit func(leaves [][]byte, requests []*kaldenv1.UncommittedRequest) error,
-) (recoveryPoint uint64, err error) {
+// Supply is one state of a backup, as a source of a range recovery.
+type Supply struct {
+	store    tiles.Store
+	manifest manifest
+	export   *tiles.Snapshot
+}
+
+// OpenSupply reads the manifest and verifies the checkpoint. A writer may continue the backup meanwhile.
+func OpenSupply(store tiles.Store, rootKey ed25519.PublicKey) (*Supply, error) {
 	current, err := readManifest(store)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	export, err := tiles.OpenSnapshot(store, rootKey)
-	if err != nil {
-		return 0, err
+	if err == nil && export.Checkpoint.Timestamp < current.Timestamp && export.Checkpoint.TreeSize != current.TreeSize {
+		err = fmt.Errorf("backup %q %w: its checkpoint has timestamp=%d, below timestamp=%d of its manifest", store, errDamaged, export.Checkpoint.Timestamp, current.Timestamp)
 	}
+	return &Supply{store, current, export}, err
+}
+
+// GetState returns what the backup covers.
+func (s *Supply) GetState() *recovery.BackupState {
+	checkpoint := s.export.Checkpoint
+	return &recovery.BackupState{
+		ID: s.manifest.BackupID, IsAttached: s.manifest.IsAttached, RootHash: checkpoint.RootHash, CheckpointKeyID: checkpoint.Certificate.GetKeyID(),
+		Release:       sealer.Release{SignedCheckpoint: s.export.SignedCheckpoint, TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp},
+		RecoveryPoint: s.manifest.getRecoveryPoint(), UndecidedTimestamps: s.manifest.Unsealed.UndecidedTimestamps, ReleaseLimit: s.manifest.ReleaseLimit,
+	}
+}
+
+// VisitOutcomes yields the records, refusals and cancellations from minTimestamp on, and some earlier ones. It reads no older file.
+func (s *Supply) VisitOutcomes(ctx context.Context, minTimestamp uint64, visit func(leaves [][]byte, requests []*kaldenv1.UncommittedRequest) error) (err error) {
+	store, current, export := s.store, s.manifest, s.export
 	bundleCount := tiles.CountBundles(export.Checkpoint.TreeSize)
 	firstIndex := sort.Search(int(bundleCount), func(index int) bool {
 		leaves, err := readVerifiedBundle(export, uint64(index))
@@ -101,5 +123,5 @@ func VisitOutcomes(
 		}
 		list, err = readSegmentList(store, list.Previous)
 	}
-	return current.getRecoveryPoint(), err
+	return err
 }

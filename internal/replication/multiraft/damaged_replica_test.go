@@ -85,7 +85,7 @@ func TestRebuiltReplicaDoesNotElectLaggingVoter(t *testing.T) {
 		require.Zero(t, damaged.store.GetStatistics().DamagedReplicaCount, "the last copy of some rows is kept")
 		require.True(t, damaged.hasWait(protocol.CauseAbsentVoter))
 		if isLossAccepted { // That of the rows, but not of the floor.
-			damaged.store.HandleRecoveryQuery(protocol.RecoveryQuery{AcceptedIncarnations: []uint64{damaged.store.GetIncarnation()}})
+			damaged.store.GiveUpDamagedRows()
 			c.world.RunFor(10 * time.Second)
 			c.requireRepaired(damaged)
 		}

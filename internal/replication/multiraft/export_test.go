@@ -96,3 +96,18 @@ func (s *Store) CountRoundReads(rangeID protocol.RangeID) (count int) {
 	}
 	return count
 }
+
+// ForgetLostEntries makes the replicas act like those of an old copy that nothing reveals.
+func (s *Store) ForgetLostEntries() {
+	for _, rc := range s.recoveries {
+		s.clearFloor(rc.replica.log)
+		rc.target = rc.highest
+	}
+}
+
+// GiveUpDamagedRows lets any snapshot replace the damaged replicas, as after the exclusion of a member.
+func (s *Store) GiveUpDamagedRows() {
+	for _, failed := range s.repairer.failed {
+		failed.canDiscardLog = true
+	}
+}

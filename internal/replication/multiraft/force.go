@@ -33,13 +33,60 @@ func (s *Store) surveyReplicas(survey *protocol.ReplicaSurvey) (replicas []proto
 		}
 		lacksQuorum := r.election.leaderID == 0 || !r.descriptor.HasQuorum(r.membership.isUp)
 		if r.descriptor.IsIncomplete() || survey.LacksQuorum && lacksQuorum || slices.ContainsFunc(survey.Spans, r.descriptor.Overlaps) {
-			last := r.log.getLastPosition()
-			replicas = append(replicas, protocol.SurveyedReplica{
-				Descriptor: r.descriptor, Term: r.log.term, CommitIndex: r.log.commit, LastIndex: last.index, LastTerm: last.term,
-			})
+			replicas = append(replicas, r.describeForSurvey())
 		}
 	}
 	return replicas
+}
+
+func (s *Store) surveyDamagedReplicas() (replicas []protocol.SurveyedReplica) {
+	for _, failed := range s.repairer.failed {
+		if waits := collectWaits(failed.visitWaits); len(waits) > 0 {
+			replicas = append(replicas, protocol.SurveyedReplica{Descriptor: failed.replica.descriptor, Waits: waits})
+		}
+	}
+	return replicas
+}
+
+func collectWaits(visitWaits func(func(protocol.Location, protocol.WaitCause))) (waits []protocol.Wait) {
+	visitWaits(func(awaited protocol.Location, cause protocol.WaitCause) {
+		waits = append(waits, protocol.Wait{Awaited: awaited, Cause: cause, RangeCount: 1})
+	})
+	return waits
+}
+
+// StateDescriber is a StateMachine whose recovery needs its state before the force.
+type StateDescriber interface {
+	DescribeState() []byte
+}
+
+// WatermarkMeasurer is a StateMachine that can bound the writes that it has missed.
+type WatermarkMeasurer interface {
+	// MeasureWatermark returns protocol.RangeRecovery.Timestamp for the entries that are applied.
+	MeasureWatermark() uint64
+}
+
+func (r *replica) isMachineIdle() bool { return r.applier.job == nil && r.applier.failure == nil }
+
+func (r *replica) describeForSurvey() protocol.SurveyedReplica {
+	last := r.log.getLastPosition()
+	surveyed := protocol.SurveyedReplica{Descriptor: r.descriptor, Term: r.log.term, CommitIndex: r.log.commit, LastIndex: last.index, LastTerm: last.term}
+	if r.election.leaderID == 0 {
+		surveyed.Waits = collectWaits(r.visitWaits)
+	}
+	if describer, canDescribe := r.machine.(StateDescriber); canDescribe && r.isMachineIdle() {
+		surveyed.State = describer.DescribeState()
+	}
+	return surveyed
+}
+
+// measureWatermark must precede the application of the uncommitted entries: a deposed leader appends fresh ones to
+// an old log. A range that has applied no entry of its own may have split off among such entries.
+func (r *replica) measureWatermark() (watermark uint64) {
+	if measurer, canMeasure := r.machine.(WatermarkMeasurer); canMeasure && r.applied != initialPosition {
+		r.applier.runGuarded(func() { watermark = measurer.MeasureWatermark() })
+	}
+	return watermark
 }
 
 func (s *Store) isRemaining(listed protocol.Replica) bool {
@@ -52,8 +99,15 @@ func (s *Store) forceReplica(command protocol.ForceCommand) {
 	if command.Store != s.id || command.Newest == nil || r == nil || !r.isRunning() || !s.handshake.hasJoined {
 		return
 	}
-	lostIndex := slices.IndexFunc(command.Newest.Replicas, func(listed protocol.Replica) bool { return !s.isRemaining(listed) })
-	if lostIndex < 0 || command.Newest.HasQuorum(s.isRemaining) || r.raft.HasReady() || r.raft.BasicStatus().GetTerm() != command.Term {
+	canVote := func(listed protocol.Replica) bool {
+		return s.isRemaining(listed) && !slices.Contains(command.BlockedStores, listed.Store)
+	}
+	senderIndex := slices.IndexFunc(command.Newest.Replicas, func(listed protocol.Replica) bool { return listed.ID != r.id })
+	if senderIndex < 0 || command.Newest.HasQuorum(canVote) || !r.isMachineIdle() || r.raft.HasReady() || r.raft.BasicStatus().GetTerm() != command.Term {
+		return
+	}
+	if command.Watermark = r.measureWatermark(); r.applier.failure != nil {
+		s.repairer.stopReplica(r, r.applier.failure)
 		return
 	}
 	l := r.log
@@ -63,7 +117,7 @@ func (s *Store) forceReplica(command protocol.ForceCommand) {
 	l.pendingSkipCount = 0
 	entry := &raftpb.Entry{Term: &term, Index: new(keptIndex + 1), Type: raftpb.EntryNormal.Enum(), Data: append([]byte{entryForce}, protocol.EncodeJSON(command)...)}
 	r.stepRaft(&raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), From: new(uint64(command.Newest.Replicas[lostIndex].ID)), To: new(uint64(r.id)), Term: &term,
+		Type: raftpb.MsgApp.Enum(), From: new(uint64(command.Newest.Replicas[senderIndex].ID)), To: new(uint64(r.id)), Term: &term,
 		Index: &keptIndex, LogTerm: new(l.findTerm(keptIndex)), Entries: []*raftpb.Entry{entry}, Commit: new(keptIndex + 1),
 	})
 	s.ticker.markActive()
@@ -84,8 +138,10 @@ func (r *replica) applyForce(data []byte) {
 	self.Role = protocol.RoleVoter
 	next.Replicas, next.NextReplicaID = []protocol.Replica{self}, max(next.NextReplicaID, command.Newest.NextReplicaID)+forcedCounterGap
 	next.Generation, next.Epoch = max(next.Generation, command.Newest.Generation)+forcedCounterGap, max(next.Epoch, command.Newest.Epoch)+forcedCounterGap
-	if !r.isSystem() {
-		next.Recovery.Stage = min(max(next.Recovery.Stage, protocol.StageForced), protocol.StageMeasured)
+	if next.IsIncomplete() {
+		next.Recovery.Stage = min(next.Recovery.Stage, protocol.StageMeasured)
+	} else if !r.isSystem() {
+		next.Recovery = protocol.RangeRecovery{Stage: protocol.StageForced, Timestamp: command.Watermark}
 	}
 	if bytes.Compare(command.EndKey, next.EndKey) < 0 {
 		// The dropped side keeps the old generation, so no directory takes it for the range that has its keys now.
@@ -96,7 +152,7 @@ func (r *replica) applyForce(data []byte) {
 		r.membership.setDescriptor(next)
 	}
 	if rc := r.recovery; rc != nil {
-		rc.conflict, rc.target, rc.leader = protocol.Location{}, position{}, nil
+		rc.conflict, rc.target, rc.leader, rc.needsAbandonedStore = protocol.Location{}, position{}, nil, false
 		rc.adoptDescriptor(next)
 	}
 	_ = r.raft.ForgetLeader() // Step fails only for a nil message or a dropped proposal.

@@ -101,9 +101,7 @@ func TestOutcomesOfLostEntriesAreNotApplied(t *testing.T) {
 	c.startNode(c.nodes[1])
 	require.Error(t, c.executeOperation(protocol.KindRead, lostKeys[0]))
 	for _, node := range c.nodes[:2] {
-		node.process.Post(func() {
-			node.store.HandleRecoveryQuery(protocol.RecoveryQuery{AcceptedIncarnations: []uint64{node.store.GetIncarnation()}})
-		})
+		node.process.Post(node.store.ForgetLostEntries)
 	}
 	keptKeys = append(keptKeys, c.writeKeys(1)...)
 	c.runAdmin(protocol.AdminRequest{Action: protocol.ActionTransferLeader, Key: keptKeys[0], Targets: []protocol.Location{c.nodes[0].getLocation()}})

@@ -45,6 +45,8 @@ type recovery struct {
 	leader *member
 	// conflict, unless it is zero, is a store whose committed entries differ. It keeps the replica passive.
 	conflict protocol.Location
+	// needsAbandonedStore keeps the replica passive: only an abandoned voter could show that it has forgotten no entry.
+	needsAbandonedStore bool
 }
 
 type positionRound struct {
@@ -233,10 +235,11 @@ func (rc *recovery) finishRoundIfComplete() {
 	if r.isPassive || round.highest.isBefore(rc.target) {
 		rc.target = round.highest
 	}
-	if slices.ContainsFunc(rc.descriptor.Replicas, func(listed protocol.Replica) bool { return s.monitor.IsAbandoned(listed.Store) }) {
-		rc.acceptLostEntries()
+	isAbandonedVoter := func(listed protocol.Replica) bool {
+		return listed.Role != protocol.RoleLearner && !s.isRemaining(listed)
 	}
-	if r.isPassive {
+	rc.needsAbandonedStore = r.isPassive && !s.handshake.isTrusted && !rc.hasLeader() && slices.ContainsFunc(rc.descriptor.Replicas, isAbandonedVoter)
+	if r.isPassive && !rc.needsAbandonedStore {
 		r.castOwnVote(max(round.term, r.log.term))
 		rc.endPassivity()
 	}

@@ -17,6 +17,28 @@ func (c *testCluster) waitUntilRecovered() {
 	}))
 }
 
+// forceLongestLog continues the only range, which must have lost entries, from one replica, and returns its node.
+func (c *testCluster) forceLongestLog() (survivor *testNode) {
+	var command protocol.ForceCommand
+	for _, node := range c.nodes {
+		if node.store == nil {
+			continue
+		}
+		answer := node.store.HandleRecoveryQuery(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{LacksQuorum: true}})
+		replica := answer.Replicas[0]
+		if slices.ContainsFunc(replica.Waits, func(wait protocol.Wait) bool { return wait.Cause == protocol.CauseLostEntries }) {
+			command.BlockedStores = append(command.BlockedStores, answer.Store)
+		}
+		if replica.LastIndex > command.KeptIndex {
+			survivor, command.Store, command.Term, command.KeptIndex = node, answer.Store, replica.Term, replica.LastIndex
+			command.RangeID, command.EndKey, command.Newest = replica.Descriptor.ID, replica.Descriptor.EndKey, replica.Descriptor
+		}
+	}
+	query := protocol.RecoveryQuery{ForceCommands: []protocol.ForceCommand{command}}
+	survivor.process.Post(func() { survivor.store.HandleRecoveryQuery(query) })
+	return survivor
+}
+
 // measureRestart returns the simulated time, frames and bytes from a restart of node until it has caught up.
 func (c *testCluster) measureRestart(node *testNode) (duration time.Duration, frameCount, byteCount int) {
 	c.crashNode(node, true)
@@ -56,7 +78,7 @@ func TestOperatorAcceptsLossOfDamagedEntry(t *testing.T) {
 		query := protocol.RecoveryQuery{AbandonedStores: []protocol.StoreID{2}}
 		if !isAbsent {
 			c.startNode(c.nodes[1])
-			query = protocol.RecoveryQuery{AcceptedIncarnations: []uint64{c.nodes[0].store.GetIncarnation()}}
+			query.AbandonedStores = nil
 		}
 		require.Error(t, c.executeOperation(protocol.KindRead, lostKey))
 		expected := protocol.Wait{Awaited: c.nodes[0].getLocation(), Cause: protocol.CauseLostEntries, RangeCount: 1}
@@ -65,6 +87,8 @@ func TestOperatorAcceptsLossOfDamagedEntry(t *testing.T) {
 		}
 		require.Equal(t, []protocol.Wait{expected}, c.nodes[0].store.ListWaits())
 		c.nodes[0].process.Post(func() { c.nodes[0].store.HandleRecoveryQuery(query) })
+		require.Error(t, c.executeOperation(protocol.KindRead, lostKey), "only a force may give entries up")
+		c.forceLongestLog()
 		c.requireKeys(append(keptKeys, c.writeKeys(1)...))
 		c.waitUntilRecovered()
 	}

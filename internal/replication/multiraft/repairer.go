@@ -41,7 +41,7 @@ type failedReplica struct {
 	noticeTick, reopenTick int
 	// sourceTick is the last tick at which a member could have sent an acceptable snapshot.
 	sourceTick int
-	// canDiscardLog is set once a running voter's log has reached the end of this one, or an operator has accepted its loss.
+	// canDiscardLog is set once a running voter's log has reached the end of this one.
 	canDiscardLog bool
 }
 

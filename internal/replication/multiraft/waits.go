@@ -64,19 +64,11 @@ func (r *replica) visitWaits(visit func(protocol.Location, protocol.WaitCause)) 
 	}
 }
 
-// hasLostEntries reports whether all voters are up, and none can lead at the durable floor.
+// hasLostEntries reports whether all remaining voters are up, and none is known to have every acknowledged entry. Only a force ends that.
 func (rc *recovery) hasLostEntries() bool {
 	r := rc.replica
-	return !r.isPassive && r.election.leaderID == 0 && rc.highest.isBefore(r.log.durableFloor) && !slices.ContainsFunc(rc.descriptor.Replicas, rc.isAbsent)
-}
-
-// acceptLostEntries lowers the durable floor to the highest position that another voter has.
-func (rc *recovery) acceptLostEntries() {
-	if r := rc.replica; rc.highest.isBefore(r.log.durableFloor) {
-		r.store.options.Logger.Warn("an operator has accepted the loss of entries", "range_id", r.rangeID, "last_lost_index", r.log.durableFloor.index)
-		r.store.clearFloor(r.log)
-		rc.target = rc.highest
-	}
+	isBlocked := r.isPassive && rc.needsAbandonedStore || !r.isPassive && rc.highest.isBefore(r.log.durableFloor)
+	return isBlocked && r.election.leaderID == 0 && !slices.ContainsFunc(rc.descriptor.Replicas, rc.isAbsent)
 }
 
 // handleAbandonedStore stops waiting for a store that an operator has given up.
@@ -99,15 +91,8 @@ func (s *Store) ListAbandonedStores() []protocol.StoreID { return s.monitor.List
 // HandleRecoveryQuery executes the commands in query, and returns the waits that stores have reported to this one.
 func (s *Store) HandleRecoveryQuery(query protocol.RecoveryQuery) protocol.RecoveryAnswer {
 	s.monitor.AbandonStores(query.AbandonedStores)
-	if slices.Contains(query.AcceptedIncarnations, s.monitor.GetIncarnation()) {
-		for _, rc := range s.recoveries {
-			if rc.replica.isRunning() && rc.hasLostEntries() {
-				rc.acceptLostEntries()
-			}
-		}
-		for _, failed := range s.repairer.failed {
-			failed.canDiscardLog = failed.canDiscardLog || failed.lacksSource()
-		}
+	if s.handshake.probeDescriptor != nil && slices.Contains(query.AdoptedStores, s.id) {
+		s.handshake.adoptDirectory()
 	}
 	for _, command := range query.ForceCommands {
 		s.forceReplica(command)
@@ -115,6 +100,7 @@ func (s *Store) HandleRecoveryQuery(query protocol.RecoveryQuery) protocol.Recov
 	answer := protocol.RecoveryAnswer{ID: query.ID}
 	if query.Survey != nil {
 		answer.Store, answer.AbandonedStores, answer.Replicas = s.id, s.monitor.ListAbandonedStores(), s.surveyReplicas(query.Survey)
+		answer.DamagedReplicas, answer.UnconvertedOracle = s.surveyDamagedReplicas(), s.handshake.probeDescriptor
 	}
 	answer.Reports, answer.SharedAnchorCount = s.handshake.witnessGroup.ListWaits()
 	return answer

@@ -1,5 +1,5 @@
 // Package gateway runs a gateway process: it connects the API server to the logic that coordinates
-// transactions (package core). A gateway has no durable state.
+// transactions (package core). A gateway stores nothing of the ledger.
 package gateway
 
 import (
@@ -70,6 +70,9 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 		SignatureBatchSize: settings.SignatureBatchSize, CPUCount: runtime.GOMAXPROCS(0),
 		MaxTailRate: settings.MaxTailRate, TailShrinkAfter: time.Duration(settings.TailShrinkAfter),
 	})
+	if err := openExclusionFile(settings, logic); err != nil {
+		return err
+	}
 	loop.Post(logic.Proofs.StartPolling)
 	server := apiserver.New(apiserver.Options{
 		Settings: settings, Credentials: clientCredentials, Loop: loop, Core: logic,

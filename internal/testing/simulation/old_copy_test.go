@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/admin"
+	"github.com/kalden/kalden/internal/server/gateway/recovery"
 	"github.com/kalden/kalden/internal/testing/faults"
 )
 
@@ -116,7 +118,7 @@ func (c *oldCopyTest) listWaits() (waits []string) {
 
 func (c *oldCopyTest) acceptDataLoss(name string) error {
 	return c.runAdminTask(func(service *admin.Service, task *eventloop.Task) error {
-		_, err := service.EndWaits(task, c.Gateways[0].Process.Now()+defaultCallTimeout, name)
+		_, err := service.EndWaits(task, c.Gateways[0].Process.Now()+stageTimeout, name)
 		return err
 	})
 }
@@ -195,6 +197,14 @@ func TestAcceptedLossEndsWaitAndExcludesAbsentStore(t *testing.T) {
 	require.Zero(t, c.countLeaders())
 	require.NoError(t, c.acceptDataLoss(c.absent.Name))
 	c.World.RunFor(recoveryDuration)
+	require.Contains(t, strings.Join(c.listWaits(), ","), "incomplete")
+	loss := &rangeLossTest{run: c.run, t: t, isIdle: true, command: recovery.Command{IsWithoutBackup: true}}
+	report, err := loss.runCommand()
+	require.ErrorContains(t, err, "--accept-loss")
+	loss.command.AcceptedLossID = report.LossId
+	_, err = loss.runCommand()
+	require.NoError(t, err)
+	c.World.RunFor(recoveryDuration)
 	c.postTransfers(false)
 
 	c.stopNodes(c.restored, c.lagging)
@@ -239,11 +249,9 @@ func TestReturningVoterKeepsLostEntriesAndStopsRange(t *testing.T) {
 		})
 	}
 
-	c.lostStores = []protocol.StoreID{absentStore}
-	require.NoError(t, c.acceptDataLoss(c.absent.Name))
+	require.ErrorContains(t, c.acceptDataLoss(c.absent.Name), "restore a backup")
 	c.World.RunFor(recoveryDuration)
-	c.postTransfers(true)
-	c.requireRepair()
+	require.Contains(t, c.listWaits(), "node-3 conflict node-1")
 }
 
 func TestConflictIsFoundAfterReturningVoterHasRetiredTheCopy(t *testing.T) {

@@ -8,20 +8,24 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
+	"github.com/kalden/kalden/internal/testing/faults"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -30,16 +34,20 @@ var (
 	logsRecovery      = flag.Bool("recovery-log", false, "print the logs of all processes in the tests of range recovery")
 )
 
-var errInterrupted = errors.New("the gateway was killed")
+var errInterrupted = errors.New("the command was interrupted")
 
-// rangeLossTest loses the disks of victims, which hold two replicas of a range whose third is on survivor.
+// rangeLossTest loses the disks of victims, which hold the majority of a range that also has a replica on survivor.
 type rangeLossTest struct {
 	*run
 	t        *testing.T
 	survivor *Node
 	victims  []*Node
-	// backup holds the outcomes of a backup that was complete when the disks were lost.
-	backup *kaldenv1.RecoverRangesRequest
+	// command has the backup, if one was taken.
+	command recovery.Command
+	// stopBefore, if set, interrupts the command before each step for which it returns true.
+	stopBefore func(kaldenv1.RecoverRangesRequest_Step) bool
+	// isIdle omits the load during the steps.
+	isIdle bool
 	// interruptionCount gateways are still to be killed during a step.
 	interruptionCount int
 }
@@ -60,7 +68,7 @@ func startRangeLossTest(t *testing.T, seed uint64, changeScenario func(*Scenario
 	t.Cleanup(func() { require.NoError(t, r.Close()) })
 	require.NoError(t, r.prepareTraffic())
 	r.runLoad(time.Second, callInterval)
-	return &rangeLossTest{run: r, t: t, backup: &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_SUPPLY}}
+	return &rangeLossTest{run: r, t: t, command: recovery.Command{IsWithoutBackup: true}}
 }
 
 func (c *rangeLossTest) chooseVictims(key []byte, keepsLeader bool) {
@@ -68,7 +76,7 @@ func (c *rangeLossTest) chooseVictims(key []byte, keepsLeader bool) {
 	var descriptor *protocol.Descriptor
 	require.True(c.t, c.World.RunUntil(stageTimeout, func() bool {
 		c.visitReplicas(func(n *Node, status protocol.RangeStatus) {
-			if status.IsLeader && status.Descriptor.ContainsKey(key) && len(status.Descriptor.Replicas) == minVoterCount {
+			if status.IsLeader && status.Descriptor.ContainsKey(key) && len(status.Descriptor.Replicas)%2 == 1 {
 				descriptor, leader = status.Descriptor, n
 			}
 		})
@@ -82,7 +90,7 @@ func (c *rangeLossTest) chooseVictims(key []byte, keepsLeader bool) {
 	if index := slices.Index(members, leader); keepsLeader {
 		members[0], members[index] = members[index], members[0]
 	}
-	c.survivor, c.victims = members[0], members[1:]
+	c.survivor, c.victims = members[0], members[len(members)/2:]
 }
 
 func (c *rangeLossTest) haveVictimsTable(table keyspace.Table) (hasTable bool) {
@@ -97,15 +105,26 @@ func (c *rangeLossTest) haveVictimsTable(table keyspace.Table) (hasTable bool) {
 func (c *rangeLossTest) takeBackup() {
 	c.World.RunFor(time.Second)
 	require.NoError(c.t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
-		timestamp, err := eventloop.Await(admin.Task, func(done func(uint64, error)) { g.Transactions.GetTimestamp(admin.Deadline, done) })
-		c.backup.BackupTimestamp = timestamp
-		for scan := (&kaldenv1.ScanUnsealedRequest{MinTimestamp: 1, MaxTimestamp: timestamp}); err == nil; {
+		head, err := g.Sealer.ReadHead(admin.Task, admin.Deadline)
+		if err != nil {
+			return err
+		}
+		backup, stored := &recovery.BackupState{
+			Release:  sealer.Release{SignedCheckpoint: head.SignedCheckpoint, TreeSize: head.Tree.Size, Timestamp: head.Timestamp},
+			RootHash: head.Tree.ComputeRoot(nil), CheckpointKeyID: c.checkpointSigner.GetKeyID(),
+		}, &kaldenv1.ScanUnsealedResponse{}
+		backup.RecoveryPoint, err = eventloop.Await(admin.Task, func(done func(uint64, error)) { g.Transactions.GetTimestamp(admin.Deadline, done) })
+		for scan := (&kaldenv1.ScanUnsealedRequest{MinTimestamp: 1, MaxTimestamp: backup.RecoveryPoint}); err == nil; {
 			var page *kaldenv1.ScanUnsealedResponse
 			page, err = g.Sealer.ScanUnsealed(admin.Task, scan, admin.Deadline)
-			c.backup.Leaves, c.backup.Requests = append(c.backup.Leaves, page.Leaves...), append(c.backup.Requests, page.Requests...)
+			proto.Merge(stored, page)
 			if scan.PageToken = page.NextPageToken; len(scan.PageToken) == 0 {
 				break
 			}
+		}
+		c.command.Backup, backup.UndecidedTimestamps = backup, stored.UndecidedTimestamps
+		c.command.VisitBackup = func(_ uint64, visit func([][]byte, []*kaldenv1.UncommittedRequest) error) error {
+			return visit(stored.Leaves, stored.Requests)
 		}
 		return err
 	}))
@@ -147,7 +166,12 @@ func (c *rangeLossTest) runStepOn(g *Gateway, request *kaldenv1.RecoverRangesReq
 	})
 	interruptionTime := c.World.Now() + c.World.DrawDuration(0, 3*time.Second)
 	for !isDone && c.failure == nil {
-		if c.runLoad(250*time.Millisecond, 20*callInterval); !isDone && c.interruptionCount > 0 && c.World.Now() > interruptionTime {
+		if c.isIdle {
+			c.World.RunFor(50 * time.Millisecond)
+		} else {
+			c.runLoad(250*time.Millisecond, 20*callInterval)
+		}
+		if !isDone && c.interruptionCount > 0 && c.World.Now() > interruptionTime {
 			c.interruptionCount--
 			process.Kill(true)
 			if c.startGateway(g); c.drawChance(0.5) {
@@ -161,28 +185,46 @@ func (c *rangeLossTest) runStepOn(g *Gateway, request *kaldenv1.RecoverRangesReq
 	return response, errors.Join(err, c.failure)
 }
 
-// recoverRanges follows `kalden range recover`, and repeats it after an interruption.
-func (c *rangeLossTest) recoverRanges() (started, report *kaldenv1.RecoverRangesResponse, err error) {
+// runCommand runs `kalden range recover` once. The report is nil if the command has printed none.
+func (c *rangeLossTest) runCommand() (report *kaldenv1.RecoverRangesResponse, err error) {
+	command, isInterrupted := c.command, false
+	for _, victim := range c.victims {
+		command.LostNames = append(command.LostNames, victim.Name)
+	}
+	for _, g := range c.Gateways {
+		command.GatewayURLs = append(command.GatewayURLs, "https://"+g.name)
+	}
+	command.SendStep = func(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
+		if isInterrupted = isInterrupted || c.stopBefore != nil && c.stopBefore(request.Step); isInterrupted {
+			return nil, errInterrupted
+		}
+		running := slices.DeleteFunc(slices.Clone(c.Gateways), func(g *Gateway) bool { return !g.Process.IsAlive() || url != "" && url != "https://"+g.name })
+		if len(running) == 0 {
+			return nil, errors.New("connection refused")
+		}
+		response, err := c.runStepOn(running[c.random.IntN(len(running))], request)
+		isInterrupted = errors.Is(err, errInterrupted)
+		return response, err
+	}
+	command.PrintProgress = func(string) {}
+	command.HandleReport = func(printed *kaldenv1.RecoverRangesResponse) error {
+		report = printed
+		return nil
+	}
+	err = command.Run()
+	return report, err
+}
+
+// recoverRanges repeats the command after an interruption. It accepts a loss only if restarted gateways are its sole cause.
+func (c *rangeLossTest) recoverRanges() (*kaldenv1.RecoverRangesResponse, error) {
 	for {
-		var listed *kaldenv1.RecoverRangesResponse
-		listed, err = c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: []string{c.victims[0].Name, c.victims[1].Name}})
-		if started == nil {
-			started = listed
-		}
-		if err == nil && listed.SupplyTimestamp != 0 {
-			_, err = c.runStep(c.backup)
-			for index := 0; index < len(c.Gateways) && err == nil; index++ {
-				_, err = c.runStepOn(c.Gateways[index], &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_SUPPLY_RECENT})
-			}
-		}
-		if err == nil {
-			report, err = c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_REPLAY, BackupTimestamp: c.backup.BackupTimestamp, WithoutBackup: true})
-		}
-		if err == nil {
-			_, err = c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_RELEASE})
-		}
-		if !errors.Is(err, errInterrupted) {
-			return started, report, err
+		report, err := c.runCommand()
+		isUnexpected := func(reason string) bool { return !strings.Contains(reason, "has restarted") }
+		if errors.Is(err, recovery.ErrRefused) && report.GetLossId() != "" && !slices.ContainsFunc(report.LossReasons, isUnexpected) {
+			require.NotEqual(c.t, c.command.AcceptedLossID, report.LossId)
+			c.command.AcceptedLossID = report.LossId
+		} else if !errors.Is(err, errInterrupted) {
+			return report, err
 		}
 	}
 }
@@ -224,10 +266,10 @@ func TestLostRangesRecover(t *testing.T) {
 			// In a cluster of three, the ranges need a new node. Elsewhere one old disk returns after the recovery.
 			c.replaceDisk(c.victims[0])
 			c.interruptionCount = c.random.IntN(3)
-			started, report, err := c.recoverRanges()
+			report, err := c.recoverRanges()
 			require.NoError(t, err, "report=%v", report)
 			t.Logf("node_count=%d key=%x is_lagging=%t range_count=%d outcome_count=%d undecided_count=%d",
-				len(c.Nodes), key, isLagging, len(started.Ranges), report.OutcomeCount, len(report.UndecidedAttempts))
+				len(c.Nodes), key, isLagging, len(report.Ranges), report.OutcomeCount, len(report.UndecidedAttempts))
 			if c.drawChance(0.5) {
 				c.startNode(c.victims[1])
 			} else {
@@ -252,8 +294,8 @@ func TestRecoveryListsTransfersWithoutRecordsAndKeepsRangesIncomplete(t *testing
 	paid := callGateway[*kaldenv1.TransferResult](t, c.run, newFinalTransfer("lost", "payer", "payee", 7))
 	require.Equal(t, kaldenv1.Outcome_COMMITTED, paid.Outcome)
 	c.takeBackup()
-	complete := c.backup
-	c.backup = &kaldenv1.RecoverRangesRequest{Step: complete.Step}
+	complete := c.command.Backup
+	c.command.Backup = nil
 	c.killVictims()
 	c.startNode(c.survivor)
 	c.restartGateways()
@@ -264,7 +306,7 @@ func TestRecoveryListsTransfersWithoutRecordsAndKeepsRangesIncomplete(t *testing
 	_, err = c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: []string{c.victims[0].Name, c.victims[1].Name, "node-99"}})
 	require.ErrorContains(t, err, `name="node-99"`)
 
-	_, report, err := c.recoverRanges()
+	report, err := c.recoverRanges()
 	require.ErrorIs(t, err, recovery.ErrRefused)
 	index := slices.IndexFunc(report.MissingRecords, func(missing *kaldenv1.UnestablishedTransfer) bool { return missing.TransferId == paid.TransferId })
 	require.GreaterOrEqual(t, index, 0)
@@ -275,8 +317,8 @@ func TestRecoveryListsTransfersWithoutRecordsAndKeepsRangesIncomplete(t *testing
 		}
 	})
 
-	c.backup = complete
-	_, report, err = c.recoverRanges()
+	c.command.Backup = complete
+	report, err = c.recoverRanges()
 	require.NoError(t, err)
 	require.Zero(t, report.MissingRecordCount)
 }
@@ -303,7 +345,7 @@ func TestDeposedLeaderRecoversItsRanges(t *testing.T) {
 			c.killVictims()
 			c.network.isHealed = true
 			c.runLoad(time.Second, 5*callInterval)
-			_, report, err := c.recoverRanges()
+			report, err := c.recoverRanges()
 			require.NoError(t, err, "report=%v", report)
 			c.replaceDisk(c.victims[0])
 			c.replaceDisk(c.victims[1])
@@ -353,7 +395,7 @@ func TestSurvivorDropsKeysThatAnotherRangeHas(t *testing.T) {
 	_, err := c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: []string{c.victims[0].Name, c.victims[1].Name}})
 	require.NoError(t, err)
 	require.Equal(t, splitKey, findSurvivorEndKey())
-	_, _, err = c.recoverRanges()
+	_, err = c.recoverRanges()
 	require.NoError(t, err)
 	c.replaceDisk(c.victims[0])
 	c.replaceDisk(c.victims[1])
@@ -374,7 +416,7 @@ func TestColdRangeRegainsPeriodsThatHotRangesHavePurged(t *testing.T) {
 	c.killVictims()
 	c.startNode(c.survivor)
 	c.World.RunFor(time.Second)
-	_, _, err := c.recoverRanges()
+	_, err := c.recoverRanges()
 	require.NoError(t, err)
 	c.replaceDisk(c.victims[0])
 	c.replaceDisk(c.victims[1])
@@ -414,7 +456,7 @@ func TestCommitThatOnlyDeposedLeaderHasIsErased(t *testing.T) {
 	c.killVictims()
 	c.network.isHealed = true
 	c.World.RunFor(time.Second)
-	_, _, err := c.recoverRanges()
+	_, err := c.recoverRanges()
 	require.NoError(t, err)
 	var status mvcc.Status
 	require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) (err error) {
@@ -443,12 +485,12 @@ func TestGatewayDropsRoutesToExcludedStores(t *testing.T) {
 			c.network.isHealed = false
 			faultTarget{c.run}.CutLinks(stageTimeout, false, func(from, to string) bool { return isIsolated(from) != isIsolated(to) })
 			c.World.RunFor(3 * time.Second)
-			for _, step := range []kaldenv1.RecoverRangesRequest_Step{
-				kaldenv1.RecoverRangesRequest_START, kaldenv1.RecoverRangesRequest_SUPPLY_RECENT, kaldenv1.RecoverRangesRequest_REPLAY, kaldenv1.RecoverRangesRequest_RELEASE,
-			} {
-				_, err := c.runStepOn(current, &kaldenv1.RecoverRangesRequest{Step: step, LostNodes: []string{c.victims[0].Name, c.victims[1].Name}, WithoutBackup: true})
-				require.NoError(t, err, "step=%s", step)
+			c.Gateways = []*Gateway{current}
+			report, err := c.runCommand()
+			if c.command.AcceptedLossID = report.GetLossId(); report.GetLossId() != "" {
+				_, err = c.runCommand()
 			}
+			require.NoError(t, err)
 			c.Gateways = []*Gateway{current, outdated}
 			require.Equal(t, kaldenv1.Outcome_COMMITTED, callGateway[*kaldenv1.TransferResult](t, c.run, newFinalTransfer("later", "payer", "payee", 7)).Outcome)
 
@@ -456,6 +498,61 @@ func TestGatewayDropsRoutesToExcludedStores(t *testing.T) {
 			faultTarget{c.run}.CutLinks(0, false, func(from, to string) bool { return from == outdated.name || to == outdated.name })
 			c.World.RunFor(3 * time.Second)
 			require.EqualValues(t, 7, callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.GetAccountRequest{Id: "payee"}).Balance)
+		})
+	}
+}
+
+// Random faults precede the loss, and messages are lost and delayed until the ranges serve. The command is interrupted once before
+// each step. No gateway restarts after the backup, so the command must complete every kind of range without a loss.
+func TestLostRangesRecoverUnderFaults(t *testing.T) {
+	keys := [][]byte{
+		keyspace.TableOracle.GetStartKey(), {byte(keyspace.TableRequest), 0x80}, keyspace.AppendEvidenceKey(nil, 0, 1<<63), keyspace.TablePlacement.GetStartKey(),
+		{byte(keyspace.TableAccount), 0x80}, keyspace.AppendJournalKey(nil, 0), keyspace.AppendArchiveKey(nil, []byte{byte(keyspace.TableAccount), 0x80}),
+	}
+	for seed := range *recoverySeedCount * 7 / 5 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := startRangeLossTest(t, seed, func(scenario *Scenario) {
+				drawn := drawScenario(simworld.New(seed).GetRandom())
+				scenario.Faults, scenario.LossRate, scenario.DelayRate = drawn.Faults, max(drawn.LossRate, 0.002), max(drawn.DelayRate, 0.003)
+				scenario.FaultDuration, scenario.OperationRate = 2*time.Second, 0.3
+			})
+			c.injector.SaveDisks()
+			c.runLoad(faults.WitnessDelay, 2*callInterval)
+			c.runFaults()
+			c.runLoad(recoveryDuration, 20*callInterval)
+			require.NoError(t, c.waitForRepair())
+			c.takeBackup()
+
+			c.chooseVictims(keys[seed%uint64(len(keys))], c.drawChance(0.5))
+			clear(c.network.cuts)
+			c.network.isHealed = false
+			switch c.random.IntN(3) {
+			case 0:
+				c.killNode(c.survivor, true)
+			case 1:
+				c.isolateSurvivor()
+			}
+			c.runLoad(c.World.DrawDuration(0, 2*time.Second), callInterval)
+			c.killVictims()
+			if clear(c.network.cuts); !c.survivor.Process.IsAlive() {
+				c.startNode(c.survivor)
+			}
+			for _, victim := range c.victims {
+				c.replaceDisk(victim)
+			}
+			c.runLoad(time.Second, 5*callInterval)
+
+			wasStopped := map[kaldenv1.RecoverRangesRequest_Step]bool{}
+			c.stopBefore = func(step kaldenv1.RecoverRangesRequest_Step) (isStopped bool) {
+				isStopped, wasStopped[step] = !wasStopped[step], true
+				return isStopped
+			}
+			report, err := c.recoverRanges()
+			require.NoError(t, err, "report=%v", report)
+			require.Empty(t, c.command.AcceptedLossID)
+			c.network.isHealed = true
+			c.requireCorrectHistory()
 		})
 	}
 }

@@ -91,7 +91,7 @@ func (d *diagnosis) checkWaits() {
 			d.addProblem(cause, critical, fmt.Sprintf("%d ranges on %s are incomplete after the loss of their other replicas.", waitsByKey[key][0].RangeCount, awaited),
 				"Run `kalden range recover` until it has ended.")
 		case causeNames[protocol.CauseConflict]:
-			d.addProblem(cause, critical, describeWaits("have a history that conflicts with that of")+".", "Restore a backup"+alternative)
+			d.addProblem(cause, critical, describeWaits("have a history that conflicts with that of")+".", "Restore a backup.")
 		}
 	}
 }

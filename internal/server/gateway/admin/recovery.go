@@ -18,9 +18,6 @@ import (
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 )
 
-// acceptRetryInterval is before scaling.
-const acceptRetryInterval = 100 * time.Millisecond
-
 var causeNames = map[protocol.WaitCause]string{
 	protocol.CauseAbsentVoter: "absent_voter", protocol.CauseLostEntries: "lost_entries", protocol.CauseConflict: "conflict",
 	protocol.CauseNoMajority: "no_majority", protocol.CauseIncomplete: "incomplete",
@@ -96,65 +93,59 @@ func (s *Service) RecoverRanges(ctx context.Context, request *kaldenv1.RecoverRa
 	response, err := core.RunTask(ctx, s.core, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.RecoverRangesResponse, error) {
 		return recovery.RunStep(s.core, task, deadline, request)
 	})
-	switch {
-	case errors.Is(err, recovery.ErrRefused), errors.Is(err, protocol.ErrAdminRefused):
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
-	case err != nil:
-		return nil, status.Errorf(codes.Aborted, "step=%s has not finished, and may be repeated: %v", request.Step, err)
+	if err != nil {
+		return nil, convertRecoveryError(request.Step, err)
 	}
 	return response, nil
 }
 
-// AcceptDataLoss ends the waits for one node.
+func convertRecoveryError(step kaldenv1.RecoverRangesRequest_Step, err error) error {
+	if errors.Is(err, recovery.ErrRefused) || errors.Is(err, protocol.ErrAdminRefused) {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return status.Errorf(codes.Aborted, "step=%s has not finished, and may be repeated: %v", step, err)
+}
+
+// AcceptDataLoss starts the recovery of the ranges that wait for one node.
 func (s *Service) AcceptDataLoss(ctx context.Context, request *kaldenv1.AcceptDataLossRequest) (*kaldenv1.AcceptDataLossResponse, error) {
 	return core.RunTask(ctx, s.core, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.AcceptDataLossResponse, error) {
 		return s.EndWaits(task, deadline, request.Name)
 	})
 }
 
-// EndWaits is AcceptDataLoss in a task. It acts only on the stores and incarnations that are awaited
-// when it starts, so it cannot affect a node that has returned before, or a later fault.
+// EndWaits is AcceptDataLoss in a task. The ranges may lack entries, so they become incomplete.
 func (s *Service) EndWaits(task *eventloop.Task, deadline time.Duration, name string) (*kaldenv1.AcceptDataLossResponse, error) {
-	initial, hasMajority := s.queryWaits(task)
+	answer, hasMajority := s.queryWaits(task)
 	if !hasMajority {
 		return nil, errNoHostMajority
 	}
-	var query protocol.RecoveryQuery
-	var waitingAddresses []string
-	isAccepted := make(map[protocol.StoreID]bool)
-	for index, report := range initial.Reports {
-		waits := slices.DeleteFunc(report.Waits, func(wait protocol.Wait) bool {
-			return wait.Cause == protocol.CauseIncomplete || initial.Names[wait.Awaited.Address] != name && wait.Awaited.Address != name
-		})
-		initial.Reports[index].Waits = waits
-		for _, wait := range waits {
-			if wait.Cause == protocol.CauseNoMajority {
-				return nil, status.Errorf(codes.FailedPrecondition, "%d ranges on %s have no majority without name=%q: start their nodes, or run `kalden range recover`; nothing was changed",
-					wait.RangeCount, initial.Names[report.Address], name)
-			}
-			isAccepted[wait.Awaited.Store], waitingAddresses = true, append(waitingAddresses, report.Address)
-			if wait.Cause == protocol.CauseLostEntries {
-				query.AcceptedIncarnations = append(query.AcceptedIncarnations, report.Incarnation)
-			} else {
-				query.AbandonedStores = append(query.AbandonedStores, wait.Awaited.Store)
-			}
+	waits, err := SelectAcceptedWaits(buildWaits(answer), cmp.Or(answer.Names[name], name))
+	if err != nil {
+		return nil, err
+	}
+	if _, err := recovery.RunStep(s.core, task, deadline, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: []string{name}}); err != nil {
+		return nil, convertRecoveryError(kaldenv1.RecoverRangesRequest_START, err)
+	}
+	return &kaldenv1.AcceptDataLossResponse{EndedWaits: waits}, nil
+}
+
+// SelectAcceptedWaits returns the waits that end without the data of the node name. It fails if there is none, or one that cannot end so.
+func SelectAcceptedWaits(waits []*kaldenv1.WaitingRanges, name string) ([]*kaldenv1.WaitingRanges, error) {
+	waits = slices.DeleteFunc(slices.Clone(waits), func(wait *kaldenv1.WaitingRanges) bool {
+		return wait.Cause == causeNames[protocol.CauseIncomplete] || wait.AwaitedNode != name
+	})
+	for _, wait := range waits {
+		switch wait.Cause {
+		case causeNames[protocol.CauseNoMajority]:
+			return nil, status.Errorf(codes.FailedPrecondition, "%d ranges on %s have no majority without name=%q: start their nodes, or run `kalden range recover`; nothing was changed",
+				wait.RangeCount, wait.Node, name)
+		case causeNames[protocol.CauseConflict]:
+			return nil, status.Errorf(codes.FailedPrecondition, "%d ranges on %s conflict with name=%q, and clients have had answers of both histories: restore a backup; nothing was changed",
+				wait.RangeCount, wait.Node, name)
 		}
 	}
-	if len(isAccepted) == 0 {
-		return nil, status.Errorf(codes.FailedPrecondition, "no range waits for name=%.100q; nothing was changed", name)
+	if len(waits) == 0 {
+		return nil, status.Errorf(codes.FailedPrecondition, "no range waits for name=%.100q; nothing was changed; `kalden range recover` completes incomplete ranges", name)
 	}
-	for client := s.core.Recovery; s.core.Loop.Now() < deadline; task.Sleep(s.core.Timing.Apply(acceptRetryInterval)) {
-		// The hosts come first: they keep an abandoned store from joining again.
-		answer, hasMajority := client.QueryNodes(task, client.ListHosts(keyspace.TableOracle), query)
-		if !hasMajority {
-			continue
-		}
-		if !slices.ContainsFunc(answer.Reports, func(report protocol.WaitReport) bool {
-			return slices.ContainsFunc(report.Waits, func(wait protocol.Wait) bool { return isAccepted[wait.Awaited.Store] })
-		}) {
-			return &kaldenv1.AcceptDataLossResponse{EndedWaits: buildWaits(initial)}, nil
-		}
-		client.QueryNodes(task, waitingAddresses, query)
-	}
-	return nil, status.Errorf(codes.DeadlineExceeded, "some ranges still wait for name=%q; the nodes continue to pass on the command", name)
+	return waits, nil
 }

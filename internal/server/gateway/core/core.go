@@ -155,7 +155,7 @@ func (c *Core) HandleFrame(peer string, frame []byte) {
 			c.Router.HandleFrame(peer, frame)
 		}
 	case protocol.FrameWitness:
-		c.Router.ExcludeStores(c.witness.HandleFrame(peer, frame))
+		c.Recovery.ExcludeStores(c.witness.HandleFrame(peer, frame))
 	case protocol.FrameHealth:
 		c.Health.HandleFrame(peer, frame)
 	case protocol.FrameRecovery:

@@ -15,6 +15,9 @@ import (
 // recoveryQueryTimeout is before scaling.
 const recoveryQueryTimeout = 300 * time.Millisecond
 
+// surveySendCount copies of a survey keep a lost frame from making a node count as down.
+const surveySendCount = 5
+
 // RecoveryClient reaches the nodes without any Raft group.
 type RecoveryClient struct {
 	options Options
@@ -22,6 +25,7 @@ type RecoveryClient struct {
 	lastID  uint64
 	// handlers holds the queries that await answers.
 	handlers map[uint64]func(address string, answer protocol.RecoveryAnswer)
+	exclusions
 }
 
 func newRecoveryClient(options Options, routes *router.Router) *RecoveryClient {
@@ -101,8 +105,16 @@ func (c *RecoveryClient) sendQuery(
 				finish()
 			}
 		}
-		for _, address := range addresses {
-			c.options.Network.Send(address, append([]byte{protocol.FrameRecovery}, protocol.EncodeJSON(query)...))
+		sendToPending := func() {
+			for _, address := range addresses {
+				if c.handlers[query.ID] != nil && !hasAnswered[address] {
+					c.options.Network.Send(address, append([]byte{protocol.FrameRecovery}, protocol.EncodeJSON(query)...))
+				}
+			}
+		}
+		sendToPending()
+		for count := time.Duration(1); query.Survey != nil && count < surveySendCount; count++ {
+			c.options.Loop.After(timeout*count/surveySendCount, sendToPending)
 		}
 		c.options.Loop.After(max(timeout, 0), finish)
 	})

@@ -16,12 +16,8 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-const (
-	// lockDuration, before scaling, bounds how long before the freeze of one period a row of the next can have started.
-	lockDuration = time.Hour
-	// maxIntervalRowCount bounds the outcomes whose steps are sorted in memory.
-	maxIntervalRowCount = 1 << 18
-)
+// maxIntervalRowCount bounds the records that are sorted in memory.
+const maxIntervalRowCount = 1 << 18
 
 var errIntervalTooLong = errors.New("the interval has too many rows")
 
@@ -37,7 +33,7 @@ func (r *replay) findGaps() error {
 		for _, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableRequest} {
 			key := getHigherKey(cold.StartKey, keyspace.AppendArchiveKey(nil, table.GetStartKey()))
 			for endKey := getLowerKey(cold.EndKey, keyspace.AppendArchiveKey(nil, table.GetEndKey())); bytes.Compare(key, endKey) < 0; {
-				hot, err := r.surveyRange(keyspace.GetHotKey(key), nil, false)
+				hot, err := r.surveyRange(keyspace.GetHotKey(key), nil)
 				if err != nil {
 					return err
 				}
@@ -57,12 +53,15 @@ func (r *replay) checkCoverage(cold *incompleteRange, hot *mvcc.Survey, required
 	if bytes.Equal(required.startKey, required.endKey) {
 		return nil
 	}
-	survey, err := r.surveyRange(required.startKey, required.endKey, false)
+	survey, err := r.surveyRange(required.startKey, required.endKey)
 	if err == nil && survey.CoveredID < required.periodID {
-		cold.gaps, r.minTimestamp = append(cold.gaps, required), min(r.minTimestamp, r.subtractDuration(survey.CoveredID, lockDuration))
+		cold.gaps = append(cold.gaps, required)
 	}
-	if err == nil && survey.CoveredID < hot.PurgedID {
-		r.lostRowBound = max(r.lostRowBound, hot.PurgedBound)
+	if err == nil && keyspace.GetTable(keyspace.GetHotKey(required.startKey)) == keyspace.TableRequest {
+		r.lacksFirstRequestPeriod = r.lacksFirstRequestPeriod || survey.CoveredID < min(required.periodID, r.journal.uncommittedFrom)
+		if survey.CoveredID < hot.PurgedID {
+			r.lostRowBound = max(r.lostRowBound, hot.PurgedBound)
+		}
 	}
 	return err
 }
@@ -80,28 +79,15 @@ func (s *step) mayLackRows(key []byte) bool {
 func getLowerKey(keys ...[]byte) []byte  { return slices.MinFunc(keys, bytes.Compare) }
 func getHigherKey(keys ...[]byte) []byte { return slices.MaxFunc(keys, bytes.Compare) }
 
-// commitStep is one account's or cell's part of a record.
-type commitStep struct {
-	target        *incompleteRange
-	key, prewrite []byte
-	commit        uint64
-}
-
-// replayCommits applies the records to the account and cold ranges, in commit order. As in sealing, a record
-// that commits after the interval in which it started waits for a later one.
-func (r *replay) replayCommits() error {
-	accountRanges := r.listRanges(keyspace.TableAccount)
-	if len(accountRanges) == 0 && !r.hasGaps() {
-		return nil
-	}
-	for _, target := range accountRanges {
-		target.steps = mvcc.AppendResetStep(nil, target.StartKey)
-	}
-	previousRows, err := r.findPreviousRows()
-	var pending []commitStep
+// visitRecords passes the records of the interval and those of added to visit, in commit order and outside the loop.
+// It calls finishBatch on the loop in between. As in sealing, a record that commits after the part of the interval in
+// which it started waits for a later one.
+func (r *replay) visitRecords(added []mvcc.Evidence, visit func(*mvcc.Evidence) error, finishBatch func() error) (err error) {
+	const batchBytes = 64 << 10
+	pending := added
 	for minTimestamp, length := r.minTimestamp, uint64(time.Second); err == nil && minTimestamp <= r.bound; {
 		maxTimestamp := minTimestamp + min(length, r.bound-minTimestamp)
-		steps, rowCount, scanErr := r.planInterval(minTimestamp, maxTimestamp)
+		records, rowCount, scanErr := r.readInterval(minTimestamp, maxTimestamp)
 		if errors.Is(scanErr, errIntervalTooLong) {
 			length /= 8
 			continue
@@ -109,24 +95,70 @@ func (r *replay) replayCommits() error {
 		if err = scanErr; rowCount < maxIntervalRowCount/4 {
 			length = min(2*length+1, math.MaxInt64)
 		}
-		pending, minTimestamp = append(pending, steps...), maxTimestamp+1
-		slices.SortStableFunc(pending, func(first, second commitStep) int { return cmp.Compare(first.commit, second.commit) })
-		for ; err == nil && len(pending) > 0 && (pending[0].commit <= maxTimestamp || maxTimestamp == r.bound); pending = pending[1:] {
-			next, previous := pending[0], mvcc.Row{}
-			if row := previousRows[next.target]; haveSameAccount(row.Key, next.key) {
-				previous = row
+		pending, minTimestamp = append(pending, records...), maxTimestamp+1
+		r.task.RunBlocking(func() {
+			slices.SortFunc(pending, func(first, second mvcc.Evidence) int {
+				return cmp.Compare(first.CommitTimestamp, second.CommitTimestamp)
+			})
+		})
+		hasNext := func() bool {
+			return err == nil && len(pending) > 0 && (pending[0].CommitTimestamp <= maxTimestamp || maxTimestamp == r.bound)
+		}
+		for hasNext() {
+			r.task.RunBlocking(func() {
+				for byteCount := 0; byteCount < batchBytes && hasNext(); pending = pending[1:] {
+					err, byteCount = visit(&pending[0]), byteCount+len(pending[0].Value)
+				}
+			})
+			if err == nil {
+				err = finishBatch()
 			}
-			next.target.steps = mvcc.AppendCommitStep(next.target.steps, next.key, next.prewrite, next.commit, previous)
-			err = r.flushSteps(maxStepBytes, next.target)
 		}
 	}
-	if err == nil {
-		err = r.flushSteps(0, r.ranges...)
+	return err
+}
+
+func (r *replay) readInterval(minTimestamp, maxTimestamp uint64) (records []mvcc.Evidence, rowCount int, err error) {
+	err = scanPages(r.step, r.client.ScanAttempts, txn.Scan{MinTimestamp: minTimestamp, Timestamp: maxTimestamp}, func(rows []mvcc.AttemptRow) error {
+		if rowCount += len(rows); rowCount > maxIntervalRowCount {
+			return errIntervalTooLong
+		}
+		for _, row := range rows {
+			if row.Committed != nil {
+				records = append(records, *row.Committed)
+			}
+		}
+		return nil
+	})
+	return records, rowCount, err
+}
+
+// replayCommits applies the records to the account and cold ranges, and verifies those. Only then does it raise the
+// coverage of a cold range, which lets that answer reads.
+func (r *replay) replayCommits() error {
+	ranges := slices.DeleteFunc(slices.Clone(r.ranges), func(target *incompleteRange) bool {
+		return !target.isInTable(keyspace.TableAccount) && len(target.gaps) == 0
+	})
+	if len(ranges) == 0 {
+		return nil
 	}
-	for _, cold := range r.ranges {
+	for _, target := range r.listRanges(keyspace.TableAccount) {
+		target.steps = mvcc.AppendResetStep(nil, target.StartKey)
+	}
+	previousRows, err := r.findPreviousRows()
+	if err == nil {
+		err = r.visitRecords(nil, func(row *mvcc.Evidence) error { return r.addCommitSteps(row, previousRows) }, func() error { return r.flushSteps(maxStepBytes, ranges...) })
+	}
+	if err == nil {
+		err = r.flushSteps(0, ranges...)
+	}
+	if err == nil {
+		err = r.verifyRanges(ranges)
+	}
+	for _, cold := range ranges {
 		for index := 0; index < len(cold.gaps) && err == nil; index++ {
 			gap := cold.gaps[index]
-			_, err = r.execute(protocol.KindWrite, gap.startKey, mvcc.AppendArchiveRows(nil, gap.startKey, gap.endKey, gap.periodID, nil))
+			_, err = r.execute(protocol.KindWrite, mvcc.AppendArchiveRows(nil, gap.startKey, gap.endKey, gap.periodID, nil))
 		}
 	}
 	return err
@@ -145,7 +177,7 @@ func (r *replay) findPreviousRows() (map[*incompleteRange]mvcc.Row, error) {
 	rows, endKey := map[*incompleteRange]mvcc.Row{}, keyspace.AppendArchiveKey(nil, keyspace.TableAccount.GetEndKey())
 	for _, cold := range r.ranges {
 		for key := cold.EndKey; len(cold.gaps) > 0 && rows[cold].Key == nil && bytes.Compare(key, endKey) < 0; {
-			survey, err := r.surveyRange(key, endKey, false)
+			survey, err := r.surveyRange(key, endKey)
 			if err != nil {
 				return nil, err
 			}
@@ -155,42 +187,30 @@ func (r *replay) findPreviousRows() (map[*incompleteRange]mvcc.Row, error) {
 	return rows, nil
 }
 
-func (r *replay) planInterval(minTimestamp, maxTimestamp uint64) (steps []commitStep, rowCount int, err error) {
-	err = scanPages(r.step, r.client.ScanAttempts, txn.Scan{MinTimestamp: minTimestamp, Timestamp: maxTimestamp}, func(rows []mvcc.AttemptRow) (err error) {
-		if rowCount += len(rows); rowCount > maxIntervalRowCount {
-			return errIntervalTooLong
-		}
-		r.task.RunBlocking(func() {
-			for index := 0; index < len(rows) && err == nil; index++ {
-				if committed := rows[index].Committed; committed != nil {
-					steps, err = r.appendCommitSteps(steps, committed)
-				}
-			}
-		})
-		return err
-	})
-	return steps, rowCount, err
-}
-
-func (r *replay) appendCommitSteps(steps []commitStep, committed *mvcc.Evidence) ([]commitStep, error) {
+// addCommitSteps only adds steps, so it may run outside the loop.
+func (r *replay) addCommitSteps(committed *mvcc.Evidence, previousRows map[*incompleteRange]mvcc.Row) error {
 	_, record, err := evidence.ParseStored(committed.Value)
 	if err != nil || record.Type == evidence.TypeKeyChange {
-		return steps, err
+		return err
 	}
 	writes, err := ledger.PlanRecord(&record)
 	if err != nil {
-		return steps, err
+		return err
 	}
 	commit := committed.CommitTimestamp
 	writes.VisitPrewrites(&mvcc.Attempt{StartTimestamp: committed.StartTimestamp, Primary: record.RequestDigest}, func(key, prewrite []byte) {
 		if hot := r.findRange(key); hot != nil && commit > hot.Recovery.Timestamp {
-			steps = append(steps, commitStep{hot, bytes.Clone(key), prewrite, commit})
+			hot.steps = mvcc.AppendCommitStep(hot.steps, key, prewrite, commit, mvcc.Row{})
 		}
 		// A later commit can follow one that started after the bound.
 		coldKey := mvcc.GetCommittedRowKey(key, commit)
 		if cold := r.findRange(coldKey); cold != nil && len(cold.gaps) > 0 && commit <= r.bound {
-			steps = append(steps, commitStep{cold, coldKey, prewrite, commit})
+			var previous mvcc.Row
+			if row := previousRows[cold]; haveSameAccount(row.Key, coldKey) {
+				previous = row
+			}
+			cold.steps = mvcc.AppendCommitStep(cold.steps, coldKey, prewrite, commit, previous)
 		}
 	})
-	return steps, nil
+	return nil
 }

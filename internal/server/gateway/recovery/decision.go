@@ -1,9 +1,12 @@
 package recovery
 
 import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
-	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/ledger"
@@ -12,112 +15,223 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// decideAttempt replaces an evidence lock by the outcome of its attempt. It leaves the lock of an attempt that it
-// rolls back to the resolvers, which wait for the release, so that a repeated step reports the same attempts.
-func (r *replay) decideAttempt(start uint64) error {
-	key := r.client.GetEvidenceKey(start)
-	survey, err := r.surveyRange(key, nil, false)
+// attempt is one that has no row in the evidence table. The first of these rules that applies decides it:
+//
+//  1. A source confirms its outcome: a request row that was committed, an account, a cell, the sealed log, a gateway, or a later link of its chain.
+//  2. A source disproves any outcome. It is rolled back.
+//  3. All gateways cover it, so no client has an outcome. It is rolled back, and listed.
+//  4. It is listed as part of the loss. It gets the outcome in the survivor's request row, if that can be stored, or is rolled back.
+type attempt struct {
+	start uint64
+	// digest is zero if no source has it.
+	digest mvcc.Digest
+	// row is the request row of digest, which may be that of another attempt.
+	row mvcc.Request
+	// stored and record are those of the evidence lock. They are nil without one, and for a cancellation.
+	stored             []byte
+	record             *evidence.Record
+	isLocked, isSealed bool
+	// openTimestamp is that of an account that this attempt, or an equal one, has opened.
+	openTimestamp uint64
+
+	// decision is the zero value for a rollback.
+	decision                                    mvcc.Request
+	isDisproved, isUndecided, mayBeAcknowledged bool
+}
+
+func (a *attempt) hasOwnRow() bool { return a.row.State.IsFinal() && a.row.StartTimestamp == a.start }
+
+func (a *attempt) isOpen() bool { return !a.isDisproved && !a.decision.State.IsFinal() }
+
+func (a *attempt) commitAt(timestamp uint64) {
+	a.decision = mvcc.Request{State: mvcc.RequestCommitted, StartTimestamp: a.start, Timestamp: timestamp}
+}
+
+func (a *attempt) getOutcome() *outcome {
+	return &outcome{mvcc.UncommittedRequest{Digest: a.digest, Request: a.decision}, a.stored}
+}
+
+func compareDecisions(first, second *attempt) int {
+	return cmp.Compare(first.decision.Timestamp, second.decision.Timestamp)
+}
+
+func (r *replay) listAttempts() []*attempt {
+	return slices.SortedFunc(maps.Values(r.attempts), func(first, second *attempt) int { return cmp.Compare(first.start, second.start) })
+}
+
+// decideAttempts stores no decision.
+func (r *replay) decideAttempts() error {
+	for _, next := range r.listAttempts() {
+		if err := r.readLock(next); err != nil {
+			return err
+		}
+	}
+	if err := r.flushSteps(0, r.ranges...); err != nil {
+		return err
+	}
+	attempts, byDigest := r.listAttempts(), map[mvcc.Digest][]*attempt{}
+	for _, next := range attempts {
+		if err := r.inspectAttempt(next); err != nil {
+			return err
+		}
+		if next.digest != (mvcc.Digest{}) {
+			byDigest[next.digest] = append(byDigest[next.digest], next)
+		}
+	}
+	for _, next := range attempts {
+		if rivals := byDigest[next.digest]; len(rivals) > 0 && rivals[0] == next {
+			if err := r.decideRequest(rivals); err != nil {
+				return err
+			}
+		}
+	}
+	for _, next := range attempts {
+		if next.isUndecided = next.isOpen(); next.isUndecided {
+			next.mayBeAcknowledged = !r.checkGatewayCoverage(int(r.client.GetEvidenceKey(next.start)[1]), next.start)
+		}
+		if next.isUndecided && next.mayBeAcknowledged && next.hasOwnRow() && (next.row.State != mvcc.RequestCommitted || next.record != nil) {
+			next.decision = next.row
+		}
+	}
+	return r.decideChains(attempts)
+}
+
+// readLock also reads the row of an attempt that has lost its lock since the scan.
+func (r *replay) readLock(locked *attempt) error {
+	if !locked.isLocked {
+		return nil
+	}
+	survey, err := r.surveyRange(r.client.GetEvidenceKey(locked.start), nil)
 	if err != nil {
 		return err
 	}
-	if survey.EvidenceLock == nil {
-		return r.matchResolved(start)
-	}
-	digest, stored := survey.EvidenceLock.Primary, survey.EvidenceLock.Value
-	outcome, err := r.checkAttempt(digest, start)
-	if err == nil && r.mayLackRows(keyspace.AppendRequestKey(nil, digest)) {
-		outcome, err = r.decideBySecondaries(start, digest, stored, outcome)
-	}
-	if delete(r.unmatched, start); err != nil || !outcome.State.IsFinal() || outcome.StartTimestamp != start {
+	if held := survey.EvidenceLock; held != nil {
+		if locked.digest, locked.stored = held.Primary, held.Value; len(held.Value) > 0 {
+			locked.record = new(evidence.Record)
+			_, *locked.record, err = evidence.ParseStored(held.Value)
+		}
 		return err
 	}
-	row := mvcc.AttemptRow{StartTimestamp: start, Uncommitted: &mvcc.UncommittedRequest{Digest: digest, Request: outcome}}
-	resolution := mvcc.AppendRecordUncommitted(nil, key, row.Uncommitted)
-	if outcome.State == mvcc.RequestCommitted {
-		row.Uncommitted, row.Committed = nil, &mvcc.Evidence{StartTimestamp: start, CommitTimestamp: outcome.Timestamp, Value: stored}
-		resolution = mvcc.AppendResolveLock(nil, key, start, outcome.Timestamp)
-	}
-	if _, err = r.execute(protocol.KindWrite, key, resolution); err == nil {
-		err = r.matchRow(row)
-	}
-	if err == nil {
-		err = r.flushSteps(0, r.ranges...)
-	}
-	return err
-}
-
-// matchResolved reads the row of an attempt that has lost its lock since the scan.
-func (r *replay) matchResolved(start uint64) error {
 	pages, err := awaitCall(r.step, func(deadline time.Duration, done func([]txn.Page[mvcc.AttemptRow], error)) {
-		r.client.ReadAttempts([]uint64{start}, deadline, done)
+		r.client.ReadAttempts([]uint64{locked.start}, deadline, done)
 	})
-	if err != nil || len(pages[0].Items) == 0 {
+	if locked.isLocked = false; err != nil || len(pages[0].Items) == 0 {
 		return err
 	}
 	return r.matchRow(pages[0].Items[0])
 }
 
-// decideBySecondaries returns the request row for an attempt whose primary is in an incomplete range, where it has row.
-func (r *replay) decideBySecondaries(start uint64, digest mvcc.Digest, stored []byte, row mvcc.Request) (mvcc.Request, error) {
-	_, isUnconfirmed := r.unmatched[row.StartTimestamp]
-	if row.State.IsFinal() && row.StartTimestamp != start && !isUnconfirmed {
-		return row, nil
-	}
-	undecided := &kaldenv1.UnestablishedTransfer{TransferId: start, RequestDigest: digest[:], CannotHaveCommitted: len(stored) == 0}
-	// The lock of a cancellation has no record.
-	if len(stored) > 0 {
-		_, record, err := evidence.ParseStored(stored)
-		if err != nil {
-			return row, err
-		}
-		commit, hasReleasedLock, err := r.inspectAccounts(start, &record)
-		if err != nil || commit != 0 {
-			return mvcc.Request{State: mvcc.RequestCommitted, StartTimestamp: start, Timestamp: commit}, err
-		}
-		undecided.Caller, undecided.CannotHaveCommitted = record.Caller, hasReleasedLock
-		for _, posting := range record.Transfer.Postings {
-			undecided.Postings = append(undecided.Postings, &kaldenv1.Posting{
-				DebitAccountId: posting.DebitAccountID, CreditAccountId: posting.CreditAccountID, Amount: posting.Amount, Currency: posting.Currency,
-			})
-		}
-	}
-	switch {
-	case !row.State.IsFinal():
-		r.response.UndecidedAttempts = append(r.response.UndecidedAttempts, undecided)
-	case row.State == mvcc.RequestCommitted && row.StartTimestamp == start && undecided.CannotHaveCommitted:
-		return mvcc.Request{}, r.eraseOutcome(digest, start)
-	}
-	return row, nil
+// isRowDoubtful reports whether the row of an attempt in a request range may come from an entry that was never committed, or be lost.
+func (r *replay) isRowDoubtful(digest mvcc.Digest, startTimestamp uint64) bool {
+	target := r.findRange(keyspace.AppendRequestKey(nil, digest))
+	return target != nil && startTimestamp > target.Recovery.Timestamp
 }
 
-// inspectAccounts returns the commit timestamp that an account has of an attempt, or 0. hasReleasedLock reports
-// that a complete range has neither its lock nor its entry, so that it has not committed.
-func (r *replay) inspectAccounts(start uint64, record *evidence.Record) (commit uint64, hasReleasedLock bool, err error) {
+// inspectAttempt applies the first two rules, as far as they concern no other attempt.
+func (r *replay) inspectAttempt(a *attempt) (err error) {
+	hasDigest := a.digest != mvcc.Digest{}
+	isDoubtful := !hasDigest || r.isRowDoubtful(a.digest, a.start)
+	if hasDigest && (isDoubtful || !a.hasOwnRow()) {
+		if a.row, err = r.checkAttempt(a.digest, a.start); err != nil {
+			return err
+		}
+	}
+	hasEvidenceEnded := !a.isLocked && !r.lacksEvidence(a.start)
+	switch other := a.row.StartTimestamp; {
+	case a.hasOwnRow() && !isDoubtful && hasEvidenceEnded:
+		return fmt.Errorf("%w: request_digest=%x has an outcome with start_timestamp=%d, which a complete evidence range lacks; restore a backup", ErrRefused, a.digest, a.start)
+	case a.decision.State.IsFinal():
+	case a.hasOwnRow() && (!isDoubtful || a.isSealed && a.row.State == mvcc.RequestCommitted):
+		a.decision = a.row
+	case a.row.State.IsFinal() && !a.hasOwnRow() && (r.attempts[other] == nil || !r.isRowDoubtful(a.digest, other)),
+		!isDoubtful && (a.start > r.lostRowBound || !r.mayLackRows(keyspace.AppendRequestKey(nil, a.digest))),
+		hasEvidenceEnded, r.isCoveredByBackup(a.start):
+		a.isDisproved = true
+	case a.record != nil:
+		var commit uint64
+		var hasReleasedLock bool
+		if commit, hasReleasedLock, err = r.inspectSecondaries(a.record, a.start+1, r.bound); a.record.Type == evidence.TypeOpening && commit != 0 && !a.isSealed {
+			a.openTimestamp = commit
+		} else if commit != 0 {
+			a.commitAt(commit)
+		} else if hasReleasedLock {
+			a.record = nil // It can at most have been refused.
+		}
+	}
+	if a.isSealed && !a.decision.State.IsFinal() {
+		a.stored = nil // A record without its commit timestamp is no leaf.
+		a.commitAt(0)
+	}
+	// A checkpoint that has this commit fails the check of the log.
+	if a.isOpen() && a.openTimestamp == 0 && a.hasOwnRow() && a.row.State == mvcc.RequestCommitted {
+		a.isDisproved = a.row.Timestamp <= r.journal.sealedTimestamp || a.isLocked && a.record == nil
+	}
+	return err
+}
+
+// decideRequest leaves at most one outcome among the attempts of one request, which are in order.
+func (r *replay) decideRequest(rivals []*attempt) error {
+	decided := slices.DeleteFunc(slices.Clone(rivals), func(rival *attempt) bool { return !rival.decision.State.IsFinal() })
+	if len(decided) > 1 {
+		return fmt.Errorf("%w: request_digest=%x has outcomes with start_timestamp=%d and start_timestamp=%d; restore a backup",
+			ErrRefused, decided[0].digest, decided[0].start, decided[1].start)
+	}
+	// An account row does not name its attempt, but a request row with its timestamp does.
+	openers := slices.DeleteFunc(slices.Clone(rivals), func(rival *attempt) bool {
+		return rival.openTimestamp == 0 || rival.row.Timestamp == rival.openTimestamp != rival.hasOwnRow()
+	})
+	if len(decided) == 0 && len(openers) > 0 {
+		last := openers[len(openers)-1]
+		if last.commitAt(last.openTimestamp); len(openers) > 1 {
+			last.mayBeAcknowledged = !r.checkGatewayCoverage(int(r.client.GetEvidenceKey(openers[0].start)[1]), openers[0].start)
+		}
+		decided = append(decided, last)
+	}
+	for _, rival := range rivals {
+		rival.isDisproved = rival.isDisproved || len(decided) > 0 && rival != decided[0]
+	}
+	return nil
+}
+
+// inspectSecondaries returns the commit timestamp in [low, high] that an account or a cell has of the attempt that wrote
+// record, or 0. hasReleasedLock reports that a complete range has neither its lock nor its entry, so that it has not committed.
+func (s *step) inspectSecondaries(record *evidence.Record, low, high uint64) (commit uint64, hasReleasedLock bool, err error) {
 	if record.Type == evidence.TypeKeyChange {
 		return 0, false, nil
 	}
+	start := record.TransferID
 	writes, err := ledger.PlanRecord(record)
 	if writes.Put != nil {
 		writes.Adds = []txn.Add{{AccountID: writes.Put.AccountID}}
+	}
+	if writes.Cell != nil && err == nil {
+		key := keyspace.AppendCellKey(nil, writes.Cell.GetID(start))
+		findCommit := func(trace mvcc.Trace) {
+			if trace.StartTimestamp == start {
+				commit = trace.Timestamp
+			}
+		}
+		coldKey := keyspace.AppendArchiveKey(nil, key)
+		err = cmp.Or(s.visitTraces(key, getNextKey(key), low, findCommit), s.visitTraces(coldKey, getNextKey(coldKey), low, findCommit))
 	}
 	for index := 0; index < len(writes.Adds) && commit == 0 && err == nil; index++ {
 		id := txn.LockID{StartTimestamp: start, AccountID: writes.Adds[index].AccountID}
 		key := keyspace.AppendAccountKey(nil, id.AccountID)
 		var status mvcc.Status
-		status, err = awaitCall(r.step, func(deadline time.Duration, done func(mvcc.Status, error)) {
-			r.client.ExecuteOperation(protocol.KindRead, key, mvcc.AppendReadLock(nil, key, start), deadline, func(status mvcc.Status, _ []byte, err error) { done(status, err) })
+		status, err = awaitCall(s, func(deadline time.Duration, done func(mvcc.Status, error)) {
+			s.client.ExecuteOperation(protocol.KindRead, key, mvcc.AppendReadLock(nil, key, start), deadline, func(status mvcc.Status, _ []byte, err error) { done(status, err) })
 		})
 		if err != nil || status == mvcc.StatusLocked {
 			continue
 		}
-		commit, err = awaitCall(r.step, func(deadline time.Duration, done func(uint64, error)) {
+		commit, err = awaitCall(s, func(deadline time.Duration, done func(uint64, error)) {
 			if writes.Put != nil {
-				r.client.FindOpeningCommit(*writes.Put, start+1, r.bound, deadline, done)
+				s.client.FindOpeningCommit(*writes.Put, low, high, deadline, done)
 			} else {
-				r.client.FindEntryCommit(id, start+1, r.bound, deadline, done)
+				s.client.FindEntryCommit(id, low, high, deadline, done)
 			}
 		})
-		hasReleasedLock = hasReleasedLock || !r.mayLackRows(key)
+		hasReleasedLock = hasReleasedLock || !s.mayLackRows(key)
 	}
 	return commit, hasReleasedLock, err
 }

@@ -1,17 +1,25 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+const (
+	// supplyBatchSize reads or writes are in flight together.
+	supplyBatchSize = 256
+	// maxUnrecordedCount bounds a gatewayState. One such commit already keeps the ranges incomplete.
+	maxUnrecordedCount = 1000
 )
 
 func findLowestTimestamp(ranges []*incompleteRange) uint64 {
@@ -22,69 +30,251 @@ func findLowestTimestamp(ranges []*incompleteRange) uint64 {
 	return lowest
 }
 
-// markIntactEvidence finds the evidence ranges that were closed up to their end, and have no lock.
-func (s *step) markIntactEvidence() error {
-	for _, r := range s.listRanges(keyspace.TableEvidence) {
-		survey, err := s.surveyRange(r.StartKey, nil, false)
-		if err != nil {
+// outcome is the final request row of an attempt.
+type outcome struct {
+	mvcc.UncommittedRequest
+	// stored is the signed record of a commit, or nil.
+	stored []byte
+}
+
+func newCommit(row mvcc.Evidence, digest mvcc.Digest) outcome {
+	return outcome{mvcc.UncommittedRequest{Digest: digest, Request: mvcc.Request{State: mvcc.RequestCommitted, StartTimestamp: row.StartTimestamp, Timestamp: row.CommitTimestamp}}, row.Value}
+}
+
+func (o *outcome) lacksRecord() bool { return o.State == mvcc.RequestCommitted && len(o.stored) == 0 }
+
+func (o *outcome) getAttemptRow() mvcc.AttemptRow {
+	if o.State != mvcc.RequestCommitted {
+		return mvcc.AttemptRow{StartTimestamp: o.StartTimestamp, Uncommitted: &o.UncommittedRequest}
+	}
+	return mvcc.AttemptRow{StartTimestamp: o.StartTimestamp, Committed: &mvcc.Evidence{StartTimestamp: o.StartTimestamp, CommitTimestamp: o.Timestamp, Value: o.stored}}
+}
+
+// prepareSupply returns a fresh timestamp.
+func (s *step) prepareSupply() (uint64, error) {
+	if err := s.readJournal(); err != nil {
+		return 0, err
+	}
+	return awaitCall(s, s.client.GetTimestamp)
+}
+
+func (s *step) supplyBackup(request *kaldenv1.RecoverRangesRequest) error {
+	if s.sources.Backup == nil {
+		return fmt.Errorf("%w: sources describes no backup; use the `kalden range recover` of this release", ErrRefused)
+	}
+	for _, key := range s.sources.RangeKeys {
+		if err := s.loadAdjacentRanges(key); err != nil {
 			return err
 		}
-		tailPrefix := keyspace.AppendEvidenceKey(nil, 0, 0)[:2]
-		copy(tailPrefix, r.StartKey)
-		r.isIntact = survey.LockCount == 0 && bytes.HasPrefix(r.EndKey, tailPrefix) && mvcc.GetEvidenceTimestamp(r.EndKey) <= survey.ClosedBound+1
 	}
-	return nil
-}
-
-// lacksEvidence reports whether the evidence row of an attempt belongs to a range that may lack it.
-func (s *step) lacksEvidence(startTimestamp uint64) bool {
-	target := s.findRange(s.client.GetEvidenceKey(startTimestamp))
-	return target != nil && !target.isIntact
-}
-
-// supplyOutcomes stores the outcomes in request that belong to incomplete evidence ranges.
-func (s *step) supplyOutcomes(request *kaldenv1.RecoverRangesRequest) error {
-	now, err := awaitCall(s, s.client.GetTimestamp)
+	now, err := s.prepareSupply()
 	if err != nil {
 		return err
 	}
-	var rows []mvcc.AttemptRow
-	if s.task.RunBlocking(func() { rows, err = decodeOutcomes(request, now) }); err != nil {
+	var outcomes []outcome
+	if s.task.RunBlocking(func() { outcomes, err = decodeOutcomes(request, now) }); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	var complete []*protocol.Descriptor
-	for _, row := range rows {
-		key := s.client.GetEvidenceKey(row.StartTimestamp)
-		if s.findRange(key) == nil && !slices.ContainsFunc(complete, func(descriptor *protocol.Descriptor) bool { return descriptor.ContainsKey(key) }) {
-			descriptor, err := s.describeRange(key)
-			if err != nil {
-				return err
-			}
-			// After the replay, other ranges may already serve without the outcome.
-			if descriptor.Recovery.Stage == protocol.StageMeasured {
-				s.addRange(descriptor)
-			} else {
-				complete = append(complete, descriptor)
-			}
-		}
-		if err := s.addEvidenceStep(row); err != nil {
-			return err
+	_, err = s.supplyOutcomes(outcomes)
+	return err
+}
+
+// supplyRecentOutcomes stores the gateway's own outcomes, after it has stopped accepting answers of the excluded stores.
+func (s *step) supplyRecentOutcomes() (*gatewayState, error) {
+	if err := s.loadRanges(protocol.StageMeasured); err != nil {
+		return nil, err
+	}
+	state := s.describeGateway()
+	if err := s.Recovery.SaveExclusions(s.task, s.Loop.Now()+s.Timing.Apply(operationTimeout)); err != nil {
+		state.ExclusionError = err.Error()
+	}
+	if len(s.ranges) == 0 {
+		return state, nil
+	}
+	_, err := s.prepareSupply()
+	if err != nil {
+		return nil, err
+	}
+	recent := s.Transactions.ListRecentOutcomes()
+	state.FirstTimestamp, state.EvictedTimestamps = recent.FirstTimestamp, recent.EvictedTimestamps[:]
+	if _, knownTimestamp := s.Oracle.GetTailChanges(); state.FirstTimestamp > knownTimestamp {
+		state.FirstTimestamp = knownTimestamp // Only the step's own client has had a timestamp.
+	}
+	for _, row := range recent.Unanswered {
+		if isCommitted, err := s.confirmUnanswered(row); err != nil {
+			return nil, err
+		} else if isCommitted {
+			recent.Committed = append(recent.Committed, row)
 		}
 	}
-	return s.flushSteps(0, s.ranges...)
+	var outcomes []outcome
+	s.task.RunBlocking(func() {
+		for index := 0; index < len(recent.Committed) && err == nil; index++ {
+			var record evidence.Record
+			_, record, err = evidence.ParseStored(recent.Committed[index].Value)
+			outcomes = append(outcomes, newCommit(recent.Committed[index], record.RequestDigest))
+			state.HasRecordedKey = state.HasRecordedKey || record.KeyChange != nil && record.KeyID == state.RecordKeyID
+		}
+		for _, request := range recent.Requests {
+			outcomes = append(outcomes, outcome{UncommittedRequest: request})
+		}
+	})
+	if err == nil {
+		state.UnrecordedCommits, err = s.supplyOutcomes(outcomes)
+	}
+	return state, err
+}
+
+// confirmUnanswered reports whether the evidence table needs a record whose commit the gateway has sent, and another source confirms.
+func (s *step) confirmUnanswered(row mvcc.Evidence) (bool, error) {
+	_, record, err := evidence.ParseStored(row.Value)
+	if err != nil || !s.lacksEvidence(row.StartTimestamp) {
+		return false, err
+	}
+	for _, state := range s.sources.Gateways {
+		if slices.ContainsFunc(state.UnrecordedCommits, func(seen mvcc.UncommittedRequest) bool { return seen.StartTimestamp == row.StartTimestamp }) {
+			return true, nil
+		}
+	}
+	if s.findRange(keyspace.AppendRequestKey(nil, record.RequestDigest)) == nil {
+		request, err := s.checkAttempt(record.RequestDigest, row.StartTimestamp)
+		if err != nil || request.State.IsFinal() {
+			return request.State == mvcc.RequestCommitted && request.StartTimestamp == row.StartTimestamp, err
+		}
+	}
+	commit, _, err := s.inspectSecondaries(&record, row.CommitTimestamp, row.CommitTimestamp)
+	return commit == row.CommitTimestamp, err
+}
+
+// supplyOutcomes stores those of outcomes that a survivor may lack. It returns the commits for which there is no record.
+func (s *step) supplyOutcomes(outcomes []outcome) (unrecorded []mvcc.UncommittedRequest, err error) {
+	var inspected []*outcome
+	for index := 0; index < len(outcomes) && err == nil; index++ {
+		next := &outcomes[index]
+		switch target := s.findDecidingRange(next); {
+		case next.State != mvcc.RequestCommitted && next.Timestamp < s.journal.uncommittedFrom:
+			// The evidence table has no copy of it, from which the replay could write these.
+			key := keyspace.AppendRequestKey(nil, next.Digest)
+			for _, key := range [][]byte{key, keyspace.AppendArchiveKey(nil, key)} {
+				if target := s.findRange(key); target != nil && err == nil && (keyspace.IsArchiveKey(key) || next.StartTimestamp > target.Recovery.Timestamp) {
+					target.steps = mvcc.AppendRequestStep(target.steps, key, &next.Request)
+					err = s.flushSteps(maxStepBytes, target)
+				}
+			}
+			if s.journal.uncommittedFrom == math.MaxUint64 && s.lacksEvidence(next.StartTimestamp) && err == nil {
+				err = s.addEvidenceStep(next.getAttemptRow())
+			}
+		case target == nil:
+		case target.isInTable(keyspace.TableEvidence) && target.Recovery.Stage == protocol.StageMeasured && !next.lacksRecord():
+			err = s.addEvidenceStep(next.getAttemptRow())
+		default:
+			inspected = append(inspected, next)
+		}
+	}
+	if err == nil {
+		err = s.flushSteps(0, s.ranges...)
+	}
+	for batch := range slices.Chunk(inspected, supplyBatchSize) {
+		if err == nil {
+			unrecorded, err = s.resolveLocks(batch, unrecorded)
+		}
+	}
+	return unrecorded[:min(len(unrecorded), maxUnrecordedCount)], err
+}
+
+// findDecidingRange returns the incomplete range because of which the replay could miss an outcome, or nil.
+func (s *step) findDecidingRange(supplied *outcome) *incompleteRange {
+	key := keyspace.AppendRequestKey(nil, supplied.Digest)
+	switch {
+	case s.lacksEvidence(supplied.StartTimestamp):
+		return s.findRange(s.client.GetEvidenceKey(supplied.StartTimestamp))
+	case supplied.StartTimestamp <= s.journal.sealedTimestamp:
+		return nil
+	default:
+		return cmp.Or(s.findRange(key), s.findRange(keyspace.AppendArchiveKey(nil, key)))
+	}
+}
+
+// resolveLocks applies outcomes to their evidence locks, and appends those that have neither a lock nor a row to unrecorded.
+func (s *step) resolveLocks(outcomes []*outcome, unrecorded []mvcc.UncommittedRequest) ([]mvcc.UncommittedRequest, error) {
+	var reads, writes [][]byte
+	for _, next := range outcomes {
+		key := s.client.GetEvidenceKey(next.StartTimestamp)
+		reads = append(reads, mvcc.AppendSurvey(nil, key, nil), mvcc.AppendScanTraces(nil, key, getNextKey(key), mvcc.TracesInPeriods, 0))
+	}
+	payloads, err := s.executeAll(protocol.KindRead, reads)
+	if err != nil {
+		return nil, err
+	}
+	for index, next := range outcomes {
+		var survey mvcc.Survey
+		page, err := decodeTracePage(payloads[2*index+1])
+		if err = cmp.Or(err, json.Unmarshal(payloads[2*index], &survey)); err == nil && survey.EvidenceLock == nil && len(page.Traces) > 0 {
+			continue
+		}
+		if err == nil && s.findDecidingRange(next).Recovery.Stage == protocol.StageReplayed {
+			err = s.requireStoredOutcome(next)
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case survey.EvidenceLock == nil:
+			unrecorded = append(unrecorded, next.UncommittedRequest)
+		default:
+			writes = append(writes, s.encodeResolution(next))
+		}
+	}
+	_, err = s.executeAll(protocol.KindWrite, writes)
+	return unrecorded, err
+}
+
+// requireStoredOutcome refuses an outcome that contradicts the decisions of an earlier replay.
+func (s *step) requireStoredOutcome(supplied *outcome) error {
+	row, err := s.checkAttempt(supplied.Digest, supplied.StartTimestamp)
+	if err != nil || row.State == supplied.State && row.StartTimestamp == supplied.StartTimestamp {
+		return err
+	}
+	return fmt.Errorf("%w: an earlier run has completed the ranges without the outcome of transfer_id=%d, which this source has; "+
+		"restore a backup, or give that outcome up: repeat the command without this backup, or after a restart of this gateway", ErrRefused, supplied.StartTimestamp)
+}
+
+func (s *step) encodeResolution(resolved *outcome) []byte {
+	key := s.client.GetEvidenceKey(resolved.StartTimestamp)
+	if resolved.State == mvcc.RequestCommitted {
+		return mvcc.AppendResolveLock(nil, key, resolved.StartTimestamp, resolved.Timestamp)
+	}
+	return mvcc.AppendRecordUncommitted(nil, key, &resolved.UncommittedRequest)
+}
+
+// executeAll is execute for concurrent operations.
+func (s *step) executeAll(kind protocol.Kind, operations [][]byte) ([][]byte, error) {
+	return awaitCall(s, func(deadline time.Duration, done func([][]byte, error)) {
+		payloads, pendingCount := make([][]byte, len(operations)), len(operations)+1
+		var firstErr error
+		finishOperation := func(err error) {
+			firstErr = cmp.Or(firstErr, err)
+			if pendingCount--; pendingCount == 0 {
+				done(payloads, firstErr)
+			}
+		}
+		for index, operation := range operations {
+			s.startOperation(kind, operation, deadline, func(payload []byte, err error) {
+				payloads[index] = slices.Clone(payload)
+				finishOperation(err)
+			})
+		}
+		finishOperation(nil)
+	})
 }
 
 func (s *step) addEvidenceStep(row mvcc.AttemptRow) error {
 	key := s.client.GetEvidenceKey(row.StartTimestamp)
 	target := s.findRange(key)
-	if target == nil {
-		return nil
-	}
 	target.steps = mvcc.AppendEvidenceStep(target.steps, key, row)
 	return s.flushSteps(maxStepBytes, target)
 }
 
-func decodeOutcomes(request *kaldenv1.RecoverRangesRequest, now uint64) (rows []mvcc.AttemptRow, err error) {
+func decodeOutcomes(request *kaldenv1.RecoverRangesRequest, now uint64) (outcomes []outcome, err error) {
 	for index, data := range request.Leaves {
 		leaf, err := evidence.ParseLeaf(data)
 		_, stored, cutErr := evidence.CutLeaf(data)
@@ -94,22 +284,18 @@ func decodeOutcomes(request *kaldenv1.RecoverRangesRequest, now uint64) (rows []
 		if leaf.TransferID == 0 || leaf.CommitTimestamp <= leaf.TransferID || leaf.CommitTimestamp > now {
 			return nil, fmt.Errorf("leaves[%d] has transfer_id=%d and commit_timestamp=%d, but the cluster is at timestamp=%d", index, leaf.TransferID, leaf.CommitTimestamp, now)
 		}
-		rows = append(rows, mvcc.AttemptRow{
-			StartTimestamp: leaf.TransferID, Committed: &mvcc.Evidence{StartTimestamp: leaf.TransferID, CommitTimestamp: leaf.CommitTimestamp, Value: stored},
-		})
+		outcomes = append(outcomes, newCommit(mvcc.Evidence{StartTimestamp: leaf.TransferID, CommitTimestamp: leaf.CommitTimestamp, Value: stored}, leaf.RequestDigest))
 	}
 	for index, given := range request.Requests {
-		if len(given.RequestDigest) != keyspace.DigestSize || given.StartTimestamp == 0 || given.Timestamp < given.StartTimestamp || given.Timestamp > now {
+		row := mvcc.Request{State: mvcc.RequestRefused, StartTimestamp: given.StartTimestamp, Timestamp: given.Timestamp, Fingerprint: given.Fingerprint, Reason: given.Reason}
+		if given.Cancelled {
+			row.State, row.StartTimestamp = mvcc.RequestCancelled, given.Timestamp
+		}
+		if len(given.RequestDigest) != keyspace.DigestSize || row.StartTimestamp == 0 || row.Timestamp < row.StartTimestamp || row.Timestamp > now {
 			return nil, fmt.Errorf("requests[%d] has request_digest=%.32x, start_timestamp=%d and timestamp=%d, but the cluster is at timestamp=%d",
 				index, given.RequestDigest, given.StartTimestamp, given.Timestamp, now)
 		}
-		row := &mvcc.UncommittedRequest{Digest: mvcc.Digest(given.RequestDigest), Request: mvcc.Request{
-			State: mvcc.RequestRefused, StartTimestamp: given.StartTimestamp, Timestamp: given.Timestamp, Fingerprint: given.Fingerprint, Reason: given.Reason,
-		}}
-		if given.Cancelled {
-			row.State = mvcc.RequestCancelled
-		}
-		rows = append(rows, mvcc.AttemptRow{StartTimestamp: given.StartTimestamp, Uncommitted: row})
+		outcomes = append(outcomes, outcome{UncommittedRequest: mvcc.UncommittedRequest{Digest: mvcc.Digest(given.RequestDigest), Request: row}})
 	}
-	return rows, nil
+	return outcomes, nil
 }

@@ -9,19 +9,17 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 const (
-	surveyTimeout = time.Second
-	// oracleLead exceeds the oracle's window and the age of the sealer's latest bound.
-	oracleLead     = 5 * time.Second
+	surveyTimeout  = time.Second
 	routePageCount = 1000
 )
 
@@ -33,10 +31,12 @@ type surveyedReplica struct {
 // clusterSurvey holds the answers of all nodes that are up.
 type clusterSurvey struct {
 	// stores and names are by address.
-	stores    map[string]protocol.StoreID
-	names     map[string]string
-	abandoned []protocol.StoreID
-	replicas  []surveyedReplica
+	stores            map[string]protocol.StoreID
+	names             map[string]string
+	abandoned         []protocol.StoreID
+	replicas, damaged []surveyedReplica
+	// unconverted holds the replicas of the oracle in data directories of storage format 1.
+	unconverted []surveyedReplica
 }
 
 func (c *clusterSurvey) getName(address string) string { return cmp.Or(c.names[address], address) }
@@ -72,6 +72,15 @@ func (s *step) surveyNodes(query protocol.RecoveryQuery) *clusterSurvey {
 			for _, node := range registry.Nodes {
 				c.names[node.Address], addresses = node.Name, append(addresses, node.Address)
 			}
+			for _, gateway := range registry.Gateways {
+				s.gatewayURLs[gateway.Name] = gateway.URL
+			}
+			if descriptor := answer.UnconvertedOracle; descriptor != nil {
+				c.unconverted = append(c.unconverted, surveyedReplica{protocol.SurveyedReplica{Descriptor: descriptor}, protocol.Location{Store: answer.Store, Address: address}})
+			}
+			for _, replica := range answer.DamagedReplicas {
+				c.damaged = append(c.damaged, surveyedReplica{replica, protocol.Location{Store: answer.Store, Address: address}})
+			}
 			for _, replica := range answer.Replicas {
 				c.replicas = append(c.replicas, surveyedReplica{replica, protocol.Location{Store: answer.Store, Address: address}})
 				for _, member := range replica.Descriptor.Replicas {
@@ -92,11 +101,67 @@ type planner struct {
 	lostNodes []string
 	// known has the descriptors of the replicas and of the directory.
 	known []*protocol.Descriptor
+	// waiting has the replicas with waits.
+	waiting []surveyedReplica
+
+	commands                  []protocol.ForceCommand
+	lostStores, adoptedStores []protocol.StoreID
+	// oracleState is that of the oracle's survivor, if commands has one for it.
+	oracleState []byte
+}
+
+func (p *planner) isNamed(address string) bool {
+	return slices.Contains(p.lostNodes, p.getName(address)) || slices.Contains(p.lostNodes, address)
 }
 
 func (p *planner) isRemaining(member protocol.Replica) bool {
-	isNamed := slices.Contains(p.lostNodes, p.names[member.Address]) || slices.Contains(p.lostNodes, member.Address)
-	return !slices.Contains(p.abandoned, member.Store) && (!isNamed || p.isUp(member))
+	return !slices.Contains(p.abandoned, member.Store) && (!p.isNamed(member.Address) || p.isUp(member))
+}
+
+// listBlockedStores returns the stores whose replica of a range may have lost entries that no remaining store has.
+func (p *planner) listBlockedStores(descriptor *protocol.Descriptor) (stores []protocol.StoreID) {
+	for _, replica := range p.waiting {
+		if replica.Descriptor.ID == descriptor.ID && slices.ContainsFunc(replica.Waits, func(wait protocol.Wait) bool {
+			return wait.Cause == protocol.CauseLostEntries || wait.Cause == protocol.CauseAbsentVoter && !p.isRemaining(protocol.Replica{Location: wait.Awaited})
+		}) {
+			stores = append(stores, replica.Store)
+		}
+	}
+	return stores
+}
+
+// isLost reports whether a range can never elect a leader.
+func (p *planner) isLost(descriptor *protocol.Descriptor) bool {
+	blocked := p.listBlockedStores(descriptor)
+	return !descriptor.HasQuorum(func(member protocol.Replica) bool {
+		return p.isRemaining(member) && !slices.Contains(blocked, member.Store)
+	})
+}
+
+func (p *planner) addLostStores(members []protocol.Replica) {
+	for _, member := range members {
+		if !p.isRemaining(member) && !slices.Contains(p.lostStores, member.Store) {
+			p.lostStores = append(p.lostStores, member.Store)
+		}
+	}
+}
+
+// listUnknownNames returns the lost names that are neither in a registry nor the address of a member: a registry has only the
+// current address of each node. namelessAddresses are those of the silent members that no registry has.
+func (p *planner) listUnknownNames(gatewayURLs map[string]string) (names, namelessAddresses []string) {
+	valid := slices.Concat(slices.Collect(maps.Keys(gatewayURLs)), slices.Collect(maps.Keys(p.names)), slices.Collect(maps.Values(p.names)))
+	for _, descriptor := range p.known {
+		for _, member := range descriptor.Replicas {
+			if slices.Contains(valid, member.Address) {
+				continue
+			}
+			if valid = append(valid, member.Address); p.isRemaining(member) && !p.isUp(member) {
+				namelessAddresses = append(namelessAddresses, member.Address)
+			}
+		}
+	}
+	// A gateway of the cluster file may be in no registry.
+	return slices.DeleteFunc(slices.Clone(p.lostNodes), func(name string) bool { return slices.Contains(valid, name) || strings.Contains(name, "://") }), namelessAddresses
 }
 
 func (p *planner) isCurrent(descriptor *protocol.Descriptor) bool {
@@ -132,6 +197,7 @@ func (p *planner) planForce(lost *protocol.Descriptor) (command protocol.ForceCo
 	}
 	newest, own := *lost, survivor.Descriptor
 	command.Store, command.RangeID, command.Term, command.EndKey, command.Newest = survivor.Store, own.ID, survivor.Term, own.EndKey, &newest
+	command.BlockedStores = p.listBlockedStores(lost)
 	// Uncommitted entries can have the only copy of an outcome or of a record. In an account range,
 	// those of a deposed leader could number an entry before one that only the lost replicas had.
 	if keyspace.GetTable(own.StartKey) != keyspace.TableAccount {
@@ -164,33 +230,28 @@ func isInsideHistory(key []byte) bool {
 	return keyspace.GetTable(key) == keyspace.TableJournal && !keyspace.IsArchiveKey(key) && !keyspace.IsDerivedKey(key) && len(key) > len(keyspace.AppendJournalKey(nil, 0))
 }
 
-// listDirectory returns the descriptors that placement has and isSelected accepts, or none while it is down.
-func (s *step) listDirectory(isSelected func(*protocol.Descriptor) bool) (descriptors []*protocol.Descriptor) {
+// listDirectory returns the descriptors that placement has and isSelected accepts.
+func (s *step) listDirectory(isSelected func(*protocol.Descriptor) bool) (descriptors []*protocol.Descriptor, err error) {
 	for key := keyspace.TablePlacement.GetStartKey(); ; {
-		routes, _ := s.newPlacementClient(s.deadline).WithTimeout(surveyTimeout).ListRoutes(key, routePageCount)
+		routes, err := s.newPlacementClient(s.deadline).WithTimeout(surveyTimeout).ListRoutes(key, routePageCount)
 		for _, route := range routes {
 			if key = route.Descriptor.EndKey; isSelected(route.Descriptor) {
 				descriptors = append(descriptors, route.Descriptor)
 			}
 		}
 		if len(routes) < routePageCount {
-			return descriptors
+			return descriptors, err
 		}
 	}
 }
 
-// planForces returns the commands for all lost ranges, and their lost stores. It changes nothing.
-func (s *step) planForces(lostNodes []string) (commands []protocol.ForceCommand, lostStores []protocol.StoreID, err error) {
+// planForces finds the commands for all lost ranges, and their lost stores. It changes nothing.
+func (s *step) planForces(lostNodes []string) (*planner, error) {
 	p := &planner{clusterSurvey: s.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{LacksQuorum: true}}), lostNodes: lostNodes}
-	for _, name := range lostNodes {
-		if len(p.names) > 0 && p.names[name] == "" && !slices.Contains(slices.Collect(maps.Values(p.names)), name) {
-			return nil, nil, fmt.Errorf("%w: lost_nodes has name=%.100q, which is no node of the cluster", ErrRefused, name)
-		}
-	}
 	lacksQuorum := func(descriptor *protocol.Descriptor) bool { return !descriptor.HasQuorum(p.isUp) }
-	spans := s.listDirectory(lacksQuorum)
-	for _, replica := range p.replicas {
-		if lacksQuorum(replica.Descriptor) {
+	spans, directoryErr := s.listDirectory(lacksQuorum)
+	for _, replica := range slices.Concat(p.replicas, p.damaged) {
+		if lacksQuorum(replica.Descriptor) || len(replica.Waits) > 0 {
 			spans = append(spans, replica.Descriptor)
 		}
 	}
@@ -198,10 +259,21 @@ func (s *step) planForces(lostNodes []string) (commands []protocol.ForceCommand,
 		p.clusterSurvey = s.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{Spans: spans}})
 	}
 	p.known = spans
+	p.waiting = slices.DeleteFunc(slices.Concat(p.replicas, p.damaged), func(replica surveyedReplica) bool { return len(replica.Waits) == 0 })
 	for _, replica := range p.replicas {
 		p.known = append(p.known, replica.Descriptor)
 	}
 	slices.SortStableFunc(p.known, func(first, second *protocol.Descriptor) int { return bytes.Compare(first.StartKey, second.StartKey) })
+	// A lagging survivor of placement lacks the nodes that have registered since.
+	unknownNames, namelessAddresses := p.listUnknownNames(s.gatewayURLs)
+	if directoryErr != nil && len(unknownNames) == len(namelessAddresses) {
+		p.lostNodes, unknownNames = slices.Concat(lostNodes, namelessAddresses), nil
+	}
+	// Once a recovery has started, no range may have such a node any more.
+	if len(unknownNames) > 0 && len(p.names) > 0 && !s.hasForced && !slices.ContainsFunc(p.known, (*protocol.Descriptor).IsIncomplete) {
+		return nil, fmt.Errorf("%w: lost_nodes has name=%.100q, which is no node of the cluster, as far as the running nodes know; a node can also be named by its address",
+			ErrRefused, unknownNames[0])
+	}
 
 	s.response.Ranges = nil
 	var plannedEndKey []byte
@@ -209,17 +281,15 @@ func (s *step) planForces(lostNodes []string) (commands []protocol.ForceCommand,
 	for _, descriptor := range p.known {
 		switch {
 		case bytes.Compare(descriptor.StartKey, plannedEndKey) < 0 || !p.isCurrent(descriptor):
-		case !descriptor.HasQuorum(p.isRemaining):
+		case p.isLost(descriptor):
 			command, survivor, err := p.planForce(descriptor)
 			if err != nil {
-				return nil, nil, err
+				return nil, err
 			}
-			commands, plannedEndKey = append(commands, command), command.EndKey
+			p.commands, plannedEndKey = append(p.commands, command), command.EndKey
 			s.response.Ranges = append(s.response.Ranges, convertRange(descriptor, p.getName(survivor.Address)))
-			for _, member := range slices.Concat(descriptor.Replicas, survivor.Descriptor.Replicas) {
-				if !p.isRemaining(member) && !slices.Contains(lostStores, member.Store) {
-					lostStores = append(lostStores, member.Store)
-				}
+			if p.addLostStores(slices.Concat(descriptor.Replicas, survivor.Descriptor.Replicas)); isOracleCommand(command) {
+				p.oracleState = survivor.State
 			}
 		case lacksQuorum(descriptor):
 			waitErr = p.describeWait(descriptor)
@@ -227,10 +297,27 @@ func (s *step) planForces(lostNodes []string) (commands []protocol.ForceCommand,
 			s.response.Ranges, plannedEndKey = append(s.response.Ranges, convertRange(descriptor, "")), descriptor.EndKey
 		}
 	}
-	if len(s.response.Ranges) > 0 {
-		waitErr = nil
+	// Such a directory shows its replicas and the names of the nodes only once it is converted. Beside a running placement it can be another cluster's.
+	for _, replica := range p.unconverted {
+		if directoryErr != nil && lacksQuorum(replica.Descriptor) && len(lostNodes) > 0 {
+			p.adoptedStores, s.response.Ranges = append(p.adoptedStores, replica.Store), append(s.response.Ranges, convertRange(replica.Descriptor, p.getName(replica.Address)))
+		}
 	}
-	return commands, lostStores, waitErr
+	// Two silent nodes can hold the majority of a range that has split off a survivor's, and only placement would know it.
+	unnamed := slices.DeleteFunc(slices.Clone(s.silentAddresses), func(address string) bool {
+		return p.names[address] == "" || p.isNamed(address)
+	})
+	if len(p.commands) > 0 && directoryErr != nil && len(unnamed) > 1 {
+		return nil, fmt.Errorf("%w: placement is unavailable, and %d further nodes do not answer, such as %s and %s; start them, or name them as lost too",
+			ErrRefused, len(unnamed), p.getName(unnamed[0]), p.getName(unnamed[1]))
+	}
+	if len(s.response.Ranges) > 0 {
+		return p, nil
+	}
+	if waitErr == nil && directoryErr != nil {
+		waitErr = fmt.Errorf("%w, as far as the running nodes know; placement is unavailable, and the nodes at %q do not answer: start those whose disks exist", errNotLost, s.silentAddresses)
+	}
+	return p, waitErr
 }
 
 var errNotLost = fmt.Errorf("%w: no range has lost its majority with the named nodes", ErrRefused)
@@ -249,9 +336,16 @@ func (p *planner) describeWait(descriptor *protocol.Descriptor) error {
 func (s *step) startRecovery(lostNodes []string) error {
 	var forced []*kaldenv1.RecoveredRange
 	for endTime := min(s.deadline, s.Loop.Now()+s.Timing.Apply(2*retryTimeout)); ; s.sleep(retryInterval) {
-		commands, lostStores, err := s.planForces(lostNodes)
+		p, err := s.planForces(lostNodes)
 		if err != nil && (len(forced) == 0 || !errors.Is(err, errNotLost)) {
 			return err
+		}
+		commands := p.commands
+		if len(p.adoptedStores) > 0 {
+			if err := s.convertDirectories(p.adoptedStores, endTime); err != nil {
+				return err
+			}
+			continue
 		}
 		if len(commands) == 0 {
 			break
@@ -259,49 +353,52 @@ func (s *step) startRecovery(lostNodes []string) error {
 		if s.Loop.Now() >= endTime {
 			return fmt.Errorf("the survivor of range %d has not taken over; see the log of its node, and repeat the command", commands[0].RangeID)
 		}
+		if slices.ContainsFunc(commands, isOracleCommand) {
+			if err := s.requireAllGateways(lostNodes); err != nil {
+				return err
+			}
+		}
 		for _, planned := range s.response.Ranges {
 			if planned.Survivor != "" && !containsRange(forced, planned) {
 				forced = append(forced, planned)
 			}
 		}
-		// The oracle comes last, because its new limit depends on the evidence tail.
-		isOracle := func(command protocol.ForceCommand) bool {
-			return keyspace.GetTable(command.Newest.StartKey) == keyspace.TableOracle
-		}
-		if len(commands) > 1 || !isOracle(commands[0]) {
-			commands = slices.DeleteFunc(commands, isOracle)
-		} else if commands[0].Operation, err = s.buildOracleRecovery(lostStores); err != nil {
+		// The oracle comes last, because its new state depends on the evidence table.
+		if len(commands) != 1 || !isOracleCommand(commands[0]) {
+			commands = slices.DeleteFunc(commands, isOracleCommand)
+		} else if commands[0].Operation, err = s.buildOracleRecovery(p.lostStores, p.oracleState); err != nil {
 			return err
 		}
-		s.surveyNodes(protocol.RecoveryQuery{AbandonedStores: lostStores, ForceCommands: commands, Survey: &protocol.ReplicaSurvey{}})
+		s.hasForced = true
+		for _, command := range commands {
+			s.sources.RangeKeys = append(s.sources.RangeKeys, command.Newest.StartKey)
+		}
+		s.surveyNodes(protocol.RecoveryQuery{AbandonedStores: p.lostStores, ForceCommands: commands, Survey: &protocol.ReplicaSurvey{}})
 	}
 	err := s.measureRanges()
 	s.response.Ranges = append(forced, slices.DeleteFunc(s.response.Ranges, func(r *kaldenv1.RecoveredRange) bool { return containsRange(forced, r) })...)
 	return err
 }
 
+// convertDirectories returns once stores have restarted with their replicas.
+func (s *step) convertDirectories(stores []protocol.StoreID, endTime time.Duration) error {
+	for ; s.Loop.Now() < endTime; s.sleep(retryInterval) {
+		survey := s.surveyNodes(protocol.RecoveryQuery{AdoptedStores: stores, Survey: &protocol.ReplicaSurvey{LacksQuorum: true}})
+		stores = slices.DeleteFunc(stores, func(store protocol.StoreID) bool {
+			return slices.ContainsFunc(survey.replicas, func(replica surveyedReplica) bool { return replica.Store == store })
+		})
+		if len(stores) == 0 && len(survey.names) > 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("stores=%d have not converted their directories of storage format 1; see the logs of their nodes, and repeat the command", stores)
+}
+
 func containsRange(ranges []*kaldenv1.RecoveredRange, target *kaldenv1.RecoveredRange) bool {
 	return slices.ContainsFunc(ranges, func(other *kaldenv1.RecoveredRange) bool { return other.RangeId == target.RangeId })
 }
 
-// buildOracleRecovery bounds the timestamps that the lost replicas have issued by the gateway's wall clock,
-// by its own newest timestamp and the time since, and by those that the evidence tail has seen.
-func (s *step) buildOracleRecovery(lostStores []protocol.StoreID) ([]byte, error) {
-	// A node that has restarted serves nothing while it waits for the oracle's lost hosts.
-	s.surveyNodes(protocol.RecoveryQuery{AbandonedStores: lostStores, Survey: &protocol.ReplicaSurvey{}})
-	if err := s.loadRanges(protocol.StageForced); err != nil {
-		return nil, err
-	}
-	tail, err := s.surveyRange(keyspace.AppendEvidenceKey(nil, 0, math.MaxInt64), nil, true)
-	changes, highest := s.Oracle.GetTailChanges()
-	if sample, arrivalTime := s.Sealer.GetNewestSample(); sample > 0 {
-		highest = max(highest, sample+uint64(s.Loop.Now()-arrivalTime))
-	}
-	highest = max(highest, tail.Timestamp, tail.ClosedBound, uint64(max(s.Loop.GetWallTime().UnixNano(), 0)))
-	return oracle.EncodeRecovery(highest+uint64(s.Timing.Apply(oracleLead)), changes), err
-}
-
-// measureRanges records up to which timestamp each survivor is complete, before anything is written to it.
+// measureRanges lets the ranges accept outcomes, and finds the timestamp from which they need those of a backup.
 func (s *step) measureRanges() error {
 	if err := s.loadRanges(protocol.StageForced); err != nil {
 		return err
@@ -315,22 +412,29 @@ func (s *step) measureRanges() error {
 		return s.measureRanges()
 	}
 	for _, r := range s.ranges {
-		survey, err := s.surveyRange(r.StartKey, nil, true)
-		if err != nil {
-			return err
-		}
-		if !r.isInTable(keyspace.TableAccount) {
-			survey.Timestamp = s.subtractDuration(survey.Timestamp, staleLeaderDuration) // It has kept its uncommitted entries.
-		}
-		if err := s.setStage(r, protocol.StageMeasured, survey.Timestamp); err != nil {
+		if err := s.setStage(r, protocol.StageMeasured); err != nil {
 			return err
 		}
 	}
-	if err := s.markIntactEvidence(); err != nil {
+	if len(s.ranges) == 0 {
+		return nil
+	}
+	now, err := s.prepareSupply()
+	if err != nil {
 		return err
 	}
-	if timestamp := findLowestTimestamp(s.listRanges(keyspace.TableEvidence)); timestamp != math.MaxUint64 {
-		s.response.SupplyTimestamp = s.subtractDuration(timestamp, attemptDuration)
+	_, lowest := s.listWindows(now)
+	requestLow := findLowestTimestamp(s.listRanges(keyspace.TableRequest))
+	if last := s.ranges[len(s.ranges)-1]; keyspace.IsArchiveKey(last.StartKey) {
+		requestLow = 0
+	}
+	if requestLow < s.journal.uncommittedFrom-1 {
+		lowest = 0
+	} else if requestLow != math.MaxUint64 {
+		lowest = min(lowest, s.journal.sealedTimestamp)
+	}
+	if lowest != math.MaxUint64 {
+		s.response.SupplyTimestamp = lowest + 1
 	}
 	return nil
 }

@@ -3,8 +3,6 @@ package recovery
 import (
 	"bytes"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -18,133 +16,184 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// maxListedCount keeps the list of missing records within one response.
-const maxListedCount = 10_000
-
 // replay makes the request table and the evidence table agree on every attempt in [minTimestamp, bound],
 // and then derives the accounts and the archive from the evidence table.
 type replay struct {
 	*step
 	request             *kaldenv1.RecoverRangesRequest
 	minTimestamp, bound uint64
-	// Rows up to lostRowBound can be in neither a hot nor a cold range.
-	lostRowBound uint64
-	// unmatched holds, by start timestamp, the outcomes that other tables show and the evidence table has not shown yet.
-	// One that only an account shows has no digest.
-	unmatched map[uint64]mvcc.UncommittedRequest
-	// lockedTimestamps are the attempts that hold an evidence lock.
-	lockedTimestamps []uint64
+	windows             []evidenceWindow
+	windowLow           uint64
+	// Request rows up to lostRowBound can be in neither a hot nor a cold range.
+	lostRowBound            uint64
+	lacksFirstRequestPeriod bool
+	// sealedPrefix holds the records that committed by prefixTimestamp. All others started at minTimestamp or later.
+	sealedPrefix    evidence.Tree
+	prefixTimestamp uint64
+	// attempts holds, by start timestamp, those that a source shows and that have no row in the evidence table.
+	attempts         map[uint64]*attempt
+	recentKeyChanges map[evidence.KeyID]*evidence.KeyChange
+	memoryGaps       []*memoryGap
+	// missing holds the commits without a record, by start timestamp or, if that is unknown, by commit timestamp.
+	missing map[uint64]*kaldenv1.UnestablishedTransfer
+	// isCommitUsed holds the commit timestamps just below searchedTimestamp, for findUnusedTimestamp.
+	isCommitUsed      map[uint64]bool
+	searchedTimestamp uint64
+	// lacksFormat1Source reports that refusals and cancellations of storage format 1 may be lost.
+	lacksFormat1Source bool
+	// isDecided reports that an earlier replay has stored its decisions.
+	isDecided bool
 }
 
-func (s *step) replayOutcomes(request *kaldenv1.RecoverRangesRequest) (err error) {
-	r := &replay{step: s, request: request, minTimestamp: math.MaxUint64, unmatched: map[uint64]mvcc.UncommittedRequest{}}
-	if err := s.loadRanges(protocol.StageMeasured); err != nil {
+// replayOutcomes decides and checks all attempts before it stores any decision. Until then it writes only
+// copies of evidence rows and rollback marks, so a repetition may add sources.
+func (s *step) replayOutcomes(request *kaldenv1.RecoverRangesRequest) error {
+	r := &replay{
+		step: s, request: request, attempts: map[uint64]*attempt{},
+		recentKeyChanges: map[evidence.KeyID]*evidence.KeyChange{}, missing: map[uint64]*kaldenv1.UnestablishedTransfer{},
+	}
+	if err := s.loadRanges(protocol.StageMeasured); err != nil || len(s.ranges) == 0 {
+		s.response.IsCompleted = err == nil
 		return err
 	}
-	// The bound must follow the periods that findGaps sees. No later attempt can have written to a survivor.
-	for _, phase := range []func() error{s.markIntactEvidence, r.findGaps, r.chooseInterval, r.collectOutcomes, r.matchEvidence, r.resolveUnmatched} {
+	deciding := slices.Concat(s.listRanges(keyspace.TableEvidence), s.listRanges(keyspace.TableRequest))
+	isUnfinished := func(target *incompleteRange) bool { return target.Recovery.Stage != protocol.StageReplayed }
+	s.response.WasReplayed = slices.ContainsFunc(s.ranges, func(target *incompleteRange) bool { return !isUnfinished(target) })
+	r.isDecided = !slices.ContainsFunc(s.ranges, isUnfinished)
+	if err := runPhases(s.readJournal, r.findGaps, r.chooseInterval); err != nil {
+		return err
+	}
+	r.isDecided = r.isDecided || len(deciding) > 0 && !slices.ContainsFunc(deciding, isUnfinished) && r.lostRowBound == 0
+	err := runPhases(r.collectAttempts, r.matchEvidence, r.findMemoryGaps, r.findUnverifiedTimestamp, r.decideAttempts, r.checkLog)
+	var attachment *sealer.Attachment
+	if err == nil && len(r.missing) == 0 {
+		attachment, err = r.chooseAttachment()
+	}
+	if err != nil || !r.buildReport() {
+		return err
+	}
+	return runPhases(
+		r.storeDecisions, func() error { return r.verifyRanges(s.listRanges(keyspace.TableRequest)) },
+		// From here on no source can add an outcome: the accounts could not take one before those that they have.
+		func() error { return r.markReplayed(deciding) },
+		r.replayCommits, func() error { return r.restoreJournal(attachment) }, func() error { return r.markReplayed(s.ranges) },
+	)
+}
+
+func runPhases(phases ...func() error) error {
+	for _, phase := range phases {
 		if err := phase(); err != nil {
-			return err
-		}
-	}
-	if s.response.MissingRecordCount > 0 {
-		return r.describeMissingRecords()
-	}
-	if err := r.replayCommits(); err != nil {
-		return err
-	}
-	for _, target := range s.ranges {
-		if err := s.setStage(target, protocol.StageReplayed, target.Recovery.Timestamp); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *replay) chooseInterval() (err error) {
-	ranges := slices.Concat(r.listRanges(keyspace.TableAccount), r.listRanges(keyspace.TableEvidence), r.listRanges(keyspace.TableRequest))
-	if len(ranges) > 0 {
-		r.minTimestamp = min(r.minTimestamp, r.subtractDuration(findLowestTimestamp(ranges), attemptDuration))
+func (r *replay) markReplayed(ranges []*incompleteRange) (err error) {
+	for index := 0; index < len(ranges) && err == nil; index++ {
+		err = r.setStage(ranges[index], protocol.StageReplayed)
 	}
-	r.bound, err = awaitCall(r.step, r.client.GetTimestamp)
-	r.sleep(time.Second) // The attempts on other ranges end, so that none is rolled back.
 	return err
 }
 
-// collectOutcomes fills unmatched with the newest rows of the surviving request ranges, which may come from
-// entries that were never committed, and with all outcomes that an evidence range may lack.
-func (r *replay) collectOutcomes() error {
-	uncommittedFrom := r.Sealer.GetLastHead().UncommittedFrom
+func (r *replay) mayLackRequests() bool {
+	return r.lostRowBound > 0 || len(r.listRanges(keyspace.TableRequest)) > 0
+}
+
+// chooseInterval must follow findGaps, because the bound must follow the periods that it sees. No attempt that
+// starts later can have written to a survivor.
+//
+// An attempt can commit any time after its start, so the sealed log translates commit timestamps to start timestamps.
+func (r *replay) chooseInterval() (err error) {
+	if r.bound, err = awaitCall(r.step, r.client.GetTimestamp); err != nil {
+		return err
+	}
+	if newest := max(r.journal.sealedTimestamp, r.getBackupTimestamp()); newest > r.bound {
+		return fmt.Errorf("%w: a checkpoint has timestamp=%d, but the oracle is at timestamp=%d; correct the clocks, and repeat the command", ErrRefused, newest, r.bound)
+	}
+	r.sleep(time.Second) // The attempts on other ranges end, so that none is rolled back.
+	r.windows, r.windowLow = r.listWindows(r.bound)
+	head, lowestCommit := r.journal.stored.Head, r.windowLow
+	for _, target := range r.listRanges(keyspace.TableAccount) {
+		survey, err := r.surveyRange(target.StartKey, nil)
+		if err != nil {
+			return err
+		}
+		target.purgedBound, lowestCommit = survey.PurgedBound, min(lowestCommit, survey.PurgedBound, target.Recovery.Timestamp)
+	}
+	r.minTimestamp = min(max(head.RescanTimestamp, 1)-1, r.windowLow, findLowestTimestamp(r.listRanges(keyspace.TableRequest))) + 1
+	if r.hasGaps() {
+		r.minTimestamp = 1 // A lock can outlive any number of periods.
+	}
+	return r.retryCall(func(time.Duration) (err error) {
+		r.sealedPrefix, r.prefixTimestamp, err = r.Sealer.VisitSealedSuffix(r.task, r.client, head, lowestCommit, func(transferIDs []uint64) {
+			for _, start := range transferIDs {
+				if r.minTimestamp = min(r.minTimestamp, start); r.lacksEvidence(start) {
+					r.getAttempt(start).isSealed = true
+				}
+			}
+		})
+		return err
+	})
+}
+
+func (r *replay) getAttempt(startTimestamp uint64) *attempt {
+	if r.attempts[startTimestamp] == nil {
+		r.attempts[startTimestamp], r.minTimestamp = &attempt{start: startTimestamp}, min(r.minTimestamp, startTimestamp)
+	}
+	return r.attempts[startTimestamp]
+}
+
+// collectAttempts adds the request rows above the watermarks of the surviving request ranges, which may come from
+// entries that were never committed, and all attempts in the windows that any source names.
+func (r *replay) collectAttempts() error {
 	collectRequests := func(scan txn.Scan, isSelected func(startTimestamp uint64) bool) error {
 		scan.Timestamp = r.bound
 		return scanPages(r.step, r.client.ScanStoredRequests, scan, func(rows []txn.UncommittedRequest) error {
 			for _, row := range rows {
-				if (row.State == mvcc.RequestCommitted || row.Timestamp >= uncommittedFrom) && isSelected(row.StartTimestamp) {
+				if (row.State == mvcc.RequestCommitted || row.Timestamp >= r.journal.uncommittedFrom) && isSelected(row.StartTimestamp) {
 					row.Fingerprint, row.Reason = bytes.Clone(row.Fingerprint), bytes.Clone(row.Reason)
-					r.addUnmatched(row)
+					found := r.getAttempt(row.StartTimestamp)
+					found.digest, found.row = row.Digest, row.Request
 				}
 			}
 			return nil
 		})
 	}
-	requestRanges, tails := r.listRanges(keyspace.TableRequest), r.listRanges(keyspace.TableEvidence)
-	for _, target := range requestRanges {
+	for _, target := range r.listRanges(keyspace.TableRequest) {
 		if err := r.endAttempts(target); err != nil {
 			return err
 		}
-		if err := collectRequests(txn.Scan{StartKey: target.StartKey, EndKey: target.EndKey, MinTimestamp: target.Recovery.Timestamp}, func(uint64) bool { return true }); err != nil {
+		watermark := target.Recovery.Timestamp
+		if err := collectRequests(txn.Scan{StartKey: target.StartKey, EndKey: target.EndKey, MinTimestamp: watermark + 1}, func(start uint64) bool { return start > watermark }); err != nil {
 			return err
 		}
 	}
-	if len(tails) == 0 {
+	if len(r.windows) == 0 {
 		return nil
 	}
-	completeTimestamp := max(findLowestTimestamp(tails), r.request.BackupTimestamp)
-	if completeTimestamp < r.lostRowBound {
-		return fmt.Errorf("%w: the archive lacks rows up to timestamp=%d, and the evidence table has their records only up to timestamp=%d; "+
-			"give a backup that reaches the first, or restore one", ErrRefused, r.lostRowBound, completeTimestamp)
-	}
-	if err := collectRequests(txn.Scan{MinTimestamp: findLowestTimestamp(tails)}, r.lacksEvidence); err != nil || len(requestRanges) == 0 {
-		return err
-	}
-	// Once the accounts have later records, an earlier one of a backup can no longer be added.
-	if r.request.BackupTimestamp == 0 && !r.request.WithoutBackup {
-		return fmt.Errorf("%w: an evidence tail and a request range are both lost, so only a backup may have some transfers after timestamp=%d; "+
-			"repeat the command with --backup, or with --without-backup if there is none", ErrRefused, completeTimestamp)
-	}
-	r.response.UnverifiedTimestamp = completeTimestamp
-	return r.visitNewEntries(func(entry txn.AccountEntry) {
-		if _, isKnown := r.unmatched[entry.StartTimestamp]; !isKnown && r.lacksEvidence(entry.StartTimestamp) {
-			r.addUnmatched(mvcc.UncommittedRequest{Request: mvcc.Request{State: mvcc.RequestCommitted, StartTimestamp: entry.StartTimestamp, Timestamp: entry.CommitTimestamp}})
+	for _, state := range r.sources.Gateways {
+		for _, seen := range state.UnrecordedCommits {
+			if seen.StartTimestamp <= r.bound {
+				found := r.getAttempt(seen.StartTimestamp)
+				found.digest, found.decision = seen.Digest, seen.Request
+			}
 		}
-	})
-}
-
-func (r *replay) addUnmatched(row mvcc.UncommittedRequest) {
-	r.unmatched[row.StartTimestamp], r.minTimestamp = row, min(r.minTimestamp, row.StartTimestamp)
-}
-
-// visitNewEntries reads the entries whose records an evidence range may lack. It waits for no lock.
-func (r *replay) visitNewEntries(visit func(txn.AccountEntry)) error {
-	client := r.client.NewRewritingClient(func(_, operation []byte) []byte {
-		if mvcc.IsArchiveRead(operation) {
-			return operation
+	}
+	if backup := r.sources.Backup; backup != nil {
+		for _, start := range backup.UndecidedTimestamps {
+			if start <= r.bound && r.lacksEvidence(start) && r.mayLackRequests() {
+				r.getAttempt(start)
+			}
 		}
-		return mvcc.AppendReadWithoutWaiting(nil, operation)
-	})
-	scan := txn.Scan{MinTimestamp: findLowestTimestamp(r.listRanges(keyspace.TableEvidence)), Timestamp: r.bound}
-	return scanPages(r.step, client.ScanEntries, scan, func(entries []txn.AccountEntry) error {
-		for _, entry := range entries {
-			visit(entry)
-		}
-		return nil
-	})
+	}
+	return collectRequests(txn.Scan{MinTimestamp: r.windowLow + 1}, r.lacksEvidence)
 }
 
 // endAttempts removes the locks of a request range, so that no attempt from before the loss can commit after it.
 func (r *replay) endAttempts(target *incompleteRange) error {
 	for {
-		survey, err := r.surveyRange(target.StartKey, nil, false)
+		survey, err := r.surveyRange(target.StartKey, nil)
 		if err != nil || len(survey.PrimaryLocks) == 0 {
 			return err
 		}
@@ -156,21 +205,28 @@ func (r *replay) endAttempts(target *incompleteRange) error {
 	}
 }
 
-func (r *replay) checkAttempt(digest mvcc.Digest, startTimestamp uint64) (mvcc.Request, error) {
-	return awaitCall(r.step, func(deadline time.Duration, done func(mvcc.Request, error)) {
-		r.client.CheckAttempt(digest, startTimestamp, deadline, done)
+func (s *step) checkAttempt(digest mvcc.Digest, startTimestamp uint64) (mvcc.Request, error) {
+	return awaitCall(s, func(deadline time.Duration, done func(mvcc.Request, error)) {
+		s.client.CheckAttempt(digest, startTimestamp, deadline, func(row mvcc.Request, err error) {
+			row.Fingerprint, row.Reason = bytes.Clone(row.Fingerprint), bytes.Clone(row.Reason)
+			done(row, err)
+		})
 	})
 }
 
-// matchEvidence copies each outcome in the evidence table to the request and cold ranges, and then decides the locked attempts.
+func (s *step) lookUpRequest(digest mvcc.Digest) (txn.Result, error) {
+	return awaitCall(s, func(deadline time.Duration, done func(txn.Result, error)) {
+		s.client.LookUpRequest(digest, deadline, done)
+	})
+}
+
+// matchEvidence copies each outcome in the evidence table to the request and cold ranges, and adds the locked attempts.
 func (r *replay) matchEvidence() error {
-	if r.minTimestamp > r.bound {
-		return nil
-	}
-	err := scanPages(r.step, r.client.ScanAttempts, txn.Scan{MinTimestamp: r.minTimestamp, Timestamp: r.bound}, func(rows []mvcc.AttemptRow) (err error) {
+	lowest := r.bound
+	err := scanPages(r.step, r.client.ScanAttempts, txn.Scan{MinTimestamp: min(r.minTimestamp, r.bound), Timestamp: r.bound}, func(rows []mvcc.AttemptRow) (err error) {
 		r.task.RunBlocking(func() {
 			for index := 0; index < len(rows) && err == nil; index++ {
-				err = r.matchRow(rows[index])
+				err, lowest = r.matchRow(rows[index]), min(lowest, rows[index].StartTimestamp)
 			}
 		})
 		if err != nil {
@@ -178,98 +234,87 @@ func (r *replay) matchEvidence() error {
 		}
 		return r.flushSteps(maxStepBytes, r.ranges...)
 	})
-	if err == nil {
-		err = r.flushSteps(0, r.ranges...)
+	if err != nil {
+		return err
 	}
-	slices.Sort(r.lockedTimestamps)
-	for index := 0; index < len(r.lockedTimestamps) && err == nil; index++ {
-		err = r.decideAttempt(r.lockedTimestamps[index])
+	for start := range r.attempts {
+		lowest = min(lowest, start)
 	}
-	return err
+	r.minTimestamp = lowest
+	return r.flushSteps(0, r.ranges...)
 }
 
 // matchRow only adds steps, so it may run outside the loop.
 func (r *replay) matchRow(row mvcc.AttemptRow) error {
-	outcome := row.Uncommitted
+	request := row.Uncommitted
 	if row.Committed != nil {
 		_, record, err := evidence.ParseStored(row.Committed.Value)
 		if err != nil {
 			return fmt.Errorf("record with transfer_id=%d: %w", row.StartTimestamp, err)
 		}
-		outcome = &mvcc.UncommittedRequest{Digest: record.RequestDigest, Request: mvcc.Request{
-			State: mvcc.RequestCommitted, StartTimestamp: row.StartTimestamp, Timestamp: row.Committed.CommitTimestamp,
-		}}
+		request = new(newCommit(*row.Committed, record.RequestDigest).UncommittedRequest)
 		if record.Type == evidence.TypeKeyChange {
-			outcome.Fingerprint = sealer.ComputeKeyChangeFingerprint(record.KeyChange)
+			request.Fingerprint = sealer.ComputeKeyChangeFingerprint(record.KeyChange)
+			if request.Timestamp > min(max(r.windowLow, r.getBackupTimestamp()), r.journal.stored.Head.Timestamp) {
+				r.recentKeyChanges[record.KeyID] = record.KeyChange
+			}
 		} else if writes, err := ledger.PlanRecord(&record); err == nil {
-			outcome.Fingerprint = writes.Fingerprint[:]
+			request.Fingerprint = writes.Fingerprint[:]
 		} else {
 			return err
 		}
-	} else if outcome == nil {
-		r.lockedTimestamps = append(r.lockedTimestamps, row.StartTimestamp)
+	} else if request == nil {
+		r.getAttempt(row.StartTimestamp).isLocked = true
 		return nil
 	}
-	delete(r.unmatched, row.StartTimestamp)
+	delete(r.attempts, row.StartTimestamp)
 	r.response.OutcomeCount++
-	r.addRequestSteps(outcome)
+	r.addRequestSteps(request)
 	return nil
 }
 
-func (r *replay) addRequestSteps(outcome *mvcc.UncommittedRequest) {
-	key := keyspace.AppendRequestKey(nil, outcome.Digest)
-	if target := r.findRange(key); target != nil {
-		target.steps = mvcc.AppendRequestStep(target.steps, key, &outcome.Request)
+func (r *replay) addRequestSteps(request *mvcc.UncommittedRequest) {
+	key := keyspace.AppendRequestKey(nil, request.Digest)
+	if target := r.findRange(key); target != nil && request.StartTimestamp > target.Recovery.Timestamp {
+		target.steps = mvcc.AppendRequestStep(target.steps, key, &request.Request)
 	}
 	key = keyspace.AppendArchiveKey(nil, key)
-	if target := r.findRange(key); target != nil && len(target.gaps) > 0 && outcome.State.IsFinal() {
-		target.steps = mvcc.AppendRequestStep(target.steps, key, &outcome.Request)
+	if target := r.findRange(key); target != nil && len(target.gaps) > 0 && request.State.IsFinal() {
+		target.steps = mvcc.AppendRequestStep(target.steps, key, &request.Request)
 	}
 }
 
-// resolveUnmatched handles the outcomes that have neither a row nor a lock in the evidence table.
-func (r *replay) resolveUnmatched() (err error) {
-	for _, start := range slices.Sorted(maps.Keys(r.unmatched)) {
-		switch outcome := r.unmatched[start]; {
-		case !r.lacksEvidence(start):
-			err = r.eraseOutcome(outcome.Digest, start)
-		case outcome.State != mvcc.RequestCommitted:
-			r.addRequestSteps(&outcome)
-			err = r.addEvidenceStep(mvcc.AttemptRow{StartTimestamp: start, Uncommitted: &outcome})
+// storeDecisions leaves the locks of the attempts that it rolls back to the resolvers, which wait for the release,
+// so that a repeated step reports the same attempts.
+func (r *replay) storeDecisions() (err error) {
+	attempts := r.listAttempts()
+	for _, next := range attempts {
+		if next.hasOwnRow() && !next.decision.State.IsFinal() {
+			r.addRequestSteps(&mvcc.UncommittedRequest{Digest: next.digest, Request: mvcc.Request{StartTimestamp: next.start}})
+		}
+	}
+	err = r.flushSteps(0, r.ranges...)
+	// An interruption must leave a prefix of each chain.
+	slices.SortStableFunc(attempts, compareDecisions)
+	for index := 0; index < len(attempts) && err == nil; index++ {
+		decided := attempts[index].getOutcome()
+		switch {
+		case !decided.State.IsFinal():
+			continue
+		case attempts[index].isLocked:
+			_, err = r.execute(protocol.KindWrite, r.encodeResolution(decided))
 		default:
-			if r.response.MissingRecordCount++; len(r.response.MissingRecords) < maxListedCount {
-				missing := &kaldenv1.UnestablishedTransfer{TransferId: start, CommitTimestamp: outcome.Timestamp, AccountAmounts: map[string]int64{}}
-				if outcome.Digest != (mvcc.Digest{}) {
-					missing.RequestDigest = outcome.Digest[:]
-				}
-				r.response.MissingRecords = append(r.response.MissingRecords, missing)
-			}
+			err = r.addEvidenceStep(decided.getAttemptRow())
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			err = r.matchRow(decided.getAttemptRow())
+		}
+		if err == nil {
+			err = r.flushSteps(maxStepBytes, r.ranges...)
 		}
 	}
-	return r.flushSteps(0, r.ranges...)
-}
-
-// eraseOutcome rolls back an attempt whose outcome the survivor has from an entry that was never committed.
-func (r *replay) eraseOutcome(digest mvcc.Digest, startTimestamp uint64) error {
-	row, err := r.checkAttempt(digest, startTimestamp)
-	if err != nil || row.StartTimestamp != startTimestamp {
+	if err != nil {
 		return err
 	}
-	r.addRequestSteps(&mvcc.UncommittedRequest{Digest: digest, Request: mvcc.Request{StartTimestamp: startTimestamp}})
 	return r.flushSteps(0, r.ranges...)
-}
-
-func (r *replay) describeMissingRecords() error {
-	missing := map[uint64]*kaldenv1.UnestablishedTransfer{}
-	for _, transfer := range r.response.MissingRecords {
-		missing[transfer.TransferId] = transfer
-	}
-	return r.visitNewEntries(func(entry txn.AccountEntry) {
-		if transfer := missing[entry.StartTimestamp]; transfer != nil {
-			transfer.AccountAmounts[entry.AccountID] = entry.Amount
-		}
-	})
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
@@ -28,10 +27,6 @@ const (
 	// retryTimeout is how long a step repeats an operation that fails.
 	retryTimeout  = 30 * time.Second
 	retryInterval = 100 * time.Millisecond
-	// staleLeaderDuration bounds how long a replica accepts entries after the others have elected another leader.
-	staleLeaderDuration = 2 * time.Second
-	// attemptDuration bounds the time from the start timestamp of an attempt to its prewrites.
-	attemptDuration = time.Minute
 )
 
 // ErrRefused marks an error that repeating the step does not resolve.
@@ -44,8 +39,8 @@ type incompleteRange struct {
 	steps []byte
 	// gaps lists, for a cold range, the spans that lack a period.
 	gaps []coverageGap
-	// isIntact marks a full evidence range that lacks nothing.
-	isIntact bool
+	// purgedBound is that of an account range.
+	purgedBound uint64
 }
 
 func (r *incompleteRange) isInTable(table keyspace.Table) bool {
@@ -62,16 +57,27 @@ type step struct {
 	client   *txn.Client
 	response *kaldenv1.RecoverRangesResponse
 	// silentAddresses have not answered a survey, and would delay each further one by its timeout.
-	silentAddresses []string
-	hasSurveyed     bool
+	silentAddresses        []string
+	hasSurveyed, hasForced bool
+	// gatewayURLs has the gateways of all surveyed registries, by name.
+	gatewayURLs map[string]string
+	sources     sources
+	journal     journalView
+	// ignoresCoverage applies to all incomplete cold ranges, and not only to those with gaps.
+	ignoresCoverage bool
 }
 
 // RunStep executes request.
 func RunStep(logic *core.Core, task *eventloop.Task, deadline time.Duration, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
-	s := &step{Core: logic, task: task, deadline: deadline, response: &kaldenv1.RecoverRangesResponse{}}
+	s := &step{Core: logic, task: task, deadline: deadline, response: &kaldenv1.RecoverRangesResponse{}, gatewayURLs: map[string]string{}}
+	if len(request.Sources) > 0 {
+		if err := cmp.Or(json.Unmarshal(request.Sources, &s.sources), s.sources.validateFields()); err != nil {
+			return nil, fmt.Errorf("%w: sources is malformed: %w", ErrRefused, err)
+		}
+	}
 	s.client = logic.Transactions.NewRewritingClient(func(key, operation []byte) []byte {
 		// Any replica answers a read of the archive, and only its coverage shows that it has all rows.
-		if target := s.findRange(key); target != nil && (len(target.gaps) > 0 || !mvcc.IsArchiveRead(operation)) {
+		if target := s.findRange(key); target != nil && (len(target.gaps) > 0 || s.ignoresCoverage || !mvcc.IsArchiveRead(operation)) {
 			return mvcc.AppendPrivileged(nil, operation)
 		}
 		return operation
@@ -79,17 +85,19 @@ func RunStep(logic *core.Core, task *eventloop.Task, deadline time.Duration, req
 	var err error
 	switch request.Step {
 	case kaldenv1.RecoverRangesRequest_PLAN:
-		_, _, err = s.planForces(request.LostNodes)
+		_, err = s.planForces(request.LostNodes)
+		s.response.GatewayUrls = s.gatewayURLs
+	case kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY:
+		s.response.GatewayState = protocol.EncodeJSON(s.describeGateway())
 	case kaldenv1.RecoverRangesRequest_START:
-		err = s.startRecovery(request.LostNodes)
+		err, s.response.GatewayUrls = s.startRecovery(request.LostNodes), s.gatewayURLs
 	case kaldenv1.RecoverRangesRequest_SUPPLY:
-		err = s.supplyOutcomes(request)
+		err = s.supplyBackup(request)
 	case kaldenv1.RecoverRangesRequest_SUPPLY_RECENT:
-		recent := &kaldenv1.RecoverRangesRequest{}
-		for _, record := range logic.Transactions.ListRecentOutcomes().Committed {
-			recent.Leaves = append(recent.Leaves, evidence.AppendLeaf(nil, record.CommitTimestamp, record.Value))
-		}
-		err = s.supplyOutcomes(recent)
+		var state *gatewayState
+		s.ignoresCoverage = true // The step concludes nothing from an absent row.
+		state, err = s.supplyRecentOutcomes()
+		s.response.GatewayState = protocol.EncodeJSON(state)
 	case kaldenv1.RecoverRangesRequest_REPLAY:
 		err = s.replayOutcomes(request)
 	case kaldenv1.RecoverRangesRequest_RELEASE:
@@ -102,16 +110,11 @@ func RunStep(logic *core.Core, task *eventloop.Task, deadline time.Duration, req
 
 func (s *step) sleep(duration time.Duration) { s.task.Sleep(s.Timing.Apply(duration)) }
 
-// subtractDuration returns the timestamp that precedes timestamp by duration, scaled, and at least 1.
-func (s *step) subtractDuration(timestamp uint64, duration time.Duration) uint64 {
-	return max(timestamp-min(timestamp, uint64(s.Timing.Apply(duration))), 1)
-}
-
 // retryCall repeats call until it succeeds or is refused, for at most retryTimeout.
 func (s *step) retryCall(call func(deadline time.Duration) error) error {
 	for endTime := min(s.deadline, s.Loop.Now()+s.Timing.Apply(retryTimeout)); ; s.sleep(retryInterval) {
 		err := call(min(s.deadline, s.Loop.Now()+s.Timing.Apply(operationTimeout)))
-		if err == nil || errors.Is(err, ErrRefused) || errors.Is(err, protocol.ErrAdminRefused) || s.Loop.Now() >= endTime {
+		if err == nil || errors.Is(err, ErrRefused) || errors.Is(err, protocol.ErrAdminRefused) || errors.Is(err, txn.ErrNotFound) || s.Loop.Now() >= endTime {
 			return err
 		}
 	}
@@ -159,9 +162,13 @@ func (s *step) describeRange(key []byte) (*protocol.Descriptor, error) {
 	return s.completeAdmin(protocol.AdminRequest{Action: protocol.ActionDescribe, Key: key})
 }
 
-func (s *step) setStage(target *incompleteRange, stage protocol.RecoveryStage, timestamp uint64) error {
+func (s *step) setStage(target *incompleteRange, stage protocol.RecoveryStage) error {
+	progress := protocol.RangeRecovery{Stage: stage}
+	if stage != protocol.StageComplete {
+		progress.Timestamp = target.Recovery.Timestamp
+	}
 	descriptor, err := s.completeAdmin(protocol.AdminRequest{
-		Action: protocol.ActionSetRecovery, Key: target.StartKey, Epoch: target.Epoch, Recovery: protocol.RangeRecovery{Stage: stage, Timestamp: timestamp},
+		Action: protocol.ActionSetRecovery, Key: target.StartKey, Epoch: target.Epoch, Recovery: progress,
 	})
 	if err == nil {
 		target.Descriptor = descriptor
@@ -170,27 +177,62 @@ func (s *step) setStage(target *incompleteRange, stage protocol.RecoveryStage, t
 }
 
 // execute returns the payload of an operation that must yield StatusOK.
-func (s *step) execute(kind protocol.Kind, key, operation []byte) ([]byte, error) {
+func (s *step) execute(kind protocol.Kind, operation []byte) ([]byte, error) {
 	return awaitCall(s, func(deadline time.Duration, done func([]byte, error)) {
-		s.client.ExecuteOperation(kind, key, operation, deadline, func(status mvcc.Status, payload []byte, err error) {
-			if err != nil {
-				err = fmt.Errorf("range of key=%x: %w", key, err)
-			} else if status == mvcc.StatusRejected && len(payload) == 0 {
-				err = fmt.Errorf("%w: another recovery has changed the range of key=%x; repeat the command", ErrRefused, key)
-			} else if status != mvcc.StatusOK {
-				err = fmt.Errorf("%w: the row with key=%x contradicts the evidence table (status=%d); restore a backup", ErrRefused, payload, status)
-			}
-			done(payload, err)
-		})
+		s.startOperation(kind, operation, deadline, done)
 	})
 }
 
-func (s *step) surveyRange(key, endKey []byte, isMeasured bool) (survey mvcc.Survey, err error) {
-	payload, err := s.execute(protocol.KindRead, key, mvcc.AppendSurvey(nil, key, endKey, isMeasured))
+func (s *step) startOperation(kind protocol.Kind, operation []byte, deadline time.Duration, done func([]byte, error)) {
+	key := mvcc.GetOperationKey(operation)
+	s.client.ExecuteOperation(kind, key, operation, deadline, func(status mvcc.Status, payload []byte, err error) {
+		if err != nil {
+			err = fmt.Errorf("range of key=%x: %w", key, err)
+		} else if status == mvcc.StatusRejected && len(payload) == 0 {
+			err = fmt.Errorf("%w: another recovery has changed the range of key=%x; repeat the command", ErrRefused, key)
+		} else if status != mvcc.StatusOK {
+			err = fmt.Errorf("%w: the row with key=%x contradicts the evidence table (status=%d); restore a backup", ErrRefused, payload, status)
+		}
+		done(payload, err)
+	})
+}
+
+func (s *step) surveyRange(key, endKey []byte) (survey mvcc.Survey, err error) {
+	payload, err := s.execute(protocol.KindRead, mvcc.AppendSurvey(nil, key, endKey))
 	if err == nil {
 		err = json.Unmarshal(payload, &survey)
 	}
 	return survey, err
+}
+
+func getNextKey(key []byte) []byte { return append(slices.Clip(key), 0) }
+
+func decodeTracePage(payload []byte) (page mvcc.TracePage, err error) {
+	if err = json.Unmarshal(payload, &page); err == nil && len(page.EndKey) == 0 {
+		err = fmt.Errorf("%w: a node runs an earlier release, which cannot scan traces; upgrade all nodes, and repeat the command", ErrRefused)
+	}
+	return page, err
+}
+
+// visitTraces yields the traces in [startKey, endKey) from minTimestamp on. A row that moves meanwhile is seen once or twice.
+func (s *step) visitTraces(startKey, endKey []byte, minTimestamp uint64, visit func(mvcc.Trace)) error {
+	for _, source := range []mvcc.TraceSource{mvcc.TracesInPeriods, mvcc.TracesRetained} {
+		for key := startKey; bytes.Compare(key, endKey) < 0 && (source == mvcc.TracesInPeriods || keyspace.GetTable(key) == keyspace.TableAccount); {
+			var page mvcc.TracePage
+			payload, err := s.execute(protocol.KindRead, mvcc.AppendScanTraces(nil, key, endKey, source, minTimestamp))
+			if err == nil {
+				s.task.RunBlocking(func() { page, err = decodeTracePage(payload) })
+			}
+			if err != nil {
+				return err
+			}
+			for _, trace := range page.Traces {
+				visit(trace)
+			}
+			key = page.EndKey
+		}
+	}
+	return nil
 }
 
 // findRange returns the element of ranges that contains key, or nil.
@@ -208,29 +250,43 @@ func (s *step) addRange(descriptor *protocol.Descriptor) {
 }
 
 func (s *step) listRanges(table keyspace.Table) []*incompleteRange {
-	return slices.DeleteFunc(slices.Clone(s.ranges), func(r *incompleteRange) bool { return !r.isInTable(table) || r.isIntact })
+	return slices.DeleteFunc(slices.Clone(s.ranges), func(r *incompleteRange) bool { return !r.isInTable(table) })
 }
 
 // loadRanges fills ranges, and requires each to be at least at minStage.
 func (s *step) loadRanges(minStage protocol.RecoveryStage) error {
 	s.ranges, s.response.Ranges = nil, nil
-	for _, replica := range s.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{}}).replicas {
-		if s.findRange(replica.Descriptor.StartKey) != nil {
-			continue
-		}
-		descriptor, err := s.describeRange(replica.Descriptor.StartKey)
-		switch {
-		case err != nil:
+	survey := s.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{}})
+	s.Recovery.ExcludeStores(survey.abandoned)
+	// The only replica of a range may not have answered the survey.
+	keys := slices.Clone(s.sources.RangeKeys)
+	for _, replica := range survey.replicas {
+		keys = append(keys, replica.Descriptor.StartKey)
+	}
+	for _, key := range keys {
+		if err := s.loadAdjacentRanges(key); err != nil {
 			return err
-		case !descriptor.IsIncomplete():
-			continue
-		case descriptor.Recovery.Stage < minStage:
-			return fmt.Errorf("%w: range %d has not finished the previous step; repeat the command", ErrRefused, descriptor.ID)
 		}
-		s.addRange(descriptor)
 	}
 	for _, r := range s.ranges {
+		if r.Recovery.Stage < minStage {
+			return fmt.Errorf("%w: range %d has not finished the previous step; repeat the command", ErrRefused, r.ID)
+		}
 		s.response.Ranges = append(s.response.Ranges, convertRange(r.Descriptor, ""))
+	}
+	return nil
+}
+
+// loadAdjacentRanges adds the range of key if that is incomplete, and those that may have split off it.
+func (s *step) loadAdjacentRanges(key []byte) error {
+	table := keyspace.GetTable(key)
+	for table >= keyspace.TableAccount && keyspace.GetTable(key) == table && s.findRange(key) == nil {
+		descriptor, err := s.describeRange(key)
+		if err != nil || !descriptor.IsIncomplete() {
+			return err
+		}
+		s.addRange(descriptor)
+		key = descriptor.EndKey
 	}
 	return nil
 }
@@ -240,7 +296,7 @@ func convertRange(descriptor *protocol.Descriptor, survivor string) *kaldenv1.Re
 	if keyspace.IsArchiveKey(descriptor.StartKey) {
 		table = "archive"
 	}
-	return &kaldenv1.RecoveredRange{RangeId: uint64(descriptor.ID), Table: table, Survivor: survivor}
+	return &kaldenv1.RecoveredRange{RangeId: uint64(descriptor.ID), Table: table, Survivor: survivor, StartKey: descriptor.StartKey}
 }
 
 // maxStepBytes bounds one replay write, apart from its last step.
@@ -250,7 +306,7 @@ const maxStepBytes = 256 << 10
 func (s *step) flushSteps(minBytes int, ranges ...*incompleteRange) error {
 	for _, r := range ranges {
 		if len(r.steps) > minBytes {
-			if _, err := s.execute(protocol.KindWrite, r.StartKey, mvcc.AppendReplay(nil, r.StartKey, r.Epoch, r.steps)); err != nil {
+			if _, err := s.execute(protocol.KindWrite, mvcc.AppendReplay(nil, r.StartKey, r.Epoch, r.steps)); err != nil {
 				return err
 			}
 			r.steps = r.steps[:0]
@@ -273,7 +329,7 @@ func (s *step) releaseRanges() error {
 				return err
 			}
 		}
-		if err := s.setStage(r, protocol.StageComplete, 0); err != nil {
+		if err := s.setStage(r, protocol.StageComplete); err != nil {
 			return err
 		}
 	}
@@ -292,20 +348,3 @@ func (s *step) waitForSecondVoter(target *incompleteRange) error {
 }
 
 func isLearner(member protocol.Replica) bool { return member.Role == protocol.RoleLearner }
-
-// completeJournal seals the log up to now, so that its head is not older than any that a gateway has seen.
-func (s *step) completeJournal(target *incompleteRange) error {
-	if target.ContainsKey(keyspace.AppendJournalKey(nil, 0)) {
-		bound, err := awaitCall(s, s.client.GetTimestamp)
-		if err != nil {
-			return err
-		}
-		s.sleep(time.Second) // Sealing restarts each attempt below its bound that has no evidence lock yet.
-		if err := s.retryCall(func(time.Duration) error { return s.Sealer.SealThrough(s.task, s.client, bound) }); err != nil {
-			return fmt.Errorf("seal the log up to timestamp=%d: %w", bound, err)
-		}
-	}
-	// The survivor may have had no head before.
-	target.steps = mvcc.AppendResetStep(nil, target.StartKey)
-	return s.flushSteps(0, target)
-}

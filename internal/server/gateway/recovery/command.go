@@ -1,0 +1,187 @@
+package recovery
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// maxSupplyBytes bounds a request with outcomes of a backup, apart from its last one.
+const maxSupplyBytes = 2 << 20
+
+// Command is the sequence of steps of one `kalden range recover`. It runs outside the gateways.
+type Command struct {
+	LostNames []string
+	// GatewayURLs adds to those of the registry.
+	GatewayURLs []string
+	// Backup and KeptCheckpoint may be nil. VisitBackup yields the outcomes of Backup from minTimestamp on.
+	Backup          *BackupState
+	VisitBackup     func(minTimestamp uint64, visit func(leaves [][]byte, requests []*kaldenv1.UncommittedRequest) error) error
+	KeptCheckpoint  *evidence.Checkpoint
+	IsWithoutBackup bool
+	AcceptedLossID  string
+	// SendStep executes request on the gateway at url, or on any if that is empty.
+	SendStep func(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error)
+	// HandleReport is called before the release, after which no step could compute the report again.
+	HandleReport  func(*kaldenv1.RecoverRangesResponse) error
+	PrintProgress func(message string)
+
+	sources sources
+}
+
+// Run returns nil once all ranges serve.
+func (c *Command) Run() error {
+	c.sources = sources{Backup: c.Backup}
+	if kept := c.KeptCheckpoint; kept != nil {
+		c.sources.KeptCheckpoint = &evidence.Checkpoint{TreeSize: kept.TreeSize, RootHash: kept.RootHash, Timestamp: kept.Timestamp}
+	}
+	plan, err := c.sendStep("", &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_PLAN, LostNodes: c.LostNames})
+	if err == nil {
+		err = c.askGateways(kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY, plan.GatewayUrls)
+	}
+	if err != nil {
+		return err
+	}
+	started, err := c.sendStep("", &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: c.LostNames})
+	if err == nil {
+		err = c.supplyOutcomes(started)
+	}
+	if err != nil {
+		return err
+	}
+	c.PrintProgress(fmt.Sprintf("Completing %d ranges from the other tables.", len(started.Ranges)))
+	report, err := c.replayOutcomes()
+	if err != nil {
+		return err
+	}
+	report.Ranges = started.Ranges
+	if err := cmp.Or(c.HandleReport(report), c.checkReport(report)); err != nil {
+		return err
+	}
+	c.PrintProgress("Each range serves once it has a second replica. Start another node if only one is left.")
+	_, err = c.sendStep("", &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_RELEASE})
+	return err
+}
+
+func (c *Command) sendStep(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
+	request.Sources = protocol.EncodeJSON(c.sources)
+	return c.SendStep(url, request)
+}
+
+func (c *Command) supplyOutcomes(started *kaldenv1.RecoverRangesResponse) error {
+	for _, recovered := range started.Ranges {
+		c.sources.RangeKeys = append(c.sources.RangeKeys, recovered.StartKey)
+	}
+	if started.SupplyTimestamp != 0 && c.Backup != nil {
+		if err := c.supplyBackup(started.SupplyTimestamp); err != nil {
+			return fmt.Errorf("copy records from the backup: %w", err)
+		}
+	}
+	err := c.askGateways(kaldenv1.RecoverRangesRequest_SUPPLY_RECENT, started.GatewayUrls)
+	// One gateway may have read a commit whose record only a later one has.
+	if err == nil && slices.ContainsFunc(c.sources.Gateways, func(state *gatewayState) bool { return len(state.UnrecordedCommits) > 0 }) {
+		err = c.askGateways(kaldenv1.RecoverRangesRequest_SUPPLY_RECENT, started.GatewayUrls)
+	}
+	for _, state := range c.sources.Gateways {
+		if state.ExclusionError != "" {
+			c.PrintProgress(fmt.Sprintf("WARNING: gateway %s forgets the excluded disks when it restarts, so erase those: %s", state.Name, state.ExclusionError))
+		}
+	}
+	return err
+}
+
+// askGateways replaces the gateways among the sources. One that does not answer is silent, and the later steps decide what follows from that.
+func (c *Command) askGateways(step kaldenv1.RecoverRangesRequest_Step, urlsByName map[string]string) error {
+	namesByURL := map[string]string{}
+	for _, url := range c.GatewayURLs {
+		namesByURL[url] = url
+	}
+	for _, name := range slices.Sorted(maps.Keys(urlsByName)) {
+		namesByURL[urlsByName[name]] = name
+	}
+	delete(namesByURL, "")
+	var states []*gatewayState
+	var silent []string
+	for _, url := range slices.Sorted(maps.Keys(namesByURL)) {
+		state := new(gatewayState)
+		response, err := c.sendStep(url, &kaldenv1.RecoverRangesRequest{Step: step})
+		if err == nil && json.Unmarshal(response.GatewayState, state) != nil || err != nil && strings.Contains(err.Error(), "is unknown") {
+			return fmt.Errorf("%w: gateway %s runs an earlier release, whose recovery is unsafe; upgrade it", ErrRefused, namesByURL[url])
+		} else if err != nil && strings.Contains(err.Error(), ErrRefused.Error()) {
+			return fmt.Errorf("gateway %s: %w", namesByURL[url], err)
+		} else if err != nil {
+			c.PrintProgress(fmt.Sprintf("The newest records of gateway %s are not available: %v", namesByURL[url], err))
+			silent = append(silent, namesByURL[url])
+		} else {
+			states = append(states, state)
+		}
+	}
+	c.sources.Gateways, c.sources.SilentGateways = states, silent
+	return nil
+}
+
+func (c *Command) supplyBackup(minTimestamp uint64) error {
+	request, byteCount := &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_SUPPLY}, 0
+	addBytes := func(addedCount int) (err error) {
+		if byteCount += addedCount; byteCount >= maxSupplyBytes {
+			_, err = c.sendStep("", request)
+			request.Leaves, request.Requests, byteCount = nil, nil, 0
+		}
+		return err
+	}
+	err := c.VisitBackup(minTimestamp, func(leaves [][]byte, requests []*kaldenv1.UncommittedRequest) (err error) {
+		for index := 0; index < len(leaves) && err == nil; index++ {
+			request.Leaves = append(request.Leaves, leaves[index])
+			err = addBytes(len(leaves[index]))
+		}
+		for index := 0; index < len(requests) && err == nil; index++ {
+			request.Requests = append(request.Requests, requests[index])
+			err = addBytes(proto.Size(requests[index]))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return addBytes(maxSupplyBytes)
+}
+
+// replayOutcomes joins the pages of the report.
+func (c *Command) replayOutcomes() (*kaldenv1.RecoverRangesResponse, error) {
+	for report := (&kaldenv1.RecoverRangesResponse{}); ; {
+		page, err := c.sendStep("", &kaldenv1.RecoverRangesRequest{
+			Step: kaldenv1.RecoverRangesRequest_REPLAY, WithoutBackup: c.IsWithoutBackup, AcceptedLossId: c.AcceptedLossID, ListOffset: report.NextListOffset,
+		})
+		if err != nil {
+			return nil, err
+		}
+		page.MissingRecords, page.UndecidedAttempts = append(report.MissingRecords, page.MissingRecords...), append(report.UndecidedAttempts, page.UndecidedAttempts...)
+		if report = page; report.NextListOffset == 0 {
+			return report, nil
+		}
+	}
+}
+
+func (c *Command) checkReport(report *kaldenv1.RecoverRangesResponse) error {
+	switch {
+	case report.IsCompleted:
+		return nil
+	case report.MissingRecordCount == 0:
+		return fmt.Errorf("%w: acknowledged outcomes may be lost, so the ranges stay incomplete: add the sources that the report names, "+
+			"restore a backup, or accept the listed loss with --accept-loss %s", ErrRefused, report.LossId)
+	case c.Backup == nil:
+		return fmt.Errorf("%w: %d committed transfers lack their signed record, so the ranges stay incomplete: repeat the command with --backup", ErrRefused, report.MissingRecordCount)
+	default:
+		return fmt.Errorf("%w: %d committed transfers lack their signed record, also in the backup, so the ranges stay incomplete: "+
+			"restore the backup, and have the clients repeat those transfers", ErrRefused, report.MissingRecordCount)
+	}
+}

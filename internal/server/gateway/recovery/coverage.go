@@ -1,0 +1,194 @@
+package recovery
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+// A source covers an attempt if it would have any acknowledged outcome of that attempt. A source that is silent or has
+// restarted covers nothing of that time.
+
+// evidenceWindow holds the start timestamps in (low, high] of one tail, whose rows a survivor may lack.
+type evidenceWindow struct {
+	tailIndex int
+	low, high uint64
+}
+
+// listWindows returns the windows up to bound, and the lowest timestamp below them or else the highest possible.
+func (s *step) listWindows(bound uint64) (windows []evidenceWindow, lowest uint64) {
+	lowest = math.MaxUint64
+	for _, target := range s.listRanges(keyspace.TableEvidence) {
+		for tailIndex := range s.client.CountTails(min(target.Recovery.Timestamp+1, bound), bound) {
+			startKey := getHigherKey(target.StartKey, keyspace.AppendEvidenceKey(nil, byte(tailIndex), target.Recovery.Timestamp+1))
+			endKey := getLowerKey(target.EndKey, keyspace.AppendEvidenceKey(nil, byte(tailIndex), bound+1))
+			if bytes.Compare(startKey, endKey) < 0 {
+				window := evidenceWindow{tailIndex, mvcc.GetEvidenceTimestamp(startKey) - 1, mvcc.GetEvidenceTimestamp(endKey) - 1}
+				windows, lowest = append(windows, window), min(lowest, window.low)
+			}
+		}
+	}
+	return windows, lowest
+}
+
+// lacksEvidence reports whether an attempt is in a window.
+func (s *step) lacksEvidence(startTimestamp uint64) bool {
+	target := s.findRange(s.client.GetEvidenceKey(startTimestamp))
+	return target != nil && startTimestamp > target.Recovery.Timestamp
+}
+
+// getBackupTimestamp returns the recovery point of the backup, or 0.
+func (s *step) getBackupTimestamp() uint64 {
+	backup, attachment := s.sources.Backup, s.journal.newest.Attachment
+	switch {
+	case backup == nil:
+		return 0
+	case attachment.BackupID == backup.ID && attachment.Release.TreeSize == backup.Release.TreeSize && attachment.Release.Timestamp <= backup.ReleaseLimit:
+		return max(backup.RecoveryPoint, attachment.Release.Timestamp)
+	default:
+		return backup.RecoveryPoint
+	}
+}
+
+func (s *step) isCoveredByBackup(startTimestamp uint64) bool {
+	return startTimestamp <= s.getBackupTimestamp() && !slices.Contains(s.sources.Backup.UndecidedTimestamps, startTimestamp)
+}
+
+// memoryGap is a time of which one gateway may have forgotten answers.
+type memoryGap struct {
+	// processTimestamp follows the answers of earlier processes. It is the highest timestamp for a silent gateway.
+	processTimestamp uint64
+	// evictedTimestamps is by tail index.
+	evictedTimestamps [keyspace.MaxTailCount]uint64
+	name              string
+}
+
+func (g *memoryGap) getTimestamp(tailIndex int) uint64 {
+	return max(g.processTimestamp, g.evictedTimestamps[tailIndex])
+}
+
+// findMemoryGaps expects an answer of each gateway that is registered, is in the cluster file, or has an active signing key.
+func (r *replay) findMemoryGaps() error {
+	if !r.mayLackRequests() && len(r.listRanges(keyspace.TableJournal)) == 0 {
+		return nil
+	}
+	r.sources.Gateways = slices.DeleteFunc(r.sources.Gateways, func(state *gatewayState) bool { return state.FirstTimestamp == 0 })
+	names, err := r.listOtherSigners()
+	for _, name := range r.listSilentGateways(names) {
+		r.memoryGaps = append(r.memoryGaps, &memoryGap{name: name, processTimestamp: math.MaxUint64})
+	}
+	for _, state := range r.sources.Gateways {
+		gap := &memoryGap{name: state.Name}
+		if copy(gap.evictedTimestamps[:], state.EvictedTimestamps); !state.HasRecordedKey || slices.Contains(names, state.Name) {
+			gap.processTimestamp = state.FirstTimestamp
+		}
+		r.memoryGaps = append(r.memoryGaps, gap)
+	}
+	return err
+}
+
+// listOtherSigners returns the holders of the signing keys that were active recently, and that no answering gateway has.
+func (r *replay) listOtherSigners() (names []string, err error) {
+	keys := maps.Clone(r.recentKeyChanges)
+	for _, head := range r.journal.heads {
+		for keyID := range head.ActiveKeys {
+			keys[keyID] = r.recentKeyChanges[keyID]
+		}
+	}
+	for _, state := range r.sources.Gateways {
+		delete(keys, state.RecordKeyID)
+		delete(keys, state.CheckpointKeyID)
+	}
+	for _, keyID := range slices.Sorted(maps.Keys(keys)) {
+		change := keys[keyID]
+		if change == nil {
+			if change, err = r.readCertificate(keyID); err != nil {
+				return nil, err
+			}
+		}
+		if change == nil {
+			names = append(names, "with key "+keyID.String())
+		} else if change.Purpose == evidence.PurposeRecords {
+			names = append(names, change.Name)
+		}
+	}
+	return names, nil
+}
+
+// readCertificate returns nil if the evidence table lacks the record.
+func (r *replay) readCertificate(keyID evidence.KeyID) (*evidence.KeyChange, error) {
+	result, err := r.lookUpRequest(evidence.ComputeKeyChangeDigest(evidence.ActionCertify, keyID))
+	if err != nil || result.Outcome != txn.OutcomeCommitted || r.attempts[result.StartTimestamp] != nil {
+		return nil, err
+	}
+	row, err := awaitCall(r.step, func(deadline time.Duration, done func(txn.Evidence, error)) {
+		r.client.ReadEvidence(result.StartTimestamp, deadline, done)
+	})
+	if errors.Is(err, txn.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	_, record, err := evidence.ParseStored(row.Value)
+	return record.KeyChange, err
+}
+
+// checkGatewayCoverage reports whether every gateway remembers its answers in a tail from startTimestamp on. It adds each that does not to the report.
+func (r *replay) checkGatewayCoverage(tailIndex int, startTimestamp uint64) (isCovered bool) {
+	isCovered = true
+	for _, gap := range r.memoryGaps {
+		switch {
+		case startTimestamp > gap.getTimestamp(tailIndex):
+			continue
+		case gap.processTimestamp == math.MaxUint64:
+			r.addLossReason("gateway %s has not answered: if it runs, make it reachable; otherwise make sure that its process has ended", gap.name)
+		case startTimestamp <= gap.processTimestamp:
+			r.addLossReason("gateway %s has restarted, and has forgotten its earlier answers", gap.name)
+		default:
+			r.addLossReason("gateway %s has dropped its oldest answers", gap.name)
+		}
+		isCovered = false
+	}
+	return isCovered
+}
+
+// findUnverifiedTimestamp looks for attempts whose evidence row and request row may both be lost, and that no source covers.
+func (r *replay) findUnverifiedTimestamp() error {
+	requestRanges := r.listRanges(keyspace.TableRequest)
+	requestLow, requestHigh := uint64(0), r.lostRowBound
+	if len(requestRanges) > 0 {
+		if requestHigh = r.bound; r.lostRowBound == 0 {
+			requestLow = findLowestTimestamp(requestRanges)
+		}
+	}
+	if len(r.windows) > 0 && len(requestRanges) > 0 && r.sources.Backup == nil && !r.request.WithoutBackup && !r.isDecided {
+		return fmt.Errorf("%w: an evidence tail and a request range are both lost, so only a backup may have some transfers after timestamp=%d; "+
+			"repeat the command with --backup, or with --without-backup if there is none", ErrRefused, r.windowLow)
+	}
+	for _, window := range r.windows {
+		low := max(window.low, requestLow, r.getBackupTimestamp(), 1)
+		isUnverified := low < min(window.high, requestHigh) && !r.checkGatewayCoverage(window.tailIndex, low+1)
+		if isUnverified && (r.response.UnverifiedTimestamp == 0 || low < r.response.UnverifiedTimestamp) {
+			r.response.UnverifiedTimestamp = low
+		}
+	}
+	if r.lacksFormat1Source = r.mayLackFormat1Rows() && r.getBackupTimestamp() < r.journal.uncommittedFrom-1; r.lacksFormat1Source {
+		r.addLossReason("a survivor may lack refusals and cancellations of storage format 1, which only a backup from after that upgrade has")
+	}
+	return nil
+}
+
+// mayLackFormat1Rows reports whether a survivor may lack a request row that has no copy in the evidence table.
+func (r *replay) mayLackFormat1Rows() bool {
+	bound := r.journal.uncommittedFrom - 1
+	return bound > 0 && (r.lacksFirstRequestPeriod || findLowestTimestamp(r.listRanges(keyspace.TableRequest)) < bound)
+}

@@ -1,0 +1,212 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+// logCheck tests the log that the decisions would yield, before any is stored. It uses none of the rules that made them.
+type logCheck struct {
+	*replay
+	tree evidence.Tree
+	// checkpoints holds those that the tree has not reached, in order.
+	checkpoints []evidence.Checkpoint
+	lastCommit  uint64
+	// commits holds the commit timestamps above traceLow, in order, and transferIDs their transfer IDs.
+	traceLow             uint64
+	commits, transferIDs []uint64
+	// requiredIDs and requiredDigests map a record to one that depends on it.
+	requiredIDs     map[uint64]uint64
+	requiredDigests map[mvcc.Digest]uint64
+	// chainOffsets has the lowest and the highest offset of each chain among those commits.
+	chainOffsets    map[chainPrefix][2]int
+	isDigestMissing map[mvcc.Digest]bool
+	// violation is the first that was found.
+	violation error
+}
+
+// checkLog fills missing, or else fails unless the log has every known checkpoint, and each record the ones that it depends on.
+func (r *replay) checkLog() error {
+	c := &logCheck{
+		replay: r, tree: r.sealedPrefix, lastCommit: r.prefixTimestamp, traceLow: r.windowLow, isDigestMissing: map[mvcc.Digest]bool{},
+		requiredIDs: map[uint64]uint64{}, requiredDigests: map[mvcc.Digest]uint64{}, chainOffsets: map[chainPrefix][2]int{},
+	}
+	for _, head := range r.journal.heads {
+		c.checkpoints = append(c.checkpoints, evidence.Checkpoint{TreeSize: head.Tree.Size, RootHash: head.Tree.ComputeRoot(nil), Timestamp: head.Timestamp})
+	}
+	if backup := r.sources.Backup; backup != nil {
+		c.checkpoints = append(c.checkpoints, evidence.Checkpoint{TreeSize: backup.Release.TreeSize, RootHash: backup.RootHash, Timestamp: backup.Release.Timestamp})
+	}
+	if kept := r.sources.KeptCheckpoint; kept != nil {
+		c.checkpoints = append(c.checkpoints, *kept)
+	}
+	c.checkpoints = slices.DeleteFunc(c.checkpoints, func(known evidence.Checkpoint) bool { return known.Timestamp < r.prefixTimestamp })
+	slices.SortFunc(c.checkpoints, func(first, second evidence.Checkpoint) int { return cmp.Compare(first.Timestamp, second.Timestamp) })
+	var decided []mvcc.Evidence
+	for _, next := range r.listAttempts() {
+		if planned := next.getOutcome(); planned.lacksRecord() {
+			r.missing[next.start], c.isDigestMissing[next.digest] = describeAttempt(next), true
+		} else if row := planned.getAttemptRow(); row.Committed != nil {
+			decided = append(decided, *row.Committed)
+		}
+	}
+	if err := r.visitRecords(decided, c.appendRecord, func() error { return nil }); err != nil {
+		return err
+	}
+	c.compareCheckpoints(math.MaxUint64)
+	if len(r.windows) > 0 && (r.mayLackRequests() || len(r.missing) > 0) {
+		if err := c.findUnrecordedTraces(); err != nil || len(r.missing) > 0 {
+			return err
+		}
+		if err := c.checkDependencies(); err != nil {
+			return err
+		}
+	}
+	return c.violation
+}
+
+func (c *logCheck) addViolation(format string, arguments ...any) {
+	if c.violation == nil {
+		c.violation = fmt.Errorf("%w: %s; the ranges stay incomplete: repeat the command with every gateway running and with --backup, or else restore a backup",
+			ErrRefused, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// compareCheckpoints tests those below timestamp.
+func (c *logCheck) compareCheckpoints(timestamp uint64) {
+	for ; len(c.checkpoints) > 0 && c.checkpoints[0].Timestamp < timestamp; c.checkpoints = c.checkpoints[1:] {
+		if known := c.checkpoints[0]; known.TreeSize != c.tree.Size || known.RootHash != c.tree.ComputeRoot(nil) {
+			c.addViolation("the log would fork: a checkpoint has tree_size=%d at timestamp=%d, and the %d records that all sources have up to then do not have its root hash",
+				known.TreeSize, known.Timestamp, c.tree.Size)
+		}
+	}
+}
+
+// appendRecord runs outside the loop.
+func (c *logCheck) appendRecord(row *mvcc.Evidence) error {
+	if row.CommitTimestamp <= c.prefixTimestamp {
+		return nil
+	}
+	if c.compareCheckpoints(row.CommitTimestamp); row.CommitTimestamp == c.lastCommit {
+		c.addViolation("transfer_id=%d and another record have commit_timestamp=%d", row.StartTimestamp, row.CommitTimestamp)
+	}
+	c.tree.AppendSubtree(0, evidence.HashStored(row.CommitTimestamp, row.Value), nil)
+	if c.lastCommit = row.CommitTimestamp; row.CommitTimestamp <= c.traceLow {
+		return nil
+	}
+	c.commits, c.transferIDs = append(c.commits, row.CommitTimestamp), append(c.transferIDs, row.StartTimestamp)
+	if len(c.checkpoints) > 0 || !c.mayLackRequests() {
+		return nil // A checkpoint or the request table shows any earlier record that is missing.
+	}
+	_, record, err := evidence.ParseStored(row.Value)
+	if err == nil {
+		c.addDependencies(&record)
+	}
+	return err
+}
+
+// addDependencies notes the earlier records that the rules of a valid log require, and that no account enforces.
+func (c *logCheck) addDependencies(record *evidence.Record) {
+	if record.Type != evidence.TypeKeyChange {
+		c.requiredDigests[evidence.ComputeKeyChangeDigest(evidence.ActionCertify, record.KeyID)] = record.TransferID
+	}
+	switch {
+	case record.Transfer.Reverses != 0:
+		c.requiredIDs[record.Transfer.Reverses] = record.TransferID
+	case record.Transfer.Capture != nil:
+		c.requiredIDs[record.Transfer.Capture.PreviousID] = record.TransferID
+	case record.Release != nil:
+		c.requiredIDs[record.Release.PreviousID] = record.TransferID
+	case record.Hold != nil:
+		c.requiredDigests[evidence.ComputeOpeningDigest(record.Hold.CreditAccountID)] = record.TransferID
+	case mayBeChained(record):
+		prefix, offset := cutChainDigest(record.RequestDigest)
+		offsets, isKnown := c.chainOffsets[prefix]
+		if !isKnown {
+			offsets[0] = offset
+		} else if offset != offsets[1]+1 {
+			c.addViolation("transfer_id=%d follows a transfer of its import that no source has", record.TransferID)
+		}
+		c.chainOffsets[prefix] = [2]int{offsets[0], offset}
+	}
+}
+
+func (c *logCheck) checkDependencies() error {
+	slices.Sort(c.transferIDs)
+	for _, transferID := range slices.Sorted(maps.Keys(c.requiredIDs)) {
+		if _, exists := slices.BinarySearch(c.transferIDs, transferID); !exists && transferID <= c.bound && c.lacksEvidence(transferID) {
+			c.missing[transferID] = &kaldenv1.UnestablishedTransfer{TransferId: transferID}
+		}
+	}
+	for _, next := range c.attempts {
+		if next.decision.State == mvcc.RequestCommitted {
+			delete(c.requiredDigests, next.digest)
+		}
+	}
+	for _, digest := range slices.SortedFunc(maps.Keys(c.requiredDigests), func(first, second mvcc.Digest) int { return bytes.Compare(first[:], second[:]) }) {
+		if result, err := c.lookUpRequest(digest); err != nil {
+			return err
+		} else if result.Outcome != txn.OutcomeCommitted || c.attempts[result.StartTimestamp] != nil {
+			c.addViolation("transfer_id=%d needs the certificate or the opening with request_digest=%x, which no source has", c.requiredDigests[digest], digest)
+		}
+	}
+	for _, prefix := range slices.SortedFunc(maps.Keys(c.chainOffsets), func(first, second chainPrefix) int { return bytes.Compare(first[:], second[:]) }) {
+		commits, err := c.readConfirmedCommits(prefix)
+		if err != nil {
+			return err
+		}
+		first, last := c.chainOffsets[prefix][0], c.chainOffsets[prefix][1]
+		if delete(commits, first); first > 0 && commits[first-1] == 0 && (last > first || len(commits) > 0) {
+			c.addViolation("the import whose request digests start with %x has the transfer at offset=%d, but no source has its predecessor", prefix, first)
+		}
+	}
+	return nil
+}
+
+// findUnrecordedTraces adds to missing each commit that has left a row in an account range or in the archive, and has no record.
+func (c *logCheck) findUnrecordedTraces() error {
+	err := c.visitTraces(keyspace.TableAccount.GetStartKey(), keyspace.TableAccount.GetEndKey(), c.traceLow+1, c.checkTrace)
+	for _, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableRequest} {
+		for key := table.GetStartKey(); err == nil && bytes.Compare(key, table.GetEndKey()) < 0; {
+			var hot mvcc.Survey
+			// A survivor does not know what the lost replicas have archived.
+			hot, err = c.surveyRange(key, nil)
+			if err == nil && (hot.PurgedBound > max(c.traceLow, c.getBackupTimestamp()) || c.findRange(key) != nil && c.response.UnverifiedTimestamp != 0) {
+				err = c.visitTraces(keyspace.AppendArchiveKey(nil, key), keyspace.AppendArchiveKey(nil, hot.EndKey), c.traceLow+1, c.checkTrace)
+			}
+			key = hot.EndKey
+		}
+	}
+	return err
+}
+
+func (c *logCheck) checkTrace(trace mvcc.Trace) {
+	if _, isRecorded := slices.BinarySearch(c.commits, trace.Timestamp); isRecorded || trace.IsUncommitted || trace.Timestamp > c.bound {
+		return
+	}
+	id := cmp.Or(trace.StartTimestamp, trace.Timestamp)
+	accountKey, _, _ := keyspace.CutAccountKey(trace.Key)
+	if trace.StartTimestamp == 0 {
+		digest := evidence.ComputeOpeningDigest(keyspace.GetAccountID(accountKey))
+		if !c.isDigestMissing[digest] {
+			c.missing[id] = &kaldenv1.UnestablishedTransfer{CommitTimestamp: id, RequestDigest: digest[:], AccountAmounts: map[string]int64{keyspace.GetAccountID(accountKey): 0}}
+		}
+		return
+	}
+	if c.missing[id] == nil {
+		c.missing[id] = &kaldenv1.UnestablishedTransfer{TransferId: id, AccountAmounts: map[string]int64{}}
+	}
+	if c.missing[id].CommitTimestamp = trace.Timestamp; trace.IsEntry {
+		c.missing[id].AccountAmounts[keyspace.GetAccountID(accountKey)] = trace.Amount
+	}
+}

@@ -1,0 +1,99 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// oracleLead exceeds the oracle's window and the age of the sealer's latest bound.
+const oracleLead = 5 * time.Second
+
+func isOracleCommand(command protocol.ForceCommand) bool {
+	return keyspace.GetTable(command.Newest.StartKey) == keyspace.TableOracle
+}
+
+// requireAllGateways precedes the force of the oracle. A gateway that runs on without taking part could keep the lost
+// oracle's timestamps and changes of the tails.
+func (s *step) requireAllGateways(lostNames []string) error {
+	ownName := s.describeGateway().Name
+	silent := slices.DeleteFunc(s.listSilentGateways(nil), func(name string) bool { return name == ownName || slices.Contains(lostNames, name) })
+	if len(silent) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: the oracle is lost, and the gateways %q have not answered `kalden range recover`; make them reachable, or end their processes and name them as lost too",
+		ErrRefused, silent)
+}
+
+// buildOracleRecovery returns the write that raises the limit above the timestamps of all sources, and adds the changes of
+// the tails that the survivor has missed. It uses no wall clock: the survivor's ledger clock dates the timestamps.
+func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState []byte) ([]byte, error) {
+	knownTimestamp, changes, err := oracle.DecodeState(survivorState)
+	if err != nil {
+		return nil, fmt.Errorf("the survivor of the oracle has not described its state; if it runs an earlier release, upgrade it: %w", err)
+	}
+	// A node that has restarted serves nothing while it waits for the oracle's lost hosts.
+	s.surveyNodes(protocol.RecoveryQuery{AbandonedStores: lostStores, Survey: &protocol.ReplicaSurvey{}})
+	if err := s.loadRanges(protocol.StageForced); err != nil {
+		return nil, err
+	}
+	if err := s.readJournal(); err != nil {
+		return nil, err
+	}
+	highest := s.journal.sealedTimestamp
+	for _, state := range append(slices.Clip(s.sources.Gateways), s.describeGateway()) {
+		if knownTimestamp, highest = max(knownTimestamp, state.KnownTimestamp), max(highest, state.EstimatedTimestamp); len(state.TailChanges) > len(changes) {
+			changes = state.TailChanges
+		}
+	}
+	if backup := s.sources.Backup; backup != nil {
+		highest = max(highest, backup.RecoveryPoint, backup.Release.Timestamp)
+	}
+	var laterKeys [][]byte
+	for tailIndex := range keyspace.MaxTailCount {
+		startKey, endKey := keyspace.AppendEvidenceKey(nil, byte(tailIndex), knownTimestamp+1), keyspace.AppendEvidenceKey(nil, byte(tailIndex), math.MaxUint64)
+		tail, err := s.surveyRange(endKey, nil)
+		if highest = max(highest, tail.ClosedBound); err == nil {
+			err = s.visitTraces(startKey, endKey, 0, func(row mvcc.Trace) { laterKeys, highest = append(laterKeys, row.Key), max(highest, row.Timestamp) })
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	schedule := keyspace.TailSchedule{InitialCount: s.Transactions.GetTailSchedule().InitialCount, Changes: changes}
+	return oracle.EncodeRecovery(max(highest, knownTimestamp)+uint64(s.Timing.Apply(oracleLead)), inferTailChanges(schedule, laterKeys)), nil
+}
+
+// inferTailChanges returns the changes of schedule, and further ones such that each of keys is in the tail of its timestamp.
+// Any such schedule is as good as the lost one: no process remembers that, and no other row depends on it.
+func inferTailChanges(schedule keyspace.TailSchedule, keys [][]byte) []keyspace.TailChange {
+	slices.SortFunc(keys, func(first, second []byte) int {
+		return cmp.Compare(mvcc.GetEvidenceTimestamp(first), mvcc.GetEvidenceTimestamp(second))
+	})
+	countExplained := func(getTailCount func(timestamp uint64) int) int {
+		for index, key := range keys {
+			if timestamp := mvcc.GetEvidenceTimestamp(key); keyspace.GetTailIndex(timestamp, getTailCount(timestamp)) != key[1] {
+				return index
+			}
+		}
+		return len(keys)
+	}
+	changes := slices.Clone(schedule.Changes)
+	for keys = keys[countExplained(func(timestamp uint64) int { return schedule.GetMaxCount(timestamp, timestamp) }):]; len(keys) > 0; {
+		best, explainedCount := keyspace.TailChange{MinTimestamp: mvcc.GetEvidenceTimestamp(keys[0]), TailCount: keyspace.MaxTailCount}, 0
+		for tailCount := 1; tailCount <= keyspace.MaxTailCount; tailCount++ {
+			if count := countExplained(func(uint64) int { return tailCount }); count > explainedCount {
+				best.TailCount, explainedCount = tailCount, count
+			}
+		}
+		changes, keys = append(changes, best), keys[max(explainedCount, 1):]
+	}
+	return changes
+}

@@ -1,0 +1,147 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+)
+
+// sources describes what a recovery has besides the survivors. Command collects it, and each step receives it as JSON.
+type sources struct {
+	Gateways []*gatewayState
+	// SilentGateways has the name, or else the URL, of each gateway that has not answered.
+	SilentGateways []string
+	// Backup may be nil, as may KeptCheckpoint, which the operator has.
+	Backup         *BackupState
+	KeptCheckpoint *evidence.Checkpoint
+	// RangeKeys has the start keys of the incomplete ranges, which saves each SUPPLY a survey.
+	RangeKeys [][]byte
+}
+
+// gatewayState is the memory of one gateway process.
+type gatewayState struct {
+	Name                         string
+	RecordKeyID, CheckpointKeyID evidence.KeyID
+	Journal                      sealer.JournalState
+	// TailChanges has every change up to KnownTimestamp. EstimatedTimestamp adds the time since that was issued.
+	TailChanges                        []keyspace.TailChange
+	KnownTimestamp, EstimatedTimestamp uint64
+
+	// The other fields are set once the gateway has supplied its outcomes. The first two are those of txn.RecentOutcomes.
+	FirstTimestamp    uint64
+	EvictedTimestamps []uint64
+	// HasRecordedKey reports that this process has committed the certificate of RecordKeyID, so no earlier one has signed with it.
+	HasRecordedKey bool
+	// UnrecordedCommits has the first commits that the gateway has read, and that the evidence table lacks.
+	UnrecordedCommits []mvcc.UncommittedRequest
+	// ExclusionError tells why the gateway has not saved the excluded stores.
+	ExclusionError string
+}
+
+// BackupState describes a backup whose checkpoint has been verified.
+type BackupState struct {
+	ID         uint64
+	IsAttached bool
+	// Release, RootHash and CheckpointKeyID are those of its newest checkpoint.
+	Release         sealer.Release
+	RootHash        tlog.Hash
+	CheckpointKeyID evidence.KeyID
+	// The backup has the outcome of each attempt that started by RecoveryPoint, except those of UndecidedTimestamps.
+	RecoveryPoint       uint64
+	UndecidedTimestamps []uint64
+	// ReleaseLimit bounds the checkpoints that it has confirmed without storing them, because they add nothing.
+	ReleaseLimit uint64
+}
+
+func (s *step) describeGateway() *gatewayState {
+	records, checkpoints := s.Sealer.GetCertificates()
+	state := &gatewayState{Name: records.Name, RecordKeyID: records.GetKeyID(), CheckpointKeyID: checkpoints.GetKeyID(), Journal: s.Sealer.GetJournalState()}
+	state.TailChanges, state.KnownTimestamp = s.Oracle.GetTailChanges()
+	if sample, arrivalTime := s.Sealer.GetNewestSample(); sample > 0 {
+		state.EstimatedTimestamp = sample + uint64(s.Loop.Now()-arrivalTime)
+	}
+	return state
+}
+
+// listSilentGateways adds the registered gateways, and those of expectedNames, that are not among the sources.
+func (s *step) listSilentGateways(expectedNames []string) []string {
+	names := slices.Concat(s.sources.SilentGateways, expectedNames)
+	for name := range s.gatewayURLs {
+		names = append(names, name)
+	}
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool {
+		return slices.ContainsFunc(s.sources.Gateways, func(state *gatewayState) bool { return state.Name == name })
+	})
+}
+
+// journalView combines the stored journal, which may lag, with the gateways' memories of it.
+type journalView struct {
+	stored sealer.JournalState
+	// heads starts with the stored one.
+	heads []*sealer.Head
+	// newest has the newest attachment.
+	newest sealer.JournalState
+	// uncommittedFrom is sealer.Head.UncommittedFrom, or the highest timestamp if no head has it.
+	uncommittedFrom uint64
+	sealedTimestamp uint64
+}
+
+// readJournal also refuses a backup of another cluster. A rehearsal has the same root key, but its own checkpoint keys and backup ID.
+func (s *step) readJournal() error {
+	s.journal = journalView{}
+	view := &s.journal
+	if err := s.retryCall(func(deadline time.Duration) (err error) {
+		view.stored, err = s.Sealer.ReadJournalState(s.task, s.client, deadline)
+		return err
+	}); err != nil {
+		return err
+	}
+	states, backup := []sealer.JournalState{view.stored, s.Sealer.GetJournalState()}, s.sources.Backup
+	for _, gateway := range s.sources.Gateways {
+		states = append(states, gateway.Journal)
+	}
+	view.newest, view.uncommittedFrom = view.stored, math.MaxUint64
+	for _, state := range states {
+		view.heads, view.sealedTimestamp = append(view.heads, state.Head), max(view.sealedTimestamp, state.Head.Timestamp)
+		view.uncommittedFrom = min(view.uncommittedFrom, cmp.Or(state.Head.UncommittedFrom, math.MaxUint64))
+		if state.AttachmentVersion > view.newest.AttachmentVersion {
+			view.newest = state
+		}
+	}
+	if backup != nil && !s.sources.isBackupKnown() && !backup.isKnownTo(view.stored) {
+		return fmt.Errorf("%w: the backup belongs to another cluster, such as a rehearsal: this one knows neither its backup_id=%d nor its checkpoint key %s",
+			ErrRefused, backup.ID, backup.CheckpointKeyID)
+	}
+	return nil
+}
+
+func (b *BackupState) isKnownTo(journal sealer.JournalState) bool {
+	return b.ID != 0 && journal.Attachment.BackupID == b.ID || journal.Head.ActiveKeys[b.CheckpointKeyID] != nil
+}
+
+func (s *sources) isBackupKnown() bool {
+	return s.Backup != nil && slices.ContainsFunc(s.Gateways, func(state *gatewayState) bool {
+		return state.CheckpointKeyID == s.Backup.CheckpointKeyID || s.Backup.isKnownTo(state.Journal)
+	})
+}
+
+func (s *sources) validateFields() error {
+	for index, state := range s.Gateways {
+		if state == nil || state.Journal.Head == nil {
+			return fmt.Errorf("gateways[%d] has no head", index)
+		}
+	}
+	if slices.ContainsFunc(s.RangeKeys, func(key []byte) bool { return len(key) == 0 }) {
+		return fmt.Errorf("range_keys=%.32x has an empty key", s.RangeKeys)
+	}
+	return nil
+}

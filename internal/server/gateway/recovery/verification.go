@@ -1,0 +1,99 @@
+package recovery
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+// verifyRanges reads the request rows and entries of ranges back, and compares them with the evidence table. It derives them
+// from the postings, without the ledger's plans or the steps of the replay, and includes the rows that the survivor had.
+func (r *replay) verifyRanges(ranges []*incompleteRange) error {
+	if len(ranges) == 0 {
+		return nil
+	}
+	// differences holds the sum of the hashes of the expected rows, less those of the stored ones.
+	differences := map[*incompleteRange]uint64{}
+	expectRow := func(row mvcc.Trace) {
+		for _, target := range []*incompleteRange{r.findRange(row.Key), r.findRange(keyspace.AppendArchiveKey(nil, row.Key))} {
+			if target != nil {
+				differences[target] += r.hashComparedRow(target, row)
+			}
+		}
+	}
+	err := scanPages(r.step, r.client.ScanAttempts, txn.Scan{MinTimestamp: r.minTimestamp, Timestamp: r.bound}, func(rows []mvcc.AttemptRow) (err error) {
+		r.task.RunBlocking(func() {
+			for index := 0; index < len(rows) && err == nil; index++ {
+				err = visitImpliedRows(rows[index], expectRow)
+			}
+		})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, target := range ranges {
+		var newer mvcc.Trace
+		isContinuous := true
+		err := r.visitTraces(target.StartKey, target.EndKey, 0, func(row mvcc.Trace) {
+			if row.IsEntry || keyspace.GetTable(row.Key) == keyspace.TableRequest {
+				differences[target] -= r.hashComparedRow(target, row)
+			}
+			if accountKey, _, _ := keyspace.CutAccountKey(row.Key); row.IsEntry {
+				follows := newer.SequenceNumber == row.SequenceNumber+1 && newer.Balance == row.Balance+newer.Amount
+				isContinuous, newer = isContinuous && (follows || !bytes.HasPrefix(newer.Key, accountKey)), row
+			}
+		})
+		if err != nil {
+			return err
+		}
+		if differences[target] != 0 || !isContinuous {
+			return fmt.Errorf("%w: after the replay, %s range %d differs from the evidence table (has_equal_rows=%t, has_continuous_balances=%t); restore a backup",
+				ErrRefused, convertRange(target.Descriptor, "").Table, target.ID, differences[target] == 0, isContinuous)
+		}
+	}
+	return nil
+}
+
+func visitImpliedRows(row mvcc.AttemptRow, visit func(mvcc.Trace)) error {
+	if copied := row.Uncommitted; copied != nil {
+		visit(mvcc.Trace{Key: keyspace.AppendRequestKey(nil, copied.Digest), StartTimestamp: row.StartTimestamp, Timestamp: copied.Timestamp, IsUncommitted: true})
+	}
+	if row.Committed == nil {
+		return nil
+	}
+	_, record, err := evidence.ParseStored(row.Committed.Value)
+	commit, amounts := row.Committed.CommitTimestamp, map[string]int64{}
+	visit(mvcc.Trace{Key: keyspace.AppendRequestKey(nil, record.RequestDigest), StartTimestamp: row.StartTimestamp, Timestamp: commit})
+	for _, posting := range record.Transfer.Postings {
+		amounts[posting.DebitAccountID] -= posting.Amount
+		amounts[posting.CreditAccountID] += posting.Amount
+	}
+	for accountID, amount := range amounts {
+		key := keyspace.AppendDescending(keyspace.AppendAccountKey(nil, accountID), commit)
+		visit(mvcc.Trace{Key: key, StartTimestamp: row.StartTimestamp, Timestamp: commit, IsEntry: true, Amount: amount})
+	}
+	return err
+}
+
+// hashComparedRow returns 0 for a row that target may have purged, or that the evidence table need not have.
+func (r *replay) hashComparedRow(target *incompleteRange, row mvcc.Trace) uint64 {
+	switch {
+	case row.IsUncommitted && row.Timestamp < r.journal.uncommittedFrom,
+		target.isInTable(keyspace.TableRequest) && row.StartTimestamp <= target.Recovery.Timestamp,
+		target.isInTable(keyspace.TableAccount) && row.Timestamp <= target.purgedBound,
+		keyspace.IsArchiveKey(target.StartKey) && row.Timestamp > r.bound:
+		return 0
+	}
+	content := codec.AppendUint64(codec.AppendUint64(slices.Clone(row.Key), row.StartTimestamp), row.Timestamp)
+	hash := sha256.Sum256(codec.AppendBool(codec.AppendUint64(content, uint64(row.Amount)), row.IsUncommitted))
+	return binary.BigEndian.Uint64(hash[:])
+}

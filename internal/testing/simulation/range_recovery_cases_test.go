@@ -1,0 +1,420 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/gateway/recovery"
+	"github.com/kalden/kalden/internal/testing/simworld"
+)
+
+// startTotalLossTest has three nodes and no load, so the victims hold the majority of every range. The survivor leads the request range.
+func startTotalLossTest(t *testing.T, gatewayCount int) *rangeLossTest {
+	t.Parallel()
+	r, err := newRun(simworld.New(1), Scenario{
+		Cluster: ClusterOptions{NodeCount: 3, MemoryBytes: 2 << 20, Bootstrap: placement.BootstrapOptions{RangesPerTable: 1}},
+		Latency: 300 * time.Microsecond, PreserveOrder: true,
+	}, nil)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, r.Close()) })
+	c := &rangeLossTest{run: r, t: t, isIdle: true, command: recovery.Command{IsWithoutBackup: true}}
+	for range gatewayCount {
+		r.AddGateway()
+	}
+	require.NoError(t, r.WaitUntilReady(stageTimeout))
+	callGateway[*kaldenv1.Account](t, r, &kaldenv1.OpenAccountRequest{Id: "payer", Currency: "EUR", AllowNegative: true})
+	callGateway[*kaldenv1.Account](t, r, &kaldenv1.OpenAccountRequest{Id: "payee", Currency: "EUR", AllowNegative: true})
+	require.NoError(t, r.waitForRepair())
+	c.World.RunFor(3 * time.Second)
+	c.chooseVictims(keyspace.TableRequest.GetStartKey(), true)
+	return c
+}
+
+func (c *rangeLossTest) postTransfer(requestKey string, amount int64) *kaldenv1.TransferResult {
+	return callGateway[*kaldenv1.TransferResult](c.t, c.run, newFinalTransfer(requestKey, "payer", "payee", amount))
+}
+
+func (c *rangeLossTest) readPayee() *kaldenv1.Account {
+	return callGateway[*kaldenv1.Account](c.t, c.run, &kaldenv1.GetAccountRequest{Id: "payee"})
+}
+
+// loseDisks also starts the survivor if it is down, and one empty node.
+func (c *rangeLossTest) loseDisks() {
+	c.killVictims()
+	c.network.isHealed = true
+	if !c.survivor.Process.IsAlive() {
+		c.startNode(c.survivor)
+	}
+	c.replaceDisk(c.victims[0])
+	c.World.RunFor(time.Second)
+}
+
+// requireRecovery requires the command to succeed, at once or else only after the acceptance of its loss.
+func (c *rangeLossTest) requireRecovery(isLossExpected bool) *kaldenv1.RecoverRangesResponse {
+	report, err := c.runCommand()
+	if isLossExpected {
+		require.ErrorContains(c.t, err, "--accept-loss "+report.GetLossId())
+		c.requireNoRelease()
+		c.command.AcceptedLossID = report.LossId
+		report, err = c.runCommand()
+	}
+	require.NoError(c.t, err, "report=%v", report)
+	c.World.RunFor(recoveryDuration)
+	return report
+}
+
+func (c *rangeLossTest) requireNoRelease() {
+	_, err := c.runStepOn(c.Gateways[0], &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_RELEASE})
+	require.ErrorIs(c.t, err, recovery.ErrRefused)
+}
+
+func (c *rangeLossTest) fetchTimestamp() (timestamp uint64) {
+	require.NoError(c.t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) (err error) {
+		timestamp, err = eventloop.Await(admin.Task, func(done func(uint64, error)) { g.Transactions.GetTimestamp(admin.Deadline, done) })
+		return err
+	}))
+	return timestamp
+}
+
+// sendWrites gives each operation 20 ms, and ignores its result.
+func (c *rangeLossTest) sendWrites(operations ...[]byte) {
+	const timeout = 20 * time.Millisecond
+	g := c.Gateways[0]
+	for _, operation := range operations {
+		g.Process.Post(func() {
+			g.Transactions.ExecuteOperation(protocol.KindWrite, mvcc.GetOperationKey(operation), operation, g.Process.Now()+timeout, func(mvcc.Status, []byte, error) {})
+		})
+		c.World.RunFor(timeout)
+	}
+}
+
+// stagedAttempt is one whose steps a test sends itself, so no gateway remembers it.
+type stagedAttempt struct {
+	start, commit uint64
+	requestKey    []byte
+	// secondaryKeys has the cell, if there is one, and the accounts.
+	secondaryKeys [][]byte
+}
+
+func (a *stagedAttempt) encodeCommit() []byte {
+	return mvcc.AppendCommitRequest(nil, a.requestKey, a.start, a.commit)
+}
+
+// commitFirstSecondary writes twice, so that every follower knows that the first entry is committed.
+func (c *rangeLossTest) commitFirstSecondary(staged *stagedAttempt) {
+	resolution := mvcc.AppendResolveLock(nil, staged.secondaryKeys[0], staged.start, staged.commit)
+	c.sendWrites(resolution, resolution)
+}
+
+// stageAttempt takes the locks of record. Without hasAllLocks it omits those that lagging survivors of the tail and the request range would lack.
+func (c *rangeLossTest) stageAttempt(record evidence.Record, hasAllLocks bool) *stagedAttempt {
+	g := c.Gateways[0]
+	record.KeyID, record.TransferID, record.Caller = g.RecordSigner.GetKeyID(), c.fetchTimestamp(), callers[0]
+	staged := &stagedAttempt{start: record.TransferID, requestKey: keyspace.AppendRequestKey(nil, record.RequestDigest)}
+	identity := &mvcc.Attempt{StartTimestamp: staged.start, Primary: record.RequestDigest, Owner: g.Router.GetOwner()}
+	writes, err := ledger.PlanRecord(&record)
+	require.NoError(c.t, err)
+	writes.VisitPrewrites(identity, func(key, prewrite []byte) {
+		staged.secondaryKeys = append(staged.secondaryKeys, slices.Clone(key))
+		c.sendWrites(prewrite)
+	})
+	if stored := g.RecordSigner.SignRecords([][]byte{evidence.AppendRecord(nil, &record)})[0]; hasAllLocks {
+		c.sendWrites(mvcc.AppendPrewriteRequest(nil, staged.requestKey, identity, writes.Fingerprint[:]),
+			mvcc.AppendPrewriteEvidence(nil, keyspace.AppendEvidenceKey(nil, 0, staged.start), identity, stored))
+	}
+	staged.commit = c.fetchTimestamp()
+	return staged
+}
+
+func newTransferRecord(digest mvcc.Digest, amount int64) evidence.Record {
+	return evidence.Record{Header: evidence.Header{RequestDigest: digest}, Type: evidence.TypeTransfer, Transfer: evidence.Transfer{
+		Postings: []evidence.Posting{{DebitAccountID: "payer", CreditAccountID: "payee", Amount: amount, Currency: "EUR"}},
+	}}
+}
+
+// appendToSurvivorOnly leaves operations as uncommitted entries in the log of the survivor, and kills that.
+func (c *rangeLossTest) appendToSurvivorOnly(operations ...[]byte) {
+	c.isolateSurvivor()
+	c.sendWrites(operations...)
+	c.World.RunFor(50 * time.Millisecond)
+	c.killNode(c.survivor, true)
+	c.World.RunFor(3 * time.Second)
+}
+
+func TestRecoveryKeepsRollbackOfCommitThatOnlySurvivorHas(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	c.appendToSurvivorOnly(c.stageAttempt(newTransferRecord(mvcc.Digest{1}, 5000), true).encodeCommit())
+	c.postTransfer("later", 100)
+	c.World.RunFor(3 * time.Second)
+	c.loseDisks()
+	c.requireRecovery(false)
+	require.EqualValues(t, 100, c.readPayee().Balance)
+}
+
+func TestRecoveryPrefersCommitToCancellationThatOnlySurvivorHas(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	key := keyspace.AppendRequestKey(nil, evidence.ComputeRequestDigest(callers[0], "payment"))
+	c.appendToSurvivorOnly(mvcc.AppendCancelRequest(nil, key, c.fetchTimestamp(), 0))
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.postTransfer("payment", 100).Outcome)
+	c.loseDisks()
+	c.requireRecovery(false)
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.postTransfer("payment", 100).Outcome)
+	require.EqualValues(t, 100, c.readPayee().Balance)
+}
+
+func TestRecoveryRollsBackUnansweredCommitWithoutRecord(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	staged := c.stageAttempt(newTransferRecord(mvcc.Digest{1}, 5000), false)
+	c.isolateSurvivor()
+	c.sendWrites(mvcc.AppendPrewriteRequest(nil, staged.requestKey, &mvcc.Attempt{StartTimestamp: staged.start}, nil), staged.encodeCommit())
+	c.loseDisks()
+	report := c.requireRecovery(false)
+	require.Len(t, report.UndecidedAttempts, 1)
+	require.False(t, report.UndecidedAttempts[0].MayBeAcknowledged)
+	require.Zero(t, c.readPayee().Balance)
+}
+
+func TestRecoveryTakesRefusalsAndCancellationsFromGateway(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.CancelRequestRequest{RequestKey: "cancelled"})
+	refused := newFinalTransfer("refused", "payer", "later", 1)
+	require.Equal(t, kaldenv1.Outcome_REFUSED, callGateway[*kaldenv1.TransferResult](t, c.run, refused).Outcome)
+	callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: "later", Currency: "EUR"})
+	c.loseDisks()
+	c.requireRecovery(false)
+	require.Equal(t, kaldenv1.Outcome_CANCELLED, c.postTransfer("cancelled", 1).Outcome)
+	require.Equal(t, kaldenv1.Outcome_REFUSED, callGateway[*kaldenv1.TransferResult](t, c.run, refused).Outcome)
+}
+
+func TestRecoveryWaitsForAcceptanceUnlessEveryGatewayRemembers(t *testing.T) {
+	for _, reason := range []string{"has restarted", "has not answered"} {
+		t.Run(reason, func(t *testing.T) {
+			c := startTotalLossTest(t, 2)
+			c.killNode(c.survivor, true)
+			c.World.RunFor(time.Second)
+			paid, failed := c.postTransfer("lost", 7), c.Gateways[0]
+			c.loseDisks()
+			if failed.Process.Kill(true); reason == "has restarted" {
+				c.startGateway(failed)
+			} else {
+				c.Gateways = c.Gateways[1:] // Only its certificate names it.
+			}
+			report := c.requireRecovery(true)
+			require.Len(t, report.LossReasons, 1)
+			require.Contains(t, report.LossReasons[0], failed.name+" "+reason)
+			require.Positive(t, report.UnverifiedTimestamp)
+			require.Less(t, report.UnverifiedTimestamp, paid.TransferId)
+		})
+	}
+}
+
+func TestRecoveryCompletesHoldWhoseCellHasCommitted(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	staged := c.stageAttempt(evidence.Record{Header: evidence.Header{RequestDigest: mvcc.Digest{1}}, Type: evidence.TypeHold, Hold: &evidence.Hold{
+		Posting: evidence.Posting{DebitAccountID: "payee", CreditAccountID: "payer", Amount: 7, Currency: "EUR"}, TimeoutSeconds: 3600,
+	}}, true)
+	c.commitFirstSecondary(staged)
+	c.loseDisks()
+	require.Empty(t, c.requireRecovery(false).UndecidedAttempts)
+	require.EqualValues(t, 7, c.readPayee().Held)
+}
+
+func TestRecoveryCommitsPrefixOfImport(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	var links []*stagedAttempt
+	for offset := range byte(4) {
+		record := newTransferRecord(mvcc.Digest{1, 2, 3, 4, 0, offset}, 1)
+		posting := &record.Transfer.Postings[0]
+		posting.DebitAccountID, posting.CreditAccountID = fmt.Sprint("payer-", offset), fmt.Sprint("payee-", offset)
+		for _, accountID := range []string{posting.DebitAccountID, posting.CreditAccountID} {
+			callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: accountID, Currency: "EUR"})
+		}
+		record.Transfer.Force, record.Transfer.OriginalTime = true, "2020-01-01T00:00:00.000000000Z"
+		links = append(links, c.stageAttempt(record, true))
+	}
+	c.commitFirstSecondary(links[2])
+	c.loseDisks()
+	c.restartGateways()
+	require.Len(t, c.requireRecovery(true).UndecidedAttempts, 3)
+	for offset, expected := range []int64{1, 1, 1, 0} {
+		require.Equal(t, expected, callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.GetAccountRequest{Id: fmt.Sprint("payee-", offset)}).Balance)
+	}
+}
+
+func TestRecoveryListsAccountChangesWithoutRecord(t *testing.T) {
+	for _, record := range []evidence.Record{
+		{Type: evidence.TypeOpening, Opening: evidence.Opening{AccountID: "carol", Currency: "EUR"}},
+		{Type: evidence.TypeAccountUpdate, Update: &evidence.AccountUpdate{AccountID: "payee", Status: evidence.StatusFrozen}},
+	} {
+		t.Run(record.Type.String(), func(t *testing.T) {
+			c := startTotalLossTest(t, 1)
+			staged := c.stageAttempt(record, false)
+			c.commitFirstSecondary(staged)
+			c.loseDisks()
+			report, err := c.runCommand()
+			require.ErrorContains(t, err, "1 committed transfers lack their signed record")
+			require.Equal(t, staged.commit, report.MissingRecords[0].CommitTimestamp)
+			c.requireNoRelease()
+		})
+	}
+}
+
+func TestRecoveryListsLostTransferThatSuppliedRecordReverses(t *testing.T) {
+	c := startTotalLossTest(t, 2)
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	paid, failed := c.postTransfer("lost", 7), c.Gateways[0]
+	slices.Reverse(c.Gateways)
+	reversal := callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.ReverseTransferRequest{RequestKey: "reversal", TransferId: paid.TransferId})
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, reversal.Outcome)
+	c.loseDisks()
+	failed.Process.Kill(true)
+	c.startGateway(failed)
+	report, err := c.runCommand()
+	require.ErrorContains(t, err, "lack their signed record")
+	require.Equal(t, paid.TransferId, report.MissingRecords[0].TransferId)
+}
+
+func TestRecoveryRefusesToForkCheckpointOfGateway(t *testing.T) {
+	c := startTotalLossTest(t, 2)
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	c.postTransfer("lost", 7)
+	c.World.RunFor(4 * time.Second)
+	c.loseDisks()
+	c.Gateways[0].Process.Kill(true)
+	c.startGateway(c.Gateways[0])
+	_, err := c.runCommand()
+	require.ErrorContains(t, err, "the log would fork")
+	c.requireNoRelease()
+}
+
+func TestRecoveryRefusesBackupOfOtherClusterAndBackupAfterAcceptedLoss(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	c.postTransfer("lost", 7)
+	c.takeBackup()
+	c.loseDisks()
+	c.restartGateways()
+	own := *c.command.Backup
+	c.command.Backup.CheckpointKeyID++
+	_, err := c.runCommand()
+	require.ErrorContains(t, err, "belongs to another cluster")
+
+	c.command.Backup, c.stopBefore = nil, func(step kaldenv1.RecoverRangesRequest_Step) bool {
+		return step == kaldenv1.RecoverRangesRequest_RELEASE
+	}
+	report, _ := c.runCommand()
+	c.command.AcceptedLossID = report.LossId
+	_, err = c.runCommand()
+	require.ErrorIs(t, err, errInterrupted)
+	c.command.Backup = &own
+	_, err = c.runCommand()
+	require.ErrorContains(t, err, "an earlier run has completed the ranges without")
+}
+
+func TestRecoveryOfOracleInfersTailChangesAndIgnoresGatewayClock(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	var transferIDs []uint64
+	for _, tailCount := range []int{3, 2} {
+		require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error { return g.SetTailCount(admin, tailCount) }))
+		for index := range 10 {
+			transferIDs = append(transferIDs, c.postTransfer(fmt.Sprint(tailCount, "-", index), 1).TransferId)
+		}
+	}
+	c.takeBackup()
+	c.loseDisks()
+	c.restartGateways()
+	c.Gateways[0].Process.ClockStep = 30 * 24 * time.Hour
+	c.requireRecovery(true)
+	for _, transferID := range transferIDs {
+		callGateway[*kaldenv1.TransferEvidence](t, c.run, &kaldenv1.GetEvidenceRequest{TransferId: transferID})
+	}
+	require.WithinDuration(t, c.World.GetTrueTime(), time.Unix(0, int64(c.fetchTimestamp())), 10*time.Second)
+}
+
+func TestRecoveryOfJournalKeepsAttachment(t *testing.T) {
+	const backupID = 7
+	for _, restartsGateway := range []bool{false, true} {
+		t.Run(fmt.Sprint(restartsGateway), func(t *testing.T) {
+			c := startTotalLossTest(t, 1)
+			readAttachment := func() (current sealer.Attachment, releaseErr error) {
+				require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) (err error) {
+					_, releaseErr = g.Sealer.GetRelease(admin.Task, g.Sealer.GetLastHead(), admin.Deadline)
+					current, err = g.Sealer.ReadAttachment(admin.Task, admin.Deadline)
+					return err
+				}))
+				return current, releaseErr
+			}
+			c.killNode(c.survivor, true)
+			c.World.RunFor(time.Second)
+			require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
+				_, err := g.Sealer.PrepareBackup(admin.Task, &kaldenv1.PrepareBackupRequest{BackupId: backupID, Attach: true, Epoch: 1}, admin.Deadline)
+				return err
+			}))
+			before, _ := readAttachment()
+			c.takeBackup()
+			c.loseDisks()
+			if c.command.Backup.ID, c.command.Backup.IsAttached = backupID, true; restartsGateway {
+				c.restartGateways()
+			} else {
+				c.command.Backup = nil
+			}
+			c.requireRecovery(restartsGateway)
+			after, releaseErr := readAttachment()
+			require.EqualValues(t, backupID, after.BackupID)
+			require.Equal(t, restartsGateway, errors.Is(releaseErr, sealer.ErrBackupBehind))
+			require.True(t, restartsGateway || after.Release.Timestamp == before.Release.Timestamp)
+		})
+	}
+}
+
+func TestRestartedGatewayRejectsExcludedStores(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	var saved []protocol.StoreID
+	restoreExclusions := func() {
+		c.Gateways[0].Recovery.RestoreExclusions(saved, func(stores []protocol.StoreID) error {
+			saved = stores
+			return nil
+		})
+	}
+	restoreExclusions()
+	c.killVictims()
+	c.World.RunFor(time.Second)
+	c.stopBefore = func(step kaldenv1.RecoverRangesRequest_Step) bool {
+		return step == kaldenv1.RecoverRangesRequest_RELEASE
+	}
+	_, err := c.runCommand()
+	require.ErrorIs(t, err, errInterrupted)
+
+	c.killNode(c.survivor, true)
+	c.restartGateways()
+	restoreExclusions()
+	for _, victim := range c.victims {
+		c.startNode(victim)
+	}
+	c.World.RunFor(10 * time.Second)
+	require.Error(t, c.Gateways[0].CheckReadiness())
+	c.restartGateways()
+	c.World.RunFor(10 * time.Second)
+	require.NoError(t, c.Gateways[0].CheckReadiness(), "without the saved stores the old history serves")
+}
