@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 )
 
 // syncFile is replaced by tests.
@@ -30,24 +31,24 @@ func Mkdir(path string, mode fs.FileMode) error {
 	return syncParent(path)
 }
 
-// MkdirAll creates the directory at path and those of its ancestors that do not exist.
+// MkdirAll creates the directory at path and those of its ancestors that do not exist. It syncs each name before
+// it creates the next, so only the last one that exists can be left unsynced by a failed call.
 func MkdirAll(path string, mode fs.FileMode) error {
-	var missingPaths []string
-	for ancestor := filepath.Clean(path); ancestor != filepath.Dir(ancestor); ancestor = filepath.Dir(ancestor) {
-		if _, err := os.Stat(ancestor); err == nil {
-			break
+	path = filepath.Clean(path)
+	_, statErr := os.Stat(path)
+	if statErr != nil && path != filepath.Dir(path) {
+		if err := MkdirAll(filepath.Dir(path), mode); err != nil {
+			return err
 		}
-		missingPaths = append(missingPaths, ancestor)
 	}
 	if err := os.MkdirAll(path, mode); err != nil {
 		return err
 	}
-	for _, createdPath := range missingPaths {
-		if err := syncParent(createdPath); err != nil {
-			return err
-		}
+	// No call has created a name in a directory that it cannot write, and such a one may not allow a sync.
+	if statErr == nil && unix.Access(filepath.Dir(path), unix.R_OK|unix.W_OK) != nil {
+		return nil
 	}
-	return nil
+	return syncParent(path)
 }
 
 // Rename moves oldPath, whose content must be durable already, to newPath.

@@ -45,7 +45,26 @@ func TestNamesSurvivePowerLoss(t *testing.T) {
 
 func TestFailedSyncIsReturned(t *testing.T) {
 	replaceSync(t, func(*os.File) error { return syscall.EIO })
+	require.NoError(t, os.MkdirAll("a/b/c", 0o700)) // MkdirAll stops at its first failure.
 	for index, change := range changes {
 		require.ErrorIs(t, change(), syscall.EIO, "change=%d", index)
+	}
+}
+
+func TestRepeatedMkdirAllSyncsWhatTheFailedCallCreated(t *testing.T) {
+	for _, failingPath := range []string{".", "a", "a/b"} {
+		isSynced, hasFailed := map[string]bool{}, false
+		replaceSync(t, func(directory *os.File) error {
+			names, err := directory.Readdirnames(0)
+			if directory.Name() == failingPath && len(names) > 0 && !hasFailed {
+				hasFailed = true
+				return syscall.EIO
+			}
+			isSynced[directory.Name()] = len(names) > 0
+			return err
+		})
+		require.ErrorIs(t, MkdirAll("a/b/c", 0o700), syscall.EIO)
+		require.NoError(t, MkdirAll("a/b/c", 0o700))
+		require.Equal(t, map[string]bool{".": true, "a": true, "a/b": true}, isSynced, "failing_path=%s", failingPath)
 	}
 }

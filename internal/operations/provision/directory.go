@@ -107,6 +107,10 @@ func (l Layout) Update(change func(*Directory) error) error {
 		return fmt.Errorf("another command is changing directory=%q: %w", l, err)
 	}
 	defer lock.Close()
+	// A command that failed may have left a key or a topology that is visible, but not durable.
+	if err := durable.SyncDirectory(l.getOperatorFile("")); err != nil {
+		return err
+	}
 	directory := &Directory{Layout: l, authorities: map[Authority]*keyPair{}}
 	var problems [4]error
 	directory.topology, problems[0] = l.ReadTopology()

@@ -33,6 +33,8 @@ const (
 	signingSuffix  = "-ca.pem"
 	nextSuffix     = "-ca.next.pem"
 	previousSuffix = "-ca.previous.crt"
+	// droppedSuffix replaces previousSuffix at the end of a rotation, so that its last step can be repeated.
+	droppedSuffix = "-ca.dropped.crt"
 	// trustedSuffix is that of the file, in the directory of a process or client, with all trusted CAs.
 	trustedSuffix = "-ca.crt"
 )
@@ -112,7 +114,8 @@ func (d *Directory) ReissueCertificates(authority Authority) (paths []string, er
 // DropPreviousAuthority makes every directory trust the signing CA only. It refuses while a process or an
 // accepted credential has a certificate of the previous one. It returns the files that changed.
 func (d *Directory) DropPreviousAuthority(authority Authority) ([]string, error) {
-	if d.hasAuthorityFile(authority, nextSuffix) || !d.hasAuthorityFile(authority, previousSuffix) {
+	hasPrevious := d.hasAuthorityFile(authority, previousSuffix)
+	if d.hasAuthorityFile(authority, nextSuffix) || !hasPrevious && !d.hasAuthorityFile(authority, droppedSuffix) {
 		return nil, fmt.Errorf("the %s CA has no predecessor to drop: the steps trust and reissue come first", authority)
 	}
 	signing := d.authorities[authority].certificate
@@ -139,10 +142,10 @@ func (d *Directory) DropPreviousAuthority(authority Authority) ([]string, error)
 		return nil, fmt.Errorf("credentials=%s have certificates of the previous CA: replace and revoke them first", strings.Join(names, ","))
 	}
 	paths, err := d.distributeTrusted(authority, signingSuffix)
-	if err != nil {
-		return nil, err
+	if err != nil || !hasPrevious {
+		return paths, err
 	}
-	return paths, durable.Remove(d.getAuthorityFile(authority, previousSuffix))
+	return paths, durable.Rename(d.getAuthorityFile(authority, previousSuffix), d.getAuthorityFile(authority, droppedSuffix))
 }
 
 // distributeTrusted makes every process and client that uses authority trust the CAs with suffixes.
