@@ -21,6 +21,9 @@ import (
 // acknowledgementTimeout is before scaling. Two of them fit well into the silence that placement tolerates.
 const acknowledgementTimeout = 100 * time.Millisecond
 
+// maxProbeRoundTrip, before scaling, keeps a path direct while a forwarder would only miss acknowledgementTimeout again.
+const maxProbeRoundTrip = acknowledgementTimeout / 2
+
 // Options configures a Network.
 type Options struct {
 	Loop    eventloop.Loop
@@ -59,6 +62,9 @@ type path struct {
 	// forwarderIndex is len(Options.Forwarders) while frames are sent directly.
 	forwarderIndex int
 	probeCount     int
+	// probeSequence and probeTime are those of the latest probe of a forwarder.
+	probeSequence  uint64
+	probeTime      time.Duration
 	unacknowledged []envelope
 }
 
@@ -94,14 +100,17 @@ func (n *Network) Send(peer string, frame []byte) {
 			n.sendRequest(n.getPath(peer), frame)
 			return
 		}
-		if frame[0] == protocol.FrameRequest && n.sendByDetour(peer, frame) {
-			return
-		}
 	} else if forwarder := n.returnPaths[returnKey{peer, frame[0]}]; forwarder != "" {
 		n.sendEnvelope(forwarder, envelope{kind: kindReply, destination: peer, frame: frame})
 		return
 	}
-	n.options.Direct.Send(peer, frame)
+	n.sendWithoutForwarder(peer, frame)
+}
+
+func (n *Network) sendWithoutForwarder(peer string, frame []byte) {
+	if frame[0] != protocol.FrameRequest || !n.sendByDetour(peer, frame) {
+		n.options.Direct.Send(peer, frame)
+	}
 }
 
 func (n *Network) shouldForward(peer string, frame []byte) bool {
@@ -135,9 +144,11 @@ func (n *Network) sendRequest(p *path, frame []byte) {
 	request := envelope{kind: kindRequest, destination: p.destination, sequence: n.lastSequence}
 	forwarder := n.getForwarder(p)
 	if forwarder == "" {
-		n.options.Direct.Send(p.destination, frame)
-		p.probeCount++
-		n.sendEnvelope(n.options.Forwarders[p.probeCount%len(n.options.Forwarders)], request)
+		n.sendWithoutForwarder(p.destination, frame)
+		if now := n.options.Loop.Now(); now-p.probeTime >= n.options.Timing.Apply(maxProbeRoundTrip) {
+			p.probeCount, p.probeSequence, p.probeTime = p.probeCount+1, request.sequence, now
+			n.sendEnvelope(n.options.Forwarders[p.probeCount%len(n.options.Forwarders)], request)
+		}
 		return
 	}
 	request.frame = frame
@@ -199,7 +210,8 @@ func (n *Network) handleEnvelope(forwarder string, received envelope) {
 	case kindAcknowledgement:
 		if p := n.paths[received.origin]; p != nil {
 			p.unacknowledged = slices.DeleteFunc(p.unacknowledged, received.hasSameSequence)
-			if index := slices.Index(n.options.Forwarders, forwarder); index >= 0 && n.getForwarder(p) == "" {
+			isPrompt := received.sequence == p.probeSequence && n.options.Loop.Now()-p.probeTime < n.options.Timing.Apply(maxProbeRoundTrip)
+			if index := slices.Index(n.options.Forwarders, forwarder); index >= 0 && isPrompt && n.getForwarder(p) == "" {
 				p.forwarderIndex = index
 			}
 		}

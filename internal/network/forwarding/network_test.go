@@ -136,3 +136,34 @@ func TestDetourLastsUntilTheDirectLinkReturns(t *testing.T) {
 		f.requireEcho(t, 10*time.Millisecond)
 	}
 }
+
+func TestSlowPathFailsOnlyOncePerForwarder(t *testing.T) {
+	f := newFixture(t)
+	f.world.Route = func(_, to string, _ []byte) []time.Duration {
+		if to == "destination" {
+			return []time.Duration{3 * acknowledgementTimeout / 2}
+		}
+		return []time.Duration{time.Millisecond}
+	}
+	for range 5 {
+		f.requireEcho(t, 2*acknowledgementTimeout)
+	}
+	require.Len(t, f.origin.disconnects, 2)
+}
+
+func TestNodeWhoseForwardersAreCutOffTooTakesADetour(t *testing.T) {
+	f := newFixture(t)
+	f.origin.network.options.Forwarders = []string{"second"}
+	f.world.Route = func(from, to string, _ []byte) []time.Duration {
+		if to == "destination" && from != "first" {
+			return nil
+		}
+		return []time.Duration{time.Millisecond}
+	}
+	f.origin.network.Send("destination", []byte{protocol.FrameRequest, 0})
+	f.world.RunFor(time.Second)
+	f.origin.isDestinationSilent = true
+	for range 3 {
+		f.requireEcho(t, 10*time.Millisecond)
+	}
+}
