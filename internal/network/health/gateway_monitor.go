@@ -25,6 +25,8 @@ const (
 	minIsolationNodeCount = 3
 	// cutMemory, before scaling, is how long such a link counts, so that links which fail in turn add up.
 	cutMemory = 5 * time.Second
+	// handoverTickCount is the time that leaders get to leave the nodes which the gateway cannot reach.
+	handoverTickCount = 20
 )
 
 // Router is the part of router.Router that a GatewayMonitor uses.
@@ -65,6 +67,10 @@ type GatewayMonitor struct {
 	// cutTimes has the latest time at which that count was at least minSilentTickCount.
 	silentTickCounts map[string]int
 	cutTimes         map[string]time.Duration
+	// minorCutTickCount counts the consecutive ticks with cut links that a handover of leaders could avoid.
+	// hasHandoverFailed is set if a range was still behind them after handoverTickCount.
+	minorCutTickCount int
+	hasHandoverFailed bool
 }
 
 // StartGatewayMonitor starts the monitor of a healthy gateway. It sends nothing while that is idle.
@@ -123,6 +129,10 @@ func (m *GatewayMonitor) HandleFrame(sender string, frame []byte) {
 
 func (m *GatewayMonitor) describeGateway() message {
 	outgoing := message{onlineMask: m.onlineMask, isDraining: m.GetCause() != "", isSaturated: m.saturation.status.IsDegraded()}
+	// Not all clients leave an unready gateway, so the nodes must heed its reports while that helps.
+	if m.GetCause() == CauseCut && m.minorCutTickCount > 0 && !m.hasHandoverFailed {
+		outgoing.isDraining = false
+	}
 	if !m.options.CanServe() {
 		outgoing.severity = SeverityDegraded
 	}
@@ -169,7 +179,12 @@ func (m *GatewayMonitor) countCutLinks(silent []string, activeCount int) int {
 	maps.DeleteFunc(m.cutTimes, func(_ string, cutTime time.Duration) bool { return !m.isRecent(cutTime, cutMemory) })
 	// Most of the silent nodes may share no range with a live one, which therefore cannot confirm them.
 	isMostlyCut := 2*max(len(m.cutTimes), len(silent)) > activeCount
-	if len(cutNodes) > 0 && (isMostlyCut || m.GetStatus().Cause == CauseCut || m.options.Router.IsBlockedBy(cutNodes)) {
+	isBlocked := len(cutNodes) > 0 && m.options.Router.IsBlockedBy(cutNodes)
+	if m.minorCutTickCount++; len(cutNodes) == 0 || 2*len(silent) > activeCount || 3*len(m.cutTimes) > 2*activeCount {
+		m.minorCutTickCount = 0
+	}
+	m.hasHandoverFailed = m.minorCutTickCount >= handoverTickCount && (m.hasHandoverFailed || isBlocked)
+	if len(cutNodes) > 0 && (isMostlyCut || m.GetStatus().Cause == CauseCut || isBlocked) {
 		return len(cutNodes)
 	}
 	return 0

@@ -154,3 +154,18 @@ func TestFaultyLinkBetweenNodesIsNamedAndMovesNoLeader(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderLeavesCutLinkAfterAnEarlierCutOfAnother(t *testing.T) {
+	t.Parallel()
+	bench := startStableBench(t, 3)
+	leader, startTime := bench.findLeader(keyspace.TableEvidence), bench.World.Now()
+	leaderIndex := slices.Index(bench.Nodes, leader)
+	impairGateway(func(b *Bench, index int) Impairment {
+		elapsed := b.World.Now() - startTime
+		return Impairment{IsCut: index == (leaderIndex+1)%3 && elapsed > time.Second && elapsed < 1600*time.Millisecond || index == leaderIndex && elapsed > 4*time.Second}
+	})(bench)
+	_, err := bench.RunLoad(workload.Load{Rate: 200, Duration: 5500 * time.Millisecond})
+	require.NoError(t, err)
+	require.Equal(t, health.CauseCut, bench.Gateways[0].Health.GetCause())
+	require.Equal(t, health.CauseUnreachable, leader.GetHealth().Cause)
+}
