@@ -27,6 +27,7 @@ type LocalStore interface {
 	IsRecovering() bool
 	CountRecoveringReplicas() int
 	ListStoppedRanges() []protocol.Descriptor
+	ListSilentPeers() []string
 	IsTrusted() bool
 	NeedsRangeList() bool
 	ConfirmRanges(rangeIDs []protocol.RangeID)
@@ -177,7 +178,7 @@ func (a *Agent) sendReport() {
 	for _, descriptor := range a.store.ListStoppedRanges() {
 		nodeReport.StoppedRanges = append(nodeReport.StoppedRanges, stoppedRange{descriptor.ID, descriptor.StartKey})
 	}
-	nodeReport.ServerGeneration = a.options.ServerGeneration
+	nodeReport.ServerGeneration, nodeReport.SilentPeers = a.options.ServerGeneration, a.store.ListSilentPeers()
 	nodeReport.NewTails, a.newTails = a.newTails, nil
 	operation := request{Action: actionReport, Node: &a.node, Report: nodeReport}
 	descriptors := a.ranges.listUnconfirmed(max(a.feedback.DescriptorLimit, minDescriptorLimit))

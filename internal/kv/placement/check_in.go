@@ -148,18 +148,21 @@ func (l *leader) listProcesses(state *clusterState) (processes []ProcessStatus) 
 }
 
 // findSeedRefusal refuses a decommissioning of names that takes the last seed from a process which cannot learn others.
+// A full disk shows only when the seeds change, so once the nodes are empty, each process must have saved another.
 func (l *leader) findSeedRefusal(state *clusterState, names []string) string {
 	isLeaving, isRemaining := make(map[string]bool), make(map[string]bool)
+	isFinished := true
 	for _, store := range state.stores {
 		if slices.Contains(names, store.Name) && !store.IsSuperseded {
-			isLeaving[store.Address] = true
+			isLeaving[store.Address], isFinished = true, isFinished && !store.isMember()
 		} else if store.isLive && store.State != StateDecommissioning {
 			isRemaining[store.Address] = true
 		}
 	}
 	var stranded []string
 	for _, process := range l.listProcesses(state) {
-		if (process.HasFixedSeeds || !process.IsLive) && !slices.Contains(names, process.Name) &&
+		_, hasAnnounced := l.announcements.Get(process.Name)
+		if (process.HasFixedSeeds || !process.IsLive || process.IsGateway && !hasAnnounced || isFinished) && !slices.Contains(names, process.Name) &&
 			slices.ContainsFunc(process.Seeds, func(seed string) bool { return isLeaving[seed] }) &&
 			!slices.ContainsFunc(process.Seeds, func(seed string) bool { return isRemaining[seed] }) {
 			stranded = append(stranded, process.Name)

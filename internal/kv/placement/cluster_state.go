@@ -68,6 +68,8 @@ type storeState struct {
 	voterCount int
 	// unrecordedRangeCount counts the descriptors of the report that the directory lacks.
 	unrecordedRangeCount int
+	// failedSenders are the senders of the recent failedCopy values with this receiver.
+	failedSenders []protocol.StoreID
 
 	storePlan
 }
@@ -152,9 +154,9 @@ func countFunc[T any](values []T, matches func(T) bool) (count int) {
 	return count
 }
 
-// hasQuorum reports whether the live members of set form a quorum.
+// hasQuorum reports whether the live members of set form a connected quorum.
 func (s *clusterState) hasQuorum(set *copysetState) bool {
-	return set.template.HasQuorum(func(member protocol.Replica) bool { return s.storesByID[member.Store].isLive })
+	return s.hasConnectedQuorum(set.template, func(member protocol.Replica) bool { return s.storesByID[member.Store].isLive })
 }
 
 func (s *clusterState) listNodes() (nodes []NodeStatus) {

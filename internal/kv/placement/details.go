@@ -17,6 +17,8 @@ type Details struct {
 	// No range is in both lists. Only Descriptor and UnhealthyReplicas are set.
 	UnavailableRanges     []protocol.RangeStatus `json:"unavailable_ranges"`
 	UnderReplicatedRanges []protocol.RangeStatus `json:"under_replicated_ranges"`
+	// ColdUnavailableCount counts the unavailable ranges, listed or not, that no transfer writes.
+	ColdUnavailableCount int `json:"cold_unavailable_count,omitempty"`
 	// HotAccountRanges are the busiest account ranges, in descending order of load.
 	HotAccountRanges []HotRange `json:"hot_account_ranges"`
 	// Locks describes the locks of OldestLockNode, which has the oldest one.
@@ -58,6 +60,8 @@ func (s *clusterState) collectDetails() *Details {
 				continue
 			}
 			list = &details.UnderReplicatedRanges
+		} else if !set.class.isWrittenByTransfers() {
+			details.ColdUnavailableCount += set.rangeCount
 		}
 		if len(*list) < MaxDetailRangeCount {
 			for _, descriptor := range s.directory.listRanges(set.id, MaxDetailRangeCount-len(*list)) {

@@ -124,6 +124,7 @@ func (l *leader) executeMove(task *eventloop.Task, planned *move) (*protocol.Des
 // error the range may have extra members, which the scheduler then removes or promotes.
 func (l *leader) setVoters(task *eventloop.Task, planned *move, status *protocol.RangeStatus) error {
 	deadline, delay := l.loop.Now()+l.timing.Apply(moveTimeout), pollInterval
+	reachedTime := l.loop.Now()
 	for l.isCurrent() && l.loop.Now() < deadline {
 		if err := l.checkNewVoters(planned, status.Descriptor); err != nil {
 			return err
@@ -139,6 +140,11 @@ func (l *leader) setVoters(task *eventloop.Task, planned *move, status *protocol
 		}
 		if *status = result.Status; result.IsDone {
 			return nil
+		}
+		if learner, isSilent := l.findSilentLearner(planned, *status); !isSilent {
+			reachedTime = l.loop.Now()
+		} else if l.loop.Now()-reachedTime >= l.timing.Apply(unreachableTimeout) {
+			return l.abandonCopy(task, planned, *status, learner)
 		}
 		task.Sleep(l.timing.Apply(delay))
 		delay = min(delay*5/4, maxPollInterval)

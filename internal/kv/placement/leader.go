@@ -60,12 +60,18 @@ type leader struct {
 	seeds          []string
 	nextReviewTime time.Duration
 
+	// failedCopies holds the time, on the scale of clock, at which each is forgotten.
+	failedCopies map[failedCopy]time.Duration
+
 	checkCount      int
 	checkCountReset time.Duration
 }
 
 func newLeader(machine *stateMachine) *leader {
-	return &leader{stateMachine: machine, lastArrivalTime: machine.host.GetTime(), observations: make(map[protocol.StoreID]*observation)}
+	return &leader{
+		stateMachine: machine, lastArrivalTime: machine.host.GetTime(),
+		observations: make(map[protocol.StoreID]*observation), failedCopies: make(map[failedCopy]time.Duration),
+	}
 }
 
 // isCurrent reports whether the term of l still lasts.
@@ -225,6 +231,7 @@ func (l *leader) getClusterState() *clusterState {
 		return true
 	})
 	state.nodeCount = countFunc(state.stores, (*storeState).isMember)
+	l.addFailedCopies(state)
 	state.assignRoles()
 	return state
 }

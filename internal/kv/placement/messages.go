@@ -119,6 +119,8 @@ type report struct {
 	Load   float64       `json:"load,omitempty"`
 	Usage  usage         `json:"usage,omitzero"`
 	Health health.Status `json:"health,omitzero"`
+	// SilentPeers are the addresses of the stores that share a range with this one, and are not up for it.
+	SilentPeers []string `json:"silent_peers,omitempty"`
 	// DegradedLinks is the result of health.Monitor.ListDegradedLinks.
 	DegradedLinks map[string]health.Cause `json:"degraded_links,omitempty"`
 	// LoopDelay is the average lateness of the node's timers.

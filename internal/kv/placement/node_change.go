@@ -128,7 +128,7 @@ func (m *stateMachine) applyNodeChange(change NodeChange, fingerprint uint64) (r
 }
 
 // checkNodeChange counts the nodes that are already draining as stopped, since their operator may
-// stop them at any time.
+// stop them at any time. A decommissioning includes the drain, so those nodes count toward no quorum either.
 func (s *clusterState) checkNodeChange(change NodeChange) *NodeCheck {
 	isNamed := make(map[string]bool)
 	for _, name := range change.Names {
@@ -144,6 +144,8 @@ func (s *clusterState) checkNodeChange(change NodeChange) *NodeCheck {
 		case isNamed[store.Name] || store.State == StateDraining:
 			isStopped[store.Store], stoppedNames = true, append(stoppedNames, store.Name)
 			check.HasLiveNode = check.HasLiveNode || isNamed[store.Name] && store.isLive
+		case store.State == StateDecommissioning && store.isMember():
+			stoppedNames = append(stoppedNames, store.Name)
 		case store.isHealthy() && store.State == StateActive:
 			remainingCount++
 		}
@@ -168,9 +170,10 @@ func (s *clusterState) checkNodeChange(change NodeChange) *NodeCheck {
 func (s *clusterState) findBlockers(isStopped map[protocol.StoreID]bool) (rangeCount int, ranges []*protocol.Descriptor) {
 	isBlocker := func(descriptor *protocol.Descriptor, unhealthyStores ...protocol.StoreID) bool {
 		return slices.ContainsFunc(descriptor.Replicas, func(member protocol.Replica) bool { return isStopped[member.Store] }) &&
-			!descriptor.HasQuorum(func(member protocol.Replica) bool {
+			!s.hasConnectedQuorum(descriptor, func(member protocol.Replica) bool {
 				return !isStopped[member.Store] && !slices.Contains(unhealthyStores, member.Store) &&
-					s.isMemberHealthy(member) && s.storesByID[member.Store].countUnconfirmedRanges() == 0
+					s.isMemberHealthy(member) && s.storesByID[member.Store].countUnconfirmedRanges() == 0 &&
+					s.storesByID[member.Store].State != StateDecommissioning
 			})
 	}
 	for _, set := range s.copysets {

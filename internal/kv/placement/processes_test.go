@@ -85,3 +85,25 @@ func TestDifferencesNameTheMinority(t *testing.T) {
 		describe("c", map[string]string{"timeout_scale": "2", "credentials": "1"}), {Process: Process{Name: "d"}},
 	}))
 }
+
+func TestNewLeaderDoesNotTakeSilentGatewayForAbleToLearnSeeds(t *testing.T) {
+	m := newModel(t, makeNodes(6, 3), 1)
+	m.checkIn(Process{Name: "stopped-gateway", IsGateway: true, Version: versions.Latest, Seeds: []string{"node-1:7400"}})
+	m.reopenMachine()
+	m.runSteps(2)
+	require.True(t, m.checkChange(StateDecommissioning, "node-1").IsRetryRequired)
+	m.runFor(m.machine.timing.Apply(gatewayDiscoveryDuration))
+	require.Contains(t, m.checkChange(StateDecommissioning, "node-1").Check.Refusal, "[stopped-gateway]")
+}
+
+func TestDecommissioningEndsOnlyOnceOtherSeedsAreSaved(t *testing.T) {
+	m := newModel(t, makeNodes(6, 3), 1)
+	m.checkIn(Process{Name: "node-5", Version: versions.Latest, Seeds: []string{"node-1:7400"}})
+	check := m.checkChange(StateDecommissioning, "node-1").Check
+	require.Empty(t, check.Refusal)
+	require.True(t, m.commitChange(StateDecommissioning, check, "node-1"))
+	m.runUntilIdle()
+	require.Contains(t, m.checkChange(StateDecommissioning, "node-1").Check.Refusal, "[node-5]")
+	m.checkIn(Process{Name: "node-5", Version: versions.Latest, Seeds: []string{"node-1:7400", "node-2:7400"}})
+	require.Empty(t, m.checkChange(StateDecommissioning, "node-1").Check.Refusal)
+}

@@ -92,3 +92,11 @@ func (a *Agent) EncodeRegistry() []byte {
 	}
 	return protocol.EncodeJSON(registry)
 }
+
+// FindRoute looks key up in the node's own replica of the placement group. It needs no leader, so the route can be outdated.
+func (a *Agent) FindRoute(key []byte) (route protocol.Route, found bool) {
+	if a.machine != nil && a.machine.isLoaded.Load() && !a.machine.isClosed {
+		a.machine.host.RunGuarded(func() { route.Descriptor = a.machine.directory.findRange(key) })
+	}
+	return route, route.Descriptor != nil
+}

@@ -9,7 +9,7 @@ import (
 // Operators stop nodes once Summary.UnderReplicatedRangeCount is zero, so a lack of information must
 // count as a fault. A range is fully replicated only if all of these hold:
 //
-//   - Every voter, also an outgoing one of a joint configuration, is on a healthy store.
+//   - Every voter, also an outgoing one of a joint configuration, is on a healthy store and reaches all others.
 //   - Its leader reports no unhealthy voter.
 //   - Each of its stores reports as many voters with a leader as the directory assigns to it. This
 //     covers what no leader reports: a missing or stopped replica, and a range without a leader.
@@ -30,15 +30,15 @@ func (s *storeState) countUnconfirmedRanges() int {
 	return max(s.voterCount-s.report.VoterCount, s.report.VoterCount-s.voterCount, s.unrecordedRangeCount, s.report.RecoveringCount)
 }
 
-// lacksHealthyVoters reports whether a voter of descriptor is not on a healthy store, or it has
-// fewer voters than the cluster allows.
+// lacksHealthyVoters reports whether a voter of descriptor is not on a healthy store or is cut off from another,
+// or it has fewer voters than the cluster allows.
 func (s *clusterState) lacksHealthyVoters(descriptor *protocol.Descriptor) bool {
 	oldCount, newCount := 0, 0
 	for _, member := range descriptor.Replicas {
 		if member.Role == protocol.RoleLearner {
 			continue
 		}
-		if !s.isMemberHealthy(member) {
+		if !s.isMemberHealthy(member) || s.hasCutLink(descriptor, member) {
 			return true
 		}
 		if member.Role != protocol.RoleIncoming {

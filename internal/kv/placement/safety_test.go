@@ -36,8 +36,11 @@ func TestUnconfirmedReplicaIsUnderReplicatedAndBlocksDrains(t *testing.T) {
 		},
 		"stopped or leaderless replica": func(m *model) { m.amendReport(0, func(amended *report) { amended.VoterCount-- }) },
 		"recovering replica":            func(m *model) { m.amendReport(0, func(amended *report) { amended.RecoveringCount++ }) },
-		"untrusted store":               func(m *model) { m.amendReport(0, func(amended *report) { amended.IsUntrusted = true }) },
-		"closed connection":             func(m *model) { m.machine.leader.handleDisconnect(m.nodes[0].Address) },
+		"cut link to another follower": func(m *model) {
+			m.amendReport(0, func(amended *report) { amended.SilentPeers = []string{m.nodes[2].Address} })
+		},
+		"untrusted store":   func(m *model) { m.amendReport(0, func(amended *report) { amended.IsUntrusted = true }) },
+		"closed connection": func(m *model) { m.machine.leader.handleDisconnect(m.nodes[0].Address) },
 		"report that is executed after its connection has closed": func(m *model) {
 			m.machine.leader.handleDisconnect(m.nodes[0].Address)
 			m.amendReport(0, func(*report) {})
@@ -129,4 +132,46 @@ func TestDrainAndMoveCannotCombineToStopARange(t *testing.T) {
 	require.NoError(t, m.machine.leader.checkNewVoters(planned, journal))
 	require.True(t, m.commitChange(StateDraining, check, added.Name))
 	require.ErrorContains(t, m.machine.leader.checkNewVoters(planned, journal), "state=draining", "the check came first")
+}
+
+func TestCutLinkBetweenTheLastTwoVotersIsAnOutage(t *testing.T) {
+	m := newModel(t, makeNodes(3, 3), 1)
+	cutLink := func(amended *report) { amended.SilentPeers = []string{m.nodes[2].Address} }
+	m.amendReport(1, cutLink)
+	require.Zero(t, m.getSummary().UnavailableRangeCount)
+	require.Empty(t, m.checkChange(StateDraining, "node-2").Check.Refusal)
+
+	m.nodes[0].isDown = true
+	m.runSteps(2 * silentReportLimit)
+	m.amendReport(1, cutLink)
+	require.Equal(t, m.getSummary().RangeCount, m.getSummary().UnavailableRangeCount)
+	details := m.executeRead(request{Action: actionGetDetails}).Details
+	require.NotEmpty(t, details.UnavailableRanges)
+	require.Positive(t, details.ColdUnavailableCount)
+	require.Less(t, details.ColdUnavailableCount, m.getSummary().RangeCount)
+}
+
+func TestDecommissioningNodeCountsAsStoppedUntilItIsEmpty(t *testing.T) {
+	m := newModel(t, makeNodes(4, 3), 1)
+	for _, state := range []NodeState{StateDraining, StateDecommissioning} {
+		require.True(t, m.commitChange(state, m.checkChange(state, "node-1").Check, "node-1"))
+	}
+	require.Contains(t, m.checkChange(StateDraining, "node-2").Check.Refusal, "[node-1 node-2]")
+	m.runUntilIdle()
+	require.Empty(t, m.checkChange(StateDraining, "node-2").Check.Refusal)
+}
+
+func TestShrinkingSystemRangeKeepsAQuorumWithoutDrainedNodes(t *testing.T) {
+	var stores []*storeState
+	template := new(protocol.Descriptor)
+	for index, rack := range []string{"a", "b", "c", "a", "b"} {
+		store := &storeState{registration: registration{Node: makeNode(index, rack), State: StateActive}, isLive: true}
+		stores, template.Replicas = append(stores, store), append(template.Replicas, protocol.Replica{Location: store.GetLocation()})
+	}
+	stores[3].State, stores[4].State = StateDraining, StateDraining
+	s := &scheduler{remainingCount: 5, remainingRackSizes: map[string]int{"a": 3, "b": 1, "c": 1}}
+	voters := s.chooseVoters(&copysetState{copyset: copyset{class: classOracle, template: template}, stores: stores})
+	require.Len(t, voters, dataVoterCount)
+	require.Zero(t, countRackPairs(voters))
+	require.Equal(t, 1, countFunc(voters, func(store *storeState) bool { return store.State == StateDraining }))
 }

@@ -43,7 +43,7 @@ func (s *storeState) canBalance(class rangeClass) bool {
 func isDestination(source *copysetState, voters []*storeState) bool {
 	return len(voters) == len(source.stores) && countRackPairs(voters) <= countRackPairs(source.stores) &&
 		!slices.ContainsFunc(voters, func(store *storeState) bool {
-			return !store.canBalance(source.class) && !slices.Contains(source.stores, store)
+			return (!store.canBalance(source.class) || store.isUnreachableFrom(source.stores)) && !slices.Contains(source.stores, store)
 		})
 }
 

@@ -63,7 +63,7 @@ func (h *hotSelection) compareSpread(a, b *storeState, others []*storeState) int
 // findStandby returns the best store to join the members others, or nil.
 func (h *hotSelection) findStandby(others []*storeState) (best *storeState) {
 	for _, store := range h.stores {
-		if !h.isMember[store] && store.isPreferred() && store.isStable && (best == nil || cmp.Or(
+		if !h.isMember[store] && store.isPreferred() && store.isStable && !store.isUnreachableFrom(others) && (best == nil || cmp.Or(
 			h.compareSpread(store, best, others),
 			compareBool(store.isAvoided, best.isAvoided),
 			best.replicaCounts[classHashed]-store.replicaCounts[classHashed],
@@ -82,7 +82,7 @@ func (h *hotSelection) findStandby(others []*storeState) (best *storeState) {
 // machine. The latter lowers the number of pairs that share one, so it cannot repeat.
 func (h *hotSelection) replaceMembers(members []*storeState) {
 	for index, member := range members {
-		others, hasFailed := removeStore(members, member), member.isLost || member.isOutOfSpace()
+		others, hasFailed := removeStore(members, member), member.isLost || member.isOutOfSpace() || member.isUnreachableFrom(members)
 		h.setMember(member, false)
 		if standby := h.findDegradedReplacement(member, others); standby != nil {
 			members[index] = standby

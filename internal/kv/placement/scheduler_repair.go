@@ -104,8 +104,10 @@ func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 	}
 	voterCount := s.getVoterCount(set)
 	for len(voters) > voterCount {
+		hasTooManyDraining := countFunc(voters, func(store *storeState) bool { return store.State == StateDraining }) > (voterCount-1)/2
 		voters = removeStore(voters, slices.MinFunc(voters, func(a, b *storeState) int {
-			return cmp.Or(compareBool(a.isLive, b.isLive), countRack(voters, b.Rack)-countRack(voters, a.Rack))
+			return cmp.Or(compareBool(a.isLive, b.isLive), compareBool(hasTooManyDraining && b.State == StateDraining, hasTooManyDraining && a.State == StateDraining),
+				countRack(voters, b.Rack)-countRack(voters, a.Rack))
 		}))
 	}
 	for len(voters) < voterCount {
@@ -140,6 +142,7 @@ func (s *scheduler) findCandidate(class rangeClass, voters, holders []*storeStat
 	}
 	compare := func(a, b *storeState) int {
 		return cmp.Or(
+			compareBool(a.isUnreachableFrom(voters), b.isUnreachableFrom(voters)),
 			compareBool(b.isPreferred(), a.isPreferred()),
 			compareBool(slices.Contains(holders, b), slices.Contains(holders, a)),
 			compareBool(b.isSuitedTo(class), a.isSuitedTo(class)),
@@ -212,7 +215,7 @@ func (s *scheduler) planRackSpread() {
 func (s *scheduler) replaceMember(set *copysetState, member *storeState) []*storeState {
 	kept := removeStore(set.stores, member)
 	candidate := s.findCandidate(set.class, kept, nil, len(set.stores))
-	if candidate == nil || candidate == member || !candidate.isPreferred() || !candidate.isStable {
+	if candidate == nil || candidate == member || !candidate.isPreferred() || !candidate.isStable || candidate.isUnreachableFrom(set.stores) {
 		return nil
 	}
 	return append(kept, candidate)

@@ -53,6 +53,8 @@ type stateMachine struct {
 	holdDeadlines map[protocol.StoreID]time.Duration
 	// isLoaded is set by loadRows, which runs outside the loop. Until then the Agent must not read the fields above.
 	isLoaded atomic.Bool
+	// isClosed is set once the rows must no longer be read.
+	isClosed bool
 	// leader is nil unless this replica leads.
 	leader *leader
 }
@@ -224,6 +226,9 @@ func (m *stateMachine) executeRead(read request) (response, error) {
 		check := state.checkNodeChange(*read.Change)
 		if check.Refusal == "" && read.Change.State == StateDecommissioning {
 			check.Refusal = m.leader.findSeedRefusal(state, read.Change.Names)
+			if check.Refusal != "" && !m.leader.listGateways().IsComplete {
+				return response{IsRetryRequired: true}, nil
+			}
 		}
 		check.Fingerprint = m.computeFingerprint(read.Change.Names)
 		return response{Check: check}, m.registry.validateChange(*read.Change)
@@ -265,4 +270,4 @@ func (m *stateMachine) AlignSplitKey([]byte) []byte { return nil }
 func (m *stateMachine) GetLoadMedianKey() []byte { return nil }
 
 // Close implements multiraft.StateMachine.
-func (m *stateMachine) Close() { m.leader = nil }
+func (m *stateMachine) Close() { m.leader, m.isClosed = nil, true }

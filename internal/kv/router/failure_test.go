@@ -150,3 +150,24 @@ func TestEveryOperationCompletesOnceUnderRandomFaults(t *testing.T) {
 		require.Equal(t, runRandomFaults(t, seed), runRandomFaults(t, seed), "the execution is not deterministic")
 	}
 }
+
+func TestDeadlinesBelowTheRoundTripDoNotMakeRangeUnavailable(t *testing.T) {
+	cluster := newCachedCluster(t)
+	cluster.world.Route = func(string, string, []byte) []time.Duration { return []time.Duration{30 * time.Millisecond} }
+	for range 5 {
+		cluster.sendOperation(protocol.KindRead, 20*time.Millisecond, makeKey(1))
+		require.False(t, cluster.world.RunUntil(600*time.Millisecond, func() bool { return cluster.router.IsUnavailable(makeKey(2)) }))
+	}
+	cluster.requireIdle(t)
+}
+
+func TestTermOfRemovedReplicaHidesNoLeader(t *testing.T) {
+	cluster := newFakeCluster(t, 1, 4)
+	removed := protocol.Route{Descriptor: cluster.routes[0].Descriptor, Term: 4096}
+	cluster.moveRange(0, 1, 2, 3)
+	cluster.router.AddRoutes([]protocol.Route{cluster.routes[0], removed})
+	cluster.electLeader(0, 2)
+	cluster.router.AddRoutes(cluster.routes)
+	route, _ := cluster.router.GetRoute(makeKey(1))
+	require.Equal(t, cluster.routes[0], route)
+}

@@ -132,6 +132,7 @@ func (r *Router) searchLeader(entry *cachedRange, now time.Duration) {
 	if isStale && now >= search.nextRefreshTime {
 		search.nextRefreshTime = now + r.getLookupInterval(elapsed)
 		r.queryDirectory(key, now, func() {})
+		r.queryDirectoryReplicas(key)
 		r.queryKnownNodes(key, elapsed)
 	}
 }

@@ -90,6 +90,7 @@ func (r *Router) lookUpMiss(lookup *miss, isFirstAttempt bool) {
 			r.sendLocate(target, lookup.key)
 		}
 	}
+	r.queryDirectoryReplicas(lookup.key)
 	// If every node searched whenever the directory is busy, each would connect to all the others.
 	if !r.isBackground || !hasDirectory || lookup.hasAskedDirectory {
 		r.queryKnownNodes(lookup.key, elapsed)
@@ -145,6 +146,16 @@ func (r *Router) queryDirectory(key []byte, now time.Duration, done func()) {
 			r.AddRoutes(routes)
 			done()
 		})
+	}
+}
+
+// queryDirectoryReplicas asks the replicas of placement while it does not answer. Each has the directory.
+func (r *Router) queryDirectoryReplicas(key []byte) {
+	entry := r.cache.findRange(keyspace.TablePlacement.GetStartKey())
+	if r.hasDirectory(key) && entry != nil && entry.getUnansweredDuration() >= r.timing.Apply(leaderPollInterval) {
+		for _, target := range entry.replicaNodes {
+			r.sendLocate(target, key)
+		}
 	}
 }
 

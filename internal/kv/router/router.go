@@ -225,7 +225,9 @@ func (r *Router) addRoute(route protocol.Route) {
 	}
 	// A term names at most one leader. Accepting it only once prevents a redirect loop between a
 	// deposed leader and the followers that still name it.
-	if route.Term > entry.route.Term || route.Term == entry.route.Term && entry.route.Leader == 0 && route.Leader != 0 {
+	// A removed replica can have a term that the range has not reached, but knows no leader of it.
+	mayBeRemoved := route.Leader == 0 && route.Descriptor.Generation < entry.route.Descriptor.Generation
+	if route.Term > entry.route.Term && !mayBeRemoved || route.Term == entry.route.Term && entry.route.Leader == 0 && route.Leader != 0 {
 		entry.route.Leader, entry.route.Term = route.Leader, route.Term
 		isChanged = true
 	}

@@ -95,6 +95,10 @@ func (r *Router) sweepRequest(batch *request, now time.Duration) {
 	if batch.unansweredCount == 0 && !batch.isAcknowledged {
 		// Calls that are rare, and shorter than leaderPollInterval, would otherwise never find a successor.
 		r.pollLeader(entry, batch.target, now)
+		// The late answer will be ignored, so calls that are shorter than a round trip would add up to an outage.
+		if entry.isUnanswered && !entry.isRemoved {
+			r.probeRange(entry, now)
+		}
 	}
 	isResendDue := age >= r.timing.Apply(resendAfter)<<min(len(batch.ids)-1, maxResendDoublings)
 	switch {

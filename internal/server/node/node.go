@@ -125,7 +125,7 @@ func Open(options Options) (*Node, error) {
 		CacheBytes:     options.MemoryBytes / blockCacheDivisor,
 		BufferBytes:    int(min(options.MemoryBytes/bufferDivisor, maxBufferBytes)),
 		LogBytes:       int(options.MemoryBytes / logDivisor),
-		GetCachedRoute: n.router.GetRoute,
+		GetCachedRoute: n.findRoute,
 		// No call succeeds without a majority of the oracle's hosts, so waiting for them fails no further call.
 		WitnessKey: keyspace.TableOracle.GetStartKey(), Seeds: options.Seeds,
 		Provenance: options.Provenance, HasSharedAnchor: options.HasSharedAnchor,
@@ -169,6 +169,15 @@ func Open(options Options) (*Node, error) {
 	n.agent.Start(store)
 	n.startHealthMonitor(options, direct)
 	return n, nil
+}
+
+// findRoute returns the newer of the cached route of key and that of a local replica of placement.
+func (n *Node) findRoute(key []byte) (protocol.Route, bool) {
+	cached, isCached := n.router.GetRoute(key)
+	if stored, found := n.agent.FindRoute(key); found && (!isCached || stored.Descriptor.Generation > cached.Descriptor.Generation) {
+		return stored, true
+	}
+	return cached, isCached
 }
 
 // HandleFrame implements transport.Handler.
