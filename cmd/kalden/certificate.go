@@ -85,7 +85,7 @@ func newRotateCACommand() *cobra.Command {
 		Args: cobra.ExactArgs(2),
 	}
 	layout := addDirectoryFlag(command)
-	addDirectoryClusterFlags(command)
+	addDirectoryClusterFlags(addUncheckedFlag(command))
 	command.RunE = func(command *cobra.Command, args []string) error {
 		authority := provision.Authority(args[0])
 		if authority != provision.ClusterAuthority && authority != provision.APIAuthority {

@@ -66,26 +66,32 @@ func TestInitCreatesAndExtendsACluster(t *testing.T) {
 	require.FileExists(t, runKaldenJSON(t, create...)["cluster_file"].(string))
 	requireKaldenFailure(t, "never overwrites", create...)
 
-	// While the cluster does not answer, only a removal and a command with --cluster fail.
+	// While the cluster does not answer, a command with safety checks needs --unchecked.
 	withDirectory := func(args ...string) []string { return append(args, "--directory", directory, "--timeout", "100ms") }
 	addedFile := filepath.Join(t.TempDir(), "added.json")
 	const addedNodes = `"nodes": [{"name": "n2", "rack": "b", "address": "127.0.0.1:7402", "monitoring_address": "127.0.0.1:7403"}]`
 	require.NoError(t, os.WriteFile(addedFile, []byte(`{"ranges_per_table": 2, `+addedNodes+`}`), 0o600))
 	requireKaldenFailure(t, "no other field but version", withDirectory("init", "add", "--topology", addedFile)...)
 	require.NoError(t, os.WriteFile(addedFile, []byte(`{`+addedNodes+`}`), 0o600))
-	stdout, stderr, err := captureKalden(t, withDirectory("init", "add", "--topology", addedFile)...)
+	requireKaldenFailure(t, "no file was changed", withDirectory("init", "add", "--topology", addedFile)...)
+	stdout, stderr, err := captureKalden(t, withDirectory("init", "add", "--topology", addedFile, "--unchecked")...)
 	require.NoError(t, err)
 	require.Contains(t, stdout, filepath.Join(directory, "nodes", "n2"))
 	require.Contains(t, stderr, "not checked against the running processes")
-	requireKaldenFailure(t, "address=127.0.0.1:7402 belongs to another process", withDirectory("init", "add", "--node", "n3,b,127.0.0.1:7402")...)
+	requireKaldenFailure(t, "address=127.0.0.1:7402 belongs to another process", withDirectory("init", "add", "--node", "n3,b,127.0.0.1:7402", "--unchecked")...)
 	requireKaldenFailure(t, "ask the cluster of", withDirectory("init", "remove", "n2")...)
-	runKalden(t, withDirectory("init", "replace", "n2")...)
+	requireKaldenFailure(t, "no file was changed", withDirectory("init", "replace", "n2")...)
+	runKalden(t, withDirectory("init", "replace", "n2", "--unchecked")...)
 	settings, err := os.ReadFile(filepath.Join(directory, "nodes", "n2", "config.json"))
 	require.NoError(t, err)
 	require.Contains(t, string(settings), `"monitoring_address": "127.0.0.1:7403"`)
 	runKalden(t, withDirectory("certificate", "rotate-ca", "cluster", "trust")...)
-	requireKaldenFailure(t, "ask the cluster of", withDirectory("certificate", "rotate-ca", "cluster", "reissue", "--cluster", filepath.Join(directory, "clients", "admin", "cluster.json"))...)
-	runKalden(t, withDirectory("certificate", "rotate-ca", "cluster", "reissue")...)
+	requireKaldenFailure(t, "ask the cluster of", withDirectory("certificate", "rotate-ca", "cluster", "reissue")...)
+	runKalden(t, withDirectory("certificate", "rotate-ca", "cluster", "reissue", "--unchecked")...)
+	requireKaldenFailure(t, "no file was changed", withDirectory("certificate", "rotate-ca", "cluster", "drop")...)
+	for range 2 {
+		require.Contains(t, runKalden(t, withDirectory("certificate", "rotate-ca", "cluster", "drop", "--unchecked")...), filepath.Join("n2", "cluster-ca.crt"))
+	}
 	require.Len(t, runKaldenJSON(t, "certificate", "renew", "--directory", directory)["directories"], 3)
 
 	copied := filepath.Join(t.TempDir(), "copy")

@@ -19,6 +19,8 @@ import (
 	"github.com/kalden/kalden/internal/server/membership"
 )
 
+const uncheckedFlag = "unchecked"
+
 // directoryCluster is the running cluster of a directory.
 type directoryCluster struct {
 	*client.Client
@@ -30,13 +32,19 @@ type directoryCluster struct {
 
 // addDirectoryClusterFlags adds the flags of openDirectoryCluster. KALDEN_CLUSTER does not apply, because it may name another cluster.
 func addDirectoryClusterFlags(command *cobra.Command) {
-	command.Flags().String("cluster", "", "cluster `FILE` with the role admin; the cluster must then answer (default: clients/admin/cluster.json of the directory)")
+	command.Flags().String("cluster", "", "cluster `FILE` with the role admin (default: clients/admin/cluster.json of the directory)")
 	command.Flags().Duration("timeout", 5*time.Second, "deadline of each call and, times timeout_scale, of the wait for the cluster to notice a copied file or a stopped process")
 }
 
-// openDirectoryCluster connects to the cluster of layout. If that does not answer, and neither
-// isRequired nor --cluster is set, it prints a warning and returns nil.
-func openDirectoryCluster(command *cobra.Command, layout provision.Layout, isRequired bool) (*directoryCluster, error) {
+// addUncheckedFlag is for a command that an operator may need while the cluster is stopped.
+func addUncheckedFlag(command *cobra.Command) *cobra.Command {
+	command.Flags().Bool(uncheckedFlag, false, "if the cluster does not answer, change the files without the safety checks")
+	return command
+}
+
+// openDirectoryCluster connects to the cluster of layout. If that does not answer it fails, because silence does not show
+// that a cluster is stopped. With --unchecked, or with isOptional and without --cluster, it warns and returns nil instead.
+func openDirectoryCluster(command *cobra.Command, layout provision.Layout, isOptional bool) (*directoryCluster, error) {
 	keyIDs, err := layout.ReadAuthorityKeyIDs(provision.ClusterAuthority)
 	if err != nil {
 		return nil, err
@@ -50,7 +58,8 @@ func openDirectoryCluster(command *cobra.Command, layout provision.Layout, isReq
 	if err == nil && !slices.ContainsFunc(cluster.listed.Processes, func(process *kaldenv1.ProcessInfo) bool {
 		return isTrusted(process, provision.ClusterAuthority, keyIDs.Signing) || isTrusted(process, provision.ClusterAuthority, keyIDs.Previous)
 	}) {
-		isRequired, err = true, fmt.Errorf("no process trusts the cluster CA of directory=%q, so this is another cluster", layout)
+		cluster.closeClient()
+		return nil, fmt.Errorf("ask the cluster of %s: no process trusts the cluster CA of directory=%q, so this is another cluster", path, layout)
 	}
 	if err == nil {
 		scale, _ := strconv.ParseFloat(cluster.listed.Processes[0].Attributes[membership.TimeoutScaleAttribute], 64)
@@ -58,8 +67,11 @@ func openDirectoryCluster(command *cobra.Command, layout provision.Layout, isReq
 		return cluster, nil
 	}
 	cluster.closeClient()
-	if isRequired || explicitPath != "" || command.Context().Err() != nil {
+	if command.Flag(uncheckedFlag) == nil || command.Context().Err() != nil {
 		return nil, fmt.Errorf("ask the cluster of %s: %w", path, err)
+	}
+	if isUnchecked, _ := command.Flags().GetBool(uncheckedFlag); !isUnchecked && (!isOptional || explicitPath != "") {
+		return nil, fmt.Errorf("ask the cluster of %s: %w\nno file was changed; pass --cluster for another credential, or --%s if the cluster is stopped", path, err, uncheckedFlag)
 	}
 	fmt.Fprintf(standardError, "Warning: this step is not checked against the running processes, because the cluster of %s did not answer: %v\n", path, err)
 	return nil, nil

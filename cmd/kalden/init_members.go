@@ -26,7 +26,7 @@ type memberEditor struct {
 	nodes   map[string]*kaldenv1.NodeInfo
 }
 
-func newMemberCommand(command *cobra.Command, needsCluster bool, run func(ctx context.Context, editor *memberEditor, args []string) error) *cobra.Command {
+func newMemberCommand(command *cobra.Command, run func(ctx context.Context, editor *memberEditor, args []string) error) *cobra.Command {
 	layout := addDirectoryFlag(command)
 	addDirectoryClusterFlags(command)
 	command.RunE = func(command *cobra.Command, args []string) (err error) {
@@ -34,18 +34,18 @@ func newMemberCommand(command *cobra.Command, needsCluster bool, run func(ctx co
 		if editor.topology, err = layout.ReadTopology(); err != nil {
 			return err
 		}
-		if editor.cluster, err = openDirectoryCluster(command, *layout, needsCluster); err != nil {
-			return err
-		}
-		defer editor.cluster.closeClient()
-		if editor.cluster != nil {
-			if editor.nodes, err = editor.cluster.listNodes(command.Context()); err != nil {
-				return err
-			}
-		}
+		defer func() { editor.cluster.closeClient() }()
 		return run(command.Context(), editor, args)
 	}
 	return addJSONFlag(command)
+}
+
+// connectCluster passes isOptional to openDirectoryCluster.
+func (e *memberEditor) connectCluster(ctx context.Context, isOptional bool) (err error) {
+	if e.cluster, err = openDirectoryCluster(e.command, e.layout, isOptional); e.cluster != nil {
+		e.nodes, err = e.cluster.listNodes(ctx)
+	}
+	return err
 }
 
 func newInitAddCommand() *cobra.Command {
@@ -60,7 +60,7 @@ func newInitAddCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("node", "gateway", "topology")
 	command.MarkFlagsMutuallyExclusive("topology", "node")
 	command.MarkFlagsMutuallyExclusive("topology", "gateway")
-	return newMemberCommand(command, false, func(ctx context.Context, editor *memberEditor, _ []string) error {
+	return newMemberCommand(addUncheckedFlag(command), func(ctx context.Context, editor *memberEditor, _ []string) error {
 		if *topologyFile != "" {
 			if err := config.ReadJSON(*topologyFile, &added); err != nil {
 				return err
@@ -74,6 +74,10 @@ func newInitAddCommand() *cobra.Command {
 }
 
 func (e *memberEditor) addMembers(ctx context.Context, added provision.Topology) error {
+	// A further gateway cannot harm the cluster, which may have no other one that answers.
+	if err := e.connectCluster(ctx, len(added.Nodes) == 0); err != nil {
+		return err
+	}
 	change := provision.MemberChange{Nodes: added.Nodes, Gateways: added.Gateways}
 	remaining := e.topology
 	remaining.Nodes = nil
@@ -108,16 +112,17 @@ func (e *memberEditor) createMembers(ctx context.Context, change provision.Membe
 	if err := e.requireFreeAddresses(ctx, slices.Concat(change.Nodes, change.Gateways)); err != nil {
 		return err
 	}
+	// The files come first: the name of a node that is active again could not be added a second time.
+	if err := e.changeDirectory(change); err != nil {
+		return err
+	}
 	for _, member := range change.Nodes {
 		// A name keeps its state in placement, so the new node would otherwise stay empty.
 		if node, isRegistered := e.nodes[member.Name]; isRegistered && node.State != "active" {
 			if _, err := e.cluster.Admin.UndrainNodes(ctx, &kaldenv1.ChangeNodesRequest{Names: []string{member.Name}}); err != nil {
-				return err
+				return fmt.Errorf("the directories are written, but %s is still %s, so run `kalden node undrain` for each new node: %w", node.Name, node.State, err)
 			}
 		}
-	}
-	if err := e.changeDirectory(change); err != nil {
-		return err
 	}
 	return printMembers(e.command, e.layout, provision.Topology{Nodes: change.Nodes, Gateways: change.Gateways})
 }
@@ -152,7 +157,7 @@ func (e *memberEditor) requireStopped(ctx context.Context, format string, names 
 func newInitReplaceCommand() *cobra.Command {
 	command := &cobra.Command{Use: "replace NAME", Short: "Create a new directory for a node or gateway whose server is lost", Args: cobra.ExactArgs(1)}
 	address := command.Flags().String("address", "", "`HOST:PORT` of the new server (default: that of the lost one)")
-	return newMemberCommand(command, false, func(ctx context.Context, editor *memberEditor, args []string) error {
+	return newMemberCommand(addUncheckedFlag(command), func(ctx context.Context, editor *memberEditor, args []string) error {
 		return editor.replaceMember(ctx, args[0], *address)
 	})
 }
@@ -161,6 +166,9 @@ func (e *memberEditor) replaceMember(ctx context.Context, name, address string) 
 	member, isMember := e.topology.FindMember(name)
 	if !isMember {
 		return fmt.Errorf("name=%q is neither a node nor a gateway of directory=%q", name, e.layout)
+	}
+	if err := e.connectCluster(ctx, false); err != nil {
+		return err
 	}
 	if e.cluster != nil {
 		if err := e.requireStopped(ctx, "%s is running: stop it first or, to keep all copies of the data, add the new process and then remove this one", name); err != nil {
@@ -187,7 +195,7 @@ func (e *memberEditor) replaceMember(ctx context.Context, name, address string) 
 
 func newInitRemoveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "remove NAME...", Short: "Decommission nodes and forget stopped gateways, in the cluster and in the directory", Args: cobra.MinimumNArgs(1)}
-	return newMemberCommand(command, true, func(ctx context.Context, editor *memberEditor, names []string) error {
+	return newMemberCommand(command, func(ctx context.Context, editor *memberEditor, names []string) error {
 		return editor.removeMembers(ctx, names)
 	})
 }
@@ -197,17 +205,12 @@ func (e *memberEditor) removeMembers(ctx context.Context, names []string) error 
 	if _, err := e.topology.ApplyChange(change); err != nil {
 		return err
 	}
-	var nodeNames, gatewayNames []string
-	for _, name := range names {
-		_, isMember := e.topology.FindMember(name)
-		switch {
-		case slices.ContainsFunc(e.cluster.listed.Processes, func(process *kaldenv1.ProcessInfo) bool { return process.Name == name && process.Kind == "gateway" }):
-			gatewayNames = append(gatewayNames, name)
-		case e.nodes[name] != nil:
-			nodeNames = append(nodeNames, name)
-		case !isMember:
-			return fmt.Errorf("name=%q is neither a node nor a gateway of the cluster or of directory=%q", name, e.layout)
-		}
+	if err := e.connectCluster(ctx, false); err != nil {
+		return err
+	}
+	nodeNames, gatewayNames, err := e.classifyNames(names)
+	if err != nil {
+		return err
 	}
 	if err := e.requireStopped(ctx, "stop these gateways first, after their clients have left them: %s", gatewayNames...); err != nil {
 		return err
@@ -228,6 +231,26 @@ func (e *memberEditor) removeMembers(ctx context.Context, names []string) error 
 	return printResult(e.command, map[string][]string{"removed": names}, func(output io.Writer) {
 		fmt.Fprintf(output, "Removed %s. Their servers can be switched off.\n", joinNames(names))
 	})
+}
+
+// classifyNames returns those of names that the cluster must remove.
+func (e *memberEditor) classifyNames(names []string) (nodeNames, gatewayNames []string, err error) {
+	for _, name := range names {
+		member, isMember := e.topology.FindMember(name)
+		switch {
+		case slices.ContainsFunc(e.cluster.listed.Processes, func(process *kaldenv1.ProcessInfo) bool { return process.Name == name && process.Kind == "gateway" }):
+			gatewayNames = append(gatewayNames, name)
+		case e.nodes[name] != nil:
+			nodeNames = append(nodeNames, name)
+		case !isMember:
+			return nil, nil, fmt.Errorf("name=%q is neither a node nor a gateway of the cluster or of directory=%q", name, e.layout)
+		// Placement lists a store that has replicas, and has never reported, under its address.
+		case slices.ContainsFunc(e.cluster.listed.Processes, func(process *kaldenv1.ProcessInfo) bool { return process.Name == member.Address }):
+			return nil, nil, fmt.Errorf("node %s has never started, but ranges have replicas at its address=%q: start it once, or `kalden init replace` it at that address, and then remove it",
+				name, member.Address)
+		}
+	}
+	return nodeNames, gatewayNames, nil
 }
 
 func (e *memberEditor) decommissionNodes(ctx context.Context, names []string) error {

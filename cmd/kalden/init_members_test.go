@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/durable"
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
@@ -160,8 +161,13 @@ func TestEachChangeOfMembersIsOneCommandAndOneCopy(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, string(clusterFile), "gateway-2")
 
-	// A name returns to service, although placement has it as decommissioned.
-	c.runAndDeploy("init", "add", "--node", "node-4,a,"+reserveAddress(t))
+	// A name returns to service, although placement has it as decommissioned, but only once its directory is written.
+	reuseName := []string{"init", "add", "--node", "node-4,a," + reserveAddress(t)}
+	require.NoError(t, os.WriteFile(c.sources["node-4"], nil, config.SecretMode))
+	c.requireRefusal("not a directory", reuseName...)
+	require.Regexp(t, `node-4 .* decommissioned`, runKalden(t, "node", "list"))
+	require.NoError(t, os.Remove(c.sources["node-4"]))
+	c.runAndDeploy(reuseName...)
 	c.waitUntilHealthy(4, 2)
 	finishLoad()
 
@@ -205,4 +211,15 @@ func TestRotationStepThatWouldCutOffAProcessIsRefused(t *testing.T) {
 	c.copyFile("credentials.json", "gateway-2")
 	waitForDifferences(t, "credentials [gateway-2]", "placement [node-2]")
 	finishLoad()
+}
+
+func TestRemovalOfANodeThatNeverStartedIsRefused(t *testing.T) {
+	editor := memberEditor{
+		topology: provision.Topology{Nodes: []provision.Member{{Name: "founding", Address: "a:7400"}, {Name: "added", Address: "b:7400"}}},
+		cluster:  &directoryCluster{listed: &kaldenv1.ListProcessesResponse{Processes: []*kaldenv1.ProcessInfo{{Name: "a:7400", Kind: "node"}}}},
+	}
+	_, _, err := editor.classifyNames([]string{"founding"})
+	require.ErrorContains(t, err, "has never started")
+	_, _, err = editor.classifyNames([]string{"added"})
+	require.NoError(t, err, "it has no replicas")
 }

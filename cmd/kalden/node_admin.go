@@ -17,7 +17,11 @@ import (
 	"github.com/kalden/kalden/internal/base/wait"
 )
 
-const nodePollInterval = 100 * time.Millisecond
+const (
+	nodePollInterval = 100 * time.Millisecond
+	// finalCheckTimeout covers several check-ins of each process, also at a large timeout_scale.
+	finalCheckTimeout = time.Minute
+)
 
 // nodeChange describes a command that changes the state of nodes.
 type nodeChange struct {
@@ -27,10 +31,12 @@ type nodeChange struct {
 	finalStates []string
 	// countRemaining returns the work that is left on a node, for the progress bar.
 	countRemaining func(*kaldenv1.NodeInfo) uint32
+	// hasFinalCheck repeats the check of start once the nodes are in a final state.
+	hasFinalCheck bool
 }
 
 var decommissioning = nodeChange{
-	name: "decommission", summary: "Move all replicas off nodes that leave the cluster",
+	name: "decommission", summary: "Move all replicas off nodes that leave the cluster", hasFinalCheck: true,
 	start: kaldenv1.AdminClient.DecommissionNodes, finalStates: []string{"decommissioned"}, countRemaining: (*kaldenv1.NodeInfo).GetReplicaCount,
 }
 
@@ -106,13 +112,27 @@ func waitForNodes(ctx context.Context, cluster *client.Client, names []string, c
 			isFinished, remainingCount = false, remainingCount+change.countRemaining(node)
 		}
 		if isFinished {
-			return listed, nil
+			return listed, runFinalCheck(ctx, cluster, names, change)
 		}
 		bar.Describe(fmt.Sprintf("%s: %d ranges left", change.name, remainingCount))
 		if !wait.Sleep(ctx, nodePollInterval) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// runFinalCheck fails while a process would not find the cluster without the named nodes.
+func runFinalCheck(ctx context.Context, cluster *client.Client, names []string, change nodeChange) error {
+	if !change.hasFinalCheck {
+		return nil
+	}
+	return wait.PollUntilSuccess(ctx, nodePollInterval, finalCheckTimeout, func() error {
+		verdict, err := change.start(cluster.Admin, ctx, &kaldenv1.ChangeNodesRequest{Names: names, DryRun: true})
+		if verdict.GetRefusal() != "" {
+			return fmt.Errorf("the nodes are empty, but must keep running: %s", verdict.Refusal)
+		}
+		return err
+	})
 }
 
 func printDryRun(command *cobra.Command, names []string, response *kaldenv1.ChangeNodesResponse) error {
