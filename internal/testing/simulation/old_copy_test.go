@@ -107,7 +107,7 @@ func (c *oldCopyTest) runAdminTask(body func(*admin.Service, *eventloop.Task) er
 // listWaits returns "node cause awaited_node" for each wait in the status.
 func (c *oldCopyTest) listWaits() (waits []string) {
 	require.NoError(c.t, c.runAdminTask(func(service *admin.Service, task *eventloop.Task) error {
-		listed, _ := service.ListWaits(task)
+		listed, _ := service.ListWaits(task, time.Minute)
 		for _, wait := range listed {
 			waits = append(waits, fmt.Sprint(wait.Node, " ", wait.Cause, " ", wait.AwaitedNode))
 		}

@@ -16,3 +16,10 @@ func CollectStatus(logic *core.Core, client placement.Client) *kaldenv1.ClusterS
 func SurveyCluster(logic *core.Core, client placement.Client) *kaldenv1.ClusterStatus {
 	return NewService(logic, &config.Gateway{}, nil).surveyCluster(client).status
 }
+
+// DescribeLock runs the part of GetOverview that describes the oldest lock.
+func DescribeLock(logic *core.Core, client placement.Client, key []byte) *kaldenv1.LockInfo {
+	details := new(placement.Details)
+	details.Locks.OldestKey = key
+	return NewService(logic, &config.Gateway{}, nil).describeOldestLock(client, details)
+}

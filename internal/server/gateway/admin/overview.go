@@ -81,7 +81,7 @@ func (s *Service) describeOldestLock(client placement.Client, details *placement
 		StartTimestamp: attempt.StartTimestamp, Primary: hex.EncodeToString(attempt.Primary[:]),
 		PrimaryRange: s.buildRangeLeader(s.probeRange(client, keyspace.AppendRequestKey(nil, attempt.Primary))),
 	}
-	if keyspace.GetTable(key) == keyspace.TableAccount {
+	if keyspace.GetTable(key) == keyspace.TableAccount && !keyspace.IsInCellShard(key) {
 		info.AccountId = keyspace.GetAccountID(key)
 	}
 	return info

@@ -158,11 +158,17 @@ func (s *Service) GetRange(ctx context.Context, request *kaldenv1.GetRangeReques
 	})
 }
 
+// maxSplitKeySize exceeds the length of every row's key.
+const maxSplitKeySize = 128
+
 // SplitRange works while placement is down, unless the selector is a range ID.
 func (s *Service) SplitRange(ctx context.Context, request *kaldenv1.SplitRangeRequest) (*kaldenv1.SplitRangeResponse, error) {
 	splitKey, err := hex.DecodeString(request.SplitKey)
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "split_key=%.200q is not hexadecimal", request.SplitKey)
+	}
+	if len(splitKey) > maxSplitKeySize {
+		return nil, status.Errorf(codes.InvalidArgument, "split_key has size=%d bytes, expected at most %d", len(splitKey), maxSplitKeySize)
 	}
 	return runAdminTask(ctx, s, func(client placement.Client) (*kaldenv1.SplitRangeResponse, error) {
 		parent, err := s.describeSelectedRange(client, request.Selector)

@@ -26,10 +26,10 @@ var causeNames = map[protocol.WaitCause]string{
 var errNoHostMajority = status.Error(codes.Unavailable, "a majority of the oracle's hosts did not answer")
 
 // queryWaits asks the oracle's hosts for the waits of all stores. The result has a name, or else the
-// address, for each node in them.
-func (s *Service) queryWaits(task *eventloop.Task) (answer protocol.RecoveryAnswer, hasMajority bool) {
+// address, for each node in them. Each of its two queries gets half of timeout.
+func (s *Service) queryWaits(task *eventloop.Task, timeout time.Duration) (answer protocol.RecoveryAnswer, hasMajority bool) {
 	client := s.core.Recovery
-	answer, hasMajority = client.QueryNodes(task, client.ListHosts(keyspace.TableOracle), protocol.RecoveryQuery{})
+	answer, hasMajority = client.QueryNodesWithin(task, client.ListHosts(keyspace.TableOracle), protocol.RecoveryQuery{}, timeout/2)
 	var locations []protocol.Location
 	for _, report := range answer.Reports {
 		locations = append(locations, report.Location)
@@ -44,7 +44,7 @@ func (s *Service) queryWaits(task *eventloop.Task) (answer protocol.RecoveryAnsw
 		}
 	}
 	if len(unnamed) > 0 {
-		named, _ := client.QueryNodes(task, client.ListHosts(keyspace.TablePlacement), protocol.RecoveryQuery{Addresses: unnamed})
+		named, _ := client.QueryNodesWithin(task, client.ListHosts(keyspace.TablePlacement), protocol.RecoveryQuery{Addresses: unnamed}, timeout/2)
 		for _, address := range unnamed {
 			answer.Names[address] = cmp.Or(named.Names[address], address)
 		}
@@ -53,8 +53,8 @@ func (s *Service) queryWaits(task *eventloop.Task) (answer protocol.RecoveryAnsw
 }
 
 // ListWaits returns two fields of the status: waiting_ranges and shared_anchor_node_count.
-func (s *Service) ListWaits(task *eventloop.Task) (waits []*kaldenv1.WaitingRanges, sharedAnchorCount uint32) {
-	answer, _ := s.queryWaits(task)
+func (s *Service) ListWaits(task *eventloop.Task, timeout time.Duration) (waits []*kaldenv1.WaitingRanges, sharedAnchorCount uint32) {
+	answer, _ := s.queryWaits(task, timeout)
 	return buildWaits(answer), uint32(answer.SharedAnchorCount)
 }
 
@@ -115,7 +115,7 @@ func (s *Service) AcceptDataLoss(ctx context.Context, request *kaldenv1.AcceptDa
 
 // EndWaits is AcceptDataLoss in a task. The ranges may lack entries, so they become incomplete.
 func (s *Service) EndWaits(task *eventloop.Task, deadline time.Duration, name string) (*kaldenv1.AcceptDataLossResponse, error) {
-	answer, hasMajority := s.queryWaits(task)
+	answer, hasMajority := s.queryWaits(task, deadline-s.core.Loop.Now())
 	if !hasMajority {
 		return nil, errNoHostMajority
 	}

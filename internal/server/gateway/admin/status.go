@@ -117,7 +117,9 @@ type statusProbes struct {
 func (s *Service) probeStatus(client placement.Client) (probed statusProbes) {
 	probes := []func(placement.Client){
 		func(client placement.Client) { probed.clock = s.probeClock(client) },
-		func(client placement.Client) { probed.waits, probed.sharedAnchorCount = s.ListWaits(client.Task) },
+		func(client placement.Client) {
+			probed.waits, probed.sharedAnchorCount = s.ListWaits(client.Task, client.Deadline-client.Loop.Now())
+		},
 		func(client placement.Client) {
 			probed.oracle = s.probeRange(client, keyspace.TableOracle.GetStartKey())
 		},

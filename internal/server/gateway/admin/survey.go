@@ -62,12 +62,14 @@ func (s *Service) surveyCluster(client placement.Client) *survey {
 		status.LiveNodeCount = uint32(len(filterItems(result.nodes, func(node placement.NodeStatus) bool { return node.IsLive })))
 		status.NodeCount = status.LiveNodeCount + uint32(len(filterItems(result.nodes, isNodeDown)))
 		status.UnavailableRangeCount = max(status.UnavailableRangeCount, uint32(len(unavailable)))
-		status.UnderReplicatedRangeCount = max(status.UnderReplicatedRangeCount, status.UnavailableRangeCount+uint32(len(underReplicated)))
+		// Zero would allow an operator to stop a node, and placement may have failed since its summary.
+		status.UnderReplicatedRangeCount = max(1, status.UnderReplicatedRangeCount, status.UnavailableRangeCount+uint32(len(underReplicated)))
 	} else {
 		result.nodes, result.details = s.lists.nodes, s.lists.details
 		unavailable, underReplicated = result.details.UnavailableRanges, result.details.UnderReplicatedRanges
 	}
-	result.hasUnavailableHotRange = slices.ContainsFunc(unavailable, s.isHotRange) || !status.IsPartial && int(status.UnavailableRangeCount) > len(unavailable)
+	result.hasUnavailableHotRange = slices.ContainsFunc(unavailable, s.isHotRange) ||
+		!status.IsPartial && int(status.UnavailableRangeCount) > max(len(unavailable), result.details.ColdUnavailableCount)
 	result.unavailableRanges, result.underReplicatedRanges = s.convertRanges(limitRanges(unavailable)), s.convertRanges(limitRanges(underReplicated))
 
 	result.ownGateway = s.describeGateway()

@@ -2,10 +2,12 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // pageCost is for a page of an audit, an export or a backup. The pacers spread its work over time, so
@@ -36,3 +38,6 @@ func (c *taskCall[T]) Start(_ *ledger.Ledger, deadline time.Duration, done func(
 }
 
 func (c *taskCall[T]) GetResult() (T, error) { return c.value, convertEvidenceError(c.err) }
+
+// HasTimedOut implements ledger.Query, so that a task with a long deadline runs in attempts.
+func (c *taskCall[T]) HasTimedOut() bool { return errors.Is(c.err, protocol.ErrDeadlineExceeded) }

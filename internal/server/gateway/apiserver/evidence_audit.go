@@ -17,8 +17,8 @@ import (
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
-// maxAuditTokenSize exceeds the length of every key. An audit page token is the key to continue from.
-const maxAuditTokenSize = 128
+// maxAuditTokenSize also covers the split keys of releases that did not limit them. An audit page token is the key to continue from.
+const maxAuditTokenSize = 64 << 10
 
 // maxAuditSegmentCount is the number of values of the first hash byte of an account or request key, by which segments are divided.
 const maxAuditSegmentCount = 256

@@ -29,10 +29,10 @@ type evidenceService struct {
 }
 
 var evidenceRoles = map[string]config.Role{
-	kaldenv1.Evidence_GetCheckpoint_FullMethodName:       config.RoleRead,
-	kaldenv1.Evidence_GetConsistencyProof_FullMethodName: config.RoleRead,
+	kaldenv1.Evidence_GetCheckpoint_FullMethodName:       authentication.LogReaderRole,
+	kaldenv1.Evidence_GetConsistencyProof_FullMethodName: authentication.LogReaderRole,
 	kaldenv1.Evidence_GetReceipt_FullMethodName:          config.RoleRead,
-	kaldenv1.Evidence_GetSigningKey_FullMethodName:       config.RoleRead,
+	kaldenv1.Evidence_GetSigningKey_FullMethodName:       authentication.KeyReaderRole,
 	kaldenv1.Evidence_ListSealedRecords_FullMethodName:   config.RoleAudit,
 	kaldenv1.Evidence_ScanAccounts_FullMethodName:        config.RoleAudit,
 	kaldenv1.Evidence_ScanCells_FullMethodName:           config.RoleAudit,

@@ -21,12 +21,22 @@ func writeResponseHeader(ctx context.Context, writer http.ResponseWriter, respon
 	if isOperationRequest(ctx.Value(httpRequestKey{}).(*http.Request)) {
 		httpStatus = getTransferStatus(response.(*kaldenv1.TransferResult))
 	}
-	writeHeader(writer, httpStatus)
+	if httpStatus != http.StatusOK {
+		writeHeader(writer, httpStatus)
+		return nil
+	}
+	// The first write of the body sends the status 200. Until then, a failure to encode it can send another.
+	setWriteDeadline(writer)
+	maps.Copy(writer.Header(), jsonHeader)
 	return nil
 }
 
-func writeHeader(writer http.ResponseWriter, httpStatus int) {
+func setWriteDeadline(writer http.ResponseWriter) {
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(messageTimeout)) // Both HTTP versions support it.
+}
+
+func writeHeader(writer http.ResponseWriter, httpStatus int) {
+	setWriteDeadline(writer)
 	writeJSONHeader(writer, httpStatus)
 }
 

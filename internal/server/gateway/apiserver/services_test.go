@@ -27,3 +27,20 @@ func TestMethodWithoutRoleIsDenied(t *testing.T) {
 	err := (&Server{roles: ledgerRoles}).authorizeMethod(&config.Credential{Roles: config.AllRoles}, "/kalden.v1.Ledger/Unlisted")
 	require.Equal(t, codes.PermissionDenied, status.Code(err))
 }
+
+func TestAuditAndAdminReadWhatTheirCommandsVerify(t *testing.T) {
+	for method, expectedRoles := range map[string][]config.Role{
+		kaldenv1.Evidence_GetCheckpoint_FullMethodName:       {config.RoleRead, config.RoleAudit},
+		kaldenv1.Evidence_GetConsistencyProof_FullMethodName: {config.RoleRead, config.RoleAudit},
+		kaldenv1.Evidence_GetSigningKey_FullMethodName:       {config.RoleRead, config.RoleAudit, config.RoleAdmin},
+		kaldenv1.Evidence_GetReceipt_FullMethodName:          {config.RoleRead},
+	} {
+		var roles []config.Role
+		for _, role := range config.AllRoles {
+			if (&Server{roles: evidenceRoles}).authorizeMethod(&config.Credential{Roles: []config.Role{role}}, method) == nil {
+				roles = append(roles, role)
+			}
+		}
+		require.ElementsMatch(t, expectedRoles, roles, method)
+	}
+}

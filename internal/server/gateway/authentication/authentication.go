@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +18,15 @@ import (
 
 // AnyRole marks a method that every authenticated client may call.
 const AnyRole config.Role = "any"
+
+// A role with roleSeparator lists alternatives.
+const (
+	roleSeparator = " or "
+	// LogReaderRole marks a method without which neither a receipt nor the whole log can be verified.
+	LogReaderRole = config.RoleRead + roleSeparator + config.RoleAudit
+	// KeyReaderRole also covers the revocation of a signing key.
+	KeyReaderRole = LogReaderRole + roleSeparator + config.RoleAdmin
+)
 
 // ErrCredentialsUnavailable refuses every call while the credentials file cannot be loaded. Its code
 // makes a client try another gateway.
@@ -100,7 +110,8 @@ func (c *Caller) FindCredential() (*config.Credential, error) {
 
 // CheckRole returns a PermissionDenied error that names operation unless credential has role.
 func CheckRole(credential *config.Credential, role config.Role, operation string) error {
-	if role != AnyRole && !credential.HasRole(role) {
+	hasRole := func(name string) bool { return credential.HasRole(config.Role(name)) }
+	if role != AnyRole && !slices.ContainsFunc(strings.Split(string(role), roleSeparator), hasRole) {
 		return status.Errorf(codes.PermissionDenied, "%s needs the role %q; credential %q has %q", operation, role, credential.Name, credential.Roles)
 	}
 	return nil

@@ -64,7 +64,7 @@ func RunTask[T any](ctx context.Context, c *Core, body func(task *eventloop.Task
 // RunPlacementTask is RunTask with a client of placement.
 func RunPlacementTask[T any](ctx context.Context, c *Core, body func(client placement.Client) (T, error)) (T, error) {
 	return RunTask(ctx, c, func(task *eventloop.Task, deadline time.Duration) (T, error) {
-		return body(placement.Client{Loop: c.Loop, Task: task, Sender: c.Router, Timing: c.Timing, Deadline: deadline})
+		return body(placement.Client{Loop: c.Loop, Task: task, Sender: attemptSender{c.Router, ctx, c.Loop}, Timing: c.Timing, Deadline: deadline})
 	})
 }
 

@@ -3,6 +3,7 @@ package core
 import (
 	"encoding/json"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -49,8 +50,15 @@ func (c *RecoveryClient) ListHosts(table keyspace.Table) (addresses []string) {
 // QueryNodes sends query to addresses, and merges the answers once a majority has answered or after
 // a timeout. Every store reports to a majority of the oracle's hosts, so theirs include all waits.
 func (c *RecoveryClient) QueryNodes(task *eventloop.Task, addresses []string, query protocol.RecoveryQuery) (merged protocol.RecoveryAnswer, hasMajority bool) {
+	return c.QueryNodesWithin(task, addresses, query, math.MaxInt64)
+}
+
+// QueryNodesWithin is QueryNodes with a timeout of at most maxTimeout, which is not scaled.
+func (c *RecoveryClient) QueryNodesWithin(
+	task *eventloop.Task, addresses []string, query protocol.RecoveryQuery, maxTimeout time.Duration,
+) (merged protocol.RecoveryAnswer, hasMajority bool) {
 	merged.Names = make(map[string]string)
-	majorityCount, timeout := len(addresses)/2+1, c.options.Timing.Apply(recoveryQueryTimeout)
+	majorityCount, timeout := len(addresses)/2+1, min(c.options.Timing.Apply(recoveryQueryTimeout), maxTimeout)
 	hasAnswered := c.sendQuery(task, addresses, query, majorityCount, timeout, func(_ string, answer protocol.RecoveryAnswer) { mergeAnswer(&merged, answer) })
 	return merged, len(hasAnswered) >= majorityCount
 }
