@@ -41,7 +41,7 @@ func replaceFile(t *testing.T, path string, change func(content string) string) 
 
 func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 	t.Parallel()
-	require.Subset(t, runKaldenJSON(t, "version"), map[string]any{"storage_format": 3.0, "wire_version": 3.0, "oldest_wire_version": 3.0, "configuration_version": 1.0})
+	require.Subset(t, runKaldenJSON(t, "version"), map[string]any{"storage_format": 3.0, "wire_version": 4.0, "oldest_wire_version": 3.0, "configuration_version": 1.0})
 	local := startAdminCluster(t, 1)
 	node, gateway := local.Nodes[0], local.Gateways[0]
 	runKalden(t, "account", "open", "bank", "--currency", "EUR", "--allow-negative")
