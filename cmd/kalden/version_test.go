@@ -50,9 +50,9 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 
 	t.Run("wire", func(t *testing.T) {
 		for hello, expectedMessage := range map[string]string{
-			"kalden\x00\x01":                 "peer has wire version=1, which cannot run beside version=3 of this binary",
-			"kalden\x00\x02":                 "peer has wire version=2, which cannot run beside version=3 of this binary",
-			"kalden\x00\x09\x00\x08\x00\x00": "peer supports wire versions 8 to 9 and this binary 3 to 3",
+			"kalden\x00\x01":                 "peer has wire version=1, which cannot run beside version=4 of this binary",
+			"kalden\x00\x02":                 "peer has wire version=2, which cannot run beside version=4 of this binary",
+			"kalden\x00\x09\x00\x08\x00\x00": "peer supports wire versions 8 to 9 and this binary 3 to 4",
 		} {
 			connection := dialProcess(t, local, node)
 			defer connection.Close()
@@ -61,7 +61,7 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 			received, err := io.ReadAll(connection)
 			require.NoError(t, err)
 			// Versions 1 and 2 read these eight bytes, and ask for their own upgrade.
-			require.Equal(t, "kalden\x00\x03", string(received[:8]))
+			require.Equal(t, "kalden\x00\x04", string(received[:8]))
 			waitUntil(t, "the node has logged the refusal", func() bool { return strings.Contains(node.ReadLogTail(100), expectedMessage) })
 		}
 	})
