@@ -33,13 +33,12 @@ func newFeedCommand() *cobra.Command {
 				}
 				endIndex = checkpoint.TreeSize
 			}
-			hasPage := false
 			for page, err := range cluster.FollowFeed(command.Context(), request) {
-				if hasPage && shouldFollow && client.IsTransient(err) {
+				if shouldFollow && client.IsTransient(err) {
 					fmt.Fprintln(standardError, "kalden: retrying:", err)
 					continue
 				}
-				if hasPage = true; err == nil {
+				if err == nil {
 					err = writeRecords(getDataOutput(command), page.Records)
 				}
 				if err != nil || !shouldFollow && (len(page.Records) == 0 || page.Records[len(page.Records)-1].Index+1 >= endIndex) {

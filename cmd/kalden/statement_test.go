@@ -55,4 +55,16 @@ func TestStatementAndFeed(t *testing.T) {
 	require.Equal(t, "after the kill", parseFeedRecord(t, scanner.Text()).Reference)
 	require.NoError(t, follower.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, follower.Wait())
+
+	cluster.Gateways[1].Kill()
+	follower = newKaldenCommand(t, "feed", clusterFlag, "--timeout=100ms")
+	follower.Stderr = nil
+	output, err = follower.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, follower.Start())
+	line, err := bufio.NewReader(output).ReadString('\n')
+	require.NoError(t, err)
+	require.Contains(t, line, "retrying", "an outage before the first page")
+	require.NoError(t, follower.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, follower.Wait())
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -30,7 +31,7 @@ func NewListEntriesCall(request *kaldenv1.ListEntriesRequest) Call[*kaldenv1.Lis
 	if err != nil {
 		return &rejectedCall[*kaldenv1.ListEntriesResponse]{err: err}
 	}
-	return &queryCall[txn.StatementPage, *kaldenv1.ListEntriesResponse]{
+	return &statementCall{queryCall[txn.StatementPage, *kaldenv1.ListEntriesResponse]{
 		query: func(client *txn.Client, deadline time.Duration, done func(txn.StatementPage, error)) {
 			if request.AmountsOnly {
 				client.ReadStatement(query, deadline, done)
@@ -49,7 +50,25 @@ func NewListEntriesCall(request *kaldenv1.ListEntriesRequest) Call[*kaldenv1.Lis
 			}
 			return convertStatementPage(request, page)
 		},
+	}}
+}
+
+// RecordReader is a Call whose result grows with the size of the records that it has read.
+type RecordReader interface {
+	// CountRecordBytes may be called after done.
+	CountRecordBytes() int
+}
+
+type statementCall struct {
+	queryCall[txn.StatementPage, *kaldenv1.ListEntriesResponse]
+}
+
+// CountRecordBytes implements RecordReader.
+func (c *statementCall) CountRecordBytes() (byteCount int) {
+	for _, row := range c.value.Evidence {
+		byteCount += len(row.Value)
 	}
+	return byteCount
 }
 
 func newStatementQuery(request *kaldenv1.ListEntriesRequest) (query txn.StatementQuery, err error) {
@@ -106,13 +125,17 @@ func convertStatementPage(request *kaldenv1.ListEntriesRequest, page txn.Stateme
 	return response, nil
 }
 
-// setEntryDetails copies from record what the holder of accountID may see.
+// setEntryDetails copies from record what the holder of accountID may see. A substring would keep the whole record in memory.
 func setEntryDetails(entry *kaldenv1.Entry, accountID string, record *evidence.Record) {
-	entry.CommitTime, entry.Reference, entry.ValueDate = FormatTimestamp(entry.CommitTimestamp), record.Transfer.Reference, record.Transfer.ValueDate
-	if entry.Reverses, entry.OriginalTime = record.Transfer.Reverses, record.Transfer.OriginalTime; record.Transfer.Capture != nil {
-		entry.HoldId = record.Transfer.Capture.HoldID
+	transfer := &record.Transfer
+	entry.CommitTime, entry.Reference, entry.ValueDate = FormatTimestamp(entry.CommitTimestamp), strings.Clone(transfer.Reference), strings.Clone(transfer.ValueDate)
+	if entry.Reverses, entry.OriginalTime = transfer.Reverses, strings.Clone(transfer.OriginalTime); transfer.Capture != nil {
+		entry.HoldId = transfer.Capture.HoldID
 	}
-	entry.CounterpartyAccountIds = record.Transfer.ListCounterparties(accountID)
+	entry.CounterpartyAccountIds = transfer.ListCounterparties(accountID)
+	for index, counterpartyID := range entry.CounterpartyAccountIds {
+		entry.CounterpartyAccountIds[index] = strings.Clone(counterpartyID)
+	}
 }
 
 // encodePageToken encodes the snapshot and the remaining bounds of next, with a checksum that

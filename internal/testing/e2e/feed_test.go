@@ -13,6 +13,8 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/operations/provision"
+	"github.com/kalden/kalden/internal/server/config"
 )
 
 // testFeed receives a new transfer from the stream, and resumes over HTTP at the cursor of an earlier record.
@@ -52,5 +54,42 @@ func (f *fixture) testFeed(t *testing.T) {
 			_, err = stream.Recv()
 		}
 		require.Equal(t, expected, status.Code(err), "%v", err)
+	}
+}
+
+// testWaitingFeedStreams checks that waiting streams reserve no page, and get no record that follows their revocation.
+func (f *fixture) testWaitingFeedStreams(t *testing.T) {
+	options, h := f.createCredential(t, "consumer", "consumer", config.RoleAudit, false), newHTTPClient(t, f.admin)
+	consumer := newHTTPClient(t, options)
+	waitForStatus := func(expected int) {
+		waitUntil(t, func() bool {
+			httpStatus, _ := consumer.sendRequest("/v1/feed?page_size=1", "")
+			return httpStatus == expected
+		})
+	}
+	waitForStatus(http.StatusOK)
+	feed := kaldenv1.NewFeedClient(f.dialConnection(t, f.grpcAddress))
+	var streams []grpc.ServerStreamingClient[kaldenv1.FeedPage]
+	h.requireResponse("/v1/checkpoint?wait=true", "", http.StatusOK, nil)
+	for range 8 {
+		stream, err := feed.StreamFeed(attachToken(t.Context(), options), &kaldenv1.FeedRequest{FromEnd: true})
+		require.NoError(t, err)
+		streams = append(streams, stream)
+	}
+	for _, stream := range streams {
+		_, err := stream.Recv()
+		require.NoError(t, err)
+	}
+	waitUntil(t, func() bool { return getMetricValues(t, f.scrapeMetrics(t), "kalden_gateway_reserved_bytes")[0] < 4<<20 })
+
+	require.NoError(t, f.layout.Update(func(directory *provision.Directory) error { return directory.RevokeCredential("consumer") }))
+	waitForStatus(http.StatusUnauthorized)
+	h.openAccounts("after-revocation")
+	for _, stream := range streams {
+		page, err := stream.Recv()
+		for ; err == nil; page, err = stream.Recv() {
+			require.NotContains(t, page.String(), "after-revocation")
+		}
+		requireCode(t, codes.Unauthenticated, err)
 	}
 }

@@ -89,6 +89,8 @@ func TestAPI(t *testing.T) {
 	t.Run("client certificate", f.testClientCertificate)
 	t.Run("metrics", f.testMetrics)
 	t.Run("console calls", f.testConsoleCalls)
+	t.Run("large statement pages", f.testLargeStatementPages)
+	t.Run("waiting feed streams", f.testWaitingFeedStreams)
 	t.Run("slow witness", f.testSlowWitness)
 	t.Run("revocation", f.testRevocation)
 	t.Run("client certificate rotation", f.testClientCertificateRotation)

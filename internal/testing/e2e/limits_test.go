@@ -132,3 +132,30 @@ func (f *fixture) testMemoryShare(t *testing.T) {
 		waitUntil(t, func() bool { return getReservedMiB() == 1 }) // The scrape itself.
 	}
 }
+
+// testLargeStatementPages reads pages of 800 KB, which is six times their estimate, on one stream.
+func (f *fixture) testLargeStatementPages(t *testing.T) {
+	const pageCount = 32
+	prefix, c := longPrefix[1:], openClient(t, f.admin)
+	newHTTPClient(t, f.admin).openAccounts(prefix)
+	var postings []*kaldenv1.Posting
+	for index := range 128 {
+		employee, err := c.Ledger.OpenAccount(t.Context(), &kaldenv1.OpenAccountRequest{Id: fmt.Sprintf("%064d", index), Currency: "EUR"})
+		require.NoError(t, err)
+		postings = append(postings, &kaldenv1.Posting{DebitAccountId: prefix + "-bank", CreditAccountId: employee.Id, Amount: 1, Currency: "EUR"})
+	}
+	for index := range 100 {
+		result := c.PostTransfer(t.Context(), &kaldenv1.TransferRequest{RequestKey: fmt.Sprint("payroll-", index), Postings: postings})
+		require.Equal(t, kaldenv1.Outcome_COMMITTED, result.Outcome, result.Message)
+	}
+	stream, err := f.dialGRPC(t, f.admin).StreamReads(attachToken(t.Context(), f.admin))
+	require.NoError(t, err)
+	read := &kaldenv1.ReadItem{TimeoutMs: uint32(testTimeout.Milliseconds()), Request: &kaldenv1.ReadItem_ListEntries{ListEntries: &kaldenv1.ListEntriesRequest{Id: prefix + "-bank"}}}
+	require.NoError(t, stream.Send(&kaldenv1.StreamReadsRequest{Items: slices.Repeat([]*kaldenv1.ReadItem{read}, pageCount)}))
+	for resultCount := 0; resultCount < pageCount; {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.Less(t, response.SizeVT(), 2<<20, "a message ends with the page that takes it past 1 MiB")
+		resultCount += len(response.Results)
+	}
+}

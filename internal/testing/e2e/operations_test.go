@@ -138,6 +138,7 @@ func (f *fixture) testHTTPInvalidOperations(t *testing.T) {
 		{"/v1/holds/1000000000000000001:capture", `{"request_key": "invalid-1", "amount": 0}`, "amount=0"},
 		{"/v1/holds/1000000000000000001:capture", `{"request_key": "invalid-1", "final": false}`, `"final"`},
 		{"/v1/holds/1000000000000000001:void", `{}`, "request_key"},
+		{"/v1/accounts/x%2F..%2Fa:update", `{"request_key": "invalid-1", "status": "FROZEN"}`, "escaped slash"},
 		{"/v1/holds/abc:void", `{"request_key": "invalid-1"}`, "hold_id"},
 		{"/v1/holds/010:void", `{"request_key": "invalid-1"}`, "hold_id"},
 		{"/v1/holds/1000000000000000001:void", `{"request_key": "invalid-1", "hold_id": "1000000000000000002"}`, "in the body differs"},

@@ -21,6 +21,10 @@ const (
 	// A bulk flow needs throughput rather than short waits, and its capacity comes in bursts. Under overload
 	// it keeps its wait, and up to maxWaitingBulkCost.
 	maxWaitingBulkCost = 1 << 14
+	// One job can exceed any share of MaxQueuedCost, and the memory budget bounds it instead. It takes no more than
+	// maxFlowQueuedCost from the other flows, and several such jobs leave them minFreeQueuedCost.
+	maxFlowQueuedCost = MaxQueuedCost / (shareFactor + 1) * shareFactor
+	minFreeQueuedCost = 512
 	// turnCost is how much of one job starts before the next job gets a turn.
 	turnCost = 512
 	// A flow is forgotten idleTickCount ticks after its last job arrived.
@@ -134,8 +138,9 @@ func (f *flow[I]) takeNextItem(now time.Duration) {
 }
 
 func (f *flow[I]) addQueuedCost(cost int) {
-	f.queuedCost += cost
 	f.queue.queuedCost += cost
+	f.queue.excessCost += max(f.queuedCost+cost, maxFlowQueuedCost) - max(f.queuedCost, maxFlowQueuedCost)
+	f.queuedCost += cost
 }
 
 func (f *flow[I]) endWaiting(ended *Job[I]) {
@@ -173,7 +178,7 @@ func (f *flow[I]) updateRefusal() {
 	if isShedding {
 		f.overloadEndTick = q.tick + recoveryTickCount
 	}
-	storeChange(&f.isRefusing, isShedding || exceedsShare(f.queuedCost, MaxQueuedCost-q.queuedCost))
+	storeChange(&f.isRefusing, isShedding || exceedsShare(f.queuedCost, max(MaxQueuedCost-q.queuedCost+q.excessCost, minFreeQueuedCost)))
 	storeChange(&f.hasBacklog, len(f.jobs) > 0)
 }
 

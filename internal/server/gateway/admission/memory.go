@@ -28,7 +28,8 @@ type MemoryBudget struct {
 	mutex           sync.Mutex
 	reservedBytes   int
 	bytesByIdentity map[string]int
-	// readBytesByIdentity is the part of bytesByIdentity in the reservations with isRead.
+	// readBytesByIdentity is the part of bytesByIdentity in the reservations with isRead, and readBytes its sum.
+	readBytes           int
 	readBytesByIdentity map[string]int
 }
 
@@ -64,7 +65,7 @@ func (b *MemoryBudget) NewReservation(identity string) *Reservation {
 	return &Reservation{budget: b, identity: identity}
 }
 
-// MarkAsRead makes the reservation leave a quarter of its identity's share to writes. Reads can wait for
+// MarkAsRead makes the reservation leave a quarter of its identity's share, and of the budget, to writes. Reads can wait for
 // a backup or a lock until their deadlines, and would otherwise take the memory of transfers that need neither.
 func (r *Reservation) MarkAsRead() {
 	r.budget.mutex.Lock()
@@ -84,6 +85,9 @@ func (r *Reservation) ReserveWithHeadroom(byteCount, headroomBytes int) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if r.isRead {
+		if exceedsShare(b.readBytesByIdentity[r.identity]+neededBytes, b.totalBytes/(shareFactor+1)*shareFactor-b.readBytes-neededBytes) {
+			return ErrMemoryExhausted
+		}
 		neededBytes += b.readBytesByIdentity[r.identity] / shareFactor
 	}
 	if r.isReleased || exceedsShare(b.bytesByIdentity[r.identity]+neededBytes, b.totalBytes-b.reservedBytes-neededBytes) {
@@ -118,6 +122,7 @@ func (r *Reservation) adjustLocked(byteCount int) {
 	b.reservedBytes += byteCount
 	if addBytes(b.bytesByIdentity, r.identity, byteCount); r.isRead {
 		addBytes(b.readBytesByIdentity, r.identity, byteCount)
+		b.readBytes += byteCount
 	}
 }
 

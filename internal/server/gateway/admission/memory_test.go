@@ -29,3 +29,15 @@ func TestIdentitiesLeaveMemoryForOthers(t *testing.T) {
 	require.Zero(t, budget.GetReservedBytes())
 	require.Empty(t, budget.bytesByIdentity)
 }
+
+func TestReadsOfManyIdentitiesLeaveMemoryForWrites(t *testing.T) {
+	budget := NewMemoryBudget(512)
+	for _, identity := range "abcdefghij" {
+		reads := budget.NewReservation(string(identity))
+		reads.MarkAsRead()
+		for range 512 {
+			_ = reads.ReserveBytes(1)
+		}
+	}
+	require.NoError(t, budget.NewReservation("payments").ReserveBytes(96))
+}

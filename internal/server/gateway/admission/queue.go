@@ -97,6 +97,8 @@ type Queue[I Item] struct {
 	// These fields are the sums of those of flows, and activeBulk is the part of bulk flows in active.
 	queuedCost, inFlightCost int
 	active, activeBulk       slidingSum
+	// excessCost is the part of queuedCost by which flows exceed maxFlowQueuedCost.
+	excessCost int
 	// heavyCost is the part of active in the flows with isHeavy.
 	heavyCost  int
 	window     window

@@ -216,3 +216,19 @@ func TestBulkWorkYieldsOnlyWhileOnlineCallsAreExpected(t *testing.T) {
 		require.Equal(t, isYieldExpected, m.queue.yieldingCount > 0, "interval=%s", interval)
 	}
 }
+
+func TestOversizedBatchesRefuseNoOtherIdentity(t *testing.T) {
+	m := newAdmissionModel(t, 20_000)
+	for _, identity := range []string{"payroll", "pensions"} {
+		m.class = Class{Identity: identity, IsBulk: true}
+		m.submitItems(2 * MaxQueuedCost)
+		m.class = Class{Identity: "cards"}
+		for range 20 {
+			m.world.RunFor(20 * time.Millisecond)
+			m.submitItems(1)
+		}
+	}
+	m.world.RunFor(100 * time.Millisecond)
+	require.Empty(t, m.refusalDelays)
+	require.True(t, m.queue.IsRefusing(Class{Identity: "payroll", IsBulk: true}))
+}

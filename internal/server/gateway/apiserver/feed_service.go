@@ -20,6 +20,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/authentication"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
@@ -56,7 +57,16 @@ func (f *feedService) ReadFeed(ctx context.Context, request *kaldenv1.FeedReques
 		return nil, err
 	}
 	readPage := func(task *eventloop.Task, deadline time.Duration) (sealer.ReleasedPage, error) {
-		count := cmp.Or(int(request.PageSize), evidence.BundleSize)
+		// Only the records that exist take memory, so a consumer that waits for one holds almost none.
+		release, err := f.core.Sealer.WaitForRelease(task, 0, deadline)
+		startIndex := max(request.StartIndex, cursor.TreeSize)
+		count := int(min(cmp.Or(uint64(request.PageSize), evidence.BundleSize), max(release.TreeSize-min(startIndex, release.TreeSize), 1)))
+		if err == nil {
+			err = ctx.Value(unaryCallKey{}).(*unaryCall).reservation.ReserveBytes(min(count*evidenceBytes, scanPageBytes))
+		}
+		if err != nil {
+			return sealer.ReleasedPage{}, err
+		}
 		if request.StartIndex != 0 {
 			return f.core.Sealer.ReadReleasedLeaves(task, request.StartIndex, count, deadline)
 		}
@@ -68,6 +78,10 @@ func (f *feedService) ReadFeed(ctx context.Context, request *kaldenv1.FeedReques
 		if hasGrown, err = f.waitForGrowth(ctx, page.Release); hasGrown {
 			page, err = runBulkTask(ctx, f.Server, pageCost, readPage)
 		}
+	}
+	if err == nil {
+		// The records may be newer than a revocation of the caller's credential.
+		_, err = f.authorizeCaller(ctx, kaldenv1.Feed_ReadFeed_FullMethodName)
 	}
 	if err != nil {
 		return nil, err
@@ -156,11 +170,16 @@ func (f *feedService) StreamFeed(request *kaldenv1.FeedRequest, stream grpc.Serv
 		if call.reservation.Release(); err != nil {
 			return err
 		}
-		page := response.(*kaldenv1.FeedPage)
-		if err := stream.Send(page); err != nil {
+		if request.Cursor, err = sendFeedPage(stream, response.(*kaldenv1.FeedPage)); err != nil {
 			return err
 		}
-		request.Cursor = page.NextCursor
 	}
 	return errShuttingDown
+}
+
+// sendFeedPage does not use page after Send, which reserves only the encoding while it waits for the client.
+func sendFeedPage(stream grpc.ServerStreamingServer[kaldenv1.FeedPage], page *kaldenv1.FeedPage) (nextCursor string, err error) {
+	getConnection(stream.Context()).socket.RecordUse(authentication.GetIdentity(stream.Context()))
+	nextCursor = page.NextCursor
+	return nextCursor, stream.Send(page)
 }

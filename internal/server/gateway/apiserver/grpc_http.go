@@ -114,7 +114,7 @@ func (c *httpCall) serveUnary(s *Server, implementation any, handler grpc.Method
 	if errors.Is(call.receiveErr, admission.ErrMemoryExhausted) {
 		_ = http.NewResponseController(c.writer).SetWriteDeadline(time.Now().Add(refusalTimeout)) // HTTP/2 supports it.
 	}
-	return c.SendMsg(response)
+	return response.sendTo(c)
 }
 
 func (c *httpCall) serveStream(implementation any, handler grpc.StreamHandler) error {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -140,9 +141,13 @@ func receiveOnlyMessage(ctx context.Context, reservation *admission.Reservation,
 func discardMessages(ctx context.Context) { _, _ = io.Copy(io.Discard, getRequestBody(ctx)) }
 
 // serveGRPC receives the request of a unary call, executes it, and returns a result of reserveResponse.
-func (c *unaryCall) serveGRPC(ctx context.Context, implementation any, handler grpc.MethodHandler) (mem.Buffer, error) {
+func (c *unaryCall) serveGRPC(ctx context.Context, implementation any, handler grpc.MethodHandler) (reservedResponse, error) {
 	response, err := handler(implementation, ctx, func(request any) error {
 		if c.receiveErr = c.reservation.ReserveBytes(callOverheadBytes); c.receiveErr == nil {
+			// net/http has its own timeout.
+			if cancel, isCancellable := ctx.Value(cancelCallKey{}).(context.CancelFunc); isCancellable {
+				defer time.AfterFunc(messageTimeout, cancel).Stop()
+			}
 			c.receiveErr = receiveOnlyMessage(ctx, c.reservation, request.(proto.Message))
 		}
 		return nil
@@ -151,26 +156,43 @@ func (c *unaryCall) serveGRPC(ctx context.Context, implementation any, handler g
 		err = findRetryStatus(ctx, response)
 	}
 	if err != nil {
-		return nil, err
+		return reservedResponse{}, err
 	}
 	fitBatchResponse(response)
 	encoded, err := marshalMessage(response.(proto.Message))
 	if err != nil {
-		return nil, err
+		return reservedResponse{}, err
 	}
 	return c.reserveResponse(ctx, encoded), nil
 }
 
+// reservedResponse is an encoded message. owner is nil if it is too small to count.
+type reservedResponse struct {
+	buffer mem.Buffer
+	owner  *responseOwner
+}
+
 // reserveResponse counts encoded against the caller until gRPC has written or dropped it, which for a
 // client that does not read is long after the handler has returned.
-func (s *Server) reserveResponse(ctx context.Context, encoded []byte) mem.Buffer {
+func (s *Server) reserveResponse(ctx context.Context, encoded []byte) reservedResponse {
 	if mem.IsBelowBufferPoolingThreshold(cap(encoded)) {
-		return mem.SliceBuffer(encoded)
+		return reservedResponse{buffer: mem.SliceBuffer(encoded)}
 	}
 	reservation := s.newReservation(ctx)
 	reservation.AdjustBytes(cap(encoded))
 	// gRPC does not free every buffer of a connection that closes.
-	return mem.NewBuffer(&encoded, &responseOwner{reservation: reservation, stopWatching: context.AfterFunc(getConnection(ctx).socket.Context, reservation.Release)})
+	owner := &responseOwner{reservation: reservation, stopWatching: context.AfterFunc(getConnection(ctx).socket.Context, reservation.Release)}
+	return reservedResponse{buffer: mem.NewBuffer(&encoded, owner), owner: owner}
+}
+
+// sendTo must be called before the handler of rpc returns. gRPC drops, without freeing it, a buffer that is queued
+// after the reset of its stream, and cancels the stream's context before it queues that reset.
+func (r reservedResponse) sendTo(rpc grpc.ServerStream) error {
+	err := rpc.SendMsg(r.buffer)
+	if r.owner != nil && rpc.Context().Err() != nil {
+		r.owner.Put(nil)
+	}
+	return err
 }
 
 // responseOwner is the mem.BufferPool of one response.

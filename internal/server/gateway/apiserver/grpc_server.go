@@ -42,23 +42,33 @@ func (s *Server) newGRPCServer(services []service) *grpc.Server {
 	)
 	for _, registered := range services {
 		descriptor := *registered.descriptor
-		descriptor.Methods = slices.Clone(descriptor.Methods)
-		for index, method := range descriptor.Methods {
-			descriptor.Methods[index].Handler = func(implementation any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-				call := &unaryCall{Server: s, reservation: s.newReservation(ctx)}
+		// A stream of one message in each direction is a unary method whose handler sends the response itself.
+		descriptor.Methods, descriptor.Streams = nil, slices.Clone(descriptor.Streams)
+		for _, method := range registered.descriptor.Methods {
+			descriptor.Streams = append(descriptor.Streams, grpc.StreamDesc{StreamName: method.MethodName, Handler: func(implementation any, rpc grpc.ServerStream) error {
+				call := &unaryCall{Server: s, reservation: s.newReservation(rpc.Context())}
 				defer call.reservation.Release()
-				return call.serveGRPC(ctx, implementation, method.Handler)
-			}
+				response, err := call.serveGRPC(rpc.Context(), implementation, method.Handler)
+				if err != nil {
+					return err
+				}
+				return response.sendTo(rpc)
+			}})
 		}
 		server.RegisterService(&descriptor, registered.implementation)
 	}
 	return server
 }
 
-// authenticateGRPC is a tap.ServerInHandle.
+// cancelCallKey holds the context.CancelFunc that ends a read of the request.
+type cancelCallKey struct{}
+
+// authenticateGRPC is a tap.ServerInHandle. Reads of the request use the context that it returns.
 func (s *Server) authenticateGRPC(ctx context.Context, info *tap.Info) (context.Context, error) {
 	client, _ := peer.FromContext(ctx)
-	return s.authorizeGRPC(storeConnection(ctx, client.AuthInfo.(*apiConnection)), info.FullMethodName, info.Header.Get("authorization"))
+	ctx, cancel := context.WithCancel(ctx)
+	ctx = storeConnection(context.WithValue(ctx, cancelCallKey{}, cancel), client.AuthInfo.(*apiConnection))
+	return s.authorizeGRPC(ctx, info.FullMethodName, info.Header.Get("authorization"))
 }
 
 // transportStream has a method that grpc-go exports but does not document. Its documented RecvMsg buffers

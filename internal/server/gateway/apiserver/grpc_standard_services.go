@@ -148,7 +148,7 @@ func (s *standardStream) SendMsg(message any) error {
 		socket.ChargeBytes(len(encoded)) // An unread response can outlive the call.
 		return s.ServerStream.SendMsg(mem.SliceBuffer(encoded))
 	}
-	return s.ServerStream.SendMsg(s.server.reserveResponse(s.Context(), encoded))
+	return s.server.reserveResponse(s.Context(), encoded).sendTo(s.ServerStream)
 }
 
 // healthService reports the result of /readyz for the server, whose name is empty, and for each service.

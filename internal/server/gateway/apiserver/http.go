@@ -98,17 +98,25 @@ func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
 	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace} {
 		mux.Handle("/debug/pprof/"+name, h.requireCredential(config.RoleAdmin, handler))
 	}
-	return escapeRequestKey(mux), nil
+	return escapeRequestKey(mux, h.requireCredential(authentication.AnyRole, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		h.writeError(writer, request, status.Errorf(codes.InvalidArgument, "path=%.200q has an escaped slash, which no ID may contain", request.URL.RawPath))
+	}))), nil
 }
 
 // escapeRequestKey makes the rest of a path under /v1/requests/ one segment, whether or not the client has escaped its
 // slashes. http.ServeMux would otherwise redirect "a//b" to the key "a/b". Other paths are routed in their decoded form.
-func escapeRequestKey(next http.Handler) http.Handler {
+// An escaped slash in one of those would select another object, and goes to refuseSlash.
+func escapeRequestKey(next, refuseSlash http.Handler) http.Handler {
 	const prefix = "/v1/requests/"
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		request.URL.RawPath = ""
-		if requestKey, hasKey := strings.CutPrefix(request.URL.Path, prefix); hasKey {
+		switch requestKey, hasKey := strings.CutPrefix(request.URL.Path, prefix); {
+		case hasKey:
 			request.URL.RawPath = prefix + url.PathEscape(requestKey)
+		case strings.Contains(strings.ToUpper(request.URL.RawPath), "%2F"):
+			refuseSlash.ServeHTTP(writer, request)
+			return
+		default:
+			request.URL.RawPath = ""
 		}
 		next.ServeHTTP(writer, request)
 	})

@@ -56,7 +56,7 @@ func (h *httpAPI) admitRequest(next runtime.HandlerFunc) runtime.HandlerFunc {
 		pattern, _ := runtime.HTTPPattern(request.Context())
 		method := h.methodsByRoute[request.Method+" "+strings.ReplaceAll(pattern.String(), "=*}", "}")]
 		h.serveBody(writer, request, method, func(body []byte, reservation *admission.Reservation) {
-			call := &unaryCall{Server: h.Server, reservation: reservation, receiveErr: checkPathConflict(body, parameters)}
+			call := &unaryCall{Server: h.Server, reservation: reservation, isJSON: true, receiveErr: checkPathConflict(body, parameters)}
 			request = request.WithContext(context.WithValue(request.Context(), unaryCallKey{}, call))
 			request.Body = io.NopCloser(bytes.NewReader(body))
 			next(writer, request, parameters)

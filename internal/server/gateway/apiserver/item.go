@@ -66,6 +66,8 @@ type item struct {
 	id uint64
 	// reservedBytes is the memory that a stream frees with the item, and resultBytes the part of it for a large result.
 	reservedBytes, resultBytes int
+	// excessBytes is reserved in addition, for a result above its estimate.
+	excessBytes int
 }
 
 // GetCost implements admission.Item.
@@ -146,6 +148,14 @@ func (i *item) setRefusal(refusal error) {
 	}
 }
 
+// explainRefusal replaces the error of an item that admission control has dropped for a shutdown.
+func (s *Server) explainRefusal(refusal error) error {
+	if refusal != nil && s.isAdmissionClosed.Load() {
+		return errShuttingDown
+	}
+	return refusal
+}
+
 // getResult returns the result of an item that the loop has finished.
 func getResult[Response any](finished *item) (response Response, err error) {
 	if finished.err != nil {
@@ -195,7 +205,7 @@ func (s *Server) executeItems(ctx context.Context, queue *admission.Queue[*item]
 	submitted := &admission.Job[*item]{
 		Items:       make([]*item, len(items)),
 		ArrivalTime: s.core.Loop.Now(),
-		IsAbandoned: func() bool { return ctx.Err() != nil },
+		IsAbandoned: func() bool { return ctx.Err() != nil || s.isAdmissionClosed.Load() },
 		Start: func(started *item, done func()) {
 			if started.state.CompareAndSwap(itemQueued, itemStarted) {
 				started.startCall(ctx, s.core, done)
@@ -204,7 +214,7 @@ func (s *Server) executeItems(ctx context.Context, queue *admission.Queue[*item]
 			}
 		},
 		Finish: func(ended *item, refusal error) {
-			ended.setRefusal(refusal)
+			ended.setRefusal(s.explainRefusal(refusal))
 			ended.state.Store(itemFinished)
 			if remainingCount--; remainingCount == 0 {
 				close(finished)
@@ -224,5 +234,6 @@ func (s *Server) executeItems(ctx context.Context, queue *admission.Queue[*item]
 	select {
 	case <-finished:
 	case <-ctx.Done():
+	case <-s.drainExpired:
 	}
 }

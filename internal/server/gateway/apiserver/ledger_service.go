@@ -48,8 +48,11 @@ func executeRequest[Response any](ctx context.Context, s *Server, queue *admissi
 
 // ReadRequest implements admin.API.
 func (s *Server) ReadRequest(ctx context.Context, identity, requestKey string) (*kaldenv1.TransferResult, error) {
-	ctx = authentication.WithCaller(ctx, &authentication.Caller{Identity: identity})
-	return executeRequest[*kaldenv1.TransferResult](ctx, s, s.reads, &kaldenv1.GetRequestRequest{RequestKey: requestKey})
+	// The lookup waits in the caller's queue, not in that of identity.
+	items := make([]item, 1)
+	items[0].setRequest(identity, &kaldenv1.GetRequestRequest{RequestKey: requestKey})
+	s.executeItems(ctx, s.reads, items)
+	return takeResult[*kaldenv1.TransferResult](&items[0])
 }
 
 func (l *ledgerService) OpenAccount(ctx context.Context, request *kaldenv1.OpenAccountRequest) (*kaldenv1.Account, error) {

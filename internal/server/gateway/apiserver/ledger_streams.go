@@ -90,7 +90,7 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 }
 
 func (i *item) setStreamFields(id uint64, timeoutMilliseconds uint32, now time.Duration) {
-	timeout := cmp.Or(time.Duration(timeoutMilliseconds)*time.Millisecond, core.DefaultTimeout)
+	timeout := min(cmp.Or(time.Duration(timeoutMilliseconds)*time.Millisecond, core.DefaultTimeout), maxTimeout)
 	i.id, i.cost, i.arrivalTime, i.deadline = id, 1, now, now+core.SubtractMargin(core.SubtractMargin(timeout))
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/server/config"
@@ -23,7 +25,7 @@ const (
 	// itemBytes is a ledger call with a result of ordinary size.
 	itemBytes    = 1 << 10
 	postingBytes = 128
-	// These bound the results that can be large, also in their encoding.
+	// These estimate the results that can be large. A read whose result is larger reserves the rest, or fails.
 	balanceBytes     = 256
 	entryBytes       = 256
 	entryDetailBytes = 1 << 10
@@ -79,4 +81,36 @@ var resultBytesByRole = map[config.Role]int{
 // newReservation returns an empty reservation of the caller of ctx.
 func (s *Server) newReservation(ctx context.Context) *admission.Reservation {
 	return s.memory.NewReservation(authentication.GetCaller(ctx).Identity)
+}
+
+// isReadRole reports whether the methods of role change nothing, so that a result may be dropped.
+func isReadRole(role config.Role) bool { return role == config.RoleRead || role == config.RoleAudit }
+
+// reserveResult raises the reservation of a read from estimatedBytes to what response and its encoding take.
+func (c *unaryCall) reserveResult(response proto.Message, estimatedBytes int) error {
+	byteCount := proto.Size(response)
+	if c.isJSON {
+		byteCount *= 1 + jsonExpansion
+	}
+	if byteCount <= estimatedBytes {
+		return nil
+	}
+	return c.reservation.ReserveBytes(byteCount - estimatedBytes)
+}
+
+// reserveRecords is reserveResult for a finished item of a stream. It drops a result that does not fit.
+func (i *item) reserveRecords(reservation *admission.Reservation) {
+	reader, hasRecords := i.call.(ledger.RecordReader)
+	if !hasRecords {
+		return
+	}
+	excessBytes := reader.CountRecordBytes() - i.resultBytes/(entryBytes+entryDetailBytes)*entryDetailBytes
+	if excessBytes <= 0 {
+		return
+	}
+	if i.err = reservation.ReserveWithHeadroom(excessBytes, refusalHeadroomBytes); i.err != nil {
+		i.call = nil
+		return
+	}
+	i.excessBytes = excessBytes
 }

@@ -19,7 +19,7 @@ import (
 var operationPathPattern = regexp.MustCompile(`^/v1/(transfers(/[^/]*:reverse)?|holds(/[^/]*:(capture|void))?|accounts/[^/]*:update)$`)
 
 func isOperationRequest(request *http.Request) bool {
-	return request.Method == http.MethodPost && operationPathPattern.MatchString(request.URL.Path)
+	return request.Method == http.MethodPost && operationPathPattern.MatchString(request.URL.EscapedPath())
 }
 
 // authorizeContent checks the roles that request needs besides that of its method. A batch fails as a whole.

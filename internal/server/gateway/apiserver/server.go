@@ -26,6 +26,10 @@ import (
 const (
 	// drainTimeout is how long calls in progress may take to finish at shutdown.
 	drainTimeout = 2 * time.Second
+	// No queued item starts after the first drainAdmissionDuration of that time. The responses of the unary calls that
+	// are unfinished at its end get drainResponseTimeout more.
+	drainAdmissionDuration = 500 * time.Millisecond
+	drainResponseTimeout   = 500 * time.Millisecond
 	// secondaryCommitDelay lets the commits of acknowledged transfers' secondary locks leave before
 	// the process exits, so that no node has to resolve them.
 	secondaryCommitDelay = 50 * time.Millisecond
@@ -53,6 +57,9 @@ type Server struct {
 	memory      *admission.MemoryBudget
 	pacer       *pacing.Pacer
 	isDraining  atomic.Bool
+	// isAdmissionClosed is set after drainAdmissionDuration, and drainExpired closed after drainTimeout.
+	isAdmissionClosed atomic.Bool
+	drainExpired      chan struct{}
 	// isUnready is the result of checkReadiness at the latest sample.
 	isUnready atomic.Bool
 	admin     *admin.Service
@@ -80,12 +87,13 @@ type Options struct {
 // New returns a Server. Call it before the loop runs.
 func New(options Options) *Server {
 	s := &Server{
-		credentials: options.Credentials,
-		roles:       map[string]config.Role{},
-		metrics:     newMetrics(options.Registry),
-		memory:      admission.NewMemoryBudget(memoryBudgetBytes),
-		pacer:       pacing.NewPacer(),
-		core:        options.Core,
+		credentials:  options.Credentials,
+		roles:        map[string]config.Role{},
+		metrics:      newMetrics(options.Registry),
+		memory:       admission.NewMemoryBudget(memoryBudgetBytes),
+		pacer:        pacing.NewPacer(),
+		core:         options.Core,
+		drainExpired: make(chan struct{}),
 	}
 	s.credentialsFile = options.Settings.CredentialsFile
 	s.admin = admin.NewService(s.core, options.Settings, s)
@@ -151,8 +159,8 @@ func (s *Server) ServeAPI(ctx context.Context, listener, grpcListener net.Listen
 	slog.Info("gateway is listening", "address", listener.Addr().String())
 
 	<-ctx.Done()
-	s.isDraining.Store(true)
-	drainCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	s.beginDrain()
+	drainCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout+drainResponseTimeout)
 	defer cancel()
 	context.AfterFunc(drainCtx, grpcServer.Stop)
 	goroutines.Go(grpcServer.GracefulStop)
@@ -162,4 +170,10 @@ func (s *Server) ServeAPI(ctx context.Context, listener, grpcListener net.Listen
 	goroutines.Wait()
 	time.Sleep(secondaryCommitDelay)
 	return nil
+}
+
+func (s *Server) beginDrain() {
+	s.isDraining.Store(true)
+	time.AfterFunc(drainAdmissionDuration, func() { s.isAdmissionClosed.Store(true) })
+	time.AfterFunc(drainTimeout, func() { close(s.drainExpired) })
 }

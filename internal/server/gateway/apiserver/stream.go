@@ -156,8 +156,9 @@ func (t *itemStream) beginEnding(err error) {
 // encodeBatch queues at least one response; an empty one is a heartbeat.
 func (t *itemStream) encodeBatch(batch []*item) error {
 	for {
-		var count, resultBytes, reservedBytes int
-		for ; count < len(batch) && count*itemBytes+resultBytes < targetMessageBytes; count++ {
+		var count, resultBytes, reservedBytes, excessBytes int
+		for ; count < len(batch) && count*itemBytes+resultBytes+excessBytes < targetMessageBytes; count++ {
+			excessBytes += batch[count].excessBytes
 			resultBytes += batch[count].resultBytes
 			reservedBytes += batch[count].reservedBytes
 		}
@@ -169,7 +170,7 @@ func (t *itemStream) encodeBatch(batch []*item) error {
 		for _, answered := range batch[:count] {
 			answered.call, answered.err, answered.requestKey = nil, nil, ""
 		}
-		t.reservation.AdjustBytes(len(encoded) + queuedMessageBytes - reservedBytes)
+		t.reservation.AdjustBytes(len(encoded) + queuedMessageBytes - reservedBytes - excessBytes)
 		t.mutex.Lock()
 		t.backlogBytes += len(encoded) - resultBytes
 		t.responses = append(t.responses, queuedResponse{encoded, count})
@@ -195,7 +196,7 @@ func (t *itemStream) writeResponses(rpc grpc.ServerStream) {
 			t.mutex.Unlock()
 			response := t.server.reserveResponse(ctx, encoded)
 			t.reservation.AdjustBytes(-len(encoded) - queuedMessageBytes)
-			if rpc.SendMsg(response) != nil {
+			if response.sendTo(rpc) != nil {
 				return // gRPC has ended the call, and with it ctx.
 			}
 			t.mutex.Lock()

@@ -30,9 +30,11 @@ func (t *itemStream) receiveJobs(ctx context.Context) error {
 		t.finishedOnLoop = t.finishedOnLoop[:0]
 	})
 	start := func(started *item, done func()) { started.startCall(ctx, t.server.core, done) }
-	isAbandoned := func() bool { return ctx.Err() != nil }
+	isAbandoned := func() bool { return ctx.Err() != nil || t.server.isAdmissionClosed.Load() }
 	finish := func(ended *item, refusal error) {
-		ended.setRefusal(refusal)
+		if ended.setRefusal(t.server.explainRefusal(refusal)); ended.err == nil && ended.resultBytes > 0 {
+			ended.reserveRecords(t.reservation)
+		}
 		t.finishedOnLoop = append(t.finishedOnLoop, ended)
 		scheduleHandover()
 	}

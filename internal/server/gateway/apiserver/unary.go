@@ -14,7 +14,6 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/versions"
-	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/admission"
 	"github.com/kalden/kalden/internal/server/gateway/authentication"
 	"github.com/kalden/kalden/internal/server/gateway/core"
@@ -32,6 +31,8 @@ type unaryCall struct {
 	deadline time.Time
 	// receiveErr is why the request was not decoded.
 	receiveErr error
+	// isJSON means that the response is encoded as JSON.
+	isJSON bool
 }
 
 // interceptCall runs before every unary handler.
@@ -50,12 +51,18 @@ func (c *unaryCall) executeCall(ctx context.Context, request proto.Message, meth
 	if err != nil {
 		return nil, err
 	}
-	if c.roles[method] == config.RoleRead {
+	role := c.roles[method]
+	if isReadRole(role) {
 		c.reservation.MarkAsRead()
+	}
+	estimatedBytes := estimateCallBytes(request) + resultBytesByRole[role]
+	if _, isFeed := request.(*kaldenv1.FeedRequest); isFeed {
+		// ReadFeed reserves each page itself.
+		ctx, estimatedBytes = context.WithValue(ctx, unaryCallKey{}, c), itemBytes
 	}
 	err = cmp.Or(c.receiveErr, checkFields(request))
 	if err == nil {
-		err = c.reservation.ReserveBytes(estimateCallBytes(request) + resultBytesByRole[c.roles[method]])
+		err = c.reservation.ReserveBytes(estimatedBytes)
 	}
 	// A message above maxRequestBytes keeps its status: as a result it would be OVERLOADED, which invites a retry.
 	isOversized := status.Code(err) == codes.ResourceExhausted && !errors.Is(err, admission.ErrMemoryExhausted)
@@ -74,6 +81,9 @@ func (c *unaryCall) executeCall(ctx context.Context, request proto.Message, meth
 	ctx, cancel := context.WithTimeout(ctx, core.SubtractMargin(timeout))
 	defer cancel()
 	response, err := handler(ctx, request)
+	if message, hasMessage := response.(proto.Message); err == nil && hasMessage && isReadRole(role) {
+		err = c.reserveResult(message, estimatedBytes)
+	}
 	return response, convertError(err)
 }
 
