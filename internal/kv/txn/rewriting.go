@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -16,10 +17,12 @@ type rewritingSender struct {
 
 func (s rewritingSender) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
 	key := operation.GetKey()
-	payload := s.rewrite(key, operation.AppendTo(nil))
-	if read, isArchiveRead := operation.(*archiveRead); isArchiveRead {
-		operation = &archiveRead{key: key, payload: payload, done: read.done}
-	} else {
+	original := operation.AppendTo(nil)
+	if payload := s.rewrite(key, original); !bytes.Equal(payload, original) {
+		// A changed read of the archive may no longer test the coverage, so only the leader has all rows.
+		if _, isArchiveRead := operation.(*archiveRead); isArchiveRead {
+			kind = protocol.KindRead
+		}
 		operation = &protocol.EncodedOperation{Key: key, Payload: payload, Done: operation.Complete}
 	}
 	s.QueueingSender.Send(kind, deadline, operation)

@@ -24,11 +24,14 @@ import (
 
 // startTotalLossTest has three nodes and no load, so the victims hold the majority of every range. The survivor leads the request range.
 func startTotalLossTest(t *testing.T, gatewayCount int) *rangeLossTest {
+	return startIdleLossTest(t, ClusterOptions{NodeCount: 3}, gatewayCount)
+}
+
+// startIdleLossTest opens the accounts payer and payee. Each table has one range.
+func startIdleLossTest(t *testing.T, options ClusterOptions, gatewayCount int) *rangeLossTest {
 	t.Parallel()
-	r, err := newRun(simworld.New(1), Scenario{
-		Cluster: ClusterOptions{NodeCount: 3, MemoryBytes: 2 << 20, Bootstrap: placement.BootstrapOptions{RangesPerTable: 1}},
-		Latency: 300 * time.Microsecond, PreserveOrder: true,
-	}, nil)
+	options.MemoryBytes, options.Bootstrap = 2<<20, placement.BootstrapOptions{RangesPerTable: 1}
+	r, err := newRun(simworld.New(1), Scenario{Cluster: options, Latency: 300 * time.Microsecond, PreserveOrder: true}, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, r.Close()) })
 	c := &rangeLossTest{run: r, t: t, isIdle: true, command: recovery.Command{IsWithoutBackup: true}}
@@ -54,6 +57,14 @@ func (c *rangeLossTest) readPayee() *kaldenv1.Account {
 
 // loseDisks also starts the survivor if it is down, and one empty node.
 func (c *rangeLossTest) loseDisks() {
+	c.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
+		if descriptor := status.Descriptor; status.IsLeader && c.lostKeys != nil && keyspace.GetTable(descriptor.StartKey) >= keyspace.TableAccount {
+			survives := descriptor.HasQuorum(func(member protocol.Replica) bool {
+				return member.Store != c.victims[0].Store && member.Store != c.victims[1].Store
+			})
+			require.Equal(c.t, !slices.ContainsFunc(c.lostKeys, descriptor.ContainsKey), survives, "placement has moved start_key=%x", descriptor.StartKey)
+		}
+	})
 	c.killVictims()
 	c.network.isHealed = true
 	if !c.survivor.Process.IsAlive() {
@@ -90,13 +101,15 @@ func (c *rangeLossTest) fetchTimestamp() (timestamp uint64) {
 	return timestamp
 }
 
-// sendWrites gives each operation 20 ms, and ignores its result.
+// sendWrites gives each operation 20 ms, and only logs its result.
 func (c *rangeLossTest) sendWrites(operations ...[]byte) {
 	const timeout = 20 * time.Millisecond
 	g := c.Gateways[0]
 	for _, operation := range operations {
 		g.Process.Post(func() {
-			g.Transactions.ExecuteOperation(protocol.KindWrite, mvcc.GetOperationKey(operation), operation, g.Process.Now()+timeout, func(mvcc.Status, []byte, error) {})
+			g.Transactions.ExecuteOperation(protocol.KindWrite, mvcc.GetOperationKey(operation), operation, g.Process.Now()+timeout, func(status mvcc.Status, _ []byte, err error) {
+				c.t.Logf("write with code=%d has status=%d, error=%v", operation[0], status, err)
+			})
 		})
 		c.World.RunFor(timeout)
 	}
@@ -107,7 +120,7 @@ type stagedAttempt struct {
 	start, commit uint64
 	requestKey    []byte
 	// secondaryKeys has the cell, if there is one, and the accounts.
-	secondaryKeys [][]byte
+	secondaryKeys, secondaryPrewrites, otherPrewrites [][]byte
 }
 
 func (a *stagedAttempt) encodeCommit() []byte {
@@ -120,8 +133,7 @@ func (c *rangeLossTest) commitFirstSecondary(staged *stagedAttempt) {
 	c.sendWrites(resolution, resolution)
 }
 
-// stageAttempt takes the locks of record. Without hasAllLocks it omits those that lagging survivors of the tail and the request range would lack.
-func (c *rangeLossTest) stageAttempt(record evidence.Record, hasAllLocks bool) *stagedAttempt {
+func (c *rangeLossTest) planAttempt(record evidence.Record) *stagedAttempt {
 	g := c.Gateways[0]
 	record.KeyID, record.TransferID, record.Caller = g.RecordSigner.GetKeyID(), c.fetchTimestamp(), callers[0]
 	staged := &stagedAttempt{start: record.TransferID, requestKey: keyspace.AppendRequestKey(nil, record.RequestDigest)}
@@ -129,13 +141,23 @@ func (c *rangeLossTest) stageAttempt(record evidence.Record, hasAllLocks bool) *
 	writes, err := ledger.PlanRecord(&record)
 	require.NoError(c.t, err)
 	writes.VisitPrewrites(identity, func(key, prewrite []byte) {
-		staged.secondaryKeys = append(staged.secondaryKeys, slices.Clone(key))
-		c.sendWrites(prewrite)
+		staged.secondaryKeys, staged.secondaryPrewrites = append(staged.secondaryKeys, slices.Clone(key)), append(staged.secondaryPrewrites, prewrite)
 	})
-	if stored := g.RecordSigner.SignRecords([][]byte{evidence.AppendRecord(nil, &record)})[0]; hasAllLocks {
-		c.sendWrites(mvcc.AppendPrewriteRequest(nil, staged.requestKey, identity, writes.Fingerprint[:]),
-			mvcc.AppendPrewriteEvidence(nil, keyspace.AppendEvidenceKey(nil, 0, staged.start), identity, stored))
+	stored := g.RecordSigner.SignRecords([][]byte{evidence.AppendRecord(nil, &record)})[0]
+	staged.otherPrewrites = [][]byte{
+		mvcc.AppendPrewriteRequest(nil, staged.requestKey, identity, writes.Fingerprint[:]),
+		mvcc.AppendPrewriteEvidence(nil, keyspace.AppendEvidenceKey(nil, 0, staged.start), identity, stored),
 	}
+	return staged
+}
+
+// stageAttempt takes the locks of record. Without hasAllLocks it omits those that lagging survivors of the tail and the request range would lack.
+func (c *rangeLossTest) stageAttempt(record evidence.Record, hasAllLocks bool) *stagedAttempt {
+	staged := c.planAttempt(record)
+	if hasAllLocks {
+		c.sendWrites(staged.otherPrewrites...)
+	}
+	c.sendWrites(staged.secondaryPrewrites...)
 	staged.commit = c.fetchTimestamp()
 	return staged
 }
@@ -417,4 +439,14 @@ func TestRestartedGatewayRejectsExcludedStores(t *testing.T) {
 	c.restartGateways()
 	c.World.RunFor(10 * time.Second)
 	require.NoError(t, c.Gateways[0].CheckReadiness(), "without the saved stores the old history serves")
+}
+
+func TestRecoveryKeepsRangeIncompleteThatDiffersFromEvidence(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
+	c.separateRanges(keyspace.TableAccount.GetStartKey())
+	c.commitFirstSecondary(c.stageAttempt(newTransferRecord(mvcc.Digest{1}, 7), false))
+	c.loseDisks()
+	_, err := c.runCommand()
+	require.ErrorContains(t, err, "differs from the evidence table")
+	c.requireNoRelease()
 }

@@ -46,6 +46,8 @@ type rangeLossTest struct {
 	command recovery.Command
 	// stopBefore, if set, interrupts the command before each step for which it returns true.
 	stopBefore func(kaldenv1.RecoverRangesRequest_Step) bool
+	// lostKeys, if set, names the only ranges of the ledger's tables that the victims may take with them.
+	lostKeys [][]byte
 	// isIdle omits the load during the steps.
 	isIdle bool
 	// interruptionCount gateways are still to be killed during a step.

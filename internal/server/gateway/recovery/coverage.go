@@ -60,7 +60,7 @@ func (s *step) getBackupTimestamp() uint64 {
 }
 
 func (s *step) isCoveredByBackup(startTimestamp uint64) bool {
-	return startTimestamp <= s.getBackupTimestamp() && !slices.Contains(s.sources.Backup.UndecidedTimestamps, startTimestamp)
+	return s.sources.Backup != nil && startTimestamp <= s.getBackupTimestamp() && !slices.Contains(s.sources.Backup.UndecidedTimestamps, startTimestamp)
 }
 
 // memoryGap is a time of which one gateway may have forgotten answers.

@@ -91,11 +91,11 @@ func (s *step) supplyRecentOutcomes() (*gatewayState, error) {
 	if len(s.ranges) == 0 {
 		return state, nil
 	}
-	_, err := s.prepareSupply()
+	recent := s.Transactions.ListRecentOutcomes()
+	_, err := s.prepareSupply() // Its timestamp follows those of recent, so their tails are known.
 	if err != nil {
 		return nil, err
 	}
-	recent := s.Transactions.ListRecentOutcomes()
 	state.FirstTimestamp, state.EvictedTimestamps = recent.FirstTimestamp, recent.EvictedTimestamps[:]
 	if _, knownTimestamp := s.Oracle.GetTailChanges(); state.FirstTimestamp > knownTimestamp {
 		state.FirstTimestamp = knownTimestamp // Only the step's own client has had a timestamp.

@@ -198,9 +198,9 @@ func (p *planner) planForce(lost *protocol.Descriptor) (command protocol.ForceCo
 	newest, own := *lost, survivor.Descriptor
 	command.Store, command.RangeID, command.Term, command.EndKey, command.Newest = survivor.Store, own.ID, survivor.Term, own.EndKey, &newest
 	command.BlockedStores = p.listBlockedStores(lost)
-	// Uncommitted entries can have the only copy of an outcome or of a record. In an account range,
-	// those of a deposed leader could number an entry before one that only the lost replicas had.
-	if keyspace.GetTable(own.StartKey) != keyspace.TableAccount {
+	// Uncommitted entries can have the only copy of an outcome, a record or a registration. Elsewhere those of a deposed leader could number
+	// an entry before one that only the lost replicas had, raise a coverage past a missed period, or add a change of the tails that never applied.
+	if table := keyspace.GetTable(own.StartKey); table == keyspace.TableRequest || table == keyspace.TableEvidence || table == keyspace.TablePlacement {
 		command.KeptIndex = survivor.LastIndex
 	}
 	// The survivor may have missed a split. It keeps the right side, unless that has replicas of its own.

@@ -2,10 +2,11 @@ package recovery
 
 import (
 	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,8 +19,9 @@ const (
 	// maxListedCount bounds the list of missing records.
 	maxListedCount = 10_000
 	// maxListBytes bounds the lists in one response, apart from their last element.
-	maxListBytes = 3 << 20
-	lossIDBytes  = 6
+	maxListBytes  = 3 << 20
+	lossHashBytes = 6
+	lossBoundBase = 36
 )
 
 var outcomesByState = map[mvcc.RequestState]kaldenv1.Outcome{
@@ -51,6 +53,22 @@ func describeAttempt(a *attempt) *kaldenv1.UnestablishedTransfer {
 	return described
 }
 
+// computeLossID identifies the loss among the attempts that started by bound, that of a replay of the same survivors. Later ones
+// found the ranges incomplete, so they have no outcome, but under load each report lists a few more.
+func (r *replay) computeLossID(bound uint64) string {
+	loss, watermarks := sha256.New(), map[string]bool{}
+	for _, target := range r.ranges {
+		watermarks[fmt.Sprint(convertRange(target.Descriptor, "").Table, target.Recovery.Timestamp)] = true // A split changes neither.
+	}
+	fmt.Fprintln(loss, bound, r.response.UnverifiedTimestamp, r.lacksFormat1Source, watermarks)
+	for _, next := range r.listAttempts() {
+		if next.mayBeAcknowledged && next.start <= bound {
+			fmt.Fprintln(loss, next.start, next.decision.State)
+		}
+	}
+	return fmt.Sprintf("%s-%x", strconv.FormatUint(bound, lossBoundBase), loss.Sum(nil)[:lossHashBytes])
+}
+
 // buildReport completes the response, and reports whether the decisions may be stored.
 func (r *replay) buildReport() (mayStore bool) {
 	response := r.response
@@ -58,9 +76,7 @@ func (r *replay) buildReport() (mayStore bool) {
 	for _, id := range slices.Sorted(maps.Keys(r.missing))[:min(len(r.missing), maxListedCount)] {
 		listed = append(listed, r.missing[id])
 	}
-	missingCount, loss := len(listed), sha256.New()
-	hasLoss := response.UnverifiedTimestamp != 0 || r.lacksFormat1Source
-	fmt.Fprintln(loss, response.UnverifiedTimestamp, r.lacksFormat1Source)
+	missingCount, hasLoss := len(listed), response.UnverifiedTimestamp != 0 || r.lacksFormat1Source
 	for _, next := range r.listAttempts() {
 		if !next.isUndecided && !next.mayBeAcknowledged || r.missing[next.start] != nil {
 			continue
@@ -68,15 +84,16 @@ func (r *replay) buildReport() (mayStore bool) {
 		described := describeAttempt(next)
 		described.CannotHaveCommitted, described.MayBeAcknowledged = next.isLocked && next.record == nil, next.mayBeAcknowledged
 		described.AssumedOutcome, listed = outcomesByState[next.decision.State], append(listed, described)
-		if next.mayBeAcknowledged {
-			hasLoss = true
-			fmt.Fprintln(loss, next.start, described.AssumedOutcome)
-		}
+		hasLoss = hasLoss || next.mayBeAcknowledged
 	}
 	if response.MissingRecordCount = uint64(len(r.missing)); !hasLoss {
 		response.LossReasons = nil
 	} else if len(r.missing) == 0 {
-		response.LossId = hex.EncodeToString(loss.Sum(nil)[:lossIDBytes])
+		encodedBound, _, _ := strings.Cut(r.request.AcceptedLossId, "-")
+		acceptedBound, _ := strconv.ParseUint(encodedBound, lossBoundBase, 64) // Any other ID differs from the result.
+		if response.LossId = r.computeLossID(acceptedBound); response.LossId != r.request.AcceptedLossId {
+			response.LossId = r.computeLossID(r.bound)
+		}
 	}
 	for index, byteCount := int(r.request.ListOffset), 0; index < len(listed); index++ {
 		if byteCount > maxListBytes {

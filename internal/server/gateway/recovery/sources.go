@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -124,8 +125,13 @@ func (s *step) readJournal() error {
 	return nil
 }
 
+// isKnownTo does not trust every active key, because a rehearsal inherits those of its original, which goes on. Below
+// the head, the check of the log would reveal its records.
 func (b *BackupState) isKnownTo(journal sealer.JournalState) bool {
-	return b.ID != 0 && journal.Attachment.BackupID == b.ID || journal.Head.ActiveKeys[b.CheckpointKeyID] != nil
+	head := journal.Head
+	checkpoint, err := evidence.OpenCheckpoint(head.SignedCheckpoint, head.RootKey)
+	return b.ID != 0 && journal.Attachment.BackupID == b.ID || err == nil && checkpoint.Certificate.GetKeyID() == b.CheckpointKeyID ||
+		head.ActiveKeys[b.CheckpointKeyID] != nil && b.RecoveryPoint <= head.Timestamp
 }
 
 func (s *sources) isBackupKnown() bool {
@@ -136,8 +142,13 @@ func (s *sources) isBackupKnown() bool {
 
 func (s *sources) validateFields() error {
 	for index, state := range s.Gateways {
-		if state == nil || state.Journal.Head == nil {
-			return fmt.Errorf("gateways[%d] has no head", index)
+		if state == nil || state.Journal.Head == nil || len(state.Journal.Head.Tree.Subtrees) != bits.OnesCount64(state.Journal.Head.Tree.Size) {
+			return fmt.Errorf("gateways[%d] has no valid head", index)
+		}
+		if slices.ContainsFunc(state.TailChanges, func(change keyspace.TailChange) bool {
+			return change.TailCount < 1 || change.TailCount > keyspace.MaxTailCount
+		}) {
+			return fmt.Errorf("gateways[%d] has a tail count that is not from 1 to %d", index, keyspace.MaxTailCount)
 		}
 	}
 	if slices.ContainsFunc(s.RangeKeys, func(key []byte) bool { return len(key) == 0 }) {

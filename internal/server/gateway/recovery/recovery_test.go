@@ -1,0 +1,43 @@
+package recovery
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+func TestLongReportArrivesInPages(t *testing.T) {
+	missing := map[uint64]*kaldenv1.UnestablishedTransfer{}
+	for id := range uint64(maxListedCount + 1) {
+		missing[id] = &kaldenv1.UnestablishedTransfer{TransferId: id, AccountAmounts: map[string]int64{strings.Repeat("a", 1000): 1}}
+	}
+	command := &Command{SendStep: func(_ string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
+		r := &replay{step: &step{response: &kaldenv1.RecoverRangesResponse{}}, request: request, missing: missing}
+		require.False(t, r.buildReport())
+		require.Less(t, proto.Size(r.response), 4<<20)
+		return r.response, nil
+	}}
+	report, err := command.replayOutcomes()
+	require.NoError(t, err)
+	require.EqualValues(t, maxListedCount+1, report.MissingRecordCount)
+	require.EqualValues(t, maxListedCount-1, report.MissingRecords[len(report.MissingRecords)-1].TransferId)
+	for index, listed := range report.MissingRecords {
+		require.EqualValues(t, index, listed.TransferId)
+	}
+}
+
+func TestPreviousAddressNamesLostStore(t *testing.T) {
+	replaced := protocol.Replica{Location: protocol.Location{Store: 1, Address: "old:1"}}
+	p := &planner{
+		clusterSurvey: &clusterSurvey{names: map[string]string{"new:1": "node-1"}}, lostNodes: []string{"old:1", "other:1"},
+		known: []*protocol.Descriptor{{Replicas: []protocol.Replica{replaced}}},
+	}
+	unknownNames, _ := p.listUnknownNames(nil)
+	require.Equal(t, []string{"other:1"}, unknownNames)
+	require.False(t, p.isRemaining(replaced))
+}

@@ -1,0 +1,217 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/archive"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/gateway/recovery"
+)
+
+// These tests cover how a recovery finds what its survivors lack.
+
+// separateRanges makes the nodes of the first key the survivor and the victims. It moves the ranges of keys to them, and all others to the other three nodes.
+func (c *rangeLossTest) separateRanges(keys ...[]byte) {
+	var descriptors []*protocol.Descriptor
+	c.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
+		if status.IsLeader && keyspace.GetTable(status.Descriptor.StartKey) >= keyspace.TableAccount {
+			descriptors = append(descriptors, status.Descriptor)
+		}
+	})
+	c.chooseVictims(keys[0], false)
+	members := append([]*Node{c.survivor}, c.victims...)
+	for _, descriptor := range descriptors {
+		isLost := slices.ContainsFunc(keys, descriptor.ContainsKey)
+		c.moveTo(descriptor.StartKey, slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return slices.Contains(members, n) != isLost }))
+	}
+	c.lostKeys = keys
+}
+
+func (c *rangeLossTest) moveTo(key []byte, nodes []*Node) {
+	require.NoError(c.t, runTask(c.run, stageTimeout, func(_ *Gateway, admin placement.Client) error {
+		return moveRange(admin, key, []protocol.Location{nodes[0].GetLocation(), nodes[1].GetLocation(), nodes[2].GetLocation()})
+	}))
+}
+
+// prepareClockStep moves the wall clocks of the nodes, and returns the function that makes the ledger clock follow.
+func (c *rangeLossTest) prepareClockStep(offset time.Duration) (stepClock func()) {
+	for _, n := range c.Nodes {
+		n.Process.ClockStep += offset
+	}
+	c.World.RunFor(4 * time.Second)
+	return func() {
+		require.NoError(c.t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
+			_, err := eventloop.Await(admin.Task, func(done func(oracle.ClockStatus, error)) {
+				g.Oracle.StepClock(c.World.GetTrueTime().Add(offset), admin.Deadline, done)
+			})
+			return err
+		}))
+	}
+}
+
+func (c *rangeLossTest) listPayeeBalances() (balances []int64) {
+	for _, entry := range callGateway[*kaldenv1.ListEntriesResponse](c.t, c.run, &kaldenv1.ListEntriesRequest{Id: "payee"}).Entries {
+		balances = append(balances, entry.Balance)
+	}
+	return balances
+}
+
+var frequentPasses = archive.Settings{PeriodDuration: time.Second, PurgeDelay: time.Millisecond, CheckInterval: 50 * time.Millisecond}
+
+func TestRecoveryIgnoresUncommittedEntriesInWatermark(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	key := keyspace.AppendEvidenceKey(nil, 0, 1)
+	c.chooseVictims(key, true)
+	c.appendToSurvivorOnly(mvcc.AppendCloseRange(nil, key, c.fetchTimestamp()+uint64(5*time.Second)))
+	c.postTransfer("lagged", 7)
+	c.loseDisks()
+	c.requireRecovery(false)
+	require.EqualValues(t, 7, c.readPayee().Balance)
+}
+
+func TestRecoveryDropsUncommittedCoverageOfColdRange(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6, Archive: frequentPasses}, 1)
+	startKey := keyspace.AppendArchiveKey(nil, keyspace.TableAccount.GetStartKey())
+	c.separateRanges(startKey)
+	c.chooseVictims(startKey, true)
+	c.appendToSurvivorOnly(mvcc.AppendArchiveRows(nil, startKey, keyspace.AppendArchiveKey(nil, keyspace.TableRequest.GetEndKey()), c.fetchTimestamp()+uint64(time.Minute), nil))
+	c.postTransfer("lagged", 7)
+	c.World.RunFor(3 * time.Second)
+	c.loseDisks()
+	c.requireRecovery(false)
+	require.Equal(t, []int64{7}, c.listPayeeBalances())
+}
+
+func TestRecoveryReplaysAttemptAcrossClockStep(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
+	c.separateRanges(keyspace.TableAccount.GetStartKey())
+	stepClock := c.prepareClockStep(10 * time.Minute)
+	staged := c.planAttempt(newTransferRecord(mvcc.Digest{1}, 100))
+	c.sendWrites(staged.otherPrewrites...)
+	stepClock()
+	c.World.RunFor(200 * time.Millisecond)
+	c.postTransfer("first", 1)
+	c.postTransfer("second", 10)
+	c.World.RunFor(100 * time.Millisecond)
+	c.isolateSurvivor()
+	c.sendWrites(staged.secondaryPrewrites...)
+	staged.commit = c.fetchTimestamp()
+	c.sendWrites(staged.encodeCommit())
+	c.World.RunFor(5 * time.Second)
+	require.EqualValues(t, 111, c.readPayee().Balance)
+	c.loseDisks()
+	c.requireRecovery(false)
+	require.Equal(t, []int64{1, 11, 111}, c.listPayeeBalances())
+}
+
+func TestRecoveryOfColdRangeReplaysEntryOfOldLock(t *testing.T) {
+	settings := frequentPasses
+	settings.PeriodDuration = 5 * time.Second
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6, Archive: settings}, 1)
+	c.World.RunFor(2 * settings.PeriodDuration)
+	c.separateRanges(keyspace.GetArchiveStartKey())
+	stepClock := c.prepareClockStep(2 * time.Hour)
+	c.postTransfer("first", 1)
+	c.World.RunFor(time.Second)
+	c.postTransfer("second", 10)
+	c.sendWrites(c.stageAttempt(newTransferRecord(mvcc.Digest{1}, 100), true).encodeCommit())
+	stepClock()
+	c.World.RunFor(time.Second) // A pass ends before the locks are resolved.
+	c.isolateSurvivor()
+	c.World.RunFor(3 * settings.PeriodDuration)
+	require.EqualValues(t, 111, c.readPayee().Balance)
+	c.loseDisks()
+	c.requireRecovery(false)
+	require.Equal(t, []int64{1, 11, 111}, c.listPayeeBalances())
+}
+
+func TestRecoveryOfTailAndArchiveNeedsNoBackupOfPurgedBound(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6, Archive: frequentPasses}, 1)
+	c.separateRanges(keyspace.GetArchiveStartKey(), keyspace.TableEvidence.GetStartKey())
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	c.postTransfer("lagged", 7)
+	c.World.RunFor(3 * time.Second)
+	c.loseDisks()
+	c.requireRecovery(false)
+	require.True(t, c.postTransfer("lagged", 7).Replayed)
+	require.Equal(t, []int64{7}, c.listPayeeBalances())
+}
+
+func TestRecoveryOfFullEvidenceRangeTakesBackupInSecondRun(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
+	c.separateRanges(keyspace.TableEvidence.GetStartKey())
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	paid := c.postTransfer("lagged", 7)
+	splitKey := keyspace.AppendEvidenceKey(nil, 0, c.fetchTimestamp())
+	require.NoError(t, runTask(c.run, stageTimeout, func(_ *Gateway, admin placement.Client) error {
+		_, err := admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: splitKey})
+		return err
+	}))
+	c.moveTo(splitKey, slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n == c.survivor || slices.Contains(c.victims, n) }))
+	c.takeBackup()
+	c.loseDisks()
+	c.restartGateways()
+	backup := c.command.Backup
+	c.command.Backup = nil
+	for range 2 {
+		_, err := c.runCommand()
+		require.ErrorContains(t, err, "repeat the command with --backup")
+	}
+	c.command.Backup = backup
+	c.requireRecovery(false)
+	callGateway[*kaldenv1.TransferEvidence](t, c.run, &kaldenv1.GetEvidenceRequest{TransferId: paid.TransferId})
+}
+
+func TestRecoveryFromSurvivorOfFormat1TakesItsRefusalsFromBackup(t *testing.T) {
+	t.Parallel()
+	r := newFixtureRun(t, 2)
+	loadFixtureStores(t, r, filepath.Join("testdata/format-1", fixtureStoresFile))
+	c := &rangeLossTest{run: r, t: t, isIdle: true, command: recovery.Command{IsWithoutBackup: true}, survivor: r.Nodes[0], victims: r.Nodes[1:]}
+	require.NoError(t, c.survivor.killProcess(true))
+	r.AddGateway()
+	require.NoError(t, r.WaitUntilReady(stageTimeout))
+	c.World.RunFor(5 * time.Second)
+	c.takeBackup()
+	// The backup has a cancellation that the survivor has missed before the upgrade.
+	backup, visitNewer, digest := c.command.Backup, c.command.VisitBackup, evidence.ComputeRequestDigest(callers[0], "cancelled")
+	cancellation := &kaldenv1.UncommittedRequest{RequestDigest: digest[:], Cancelled: true, Timestamp: c.Gateways[0].Sealer.GetLastHead().UncommittedFrom - 1}
+	c.command.VisitBackup = func(minTimestamp uint64, visit func([][]byte, []*kaldenv1.UncommittedRequest) error) error {
+		require.Less(t, minTimestamp, cancellation.Timestamp)
+		return errors.Join(visit(nil, []*kaldenv1.UncommittedRequest{cancellation}), visitNewer(minTimestamp, visit))
+	}
+	c.loseDisks()
+
+	recoveryPoint := backup.RecoveryPoint
+	backup.RecoveryPoint = 1
+	report, err := c.runCommand()
+	require.ErrorContains(t, err, "--accept-loss")
+	require.Contains(t, fmt.Sprint(report.LossReasons), "storage format 1")
+	backup.RecoveryPoint = recoveryPoint
+	c.requireRecovery(false)
+	require.Equal(t, kaldenv1.Outcome_CANCELLED, c.postTransfer("cancelled", 1).Outcome)
+	require.True(t, callGateway[*kaldenv1.TransferResult](t, r, buildFixtureTransfer(11)).Replayed, "the survivor keeps its own refusals")
+}
+
+func TestRecoveryPlanFailsWhileNoSurvivorAnswers(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	c.loseDisks()
+	c.killNode(c.survivor, true)
+	_, err := c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_PLAN, LostNodes: []string{c.victims[0].Name, c.victims[1].Name}})
+	require.ErrorContains(t, err, "do not answer")
+}
