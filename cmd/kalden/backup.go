@@ -20,7 +20,10 @@ import (
 const backupLocationHelp = "LOCATION is a directory or s3://BUCKET/PREFIX. S3 needs --s3-endpoint, and AWS_ACCESS_KEY_ID and\n" +
 	"AWS_SECRET_ACCESS_KEY in the environment."
 
-const backupWorkerCount = 8
+const (
+	backupWorkerCount     = 8
+	defaultBackupInterval = 500 * time.Millisecond
+)
 
 func init() {
 	rootCommand.AddCommand(newGroupCommand("backup", "Copy the ledger continuously to a directory or to S3",
@@ -58,7 +61,7 @@ func newBackupRunCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	})
 	openStore := addStoreFlags(command)
-	interval := command.Flags().Duration("interval", 500*time.Millisecond, "time between rounds")
+	interval := command.Flags().Duration("interval", defaultBackupInterval, "time between rounds")
 	isOnce := command.Flags().Bool("once", false, "store everything acknowledged so far and exit, without attaching")
 	isCopy := command.Flags().Bool("no-attach", false, "never attach or release anything, as for a second copy")
 	scanMiB := command.Flags().Int("scan-mib-per-second", 32, "rate at which stored files are read again, to find and repair lost ones")
@@ -81,12 +84,13 @@ func newBackupRunCommand() *cobra.Command {
 			if !*isOnce {
 				return writer.Run(command.Context(), *interval, float64(*scanMiB)*(1<<20))
 			}
-			status, err := writer.RunRound(command.Context(), backup.RoundOptions{ShouldWait: true})
+			status, err := writer.RunOnce(command.Context(), min(*interval, defaultBackupInterval))
 			if err != nil {
 				return err
 			}
 			return printResult(command, status, func(output io.Writer) {
-				fmt.Fprintf(output, "%s holds all %d records up to %s.\n", args[0], status.TreeSize, formatTimestamp(status.Timestamp))
+				fmt.Fprintf(output, "%s holds all %d records up to %s.\n", args[0], status.TreeSize, formatTimestamp(status.SealedTimestamp))
+				printUnsealedOutcomes(output, status)
 			})
 		})
 	})
@@ -141,13 +145,20 @@ func newBackupVerifyCommand() *cobra.Command {
 	return command
 }
 
+func printUnsealedOutcomes(output io.Writer, status backup.Status) {
+	if status.SealedTimestamp < status.Timestamp {
+		fmt.Fprintf(output, "Sealing had stopped at %s. Later outcomes are stored up to %s. Those of %d attempts were unknown, and are omitted.\n",
+			formatTimestamp(status.SealedTimestamp), formatTimestamp(status.Timestamp), status.UndecidedCount)
+	}
+	if status.CompleteTimestamp < status.Timestamp {
+		fmt.Fprintf(output, "They may have been acknowledged. After a restore, clients must repeat their requests since %s.\n", formatTimestamp(status.CompleteTimestamp))
+	}
+}
+
 func printBackupReport(output io.Writer, report *backup.Report) {
 	fmt.Fprintf(output, "VERIFIED: the backup is complete up to %s.\nIt has %d transfers, %d accounts, %d refusals and %d cancellations.\n",
-		formatTimestamp(report.Timestamp), report.TransferCount, report.AccountCount, report.RefusalCount, report.CancellationCount)
-	if report.SealedTimestamp < report.Timestamp {
-		fmt.Fprintf(output, "Sealing had stopped at %s. The outcomes of %d later attempts were unknown, and are omitted.\n",
-			formatTimestamp(report.SealedTimestamp), report.UndecidedCount)
-	}
+		formatTimestamp(report.CompleteTimestamp), report.TransferCount, report.AccountCount, report.RefusalCount, report.CancellationCount)
+	printUnsealedOutcomes(output, report.Status)
 	if !report.IsAttached {
 		fmt.Fprintln(output, "It is not attached to its cluster, which may have released later checkpoints.")
 	}

@@ -28,6 +28,11 @@ type verifiedTile struct {
 // checkpoint's tree. After another error, the hash tiles cannot decide.
 func (c *BundleChecker) CheckBundle(bundleIndex uint64, rootHash tlog.Hash) error {
 	bundle := GetBundle(bundleIndex, c.Snapshot.Checkpoint.TreeSize)
+	// The right records of the partial bundle need no tile of their own hashes. They are the rightmost subtree.
+	if builder := new(Builder); bundle.Width < evidence.BundleSize && builder.LoadBundles(c.Snapshot, c.Snapshot.Checkpoint.TreeSize, bundleIndex) == nil &&
+		builder.Tree.ComputeRoot([]tlog.Hash{rootHash}) == c.Snapshot.Checkpoint.RootHash {
+		return nil
+	}
 	expected, err := c.readRootHash(bundle.GetLeafTile())
 	if err == nil && expected != rootHash {
 		err = fmt.Errorf("record %d or a later one in file %s was changed: %w", bundleIndex*evidence.BundleSize, bundle.GetPath(), ErrBundleMismatch)

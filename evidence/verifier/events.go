@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"unique"
 
 	"github.com/kalden/kalden/evidence"
@@ -16,6 +17,9 @@ const (
 	namespaceRecord  = 't'
 	namespaceAccount = 'a'
 )
+
+// uncommittedIndex replaces the record's index in the event of a refused or cancelled request, which follows those of all records.
+const uncommittedIndex = math.MaxUint64
 
 // The kind of an event in namespaceRecord follows.
 const (
@@ -157,7 +161,9 @@ func (s *partitionState) applyEvent(event []byte) error {
 	var err error
 	switch namespace {
 	case namespaceRequest:
-		err = s.applyRequestEvent([evidence.DigestSize]byte(key), index)
+		if err = s.applyRequestEvent([evidence.DigestSize]byte(key), index); err != nil && index == uncommittedIndex {
+			return fmt.Errorf("the refused or cancelled request with digest=%x has another outcome too", key)
+		}
 	case namespaceRecord:
 		err = s.applyRecordEvent(binary.BigEndian.Uint64(key), index, content[0], content[1:])
 	default:

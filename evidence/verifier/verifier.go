@@ -43,6 +43,8 @@ type Options struct {
 	TemporaryDirectory string
 	// ReportProgress, if not nil, receives the number of records read so far and their total.
 	ReportProgress func(recordCount, treeSize uint64)
+	// ListUncommittedDigests, if not nil, yields the digests of refused and cancelled requests. Each must be unique, and in no record.
+	ListUncommittedDigests func(addDigest func([evidence.DigestSize]byte) error) error
 	// SkipsStateRoots omits the recomputation of the state roots, on which no account depends.
 	SkipsStateRoots bool
 	// maxPartitionKeys overrides defaultMaxPartitionKeys in tests.
@@ -76,6 +78,14 @@ func VerifySnapshot(ctx context.Context, snapshot *tiles.Snapshot, options Optio
 	defer run.events.closeFiles()
 	if err := run.checkLog(ctx); err != nil {
 		return nil, err
+	}
+	if options.ListUncommittedDigests != nil {
+		err := options.ListUncommittedDigests(func(digest [evidence.DigestSize]byte) error {
+			return run.events.writeEvent(endEvent(appendRecordPosition(beginEvent(nil, namespaceRequest, digest[:]), uncommittedIndex, 0), 0))
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
 	totals, err := replayEvents(ctx, run.events, options.maxPartitionKeys)
 	if err == nil {

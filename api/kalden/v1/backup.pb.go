@@ -108,8 +108,13 @@ type PrepareBackupResponse struct {
 	Identities []byte `protobuf:"bytes,5,opt,name=identities,proto3" json:"identities,omitempty"`
 	// At most the transfer ID of every record that the checkpoint lacks.
 	MinUnsealedTimestamp uint64 `protobuf:"varint,6,opt,name=min_unsealed_timestamp,json=minUnsealedTimestamp,proto3" json:"min_unsealed_timestamp,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Differs between any two clusters, also if one was restored from the other.
+	ClusterId string `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The size and timestamp of the newest checkpoint that the attached backup has confirmed, or zeros.
+	ConfirmedTreeSize  uint64 `protobuf:"varint,8,opt,name=confirmed_tree_size,json=confirmedTreeSize,proto3" json:"confirmed_tree_size,omitempty"`
+	ConfirmedTimestamp uint64 `protobuf:"varint,9,opt,name=confirmed_timestamp,json=confirmedTimestamp,proto3" json:"confirmed_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PrepareBackupResponse) Reset() {
@@ -180,6 +185,27 @@ func (x *PrepareBackupResponse) GetIdentities() []byte {
 func (x *PrepareBackupResponse) GetMinUnsealedTimestamp() uint64 {
 	if x != nil {
 		return x.MinUnsealedTimestamp
+	}
+	return 0
+}
+
+func (x *PrepareBackupResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *PrepareBackupResponse) GetConfirmedTreeSize() uint64 {
+	if x != nil {
+		return x.ConfirmedTreeSize
+	}
+	return 0
+}
+
+func (x *PrepareBackupResponse) GetConfirmedTimestamp() uint64 {
+	if x != nil {
+		return x.ConfirmedTimestamp
 	}
 	return 0
 }
@@ -554,7 +580,7 @@ func (x *ScanUnsealedRequest) GetUndecidedTimestamps() []uint64 {
 	return nil
 }
 
-// A backup stores the first two fields as a segment.
+// A backup stores `leaves`, `requests` and `inferred_transfer_ids` as a segment.
 type ScanUnsealedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Committed records, in no particular order.
@@ -563,8 +589,12 @@ type ScanUnsealedResponse struct {
 	// The start timestamps of the attempts that still hold a lock.
 	UndecidedTimestamps []uint64 `protobuf:"varint,3,rep,packed,name=undecided_timestamps,json=undecidedTimestamps,proto3" json:"undecided_timestamps,omitempty"`
 	NextPageToken       []byte   `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The openings in `leaves` that count as committed only because their account exists. Another attempt may have opened it.
+	InferredTransferIds []uint64 `protobuf:"varint,5,rep,packed,name=inferred_transfer_ids,json=inferredTransferIds,proto3" json:"inferred_transfer_ids,omitempty"`
+	// The imported transfers among `undecided_timestamps`, if the request named those.
+	UndecidedImports []*UndecidedImport `protobuf:"bytes,6,rep,name=undecided_imports,json=undecidedImports,proto3" json:"undecided_imports,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ScanUnsealedResponse) Reset() {
@@ -625,6 +655,72 @@ func (x *ScanUnsealedResponse) GetNextPageToken() []byte {
 	return nil
 }
 
+func (x *ScanUnsealedResponse) GetInferredTransferIds() []uint64 {
+	if x != nil {
+		return x.InferredTransferIds
+	}
+	return nil
+}
+
+func (x *ScanUnsealedResponse) GetUndecidedImports() []*UndecidedImport {
+	if x != nil {
+		return x.UndecidedImports
+	}
+	return nil
+}
+
+type UndecidedImport struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	StartTimestamp uint64                 `protobuf:"varint,1,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	RequestDigest  []byte                 `protobuf:"bytes,2,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UndecidedImport) Reset() {
+	*x = UndecidedImport{}
+	mi := &file_kalden_v1_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndecidedImport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndecidedImport) ProtoMessage() {}
+
+func (x *UndecidedImport) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndecidedImport.ProtoReflect.Descriptor instead.
+func (*UndecidedImport) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UndecidedImport) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *UndecidedImport) GetRequestDigest() []byte {
+	if x != nil {
+		return x.RequestDigest
+	}
+	return nil
+}
+
 type ConfirmBackupRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BackupId uint64                 `protobuf:"varint,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
@@ -632,13 +728,16 @@ type ConfirmBackupRequest struct {
 	Checkpoint string `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// The recovery point up to which the last complete scan of the backup's files checked them, or 0.
 	ScanTimestamp uint64 `protobuf:"varint,3,opt,name=scan_timestamp,json=scanTimestamp,proto3" json:"scan_timestamp,omitempty"`
+	// Instead of a checkpoint: the root key's statement that a cluster has been restored from this backup.
+	// If the backup is attached and that restore has all released checkpoints, this cluster stops posting.
+	RestoreNotice []byte `protobuf:"bytes,4,opt,name=restore_notice,json=restoreNotice,proto3" json:"restore_notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmBackupRequest) Reset() {
 	*x = ConfirmBackupRequest{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[9]
+	mi := &file_kalden_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +749,7 @@ func (x *ConfirmBackupRequest) String() string {
 func (*ConfirmBackupRequest) ProtoMessage() {}
 
 func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[9]
+	mi := &file_kalden_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +762,7 @@ func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ConfirmBackupRequest) GetBackupId() uint64 {
@@ -687,6 +786,13 @@ func (x *ConfirmBackupRequest) GetScanTimestamp() uint64 {
 	return 0
 }
 
+func (x *ConfirmBackupRequest) GetRestoreNotice() []byte {
+	if x != nil {
+		return x.RestoreNotice
+	}
+	return nil
+}
+
 type ConfirmBackupResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -695,7 +801,7 @@ type ConfirmBackupResponse struct {
 
 func (x *ConfirmBackupResponse) Reset() {
 	*x = ConfirmBackupResponse{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[10]
+	mi := &file_kalden_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +813,7 @@ func (x *ConfirmBackupResponse) String() string {
 func (*ConfirmBackupResponse) ProtoMessage() {}
 
 func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[10]
+	mi := &file_kalden_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +826,7 @@ func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 type GetBackupAttachmentRequest struct {
@@ -731,7 +837,7 @@ type GetBackupAttachmentRequest struct {
 
 func (x *GetBackupAttachmentRequest) Reset() {
 	*x = GetBackupAttachmentRequest{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[11]
+	mi := &file_kalden_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +849,7 @@ func (x *GetBackupAttachmentRequest) String() string {
 func (*GetBackupAttachmentRequest) ProtoMessage() {}
 
 func (x *GetBackupAttachmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[11]
+	mi := &file_kalden_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +862,7 @@ func (x *GetBackupAttachmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupAttachmentRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupAttachmentRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 type BackupAttachment struct {
@@ -771,7 +877,7 @@ type BackupAttachment struct {
 
 func (x *BackupAttachment) Reset() {
 	*x = BackupAttachment{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[12]
+	mi := &file_kalden_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +889,7 @@ func (x *BackupAttachment) String() string {
 func (*BackupAttachment) ProtoMessage() {}
 
 func (x *BackupAttachment) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[12]
+	mi := &file_kalden_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +902,7 @@ func (x *BackupAttachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupAttachment.ProtoReflect.Descriptor instead.
 func (*BackupAttachment) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupAttachment) GetBackupId() uint64 {
@@ -823,7 +929,7 @@ type DetachBackupRequest struct {
 
 func (x *DetachBackupRequest) Reset() {
 	*x = DetachBackupRequest{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[13]
+	mi := &file_kalden_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +941,7 @@ func (x *DetachBackupRequest) String() string {
 func (*DetachBackupRequest) ProtoMessage() {}
 
 func (x *DetachBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[13]
+	mi := &file_kalden_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +954,7 @@ func (x *DetachBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachBackupRequest.ProtoReflect.Descriptor instead.
 func (*DetachBackupRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{13}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DetachBackupRequest) GetEpoch() uint64 {
@@ -866,7 +972,7 @@ type DetachBackupResponse struct {
 
 func (x *DetachBackupResponse) Reset() {
 	*x = DetachBackupResponse{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[14]
+	mi := &file_kalden_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +984,7 @@ func (x *DetachBackupResponse) String() string {
 func (*DetachBackupResponse) ProtoMessage() {}
 
 func (x *DetachBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[14]
+	mi := &file_kalden_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +997,7 @@ func (x *DetachBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachBackupResponse.ProtoReflect.Descriptor instead.
 func (*DetachBackupResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 var File_kalden_v1_backup_proto protoreflect.FileDescriptor
@@ -903,7 +1009,7 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x16\n" +
 	"\x06attach\x18\x02 \x01(\bR\x06attach\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x9b\x02\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x9b\x03\n" +
 	"\x15PrepareBackupResponse\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.kalden.v1.SignedCheckpointR\n" +
@@ -914,7 +1020,11 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"identities\x18\x05 \x01(\fR\n" +
 	"identities\x124\n" +
-	"\x16min_unsealed_timestamp\x18\x06 \x01(\x04R\x14minUnsealedTimestamp\"P\n" +
+	"\x16min_unsealed_timestamp\x18\x06 \x01(\x04R\x14minUnsealedTimestamp\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\a \x01(\tR\tclusterId\x12.\n" +
+	"\x13confirmed_tree_size\x18\b \x01(\x04R\x11confirmedTreeSize\x12/\n" +
+	"\x13confirmed_timestamp\x18\t \x01(\x04R\x12confirmedTimestamp\"P\n" +
 	"\x17ReadBackupLeavesRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12\x14\n" +
@@ -941,18 +1051,24 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\fR\tpageToken\x121\n" +
-	"\x14undecided_timestamps\x18\x04 \x03(\x04R\x13undecidedTimestamps\"\xc4\x01\n" +
+	"\x14undecided_timestamps\x18\x04 \x03(\x04R\x13undecidedTimestamps\"\xc1\x02\n" +
 	"\x14ScanUnsealedResponse\x12\x16\n" +
 	"\x06leaves\x18\x01 \x03(\fR\x06leaves\x129\n" +
 	"\brequests\x18\x02 \x03(\v2\x1d.kalden.v1.UncommittedRequestR\brequests\x121\n" +
 	"\x14undecided_timestamps\x18\x03 \x03(\x04R\x13undecidedTimestamps\x12&\n" +
-	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\"z\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\x122\n" +
+	"\x15inferred_transfer_ids\x18\x05 \x03(\x04R\x13inferredTransferIds\x12G\n" +
+	"\x11undecided_imports\x18\x06 \x03(\v2\x1a.kalden.v1.UndecidedImportR\x10undecidedImports\"a\n" +
+	"\x0fUndecidedImport\x12'\n" +
+	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12%\n" +
+	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\"\xa1\x01\n" +
 	"\x14ConfirmBackupRequest\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\tR\n" +
 	"checkpoint\x12%\n" +
-	"\x0escan_timestamp\x18\x03 \x01(\x04R\rscanTimestamp\"\x17\n" +
+	"\x0escan_timestamp\x18\x03 \x01(\x04R\rscanTimestamp\x12%\n" +
+	"\x0erestore_notice\x18\x04 \x01(\fR\rrestoreNotice\"\x17\n" +
 	"\x15ConfirmBackupResponse\"\x1c\n" +
 	"\x1aGetBackupAttachmentRequest\"E\n" +
 	"\x10BackupAttachment\x12\x1b\n" +
@@ -983,7 +1099,7 @@ func file_kalden_v1_backup_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_backup_proto_rawDescData
 }
 
-var file_kalden_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_kalden_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_kalden_v1_backup_proto_goTypes = []any{
 	(*PrepareBackupRequest)(nil),            // 0: kalden.v1.PrepareBackupRequest
 	(*PrepareBackupResponse)(nil),           // 1: kalden.v1.PrepareBackupResponse
@@ -994,37 +1110,39 @@ var file_kalden_v1_backup_proto_goTypes = []any{
 	(*ScanUncommittedRequestsResponse)(nil), // 6: kalden.v1.ScanUncommittedRequestsResponse
 	(*ScanUnsealedRequest)(nil),             // 7: kalden.v1.ScanUnsealedRequest
 	(*ScanUnsealedResponse)(nil),            // 8: kalden.v1.ScanUnsealedResponse
-	(*ConfirmBackupRequest)(nil),            // 9: kalden.v1.ConfirmBackupRequest
-	(*ConfirmBackupResponse)(nil),           // 10: kalden.v1.ConfirmBackupResponse
-	(*GetBackupAttachmentRequest)(nil),      // 11: kalden.v1.GetBackupAttachmentRequest
-	(*BackupAttachment)(nil),                // 12: kalden.v1.BackupAttachment
-	(*DetachBackupRequest)(nil),             // 13: kalden.v1.DetachBackupRequest
-	(*DetachBackupResponse)(nil),            // 14: kalden.v1.DetachBackupResponse
-	(*SignedCheckpoint)(nil),                // 15: kalden.v1.SignedCheckpoint
+	(*UndecidedImport)(nil),                 // 9: kalden.v1.UndecidedImport
+	(*ConfirmBackupRequest)(nil),            // 10: kalden.v1.ConfirmBackupRequest
+	(*ConfirmBackupResponse)(nil),           // 11: kalden.v1.ConfirmBackupResponse
+	(*GetBackupAttachmentRequest)(nil),      // 12: kalden.v1.GetBackupAttachmentRequest
+	(*BackupAttachment)(nil),                // 13: kalden.v1.BackupAttachment
+	(*DetachBackupRequest)(nil),             // 14: kalden.v1.DetachBackupRequest
+	(*DetachBackupResponse)(nil),            // 15: kalden.v1.DetachBackupResponse
+	(*SignedCheckpoint)(nil),                // 16: kalden.v1.SignedCheckpoint
 }
 var file_kalden_v1_backup_proto_depIdxs = []int32{
-	15, // 0: kalden.v1.PrepareBackupResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
+	16, // 0: kalden.v1.PrepareBackupResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
 	5,  // 1: kalden.v1.ScanUncommittedRequestsResponse.requests:type_name -> kalden.v1.UncommittedRequest
 	5,  // 2: kalden.v1.ScanUnsealedResponse.requests:type_name -> kalden.v1.UncommittedRequest
-	0,  // 3: kalden.v1.Backup.PrepareBackup:input_type -> kalden.v1.PrepareBackupRequest
-	2,  // 4: kalden.v1.Backup.ReadBackupLeaves:input_type -> kalden.v1.ReadBackupLeavesRequest
-	4,  // 5: kalden.v1.Backup.ScanUncommittedRequests:input_type -> kalden.v1.ScanUncommittedRequestsRequest
-	7,  // 6: kalden.v1.Backup.ScanUnsealed:input_type -> kalden.v1.ScanUnsealedRequest
-	9,  // 7: kalden.v1.Backup.ConfirmBackup:input_type -> kalden.v1.ConfirmBackupRequest
-	11, // 8: kalden.v1.Backup.GetBackupAttachment:input_type -> kalden.v1.GetBackupAttachmentRequest
-	13, // 9: kalden.v1.Backup.DetachBackup:input_type -> kalden.v1.DetachBackupRequest
-	1,  // 10: kalden.v1.Backup.PrepareBackup:output_type -> kalden.v1.PrepareBackupResponse
-	3,  // 11: kalden.v1.Backup.ReadBackupLeaves:output_type -> kalden.v1.ReadBackupLeavesResponse
-	6,  // 12: kalden.v1.Backup.ScanUncommittedRequests:output_type -> kalden.v1.ScanUncommittedRequestsResponse
-	8,  // 13: kalden.v1.Backup.ScanUnsealed:output_type -> kalden.v1.ScanUnsealedResponse
-	10, // 14: kalden.v1.Backup.ConfirmBackup:output_type -> kalden.v1.ConfirmBackupResponse
-	12, // 15: kalden.v1.Backup.GetBackupAttachment:output_type -> kalden.v1.BackupAttachment
-	14, // 16: kalden.v1.Backup.DetachBackup:output_type -> kalden.v1.DetachBackupResponse
-	10, // [10:17] is the sub-list for method output_type
-	3,  // [3:10] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	9,  // 3: kalden.v1.ScanUnsealedResponse.undecided_imports:type_name -> kalden.v1.UndecidedImport
+	0,  // 4: kalden.v1.Backup.PrepareBackup:input_type -> kalden.v1.PrepareBackupRequest
+	2,  // 5: kalden.v1.Backup.ReadBackupLeaves:input_type -> kalden.v1.ReadBackupLeavesRequest
+	4,  // 6: kalden.v1.Backup.ScanUncommittedRequests:input_type -> kalden.v1.ScanUncommittedRequestsRequest
+	7,  // 7: kalden.v1.Backup.ScanUnsealed:input_type -> kalden.v1.ScanUnsealedRequest
+	10, // 8: kalden.v1.Backup.ConfirmBackup:input_type -> kalden.v1.ConfirmBackupRequest
+	12, // 9: kalden.v1.Backup.GetBackupAttachment:input_type -> kalden.v1.GetBackupAttachmentRequest
+	14, // 10: kalden.v1.Backup.DetachBackup:input_type -> kalden.v1.DetachBackupRequest
+	1,  // 11: kalden.v1.Backup.PrepareBackup:output_type -> kalden.v1.PrepareBackupResponse
+	3,  // 12: kalden.v1.Backup.ReadBackupLeaves:output_type -> kalden.v1.ReadBackupLeavesResponse
+	6,  // 13: kalden.v1.Backup.ScanUncommittedRequests:output_type -> kalden.v1.ScanUncommittedRequestsResponse
+	8,  // 14: kalden.v1.Backup.ScanUnsealed:output_type -> kalden.v1.ScanUnsealedResponse
+	11, // 15: kalden.v1.Backup.ConfirmBackup:output_type -> kalden.v1.ConfirmBackupResponse
+	13, // 16: kalden.v1.Backup.GetBackupAttachment:output_type -> kalden.v1.BackupAttachment
+	15, // 17: kalden.v1.Backup.DetachBackup:output_type -> kalden.v1.DetachBackupResponse
+	11, // [11:18] is the sub-list for method output_type
+	4,  // [4:11] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_backup_proto_init() }
@@ -1039,7 +1157,7 @@ func file_kalden_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_backup_proto_rawDesc), len(file_kalden_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

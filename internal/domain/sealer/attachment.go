@@ -34,6 +34,10 @@ type Attachment struct {
 	ScanTimestamp uint64 `json:"scan_timestamp"`
 	// MinReleaseTimestamp withholds an earlier Release. The recovery of a journal sets it if a newer one may have been served.
 	MinReleaseTimestamp uint64 `json:"min_release_timestamp,omitempty"`
+	// ConfirmedTimestamp equals that of Release if the backup has confirmed it.
+	ConfirmedTimestamp uint64 `json:"confirmed_timestamp,omitempty"`
+	// IsSuperseded is set once another cluster has been restored from the backup. Gateways then sign no record.
+	IsSuperseded bool `json:"is_superseded,omitempty"`
 
 	version uint64
 }

@@ -54,10 +54,14 @@ func (s *Sealer) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBa
 	if err != nil {
 		return nil, err
 	}
-	return &kaldenv1.PrepareBackupResponse{
+	response := &kaldenv1.PrepareBackupResponse{
 		Checkpoint:       &kaldenv1.SignedCheckpoint{Checkpoint: string(head.SignedCheckpoint), TreeSize: head.Tree.Size, Timestamp: head.Timestamp},
 		AttachedBackupId: current.BackupID, Epoch: current.Epoch, CurrentTimestamp: timestamp, MinUnsealedTimestamp: max(head.RescanTimestamp, 1),
-	}, nil
+	}
+	if current.ConfirmedTimestamp == current.Release.Timestamp {
+		response.ConfirmedTreeSize, response.ConfirmedTimestamp = current.Release.TreeSize, current.Release.Timestamp
+	}
+	return response, nil
 }
 
 // ReadBackupLeaves reads sealed records, released or not.
@@ -107,6 +111,9 @@ func (s *Sealer) ScanUncommittedRequests(
 func (s *Sealer) ScanUnsealed(task *eventloop.Task, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
 	page, err := s.readAttempts(task, request, deadline)
 	response := &kaldenv1.ScanUnsealedResponse{}
+	if err == nil && len(request.UndecidedTimestamps) > 0 {
+		err = s.decideByAccounts(task, page.Items, response, deadline)
+	}
 	for _, row := range page.Items {
 		switch {
 		case row.Committed != nil:
@@ -133,9 +140,6 @@ func (s *Sealer) readAttempts(task *eventloop.Task, request *kaldenv1.ScanUnseal
 		})
 		for _, single := range pages {
 			page.Items = append(page.Items, single.Items...)
-		}
-		if err == nil {
-			err = s.decideByAccounts(task, page.Items, deadline)
 		}
 		return page, err
 	}
@@ -175,6 +179,9 @@ func (s *Sealer) ConfirmBackup(task *eventloop.Task, request *kaldenv1.ConfirmBa
 	if err != nil {
 		return nil, err
 	}
+	if len(request.RestoreNotice) > 0 {
+		return &kaldenv1.ConfirmBackupResponse{}, s.applyRestoreNotice(task, request.BackupId, request.RestoreNotice, deadline)
+	}
 	checkpoint, err := evidence.OpenCheckpoint([]byte(request.Checkpoint), head.RootKey)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
@@ -182,12 +189,15 @@ func (s *Sealer) ConfirmBackup(task *eventloop.Task, request *kaldenv1.ConfirmBa
 	if checkpoint.TreeSize > head.Tree.Size || checkpoint.Timestamp > head.Timestamp {
 		return nil, fmt.Errorf("%w: checkpoint with tree_size=%d timestamp=%d is ahead of the log", ErrInvalidArgument, checkpoint.TreeSize, checkpoint.Timestamp)
 	}
+	if err := s.checkOwnCheckpoint(task, checkpoint, deadline); err != nil {
+		return nil, err
+	}
 	return &kaldenv1.ConfirmBackupResponse{}, s.updateAttachment(task, deadline, func(current *Attachment) bool {
 		if current.BackupID != request.BackupId || checkpoint.Timestamp <= current.Release.Timestamp {
 			return false
 		}
 		current.Release = Release{SignedCheckpoint: []byte(request.Checkpoint), TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp}
-		current.ScanTimestamp = request.ScanTimestamp
+		current.ScanTimestamp, current.ConfirmedTimestamp = request.ScanTimestamp, checkpoint.Timestamp
 		return true
 	})
 }

@@ -157,6 +157,9 @@ func (s *Sealer) openCosigned(task *eventloop.Task, signed []byte, head *Head, d
 	if err == nil && (checkpoint.TreeSize > newest.TreeSize || checkpoint.Timestamp > newest.Timestamp) {
 		err = fmt.Errorf("%w: checkpoint with tree_size=%d timestamp=%d has not been released", ErrInvalidArgument, checkpoint.TreeSize, checkpoint.Timestamp)
 	}
+	if err == nil {
+		err = s.checkOwnCheckpoint(task, checkpoint, deadline)
+	}
 	return Release{SignedCheckpoint: signed, TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp}, err
 }
 

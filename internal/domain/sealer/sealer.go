@@ -104,6 +104,7 @@ type Sealer struct {
 	certificates         map[evidence.KeyID]*evidence.KeyChange
 	// searchedTimestamps holds, for an absent lock of an undecided attempt, the timestamp up to which it has not committed.
 	searchedTimestamps map[txn.LockID]uint64
+	isSuperseded       bool
 }
 
 // Start returns a Sealer whose background tasks run until the loop stops. It may be called before
@@ -149,6 +150,7 @@ func (s *Sealer) getInterval() time.Duration {
 
 func (s *Sealer) runSealing(task *eventloop.Task) {
 	s.retryUntilSuccess(task, "open the sealed log", func() error { return s.openLog(task) })
+	s.startSupersededPolls(task)
 	eventloop.Spawn(s.options.Loop, s.maintainKeys)
 	jitter := time.Duration(s.options.Loop.GetRandom().Int64N(int64(takeoverJitter)))
 	for {

@@ -2,8 +2,10 @@ package sealer
 
 import (
 	"maps"
+	"slices"
 	"time"
 
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/ledger"
@@ -22,10 +24,11 @@ type lockedRecord struct {
 }
 
 // decideByAccounts sets Committed in each locked row whose attempt has committed on one of its accounts.
+// It adds the inferred openings and the undecided imports to response.
 //
 // A gateway that dies while it commits its secondaries leaves such attempts, and without their primaries no
 // resolver finishes them. Later transfers spend their credits and use their accounts, so a restore needs them.
-func (s *Sealer) decideByAccounts(task *eventloop.Task, rows []mvcc.AttemptRow, deadline time.Duration) error {
+func (s *Sealer) decideByAccounts(task *eventloop.Task, rows []mvcc.AttemptRow, response *kaldenv1.ScanUnsealedResponse, deadline time.Duration) error {
 	// An attempt that commits by timestamp has locked its accounts by now. If a lock is absent afterwards, its entry exists.
 	timestamp, err := s.getTimestamp(task, deadline)
 	if err != nil {
@@ -55,6 +58,14 @@ func (s *Sealer) decideByAccounts(task *eventloop.Task, rows []mvcc.AttemptRow, 
 			locked.row.Committed = &mvcc.Evidence{StartTimestamp: id.StartTimestamp, CommitTimestamp: commitTimestamp, Value: locked.stored}
 		} else if err == nil {
 			s.searchedTimestamps[id] = timestamp
+		}
+	}
+	for _, locked := range slices.Compact(records) {
+		switch record := &locked.record; {
+		case locked.row.Committed != nil && record.Type == evidence.TypeOpening:
+			response.InferredTransferIds = append(response.InferredTransferIds, record.TransferID)
+		case locked.row.Committed == nil && record.Transfer.OriginalTime != "":
+			response.UndecidedImports = append(response.UndecidedImports, &kaldenv1.UndecidedImport{StartTimestamp: record.TransferID, RequestDigest: record.RequestDigest[:]})
 		}
 	}
 	return nil

@@ -68,6 +68,7 @@ func TestUndecidedAttemptIsDecidedByAnyOfItsAccounts(t *testing.T) {
 	for range 2 {
 		page := scanUnsealed(&kaldenv1.ScanUnsealedRequest{UndecidedTimestamps: lockedTimestamps})
 		require.Equal(t, []uint64{undecided.TransferId}, page.UndecidedTimestamps)
+		require.Len(t, page.InferredTransferIds, 1)
 		var commitTimestamps []uint64
 		for _, data := range page.Leaves {
 			leaf, err := evidence.ParseLeaf(data)
@@ -78,4 +79,27 @@ func TestUndecidedAttemptIsDecidedByAnyOfItsAccounts(t *testing.T) {
 		require.ElementsMatch(t, append(expectedTimestamps, opened.Timestamp), commitTimestamps)
 	}
 	h.verifyLog(other)
+}
+
+func TestUndecidedImportIsReportedWithItsDigest(t *testing.T) {
+	h := newHarness(t, 1, 1)
+	gateway := h.Gateways[0]
+	gateway.Ledger = ledger.New(txn.NewClient(txn.Options{
+		Loop: gateway.Process, Sender: crashingSender{gateway.Router, "none"}, Oracle: gateway.Oracle, SignRecords: gateway.RecordSigner.SignRecords,
+	}), gateway.RecordSigner.GetKeyID())
+	transfer := &kaldenv1.ImportedTransfer{
+		Postings: []*kaldenv1.Posting{{DebitAccountId: "funding", CreditAccountId: "alice", Amount: 1, Currency: "EUR"}}, OriginalTime: "1990-01-01T00:00:00Z",
+	}
+	_, err := testcluster.RunCall(gateway, ledger.NewImportCall("shop", &kaldenv1.ImportTransfersRequest{ImportId: "import", Transfers: []*kaldenv1.ImportedTransfer{transfer}}))
+	require.NoError(t, err)
+	page, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
+		prepared, _ := gateway.Sealer.PrepareBackup(task, &kaldenv1.PrepareBackupRequest{BackupId: 1}, deadline)
+		locked, _ := gateway.Sealer.ScanUnsealed(task, &kaldenv1.ScanUnsealedRequest{MinTimestamp: 1, MaxTimestamp: prepared.GetCurrentTimestamp()}, deadline)
+		return gateway.Sealer.ScanUnsealed(task, &kaldenv1.ScanUnsealedRequest{UndecidedTimestamps: locked.GetUndecidedTimestamps()}, deadline)
+	})
+	require.NoError(t, err)
+	require.Len(t, page.UndecidedImports, 1)
+	position, isValid := ledger.ParseImportDigest(page.UndecidedImports[0].RequestDigest)
+	require.True(t, isValid)
+	require.Zero(t, position.Offset)
 }

@@ -56,6 +56,21 @@ func (w *Writer) updateAttachment(next *manifest, locationID string) error {
 	return nil
 }
 
+// checkNotStale follows updateAttachment. It recognizes a block-level clone or an old snapshot, which has the location ID of
+// the original, by a confirmed checkpoint that it lacks. Its manifest then stops saying that it is attached.
+func (w *Writer) checkNotStale(next *manifest, prepared *kaldenv1.PrepareBackupResponse) error {
+	isCovered := prepared.ConfirmedTimestamp <= next.Timestamp || prepared.ConfirmedTimestamp <= next.ReleaseLimit && prepared.ConfirmedTreeSize <= next.TreeSize
+	if prepared.AttachedBackupId != next.BackupID || isCovered {
+		return nil
+	}
+	if next.IsAttached = false; w.NeverAttaches {
+		next.BackupID = w.drawBackupID()
+		return nil
+	}
+	return errors.Join(fmt.Errorf("backup %q ends at timestamp=%d, but another with its ID has confirmed %d: %w; run it with --no-attach or, "+
+		"if the other is gone, run `kalden backup detach --lost`", w.Store, next.Timestamp, prepared.ConfirmedTimestamp, ErrCopied), next.writeTo(w.Store))
+}
+
 func (w *Writer) drawBackupID() uint64 { return w.DrawRandom() | 1 }
 
 // Detach ends the attachment of the backup in store, which must have no Writer. It first records

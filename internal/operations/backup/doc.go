@@ -10,9 +10,10 @@
 //  2. Release. While the manifest says that it is attached, it covers every released checkpoint. It says so
 //     only after the cluster does, and stops before the cluster does (attachment.go, sealer.Attachment).
 //  3. Location. A backup ID belongs to one location, so a copy never confirms for the original (attachment.go).
+//     A location belongs to one cluster (owner.go).
 //  4. Fence. One restore creates the marker and then reads the manifest. A round or a detach writes the
 //     manifest and then reads the marker. At least one of the two sees the other and stops (fence.go).
-//  5. Integrity. A writer confirms nothing while it knows of a lost file (scan.go).
+//  5. Integrity. A writer confirms nothing while it or an earlier one knows of a lost file (scan.go, loss_record.go).
 //  6. Progress. A round reads only the oracle, the journal and the evidence of its interval. If an
 //     unavailable request range stops the sealer, it copies the outcomes beyond the checkpoint (unsealed.go).
 //  7. Time. A restored cluster issues timestamps only above those of the old one (start_timestamp.go).

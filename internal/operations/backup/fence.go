@@ -2,16 +2,23 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/domain/sealer"
 )
 
 const (
 	// restoredMarkerPath holds the Target.RestoreID of the one restore that may publish a cluster.
 	restoredMarkerPath = "restored"
+	// restoreNoticePath holds the result of sealer.SignRestoreNotice, once a restore has passed the fence.
+	restoreNoticePath = "restore-notice"
 	// probePath is written when a restore checks its write access.
 	probePath = "probe"
 )
@@ -107,7 +114,7 @@ func (s *source) checkUnchanged() error {
 
 // fenceOldCluster ensures that the old cluster releases no checkpoint after the restored one, and that no
 // other restore publishes a cluster.
-func (s *source) fenceOldCluster(restoreID string) error {
+func (s *source) fenceOldCluster(restoreID string, rootKey ed25519.PrivateKey) error {
 	// Without these checks, every restore beside a running writer would stop the old cluster's receipts.
 	if err := s.checkUnchanged(); err != nil {
 		return err
@@ -124,6 +131,19 @@ func (s *source) fenceOldCluster(restoreID string) error {
 	}
 	if changeErr := s.checkUnchanged(); changeErr != nil {
 		return fmt.Errorf("%w (no cluster was created; repeat this command, or delete file %s of the backup to keep the old cluster)", changeErr, restoredMarkerPath)
+	}
+	return s.Store.WriteFile(restoreNoticePath, sealer.SignRestoreNotice(rootKey, s.manifest.BackupID, max(s.manifest.Timestamp, s.manifest.ReleaseLimit)))
+}
+
+// sendRestoreNotice stops the old cluster from acknowledging transfers that the restored ledger lacks.
+func (w *Writer) sendRestoreNotice(ctx context.Context) error {
+	notice, err := w.Store.ReadFile(restoreNoticePath)
+	stored, manifestErr := readManifest(w.Store)
+	if err = cmp.Or(err, manifestErr); err == nil {
+		_, err = w.Service.ConfirmBackup(ctx, &kaldenv1.ConfirmBackupRequest{BackupId: stored.BackupID, RestoreNotice: notice})
+	}
+	if err != nil {
+		return fmt.Errorf("the old cluster has not learned of the restore; if it still runs, stop it or repeat this command: %w", err)
 	}
 	return nil
 }

@@ -136,7 +136,9 @@ func (c *mockCluster) ScanUncommittedRequests(
 }
 
 func (c *mockCluster) ConfirmBackup(_ context.Context, request *kaldenv1.ConfirmBackupRequest, _ ...grpc.CallOption) (*kaldenv1.ConfirmBackupResponse, error) {
-	c.releasedCheckpoint = request.Checkpoint
+	if request.RestoreNotice == nil {
+		c.releasedCheckpoint = request.Checkpoint
+	}
 	return &kaldenv1.ConfirmBackupResponse{}, nil
 }
 

@@ -26,7 +26,7 @@ func (w *Writer) planWrite(stored, next *manifest, options RoundOptions) bool {
 		return !reflect.DeepEqual(next, stored)
 	}
 	isUnderLimit := stored.Timestamp < stored.ReleaseLimit && next.Timestamp <= stored.ReleaseLimit
-	if reflect.DeepEqual(next, stored) || isUnderLimit && !options.ShouldWait {
+	if reflect.DeepEqual(next, stored) || isUnderLimit && !options.StoresIdleCheckpoint {
 		return false
 	}
 	idleSpan := min(next.Timestamp-w.changeTimestamp, uint64(maxIdleSpan))

@@ -253,3 +253,33 @@ func TestReusedFilesAreSynced(t *testing.T) {
 		require.True(t, isSynced, path)
 	}
 }
+
+func TestVerifyRefusesARequestWithTwoOutcomes(t *testing.T) {
+	for _, requestKeys := range [][]string{{"key-4"}, {"repeated", "repeated"}} {
+		cluster := newMockCluster(3)
+		cluster.addTransfers(1)
+		for _, requestKey := range requestKeys {
+			cluster.addCancellation(requestKey)
+		}
+		options := cluster.newRestoreOptions(t, cluster.writeBackup(t))
+		requireRefusal(t.Context(), t, options, "contradicts itself")
+		_, err := backup.Verify(t.Context(), options.VerifyOptions, t.TempDir())
+		require.ErrorContains(t, err, "has another outcome")
+	}
+}
+
+func TestRepairStoresNoRecordThatContradictsTheCheckpoint(t *testing.T) {
+	cluster := newMockCluster(300)
+	store := cluster.writeBackup(t)
+	cluster.leaves[5] = cluster.leaves[6]
+	require.NoError(t, store.RemoveAll("tile/0/000"))
+	writer := cluster.newWriter(store)
+	cluster.requireRepair(t, writer, "hash tile")
+
+	require.NoError(t, store.RemoveAll("tile/entries/000"))
+	var err error
+	for step := (backup.ScanStep{}); err == nil && !step.IsPassComplete; {
+		step, err = writer.RunScanStep(t.Context())
+	}
+	require.ErrorIs(t, err, tiles.ErrBundleMismatch)
+}

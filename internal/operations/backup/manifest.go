@@ -57,6 +57,8 @@ type Status struct {
 	ReleaseLimit uint64 `json:"release_limit,string,omitempty"`
 	// UndecidedCount counts the attempts between the two whose outcome only an unavailable range has.
 	UndecidedCount int `json:"undecided_count"`
+	// CompleteTimestamp is Timestamp, or the timestamp before the first of those attempts, which may have been acknowledged.
+	CompleteTimestamp uint64 `json:"complete_timestamp,string"`
 	// IsAttached reports that the backup holds every checkpoint that the cluster has released.
 	IsAttached bool `json:"is_attached"`
 }
@@ -70,9 +72,13 @@ func ReadStatus(store tiles.Store) (Status, error) {
 func (m *manifest) getRecoveryPoint() uint64 { return max(m.Timestamp, m.Unsealed.Timestamp) }
 
 func (m *manifest) getStatus() Status {
+	completeTimestamp := m.getRecoveryPoint()
+	for _, startTimestamp := range m.Unsealed.UndecidedTimestamps {
+		completeTimestamp = min(completeTimestamp, max(startTimestamp-1, m.Timestamp))
+	}
 	return Status{
 		TreeSize: m.TreeSize, Timestamp: m.getRecoveryPoint(), SealedTimestamp: m.Timestamp, ReleaseLimit: m.ReleaseLimit,
-		UndecidedCount: len(m.Unsealed.UndecidedTimestamps), IsAttached: m.IsAttached,
+		UndecidedCount: len(m.Unsealed.UndecidedTimestamps), CompleteTimestamp: completeTimestamp, IsAttached: m.IsAttached,
 	}
 }
 

@@ -69,7 +69,7 @@ func coordinateRestore(ctx context.Context, options RestoreOptions, topology pro
 	defer client.CloseIdleConnections()
 	report, err := plan.waitForNodes(ctx, client, layout)
 	if err == nil && !options.AllowsFork {
-		err = backup.fenceOldCluster(restoreID)
+		err = backup.fenceOldCluster(restoreID, options.RootPrivateKey)
 	}
 	if err != nil {
 		return nil, err

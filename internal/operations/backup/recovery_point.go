@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/mod/sumdb/tlog"
-	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -143,28 +142,51 @@ func (s *source) appendUnsealed(ctx context.Context, appender *logAppender) (err
 		return err
 	}
 	defer func() { err = errors.Join(err, sorted.Close()) }()
-	err = s.manifest.Unsealed.visitSegments(ctx, s.Store, func(content []byte) error {
-		var segment kaldenv1.ScanUnsealedResponse
-		err := proto.Unmarshal(content, &segment)
-		for index := 0; err == nil && index < len(segment.Leaves); index++ {
-			var leaf evidence.Leaf
-			leaf, err = evidence.ParseLeaf(segment.Leaves[index])
-			if err == nil && leaf.CommitTimestamp > s.manifest.Timestamp && !slices.Contains(s.OmittedTransferIDs, leaf.TransferID) {
-				// Equal attempts of one opening can share a commit timestamp (txn.Client.FindOpeningCommit). One remains.
-				err = sorted.Set(codec.AppendUint64(nil, leaf.CommitTimestamp), segment.Leaves[index], pebble.NoSync)
-			}
-		}
-		return err
-	})
-	if err != nil {
+	if err := s.sortUnsealed(ctx, sorted); err != nil {
 		return err
 	}
 	iterator, err := sorted.NewIter(nil)
 	if err != nil {
 		return err
 	}
-	for iterator.First(); err == nil && iterator.Valid(); iterator.Next() {
-		err = cmp.Or(ctx.Err(), appender.appendLeaf(iterator.Value()))
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	gaps := newImportGaps(&s.manifest.Unsealed)
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		leaf, err := evidence.ParseLeaf(iterator.Value())
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		isRestored, err := gaps.selectRecord(&leaf, slices.Contains(s.OmittedTransferIDs, leaf.TransferID))
+		if isRestored {
+			err = appender.appendLeaf(iterator.Value())
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return errors.Join(err, iterator.Close())
+	return nil
+}
+
+// sortUnsealed stores the records between the checkpoint and the recovery point by commit timestamp.
+func (s *source) sortUnsealed(ctx context.Context, sorted *pebble.DB) error {
+	addLeaves := func(leaves [][]byte, _ []*kaldenv1.UncommittedRequest) error {
+		for _, leaf := range leaves {
+			commitTimestamp, _, err := evidence.CutLeaf(leaf)
+			if err == nil && s.manifest.Timestamp < commitTimestamp && commitTimestamp <= s.manifest.getRecoveryPoint() {
+				err = sorted.Set(codec.AppendUint64(nil, commitTimestamp), leaf, pebble.NoSync)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	ambiguous, err := s.manifest.visitUnsealed(ctx, s.Store, addLeaves)
+	for index := 0; err == nil && index < len(ambiguous); index++ {
+		var selected [][]byte
+		if selected, err = selectOpening(ambiguous[index], s.OmittedTransferIDs); err == nil {
+			err = addLeaves(selected, nil)
+		}
+	}
+	return err
 }

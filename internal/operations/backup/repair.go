@@ -13,7 +13,8 @@ import (
 )
 
 // The export is checked by comparing each tile with the files below it. Rounds compare the partial tiles with
-// the signed checkpoint, so no step needs state from an earlier one. On a difference, the cluster decides.
+// the signed checkpoint, so no step needs state from an earlier one. On a difference, the checkpoint decides
+// or, if the tiles between it and the file are lost too, the cluster.
 
 // repairBundles checks the full bundles in [startBundle, endBundle), and the full tiles that end with them.
 func (s *scanner) repairBundles(ctx context.Context, startBundle, endBundle uint64) error {
@@ -67,12 +68,36 @@ func (s *scanner) repairBundle(ctx context.Context, tile tiles.Tile, shouldFetch
 	} else if !shouldFetch {
 		return hashes, nil
 	}
-	leaves, err := s.writer.fetchLeaves(ctx, tile.Index*evidence.BundleSize, tile.Width)
+	leaves, err := s.selectLeaves(ctx, bundle, leaves)
 	if err != nil {
 		return nil, err
 	}
 	hashes = evidence.HashLeaves(leaves)
 	return hashes, errors.Join(s.replaceIfDifferent(bundle, storedLeaves, tiles.EncodeBundle(leaves)), s.replaceIfDifferent(tile, storedHashes, tiles.EncodeHashes(hashes)))
+}
+
+// selectLeaves returns storedLeaves if the checkpoint covers them, and otherwise the cluster's records, unless it contradicts those.
+// A cluster that has lost or changed a record thus cannot destroy the backup's copy.
+func (s *scanner) selectLeaves(ctx context.Context, bundle tiles.Tile, storedLeaves [][]byte) ([][]byte, error) {
+	export, err := tiles.OpenSnapshot(s.Store, s.writer.RootKey)
+	if err != nil {
+		return nil, err
+	}
+	checker := tiles.BundleChecker{Snapshot: export}
+	checkLeaves := func(leaves [][]byte) error {
+		return checker.CheckBundle(bundle.Index, evidence.ComputeRoot(evidence.HashLeaves(leaves)))
+	}
+	if checkLeaves(storedLeaves) == nil {
+		return storedLeaves, nil
+	}
+	leaves, err := s.writer.fetchLeaves(ctx, bundle.Index*evidence.BundleSize, bundle.Width)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkLeaves(leaves); errors.Is(err, tiles.ErrBundleMismatch) {
+		return nil, fmt.Errorf("the cluster's records do not repair the backup: %w", err)
+	}
+	return leaves, nil
 }
 
 // repairTile returns the correct hashes of tile, and stores them. It descends to each child that differs from its hash.

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/verifier"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -87,7 +88,7 @@ func Restore(ctx context.Context, options RestoreOptions, target Target) (*Repor
 		err = backup.addSealedOnlyAdvice(buildCluster(ctx, backup, options, target))
 	}
 	if err == nil && !options.AllowsFork {
-		err = backup.fenceOldCluster(target.RestoreID)
+		err = backup.fenceOldCluster(target.RestoreID, options.RootPrivateKey)
 	}
 	if err == nil {
 		err = target.PublishCluster()
@@ -117,7 +118,7 @@ func buildCluster(ctx context.Context, backup *source, options RestoreOptions, t
 	// The replay does not wait for the verifier, whose error is the more precise of the two.
 	var replayErr error
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return backup.verifyExport(groupCtx, true, nil) })
+	group.Go(func() error { return backup.verifyExport(groupCtx, verifier.Options{SkipsStateRoots: true}) })
 	group.Go(func() error {
 		tailCount := cmp.Or(target.TailCount, 1)
 		if replayErr = backup.replayLog(groupCtx, staged, tailCount); replayErr == nil {

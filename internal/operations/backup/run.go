@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -28,7 +29,7 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 		switch isSealing := status.Timestamp == status.SealedTimestamp; {
 		case ctx.Err() != nil:
 			return nil
-		case errors.Is(err, ErrRestored), errors.Is(err, ErrLocked), errors.Is(err, ErrCopied):
+		case errors.Is(err, ErrRestored), errors.Is(err, ErrLocked), errors.Is(err, ErrCopied), errors.Is(err, ErrOtherCluster):
 			return err
 		case err != nil:
 			w.Logger.Error("backup round failed", "error", err)
@@ -37,6 +38,22 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 			w.Logger.Info("backup is current", "tree_size", status.TreeSize, "timestamp", status.Timestamp, "is_attached", status.IsAttached,
 				"sealed_timestamp", status.SealedTimestamp, "undecided_count", status.UndecidedCount)
 			needsReport, wasAttached, wasSealing, options.ShouldAttach = false, status.IsAttached, isSealing, true
+		}
+		sleepUntil(ctx, startTime.Add(interval))
+	}
+}
+
+// RunOnce starts a round every interval until the backup has what was acknowledged before the first. It does not wait
+// for the sealer, which an unavailable request range can stop. It repairs only a loss that an earlier writer has found.
+func (w *Writer) RunOnce(ctx context.Context, interval time.Duration) (Status, error) {
+	for {
+		startTime := time.Now()
+		status, err := w.RunRound(ctx, RoundOptions{StoresIdleCheckpoint: true})
+		if errors.Is(err, errUnrepaired) {
+			_, err = w.RunScanStep(ctx)
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil || status.Timestamp >= w.firstTimestamp {
+			return status, err
 		}
 		sleepUntil(ctx, startTime.Add(interval))
 	}

@@ -61,6 +61,8 @@ type source struct {
 	callers map[string]bool
 	// comparesRemoteTiles makes downloadExport check the stored hash tiles, which only a parallel restore needs.
 	comparesRemoteTiles bool
+	// visitDigest, if not nil, receives the digest of each request of visitRequests.
+	visitDigest func([evidence.DigestSize]byte) error
 }
 
 // Verify checks everything that a restore reads, and changes nothing. It writes temporary files to workDirectory.
@@ -71,12 +73,19 @@ func Verify(ctx context.Context, options VerifyOptions, workDirectory string) (*
 	}
 	backup.comparesRemoteTiles = true
 	if err = backup.prepareExport(ctx); err == nil {
-		err = backup.verifyExport(ctx, false, func(recordCount, treeSize uint64) {
-			options.ReportProgress("verifying", int64(recordCount), int64(treeSize))
+		var requestsErr error
+		err = backup.verifyExport(ctx, verifier.Options{
+			ReportProgress: func(recordCount, treeSize uint64) {
+				options.ReportProgress("verifying", int64(recordCount), int64(treeSize))
+			},
+			// A restore finds a request with two outcomes in its replay.
+			ListUncommittedDigests: func(addDigest func([evidence.DigestSize]byte) error) error {
+				backup.visitDigest = addDigest
+				requestsErr = backup.visitRequests(ctx, 1, func(*batch) error { return nil })
+				return requestsErr
+			},
 		})
-	}
-	if err == nil {
-		err = backup.visitRequests(ctx, 1, func(*batch) error { return nil })
+		err = cmp.Or(requestsErr, err)
 	}
 	if err != nil {
 		return nil, backup.addSealedOnlyAdvice(err)
@@ -164,11 +173,11 @@ func (s *source) downloadExport(ctx context.Context) error {
 	return err
 }
 
-func (s *source) verifyExport(ctx context.Context, skipsStateRoots bool, reportProgress func(recordCount, treeSize uint64)) error {
-	verified, err := verifier.VerifySnapshot(ctx, s.export, verifier.Options{
-		RootKey: s.RootKey, EarlierCheckpoint: s.ReleasedCheckpoint, TemporaryDirectory: s.workDirectory, ReportProgress: reportProgress,
-		OriginalCheckpoint: s.storedCheckpoint, SkipsStateRoots: skipsStateRoots,
-	})
+// verifyExport adds the keys and the directory of s to options.
+func (s *source) verifyExport(ctx context.Context, options verifier.Options) error {
+	options.RootKey, options.TemporaryDirectory = s.RootKey, s.workDirectory
+	options.EarlierCheckpoint, options.OriginalCheckpoint = s.ReleasedCheckpoint, s.storedCheckpoint
+	verified, err := verifier.VerifySnapshot(ctx, s.export, options)
 	if err != nil {
 		return fmt.Errorf("NOT VERIFIED: %w", err)
 	}
@@ -181,7 +190,11 @@ func (s *source) visitRequests(ctx context.Context, tailCount int, visit func(*b
 	visitSegment := func(requests []*kaldenv1.UncommittedRequest) error {
 		var writes batch
 		for _, request := range requests {
-			if err := writes.addUncommitted(request, s.manifest.getRecoveryPoint(), tailCount); err != nil {
+			err := writes.addUncommitted(request, s.manifest.getRecoveryPoint(), tailCount)
+			if err == nil && s.visitDigest != nil {
+				err = s.visitDigest([evidence.DigestSize]byte(request.RequestDigest))
+			}
+			if err != nil {
 				return err
 			}
 			if s.highestTimestamp = max(s.highestTimestamp, request.Timestamp); request.Cancelled {

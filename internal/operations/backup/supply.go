@@ -96,13 +96,8 @@ func (s *Supply) VisitOutcomes(ctx context.Context, minTimestamp uint64, visit f
 		return func() ([][]byte, error) { return readVerifiedBundle(export, index) }
 	}, func(leaves [][]byte) error { return visit(leaves, nil) })
 	if err == nil {
-		err = current.Unsealed.visitSegments(ctx, store, func(content []byte) error {
-			var segment kaldenv1.ScanUnsealedResponse
-			if err := proto.Unmarshal(content, &segment); err != nil {
-				return err
-			}
-			return visit(segment.Leaves, segment.Requests)
-		})
+		// The surviving tail may know which of the ambiguous attempts has committed, so none is supplied.
+		_, err = current.visitUnsealed(ctx, store, visit)
 	}
 	for list := current.segmentList; err == nil; {
 		recent := segmentList{}

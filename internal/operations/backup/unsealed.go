@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/domain/sealer"
 )
 
@@ -30,6 +31,8 @@ const (
 type unsealedOutcomes struct {
 	Timestamp           uint64   `json:"timestamp,string"`
 	UndecidedTimestamps []uint64 `json:"undecided_timestamps"`
+	// UndecidedImports has the request digests of the imported transfers among those attempts, by start timestamp.
+	UndecidedImports map[uint64][]byte `json:"undecided_imports,omitempty"`
 	// The segments each hold a kaldenv1.ScanUnsealedResponse.
 	segmentList
 }
@@ -46,14 +49,28 @@ func (w *Writer) copyUnsealed(ctx context.Context, next *unsealedOutcomes, prepa
 		}
 	}
 	// This read also asks the accounts, so it finds each attempt on whose commit a copied transfer depends.
-	undecided := next.UndecidedTimestamps
-	next.UndecidedTimestamps = nil
+	undecided, earlierImports := next.UndecidedTimestamps, next.UndecidedImports
+	next.UndecidedTimestamps, next.UndecidedImports = nil, nil
 	for timestamps := range slices.Chunk(undecided, sealer.MaxUndecidedCount) {
 		if err := w.copyUnsealedPages(ctx, next, &kaldenv1.ScanUnsealedRequest{UndecidedTimestamps: timestamps}); err != nil {
 			return err
 		}
 	}
+	// The read of a lock may have failed in this round.
+	for _, startTimestamp := range next.UndecidedTimestamps {
+		next.addUndecidedImport(startTimestamp, earlierImports[startTimestamp])
+	}
 	return nil
+}
+
+func (u *unsealedOutcomes) addUndecidedImport(startTimestamp uint64, digest []byte) {
+	if len(digest) != evidence.DigestSize {
+		return
+	}
+	if u.UndecidedImports == nil {
+		u.UndecidedImports = map[uint64][]byte{}
+	}
+	u.UndecidedImports[startTimestamp] = digest
 }
 
 func (w *Writer) copyUnsealedPages(ctx context.Context, next *unsealedOutcomes, scan *kaldenv1.ScanUnsealedRequest) error {
@@ -63,7 +80,10 @@ func (w *Writer) copyUnsealedPages(ctx context.Context, next *unsealedOutcomes, 
 			return fmt.Errorf("read the outcomes after the checkpoint: %w", err)
 		}
 		next.UndecidedTimestamps = append(next.UndecidedTimestamps, page.UndecidedTimestamps...)
-		content, err := proto.Marshal(&kaldenv1.ScanUnsealedResponse{Leaves: page.Leaves, Requests: page.Requests})
+		for _, attempt := range page.UndecidedImports {
+			next.addUndecidedImport(attempt.StartTimestamp, attempt.RequestDigest)
+		}
+		content, err := proto.Marshal(&kaldenv1.ScanUnsealedResponse{Leaves: page.Leaves, Requests: page.Requests, InferredTransferIds: page.InferredTransferIds})
 		if len(content) > 0 {
 			err = next.addSegment(w.Store, content, interval{})
 		}

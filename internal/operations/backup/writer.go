@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -37,9 +38,13 @@ type Writer struct {
 	DrawRandom  func() uint64
 
 	attachment attachmentView
+	// ownerID is the content of ownerPath, once that has matched the cluster.
+	ownerID string
 	// sealTimestamp is the oracle's timestamp in the first round that saw the newest checkpoint, which has
 	// checkpointTimestamp and may not be stored.
 	sealTimestamp, checkpointTimestamp uint64
+	// firstTimestamp is the oracle's timestamp in the first round.
+	firstTimestamp uint64
 	// changeTimestamp is that of the last round that had something to store, or of the first.
 	changeTimestamp uint64
 	// isManifestDurable is set if the last write of the manifest was this writer's, and succeeded. A manifest that
@@ -51,11 +56,24 @@ type Writer struct {
 	storedLossRecord lossRecord
 }
 
-// RoundOptions are the fields of a kaldenv1.PrepareBackupRequest. The first round of a Writer never attaches.
-type RoundOptions struct{ ShouldAttach, ShouldWait bool }
+// RoundOptions configures RunRound.
+type RoundOptions struct {
+	// ShouldAttach has no effect in the first round of a Writer.
+	ShouldAttach bool
+	// StoresIdleCheckpoint stores a checkpoint even if the release limit covers it.
+	StoresIdleCheckpoint bool
+}
 
 // RunRound extends the backup to the cluster's newest checkpoint. A failed round leaves the backup valid.
 func (w *Writer) RunRound(ctx context.Context, options RoundOptions) (Status, error) {
+	status, err := w.extendBackup(ctx, options)
+	if errors.Is(err, ErrRestored) {
+		err = errors.Join(err, w.sendRestoreNotice(ctx))
+	}
+	return status, err
+}
+
+func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status, error) {
 	if err := checkNotRestored(w.Store); err != nil {
 		return Status{}, err
 	}
@@ -74,12 +92,19 @@ func (w *Writer) RunRound(ctx context.Context, options RoundOptions) (Status, er
 	shouldAttach := options.ShouldAttach && !w.NeverAttaches && stored.isWrittenAt(locationID) && !w.attachment.hasAttached(next.BackupID)
 	wallTime := w.GetWallTime()
 	prepared, err := w.Service.PrepareBackup(ctx,
-		&kaldenv1.PrepareBackupRequest{BackupId: next.BackupID, Attach: shouldAttach, Epoch: w.attachment.epoch, Wait: options.ShouldWait})
+		&kaldenv1.PrepareBackupRequest{BackupId: next.BackupID, Attach: shouldAttach, Epoch: w.attachment.epoch})
 	if err != nil {
 		return Status{}, fmt.Errorf("get checkpoint: %w", err)
 	}
+	if err := w.checkOwner(prepared.ClusterId, false); err != nil {
+		return Status{}, err
+	}
+	w.firstTimestamp = cmp.Or(w.firstTimestamp, prepared.CurrentTimestamp)
 	w.attachment.observeResponse(prepared)
 	if err := w.updateAttachment(&next, locationID); err != nil {
+		return Status{}, err
+	}
+	if err := w.checkNotStale(&next, prepared); err != nil {
 		return Status{}, err
 	}
 	scanned := w.shared.getScanResult()
@@ -92,6 +117,9 @@ func (w *Writer) RunRound(ctx context.Context, options RoundOptions) (Status, er
 	if next.Format, next.Scan = manifestFormat, scanned.getProgress(&next); w.planWrite(&stored, &next, options) || !w.isManifestDurable {
 		next.Clock = clockSample{Timestamp: prepared.CurrentTimestamp, WallTime: wallTime.UTC()}
 		if err := w.exportLog(ctx, stored.SignedCheckpoint, next.SignedCheckpoint); err != nil {
+			return Status{}, err
+		}
+		if err := w.checkOwner(prepared.ClusterId, true); err != nil {
 			return Status{}, err
 		}
 		err := next.writeTo(w.Store)

@@ -96,7 +96,7 @@ func TestCopyOfTheAttachedBackupReleasesNothing(t *testing.T) {
 		writer.NeverAttaches = true
 		status, err := writer.RunRound(t.Context(), backup.RoundOptions{})
 		require.NoError(t, err)
-		require.Equal(t, backup.Status{TreeSize: cluster.tree.Size, Timestamp: cluster.timestamp, SealedTimestamp: cluster.timestamp}, status)
+		require.Equal(t, backup.Status{TreeSize: cluster.tree.Size, Timestamp: cluster.timestamp, SealedTimestamp: cluster.timestamp, CompleteTimestamp: cluster.timestamp}, status)
 		require.Equal(t, released, cluster.releasedCheckpoint)
 	}
 }

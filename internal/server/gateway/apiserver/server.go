@@ -71,6 +71,7 @@ type Server struct {
 	reads  *admission.Queue[*item]
 
 	credentialsFile string
+	loadClusterID   func() (config.ClusterID, error)
 	watchdog        loopWatchdog
 }
 
@@ -95,7 +96,7 @@ func New(options Options) *Server {
 		core:         options.Core,
 		drainExpired: make(chan struct{}),
 	}
-	s.credentialsFile = options.Settings.CredentialsFile
+	s.credentialsFile, s.loadClusterID = options.Settings.CredentialsFile, options.Settings.LoadClusterID
 	s.admin = admin.NewService(s.core, options.Settings, s)
 	s.admin.StartAnnouncements(s.checkReadiness)
 	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing, runtime.GOMAXPROCS(0), s.core.Health)

@@ -100,7 +100,9 @@ func New(options Options) *Core {
 		Loop: loop, Sender: sender, Oracle: core.Oracle, Timing: timing, TailCount: options.TailCount, Trace: core.Router.GetTrace(), Version: core.Version,
 		SignRecords:        func(records [][]byte) [][]byte { return options.RecordSigner.SignBatches(records, batchSize) },
 		SignatureBatchSize: batchSize,
-		CanSign:            func(startTimestamp uint64) bool { return core.Sealer.CanSign(startTimestamp) },
+		CanSign: func(startTimestamp uint64) bool {
+			return core.Sealer.CanSign(startTimestamp) && !core.Sealer.IsSuperseded()
+		},
 		VerifyTailCount: func(client *txn.Client, deadline time.Duration, done func(error)) {
 			core.Sealer.VerifyTailCount(client, deadline, done)
 		},
@@ -134,6 +136,8 @@ func (c *Core) checkService() error {
 	switch newestTimestamp, _ := c.Sealer.GetNewestSample(); {
 	case c.Oracle.CheckClock() != nil:
 		return c.Oracle.CheckClock()
+	case c.Sealer.IsSuperseded():
+		return sealer.ErrSuperseded
 	case !c.Sealer.IsReady():
 		return errors.New("the gateway's signing key is not yet in the evidence log, or is revoked")
 	case !c.Sealer.CanSign(newestTimestamp):

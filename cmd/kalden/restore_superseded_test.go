@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/testing/knownbug"
+)
+
+// restoreBesideOldCluster restores the backup of a cluster that keeps running. canCommit posts a transfer to that cluster.
+func restoreBesideOldCluster(t *testing.T) (old *devcluster.Cluster, location string, canCommit func() bool) {
+	old, location = devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}), t.TempDir()
+	selectCluster(t, old.GetClusterFile())
+	runKalden(t, "account", "open", "funding", "--currency=EUR", "--allow-negative")
+	runKalden(t, "account", "open", "alice", "--currency=EUR")
+	startBackup(t, []string{location})()
+	// The new cluster is never started, so nothing binds its addresses.
+	runKalden(t, "restore", location, "--root-key", old.GetLayout().GetRootKeyFile(), "--directory", filepath.Join(t.TempDir(), "restored"),
+		"--node=node-1,a,127.0.0.1:7401", "--gateway=gateway-1,127.0.0.1:7400")
+	cluster, requestCount := devclustertest.OpenClient(t, old), 0
+	return old, location, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		requestCount++
+		return cluster.PostTransfer(ctx, newPostingRequest(fmt.Sprint("key-", requestCount), "funding", "alice", 1)).Outcome == kaldenv1.Outcome_COMMITTED
+	}
+}
+
+func TestOldClusterStopsPostingOnceItsWriterHasSeenTheRestore(t *testing.T) {
+	t.Parallel()
+	old, location, canCommit := restoreBesideOldCluster(t)
+	requireKaldenFailure(t, "a cluster has been restored from this backup", "backup", "run", location)
+	waitUntil(t, "the gateway has read the notice", func() bool {
+		return strings.Contains(readTextFile(t, old.Gateways[0].LogFile), "another cluster has been restored")
+	})
+	require.False(t, canCommit())
+	runKalden(t, "backup", "detach", "--lost")
+	waitUntil(t, "the old cluster posts again", canCommit)
+}
+
+func TestKnownBugOldClusterWithoutAWriterPostsAfterARestore(t *testing.T) {
+	knownbug.ExpectFailure(t, "after a restore, an old cluster that no `backup run` reaches still acknowledges transfers", func(t *testing.T) {
+		_, _, canCommit := restoreBesideOldCluster(t)
+		require.False(t, canCommit())
+	})
+}

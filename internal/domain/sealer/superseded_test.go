@@ -1,0 +1,38 @@
+package sealer_test
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/domain/sealer"
+)
+
+func TestOnlyTheRootKeysNoticeOfARestoreStopsTransfers(t *testing.T) {
+	h := newHarness(t, 1, 1)
+	require.NoError(t, callSealer(h, (*sealer.Sealer).PrepareBackup, &kaldenv1.PrepareBackupRequest{BackupId: 1, Epoch: 1, Attach: true}))
+	timestamp := h.Gateways[0].Sealer.GetLastHead().Timestamp
+	sendNotice := func(key ed25519.PrivateKey, backupID uint64) error {
+		return callSealer(h, (*sealer.Sealer).ConfirmBackup, &kaldenv1.ConfirmBackupRequest{BackupId: backupID, RestoreNotice: sealer.SignRestoreNotice(key, backupID, timestamp)})
+	}
+	requireOutcome := func(expected kaldenv1.Outcome) {
+		h.World.RunFor(1100 * time.Millisecond)
+		for _, gateway := range h.Gateways {
+			h.waitForOutcome(h.startTransfer(gateway, "funding", "alice"), expected)
+		}
+	}
+	require.ErrorIs(t, sendNotice(evidence.DeriveKey("another key"), 1), sealer.ErrInvalidArgument)
+	require.NoError(t, sendNotice(h.RootKey, 2))
+	requireOutcome(kaldenv1.Outcome_COMMITTED)
+	require.NoError(t, sendNotice(h.RootKey, 1))
+	requireOutcome(kaldenv1.Outcome_NOT_ATTEMPTED)
+
+	require.NoError(t, callSealer(h, (*sealer.Sealer).DetachBackup, &kaldenv1.DetachBackupRequest{Epoch: 2}))
+	require.NoError(t, callSealer(h, (*sealer.Sealer).PrepareBackup, &kaldenv1.PrepareBackupRequest{BackupId: 1, Epoch: 3, Attach: true}))
+	require.NoError(t, sendNotice(h.RootKey, 1))
+	requireOutcome(kaldenv1.Outcome_COMMITTED)
+}

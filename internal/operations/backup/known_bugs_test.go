@@ -1,0 +1,66 @@
+package backup_test
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/testing/knownbug"
+)
+
+func TestKnownBugRestoreLacksTheOutcomeOfALostRequestRange(t *testing.T) {
+	knownbug.ExpectFailure(t, "a restore lacks an acknowledged transfer whose commit only a lost request range has", func(t *testing.T) {
+		c := newUndecidedCluster(t)
+		c.addImported(1, 0, false)
+		c.runOnce(t)
+		report, err := runRestore(t.Context(), c.newRestoreOptions(t, c.store))
+		require.NoError(t, err)
+		require.EqualValues(t, 1, report.TransferCount)
+	})
+}
+
+func TestKnownBugOriginalIsRestoredAfterItsCloneHasConfirmed(t *testing.T) {
+	knownbug.ExpectFailure(t, "a backup whose block-level clone has released later receipts is restored without --allow-fork", func(t *testing.T) {
+		cluster := identifiedCluster{newMockCluster(3), "cluster"}
+		original := cluster.writeBackup(t)
+		cluster.addTransfers(1)
+		cloneErr := cluster.runRound(t.Context(), clonedStore{copyBackup(t, original), original})
+		_, restoreErr := runRestore(t.Context(), cluster.newRestoreOptions(t, original))
+		require.Error(t, errors.Join(cloneErr, restoreErr))
+	})
+}
+
+func TestKnownBugRestoreWithASlowClockStartsBelowOldTimestamps(t *testing.T) {
+	knownbug.ExpectFailure(t, "a restore whose clock is behind starts below timestamps that the old cluster issued after the last round", func(t *testing.T) {
+		old, store := newMockCluster(3), newStore(t)
+		roundTime, writer, options := time.Unix(0, int64(old.timestamp)), old.newWriter(store), old.newRestoreOptions(t, store)
+		writer.GetWallTime = func() time.Time { return roundTime }
+		_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
+		require.NoError(t, err)
+		old.timestamp += uint64(time.Hour)
+		options.GetWallTime, options.AllowsFork = func() time.Time { return roundTime.Add(10 * time.Minute) }, true
+		report, err := runRestore(t.Context(), options)
+		require.NoError(t, err)
+		require.Greater(t, report.StartTimestamp, old.timestamp)
+	})
+}
+
+func TestKnownBugRemovedCancellationIsNotNoticed(t *testing.T) {
+	knownbug.ExpectFailure(t, "whoever can write to a backup can remove a cancellation from its unsigned manifest", func(t *testing.T) {
+		old := newMockCluster(3)
+		old.addCancellation("cancelled")
+		store := old.writeBackup(t)
+		content, err := store.ReadFile("manifest")
+		require.NoError(t, err)
+		content = regexp.MustCompile(`^.*\n|"segments":\[.*?],`).ReplaceAll(content, nil)
+		require.NoError(t, store.WriteFile("manifest", fmt.Appendf(nil, "%x\n%s", sha256.Sum256(content), content)))
+		_, err = backup.Verify(t.Context(), old.newVerifyOptions(store), t.TempDir())
+		require.Error(t, err)
+	})
+}

@@ -1,0 +1,80 @@
+package backup_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/operations/backup"
+)
+
+// identifiedCluster is a mockCluster that reports its ID and the confirmed checkpoint.
+type identifiedCluster struct {
+	*mockCluster
+	clusterID string
+}
+
+func (c identifiedCluster) PrepareBackup(ctx context.Context, request *kaldenv1.PrepareBackupRequest, _ ...grpc.CallOption) (*kaldenv1.PrepareBackupResponse, error) {
+	prepared, err := c.mockCluster.PrepareBackup(ctx, request)
+	confirmed, _ := evidence.OpenCheckpoint([]byte(c.releasedCheckpoint), evidence.GetPublicKey(c.rootKey))
+	prepared.ClusterId, prepared.ConfirmedTreeSize, prepared.ConfirmedTimestamp = c.clusterID, confirmed.TreeSize, confirmed.Timestamp
+	return prepared, err
+}
+
+func (c identifiedCluster) runRound(ctx context.Context, store backup.Store) error {
+	writer := c.newWriter(store)
+	writer.Service = c
+	_, err := writer.RunRound(ctx, backup.RoundOptions{})
+	return err
+}
+
+func TestLocationIsClaimedBeforeItsFirstTile(t *testing.T) {
+	paused, other, store := identifiedCluster{newMockCluster(300), "paused"}, identifiedCluster{newMockCluster(400), "other"}, openMemoryS3Store(t)
+	var otherErr error
+	require.NoError(t, paused.runRound(t.Context(), hookedStore{store, func(path string) error {
+		if path == "tile/entries/000" {
+			otherErr = other.runRound(t.Context(), store)
+		}
+		return nil
+	}}))
+	require.ErrorIs(t, otherErr, backup.ErrOtherCluster)
+}
+
+func TestRestoredClusterDoesNotContinueASecondCopy(t *testing.T) {
+	old := identifiedCluster{newMockCluster(3), "old"}
+	store := old.writeBackup(t) // It has no owner, as in format 2.
+	require.Error(t, identifiedCluster{newMockCluster(30), "mistaken"}.runRound(t.Context(), store))
+	for range 2 {
+		require.NoError(t, old.runRound(t.Context(), store))
+		require.ErrorIs(t, identifiedCluster{old.mockCluster, "restored"}.runRound(t.Context(), store), backup.ErrOtherCluster)
+		flipBit(t, store, "cluster", 67)
+	}
+}
+
+// clonedStore has the location ID of original, like a block-level clone.
+type clonedStore struct {
+	backup.Store
+	original backup.Store
+}
+
+func (s clonedStore) GetLocationID() (string, error) { return s.original.GetLocationID() }
+
+func TestOnlyOneOfTwoClonesConfirmsAndIsRestored(t *testing.T) {
+	cluster := identifiedCluster{newMockCluster(3), "cluster"}
+	original := cluster.writeBackup(t)
+	clone := clonedStore{copyBackup(t, original), original}
+	cluster.addTransfers(1)
+	require.NoError(t, cluster.runRound(t.Context(), original))
+	released := cluster.releasedCheckpoint
+	cluster.addTransfers(1)
+	for range 2 {
+		require.ErrorIs(t, cluster.runRound(t.Context(), clone), backup.ErrCopied)
+	}
+	require.Equal(t, released, cluster.releasedCheckpoint)
+	requireRefusal(t.Context(), t, cluster.newRestoreOptions(t, clone), "was not attached")
+	require.NoError(t, cluster.runRound(t.Context(), original))
+}

@@ -1,0 +1,123 @@
+package backup_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/operations/backup"
+)
+
+// undecidedCluster is a stalledCluster whose time passes with each round. Its first scan yields page.
+type undecidedCluster struct {
+	stalledCluster
+	store backup.Store
+	page  kaldenv1.ScanUnsealedResponse
+}
+
+func newUndecidedCluster(t *testing.T) *undecidedCluster {
+	old := newMockCluster(3)
+	return &undecidedCluster{stalledCluster: stalledCluster{mockCluster: old, signedCheckpoint: old.signCheckpoint()}, store: old.writeBackup(t)}
+}
+
+func (c *undecidedCluster) PrepareBackup(ctx context.Context, request *kaldenv1.PrepareBackupRequest, _ ...grpc.CallOption) (*kaldenv1.PrepareBackupResponse, error) {
+	if c.timestamp += uint64(time.Second); request.Wait {
+		return nil, context.DeadlineExceeded
+	}
+	return c.stalledCluster.PrepareBackup(ctx, request)
+}
+
+func (c *undecidedCluster) ScanUnsealed(_ context.Context, scan *kaldenv1.ScanUnsealedRequest, _ ...grpc.CallOption) (*kaldenv1.ScanUnsealedResponse, error) {
+	if len(scan.UndecidedTimestamps) > 0 {
+		return &kaldenv1.ScanUnsealedResponse{UndecidedTimestamps: scan.UndecidedTimestamps, UndecidedImports: c.page.UndecidedImports}, nil
+	}
+	return &kaldenv1.ScanUnsealedResponse{Leaves: c.page.Leaves, InferredTransferIds: c.page.InferredTransferIds, UndecidedTimestamps: c.page.UndecidedTimestamps}, nil
+}
+
+func (c *undecidedCluster) runOnce(t *testing.T) backup.Status {
+	writer := c.newWriter(c.store)
+	writer.Service = c
+	status, err := writer.RunOnce(t.Context(), 0)
+	require.NoError(t, err)
+	return status
+}
+
+// addImported returns the transfer ID of a committed transfer, whose outcome the backup learns only if isDecided.
+func (c *undecidedCluster) addImported(segment byte, offset int, isDecided bool) uint64 {
+	header := c.newHeader([evidence.DigestSize]byte{segment, 0, 0, 0, byte(offset >> 8), byte(offset)})
+	c.addRecords(1, func(int) []byte {
+		posting := evidence.Posting{DebitAccountID: getAccountID(0), CreditAccountID: getAccountID(1), Amount: 1, Currency: "EUR"}
+		return evidence.AppendTransfer(nil, header, &evidence.Transfer{Postings: []evidence.Posting{posting}, Force: true, OriginalTime: "2020-01-01T00:00:00.000000000Z"})
+	})
+	if isDecided {
+		c.page.Leaves = append(c.page.Leaves, c.leaves[len(c.leaves)-1])
+	} else {
+		c.page.UndecidedTimestamps = append(c.page.UndecidedTimestamps, header.TransferID)
+		c.page.UndecidedImports = append(c.page.UndecidedImports, &kaldenv1.UndecidedImport{StartTimestamp: header.TransferID, RequestDigest: header.RequestDigest[:]})
+	}
+	return header.TransferID
+}
+
+func TestSingleRunStoresUnsealedTransfersAndDatesTheUndecidedOnes(t *testing.T) {
+	c := newUndecidedCluster(t)
+	c.addImported(1, 0, true)
+	undecidedID := c.addImported(1, 1, false)
+	c.runOnce(t)
+	report, err := runRestore(t.Context(), c.newRestoreOptions(t, c.store))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, report.TransferCount)
+	require.Equal(t, undecidedID-1, report.CompleteTimestamp)
+}
+
+func TestRestoredImportHasNoGap(t *testing.T) {
+	for _, missingIndex := range []int{4093, 4094, 4095, 4096} {
+		c := newUndecidedCluster(t)
+		transferIDs := map[int]uint64{}
+		for index := 4093; index <= max(missingIndex+2, 4095); index++ {
+			transferIDs[index] = c.addImported(byte(index/4096), index%4096, index != missingIndex)
+		}
+		c.runOnce(t)
+		options := c.newRestoreOptions(t, c.store)
+		requireRefusal(t.Context(), t, options, fmt.Sprintf("transfer %d follows", transferIDs[missingIndex+1]))
+		options.OmittedTransferIDs = []uint64{transferIDs[missingIndex+1]}
+		if missingIndex == 4094 {
+			requireRefusal(t.Context(), t, options, fmt.Sprintf("transfer %d follows", transferIDs[4096]))
+			options.OmittedTransferIDs = append(options.OmittedTransferIDs, transferIDs[4096])
+		}
+		report, err := runRestore(t.Context(), options)
+		require.NoError(t, err)
+		require.EqualValues(t, missingIndex-4093, report.TransferCount)
+	}
+}
+
+func TestInferredOpeningDoesNotReplaceTheCommittedOne(t *testing.T) {
+	for _, isCommitKnown := range []bool{true, false} {
+		c := newUndecidedCluster(t)
+		commitTimestamp := c.timestamp + 1e6
+		// The first attempt has committed. The second has no valid signature, so a restore with it fails.
+		for index, originalTime := range []string{"2020-01-01T00:00:00.000000000Z", "1999-01-01T00:00:00.000000000Z"} {
+			header := c.newHeader(evidence.ComputeOpeningDigest("carol"))
+			header.KeyID += evidence.KeyID(index)
+			record := evidence.AppendOpening(nil, header, &evidence.Opening{AccountID: "carol", Currency: "EUR", OriginalTime: originalTime})
+			c.page.Leaves = append(c.page.Leaves, evidence.AppendLeaf(nil, commitTimestamp, c.recordSigner.SignRecords([][]byte{record})[0]))
+			if index == 1 || !isCommitKnown {
+				c.page.InferredTransferIds = append(c.page.InferredTransferIds, header.TransferID)
+			}
+		}
+		c.runOnce(t)
+		options := c.newRestoreOptions(t, c.store)
+		if !isCommitKnown {
+			requireRefusal(t.Context(), t, options, "only a lost range knows")
+			options.OmittedTransferIDs = c.page.InferredTransferIds[1:]
+		}
+		report, err := runRestore(t.Context(), options)
+		require.NoError(t, err)
+		require.EqualValues(t, 4, report.AccountCount)
+	}
+}

@@ -1,0 +1,15 @@
+# A backup had an opening that never committed
+
+**Found by.** The independent test of suspected bugs, a model.
+
+**How it showed.** Two attempts opened one account, and the request range was lost. The restore had the record of the attempt that had failed. `range
+recover --backup` supplied both, which stopped sealing.
+
+**Cause.** An account row does not name its attempt, so every locked attempt with its settings counted as committed, and the last stored record won.
+
+**Fix.** The cluster marks such records as inferred. One is used only if no other has its commit timestamp. Of several, a restore takes any if their
+bodies are equal, and is otherwise refused until one is omitted; a range recovery gets none.
+
+**Test.** `TestInferredOpeningDoesNotReplaceTheCommittedOne`, `TestUndecidedAttemptIsDecidedByAnyOfItsAccounts`.
+
+**Cost.** A field in `ScanUnsealedResponse`. Unsealed segments are read once more.

@@ -1,0 +1,21 @@
+# The old cluster acknowledged transfers after a restore
+
+**Found by.** A model that listed the limits which the documents stated.
+
+**How it showed.** Its `backup run` saw the file `restored` and only exited. The cluster went on posting transfers that the new ledger lacked.
+
+**Cause.** Nothing told the cluster.
+
+**Fix.** A restore that has passed its fence stores a notice, signed by the root key. A writer sends it before it exits, and the cluster records it in
+the attachment. Each gateway reads that before it first signs and then every second, and stops signing. `detach --lost` undoes it. A notice that is
+older than the released checkpoint is ignored.
+
+**Test.** `TestOnlyTheRootKeysNoticeOfARestoreStopsTransfers`, `TestOldClusterStopsPostingOnceItsWriterHasSeenTheRestore`.
+
+**Cost.** One read of the journal per gateway and second, and one flag on the path of a transfer. A failed read stops nothing.
+
+**Rejected, and what remains.** An unsigned flag would let the role `backup`, or anyone who can write to the bucket, stop the bank. The marker itself
+can exist without a new cluster, so it is not the notice. A cluster that no writer reaches sees the same after a restore as beside a stopped backup,
+where it must go on posting; only a lease would close that, and make transfers depend on the backup:
+`TestKnownBugOldClusterWithoutAWriterPostsAfterARestore`. A gateway also posts for up to a second after the notice, or while it cannot read the
+journal.

@@ -1,0 +1,13 @@
+# A restore with slow clocks can issue timestamps again
+
+**Found by.** A model that listed the limits which the documents stated.
+
+The old cluster runs for an hour after the last round. The clocks of the restoring machine and of the new nodes are 50 minutes behind. The new
+cluster then issues timestamps that the old one has issued.
+
+**No fix was made.** Every input of that restore equals that of one with correct clocks, ten minutes after a cluster that stopped with its last round.
+There, a start an hour ahead would misdate signed records for good. A larger margin has the same fault. A ceiling that the old oracle renews through
+the backup would close it, but would stop transfers whenever the backup stops. A mandatory `--start-time` would only move the trust to the clock that
+the operator reads. A clock that is behind the last round is refused, and `--checkpoint` raises the start.
+
+**Test.** `TestKnownBugRestoreWithASlowClockStartsBelowOldTimestamps`, an expected failure.
