@@ -138,10 +138,7 @@ func (r *rollingRestart) restartNode(ctx context.Context, node *kaldenv1.NodeInf
 		request := &kaldenv1.ChangeNodesRequest{Names: []string{name}}
 		// A node that stayed drained would count as stopped, so it returns to service after a failure too.
 		defer func() {
-			undrainErr := r.waitUntil(context.WithoutCancel(ctx), restartCheckTimeout, "the undrain", func(ctx context.Context) error {
-				_, err := r.admin.UndrainNodes(ctx, request)
-				return err
-			})
+			undrainErr := r.waitUntil(context.WithoutCancel(ctx), restartCheckTimeout, "the undrain", func(ctx context.Context) error { return r.undrainNode(ctx, name) })
 			if undrainErr != nil && errors.Is(err, errNodeDown) {
 				err = nil // The caller would continue beside a drained node.
 			}
@@ -158,6 +155,19 @@ func (r *rollingRestart) restartNode(ctx context.Context, node *kaldenv1.NodeInf
 		return current.IsLive && current.StartTime != node.StartTime
 	})
 	return err
+}
+
+// undrainNode leaves a decommissioning in force that an operator has started during the restart.
+func (r *rollingRestart) undrainNode(ctx context.Context, name string) error {
+	listed, err := r.admin.ListNodes(ctx, &kaldenv1.ListNodesRequest{})
+	if err == nil && !slices.ContainsFunc(listed.Nodes, func(node *kaldenv1.NodeInfo) bool { return node.Name == name && isLeaving(node) }) {
+		_, err = r.admin.UndrainNodes(ctx, &kaldenv1.ChangeNodesRequest{Names: []string{name}})
+	}
+	return err
+}
+
+func isLeaving(node *kaldenv1.NodeInfo) bool {
+	return node.State == "decommissioning" || node.State == "decommissioned"
 }
 
 func (r *rollingRestart) drainNode(ctx context.Context, request *kaldenv1.ChangeNodesRequest) (*kaldenv1.NodeInfo, error) {

@@ -175,3 +175,30 @@ func TestRollingRestartSkipsDeadProcesses(t *testing.T) {
 	waitUntil(t, "gateway-2 counts as down", func() bool { return strings.Count(runKalden(t, "processes"), " false ") == 3 })
 	requireKaldenFailure(t, "transfers would stop with the only running gateway", "rolling-restart", "--command", "false", "--wait", "1s")
 }
+
+func TestRollingRestartRespectsDecommissioningAndInvalidCredentials(t *testing.T) {
+	t.Parallel()
+	local := startAdminClusterWith(t, devcluster.Options{})
+	added, err := local.AddNode()
+	require.NoError(t, err)
+	waitUntil(t, "the new node is live", func() bool { return runKaldenJSON(t, "status")["live_node_count"] == 4.0 })
+	program := createRestartProgram(t, func(name string) *devcluster.Process {
+		assert.Eventually(t, func() bool {
+			_, _, err := captureKalden(t, "node", "decommission", name)
+			return err == nil
+		}, 2*time.Minute, nodePollInterval)
+		return local.FindProcess(name)
+	})
+	runKalden(t, "rolling-restart", "--command", program, added.Name)
+	require.Regexp(t, added.Name+` .* decommission`, runKalden(t, "node", "list"))
+
+	require.NoError(t, os.Truncate(filepath.Join(filepath.Dir(getConfigFile(local.Gateways[1])), "credentials.json"), 10))
+	waitUntil(t, "gateway-2 reports its credentials", func() bool {
+		stdout, _, _ := captureKalden(t, "status", "--json")
+		return strings.Contains(stdout, "gateway-2: ") && strings.Contains(stdout, "credentials_file")
+	})
+	waitUntil(t, "the restart waits for gateway-2", func() bool {
+		_, stderr, _ := captureKalden(t, "rolling-restart", "--command", "false", "--wait", "1s", "--gateway-pause", "0", "gateway-1")
+		return strings.Contains(stderr, "another ready gateway: gateway-2 has is_live=true")
+	})
+}

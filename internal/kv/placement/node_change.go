@@ -141,6 +141,8 @@ func (s *clusterState) checkNodeChange(change NodeChange) *NodeCheck {
 		check.AwaitsReports = check.AwaitsReports || store.isLive && !store.isReportCurrent || store.countUnconfirmedRanges() > 0
 		switch {
 		case store.IsSuperseded:
+			// The node may be about to give up this store, if it has run without its disk in between.
+			isStopped[store.Store] = isNamed[store.Name]
 		case isNamed[store.Name] || store.State == StateDraining:
 			isStopped[store.Store], stoppedNames = true, append(stoppedNames, store.Name)
 			check.HasLiveNode = check.HasLiveNode || isNamed[store.Name] && store.isLive

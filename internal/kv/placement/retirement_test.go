@@ -23,3 +23,14 @@ func TestNodesThatStopSilentlyNeverBothRetire(t *testing.T) {
 		require.True(t, mayRetire[0] || stepGap <= silentReportLimit, "step_gap=%d", stepGap)
 	}
 }
+
+func TestNodeKeepsASupersededStoreThatRangesNeed(t *testing.T) {
+	m := newModel(t, makeNodes(3, 3), 1)
+	m.nodes[0].isDown, m.nodes[1].isDown = true, true
+	m.runSteps(2 * silentReportLimit)
+	withoutDisk := m.nodes[0].Node
+	withoutDisk.Store = 4
+	m.reportAndRegister(withoutDisk, 0)
+	m.runSteps(2 * silentReportLimit)
+	require.ErrorContains(t, m.checkChange(StateDraining, withoutDisk.Name).Check.CheckRetirement(), "no majority")
+}

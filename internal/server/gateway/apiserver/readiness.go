@@ -14,8 +14,35 @@ import (
 	"github.com/kalden/kalden/internal/server/monitoring"
 )
 
+const credentialsSampleInterval = 250 * time.Millisecond
+
 // checkReadiness runs on the loop, and returns why clients should use another gateway.
 func (s *Server) checkReadiness() error {
+	if s.credentialsErr != nil {
+		return s.credentialsErr
+	}
+	return s.checkLoopReadiness()
+}
+
+// checkCredentials reads a file, so it does not run on the loop.
+func (s *Server) checkCredentials() error {
+	if _, err := s.credentials.ListCredentials(); err != nil {
+		return authentication.ErrCredentialsUnavailable
+	}
+	return nil
+}
+
+// sampleCredentials keeps s.credentialsErr current.
+func (s *Server) sampleCredentials() {
+	var err error
+	s.core.Loop.Go(func() { err = s.checkCredentials() }, func() {
+		s.credentialsErr = err
+		s.core.Loop.After(credentialsSampleInterval, s.sampleCredentials)
+	})
+}
+
+// checkLoopReadiness is checkReadiness without the credentials.
+func (s *Server) checkLoopReadiness() error {
 	if s.isDraining.Load() {
 		return errShuttingDown
 	}
@@ -32,14 +59,15 @@ func (s *Server) probeLoop(ctx context.Context, check func() error) error {
 
 // probeReadiness answers /readyz and gRPC health checks. It reads a file, so it does not run on the loop.
 func (s *Server) probeReadiness(ctx context.Context) error {
-	if _, err := s.credentials.ListCredentials(); err != nil {
-		return authentication.ErrCredentialsUnavailable
+	if err := s.checkCredentials(); err != nil {
+		return err
 	}
-	return s.probeLoop(ctx, s.checkReadiness)
+	return s.probeLoop(ctx, s.checkLoopReadiness)
 }
 
 // publishReadiness samples the readiness for the streams, and the health for the metrics.
 func (s *Server) publishReadiness(registry *prometheus.Registry) {
+	s.core.Loop.Post(s.sampleCredentials)
 	var latestCause atomic.Value
 	eventloop.Repeat(s.core.Loop, heartbeatInterval, func() {
 		s.isUnready.Store(s.checkReadiness() != nil)

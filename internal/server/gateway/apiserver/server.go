@@ -69,6 +69,8 @@ type Server struct {
 	core   *core.Core
 	writes *admission.Queue[*item]
 	reads  *admission.Queue[*item]
+	// credentialsErr is the latest result of checkCredentials.
+	credentialsErr error
 
 	credentialsFile string
 	loadClusterID   func() (config.ClusterID, error)
