@@ -135,7 +135,7 @@ func (f *Format) convertRow(current *row) (converted record) {
 	convert, foreignColumns, kind := f.convertOpening, []column{columnDebitAccountID, columnCreditAccountID, columnAmount, columnValueDate, columnReference}, "an account"
 	switch rowType := strings.ToLower(values[columnType]); {
 	case rowType == "transfer", rowType == "" && values[columnDebitAccountID]+values[columnCreditAccountID]+values[columnAmount] != "":
-		convert, foreignColumns, kind = f.convertPosting, []column{columnAllowNegative, columnOverdraftLimit}, "a transfer"
+		convert, foreignColumns, kind = f.convertPosting, []column{columnAllowNegative, columnOverdraftLimit, columnAccountID}, "a transfer"
 	case rowType != "account" && rowType != "":
 		return record{line: current.line, fault: fmt.Errorf("type=%.40q must be account or transfer", values[columnType])}
 	}
@@ -154,7 +154,10 @@ func (f *Format) convertRow(current *row) (converted record) {
 
 func (f *Format) convertOpening(current *row) (converted record, err error) {
 	values := &current.values
-	opening := &kaldenv1.OpenAccountRequest{Id: values[columnID], Currency: values[columnCurrency]}
+	if values[columnID] != "" && values[columnAccountID] != "" {
+		return record{}, fmt.Errorf("id=%.60q and account_id=%.60q both name the account; skip one with --ignore-columns", values[columnID], values[columnAccountID])
+	}
+	opening := &kaldenv1.OpenAccountRequest{Id: cmp.Or(values[columnID], values[columnAccountID]), Currency: values[columnCurrency]}
 	if opening.AllowNegative, err = parseBool(columnAllowNegative, values[columnAllowNegative]); err != nil {
 		return record{}, err
 	}

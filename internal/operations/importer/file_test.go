@@ -103,6 +103,18 @@ func TestSavedFormsGiveTheSameRecords(t *testing.T) {
 	}
 }
 
+func TestOnlyTheIDOfATransferJoinsLines(t *testing.T) {
+	const posting = `"debit_account_id": "bank", "credit_account_id": "alice", "amount": 1, "currency": "EUR", "original_time": "2019-03-01T00:00:00Z"`
+	describeTwoLines := func(line string, ignoredColumns ...string) []string {
+		return describeRecords(t, line+"\n"+line, Format{IgnoredColumns: ignoredColumns})
+	}
+	const transfer = `2019-03-01T00:00:00.000000000Z  "" bank>alice:1EUR`
+	require.Equal(t, []string{transfer, transfer}, describeTwoLines(`{"postings": [{"id": 1, `+posting+`}]}`))
+	require.Contains(t, describeTwoLines(`{"account_id": "alice", `+posting+`}`), `line 1: account_id="alice" must be empty for a transfer`)
+	require.Equal(t, []string{transfer + " bank>alice:1EUR"}, describeTwoLines(`{"_id": {}, "id": 7, `+posting+`}`, "_id"))
+	require.Equal(t, []string{transfer, transfer}, describeTwoLines(`{"ID": 7, "Value Date": "2019-03-02", `+posting+`}`, "id", "value_date"))
+}
+
 func TestFaultNamesItsLineAndCause(t *testing.T) {
 	for expected, content := range map[string]string{
 		`line 6: amount="1.00" must be whole minor units`:              replaceInCSV(",100,", ",1.00,"),

@@ -54,7 +54,7 @@ func checkTitles(titles []string, separator rune, columns []column) error {
 				hasValue[position] = !isBlank(fields[index])
 			}
 		}
-		if hasValue[columnCurrency] && (hasValue[columnID] || hasValue[columnDebitAccountID] && hasValue[columnCreditAccountID]) {
+		if hasValue[columnCurrency] && (hasValue[columnID] || hasValue[columnAccountID] || hasValue[columnDebitAccountID] && hasValue[columnCreditAccountID]) {
 			return newLineError(titleIndex+1, "it has the fields of a row, but precedes the header at line %d; move it below the header, or remove it", len(titles)+1)
 		}
 	}

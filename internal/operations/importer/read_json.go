@@ -57,6 +57,7 @@ func parseJSONLine(rows []row, text string, line int, table columnTable) ([]row,
 		if nested, err := rows[index].setFields(posting, table); err != nil || nested.Exists() || !posting.IsObject() {
 			return nil, errors.Join(fmt.Errorf("postings[%d] is not a posting", index), err)
 		}
+		rows[index].values[columnID] = shared.values[columnID] // The id of a posting does not join its line to the next.
 	}
 	if len(rows) == 0 {
 		return nil, errors.New("postings is empty")

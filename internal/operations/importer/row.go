@@ -3,7 +3,7 @@ package importer
 import (
 	"fmt"
 	"maps"
-	"slices"
+	"regexp"
 	"strings"
 	"unicode"
 )
@@ -23,13 +23,15 @@ const (
 	columnAmount
 	columnValueDate
 	columnReference
+	// columnAccountID is another name for the id of an account.
+	columnAccountID
 	columnCount
 	// columnIgnored is a field that Format.IgnoredColumns names.
 	columnIgnored = columnCount
 )
 
 var columnNames = [columnCount]string{
-	"type", "id", "currency", "original_time", "allow_negative", "overdraft_limit", "debit_account_id", "credit_account_id", "amount", "value_date", "reference",
+	"type", "id", "currency", "original_time", "allow_negative", "overdraft_limit", "debit_account_id", "credit_account_id", "amount", "value_date", "reference", "account_id",
 }
 
 // row is one account or one posting, as text.
@@ -62,33 +64,44 @@ func normalizeName(name string) string {
 	}, name)
 }
 
-// columnTable maps normalized names, and the names of columnNames, to columns.
+// wordSeparator matches what may separate the words of one name.
+var wordSeparator = regexp.MustCompile(`([\pL\pN])[ _-]+`)
+
+// joinWords is normalizeName that keeps "_id" apart from "id", and "Reference #" from "Reference".
+func joinWords(name string) string {
+	return wordSeparator.ReplaceAllString(strings.ToLower(strings.TrimSpace(name)), "$1")
+}
+
+// columnTable maps normalized names, the results of joinWords for ignored ones, and the names of columnNames, to columns.
 type columnTable map[string]column
 
 func newColumnTable(ignoredNames []string) columnTable {
-	table := columnTable{"accountid": columnID}
+	table := columnTable{}
 	for index, name := range columnNames {
 		table[name], table[normalizeName(name)] = column(index), column(index)
 	}
 	for _, name := range ignoredNames {
-		normalized := normalizeName(name)
-		for _, known := range slices.Collect(maps.Keys(table)) {
-			if normalizeName(known) == normalized {
-				delete(table, known)
-			}
+		joined := joinWords(name)
+		maps.DeleteFunc(table, func(known string, _ column) bool { return joinWords(known) == joined })
+		table[joined] = columnIgnored
+		if _, isKnown := table[normalizeName(name)]; !isKnown {
+			table[normalizeName(name)] = columnIgnored
 		}
-		table[normalized] = columnIgnored
 	}
 	return table
 }
 
 func (t columnTable) findColumn(name string) (column, error) {
 	found, isKnown := t[name]
-	if !isKnown {
+	if isKnown {
+		return found, nil
+	}
+	if found, isKnown = t[joinWords(name)]; !isKnown {
 		found, isKnown = t[normalizeName(name)]
 	}
 	if !isKnown {
 		return 0, fmt.Errorf("column %.60q is not one of %s; rename it, or skip it with --ignore-columns", name, strings.Join(columnNames[:], ", "))
 	}
+	t[strings.Clone(name)] = found // Each line of JSON repeats the name.
 	return found, nil
 }
