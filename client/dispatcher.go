@@ -370,6 +370,7 @@ func (d *dispatcher[Request, Result]) runTimers(ctx context.Context) {
 func (d *dispatcher[Request, Result]) detectSilence() {
 	tickLimit := int64(d.silenceTimeout / tickInterval)
 	for _, s := range d.streams {
+		s.observeProgress()
 		isSilent := s.isOpen.Load() && s.silentTickCount.Add(1) > tickLimit
 		isStuck, isStalled := s.countStuckTick() > tickLimit, s.detectStall(tickLimit)
 		if !isSilent && !isStuck && !isStalled || !slices.ContainsFunc(d.streams, func(other *stream[Request, Result]) bool {

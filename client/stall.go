@@ -28,3 +28,18 @@ func (s *stream[Request, Result]) detectStall(tickLimit int64) bool {
 	}
 	return tickCount > tickLimit+int64(probeTimeout/tickInterval)
 }
+
+// minProgressBytes in one tick is more than heartbeats and acknowledgements amount to, and less than a full TCP segment.
+const minProgressBytes = 1024
+
+// observeProgress treats a part of a large message as an answer. On a slow link, heartbeats and probes wait behind it.
+func (s *stream[Request, Result]) observeProgress() {
+	previous := s.receivedBytes
+	if s.receivedBytes = s.dispatcher.client.transportCredentials[s.gatewayIndex].receivedBytes.Load(); s.receivedBytes-previous < minProgressBytes {
+		return
+	}
+	s.unansweredTickCount.Store(0)
+	if tickCount := s.silentTickCount.Load(); tickCount > 0 { // It is negative during callbacks.
+		s.silentTickCount.CompareAndSwap(tickCount, 0)
+	}
+}

@@ -2,10 +2,11 @@ package client
 
 import (
 	"context"
-	"io"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -14,37 +15,55 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
-// stallingWriter discards its input once isStalled is set.
-type stallingWriter struct {
-	io.Writer
-	isStalled atomic.Bool
-}
-
-func (w *stallingWriter) Write(data []byte) (int, error) {
-	if w.isStalled.Load() {
-		return len(data), nil
+// startProxy relays one connection to gateway in segments. It asks isForwarded before each.
+func startProxy(t *testing.T, gateway *mockGateway, isForwarded func(isRequest bool, byteCount int) bool) *mockGateway {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	upstream, err := net.Dial("tcp", gateway.startServer(t).address)
+	require.NoError(t, err)
+	t.Cleanup(func() { upstream.Close() })
+	relaySegments := func(destination, source net.Conn) {
+		defer destination.Close()
+		for segment := make([]byte, 4096); ; {
+			byteCount, err := source.Read(segment)
+			if err != nil {
+				return
+			}
+			if isForwarded(destination == upstream, byteCount) {
+				_, _ = destination.Write(segment[:byteCount]) // The other direction notices a failure.
+			}
+		}
 	}
-	return w.Writer.Write(data)
+	go func() {
+		if downstream, err := listener.Accept(); err == nil {
+			go relaySegments(upstream, downstream)
+			relaySegments(downstream, upstream)
+		}
+	}()
+	return &mockGateway{address: listener.Addr().String()}
 }
 
 func TestCallsLeaveAGatewayThatRequestsDoNotReach(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	upstream, err := net.Dial("tcp", (&mockGateway{answerTransfer: commitTransfer}).startServer(t).address)
-	require.NoError(t, err)
-	defer upstream.Close()
-	requests := &stallingWriter{Writer: upstream}
-	go func() {
-		if downstream, err := listener.Accept(); err == nil {
-			defer downstream.Close()
-			go func() { _, _ = io.Copy(requests, downstream) }()
-			_, _ = io.Copy(downstream, upstream)
-		}
-	}()
-	c := connectClient(t, Options{}, &mockGateway{address: listener.Addr().String()}, (&mockGateway{answerTransfer: commitTransfer}).startServer(t))
-	requests.isStalled.Store(true)
+	var isStalled atomic.Bool
+	stalling := startProxy(t, &mockGateway{answerTransfer: commitTransfer}, func(isRequest bool, _ int) bool { return !isRequest || !isStalled.Load() })
+	c := connectClient(t, Options{}, stalling, (&mockGateway{answerTransfer: commitTransfer}).startServer(t))
+	isStalled.Store(true)
 	requireOutcomes(t, c, 4*runLength, kaldenv1.Outcome_COMMITTED)
+}
+
+func TestLargeResultOnASlowLinkIsNotSilence(t *testing.T) {
+	startSlowGateway := func() *mockGateway {
+		gateway := &mockGateway{answerTransfer: func(*kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error) {
+			return &kaldenv1.TransferResult{Outcome: kaldenv1.Outcome_COMMITTED, Message: strings.Repeat("x", 1<<20)}, nil
+		}}
+		return startProxy(t, gateway, func(_ bool, byteCount int) bool {
+			time.Sleep(time.Duration(byteCount) * time.Microsecond)
+			return true
+		})
+	}
+	c := connectClient(t, Options{MaxAttempts: 5}, startSlowGateway(), startSlowGateway())
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostTransfer(t.Context(), buildTransfers(1)[0]).Outcome)
 }
 
 func TestUnaryCallLeavesUnreadyGateway(t *testing.T) {

@@ -47,6 +47,8 @@ type stream[Request, Result any] struct {
 	// unansweredTickCount counts the ticks for which calls or a probe have been in flight without any answer.
 	unansweredTickCount atomic.Int64
 	isProbing           atomic.Bool
+	// receivedBytes is that of the connection at the latest tick. It belongs to runTimers.
+	receivedBytes int64
 	// finishedCount counts the final results since the latest tick.
 	finishedCount atomic.Int64
 	// unansweredCount is the size of unsent and inFlight after the latest call or result.
