@@ -207,7 +207,7 @@ test("support staff look up a request key, a transfer and an account", async (co
   // A JavaScript number would round the amount, and a colon also separates a verb in a path.
   const [amount, account] = ["9007199254740993", "customer:alice"];
   runKalden("account", "open", "bank", "--currency", "EUR", "--allow-negative");
-  runKalden("account", "open", account, "--currency", "EUR");
+  runKalden("account", "open", account, "--currency", "EUR", "--overdraft-limit", "500");
   const { transfer_id: transferID } = runKalden("transfer", "bank", account, amount, "EUR", "--request-key", "invoice/42+=", "--reference", MARKUP);
   const page = await openConsole(context);
   await signIn(page, await createToken("support", "monitor,read"));
@@ -237,7 +237,7 @@ test("support staff look up a request key, a transfer and an account", async (co
   assert.equal(await page.locator("main img").count(), 0);
   await saveScreenshot(page, "transfer");
   await page.getByRole("button", { name: account }).click();
-  await waitForText(page, "#lookup-result", /Balance9,007,199,254,740,993 EUR.*The newest 1 of 1 entries/);
+  await waitForText(page, "#lookup-result", /Balance9,007,199,254,740,993 EUR.*May be negativeby up to 500.*The newest 1 of 1 entries/);
   await saveScreenshot(page, "account");
 });
 

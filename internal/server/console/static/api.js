@@ -30,7 +30,7 @@
  * @typedef {{identity: string, request_key: string, outcome: string, transfer_id: string, commit_timestamp: string, message: string}} TransferResult
  * @typedef {{debit_account_id: string, credit_account_id: string, amount: string, currency: string}} Posting
  * @typedef {{transfer_id: string, postings: Posting[], reference: string, value_date: string, commit_timestamp: string, identity: string}} Transfer
- * @typedef {{id: string, currency: string, allow_negative: boolean, balance: string, timestamp: string}} Account
+ * @typedef {{id: string, currency: string, allow_negative: boolean, overdraft_limit: string, balance: string, timestamp: string}} Account
  * @typedef {{sequence_number: string, transfer_id: string, commit_timestamp: string, amount: string, balance: string}} Entry
  */
 

@@ -90,9 +90,10 @@ async function describeRequest(token, requestKey) {
 async function describeAccount(token, id) {
   const account = await getAccount(token, id);
   const { entries } = await listNewestEntries(token, id, account.timestamp, ENTRY_COUNT);
+  const overdraft = account.overdraft_limit === "0" ? "no" : `by up to ${formatAmount(account.overdraft_limit)}`;
   const fields = createFieldList({
     "Account": createElement("code", "", account.id), "Balance": `${formatAmount(account.balance)} ${account.currency}, in minor units`,
-    "May be negative": account.allow_negative ? "yes" : "no", "As of": formatTimestamp(account.timestamp),
+    "May be negative": account.allow_negative ? "yes" : overdraft, "As of": formatTimestamp(account.timestamp),
   });
   if (entries.length === 0) return [fields, createNote("The account has no entries.")];
   return [
