@@ -2,6 +2,9 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"net"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -26,14 +29,37 @@ func buildHistory(transferCount int) string {
 	return history.String()
 }
 
+// limitRequestBytes returns a cluster file for one connection to the first gateway, which gets only the first byteCount bytes.
+func limitRequestBytes(t *testing.T, cluster *devcluster.Cluster, byteCount int64) string {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	upstream, err := new(net.Dialer).DialContext(t.Context(), "tcp", cluster.Gateways[0].Address)
+	require.NoError(t, err)
+	t.Cleanup(func() { upstream.Close() })
+	go func() {
+		if downstream, err := listener.Accept(); err == nil {
+			defer downstream.Close()
+			go func() { _, _ = io.CopyN(upstream, downstream, byteCount) }()
+			_, _ = io.Copy(downstream, upstream)
+		}
+	}()
+	settings, err := config.LoadCluster(cluster.GetClusterFile())
+	require.NoError(t, err)
+	settings.Gateways = []config.ClusterGateway{{Name: "proxy", URL: "https://" + listener.Addr().String()}}
+	path := filepath.Join(t.TempDir(), "cluster.json")
+	require.NoError(t, config.WriteJSON(path, settings, config.SecretMode))
+	return path
+}
+
 func TestImportResumesInOrder(t *testing.T) {
 	t.Parallel()
-	const transferCount = 20_000
+	const transferCount = 30_000
 	cluster := devclustertest.Start(t, devcluster.Options{NodeCount: 3, GatewayCount: 2})
 	clusterFlag := "--cluster=" + cluster.GetClusterFile()
 	history := buildHistory(transferCount)
 	path := writeTemporaryFile(t, history)
-	require.Contains(t, runKalden(t, "import", clusterFlag, path, "--dry-run"), "Would import 2 accounts and 20000 transfers")
+	require.Contains(t, runKalden(t, "import", clusterFlag, path, "--dry-run"), "Would import 2 accounts and 30000 transfers")
 	requireKaldenFailure(t, `"shop"`, "account", "show", clusterFlag, "shop")
 	requireKaldenFailure(t, "line 4: account \"nobody\" is neither in the file nor in the ledger\nline 5: account \"shop\" would fall to balance=-99",
 		"import", clusterFlag, writeTemporaryFile(t, strings.Replace(buildHistory(2), "bank,shop", "bank,nobody", 1)))
@@ -41,15 +67,17 @@ func TestImportResumesInOrder(t *testing.T) {
 		"import", clusterFlag, writeTemporaryFile(t, strings.Replace(history, "1999-12-31T23:58:01Z", "1998-12-31T23:58:01Z", 1)))
 	require.EqualValues(t, 10, runKaldenJSON(t, "import", clusterFlag, writeTemporaryFile(t, buildHistory(10)))["transfer_count"])
 
-	killed := newKaldenCommand(t, "import", clusterFlag, path)
+	killed := newKaldenCommand(t, "import", "--cluster="+limitRequestBytes(t, cluster, int64(len(history)*3/4)), path)
 	require.NoError(t, killed.Start())
 	waitUntil(t, "the import has begun", func() bool {
 		return runKaldenJSON(t, "account", "show", clusterFlag, "shop", "--timeout=1m")["balance"] != "5"
 	})
 	cluster.Gateways[0].Kill()
 	require.NoError(t, killed.Process.Kill())
-	_ = killed.Wait() // It may have finished.
-	require.GreaterOrEqual(t, runKaldenJSON(t, "import", clusterFlag, writeTemporaryFile(t, strings.ReplaceAll(history, ",", ";")))["existing_transfer_count"], 11.0)
+	require.ErrorContains(t, killed.Wait(), "killed")
+	existingCount := runKaldenJSON(t, "import", clusterFlag, writeTemporaryFile(t, strings.ReplaceAll(history, ",", ";")))["existing_transfer_count"]
+	require.GreaterOrEqual(t, existingCount, 11.0)
+	require.Less(t, existingCount, float64(transferCount))
 
 	rows := strings.Split(strings.TrimSpace(runKalden(t, "statement", clusterFlag, "shop")), "\n")[1:]
 	require.Len(t, rows, transferCount)

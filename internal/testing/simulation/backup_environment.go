@@ -99,7 +99,7 @@ func (c *command) ReadFile(path string) ([]byte, error) {
 
 // changeFiles can fail before and after change.
 func (c *command) changeFiles(path string, change func() error) error {
-	if c.waitForStore(); c.run.injector.IsInjecting() && !c.run.isDegraded && c.run.drawChance(0.01) {
+	if c.waitForStore(); c.run.injector.IsInjecting() && c.run.drawChance(0.01) {
 		return errInjected
 	}
 	previous := c.files[path]
@@ -107,7 +107,7 @@ func (c *command) changeFiles(path string, change func() error) error {
 	if path == c.lastPath && !bytes.Equal(previous, c.files[path]) {
 		c.run.World.After(0, c.Kill)
 	}
-	if c.waitForStore(); c.run.injector.IsInjecting() && !c.run.isDegraded && c.run.drawChance(0.01) {
+	if c.waitForStore(); c.run.injector.IsInjecting() && c.run.drawChance(0.01) {
 		return errInjected
 	}
 	return err
@@ -135,7 +135,7 @@ func (c *command) CreateFile(path string, content []byte) error {
 func (c *command) Invoke(_ context.Context, _ string, request, response any, _ ...grpc.CallOption) error {
 	r, g, message := c.run, *c.run.drawGateway(), proto.Clone(request.(proto.Message))
 	prepare, _ := request.(*kaldenv1.PrepareBackupRequest)
-	if _, isDetach := request.(*kaldenv1.DetachBackupRequest); r.injector.IsInjecting() && !r.isDegraded && (isDetach || prepare.GetAttach()) {
+	if _, isDetach := request.(*kaldenv1.DetachBackupRequest); r.injector.IsInjecting() && (isDetach || prepare.GetAttach()) {
 		r.injector.ScheduleUndo(r.World.DrawDuration(0, 2*time.Second), func() { sendBackupCall(*r.drawGateway(), message, func(proto.Message, error) {}) })
 		if r.drawChance(0.5) {
 			r.World.After(r.World.DrawDuration(0, 6*r.scenario.Latency), func() { r.injector.PauseProcesses(400*time.Millisecond, g.name) })
