@@ -52,6 +52,7 @@ type Client struct {
 	schedule    *gatewaySchedule
 	transfers   *transferDispatcher
 	reads       *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
+	bulkReads   *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
 	// transportCredentials has one element for each of connections.
 	transportCredentials []*rotatingCredentials
 	// ctx ends when Close calls stop.
@@ -62,9 +63,6 @@ type Client struct {
 	// mutex guards bulkTransfers, which starts at its first use and never after stop.
 	mutex         sync.Mutex
 	bulkTransfers *transferDispatcher
-	// bulkReadsMutex guards bulkReads likewise. An asynchronous read must not wait for mutex.
-	bulkReadsMutex sync.Mutex
-	bulkReads      *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
 }
 
 // Open returns a Client for the cluster.json file at path.
@@ -101,6 +99,7 @@ func New(options Options) (*Client, error) {
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.transfers = startDispatcher(c.ctx, c, transferProtocol{}, transferSilenceTimeout)
 	c.reads = startDispatcher(c.ctx, c, readProtocol{}, readSilenceTimeout)
+	c.bulkReads = startDispatcher(c.ctx, c, readProtocol{}, readSilenceTimeout)
 	return c, nil
 }
 
@@ -108,17 +107,13 @@ func New(options Options) (*Client, error) {
 // that was in flight ends as UNKNOWN. Close must not be called from a callback.
 func (c *Client) Close() error {
 	c.mutex.Lock()
-	c.bulkReadsMutex.Lock()
 	c.stop()
-	c.bulkReadsMutex.Unlock()
 	c.mutex.Unlock()
 	c.goroutines.Wait()
 	if c.bulkTransfers != nil {
 		c.bulkTransfers.failRemainingCalls()
 	}
-	if c.bulkReads != nil {
-		c.bulkReads.failRemainingCalls()
-	}
+	c.bulkReads.failRemainingCalls()
 	c.transfers.failRemainingCalls()
 	c.reads.failRemainingCalls()
 	c.closeConnections()

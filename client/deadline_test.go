@@ -19,6 +19,7 @@ func startClientWithoutGateways(t *testing.T) *Client {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{options: Options{Timeout: simulatedTimeout, MaxPendingCalls: 1}, startTime: time.Now(), stop: stop}
 	c.transfers, c.reads = startDispatcher(ctx, c, transferProtocol{}, transferSilenceTimeout), startDispatcher(ctx, c, readProtocol{}, readSilenceTimeout)
+	c.bulkReads = c.reads
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
 	return c
 }

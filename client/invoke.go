@@ -67,6 +67,7 @@ func (c *Client) invokeRead(ctx context.Context, request, response proto.Message
 func (c *Client) invokeUnary(ctx context.Context, method string, request, response any) error {
 	attemptCount, lastGatewayIndex := 0, -1
 	lastErr := errNoResponse
+	requestBytes := int64(1 + proto.Size(request.(proto.Message)))
 	var longestErr error
 	var longestDuration time.Duration
 	if method == kaldenv1.Import_ImportTransfers_FullMethodName || method == kaldenv1.Feed_ReadFeed_FullMethodName || method == kaldenv1.Ledger_BatchOpenAccounts_FullMethodName {
@@ -77,9 +78,9 @@ func (c *Client) invokeUnary(ctx context.Context, method string, request, respon
 		if s := c.reads.selectStream(lastGatewayIndex, status.Code(lastErr) == codes.ResourceExhausted); s != nil {
 			attemptCount, lastGatewayIndex = attemptCount+1, s.gatewayIndex
 			startTime := time.Now()
-			s.unaryCallCount.Add(1)
+			s.unaryBytes.Add(requestBytes)
 			lastErr = invokeInSession(ctx, s.session.Load(), c.connections[s.gatewayIndex], method, request, response)
-			if s.unaryCallCount.Add(-1); lastErr == nil {
+			if s.unaryBytes.Add(-requestBytes); lastErr == nil {
 				s.stuckTickCount.Store(0)
 				s.unansweredTickCount.Store(0)
 			}

@@ -65,12 +65,7 @@ func (c *Client) selectReadDispatcher(request any) *dispatcher[*kaldenv1.ReadIte
 	if len(balances.GetAccountIds()) <= maxOnlineRowCount && entries.GetPageSize() <= maxOnlineRowCount {
 		return c.reads
 	}
-	c.bulkReadsMutex.Lock()
-	defer c.bulkReadsMutex.Unlock()
-	if c.bulkReads == nil && c.ctx.Err() == nil {
-		c.bulkReads = startDispatcher(c.ctx, c, readProtocol{}, readSilenceTimeout)
-	}
-	return cmp.Or(c.bulkReads, c.reads)
+	return c.bulkReads
 }
 
 // newReadItem returns the stream item for request, or nil if StreamReads cannot carry its type.

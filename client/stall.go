@@ -6,8 +6,25 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 )
 
-// probeTimeout is how long a probe may wait behind other requests on its connection.
-const probeTimeout = time.Second
+// A probe may take minProbeTimeout, and uploadTimePerByte for each byte of the requests before it, which is 1 Mbit/s.
+const (
+	minProbeTimeout   = time.Second
+	uploadTimePerByte = 8 * time.Microsecond
+)
+
+func (s *stream[Request, Result]) countBytesInFlight() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	byteCount := s.unaryBytes.Load()
+	for _, message := range s.inFlight.messages {
+		for _, c := range message.calls {
+			if c != nil {
+				byteCount += int64(c.size)
+			}
+		}
+	}
+	return byteCount
+}
 
 // detectStall counts a tick, and reports whether requests no longer reach the gateway. Heartbeats show only the
 // other direction, so it sends a probe once calls have had no answer for tickLimit ticks.
@@ -18,6 +35,7 @@ func (s *stream[Request, Result]) detectStall(tickLimit int64) bool {
 	}
 	tickCount := s.unansweredTickCount.Add(1)
 	if tickCount > tickLimit && s.isProbing.CompareAndSwap(false, true) {
+		s.probeTimeout = minProbeTimeout + time.Duration(s.countBytesInFlight())*uploadTimePerByte
 		c, current := s.dispatcher.client, s.session.Load()
 		c.goroutines.Go(func() {
 			// Any status is an answer, and that of an unknown service needs nothing from the cluster.
@@ -26,7 +44,7 @@ func (s *stream[Request, Result]) detectStall(tickLimit int64) bool {
 			s.isProbing.Store(false)
 		})
 	}
-	return tickCount > tickLimit+int64(probeTimeout/tickInterval)
+	return tickCount > tickLimit+int64(s.probeTimeout/tickInterval)
 }
 
 // minProgressBytes in one tick is more than heartbeats and acknowledgements amount to, and less than a full TCP segment.

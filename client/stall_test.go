@@ -52,11 +52,11 @@ func TestCallsLeaveAGatewayThatRequestsDoNotReach(t *testing.T) {
 	requireOutcomes(t, c, 4*runLength, kaldenv1.Outcome_COMMITTED)
 }
 
-func TestLargeResultOnASlowLinkIsNotSilence(t *testing.T) {
+func TestLargeMessagesOnASlowLinkAreNoFailure(t *testing.T) {
 	startSlowGateway := func() *mockGateway {
 		gateway := &mockGateway{answerTransfer: func(*kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error) {
 			return &kaldenv1.TransferResult{Outcome: kaldenv1.Outcome_COMMITTED, Message: strings.Repeat("x", 1<<20)}, nil
-		}}
+		}, failOpenAccount: func(context.Context) error { return status.Error(codes.AlreadyExists, "the request has arrived") }}
 		return startProxy(t, gateway, func(_ bool, byteCount int) bool {
 			time.Sleep(time.Duration(byteCount) * time.Microsecond)
 			return true
@@ -64,6 +64,8 @@ func TestLargeResultOnASlowLinkIsNotSilence(t *testing.T) {
 	}
 	c := connectClient(t, Options{MaxAttempts: 5}, startSlowGateway(), startSlowGateway())
 	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostTransfer(t.Context(), buildTransfers(1)[0]).Outcome)
+	_, err := c.Ledger.OpenAccount(t.Context(), &kaldenv1.OpenAccountRequest{Id: strings.Repeat("x", 2<<20)})
+	require.Equal(t, codes.AlreadyExists, status.Code(err))
 }
 
 func TestUnaryCallLeavesUnreadyGateway(t *testing.T) {

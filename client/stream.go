@@ -42,11 +42,13 @@ type stream[Request, Result any] struct {
 	isUnready      atomic.Bool
 	stuckTickCount atomic.Int64
 	throttle       throttle
-	// unaryCallCount counts the unary calls in flight that end with the session.
-	unaryCallCount atomic.Int64
+	// unaryBytes is the size of the unary requests in flight, which end with the session. Each has at least 1.
+	unaryBytes atomic.Int64
 	// unansweredTickCount counts the ticks for which calls or a probe have been in flight without any answer.
 	unansweredTickCount atomic.Int64
 	isProbing           atomic.Bool
+	// probeTimeout is that of the latest probe. It belongs to runTimers.
+	probeTimeout time.Duration
 	// receivedBytes is that of the connection at the latest tick. It belongs to runTimers.
 	receivedBytes int64
 	// finishedCount counts the final results since the latest tick.
@@ -263,7 +265,7 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 func (s *stream[Request, Result]) hasCallsInFlight() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.inFlight.callCount > 0 || s.unaryCallCount.Load() > 0
+	return s.inFlight.callCount > 0 || s.unaryBytes.Load() > 0
 }
 
 // countStuckTick updates and returns stuckTickCount.

@@ -6,6 +6,6 @@
 
 **Cause.** Both shared one stream, which the gateway pauses while its unfinished reads are large.
 
-**Fix.** Reads of over 128 accounts or entries have their own streams, as bulk transfers do.
+**Fix.** Reads of over 128 accounts or entries have their own streams, as bulk transfers do. They first opened on demand, and then waited if unary calls had taken all 1,024 streams of the connection.
 
 **Test.** `TestReadDoesNotWaitBehindALargeOne`.

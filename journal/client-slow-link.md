@@ -8,4 +8,4 @@
 
 **Fix.** A kilobyte that arrives within one tick counts too. Counting every byte was rejected: a gateway whose event loop is stuck still acknowledges data.
 
-**Test.** `TestLargeResultOnASlowLinkIsNotSilence`.
+**Test.** `TestLargeMessagesOnASlowLinkAreNoFailure`.
