@@ -53,12 +53,16 @@ func (r *replica) runAdminOperation(ticket ReadTicket, operation []byte) error {
 	case protocol.ActionDescribe:
 		response.IsDone = true
 	case protocol.ActionFindLoadSplitKey:
-		r.applier.runGuarded(func() { response = r.splitter.newSplitKeyResponse(r.machine.GetLoadMedianKey()) })
+		var candidate []byte
+		r.applier.runGuarded(func() { candidate = r.machine.GetLoadMedianKey() })
+		r.splitter.answerSplitKey(ticket, candidate)
+		return nil
 	case protocol.ActionFindSizeSplitKey:
 		r.splitter.findSizeSplitKey(ticket)
 		return nil
 	case protocol.ActionSplit:
-		response.IsDone, err = r.splitter.proposeSplit(request.Key)
+		r.splitter.requestSplit(ticket, request.Key)
+		return nil
 	case protocol.ActionTransferLeader:
 		response.IsDone, err = r.membership.transferLeaderTo(request.Targets)
 	case protocol.ActionSetReplicas:

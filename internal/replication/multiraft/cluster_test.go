@@ -50,12 +50,18 @@ func (k keySet) Read(key, result []byte, _ multiraft.ReadTicket) []byte {
 	return append(result, 0)
 }
 
-func (keySet) Save() []byte                    { return nil }
-func (keySet) SetLeader(bool)                  {}
-func (keySet) IsBusy() bool                    { return false }
-func (keySet) AlignSplitKey(key []byte) []byte { return key }
-func (keySet) GetLoadMedianKey() []byte        { return nil }
-func (keySet) Close()                          {}
+func (keySet) Save() []byte             { return nil }
+func (keySet) SetLeader(bool)           {}
+func (keySet) IsBusy() bool             { return false }
+func (keySet) GetLoadMedianKey() []byte { return nil }
+func (keySet) Close()                   {}
+
+func (k keySet) AlignSplitKey(key []byte) []byte {
+	if !multiraft.IsInJob(k.host) {
+		panic("AlignSplitKey can read rows, and runs on the loop")
+	}
+	return key
+}
 
 type testNode struct {
 	address      string

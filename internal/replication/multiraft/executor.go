@@ -45,6 +45,7 @@ func (h *shard) addRound(r *replica, costBytes int) {
 	}
 	r.applier.job = h.jobs.unstarted[len(h.jobs.unstarted)-1]
 	r.applier.job.replicas, r.applier.job.costBytes = append(r.applier.job.replicas, r), r.applier.job.costBytes+costBytes
+	r.splitter.beginAlignments()
 }
 
 func (j *executionJob) executeReplicas() {

@@ -11,6 +11,9 @@ const MaxRoundBytes = maxRoundBytes
 // MaxDetachedJobCount is the number of online detached reads that run at once.
 const MaxDetachedJobCount = maxDetachedJobCount
 
+// IsInJob reports whether a job owns the replica of host.
+func IsInJob(host Host) bool { return host.(machineHost).replica.applier.job != nil }
+
 // OfferSnapshot makes the leader of rangeID send a snapshot to replicaID, which may not need one.
 func (s *Store) OfferSnapshot(rangeID protocol.RangeID, replicaID protocol.ReplicaID) {
 	r := s.replicas[rangeID]

@@ -99,6 +99,7 @@ func (a *applier) executeOperations() {
 		task()
 	}
 	a.tasks = nil
+	a.replica.splitter.runAlignments()
 	if a.readsAhead {
 		a.readAhead()
 	}

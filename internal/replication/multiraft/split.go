@@ -17,30 +17,24 @@ type splitter struct {
 	replica *replica
 	// medianKeySearch is shared by all requests that arrive while it runs.
 	medianKeySearch *medianKeySearch
+	// pendingAlignments wait for the next round, whose job owns runningAlignments.
+	pendingAlignments, runningAlignments []keyAlignment
+	// resetCount counts the calls of abandonSearch, each of which invalidates all tickets.
+	resetCount int
 }
 
+// isValidSplitKey checks key against the descriptor. alignSplitKey also checks it against the rows.
 func (sp *splitter) isValidSplitKey(key []byte) bool {
 	r := sp.replica
 	if r.descriptor.IsIncomplete() && !bytes.Equal(key, keyspace.GetArchiveStartKey()) {
 		return false // Its recovery writes to a fixed span.
 	}
-	return !r.isSystem() && r.descriptor.ContainsKey(key) && !bytes.Equal(key, r.descriptor.StartKey) &&
-		bytes.Equal(sp.alignSplitKey(key), key)
+	return !r.isSystem() && r.descriptor.ContainsKey(key) && !bytes.Equal(key, r.descriptor.StartKey)
 }
 
-func (sp *splitter) alignSplitKey(key []byte) (aligned []byte) {
-	sp.replica.applier.runGuarded(func() { aligned = sp.replica.machine.AlignSplitKey(key) })
-	return aligned
-}
-
-func (sp *splitter) newSplitKeyResponse(candidate []byte) protocol.AdminResponse {
-	response := protocol.AdminResponse{IsDone: true}
-	if candidate != nil {
-		if key := sp.alignSplitKey(candidate); sp.isValidSplitKey(key) {
-			response.SplitKey = key
-		}
-	}
-	return response
+// answerSplitKey answers ticket with the valid split key next to candidate, if there is one.
+func (sp *splitter) answerSplitKey(ticket ReadTicket, candidate []byte) {
+	sp.alignSplitKey(candidate, func(key []byte) { sp.replica.answerAdmin(ticket, protocol.AdminResponse{IsDone: true, SplitKey: key}) })
 }
 
 func (sp *splitter) findSizeSplitKey(ticket ReadTicket) {
@@ -68,22 +62,33 @@ func (sp *splitter) findSizeSplitKey(ticket ReadTicket) {
 			if sp.medianKeySearch == search {
 				sp.medianKeySearch = nil
 				for _, ticket := range search.tickets {
-					r.answerAdmin(ticket, sp.newSplitKeyResponse(key))
+					sp.answerSplitKey(ticket, key)
 				}
 			}
 		})
 	})
 }
 
-// proposeSplit reports whether key is already a range boundary, and otherwise proposes the split.
-func (sp *splitter) proposeSplit(key []byte) (isDone bool, err error) {
+// requestSplit answers ticket with whether key is already a range boundary, and otherwise proposes the split.
+func (sp *splitter) requestSplit(ticket ReadTicket, key []byte) {
 	r := sp.replica
 	if bytes.Equal(key, r.descriptor.StartKey) {
-		return true, nil
+		r.answerAdmin(ticket, protocol.AdminResponse{IsDone: true})
+		return
 	}
-	if !sp.isValidSplitKey(key) {
-		return false, fmt.Errorf("key %x is not a valid split key of range %d", key, r.descriptor.ID)
-	}
+	sp.alignSplitKey(key, func(aligned []byte) {
+		var response protocol.AdminResponse
+		if aligned != nil && bytes.Equal(aligned, key) {
+			sp.proposeSplit(key)
+		} else {
+			response.Error = fmt.Sprintf("key %x is not a valid split key of range %d", key, r.descriptor.ID)
+		}
+		r.answerAdmin(ticket, response)
+	})
+}
+
+func (sp *splitter) proposeSplit(key []byte) {
+	r := sp.replica
 	if r.membership.canChange() && !r.descriptor.IsJoint() {
 		left := *r.descriptor
 		left.Epoch++
@@ -94,7 +99,6 @@ func (sp *splitter) proposeSplit(key []byte) (isDone bool, err error) {
 		right.ID = protocol.RangeID(r.store.options.Loop.GetRandom().Uint64()>>2 | 1<<62)
 		r.membership.beginChange(r.raft.Propose(right.AppendTo(left.AppendTo([]byte{entrySplit}))))
 	}
-	return false, nil
 }
 
 // applySplit shrinks the replica and creates the right side on the same store. No rows move in
@@ -151,4 +155,7 @@ func (sp *splitter) splitReplica(left, right *protocol.Descriptor) *replica {
 	return child
 }
 
-func (sp *splitter) abandonSearch() { sp.medianKeySearch = nil }
+func (sp *splitter) abandonSearch() {
+	sp.medianKeySearch, sp.pendingAlignments = nil, nil
+	sp.resetCount++
+}

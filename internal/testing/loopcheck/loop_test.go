@@ -141,7 +141,7 @@ func TestLoopNeverWaitsForFile(t *testing.T) {
 	admin := devclustertest.OpenClient(t, cluster)
 	evidenceKey, err := config.ReadEvidenceKey(cluster.GetClusterFile())
 	require.NoError(t, err)
-	benchmark, err := workload.Prepare(t.Context(), admin, workload.Options{Workload: "mixed", AccountCount: 1000, Namespace: "loop", EvidenceKey: evidenceKey, EvidenceSampleSize: 1})
+	benchmark, err := workload.Prepare(t.Context(), admin, workload.Options{Workload: "mixed", AccountCount: 5000, Namespace: "loop", EvidenceKey: evidenceKey, EvidenceSampleSize: 1})
 	require.NoError(t, err)
 	waitForRepair := func() {
 		waitUntil(t, func() error {
@@ -158,7 +158,7 @@ func TestLoopNeverWaitsForFile(t *testing.T) {
 	var isFinished atomic.Bool
 	var load sync.WaitGroup
 	load.Go(func() {
-		_, err = benchmark.Run(t.Context(), workload.Load{Rate: 200, Duration: time.Hour, ShouldStop: isFinished.Load})
+		_, err = benchmark.Run(t.Context(), workload.Load{Rate: 500, Duration: time.Hour, ShouldStop: isFinished.Load})
 	})
 	stopLoad := func() {
 		isFinished.Store(true)
