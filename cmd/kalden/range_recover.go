@@ -138,7 +138,7 @@ func (r rangeRecovery) openSources(steps *recovery.Command) error {
 	var supply *backup.Supply
 	store, err := r.openStore(*r.location)
 	if err == nil {
-		supply, err = backup.OpenSupply(store, rootKey)
+		supply, err = backup.OpenSupply(r.command.Context(), store, rootKey)
 	}
 	if err != nil {
 		return fmt.Errorf("--backup=%s: %w", *r.location, err)

@@ -283,3 +283,21 @@ func TestRepairStoresNoRecordThatContradictsTheCheckpoint(t *testing.T) {
 	}
 	require.ErrorIs(t, err, tiles.ErrBundleMismatch)
 }
+
+func TestRoundReleasesNothingAfterARenameOfItsDirectory(t *testing.T) {
+	cluster := newMockCluster(3)
+	store := cluster.writeBackup(t)
+	released := cluster.releasedCheckpoint
+	cluster.addTransfers(1)
+	err := backup.RunAsOnlyWriter(store, func(locked backup.Store) error {
+		return cluster.runRound(t.Context(), hookedStore{locked, func(path string) error {
+			if path == tiles.CheckpointPath {
+				return os.Rename(fmt.Sprint(store), t.TempDir()+"/renamed")
+			}
+			return nil
+		}})
+	})
+	require.ErrorContains(t, err, "no longer leads to the locked backup")
+	require.Equal(t, released, cluster.releasedCheckpoint)
+	require.NoDirExists(t, fmt.Sprint(store))
+}

@@ -53,7 +53,11 @@ func RunAsOnlyWriter(store Store, write func(Store) error) error {
 			return fmt.Errorf("lock file %s of backup %q, which another host may be writing to: %w", lockPath, store, err)
 		}
 		defer fileLock.Close()
-		return write(store)
+		locked, err := lock.Stat()
+		if err != nil {
+			return err
+		}
+		return write(lockedDirectoryStore{directory, locked})
 	}
 	locked := &lockedS3Store{s3Store: store.(*s3Store), holderID: rand.Text(), readETags: map[string]string{}}
 	if err := locked.acquireLock(); err != nil {

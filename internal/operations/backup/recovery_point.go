@@ -182,6 +182,7 @@ func (s *source) sortUnsealed(ctx context.Context, sorted *pebble.DB) error {
 		return nil
 	}
 	ambiguous, err := s.manifest.visitUnsealed(ctx, s.Store, addLeaves)
+	ambiguous = slices.DeleteFunc(ambiguous, func(group []unsealedRecord) bool { return group[0].CommitTimestamp > s.manifest.getRecoveryPoint() })
 	for index := 0; err == nil && index < len(ambiguous); index++ {
 		var selected [][]byte
 		if selected, err = selectOpening(ambiguous[index], s.OmittedTransferIDs); err == nil {

@@ -58,7 +58,7 @@ type Supply struct {
 }
 
 // OpenSupply reads the manifest and verifies the checkpoint. A writer may continue the backup meanwhile.
-func OpenSupply(store tiles.Store, rootKey ed25519.PublicKey) (*Supply, error) {
+func OpenSupply(ctx context.Context, store tiles.Store, rootKey ed25519.PublicKey) (*Supply, error) {
 	current, err := readManifest(store)
 	if err != nil {
 		return nil, err
@@ -66,6 +66,14 @@ func OpenSupply(store tiles.Store, rootKey ed25519.PublicKey) (*Supply, error) {
 	export, err := tiles.OpenSnapshot(store, rootKey)
 	if err == nil && export.Checkpoint.Timestamp < current.Timestamp && export.Checkpoint.TreeSize != current.TreeSize {
 		err = fmt.Errorf("backup %q %w: its checkpoint has timestamp=%d, below timestamp=%d of its manifest", store, errDamaged, export.Checkpoint.Timestamp, current.Timestamp)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The surviving tail may know which of the ambiguous attempts has committed, so they count as undecided.
+	ambiguous, err := current.visitUnsealed(ctx, store, func([][]byte, []*kaldenv1.UncommittedRequest) error { return nil })
+	for _, attempt := range slices.Concat(ambiguous...) {
+		current.Unsealed.UndecidedTimestamps = append(current.Unsealed.UndecidedTimestamps, attempt.TransferID)
 	}
 	return &Supply{store, current, export}, err
 }
@@ -96,7 +104,6 @@ func (s *Supply) VisitOutcomes(ctx context.Context, minTimestamp uint64, visit f
 		return func() ([][]byte, error) { return readVerifiedBundle(export, index) }
 	}, func(leaves [][]byte) error { return visit(leaves, nil) })
 	if err == nil {
-		// The surviving tail may know which of the ambiguous attempts has committed, so none is supplied.
 		_, err = current.visitUnsealed(ctx, store, visit)
 	}
 	for list := current.segmentList; err == nil; {

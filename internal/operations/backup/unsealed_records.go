@@ -23,7 +23,7 @@ type unsealedRecord struct {
 //
 // An account row does not name the attempt that opened it, so every locked attempt with its settings is stored
 // with its commit timestamp, as inferred. Such a record is yielded only if no other has that timestamp. If only
-// inferred ones have it, they are returned as one group.
+// inferred ones have it, or if it follows the recovery point, they are returned as one group instead.
 func (m *manifest) visitUnsealed(
 	ctx context.Context, store tiles.Store, visit func(leaves [][]byte, requests []*kaldenv1.UncommittedRequest) error,
 ) (ambiguous [][]unsealedRecord, err error) {
@@ -39,11 +39,11 @@ func (m *manifest) visitUnsealed(
 				switch leaf, err := evidence.ParseLeaf(data); {
 				case err != nil:
 					return err
-				case !slices.Contains(segment.InferredTransferIds, leaf.TransferID):
+				// Format 2 does not mark the inferred openings.
+				case !slices.Contains(segment.InferredTransferIds, leaf.TransferID) && (m.Format > 2 || leaf.Type != evidence.TypeOpening):
 					certain = append(certain, data)
 					delete(inferred, leaf.CommitTimestamp)
-				// Outside these bounds, the attempt that committed may be in no segment.
-				case !isSecondPass && m.Timestamp < leaf.CommitTimestamp && leaf.CommitTimestamp <= m.getRecoveryPoint():
+				case !isSecondPass && m.Timestamp < leaf.CommitTimestamp:
 					inferred[leaf.CommitTimestamp] = append(inferred[leaf.CommitTimestamp], unsealedRecord{leaf, data})
 				}
 			}
@@ -57,7 +57,7 @@ func (m *manifest) visitUnsealed(
 		}
 	}
 	for _, commitTimestamp := range slices.Sorted(maps.Keys(inferred)) {
-		if group := inferred[commitTimestamp]; len(group) > 1 {
+		if group := inferred[commitTimestamp]; len(group) > 1 || commitTimestamp > m.getRecoveryPoint() {
 			ambiguous = append(ambiguous, group)
 		} else if err := visit([][]byte{group[0].data}, nil); err != nil {
 			return nil, err

@@ -113,6 +113,9 @@ func TestInferredOpeningDoesNotReplaceTheCommittedOne(t *testing.T) {
 		c.runOnce(t)
 		options := c.newRestoreOptions(t, c.store)
 		if !isCommitKnown {
+			supply, err := backup.OpenSupply(t.Context(), c.store, options.RootKey)
+			require.NoError(t, err)
+			require.Equal(t, c.page.InferredTransferIds, supply.GetState().UndecidedTimestamps)
 			requireRefusal(t.Context(), t, options, "only a lost range knows")
 			options.OmittedTransferIDs = c.page.InferredTransferIds[1:]
 		}
