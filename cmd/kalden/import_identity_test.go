@@ -29,4 +29,13 @@ func TestImportPostsNoRowOfAnotherFileAgain(t *testing.T) {
 	requireKaldenFailure(t, "line 5: the file's transfers end here", buildArgs("Europe/Berlin", "dmy", salary, bonus)...)
 	requireKaldenFailure(t, "is in the future", buildArgs("UTC", "dmy", ",EUR,,bank,shop,50000,"+time.Now().Add(30*time.Minute).Format(time.RFC3339)+",")...)
 	require.Equal(t, "4321", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
+
+	rent, fee := ",EUR,,shop,bank,4000,06/01/2019,", ",EUR,,shop,bank,1,07/01/2019,"
+	runKalden(t, append(buildArgs("UTC", "dmy", rent), "--import-id=history")...)
+	runKalden(t, buildArgs("UTC", "dmy", fee)...)
+	requireKaldenFailure(t, "already has an entry at this time", append(buildArgs("UTC", "dmy", rent, fee), "--import-id=history")...)
+	for _, rows := range [][]string{{fee}, {fee, fee}} {
+		runKalden(t, append(buildArgs("UTC", "dmy", rows...), "--import-id=further-fees")...)
+	}
+	require.Equal(t, "318", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
 }

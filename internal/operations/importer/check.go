@@ -140,6 +140,9 @@ func (i *importer) checkLedger(ctx context.Context) error {
 			err = i.skipCommittedLines(ctx)
 		}
 		if err == nil {
+			err = i.retryCall(ctx, func() error { return i.findFirstCommit(ctx) })
+		}
+		if err == nil {
 			err = i.checkAccounts(ctx)
 		}
 		if err != nil || len(i.faults) == 0 {
@@ -220,7 +223,7 @@ func (i *importer) checkAccount(ctx context.Context, checked *account) error {
 			lastEntry = page.Entries[0]
 		}
 	}
-	allowsSameTime := i.ImportID != ""
+	allowsSameTime := i.ImportID != "" && (i.firstCommitTimestamp == 0 || lastEntry.GetCommitTimestamp() < i.firstCommitTimestamp)
 	if !allowsSameTime && checked.committedLine > 0 && lastEntry.GetOriginalTime() == ledger.FormatTime(checked.firstTime) {
 		if allowsSameTime, err = i.isTransferAt(ctx, lastEntry.TransferId, checked.committedIndex); err != nil {
 			return err
@@ -228,7 +231,7 @@ func (i *importer) checkAccount(ctx context.Context, checked *account) error {
 	}
 	fault := checked.checkSettings(existing)
 	if fault == nil && hasNewTransfers {
-		fault = checked.checkHistory(existing, lastEntry, allowsSameTime, i.report.ImportID)
+		fault = checked.checkHistory(existing, lastEntry, allowsSameTime)
 	}
 	if fault == nil && hasNewTransfers && !i.AllowOverdrawn {
 		fault = checked.checkFunds(existing)
@@ -254,7 +257,7 @@ func (a *account) checkSettings(existing *kaldenv1.Account) *LineError {
 }
 
 // checkHistory refuses transfers that cannot follow lastEntry, which is nil if the account has none.
-func (a *account) checkHistory(existing *kaldenv1.Account, lastEntry *kaldenv1.Entry, allowsSameTime bool, importID string) *LineError {
+func (a *account) checkHistory(existing *kaldenv1.Account, lastEntry *kaldenv1.Entry, allowsSameTime bool) *LineError {
 	switch accountStatus := existing.GetStatus(); {
 	case accountStatus == kaldenv1.Account_FROZEN || accountStatus == kaldenv1.Account_CLOSED:
 		return newLineError(a.lastLine, "account %q has status=%s", a.id, accountStatus)
@@ -264,7 +267,7 @@ func (a *account) checkHistory(existing *kaldenv1.Account, lastEntry *kaldenv1.E
 	case lastEntry.OriginalTime > ledger.FormatTime(a.firstTime):
 		return newLineError(a.firstLine, "account %q already has a later entry, with original_time=%s; another file may have had these rows", a.id, lastEntry.OriginalTime)
 	case lastEntry.OriginalTime == ledger.FormatTime(a.firstTime) && !allowsSameTime:
-		return newLineError(a.firstLine, "account %q already has an entry at this time from another file; if this row is not a copy of it, set --import-id=%s", a.id, importID)
+		return newLineError(a.firstLine, "account %q already has an entry at this time from another file; if this row is not a copy of it, import only the new rows, under a new --import-id", a.id)
 	}
 	return nil
 }

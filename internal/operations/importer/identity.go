@@ -2,12 +2,15 @@ package importer
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
@@ -35,6 +38,25 @@ func (i *importer) isTransferAt(ctx context.Context, transferID uint64, index in
 	}
 	committed, err := evidence.ParseRecord(signed.Record)
 	return committed.RequestDigest == ledger.ComputeImportDigest(i.report.ImportID, uint64(index)), err
+}
+
+// findFirstCommit sets firstCommitTimestamp if ImportID continues an earlier run. Only the comparison with another body yields a transfer ID.
+func (i *importer) findFirstCommit(ctx context.Context) error {
+	if i.ImportID == "" || i.report.ExistingTransferCount == 0 {
+		return nil
+	}
+	other := proto.CloneOf(i.firstTransfer.transfer)
+	other.Reference = rand.Text()
+	response, err := i.Import.ImportTransfers(ctx, &kaldenv1.ImportTransfersRequest{ImportId: i.ImportID, Transfers: []*kaldenv1.ImportedTransfer{other}, CompareOnly: true})
+	if err != nil {
+		return err
+	}
+	if response.Failure.GetReason() != kaldenv1.Reason_REQUEST_KEY_REUSED {
+		return status.Errorf(codes.Unavailable, "line %d: %s", i.firstTransfer.line, response.Failure.GetMessage())
+	}
+	first, err := i.Ledger.GetTransfer(ctx, &kaldenv1.GetTransferRequest{TransferId: response.Failure.OriginalTransferId})
+	i.firstCommitTimestamp = first.GetCommitTimestamp()
+	return err
 }
 
 // isIndexCommitted reports whether the import with importID has any transfer at index.

@@ -54,6 +54,8 @@ type importer struct {
 	// firstTransfer and lastTransferLine are those of the file.
 	firstTransfer    record
 	lastTransferLine int
+	// firstCommitTimestamp is that of firstTransfer, or zero. ImportID does not vouch for the entries of later imports.
+	firstCommitTimestamp uint64
 	// mutex guards faults.
 	mutex  sync.Mutex
 	faults []*LineError
