@@ -215,3 +215,17 @@ func TestRecoveryPlanFailsWhileNoSurvivorAnswers(t *testing.T) {
 	_, err := c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_PLAN, LostNodes: []string{c.victims[0].Name, c.victims[1].Name}})
 	require.ErrorContains(t, err, "do not answer")
 }
+
+// The commit is archived while its secondaries are still locked.
+func TestRecoveryConfirmsCommitByArchivedRow(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6, Archive: frequentPasses}, 1)
+	c.separateRanges(keyspace.TableRequest.GetStartKey(), keyspace.TableAccount.GetStartKey())
+	staged := c.stageAttempt(newTransferRecord(mvcc.Digest{1}, 7), true)
+	// An older lock keeps the watermark below the commit.
+	c.sendWrites(mvcc.AppendPrewriteRequest(nil, keyspace.AppendRequestKey(nil, mvcc.Digest{3}), &mvcc.Attempt{StartTimestamp: staged.start - 1, Owner: c.Gateways[0].Router.GetOwner()}, nil))
+	c.sendWrites(staged.encodeCommit())
+	c.World.RunFor(1500 * time.Millisecond)
+	c.loseDisks()
+	c.requireRecovery(false)
+	require.Equal(t, []int64{7}, c.listPayeeBalances())
+}

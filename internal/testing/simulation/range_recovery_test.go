@@ -103,6 +103,15 @@ func (c *rangeLossTest) haveVictimsTable(table keyspace.Table) (hasTable bool) {
 	return hasTable
 }
 
+func (c *rangeLossTest) haveVictimsWholeRange() (hasRange bool) {
+	c.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
+		hasRange = hasRange || !slices.ContainsFunc(status.Descriptor.Replicas, func(member protocol.Replica) bool {
+			return !slices.ContainsFunc(c.victims, func(victim *Node) bool { return victim.Store == member.Store })
+		})
+	})
+	return hasRange
+}
+
 // takeBackup lets all calls end, and reads their outcomes.
 func (c *rangeLossTest) takeBackup() {
 	c.World.RunFor(time.Second)
@@ -526,7 +535,10 @@ func TestLostRangesRecoverUnderFaults(t *testing.T) {
 			require.NoError(t, c.waitForRepair())
 			c.takeBackup()
 
-			c.chooseVictims(keys[seed%uint64(len(keys))], c.drawChance(0.5))
+			for isRecoverable := false; !isRecoverable; {
+				c.chooseVictims(keys[seed%uint64(len(keys))], c.drawChance(0.5))
+				isRecoverable = !c.haveVictimsWholeRange()
+			}
 			clear(c.network.cuts)
 			c.network.isHealed = false
 			switch c.random.IntN(3) {

@@ -136,6 +136,14 @@ func (r *replay) inspectAttempt(a *attempt) (err error) {
 			return err
 		}
 	}
+	if hasDigest && isDoubtful {
+		archived, err := r.readArchivedRequest(a.digest)
+		if err != nil {
+			return err
+		} else if archived.State.IsFinal() {
+			a.row, isDoubtful = archived, false
+		}
+	}
 	hasEvidenceEnded := !a.isLocked && !r.lacksEvidence(a.start)
 	switch other := a.row.StartTimestamp; {
 	case a.hasOwnRow() && !isDoubtful && hasEvidenceEnded:
@@ -143,7 +151,7 @@ func (r *replay) inspectAttempt(a *attempt) (err error) {
 	case a.decision.State.IsFinal():
 	case a.hasOwnRow() && (!isDoubtful || a.isSealed && a.row.State == mvcc.RequestCommitted):
 		a.decision = a.row
-	case a.row.State.IsFinal() && !a.hasOwnRow() && (r.attempts[other] == nil || !r.isRowDoubtful(a.digest, other)),
+	case a.row.State.IsFinal() && !a.hasOwnRow() && (!isDoubtful || r.attempts[other] == nil || !r.isRowDoubtful(a.digest, other)),
 		!isDoubtful && (a.start > r.lostRowBound || !r.mayLackRows(keyspace.AppendRequestKey(nil, a.digest))),
 		hasEvidenceEnded, r.isCoveredByBackup(a.start):
 		a.isDisproved = true
@@ -167,6 +175,22 @@ func (r *replay) inspectAttempt(a *attempt) (err error) {
 		a.isDisproved = a.row.Timestamp <= r.journal.sealedTimestamp || a.isLocked && a.record == nil
 	}
 	return err
+}
+
+// readArchivedRequest returns the row that the archive has, which was committed. A survivor can have purged it above its
+// watermark, or not know of it yet.
+func (s *step) readArchivedRequest(digest mvcc.Digest) (mvcc.Request, error) {
+	key, exists := keyspace.AppendRequestKey(keyspace.GetArchiveStartKey(), digest), false
+	// Unlike the read, this scan also works before the first cold range exists.
+	if err := s.visitTraces(key, getNextKey(key), 0, func(mvcc.Trace) { exists = true }); err != nil || !exists {
+		return mvcc.Request{}, err
+	}
+	return awaitCall(s, func(deadline time.Duration, done func(mvcc.Request, error)) {
+		s.client.ExecuteOperation(protocol.KindRead, key, mvcc.AppendReadArchived(nil, mvcc.AppendReadRequest(nil, key, false), 0), deadline, func(_ mvcc.Status, row []byte, err error) {
+			request, decodeErr := mvcc.DecodeRequest(slices.Clone(row))
+			done(request, cmp.Or(err, decodeErr))
+		})
+	})
 }
 
 // decideRequest leaves at most one outcome among the attempts of one request, which are in order.

@@ -136,11 +136,12 @@ func (s *step) confirmUnanswered(row mvcc.Evidence) (bool, error) {
 			return true, nil
 		}
 	}
-	if s.findRange(keyspace.AppendRequestKey(nil, record.RequestDigest)) == nil {
-		request, err := s.checkAttempt(record.RequestDigest, row.StartTimestamp)
-		if err != nil || request.State.IsFinal() {
-			return request.State == mvcc.RequestCommitted && request.StartTimestamp == row.StartTimestamp, err
-		}
+	request, err := s.readArchivedRequest(record.RequestDigest)
+	if err == nil && s.findRange(keyspace.AppendRequestKey(nil, record.RequestDigest)) == nil {
+		request, err = s.checkAttempt(record.RequestDigest, row.StartTimestamp)
+	}
+	if err != nil || request.State.IsFinal() {
+		return request.State == mvcc.RequestCommitted && request.StartTimestamp == row.StartTimestamp, err
 	}
 	commit, _, err := s.inspectSecondaries(&record, row.CommitTimestamp, row.CommitTimestamp)
 	return commit == row.CommitTimestamp, err

@@ -14,6 +14,21 @@ import (
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
+// verifyRollbacks asks what a resolver will, about each attempt that is left without an outcome.
+func (r *replay) verifyRollbacks() error {
+	for _, next := range r.listAttempts() {
+		if next.digest == (mvcc.Digest{}) {
+			continue
+		}
+		if row, err := r.checkAttempt(next.digest, next.start); err != nil {
+			return err
+		} else if row.State.IsFinal() && row.StartTimestamp == next.start {
+			return fmt.Errorf("%w: after the replay, transfer_id=%d has an outcome only in the request table; repeat the command, or else restore a backup", ErrRefused, next.start)
+		}
+	}
+	return nil
+}
+
 // verifyRanges reads the request rows and entries of ranges back, and compares them with the evidence table. It derives them
 // from the postings, without the ledger's plans or the steps of the replay, and includes the rows that the survivor had.
 func (r *replay) verifyRanges(ranges []*incompleteRange) error {
