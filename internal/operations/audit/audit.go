@@ -6,6 +6,7 @@ package audit
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ const maxProblemCount = 100
 
 // maxConcurrency is the API's limit of segment_count.
 const maxConcurrency = 256
+
+var errSealedRecordLost = errors.New("the evidence table lacks a sealed record")
 
 // Options configures Run.
 type Options struct {
@@ -103,7 +106,12 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	var replicas Report
 	if err := a.runConcurrently(ctx, 2, func(ctx context.Context, index int) error {
 		if index == 0 {
-			return a.compareWithLog(ctx, report)
+			err := a.compareWithLog(ctx, report)
+			if errors.Is(err, errSealedRecordLost) {
+				report.addProblem("%v", err)
+				return nil
+			}
+			return err
 		}
 		return a.compareReplicas(ctx, &replicas)
 	}); err != nil {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -38,6 +40,9 @@ func getPage[T any](rows []T, getAccountID func(T) string, request *kaldenv1.Aud
 }
 
 func (c *fakeCluster) ListSealedRecords(_ context.Context, request *kaldenv1.ListSealedRecordsRequest, _ ...grpc.CallOption) (*kaldenv1.ListSealedRecordsResponse, error) {
+	if c.leaves[request.StartIndex] == nil {
+		return nil, status.Error(codes.NotFound, "no such evidence row")
+	}
 	return &kaldenv1.ListSealedRecordsResponse{Records: []*kaldenv1.SealedRecord{{Leaf: c.leaves[request.StartIndex]}}}, nil
 }
 
@@ -134,6 +139,7 @@ func TestEachInconsistencyIsNamed(t *testing.T) {
 		`transfer_id=29 commit_timestamp=30 amount=5 is in the account`:  func(c *fakeCluster) { c.entries = slices.Insert(c.entries, 1, c.entries[1]) },
 		`"funding": entry 1 with amount=-5 balance=-4 does not continue`: func(c *fakeCluster) { c.entries[3].Balance++ },
 		`do not have the root hash`:                                      func(c *fakeCluster) { c.leaves[2][20] ^= 1 },
+		`lacks a sealed record at index 2`:                               func(c *fakeCluster) { c.leaves[2] = nil },
 		`range 7 has checksum 01 on b but 02 on c`:                       func(c *fakeCluster) { c.replicas[2].Checksum = "02" },
 	} {
 		cluster, options := newFakeCluster()

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -93,7 +95,9 @@ func (a *auditor) scanRecords(ctx context.Context, startIndex, endIndex uint64, 
 		page, err := readPage(ctx, a, a.Client.ListSealedRecords, &kaldenv1.ListSealedRecordsRequest{
 			StartIndex: index, PageSize: uint32(min(endIndex-index, recordPageSize)), LeavesOnly: true,
 		})
-		if err != nil {
+		if status.Code(err) == codes.NotFound {
+			return fmt.Errorf("%w at index %d or in the same page, so the tables were not compared with the log: %w", errSealedRecordLost, index, err)
+		} else if err != nil {
 			return fmt.Errorf("read the log at index %d: %w", index, err)
 		}
 		if len(page.Records) == 0 {
