@@ -11,6 +11,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/verifier"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/ledger"
@@ -29,9 +30,14 @@ func startTotalLossTest(t *testing.T, gatewayCount int) *rangeLossTest {
 
 // startIdleLossTest opens the accounts payer and payee. Each table has one range.
 func startIdleLossTest(t *testing.T, options ClusterOptions, gatewayCount int) *rangeLossTest {
+	options.Bootstrap.RangesPerTable = 1
+	return startSeededIdleLossTest(t, 1, options, gatewayCount)
+}
+
+func startSeededIdleLossTest(t *testing.T, seed uint64, options ClusterOptions, gatewayCount int) *rangeLossTest {
 	t.Parallel()
-	options.MemoryBytes, options.Bootstrap = 2<<20, placement.BootstrapOptions{RangesPerTable: 1}
-	r, err := newRun(simworld.New(1), Scenario{Cluster: options, Latency: 300 * time.Microsecond, PreserveOrder: true}, nil)
+	options.MemoryBytes = 2 << 20
+	r, err := newRun(simworld.New(seed), Scenario{Cluster: options, Latency: 300 * time.Microsecond, PreserveOrder: true}, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, r.Close()) })
 	c := &rangeLossTest{run: r, t: t, isIdle: true, command: recovery.Command{IsWithoutBackup: true}}
@@ -449,4 +455,66 @@ func TestRecoveryKeepsRangeIncompleteThatDiffersFromEvidence(t *testing.T) {
 	_, err := c.runCommand()
 	require.ErrorContains(t, err, "differs from the evidence table")
 	c.requireNoRelease()
+}
+
+// The gateway fails with the disks, in the middle of several imports and while messages are lost.
+func TestRecoveryLeavesImportsRepeatable(t *testing.T) {
+	const importCount, transferCount = 4, 12
+	for seed := range *recoverySeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c := startSeededIdleLossTest(t, seed, ClusterOptions{NodeCount: 6, Bootstrap: placement.BootstrapOptions{RangesPerTable: 2}}, 1)
+			var imports []*kaldenv1.ImportTransfersRequest
+			for importIndex := range importCount {
+				request := &kaldenv1.ImportTransfersRequest{ImportId: fmt.Sprint("import-", importIndex)}
+				formatAccountID := func(index int) string { return fmt.Sprint("account-", importIndex, "-", index%transferCount) }
+				for index := range transferCount {
+					callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: formatAccountID(index), Currency: "EUR"})
+					request.Transfers = append(request.Transfers, &kaldenv1.ImportedTransfer{
+						Postings:     []*kaldenv1.Posting{{DebitAccountId: formatAccountID(index), CreditAccountId: formatAccountID(index + 1), Amount: 1, Currency: "EUR"}},
+						OriginalTime: fmt.Sprintf("2020-01-%02dT00:00:00Z", index+1),
+					})
+				}
+				imports = append(imports, request)
+			}
+			c.separateRanges([]byte{byte(keyspace.TableRequest)}, []byte{byte(keyspace.TableRequest), 0xff}, []byte{byte(keyspace.TableAccount)})
+			c.lostKeys = nil // Any later move only adds a case.
+			if c.drawChance(0.7) {
+				c.killNode(c.survivor, true)
+			}
+			c.World.RunFor(500 * time.Millisecond)
+			committedCount := 0
+			startImports := func() {
+				g := c.Gateways[0]
+				for _, request := range imports {
+					call := ledger.NewImportCall(callers[0], request)
+					g.Process.Post(func() {
+						call.Start(g.Ledger, g.Process.Now()+defaultCallTimeout, func() {
+							response, _ := call.GetResult()
+							committedCount += int(response.GetCommittedCount())
+						})
+					})
+				}
+			}
+			c.network.isHealed, c.network.lossRate = false, 0.1
+			startImports()
+			c.World.RunUntil(time.Second, func() bool { return committedCount > 0 })
+			c.World.RunFor(c.World.DrawDuration(0, 10*time.Millisecond))
+			c.restartGateways()
+			c.loseDisks()
+
+			report, err := c.recoverRanges()
+			require.NoError(t, err, "ranges=%v", report.GetRanges())
+			t.Logf("undecided_count=%d", len(report.UndecidedAttempts))
+			c.World.RunFor(recoveryDuration)
+			committedCount = 0
+			startImports()
+			c.World.RunFor(defaultCallTimeout)
+			require.Equal(t, importCount*transferCount, committedCount)
+			directory := t.TempDir()
+			exportLog(t, c.run, directory)
+			verified, err := verifier.VerifyExport(t.Context(), directory, verifier.Options{RootKey: evidence.GetPublicKey(c.RootKey)})
+			require.NoError(t, err)
+			require.EqualValues(t, committedCount, verified.TransferCount)
+		})
+	}
 }

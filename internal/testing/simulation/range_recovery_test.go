@@ -557,6 +557,11 @@ func TestLostRangesRecoverUnderFaults(t *testing.T) {
 			}
 			c.runLoad(time.Second, 5*callInterval)
 
+			for _, n := range c.Nodes {
+				if !n.Process.IsAlive() { // A fault has decommissioned it.
+					c.command.LostNames = append(c.command.LostNames, n.Name)
+				}
+			}
 			wasStopped := map[kaldenv1.RecoverRangesRequest_Step]bool{}
 			c.stopBefore = func(step kaldenv1.RecoverRangesRequest_Step) (isStopped bool) {
 				isStopped, wasStopped[step] = !wasStopped[step], true
