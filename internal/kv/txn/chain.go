@@ -152,6 +152,17 @@ func (l *chainLink) releaseAttempts() {
 func (a *attempt) endWithUnstoredRefusal(refusal Result) {
 	a.enterState(stateEnded)
 	a.resolveUnneededLocks()
-	a.releasePrimary()
-	a.transaction.finishTransaction(refusal)
+	// If a resolver has taken the primary, another call may have committed the request, and so caused the reason.
+	transaction, start := a.transaction, a.identity.StartTimestamp
+	transaction.client.CheckAttempt(transaction.Digest, start, transaction.Deadline, func(request mvcc.Request, err error) {
+		switch {
+		case err != nil:
+			a.releasePrimary()
+			transaction.finishUnattempted(err)
+		case request.State.IsFinal():
+			transaction.finishWithRow(&request, start)
+		default:
+			transaction.finishTransaction(refusal)
+		}
+	})
 }

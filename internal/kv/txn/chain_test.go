@@ -184,3 +184,15 @@ func TestChainDoesNotFollowAnotherBody(t *testing.T) {
 	c.requireOutcome(OutcomeKeyReused, waiting[0])
 	c.requireOutcome(OutcomeNotAttempted, waiting[1])
 }
+
+func TestChainReportsNoRefusalOfARequestThatAnotherCallCommitted(t *testing.T) {
+	c, g := newFundedCluster(t)
+	release := c.holdMessages(func(sent message) bool { return sent.sender == g.testSender && sent.isForAccount("a") })
+	slow := g.startChain(0, newTransfer("chain 000", "a", "b", 100))[0]
+	g.isSuspected = true
+	c.waitUntil(func() bool { return slow.first.primaryStatus == mvcc.StatusOK })
+	c.requireOutcome(OutcomeCommitted, c.newGateway().startChain(0, newTransfer("chain 000", "a", "b", 100))[0])
+	c.world.RunFor(10 * time.Millisecond)
+	release()
+	require.True(t, c.requireOutcome(OutcomeCommitted, slow).IsReplayed)
+}

@@ -41,3 +41,17 @@ func TestRecordWindowBoundsReadsAndWaits(t *testing.T) {
 	require.Equal(t, batchCount-9, refusedCount)
 	require.Zero(t, window.usedCount)
 }
+
+func TestWaitForTheRecordWindowEndsAtTheDeadline(t *testing.T) {
+	const timeout = 50 * time.Millisecond
+	c, g := newFundedCluster(t)
+	g.recordWindow.acquire(recordWindowSize, func(func(), error) {})
+	startTime := c.world.Now()
+	_, err := awaitCall(g, func(query StatementQuery, _ time.Duration, done func(StatementPage, error)) {
+		g.ReadStatementWithEvidence(query, g.process.Now()+timeout, done)
+	}, StatementQuery{AccountID: "a", Limit: 1})
+	require.Error(t, err)
+	require.Less(t, c.world.Now()-startTime, 2*timeout)
+	c.world.RunFor(recordHoldDuration)
+	require.Zero(t, g.recordWindow.usedCount)
+}

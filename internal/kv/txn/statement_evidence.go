@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 const (
@@ -59,8 +61,15 @@ func (c *Client) readStatementEvidence(query StatementQuery, page StatementPage,
 }
 
 func (c *Client) readEntryEvidence(entries []Entry, deadline time.Duration, done func([]Evidence, error)) {
+	isWaiting := true
 	c.recordWindow.acquire(len(entries), func(release func(), err error) {
-		if err != nil {
+		if !isWaiting {
+			if err == nil {
+				release()
+			}
+			return
+		}
+		if isWaiting = false; err != nil {
 			done(nil, err)
 			return
 		}
@@ -71,4 +80,12 @@ func (c *Client) readEntryEvidence(entries []Entry, deadline time.Duration, done
 			done(rows, err)
 		})
 	})
+	if timeout := deadline - c.options.Loop.Now(); isWaiting && timeout < c.options.Timing.Apply(maxRecordWaitDuration+recordHoldDuration) {
+		c.options.Loop.After(max(timeout, 0), func() {
+			if isWaiting {
+				isWaiting = false
+				done(nil, protocol.ErrDeadlineExceeded)
+			}
+		})
+	}
 }
