@@ -30,6 +30,8 @@ const (
 	// maxReplicaDeviation is how far a ledger clock may be from the median of all before it is
 	// corrected. It exceeds what the replicas, which slew at different instants, differ by.
 	maxReplicaDeviation = 10 * time.Millisecond
+	// A node without a replica does not slew. After maxUnslewedDuration, a new replica copies the clock again.
+	maxUnslewedDuration = maxReplicaDeviation * slewDivisor
 	// maxWallClockSpread is the largest difference of wall clocks that agree.
 	maxWallClockSpread = 2 * time.Second
 )
@@ -62,8 +64,9 @@ type ClockOptions struct {
 // Every voter thus has the time before it is elected, and a failover needs no message.
 type Clock struct {
 	options ClockOptions
-	// machine is nil while the node has no replica.
-	machine *stateMachine
+	// machine is nil while the node has no replica, which is since closeUptime.
+	machine     *stateMachine
+	closeUptime time.Duration
 	// epoch is that of offset, or zero if the process has no ledger clock.
 	epoch  uint64
 	offset int64

@@ -75,7 +75,7 @@ func (m *stateMachine) chooseTimeAfterOutage() (wallTime int64, unsetReason stri
 	if _, silentCount := m.clock.listVoterClocks(anySendTime); silentCount > 0 && m.leader.unsetDuration < waitDuration {
 		return 0, fmt.Sprintf("waiting up to %s for voters that may still have the ledger clock", waitDuration.Round(time.Millisecond))
 	}
-	return wallTime, ""
+	return wallTime, m.checkReports(wallTime, outage)
 }
 
 // getRecordedTime returns the ledger clock as of the last raise of the limit.
@@ -91,10 +91,13 @@ type stepRequest struct {
 	ticket        multiraft.ReadTicket
 	expectedTime  int64
 	arrivalUptime time.Duration
+	// isReport means that expectedTime is from a gateway's report, which has no ticket.
+	isReport bool
 }
 
-func (m *stateMachine) requestStep(expectedTime int64, ticket multiraft.ReadTicket) {
-	m.leader.steps = append(m.leader.steps, stepRequest{ticket: ticket, expectedTime: expectedTime, arrivalUptime: m.clock.options.Loop.GetUptime()})
+func (m *stateMachine) requestStep(request stepRequest) {
+	request.arrivalUptime = m.clock.options.Loop.GetUptime()
+	m.leader.steps = append(m.leader.steps, request)
 	m.clock.scheduleTick(0)
 }
 
@@ -102,12 +105,14 @@ func (m *stateMachine) requestStep(expectedTime int64, ticket multiraft.ReadTick
 // operator's own expectedTime must confirm the wall clocks. That also makes a delayed duplicate harmless.
 func (m *stateMachine) stepClock(request stepRequest) (isDecided bool) {
 	options, expectedTime := &m.clock.options, request.expectedTime
-	switch wallTime, isAgreed := m.clock.findAgreedWallTime(request.arrivalUptime); {
-	case !isAgreed && options.Loop.GetUptime()-request.arrivalUptime < options.Timing.Apply(maxRoundTrip):
-		if _, silentCount := m.clock.listVoterClocks(request.arrivalUptime); silentCount > 0 {
-			return false
+	wallTime, isAgreed := m.clock.findAgreedWallTime(request.arrivalUptime)
+	switch _, silentCount := m.clock.listVoterClocks(request.arrivalUptime); {
+	case !isAgreed && silentCount > 0 && options.Loop.GetUptime()-request.arrivalUptime < options.Timing.Apply(maxRoundTrip):
+		return false
+	case request.isReport:
+		if isAgreed && time.Duration(wallTime-expectedTime).Abs() <= maxReportError {
+			m.proposeEpoch(wallTime)
 		}
-		fallthrough
 	case !isAgreed:
 		m.host.CompleteRead(request.ticket, append([]byte{resultStepRefused}, noAgreementReason...))
 	case time.Duration(wallTime-expectedTime).Abs() > maxOperatorTimeError:

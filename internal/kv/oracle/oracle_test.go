@@ -340,3 +340,14 @@ func TestUnknownOperationIsNeverProposedOrSkipped(t *testing.T) {
 	require.Equal(t, []byte{resultMalformed}, fake.machine.Read(operation, nil, multiraft.ReadTicket{}))
 	require.ErrorContains(t, invariant.CatchViolation(func() { fake.machine.Apply(operation, nil) }), "unknown code")
 }
+
+func TestFormerHostDoesNotReuseItsClock(t *testing.T) {
+	fake := newFakeRange(t, 1)
+	for _, absence := range []time.Duration{time.Second, time.Hour} {
+		state := fake.machine.Save()
+		fake.machine.Close()
+		fake.world.RunFor(absence)
+		fake.machine = fake.clock.OpenStateMachine(fake, state)
+		require.Equal(t, absence == time.Second, fake.clock.IsSet(), "absence=%s", absence)
+	}
+}

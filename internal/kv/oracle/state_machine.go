@@ -25,7 +25,7 @@ const (
 	operationRaiseLimit byte = 2
 	// operationBeginEpoch is a write, followed by the time and the epoch as 8 bytes each.
 	operationBeginEpoch byte = 3
-	// operationReadClock is a read.
+	// operationReadClock is a read. From versions.SafetyChecks on, the time that a gateway reports may follow as 8 bytes.
 	operationReadClock byte = 4
 	// operationStepClock is a read, followed by the operator's time as 8 bytes.
 	operationStepClock byte = 5
@@ -99,6 +99,8 @@ type leaderState struct {
 
 	proposal *epochProposal
 	steps    []stepRequest
+	// report is zero, or the latest time from a gateway that the voters did not confirm.
+	report sample
 	// unsetReason says why no epoch has been proposed, and unsetDuration for how long.
 	unsetReason   string
 	unsetDuration time.Duration
@@ -130,6 +132,9 @@ func (c *Clock) OpenStateMachine(host multiraft.Host, state []byte) multiraft.St
 		if version != stateVersionLimit && version != stateVersionEpoch || reader.Finish() != nil {
 			invariant.Failf("oracle state=%x is not of version %d or %d", state, stateVersionLimit, stateVersionEpoch)
 		}
+	}
+	if c.machine == nil && c.options.Loop.GetUptime()-c.closeUptime > maxUnslewedDuration {
+		c.epoch = 0
 	}
 	c.machine = machine
 	c.scheduleTick(0)
@@ -184,12 +189,15 @@ func (m *stateMachine) Read(operation, result []byte, ticket multiraft.ReadTicke
 			return result
 		}
 	case operationReadClock:
+		if reader.Len() == 8 {
+			m.observeReport(int64(reader.ReadUint64()))
+		}
 		if reader.Finish() == nil {
 			return m.appendClockStatus(result)
 		}
 	case operationStepClock:
 		if expectedTime := reader.ReadUint64(); reader.Finish() == nil && expectedTime <= math.MaxInt64 {
-			m.requestStep(int64(expectedTime), ticket)
+			m.requestStep(stepRequest{ticket: ticket, expectedTime: int64(expectedTime)})
 			return result
 		}
 	}
@@ -296,6 +304,6 @@ func (*stateMachine) GetLoadMedianKey() []byte { return nil }
 func (m *stateMachine) Close() {
 	m.leader = nil
 	if m.clock.machine == m {
-		m.clock.machine = nil
+		m.clock.machine, m.clock.closeUptime = nil, m.clock.options.Loop.GetUptime()
 	}
 }

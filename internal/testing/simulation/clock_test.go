@@ -15,6 +15,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/faults"
+	"github.com/kalden/kalden/internal/testing/knownbug"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -248,10 +249,72 @@ func TestOutageOfAllVotersNeedsAMajorityOfClocks(t *testing.T) {
 	require.NoError(t, f.Gateways[0].Oracle.CheckClock())
 }
 
+func TestRunningGatewayExposesWrongClocksAfterAnOutage(t *testing.T) {
+	f := startClockFixture(t, 3)
+	for _, outage := range []time.Duration{0, time.Minute} {
+		f.killNodes(f.Nodes...)
+		f.World.RunFor(outage)
+		setClockOffsets(f.Nodes, time.Hour)
+		f.startNodes(f.Nodes...)
+		f.World.RunFor(20 * time.Second)
+		f.requireUnsetClock("a gateway that kept running")
+		setClockOffsets(f.Nodes, 0)
+		f.World.RunFor(time.Second)
+		f.requireTrueDates()
+	}
+}
+
+// freezeProcesses stops the processes, and their monotonic clocks, for a minute.
+func (f *clockFixture) freezeProcesses(processes ...*simworld.Process) {
+	for _, process := range processes {
+		process.SetPaused(true)
+	}
+	f.World.RunFor(time.Minute)
+	for _, process := range processes {
+		process.LostUptime += time.Minute
+		process.SetPaused(false)
+	}
+	f.World.RunFor(3 * time.Second)
+}
+
+func TestRunningGatewayCorrectsVotersThatFrozeTogether(t *testing.T) {
+	f := startClockFixture(t, 3)
+	f.freezeProcesses(f.Nodes[0].Process, f.Nodes[1].Process, f.Nodes[2].Process)
+	f.requireTrueDates()
+}
+
+func TestKnownBugClocksThatAllFreezeMisdateRecords(t *testing.T) {
+	knownbug.ExpectFailure(t, "records are misdated after the monotonic clocks of the oracle's voters and of all gateways stood still", func(t *testing.T) {
+		f := startClockFixture(t, 3)
+		f.freezeProcesses(f.Nodes[0].Process, f.Nodes[1].Process, f.Nodes[2].Process, f.Gateways[0].Process)
+		f.requireNoWrongDate()
+	})
+}
+
+func TestKnownBugClocksThatAllStartWrongMisdateRecords(t *testing.T) {
+	knownbug.ExpectFailure(t, "records are misdated if the oracle's voters restart with one wrong time that no gateway contradicts", func(t *testing.T) {
+		f := startClockFixture(t, 3)
+		f.killNodes(f.Nodes...)
+		f.Gateways[0].Process.Kill(true)
+		setClockOffsets(f.Nodes, time.Hour)
+		f.startGateway(f.Gateways[0])
+		f.startNodes(f.Nodes...)
+		f.World.RunFor(5 * time.Second)
+		f.requireNoWrongDate()
+	})
+}
+
+func (f *clockFixture) requireNoWrongDate() {
+	if result := f.postTransfers(1); result.Outcome == kaldenv1.Outcome_COMMITTED {
+		require.WithinDuration(f.t, f.World.GetTrueTime(), time.Unix(0, int64(result.CommitTimestamp)), 10*time.Second)
+	}
+}
+
 func TestClocksThatWentBackDuringAnOutageNeedAnOperator(t *testing.T) {
 	f := startClockFixture(t, 3)
 	f.killNodes(f.Nodes...)
 	setClockOffsets(f.Nodes, time.Hour)
+	f.Gateways[0].Process.ClockOffset = time.Hour
 	f.startNodes(f.Nodes...)
 	f.requireDateError(time.Hour, time.Second)
 

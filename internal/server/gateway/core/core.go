@@ -91,6 +91,7 @@ func New(options Options) *Core {
 	core.Recovery = newRecoveryClient(options, core.Router)
 	core.witness = liveness.NewGatewayWitness(core.Router.GetOwner(), options.Network.Send)
 	core.Oracle = oracle.NewClient(loop, core.Router)
+	core.Oracle.StartClockReports(timing, func() bool { return core.Version.IsActive(versions.SafetyChecks) })
 	batchSize := cmp.Or(options.SignatureBatchSize, defaultSignatureBatchSize)
 	var sender protocol.QueueingSender = core.Router
 	if options.WrapSender != nil {
