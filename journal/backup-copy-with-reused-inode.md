@@ -7,13 +7,18 @@
 
 **Cause.** The location was only an inode number, which ext4 reuses. Format 1 names no location, and that counted as a match.
 
-**Fix.** The location has the birth time too, or the change time where the file system reports none. A manifest of format 2 has only the number; its
+**Fix.** The location has the birth time too, or the change time where the file system reports none. An earlier manifest has only the number; its
 location must then be older than its last round. Format 1 needs `--checkpoint` or `--moved`.
 
 **Test.** `TestRecreatedDirectoryWithTheSameInodeIsAnotherLocation`, `TestLocationIDsWithMissingFields`, `TestBackupOfFormat1NeedsACheckpointOrMoved`.
 
-**Cost.** Manifest format 3, which earlier binaries refuse. Without birth times, a `chown` or `chmod` of `location/` makes the original count as a
+**Cost.** Without birth times, a `chown` or `chmod` of `location/` makes the original count as a
 copy.
 
 **Rejected, and what remains.** A random token in a file is copied with it. The original of format 1 cannot be told from a copy, so its restore is
 only as safe as the checkpoint that the operator gives.
+
+**Wrong guesses.** The first fix raised the manifest's format, so a writer could not return to the previous binary during an upgrade. The times are
+now a field that it ignores (`TestPreviousReleaseCanContinueAManifest`). It also missed `cp -a COPY/. BACKUP`, which keeps `location/`; a file that
+is named for the last round survives that (`TestOldCopyOverTheOriginalIsRefused`). The model that reviewed the fix found both. A copy that also deletes
+files, or one on S3, still equals an old snapshot (`TestKnownBugOldSnapshotIsRestored`).

@@ -74,10 +74,13 @@ func (s *source) checkCanFence(restoreID string, isMoved bool) error {
 	if err == nil && !isMoved {
 		err = s.checkLocation()
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.checkNoWriter()
 	}
-	return s.checkNoWriter()
+	if err == nil && !isMoved {
+		err = s.checkRoundMarker()
+	}
+	return err
 }
 
 // checkNoWriter finds a writer whose next round would begin only after the restore.

@@ -59,7 +59,7 @@ func (g *importGaps) selectRecord(leaf *evidence.Leaf, isListed bool) (isRestore
 func (g *importGaps) checkPredecessor(position ledger.ImportPosition, commitTimestamp uint64) (isMissing, isOmitted bool) {
 	if position.Offset > 0 {
 		_, isUndecided := g.undecided[ledger.ImportPosition{SegmentHash: position.SegmentHash, Offset: position.Offset - 1}]
-		// A backup of format 2 has no digests of undecided attempts.
+		// The backup of an earlier writer has no digests of undecided attempts.
 		nextOffset, isKnown := g.nextOffsets[position.SegmentHash]
 		return isUndecided || g.hasUndecided && isKnown && nextOffset < position.Offset, g.omittedSegments[position.SegmentHash]
 	}

@@ -104,8 +104,7 @@ func TestLostFileIsRememberedAcrossRestarts(t *testing.T) {
 		}
 		require.Equal(t, released, cluster.releasedCheckpoint)
 
-		writer.Store = store
-		_, err = writer.RunScanStep(t.Context())
+		_, err = cluster.newWriter(store).RunOnce(t.Context(), 0)
 		require.NoError(t, err)
 		cluster.requireRepair(t, cluster.newWriter(store), paths[0])
 	}
@@ -300,4 +299,18 @@ func TestRoundReleasesNothingAfterARenameOfItsDirectory(t *testing.T) {
 	require.ErrorContains(t, err, "no longer leads to the locked backup")
 	require.Equal(t, released, cluster.releasedCheckpoint)
 	require.NoDirExists(t, fmt.Sprint(store))
+}
+
+func TestOldCopyOverTheOriginalIsRefused(t *testing.T) {
+	cluster := newMockCluster(3)
+	store := cluster.writeBackup(t)
+	oldCopy := copyBackup(t, store)
+	cluster.addTransfers(1)
+	require.NoError(t, backup.RunAsOnlyWriter(store, func(locked backup.Store) error { return cluster.runRound(t.Context(), locked) }))
+	for _, path := range listFiles(t, oldCopy) {
+		content, err := oldCopy.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, store.WriteFile(path, content))
+	}
+	requireRefusal(t.Context(), t, cluster.newRestoreOptions(t, store), "written over it")
 }

@@ -64,3 +64,17 @@ func TestKnownBugRemovedCancellationIsNotNoticed(t *testing.T) {
 		require.Error(t, err)
 	})
 }
+
+func TestKnownBugOldSnapshotIsRestored(t *testing.T) {
+	knownbug.ExpectFailure(t, "a location that was returned to an earlier state is restored without --moved, and lacks released receipts", func(t *testing.T) {
+		cluster, store := newMockCluster(3), openMemoryS3Store(t)
+		cluster.attachBackup(t, store)
+		oldManifest, err := store.ReadFile("manifest")
+		require.NoError(t, err)
+		cluster.addTransfers(1)
+		require.NoError(t, cluster.runRound(t.Context(), store))
+		require.NoError(t, store.WriteFile("manifest", oldManifest))
+		_, err = runRestore(t.Context(), cluster.newRestoreOptions(t, store))
+		require.Error(t, err)
+	})
+}

@@ -15,8 +15,11 @@ import (
 // own directory would not: it survives the replacement of all its files.
 const locationPath = "location"
 
-// directoryIDFormat is the encoding of a directoryID. A manifest of format 2 has only the inode number.
-const directoryIDFormat = "inode %d birth %d change %d"
+const (
+	// directoryIDFormat is the encoding of a directoryID. The manifest of an earlier writer has only the inode number.
+	directoryIDFormat    = "inode %d" + directoryTimesPrefix + "%d change %d"
+	directoryTimesPrefix = " birth "
+)
 
 // directoryID differs between a directory and a copy of it. The inode number alone does not, because file systems reuse it.
 type directoryID struct {
@@ -53,7 +56,7 @@ func (m *manifest) isWrittenAt(locationID string) bool {
 	case stored.inode != current.inode:
 		return false
 	case stored.changeTime == 0:
-		// Format 2 has neither time, but the original is older than its last round.
+		// An earlier writer stored neither time, but the original is older than its last round.
 		return m.Clock.WallTime.IsZero() || current.birthTime <= m.Clock.WallTime.UnixNano()
 	case stored.birthTime != 0 && current.birthTime != 0:
 		return stored.birthTime == current.birthTime

@@ -21,11 +21,11 @@ func TestRecreatedDirectoryWithTheSameInodeIsAnotherLocation(t *testing.T) {
 	}
 	stored := manifest{LocationID: getLocationID("backup"), Clock: clockSample{WallTime: time.Now()}}
 	inodePrefix := strings.Join(strings.Fields(stored.LocationID)[:2], " ")
-	format2 := manifest{LocationID: inodePrefix, Clock: stored.Clock}
+	withoutTimes := manifest{LocationID: inodePrefix, Clock: stored.Clock}
 	time.Sleep(30 * time.Millisecond) // The times of files have the resolution of a kernel tick.
 	require.NoError(t, os.Rename(filepath.Join(parent, "backup"), filepath.Join(parent, "renamed")))
 	reusedID := inodePrefix + " " + strings.Join(strings.Fields(getLocationID("backup"))[2:], " ")
-	for _, current := range []manifest{stored, format2} {
+	for _, current := range []manifest{stored, withoutTimes} {
 		require.True(t, current.isWrittenAt(getLocationID("renamed")))
 	}
 	require.False(t, stored.isWrittenAt(reusedID))
@@ -47,4 +47,15 @@ func TestLocationIDsWithMissingFields(t *testing.T) {
 		stored := manifest{LocationID: test.stored, Clock: clockSample{WallTime: time.Unix(0, 10)}}
 		require.Equal(t, test.isSame, stored.isWrittenAt(test.current), test)
 	}
+}
+
+func TestPreviousReleaseCanContinueAManifest(t *testing.T) {
+	store, written := tiles.Directory(t.TempDir()), manifest{Format: manifestFormat, LocationID: "inode 1 birth 2 change 3"}
+	require.NoError(t, written.writeTo(store))
+	content, err := store.ReadFile(manifestPath)
+	require.NoError(t, err)
+	require.Regexp(t, `"format":2,.*"location_id":"inode 1",`, string(content))
+	decoded, err := readManifest(store)
+	require.NoError(t, err)
+	require.Equal(t, written, decoded)
 }

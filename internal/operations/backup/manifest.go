@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -13,8 +14,8 @@ import (
 const (
 	manifestPath = "manifest"
 	// manifestFormat covers the manifest and the segments. Format 1 has only the fields up to segmentList.
-	// Format 2 has no Revision, and a shorter LocationID.
-	manifestFormat = 3
+	// Earlier writers of format 2 ignore and drop LocationTimes, Revision and the marks of unsealed outcomes.
+	manifestFormat = 2
 )
 
 var errDamaged = errors.New("is damaged")
@@ -31,7 +32,9 @@ type manifest struct {
 	segmentList
 
 	// LocationID is that of the store in which BackupID is valid.
-	LocationID       string `json:"location_id"`
+	LocationID string `json:"location_id"`
+	// LocationTimes is set only in the encoding. It is the end of LocationID that earlier writers do not compare.
+	LocationTimes    string `json:"location_times,omitempty"`
 	TreeSize         uint64 `json:"tree_size,string"`
 	SignedCheckpoint string `json:"checkpoint"`
 	// ReleaseLimit is the timestamp up to which checkpoints that add nothing are released without being stored.
@@ -95,12 +98,17 @@ func readManifest(store tiles.Store) (manifest, error) {
 	if decoded.Format < 1 || decoded.Format > manifestFormat {
 		return manifest{}, fmt.Errorf("backup %q has format=%d, but this binary supports 1 to %d", store, decoded.Format, manifestFormat)
 	}
+	decoded.LocationID, decoded.LocationTimes = decoded.LocationID+decoded.LocationTimes, ""
 	return decoded, nil
 }
 
 func (m *manifest) writeTo(store tiles.Store) error {
 	m.Revision++
-	return store.WriteFile(manifestPath, encodeHashedJSON(m))
+	encoded := *m
+	if index := strings.Index(m.LocationID, directoryTimesPrefix); index >= 0 {
+		encoded.LocationID, encoded.LocationTimes = m.LocationID[:index], m.LocationID[index:]
+	}
+	return store.WriteFile(manifestPath, encodeHashedJSON(encoded))
 }
 
 // encodeHashedJSON returns the hash of the JSON encoding of value, a newline, and that encoding.

@@ -46,7 +46,7 @@ func TestLocationIsClaimedBeforeItsFirstTile(t *testing.T) {
 
 func TestRestoredClusterDoesNotContinueASecondCopy(t *testing.T) {
 	old := identifiedCluster{newMockCluster(3), "old"}
-	store := old.writeBackup(t) // It has no owner, as in format 2.
+	store := old.writeBackup(t) // It has no owner, like that of an earlier writer.
 	require.Error(t, identifiedCluster{newMockCluster(30), "mistaken"}.runRound(t.Context(), store))
 	for range 2 {
 		require.NoError(t, old.runRound(t.Context(), store))

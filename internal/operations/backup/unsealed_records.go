@@ -39,8 +39,8 @@ func (m *manifest) visitUnsealed(
 				switch leaf, err := evidence.ParseLeaf(data); {
 				case err != nil:
 					return err
-				// Format 2 does not mark the inferred openings.
-				case !slices.Contains(segment.InferredTransferIds, leaf.TransferID) && (m.Format > 2 || leaf.Type != evidence.TypeOpening):
+				// A writer without revisions does not mark the inferred openings.
+				case !slices.Contains(segment.InferredTransferIds, leaf.TransferID) && (m.Revision > 0 || leaf.Type != evidence.TypeOpening):
 					certain = append(certain, data)
 					delete(inferred, leaf.CommitTimestamp)
 				case !isSecondPass && m.Timestamp < leaf.CommitTimestamp:

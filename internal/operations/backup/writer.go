@@ -123,6 +123,9 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 			return Status{}, err
 		}
 		err := next.writeTo(w.Store)
+		if err == nil {
+			err = moveRoundMarker(w.Store, next.Timestamp)
+		}
 		if w.isManifestDurable = err == nil; err != nil {
 			return Status{}, err
 		}
