@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -68,6 +69,9 @@ func (c *Client) invokeUnary(ctx context.Context, method string, request, respon
 	attemptCount, lastGatewayIndex := 0, -1
 	lastErr := errNoResponse
 	requestBytes := int64(1 + proto.Size(request.(proto.Message)))
+	if strings.HasPrefix(method, "/"+kaldenv1.Admin_ServiceDesc.ServiceName+"/") {
+		requestBytes = 0 // These calls repair outages, so they stay at a gateway that is not ready.
+	}
 	var longestErr error
 	var longestDuration time.Duration
 	if method == kaldenv1.Import_ImportTransfers_FullMethodName || method == kaldenv1.Feed_ReadFeed_FullMethodName || method == kaldenv1.Ledger_BatchOpenAccounts_FullMethodName {

@@ -34,6 +34,7 @@ var getTestCertificate = sync.OnceValue(func() tls.Certificate {
 // an error ends the stream.
 type mockGateway struct {
 	kaldenv1.UnimplementedLedgerServer
+	admin               kaldenv1.AdminServer
 	answerTransfer      func(*kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error)
 	openAccounts        func(context.Context, *kaldenv1.BatchOpenAccountsRequest) *kaldenv1.BatchOpenAccountsResponse
 	answerReads         func(*kaldenv1.StreamReadsRequest) *kaldenv1.StreamReadsResponse
@@ -64,6 +65,9 @@ func (g *mockGateway) startServer(t testing.TB) *mockGateway {
 	certificate := getTestCertificate()
 	server := grpc.NewServer(grpc.Creds(credentials.NewServerTLSFromCert(&certificate)), grpc.ForceServerCodecV2(kaldenv1.Codec{}))
 	kaldenv1.RegisterLedgerServer(server, g)
+	if g.admin != nil {
+		kaldenv1.RegisterAdminServer(server, g.admin)
+	}
 	go func() { _ = server.Serve(listener) }()
 	g.server = server
 	t.Cleanup(server.Stop)

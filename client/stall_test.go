@@ -86,6 +86,28 @@ func TestUnaryCallLeavesUnreadyGateway(t *testing.T) {
 	require.Equal(t, codes.AlreadyExists, status.Code(err))
 }
 
+// slowAdmin makes its gateway unready during a call.
+type slowAdmin struct {
+	kaldenv1.UnimplementedAdminServer
+	gateway *mockGateway
+}
+
+func (a slowAdmin) RecoverRanges(ctx context.Context, _ *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
+	a.gateway.isUnready.Store(true)
+	sleepUntilDone(ctx, 2*time.Second)
+	return &kaldenv1.RecoverRangesResponse{}, nil
+}
+
+func TestAdminCallStaysAtUnreadyGateway(t *testing.T) {
+	gateways := []*mockGateway{{}, {}}
+	for _, gateway := range gateways {
+		gateway.admin = slowAdmin{gateway: gateway}
+		gateway.startServer(t)
+	}
+	_, err := connectClient(t, Options{MaxAttempts: 1, SilenceTimeout: time.Second}, gateways...).Admin.RecoverRanges(t.Context(), &kaldenv1.RecoverRangesRequest{})
+	require.NoError(t, err)
+}
+
 func TestReadDoesNotWaitBehindALargeOne(t *testing.T) {
 	isPaused := make(chan struct{})
 	gateway := &mockGateway{answerReads: func(request *kaldenv1.StreamReadsRequest) *kaldenv1.StreamReadsResponse {

@@ -42,7 +42,7 @@ type stream[Request, Result any] struct {
 	isUnready      atomic.Bool
 	stuckTickCount atomic.Int64
 	throttle       throttle
-	// unaryBytes is the size of the unary requests in flight, which end with the session. Each has at least 1.
+	// unaryBytes is the size of the unary requests in flight, which end with the session. Each has at least 1, unless it is to stay.
 	unaryBytes atomic.Int64
 	// unansweredTickCount counts the ticks for which calls or a probe have been in flight without any answer.
 	unansweredTickCount atomic.Int64

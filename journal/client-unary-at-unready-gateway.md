@@ -6,6 +6,6 @@
 
 **Cause.** A unary attempt ends with the read stream, which counted only its own calls as stuck.
 
-**Fix.** The stream counts the unary calls too.
+**Fix.** The stream counts the unary calls too, except those of `Admin`: an independent test, a model, found that moving a step of `range recover` repeated it and lost a part of its report.
 
-**Test.** `TestUnaryCallLeavesUnreadyGateway`.
+**Test.** `TestUnaryCallLeavesUnreadyGateway`, `TestAdminCallStaysAtUnreadyGateway`.
