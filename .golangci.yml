@@ -20,7 +20,7 @@ linters:
     presets:
       - std-error-handling
 run:
-  build-tags: [loadbalancers, promtool]
+  build-tags: [loadbalancers, promtool, reproductions]
   allow-parallel-runners: true
 issues:
   max-issues-per-linter: 0
