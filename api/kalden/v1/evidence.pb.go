@@ -412,7 +412,7 @@ type SealedRecord struct {
 	// The log entry. The remaining fields are decoded from it.
 	Leaf []byte `protobuf:"bytes,2,opt,name=leaf,proto3" json:"leaf,omitempty"`
 	// "transfer", which includes captures and reversals, "account_opening", "account_update", "hold", "hold_void",
-	// "hold_expiry" or "key_change". Only a transfer moves money, and has postings.
+	// "hold_expiry", "key_change", "state_secret" or "state_root". Only a transfer moves money, and has postings.
 	Type            string     `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
 	TransferId      uint64     `protobuf:"varint,4,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	CommitTimestamp uint64     `protobuf:"varint,5,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`

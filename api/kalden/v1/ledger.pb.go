@@ -115,7 +115,7 @@ const (
 	Reason_INVALID_FIELD Reason = 5
 	// With INVALID: the request key has a final outcome for a different request body. See original_outcome.
 	Reason_REQUEST_KEY_REUSED Reason = 6
-	// With NOT_ATTEMPTED: the gateway is at its capacity or the client at its rate limit.
+	// With NOT_ATTEMPTED: the gateway is at its capacity or the identity at its share.
 	Reason_OVERLOADED Reason = 7
 	// With NOT_ATTEMPTED or UNKNOWN: a range or the oracle is unreachable.
 	Reason_UNAVAILABLE Reason = 8
@@ -233,7 +233,7 @@ const (
 	Account_OPEN               Account_Status = 1
 	// Admits credits, captures within a hold, forced postings, voids and expiries.
 	Account_DEBITS_FROZEN Account_Status = 2
-	// Admits only voids and expiries.
+	// Admits only voids, expiries and account updates.
 	Account_FROZEN Account_Status = 3
 	// Final. Closing needs a balance of zero and no pending hold.
 	Account_CLOSED Account_Status = 4
