@@ -10,13 +10,17 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
 func TestGatewayWithWrongTailCountNeitherReadsEvidenceNorCancels(t *testing.T) {
 	f := newFixture(t)
-	transferID := f.commitTransfer("bank", "alice", 100).TransferId
+	var transferID uint64
+	for transferID == 0 || keyspace.GetTailIndex(transferID, 4) == 0 {
+		transferID = f.commitTransfer("bank", "alice", 100).TransferId
+	}
 	gateway := f.Gateways[1]
 	f.Gateways = f.Gateways[1:]
 	restartGateway := func(tailCount int) {

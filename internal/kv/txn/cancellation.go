@@ -34,7 +34,7 @@ func (c *Client) CancelRequest(digest Digest, deadline time.Duration, done func(
 			client: c, identity: mvcc.Attempt{Primary: digest, Owner: c.options.Sender.GetOwner()},
 			checkedID: answer.checkedID, deadline: deadline, done: done,
 		}
-		c.verifyTailCount(deadline, func(err error) {
+		c.VerifyTailCount(deadline, func(err error) {
 			if err != nil {
 				done(Result{}, err)
 				return

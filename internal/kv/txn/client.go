@@ -40,7 +40,7 @@ type Options struct {
 	// TailCount is the initial number of evidence tails, from 1 to 256. Zero means 1.
 	TailCount int
 	// VerifyTailCount, if set, yields nil only if TailCount is that of the cluster, which it may read through client.
-	// It precedes each read of evidence and each cancellation. CanSign must imply it.
+	// It precedes each report of missing evidence, scan of the tails and cancellation. CanSign must imply it.
 	VerifyTailCount func(client *Client, deadline time.Duration, done func(error))
 	// SignRecords, if set, maps a batch of outputs of Handler.AppendEvidence to the values to store.
 	// It can run outside the loop, concurrently with itself.

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -35,7 +36,9 @@ func (c *Client) readEvidenceRow(key []byte, deadline time.Duration, done func(E
 		case answer.err != nil:
 			done(Evidence{}, answer.err)
 		case answer.status == mvcc.StatusNotFound:
-			done(Evidence{}, newMissingEvidenceError(mvcc.GetEvidenceTimestamp(key)))
+			c.VerifyTailCount(deadline, func(err error) {
+				done(Evidence{}, cmp.Or(err, newMissingEvidenceError(mvcc.GetEvidenceTimestamp(key))))
+			})
 		default:
 			done(mvcc.DecodeEvidence(key, answer.payload))
 		}

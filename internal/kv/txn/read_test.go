@@ -106,3 +106,12 @@ func TestSpeculationPausesAfterAFailure(t *testing.T) {
 	g.requireBalances(100, 0, 0)
 	require.Equal(t, 9, readCount)
 }
+
+func TestOnlyMissingEvidenceNeedsAVerifiedTailCount(t *testing.T) {
+	_, g := newFundedCluster(t)
+	committed := g.runCall(OutcomeCommitted, newTransfer("key", "a", "b", 1))
+	g.options.VerifyTailCount = func(_ *Client, _ time.Duration, done func(error)) { done(ErrUnavailable) }
+	require.Equal(t, committed.Timestamp, requireCall(g, g.ReadEvidence, committed.StartTimestamp).CommitTimestamp)
+	_, err := awaitCall(g, g.ReadEvidence, committed.Timestamp)
+	require.ErrorIs(t, err, ErrUnavailable)
+}

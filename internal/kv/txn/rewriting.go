@@ -48,7 +48,8 @@ func (c *Client) CheckAttempt(digest Digest, startTimestamp uint64, deadline tim
 	})
 }
 
-// GetEvidenceKey returns the key of an attempt's evidence row. The process must have had a timestamp of at least startTimestamp.
+// GetEvidenceKey returns the key of an attempt's evidence row. The process must have had a timestamp of at least startTimestamp,
+// and VerifyTailCount must precede a write.
 func (c *Client) GetEvidenceKey(startTimestamp uint64) []byte {
 	return c.appendEvidenceKey(nil, startTimestamp)
 }

@@ -28,7 +28,8 @@ func (c *Client) appendEvidenceKey(buffer []byte, startTimestamp uint64) []byte 
 	return keyspace.AppendEvidenceKey(buffer, keyspace.GetTailIndex(startTimestamp, c.CountTails(startTimestamp, startTimestamp)), startTimestamp)
 }
 
-func (c *Client) verifyTailCount(deadline time.Duration, done func(error)) {
+// VerifyTailCount yields nil only if the client's evidence keys are those of the cluster.
+func (c *Client) VerifyTailCount(deadline time.Duration, done func(error)) {
 	if c.options.VerifyTailCount == nil {
 		done(nil)
 		return
@@ -38,22 +39,15 @@ func (c *Client) verifyTailCount(deadline time.Duration, done func(error)) {
 
 // findEvidenceKey is appendEvidenceKey for any timestamp. It fails with ErrFutureTimestamp if the oracle has not reached it.
 func (c *Client) findEvidenceKey(startTimestamp uint64, deadline time.Duration, done func([]byte, error)) {
-	finish := func(err error) {
+	if _, knownTimestamp := c.options.Oracle.GetTailChanges(); startTimestamp <= knownTimestamp {
+		done(c.appendEvidenceKey(nil, startTimestamp), nil)
+		return
+	}
+	c.chooseSnapshot(startTimestamp, deadline, func(_ uint64, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
 		done(c.appendEvidenceKey(nil, startTimestamp), nil)
-	}
-	if _, knownTimestamp := c.options.Oracle.GetTailChanges(); startTimestamp <= knownTimestamp {
-		c.verifyTailCount(deadline, finish)
-		return
-	}
-	c.chooseSnapshot(startTimestamp, deadline, func(_ uint64, err error) {
-		if err != nil {
-			finish(err)
-			return
-		}
-		c.verifyTailCount(deadline, finish)
 	})
 }

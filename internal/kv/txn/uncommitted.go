@@ -43,7 +43,7 @@ func scanTails[T any](c *Client, kind mvcc.ScanKind, scan Scan, deadline time.Du
 	}
 	tailIndex := scan.StartKey[1]
 	scan.EndKey = keyspace.AppendEvidenceKey(nil, tailIndex, scan.Timestamp+1)
-	c.verifyTailCount(deadline, func(err error) {
+	c.VerifyTailCount(deadline, func(err error) {
 		if err != nil {
 			done(Page[T]{}, err)
 			return

@@ -149,6 +149,13 @@ func (s *step) confirmUnanswered(row mvcc.Evidence) (bool, error) {
 
 // supplyOutcomes stores those of outcomes that a survivor may lack. It returns the commits for which there is no record.
 func (s *step) supplyOutcomes(outcomes []outcome) (unrecorded []mvcc.UncommittedRequest, err error) {
+	if len(outcomes) > 0 {
+		if _, err = awaitCall(s, func(deadline time.Duration, done func(struct{}, error)) {
+			s.client.VerifyTailCount(deadline, func(err error) { done(struct{}{}, err) })
+		}); err != nil {
+			return nil, err
+		}
+	}
 	var inspected []*outcome
 	for index := 0; index < len(outcomes) && err == nil; index++ {
 		next := &outcomes[index]
