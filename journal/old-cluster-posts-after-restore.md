@@ -19,3 +19,5 @@ can exist without a new cluster, so it is not the notice. A cluster that no writ
 where it must go on posting; only a lease would close that, and make transfers depend on the backup:
 `TestKnownBugOldClusterWithoutAWriterPostsAfterARestore`. A gateway also posts for up to a second after the notice, or while it cannot read the
 journal.
+
+**Wrong guess.** Stopping signatures was not enough: a cancellation signs nothing, and was still acknowledged. The model that reviewed the fix found that.

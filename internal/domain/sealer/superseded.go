@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/txn"
 )
 
 const (
@@ -42,8 +43,13 @@ func (s *Sealer) applyRestoreNotice(task *eventloop.Task, backupID uint64, notic
 	})
 }
 
-// IsSuperseded returns Attachment.IsSuperseded as the gateway has last read it.
-func (s *Sealer) IsSuperseded() bool { return s.isSuperseded }
+// CheckNotSuperseded fails with txn.ErrUnavailable if Attachment.IsSuperseded was set when the gateway last read it.
+func (s *Sealer) CheckNotSuperseded() error {
+	if s.isSuperseded {
+		return fmt.Errorf("%w: %w", txn.ErrUnavailable, ErrSuperseded)
+	}
+	return nil
+}
 
 // refreshSuperseded keeps the previous state after an error, because transfers must not depend on the journal.
 func (s *Sealer) refreshSuperseded(task *eventloop.Task) {

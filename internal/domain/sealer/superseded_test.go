@@ -9,7 +9,9 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/txn"
 )
 
 func TestOnlyTheRootKeysNoticeOfARestoreStopsTransfers(t *testing.T) {
@@ -30,6 +32,12 @@ func TestOnlyTheRootKeysNoticeOfARestoreStopsTransfers(t *testing.T) {
 	requireOutcome(kaldenv1.Outcome_COMMITTED)
 	require.NoError(t, sendNotice(h.RootKey, 1))
 	requireOutcome(kaldenv1.Outcome_NOT_ATTEMPTED)
+	_, err := runTask(h, h.Gateways[0], func(task *eventloop.Task, deadline time.Duration) (txn.Result, error) {
+		return eventloop.Await(task, func(done func(txn.Result, error)) {
+			h.Gateways[0].Transactions.CancelRequest(txn.Digest{1}, deadline, done)
+		})
+	})
+	require.ErrorIs(t, err, sealer.ErrSuperseded)
 
 	require.NoError(t, callSealer(h, (*sealer.Sealer).DetachBackup, &kaldenv1.DetachBackupRequest{Epoch: 2}))
 	require.NoError(t, callSealer(h, (*sealer.Sealer).PrepareBackup, &kaldenv1.PrepareBackupRequest{BackupId: 1, Epoch: 3, Attach: true}))

@@ -45,6 +45,9 @@ func (c *Client) CancelRequest(digest Digest, deadline time.Duration, done func(
 }
 
 func (c *cancellation) lockEvidence(timestamp uint64, err error) {
+	if check := c.client.options.CheckCancellation; err == nil && check != nil {
+		err = check()
+	}
 	if err != nil {
 		c.done(Result{}, err)
 		return

@@ -50,6 +50,8 @@ type Options struct {
 	// CanSign, if set, is asked on the loop about both timestamps of each attempt. While it returns
 	// false the transaction waits, for about half a second, and then ends with ErrCannotSign.
 	CanSign func(timestamp uint64) bool
+	// CheckCancellation, if set, precedes the first write of a cancellation, which fails with its error.
+	CheckCancellation func() error
 }
 
 // Client runs transactions and reads.

@@ -38,6 +38,7 @@ func (w *Writer) planWrite(stored, next *manifest, options RoundOptions) bool {
 func (w *Writer) addsNothing(stored, next *manifest) bool {
 	earlier := *next
 	earlier.Timestamp, earlier.SignedCheckpoint, earlier.Scan = stored.Timestamp, stored.SignedCheckpoint, stored.Scan
+	earlier.MinUnsealedTimestamp = stored.MinUnsealedTimestamp
 	if !reflect.DeepEqual(&earlier, stored) {
 		return false
 	}

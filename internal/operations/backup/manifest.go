@@ -14,7 +14,7 @@ import (
 const (
 	manifestPath = "manifest"
 	// manifestFormat covers the manifest and the segments. Format 1 has only the fields up to segmentList.
-	// Earlier writers of format 2 ignore and drop LocationTimes, Revision and the marks of unsealed outcomes.
+	// Earlier writers of format 2 ignore and drop LocationTimes, MinUnsealedTimestamp, Revision and the marks of unsealed outcomes.
 	manifestFormat = 2
 )
 
@@ -37,6 +37,8 @@ type manifest struct {
 	LocationTimes    string `json:"location_times,omitempty"`
 	TreeSize         uint64 `json:"tree_size,string"`
 	SignedCheckpoint string `json:"checkpoint"`
+	// MinUnsealedTimestamp is that of the kaldenv1.PrepareBackupResponse of the checkpoint, or zero if it is unknown.
+	MinUnsealedTimestamp uint64 `json:"min_unsealed,string,omitempty"`
 	// ReleaseLimit is the timestamp up to which checkpoints that add nothing are released without being stored.
 	// It never falls, and a restored cluster starts above it.
 	ReleaseLimit uint64 `json:"release_limit,string,omitempty"`

@@ -59,6 +59,10 @@ type Supply struct {
 
 // OpenSupply reads the manifest and verifies the checkpoint. A writer may continue the backup meanwhile.
 func OpenSupply(ctx context.Context, store tiles.Store, rootKey ed25519.PublicKey) (*Supply, error) {
+	// The cluster of a restored backup has been replaced, and its successor knows the same keys.
+	if err := checkNotRestored(store); err != nil {
+		return nil, err
+	}
 	current, err := readManifest(store)
 	if err != nil {
 		return nil, err
@@ -85,6 +89,7 @@ func (s *Supply) GetState() *recovery.BackupState {
 		ID: s.manifest.BackupID, IsAttached: s.manifest.IsAttached, RootHash: checkpoint.RootHash, CheckpointKeyID: checkpoint.Certificate.GetKeyID(),
 		Release:       sealer.Release{SignedCheckpoint: s.export.SignedCheckpoint, TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp},
 		RecoveryPoint: s.manifest.getRecoveryPoint(), UndecidedTimestamps: s.manifest.Unsealed.UndecidedTimestamps, ReleaseLimit: s.manifest.ReleaseLimit,
+		MinUncoveredTimestamp: max(s.manifest.MinUnsealedTimestamp, s.manifest.Unsealed.Timestamp+1),
 	}
 }
 

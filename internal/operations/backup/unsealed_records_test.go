@@ -124,3 +124,21 @@ func TestInferredOpeningDoesNotReplaceTheCommittedOne(t *testing.T) {
 		require.EqualValues(t, 4, report.AccountCount)
 	}
 }
+
+func TestSupplyHasItsStartBoundAndIsRefusedAfterARestore(t *testing.T) {
+	old, store := newMockCluster(3), newStore(t)
+	writer := old.newWriter(store)
+	writer.Service = &stalledCluster{mockCluster: old, signedCheckpoint: old.signCheckpoint()}
+	_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
+	require.NoError(t, err)
+	for _, expected := range []uint64{1, old.timestamp + 1} {
+		supply, err := backup.OpenSupply(t.Context(), store, writer.RootKey)
+		require.NoError(t, err)
+		require.Equal(t, expected, supply.GetState().MinUncoveredTimestamp)
+		old.attachBackup(t, store)
+	}
+	_, err = runRestore(t.Context(), old.newRestoreOptions(t, store))
+	require.NoError(t, err)
+	_, err = backup.OpenSupply(t.Context(), store, writer.RootKey)
+	require.ErrorIs(t, err, backup.ErrRestored)
+}

@@ -102,8 +102,9 @@ func New(options Options) *Core {
 		SignRecords:        func(records [][]byte) [][]byte { return options.RecordSigner.SignBatches(records, batchSize) },
 		SignatureBatchSize: batchSize,
 		CanSign: func(startTimestamp uint64) bool {
-			return core.Sealer.CanSign(startTimestamp) && !core.Sealer.IsSuperseded()
+			return core.Sealer.CanSign(startTimestamp) && core.Sealer.CheckNotSuperseded() == nil
 		},
+		CheckCancellation: func() error { return core.Sealer.CheckNotSuperseded() },
 		VerifyTailCount: func(client *txn.Client, deadline time.Duration, done func(error)) {
 			core.Sealer.VerifyTailCount(client, deadline, done)
 		},
@@ -137,7 +138,7 @@ func (c *Core) checkService() error {
 	switch newestTimestamp, _ := c.Sealer.GetNewestSample(); {
 	case c.Oracle.CheckClock() != nil:
 		return c.Oracle.CheckClock()
-	case c.Sealer.IsSuperseded():
+	case c.Sealer.CheckNotSuperseded() != nil:
 		return sealer.ErrSuperseded
 	case !c.Sealer.IsReady():
 		return errors.New("the gateway's signing key is not yet in the evidence log, or is revoked")

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -60,7 +61,9 @@ func (s *step) getBackupTimestamp() uint64 {
 }
 
 func (s *step) isCoveredByBackup(startTimestamp uint64) bool {
-	return s.sources.Backup != nil && startTimestamp <= s.getBackupTimestamp() && !slices.Contains(s.sources.Backup.UndecidedTimestamps, startTimestamp)
+	backup := s.sources.Backup
+	return backup != nil && startTimestamp <= s.getBackupTimestamp() && startTimestamp < cmp.Or(backup.MinUncoveredTimestamp, math.MaxUint64) &&
+		!slices.Contains(backup.UndecidedTimestamps, startTimestamp)
 }
 
 // memoryGap is a time of which one gateway may have forgotten answers.

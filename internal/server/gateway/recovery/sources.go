@@ -59,6 +59,8 @@ type BackupState struct {
 	// The backup has the outcome of each attempt that started by RecoveryPoint, except those of UndecidedTimestamps.
 	RecoveryPoint       uint64
 	UndecidedTimestamps []uint64
+	// MinUncoveredTimestamp, if not zero, also excepts the attempts from that start timestamp on, which may commit after RecoveryPoint.
+	MinUncoveredTimestamp uint64
 	// ReleaseLimit bounds the checkpoints that it has confirmed without storing them, because they add nothing.
 	ReleaseLimit uint64
 }
