@@ -26,5 +26,5 @@
 
 ## Not done
 
-The replay is sequential on one gateway. It assumes that an attempt's prewrites follow its start timestamp within a minute, and that no lock
-outlives the freeze of a period by an hour. The audit detects a violation, but only after the release.
+The replay is sequential on one gateway. The assumptions of this first design failed: see [the watermark](recovery-watermark.md), [time windows](recovery-time-windows.md),
+[silent sources](recovery-silent-sources.md), [unconfirmed rows](recovery-unconfirmed-rows.md) and [the unchecked log](recovery-unchecked-log.md).

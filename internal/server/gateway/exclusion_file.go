@@ -7,7 +7,6 @@ import (
 
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/config"
-	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
 // exclusionFileName is beside config.Process.StateFile, which an older binary would reject with a further field.
@@ -19,13 +18,13 @@ type exclusionFile struct {
 }
 
 // openExclusionFile fails for an unreadable file, without which the gateway could serve the history of excluded stores.
-func openExclusionFile(settings *config.Gateway, logic *core.Core) error {
+func openExclusionFile(settings *config.Gateway, restore func(saved []protocol.StoreID, save func([]protocol.StoreID) error)) error {
 	path := filepath.Join(filepath.Dir(settings.StateFile), exclusionFileName)
 	var saved exclusionFile
 	if err := config.ReadJSON(path, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	logic.Recovery.RestoreExclusions(saved.Stores, func(stores []protocol.StoreID) error {
+	restore(saved.Stores, func(stores []protocol.StoreID) error {
 		return config.WriteJSON(path, exclusionFile{config.FormatVersion, stores}, config.PublicMode)
 	})
 	return nil

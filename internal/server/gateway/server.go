@@ -70,7 +70,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 		SignatureBatchSize: settings.SignatureBatchSize, CPUCount: runtime.GOMAXPROCS(0),
 		MaxTailRate: settings.MaxTailRate, TailShrinkAfter: time.Duration(settings.TailShrinkAfter),
 	})
-	if err := openExclusionFile(settings, logic); err != nil {
+	if err := openExclusionFile(settings, logic.Recovery.RestoreExclusions); err != nil {
 		return err
 	}
 	loop.Post(logic.Proofs.StartPolling)

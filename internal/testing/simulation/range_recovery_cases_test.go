@@ -503,8 +503,12 @@ func TestRecoveryLeavesImportsRepeatable(t *testing.T) {
 			c.loseDisks()
 
 			report, err := c.recoverRanges()
-			require.NoError(t, err, "ranges=%v", report.GetRanges())
-			t.Logf("undecided_count=%d", len(report.UndecidedAttempts))
+			if report.GetMissingRecordCount() > 0 {
+				require.Contains(t, fmt.Sprint(report.Ranges), "evidence", "records can be missing only if placement has moved the tail to the victims")
+				c.requireNoRelease()
+				return
+			}
+			require.NoError(t, err)
 			c.World.RunFor(recoveryDuration)
 			committedCount = 0
 			startImports()

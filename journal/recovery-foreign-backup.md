@@ -1,0 +1,15 @@
+# A range recovery took records from the backup of a rehearsal
+
+**Found by** the independent recovery test, a model.
+
+**How it showed.** A rehearsal's test transfer of 1,000,000 was committed in the real ledger.
+
+**Cause.** The backup was checked only against the root key, which a fork shares.
+
+**Fix.** The cluster must know the backup's ID or its checkpoint key before a record is stored, and the log must reproduce its checkpoint.
+
+**Test.** `TestRecoveryRefusesBackupOfOtherClusterAndBackupAfterAcceptedLoss`.
+
+**Cost.** A backup that is not attached is refused if its checkpoint key is revoked, or unknown to the survivor and to all running gateways.
+
+**Wrong guess.** Comparing the logs is not enough: a rehearsal that was restored after the loss extends the real log.
