@@ -10,9 +10,9 @@ A paused gateway lost its certificate and went on signing. In the other directio
 **Fix.** A gateway also remembers refusals, cancellations, the final rows that it reads and its unanswered commits, and states since when. The command expects every gateway of the cluster file, the registry and the active
 certificates. An attempt that neither the backup nor all gateways cover is listed, and the ranges stay incomplete until the operator passes `--accept-loss`.
 
-**Test.** `TestRecoveryWaitsForAcceptanceUnlessEveryGatewayRemembers`, `TestRecoveryTakesRefusalsAndCancellationsFromGateway`, `TestRecoveryOfTailAndArchiveNeedsNoBackupOfPurgedBound`, `TestLostRangesRecoverUnderFaults`.
+**Test.** `TestRecoveryWaitsForAcceptanceUnlessEveryGatewayRemembers`, `TestRecoveryTakesRefusalsAndCancellationsFromGateway`, `TestRecoveryRemembersGatewayThatHasSupplied`, `TestRecoveryOfTailAndArchiveNeedsNoBackupOfPurgedBound`, `TestLostRangesRecoverUnderFaults`.
 
-**Cost.** 25 ns per transfer instead of 20 (`BenchmarkRecentRecords`, one run), and no round trip or sync. After a gateway's restart the command needs a second run, also if nothing was lost.
+**Cost.** 25 ns per transfer instead of 20 (`BenchmarkRecentRecords`, one run), and no round trip or sync. If a gateway has restarted before the command asked it, a second run is needed, also if nothing was lost. The journal table has one more head.
 
 ## What no program can do
 

@@ -522,3 +522,20 @@ func TestRecoveryLeavesImportsRepeatable(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveryRemembersGatewayThatHasSupplied(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	c.postTransfer("lagged", 7)
+	c.loseDisks()
+	c.stopBefore = func(step kaldenv1.RecoverRangesRequest_Step) bool {
+		return step == kaldenv1.RecoverRangesRequest_REPLAY
+	}
+	_, err := c.runCommand()
+	require.ErrorIs(t, err, errInterrupted)
+	c.restartGateways()
+	c.stopBefore = nil
+	c.requireRecovery(false)
+	require.EqualValues(t, 7, c.readPayee().Balance)
+}

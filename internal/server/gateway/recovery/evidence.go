@@ -122,6 +122,9 @@ func (s *step) supplyRecentOutcomes() (*gatewayState, error) {
 	if err == nil {
 		state.UnrecordedCommits, err = s.supplyOutcomes(outcomes)
 	}
+	if err == nil && len(state.UnrecordedCommits) == 0 {
+		err = s.recordSuppliedGateway(*state)
+	}
 	return state, err
 }
 

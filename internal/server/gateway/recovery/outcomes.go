@@ -60,7 +60,7 @@ func (s *step) replayOutcomes(request *kaldenv1.RecoverRangesRequest) error {
 	isUnfinished := func(target *incompleteRange) bool { return target.Recovery.Stage != protocol.StageReplayed }
 	s.response.WasReplayed = slices.ContainsFunc(s.ranges, func(target *incompleteRange) bool { return !isUnfinished(target) })
 	r.isDecided = !slices.ContainsFunc(s.ranges, isUnfinished)
-	if err := runPhases(s.readJournal, r.findGaps, r.chooseInterval); err != nil {
+	if err := runPhases(s.addSuppliedGateways, s.readJournal, r.findGaps, r.chooseInterval); err != nil {
 		return err
 	}
 	r.isDecided = r.isDecided || len(deciding) > 0 && !slices.ContainsFunc(deciding, isUnfinished) && r.lostRowBound == 0

@@ -1,5 +1,5 @@
 // Package recovery brings back the ranges that have lost their majority (docs/range-recovery.md). It keeps
-// no state between steps: the progress is in the descriptors of those ranges.
+// no state between steps: the progress is in the descriptors of those ranges, and in the journal.
 package recovery
 
 import (

@@ -1,0 +1,75 @@
+package recovery
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// suppliedJournalID is the journal whose head is the suppliedGateways. It has no items.
+const suppliedJournalID = 32
+
+// suppliedGateways keeps the state with which each gateway first supplied its outcomes, so that it may then restart or drop
+// them. It can answer no further outcome that the tables lack, because the lost ranges are incomplete.
+type suppliedGateways struct {
+	// RangesID changes with any further force.
+	RangesID string
+	States   map[string]*gatewayState
+}
+
+// readSuppliedGateways omits the states of another recovery.
+func (s *step) readSuppliedGateways(deadline time.Duration) (supplied suppliedGateways, version uint64, err error) {
+	hash := sha256.New()
+	for _, target := range s.ranges {
+		fmt.Fprintln(hash, target.ID, target.Epoch)
+	}
+	head, err := eventloop.Await(s.task, func(done func(txn.JournalHead, error)) { s.client.ReadJournalHead(suppliedJournalID, deadline, done) })
+	if rangesID := fmt.Sprintf("%x", hash.Sum(nil)); json.Unmarshal(head.Value, &supplied) != nil || supplied.RangesID != rangesID {
+		supplied = suppliedGateways{rangesID, map[string]*gatewayState{}}
+	}
+	return supplied, head.Version, err
+}
+
+// recordSuppliedGateway must follow the writes of the gateway's outcomes.
+func (s *step) recordSuppliedGateway(state gatewayState) error {
+	head := state.Journal.Head
+	state.TailChanges, state.Journal.Head = nil, &sealer.Head{Tree: head.Tree, Timestamp: head.Timestamp, UncommittedFrom: head.UncommittedFrom}
+	return s.retryCall(func(deadline time.Duration) error {
+		supplied, version, err := s.readSuppliedGateways(deadline)
+		earlier := supplied.States[state.Name]
+		if err != nil || earlier != nil && earlier.FirstTimestamp != state.FirstTimestamp {
+			return err
+		} else if earlier != nil {
+			state.EvictedTimestamps = earlier.EvictedTimestamps
+		}
+		supplied.States[state.Name] = &state
+		_, err = eventloop.Await(s.task, func(done func(txn.JournalHead, error)) {
+			s.client.AppendJournal(txn.JournalAppend{JournalID: suppliedJournalID, ExpectedVersion: version, HeadValue: protocol.EncodeJSON(supplied)}, deadline, done)
+		})
+		return err
+	})
+}
+
+// addSuppliedGateways extends the coverage of the sources by that of earlier runs.
+func (s *step) addSuppliedGateways() error {
+	return s.retryCall(func(deadline time.Duration) error {
+		supplied, _, err := s.readSuppliedGateways(deadline)
+		for _, current := range s.sources.Gateways {
+			if earlier := supplied.States[current.Name]; earlier != nil {
+				current.FirstTimestamp, current.EvictedTimestamps, current.HasRecordedKey = earlier.FirstTimestamp, earlier.EvictedTimestamps, earlier.HasRecordedKey
+			}
+		}
+		for _, name := range slices.Sorted(maps.Keys(supplied.States)) {
+			s.sources.Gateways = append(s.sources.Gateways, supplied.States[name])
+		}
+		return err
+	})
+}
