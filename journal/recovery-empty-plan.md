@@ -6,7 +6,8 @@
 
 **Cause.** An empty survey and an unavailable directory counted as an empty plan.
 
-**Fix.** That is now an error that lists the silent nodes. Surveys are also sent five times, so that a lost frame makes no node count as down.
+**Fix.** That is now an error that lists the silent nodes. Surveys are also sent five times, so that a lost frame makes no node count as down,
+and they reach each node that has answered before, although the exclusion has dropped its routes.
 
 **Test.** `TestRecoveryPlanFailsWhileNoSurvivorAnswers`.
 

@@ -26,12 +26,15 @@ type RecoveryClient struct {
 	lastID  uint64
 	// handlers holds the queries that await answers.
 	handlers map[uint64]func(address string, answer protocol.RecoveryAnswer)
+	// surveyedAddresses outlasts the routes, which an exclusion drops.
+	surveyedAddresses map[string]bool
 	exclusions
 }
 
 func newRecoveryClient(options Options, routes *router.Router) *RecoveryClient {
 	return &RecoveryClient{
 		options: options, router: routes, lastID: uint64(routes.GetOwner()), handlers: make(map[uint64]func(string, protocol.RecoveryAnswer)),
+		surveyedAddresses: make(map[string]bool),
 	}
 }
 
@@ -75,9 +78,9 @@ func (c *RecoveryClient) PingNodes(task *eventloop.Task, addresses []string, nee
 	return hasAnswered, registry
 }
 
-// ListKnownNodes returns the addresses of the seeds and of the members of all cached ranges, in order.
+// ListKnownNodes returns the addresses of the seeds, of the members of all cached ranges, and those that have answered CollectAnswers, in order.
 func (c *RecoveryClient) ListKnownNodes() []string {
-	addresses := slices.Clone(c.options.Seeds)
+	addresses := slices.AppendSeq(slices.Clone(c.options.Seeds), maps.Keys(c.surveyedAddresses))
 	for _, descriptor := range c.router.ListCachedRanges() {
 		for _, member := range descriptor.Replicas {
 			addresses = append(addresses, member.Address)
@@ -90,6 +93,9 @@ func (c *RecoveryClient) ListKnownNodes() []string {
 func (c *RecoveryClient) CollectAnswers(task *eventloop.Task, addresses []string, query protocol.RecoveryQuery, timeout time.Duration) map[string]protocol.RecoveryAnswer {
 	answers := make(map[string]protocol.RecoveryAnswer)
 	c.sendQuery(task, addresses, query, len(addresses), timeout, func(address string, answer protocol.RecoveryAnswer) { answers[address] = answer })
+	for address := range answers {
+		c.surveyedAddresses[address] = true
+	}
 	return answers
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/mvcc"
@@ -59,21 +60,44 @@ func (r *replay) listAttempts() []*attempt {
 	return slices.SortedFunc(maps.Values(r.attempts), func(first, second *attempt) int { return cmp.Compare(first.start, second.start) })
 }
 
+// inspectConcurrently calls inspect for each attempt, with a copy of r that has its own task.
+func (r *replay) inspectConcurrently(inspect func(*replay, *attempt) error) (err error) {
+	const workerCount = 32
+	pending, runningCount := r.listAttempts(), workerCount
+	r.task.Wait(func(done func()) {
+		for range workerCount {
+			r.Loop.Post(func() {
+				eventloop.Spawn(r.Loop, func(task *eventloop.Task) {
+					worker := *r
+					worker.step = new(*r.step)
+					for worker.task = task; len(pending) > 0 && err == nil; {
+						next := pending[0]
+						pending = pending[1:]
+						if inspectErr := inspect(&worker, next); inspectErr != nil {
+							err = inspectErr
+						}
+					}
+					if runningCount--; runningCount == 0 {
+						r.Loop.Post(done)
+					}
+				})
+			})
+		}
+	})
+	return err
+}
+
 // decideAttempts stores no decision.
 func (r *replay) decideAttempts() error {
-	for _, next := range r.listAttempts() {
-		if err := r.readLock(next); err != nil {
-			return err
-		}
-	}
-	if err := r.flushSteps(0, r.ranges...); err != nil {
+	if err := runPhases(
+		func() error { return r.inspectConcurrently((*replay).readLock) },
+		func() error { return r.flushSteps(0, r.ranges...) },
+		func() error { return r.inspectConcurrently((*replay).inspectAttempt) },
+	); err != nil {
 		return err
 	}
 	attempts, byDigest := r.listAttempts(), map[mvcc.Digest][]*attempt{}
 	for _, next := range attempts {
-		if err := r.inspectAttempt(next); err != nil {
-			return err
-		}
 		if next.digest != (mvcc.Digest{}) {
 			byDigest[next.digest] = append(byDigest[next.digest], next)
 		}
