@@ -14,6 +14,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -83,6 +84,9 @@ type Options struct {
 	Oracle   Oracle
 	// GetRoute returns the cached route of key. It lets a write omit the rows of the following ranges.
 	GetRoute func(key []byte) (protocol.Route, bool)
+	// SendToReplica is that of router.Router. It confirms the pages, once Version allows that.
+	SendToReplica func(address string, deadline time.Duration, operation protocol.Operation)
+	Version       *versions.Tracker
 }
 
 // Status describes the hot ranges that one node leads.
@@ -117,6 +121,11 @@ type Archiver struct {
 	copyingCount int
 	// hasColdRange means that the archive is known to be split from the journals.
 	hasColdRange bool
+	// lastTimestamp is the latest from the oracle, or zero. It arrived at lastTimestampTime.
+	lastTimestamp     uint64
+	lastTimestampTime time.Duration
+	// nextClockTime is the earliest time at which getAge requests another.
+	nextClockTime time.Duration
 }
 
 // hotRange is what an Archiver remembers of a range for as long as it leads it.
@@ -189,10 +198,27 @@ func (a *Archiver) checkRanges() {
 	})
 }
 
-// getAge compares a timestamp with the node's wall clock, which is accurate enough to schedule and to alert.
+func (a *Archiver) requestTimestamp(done func(uint64, error)) {
+	a.Oracle.GetTimestamp(a.getDeadline(), oracle.WaiterFunc(func(timestamp uint64, err error) {
+		if err == nil {
+			a.lastTimestamp, a.lastTimestampTime = timestamp, a.Loop.Now()
+		}
+		done(timestamp, err)
+	}))
+}
+
+// getAge compares a timestamp with the ledger clock, which can be far ahead of the wall clock. It extrapolates
+// a later timestamp, and uses the wall clock until it has one.
 func (a *Archiver) getAge(timestamp uint64, hot *hotRange) time.Duration {
-	if timestamp == 0 {
-		return a.Loop.Now() - hot.firstRowTime
+	now := a.Loop.Now()
+	switch {
+	case timestamp == 0:
+		return now - hot.firstRowTime
+	case timestamp <= a.lastTimestamp:
+		return time.Duration(a.lastTimestamp-timestamp) + now - a.lastTimestampTime
+	case now >= a.nextClockTime:
+		a.nextClockTime = a.getDeadline()
+		a.requestTimestamp(func(uint64, error) {})
 	}
 	return max(0, a.Loop.GetWallTime().Sub(time.Unix(0, int64(timestamp))))
 }

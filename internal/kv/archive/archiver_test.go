@@ -56,7 +56,7 @@ func TestConcurrentPassCountFollowsBacklog(t *testing.T) {
 		world, sender := simworld.New(1), &heldSender{}
 		process := world.NewProcess("node")
 		archiver := archive.Start(archive.Options{
-			Loop: process, Sender: sender, Store: store, Logger: slog.New(slog.DiscardHandler),
+			Loop: process, Sender: sender, Store: store, Oracle: ledgerClock{Process: process}, Logger: slog.New(slog.DiscardHandler),
 			Settings: archive.Settings{PeriodBytes: activeBytes / periodCount},
 		})
 		world.RunFor(2 * rangeCount * time.Second)

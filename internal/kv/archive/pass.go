@@ -10,8 +10,8 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
-	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // Unscaled durations of a pass.
@@ -36,6 +36,8 @@ type pass struct {
 	// bound becomes the purged bound, no earlier than purgeTime.
 	bound     uint64
 	purgeTime time.Duration
+	// slowVoters are the addresses that have exceeded slowVoterDelay.
+	slowVoters []string
 }
 
 func (p *pass) runPass(task *eventloop.Task) {
@@ -111,6 +113,9 @@ func (p *pass) copyPage() error {
 	if len(endKey) == 0 {
 		endKey = p.span.EndKey
 	}
+	if err == nil && p.Version.IsActive(versions.SafetyChecks) {
+		err = p.confirmPage(rows, endKey)
+	}
 	if err == nil {
 		err = p.writeColdRows(rows, keyspace.AppendArchiveKey(nil, p.cursor), keyspace.AppendArchiveKey(nil, endKey))
 	}
@@ -156,10 +161,12 @@ func (p *pass) purgePeriod() error {
 	return nil
 }
 
-func (p *pass) getDeadline() time.Duration { return p.Loop.Now() + p.Timing.Apply(operationTimeout) }
+func (a *Archiver) getDeadline() time.Duration {
+	return a.Loop.Now() + a.Timing.Apply(operationTimeout)
+}
 
 func (p *pass) fetchTimestamp() (uint64, error) {
-	return eventloop.Await(p.task, func(done func(uint64, error)) { p.Oracle.GetTimestamp(p.getDeadline(), oracle.WaiterFunc(done)) })
+	return eventloop.Await(p.task, p.requestTimestamp)
 }
 
 // execute returns the payload of an operation that yields StatusOK.

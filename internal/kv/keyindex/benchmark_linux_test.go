@@ -64,7 +64,7 @@ func (a *agedIndex) addPeriod(dayCount int) {
 	for position := float64(inner.start); position < float64(inner.end); position += a.random.ExpFloat64() * meanGap {
 		addKey(getLowestKey(uint64(position)))
 	}
-	finish()
+	finish(true)
 	a.world.RunFor(time.Minute)
 }
 

@@ -155,7 +155,7 @@ func (n *testNode) scanPeriod(scanned *testRange) {
 	for _, key := range scanned.periods[scanned.purgedCount] {
 		addKey(key)
 	}
-	finish()
+	finish(true)
 }
 
 func (c *testCluster) drawKey(owner *testRange) []byte {

@@ -12,6 +12,9 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
+// SourceCount is the least number of replicas whose union a copy takes. One alone may have lost rows, and a further prefix is harmless.
+const SourceCount = 2
+
 const (
 	// pageTimeout, before scaling, bounds the wait for one page of a peer.
 	pageTimeout = time.Second
@@ -34,7 +37,7 @@ const (
 
 var (
 	errNotCovered = errors.New("the peer's key index does not cover the page")
-	errNoSource   = errors.New("no peer has served the missing part; lookups use the cold ranges")
+	errNoSource   = errors.New("too few peers have served the missing part; lookups use the cold ranges")
 )
 
 // copier fills the gaps that the local replicas cannot: the periods that they have purged or never had.
@@ -74,12 +77,15 @@ func (c *copier) fillGap(task *eventloop.Task, replica *Replica, gap coverage) e
 		request.isResident = x.hasSpareMemory(request.maxBlockCount)
 	}
 	addresses, _ := x.options.ListPeers(replica.rangeID)
+	var sources []pageSource
 	for _, address := range addresses {
 		source := c.newPeerSource(address, gap, request.periodID)
-		if _, err := source(task, span{gap.start, gap.start + 1}); err != nil {
-			continue
+		if _, err := source(task, span{gap.start, gap.start + 1}); err == nil {
+			sources = append(sources, retryPages(source))
 		}
-		if request.source = retryPages(source); x.addRun(task, request) == nil {
+	}
+	if len(sources) >= SourceCount {
+		if request.source = uniteSources(sources); x.addRun(task, request) == nil {
 			x.statistics.PeerCopyCount++
 			replica.failedCopyCount = 0
 			return nil
@@ -99,6 +105,25 @@ func (c *copier) fillGap(task *eventloop.Task, replica *Replica, gap coverage) e
 	return nil
 }
 
+// uniteSources returns the union of sources.
+func uniteSources(sources []pageSource) pageSource {
+	return func(task *eventloop.Task, selected span) (united page, _ error) {
+		for _, source := range sources {
+			next, err := source(task, selected)
+			if err != nil {
+				return page{}, err
+			}
+			keptCount, _ := slices.BinarySearch(united.prefixes, next.end)
+			if kept := united.prefixes[:keptCount]; !slices.Equal(kept, next.prefixes) {
+				next.prefixes = insertPrefixes(next.prefixes, kept)
+			}
+			next.costBytes += united.costBytes
+			united, selected.end = next, next.end
+		}
+		return united, nil
+	}
+}
+
 func retryPages(source pageSource) pageSource {
 	return func(task *eventloop.Task, selected span) (result page, err error) {
 		for range maxPageAttemptCount {
@@ -108,6 +133,17 @@ func retryPages(source pageSource) pageSource {
 		}
 		return result, err
 	}
+}
+
+// UnitePage returns the keys of two pages with the same start, up to the lower ResumeKey.
+func (p KeyPage) UnitePage(other KeyPage) KeyPage {
+	if p.ResumeKey == nil || other.ResumeKey != nil && bytes.Compare(other.ResumeKey, p.ResumeKey) < 0 {
+		p.ResumeKey = other.ResumeKey
+	}
+	p.Keys = slices.DeleteFunc(slices.Concat(p.Keys, other.Keys), func(key []byte) bool { return p.ResumeKey != nil && bytes.Compare(key, p.ResumeKey) >= 0 })
+	slices.SortFunc(p.Keys, bytes.Compare)
+	p.Keys = slices.CompactFunc(p.Keys, bytes.Equal)
+	return p
 }
 
 func (c *copier) newArchiveSource(purgedID uint64) pageSource {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,7 +73,7 @@ func TestIndexThatIsBehindProvesNothing(t *testing.T) {
 }
 
 func TestEmptyStoreCopiesFromPeer(t *testing.T) {
-	c := newTestCluster(t, 1, 3, smallMemoryBytes)
+	c := newTestCluster(t, 1, 4, smallMemoryBytes)
 	c.runPasses(10, 3000)
 	c.nodes[1].process.SetPaused(true)
 	c.restartNode(c.nodes[0], vfs.NewCrashableMem())
@@ -81,8 +82,47 @@ func TestEmptyStoreCopiesFromPeer(t *testing.T) {
 	require.Zero(t, c.nodes[0].index.GetStatistics().ArchiveCopyCount)
 }
 
+// freezeWithPartialScan freezes and purges a period, of which the scan of n finds no key.
+func (c *testCluster) freezeWithPartialScan(n *testNode, isComplete bool) {
+	nodes, archived := c.nodes, c.ranges[0]
+	c.nodes = slices.DeleteFunc(slices.Clone(nodes), func(other *testNode) bool { return other == n })
+	c.advanceRange(archived, 3000)
+	c.nodes = nodes
+	n.replicas[archived].SetPeriods(archived.history, archived.purgedCount)
+	_, finish := n.replicas[archived].BeginScan()
+	finish(isComplete)
+	c.advanceRange(archived, 0)
+	c.world.RunFor(5 * time.Second)
+}
+
+func TestPeerThatHasLostRowsDoesNotPassOnTheLoss(t *testing.T) {
+	for _, incompleteIndex := range []int{1, 2} {
+		for _, isOtherPeerPaused := range []bool{false, true} {
+			c := newTestCluster(t, 1, 3, smallMemoryBytes)
+			c.runPasses(3, 3000)
+			c.freezeWithPartialScan(c.nodes[incompleteIndex], true)
+			c.nodes[3-incompleteIndex].process.SetPaused(isOtherPeerPaused)
+			c.restartNode(c.nodes[0], vfs.NewCrashableMem())
+			c.world.RunFor(time.Minute)
+			c.requireComplete(c.nodes[0])
+		}
+	}
+}
+
+func TestPeriodOfFailedScanIsCopied(t *testing.T) {
+	c := newTestCluster(t, 1, 3, smallMemoryBytes)
+	c.freezeWithPartialScan(c.nodes[0], false)
+	c.requireComplete(c.nodes[0])
+}
+
+func TestUnitedPageEndsAtLowerResumeKey(t *testing.T) {
+	partial, complete := KeyPage{Keys: [][]byte{{1}, {5}}}, KeyPage{Keys: [][]byte{{1}, {2}}, ResumeKey: []byte{3}}
+	require.Equal(t, complete, KeyPage{}.UnitePage(partial).UnitePage(complete))
+	require.Equal(t, complete, complete.UnitePage(partial))
+}
+
 func TestOldIndexCopiesOnlyMissingPeriods(t *testing.T) {
-	c := newTestCluster(t, 1, 2, largeMemoryBytes)
+	c := newTestCluster(t, 1, 3, largeMemoryBytes)
 	c.runPasses(1, 100_000)
 	oldFiles := c.nodes[0].files.CrashClone(vfs.CrashCloneCfg{})
 	c.runPasses(3, 1000)
@@ -144,12 +184,12 @@ func TestPeriodThatArrivesDuringMergeIsKept(t *testing.T) {
 // freeze. It returns with the index of the lost periods, at any distance from the new ones, and a peer may copy from it.
 func TestPeriodOfLostEntriesIsReplaced(t *testing.T) {
 	for _, missedPassCount := range []int{0, 1, 2, 3, maxHistoryLength + 3} {
-		c := newTestCluster(t, 1, 2, largeMemoryBytes)
+		c := newTestCluster(t, 1, 3, largeMemoryBytes)
 		n, archived := c.nodes[0], c.ranges[0]
 		c.runPasses(2, 100)
 		beforeLoss := *archived
 		c.runPasses(2, 100)
-		oldFiles := n.files.CrashClone(vfs.CrashCloneCfg{})
+		oldFiles, otherOldFiles := n.files.CrashClone(vfs.CrashCloneCfg{}), c.nodes[2].files.CrashClone(vfs.CrashCloneCfg{})
 		*archived = beforeLoss
 		for _, restarted := range c.nodes {
 			c.restartNode(restarted, nil)
@@ -157,12 +197,14 @@ func TestPeriodOfLostEntriesIsReplaced(t *testing.T) {
 		c.runPasses(missedPassCount, 100)
 		c.restartNode(n, oldFiles)
 		c.restartNode(c.nodes[1], vfs.NewCrashableMem())
+		c.restartNode(c.nodes[2], otherOldFiles)
 		n.injectFault = func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpRemove {
 				return errorfs.ErrInjected
 			}
 			return nil
 		}
+		c.nodes[2].injectFault = n.injectFault
 		for range 2 {
 			c.world.RunFor(10 * time.Second)
 			c.requireNoFalseAbsence(n, 1)
@@ -206,12 +248,13 @@ func TestIndexThatIsAheadOfItsReplicaIsKept(t *testing.T) {
 }
 
 func TestPeerThatIsBehindServesNothing(t *testing.T) {
-	c := newTestCluster(t, 1, 2, largeMemoryBytes)
+	c := newTestCluster(t, 1, 3, largeMemoryBytes)
 	c.runPasses(1, 100)
-	oldFiles := c.nodes[1].files.CrashClone(vfs.CrashCloneCfg{})
+	oldFiles, otherOldFiles := c.nodes[1].files.CrashClone(vfs.CrashCloneCfg{}), c.nodes[2].files.CrashClone(vfs.CrashCloneCfg{})
 	c.runPasses(1, 100)
 	c.restartNode(c.nodes[0], vfs.NewCrashableMem())
 	c.restartNode(c.nodes[1], oldFiles)
+	c.restartNode(c.nodes[2], otherOldFiles)
 	c.world.RunFor(10 * time.Second)
 	c.requireComplete(c.nodes[0])
 }
@@ -243,7 +286,7 @@ func TestDamageIsDetectedAndRepaired(t *testing.T) {
 	for name, damage := range damages {
 		t.Run(name, func(t *testing.T) {
 			for _, isRunning := range []bool{true, false} {
-				c := newTestCluster(t, 1, 2, smallMemoryBytes)
+				c := newTestCluster(t, 1, 3, smallMemoryBytes)
 				n := c.nodes[0]
 				c.runPasses(1, 20_000)
 				c.changeFile(n, n.listFiles()[0], damage)

@@ -49,8 +49,8 @@ func (r *Replica) SetPeriods(history History, purgedCount uint64) {
 }
 
 // BeginScan returns the functions that receive the keys of all final rows of the newest period, in ascending
-// order, and then the end of the scan. If the scan fails, finish is not called, and a new replica must replace this one.
-func (r *Replica) BeginScan() (addKey func(key []byte), finish func()) {
+// order, and then the end of the scan. The period of an incomplete scan is copied once it is purged.
+func (r *Replica) BeginScan() (addKey func(key []byte), finish func(isComplete bool)) {
 	x, encoder, history := r.index, &runEncoder{}, r.history.Load()
 	x.postChange(func() { r.scanCount++ })
 	addKey = func(key []byte) {
@@ -58,12 +58,13 @@ func (r *Replica) BeginScan() (addKey func(key []byte), finish func()) {
 			encoder.addPrefixes(prefix)
 		}
 	}
-	return addKey, func() {
+	return addKey, func(isComplete bool) {
 		scanned := encoder.finishRun(coverage{r.span, history.periodCount - 1, history.periodCount})
 		scanned.periodID = history.GetNewestID()
 		x.postChange(func() {
-			r.scanCount--
-			x.periods = append(x.periods, scanned)
+			if r.scanCount--; isComplete {
+				x.periods = append(x.periods, scanned)
+			}
 		})
 	}
 }

@@ -16,9 +16,11 @@ type archiveTable struct {
 }
 
 // AllowsReplicaReads implements multiraft.ReplicaReader.
-func (m *Machine) AllowsReplicaReads() bool {
+func (m *Machine) AllowsReplicaReads(operations []byte) bool {
 	_, isCold := m.table.(*archiveTable)
-	return isCold
+	reader := codec.NewReader(operations)
+	firstCode, _, _ := cutOperation(reader.ReadBytes())
+	return isCold || firstCode == codeDigestFrozenRows && reader.Len() == 0
 }
 
 // AppendArchiveRows encodes the write of all rows of periodID in the span [startKey, endKey) of archive keys,

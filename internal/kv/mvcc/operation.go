@@ -55,6 +55,7 @@ const (
 	codePrivileged
 	codeSurvey
 	codeReplay
+	codeDigestFrozenRows
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )

@@ -113,6 +113,8 @@ func (m *Machine) executeQuery(operation, result []byte, wait *lockWait) []byte 
 		return appendStatus(result, StatusIncomplete)
 	case operationCode == codeSurvey:
 		return m.surveyRange(key, arguments, result)
+	case operationCode == codeDigestFrozenRows:
+		return m.digestFrozenRows(key, arguments, result)
 	}
 	if operationCode == codeReadLock || operationCode == codeReadWithoutWaiting {
 		return m.inspectRow(operationCode, key, arguments, result, wait)

@@ -190,6 +190,8 @@ func (r *Router) HandleFrame(peer string, frame []byte) {
 			r.handleResponse(sent, &response)
 		} else if read := r.replicaReads[response.RequestID]; read != nil {
 			read.handleResponse(&response)
+		} else {
+			r.handleNamedReplicaResponse(&response)
 		}
 	}
 }

@@ -90,6 +90,8 @@ type Router struct {
 	lastRequestID uint64
 	transmissions map[uint64]transmission
 	replicaReads  map[uint64]*replicaRead
+	// namedReplicaReads holds the unanswered calls of SendToReplica.
+	namedReplicaReads map[uint64]protocol.Operation
 	// hedgeDebt is the number of replica reads that must start to pay for the past hedges.
 	hedgeDebt    int
 	freeRequests []*request
@@ -103,19 +105,20 @@ type Router struct {
 func New(options Options) *Router {
 	loop := options.Loop
 	r := &Router{
-		loop:            loop,
-		network:         options.Network,
-		timing:          options.Timing,
-		directory:       options.Directory,
-		isBackground:    options.IsBackground,
-		backgroundPacer: options.Pacer,
-		owner:           protocol.OwnerID(loop.GetRandom().Uint64() | 1),
-		lastRequestID:   loop.GetRandom().Uint64(),
-		cache:           newRangeCache(maxCachedRanges),
-		missesByGap:     make(map[string]*miss),
-		nodesByAddress:  make(map[string]*node),
-		transmissions:   make(map[uint64]transmission),
-		replicaReads:    make(map[uint64]*replicaRead),
+		loop:              loop,
+		network:           options.Network,
+		timing:            options.Timing,
+		directory:         options.Directory,
+		isBackground:      options.IsBackground,
+		backgroundPacer:   options.Pacer,
+		owner:             protocol.OwnerID(loop.GetRandom().Uint64() | 1),
+		lastRequestID:     loop.GetRandom().Uint64(),
+		cache:             newRangeCache(maxCachedRanges),
+		missesByGap:       make(map[string]*miss),
+		nodesByAddress:    make(map[string]*node),
+		transmissions:     make(map[uint64]transmission),
+		replicaReads:      make(map[uint64]*replicaRead),
+		namedReplicaReads: make(map[uint64]protocol.Operation),
 	}
 	r.scheduleFlush = eventloop.NewTrigger(loop, r.flushOperations)
 	r.scheduleLazyFlush = eventloop.NewDelayedTrigger(loop, r.timing.Apply(lazyDelay), r.releaseLazyWrites)

@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -35,7 +36,7 @@ func (c *cluster) startArchiver(settings archive.Settings) *testSender {
 	sender := c.newSender()
 	archive.Start(archive.Options{
 		Loop: sender.process, Sender: archiverSender{sender}, Oracle: testOracle{sender}, Store: c, Logger: slog.New(slog.DiscardHandler), Settings: settings,
-		GetRoute: func([]byte) (protocol.Route, bool) { return protocol.Route{}, false },
+		GetRoute: func([]byte) (protocol.Route, bool) { return protocol.Route{}, false }, Version: versions.NewTracker(versions.Oldest),
 	})
 	return sender
 }

@@ -53,7 +53,7 @@ func TestDetachedReadsAreBoundedAndRepeated(t *testing.T) {
 // replicaKeySet is a detachingKeySet that any replica may read.
 type replicaKeySet struct{ detachingKeySet }
 
-func (replicaKeySet) AllowsReplicaReads() bool { return true }
+func (replicaKeySet) AllowsReplicaReads([]byte) bool { return true }
 
 type replicaOperation struct{ protocol.EncodedOperation }
 

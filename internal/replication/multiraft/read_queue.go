@@ -43,9 +43,9 @@ type readBatch struct {
 
 func (q *readQueue) queueRead(request *clientRequest) { q.queued = append(q.queued, request) }
 
-func (r *replica) allowsReplicaReads() bool {
+func (r *replica) allowsReplicaReads(operations []byte) bool {
 	reader, isReader := r.machine.(ReplicaReader)
-	return isReader && reader.AllowsReplicaReads()
+	return isReader && reader.AllowsReplicaReads(operations)
 }
 
 // startReplicaRead puts request before the batches that wait for a quorum, which the range may lack.

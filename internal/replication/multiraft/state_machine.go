@@ -67,8 +67,8 @@ type OperationCodec interface {
 // ReplicaReader is a StateMachine whose Read may be called on any replica, however far behind, and without a
 // quorum. Other state machines get a protocol.KindReplicaRead as an ordinary read.
 type ReplicaReader interface {
-	// AllowsReplicaReads must use only immutable state.
-	AllowsReplicaReads() bool
+	// AllowsReplicaReads is shown length-prefixed operations. It must use only immutable state.
+	AllowsReplicaReads(operations []byte) bool
 }
 
 // Prefetcher is a StateMachine that is shown operations shortly before it applies them.

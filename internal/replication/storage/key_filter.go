@@ -191,10 +191,12 @@ func (r *Range) startFilterBuild(column Column) {
 	build := &filterBuild{}
 	r.filters[column].build, r.filters[column].missCount = build, 0
 	var hashes []uint64
-	r.ScanInBackground(column, func(key, _ []byte) { hashes = append(hashes, xxhash.Sum64(key)) }, func() {
-		built := newKeyFilter(len(hashes))
-		built.addHashes(hashes)
-		build.result.Store(built)
+	r.ScanInBackground(column, func(key, _ []byte) { hashes = append(hashes, xxhash.Sum64(key)) }, func(isComplete bool) {
+		if isComplete {
+			built := newKeyFilter(len(hashes))
+			built.addHashes(hashes)
+			build.result.Store(built)
+		}
 	})
 }
 

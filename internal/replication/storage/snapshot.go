@@ -59,8 +59,8 @@ func (s *Snapshot) ScanInOrder(isReverse bool, visit func(key, value []byte) boo
 }
 
 // ScanInBackground calls visit for each present row of column, and then finish, on any goroutine.
-// It omits finish if the rows are damaged.
-func (r *Range) ScanInBackground(column Column, visit func(key, value []byte), finish func()) {
+// isComplete is false if the rows are damaged.
+func (r *Range) ScanInBackground(column Column, visit func(key, value []byte), finish func(isComplete bool)) {
 	engine, rows := r.engine, r.newSnapshot([]Column{column}, r.startKey, r.endKey, (*buffer).newView)
 	engine.runInBackground(func() {
 		engine.scanSlots <- struct{}{}
@@ -70,9 +70,8 @@ func (r *Range) ScanInBackground(column Column, visit func(key, value []byte), f
 				return true
 			})
 		})
-		if rows.Close(); err == nil {
-			finish()
-		}
+		rows.Close()
+		finish(err == nil)
 		<-engine.scanSlots
 	})
 }

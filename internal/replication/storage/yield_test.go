@@ -29,6 +29,6 @@ func TestSortCompactionAndScanYield(t *testing.T) {
 		flushRanges(t, engine, nil, target)
 	}
 	requireYields("compaction", func() { require.NoError(t, engine.Compact()) })
-	requireYields("scan", func() { target.ScanInBackground(ColumnData, func(_, _ []byte) {}, func() {}) })
+	requireYields("scan", func() { target.ScanInBackground(ColumnData, func(_, _ []byte) {}, func(bool) {}) })
 	require.NoError(t, engine.Close())
 }

@@ -2,10 +2,16 @@ package node
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 	"time"
 
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/keyindex"
+	"github.com/kalden/kalden/internal/kv/router"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 const (
@@ -20,7 +26,45 @@ func (n *Node) openKeyIndex(options Options) *keyindex.Index {
 		FS: options.FS, Directory: options.FS.PathJoin(n.Store.GetDirectory(), keyIndexDirectoryName), StoreID: n.Store.GetID(),
 		MemoryBytes: cmp.Or(options.KeyIndexBytes, options.MemoryBytes/keyIndexDivisor), ListPeers: n.Store.ListOtherMembers,
 		ScanArchive: func(startKey, endKey []byte, purgedID uint64, done func(keyindex.KeyPage, error)) {
-			txn.ScanArchivedKeys(n.router, options.Loop.Now()+options.Timing.Apply(archiveScanTimeout), startKey, endKey, purgedID, done)
+			eventloop.Spawn(options.Loop, func(task *eventloop.Task) {
+				done(uniteColdReplicas(n.router, keyspace.AppendArchiveKey(nil, startKey), func(sender protocol.QueueingSender) (keyindex.KeyPage, error) {
+					return eventloop.Await(task, func(done func(keyindex.KeyPage, error)) {
+						txn.ScanArchivedKeys(sender, options.Loop.Now()+options.Timing.Apply(archiveScanTimeout), startKey, endKey, purgedID, done)
+					})
+				}))
+			})
 		},
 	})
+}
+
+// replicaSender sends all operations to the node at address.
+type replicaSender struct {
+	*router.Router
+	address string
+}
+
+func (s replicaSender) Send(_ protocol.Kind, deadline time.Duration, operation protocol.Operation) {
+	s.SendToReplica(s.address, deadline, operation)
+}
+
+// uniteColdReplicas returns the union of the pages that scan reads from keyindex.SourceCount nodes with the
+// range of archiveKey, or from all if it has fewer.
+func uniteColdReplicas(sender *router.Router, archiveKey []byte, scan func(protocol.QueueingSender) (keyindex.KeyPage, error)) (united keyindex.KeyPage, _ error) {
+	var addresses []string
+	if route, isCached := sender.GetRoute(archiveKey); isCached {
+		for _, member := range route.Descriptor.Replicas {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
+	missingCount := min(keyindex.SourceCount, len(addresses))
+	for _, address := range addresses {
+		if page, err := scan(replicaSender{sender, address}); err == nil {
+			if united, missingCount = united.UnitePage(page), missingCount-1; missingCount == 0 {
+				return united, nil
+			}
+		}
+	}
+	_, err := scan(sender) // An ordinary read finds the route for the next attempt.
+	return keyindex.KeyPage{}, cmp.Or(err, fmt.Errorf("too few replicas of the cold range with key=%x have answered", archiveKey))
 }
