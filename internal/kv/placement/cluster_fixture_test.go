@@ -108,7 +108,7 @@ func (c *cluster) createNode() *testNode {
 func (c *cluster) startNode(started *testNode) {
 	identity, process := started.identity, c.world.NewProcess(started.identity.Address)
 	opened, err := node.Open(node.Options{
-		Provenance: provenancetest.NewOptions(identity.Address),
+		Provenance: provenancetest.NewOptions(identity.Address, started.fileSystem),
 		Loop:       process, Network: process, FS: started.fileSystem, Logger: c.logger.With("node", identity.Name), Fail: process.Fail,
 		Name: identity.Name, Rack: identity.Rack, Address: identity.Address, Seeds: c.seeds,
 		DataDirectory: dataDirectory, MemoryBytes: 16 << 20, Placement: c.settings, IsDeterministic: true,

@@ -171,7 +171,7 @@ func (c *testCluster) startNode(node *testNode) {
 	store, err := multiraft.Open(multiraft.Options{
 		Loop: concurrentLoop{node.process, &c.parallelCallCount}, Network: node.process, FS: errorfs.Wrap(node.fs, errorfs.InjectorFunc(node.injectReadError)), Directory: "/data", Logger: logger,
 		Fail: node.process.Fail, IsDeterministic: true,
-		Provenance: provenancetest.NewOptions(node.address),
+		Provenance: provenancetest.NewOptions(node.address, node.fs),
 		OpenStateMachine: func(host multiraft.Host, _ []byte) multiraft.StateMachine {
 			if c.openMachine != nil {
 				return c.openMachine(node, host)

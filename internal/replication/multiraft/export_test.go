@@ -114,3 +114,6 @@ func (s *Store) GiveUpDamagedRows() {
 		failed.canDiscardLog = true
 	}
 }
+
+// GetProbeDescriptor returns the descriptor whose hosts a probe awaits.
+func (s *Store) GetProbeDescriptor() *protocol.Descriptor { return s.handshake.probeDescriptor }

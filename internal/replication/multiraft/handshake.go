@@ -1,7 +1,9 @@
 package multiraft
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
@@ -27,8 +29,8 @@ const (
 //  2. One batch raises the counter, so that every earlier copy is old, however short this run is.
 //  3. The anchor records that counter. Were it first, a crash would leave an intact store below its anchor.
 //
-// An anchor or a witness can only prove a store old. A store is trusted if nothing suggests a copy,
-// and only then may its replicas stop waiting for an absent voter: see recovery.
+// An anchor or a witness can only prove a store old. A store is trusted if nothing suggests a copy and its
+// volatile anchor proves it current. Only then may its replicas stop waiting for an absent voter: see recovery.
 type handshake struct {
 	store        *Store
 	witnessGroup *liveness.WitnessGroup
@@ -37,6 +39,8 @@ type handshake struct {
 	scheduleAnchorWrite func()
 	isWritingAnchor     bool
 	anchoredCounter     uint64
+	// volatileAnchor belongs to the job that writes the log.
+	volatileAnchor *provenance.VolatileAnchor
 	// isNew is set if this process drew the store's ID, so that no older copy can exist.
 	isNew bool
 	// canWrite is set by step 1, and hasJoined by step 3.
@@ -53,12 +57,20 @@ type handshake struct {
 func (h *handshake) checkStore() error {
 	s := h.store
 	reason, err := h.anchor.CheckStore(s.id, s.logWriter.counter)
+	if err == nil && reason != "" {
+		err = dataDirectory{s.options.FS, s.options.Directory}.syncFiles() // They may be a copy that is still in the page cache.
+	}
+	// The process may have stopped between the sync of a batch and its record.
+	recorded, found := h.volatileAnchor.ReadCounter(s.id)
+	if !found || !slices.Contains([]uint64{0, 1, liveness.StartIncrement}, s.logWriter.counter-recorded) {
+		reason = cmp.Or(reason, "the machine's memory has no record of its last write, as after a reboot or an upgrade")
+	}
 	if h.isTrusted = reason == "" || h.isNew; !h.isTrusted {
 		s.options.Logger.Info("store is untrusted, so its ranges wait for all their voters", "reason", reason)
 	}
 	h.isConfirmed, h.hasCaughtUp = h.isTrusted, h.isTrusted
-	if err == nil && (reason != "" || !h.anchor.HasOwner()) {
-		err = dataDirectory{s.options.FS, s.options.Directory}.syncFiles() // They may be a copy that is still in the page cache.
+	if err == nil && reason == "" {
+		err = h.volatileAnchor.WriteCounter(s.id, s.logWriter.counter, true)
 	}
 	return err
 }

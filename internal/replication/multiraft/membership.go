@@ -161,12 +161,10 @@ func (ms *membership) proposeMembership(next *protocol.Descriptor, transition ra
 
 func (ms *membership) applyMembershipChange(data []byte, previous position) {
 	r := ms.replica
-	var change raftpb.ConfChangeV2
-	if err := proto.Unmarshal(data, &change); err != nil {
+	change, next, err := decodeMembershipChange(data)
+	if err != nil {
 		invariant.Failf("decode membership change at index=%d: %v", r.applied.index, err)
 	}
-	reader := codec.NewReader(change.GetContext())
-	next := protocol.ReadDescriptor(&reader)
 	if next.Generation != r.descriptor.Generation+1 {
 		return // Another change was applied after this one was proposed.
 	}
@@ -179,7 +177,7 @@ func (ms *membership) applyMembershipChange(data []byte, previous position) {
 	if leader := ms.findMember(r.election.leaderID); leader != nil && isRemoved(next, leader.ID) {
 		r.election.forgetLeader(leader)
 	}
-	r.raft.ApplyConfChange(&change)
+	r.raft.ApplyConfChange(change)
 	ms.setDescriptor(next)
 	if r.isLeader() {
 		r.store.options.Logger.Info("changed replicas", "range_id", next.ID, "replicas", next.Replicas)
@@ -198,3 +196,11 @@ func (ms *membership) beginChange(proposalErr error) {
 
 // canChange reports whether a split or membership change can be proposed now.
 func (ms *membership) canChange() bool { return ms.replica.election.isServing && !ms.isChanging }
+
+// decodeMembershipChange returns the change in an entry's data, and the descriptor that results from it.
+func decodeMembershipChange(data []byte) (*raftpb.ConfChangeV2, *protocol.Descriptor, error) {
+	var change raftpb.ConfChangeV2
+	err := proto.Unmarshal(data, &change)
+	reader := codec.NewReader(change.GetContext())
+	return &change, protocol.ReadDescriptor(&reader), err
+}

@@ -62,7 +62,7 @@ func RetireStore(fs vfs.FS, directory string, cause error) error {
 
 func recoverStore(options Options, anchor *provenance.Anchor) (_ *Store, err error) {
 	s := newStore(options)
-	s.handshake.anchor = anchor
+	s.handshake.anchor, s.handshake.volatileAnchor = anchor, provenance.NewVolatileAnchor(options.Provenance)
 	directory := dataDirectory{options.FS, options.Directory}
 	if err := directory.createDirectory(); err != nil {
 		return nil, err
@@ -176,7 +176,7 @@ func (s *Store) Start() {
 
 // Close releases the files without flushing. The loop and its jobs must have stopped.
 func (s *Store) Close() error {
-	err := errors.Join(s.engine.Close(), s.handshake.anchor.Close())
+	err := errors.Join(s.engine.Close(), s.handshake.anchor.Close(), s.handshake.volatileAnchor.Close())
 	if s.logWriter.log != nil {
 		err = errors.Join(err, s.logWriter.log.Close())
 	}

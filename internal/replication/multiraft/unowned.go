@@ -3,9 +3,12 @@ package multiraft
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
@@ -34,12 +37,27 @@ func openProbe(options Options, anchor *provenance.Anchor) (*Store, error) {
 	}
 	for _, metadata := range s.recovered {
 		if metadata.descriptor.ContainsKey(options.WitnessKey) {
-			s.handshake.probeDescriptor = metadata.descriptor
+			s.handshake.probeDescriptor = s.logs[metadata.descriptor.ID].findNewestDescriptor(metadata.descriptor)
 		}
 	}
 	s.options.Directory, s.recovered, s.logWriter.log = options.Directory, nil, nil
 	s.engine, err = storage.Open(storage.Options{FS: vfs.NewMem(), Directory: rowsName, IsDeterministic: true})
 	return s, err
+}
+
+// findNewestDescriptor returns the descriptor that results from flushed and the membership changes in the log.
+// It includes those above the commit index, which is not synced.
+func (l *rangeLog) findNewestDescriptor(flushed *protocol.Descriptor) *protocol.Descriptor {
+	newest := flushed
+	for _, entry := range l.getEntries(l.base.index+1, l.getLastIndex()+1, math.MaxUint64) {
+		if entry.GetType() != raftpb.EntryConfChangeV2 {
+			continue
+		}
+		if _, next, err := decodeMembershipChange(entry.GetData()); err == nil && next.Generation == newest.Generation+1 {
+			newest = next
+		}
+	}
+	return newest
 }
 
 // recoverLinkedStore returns a closed store. It reads it through temporary hard links, because neither

@@ -36,6 +36,10 @@ type Options struct {
 	// MirrorFile, if not empty, is a second anchor. It can prove a copy old, but its absence proves
 	// nothing, so it may be on storage that does not outlast the process.
 	MirrorFile string
+	// VolatileFile, in VolatileFS, is that of the VolatileAnchor. It must outlast the process, but not a reboot.
+	// If it is empty, the store is untrusted after each restart.
+	VolatileFS   vfs.FS
+	VolatileFile string
 	// GetFileID is ReadFileID on a real file system.
 	GetFileID func(path string) (FileID, error)
 }
@@ -119,7 +123,7 @@ func (a *Anchor) HasOwner() bool { return a.hasOwner }
 
 // CheckStore compares the anchors with the store that the directory holds, whose log ends at counter.
 // It fails with ErrOldCopy if they prove the store old. Otherwise it returns why the store may be
-// old, or "" if it is trusted.
+// old, or "" if nothing suggests that.
 func (a *Anchor) CheckStore(store protocol.StoreID, counter uint64) (distrustReason string, err error) {
 	for _, path := range []string{a.options.AnchorFile, cmp.Or(a.options.MirrorFile, a.options.AnchorFile)} {
 		if stored := readRecord(a.fs, path); stored.Store == store && stored.Counter > counter {
@@ -128,8 +132,6 @@ func (a *Anchor) CheckStore(store protocol.StoreID, counter uint64) (distrustRea
 	}
 	a.latest.Store = store
 	switch stored := readRecord(a.fs, a.options.AnchorFile); {
-	case !a.hasOwner && counter > 0:
-		return "", nil // An upgrade must work beside a dead node.
 	case stored.Store != store:
 		return "it has no valid anchor in " + a.options.AnchorFile, nil
 	case stored.OwnerFile != a.latest.OwnerFile:

@@ -87,7 +87,7 @@ func TestUnownedStoreIsAcceptedOnlyByAnUpgrade(t *testing.T) {
 	require.NoError(t, os.Remove(options.AnchorFile))
 	reason, err := checkDirectory(t, t.TempDir(), options, testCounter)
 	require.NoError(t, err)
-	require.Empty(t, reason)
+	require.Contains(t, reason, "no valid anchor", "it may be a copy from before the upgrade, or have lost its last batch")
 
 	options.AllowsUnowned = false
 	_, err = Open(vfs.Default, t.TempDir(), true, options)

@@ -107,7 +107,7 @@ func TestBitFlipAnywhereInTableIsFoundAndExcised(t *testing.T) {
 	// The footer has a checksum type, two block handles that zeros pad to 40 bytes, a version and a magic number.
 	paddingEnd := int64(len(content) - footerBytes + 41)
 	paddingStart := int64(len(bytes.TrimRight(content[:paddingEnd], "\x00")))
-	for offset, size := int64(0), int64(len(content)); offset < size; offset += 1 + max(size-footerBytes-offset, 0)/3 {
+	for offset, size := int64(0), int64(len(content)); offset < size; offset += 1 + max(size-footerBytes-offset, 0)/16 {
 		t.Run(fmt.Sprint(offset), func(t *testing.T) {
 			f := intact.cloneFiles()
 			f.flipBit(t, f.table.path, offset)

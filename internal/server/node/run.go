@@ -68,6 +68,10 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	if err := errors.Join(err, syncConfiguration(vfs.Default, settings)); err != nil {
 		return err
 	}
+	if anchors.VolatileFile, err = createVolatileFile(sharedMemoryDirectory, settings.DataDirectory); err != nil {
+		slog.Warn("the node has no file in memory, so after each restart its ranges wait for all their voters", "error", err)
+	}
+	anchors.VolatileFS = vfs.Default
 	if err := adoptNewAddress(ctx, settings, tlsConfig, anchors.Owner); err != nil {
 		return fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err)
 	}

@@ -21,7 +21,7 @@ func TestUnreadableStoreIsRetiredOnlyIfItsRangesCanDoWithoutIt(t *testing.T) {
 		isUnreadable, process := false, simworld.New(1).NewProcess("node")
 		options := Options{
 			Loop: process, Network: process, Logger: slog.New(slog.DiscardHandler), Fail: process.Fail, IsDeterministic: true,
-			Address: "node", DataDirectory: "/data", MemoryBytes: 16 << 20, Timing: protocol.Timing{Scale: 0.001}, Provenance: provenancetest.NewOptions("node"),
+			Address: "node", DataDirectory: "/data", MemoryBytes: 16 << 20, Timing: protocol.Timing{Scale: 0.001}, Provenance: provenancetest.NewOptions("node", vfs.NewMem()),
 			FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if isUnreadable && operation.Kind == errorfs.OpFileReadAt {
 					return syscall.EIO

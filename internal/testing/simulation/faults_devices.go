@@ -1,11 +1,14 @@
 package simulation
 
 import (
+	"errors"
 	"math/rand/v2"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/kalden/kalden/internal/replication/provenance"
+	"github.com/kalden/kalden/internal/replication/provenance/provenancetest"
 	"github.com/kalden/kalden/internal/testing/faults"
 )
 
@@ -56,8 +59,20 @@ func (r *run) cutNodePower(n *Node, random *rand.Rand) {
 			// must not be recorded.
 			r.reportFailure(n.killProcess(false))
 		}
-		r.stopNode(n, false, r.injector.DrawFaultDuration()/2, func() { n.disk.files, n.poweredOffFiles = n.poweredOffFiles, nil })
+		r.stopNode(n, false, r.injector.DrawFaultDuration()/2, func() {
+			n.disk.files, n.poweredOffFiles = n.poweredOffFiles, nil
+			// A reboot beside a lost store would need an operator, so only the process and its unsynced writes are lost then.
+			if len(r.lostStores) == 0 {
+				r.reportFailure(n.eraseMemory())
+			}
+		})
 	})
+}
+
+// eraseMemory makes the next start of a stopped node follow a reboot.
+func (n *Node) eraseMemory() error {
+	n.wasUntrusted = true
+	return errors.Join(n.disk.files.RemoveAll(provenancetest.VolatileFile), provenance.SyncAncestors(n.disk.files, provenancetest.VolatileFile))
 }
 
 // interruptOperation calls action inside a later file operation of target, or after a timeout. The

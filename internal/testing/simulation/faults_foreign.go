@@ -18,7 +18,7 @@ import (
 const anchorFile = provenancetest.AnchorFile
 
 func (n *Node) getProvenance() provenance.Options {
-	options := provenancetest.NewOptions(n.Address)
+	options := provenancetest.NewOptions(n.Address, n.disk.files)
 	options.GetFileID = func(string) (provenance.FileID, error) { return provenance.FileID{Inode: n.inode}, nil }
 	return options
 }
