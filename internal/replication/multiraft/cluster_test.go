@@ -73,6 +73,8 @@ type testNode struct {
 	listedRangeIDs []protocol.RangeID
 	// areTablesUnreadable makes the reads of all sstables fail with EIO.
 	areTablesUnreadable bool
+	// A read of hungPath sends to hungReads when it starts, and again before it returns.
+	hungReads chan struct{}
 }
 
 // clusterOptions.logBytes defaults to twice bufferBytes, and voterCount to three.

@@ -14,7 +14,13 @@ import (
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
+const hungPath = "/data/owner.json"
+
 func (n *testNode) injectReadError(operation errorfs.Op) error {
+	if operation.Kind == errorfs.OpFileReadAt && operation.Path == hungPath {
+		n.hungReads <- struct{}{}
+		n.hungReads <- struct{}{}
+	}
 	if n.areTablesUnreadable && operation.Kind == errorfs.OpFileReadAt && n.fs.PathDir(operation.Path) == rowsDirectory {
 		return syscall.EIO
 	}

@@ -24,7 +24,7 @@ func (s *Store) IsFlushOverdue() bool {
 }
 
 func (s *Store) isDiskStalled() bool {
-	return s.logWriter.isDiskStalled || s.flusher.isStalled || s.executor.isStalled
+	return s.logWriter.isDiskStalled || s.flusher.isStalled || s.executor.isStalled || s.diskWatchdog.isStalled
 }
 
 // detectStall runs at every tick.

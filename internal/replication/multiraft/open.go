@@ -68,7 +68,7 @@ func recoverStore(options Options, anchor *provenance.Anchor) (_ *Store, err err
 		return nil, err
 	}
 	s.engine, err = storage.Open(storage.Options{
-		FS: options.FS, Directory: directory.getPath(storeName, rowsName), CacheBytes: options.CacheBytes,
+		FS: s.GetFS(), Directory: directory.getPath(storeName, rowsName), CacheBytes: options.CacheBytes,
 		Logger: options.Logger, IsDeterministic: options.IsDeterministic, RetainsFiles: true,
 		Fail: func(err error) { s.checkIO("access rows", err) },
 	})

@@ -92,6 +92,7 @@ type Store struct {
 	snapshotJobs     snapshotJobQueues
 	repairer         repairer
 	scrubber         scrubber
+	diskWatchdog     diskWatchdog
 
 	// recoveries belong to the replicas that have not caught up since they were opened.
 	recoveries []*recovery
@@ -126,7 +127,7 @@ func newStore(options Options) *Store {
 	s.logWriter = logWriter{store: s, witnesses: liveness.NewWitnesses(), open: &logBatch{sequence: 1}, writing: &logBatch{}}
 	s.frameSender = frameSender{store: s, frameIndexes: make(map[destination]int)}
 	s.ticker.store, s.handshake.store, s.requestRouter.store, s.peerRouter.store, s.executor.store = s, s, s, s, s
-	s.repairer.store, s.scrubber.store = s, s
+	s.repairer.store, s.scrubber.store, s.diskWatchdog.FS = s, s, options.FS
 	s.flusher.store, s.snapshotSender.store, s.snapshotReceiver.store = s, s, s
 	s.verificationJobs = pacedJobQueue{store: s, class: background.ClassVerification}
 	for index := range s.snapshotJobs.queues {
@@ -183,6 +184,7 @@ func (s *Store) handleTick() {
 	s.logWriter.detectStall()
 	s.flusher.detectStall()
 	s.executor.detectStall()
+	s.diskWatchdog.detectStall(s)
 	s.logWriter.recordCommitIndexes()
 	s.owners.Tick()
 	s.monitor.Tick(s.tickCount)

@@ -1,0 +1,101 @@
+package multiraft
+
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// operationTimer measures how long the oldest of concurrent operations has run. It counts them in two
+// generations, and starts a new one whenever the older has ended.
+type operationTimer struct {
+	generation    atomic.Uint32
+	pendingCounts [2]atomic.Int32
+	// generationTick is the tick at which the current generation began. Only the loop uses it.
+	generationTick int
+}
+
+// beginOperation returns the counter that the caller must decrement at the end. It is safe on any goroutine.
+func (t *operationTimer) beginOperation() *atomic.Int32 {
+	pendingCount := &t.pendingCounts[t.generation.Load()%2]
+	pendingCount.Add(1)
+	return pendingCount
+}
+
+// measureTicks returns a lower bound of the age of the oldest operation. It runs at every tick.
+func (t *operationTimer) measureTicks(tick int) int {
+	if t.pendingCounts[(t.generation.Load()+1)%2].Load() == 0 {
+		t.generation.Add(1)
+		t.generationTick = tick
+	}
+	return tick - t.generationTick
+}
+
+// diskWatchdog is the file system of a store's rows and key index. It finds a single operation that hangs, whichever
+// job it belongs to. Scans, snapshots, checksums and the scrubber share queues, which one such job would block forever.
+type diskWatchdog struct {
+	vfs.FS
+	reads, writes operationTimer
+	isStalled     bool
+}
+
+// GetFS returns the file system for the files in GetDirectory, whose hung operations make the store silent.
+func (s *Store) GetFS() vfs.FS { return &s.diskWatchdog }
+
+// detectStall keeps a store that some range needs for its quorum, because most of its work continues.
+func (w *diskWatchdog) detectStall(s *Store) {
+	readTickCount, writeTickCount := w.reads.measureTicks(s.tickCount), w.writes.measureTicks(s.tickCount)
+	if readTickCount < flushStallTickCount && writeTickCount < flushTimeoutTickCount {
+		w.isStalled = false
+	} else if !w.isStalled && s.repairer.isStoreRedundant() {
+		w.isStalled = true
+		s.options.Logger.Warn("disk is stalled; the store is silent until an operation on one of its files returns")
+	}
+}
+
+func (w *diskWatchdog) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	defer w.reads.beginOperation().Add(-1)
+	return w.watchFile(w.FS.Open(name, options...))
+}
+
+func (w *diskWatchdog) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	defer w.writes.beginOperation().Add(-1)
+	return w.watchFile(w.FS.Create(name, category))
+}
+
+func (w *diskWatchdog) watchFile(file vfs.File, openErr error) (vfs.File, error) {
+	if openErr != nil {
+		return nil, openErr
+	}
+	return watchedFile{file, w}, nil
+}
+
+type watchedFile struct {
+	vfs.File
+	watchdog *diskWatchdog
+}
+
+func (f watchedFile) Read(buffer []byte) (int, error) {
+	defer f.watchdog.reads.beginOperation().Add(-1)
+	return f.File.Read(buffer)
+}
+
+func (f watchedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer f.watchdog.reads.beginOperation().Add(-1)
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (f watchedFile) Write(data []byte) (int, error) {
+	defer f.watchdog.writes.beginOperation().Add(-1)
+	return f.File.Write(data)
+}
+
+func (f watchedFile) Sync() error {
+	defer f.watchdog.writes.beginOperation().Add(-1)
+	return f.File.Sync()
+}
+
+func (f watchedFile) SyncData() error {
+	defer f.watchdog.writes.beginOperation().Add(-1)
+	return f.File.SyncData()
+}

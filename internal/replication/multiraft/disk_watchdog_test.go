@@ -1,0 +1,44 @@
+package multiraft_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startHungRead returns once a read of a file of node hangs, outside any round.
+func (c *testCluster) startHungRead(node *testNode) (endRead func()) {
+	file, err := node.store.GetFS().Open(hungPath)
+	require.NoError(c.t, err)
+	node.hungReads = make(chan struct{})
+	ended := make(chan error)
+	go func() {
+		_, err := file.ReadAt(make([]byte, 1), 0)
+		ended <- err
+	}()
+	<-node.hungReads
+	return func() {
+		<-node.hungReads
+		require.NoError(c.t, <-ended)
+	}
+}
+
+func TestStoreWithHungReadIsSilentUnlessItsRangesNeedIt(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	keys, hung, absent := c.writeKeys(5), c.nodes[0], c.nodes[2]
+	c.crashNodes(absent)
+	endRead := c.startHungRead(hung)
+	c.world.RunFor(10 * time.Second)
+	keys = append(keys, c.writeKeys(1)...)
+
+	c.restartNodes(absent)
+	c.world.RunFor(5 * time.Second)
+	require.False(t, hung.store.IsHealthy())
+	c.requireKeys(keys)
+	require.False(t, hung.getStatus().IsLeader)
+
+	endRead()
+	c.world.RunFor(2 * time.Second)
+	require.True(t, hung.store.IsHealthy())
+}
