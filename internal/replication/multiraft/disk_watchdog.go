@@ -36,20 +36,28 @@ func (t *operationTimer) measureTicks(tick int) int {
 type diskWatchdog struct {
 	vfs.FS
 	reads, writes operationTimer
-	isStalled     bool
+	// isHung makes the node degraded, and isStalled makes it silent.
+	isHung, isStalled bool
+	nextHandoverTick  int
 }
 
 // GetFS returns the file system for the files in GetDirectory, whose hung operations make the store silent.
 func (s *Store) GetFS() vfs.FS { return &s.diskWatchdog }
 
-// detectStall keeps a store that some range needs for its quorum, because most of its work continues.
+// detectStall only takes the leaders from a store that some range needs for its quorum, because most of its work continues.
 func (w *diskWatchdog) detectStall(s *Store) {
 	readTickCount, writeTickCount := w.reads.measureTicks(s.tickCount), w.writes.measureTicks(s.tickCount)
-	if readTickCount < flushStallTickCount && writeTickCount < flushTimeoutTickCount {
+	w.isHung = readTickCount >= flushStallTickCount || writeTickCount >= flushTimeoutTickCount
+	switch {
+	case !w.isHung:
 		w.isStalled = false
-	} else if !w.isStalled && s.repairer.isStoreRedundant() {
+	case w.isStalled || s.tickCount < w.nextHandoverTick:
+	case s.repairer.isStoreRedundant():
 		w.isStalled = true
 		s.options.Logger.Warn("disk is stalled; the store is silent until an operation on one of its files returns")
+	default:
+		w.nextHandoverTick = s.tickCount + 2*flushHandoverTickCount
+		s.HandOverLeaders(func(string) (int, bool) { return 0, true })
 	}
 }
 

@@ -31,12 +31,13 @@ func TestStoreWithHungReadIsSilentUnlessItsRangesNeedIt(t *testing.T) {
 	endRead := c.startHungRead(hung)
 	c.world.RunFor(10 * time.Second)
 	keys = append(keys, c.writeKeys(1)...)
+	require.True(t, hung.store.IsFlushOverdue(), "the node must become degraded")
+	require.False(t, hung.getStatus().IsLeader)
 
 	c.restartNodes(absent)
 	c.world.RunFor(5 * time.Second)
 	require.False(t, hung.store.IsHealthy())
 	c.requireKeys(keys)
-	require.False(t, hung.getStatus().IsLeader)
 
 	endRead()
 	c.world.RunFor(2 * time.Second)

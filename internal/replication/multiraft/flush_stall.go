@@ -17,10 +17,10 @@ const (
 const overdueFlushTickCount = 40
 
 // IsFlushOverdue reports whether a long flush still runs although the next one is due. The buffers are then
-// half full, so leaders can leave before any write waits.
+// half full, so leaders can leave before any write waits. A hung file operation has the same effect.
 func (s *Store) IsFlushOverdue() bool {
 	f := &s.flusher
-	return f.isRunning && s.tickCount-f.startTick >= overdueFlushTickCount && f.bufferedBytes >= s.options.BufferBytes
+	return s.diskWatchdog.isHung || f.isRunning && s.tickCount-f.startTick >= overdueFlushTickCount && f.bufferedBytes >= s.options.BufferBytes
 }
 
 func (s *Store) isDiskStalled() bool {
