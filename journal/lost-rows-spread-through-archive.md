@@ -12,3 +12,4 @@
 - **Put the digest into the Raft entry that advances the cursor.** Followers would scan while they apply, and an incomplete leader would stop both intact replicas for good.
 - **Continue with the majority.** The purge would erase the only evidence, while the third node's key index stays wrong.
 - **Compare replicas before each snapshot.** Not done: a range with one live replica must be rebuilt from its word. A snapshot ends at the first failed read, and `kalden audit` finds rows that were lost in any other way.
+- **Ask the voters of the cached route.** It is refreshed only when its leader is wrong. Three simulation seeds of 70 never finished a pass after both followers had moved.

@@ -27,6 +27,10 @@ func (p *pass) confirmPage(rows []mvcc.Row, endKey []byte) error {
 		if !isCached || bytes.Compare(route.Descriptor.EndKey, endKey) < 0 {
 			return errSuperseded
 		}
+		// A cached route keeps its followers for as long as its leader is right.
+		if route.Descriptor.Generation < p.span.Generation {
+			route.Descriptor = p.span
+		}
 		digests := p.collectDigests(route.Descriptor, endKey, deadline)
 		for _, voter := range route.Descriptor.Replicas {
 			if actual, hasAnswered := digests[voter.Address]; hasAnswered && actual != expected {

@@ -44,15 +44,18 @@ type replicatedRange struct {
 func startReplicatedRange(t *testing.T, clockOffset time.Duration) *replicatedRange {
 	r := &replicatedRange{world: simworld.New(1), replicas: map[string]*mvcctest.Store{}}
 	r.clock = ledgerClock{r.world.NewProcess("leader"), clockOffset}
-	descriptor := &protocol.Descriptor{EndKey: []byte{0xff}}
+	var voters []protocol.Replica
 	for _, address := range []string{"leader", "second", "third"} {
 		r.replicas[address] = mvcctest.NewStore(t, 1<<20)
-		descriptor.Replicas = append(descriptor.Replicas, protocol.Replica{Location: protocol.Location{Address: address}})
+		voters = append(voters, protocol.Replica{Location: protocol.Location{Address: address}})
 	}
+	current := r.replicas["leader"].GetHost(keyspace.TableRequest.GetStartKey()).GetDescriptor()
+	current.Replicas, current.Generation = voters, 2
+	cached := &protocol.Descriptor{EndKey: []byte{0xff}, Generation: 1, Replicas: voters[:1]}
 	r.archiver = archive.Start(archive.Options{
 		Loop: r.clock.Process, Sender: r, Store: r.replicas["leader"], Logger: slog.New(slog.DiscardHandler), Oracle: r.clock,
 		Settings:      archive.Settings{PeriodDuration: 2 * time.Second, PurgeDelay: 1, PageRowCount: 2},
-		GetRoute:      func([]byte) (protocol.Route, bool) { return protocol.Route{Descriptor: descriptor}, true },
+		GetRoute:      func([]byte) (protocol.Route, bool) { return protocol.Route{Descriptor: cached}, true },
 		SendToReplica: r.sendToReplica, Version: versions.NewTracker(versions.Latest),
 	})
 	t.Cleanup(func() { r.clock.Kill(true) })

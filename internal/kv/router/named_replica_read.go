@@ -1,7 +1,6 @@
 package router
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
@@ -9,21 +8,16 @@ import (
 )
 
 // SendToReplica executes operation as a background KindReplicaRead on the node at address, once. It fails with
-// protocol.ErrNoReplica if that node is down, is not in the cached route, or refuses the read.
+// protocol.ErrNoReplica if that node is down or refuses the read, or if no route is cached.
 func (r *Router) SendToReplica(address string, deadline time.Duration, operation protocol.Operation) {
-	entry, index := r.cache.findRange(operation.GetKey()), -1
-	if entry != nil {
-		index = slices.IndexFunc(entry.replicaNodes, func(candidate *node) bool { return candidate.address == address })
-	}
-	if index >= 0 {
-		r.markUsed(entry.replicaNodes[index]) // Heartbeats then reveal its recovery.
-	}
-	if index < 0 || entry.replicaNodes[index].isDown {
+	entry, target := r.cache.findRange(operation.GetKey()), r.getNode(address)
+	r.markUsed(target) // Heartbeats then reveal its recovery.
+	if entry == nil || target.isDown {
 		r.loop.Post(func() { operation.Complete(nil, protocol.ErrNoReplica) })
 		return
 	}
 	descriptor := entry.route.Descriptor
-	requestID := r.appendRequest(entry.replicaNodes[index], protocol.Request{
+	requestID := r.appendRequest(target, protocol.Request{
 		RangeID: descriptor.ID, Epoch: descriptor.Epoch, Kind: protocol.KindReplicaRead, IsBackground: true, Operations: appendOperation(nil, operation),
 	})
 	r.namedReplicaReads[requestID] = operation

@@ -27,11 +27,16 @@ func (n *Node) openKeyIndex(options Options) *keyindex.Index {
 		MemoryBytes: cmp.Or(options.KeyIndexBytes, options.MemoryBytes/keyIndexDivisor), ListPeers: n.Store.ListOtherMembers,
 		ScanArchive: func(startKey, endKey []byte, purgedID uint64, done func(keyindex.KeyPage, error)) {
 			eventloop.Spawn(options.Loop, func(task *eventloop.Task) {
-				done(uniteColdReplicas(n.router, keyspace.AppendArchiveKey(nil, startKey), func(sender protocol.QueueingSender) (keyindex.KeyPage, error) {
+				archiveKey := keyspace.AppendArchiveKey(nil, startKey)
+				page, err := uniteColdReplicas(n.router, archiveKey, func(sender protocol.QueueingSender) (keyindex.KeyPage, error) {
 					return eventloop.Await(task, func(done func(keyindex.KeyPage, error)) {
 						txn.ScanArchivedKeys(sender, options.Loop.Now()+options.Timing.Apply(archiveScanTimeout), startKey, endKey, purgedID, done)
 					})
-				}))
+				})
+				if err != nil {
+					n.refreshRoute(task, options.Loop.Now()+options.Timing.Apply(archiveScanTimeout), archiveKey)
+				}
+				done(page, err)
 			})
 		},
 	})
@@ -65,6 +70,15 @@ func uniteColdReplicas(sender *router.Router, archiveKey []byte, scan func(proto
 			}
 		}
 	}
-	_, err := scan(sender) // An ordinary read finds the route for the next attempt.
-	return keyindex.KeyPage{}, cmp.Or(err, fmt.Errorf("too few replicas of the cold range with key=%x have answered", archiveKey))
+	return keyindex.KeyPage{}, fmt.Errorf("too few replicas of the cold range with key=%x have answered", archiveKey)
+}
+
+// refreshRoute caches the current route of key, if its range has a leader.
+func (n *Node) refreshRoute(task *eventloop.Task, deadline time.Duration, key []byte) {
+	response, err := eventloop.Await(task, func(done func(protocol.AdminResponse, error)) {
+		protocol.SendAdmin(n.router, deadline, protocol.AdminRequest{Action: protocol.ActionDescribe, Key: key}, done)
+	})
+	if err == nil {
+		n.router.AddRoutes([]protocol.Route{response.Status.Route})
+	}
 }
