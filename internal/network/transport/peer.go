@@ -49,11 +49,12 @@ func (n *TLSNetwork) getPeerLocked(name string) *peer {
 }
 
 func (n *TLSNetwork) enqueueLocked(remote *peer, frame []byte) {
-	if remote.queuedBytes >= maxQueuedBytes {
+	if remote.queuedBytes >= maxQueuedBytes || remote.queuedBytes >= minQueuedBytes && n.unsentBytes.Load() >= maxUnsentBytes {
 		return
 	}
 	remote.queue = append(remote.queue, frame)
 	remote.queuedBytes += len(frame) + frameOverhead
+	n.unsentBytes.Add(int64(len(frame) + frameOverhead))
 	switch {
 	case remote.current != nil:
 		remote.current.wakeWriter()
@@ -159,6 +160,7 @@ func (n *TLSNetwork) serveConnection(remote *peer, link *connection) {
 }
 
 func (n *TLSNetwork) disconnectLocked(remote *peer) {
+	n.unsentBytes.Add(-int64(remote.queuedBytes))
 	remote.current, remote.queue, remote.queuedBytes = nil, nil, 0
 	if !IsNode(remote.name) {
 		delete(n.peers, remote.name)

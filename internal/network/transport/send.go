@@ -66,9 +66,11 @@ func (n *TLSNetwork) writeFrames(remote *peer, link *connection) {
 			}
 		case <-link.wakeup:
 			link.writeMutex.Lock()
-			frames = n.takeQueue(remote, link, frames[:0])
+			var byteCount int
+			frames, byteCount = n.takeQueue(remote, link, frames[:0])
 			err := link.writeBatch(frames, link.socket.stream.Write)
 			link.writeMutex.Unlock()
+			n.unsentBytes.Add(-int64(byteCount))
 			if err != nil {
 				return
 			}
@@ -78,15 +80,15 @@ func (n *TLSNetwork) writeFrames(remote *peer, link *connection) {
 }
 
 // takeQueue returns the frames that link must send, and leaves spare as the peer's empty queue.
-func (n *TLSNetwork) takeQueue(remote *peer, link *connection, spare [][]byte) [][]byte {
+func (n *TLSNetwork) takeQueue(remote *peer, link *connection, spare [][]byte) (frames [][]byte, byteCount int) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if remote.current != link {
-		return spare
+		return spare, 0
 	}
-	frames := remote.queue
+	frames, byteCount = remote.queue, remote.queuedBytes
 	remote.queue, remote.queuedBytes = spare, 0
-	return frames
+	return frames, byteCount
 }
 
 // writeBatch encrypts frames, and passes the output to write in pieces of about maxWriteSize.

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -28,6 +29,9 @@ const MaxFrameSize = 64 << 20
 const (
 	// maxQueuedBytes is the size of a peer's send queue at which further frames are dropped.
 	maxQueuedBytes = 32 << 20
+	// While the unsent frames of all peers take maxUnsentBytes, that size is minQueuedBytes, which a peer that reads rarely reaches.
+	maxUnsentBytes = 4 * maxQueuedBytes
+	minQueuedBytes = 2 << 20
 	// maxUnhandledBytes bounds the frames that reading goroutines have posted to the loop. At the bound, reading
 	// stops and TCP flow control slows the senders.
 	maxUnhandledBytes = 2 * MaxFrameSize
@@ -66,6 +70,8 @@ type TLSNetwork struct {
 	unhandledBytes *semaphore.Weighted
 	warnings       rate.Sometimes
 	goroutines     sync.WaitGroup
+	// unsentBytes counts the frames that are queued or being written.
+	unsentBytes atomic.Int64
 	// watcher is the loop, if that can read sockets itself.
 	watcher    socketWatcher
 	lookUpHost func(ctx context.Context, host string) ([]string, error)

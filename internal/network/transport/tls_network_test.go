@@ -198,6 +198,7 @@ func testBlockedLoop(t *testing.T, node, gateway *endpoint) {
 	}
 	// The send queue, the batch being written, the kernel's buffers and the receive budget.
 	require.Less(t, receivedCount, 3*maxQueuedBytes/len(frame))
+	require.Eventually(t, func() bool { return gateway.unsentBytes.Load() == 0 }, time.Minute, time.Millisecond)
 }
 
 // runWithEachReader runs test with sockets that the loop reads, and with sockets that goroutines read.

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -14,10 +15,13 @@ import (
 // The reads of a round are bounded, because writes wait for the round, and executor.detectStall hands over
 // the leader if it is long. The limit starts at minRoundReadCount. It doubles, up to maxRoundReadCount, after each
 // round that reaches it within maxFastRoundDuration, before scaling. Any other round resets it.
+// A round that exceeds maxSlowRoundDuration lowers it in proportion, down to minSlowRoundReadCount.
 const (
-	minRoundReadCount    = 256
-	maxRoundReadCount    = 2048
-	maxFastRoundDuration = 20 * time.Millisecond
+	minRoundReadCount     = 256
+	maxRoundReadCount     = 2048
+	maxFastRoundDuration  = 20 * time.Millisecond
+	minSlowRoundReadCount = 4
+	maxSlowRoundDuration  = 200 * time.Millisecond
 )
 
 // readQueue holds a replica's reads and admin requests until its leadership is confirmed for them.
@@ -28,8 +32,8 @@ type readQueue struct {
 	sequence uint64
 	// roundReadCount is the number of operations that the latest round has taken.
 	roundReadCount int
-	// raisedReadLimit is zero while the limit is minRoundReadCount.
-	raisedReadLimit int
+	// raisedReadLimit and loweredReadLimit are zero while the limit is minRoundReadCount.
+	raisedReadLimit, loweredReadLimit int
 }
 
 // readBatch holds the reads and admin requests that one quorum round confirms.
@@ -79,7 +83,9 @@ func (q *readQueue) hasReadsDueAt(appliedIndex uint64) bool {
 	return len(q.batches) > 0 && q.batches[0].index != 0 && q.batches[0].index <= appliedIndex
 }
 
-func (q *readQueue) getReadLimit() int { return max(q.raisedReadLimit, minRoundReadCount) }
+func (q *readQueue) getReadLimit() int {
+	return cmp.Or(q.loweredReadLimit, max(q.raisedReadLimit, minRoundReadCount))
+}
 
 // takeDueRequests moves the requests that are due at appliedIndex to the applier, up to the limit. It returns
 // the number of read operations. The rest stays queued, so that a split or the end of the term redirects it.
@@ -122,6 +128,18 @@ func (q *readQueue) updateReadLimit(roundDuration time.Duration) {
 		q.raisedReadLimit = min(2*limit, maxRoundReadCount)
 	} else {
 		q.raisedReadLimit = 0
+	}
+	if q.roundReadCount < minSlowRoundReadCount {
+		return
+	}
+	maxDuration := q.replica.store.options.Timing.Apply(maxSlowRoundDuration)
+	if roundDuration > maxDuration {
+		q.loweredReadLimit = max(int(time.Duration(q.roundReadCount)*maxDuration/roundDuration/2), minSlowRoundReadCount)
+	} else if q.roundReadCount == q.loweredReadLimit && roundDuration < maxDuration/4 {
+		q.loweredReadLimit *= 2
+	}
+	if q.loweredReadLimit >= minRoundReadCount {
+		q.loweredReadLimit = 0
 	}
 }
 

@@ -89,3 +89,15 @@ func TestFastReadsRunInGrowingRounds(t *testing.T) {
 	require.True(t, b.world.RunUntil(time.Second, func() bool { return b.pendingCount == 0 }))
 	require.Equal(t, []int{256, 512, 1024, 2048, 2048, 112}, b.roundReadCounts)
 }
+
+// A replica learns the duration of its reads from its first round, which can cost it the leadership once.
+func TestVerySlowReadsMoveLeaderOnlyUntilRoundsAreShort(t *testing.T) {
+	for _, readDuration := range []time.Duration{2 * time.Millisecond, 4 * time.Millisecond} {
+		b := startReadBurst(t, 2000, readDuration)
+		for b.pendingCount > 0 {
+			b.writeKeys(1)
+		}
+		longRounds := slices.DeleteFunc(b.roundReadCounts, func(count int) bool { return time.Duration(count)*readDuration < 300*time.Millisecond })
+		require.LessOrEqual(t, len(longRounds), len(b.nodes))
+	}
+}
