@@ -87,6 +87,37 @@ func TestReadErrorAtAnyMomentOfExcisionHidesNoRow(t *testing.T) {
 	}
 }
 
+func TestReadErrorAtAnyMomentOfSnapshotOmitsNoRow(t *testing.T) {
+	intact := newDamageFixture(t)
+	readSnapshot := func(changeRead func(content []byte) error) (stream []byte, err error) {
+		files := &faultyReadFS{FS: intact.cloneFiles().files}
+		engine, err := Open(Options{FS: files, Directory: "/rows", IsDeterministic: true, CacheBytes: 1})
+		require.NoError(t, err)
+		files.changeRead = changeRead
+		rows := engine.OpenRange([]byte{firstDamageKey}, []byte{firstDamageKey + damageRangeCount}).NewSnapshot()
+		for isLast := false; !isLast && err == nil; {
+			stream, isLast, err = rows.AppendChunk(stream, 50_000)
+		}
+		require.NoError(t, engine.Close())
+		return stream, err
+	}
+	totalReadCount := 0
+	expected, err := readSnapshot(func([]byte) error { totalReadCount++; return nil })
+	require.NoError(t, err)
+	for name, fault := range readFaults {
+		for intactReadCount := range totalReadCount {
+			readCount := 0
+			actual, err := readSnapshot(func(content []byte) error {
+				if readCount++; readCount > intactReadCount && readCount <= intactReadCount+2 {
+					return fault(content)
+				}
+				return nil
+			})
+			require.True(t, err != nil || slices.Equal(expected, actual), "fault=%s intactReadCount=%d", name, intactReadCount)
+		}
+	}
+}
+
 func (f damageFixture) writeFile(t *testing.T, path string, content []byte) {
 	file, err := f.files.Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
