@@ -183,7 +183,12 @@ func TestRecoveryFromSurvivorOfFormat1TakesItsRefusalsFromBackup(t *testing.T) {
 	r := newFixtureRun(t, 2)
 	loadFixtureStores(t, r, filepath.Join("testdata/format-1", fixtureStoresFile))
 	c := &rangeLossTest{run: r, t: t, isIdle: true, command: recovery.Command{IsWithoutBackup: true}, survivor: r.Nodes[0], victims: r.Nodes[1:]}
+	// Earlier releases upgraded beside a dead node. This one needs it, so it gets its unconverted files back afterwards.
+	unconvertedFiles, err := c.survivor.disk.cloneTorn(c.World.GetRandom(), 1)
+	require.NoError(t, err)
+	c.World.RunFor(10 * time.Second)
 	require.NoError(t, c.survivor.killProcess(true))
+	c.survivor.disk.files = unconvertedFiles
 	r.AddGateway()
 	require.NoError(t, r.WaitUntilReady(stageTimeout))
 	c.World.RunFor(5 * time.Second)

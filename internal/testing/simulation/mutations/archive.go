@@ -30,7 +30,7 @@ func init() {
 		mutation{"step_of_old_period_applies", mvcc, "", "p.HasFrozen() && periodID == p.History.GetNewestID()", "p.HasFrozen()"},
 	)
 	addTargeted(targetedTest{simulationDirectory, "^TestColdRangeWithoutMajorityOnlyDelaysPurges$"},
-		mutation{"cold_read_needs_majority", mvcc, "", "_, isCold := m.table.(*archiveTable)\n\treturn isCold", "return false"},
+		mutation{"cold_read_needs_majority", mvcc, "", "return isCold || firstCode", "return !isCold && firstCode"},
 	)
 	addTargeted(targetedTest{txn, "^TestArchivedOutcomesAreFinal$"},
 		mutation{"archived_key_stays_locked", txn, "", "if isPrewrite && answer.status == mvcc.StatusFinal {", "if false {"},
