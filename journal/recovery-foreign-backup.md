@@ -6,10 +6,10 @@
 
 **Cause.** The backup was checked only against the root key, which a fork shares.
 
-**Fix.** The cluster must know the backup's ID or its checkpoint key before a record is stored, and the log must reproduce its checkpoint.
+**Fix.** The backup must name this cluster before a record is stored. For one of an earlier release, the cluster must know its ID or its checkpoint key, and the log must reproduce its checkpoint.
 
 **Test.** `TestRecoveryRefusesBackupOfOtherClusterAndBackupAfterAcceptedLoss`.
 
-**Cost.** A backup that is not attached is refused if its checkpoint key is revoked, or unknown to the survivor and to all running gateways.
+**Cost.** Such an older backup that is not attached is refused if its checkpoint key is revoked, or unknown to the survivor and to all running gateways.
 
 **Wrong guess.** Comparing the logs is not enough: a rehearsal that was restored after the loss extends the real log.

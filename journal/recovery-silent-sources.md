@@ -18,8 +18,7 @@ certificates. An attempt that neither the backup nor all gateways cover is liste
 
 Take two runs. In one, a gateway commits a transfer on the two doomed replicas of each range, answers, and loses power before the backup's next round. In the other it loses power
 just before the commit. Every surviving disk and process is equal in both, so no recovery can tell which happened. Only a further durable copy before the answer could, which is a sync on each transfer.
-The command therefore lists the interval, and leaves the choice to the operator. The same argument covers a checkpoint that no attached backup, gateway or `--checkpoint` has,
-and a balance that was read after a resolver had completed a commit that no gateway ever saw.
+The command therefore lists the interval, and leaves the choice to the operator. The same argument covers a checkpoint that no attached backup, gateway or `--checkpoint` has.
 
 **Wrong guess.** The loss ID was first a hash of all listed attempts. Under load each run listed a few more, which had only found the ranges incomplete, so 4 of 30 simulation seeds could never accept.
 The ID now carries the bound of its report.

@@ -213,6 +213,8 @@ type RecoverRangesResponse struct {
 	SupplyTimestamp uint64 `protobuf:"varint,2,opt,name=supply_timestamp,json=supplyTimestamp,proto3" json:"supply_timestamp,omitempty"`
 	// Of PLAN and START: the URL of each registered gateway, by name.
 	GatewayUrls map[string]string `protobuf:"bytes,8,rep,name=gateway_urls,json=gatewayUrls,proto3" json:"gateway_urls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Of PLAN.
+	ClusterId string `protobuf:"bytes,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Of DESCRIBE_GATEWAY and SUPPLY_RECENT: what the gateway remembers.
 	GatewayState []byte `protobuf:"bytes,9,opt,name=gateway_state,json=gatewayState,proto3" json:"gateway_state,omitempty"`
 	// The other fields are those of REPLAY. This one counts the outcomes that it has read.
@@ -287,6 +289,13 @@ func (x *RecoverRangesResponse) GetGatewayUrls() map[string]string {
 		return x.GatewayUrls
 	}
 	return nil
+}
+
+func (x *RecoverRangesResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 func (x *RecoverRangesResponse) GetGatewayState() []byte {
@@ -574,11 +583,13 @@ const file_kalden_v1_recovery_proto_rawDesc = "" +
 	"\x06REPLAY\x10\x03\x12\v\n" +
 	"\aRELEASE\x10\x04\x12\x11\n" +
 	"\rSUPPLY_RECENT\x10\x05\x12\x14\n" +
-	"\x10DESCRIBE_GATEWAY\x10\x06\"\x82\x06\n" +
+	"\x10DESCRIBE_GATEWAY\x10\x06\"\xa1\x06\n" +
 	"\x15RecoverRangesResponse\x121\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x19.kalden.v1.RecoveredRangeR\x06ranges\x12)\n" +
 	"\x10supply_timestamp\x18\x02 \x01(\x04R\x0fsupplyTimestamp\x12T\n" +
-	"\fgateway_urls\x18\b \x03(\v21.kalden.v1.RecoverRangesResponse.GatewayUrlsEntryR\vgatewayUrls\x12#\n" +
+	"\fgateway_urls\x18\b \x03(\v21.kalden.v1.RecoverRangesResponse.GatewayUrlsEntryR\vgatewayUrls\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12#\n" +
 	"\rgateway_state\x18\t \x01(\fR\fgatewayState\x12#\n" +
 	"\routcome_count\x18\x03 \x01(\x04R\foutcomeCount\x12I\n" +
 	"\x0fmissing_records\x18\x04 \x03(\v2 .kalden.v1.UnestablishedTransferR\x0emissingRecords\x120\n" +

@@ -103,12 +103,12 @@ func (c *accountCall) finishSpeculation(answer reply) {
 		return
 	}
 	answer.payload, c.isKnownToExist = payload, seen.AppliedCommit != 0
-	c.query.handleReply(answer)
+	(*rememberedCall)(c).handleReply(answer)
 }
 
 func (c *accountCall) sendRead() {
 	c.key, c.payload = c.query.buildOperation(c.accountKey, c.timestamp)
 	bound := mvcc.CommitBound{HighestSequence: c.watch.HighestSequence, Floor: c.watch.Floor}
-	c.payload, c.handler = bound.AppendTo(c.payload), c.query
+	c.payload, c.handler = bound.AppendTo(c.payload), (*rememberedCall)(c)
 	c.startCall()
 }

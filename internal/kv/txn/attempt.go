@@ -18,6 +18,8 @@ const (
 	// cleanupTimeout bounds operations that no caller waits for. The resolver takes over after it.
 	cleanupTimeout    = 5 * time.Second
 	maxSignDelayCount = 50
+	// maxCommitCheckCount checks of an unanswered commit take ten minutes.
+	maxCommitCheckCount = 120
 )
 
 // attempt is one try of a transaction, under one start timestamp: a state machine (attemptState) whose
@@ -303,12 +305,28 @@ func (a *attempt) handleCommit(answer reply) {
 	request, err := decodeRequest(answer)
 	if err != nil {
 		a.rememberRecord(recentUnansweredCommit)
-		checkPrimary(a.getOptions().Sender, a.getCleanupDeadline(), &a.identity, a.resolveByRow)
+		a.checkUnansweredCommit(maxCommitCheckCount)
 		transaction.finishTransaction(Result{Outcome: OutcomeUnknown, Err: err})
 		return
 	}
 	a.resolveByRow(&request)
 	transaction.finishOrRetry(&request, start, nil)
+}
+
+// checkUnansweredCommit outlasts an outage, because a range recovery needs the outcome of each record that the client has.
+func (a *attempt) checkUnansweredCommit(remainingCount int) {
+	options, isAnswered := a.getOptions(), false
+	checkPrimary(options.Sender, a.getCleanupDeadline(), &a.identity, func(request *mvcc.Request) {
+		isAnswered = true
+		if a.resolveByRow(request); a.commitTimestamp == 0 {
+			a.rememberRecord(recentRollback)
+		}
+	})
+	options.Loop.After(options.Timing.Apply(cleanupTimeout), func() {
+		if !isAnswered && remainingCount > 1 {
+			a.checkUnansweredCommit(remainingCount - 1)
+		}
+	})
 }
 
 // resolveByRow resolves the secondaries as request decides. The attempt can no longer change that row.

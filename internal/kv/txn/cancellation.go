@@ -76,6 +76,9 @@ func (c *cancellation) finishTry(request *mvcc.Request, err error) {
 	case err != nil:
 		c.done(Result{}, err)
 	case request.State.IsFinal():
+		if request.StartTimestamp == c.identity.StartTimestamp {
+			c.client.rememberRequest(&c.client.recentRecords.stored, c.identity.Primary, request)
+		}
 		c.done(convertRequest(request), nil)
 	default:
 		c.client.CancelRequest(c.identity.Primary, c.deadline, c.done)

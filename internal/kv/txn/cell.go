@@ -50,6 +50,7 @@ func (c *Client) ReadCell(id keyspace.CellID, deadline time.Duration, done func(
 	finishRead := func(answer reply) {
 		if answer.status == mvcc.StatusOK {
 			row.Cell, answer.err = mvcc.DecodeCell(bytes.Clone(answer.payload))
+			c.rememberRead(key, row.CommitTimestamp)
 		}
 		done(row, answer.err)
 	}

@@ -16,6 +16,8 @@ const (
 	recentChunkBytes = 32 << 10
 	// maxRecentBytes holds about 120,000 records: more than a backup trails at the peak rate.
 	maxRecentBytes = 32 << 20
+	// maxObservedBytes bounds the rows that the client has only read, so that lookups evict no record.
+	maxObservedBytes = 8 << 20
 	// recentHeaderBytes bounds the kind, the two timestamps and the length of an outcome.
 	recentHeaderBytes = 1 + 8 + 8 + binary.MaxVarintLen32
 	// unknownTailIndex selects the queue of the start timestamps whose tail count the process does not know yet.
@@ -26,32 +28,44 @@ const (
 const (
 	recentCommit byte = iota
 	recentUnansweredCommit
+	// recentRollback ends a recentUnansweredCommit.
+	recentRollback
 	recentRequestRow
 )
 
 // recentRecords holds the newest outcomes that the client has stored or read. A range recovery takes from them what
 // the lost replicas had, and knows from them which outcomes no caller has received (docs/range-recovery.md).
 type recentRecords struct {
-	// queues is indexed by the tail index minus unknownTailIndex.
-	queues    []recentQueue
-	byteCount int
+	stored, observed outcomeLog
+	// readSlots is nil before the first read.
+	readSlots *[readSlotCount]readSlot
 	// firstTimestamp is the client's first timestamp, which follows all outcomes of earlier processes.
 	firstTimestamp uint64
+}
+
+type outcomeLog struct {
+	// queues is indexed by the tail index minus unknownTailIndex.
+	queues                  []recentQueue
+	byteCount, maxByteCount int
+}
+
+func newRecentRecords() recentRecords {
+	return recentRecords{stored: outcomeLog{maxByteCount: maxRecentBytes}, observed: outcomeLog{maxByteCount: maxObservedBytes}}
 }
 
 type recentQueue struct {
 	// chunks holds the oldest first.
 	chunks []recentChunk
-	// evictedTimestamp is the highest start timestamp of an outcome that was dropped.
+	// evictedTimestamp is the highest final timestamp of an outcome that was dropped.
 	evictedTimestamp uint64
 }
 
 type recentChunk struct {
-	content           []byte
-	maxStartTimestamp uint64
+	content      []byte
+	maxTimestamp uint64
 }
 
-func (r *recentRecords) addOutcome(tailIndex int, kind byte, startTimestamp, timestamp uint64, value []byte) {
+func (r *outcomeLog) addOutcome(tailIndex int, kind byte, startTimestamp, timestamp uint64, value []byte) {
 	for len(r.queues) <= tailIndex-unknownTailIndex {
 		r.queues = append(r.queues, recentQueue{})
 	}
@@ -62,19 +76,19 @@ func (r *recentRecords) addOutcome(tailIndex int, kind byte, startTimestamp, tim
 	}
 	last := &queue.chunks[len(queue.chunks)-1]
 	last.content = codec.AppendBytes(codec.AppendUint64(codec.AppendUint64(append(last.content, kind), startTimestamp), timestamp), value)
-	last.maxStartTimestamp = max(last.maxStartTimestamp, startTimestamp)
+	last.maxTimestamp = max(last.maxTimestamp, timestamp)
 }
 
 // takeChunk evicts the oldest chunks of the longest queues, so a tail that has stopped keeps its share.
-func (r *recentRecords) takeChunk(size int) (content []byte) {
-	for r.byteCount += size; r.byteCount > max(maxRecentBytes, size); r.byteCount -= cap(content) {
+func (r *outcomeLog) takeChunk(size int) (content []byte) {
+	for r.byteCount += size; r.byteCount > max(r.maxByteCount, size); r.byteCount -= cap(content) {
 		longest := &r.queues[0]
 		for index := range r.queues {
 			if len(r.queues[index].chunks) > len(longest.chunks) {
 				longest = &r.queues[index]
 			}
 		}
-		content, longest.evictedTimestamp = longest.chunks[0].content, max(longest.evictedTimestamp, longest.chunks[0].maxStartTimestamp)
+		content, longest.evictedTimestamp = longest.chunks[0].content, max(longest.evictedTimestamp, longest.chunks[0].maxTimestamp)
 		longest.chunks[0], longest.chunks = recentChunk{}, longest.chunks[1:]
 	}
 	if cap(content) != size {
@@ -85,52 +99,61 @@ func (r *recentRecords) takeChunk(size int) (content []byte) {
 
 // rememberRecord stores the record of an attempt that has sent its primary commit.
 func (a *attempt) rememberRecord(kind byte) {
-	a.transaction.client.recentRecords.addOutcome(int(a.getEvidenceRow().key[1]), kind, a.identity.StartTimestamp, a.final.value, a.evidence.record)
+	a.transaction.client.recentRecords.stored.addOutcome(int(a.getEvidenceRow().key[1]), kind, a.identity.StartTimestamp, a.final.value, a.evidence.record)
 }
 
 // rememberRequest stores a final request row. It must precede each answer that depends on that row.
-func (c *Client) rememberRequest(digest Digest, request *mvcc.Request) {
+func (c *Client) rememberRequest(log *outcomeLog, digest Digest, request *mvcc.Request) {
 	start, tailIndex := request.StartTimestamp, unknownTailIndex
 	if _, knownTimestamp := c.options.Oracle.GetTailChanges(); start <= knownTimestamp {
 		tailIndex = int(keyspace.GetTailIndex(start, c.CountTails(start, start)))
 	}
 	value := append(append(make([]byte, 0, 128), digest[:]...), byte(request.State))
-	c.recentRecords.addOutcome(tailIndex, recentRequestRow, start, request.Timestamp, append(codec.AppendBytes(value, request.Fingerprint), request.Reason...))
+	log.addOutcome(tailIndex, recentRequestRow, start, request.Timestamp, append(codec.AppendBytes(value, request.Fingerprint), request.Reason...))
 }
 
 // RecentOutcomes is a copy of the newest outcomes of a client.
 type RecentOutcomes struct {
 	Committed []Evidence
-	// Unanswered has the records whose primary commit was sent, and may not have been applied.
+	// Unanswered has the records whose primary commit was sent, and whose outcome the client has not learned.
 	Unanswered []Evidence
 	// Requests has the final request rows that the client has read, and its refusals and cancellations.
 	Requests []UncommittedRequest
 	// FirstTimestamp follows all outcomes of earlier processes.
 	FirstTimestamp uint64
-	// EvictedTimestamps has, by tail index, the highest start timestamp of an outcome that the client has dropped.
+	// EvictedTimestamps has, by tail index, the highest final timestamp of an outcome that the client has dropped.
 	EvictedTimestamps [keyspace.MaxTailCount]uint64
 }
 
 // ListRecentOutcomes returns the outcomes that the client remembers.
 func (c *Client) ListRecentOutcomes() *RecentOutcomes {
 	outcomes := &RecentOutcomes{FirstTimestamp: cmp.Or(c.recentRecords.firstTimestamp, math.MaxUint64)}
-	for index, queue := range c.recentRecords.queues {
-		for tailIndex, timestamp := range outcomes.EvictedTimestamps {
-			if queueTailIndex := index + unknownTailIndex; queueTailIndex == tailIndex || queueTailIndex == unknownTailIndex {
-				outcomes.EvictedTimestamps[tailIndex] = max(timestamp, queue.evictedTimestamp)
+	isAnswered := map[uint64]bool{}
+	for _, log := range []*outcomeLog{&c.recentRecords.stored, &c.recentRecords.observed} {
+		for index, queue := range log.queues {
+			for tailIndex, timestamp := range outcomes.EvictedTimestamps {
+				if queueTailIndex := index + unknownTailIndex; queueTailIndex == tailIndex || queueTailIndex == unknownTailIndex {
+					outcomes.EvictedTimestamps[tailIndex] = max(timestamp, queue.evictedTimestamp)
+				}
+			}
+			for _, chunk := range queue.chunks {
+				outcomes.addChunk(slices.Clone(chunk.content), isAnswered)
 			}
 		}
-		for _, chunk := range queue.chunks {
-			outcomes.addChunk(slices.Clone(chunk.content))
-		}
 	}
+	outcomes.Unanswered = slices.DeleteFunc(outcomes.Unanswered, func(row Evidence) bool { return isAnswered[row.StartTimestamp] })
 	return outcomes
 }
 
-func (o *RecentOutcomes) addChunk(content []byte) {
+// addChunk gives isAnswered a key for each element of Unanswered.
+func (o *RecentOutcomes) addChunk(content []byte, isAnswered map[uint64]bool) {
 	for reader := codec.NewReader(content); reader.Len() > 0; {
 		kind, row := reader.ReadUint8(), Evidence{StartTimestamp: reader.ReadUint64(), CommitTimestamp: reader.ReadUint64(), Value: reader.ReadBytes()}
+		if _, isKnown := isAnswered[row.StartTimestamp]; isKnown || kind == recentUnansweredCommit {
+			isAnswered[row.StartTimestamp] = isAnswered[row.StartTimestamp] || kind == recentCommit || kind == recentRollback
+		}
 		switch kind {
+		case recentRollback:
 		case recentCommit:
 			o.Committed = append(o.Committed, row)
 		case recentUnansweredCommit:

@@ -62,7 +62,7 @@ func (a *attempt) storeRefusal(timestamp uint64) {
 		evidenceKey := a.getEvidenceRow().key
 		if answer.status == mvcc.StatusOK {
 			request := mvcc.Request{State: mvcc.RequestRefused, StartTimestamp: start, Timestamp: refusal.Timestamp, Fingerprint: transaction.Fingerprint, Reason: reason}
-			transaction.client.rememberRequest(transaction.Digest, &request)
+			transaction.client.rememberRequest(&transaction.client.recentRecords.stored, transaction.Digest, &request)
 			transaction.client.resolveEvidence(evidenceKey, &a.identity, &request)
 			transaction.finishTransaction(refusal)
 			return

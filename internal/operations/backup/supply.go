@@ -55,6 +55,8 @@ type Supply struct {
 	store    tiles.Store
 	manifest manifest
 	export   *tiles.Snapshot
+	// clusterID is empty if the backup names no owner.
+	clusterID string
 }
 
 // OpenSupply reads the manifest and verifies the checkpoint. A writer may continue the backup meanwhile.
@@ -79,7 +81,12 @@ func OpenSupply(ctx context.Context, store tiles.Store, rootKey ed25519.PublicKe
 	for _, attempt := range slices.Concat(ambiguous...) {
 		current.Unsealed.UndecidedTimestamps = append(current.Unsealed.UndecidedTimestamps, attempt.TransferID)
 	}
-	return &Supply{store, current, export}, err
+	supply := &Supply{store: store, manifest: current, export: export}
+	owner, ownerErr := store.ReadFile(ownerPath)
+	if !decodeHashedJSON(owner, &supply.clusterID) && err == nil && !isLost(ownerErr) {
+		err = ownerErr
+	}
+	return supply, err
 }
 
 // GetState returns what the backup covers.
@@ -89,7 +96,7 @@ func (s *Supply) GetState() *recovery.BackupState {
 		ID: s.manifest.BackupID, IsAttached: s.manifest.IsAttached, RootHash: checkpoint.RootHash, CheckpointKeyID: checkpoint.Certificate.GetKeyID(),
 		Release:       sealer.Release{SignedCheckpoint: s.export.SignedCheckpoint, TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp},
 		RecoveryPoint: s.manifest.getRecoveryPoint(), UndecidedTimestamps: s.manifest.Unsealed.UndecidedTimestamps, ReleaseLimit: s.manifest.ReleaseLimit,
-		MinUncoveredTimestamp: max(s.manifest.MinUnsealedTimestamp, s.manifest.Unsealed.Timestamp+1),
+		ClusterID: s.clusterID, MinUncoveredTimestamp: max(s.manifest.MinUnsealedTimestamp, s.manifest.Unsealed.Timestamp+1),
 	}
 }
 

@@ -1,13 +1,16 @@
 package simulation
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -345,6 +348,9 @@ func TestRecoveryRefusesBackupOfOtherClusterAndBackupAfterAcceptedLoss(t *testin
 	c.command.Backup.CheckpointKeyID++
 	_, err := c.runCommand()
 	require.ErrorContains(t, err, "belongs to another cluster")
+	c.command.Backup.CheckpointKeyID, c.command.Backup.ClusterID = own.CheckpointKeyID, "predecessor"
+	_, err = c.runCommand()
+	require.ErrorContains(t, err, "belongs to another cluster")
 
 	c.command.Backup, c.stopBefore = nil, func(step kaldenv1.RecoverRangesRequest_Step) bool {
 		return step == kaldenv1.RecoverRangesRequest_RELEASE
@@ -538,4 +544,64 @@ func TestRecoveryRemembersGatewayThatHasSupplied(t *testing.T) {
 	c.stopBefore = nil
 	c.requireRecovery(false)
 	require.EqualValues(t, 7, c.readPayee().Balance)
+}
+
+// The gateway loses its links just after it has sent a primary commit, and the resolvers finish that.
+func TestRecoveryOfUnansweredCommitThatLostReplicasFinished(t *testing.T) {
+	for _, sequel := range []string{"reconnection", "checkpoint", "read", "nothing"} {
+		t.Run(sequel, func(t *testing.T) {
+			c := startTotalLossTest(t, 2)
+			c.killNode(c.survivor, true)
+			c.postTransfer("first", 1)
+			c.World.RunFor(time.Second)
+			slices.Reverse(c.Gateways)
+			sender, digest, route, isCut := c.Gateways[1], evidence.ComputeRequestDigest(callers[0], "unanswered"), c.World.Route, false
+			key := keyspace.AppendRequestKey(nil, digest)
+			commit := mvcc.AppendCommitRequest(nil, key, 1, 2)
+			c.World.Route = func(from, to string, frame []byte) []time.Duration {
+				if isCut && strings.Contains(from+to, sender.name) {
+					return nil
+				}
+				isCut = isCut || bytes.Contains(frame, commit[:bytes.Index(commit, key)+len(key)])
+				return route(from, to, frame)
+			}
+			startFixtureCall(sender, newFinalTransfer("unanswered", "payer", "payee", 7), func(proto.Message, error) {})
+			c.World.RunFor(10 * time.Millisecond)
+			require.True(t, isCut)
+			switch sequel {
+			case "read":
+				require.EqualValues(t, 8, c.readPayee().Balance)
+			case "checkpoint":
+				c.World.RunFor(10 * time.Second)
+			case "reconnection":
+				c.World.RunFor(stageTimeout + 20*time.Second)
+				c.World.Route = route
+				c.World.RunFor(10 * time.Second)
+				require.Empty(t, sender.Transactions.ListRecentOutcomes().Unanswered)
+			}
+			c.loseDisks()
+			c.World.Route = route
+
+			report := c.requireRecovery(sequel == "read")
+			if sequel == "read" || sequel == "nothing" {
+				require.Len(t, report.UndecidedAttempts, 1)
+				require.EqualValues(t, 1, c.readPayee().Balance)
+			} else {
+				require.EqualValues(t, 8, c.readPayee().Balance)
+			}
+		})
+	}
+}
+
+// An attempt starts before the backup's checkpoint, and commits after it.
+func TestRecoveryReportsWindowBelowCheckpointOfBackup(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	startTimestamp := c.fetchTimestamp()
+	c.takeBackup()
+	c.command.Backup.MinUncoveredTimestamp = startTimestamp
+	c.loseDisks()
+	c.restartGateways()
+	require.Less(t, c.requireRecovery(true).UnverifiedTimestamp, startTimestamp)
 }

@@ -93,6 +93,10 @@ func (s *Service) RecoverRanges(ctx context.Context, request *kaldenv1.RecoverRa
 	response, err := core.RunTask(ctx, s.core, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.RecoverRangesResponse, error) {
 		return recovery.RunStep(s.core, task, deadline, request)
 	})
+	if err == nil && request.Step == kaldenv1.RecoverRangesRequest_PLAN {
+		clusterID, loadErr := s.settings.LoadClusterID()
+		response.ClusterId, err = string(clusterID), loadErr
+	}
 	if err != nil {
 		return nil, convertRecoveryError(request.Step, err)
 	}

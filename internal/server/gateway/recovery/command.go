@@ -45,7 +45,9 @@ func (c *Command) Run() error {
 		c.sources.KeptCheckpoint = &evidence.Checkpoint{TreeSize: kept.TreeSize, RootHash: kept.RootHash, Timestamp: kept.Timestamp}
 	}
 	plan, err := c.sendStep("", &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_PLAN, LostNodes: c.LostNames})
-	if err == nil {
+	if err == nil && c.Backup != nil && c.Backup.ClusterID != "" && c.Backup.ClusterID != plan.ClusterId {
+		return fmt.Errorf("%w: the backup belongs to another cluster: it has cluster_id=%q, expected cluster_id=%q", ErrRefused, c.Backup.ClusterID, plan.ClusterId)
+	} else if err == nil {
 		err = c.askGateways(kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY, plan.GatewayUrls)
 	}
 	if err != nil {
@@ -87,8 +89,8 @@ func (c *Command) supplyOutcomes(started *kaldenv1.RecoverRangesResponse) error 
 		}
 	}
 	err := c.askGateways(kaldenv1.RecoverRangesRequest_SUPPLY_RECENT, started.GatewayUrls)
-	// One gateway may have read a commit whose record only a later one has.
-	if err == nil && slices.ContainsFunc(c.sources.Gateways, func(state *gatewayState) bool { return len(state.UnrecordedCommits) > 0 }) {
+	// One gateway may have read a commit whose record only another has.
+	if err == nil && slices.ContainsFunc(c.sources.Gateways, func(state *gatewayState) bool { return len(state.UnrecordedCommits)+len(state.Unanswered) > 0 }) {
 		err = c.askGateways(kaldenv1.RecoverRangesRequest_SUPPLY_RECENT, started.GatewayUrls)
 	}
 	for _, state := range c.sources.Gateways {

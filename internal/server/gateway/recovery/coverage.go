@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -60,10 +59,23 @@ func (s *step) getBackupTimestamp() uint64 {
 	}
 }
 
+// getCoveredStart returns the start timestamp up to which the backup covers the attempts, or 0. Later ones can commit after its checkpoint.
+func (s *step) getCoveredStart() uint64 {
+	backup, recoveryPoint := s.sources.Backup, s.getBackupTimestamp()
+	if backup == nil || backup.MinUncoveredTimestamp == 0 {
+		return recoveryPoint
+	}
+	covered := backup.MinUncoveredTimestamp - 1
+	for _, head := range s.journal.heads {
+		if head.Tree.Size <= backup.Release.TreeSize {
+			covered = max(covered, max(head.RescanTimestamp, 1)-1)
+		}
+	}
+	return min(covered, recoveryPoint)
+}
+
 func (s *step) isCoveredByBackup(startTimestamp uint64) bool {
-	backup := s.sources.Backup
-	return backup != nil && startTimestamp <= s.getBackupTimestamp() && startTimestamp < cmp.Or(backup.MinUncoveredTimestamp, math.MaxUint64) &&
-		!slices.Contains(backup.UndecidedTimestamps, startTimestamp)
+	return s.sources.Backup != nil && startTimestamp <= s.getCoveredStart() && !slices.Contains(s.sources.Backup.UndecidedTimestamps, startTimestamp)
 }
 
 // memoryGap is a time of which one gateway may have forgotten answers.
@@ -145,16 +157,16 @@ func (r *replay) readCertificate(keyID evidence.KeyID) (*evidence.KeyChange, err
 	return record.KeyChange, err
 }
 
-// checkGatewayCoverage reports whether every gateway remembers its answers in a tail from startTimestamp on. It adds each that does not to the report.
-func (r *replay) checkGatewayCoverage(tailIndex int, startTimestamp uint64) (isCovered bool) {
+// checkGatewayCoverage reports whether every gateway remembers the outcomes in a tail from finalTimestamp on. It adds each that does not to the report.
+func (r *replay) checkGatewayCoverage(tailIndex int, finalTimestamp uint64) (isCovered bool) {
 	isCovered = true
 	for _, gap := range r.memoryGaps {
 		switch {
-		case startTimestamp > gap.getTimestamp(tailIndex):
+		case finalTimestamp > gap.getTimestamp(tailIndex):
 			continue
 		case gap.processTimestamp == math.MaxUint64:
 			r.addLossReason("gateway %s has not answered: if it runs, make it reachable; otherwise make sure that its process has ended", gap.name)
-		case startTimestamp <= gap.processTimestamp:
+		case finalTimestamp <= gap.processTimestamp:
 			r.addLossReason("gateway %s has restarted, and has forgotten its earlier answers", gap.name)
 		default:
 			r.addLossReason("gateway %s has dropped its oldest answers", gap.name)
@@ -178,8 +190,9 @@ func (r *replay) findUnverifiedTimestamp() error {
 			"repeat the command with --backup, or with --without-backup if there is none", ErrRefused, r.windowLow)
 	}
 	for _, window := range r.windows {
-		low := max(window.low, requestLow, r.getBackupTimestamp(), 1)
-		isUnverified := low < min(window.high, requestHigh) && !r.checkGatewayCoverage(window.tailIndex, low+1)
+		// An outcome that the backup lacks has its final timestamp after the recovery point, whenever it started.
+		low := max(window.low, requestLow, r.getCoveredStart(), 1)
+		isUnverified := low < min(window.high, requestHigh) && !r.checkGatewayCoverage(window.tailIndex, max(low, r.getBackupTimestamp())+1)
 		if isUnverified && (r.response.UnverifiedTimestamp == 0 || low < r.response.UnverifiedTimestamp) {
 			r.response.UnverifiedTimestamp = low
 		}

@@ -32,17 +32,29 @@ type attempt struct {
 	stored             []byte
 	record             *evidence.Record
 	isLocked, isSealed bool
+	// sentCommit is the timestamp of a primary commit that a gateway has sent without an answer.
+	sentCommit uint64
 	// openTimestamp is that of an account that this attempt, or an equal one, has opened.
 	openTimestamp uint64
 
 	// decision is the zero value for a rollback.
 	decision                                    mvcc.Request
 	isDisproved, isUndecided, mayBeAcknowledged bool
+	// mayBeSealed marks an attempt that only a checkpoint past its commit disproves, provided that this lacks it.
+	mayBeSealed bool
 }
 
 func (a *attempt) hasOwnRow() bool { return a.row.State.IsFinal() && a.row.StartTimestamp == a.start }
 
 func (a *attempt) isOpen() bool { return !a.isDisproved && !a.decision.State.IsFinal() }
+
+// getSentCommit returns the timestamp at which the attempt has committed if it has, or 0 if that is unknown.
+func (a *attempt) getSentCommit() uint64 {
+	if a.hasOwnRow() && a.row.State == mvcc.RequestCommitted {
+		return a.row.Timestamp
+	}
+	return a.sentCommit
+}
 
 func (a *attempt) commitAt(timestamp uint64) {
 	a.decision = mvcc.Request{State: mvcc.RequestCommitted, StartTimestamp: a.start, Timestamp: timestamp}
@@ -111,7 +123,7 @@ func (r *replay) decideAttempts() error {
 	}
 	for _, next := range attempts {
 		if next.isUndecided = next.isOpen(); next.isUndecided {
-			next.mayBeAcknowledged = !r.checkGatewayCoverage(int(r.client.GetEvidenceKey(next.start)[1]), next.start)
+			next.mayBeAcknowledged = !r.checkGatewayCoverage(int(r.client.GetEvidenceKey(next.start)[1]), max(next.start, next.getSentCommit())) || !r.checkUnread(next)
 		}
 		if next.isUndecided && next.mayBeAcknowledged && next.hasOwnRow() && (next.row.State != mvcc.RequestCommitted || next.record != nil) {
 			next.decision = next.row
@@ -173,16 +185,18 @@ func (r *replay) inspectAttempt(a *attempt) (err error) {
 	case a.hasOwnRow() && !isDoubtful && hasEvidenceEnded:
 		return fmt.Errorf("%w: request_digest=%x has an outcome with start_timestamp=%d, which a complete evidence range lacks; restore a backup", ErrRefused, a.digest, a.start)
 	case a.decision.State.IsFinal():
-	case a.hasOwnRow() && (!isDoubtful || a.isSealed && a.row.State == mvcc.RequestCommitted):
+	case a.hasOwnRow() && !isDoubtful:
 		a.decision = a.row
+	case a.isSealed && a.getSentCommit() != 0:
+		a.commitAt(a.getSentCommit())
 	case a.row.State.IsFinal() && !a.hasOwnRow() && (!isDoubtful || r.attempts[other] == nil || !r.isRowDoubtful(a.digest, other)),
 		!isDoubtful && (a.start > r.lostRowBound || !r.mayLackRows(keyspace.AppendRequestKey(nil, a.digest))),
-		hasEvidenceEnded, r.isCoveredByBackup(a.start):
+		hasEvidenceEnded, r.isCoveredByBackup(a.start), r.sources.Backup != nil && a.getSentCommit() != 0 && a.getSentCommit() <= r.sources.Backup.Release.Timestamp:
 		a.isDisproved = true
 	case a.record != nil:
 		var commit uint64
 		var hasReleasedLock bool
-		if commit, hasReleasedLock, err = r.inspectSecondaries(a.record, a.start+1, r.bound); a.record.Type == evidence.TypeOpening && commit != 0 && !a.isSealed {
+		if commit, hasReleasedLock, err = r.inspectSecondaries(a.record, cmp.Or(a.sentCommit, a.start+1), cmp.Or(a.sentCommit, r.bound)); a.record.Type == evidence.TypeOpening && commit != 0 && !a.isSealed && a.sentCommit == 0 {
 			a.openTimestamp = commit
 		} else if commit != 0 {
 			a.commitAt(commit)
@@ -195,8 +209,9 @@ func (r *replay) inspectAttempt(a *attempt) (err error) {
 		a.commitAt(0)
 	}
 	// A checkpoint that has this commit fails the check of the log.
-	if a.isOpen() && a.openTimestamp == 0 && a.hasOwnRow() && a.row.State == mvcc.RequestCommitted {
-		a.isDisproved = a.row.Timestamp <= r.journal.sealedTimestamp || a.isLocked && a.record == nil
+	if commit := a.getSentCommit(); a.isOpen() && a.openTimestamp == 0 && commit != 0 {
+		a.mayBeSealed = commit <= r.journal.sealedTimestamp
+		a.isDisproved = a.mayBeSealed || (a.isLocked || a.sentCommit != 0) && a.record == nil
 	}
 	return err
 }
@@ -236,7 +251,9 @@ func (r *replay) decideRequest(rivals []*attempt) error {
 		decided = append(decided, last)
 	}
 	for _, rival := range rivals {
-		rival.isDisproved = rival.isDisproved || len(decided) > 0 && rival != decided[0]
+		if len(decided) > 0 && rival != decided[0] {
+			rival.isDisproved, rival.mayBeSealed = true, false
+		}
 	}
 	return nil
 }

@@ -100,12 +100,8 @@ func (s *step) supplyRecentOutcomes() (*gatewayState, error) {
 	if _, knownTimestamp := s.Oracle.GetTailChanges(); state.FirstTimestamp > knownTimestamp {
 		state.FirstTimestamp = knownTimestamp // Only the step's own client has had a timestamp.
 	}
-	for _, row := range recent.Unanswered {
-		if isCommitted, err := s.confirmUnanswered(row); err != nil {
-			return nil, err
-		} else if isCommitted {
-			recent.Committed = append(recent.Committed, row)
-		}
+	if err := s.describeUnanswered(state, recent.Unanswered); err != nil {
+		return nil, err
 	}
 	var outcomes []outcome
 	s.task.RunBlocking(func() {
@@ -126,28 +122,6 @@ func (s *step) supplyRecentOutcomes() (*gatewayState, error) {
 		err = s.recordSuppliedGateway(*state)
 	}
 	return state, err
-}
-
-// confirmUnanswered reports whether the evidence table needs a record whose commit the gateway has sent, and another source confirms.
-func (s *step) confirmUnanswered(row mvcc.Evidence) (bool, error) {
-	_, record, err := evidence.ParseStored(row.Value)
-	if err != nil || !s.lacksEvidence(row.StartTimestamp) {
-		return false, err
-	}
-	for _, state := range s.sources.Gateways {
-		if slices.ContainsFunc(state.UnrecordedCommits, func(seen mvcc.UncommittedRequest) bool { return seen.StartTimestamp == row.StartTimestamp }) {
-			return true, nil
-		}
-	}
-	request, err := s.readArchivedRequest(record.RequestDigest)
-	if err == nil && s.findRange(keyspace.AppendRequestKey(nil, record.RequestDigest)) == nil {
-		request, err = s.checkAttempt(record.RequestDigest, row.StartTimestamp)
-	}
-	if err != nil || request.State.IsFinal() {
-		return request.State == mvcc.RequestCommitted && request.StartTimestamp == row.StartTimestamp, err
-	}
-	commit, _, err := s.inspectSecondaries(&record, row.CommitTimestamp, row.CommitTimestamp)
-	return commit == row.CommitTimestamp, err
 }
 
 // supplyOutcomes stores those of outcomes that a survivor may lack. It returns the commits for which there is no record.

@@ -27,7 +27,7 @@ func (r *replay) chooseAttachment() (*sealer.Attachment, error) {
 	isKnown := !slices.ContainsFunc(r.memoryGaps, func(gap *memoryGap) bool { return gap.processTimestamp > watermark })
 	switch {
 	case isKnown:
-	case backup != nil && backup.IsAttached:
+	case backup != nil && backup.IsAttached && backup.Release.Timestamp > chosen.Release.Timestamp:
 		chosen.BackupID, chosen.Release, chosen.MinReleaseTimestamp = backup.ID, backup.Release, r.bound
 		return &chosen, nil
 	case chosen.BackupID != 0:

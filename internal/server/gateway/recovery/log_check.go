@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -14,6 +15,8 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
+
+var errFork = errors.New("the log would fork")
 
 // logCheck tests the log that the decisions would yield, before any is stored. It uses none of the rules that made them.
 type logCheck struct {
@@ -77,8 +80,8 @@ func (r *replay) checkLog() error {
 
 func (c *logCheck) addViolation(format string, arguments ...any) {
 	if c.violation == nil {
-		c.violation = fmt.Errorf("%w: %s; the ranges stay incomplete: repeat the command with every gateway running and with --backup, or else restore a backup",
-			ErrRefused, fmt.Sprintf(format, arguments...))
+		c.violation = fmt.Errorf("%w: %w; the ranges stay incomplete: repeat the command with every gateway running and with --backup, or else restore a backup",
+			ErrRefused, fmt.Errorf(format, arguments...))
 	}
 }
 
@@ -86,8 +89,8 @@ func (c *logCheck) addViolation(format string, arguments ...any) {
 func (c *logCheck) compareCheckpoints(timestamp uint64) {
 	for ; len(c.checkpoints) > 0 && c.checkpoints[0].Timestamp < timestamp; c.checkpoints = c.checkpoints[1:] {
 		if known := c.checkpoints[0]; known.TreeSize != c.tree.Size || known.RootHash != c.tree.ComputeRoot(nil) {
-			c.addViolation("the log would fork: a checkpoint has tree_size=%d at timestamp=%d, and the %d records that all sources have up to then do not have its root hash",
-				known.TreeSize, known.Timestamp, c.tree.Size)
+			c.addViolation("%w: a checkpoint has tree_size=%d at timestamp=%d, and the %d records that all sources have up to then do not have its root hash",
+				errFork, known.TreeSize, known.Timestamp, c.tree.Size)
 		}
 	}
 }

@@ -44,6 +44,10 @@ type gatewayState struct {
 	HasRecordedKey bool
 	// UnrecordedCommits has the first commits that the gateway has read, and that the evidence table lacks.
 	UnrecordedCommits []mvcc.UncommittedRequest
+	// Unanswered has the commits that it has sent, and whose outcome neither it nor the evidence table may have.
+	Unanswered []mvcc.Evidence
+	// UnreadTransferIDs has those of any gateway's Unanswered that no read through this one has shown, in order.
+	UnreadTransferIDs []uint64
 	// ExclusionError tells why the gateway has not saved the excluded stores.
 	ExclusionError string
 }
@@ -52,6 +56,8 @@ type gatewayState struct {
 type BackupState struct {
 	ID         uint64
 	IsAttached bool
+	// ClusterID is empty for a backup that an earlier release has written last. Command compares any other with the cluster's.
+	ClusterID string
 	// Release, RootHash and CheckpointKeyID are those of its newest checkpoint.
 	Release         sealer.Release
 	RootHash        tlog.Hash
@@ -120,7 +126,7 @@ func (s *step) readJournal() error {
 			view.newest = state
 		}
 	}
-	if backup != nil && !s.sources.isBackupKnown() && !backup.isKnownTo(view.stored) {
+	if backup != nil && backup.ClusterID == "" && !s.sources.isBackupKnown() && !backup.isKnownTo(view.stored) {
 		return fmt.Errorf("%w: the backup belongs to another cluster, such as a rehearsal: this one knows neither its backup_id=%d nor its checkpoint key %s",
 			ErrRefused, backup.ID, backup.CheckpointKeyID)
 	}

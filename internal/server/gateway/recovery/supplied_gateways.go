@@ -17,6 +17,9 @@ import (
 // suppliedJournalID is the journal whose head is the suppliedGateways. It has no items.
 const suppliedJournalID = 32
 
+// maxSuppliedBytes bounds that head. A gateway that does not fit covers nothing after a restart.
+const maxSuppliedBytes = 512 << 10
+
 // suppliedGateways keeps the state with which each gateway first supplied its outcomes, so that it may then restart or drop
 // them. It can answer no further outcome that the tables lack, because the lost ranges are incomplete.
 type suppliedGateways struct {
@@ -51,8 +54,13 @@ func (s *step) recordSuppliedGateway(state gatewayState) error {
 			state.EvictedTimestamps = earlier.EvictedTimestamps
 		}
 		supplied.States[state.Name] = &state
+		encoded := protocol.EncodeJSON(supplied)
+		if len(encoded) > maxSuppliedBytes {
+			delete(supplied.States, state.Name)
+			encoded = protocol.EncodeJSON(supplied)
+		}
 		_, err = eventloop.Await(s.task, func(done func(txn.JournalHead, error)) {
-			s.client.AppendJournal(txn.JournalAppend{JournalID: suppliedJournalID, ExpectedVersion: version, HeadValue: protocol.EncodeJSON(supplied)}, deadline, done)
+			s.client.AppendJournal(txn.JournalAppend{JournalID: suppliedJournalID, ExpectedVersion: version, HeadValue: encoded}, deadline, done)
 		})
 		return err
 	})

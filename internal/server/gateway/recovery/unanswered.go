@@ -1,0 +1,101 @@
+package recovery
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+)
+
+// A gateway that has had no answer to a primary commit has its record and its commit timestamp, but not its outcome.
+// Resolvers may have finished it on the lost replicas, where reads and the sealer then saw it.
+
+// maxUnansweredBytes bounds those records in a gatewayState. Further ones count as evicted.
+const maxUnansweredBytes = 1 << 20
+
+func (s *step) describeUnanswered(state *gatewayState, unanswered []mvcc.Evidence) error {
+	byteCount := 0
+	for _, row := range unanswered {
+		_, record, err := evidence.ParseStored(row.Value)
+		if err != nil {
+			return err
+		}
+		if s.findDecidingRange(new(newCommit(row, record.RequestDigest))) == nil {
+			continue
+		}
+		if byteCount += len(row.Value); byteCount <= maxUnansweredBytes {
+			state.Unanswered = append(state.Unanswered, row)
+		} else {
+			evicted := &state.EvictedTimestamps[s.client.GetEvidenceKey(row.StartTimestamp)[1]]
+			*evicted = max(*evicted, row.CommitTimestamp)
+		}
+	}
+	for _, sender := range append(slices.Clip(s.sources.Gateways), state) {
+		for _, row := range sender.Unanswered {
+			if !s.mayHaveShown(row) {
+				state.UnreadTransferIDs = append(state.UnreadTransferIDs, row.StartTimestamp)
+			}
+		}
+	}
+	state.UnreadTransferIDs = slices.Compact(slices.Sorted(slices.Values(state.UnreadTransferIDs)))
+	return nil
+}
+
+// mayHaveShown omits the complete ranges, which show such a commit themselves.
+func (s *step) mayHaveShown(row mvcc.Evidence) (mayHaveRead bool) {
+	_, record, err := evidence.ParseStored(row.Value)
+	if err != nil || record.Type == evidence.TypeKeyChange {
+		return err != nil
+	}
+	writes, err := ledger.PlanRecord(&record)
+	writes.VisitPrewrites(&mvcc.Attempt{StartTimestamp: row.StartTimestamp}, func(key, _ []byte) {
+		mayHaveRead = mayHaveRead || s.findRange(key) != nil && s.Transactions.MayHaveRead(key, row.CommitTimestamp)
+	})
+	return mayHaveRead || err != nil
+}
+
+func (r *replay) collectUnanswered() error {
+	for _, state := range r.sources.Gateways {
+		for _, row := range state.Unanswered {
+			_, record, err := evidence.ParseStored(row.Value)
+			if err != nil {
+				return err
+			}
+			if row.StartTimestamp <= r.bound {
+				sent := r.getAttempt(row.StartTimestamp)
+				sent.digest, sent.stored, sent.record, sent.sentCommit = record.RequestDigest, row.Value, &record, row.CommitTimestamp
+			}
+		}
+	}
+	return nil
+}
+
+// checkUnread reports whether no read has shown an attempt. It adds each gateway that may have served one to the report.
+func (r *replay) checkUnread(sent *attempt) (isUnread bool) {
+	isUnread = true
+	for _, state := range r.sources.Gateways {
+		if _, isListed := slices.BinarySearch(state.UnreadTransferIDs, sent.start); sent.sentCommit != 0 && !isListed {
+			r.addLossReason("a read through gateway %s may have shown a commit whose call ended UNKNOWN", state.Name)
+			isUnread = false
+		}
+	}
+	return isUnread
+}
+
+// checkLogWithSealedAttempts is checkLog. If that finds a fork, it assumes that the checkpoints have the unconfirmed commits below them.
+func (r *replay) checkLogWithSealedAttempts() error {
+	err, hasAssumption := r.checkLog(), false
+	for _, next := range r.attempts {
+		if errors.Is(err, errFork) && next.mayBeSealed && next.record != nil {
+			next.commitAt(next.getSentCommit())
+			hasAssumption = true
+		}
+	}
+	if !hasAssumption {
+		return err
+	}
+	clear(r.missing)
+	return r.checkLog()
+}
