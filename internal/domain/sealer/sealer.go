@@ -2,7 +2,7 @@
 // serves proofs from it. It also records key changes and decides whether the gateway may sign.
 //
 // Every gateway runs a Sealer. The one that wrote the journal head writes the next; the others
-// take over when the head stops advancing. That choice affects only efficiency: each head is
+// take over when the head stops advancing or falls behind. That choice affects only efficiency: each head is
 // written by a compare-and-append on its predecessor, and a checkpoint is released only by reading
 // it from the head, so two checkpoints can never conflict.
 //
@@ -72,6 +72,7 @@ type Sealer struct {
 	headChangeTime time.Duration
 	// excessLag is that of head when it replaced an earlier one.
 	excessLag time.Duration
+	lagTrend  lagTrend
 	// headReadTime is the loop time at which the last read of the head started.
 	headReadTime time.Duration
 	// sharedRelease is the newest release that any caller has read.
@@ -222,7 +223,7 @@ func (s *Sealer) runStep(task *eventloop.Task, jitter time.Duration) (isBehind b
 		return false, err
 	}
 	overdueLimit := s.options.Timing.Apply(takeoverDelay+jitter) + time.Duration(float64(s.excessLag)*(1+float64(jitter)/float64(takeoverJitter)))
-	isOverdue := s.options.Loop.Now()-s.headChangeTime > s.getInterval()+overdueLimit
+	isOverdue := s.options.Loop.Now()-s.headChangeTime > s.getInterval()+overdueLimit || s.lagTrend.detectGrowth(s.options.Timing.Apply(normalLag))
 	if s.HasRevokedCheckpointKey() || bound <= head.Timestamp || (!s.IsActive() && !isOverdue) {
 		return false, nil
 	}
@@ -275,6 +276,9 @@ func (s *Sealer) observeHead(head *Head) {
 		s.excessLag = 0
 		if newest, _ := s.GetNewestSample(); s.head.Timestamp > 0 && !head.IsIdle && newest > head.Timestamp {
 			s.excessLag = min(max(time.Duration(newest-head.Timestamp)-s.options.Timing.Apply(normalLag), 0), s.options.Timing.Apply(maxExcessLag))
+			s.lagTrend.observeLag(head.SealerID, time.Duration(newest-head.Timestamp))
+		} else {
+			s.lagTrend.observeLag(head.SealerID, 0)
 		}
 		s.head, s.headChangeTime = head, s.options.Loop.Now()
 	}
