@@ -31,7 +31,7 @@ func NewListEntriesCall(request *kaldenv1.ListEntriesRequest) Call[*kaldenv1.Lis
 	if err != nil {
 		return &rejectedCall[*kaldenv1.ListEntriesResponse]{err: err}
 	}
-	return &statementCall{queryCall[txn.StatementPage, *kaldenv1.ListEntriesResponse]{
+	return &statementCall{selection: &query, queryCall: queryCall[txn.StatementPage, *kaldenv1.ListEntriesResponse]{
 		query: func(client *txn.Client, deadline time.Duration, done func(txn.StatementPage, error)) {
 			if request.AmountsOnly {
 				client.ReadStatement(query, deadline, done)
@@ -57,11 +57,17 @@ func NewListEntriesCall(request *kaldenv1.ListEntriesRequest) Call[*kaldenv1.Lis
 type RecordReader interface {
 	// CountRecordBytes may be called after done.
 	CountRecordBytes() int
+	// SetIdentity names the caller, before Start.
+	SetIdentity(identity string)
 }
 
 type statementCall struct {
 	queryCall[txn.StatementPage, *kaldenv1.ListEntriesResponse]
+	selection *txn.StatementQuery
 }
+
+// SetIdentity implements RecordReader.
+func (c *statementCall) SetIdentity(identity string) { c.selection.Identity = identity }
 
 // CountRecordBytes implements RecordReader.
 func (c *statementCall) CountRecordBytes() (byteCount int) {

@@ -17,7 +17,7 @@ func TestRecordWindowBoundsReadsAndWaits(t *testing.T) {
 	refusedCount := 0
 	const batchCount = 4 + maxRecordWaiterCount + 1
 	for range batchCount {
-		window.acquire(recordWindowSize/4, func(release func(), err error) {
+		window.acquire("", recordWindowSize/4, func(release func(), err error) {
 			if err != nil {
 				require.ErrorIs(t, err, ErrUnavailable)
 				refusedCount++
@@ -45,7 +45,7 @@ func TestRecordWindowBoundsReadsAndWaits(t *testing.T) {
 func TestWaitForTheRecordWindowEndsAtTheDeadline(t *testing.T) {
 	const timeout = 50 * time.Millisecond
 	c, g := newFundedCluster(t)
-	g.recordWindow.acquire(recordWindowSize, func(func(), error) {})
+	g.recordWindow.acquire("", recordWindowSize, func(func(), error) {})
 	startTime := c.world.Now()
 	_, err := awaitCall(g, func(query StatementQuery, _ time.Duration, done func(StatementPage, error)) {
 		g.ReadStatementWithEvidence(query, g.process.Now()+timeout, done)
@@ -54,4 +54,16 @@ func TestWaitForTheRecordWindowEndsAtTheDeadline(t *testing.T) {
 	require.Less(t, c.world.Now()-startTime, 2*timeout)
 	c.world.RunFor(recordHoldDuration)
 	require.Zero(t, g.recordWindow.usedCount)
+}
+
+func TestBacklogOfPagesRefusesNoOtherIdentity(t *testing.T) {
+	_, g := newFundedCluster(t)
+	for range 2 * maxRecordWaiterCount {
+		g.recordWindow.acquire("reports", recordWindowSize, func(release func(), err error) {
+			if err == nil {
+				g.process.After(10*time.Millisecond, release)
+			}
+		})
+	}
+	require.Len(t, requireCall(g, g.ReadStatementWithEvidence, StatementQuery{AccountID: "a", Limit: 1, Identity: "app"}).Evidence, 1)
 }

@@ -17,7 +17,7 @@ const (
 
 // ReadStatementWithEvidence is ReadStatement that also reads the evidence row of each entry.
 func (c *Client) ReadStatementWithEvidence(query StatementQuery, deadline time.Duration, done func(StatementPage, error)) {
-	if c.recordWindow.isFull() {
+	if c.recordWindow.isFull(query.Identity) {
 		done(StatementPage{}, errRecordWindowFull)
 		return
 	}
@@ -38,7 +38,7 @@ func (c *Client) readStatementEvidence(query StatementQuery, page StatementPage,
 		done(page, nil)
 		return
 	}
-	c.readEntryEvidence(remaining[:min(len(remaining), statementEvidenceBatchSize)], deadline, func(rows []Evidence, err error) {
+	c.readEntryEvidence(query.Identity, remaining[:min(len(remaining), statementEvidenceBatchSize)], deadline, func(rows []Evidence, err error) {
 		if errors.Is(err, ErrNotFound) { // The caller would take that error for a missing account.
 			err = fmt.Errorf("account %q has an entry without evidence: %s", query.AccountID, err.Error())
 		}
@@ -60,9 +60,9 @@ func (c *Client) readStatementEvidence(query StatementQuery, page StatementPage,
 	})
 }
 
-func (c *Client) readEntryEvidence(entries []Entry, deadline time.Duration, done func([]Evidence, error)) {
+func (c *Client) readEntryEvidence(identity string, entries []Entry, deadline time.Duration, done func([]Evidence, error)) {
 	isWaiting := true
-	c.recordWindow.acquire(len(entries), func(release func(), err error) {
+	c.recordWindow.acquire(identity, len(entries), func(release func(), err error) {
 		if !isWaiting {
 			if err == nil {
 				release()

@@ -175,6 +175,8 @@ type StatementQuery struct {
 	IsDescending               bool
 	// Limit is the page size, from 1 to 10,000.
 	Limit int
+	// Identity selects the queue in which the page waits to read its evidence.
+	Identity string
 }
 
 // StatementPage is the result of a StatementQuery.

@@ -114,6 +114,9 @@ func (i *item) setRequest(identity string, request any) {
 		}
 	case *kaldenv1.ListEntriesRequest:
 		i.call, i.keyHash = ledger.NewListEntriesCall(request), hashKey(request.GetId())
+		if reader, isValid := i.call.(ledger.RecordReader); isValid {
+			reader.SetIdentity(identity)
+		}
 		if pageSize := min(max(int(request.GetPageSize()), 0), ledger.MaxPageSize); request.GetAmountsOnly() {
 			i.cost += pageSize / entriesPerCost
 		} else {
