@@ -7,7 +7,9 @@ import (
 	"os"
 	"sync/atomic"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
 )
 
 // rotatingCredentials remembers which certificate the latest connection to one gateway has presented, and counts what its connections receive.
@@ -44,13 +46,15 @@ func (r *rotatingCredentials) ClientHandshake(ctx context.Context, authority str
 	return r.TransportCredentials.ClientHandshake(ctx, authority, countingConnection{connection, &r.receivedBytes})
 }
 
-// closeOutdatedConnection makes gRPC reconnect if certificateFile has changed since the latest handshake.
-func (r *rotatingCredentials) closeOutdatedConnection() {
-	presented := r.latest.Load()
-	if presented == nil {
-		return
+// handleRejection makes gRPC reconnect, and returns a transient error, if err rejects a certificate that certificateFile no longer has.
+// presented is the value of latest before the failed call. It returns any other err unchanged.
+func (r *rotatingCredentials) handleRejection(presented *presentedCertificate, err error) error {
+	if presented == nil || status.Code(err) != codes.Unauthenticated {
+		return err
 	}
-	if content, err := os.ReadFile(r.certificateFile); err == nil && !bytes.Equal(content, presented.content) {
-		presented.connection.Close()
+	if content, readErr := os.ReadFile(r.certificateFile); readErr != nil || bytes.Equal(content, presented.content) {
+		return err
 	}
+	presented.connection.Close()
+	return status.Errorf(codes.Unavailable, "reconnecting with the new content of CertificateFile=%q", r.certificateFile)
 }

@@ -83,7 +83,9 @@ func (c *Client) invokeUnary(ctx context.Context, method string, request, respon
 			attemptCount, lastGatewayIndex = attemptCount+1, s.gatewayIndex
 			startTime := time.Now()
 			s.unaryBytes.Add(requestBytes)
-			lastErr = invokeInSession(ctx, s.session.Load(), c.connections[s.gatewayIndex], method, request, response)
+			credentials := c.transportCredentials[s.gatewayIndex]
+			presented := credentials.latest.Load()
+			lastErr = credentials.handleRejection(presented, invokeInSession(ctx, s.session.Load(), c.connections[s.gatewayIndex], method, request, response))
 			if s.unaryBytes.Add(-requestBytes); lastErr == nil {
 				s.stuckTickCount.Store(0)
 				s.unansweredTickCount.Store(0)

@@ -120,17 +120,16 @@ func (s *stream[Request, Result]) runSession(ctx context.Context) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	d := s.dispatcher
+	credentials := d.client.transportCredentials[s.gatewayIndex]
+	presented := credentials.latest.Load()
 	rpc, err := d.client.connections[s.gatewayIndex].NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, d.protocol.getMethod())
 	isUnready := false
 	if err == nil {
 		_, isUnready, err = d.protocol.receiveMessage(rpc, nil)
 	}
 	if err != nil {
-		err = s.describeError(err)
+		err = s.describeError(credentials.handleRejection(presented, err))
 		s.openErr.Store(&err)
-		if status.Code(err) == codes.Unauthenticated {
-			d.client.transportCredentials[s.gatewayIndex].closeOutdatedConnection()
-		}
 		return
 	}
 	s.openErr.Store(nil)

@@ -6,6 +6,6 @@
 
 **Cause.** The file is read in a handshake, and the client reopened its streams on the same connection.
 
-**Fix.** After `UNAUTHENTICATED`, the client closes a connection whose certificate file has changed.
+**Fix.** After `UNAUTHENTICATED`, the client closes a connection whose certificate file has changed, and repeats the call. The first version still failed the calls of that 0.1 s, as a second test, also a model, found.
 
 **Test.** `TestAPI/client_certificate_rotation`.

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -160,17 +161,23 @@ func (f *fixture) testClientCertificateRotation(t *testing.T) {
 	previous, next := f.createCredential(t, "rotated-1", "rotated", config.RoleRead, true), f.createCredential(t, "rotated-2", "rotated", config.RoleRead, true)
 	waitUntilAccepted(t, next)
 	c := openClient(t, previous)
-	waitForStatus := func(expected codes.Code) {
-		waitUntil(t, func() bool {
-			_, err := c.Ledger.GetAccount(t.Context(), &kaldenv1.GetAccountRequest{Id: "any"})
-			return status.Code(err) == expected
-		})
+	readAccount := func(caller *client.Client) codes.Code {
+		_, err := caller.Ledger.GetAccount(t.Context(), &kaldenv1.GetAccountRequest{Id: "any"})
+		return status.Code(err)
 	}
-	waitForStatus(codes.NotFound)
+	require.Equal(t, codes.NotFound, readAccount(c))
+	kept := previous
+	kept.CertificateFile = filepath.Join(t.TempDir(), "kept.pem")
+	kept.KeyFile = kept.CertificateFile
+	require.NoError(t, os.Link(previous.CertificateFile, kept.CertificateFile))
+	require.NoError(t, os.Rename(next.CertificateFile, previous.CertificateFile))
 	require.NoError(t, f.layout.Update(func(directory *provision.Directory) error { return directory.RevokeCredential("rotated-1") }))
-	waitForStatus(codes.Unauthenticated)
-	require.NoError(t, os.Rename(next.CertificateFile, previous.CertificateFile)) // The file also has the key.
-	waitForStatus(codes.NotFound)
+	revoked := openClient(t, kept)
+	waitUntil(t, func() bool {
+		isRevoked := readAccount(revoked) == codes.Unauthenticated
+		require.Equal(t, codes.NotFound, readAccount(c))
+		return isRevoked
+	})
 }
 
 func (f *fixture) testCertificateRenewal(t *testing.T) {
