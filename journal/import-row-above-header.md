@@ -6,6 +6,6 @@
 
 **Cause.** The header was the first line with the column `currency`, and anything before it was a title.
 
-**Fix.** A header needs a second known column. A title with the accounts and the currency of a row is refused.
+**Fix.** A header needs a second known column. A title with the accounts and the currency of a row is refused, and so is one with the column `debit_account_id`.
 
 **Test.** `TestFaultNamesItsLineAndCause`, `TestSavedFormsGiveTheSameRecords`.

@@ -131,6 +131,7 @@ func TestFaultNamesItsLineAndCause(t *testing.T) {
 		`line 4: a quoted field continues in a line that has`:          strings.Replace(replaceInCSV(`"März, ""Lohn"""`, `20"`), `20"`, `"Store`, 1),
 		`line 1: it has the fields of a row, but precedes the header`:  "transfer,,EUR,,,alice,bank,100,2019-03-02T00:00:00Z,,\n" + cleanCSV,
 		`"two\nlines, one row" alice>bank:100EUR`:                      strings.TrimSpace(cleanCSV) + "\"two\nlines, one row\"",
+		`line 1: the rows below it must have a header with`:            "debit_account_id,credit_account_id,amount\nbank,alice,5\n" + cleanCSV,
 		`line 2: amount="5" must be empty for an account`:              replaceInCSV("true,,,,", "true,,,,5"),
 		`line 2: allow_negative="wahr" must be true or false`:          replaceInCSV("true", "wahr"),
 		`line 1: column "memo" is not one of`:                          replaceInCSV("reference", "memo"),

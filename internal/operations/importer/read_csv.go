@@ -34,6 +34,8 @@ func findHeader(input *bufio.Reader, table columnTable) (names []string, separat
 		for _, separator := range ",;\t|" {
 			if names := splitLine(string(text), separator); slices.ContainsFunc(names, isCurrency) && slices.ContainsFunc(names, isOtherColumn) {
 				return names, separator, titles, nil
+			} else if slices.ContainsFunc(names, func(name string) bool { return normalizeName(name) == normalizeName(columnNames[columnDebitAccountID]) }) {
+				return nil, 0, nil, newLineError(len(titles)+1, "the rows below it must have a header with the column currency")
 			}
 		}
 		titles = append(titles, string(text))

@@ -142,6 +142,10 @@ func TestCommitPeriodHasTheEntriesOfTheStatement(t *testing.T) {
 			return entry.CommitTimestamp < ledger.ConvertTime(committed.First) || entry.CommitTimestamp > ledger.ConvertTime(committed.Last)
 		}), bounds)
 	}
+	empty, err := ledger.ParsePeriod("2000-01-01", "2000-12-31", "")
+	require.NoError(t, err)
+	_, err = FindCommitPeriod(t.Context(), api, "alice", empty)
+	require.ErrorContains(t, err, "has no entry in this period")
 }
 
 func TestAmountsUseTheCurrencysMinorUnits(t *testing.T) {

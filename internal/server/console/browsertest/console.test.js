@@ -208,19 +208,19 @@ test("support staff look up a request key, a transfer and an account", async (co
   const [amount, account] = ["9007199254740993", "customer:alice"];
   runKalden("account", "open", "bank", "--currency", "EUR", "--allow-negative");
   runKalden("account", "open", account, "--currency", "EUR", "--overdraft-limit", "500");
-  const { transfer_id: transferID } = runKalden("transfer", "bank", account, amount, "EUR", "--request-key", "invoice/42+=", "--reference", MARKUP);
+  const { transfer_id: transferID } = runKalden("transfer", "bank", account, amount, "EUR", "--request-key", "invoice-42/+=", "--reference", MARKUP);
   const page = await openConsole(context);
   await signIn(page, await createToken("support", "monitor,read"));
 
   /** @type {[kind: string, value: string, expected: string, identity?: string][]} */
   const misses = [
     ["Request key", MARKUP, `“${MARKUP}” is not a valid request key`, "admin"],
-    ["Request key", "invoice/42+=", "not a valid client identity", MARKUP],
+    ["Request key", "invoice-42/+=", "not a valid client identity", MARKUP],
     ["Transfer ID", "1.79922E+18", "not a valid transfer ID"],
     ["Transfer ID", "1799224100205000000", "No committed transfer has the ID 1799224100205000000"],
     ["Account", "..", "not a valid account ID"],
     ["Account", "Bank", "No account has the ID “Bank”"],
-    ["Request key", "invoice/42+=", 'identity="another-client" has no outcome for request_key="invoice/42+="', "another-client"],
+    ["Request key", "invoice-42/+=", 'identity="another-client" has no outcome for request_key="invoice-42/+="', "another-client"],
   ];
   for (const [kind, value, expected, identity] of misses) {
     await lookUp(page, kind, value, identity);
@@ -229,7 +229,7 @@ test("support staff look up a request key, a transfer and an account", async (co
   await saveScreenshot(page, "not-found");
   assert.deepEqual(await page.locator("#identities option").allTextContents(), ["admin"]);
 
-  await lookUp(page, "Request key", " invoice/42+= ", "admin");
+  await lookUp(page, "Request key", " invoice-42/+= ", "admin");
   await waitForText(page, "#lookup-result", "COMMITTED The request has taken effect.");
   await page.getByRole("button", { name: transferID }).click();
   await waitForText(page, "#lookup-result", `Reference${MARKUP}`);
