@@ -3,8 +3,8 @@
 - **Found by:** the independent replication and disks tests, both models.
 - **How it showed:** the reads of one sstable hung on one node. Statement pages filled the slots that the sealer's scans need, the scrubber blocked the audit's checksums, and a snapshot never ended. The node counted as healthy.
 - **Cause:** only rounds, flushes and log writes had a deadline.
-- **Fix:** the file system of the rows and the key index counts its pending operations. One read of 3 s, or one write or sync of 120 s, makes the store silent until it returns. If a range needs the store for its quorum, the node only becomes degraded and hands over its leaders.
-- **Test:** `TestStoreWithHungReadIsSilentUnlessItsRangesNeedIt`.
+- **Fix:** the file system of the rows and the key index counts its pending operations. One read of 3 s, or one write or sync of 120 s, makes the store silent until it returns. If a range needs the store for its quorum, the node only becomes degraded and hands over its leaders. A hung read of the key index, which the independent core test found, also held the answers to transfers; after 250 ms they now leave without it.
+- **Test:** `TestStoreWithHungReadIsSilentUnlessItsRangesNeedIt`, `TestHungRefinementOnlyDelaysItsAnswer`.
 - **Cost:** two atomic additions per file operation.
 
 ## Rejected options and wrong guesses

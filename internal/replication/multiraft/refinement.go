@@ -3,6 +3,7 @@ package multiraft
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -10,6 +11,9 @@ import (
 
 // maxRefinementJobCount bounds the threads that wait for a slow disk. Further results are sent as they are.
 const maxRefinementJobCount = 256
+
+// refinementTimeout, before scaling, is the time after which results are sent without their refinement.
+const refinementTimeout = 250 * time.Millisecond
 
 // ResultRefiner is a StateMachine that improves its results with knowledge that is local to the store.
 // The results must also be correct without that. Operations and results are sequences of length-prefixed
@@ -85,10 +89,18 @@ func (a *applier) refineAnswer(unsent answer) answer {
 // sendRefined responds even after a leader change, which does not undo the operations.
 func (r *replica) sendRefined(unsent answer, response protocol.Response) {
 	r.runOnLoop(func() {
-		r.store.executor.startRefinementJob(func() {
+		s, refined, isSent := r.store, unsent.results, false
+		sendResults := func(results []byte) {
+			if !isSent {
+				isSent, response.Results = true, results
+				s.frameSender.sendResponse(unsent.request, &response)
+			}
+		}
+		s.executor.startRefinementJob(func() {
 			unsent.refinement.prepareOnce()
-			response.Results = unsent.refinement.Refine(unsent.results)
-		}, func() { r.store.frameSender.sendResponse(unsent.request, &response) })
+			refined = unsent.refinement.Refine(unsent.results)
+		}, func() { sendResults(refined) })
+		s.options.Loop.After(s.options.Timing.Apply(refinementTimeout), func() { sendResults(unsent.results) })
 	})
 }
 
