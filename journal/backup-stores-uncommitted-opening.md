@@ -13,3 +13,6 @@ bodies are equal, and is otherwise refused until one is omitted; a range recover
 **Test.** `TestInferredOpeningDoesNotReplaceTheCommittedOne`, `TestUndecidedAttemptIsDecidedByAnyOfItsAccounts`.
 
 **Cost.** A field in `ScanUnsealedResponse`. Unsealed segments are read once more.
+
+**Wrong guess.** Whether openings are marked was first a property of the manifest, but a new writer continues the segments of an old one. Each segment
+now says it. The model that reviewed the fix found that.

@@ -11,3 +11,6 @@
 **Test.** `TestSingleRunStoresUnsealedTransfersAndDatesTheUndecidedOnes`.
 
 **Cost.** A few more writes of the manifest.
+
+**Wrong guess.** The first fix exited with 0 beside undecided attempts, which may have been acknowledged. It now stores the rest and fails. The model that
+reviewed the fix found that.

@@ -580,7 +580,7 @@ func (x *ScanUnsealedRequest) GetUndecidedTimestamps() []uint64 {
 	return nil
 }
 
-// A backup stores `leaves`, `requests` and `inferred_transfer_ids` as a segment.
+// A backup stores `leaves`, `requests`, `inferred_transfer_ids` and `lists_inferred` as a segment.
 type ScanUnsealedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Committed records, in no particular order.
@@ -593,8 +593,10 @@ type ScanUnsealedResponse struct {
 	InferredTransferIds []uint64 `protobuf:"varint,5,rep,packed,name=inferred_transfer_ids,json=inferredTransferIds,proto3" json:"inferred_transfer_ids,omitempty"`
 	// The imported transfers among `undecided_timestamps`, if the request named those.
 	UndecidedImports []*UndecidedImport `protobuf:"bytes,6,rep,name=undecided_imports,json=undecidedImports,proto3" json:"undecided_imports,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// False from a gateway of an earlier release. Any opening in `leaves` may then be inferred.
+	ListsInferred bool `protobuf:"varint,7,opt,name=lists_inferred,json=listsInferred,proto3" json:"lists_inferred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanUnsealedResponse) Reset() {
@@ -667,6 +669,13 @@ func (x *ScanUnsealedResponse) GetUndecidedImports() []*UndecidedImport {
 		return x.UndecidedImports
 	}
 	return nil
+}
+
+func (x *ScanUnsealedResponse) GetListsInferred() bool {
+	if x != nil {
+		return x.ListsInferred
+	}
+	return false
 }
 
 type UndecidedImport struct {
@@ -1051,14 +1060,15 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\fR\tpageToken\x121\n" +
-	"\x14undecided_timestamps\x18\x04 \x03(\x04R\x13undecidedTimestamps\"\xc1\x02\n" +
+	"\x14undecided_timestamps\x18\x04 \x03(\x04R\x13undecidedTimestamps\"\xe8\x02\n" +
 	"\x14ScanUnsealedResponse\x12\x16\n" +
 	"\x06leaves\x18\x01 \x03(\fR\x06leaves\x129\n" +
 	"\brequests\x18\x02 \x03(\v2\x1d.kalden.v1.UncommittedRequestR\brequests\x121\n" +
 	"\x14undecided_timestamps\x18\x03 \x03(\x04R\x13undecidedTimestamps\x12&\n" +
 	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\x122\n" +
 	"\x15inferred_transfer_ids\x18\x05 \x03(\x04R\x13inferredTransferIds\x12G\n" +
-	"\x11undecided_imports\x18\x06 \x03(\v2\x1a.kalden.v1.UndecidedImportR\x10undecidedImports\"a\n" +
+	"\x11undecided_imports\x18\x06 \x03(\v2\x1a.kalden.v1.UndecidedImportR\x10undecidedImports\x12%\n" +
+	"\x0elists_inferred\x18\a \x01(\bR\rlistsInferred\"a\n" +
 	"\x0fUndecidedImport\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\"\xa1\x01\n" +

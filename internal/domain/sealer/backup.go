@@ -110,7 +110,7 @@ func (s *Sealer) ScanUncommittedRequests(
 // ScanUnsealed reads a page of the outcomes that the sealer may not have reached.
 func (s *Sealer) ScanUnsealed(task *eventloop.Task, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
 	page, err := s.readAttempts(task, request, deadline)
-	response := &kaldenv1.ScanUnsealedResponse{}
+	response := &kaldenv1.ScanUnsealedResponse{ListsInferred: true}
 	if err == nil && len(request.UndecidedTimestamps) > 0 {
 		err = s.decideByAccounts(task, page.Items, response, deadline)
 	}

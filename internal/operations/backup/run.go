@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 )
 
 // minScanPassInterval keeps a small backup from being read over and over at the full rate.
 const minScanPassInterval = 10 * time.Second
+
+// ErrIncomplete reports that RunOnce has stored all that the cluster can tell, which may not be all that it has acknowledged.
+var ErrIncomplete = errors.New("the backup may lack acknowledged requests")
 
 // Run starts a round every interval, and scans the stored files at scanBytesPerSecond, until ctx ends or no
 // round can succeed any more. It logs other errors and continues. It attaches the backup only after a first
@@ -52,8 +56,12 @@ func (w *Writer) RunOnce(ctx context.Context, interval time.Duration) (Status, e
 		if errors.Is(err, errUnrepaired) {
 			_, err = w.RunScanStep(ctx)
 		}
-		if err = cmp.Or(err, ctx.Err()); err != nil || status.Timestamp >= w.firstTimestamp {
+		switch err = cmp.Or(err, ctx.Err()); {
+		case err != nil || status.CompleteTimestamp >= w.firstTimestamp:
 			return status, err
+		case status.Timestamp >= w.firstTimestamp+sealingStallSpan:
+			return status, fmt.Errorf("%w: it is valid and has the other outcomes, but only an unavailable range knows those of %d attempts since %s; repeat this command when the range is back",
+				ErrIncomplete, status.UndecidedCount, formatTime(convertTimestamp(status.CompleteTimestamp)))
 		}
 		sleepUntil(ctx, startTime.Add(interval))
 	}

@@ -83,7 +83,9 @@ func (w *Writer) copyUnsealedPages(ctx context.Context, next *unsealedOutcomes, 
 		for _, attempt := range page.UndecidedImports {
 			next.addUndecidedImport(attempt.StartTimestamp, attempt.RequestDigest)
 		}
-		content, err := proto.Marshal(&kaldenv1.ScanUnsealedResponse{Leaves: page.Leaves, Requests: page.Requests, InferredTransferIds: page.InferredTransferIds})
+		content, err := proto.Marshal(&kaldenv1.ScanUnsealedResponse{
+			Leaves: page.Leaves, Requests: page.Requests, InferredTransferIds: page.InferredTransferIds, ListsInferred: page.ListsInferred && len(page.Leaves) > 0,
+		})
 		if len(content) > 0 {
 			err = next.addSegment(w.Store, content, interval{})
 		}

@@ -39,8 +39,7 @@ func (m *manifest) visitUnsealed(
 				switch leaf, err := evidence.ParseLeaf(data); {
 				case err != nil:
 					return err
-				// A writer without revisions does not mark the inferred openings.
-				case !slices.Contains(segment.InferredTransferIds, leaf.TransferID) && (m.Revision > 0 || leaf.Type != evidence.TypeOpening):
+				case !slices.Contains(segment.InferredTransferIds, leaf.TransferID) && (segment.ListsInferred || leaf.Type != evidence.TypeOpening):
 					certain = append(certain, data)
 					delete(inferred, leaf.CommitTimestamp)
 				case !isSecondPass && m.Timestamp < leaf.CommitTimestamp:

@@ -34,18 +34,22 @@ func (c *undecidedCluster) PrepareBackup(ctx context.Context, request *kaldenv1.
 }
 
 func (c *undecidedCluster) ScanUnsealed(_ context.Context, scan *kaldenv1.ScanUnsealedRequest, _ ...grpc.CallOption) (*kaldenv1.ScanUnsealedResponse, error) {
-	if len(scan.UndecidedTimestamps) > 0 {
+	if scan.MinTimestamp != 1 {
 		return &kaldenv1.ScanUnsealedResponse{UndecidedTimestamps: scan.UndecidedTimestamps, UndecidedImports: c.page.UndecidedImports}, nil
 	}
-	return &kaldenv1.ScanUnsealedResponse{Leaves: c.page.Leaves, InferredTransferIds: c.page.InferredTransferIds, UndecidedTimestamps: c.page.UndecidedTimestamps}, nil
+	return &kaldenv1.ScanUnsealedResponse{
+		Leaves: c.page.Leaves, InferredTransferIds: c.page.InferredTransferIds, ListsInferred: c.page.ListsInferred, UndecidedTimestamps: c.page.UndecidedTimestamps,
+	}, nil
 }
 
-func (c *undecidedCluster) runOnce(t *testing.T) backup.Status {
+func (c *undecidedCluster) runOnce(t *testing.T) {
 	writer := c.newWriter(c.store)
 	writer.Service = c
-	status, err := writer.RunOnce(t.Context(), 0)
-	require.NoError(t, err)
-	return status
+	if _, err := writer.RunOnce(t.Context(), 0); len(c.page.UndecidedTimestamps) > 0 {
+		require.ErrorIs(t, err, backup.ErrIncomplete)
+	} else {
+		require.NoError(t, err)
+	}
 }
 
 // addImported returns the transfer ID of a committed transfer, whose outcome the backup learns only if isDecided.
@@ -97,8 +101,10 @@ func TestRestoredImportHasNoGap(t *testing.T) {
 }
 
 func TestInferredOpeningDoesNotReplaceTheCommittedOne(t *testing.T) {
-	for _, isCommitKnown := range []bool{true, false} {
+	// A gateway of an earlier release lists none.
+	for inferredCount := range 3 {
 		c := newUndecidedCluster(t)
+		var transferIDs []uint64
 		commitTimestamp := c.timestamp + 1e6
 		// The first attempt has committed. The second has no valid signature, so a restore with it fails.
 		for index, originalTime := range []string{"2020-01-01T00:00:00.000000000Z", "1999-01-01T00:00:00.000000000Z"} {
@@ -106,18 +112,17 @@ func TestInferredOpeningDoesNotReplaceTheCommittedOne(t *testing.T) {
 			header.KeyID += evidence.KeyID(index)
 			record := evidence.AppendOpening(nil, header, &evidence.Opening{AccountID: "carol", Currency: "EUR", OriginalTime: originalTime})
 			c.page.Leaves = append(c.page.Leaves, evidence.AppendLeaf(nil, commitTimestamp, c.recordSigner.SignRecords([][]byte{record})[0]))
-			if index == 1 || !isCommitKnown {
-				c.page.InferredTransferIds = append(c.page.InferredTransferIds, header.TransferID)
-			}
+			transferIDs = append(transferIDs, header.TransferID)
 		}
+		c.page.InferredTransferIds, c.page.ListsInferred = transferIDs[2-inferredCount:], inferredCount > 0
 		c.runOnce(t)
 		options := c.newRestoreOptions(t, c.store)
-		if !isCommitKnown {
+		if inferredCount != 1 {
 			supply, err := backup.OpenSupply(t.Context(), c.store, options.RootKey)
 			require.NoError(t, err)
-			require.Equal(t, c.page.InferredTransferIds, supply.GetState().UndecidedTimestamps)
+			require.Equal(t, transferIDs, supply.GetState().UndecidedTimestamps)
 			requireRefusal(t.Context(), t, options, "only a lost range knows")
-			options.OmittedTransferIDs = c.page.InferredTransferIds[1:]
+			options.OmittedTransferIDs = transferIDs[1:]
 		}
 		report, err := runRestore(t.Context(), options)
 		require.NoError(t, err)
