@@ -8,6 +8,6 @@
 
 **Fix.** All gateways must answer, or be named as lost. Missing changes are inferred from the keys of the evidence rows: any schedule that explains all rows is as good as the lost one. The limit uses only timestamps.
 
-**Test.** `TestRecoveryOfOracleInfersTailChangesAndIgnoresGatewayClock`.
+**Test.** `TestInferredTailChangesExplainEveryKey`, `TestRecoveryOfOracleSurvivesTailChangesAndIgnoresGatewayClock`.
 
 **Cost.** A dead gateway must be named. The oracle's recovery needs the journal and every tail.

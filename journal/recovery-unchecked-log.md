@@ -13,3 +13,7 @@
 **Cost.** One more pass over the replayed interval, and a scan of the hot account ranges. Nodes have a new read, so all must run this release.
 
 **Rejected.** Running `verify` and the audit before the release shares even less code, but makes every recovery read the whole ledger.
+
+**A gap in the first fix,** found by the independent review, a model. A refused run had stored a gateway's records, and what refuted them was only in that gateway's memory. After its restart, an accepted loss left
+a false state root or an import with a gap. The journal now stores the gateway's head and the lost commits that it has read, before its records, and a state root needs a checkpoint of its cutoff
+(`TestRecoveryRemembersLostCommitThatRestartedGatewayHadRead`, `TestRecoveryRefusesStateRootOfUnverifiedTime`).

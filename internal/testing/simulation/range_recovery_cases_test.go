@@ -364,7 +364,7 @@ func TestRecoveryRefusesBackupOfOtherClusterAndBackupAfterAcceptedLoss(t *testin
 	require.ErrorContains(t, err, "an earlier run has completed the ranges without")
 }
 
-func TestRecoveryOfOracleInfersTailChangesAndIgnoresGatewayClock(t *testing.T) {
+func TestRecoveryOfOracleSurvivesTailChangesAndIgnoresGatewayClock(t *testing.T) {
 	c := startTotalLossTest(t, 1)
 	c.killNode(c.survivor, true)
 	c.World.RunFor(time.Second)
@@ -604,4 +604,30 @@ func TestRecoveryReportsWindowBelowCheckpointOfBackup(t *testing.T) {
 	c.loseDisks()
 	c.restartGateways()
 	require.Less(t, c.requireRecovery(true).UnverifiedTimestamp, startTimestamp)
+}
+
+func TestRecoveryRemembersLostCommitThatRestartedGatewayHadRead(t *testing.T) {
+	c := startTotalLossTest(t, 2)
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	c.postTransfer("lost", 7)
+	slices.Reverse(c.Gateways)
+	require.True(t, c.postTransfer("lost", 7).Replayed)
+	c.loseDisks()
+	for _, restarted := range slices.Backward(c.Gateways) {
+		restarted.Process.Kill(true)
+		c.startGateway(restarted)
+		_, err := c.runCommand()
+		require.ErrorContains(t, err, "1 committed transfers lack their signed record")
+	}
+}
+
+func TestRecoveryRefusesStateRootOfUnverifiedTime(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	root := evidence.Record{Header: evidence.Header{RequestDigest: mvcc.Digest{1}}, Type: evidence.TypeStateRoot, StateRoot: &evidence.StateRoot{CutoffTimestamp: c.fetchTimestamp()}}
+	c.sendWrites(c.stageAttempt(root, true).encodeCommit())
+	c.loseDisks()
+	c.restartGateways()
+	_, err := c.runCommand()
+	require.ErrorContains(t, err, "the state root")
 }

@@ -103,25 +103,37 @@ func (s *step) supplyRecentOutcomes() (*gatewayState, error) {
 	if err := s.describeUnanswered(state, recent.Unanswered); err != nil {
 		return nil, err
 	}
-	var outcomes []outcome
+	var records, requests []outcome
 	s.task.RunBlocking(func() {
+		isListed := make(map[uint64]bool, len(recent.Committed))
 		for index := 0; index < len(recent.Committed) && err == nil; index++ {
 			var record evidence.Record
 			_, record, err = evidence.ParseStored(recent.Committed[index].Value)
-			outcomes = append(outcomes, newCommit(recent.Committed[index], record.RequestDigest))
+			records, isListed[record.TransferID] = append(records, newCommit(recent.Committed[index], record.RequestDigest)), true
 			state.HasRecordedKey = state.HasRecordedKey || record.KeyChange != nil && record.KeyID == state.RecordKeyID
 		}
 		for _, request := range recent.Requests {
-			outcomes = append(outcomes, outcome{UncommittedRequest: request})
+			if !isListed[request.StartTimestamp] {
+				requests, isListed[request.StartTimestamp] = append(requests, outcome{UncommittedRequest: request}), true
+			}
 		}
 	})
-	if err == nil {
-		state.UnrecordedCommits, err = s.supplyOutcomes(outcomes)
-	}
-	if err == nil && len(state.UnrecordedCommits) == 0 {
-		err = s.recordSuppliedGateway(*state)
-	}
-	return state, err
+	return state, runPhases(
+		func() error { return err },
+		// Its records can depend on a commit that it has read and that is lost, so that finding must be stored first.
+		func() (err error) {
+			state.UnrecordedCommits, err = s.supplyOutcomes(requests)
+			return err
+		},
+		func() error { return s.recordSuppliedGateway(*state, false) },
+		func() error {
+			_, err := s.supplyOutcomes(records)
+			return err
+		},
+		func() error {
+			return s.recordSuppliedGateway(*state, len(state.UnrecordedCommits) < maxUnrecordedCount)
+		},
+	)
 }
 
 // supplyOutcomes stores those of outcomes that a survivor may lack. It returns the commits for which there is no record.

@@ -132,6 +132,11 @@ func (c *logCheck) addDependencies(record *evidence.Record) {
 		c.requiredIDs[record.Release.PreviousID] = record.TransferID
 	case record.Hold != nil:
 		c.requiredDigests[evidence.ComputeOpeningDigest(record.Hold.CreditAccountID)] = record.TransferID
+	case record.StateRoot != nil:
+		c.requiredDigests[(&evidence.Record{Type: evidence.TypeStateSecret}).ComputeStateDigest()] = record.TransferID
+		if unverified := c.response.UnverifiedTimestamp; unverified != 0 && record.StateRoot.CutoffTimestamp > max(unverified, c.journal.sealedTimestamp, c.getBackupTimestamp()) {
+			c.addViolation("the state root with transfer_id=%d covers a time of which records may be lost, and no source has a checkpoint of it", record.TransferID)
+		}
 	case mayBeChained(record):
 		prefix, offset := cutChainDigest(record.RequestDigest)
 		offsets, isKnown := c.chainOffsets[prefix]

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -40,4 +41,18 @@ func TestPreviousAddressNamesLostStore(t *testing.T) {
 	unknownNames, _ := p.listUnknownNames(nil)
 	require.Equal(t, []string{"other:1"}, unknownNames)
 	require.False(t, p.isRemaining(replaced))
+}
+
+func TestInferredTailChangesExplainEveryKey(t *testing.T) {
+	listKeys := func(changes []keyspace.TailChange) (keys [][]byte) {
+		for timestamp := uint64(1); timestamp < 4000; timestamp += 7 {
+			tailCount := keyspace.TailSchedule{InitialCount: 1, Changes: changes}.GetMaxCount(timestamp, timestamp)
+			keys = append(keys, keyspace.AppendEvidenceKey(nil, keyspace.GetTailIndex(timestamp, tailCount), timestamp))
+		}
+		return keys
+	}
+	lost := []keyspace.TailChange{{MinTimestamp: 500, TailCount: 3}, {MinTimestamp: 1000, TailCount: 256}, {MinTimestamp: 2000, TailCount: 1}, {MinTimestamp: 3000, TailCount: 5}}
+	inferred := inferTailChanges(keyspace.TailSchedule{InitialCount: 1, Changes: lost[:1]}, listKeys(lost))
+	require.Len(t, inferred, len(lost))
+	require.Equal(t, listKeys(lost), listKeys(inferred))
 }

@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -41,8 +43,11 @@ func (s *step) readSuppliedGateways(deadline time.Duration) (supplied suppliedGa
 	return supplied, head.Version, err
 }
 
-// recordSuppliedGateway must follow the writes of the gateway's outcomes.
-func (s *step) recordSuppliedGateway(state gatewayState) error {
+// recordSuppliedGateway stores what state refutes. With isComplete, which must follow the writes of its outcomes, it also stores its coverage.
+func (s *step) recordSuppliedGateway(state gatewayState, isComplete bool) error {
+	if state.EvictedTimestamps = slices.Clone(state.EvictedTimestamps); !isComplete {
+		state.EvictedTimestamps = slices.Repeat([]uint64{math.MaxUint64}, keyspace.MaxTailCount)
+	}
 	head := state.Journal.Head
 	state.TailChanges, state.Journal.Head = nil, &sealer.Head{Tree: head.Tree, Timestamp: head.Timestamp, UncommittedFrom: head.UncommittedFrom}
 	return s.retryCall(func(deadline time.Duration) error {
@@ -51,7 +56,9 @@ func (s *step) recordSuppliedGateway(state gatewayState) error {
 		if err != nil || earlier != nil && earlier.FirstTimestamp != state.FirstTimestamp {
 			return err
 		} else if earlier != nil {
-			state.EvictedTimestamps = earlier.EvictedTimestamps
+			for index, timestamp := range earlier.EvictedTimestamps {
+				state.EvictedTimestamps[index] = min(state.EvictedTimestamps[index], timestamp)
+			}
 		}
 		supplied.States[state.Name] = &state
 		encoded := protocol.EncodeJSON(supplied)
