@@ -2,6 +2,7 @@ package placement
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -16,6 +17,10 @@ func (c Client) PrepareTails(oldCount, newCount int) error {
 	announcement := request{Action: actionAnnounceTails}
 	// In descending order, no new range is split again.
 	for tailIndex := newCount - 1; tailIndex >= oldCount; tailIndex-- {
+		// An earlier count may have split the tail. Appends to an unavailable last range would fail, and stop sealing.
+		if _, err := c.DescribeRange(keyspace.AppendEvidenceKey(nil, byte(tailIndex), math.MaxUint64)); err != nil {
+			return err
+		}
 		startKey := append(keyspace.TableEvidence.GetStartKey(), byte(tailIndex))
 		status, err := c.DescribeRange(startKey)
 		if err != nil {
