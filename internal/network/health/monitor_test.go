@@ -123,13 +123,22 @@ func TestRelapseDoublesHoldTime(t *testing.T) {
 
 func TestOnlyMinorityIsDegraded(t *testing.T) {
 	c := startCluster()
-	for _, address := range testAddresses[:2] {
+	c.sendDelays["b"] = 25 * time.Millisecond
+	c.RunFor(3 * time.Second)
+	clear(c.sendDelays)
+	c.pauseFirstNode(70, 40*time.Millisecond, 3*time.Millisecond)
+	require.False(t, c.nodes[0].wasDegraded)
+	c.pauseFirstNode(int(minHoldTime/(43*time.Millisecond)), 40*time.Millisecond, 3*time.Millisecond)
+	require.Equal(t, CauseCPU, c.nodes[0].GetStatus().Cause)
+}
+
+func TestRecoveredPeerDoesNotHideASlowNetworkWhileOneNodeStaysFit(t *testing.T) {
+	c := startCluster()
+	for _, address := range testAddresses {
 		c.sendDelays = map[string]time.Duration{address: 25 * time.Millisecond}
-		c.RunFor(3 * time.Second)
+		c.RunFor(2 * time.Second)
 	}
-	require.False(t, c.nodes[1].wasDegraded)
-	c.RunFor(minHoldTime)
-	require.Equal(t, CauseDelay, c.nodes[1].GetStatus().Cause)
+	require.Equal(t, []bool{true, true, false}, []bool{c.nodes[0].wasDegraded, c.nodes[1].wasDegraded, c.nodes[2].wasDegraded})
 }
 
 func TestDrainingPeerIsNoSuccessor(t *testing.T) {
