@@ -27,6 +27,9 @@ const (
 	cutMemory = 5 * time.Second
 	// handoverTickCount is the time that leaders get to leave the nodes which the gateway cannot reach.
 	handoverTickCount = 20
+	// Links that lose many packets or fail in turn keep returning. Leaders could not avoid them, so they
+	// move only once none has returned for stableLinksDuration, before scaling.
+	stableLinksDuration = 2 * time.Second
 )
 
 // Router is the part of router.Router that a GatewayMonitor uses.
@@ -67,6 +70,9 @@ type GatewayMonitor struct {
 	// cutTimes has the latest time at which that count was at least minSilentTickCount.
 	silentTickCounts map[string]int
 	cutTimes         map[string]time.Duration
+	// silentNodes is from the latest tick, and lastReturnTime is when one last ceased to be silent.
+	silentNodes    []string
+	lastReturnTime time.Duration
 	// minorCutTickCount counts the consecutive ticks with cut links that a handover of leaders could avoid.
 	// hasHandoverFailed is set if a range was still behind them after handoverTickCount.
 	minorCutTickCount int
@@ -179,8 +185,12 @@ func (m *GatewayMonitor) countCutLinks(silent []string, activeCount int) int {
 	maps.DeleteFunc(m.cutTimes, func(_ string, cutTime time.Duration) bool { return !m.isRecent(cutTime, cutMemory) })
 	// Most of the silent nodes may share no range with a live one, which therefore cannot confirm them.
 	isMostlyCut := 2*max(len(m.cutTimes), len(silent)) > activeCount
+	if slices.ContainsFunc(m.silentNodes, func(address string) bool { return !slices.Contains(silent, address) }) {
+		m.lastReturnTime = m.Loop.Now()
+	}
+	m.silentNodes = silent
 	isBlocked := len(cutNodes) > 0 && m.options.Router.IsBlockedBy(cutNodes)
-	if m.minorCutTickCount++; len(cutNodes) == 0 || 2*len(silent) > activeCount || 3*len(m.cutTimes) > 2*activeCount {
+	if m.minorCutTickCount++; len(cutNodes) == 0 || 2*len(silent) > activeCount || m.isRecent(m.lastReturnTime, stableLinksDuration) {
 		m.minorCutTickCount = 0
 	}
 	m.hasHandoverFailed = m.minorCutTickCount >= handoverTickCount && (m.hasHandoverFailed || isBlocked)
