@@ -36,6 +36,7 @@ func impairAllGatewayLinks(impairment Impairment) func(*Bench) {
 func TestDegradedGatewayLosesItsClients(t *testing.T) {
 	longtest.SkipOnSmallMachine(t)
 	t.Parallel()
+	normalWithPauses := measureWithPauses(t, startStableBench(t, 9))
 	for name, test := range map[string]struct {
 		inject         func(*Bench)
 		expectedCauses []health.Cause
@@ -61,12 +62,12 @@ func TestDegradedGatewayLosesItsClients(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			bench := startStableBench(t, 9)
-			normal := runLoad(t, bench, workload.Load{Rate: *faultRate, Warmup: 500 * time.Millisecond, Duration: 2 * time.Second})
+			normal := measureWithoutPauses(t, bench, 500*time.Millisecond)
 			test.inject(bench)
 			// The simulated client repeats no call, so those that reach the gateway before it is unready may fail.
 			_, err := bench.RunLoad(workload.Load{Rate: *faultRate, Duration: recoveryTime})
 			require.NoError(t, err)
-			degraded := runLoad(t, bench, workload.Load{Rate: *faultRate, Warmup: recoveryTime / 2, Duration: 2 * time.Second})
+			degraded := measureWithoutPauses(t, bench, recoveryTime/2)
 			assert.LessOrEqual(t, degraded.P50, maxLatencyFactor*normal.P50)
 			assert.LessOrEqual(t, degraded.P99, maxLatencyFactor*normal.P99)
 			// It outlasts the hold time without clients.
@@ -80,6 +81,7 @@ func TestDegradedGatewayLosesItsClients(t *testing.T) {
 				assert.False(t, node.GetHealth().IsDegraded(), node.Name)
 				assert.True(t, test.mayMoveLeaders || node.GetHealth() == health.Status{}, node.Name)
 			}
+			assertLatencyWithinLimit(t, normalWithPauses, measureWithPauses(t, bench), "with pauses")
 		})
 	}
 }
