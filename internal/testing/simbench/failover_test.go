@@ -100,7 +100,7 @@ func TestNoElectionWhileMachinesPause(t *testing.T) {
 					Hardware: getHardware(roundTrip), Seed: loadOptions.Seed, NodeCount: 5, GatewayCount: 2, AccountCount: 1000,
 					Logger: slog.New(slog.NewTextHandler(&logs, nil)),
 				})
-				runLoad(t, bench, workload.Load{Rate: 20, Duration: 20 * time.Second}) // Placement balances the leaders.
+				runLoad(t, bench, workload.Load{Rate: rate, Duration: 20 * time.Second}) // Placement balances the leaders for this rate.
 				electionCount := bench.countElections()
 				logs.Reset()
 				for _, node := range bench.Nodes {

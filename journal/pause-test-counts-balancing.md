@@ -1,0 +1,11 @@
+# The test of short pauses counted a move for load balance
+
+**Found by** a CI run, after unrelated changes had shifted the simulated schedule.
+
+**Symptom.** `TestNoElectionWhileMachinesPause` found one planned election at 1,000 transfers/s.
+
+**Cause.** The test was wrong. It let placement balance the leaders at 20 transfers/s, and raised the rate together with the pauses. The same range moved to the same node with the pauses removed.
+
+**Fix.** Placement now balances at the tested rate first. The pauses, the load during them, and the requirement of no election are unchanged.
+
+**Test.** `TestNoElectionWhileMachinesPause`.
