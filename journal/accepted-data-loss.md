@@ -12,3 +12,5 @@ Accepting a `conflict` left every range without a majority.
 **Test.** `TestOperatorAcceptsLossOfDamagedEntry`, `TestAcceptedLossEndsWaitAndExcludesAbsentStore`, `TestReturningVoterKeepsLostEntriesAndStopsRange`.
 
 **Cost.** The command takes as long as a recovery, copies each range again, and prints that report. After the API call alone, the ranges are incomplete.
+
+**A bug in the first fix.** The command lacked the flag `--key`, so `--backup` panicked. The independent review, a model, found it.

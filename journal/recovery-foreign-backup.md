@@ -10,6 +10,8 @@
 
 **Test.** `TestRecoveryRefusesBackupOfOtherClusterAndBackupAfterAcceptedLoss`.
 
-**Cost.** Such an older backup that is not attached is refused if its checkpoint key is revoked, or unknown to the survivor and to all running gateways.
+**Cost.** Such an older backup that is not attached is refused if its checkpoint key neither belongs to a running gateway nor has signed the newest head.
 
 **Wrong guess.** Comparing the logs is not enough: a rehearsal that was restored after the loss extends the real log.
+Nor is an active key: a restored cluster inherits those of its original, whose rows then stayed after the
+refusal, as the independent review, a model, showed (`TestInheritedKeyDoesNotIdentifyBackup`).

@@ -43,6 +43,7 @@ func TestForeignDirectoryIsRefusedAndOldCopyWaits(t *testing.T) {
 	requireKaldenFailure(t, "another process already runs this data directory", restored.Command[1:]...)
 
 	requireKaldenFailure(t, "no range waits", "node", "accept-data-loss", lagging.Name)
+	requireKaldenFailure(t, "read the manifest", "node", "accept-data-loss", absent.Name, "--backup", t.TempDir())
 	require.Contains(t, runWithAcceptedLoss(t, "node", "accept-data-loss", absent.Name, "--without-backup"), "may have left no trace")
 	runKalden(t, "account", "open", "alice", "--currency", "EUR")
 	runKalden(t, "transfer", "bank", "alice", "5", "EUR")

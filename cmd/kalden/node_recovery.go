@@ -17,7 +17,7 @@ func init() {
 			"An absent node's store is excluded forever, so start the node instead if its disk still exists. `kalden status` names\n" +
 			"the node. The ranges are completed as by `kalden range recover`, without its audit. After any interruption, repeat the command.",
 	}
-	r := addRecoveryFlags(command)
+	r := addRecoveryFlags(addKeyFlag(command))
 	nodeCommand.AddCommand(newClientCommand(command, func(command *cobra.Command, arguments []string, cluster *client.Client) error {
 		status, err := cluster.Admin.GetStatus(command.Context(), &kaldenv1.GetStatusRequest{})
 		if err != nil {

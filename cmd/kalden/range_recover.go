@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -124,11 +123,8 @@ func (r rangeRecovery) openSources(steps *recovery.Command) error {
 		return err
 	}
 	if *r.checkpointPath != "" {
-		signed, err := os.ReadFile(*r.checkpointPath)
-		if steps.KeptCheckpoint = new(evidence.Checkpoint); err == nil {
-			*steps.KeptCheckpoint, err = evidence.OpenCheckpoint(signed, rootKey)
-		}
-		if err != nil {
+		steps.KeptCheckpoint = new(evidence.Checkpoint)
+		if *steps.KeptCheckpoint, err = readCheckpointOf(*r.checkpointPath, rootKey); err != nil {
 			return fmt.Errorf("--checkpoint=%s: %w", *r.checkpointPath, err)
 		}
 	}

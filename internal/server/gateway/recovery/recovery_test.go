@@ -8,7 +8,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -55,4 +57,9 @@ func TestInferredTailChangesExplainEveryKey(t *testing.T) {
 	inferred := inferTailChanges(keyspace.TailSchedule{InitialCount: 1, Changes: lost[:1]}, listKeys(lost))
 	require.Len(t, inferred, len(lost))
 	require.Equal(t, listKeys(lost), listKeys(inferred))
+}
+
+func TestInheritedKeyDoesNotIdentifyBackup(t *testing.T) {
+	backup := &BackupState{ID: 1, CheckpointKeyID: 7, RecoveryPoint: 10}
+	require.False(t, backup.isKnownTo(sealer.JournalState{Head: &sealer.Head{Timestamp: 20, ActiveKeys: map[evidence.KeyID][]byte{7: {1}}}}))
 }

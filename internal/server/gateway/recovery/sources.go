@@ -133,13 +133,11 @@ func (s *step) readJournal() error {
 	return nil
 }
 
-// isKnownTo does not trust every active key, because a rehearsal inherits those of its original, which goes on. Below
-// the head, the check of the log would reveal its records.
+// isKnownTo trusts only the key of a head that a sealer has written, because a restored cluster inherits the others.
 func (b *BackupState) isKnownTo(journal sealer.JournalState) bool {
 	head := journal.Head
 	checkpoint, err := evidence.OpenCheckpoint(head.SignedCheckpoint, head.RootKey)
-	return b.ID != 0 && journal.Attachment.BackupID == b.ID || err == nil && checkpoint.Certificate.GetKeyID() == b.CheckpointKeyID ||
-		head.ActiveKeys[b.CheckpointKeyID] != nil && b.RecoveryPoint <= head.Timestamp
+	return b.ID != 0 && journal.Attachment.BackupID == b.ID || err == nil && head.SealerID != 0 && checkpoint.Certificate.GetKeyID() == b.CheckpointKeyID
 }
 
 func (s *sources) isBackupKnown() bool {
