@@ -101,6 +101,7 @@ func (f *fixture) testHTTPBadInput(t *testing.T) {
 		{"/v1/balances:read", `{"account_ids": ["bad-alice"], "timestamp": 1799224100}`, "timestamp=1799224100 would mean 1970"},
 		{"/v1/accounts/bad-alice/entries?max_timestamp=20270101", "", "max_timestamp=20270101 would mean 1970"},
 		{"/v1/accounts/bad-alice/entries?page_size=1.0", "", "page_size"},
+		{"/v1/accounts/bad-alice/entries?page_size=025", "", "leading zero"},
 		{"/v1/accounts/bad-alice/entries?page_size=1&pageSize=2", "", "duplicate field"},
 		{"/v1/audit/accounts?timestamp=1799224100205", "", "timestamp=1799224100205 would mean 1970"},
 		{"/v1/audit/entries?timestamp=1799224100205", "", "timestamp=1799224100205 would mean 1970"},

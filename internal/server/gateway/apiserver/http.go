@@ -196,6 +196,9 @@ func checkQuery(ctx context.Context, message proto.Message) error {
 		if field == nil || request.Method != http.MethodGet || strings.Contains(pattern, "{"+field.TextName()+"}") {
 			return status.Errorf(codes.InvalidArgument, "unknown query parameter %q", name)
 		}
+		if err := checkIntegerText(field, query.Get(name)); err != nil {
+			return err
+		}
 	}
 	return checkPathIntegers(request.URL.Path, pattern, fields)
 }

@@ -78,9 +78,18 @@ func checkPathIntegers(path, pattern string, fields protoreflect.FieldDescriptor
 		segment, path, _ = strings.Cut(path, "/")
 		name, verb, isVariable := strings.Cut(strings.TrimPrefix(template, "{"), "}")
 		text := strings.TrimSuffix(segment, verb)
-		if field := fields.ByTextName(name); isVariable && field != nil && isIntegerField(field) && !isDecimalInteger(text) {
-			return status.Errorf(codes.InvalidArgument, "%s=%.40q must be decimal digits without a leading zero", name, text)
+		if field := fields.ByTextName(name); isVariable && field != nil {
+			if err := checkIntegerText(field, text); err != nil {
+				return err
+			}
 		}
+	}
+	return nil
+}
+
+func checkIntegerText(field protoreflect.FieldDescriptor, text string) error {
+	if isIntegerField(field) && !isDecimalInteger(text) {
+		return status.Errorf(codes.InvalidArgument, "%s=%.40q must be decimal digits without a leading zero", field.TextName(), text)
 	}
 	return nil
 }

@@ -116,7 +116,7 @@ func (s *Server) checkReadItem(credential *config.Credential, received *kaldenv1
 	default:
 		return nil, status.Error(codes.InvalidArgument, "request is required")
 	}
-	return request, cmp.Or(s.authorizeMethod(credential, method), checkFields(request))
+	return request, cmp.Or(s.authorizeMethod(credential, method), checkFields(received), checkFields(request))
 }
 
 func setReadResponse(result *kaldenv1.ReadItemResult, finished *item) error {

@@ -59,7 +59,7 @@ func (i *item) setStreamOperation(credential *config.Credential, received *kalde
 	}
 	if operationCount != 1 {
 		i.err = status.Errorf(codes.InvalidArgument, "the item has %d of transfer, create_hold, capture_hold, void_hold, reverse_transfer and update_account; one is required", operationCount)
-	} else if i.err = cmp.Or(authorizeContent(credential, operation), refusal); i.err == nil {
+	} else if i.err = cmp.Or(authorizeContent(credential, operation), checkFields(received), refusal); i.err == nil {
 		i.setOperation(credential.Identity, operation)
 		i.reservedBytes = estimateCallBytes(operation)
 	}
