@@ -151,7 +151,7 @@ func printUnsealedOutcomes(output io.Writer, status backup.Status) {
 			formatTimestamp(status.SealedTimestamp), formatTimestamp(status.Timestamp), status.UndecidedCount)
 	}
 	if status.CompleteTimestamp < status.Timestamp {
-		fmt.Fprintf(output, "They may have been acknowledged. After a restore, clients must repeat their requests since %s.\n", formatTimestamp(status.CompleteTimestamp))
+		fmt.Fprintf(output, "They may have been acknowledged. After a restore, clients must repeat the requests that were answered after %s.\n", formatTimestamp(status.CompleteTimestamp))
 	}
 }
 

@@ -40,11 +40,13 @@ func newWitnessRunCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	})
 	interval := command.Flags().Duration("interval", 2*time.Second, "time between submissions")
+	allowsFork := command.Flags().Bool("allow-fork", false, "submit the log of a cluster from \"kalden restore --allow-fork\", which replaces the original for good")
 	return newClientCommand(command, func(command *cobra.Command, args []string, cluster *client.Client) (err error) {
 		if *interval <= 0 {
 			return fmt.Errorf("--interval=%s must be positive", *interval)
 		}
 		options := cosigning.Options{Service: kaldenv1.NewCosigningClient(cluster), Interval: *interval, Logger: slog.New(slog.NewJSONHandler(standardError, nil))}
+		options.AllowsFork = *allowsFork
 		if options.RootKey, err = readRootKey(command); err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -104,9 +105,9 @@ func (b *witnessedBank) getCheckpointKeyPath() string {
 	return filepath.Join(b.getLayout().GetGatewayDirectory("gateway-1"), "checkpoint.key")
 }
 
-func (b *witnessedBank) startSubmitter() {
+func (b *witnessedBank) startSubmitter(allowsFork bool) {
 	b.submitter = startLoggedProcess(b.T, "submitter", devclustertest.GetBinary(b.T), "witness", "run", b.policyPath,
-		"--interval=200ms", "--cluster", b.getLayout().GetClusterFile("submitter"))
+		"--interval=200ms", fmt.Sprint("--allow-fork=", allowsFork), "--cluster", b.getLayout().GetClusterFile("submitter"))
 }
 
 func (b *witnessedBank) waitForStatus(expected string) {
@@ -149,7 +150,7 @@ func (b *witnessedBank) restoreCluster(location string, flags ...string) {
 		"--node=node-1,a," + b.cluster.Nodes[0].Address, "--gateway=gateway-1," + b.cluster.Gateways[0].Address}, flags...)...)
 	b.cluster = devclustertest.Start(b.T, devcluster.Options{Directory: directory})
 	selectCluster(b.T, b.cluster.GetClusterFile())
-	b.startSubmitter()
+	b.startSubmitter(slices.Contains(flags, "--allow-fork"))
 	b.registerCheckpointKey()
 }
 
@@ -182,7 +183,7 @@ func TestRotationRestoreAndForkWithLitewitness(t *testing.T) {
 	killBackup := startBackup(t, []string{attachedBackup})
 	keptPath := writeTemporaryFile(t, runKalden(t, "evidence", "checkpoint"))
 	requireKaldenFailure(t, "no witness cosigns this log", "evidence", "checkpoint", "--cosigned")
-	b.startSubmitter()
+	b.startSubmitter(false)
 	b.registerCheckpointKey()
 	firstReceiptPath := b.verifyNewReceipt(keptPath)
 	runKalden(t, "backup", "run", "--once", oldBackup)

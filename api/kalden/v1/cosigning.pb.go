@@ -23,7 +23,9 @@ const (
 )
 
 type GetCheckpointToCosignRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required by a cluster from `kalden restore --allow-fork`. A witness that cosigns it then refuses the original log.
+	AllowFork     bool `protobuf:"varint,1,opt,name=allow_fork,json=allowFork,proto3" json:"allow_fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -56,6 +58,13 @@ func (x *GetCheckpointToCosignRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetCheckpointToCosignRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointToCosignRequest) Descriptor() ([]byte, []int) {
 	return file_kalden_v1_cosigning_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetCheckpointToCosignRequest) GetAllowFork() bool {
+	if x != nil {
+		return x.AllowFork
+	}
+	return false
 }
 
 type WitnessStatus struct {
@@ -366,8 +375,10 @@ var File_kalden_v1_cosigning_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_cosigning_proto_rawDesc = "" +
 	"\n" +
-	"\x19kalden/v1/cosigning.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18kalden/v1/evidence.proto\"\x1e\n" +
-	"\x1cGetCheckpointToCosignRequest\"\x8b\x01\n" +
+	"\x19kalden/v1/cosigning.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18kalden/v1/evidence.proto\"=\n" +
+	"\x1cGetCheckpointToCosignRequest\x12\x1d\n" +
+	"\n" +
+	"allow_fork\x18\x01 \x01(\bR\tallowFork\"\x8b\x01\n" +
 	"\rWitnessStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\ttree_size\x18\x02 \x01(\x04R\btreeSize\x12\x1c\n" +

@@ -47,6 +47,8 @@ type Head struct {
 	// UncommittedFrom is the timestamp from which the evidence table has every refusal and cancellation.
 	// Storage format 1 wrote none there. In its heads this is zero, and the next round sets it for good.
 	UncommittedFrom uint64 `json:"uncommitted_from"`
+	// IsFork is set if a restore has created the log without fencing the original, which may go on.
+	IsFork bool `json:"is_fork,omitempty"`
 
 	// version is that of the journal. It is zero, like every field, before the first append.
 	version uint64

@@ -17,9 +17,10 @@ type Rebuilder struct {
 
 // NewRebuilder starts the journal of the log that ends with signedCheckpoint, whose content is
 // checkpoint, for a cluster with tailCount evidence tails.
-func NewRebuilder(checkpoint evidence.Checkpoint, signedCheckpoint []byte, tailCount int) *Rebuilder {
+func NewRebuilder(checkpoint evidence.Checkpoint, signedCheckpoint []byte, tailCount int, isFork bool) *Rebuilder {
 	return &Rebuilder{
-		head: &Head{RootKey: checkpoint.Certificate.RootKey, TailCount: tailCount, UncommittedFrom: 1}, timestamp: checkpoint.Timestamp, signedCheckpoint: signedCheckpoint,
+		head:      &Head{RootKey: checkpoint.Certificate.RootKey, TailCount: tailCount, UncommittedFrom: 1, IsFork: isFork},
+		timestamp: checkpoint.Timestamp, signedCheckpoint: signedCheckpoint,
 	}
 }
 

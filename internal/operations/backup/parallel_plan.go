@@ -49,6 +49,7 @@ type parallelPlan struct {
 	StoredCheckpoint                     []byte
 	Manifest                             manifest
 	StoredStatus                         Status
+	IsFork                               bool
 	// SegmentLists has the hashes of the lists that precede the manifest's own.
 	SegmentLists      []string
 	MinStartTimestamp uint64

@@ -108,7 +108,7 @@ func (w *nodeWorker) verifyShard(ctx context.Context, shard int, keyChanges []ve
 	var journal *sealer.Rebuilder
 	addLeaves := func(tree *evidence.Tree, leaves [][]byte) error {
 		if journal == nil {
-			journal = sealer.NewRebuilder(w.export.Checkpoint, plan.SignedCheckpoint, plan.getTailCount())
+			journal = sealer.NewRebuilder(w.export.Checkpoint, plan.SignedCheckpoint, plan.getTailCount(), plan.IsFork)
 			journal.SkipRecords(*tree, parseKeyChanges(keyChanges, tree.Size))
 		}
 		records := recordBatch{callers: callers}

@@ -204,7 +204,8 @@ func TestParallelRestoreHasTheRowsOfASequentialOne(t *testing.T) {
 	sequential.Topology, _ = reserveTopology(t)
 	sequential.RangeBytes, sequential.StartTime = 8<<10, time.Unix(0, int64(old.timestamp))
 	parallel := sequential
-	sequential.AllowsFork, parallel.Layout = true, provision.Layout(filepath.Join(t.TempDir(), "parallel"))
+	sequential.Store = copyBackup(t, store)
+	sequential.IsMoved, parallel.Layout = true, provision.Layout(filepath.Join(t.TempDir(), "parallel"))
 	expectedReport, err := runRestore(t.Context(), sequential)
 	require.NoError(t, err)
 	report, err := runParallelRestore(t, parallel)

@@ -26,8 +26,8 @@ type recordBatch struct {
 }
 
 // replayLog applies the transactions of the log to target, in commit order, and rebuilds its journal.
-func (s *source) replayLog(ctx context.Context, target *staging, tailCount int) error {
-	journal := sealer.NewRebuilder(s.export.Checkpoint, s.export.SignedCheckpoint, tailCount)
+func (s *source) replayLog(ctx context.Context, target *staging, tailCount int, isFork bool) error {
+	journal := sealer.NewRebuilder(s.export.Checkpoint, s.export.SignedCheckpoint, tailCount, isFork)
 	// The last batch may be empty, which gives even an empty log its head.
 	batchCount := tiles.CountBundles(s.export.Checkpoint.TreeSize)/bundlesPerBatch + 1
 	err := tiles.RunPipeline(ctx, 0, batchCount, decodeWorkerCount,

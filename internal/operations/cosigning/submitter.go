@@ -35,6 +35,8 @@ type Options struct {
 	// Interval is the time between rounds. A round that has its quorum waits half of it for the other witnesses.
 	Interval time.Duration
 	Logger   *slog.Logger
+	// AllowsFork is that of kaldenv1.GetCheckpointToCosignRequest.
+	AllowsFork bool
 }
 
 // Submitter has no state that a restart would lose: a witness tells its size.
@@ -96,7 +98,7 @@ func (s *Submitter) Run(ctx context.Context) {
 }
 
 func (s *Submitter) fetchRelease(ctx context.Context) (*release, error) {
-	response, err := s.Service.GetCheckpointToCosign(ctx, &kaldenv1.GetCheckpointToCosignRequest{})
+	response, err := s.Service.GetCheckpointToCosign(ctx, &kaldenv1.GetCheckpointToCosignRequest{AllowFork: s.AllowsFork})
 	if err != nil {
 		return nil, fmt.Errorf("get checkpoint: %w", err)
 	}

@@ -4,6 +4,9 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/server/config"
@@ -25,7 +28,15 @@ func (s *Server) newCosigningService() service {
 	return newService(&kaldenv1.Cosigning_ServiceDesc, &cosigningService{Server: s}, cosigningRoles, kaldenv1.NewCosigningClient, kaldenv1.RegisterCosigningHandlerClient)
 }
 
-func (s *cosigningService) GetCheckpointToCosign(ctx context.Context, _ *kaldenv1.GetCheckpointToCosignRequest) (*kaldenv1.SignedCheckpoint, error) {
+func (s *cosigningService) GetCheckpointToCosign(ctx context.Context, request *kaldenv1.GetCheckpointToCosignRequest) (*kaldenv1.SignedCheckpoint, error) {
+	head, err := runEvidenceTask(ctx, s.Server, s.core.Sealer.ReadHead)
+	if err != nil {
+		return nil, err
+	}
+	if head.IsFork && !request.AllowFork {
+		return nil, status.Error(codes.FailedPrecondition, "this cluster was restored with --allow-fork, and a witness that cosigns it never cosigns the original log again; "+
+			"if it replaces that log for good, give `kalden witness run` --allow-fork")
+	}
 	return (&evidenceService{Server: s.Server}).GetCheckpoint(ctx, &kaldenv1.GetCheckpointRequest{})
 }
 
