@@ -11,3 +11,5 @@
 
 - **A deadline per job.** Scans and checksums have no natural bound, a busy processor would trigger it, and each new kind of job would need its own.
 - **Do nothing while a range needs the store.** It then stayed the leader, and its hung snapshot blocked the very rebuild that it waited for.
+- **Decide once.** The first fix stayed silent when a second node died later, which stopped the ledger. The independent review of the fix, a model, found that. A silent store now
+  returns after 3 s without the heartbeats of a quorum: `TestSilentStoreReturnsWhenItsRangesLoseTheirQuorum`.

@@ -29,12 +29,16 @@ type Peer struct {
 	silentTickCount int
 	hasSent         bool
 	isUp            bool
+	frameTime       time.Duration
 	suspicion
 }
 
 // IsUp reports whether frames currently pass in both directions and the peer has confirmed that
 // the local store is not an old copy. Raft messages are exchanged only with such a peer.
 func (p *Peer) IsUp() bool { return p.isUp }
+
+// GetFrameTime returns the arrival time of the latest frame, also of a peer that does not receive.
+func (p *Peer) GetFrameTime() time.Duration { return p.frameTime }
 
 // IsWatched reports whether a local replica shares its range with the peer.
 func (p *Peer) IsWatched() bool { return p.watchCount > 0 }
@@ -253,7 +257,7 @@ func (m *Monitor) ReadHeader(address string, reader *codec.Reader) *Peer {
 	if incoming.challenge != peer.last.challenge || !isAnswer || !peer.isReceiving() || incoming.pace > peer.last.pace || incoming.isProbe {
 		m.options.SendHeartbeat(peer)
 	}
-	peer.Store, peer.last, peer.silentTickCount = incoming.store, incoming, 0
+	peer.Store, peer.last, peer.silentTickCount, peer.frameTime = incoming.store, incoming, 0, m.options.Loop.Now()
 	// An abandoned store may know that the local one is old, but the operator has accepted that.
 	if !isAnswer || m.IsAbandoned(peer.Store) {
 		return nil

@@ -2,8 +2,16 @@ package multiraft
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// maxHeartbeatGap, before scaling, exceeds the interval at which a live peer sends to a silent store.
+	maxHeartbeatGap = 3 * time.Second
+	// A store that was needed is not silent again for one to two times silenceBackoffTickCount, so that two do not alternate.
+	silenceBackoffTickCount = 600
 )
 
 // operationTimer measures how long the oldest of concurrent operations has run. It counts them in two
@@ -37,8 +45,8 @@ type diskWatchdog struct {
 	vfs.FS
 	reads, writes operationTimer
 	// isHung makes the node degraded, and isStalled makes it silent.
-	isHung, isStalled bool
-	nextHandoverTick  int
+	isHung, isStalled              bool
+	nextCheckTick, nextSilenceTick int
 }
 
 // GetFS returns the file system for the files in GetDirectory, whose hung operations make the store silent.
@@ -51,13 +59,25 @@ func (w *diskWatchdog) detectStall(s *Store) {
 	switch {
 	case !w.isHung:
 		w.isStalled = false
-	case w.isStalled || s.tickCount < w.nextHandoverTick:
-	case s.repairer.isStoreRedundant():
+	case s.tickCount < w.nextCheckTick:
+	case w.isStalled:
+		w.nextCheckTick = s.tickCount + flushHandoverTickCount
+		w.endSilenceIfNeeded(s)
+	case s.tickCount >= w.nextSilenceTick && s.repairer.isStoreRedundant((*member).isUp):
 		w.isStalled = true
 		s.options.Logger.Warn("disk is stalled; the store is silent until an operation on one of its files returns")
 	default:
-		w.nextHandoverTick = s.tickCount + 2*flushHandoverTickCount
+		w.nextCheckTick = s.tickCount + 2*flushHandoverTickCount
 		s.HandOverLeaders(func(string) (int, bool) { return 0, true })
+	}
+}
+
+// endSilenceIfNeeded judges the peers by their heartbeats, because none counts as up while it receives nothing.
+func (w *diskWatchdog) endSilenceIfNeeded(s *Store) {
+	minFrameTime := s.now - s.options.Timing.Apply(maxHeartbeatGap)
+	if w.isStalled = s.repairer.isStoreRedundant(func(m *member) bool { return m.peer.Store == m.Store && m.peer.GetFrameTime() >= minFrameTime }); !w.isStalled {
+		w.nextSilenceTick = s.tickCount + silenceBackoffTickCount + s.options.Loop.GetRandom().IntN(silenceBackoffTickCount)
+		s.options.Logger.Warn("disk is still stalled, but a range needs the store for its quorum")
 	}
 }
 

@@ -39,7 +39,27 @@ func TestStoreWithHungReadIsSilentUnlessItsRangesNeedIt(t *testing.T) {
 	require.False(t, hung.store.IsHealthy())
 	c.requireKeys(keys)
 
+	require.False(t, c.world.RunUntil(2*time.Minute, hung.store.IsHealthy))
+
 	endRead()
 	c.world.RunFor(2 * time.Second)
 	require.True(t, hung.store.IsHealthy())
+}
+
+func TestSilentStoreReturnsWhenItsRangesLoseTheirQuorum(t *testing.T) {
+	for _, isOtherNodeHung := range []bool{false, true} {
+		c := startCluster(t, 3, 3)
+		keys := c.writeKeys(5)
+		t.Cleanup(c.startHungRead(c.nodes[0]))
+		if isOtherNodeHung {
+			t.Cleanup(c.startHungRead(c.nodes[2]))
+		} else {
+			c.client.After(10*time.Second, func() { c.crashNodes(c.nodes[2]) })
+		}
+		for range 100 {
+			c.world.RunFor(time.Second)
+			keys = append(keys, c.writeKeys(1)...)
+		}
+		c.requireKeys(keys)
+	}
 }

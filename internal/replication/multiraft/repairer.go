@@ -124,7 +124,7 @@ func (rp *repairer) locateDamage() {
 	}, func() {
 		if storeDamage != nil && rp.storeDamage == nil {
 			s.options.Logger.Error("store is damaged and would not survive a restart; it runs on until its ranges can do without it", "error", storeDamage)
-		} else if storeDamage != nil && rp.isStoreRedundant() {
+		} else if storeDamage != nil && rp.isStoreRedundant((*member).isUp) {
 			s.checkIO("locate damage", storeDamage)
 		}
 		if !rp.hasDamage() {
@@ -137,14 +137,14 @@ func (rp *repairer) locateDamage() {
 }
 
 // isStoreRedundant reports whether each range of the store has a quorum of live voters without it.
-func (rp *repairer) isStoreRedundant() bool {
+func (rp *repairer) isStoreRedundant(isLive func(*member) bool) bool {
 	return !slices.ContainsFunc(rp.store.byStartKey.Values(), func(r *replica) bool {
 		members := r.membership.members
 		if failed := rp.findFailed(r.rangeID); failed != nil {
 			members = failed.members
 		}
 		return !r.descriptor.HasQuorum(func(listed protocol.Replica) bool {
-			return slices.ContainsFunc(members, func(m *member) bool { return m.ID == listed.ID && m.isUp() })
+			return slices.ContainsFunc(members, func(m *member) bool { return m.ID == listed.ID && isLive(m) })
 		})
 	})
 }
