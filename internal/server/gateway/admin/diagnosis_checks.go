@@ -84,7 +84,7 @@ func (d *diagnosis) checkWaits() {
 		alternative := fmt.Sprintf(", or run `kalden node accept-data-loss %s`, which can lose acknowledged transfers.", awaited)
 		switch cause {
 		case causeNames[protocol.CauseAbsentVoter]:
-			d.addProblem(cause, critical, describeWaits("wait for")+", which may have acknowledged entries that their disk lacks.", "Start "+awaited+alternative)
+			d.addProblem(cause, critical, describeWaits("wait for")+", which may have acknowledged entries that their disk lacks.", "Start "+awaited+" with the disk that it had"+alternative)
 		case causeNames[protocol.CauseLostEntries]:
 			d.addProblem(cause, critical, describeWaits("lack entries that were lost by the disk of")+".", "Restore a backup"+alternative)
 		case causeNames[protocol.CauseIncomplete]:
