@@ -7,10 +7,11 @@
 **Cause.** The gateway stopped asking for the outcome after 5 s. The recovery discarded an unanswered commit that no survivor confirmed, and knew nothing of reads.
 
 **Fix.** The gateway asks for ten minutes, and remembers when it last read each account and cell. An unanswered commit is decided like any other attempt. It is part of the loss if a read may have shown it,
-and committed if a checkpoint needs it.
+and committed if a checkpoint or a later record needs it.
 
-**Test.** `TestRecoveryOfUnansweredCommitThatLostReplicasFinished`.
+**Test.** `TestRecoveryOfUnansweredCommitThatLostReplicasFinished`, `TestRecoveryFindsWhichUnansweredCommitsAreSealed`, `TestRecoveryAssumesUnansweredCreditThatWasSpent`.
 
-**Cost.** 384 KiB per gateway, and one checksum per read. Without the journal, the recovery tries the checkpoints with none and with all of such commits. If only some are sealed, it refuses.
+**Cost.** 384 KiB per gateway, and one checksum per read. Without the journal and the backup, only a root hash tells which of such commits are sealed. The search is exponential, so beyond
+about 25 of which half are, the recovery refuses.
 
-**Wrong guess.** The first fix called this case impossible to detect. It is only impossible to decide.
+**Wrong guesses.** The first fix called this case impossible to detect. It is only impossible to decide. The second tried just none and all of the commits, and ignored who had spent them; the review broke both.

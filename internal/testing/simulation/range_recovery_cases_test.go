@@ -23,6 +23,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
+	"github.com/kalden/kalden/internal/testing/knownbug"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -94,6 +95,14 @@ func (c *rangeLossTest) requireRecovery(isLossExpected bool) *kaldenv1.RecoverRa
 	}
 	require.NoError(c.t, err, "report=%v", report)
 	c.World.RunFor(recoveryDuration)
+	return report
+}
+
+func (c *rangeLossTest) requireValidLog() *verifier.Report {
+	directory := c.t.TempDir()
+	exportLog(c.t, c.run, directory)
+	report, err := verifier.VerifyExport(c.t.Context(), directory, verifier.Options{RootKey: evidence.GetPublicKey(c.RootKey)})
+	require.NoError(c.t, err)
 	return report
 }
 
@@ -422,12 +431,15 @@ func TestRecoveryOfJournalKeepsAttachment(t *testing.T) {
 	}
 }
 
-func TestRestartedGatewayRejectsExcludedStores(t *testing.T) {
+// startExcludedStores begins a recovery, and then lets only the victims and a restarted gateway run. That keeps its saved exclusions if it has taken part.
+func startExcludedStores(t *testing.T, hasTakenPart bool) *Gateway {
 	c := startTotalLossTest(t, 1)
 	var saved []protocol.StoreID
 	restoreExclusions := func() {
 		c.Gateways[0].Recovery.RestoreExclusions(saved, func(stores []protocol.StoreID) error {
-			saved = stores
+			if hasTakenPart {
+				saved = stores
+			}
 			return nil
 		})
 	}
@@ -447,10 +459,35 @@ func TestRestartedGatewayRejectsExcludedStores(t *testing.T) {
 		c.startNode(victim)
 	}
 	c.World.RunFor(10 * time.Second)
-	require.Error(t, c.Gateways[0].CheckReadiness())
-	c.restartGateways()
-	c.World.RunFor(10 * time.Second)
-	require.NoError(t, c.Gateways[0].CheckReadiness(), "without the saved stores the old history serves")
+	return c.Gateways[0]
+}
+
+func TestRestartedGatewayRejectsExcludedStores(t *testing.T) {
+	require.Error(t, startExcludedStores(t, true).CheckReadiness())
+}
+
+func TestKnownBugGatewayThatMissedRecoveryServesExcludedStores(t *testing.T) {
+	knownbug.ExpectFailure(t, "a gateway that was down during a range recovery, and reaches only the excluded nodes, serves their old history", func(t *testing.T) {
+		require.Error(t, startExcludedStores(t, false).CheckReadiness())
+	})
+}
+
+func TestKnownBugRecoveryIsRefusedAfterAcceptedLossOfSpentDeposit(t *testing.T) {
+	knownbug.ExpectFailure(t, "a range recovery offers a loss, and is refused after its acceptance, if a kept record has spent a deposit that no source has", func(t *testing.T) {
+		c := startTotalLossTest(t, 2)
+		callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: "carol", Currency: "EUR"})
+		c.World.RunFor(3 * time.Second)
+		c.killNode(c.survivor, true)
+		for _, transfer := range []proto.Message{newFinalTransfer("deposit", "payer", "carol", 7), newFinalTransfer("spending", "carol", "payee", 7)} {
+			callGateway[*kaldenv1.TransferResult](t, c.run, transfer)
+			slices.Reverse(c.Gateways)
+		}
+		c.loseDisks()
+		c.Gateways[0].Process.Kill(true)
+		c.startGateway(c.Gateways[0])
+		_, err := c.recoverRanges()
+		require.True(t, err == nil || c.command.AcceptedLossID == "", "error=%v", err)
+	})
 }
 
 func TestRecoveryKeepsRangeIncompleteThatDiffersFromEvidence(t *testing.T) {
@@ -520,11 +557,7 @@ func TestRecoveryLeavesImportsRepeatable(t *testing.T) {
 			startImports()
 			c.World.RunFor(defaultCallTimeout)
 			require.Equal(t, importCount*transferCount, committedCount)
-			directory := t.TempDir()
-			exportLog(t, c.run, directory)
-			verified, err := verifier.VerifyExport(t.Context(), directory, verifier.Options{RootKey: evidence.GetPublicKey(c.RootKey)})
-			require.NoError(t, err)
-			require.EqualValues(t, committedCount, verified.TransferCount)
+			require.EqualValues(t, committedCount, c.requireValidLog().TransferCount)
 		})
 	}
 }
@@ -546,6 +579,55 @@ func TestRecoveryRemembersGatewayThatHasSupplied(t *testing.T) {
 	require.EqualValues(t, 7, c.readPayee().Balance)
 }
 
+// sendUnansweredTransfer cuts all links of sender at the primary commit of a transfer of 7, until World.Route is reset.
+func (c *rangeLossTest) sendUnansweredTransfer(sender *Gateway, requestKey, creditAccountID string, deliversCommit bool) {
+	key, route, isCut := keyspace.AppendRequestKey(nil, evidence.ComputeRequestDigest(callers[0], requestKey)), c.World.Route, false
+	commit := mvcc.AppendCommitRequest(nil, key, 1, 2)
+	c.World.Route = func(from, to string, frame []byte) []time.Duration {
+		isCommit := !isCut && bytes.Contains(frame, commit[:bytes.Index(commit, key)+len(key)])
+		if isCut = isCut || isCommit; isCut && strings.Contains(from+to, sender.name) && (!isCommit || !deliversCommit) {
+			return nil
+		}
+		return route(from, to, frame)
+	}
+	startFixtureCall(sender, newFinalTransfer(requestKey, "payer", creditAccountID, 7), func(proto.Message, error) {})
+	c.World.RunFor(10 * time.Millisecond)
+	require.True(c.t, isCut)
+}
+
+func TestRecoveryFindsWhichUnansweredCommitsAreSealed(t *testing.T) {
+	c := startTotalLossTest(t, 4)
+	c.killNode(c.survivor, true)
+	c.World.RunFor(3 * time.Second)
+	route := c.World.Route
+	for index, sender := range c.Gateways[1:] {
+		startFixtureCall(sender, newFinalTransfer(sender.name, "payer", "payee", 100), func(proto.Message, error) {})
+		c.World.RunFor(time.Second)
+		c.sendUnansweredTransfer(sender, fmt.Sprint(index), "payee", index == 1)
+	}
+	c.World.RunFor(10 * time.Second)
+	c.loseDisks()
+	c.World.Route = route
+	c.requireRecovery(false)
+	require.EqualValues(t, 307, c.readPayee().Balance)
+}
+
+func TestRecoveryAssumesUnansweredCreditThatWasSpent(t *testing.T) {
+	c := startTotalLossTest(t, 2)
+	callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: "carol", Currency: "EUR"})
+	c.killNode(c.survivor, true)
+	c.postTransfer("first", 1)
+	c.World.RunFor(time.Second)
+	slices.Reverse(c.Gateways)
+	route := c.World.Route
+	c.sendUnansweredTransfer(c.Gateways[1], "unanswered", "carol", true)
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, callGateway[*kaldenv1.TransferResult](t, c.run, newFinalTransfer("spending", "carol", "payee", 7)).Outcome)
+	c.loseDisks()
+	c.World.Route = route
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.requireRecovery(true).UndecidedAttempts[0].AssumedOutcome)
+	require.EqualValues(t, 8, c.readPayee().Balance)
+}
+
 // The gateway loses its links just after it has sent a primary commit, and the resolvers finish that.
 func TestRecoveryOfUnansweredCommitThatLostReplicasFinished(t *testing.T) {
 	for _, sequel := range []string{"reconnection", "checkpoint", "read", "nothing"} {
@@ -555,19 +637,8 @@ func TestRecoveryOfUnansweredCommitThatLostReplicasFinished(t *testing.T) {
 			c.postTransfer("first", 1)
 			c.World.RunFor(time.Second)
 			slices.Reverse(c.Gateways)
-			sender, digest, route, isCut := c.Gateways[1], evidence.ComputeRequestDigest(callers[0], "unanswered"), c.World.Route, false
-			key := keyspace.AppendRequestKey(nil, digest)
-			commit := mvcc.AppendCommitRequest(nil, key, 1, 2)
-			c.World.Route = func(from, to string, frame []byte) []time.Duration {
-				if isCut && strings.Contains(from+to, sender.name) {
-					return nil
-				}
-				isCut = isCut || bytes.Contains(frame, commit[:bytes.Index(commit, key)+len(key)])
-				return route(from, to, frame)
-			}
-			startFixtureCall(sender, newFinalTransfer("unanswered", "payer", "payee", 7), func(proto.Message, error) {})
-			c.World.RunFor(10 * time.Millisecond)
-			require.True(t, isCut)
+			sender, route := c.Gateways[1], c.World.Route
+			c.sendUnansweredTransfer(sender, "unanswered", "payee", true)
 			switch sequel {
 			case "read":
 				require.EqualValues(t, 8, c.readPayee().Balance)

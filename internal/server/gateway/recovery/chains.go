@@ -59,7 +59,7 @@ func (r *replay) decideSegment(prefix chainPrefix, links []*attempt) error {
 	for _, link := range links {
 		if _, offset := cutChainDigest(link.digest); !link.isUndecided {
 			commits[offset] = link.decision.Timestamp
-		} else if previous := candidates[offset]; previous == nil || !previous.hasOwnRow() {
+		} else if previous := candidates[offset]; previous == nil || previous.getSentCommit() == 0 {
 			candidates[offset] = link
 		}
 	}
@@ -68,8 +68,9 @@ func (r *replay) decideSegment(prefix chainPrefix, links []*attempt) error {
 		switch {
 		case link == nil || successorCommit == 0 || commits[offset] != 0:
 			continue
-		case link.hasOwnRow() && link.row.Timestamp < successorCommit:
-			link.decision, link.isUndecided, link.mayBeAcknowledged = link.row, false, false
+		case link.getSentCommit() != 0 && link.getSentCommit() < successorCommit:
+			link.commitAt(link.getSentCommit())
+			link.isUndecided = false
 		default:
 			timestamp, err := r.findUnusedTimestamp(max(link.start, r.journal.sealedTimestamp), successorCommit)
 			if link.commitAt(timestamp); err != nil {

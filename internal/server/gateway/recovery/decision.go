@@ -129,7 +129,7 @@ func (r *replay) decideAttempts() error {
 			next.decision = next.row
 		}
 	}
-	return r.decideChains(attempts)
+	return runPhases(r.assumeNeededCommits, func() error { return r.decideChains(attempts) })
 }
 
 // readLock also reads the row of an attempt that has lost its lock since the scan.

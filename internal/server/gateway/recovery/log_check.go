@@ -38,32 +38,43 @@ type logCheck struct {
 	violation error
 }
 
+// listCheckpoints returns those of all sources from the sealed prefix on, in order.
+func (r *replay) listCheckpoints() (checkpoints []evidence.Checkpoint) {
+	for _, head := range r.journal.heads {
+		checkpoints = append(checkpoints, evidence.Checkpoint{TreeSize: head.Tree.Size, RootHash: head.Tree.ComputeRoot(nil), Timestamp: head.Timestamp})
+	}
+	if backup := r.sources.Backup; backup != nil {
+		checkpoints = append(checkpoints, evidence.Checkpoint{TreeSize: backup.Release.TreeSize, RootHash: backup.RootHash, Timestamp: backup.Release.Timestamp})
+	}
+	if kept := r.sources.KeptCheckpoint; kept != nil {
+		checkpoints = append(checkpoints, *kept)
+	}
+	checkpoints = slices.DeleteFunc(checkpoints, func(known evidence.Checkpoint) bool { return known.Timestamp < r.prefixTimestamp })
+	slices.SortFunc(checkpoints, func(first, second evidence.Checkpoint) int { return cmp.Compare(first.Timestamp, second.Timestamp) })
+	return checkpoints
+}
+
+func (r *replay) listDecidedRecords() (records []mvcc.Evidence) {
+	for _, next := range r.listAttempts() {
+		if row := next.getOutcome().getAttemptRow(); row.Committed != nil && len(next.stored) > 0 {
+			records = append(records, *row.Committed)
+		}
+	}
+	return records
+}
+
 // checkLog fills missing, or else fails unless the log has every known checkpoint, and each record the ones that it depends on.
 func (r *replay) checkLog() error {
 	c := &logCheck{
-		replay: r, tree: r.sealedPrefix, lastCommit: r.prefixTimestamp, traceLow: r.windowLow, isDigestMissing: map[mvcc.Digest]bool{},
+		replay: r, tree: r.sealedPrefix.Clone(), checkpoints: r.listCheckpoints(), lastCommit: r.prefixTimestamp, traceLow: r.windowLow, isDigestMissing: map[mvcc.Digest]bool{},
 		requiredIDs: map[uint64]uint64{}, requiredDigests: map[mvcc.Digest]uint64{}, chainOffsets: map[chainPrefix][2]int{},
 	}
-	for _, head := range r.journal.heads {
-		c.checkpoints = append(c.checkpoints, evidence.Checkpoint{TreeSize: head.Tree.Size, RootHash: head.Tree.ComputeRoot(nil), Timestamp: head.Timestamp})
-	}
-	if backup := r.sources.Backup; backup != nil {
-		c.checkpoints = append(c.checkpoints, evidence.Checkpoint{TreeSize: backup.Release.TreeSize, RootHash: backup.RootHash, Timestamp: backup.Release.Timestamp})
-	}
-	if kept := r.sources.KeptCheckpoint; kept != nil {
-		c.checkpoints = append(c.checkpoints, *kept)
-	}
-	c.checkpoints = slices.DeleteFunc(c.checkpoints, func(known evidence.Checkpoint) bool { return known.Timestamp < r.prefixTimestamp })
-	slices.SortFunc(c.checkpoints, func(first, second evidence.Checkpoint) int { return cmp.Compare(first.Timestamp, second.Timestamp) })
-	var decided []mvcc.Evidence
 	for _, next := range r.listAttempts() {
-		if planned := next.getOutcome(); planned.lacksRecord() {
+		if next.getOutcome().lacksRecord() {
 			r.missing[next.start], c.isDigestMissing[next.digest] = describeAttempt(next), true
-		} else if row := planned.getAttemptRow(); row.Committed != nil {
-			decided = append(decided, *row.Committed)
 		}
 	}
-	if err := r.visitRecords(decided, c.appendRecord, func() error { return nil }); err != nil {
+	if err := r.visitRecords(r.listDecidedRecords(), c.appendRecord, func() error { return nil }); err != nil {
 		return err
 	}
 	c.compareCheckpoints(math.MaxUint64)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/mod/sumdb/tlog"
 	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
@@ -12,6 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 func TestLongReportArrivesInPages(t *testing.T) {
@@ -62,4 +64,18 @@ func TestInferredTailChangesExplainEveryKey(t *testing.T) {
 func TestInheritedKeyDoesNotIdentifyBackup(t *testing.T) {
 	backup := &BackupState{ID: 1, CheckpointKeyID: 7, RecoveryPoint: 10}
 	require.False(t, backup.isKnownTo(sealer.JournalState{Head: &sealer.Head{Timestamp: 20, ActiveKeys: map[evidence.KeyID][]byte{7: {1}}}}))
+}
+
+func TestKnownBugManyUnansweredCommitsBlockRecovery(t *testing.T) {
+	knownbug.ExpectFailure(t, "without the journal and a backup, a range recovery is refused if a checkpoint has only some of many unanswered commits", func(t *testing.T) {
+		var sealed evidence.Tree
+		var leaves []searchedLeaf
+		for index := range byte(60) {
+			if leaves = append(leaves, searchedLeaf{hash: tlog.Hash{index}, candidate: &attempt{}}); index%2 == 1 {
+				sealed.AppendSubtree(0, tlog.Hash{index}, nil)
+			}
+		}
+		_, isFound := searchLeaves(evidence.Tree{}, leaves, &evidence.Checkpoint{TreeSize: sealed.Size, RootHash: sealed.ComputeRoot(nil)}, new(maxSearchedHashCount))
+		require.True(t, isFound)
+	})
 }

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/kalden/kalden/evidence"
@@ -82,20 +81,4 @@ func (r *replay) checkUnread(sent *attempt) (isUnread bool) {
 		}
 	}
 	return isUnread
-}
-
-// checkLogWithSealedAttempts is checkLog. If that finds a fork, it assumes that the checkpoints have the unconfirmed commits below them.
-func (r *replay) checkLogWithSealedAttempts() error {
-	err, hasAssumption := r.checkLog(), false
-	for _, next := range r.attempts {
-		if errors.Is(err, errFork) && next.mayBeSealed && next.record != nil {
-			next.commitAt(next.getSentCommit())
-			hasAssumption = true
-		}
-	}
-	if !hasAssumption {
-		return err
-	}
-	clear(r.missing)
-	return r.checkLog()
 }
