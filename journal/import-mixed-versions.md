@@ -12,3 +12,5 @@ The same mistake was possible within a call: if the resolver had rolled back a w
 From cluster version 4, a chained commit also names the fingerprint of its predecessor.
 
 **Test.** `TestNoRowFollowsThoseOfAnotherVersion`, `TestChainDoesNotFollowAnotherBody`.
+
+**Cost.** An import takes [twice as long](cost-of-fixes.md).

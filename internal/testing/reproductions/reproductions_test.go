@@ -1,0 +1,46 @@
+//go:build reproductions
+
+package reproductions
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/testing/knownbug"
+)
+
+const scriptTimeout = 150 * time.Second
+
+// TestKnownBugs needs the environment of .ci/check-known-bugs.
+func TestKnownBugs(t *testing.T) {
+	require.FileExists(t, os.Getenv("KALDEN_BINARY"))
+	paths, err := filepath.Glob("testdata/scripts/*")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			knownbug.ExpectFailure(t, filepath.Base(path), func(t *testing.T) { runScript(t, path) })
+		})
+	}
+}
+
+func runScript(t *testing.T, path string) {
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	defer cancel()
+	script := exec.CommandContext(ctx, path, os.Getenv("KALDEN_BINARY"))
+	// After SIGTERM a script stops its cluster and deletes its data.
+	script.Cancel, script.WaitDelay = func() error { return script.Process.Signal(syscall.SIGTERM) }, 20*time.Second
+	output, err := script.CombinedOutput()
+	if err != nil && script.ProcessState.ExitCode() != 1 {
+		t.Skipf("the script has no verdict: %v\n%s", err, output)
+	}
+	require.NoError(t, err, "%s", output)
+}

@@ -1,0 +1,19 @@
+# What the fixes after 0ed8e51 cost in speed
+
+On the path of a transfer, they add a write to a memory file system per log batch, a lookup per frame, and a timer per unary gRPC call.
+
+`0ed8e51` and `4a626cb` ran alternately, three times each, on an otherwise idle machine of 32 vCPUs. The load was
+`kalden bench --workload mixed --rate RATE --duration 20s --warmup 3s`. Every run verified, and no call failed.
+
+| Measure | `0ed8e51` | `4a626cb` |
+|---|---|---|
+| p50 at 25,000/s, ms | 6.9, 5.7, 6.7 | 6.4, 5.9, 6.1 |
+| p99 at 25,000/s, ms | 24.2, 12.9, 13.4 | 14.4, 13.4, 14.8 |
+| p50 at 100,000/s, ms | 10.2, 11.5, 10.1 | 10.9, 11.0, 9.5 |
+| p99 at 100,000/s, ms | 23.5, 24.7, 35.3 | 32.6, 25.4, 21.4 |
+| Disk bytes per transfer at 25,000/s | 3,382, 3,453, 3,745 | 4,268, 3,886, 3,986 |
+| Disk bytes per transfer at 100,000/s | 2,010, 1,991, 1,885 | 1,577, 1,682, 1,650 |
+| [Import](../docs/import.md#speed) of a million transfers, s | 7.6, 7.1, 7.5 | 15.0, 16.0, 14.2 |
+
+The disk writes differ in both directions, and the cause was not examined. Runs of 20 s say nothing about the rate of archiving,
+whose pages now need a confirmation.
