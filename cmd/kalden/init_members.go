@@ -144,7 +144,7 @@ func (e *memberEditor) requireFreeAddresses(ctx context.Context, members []provi
 }
 
 func (e *memberEditor) changeDirectory(change provision.MemberChange) error {
-	change.Seeds = e.cluster.getSeeds()
+	change.Seeds, change.HasEarlierRelease = e.cluster.getSeeds(), e.cluster.hasEarlierRelease()
 	return e.layout.Update(func(directory *provision.Directory) error { return directory.ChangeMembers(change) })
 }
 

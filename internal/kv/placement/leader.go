@@ -104,6 +104,7 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 	}
 	// Two processes with one name would otherwise supersede each other's store in turn.
 	if holder, found := l.registry.byName.Get(node.Name); found && holder.Store != node.Store && holder.Address != node.Address &&
+		holder.ServerGeneration >= l.getStoredGeneration(nodeReport.ServerGeneration) &&
 		(l.isLive(holder.Store) || l.clock < l.timing.Apply(silenceTimeout)) {
 		return nil, fmt.Errorf("node name %q belongs to the node at %s, which may be live", node.Name, holder.Address)
 	}

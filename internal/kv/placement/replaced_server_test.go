@@ -46,3 +46,13 @@ func TestReplacedServerNeverTakesItsNameBack(t *testing.T) {
 	require.Contains(t, m.reportAndRegister(lost.Node, 0).Feedback.StopReason, "has been replaced")
 	require.Equal(t, replacement.Store, getHolder())
 }
+
+func TestReplacementTakesTheNameFromALostServerThatHasReturned(t *testing.T) {
+	m := newModel(t, makeNodes(3, 3), 1)
+	m.machine.processes.header.Version = versions.SafetyChecks
+	replacement := makeNode(3, m.nodes[0].Rack)
+	replacement.Name = m.nodes[0].Name
+	require.Contains(t, m.reportAndRegister(replacement, 0).Error, "may be live")
+	require.Empty(t, m.reportAndRegister(replacement, 1).Error)
+	require.Contains(t, m.reportAndRegister(m.nodes[0].Node, 0).Error, "has been replaced")
+}

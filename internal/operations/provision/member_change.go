@@ -22,6 +22,8 @@ type MemberChange struct {
 	Nodes, Gateways []Member
 	// Seeds, unless empty, are those of the running cluster, and replace Topology.Seeds.
 	Seeds []string
+	// HasEarlierRelease is set while processes run a release that refuses the field server_generation, which then does not rise.
+	HasEarlierRelease bool
 }
 
 // ApplyChange returns the topology after change, or the reason why that is invalid. A replaced member keeps
@@ -52,7 +54,7 @@ func (t Topology) ApplyChange(change MemberChange) (Topology, error) {
 			}
 		}
 	}
-	if len(remainingNodes) < len(t.Nodes) {
+	if len(remainingNodes) < len(t.Nodes) && !change.HasEarlierRelease {
 		// With the time, it also rises in an operator directory that was restored from a backup.
 		t.ServerGeneration = max(t.ServerGeneration+1, uint64(time.Now().Unix()))
 	}

@@ -42,7 +42,7 @@ func lockDataDirectory(ctx context.Context, settings *config.Node, tlsConfig *tl
 	case err != nil:
 		err = fmt.Errorf("lock: %w", err)
 	case transport.IsNodeRunning(ctx, settings.Address, tlsConfig):
-		err = fmt.Errorf("another process already runs this node at address=%q; no file was changed", settings.Address)
+		err = recordDuplicate(settings, fmt.Errorf("%w at address=%q; no file was changed in the data directory", transport.ErrDuplicateProcess, settings.Address))
 	default:
 		return directory, nil
 	}

@@ -64,6 +64,9 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 		return fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err)
 	}
 	defer lock.Close()
+	if err := checkDuplicateMarker(ctx, settings); err != nil {
+		return err
+	}
 	anchors, hasSharedAnchor, err := locateAnchors(settings)
 	if err := errors.Join(err, syncConfiguration(vfs.Default, settings)); err != nil {
 		return err
@@ -120,7 +123,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	go governor.governMemory(ctx)
 	go writeProfilesOnSignal(ctx, settings.DataDirectory)
 	loop.Run(ctx)
-	return group.Wait()
+	return recordDuplicate(settings, group.Wait())
 }
 
 // stopProcess exits. A retired or adopted store restarts in place instead, to rejoin unattended, and so does

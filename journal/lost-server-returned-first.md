@@ -1,0 +1,13 @@
+# A lost server that returned first kept its replacement out
+
+**Found by** the independent review of the fixes for returning servers, a model.
+
+**Symptom.** The replacement, at a new address, was refused for as long as the lost server ran.
+
+**Cause.** Placement protected a live holder of a name even from a higher server generation.
+
+**Fix.** It protects it only from an equal one.
+
+**Test.** `TestReplacementTakesTheNameFromALostServerThatHasReturned`.
+
+**Cost.** None.
