@@ -16,6 +16,7 @@ var targetedTests = map[string]targetedTest{
 	"backup_attaches_with_old_checkpoint":   {simulationDirectory, "^TestPausedAttachmentKeepsLaterRelease$"},
 	"campaign_below_floor":                  {"internal/replication/multiraft", "^TestDamagedLogDoesNotElectLaggingReplica$"},
 	"clock_not_copied_at_restart":           {simulationDirectory, "^TestOneRunningVoterKeepsTheLedgerClock$"},
+	"clock_set_by_minority":                 {simulationDirectory, "^TestOutageOfAllVotersNeedsAMajorityOfClocks$"},
 	"damaged_rows_leave_no_floor":           {"internal/replication/multiraft", "^TestRebuiltReplicaDoesNotElectLaggingVoter$"},
 	"damaged_rows_read_as_absent":           {"internal/replication/storage", "^TestReadsReportDamagedBlock$"},
 	"floor_is_not_durable":                  {"internal/replication/multiraft", "^TestDamagedLogDoesNotElectLaggingReplica$"},
