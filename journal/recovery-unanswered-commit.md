@@ -12,6 +12,6 @@ and committed if a checkpoint or a later record needs it.
 **Test.** `TestRecoveryOfUnansweredCommitThatLostReplicasFinished`, `TestRecoveryFindsWhichUnansweredCommitsAreSealed`, `TestRecoveryAssumesUnansweredCreditThatWasSpent`.
 
 **Cost.** 384 KiB per gateway, and one checksum per read. Without the journal and the backup, only a root hash tells which of such commits are sealed. The search is exponential, so beyond
-about 25 of which half are, the recovery refuses.
+about 20 of which half are, the recovery refuses.
 
 **Wrong guesses.** The first fix called this case impossible to detect. It is only impossible to decide. The second tried just none and all of the commits, and ignored who had spent them; the review broke both.

@@ -14,3 +14,5 @@ bound, and a request range up to its purged bound. Cold, journal and oracle surv
 **Test.** `TestRecoveryIgnoresUncommittedEntriesInWatermark`, `TestRecoveryOfFullEvidenceRangeTakesBackupInSecondRun`, `TestRecoveryDropsUncommittedCoverageOfColdRange`.
 
 **Cost.** A request range is replayed for a whole archive period. The force command has a new JSON field, which only the survivor applies.
+
+Watermarks are multiples of 2^24, so a recovery that the previous release began is continued from timestamp 1 (`TestRecoveryDistrustsEstimateOfEarlierRelease`).

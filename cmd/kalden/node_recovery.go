@@ -12,7 +12,7 @@ import (
 
 func init() {
 	command := &cobra.Command{
-		Use: "accept-data-loss NAME", Short: "Recover the ranges that wait for a node without its data", Args: cobra.ExactArgs(1),
+		Use: "accept-data-loss NAME [STOPPED_GATEWAY...]", Short: "Recover the ranges that wait for a node without its data", Args: cobra.MinimumNArgs(1),
 		Long: "Recover the ranges that wait for a node without its data.\n\n" +
 			"An absent node's store is excluded forever, so start the node instead if its disk still exists. `kalden status` names\n" +
 			"the node. The ranges are completed as by `kalden range recover`, without its audit. After any interruption, repeat the command.",

@@ -22,6 +22,17 @@ type RangeRecovery struct {
 	Timestamp uint64 `json:"timestamp"`
 }
 
+// WatermarkUnit divides every watermark, unlike the estimates that an earlier release stored in RangeRecovery.Timestamp.
+const WatermarkUnit = 1 << 24
+
+// GetWatermark returns Timestamp, or 0 for such an estimate, which proves nothing.
+func (r RangeRecovery) GetWatermark() uint64 {
+	if r.Timestamp%WatermarkUnit != 0 {
+		return 0
+	}
+	return r.Timestamp
+}
+
 // IsIncomplete reports whether the range may lack entries that it has committed.
 func (d *Descriptor) IsIncomplete() bool { return d.Recovery.Stage != StageComplete }
 

@@ -86,7 +86,7 @@ func (r *replica) measureWatermark() (watermark uint64) {
 	if measurer, canMeasure := r.machine.(WatermarkMeasurer); canMeasure && r.applied != initialPosition {
 		r.applier.runGuarded(func() { watermark = measurer.MeasureWatermark() })
 	}
-	return watermark
+	return watermark - watermark%protocol.WatermarkUnit
 }
 
 func (s *Store) isRemaining(listed protocol.Replica) bool {

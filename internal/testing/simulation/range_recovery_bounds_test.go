@@ -234,3 +234,26 @@ func TestRecoveryConfirmsCommitByArchivedRow(t *testing.T) {
 	c.requireRecovery(false)
 	require.Equal(t, []int64{7}, c.listPayeeBalances())
 }
+
+func TestRecoveryDistrustsEstimateOfEarlierRelease(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
+	key := keyspace.TableEvidence.GetStartKey()
+	c.separateRanges(key)
+	c.killNode(c.survivor, true)
+	paid := c.postTransfer("lagged", 7)
+	c.loseDisks()
+	// That release ended its first step with an estimate, here a wrong one.
+	estimate := protocol.RangeRecovery{Stage: protocol.StageMeasured, Timestamp: paid.CommitTimestamp | 1}
+	c.runOperator(stageTimeout, func(_ *Gateway, admin placement.Client) {
+		for admin.WaitToPoll() == nil {
+			if status, err := admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionDescribe, Key: key}); err == nil && status.Descriptor.IsIncomplete() {
+				status, _ = admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSetRecovery, Key: key, Epoch: status.Descriptor.Epoch, Recovery: estimate})
+				estimate.Timestamp -= status.Descriptor.Recovery.Timestamp
+				return
+			}
+		}
+	})
+	c.requireRecovery(false)
+	require.Zero(t, estimate.Timestamp, "the range has had the estimate")
+	require.EqualValues(t, 1, c.requireValidLog().TransferCount)
+}

@@ -199,7 +199,7 @@ func (r *replay) addCommitSteps(committed *mvcc.Evidence, previousRows map[*inco
 	}
 	commit := committed.CommitTimestamp
 	writes.VisitPrewrites(&mvcc.Attempt{StartTimestamp: committed.StartTimestamp, Primary: record.RequestDigest}, func(key, prewrite []byte) {
-		if hot := r.findRange(key); hot != nil && commit > hot.Recovery.Timestamp {
+		if hot := r.findRange(key); hot != nil && commit > hot.Recovery.GetWatermark() {
 			hot.steps = mvcc.AppendCommitStep(hot.steps, key, prewrite, commit, mvcc.Row{})
 		}
 		// A later commit can follow one that started after the bound.

@@ -28,8 +28,8 @@ type evidenceWindow struct {
 func (s *step) listWindows(bound uint64) (windows []evidenceWindow, lowest uint64) {
 	lowest = math.MaxUint64
 	for _, target := range s.listRanges(keyspace.TableEvidence) {
-		for tailIndex := range s.client.CountTails(min(target.Recovery.Timestamp+1, bound), bound) {
-			startKey := getHigherKey(target.StartKey, keyspace.AppendEvidenceKey(nil, byte(tailIndex), target.Recovery.Timestamp+1))
+		for tailIndex := range s.client.CountTails(min(target.Recovery.GetWatermark()+1, bound), bound) {
+			startKey := getHigherKey(target.StartKey, keyspace.AppendEvidenceKey(nil, byte(tailIndex), target.Recovery.GetWatermark()+1))
 			endKey := getLowerKey(target.EndKey, keyspace.AppendEvidenceKey(nil, byte(tailIndex), bound+1))
 			if bytes.Compare(startKey, endKey) < 0 {
 				window := evidenceWindow{tailIndex, mvcc.GetEvidenceTimestamp(startKey) - 1, mvcc.GetEvidenceTimestamp(endKey) - 1}
@@ -43,7 +43,7 @@ func (s *step) listWindows(bound uint64) (windows []evidenceWindow, lowest uint6
 // lacksEvidence reports whether an attempt is in a window.
 func (s *step) lacksEvidence(startTimestamp uint64) bool {
 	target := s.findRange(s.client.GetEvidenceKey(startTimestamp))
-	return target != nil && startTimestamp > target.Recovery.Timestamp
+	return target != nil && startTimestamp > target.Recovery.GetWatermark()
 }
 
 // getBackupTimestamp returns the recovery point of the backup, or 0.

@@ -160,7 +160,7 @@ func (r *replay) readLock(locked *attempt) error {
 // isRowDoubtful reports whether the row of an attempt in a request range may come from an entry that was never committed, or be lost.
 func (r *replay) isRowDoubtful(digest mvcc.Digest, startTimestamp uint64) bool {
 	target := r.findRange(keyspace.AppendRequestKey(nil, digest))
-	return target != nil && startTimestamp > target.Recovery.Timestamp
+	return target != nil && startTimestamp > target.Recovery.GetWatermark()
 }
 
 // inspectAttempt applies the first two rules, as far as they concern no other attempt.

@@ -25,7 +25,7 @@ const (
 func findLowestTimestamp(ranges []*incompleteRange) uint64 {
 	lowest := uint64(math.MaxUint64)
 	for _, r := range ranges {
-		lowest = min(lowest, r.Recovery.Timestamp)
+		lowest = min(lowest, r.Recovery.GetWatermark())
 	}
 	return lowest
 }
@@ -153,7 +153,7 @@ func (s *step) supplyOutcomes(outcomes []outcome) (unrecorded []mvcc.Uncommitted
 			// The evidence table has no copy of it, from which the replay could write these.
 			key := keyspace.AppendRequestKey(nil, next.Digest)
 			for _, key := range [][]byte{key, keyspace.AppendArchiveKey(nil, key)} {
-				if target := s.findRange(key); target != nil && err == nil && (keyspace.IsArchiveKey(key) || next.StartTimestamp > target.Recovery.Timestamp) {
+				if target := s.findRange(key); target != nil && err == nil && (keyspace.IsArchiveKey(key) || next.StartTimestamp > target.Recovery.GetWatermark()) {
 					target.steps = mvcc.AppendRequestStep(target.steps, key, &next.Request)
 					err = s.flushSteps(maxStepBytes, target)
 				}

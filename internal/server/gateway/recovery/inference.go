@@ -20,7 +20,7 @@ import (
 // checkpoint or record can depend on it.
 
 // maxSearchedHashCount bounds the search among the candidates.
-const maxSearchedHashCount = 1 << 26
+const maxSearchedHashCount = 1 << 23
 
 // visitWithCandidates is visitRecords with the decided commits and the selected candidates. candidate is nil for the others.
 func (r *replay) visitWithCandidates(candidates []*attempt, visit func(row *mvcc.Evidence, candidate *attempt) error) error {
@@ -176,7 +176,7 @@ func (r *replay) assumeNeededCommits() (err error) {
 		model.writes[next], _ = ledger.PlanRecord(next.record) // A key change has none.
 		for _, accountID := range listFavouredAccounts(model.writes[next]) {
 			if target := r.findRange(keyspace.AppendAccountKey(nil, accountID)); target != nil && model.accounts[accountID] == nil && err == nil {
-				model.accounts[accountID], err = r.readModelAccount(accountID, target.Recovery.Timestamp)
+				model.accounts[accountID], err = r.readModelAccount(accountID, target.Recovery.GetWatermark())
 			}
 		}
 	}

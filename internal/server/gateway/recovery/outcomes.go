@@ -119,7 +119,7 @@ func (r *replay) chooseInterval() (err error) {
 		if err != nil {
 			return err
 		}
-		target.purgedBound, lowestCommit = survey.PurgedBound, min(lowestCommit, survey.PurgedBound, target.Recovery.Timestamp)
+		target.purgedBound, lowestCommit = survey.PurgedBound, min(lowestCommit, survey.PurgedBound, target.Recovery.GetWatermark())
 	}
 	r.minTimestamp = min(max(head.RescanTimestamp, 1)-1, r.windowLow, findLowestTimestamp(r.listRanges(keyspace.TableRequest))) + 1
 	if r.hasGaps() {
@@ -164,7 +164,7 @@ func (r *replay) collectAttempts() error {
 		if err := r.endAttempts(target); err != nil {
 			return err
 		}
-		watermark := target.Recovery.Timestamp
+		watermark := target.Recovery.GetWatermark()
 		if err := collectRequests(txn.Scan{StartKey: target.StartKey, EndKey: target.EndKey, MinTimestamp: watermark + 1}, func(start uint64) bool { return start > watermark }); err != nil {
 			return err
 		}
@@ -275,7 +275,7 @@ func (r *replay) matchRow(row mvcc.AttemptRow) error {
 
 func (r *replay) addRequestSteps(request *mvcc.UncommittedRequest) {
 	key := keyspace.AppendRequestKey(nil, request.Digest)
-	if target := r.findRange(key); target != nil && request.StartTimestamp > target.Recovery.Timestamp {
+	if target := r.findRange(key); target != nil && request.StartTimestamp > target.Recovery.GetWatermark() {
 		target.steps = mvcc.AppendRequestStep(target.steps, key, &request.Request)
 	}
 	key = keyspace.AppendArchiveKey(nil, key)

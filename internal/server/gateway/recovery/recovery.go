@@ -165,7 +165,7 @@ func (s *step) describeRange(key []byte) (*protocol.Descriptor, error) {
 func (s *step) setStage(target *incompleteRange, stage protocol.RecoveryStage) error {
 	progress := protocol.RangeRecovery{Stage: stage}
 	if stage != protocol.StageComplete {
-		progress.Timestamp = target.Recovery.Timestamp
+		progress.Timestamp = target.Recovery.GetWatermark()
 	}
 	descriptor, err := s.completeAdmin(protocol.AdminRequest{
 		Action: protocol.ActionSetRecovery, Key: target.StartKey, Epoch: target.Epoch, Recovery: progress,

@@ -58,7 +58,7 @@ func describeAttempt(a *attempt) *kaldenv1.UnestablishedTransfer {
 func (r *replay) computeLossID(bound uint64) string {
 	loss, watermarks := sha256.New(), map[string]bool{}
 	for _, target := range r.ranges {
-		watermarks[fmt.Sprint(convertRange(target.Descriptor, "").Table, target.Recovery.Timestamp)] = true // A split changes neither.
+		watermarks[fmt.Sprint(convertRange(target.Descriptor, "").Table, target.Recovery.GetWatermark())] = true // A split changes neither.
 	}
 	fmt.Fprintln(loss, bound, r.response.UnverifiedTimestamp, r.lacksFormat1Source, watermarks)
 	for _, next := range r.listAttempts() {

@@ -103,7 +103,7 @@ func visitImpliedRows(row mvcc.AttemptRow, visit func(mvcc.Trace)) error {
 func (r *replay) hashComparedRow(target *incompleteRange, row mvcc.Trace) uint64 {
 	switch {
 	case row.IsUncommitted && row.Timestamp < r.journal.uncommittedFrom,
-		target.isInTable(keyspace.TableRequest) && row.StartTimestamp <= target.Recovery.Timestamp,
+		target.isInTable(keyspace.TableRequest) && row.StartTimestamp <= target.Recovery.GetWatermark(),
 		target.isInTable(keyspace.TableAccount) && row.Timestamp <= target.purgedBound,
 		keyspace.IsArchiveKey(target.StartKey) && row.Timestamp > r.bound:
 		return 0
