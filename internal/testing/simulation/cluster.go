@@ -106,7 +106,8 @@ type Gateway struct {
 	Process      *simworld.Process
 	RecordSigner *evidence.Signer
 
-	name string
+	name       string
+	startCount int
 }
 
 // NewCluster bootstraps and starts the nodes. It does not advance the simulated time.
@@ -242,6 +243,7 @@ func (c *Cluster) AddGateway() *Gateway {
 }
 
 func (c *Cluster) startGateway(g *Gateway) {
+	g.startCount++
 	g.Process = c.World.NewProcess(transport.GatewayPrefix + g.name)
 	g.Core = core.New(core.Options{
 		Loop: g.Process, Network: g.Process, Logger: c.logger.With("process", g.name), Seeds: c.seeds,

@@ -232,7 +232,9 @@ func (c *rangeLossTest) recoverRanges() (*kaldenv1.RecoverRangesResponse, error)
 	for {
 		report, err := c.runCommand()
 		isUnexpected := func(reason string) bool {
-			return !strings.Contains(reason, "has restarted") && !strings.Contains(reason, "ended UNKNOWN")
+			return !strings.Contains(reason, "ended UNKNOWN") && !slices.ContainsFunc(c.Gateways, func(g *Gateway) bool {
+				return g.startCount > 1 && strings.Contains(reason, g.name+" has restarted")
+			})
 		}
 		if errors.Is(err, recovery.ErrRefused) && report.GetLossId() != "" && !slices.ContainsFunc(report.LossReasons, isUnexpected) {
 			require.NotEqual(c.t, c.command.AcceptedLossID, report.LossId)

@@ -45,7 +45,9 @@ func (c *Command) Run() error {
 		c.sources.KeptCheckpoint = &evidence.Checkpoint{TreeSize: kept.TreeSize, RootHash: kept.RootHash, Timestamp: kept.Timestamp}
 	}
 	plan, err := c.sendStep("", &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_PLAN, LostNodes: c.LostNames})
-	if err == nil && c.Backup != nil && c.Backup.ClusterID != "" && c.Backup.ClusterID != plan.ClusterId {
+	if err != nil && strings.Contains(err.Error(), "has the unknown field number") {
+		return newEarlierReleaseError("a gateway")
+	} else if err == nil && c.Backup != nil && c.Backup.ClusterID != "" && c.Backup.ClusterID != plan.ClusterId {
 		return fmt.Errorf("%w: the backup belongs to another cluster: it has cluster_id=%q, expected cluster_id=%q", ErrRefused, c.Backup.ClusterID, plan.ClusterId)
 	} else if err == nil {
 		err = c.askGateways(kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY, plan.GatewayUrls)
@@ -72,6 +74,11 @@ func (c *Command) Run() error {
 	c.PrintProgress("Each range serves once it has a second replica. Start another node if only one is left.")
 	_, err = c.sendStep("", &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_RELEASE})
 	return err
+}
+
+func newEarlierReleaseError(subject string) error {
+	return fmt.Errorf("%w: %s runs an earlier release, which cannot check a recovery: upgrade every node and gateway that is up, and repeat the command. "+
+		"The upgrade erases the gateway's newest records, which only the unchecked `kalden range recover` of its release can use, so pass --backup if there is one", ErrRefused, subject)
 }
 
 func (c *Command) sendStep(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
@@ -117,7 +124,7 @@ func (c *Command) askGateways(step kaldenv1.RecoverRangesRequest_Step, urlsByNam
 		state := new(gatewayState)
 		response, err := c.sendStep(url, &kaldenv1.RecoverRangesRequest{Step: step})
 		if err == nil && json.Unmarshal(response.GatewayState, state) != nil || err != nil && strings.Contains(err.Error(), "is unknown") {
-			return fmt.Errorf("%w: gateway %s runs an earlier release, whose recovery is unsafe; upgrade it", ErrRefused, namesByURL[url])
+			return newEarlierReleaseError("gateway " + namesByURL[url])
 		} else if err != nil && strings.Contains(err.Error(), ErrRefused.Error()) {
 			return fmt.Errorf("gateway %s: %w", namesByURL[url], err)
 		} else if err != nil {
