@@ -13,3 +13,5 @@
 - **Continue with the majority.** The purge would erase the only evidence, while the third node's key index stays wrong.
 - **Compare replicas before each snapshot.** Not done: a range with one live replica must be rebuilt from its word. A snapshot ends at the first failed read, and `kalden audit` finds rows that were lost in any other way.
 - **Ask the voters of the cached route.** It is refreshed only when its leader is wrong. Three simulation seeds of 70 never finished a pass after both followers had moved.
+- **Send each request once.** Under plain load up to half of the passes timed out, as the independent review of the fix, a model, found. A router dropped the unsent frame
+  of a node that it took for idle, which other requests survive by their retries. It now keeps the frame, and repeats the request: `TestHeartbeatBeforeFlushKeepsNamedReplicaRead`, `TestLostNamedReplicaReadIsRepeated`.

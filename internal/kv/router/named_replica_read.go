@@ -7,21 +7,35 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// SendToReplica executes operation as a background KindReplicaRead on the node at address, once. It fails with
+// namedReadResendInterval, before scaling, exceeds the time for which a node paces a background read.
+const namedReadResendInterval = time.Second
+
+// SendToReplica executes operation as a background KindReplicaRead on the node at address. It fails with
 // protocol.ErrNoReplica if that node is down or refuses the read, or if no route is cached.
 func (r *Router) SendToReplica(address string, deadline time.Duration, operation protocol.Operation) {
-	entry, target := r.cache.findRange(operation.GetKey()), r.getNode(address)
+	r.lastRequestID++
+	requestID := r.lastRequestID
+	r.namedReplicaReads[requestID] = operation
+	r.transmitNamedReplicaRead(requestID, r.getNode(address))
+	r.loop.After(deadline-r.loop.Now(), func() { r.completeNamedReplicaRead(requestID, nil, protocol.ErrDeadlineExceeded) })
+}
+
+func (r *Router) transmitNamedReplicaRead(requestID uint64, target *node) {
+	operation, isPending := r.namedReplicaReads[requestID]
+	if !isPending {
+		return
+	}
 	r.markUsed(target) // Heartbeats then reveal its recovery.
+	entry := r.cache.findRange(operation.GetKey())
 	if entry == nil || target.isDown {
-		r.loop.Post(func() { operation.Complete(nil, protocol.ErrNoReplica) })
+		r.loop.Post(func() { r.completeNamedReplicaRead(requestID, nil, protocol.ErrNoReplica) })
 		return
 	}
 	descriptor := entry.route.Descriptor
-	requestID := r.appendRequest(target, protocol.Request{
-		RangeID: descriptor.ID, Epoch: descriptor.Epoch, Kind: protocol.KindReplicaRead, IsBackground: true, Operations: appendOperation(nil, operation),
+	r.appendToFrame(target, &protocol.Request{
+		ID: requestID, RangeID: descriptor.ID, Epoch: descriptor.Epoch, Kind: protocol.KindReplicaRead, IsBackground: true, Operations: appendOperation(nil, operation),
 	})
-	r.namedReplicaReads[requestID] = operation
-	r.loop.After(deadline-r.loop.Now(), func() { r.completeNamedReplicaRead(requestID, nil, protocol.ErrDeadlineExceeded) })
+	r.loop.After(r.timing.Apply(namedReadResendInterval), func() { r.transmitNamedReplicaRead(requestID, target) })
 }
 
 func (r *Router) handleNamedReplicaResponse(response *protocol.Response) {

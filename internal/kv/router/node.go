@@ -141,7 +141,8 @@ func (r *Router) checkNode(target *node) {
 	if len(target.requests) > 0 {
 		target.idleCount = 0
 	}
-	if target.idleCount > idleHeartbeatLimit || r.busyCount == 0 || r.isBackground && target.idleCount > 0 {
+	isIdle := target.idleCount > idleHeartbeatLimit || r.busyCount == 0 || r.isBackground && target.idleCount > 0
+	if isIdle && len(target.frame) == 0 {
 		target.isActive, target.frame, target.latency = false, nil, latencyEstimate{}
 	} else if !target.hasSent || !target.hasReceived {
 		r.sendHeartbeat(target)
