@@ -11,3 +11,5 @@
 
 - **Ask a peer for its position before deleting.** A peer that answers can have damage that it has not found yet. Only a snapshot that has been read to its end proves a complete copy.
 - **Keep the damaged replica silent.** Restarted peers wait for its position, and offer no snapshot meanwhile. It answers position queries.
+- **Give up the log only to a voter that has all of it.** A simulation seed deadlocked: two restarted followers waited for the damaged leader's uncommitted last entry, and it refused
+  their snapshots, which ended before its log. A quorum of intact logs now suffices: `TestDamagedLeaderWithUncommittedEntryIsRebuilt`.

@@ -36,8 +36,13 @@ func (f *failedReplica) sendNotices() {
 func (f *failedReplica) handlePositionAnswer(senderID protocol.ReplicaID, body []byte) {
 	r, reader := f.replica, codec.NewReader(body)
 	answer := readPositionAnswer(&reader)
+	f.hasIntactLog[senderID] = answer.committed.index != 0 && answer.last.index != 0
 	if reader.Finish() != nil || answer.committed.index == 0 {
 		return
+	}
+	// Such a quorum has each committed entry. It may be waiting for an uncommitted one that only this log has.
+	if r.descriptor.HasQuorum(func(voter protocol.Replica) bool { return f.hasIntactLog[voter.ID] }) {
+		f.canDiscardLog = true
 	}
 	if sender, isMember := r.descriptor.FindReplica(senderID); isMember && sender.Role != protocol.RoleLearner && !answer.last.isBefore(r.log.getLastPosition()) {
 		f.canDiscardLog = true

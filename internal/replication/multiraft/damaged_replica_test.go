@@ -104,6 +104,25 @@ func TestRebuiltReplicaDoesNotElectLaggingVoter(t *testing.T) {
 	}
 }
 
+// The restarted followers wait for the former leader's last entry, and their snapshots end before its log begins.
+func TestDamagedLeaderWithUncommittedEntryIsRebuilt(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	keys, damaged, followers := c.writeKeys(300), c.nodes[0], c.nodes[1:]
+	c.world.RunFor(10 * time.Millisecond)
+	for _, follower := range followers {
+		c.crashNode(follower, false)
+	}
+	c.sendOperation(protocol.KindWrite, newNamedKey("00"), time.Second, func([]byte, error) {})
+	c.world.RunFor(time.Minute)
+	damaged.store.DropFlushedEntries(1)
+	c.damageLargestTable(damaged, 0.05)
+	c.waitUntilDamageIsFound(damaged)
+	c.restartNodes(followers...)
+	c.requireKeys(keys)
+	c.world.RunFor(5 * time.Second)
+	c.requireRepaired(damaged)
+}
+
 func TestCrashAtAnyMomentOfRebuildLosesNoEntry(t *testing.T) {
 	for delay := time.Duration(0); delay < 200*time.Millisecond; delay += 15 * time.Millisecond {
 		c, _ := startFlushedCluster(t, 3)

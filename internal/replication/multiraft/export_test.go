@@ -117,3 +117,8 @@ func (s *Store) GiveUpDamagedRows() {
 
 // GetProbeDescriptor returns the descriptor whose hosts a probe awaits.
 func (s *Store) GetProbeDescriptor() *protocol.Descriptor { return s.handshake.probeDescriptor }
+
+// DropFlushedEntries compacts the log of rangeID, as a lack of memory does.
+func (s *Store) DropFlushedEntries(rangeID protocol.RangeID) {
+	s.logs[rangeID].compactTo(s.logs[rangeID].flushedIndex)
+}

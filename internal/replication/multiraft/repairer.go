@@ -41,7 +41,9 @@ type failedReplica struct {
 	noticeTick, reopenTick int
 	// sourceTick is the last tick at which a member could have sent an acceptable snapshot.
 	sourceTick int
-	// canDiscardLog is set once a running voter's log has reached the end of this one.
+	// hasIntactLog tells of each member whether it was running, and not below a durable floor, at its latest answer.
+	hasIntactLog map[protocol.ReplicaID]bool
+	// canDiscardLog is set once those members form a quorum, or a running voter's log has reached the end of this one.
 	canDiscardLog bool
 }
 
@@ -78,6 +80,7 @@ func (rp *repairer) findFailed(rangeID protocol.RangeID) *failedReplica {
 
 func (rp *repairer) stopReplica(r *replica, cause error) {
 	s, failed := rp.store, &failedReplica{replica: r, reopenTick: rp.store.tickCount + minRecheckTickCount, sourceTick: rp.store.tickCount}
+	failed.hasIntactLog = map[protocol.ReplicaID]bool{}
 	if errors.Is(cause, storage.ErrCorrupt) {
 		failed.state = failureDamaged
 		s.options.Logger.Error("replica is damaged and will be rebuilt, unless its rows can be read again", "range_id", r.rangeID, "error", cause)
