@@ -175,3 +175,19 @@ func TestShrinkingSystemRangeKeepsAQuorumWithoutDrainedNodes(t *testing.T) {
 	require.Zero(t, countRackPairs(voters))
 	require.Equal(t, 1, countFunc(voters, func(store *storeState) bool { return store.State == StateDraining }))
 }
+
+func TestRecoveredRangeGetsADrainedNodeAsItsSecondVoter(t *testing.T) {
+	m := newModel(t, makeNodes(3, 3), 1)
+	require.True(t, m.commitChange(StateDraining, m.checkChange(StateDraining, "node-1").Check, "node-1"))
+	require.True(t, m.commitChange(StateDecommissioning, m.checkChange(StateDecommissioning, "node-2").Check, "node-2"))
+	recovered := m.newNextJournal()
+	recovered.Replicas = recovered.Replicas[2:]
+	m.machine.directory.recordDescriptor(recovered)
+	m.runStep()
+	planned, isPlanned := m.machine.leader.runningMoves.Get(recovered.ID)
+	require.True(t, isPlanned)
+	require.Contains(t, planned.voters, m.nodes[0].GetLocation())
+	require.ErrorContains(t, m.machine.leader.checkNewVoters(planned, recovered), "state=draining", "the range serves with one voter")
+	recovered.Recovery.Stage = protocol.StageComplete + 1
+	require.NoError(t, m.machine.leader.checkNewVoters(planned, recovered))
+}

@@ -125,6 +125,8 @@ func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 // Draining stores may stop at any time, so they stay a minority of the final voterCount.
 func (s *scheduler) findCandidate(class rangeClass, voters, holders []*storeState, voterCount int, excluded ...*storeState) *storeState {
 	allowsDraining := countFunc(voters, func(store *storeState) bool { return store.State == StateDraining }) < (voterCount-1)/2
+	// After a recovery has left two nodes of a larger cluster, a range serves only once it is on both.
+	allowsDraining = allowsDraining || voterCount < dataVoterCount && len(s.stores) >= dataVoterCount
 	var completingStores []*storeState
 	if len(voters) > 0 {
 		for _, set := range voters[0].copysets {

@@ -1,0 +1,13 @@
+# A recovery never ended beside a drained node
+
+**Found by** the independent review of the membership fixes, a model.
+
+**Symptom.** One of three nodes was drained and rebooted, and another died. `node accept-data-loss` did not end, and 15 ranges stayed incomplete.
+
+**Cause.** A recovered range serves once it has a second voter. Drained nodes had to stay a minority, which one of two is not.
+
+**Fix.** An incomplete range may take a drained node.
+
+**Test.** `TestRecoveredRangeGetsADrainedNodeAsItsSecondVoter`.
+
+**Cost.** That node is then needed although it is drained. A repeated `node drain` says so.
