@@ -6,7 +6,9 @@
 
 **Cause.** A recovered range serves once it has a second voter. Drained nodes had to stay a minority, which one of two is not.
 
-**Fix.** An incomplete range may take a drained node.
+**Fix.** While only two nodes of a larger cluster remain, a range may take a drained one.
+
+**Wrong guess.** Allowing that only for incomplete ranges. The refused moves of placement and the oracle then kept the node's two move slots, and two ranges stayed incomplete.
 
 **Test.** `TestRecoveredRangeGetsADrainedNodeAsItsSecondVoter`.
 

@@ -246,7 +246,7 @@ func (e *memberEditor) classifyNames(names []string) (nodeNames, gatewayNames []
 			return nil, nil, fmt.Errorf("name=%q is neither a node nor a gateway of the cluster or of directory=%q", name, e.layout)
 		// Placement lists a store that has replicas, and has never reported, under its address.
 		case slices.ContainsFunc(e.cluster.listed.Processes, func(process *kaldenv1.ProcessInfo) bool { return process.Name == member.Address }):
-			return nil, nil, fmt.Errorf("node %s has never started, but ranges have replicas at its address=%q: start it once, or `kalden init replace` it at that address, and then remove it",
+			return nil, nil, fmt.Errorf("node %s has never started, but ranges have replicas at its address=%q: start its original directory once at that address, on any server, and then remove it",
 				name, member.Address)
 		}
 	}

@@ -159,6 +159,18 @@ func (s *clusterState) hasQuorum(set *copysetState) bool {
 	return s.hasConnectedQuorum(set.template, func(member protocol.Replica) bool { return s.storesByID[member.Store].isLive })
 }
 
+// countSupersededReplicas returns the number of replicas on earlier stores of the node of current.
+func (s *clusterState) countSupersededReplicas(current *storeState) (replicaCount int) {
+	for _, store := range s.stores {
+		if store.IsSuperseded && (store.Name == current.Name || store.Name == "" && store.Address == current.Address) {
+			for _, set := range store.copysets {
+				replicaCount += set.rangeCount
+			}
+		}
+	}
+	return replicaCount
+}
+
 func (s *clusterState) listNodes() (nodes []NodeStatus) {
 	for _, store := range s.stores {
 		if store.Name == "" || store.IsSuperseded {
@@ -176,7 +188,7 @@ func (s *clusterState) listNodes() (nodes []NodeStatus) {
 			// Zero lets the operator destroy the node, and the directory trails the ranges.
 			node.ReplicaCount = max(store.countUnconfirmedRanges(), countFunc(s.runningMoves, func(running *move) bool {
 				return slices.Contains(running.voters, store.GetLocation())
-			}))
+			}), s.countSupersededReplicas(store))
 		}
 		nodes = append(nodes, node)
 	}

@@ -155,8 +155,7 @@ func (l *leader) setVoters(task *eventloop.Task, planned *move, status *protocol
 // checkNewVoters fails if a failure or an operator's command has invalidated the plan of a move.
 func (l *leader) checkNewVoters(planned *move, current *protocol.Descriptor) error {
 	survivesDrains := planned.getTarget().HasQuorum(func(member protocol.Replica) bool { return l.registry.getState(member.Store) != StateDraining })
-	// An incomplete range serves nothing yet, so no stop can make it worse.
-	survivesDrains = survivesDrains || current.IsIncomplete()
+	survivesDrains = survivesDrains || needsEveryNode(len(planned.voters), l.registry.byName.Len())
 	for _, voter := range planned.voters {
 		member, isMember := current.FindStore(voter.Store)
 		switch state := l.registry.getState(voter.Store); {

@@ -34,3 +34,14 @@ func TestNodeKeepsASupersededStoreThatRangesNeed(t *testing.T) {
 	m.runSteps(2 * silentReportLimit)
 	require.ErrorContains(t, m.checkChange(StateDraining, withoutDisk.Name).Check.CheckRetirement(), "no majority")
 }
+
+func TestNodeIsNotDecommissionedWhileItsEarlierStoreHasReplicas(t *testing.T) {
+	m := newModel(t, makeNodes(4, 3), 1)
+	successor := m.nodes[0].Node
+	m.nodes[0].isDown, successor.Store = true, 5
+	m.reportAndRegister(successor, 0)
+	require.True(t, m.commitChange(StateDecommissioning, m.checkChange(StateDecommissioning, successor.Name).Check, successor.Name))
+	require.Positive(t, m.executeRead(request{Action: actionListNodes}).Nodes[0].ReplicaCount)
+	m.runUntilIdle()
+	require.Zero(t, m.executeRead(request{Action: actionListNodes}).Nodes[0].ReplicaCount)
+}

@@ -187,7 +187,5 @@ func TestRecoveredRangeGetsADrainedNodeAsItsSecondVoter(t *testing.T) {
 	planned, isPlanned := m.machine.leader.runningMoves.Get(recovered.ID)
 	require.True(t, isPlanned)
 	require.Contains(t, planned.voters, m.nodes[0].GetLocation())
-	require.ErrorContains(t, m.machine.leader.checkNewVoters(planned, recovered), "state=draining", "the range serves with one voter")
-	recovered.Recovery.Stage = protocol.StageComplete + 1
 	require.NoError(t, m.machine.leader.checkNewVoters(planned, recovered))
 }

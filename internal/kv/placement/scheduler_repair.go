@@ -121,12 +121,17 @@ func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 	return append(voters, vacating[:min(len(vacating), voterCount-len(voters))]...)
 }
 
+// needsEveryNode reports whether a range must use drained nodes too. After a recovery has left two nodes
+// of a larger cluster, it serves only once it is on both.
+func needsEveryNode(voterCount, registeredCount int) bool {
+	return voterCount < dataVoterCount && registeredCount >= dataVoterCount
+}
+
 // findCandidate returns the best store to add to voters, or nil. holders already have a copy.
 // Draining stores may stop at any time, so they stay a minority of the final voterCount.
 func (s *scheduler) findCandidate(class rangeClass, voters, holders []*storeState, voterCount int, excluded ...*storeState) *storeState {
 	allowsDraining := countFunc(voters, func(store *storeState) bool { return store.State == StateDraining }) < (voterCount-1)/2
-	// After a recovery has left two nodes of a larger cluster, a range serves only once it is on both.
-	allowsDraining = allowsDraining || voterCount < dataVoterCount && len(s.stores) >= dataVoterCount
+	allowsDraining = allowsDraining || needsEveryNode(voterCount, len(s.stores))
 	var completingStores []*storeState
 	if len(voters) > 0 {
 		for _, set := range voters[0].copysets {
