@@ -46,14 +46,14 @@ func (c *Client) StartClockReports(timing protocol.Timing, isSupported func() bo
 	})
 }
 
-// observeReport keeps a report that the voters do not confirm, so that no other one replaces it before it expires.
+// observeReport keeps the latest report for as long as the clock is not set, because its gateway may stop.
 // One that is ahead of a set clock shows that the voters' monotonic clocks have stood still, if their wall clocks confirm it.
 func (m *stateMachine) observeReport(reportedTime int64) {
 	if m.clock.IsSet() {
 		if time.Duration(reportedTime-m.clock.readTime()) > maxReportError && len(m.leader.steps) == 0 {
 			m.requestStep(stepRequest{expectedTime: reportedTime, isReport: true})
 		}
-	} else if wallTime, isAgreed := m.clock.findAgreedWallTime(anySendTime); !isAgreed || time.Duration(wallTime-reportedTime).Abs() > maxReportError {
+	} else {
 		uptime := m.clock.options.Loop.GetUptime()
 		m.leader.report = sample{sendTime: uptime - m.clock.options.Timing.Apply(maxRoundTrip), receiveTime: uptime, ledgerTime: reportedTime}
 	}
@@ -62,7 +62,7 @@ func (m *stateMachine) observeReport(reportedTime int64) {
 // checkReports returns why the clock cannot start at wallTime, after an apparent outage, or "".
 func (m *stateMachine) checkReports(wallTime int64, outage time.Duration) (unsetReason string) {
 	report, options := &m.leader.report, &m.clock.options
-	if report.ledgerTime != 0 && !m.clock.isExpired(report, options.Loop.GetUptime()) {
+	if report.ledgerTime != 0 {
 		if reportedTime := report.estimateTime(report.ledgerTime, wallTime, options.Loop.GetUptime()); time.Duration(wallTime-reportedTime).Abs() > maxReportError {
 			return fmt.Sprintf("the voters' wall clocks read %s, but a gateway that kept running has %s", formatTime(wallTime), formatTime(reportedTime))
 		}

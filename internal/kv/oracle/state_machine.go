@@ -99,7 +99,7 @@ type leaderState struct {
 
 	proposal *epochProposal
 	steps    []stepRequest
-	// report is zero, or the latest time from a gateway that the voters did not confirm.
+	// report is zero, or the latest time from a gateway while the clock was not set.
 	report sample
 	// unsetReason says why no epoch has been proposed, and unsetDuration for how long.
 	unsetReason   string
