@@ -12,3 +12,6 @@ witnesses that cluster's key.
 **Test.** `TestRehearsalIsSubmittedToWitnessesOnlyWithAllowFork`.
 
 **Cost.** A fork that replaces the original needs the flag. Forks of earlier releases have no mark.
+
+**Wrong guess.** A backup and a plain restore of the rehearsal lost the mark. The manifest now keeps it (`TestRestoreOfARehearsalIsARehearsal`). The model
+that reviewed the fix found that.

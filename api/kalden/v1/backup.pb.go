@@ -113,8 +113,10 @@ type PrepareBackupResponse struct {
 	// The size and timestamp of the newest checkpoint that the attached backup has confirmed, or zeros.
 	ConfirmedTreeSize  uint64 `protobuf:"varint,8,opt,name=confirmed_tree_size,json=confirmedTreeSize,proto3" json:"confirmed_tree_size,omitempty"`
 	ConfirmedTimestamp uint64 `protobuf:"varint,9,opt,name=confirmed_timestamp,json=confirmedTimestamp,proto3" json:"confirmed_timestamp,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The log descends from a `kalden restore --allow-fork`.
+	IsFork        bool `protobuf:"varint,10,opt,name=is_fork,json=isFork,proto3" json:"is_fork,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrepareBackupResponse) Reset() {
@@ -208,6 +210,13 @@ func (x *PrepareBackupResponse) GetConfirmedTimestamp() uint64 {
 		return x.ConfirmedTimestamp
 	}
 	return 0
+}
+
+func (x *PrepareBackupResponse) GetIsFork() bool {
+	if x != nil {
+		return x.IsFork
+	}
+	return false
 }
 
 type ReadBackupLeavesRequest struct {
@@ -1018,7 +1027,7 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x16\n" +
 	"\x06attach\x18\x02 \x01(\bR\x06attach\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x9b\x03\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xb4\x03\n" +
 	"\x15PrepareBackupResponse\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.kalden.v1.SignedCheckpointR\n" +
@@ -1033,7 +1042,9 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\a \x01(\tR\tclusterId\x12.\n" +
 	"\x13confirmed_tree_size\x18\b \x01(\x04R\x11confirmedTreeSize\x12/\n" +
-	"\x13confirmed_timestamp\x18\t \x01(\x04R\x12confirmedTimestamp\"P\n" +
+	"\x13confirmed_timestamp\x18\t \x01(\x04R\x12confirmedTimestamp\x12\x17\n" +
+	"\ais_fork\x18\n" +
+	" \x01(\bR\x06isFork\"P\n" +
 	"\x17ReadBackupLeavesRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12\x14\n" +

@@ -47,6 +47,8 @@ type manifest struct {
 	Clock      clockSample      `json:"clock,omitzero"`
 	Scan       scanProgress     `json:"scan,omitzero"`
 	Unsealed   unsealedOutcomes `json:"unsealed,omitzero"`
+	// IsFork is that of the newest kaldenv1.PrepareBackupResponse. A restore passes it on.
+	IsFork bool `json:"is_fork,omitempty"`
 	// Revision rises with every write, so no content repeats, and a delayed conditional write finds another ETag.
 	Revision uint64 `json:"revision"`
 }

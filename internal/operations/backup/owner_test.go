@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,7 +10,9 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/replication/storage"
 )
 
 // identifiedCluster is a mockCluster that reports its ID and the confirmed checkpoint.
@@ -22,6 +25,7 @@ func (c identifiedCluster) PrepareBackup(ctx context.Context, request *kaldenv1.
 	prepared, err := c.mockCluster.PrepareBackup(ctx, request)
 	confirmed, _ := evidence.OpenCheckpoint([]byte(c.releasedCheckpoint), evidence.GetPublicKey(c.rootKey))
 	prepared.ClusterId, prepared.ConfirmedTreeSize, prepared.ConfirmedTimestamp = c.clusterID, confirmed.TreeSize, confirmed.Timestamp
+	prepared.IsFork = c.clusterID == "rehearsal"
 	return prepared, err
 }
 
@@ -77,4 +81,13 @@ func TestOnlyOneOfTwoClonesConfirmsAndIsRestored(t *testing.T) {
 	require.Equal(t, released, cluster.releasedCheckpoint)
 	requireRefusal(t.Context(), t, cluster.newRestoreOptions(t, clone), "was not attached")
 	require.NoError(t, cluster.runRound(t.Context(), original))
+}
+
+func TestRestoreOfARehearsalIsARehearsal(t *testing.T) {
+	rehearsal := identifiedCluster{newMockCluster(3), "rehearsal"}
+	options := rehearsal.newRestoreOptions(t, rehearsal.writeBackup(t))
+	require.NoError(t, rehearsal.runRound(t.Context(), options.Store))
+	_, err := runRestore(t.Context(), options)
+	require.NoError(t, err)
+	require.Contains(t, readRows(t, options)[fmt.Sprintf("%d %x", storage.ColumnData, sealer.GetJournalKey())], `"is_fork":true`)
 }

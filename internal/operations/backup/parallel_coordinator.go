@@ -46,7 +46,7 @@ func coordinateRestore(ctx context.Context, options RestoreOptions, topology pro
 	}))
 	plan, err := readPlan(workDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
-		plan = &parallelPlan{Arguments: arguments, Topology: topology, IsFork: options.AllowsFork}
+		plan = &parallelPlan{Arguments: arguments, Topology: topology, IsFork: options.AllowsFork || backup.manifest.IsFork}
 		if err = clearWorkDirectory(workDirectory); err == nil {
 			err = plan.prepareNodes(ctx, backup, options, layout)
 		}

@@ -121,7 +121,7 @@ func buildCluster(ctx context.Context, backup *source, options RestoreOptions, t
 	group.Go(func() error { return backup.verifyExport(groupCtx, verifier.Options{SkipsStateRoots: true}) })
 	group.Go(func() error {
 		tailCount := cmp.Or(target.TailCount, 1)
-		if replayErr = backup.replayLog(groupCtx, staged, tailCount, options.AllowsFork); replayErr == nil {
+		if replayErr = backup.replayLog(groupCtx, staged, tailCount, options.AllowsFork || backup.manifest.IsFork); replayErr == nil {
 			replayErr = backup.visitRequests(groupCtx, tailCount, staged.applyBatch)
 		}
 		return nil

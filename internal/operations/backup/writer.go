@@ -169,7 +169,7 @@ func (w *Writer) copySegments(ctx context.Context, next *manifest, prepared *kal
 		}
 	}
 	next.Timestamp, next.TreeSize, next.SignedCheckpoint = checkpoint.Timestamp, checkpoint.TreeSize, signed
-	next.MinUnsealedTimestamp = prepared.MinUnsealedTimestamp
+	next.MinUnsealedTimestamp, next.IsFork = prepared.MinUnsealedTimestamp, prepared.IsFork
 	return w.copyUnsealed(ctx, &next.Unsealed, prepared)
 }
 
