@@ -77,8 +77,16 @@ func Export(ctx context.Context, store Store, options ExportOptions) (ExportResu
 	return ExportResult{Checkpoint: checkpoint, PreviousTreeSize: run.previous.TreeSize}, nil
 }
 
+// Lock is a locked directory.
+type Lock struct{ *os.File }
+
+// Close unlocks explicitly: a child process shares the descriptor, and thus the lock, between its fork and its exec.
+func (l *Lock) Close() error {
+	return errors.Join(syscall.Flock(int(l.Fd()), syscall.LOCK_UN), l.File.Close())
+}
+
 // AcquireLock creates the directory and excludes other exports until the result is closed.
-func (d Directory) AcquireLock() (*os.File, error) {
+func (d Directory) AcquireLock() (*Lock, error) {
 	if err := durable.MkdirAll(string(d), 0o750); err != nil {
 		return nil, err
 	}
@@ -89,7 +97,7 @@ func (d Directory) AcquireLock() (*os.File, error) {
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("lock %q, which another export may be writing: %w", d, err), file.Close())
 	}
-	return file, nil
+	return &Lock{file}, nil
 }
 
 type export struct {

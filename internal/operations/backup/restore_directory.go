@@ -80,7 +80,7 @@ func RestoreToDirectory(ctx context.Context, options RestoreOptions, layout prov
 }
 
 // lockWorkDirectory creates the directory if needed. The lock ends with the process.
-func lockWorkDirectory(path string) (*os.File, error) {
+func lockWorkDirectory(path string) (*tiles.Lock, error) {
 	if err := durable.MkdirAll(path, config.DirectoryMode); err != nil {
 		return nil, err
 	}
