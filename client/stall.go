@@ -47,13 +47,13 @@ func (s *stream[Request, Result]) detectStall(tickLimit int64) bool {
 	return tickCount > tickLimit+int64(s.probeTimeout/tickInterval)
 }
 
-// minProgressBytes in one tick is more than heartbeats and acknowledgements amount to, and less than a full TCP segment.
+// minProgressBytes in one tick is more than the heartbeats and acknowledgements of one stream of each kind, and less than a full TCP segment.
 const minProgressBytes = 1024
 
 // observeProgress treats a part of a large message as an answer. On a slow link, heartbeats and probes wait behind it.
 func (s *stream[Request, Result]) observeProgress() {
-	previous := s.receivedBytes
-	if s.receivedBytes = s.dispatcher.client.transportCredentials[s.gatewayIndex].receivedBytes.Load(); s.receivedBytes-previous < minProgressBytes {
+	c, previous := s.dispatcher.client, s.receivedBytes
+	if s.receivedBytes = c.transportCredentials[s.gatewayIndex].receivedBytes.Load(); s.receivedBytes-previous < minProgressBytes*int64(c.options.StreamsPerGateway) {
 		return
 	}
 	s.unansweredTickCount.Store(0)

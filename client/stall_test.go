@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -47,7 +48,10 @@ func startProxy(t *testing.T, gateway *mockGateway, isForwarded func(isRequest b
 func TestCallsLeaveAGatewayThatRequestsDoNotReach(t *testing.T) {
 	var isStalled atomic.Bool
 	stalling := startProxy(t, &mockGateway{answerTransfer: commitTransfer}, func(isRequest bool, _ int) bool { return !isRequest || !isStalled.Load() })
-	c := connectClient(t, Options{}, stalling, (&mockGateway{answerTransfer: commitTransfer}).startServer(t))
+	c := connectClient(t, Options{StreamsPerGateway: 32}, stalling, (&mockGateway{answerTransfer: commitTransfer}).startServer(t))
+	waitUntil(t, func() bool {
+		return !slices.ContainsFunc(c.transfers.streams, func(s *stream[kaldenv1.Operation, *kaldenv1.TransferResult]) bool { return !s.isOpen.Load() })
+	})
 	isStalled.Store(true)
 	requireOutcomes(t, c, 4*runLength, kaldenv1.Outcome_COMMITTED)
 }

@@ -6,6 +6,6 @@
 
 **Cause.** Only a complete message counted as progress, so the client left each gateway in turn.
 
-**Fix.** A kilobyte that arrives within one tick counts too. Counting every byte was rejected: a gateway whose event loop is stuck still acknowledges data.
+**Fix.** A kilobyte that arrives within one tick counts too, times `StreamsPerGateway`: the heartbeats of 32 streams hid a stall. Counting every byte was rejected: a gateway whose event loop is stuck still acknowledges data.
 
 **Test.** `TestLargeMessagesOnASlowLinkAreNoFailure`.
