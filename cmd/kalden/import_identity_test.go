@@ -33,9 +33,10 @@ func TestImportPostsNoRowOfAnotherFileAgain(t *testing.T) {
 	rent, fee := ",EUR,,shop,bank,4000,06/01/2019,", ",EUR,,shop,bank,1,07/01/2019,"
 	runKalden(t, append(buildArgs("UTC", "dmy", rent), "--import-id=history")...)
 	runKalden(t, buildArgs("UTC", "dmy", fee)...)
-	requireKaldenFailure(t, "already has an entry at this time", append(buildArgs("UTC", "dmy", rent, fee), "--import-id=history")...)
+	requireKaldenFailure(t, "line 5: another file has imported this row", append(buildArgs("UTC", "dmy", rent, fee), "--import-id=history")...)
+	runKalden(t, append(buildArgs("UTC", "dmy", rent, fee+"another"), "--import-id=history")...)
 	for _, rows := range [][]string{{fee}, {fee, fee}} {
 		runKalden(t, append(buildArgs("UTC", "dmy", rows...), "--import-id=further-fees")...)
 	}
-	require.Equal(t, "318", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
+	require.Equal(t, "317", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
 }

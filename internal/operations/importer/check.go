@@ -145,6 +145,9 @@ func (i *importer) checkLedger(ctx context.Context) error {
 		if err == nil {
 			err = i.checkAccounts(ctx)
 		}
+		if err == nil {
+			err = i.checkLaterTransfers(ctx)
+		}
 		if err != nil || len(i.faults) == 0 {
 			return err
 		}
@@ -223,9 +226,9 @@ func (i *importer) checkAccount(ctx context.Context, checked *account) error {
 			lastEntry = page.Entries[0]
 		}
 	}
-	allowsSameTime := i.ImportID != "" && (i.firstCommitTimestamp == 0 || lastEntry.GetCommitTimestamp() < i.firstCommitTimestamp)
-	if !allowsSameTime && checked.committedLine > 0 && lastEntry.GetOriginalTime() == ledger.FormatTime(checked.firstTime) {
-		if allowsSameTime, err = i.isTransferAt(ctx, lastEntry.TransferId, checked.committedIndex); err != nil {
+	allowsSameTime := false
+	if lastEntry.GetOriginalTime() == ledger.FormatTime(checked.firstTime) {
+		if allowsSameTime, err = i.allowsSameTime(ctx, checked, lastEntry); err != nil {
 			return err
 		}
 	}

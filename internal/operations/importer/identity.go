@@ -30,14 +30,43 @@ func computeImportID(transfer *kaldenv1.ImportedTransfer) string {
 	return fmt.Sprintf("%.16x", sha256.Sum256(convertTransfer(transfer).AppendBody(nil)))
 }
 
-// isTransferAt reports whether this import has committed transferID at index.
-func (i *importer) isTransferAt(ctx context.Context, transferID uint64, index int) (bool, error) {
-	signed, err := i.Ledger.GetEvidence(ctx, &kaldenv1.GetEvidenceRequest{TransferId: transferID})
+// allowsSameTime reports whether the first new row of checked may follow lastEntry, which has the same time.
+// It leaves a transfer that another import has committed since the start of ImportID to checkLaterTransfers.
+func (i *importer) allowsSameTime(ctx context.Context, checked *account, lastEntry *kaldenv1.Entry) (bool, error) {
+	if i.report.ExistingTransferCount == 0 || lastEntry.CommitTimestamp < i.firstCommitTimestamp {
+		return i.ImportID != "", nil
+	}
+	signed, err := i.Ledger.GetEvidence(ctx, &kaldenv1.GetEvidenceRequest{TransferId: lastEntry.TransferId})
 	if err != nil {
 		return false, err
 	}
 	committed, err := evidence.ParseRecord(signed.Record)
-	return committed.RequestDigest == ledger.ComputeImportDigest(i.report.ImportID, uint64(index)), err
+	isOwn := committed.RequestDigest == ledger.ComputeImportDigest(i.report.ImportID, uint64(checked.committedIndex))
+	if err != nil || isOwn || i.ImportID == "" {
+		return isOwn, err
+	}
+	committed.Transfer.Force = false // convertTransfer omits it.
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.laterTransferIDs[string(committed.Transfer.AppendBody(nil))] = lastEntry.TransferId
+	return true, nil
+}
+
+// checkLaterTransfers refuses the new rows that equal one of laterTransferIDs.
+func (i *importer) checkLaterTransfers(ctx context.Context) error {
+	if len(i.laterTransferIDs) == 0 {
+		return nil
+	}
+	defer clear(i.laterTransferIDs)
+	return i.readBatches(ctx, "comparing with other imports", i.report.ExistingTransferCount, func(b *batch) bool {
+		for index, transfer := range b.request.Transfers {
+			transferID, isCopy := i.laterTransferIDs[string(convertTransfer(transfer).AppendBody(nil))]
+			if isCopy && !i.addFault(newLineError(b.lines[index], "another file has imported this row, as transfer_id=%d; if it is not a copy, import only the new rows, under a new --import-id", transferID)) {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // findFirstCommit sets firstCommitTimestamp if ImportID continues an earlier run. Only the comparison with another body yields a transfer ID.
