@@ -73,6 +73,7 @@ func createRestartProgram(t *testing.T, findProcess func(name string) *devcluste
 			process := findProcess(name)
 			assert.Equal(t, process.Command[1], kind)
 			process.Stop()
+			time.Sleep(200 * time.Millisecond) // Clients and load balancers must meet the closed port, as in a real restart.
 			assert.NoError(t, process.Start())
 			fmt.Fprintln(responses)
 		}
