@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // startProxy relays one connection to gateway in segments. It asks isForwarded before each.
@@ -54,6 +55,22 @@ func TestCallsLeaveAGatewayThatRequestsDoNotReach(t *testing.T) {
 	})
 	isStalled.Store(true)
 	requireOutcomes(t, c, 4*runLength, kaldenv1.Outcome_COMMITTED)
+}
+
+func TestKnownBugLargeRequestsStayAtAStalledConnection(t *testing.T) {
+	knownbug.ExpectFailure(t, "the Go client takes a stalled connection with large requests in flight for a slow one", func(t *testing.T) {
+		var isStalled atomic.Bool
+		stalling := startProxy(t, &mockGateway{answerTransfer: commitTransfer}, func(isRequest bool, _ int) bool { return !isRequest || !isStalled.Load() })
+		c := connectClient(t, Options{Timeout: 5 * time.Second}, stalling, (&mockGateway{answerTransfer: commitTransfer}).startServer(t))
+		isStalled.Store(true)
+		transfers := buildTransfers(4 * runLength)
+		for _, transfer := range transfers {
+			transfer.Postings = slices.Repeat([]*kaldenv1.Posting{{DebitAccountId: strings.Repeat("a", 64), CreditAccountId: strings.Repeat("b", 64)}}, 128)
+		}
+		for _, result := range c.PostTransfers(t.Context(), transfers) {
+			require.Equal(t, kaldenv1.Outcome_COMMITTED, result.Outcome)
+		}
+	})
 }
 
 func TestLargeMessagesOnASlowLinkAreNoFailure(t *testing.T) {
