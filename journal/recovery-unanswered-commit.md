@@ -6,12 +6,14 @@
 
 **Cause.** The gateway stopped asking for the outcome after 5 s. The recovery discarded an unanswered commit that no survivor confirmed, and knew nothing of reads.
 
-**Fix.** The gateway asks for ten minutes, and remembers when it last read each account and cell. An unanswered commit is decided like any other attempt. It is part of the loss if a read may have shown it,
+**Fix.** The gateway asks for ten minutes, and remembers when it last read each account, cell and record, and when it last served an audit. An unanswered commit is decided like any other attempt. It is part of the loss if a read may have shown it,
 and committed if a checkpoint or a later record needs it.
 
-**Test.** `TestRecoveryOfUnansweredCommitThatLostReplicasFinished`, `TestRecoveryFindsWhichUnansweredCommitsAreSealed`, `TestRecoveryAssumesUnansweredCreditThatWasSpent`.
+**Test.** `TestRecoveryOfUnansweredCommitThatLostReplicasFinished`, `TestRecoveryFindsWhichUnansweredCommitsAreSealed`, `TestRecoveryAssumesUnansweredCreditThatWasSpent`,
+`TestRecoveryAssumesUnansweredDebitThatLaterRecordNeeds`, `TestAssumedCommitOverdrawsNoPayer`, `TestBackgroundReadsAndScansAreRemembered`.
 
 **Cost.** 384 KiB per gateway, and one checksum per read. Without the journal and the backup, only a root hash tells which of such commits are sealed. The search is exponential, so beyond
-about 20 of which half are, the recovery refuses.
+about 20 of which half are, the recovery refuses. Untried: the sealing gateway's `Head.PartialBundle` names the newest leaves.
 
 **Wrong guesses.** The first fix called this case impossible to detect. It is only impossible to decide. The second tried just none and all of the commits, and ignored who had spent them; the review broke both.
+The third assumed the oldest credits, whatever their payers had spent since, and forgot reversals, closings and audits.

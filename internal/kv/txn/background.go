@@ -20,6 +20,7 @@ func (c *Client) GetBackgroundClient() *Client {
 		options := c.options
 		options.Sender = backgroundSender{options.Sender}
 		c.background = NewClient(options)
+		c.background.recentRecords.reads = c.getRecentReads()
 	}
 	c.background.highestTimestamp = max(c.background.highestTimestamp, c.highestTimestamp)
 	return c.background

@@ -40,7 +40,9 @@ func (c *Client) readEvidenceRow(key []byte, deadline time.Duration, done func(E
 				done(Evidence{}, cmp.Or(err, newMissingEvidenceError(mvcc.GetEvidenceTimestamp(key))))
 			})
 		default:
-			done(mvcc.DecodeEvidence(key, answer.payload))
+			row, err := mvcc.DecodeEvidence(key, answer.payload)
+			c.rememberRead(key, row.CommitTimestamp)
+			done(row, err)
 		}
 	})
 }

@@ -13,29 +13,43 @@ type readSlot struct {
 	timestamp, otherTimestamp uint64
 }
 
+// recentReads is shared by a client and its background client.
+type recentReads struct {
+	slots [readSlotCount]readSlot
+	// scanTimestamp is the highest snapshot of an audit's scans, which count as reads of every key.
+	scanTimestamp uint64
+}
+
+func (c *Client) getRecentReads() *recentReads {
+	if c.recentRecords.reads == nil {
+		c.recentRecords.reads = new(recentReads)
+	}
+	return c.recentRecords.reads
+}
+
+// RememberScan must precede the answer to a scan that has seen the commits of any keys up to timestamp.
+func (c *Client) RememberScan(timestamp uint64) {
+	reads := c.getRecentReads()
+	reads.scanTimestamp = max(reads.scanTimestamp, timestamp)
+}
+
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // rememberRead must precede the answer to a read that has seen the commits of key up to timestamp.
 func (c *Client) rememberRead(key []byte, timestamp uint64) {
-	if c.recentRecords.readSlots == nil {
-		c.recentRecords.readSlots = new([readSlotCount]readSlot)
-	}
 	hash := crc32.Checksum(key, castagnoliTable)
-	slot := &c.recentRecords.readSlots[hash%readSlotCount]
+	slot := &c.getRecentReads().slots[hash%readSlotCount]
 	if slot.hash != hash {
 		*slot = readSlot{hash: hash, otherTimestamp: max(slot.timestamp, slot.otherTimestamp)}
 	}
 	slot.timestamp = max(slot.timestamp, timestamp)
 }
 
-// MayHaveRead reports whether a read of the account or cell with key may have shown a commit at commitTimestamp.
+// MayHaveRead reports whether a read of the account, cell or record with key may have shown a commit at commitTimestamp.
 func (c *Client) MayHaveRead(key []byte, commitTimestamp uint64) bool {
-	if c.recentRecords.readSlots == nil {
-		return false
-	}
-	hash := crc32.Checksum(key, castagnoliTable)
-	slot := c.recentRecords.readSlots[hash%readSlotCount]
-	return slot.otherTimestamp >= commitTimestamp || slot.hash == hash && slot.timestamp >= commitTimestamp
+	reads, hash := c.getRecentReads(), crc32.Checksum(key, castagnoliTable)
+	slot := reads.slots[hash%readSlotCount]
+	return max(reads.scanTimestamp, slot.otherTimestamp) >= commitTimestamp || slot.hash == hash && slot.timestamp >= commitTimestamp
 }
 
 // rememberedCall is the replyHandler of an accountCall at its timestamp.

@@ -37,8 +37,8 @@ const (
 // the lost replicas had, and knows from them which outcomes no caller has received (docs/range-recovery.md).
 type recentRecords struct {
 	stored, observed outcomeLog
-	// readSlots is nil before the first read.
-	readSlots *[readSlotCount]readSlot
+	// reads is nil before the first read.
+	reads *recentReads
 	// firstTimestamp is the client's first timestamp, which follows all outcomes of earlier processes.
 	firstTimestamp uint64
 }

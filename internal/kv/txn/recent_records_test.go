@@ -70,3 +70,13 @@ func BenchmarkRecentRecords(b *testing.B) {
 		records.addOutcome(0, recentCommit, 1, 2, stored)
 	}
 }
+
+func TestBackgroundReadsAndScansAreRemembered(t *testing.T) {
+	client := NewClient(Options{})
+	client.GetBackgroundClient().rememberRead([]byte("read"), 5)
+	require.True(t, client.MayHaveRead([]byte("read"), 5))
+	require.False(t, client.MayHaveRead([]byte("scanned"), 5))
+	client.RememberScan(5)
+	require.True(t, client.MayHaveRead([]byte("scanned"), 5))
+	require.False(t, client.MayHaveRead([]byte("scanned"), 6))
+}

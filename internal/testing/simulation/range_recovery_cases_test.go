@@ -581,6 +581,10 @@ func TestRecoveryRemembersGatewayThatHasSupplied(t *testing.T) {
 
 // sendUnansweredTransfer cuts all links of sender at the primary commit of a transfer of 7, until World.Route is reset.
 func (c *rangeLossTest) sendUnansweredTransfer(sender *Gateway, requestKey, creditAccountID string, deliversCommit bool) {
+	c.sendUnansweredPosting(sender, requestKey, "payer", creditAccountID, deliversCommit)
+}
+
+func (c *rangeLossTest) sendUnansweredPosting(sender *Gateway, requestKey, debitAccountID, creditAccountID string, deliversCommit bool) {
 	key, route, isCut := keyspace.AppendRequestKey(nil, evidence.ComputeRequestDigest(callers[0], requestKey)), c.World.Route, false
 	commit := mvcc.AppendCommitRequest(nil, key, 1, 2)
 	c.World.Route = func(from, to string, frame []byte) []time.Duration {
@@ -590,7 +594,7 @@ func (c *rangeLossTest) sendUnansweredTransfer(sender *Gateway, requestKey, cred
 		}
 		return route(from, to, frame)
 	}
-	startFixtureCall(sender, newFinalTransfer(requestKey, "payer", creditAccountID, 7), func(proto.Message, error) {})
+	startFixtureCall(sender, newFinalTransfer(requestKey, debitAccountID, creditAccountID, 7), func(proto.Message, error) {})
 	c.World.RunFor(10 * time.Millisecond)
 	require.True(c.t, isCut)
 }
@@ -626,6 +630,32 @@ func TestRecoveryAssumesUnansweredCreditThatWasSpent(t *testing.T) {
 	c.World.Route = route
 	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.requireRecovery(true).UndecidedAttempts[0].AssumedOutcome)
 	require.EqualValues(t, 8, c.readPayee().Balance)
+}
+
+func TestRecoveryAssumesUnansweredDebitThatLaterRecordNeeds(t *testing.T) {
+	for _, sequel := range []string{"reversal", "closing"} {
+		t.Run(sequel, func(t *testing.T) {
+			c := startTotalLossTest(t, 2)
+			callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: "carol", Currency: "EUR"})
+			callGateway[*kaldenv1.TransferResult](t, c.run, newFinalTransfer("deposit", "payer", "carol", 7))
+			c.killNode(c.survivor, true)
+			c.postTransfer("first", 10)
+			c.World.RunFor(time.Second)
+			slices.Reverse(c.Gateways)
+			route := c.World.Route
+			c.sendUnansweredPosting(c.Gateways[1], "unanswered", "carol", "payee", true)
+			entries := callGateway[*kaldenv1.ListEntriesResponse](t, c.run, &kaldenv1.ListEntriesRequest{Id: "carol"}).Entries
+			require.Len(t, entries, 2)
+			var request proto.Message = &kaldenv1.ReverseTransferRequest{RequestKey: sequel, TransferId: max(entries[0].TransferId, entries[1].TransferId)}
+			if sequel == "closing" {
+				request = &kaldenv1.UpdateAccountRequest{RequestKey: sequel, Id: "carol", Status: kaldenv1.Account_CLOSED}
+			}
+			require.Equal(t, kaldenv1.Outcome_COMMITTED, callGateway[*kaldenv1.TransferResult](t, c.run, request).Outcome)
+			c.loseDisks()
+			c.World.Route = route
+			require.Equal(t, kaldenv1.Outcome_COMMITTED, c.requireRecovery(true).UndecidedAttempts[0].AssumedOutcome)
+		})
+	}
 }
 
 // The gateway loses its links just after it has sent a primary commit, and the resolvers finish that.

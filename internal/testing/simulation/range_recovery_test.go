@@ -252,12 +252,6 @@ func (c *rangeLossTest) requireCorrectHistory() {
 	c.traffic.RequireProgress()
 	c.runLoad(progressDuration, callInterval)
 	history, err := c.checkHistory()
-	// The operator has accepted that reads may have shown a commit that is rolled back, so only the log must be valid.
-	if history != nil && err != nil && strings.Contains(c.acceptedReasons, "ended UNKNOWN") {
-		c.t.Logf("after the accepted loss, the %v", err)
-		c.requireValidLog()
-		err = nil
-	}
 	require.NoError(c.t, errors.Join(err, c.failure))
 	require.NoError(c.t, errors.Join(c.waitForRepair(), c.checkArchive(len(history.Log)), c.failure))
 }

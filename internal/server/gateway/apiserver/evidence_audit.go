@@ -79,9 +79,13 @@ func scanTable[T any](ctx context.Context, s *evidenceService, table keyspace.Ta
 	}
 	page, err := runBulkTask(ctx, s.Server, pageCost, func(task *eventloop.Task, deadline time.Duration) (txn.Page[T], error) {
 		s.core.Router.ProbeNodes(query.StartKey, core.AuditRangeCount)
-		return eventloop.Await(task, func(done func(txn.Page[T], error)) {
+		page, err := eventloop.Await(task, func(done func(txn.Page[T], error)) {
 			scan(s.core.Transactions.GetBackgroundClient(), query, deadline, done)
 		})
+		if err == nil {
+			s.core.Transactions.RememberScan(query.Timestamp)
+		}
+		return page, err
 	})
 	if page.Next != nil {
 		nextPageToken = page.Next.StartKey

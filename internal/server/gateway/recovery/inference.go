@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -19,8 +20,11 @@ import (
 // A candidate is an attempt whose record and commit timestamp are known, but not whether it has committed. A later
 // checkpoint or record can depend on it.
 
-// maxSearchedHashCount bounds the search among the candidates.
-const maxSearchedHashCount = 1 << 23
+// Bounds of the searches among the candidates.
+const (
+	maxSearchedHashCount   = 1 << 23
+	maxEvaluatedEventCount = 1 << 28
+)
 
 // visitWithCandidates is visitRecords with the decided commits and the selected candidates. candidate is nil for the others.
 func (r *replay) visitWithCandidates(candidates []*attempt, visit func(row *mvcc.Evidence, candidate *attempt) error) error {
@@ -101,14 +105,14 @@ func searchLeaves(tree evidence.Tree, leaves []searchedLeaf, known *evidence.Che
 type modelAccount struct {
 	txn.Account
 	watermark uint64
-	// pending holds the omitted candidates that would have let it admit more, in order.
-	pending []*attempt
 }
 
 func (m *modelAccount) admitsAdd(add txn.Add) bool {
 	modifiers := cmp.Or(add.Modifiers, &txn.Modifiers{})
 	change := add.Amount - modifiers.HeldChange
-	if change >= 0 || modifiers.IsForced {
+	if isClosing(add) {
+		return m.Exists && m.Balance == 0 && m.Held == 0
+	} else if change >= 0 || modifiers.IsForced {
 		return m.Exists && (add.Amount == 0 || m.Status != mvcc.AccountFrozen)
 	}
 	return m.Exists && m.Status == mvcc.AccountOpen && (m.Minimum == math.MinInt64 || m.Balance-m.Held+change >= m.Minimum)
@@ -124,83 +128,152 @@ func (m *modelAccount) applyAdd(add txn.Add) {
 	}
 }
 
+func isClosing(add txn.Add) bool {
+	return add.Modifiers != nil && add.Modifiers.SetsStatus && add.Modifiers.Status == mvcc.AccountClosed
+}
+
+// modelEvent is what a record, or its candidate, writes to one account. An opening has only add.AccountID.
+type modelEvent struct {
+	add       txn.Add
+	opened    *txn.Account
+	candidate *attempt
+}
+
+// mayEnable reports whether e, if it came first, could help account to admit refused.
+func (e *modelEvent) mayEnable(refused txn.Add, account *modelAccount) bool {
+	modifiers := cmp.Or(e.add.Modifiers, &txn.Modifiers{})
+	switch {
+	case e.add.AccountID != refused.AccountID:
+		return false
+	case !account.Exists:
+		return e.opened != nil
+	case isClosing(refused) && account.Balance > 0:
+		return e.add.Amount < 0
+	}
+	return e.add.Amount > modifiers.HeldChange || modifiers.IsUpdate()
+}
+
 // accountModel follows those accounts through the records. It only guesses: the account ranges enforce the rules.
 type accountModel struct {
-	accounts   map[string]*modelAccount
-	writes     map[*attempt]ledger.Writes
-	hasOutcome map[mvcc.Digest]bool
+	accounts map[string]*modelAccount
+	// events are in commit order, and candidates is indexed by start timestamp.
+	events         []modelEvent
+	candidates     map[uint64]*attempt
+	assumed        map[mvcc.Digest]*attempt
+	evaluatedCount int
 }
 
-func (m *accountModel) applyWrites(writes ledger.Writes, commit uint64) {
-	if writes.Put != nil && m.accounts[writes.Put.AccountID] != nil && !m.accounts[writes.Put.AccountID].Exists {
-		m.accounts[writes.Put.AccountID].Account = txn.Account{Exists: true, Minimum: writes.Put.Minimum}
+func (m *accountModel) addEvents(record *evidence.Record, commit uint64, candidate *attempt) {
+	writes, _ := ledger.PlanRecord(record) // A key change has none.
+	if put := writes.Put; put != nil && m.accounts[put.AccountID] != nil {
+		m.events = append(m.events, modelEvent{txn.Add{AccountID: strings.Clone(put.AccountID)}, &txn.Account{Exists: true, Minimum: put.Minimum}, candidate})
 	}
 	for _, add := range writes.Adds {
-		account := m.accounts[add.AccountID]
-		if account == nil || commit <= account.watermark {
+		if account := m.accounts[add.AccountID]; account != nil && commit > account.watermark {
+			add.AccountID = strings.Clone(add.AccountID)
+			m.events = append(m.events, modelEvent{add, nil, candidate})
+		}
+	}
+}
+
+// assumeCommit adds candidate, which may be nil, and the candidates that it names to assumed. It returns the new keys.
+func (m *accountModel) assumeCommit(candidate *attempt) (digests []mvcc.Digest) {
+	for ; candidate != nil && m.assumed[candidate.digest] == nil; candidate = m.candidates[getPredecessorID(candidate.record)] {
+		m.assumed[candidate.digest], digests = candidate, append(digests, candidate.digest)
+	}
+	return digests
+}
+
+// findRefusal returns the index of the first event that an account refuses, and that account at the time, or nil.
+func (m *accountModel) findRefusal() (int, *modelAccount) {
+	accounts := map[string]*modelAccount{}
+	for index, event := range m.events {
+		if m.evaluatedCount++; event.candidate != nil && m.assumed[event.candidate.digest] != event.candidate {
 			continue
 		}
-		for len(account.pending) > 0 && account.pending[0].getSentCommit() < commit && !account.admitsAdd(add) {
-			needed := account.pending[0]
-			if account.pending = account.pending[1:]; !m.hasOutcome[needed.digest] {
-				m.hasOutcome[needed.digest], needed.isUndecided, needed.mayBeAcknowledged = true, false, true
-				needed.commitAt(needed.getSentCommit())
-				m.applyWrites(m.writes[needed], needed.decision.Timestamp)
-			}
+		account := accounts[event.add.AccountID]
+		if account == nil {
+			account = new(*m.accounts[event.add.AccountID])
+			accounts[event.add.AccountID] = account
 		}
-		account.applyAdd(add)
-	}
-}
-
-// listFavouredAccounts returns the accounts that admit more after writes.
-func listFavouredAccounts(writes ledger.Writes) (accountIDs []string) {
-	if writes.Put != nil {
-		return []string{writes.Put.AccountID}
-	}
-	for _, add := range writes.Adds {
-		if modifiers := cmp.Or(add.Modifiers, &txn.Modifiers{}); add.Amount > modifiers.HeldChange || modifiers.IsUpdate() {
-			accountIDs = append(accountIDs, add.AccountID)
+		switch {
+		case event.opened == nil && !account.admitsAdd(event.add):
+			return index, account
+		case event.opened == nil:
+			account.applyAdd(event.add)
+		case !account.Exists:
+			account.Account = *event.opened
 		}
 	}
-	return accountIDs
+	return 0, nil
 }
 
-// assumeNeededCommits commits the undecided candidates without which an account would refuse a later record. They stay part of the loss.
+// searchCommits extends assumed, oldest candidates first, until no account refuses an event. If it fails, assumed is unchanged.
+func (m *accountModel) searchCommits(isExcluded map[*attempt]bool) (isFound bool) {
+	refusedIndex, account := m.findRefusal()
+	if account == nil {
+		return true
+	}
+	for _, event := range m.events[:refusedIndex] {
+		next := event.candidate
+		if next == nil || m.evaluatedCount > maxEvaluatedEventCount || isExcluded[next] || m.assumed[next.digest] != nil || !event.mayEnable(m.events[refusedIndex].add, account) {
+			continue
+		}
+		digests := m.assumeCommit(next)
+		if m.searchCommits(isExcluded) {
+			return true
+		}
+		for _, digest := range digests {
+			delete(m.assumed, digest)
+		}
+		isExcluded[next] = true
+		defer delete(isExcluded, next)
+	}
+	return false
+}
+
+// assumeNeededCommits commits the undecided candidates that a later record names, or without which an account would refuse it. They stay part of the loss.
 func (r *replay) assumeNeededCommits() (err error) {
 	candidates := r.listCandidates(func(next *attempt) bool { return next.isUndecided })
-	model := &accountModel{map[string]*modelAccount{}, map[*attempt]ledger.Writes{}, map[mvcc.Digest]bool{}}
+	model := &accountModel{accounts: map[string]*modelAccount{}, candidates: map[uint64]*attempt{}, assumed: map[mvcc.Digest]*attempt{}}
 	for _, next := range r.attempts {
-		model.hasOutcome[next.digest] = model.hasOutcome[next.digest] || next.decision.State.IsFinal()
+		if next.decision.State.IsFinal() {
+			model.assumed[next.digest] = next
+		}
 	}
 	for _, next := range candidates {
-		model.writes[next], _ = ledger.PlanRecord(next.record) // A key change has none.
-		for _, accountID := range listFavouredAccounts(model.writes[next]) {
-			if target := r.findRange(keyspace.AppendAccountKey(nil, accountID)); target != nil && model.accounts[accountID] == nil && err == nil {
-				model.accounts[accountID], err = r.readModelAccount(accountID, target.Recovery.GetWatermark())
+		writes, _ := ledger.PlanRecord(next.record)
+		if model.candidates[next.start] = next; writes.Put != nil {
+			writes.Adds = []txn.Add{{AccountID: writes.Put.AccountID}}
+		}
+		for _, add := range writes.Adds {
+			if target := r.findRange(keyspace.AppendAccountKey(nil, add.AccountID)); target != nil && model.accounts[add.AccountID] == nil && err == nil {
+				model.accounts[add.AccountID], err = r.readModelAccount(add.AccountID, target.Recovery.GetWatermark())
 			}
 		}
 	}
-	if err != nil || len(model.accounts) == 0 {
+	if err != nil || len(candidates) == 0 {
 		return err
 	}
 	err = r.visitWithCandidates(candidates, func(row *mvcc.Evidence, candidate *attempt) error {
-		if candidate == nil {
-			_, record, err := evidence.ParseStored(row.Value)
-			writes, _ := ledger.PlanRecord(&record)
-			model.applyWrites(writes, row.CommitTimestamp)
-			return err
+		_, record, err := evidence.ParseStored(row.Value)
+		if model.addEvents(&record, row.CommitTimestamp, candidate); candidate == nil {
+			model.assumeCommit(model.candidates[getPredecessorID(&record)])
 		}
-		for _, accountID := range listFavouredAccounts(model.writes[candidate]) {
-			if account := model.accounts[accountID]; account != nil {
-				account.pending = append(account.pending, candidate)
-			}
-		}
-		return nil
+		return err
 	})
-	if slices.ContainsFunc(candidates, func(next *attempt) bool { return !next.isUndecided }) {
-		r.addLossReason("a later record needs some of the commits whose calls ended UNKNOWN, and the oldest are assumed")
+	if err != nil {
+		return err
 	}
-	return err
+	r.task.RunBlocking(func() { model.searchCommits(map[*attempt]bool{}) })
+	for _, next := range candidates {
+		if model.assumed[next.digest] == next {
+			next.isUndecided, next.mayBeAcknowledged = false, true
+			next.commitAt(next.getSentCommit())
+			r.addLossReason("a later record needs some of the commits whose calls ended UNKNOWN, and the oldest that fit are assumed")
+		}
+	}
+	return nil
 }
 
 func (r *replay) readModelAccount(accountID string, watermark uint64) (*modelAccount, error) {

@@ -129,18 +129,25 @@ func (c *logCheck) appendRecord(row *mvcc.Evidence) error {
 	return err
 }
 
+// getPredecessorID returns the transfer ID that a reversal, a capture or a release names, or 0.
+func getPredecessorID(record *evidence.Record) uint64 {
+	switch {
+	case record.Transfer.Capture != nil:
+		return record.Transfer.Capture.PreviousID
+	case record.Release != nil:
+		return record.Release.PreviousID
+	}
+	return record.Transfer.Reverses
+}
+
 // addDependencies notes the earlier records that the rules of a valid log require, and that no account enforces.
 func (c *logCheck) addDependencies(record *evidence.Record) {
 	if record.Type != evidence.TypeKeyChange {
 		c.requiredDigests[evidence.ComputeKeyChangeDigest(evidence.ActionCertify, record.KeyID)] = record.TransferID
 	}
 	switch {
-	case record.Transfer.Reverses != 0:
-		c.requiredIDs[record.Transfer.Reverses] = record.TransferID
-	case record.Transfer.Capture != nil:
-		c.requiredIDs[record.Transfer.Capture.PreviousID] = record.TransferID
-	case record.Release != nil:
-		c.requiredIDs[record.Release.PreviousID] = record.TransferID
+	case getPredecessorID(record) != 0:
+		c.requiredIDs[getPredecessorID(record)] = record.TransferID
 	case record.Hold != nil:
 		c.requiredDigests[evidence.ComputeOpeningDigest(record.Hold.CreditAccountID)] = record.TransferID
 	case record.StateRoot != nil:

@@ -45,8 +45,9 @@ func (s *step) describeUnanswered(state *gatewayState, unanswered []mvcc.Evidenc
 // mayHaveShown omits the complete ranges, which show such a commit themselves.
 func (s *step) mayHaveShown(row mvcc.Evidence) (mayHaveRead bool) {
 	_, record, err := evidence.ParseStored(row.Value)
-	if err != nil || record.Type == evidence.TypeKeyChange {
-		return err != nil
+	mayHaveRead = err != nil || s.Transactions.MayHaveRead(s.client.GetEvidenceKey(row.StartTimestamp), row.CommitTimestamp)
+	if mayHaveRead || record.Type == evidence.TypeKeyChange {
+		return mayHaveRead
 	}
 	writes, err := ledger.PlanRecord(&record)
 	writes.VisitPrewrites(&mvcc.Attempt{StartTimestamp: row.StartTimestamp}, func(key, _ []byte) {
