@@ -236,14 +236,22 @@ func TestRecoveryConfirmsCommitByArchivedRow(t *testing.T) {
 }
 
 func TestRecoveryDistrustsEstimateOfEarlierRelease(t *testing.T) {
+	t.Run("measured", func(t *testing.T) { checkRecoveryOfEarlierRelease(t, protocol.StageMeasured) })
+	t.Run("replayed", func(t *testing.T) { checkRecoveryOfEarlierRelease(t, protocol.StageReplayed) })
+}
+
+func checkRecoveryOfEarlierRelease(t *testing.T, stage protocol.RecoveryStage) {
 	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
 	key := keyspace.TableEvidence.GetStartKey()
 	c.separateRanges(key)
-	c.killNode(c.survivor, true)
+	if stage == protocol.StageMeasured { // A replayed range takes no further record.
+		c.killNode(c.survivor, true)
+	}
 	paid := c.postTransfer("lagged", 7)
+	c.World.RunFor(100 * time.Millisecond)
 	c.loseDisks()
 	// That release ended its first step with an estimate, here a wrong one.
-	estimate := protocol.RangeRecovery{Stage: protocol.StageMeasured, Timestamp: paid.CommitTimestamp | 1}
+	estimate := protocol.RangeRecovery{Stage: stage, Timestamp: paid.CommitTimestamp | 1}
 	c.runOperator(stageTimeout, func(_ *Gateway, admin placement.Client) {
 		for admin.WaitToPoll() == nil {
 			if status, err := admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionDescribe, Key: key}); err == nil && status.Descriptor.IsIncomplete() {
@@ -253,7 +261,7 @@ func TestRecoveryDistrustsEstimateOfEarlierRelease(t *testing.T) {
 			}
 		}
 	})
-	c.requireRecovery(false)
+	require.False(t, c.requireRecovery(false).WasReplayed, "its replay counts as an acceptance")
 	require.Zero(t, estimate.Timestamp, "the range has had the estimate")
 	require.EqualValues(t, 1, c.requireValidLog().TransferCount)
 }

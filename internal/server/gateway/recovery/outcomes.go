@@ -57,7 +57,10 @@ func (s *step) replayOutcomes(request *kaldenv1.RecoverRangesRequest) error {
 		return err
 	}
 	deciding := slices.Concat(s.listRanges(keyspace.TableEvidence), s.listRanges(keyspace.TableRequest))
-	isUnfinished := func(target *incompleteRange) bool { return target.Recovery.Stage != protocol.StageReplayed }
+	// The replay of an earlier release, which has stored an estimate, was neither checked nor accepted.
+	isUnfinished := func(target *incompleteRange) bool {
+		return target.Recovery.Stage != protocol.StageReplayed || target.Recovery.Timestamp != target.Recovery.GetWatermark()
+	}
 	s.response.WasReplayed = slices.ContainsFunc(s.ranges, func(target *incompleteRange) bool { return !isUnfinished(target) })
 	r.isDecided = !slices.ContainsFunc(s.ranges, isUnfinished)
 	if err := runPhases(s.addSuppliedGateways, s.readJournal, r.findGaps, r.chooseInterval); err != nil {
