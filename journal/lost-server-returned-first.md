@@ -8,6 +8,9 @@
 
 **Fix.** It protects it only from an equal one.
 
-**Test.** `TestReplacementTakesTheNameFromALostServerThatHasReturned`.
+That caused a bug, which a later review, also by a model, found. The refused server counted as dead although it voted, so ranges that needed its vote were
+shown as unavailable and never repaired. It now counts toward their quorum while it keeps reporting.
+
+**Test.** `TestReplacementTakesTheNameFromALostServerThatHasReturned`, `TestRunningReplacedServerGivesRangesTheQuorumForTheirRepair`.
 
 **Cost.** None.

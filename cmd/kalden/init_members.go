@@ -189,6 +189,9 @@ func (e *memberEditor) replaceMember(ctx context.Context, name, address string) 
 		change.Gateways = append(change.Gateways, moved)
 	} else {
 		change.Nodes = append(change.Nodes, moved)
+		if e.cluster.hasEarlierRelease() {
+			fmt.Fprintf(standardError, "Warning: keep the lost server of %s off. The upgrade is not finished, so the cluster will not refuse it.\n", name)
+		}
 	}
 	return e.createMembers(ctx, change)
 }

@@ -43,6 +43,8 @@ type storeState struct {
 	isLive           bool
 	isStable         bool
 	isHeld           bool
+	// isReplacedAndRunning is set for a store that is not live, because its reports are refused, but still votes.
+	isReplacedAndRunning bool
 	// machine is the result of getMachine.
 	machine string
 	role    NodeRole
@@ -156,7 +158,10 @@ func countFunc[T any](values []T, matches func(T) bool) (count int) {
 
 // hasQuorum reports whether the live members of set form a connected quorum.
 func (s *clusterState) hasQuorum(set *copysetState) bool {
-	return s.hasConnectedQuorum(set.template, func(member protocol.Replica) bool { return s.storesByID[member.Store].isLive })
+	return s.hasConnectedQuorum(set.template, func(member protocol.Replica) bool {
+		store := s.storesByID[member.Store]
+		return store.isLive || store.isReplacedAndRunning
+	})
 }
 
 // countSupersededReplicas returns the number of replicas on earlier stores of the node of current.

@@ -60,6 +60,8 @@ type leader struct {
 	seeds          []string
 	nextReviewTime time.Duration
 
+	// replacedDeadlines holds the time, on the scale of clock, until which the store of a replaced server counts as running.
+	replacedDeadlines map[protocol.StoreID]time.Duration
 	// failedCopies holds the time, on the scale of clock, at which each is forgotten.
 	failedCopies map[failedCopy]time.Duration
 
@@ -69,7 +71,7 @@ type leader struct {
 
 func newLeader(machine *stateMachine) *leader {
 	return &leader{
-		stateMachine: machine, lastArrivalTime: machine.host.GetTime(),
+		stateMachine: machine, lastArrivalTime: machine.host.GetTime(), replacedDeadlines: make(map[protocol.StoreID]time.Duration),
 		observations: make(map[protocol.StoreID]*observation), failedCopies: make(map[failedCopy]time.Duration),
 	}
 }
@@ -239,6 +241,7 @@ func (l *leader) getClusterState() *clusterState {
 
 func (l *leader) addStore(state *clusterState, entry registration) {
 	store := &storeState{registration: entry, machine: entry.getMachine(), downtime: l.clock, isHeld: l.host.GetTime() < l.holdDeadlines[entry.Store]}
+	store.isReplacedAndRunning = l.clock < l.replacedDeadlines[entry.Store]
 	observed := l.observations[entry.Store]
 	switch {
 	case l.isLive(entry.Store) && !entry.IsSuperseded:

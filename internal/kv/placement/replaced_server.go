@@ -31,6 +31,7 @@ func (l *leader) refuseReplacedServer(node Node, serverGeneration uint64) (*repo
 		_, isMember := set.template.FindStore(node.Store)
 		return isMember
 	}) {
+		l.replacedDeadlines[node.Store] = l.clock + l.timing.Apply(silentReportLimit*getReportInterval(true))
 		return nil, err
 	}
 	return &reportFeedback{StopReason: err.Error()}, nil

@@ -56,3 +56,18 @@ func TestReplacementTakesTheNameFromALostServerThatHasReturned(t *testing.T) {
 	require.Empty(t, m.reportAndRegister(replacement, 1).Error)
 	require.Contains(t, m.reportAndRegister(m.nodes[0].Node, 0).Error, "has been replaced")
 }
+
+func TestRunningReplacedServerGivesRangesTheQuorumForTheirRepair(t *testing.T) {
+	m := newModel(t, makeNodes(3, 3), 1)
+	m.machine.processes.header.Version = versions.SafetyChecks
+	replacement := &modelNode{Node: makeNode(3, m.nodes[0].Rack), availableBytes: modelDiskBytes / 2}
+	replacement.Name, m.nodes[0].isDown, m.nodes[1].isDown = m.nodes[0].Name, true, true
+	m.reportAndRegister(replacement.Node, 1)
+	m.nodes = append(m.nodes, replacement)
+	m.runSteps(2 * silentReportLimit)
+	require.Positive(t, m.getSummary().UnavailableRangeCount)
+
+	require.Contains(t, m.reportAndRegister(m.nodes[0].Node, 0).Error, "has been replaced")
+	require.Zero(t, m.getSummary().UnavailableRangeCount)
+	require.True(t, m.runStep(), "no repair has started")
+}

@@ -154,6 +154,8 @@ func TestInvalidStreamIsClosed(t *testing.T) {
 		"wire version=2, which cannot run": []byte("kalden\x00\x02"),
 		"version=99: upgrade this process": []byte("kalden\x00\x63\x00\x03\x00\x63"),
 		"not the node protocol":            []byte("GET / HT"),
+		"frame size=0 is":                  binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(bytes.Clone(hello), 1), 0),
+		"frame size=67108865 is":           binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(bytes.Clone(hello), 1), MaxFrameSize+1),
 		"frame size=0 ":                    binary.BigEndian.AppendUint32([]byte(firstHello), 0),
 		"frame size=67108865 ":             binary.BigEndian.AppendUint32([]byte(firstHello), MaxFrameSize+1),
 	} {
@@ -169,7 +171,11 @@ func TestInvalidStreamIsClosed(t *testing.T) {
 			require.NoError(t, err)
 			received, err := io.ReadAll(socket)
 			require.NoError(t, err)
-			require.Equal(t, hello, received)
+			expected := hello
+			if bytes.HasPrefix(stream, hello) {
+				expected = binary.BigEndian.AppendUint64(bytes.Clone(hello), uint64(node.process))
+			}
+			require.Equal(t, expected, received)
 			require.Contains(t, receiveValue(t, node.logLines), expectedMessage)
 		})
 	}
