@@ -65,7 +65,7 @@ func TestKnownBugLargeRequestsStayAtAStalledConnection(t *testing.T) {
 		isStalled.Store(true)
 		transfers := buildTransfers(4 * runLength)
 		for _, transfer := range transfers {
-			transfer.Postings = slices.Repeat([]*kaldenv1.Posting{{DebitAccountId: strings.Repeat("a", 64), CreditAccountId: strings.Repeat("b", 64)}}, 128)
+			transfer.Reference = strings.Repeat("x", 16<<10) // The size of 128 postings.
 		}
 		for _, result := range c.PostTransfers(t.Context(), transfers) {
 			require.Equal(t, kaldenv1.Outcome_COMMITTED, result.Outcome)
