@@ -6,9 +6,7 @@
 
 **Cause.** Only a minority may be degraded, and the first node still counted during its hold time of 5 to 80 s.
 
-**Fix.** A node with delay or loss needs only half of its peers to be fit. The rule stays for CPU and disk: a node that has shed
-its load also looks recovered, and ignoring it would let that load evict each node in turn.
+**Attempt, undone.** A node with delay or loss needed only half of its peers to be fit, and handed over in 1.4 s. But two of three nodes could then be degraded.
+Load can cause delay on a narrow link, and a node that has shed its load also looks recovered, so that load might evict each node in turn. No test ruled that out.
 
-**Test.** `TestRecoveredPeerDoesNotHideASlowNetworkWhileOneNodeStaysFit`. `TestOnlyMinorityIsDegraded` had required this bug, and now uses a CPU fault.
-
-**Cost.** One of three nodes may lead everything until the first hold time ends.
+**Test.** `TestKnownBugRecoveredNodeDelaysTheHandoverOfASlowOne`.

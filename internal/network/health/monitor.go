@@ -191,10 +191,8 @@ func (m *Monitor) endPeriod() {
 	}
 
 	// Only a minority may be degraded, or the load that one node sheds could evict the others in turn.
-	// Load does not explain a fault of unloaded links, so that needs only half of the peers to be fit.
-	mayDegrade := 2*degradedCount < len(peers) || 2*degradedCount == len(peers) && (cause == CauseDelay || cause == CauseLoss)
 	previous := m.GetStatus()
-	m.hysteresis.addPeriod(m.Loop.Now(), cause, mayDegrade, len(m.cutGateways))
+	m.hysteresis.addPeriod(m.Loop.Now(), cause, 2*degradedCount < len(peers), len(m.cutGateways))
 	status := m.GetStatus()
 	if status.IsDegraded() && !previous.IsDegraded() {
 		m.Logger.Warn("node is degraded; handing over its leaders", "cause", status.Cause, "round_trip", m.own.roundTrip,
