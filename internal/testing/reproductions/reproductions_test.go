@@ -4,6 +4,7 @@ package reproductions
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,20 +28,41 @@ func TestKnownBugs(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			knownbug.ExpectFailure(t, filepath.Base(path), func(t *testing.T) { runScript(t, path) })
+			knownbug.ExpectFailure(t, filepath.Base(path), func(t *testing.T) {
+				exitCode, output := runScript(t, path)
+				if exitCode != 0 && exitCode != 1 {
+					t.Skipf("the script has no verdict: exitCode=%d\n%s", exitCode, output)
+				}
+				require.Zero(t, exitCode, "%s", output)
+			})
 		})
 	}
 }
 
-func runScript(t *testing.T, path string) {
+// TestFixedBugs needs the same environment. A script without a verdict fails it too.
+func TestFixedBugs(t *testing.T) {
+	require.FileExists(t, os.Getenv("KALDEN_BINARY"))
+	paths, err := filepath.Glob("testdata/fixed/*")
+	require.NoError(t, err)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			exitCode, output := runScript(t, path)
+			require.Zero(t, exitCode, "%s", output)
+		})
+	}
+}
+
+// runScript returns exitCode -1 if the script cannot start or a signal ends it.
+func runScript(t *testing.T, path string) (exitCode int, output []byte) {
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
 	script := exec.CommandContext(ctx, path, os.Getenv("KALDEN_BINARY"))
 	// After SIGTERM a script stops its cluster and deletes its data.
 	script.Cancel, script.WaitDelay = func() error { return script.Process.Signal(syscall.SIGTERM) }, 20*time.Second
 	output, err := script.CombinedOutput()
-	if err != nil && script.ProcessState.ExitCode() != 1 {
-		t.Skipf("the script has no verdict: %v\n%s", err, output)
+	if err != nil {
+		output = fmt.Appendln(output, err)
 	}
-	require.NoError(t, err, "%s", output)
+	return script.ProcessState.ExitCode(), output
 }
