@@ -13,8 +13,8 @@ import (
 // keyChangeDomain precedes a key change in the message that the root key signs.
 const keyChangeDomain = "kalden key change v1\n"
 
-// RevocationDelay bounds how long a gateway can be unaware of a revocation. A record is invalid if
-// its transfer ID exceeds the commit timestamp of its key's revocation by more than this.
+// RevocationDelay bounds how long a gateway can be unaware of a revocation without Record.IsImmediate, which only
+// earlier releases write. A record is invalid if its transfer ID exceeds that revocation's commit timestamp by more.
 const RevocationDelay = uint64(time.Hour)
 
 // RevocationCommitDelay is the same bound for a record's commit timestamp, which the holder of the key
@@ -162,11 +162,21 @@ func ComputeKeyChangeDigest(action KeyAction, keyID KeyID) [DigestSize]byte {
 	return computeDigest(TypeKeyChange, action.String(), keyID.String())
 }
 
-// AppendStored appends the stored form of the record that puts the change into the log.
+// RevokesRecordKey reports whether the change is the revocation of a key that signs records.
+func (c *KeyChange) RevokesRecordKey() bool {
+	return c.Action == ActionRevoke && c.Purpose == PurposeRecords
+}
+
+// AppendStored appends the stored form of the record that puts the change into the log. If RevokesRecordKey,
+// that has Record.IsImmediate, so the caller must first stop every holder of the key from committing.
 func (c *KeyChange) AppendStored(buffer []byte, transferID uint64, caller string) []byte {
 	keyID := c.GetKeyID()
 	header := Header{KeyID: keyID, TransferID: transferID, RequestDigest: ComputeKeyChangeDigest(c.Action, keyID), Caller: caller}
-	return c.AppendBody(header.appendTo(append(buffer, byte(SchemeRoot)), TypeKeyChange))
+	stored := c.AppendBody(header.appendTo(append(buffer, byte(SchemeRoot)), TypeKeyChange))
+	if c.RevokesRecordKey() {
+		stored[len(buffer)+1] = ImmediateRevocationVersion
+	}
+	return stored
 }
 
 // ParseKeyChange decodes the output of AppendBody and checks its signature.

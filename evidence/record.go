@@ -16,6 +16,8 @@ const (
 	RecordVersion = 1
 	// SaltedRecordVersion differs from it only by Header.Salt.
 	SaltedRecordVersion = 2
+	// ImmediateRevocationVersion has the fields of RecordVersion, and marks Record.IsImmediate.
+	ImmediateRevocationVersion = 3
 )
 
 // SaltSize is the length of a salt.
@@ -87,7 +89,9 @@ type Record struct {
 	Transfer  Transfer
 	Opening   Opening
 	KeyChange *KeyChange
-	Hold      *Hold
+	// IsImmediate is set in the revocation of a key for records if no later record of that key is valid.
+	IsImmediate bool
+	Hold        *Hold
 	// Release is the body of a void or an expiry.
 	Release   *Release
 	Update    *AccountUpdate
@@ -166,10 +170,10 @@ func (h *Header) appendTo(buffer []byte, recordType RecordType) []byte {
 func ParseRecord(data []byte) (Record, error) {
 	input := decoder{rest: string(data)}
 	version := input.readByte("version")
-	if input.err == nil && version != RecordVersion && version != SaltedRecordVersion {
-		return Record{}, fmt.Errorf("record version=%d is not supported, expected %d or %d", version, RecordVersion, SaltedRecordVersion)
+	if input.err == nil && (version < RecordVersion || version > ImmediateRevocationVersion) {
+		return Record{}, fmt.Errorf("record version=%d is not supported, expected %d to %d", version, RecordVersion, ImmediateRevocationVersion)
 	}
-	record := Record{Type: RecordType(input.readByte("type"))}
+	record := Record{Type: RecordType(input.readByte("type")), IsImmediate: version == ImmediateRevocationVersion}
 	record.KeyID = KeyID(input.readUint64("key_id"))
 	record.TransferID = input.readUint64("transfer_id")
 	copy(record.RequestDigest[:], input.readFixed("request_digest", DigestSize))
@@ -197,6 +201,9 @@ func ParseRecord(data []byte) (Record, error) {
 		record.KeyChange = readKeyChange(&input)
 	default:
 		input.setError("type=%d is not supported", record.Type)
+	}
+	if record.IsImmediate && (record.KeyChange == nil || !record.KeyChange.RevokesRecordKey()) {
+		input.setError("version=%d is valid only in the revocation of a key for records", version)
 	}
 	if err := input.finishDecoding(); err != nil {
 		return Record{}, fmt.Errorf("malformed record: %w", err)

@@ -31,7 +31,7 @@ func TestParseRecordNamesTheMalformedField(t *testing.T) {
 	transfer := testlog.NewTransfer("a", "b", 5)
 	valid := evidence.AppendTransfer(nil, &evidence.Header{}, &transfer)
 	for message, record := range map[string][]byte{
-		"version=3 is not supported":     append([]byte{3}, valid[1:]...),
+		"version=4 is not supported":     append([]byte{4}, valid[1:]...),
 		"type=99 is not supported":       append([]byte{1, 99}, valid[2:]...),
 		"1 trailing bytes":               append(bytes.Clone(valid), 1, 0),
 		"options=0 is outside":           append(bytes.Clone(valid), 0),

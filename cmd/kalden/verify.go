@@ -146,7 +146,7 @@ func printExportSummary(output io.Writer, report *verifier.Report) {
 		fmt.Fprintln(output, "\nTo show also that the bank has not rewritten its history, pass a checkpoint that you kept with --checkpoint.")
 	}
 	if report.AfterRevocationCount > 0 {
-		fmt.Fprintf(output, "\nNote: %d records were signed within the hour after their key was revoked, which the format allows.\n", report.AfterRevocationCount)
+		fmt.Fprintf(output, "\nNote: %d records were signed within the hour after an earlier release revoked their key, which its format allows.\n", report.AfterRevocationCount)
 	}
 	fmt.Fprintln(output, "\nKEY\tHOLDER\tSIGNS\tREVOKED")
 	for _, key := range report.Keys {

@@ -95,7 +95,7 @@ func (v *verification) checkAuthor(index uint64, leaf *evidence.Leaf, keys keySe
 	}
 	if key.revocation != nil && key.revocationIndex < index {
 		// The sums cannot overflow in a valid log, whose commit timestamps are below 2^63.
-		if leaf.TransferID > key.revocationTimestamp+evidence.RevocationDelay ||
+		if key.isImmediate || leaf.TransferID > key.revocationTimestamp+evidence.RevocationDelay ||
 			leaf.CommitTimestamp > key.revocationTimestamp+evidence.RevocationCommitDelay {
 			return fmt.Errorf("it was signed by key %s, which record %d revoked", leaf.KeyID, key.revocationIndex)
 		}

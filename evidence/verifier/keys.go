@@ -16,6 +16,8 @@ type keyHistory struct {
 	revocation          *evidence.KeyChange
 	revocationIndex     uint64
 	revocationTimestamp uint64
+	// isImmediate is evidence.Record.IsImmediate of the revocation.
+	isImmediate bool
 }
 
 // keySet is immutable, so that workers can share it.
@@ -51,6 +53,7 @@ func (s keySet) addKeyChange(index uint64, data []byte) {
 	}
 	if leaf.KeyChange.Action == evidence.ActionRevoke && key.revocation == nil {
 		key.revocation, key.revocationIndex, key.revocationTimestamp = leaf.KeyChange, index, leaf.CommitTimestamp
+		key.isImmediate = leaf.IsImmediate
 	}
 	s[leaf.KeyID] = key
 }

@@ -35,8 +35,8 @@ type Counts struct {
 	UpdateCount    uint64 `json:"update_count"`
 	AccountCount   uint64 `json:"account_count"`
 	KeyChangeCount uint64 `json:"key_change_count"`
-	// AfterRevocationCount counts valid records that follow the revocation of their signing key,
-	// within evidence.RevocationDelay.
+	// AfterRevocationCount counts valid records that follow the revocation of their signing key by an
+	// earlier release, within evidence.RevocationDelay.
 	AfterRevocationCount uint64 `json:"after_revocation_count"`
 }
 

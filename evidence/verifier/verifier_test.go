@@ -208,7 +208,7 @@ func TestSignedLogThatBreaksARuleFails(t *testing.T) {
 			log.AddKeyChange(evidence.CertifyKey(otherRoot, otherRoot, evidence.PurposeRecords, "foreign").GetCertificate())
 		},
 		"which record 40 revoked": func(log *testlog.Log) {
-			log.AddKeyChange(evidence.RevokeKey(log.RootKey, log.RecordSigner.GetCertificate()))
+			log.AddDelayedRevocation()
 			log.Timestamp += evidence.RevocationDelay
 			log.AddTransfer("funding", "bob", 1)
 		},
@@ -232,7 +232,7 @@ func TestOrderIsCheckedAcrossBundles(t *testing.T) {
 func TestRecordsSurviveRotationAndRevocation(t *testing.T) {
 	log := newFilledLog(10)
 	earlier := log.SignCheckpoint()
-	log.AddKeyChange(evidence.RevokeKey(log.RootKey, log.RecordSigner.GetCertificate()))
+	log.AddDelayedRevocation()
 	log.Timestamp += evidence.RevocationDelay - 1000
 	log.AddTransfer("funding", "bob", 1)
 	log.RecordSigner = evidence.CertifyKey(log.RootKey, evidence.DeriveKey("rotated"), evidence.PurposeRecords, "gateway-1")
@@ -253,7 +253,7 @@ func TestRecordsSurviveRotationAndRevocation(t *testing.T) {
 func TestRecordOfARevokedKeyMustCommitSoon(t *testing.T) {
 	for delay, isValid := range map[time.Duration]bool{25 * time.Hour: true, 25*time.Hour + 1: false, 5 * 365 * 24 * time.Hour: false} {
 		log := newFilledLog(10)
-		log.AddKeyChange(evidence.RevokeKey(log.RootKey, log.RecordSigner.GetCertificate()))
+		log.AddDelayedRevocation()
 		commitTimestamp := log.Timestamp + uint64(delay)
 		log.Leaves = append(log.Leaves, evidence.AppendLeaf(nil, commitTimestamp, log.SignTransfer("late", testlog.NewTransfer("funding", "bob", 1))))
 		log.Timestamp = commitTimestamp
@@ -262,6 +262,42 @@ func TestRecordOfARevokedKeyMustCommitSoon(t *testing.T) {
 		} else {
 			require.ErrorContains(t, err, "which record 10 revoked", "delay=%s", delay)
 		}
+	}
+}
+
+func TestRecordThatCommitsAfterARevocationIsInvalid(t *testing.T) {
+	for _, delay := range []time.Duration{1, time.Second, 24 * time.Hour} {
+		log := newFilledLog(10)
+		record := log.SignTransfer("signed before the revocation", testlog.NewTransfer("funding", "bob", 1))
+		log.AddKeyChange(evidence.RevokeKey(log.RootKey, log.RecordSigner.GetCertificate()))
+		_, err := verifyLog(t, log, Options{})
+		require.NoError(t, err)
+		log.Timestamp += uint64(delay)
+		log.Leaves = append(log.Leaves, evidence.AppendLeaf(nil, log.Timestamp, record))
+		_, err = verifyLog(t, log, Options{})
+		requireRecordError(t, err, 11, "which record 10 revoked")
+	}
+}
+
+func TestRevokedKeySignsNoValidRecord(t *testing.T) {
+	log := newFilledLog(10)
+	log.AddKeyChange(evidence.RevokeKey(log.RootKey, log.RecordSigner.GetCertificate()))
+	record := log.SignTransfer("after the revocation", testlog.NewTransfer("funding", "bob", 1))
+	log.Timestamp += uint64(24 * time.Hour)
+	log.Leaves = append(log.Leaves, evidence.AppendLeaf(nil, log.Timestamp, record))
+	_, err := verifyLog(t, log, Options{})
+	require.ErrorContains(t, err, "revoked")
+}
+
+func TestOnlyARevocationIsImmediate(t *testing.T) {
+	log := newFilledLog(10)
+	log.AddKeyChange(evidence.RevokeKey(log.RootKey, log.CheckpointSigner.GetCertificate()))
+	for _, index := range []int{0, 9, 10} {
+		leaf, err := evidence.ParseLeaf(log.Leaves[index])
+		require.NoError(t, err)
+		leaf.Signed.Record[0] = evidence.ImmediateRevocationVersion
+		_, err = evidence.ParseRecord(leaf.Signed.Record)
+		require.ErrorContains(t, err, "version=3 is valid only in the revocation", "index=%d", index)
 	}
 }
 

@@ -58,6 +58,13 @@ func (l *Log) AddKeyChange(change *evidence.KeyChange) {
 	l.AddStored(change.AppendStored(nil, l.issueTimestamp(), change.Name))
 }
 
+// AddDelayedRevocation commits the revocation of RecordSigner as earlier releases did, without Record.IsImmediate.
+func (l *Log) AddDelayedRevocation() {
+	l.AddKeyChange(evidence.RevokeKey(l.RootKey, l.RecordSigner.GetCertificate()))
+	const versionOffset = 8 + 1
+	l.Leaves[len(l.Leaves)-1][versionOffset] = evidence.RecordVersion
+}
+
 func (l *Log) newHeader(digest [evidence.DigestSize]byte) *evidence.Header {
 	return &evidence.Header{KeyID: l.RecordSigner.GetKeyID(), TransferID: l.issueTimestamp(), RequestDigest: digest, Caller: "shop"}
 }

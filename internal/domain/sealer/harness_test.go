@@ -22,6 +22,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
@@ -37,7 +38,11 @@ type harness struct {
 }
 
 func newHarness(t *testing.T, seed uint64, tailCount int) *harness {
-	h := &harness{Cluster: testcluster.StartWithTails(t, seed, tailCount), t: t, heads: map[string]*sealer.Head{}}
+	return newHarnessWithVersion(t, seed, tailCount, versions.Latest)
+}
+
+func newHarnessWithVersion(t *testing.T, seed uint64, tailCount int, version versions.Version) *harness {
+	h := &harness{Cluster: testcluster.StartWithVersion(t, seed, tailCount, version), t: t, heads: map[string]*sealer.Head{}}
 	for _, accountID := range []string{"funding", "alice", "bob"} {
 		request := &kaldenv1.OpenAccountRequest{Id: accountID, Currency: "EUR", AllowNegative: accountID == "funding"}
 		_, err := testcluster.RunCall(h.Gateways[0], ledger.NewOpenAccountCall("shop", request))
@@ -138,6 +143,9 @@ func (h *harness) findActiveGateway() (active, standby *testcluster.Gateway) {
 // startExtraSealer runs a further sealer on the loop of gateway.
 func (h *harness) startExtraSealer(gateway *testcluster.Gateway, options sealer.Options) *sealer.Sealer {
 	options.Loop, options.Logger = gateway.Process, slog.New(slog.DiscardHandler)
+	if options.Version = gateway.Version; options.Oracle == nil {
+		options.Oracle = gateway.Oracle
+	}
 	if options.Transactions == nil {
 		options.Transactions = gateway.Transactions
 	}
@@ -183,8 +191,9 @@ func (h *harness) verifyLog(gateway *testcluster.Gateway) []uint64 {
 		},
 	})
 	require.NoError(t, err)
-	_, err = verifier.VerifyExport(t.Context(), directory, verifier.Options{RootKey: rootKey})
+	report, err := verifier.VerifyExport(t.Context(), directory, verifier.Options{RootKey: rootKey})
 	require.NoError(t, err)
+	require.Zero(t, report.AfterRevocationCount)
 
 	var transferIDs, commitTimestamps []uint64
 	for _, data := range leaves {

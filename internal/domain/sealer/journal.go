@@ -47,6 +47,9 @@ type Head struct {
 	// UncommittedFrom is the timestamp from which the evidence table has every refusal and cancellation.
 	// Storage format 1 wrote none there. In its heads this is zero, and the next round sets it for good.
 	UncommittedFrom uint64 `json:"uncommitted_from"`
+	// AnnouncedFrom is a timestamp above which every revocation of a signing key is announced through the oracle. It
+	// is zero until a round sets it for good, after the cluster has reached versions.SafetyChecks.
+	AnnouncedFrom uint64 `json:"announced_from,omitempty"`
 	// IsFork is set if a restore has created the log without fencing the original, which may go on.
 	IsFork bool `json:"is_fork,omitempty"`
 

@@ -10,7 +10,9 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // revocationPollInterval is how often a gateway checks that its signing key is not revoked.
@@ -19,22 +21,37 @@ const revocationPollInterval = time.Second
 // ErrInvalidArgument reports a request that the log can never satisfy.
 var ErrInvalidArgument = errors.New("invalid argument")
 
-// CanSign reports whether the gateway may sign a record that starts or commits at timestamp.
+// Oracle distributes revocations with its timestamps. *oracle.Client implements it.
+type Oracle interface {
+	AnnounceRevocation(task *eventloop.Task, keyID uint64, deadline time.Duration) error
+	GetRevocations() oracle.Revocations
+}
+
+// CanSign reports whether the gateway may sign a record that starts or commits at timestamp, which it has received.
+// Such a record passes verification however long the gateway is paused or cut off:
 //
-// It may once its certificate has committed, and for evidence.RevocationDelay past a timestamp at
-// which its key was not revoked. A revocation commits above that timestamp, so the record passes
-// verification however long the gateway is paused or cut off.
-func (s *Sealer) CanSign(timestamp uint64) bool { return timestamp <= s.maxSignableTimestamp }
+//   - A revocation that commits between checkedTimestamp and timestamp was announced first, so the oracle has sent
+//     it with timestamp, or else a floor above checkedTimestamp.
+//   - Below Head.AnnouncedFrom, an earlier release can commit one without that. It allows evidence.RevocationDelay.
+func (s *Sealer) CanSign(timestamp uint64) bool {
+	isAnnounced := s.head.AnnouncedFrom != 0 && s.checkedTimestamp >= s.head.AnnouncedFrom
+	return s.IsReady() && s.checkedTimestamp >= s.options.Oracle.GetRevocations().FloorTimestamp &&
+		(isAnnounced || timestamp <= s.checkedTimestamp+evidence.RevocationDelay)
+}
 
 // IsReady reports whether the gateway's certificate has committed and no revocation has been seen.
-func (s *Sealer) IsReady() bool { return s.maxSignableTimestamp > 0 }
+func (s *Sealer) IsReady() bool { return s.checkedTimestamp > 0 && !s.hasAnnouncedKey() }
+
+func (s *Sealer) hasAnnouncedKey() bool {
+	return s.options.Oracle.GetRevocations().HasKey(uint64(s.options.RecordSigner.GetKeyID()))
+}
 
 // HasRevokedCheckpointKey reports whether the gateway has seen the revocation that stops it from sealing.
 func (s *Sealer) HasRevokedCheckpointKey() bool {
 	return s.isCheckpointKeyRevoked || slices.Contains(s.head.RevokedKeys, s.options.CheckpointSigner.GetKeyID())
 }
 
-// maintainKeys records the gateway's certificates, then extends its permission to sign until its
+// maintainKeys records the gateway's certificates, then advances checkedTimestamp until its
 // key is revoked. While the request rows of a sealed key are unavailable, the head of the log takes
 // their place: it proves that the key was not revoked at the head's timestamp.
 func (s *Sealer) maintainKeys(task *eventloop.Task) {
@@ -64,14 +81,14 @@ func (s *Sealer) maintainKeys(task *eventloop.Task) {
 		}
 		isActive := s.head.hasActiveKey(s.options.RecordSigner)
 		switch {
-		case err == nil && revocation.Outcome == txn.OutcomeCommitted, wasActive && !isActive:
-			s.maxSignableTimestamp = 0
+		case err == nil && revocation.Outcome == txn.OutcomeCommitted, wasActive && !isActive, s.hasAnnouncedKey():
+			s.checkedTimestamp = 0
 			s.options.Logger.Error("signing key is revoked: restart the gateway with a new one", "key_id", keyID)
 			return
 		case err == nil && revocation.Outcome == txn.OutcomeNotFound:
-			s.maxSignableTimestamp = timestamp + evidence.RevocationDelay
+			s.checkedTimestamp = timestamp
 		case err != nil && isActive:
-			s.maxSignableTimestamp = max(s.maxSignableTimestamp, s.head.Timestamp+evidence.RevocationDelay)
+			s.checkedTimestamp = max(s.checkedTimestamp, s.head.Timestamp)
 		case err != nil:
 			s.options.Logger.Warn("cannot check for a revocation", "key_id", keyID, "error", err)
 		}
@@ -155,12 +172,38 @@ func ComputeKeyChangeFingerprint(change *evidence.KeyChange) []byte {
 	return fingerprint[:]
 }
 
+// announceRevocation stops every gateway from committing a record of keyID with a later timestamp. A gateway of an earlier
+// release would go on, so it needs versions.SafetyChecks. canCommit becomes false if the oracle loses the announcement.
+func (s *Sealer) announceRevocation(task *eventloop.Task, keyID evidence.KeyID, deadline time.Duration) (canCommit func(uint64) bool, err error) {
+	if err := s.options.Version.Require(versions.SafetyChecks); err != nil {
+		return nil, err
+	}
+	for {
+		if err := s.options.Oracle.AnnounceRevocation(task, uint64(keyID), deadline); err != nil {
+			return nil, err
+		}
+		if _, err := s.getTimestamp(task, deadline); err != nil {
+			return nil, err
+		}
+		if announced := s.options.Oracle.GetRevocations(); announced.HasKey(uint64(keyID)) {
+			return func(uint64) bool { return s.options.Oracle.GetRevocations().FloorTimestamp == announced.FloorTimestamp }, nil
+		}
+	}
+}
+
 func (s *Sealer) commitKeyChange(task *eventloop.Task, change *evidence.KeyChange, caller string, deadline time.Duration) (txn.Result, error) {
+	var canCommit func(uint64) bool
+	if change.RevokesRecordKey() {
+		var err error
+		if canCommit, err = s.announceRevocation(task, change.GetKeyID(), deadline); err != nil {
+			return txn.Result{}, fmt.Errorf("revoke key_id=%s: %w", change.GetKeyID(), err)
+		}
+	}
 	return eventloop.Await(task, func(done func(txn.Result, error)) {
 		transaction := &keyTransaction{change: change, caller: caller, done: done}
 		transaction.Transaction = txn.Transaction{
 			Digest: evidence.ComputeKeyChangeDigest(change.Action, change.GetKeyID()), Fingerprint: ComputeKeyChangeFingerprint(change),
-			Deadline: deadline, Handler: transaction, IsPresigned: true,
+			Deadline: deadline, Handler: transaction, IsPresigned: true, CanCommit: canCommit,
 		}
 		s.options.Transactions.Execute(&transaction.Transaction)
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -33,7 +34,7 @@ func (s senderWithoutRequestRanges) SendQueued(deadline time.Duration, _ uint64,
 }
 
 func TestSealedLogDecidesOnSigningWhileRequestRangesAreDown(t *testing.T) {
-	h := newHarness(t, 9, 1)
+	h := newHarnessWithVersion(t, 9, 1, versions.Oldest)
 	gateway, signer := h.Gateways[0], h.newSigner("restarted", evidence.PurposeRecords)
 	options := sealer.Options{RecordSigner: signer, CheckpointSigner: h.newSigner("restarted checkpoints", evidence.PurposeCheckpoints)}
 	startSealer := func(options sealer.Options) *sealer.Sealer {
@@ -51,6 +52,7 @@ func TestSealedLogDecidesOnSigningWhileRequestRangesAreDown(t *testing.T) {
 	require.True(t, restarted.IsReady())
 	require.False(t, restarted.CanSign(restarted.GetLastHead().Timestamp+evidence.RevocationDelay+1))
 
+	gateway.Version.ObserveVersion(versions.SafetyChecks)
 	require.NoError(t, h.revokeKey(gateway, gateway.Sealer, signer))
 	h.World.RunFor(10 * time.Second)
 	require.False(t, restarted.IsReady())
@@ -58,7 +60,7 @@ func TestSealedLogDecidesOnSigningWhileRequestRangesAreDown(t *testing.T) {
 }
 
 func TestGatewayIsNotReadyWhileItCannotSign(t *testing.T) {
-	h := newHarness(t, 9, 1)
+	h := newHarnessWithVersion(t, 9, 1, versions.Oldest)
 	gateway := h.Gateways[0]
 	h.World.RunFor(4 * time.Second)
 	// This sealer extends its permission to sign only from the head, after each lookup has timed out.

@@ -88,6 +88,7 @@ func (s *Sealer) finishRound(task *eventloop.Task, head *Head, carried []txn.Lea
 func (s *Sealer) appendLeaves(task *eventloop.Task, head *Head, result scanResult) (next *Head, err error) {
 	var items [][]byte
 	var carried []txn.Leaf
+	announcedFrom := cmp.Or(head.AnnouncedFrom, s.announcedFrom)
 	task.RunBlocking(func() {
 		records := sortLeaves(result.pages)
 		next, items, carried = extendHead(head, records, result.bound)
@@ -96,6 +97,7 @@ func (s *Sealer) appendLeaves(task *eventloop.Task, head *Head, result scanResul
 		}
 		// This process obtained maxTimestamp, so it follows all timestamps of an older binary.
 		next.SealerID, next.UncommittedFrom = s.sealerID, cmp.Or(next.UncommittedFrom, result.maxTimestamp)
+		next.AnnouncedFrom = announcedFrom
 		next.SignedCheckpoint = s.options.CheckpointSigner.SignCheckpoint(next.Tree.Size, next.Tree.ComputeRoot(nil), result.bound)
 	})
 	if err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // Intervals, before Options.Timing scales them.
@@ -49,7 +50,10 @@ type Options struct {
 	Loop         eventloop.Loop
 	Timing       protocol.Timing
 	Transactions *txn.Client
-	Logger       *slog.Logger
+	// Oracle must be the one that gives Transactions its timestamps.
+	Oracle  Oracle
+	Version *versions.Tracker
+	Logger  *slog.Logger
 	// RecordSigner is the key with which the gateway signs records, once CanSign allows it.
 	RecordSigner     *evidence.Signer
 	CheckpointSigner *evidence.Signer
@@ -100,9 +104,11 @@ type Sealer struct {
 	intervalLength uint64
 	// isCheckpointKeyRevoked is set by a round that reaches the revocation of CheckpointSigner.
 	isCheckpointKeyRevoked bool
-	// maxSignableTimestamp is the highest start or commit timestamp of a record of RecordSigner.
-	maxSignableTimestamp uint64
-	certificates         map[evidence.KeyID]*evidence.KeyChange
+	// checkedTimestamp is zero, or the highest timestamp by which RecordSigner is known to have no committed revocation.
+	checkedTimestamp uint64
+	// announcedFrom is zero, or a valid Head.AnnouncedFrom.
+	announcedFrom uint64
+	certificates  map[evidence.KeyID]*evidence.KeyChange
 	// searchedTimestamps holds, for an absent lock of an undecided attempt, the timestamp up to which it has not committed.
 	searchedTimestamps map[txn.LockID]uint64
 	isSuperseded       bool
@@ -232,9 +238,13 @@ func (s *Sealer) runStep(task *eventloop.Task, jitter time.Duration) (isBehind b
 
 // chooseBound returns the newest oracle timestamp that arrived at least boundAge ago, or zero.
 func (s *Sealer) chooseBound(task *eventloop.Task) (uint64, error) {
+	isUpgraded := s.options.Version.IsActive(versions.SafetyChecks)
 	timestamp, err := s.getTimestamp(task, s.getDeadline())
 	if err != nil {
 		return 0, err
+	}
+	if isUpgraded && s.announcedFrom == 0 {
+		s.announcedFrom = timestamp
 	}
 	now := s.options.Loop.Now()
 	s.samples = append(s.samples, timestampSample{timestamp: timestamp, arrivalTime: now})

@@ -54,6 +54,7 @@ type Client struct {
 	// tailChanges is complete up to highestTimestamp, the highest one received.
 	tailChanges      []keyspace.TailChange
 	highestTimestamp uint64
+	revocations      Revocations
 }
 
 // NewClient returns a Client that reaches the oracle through sender.

@@ -40,8 +40,15 @@ const (
 	operationKnownChanges byte = 8
 	// operationRecover is a write, followed by the limit as 8 bytes and by tail changes.
 	operationRecover byte = 9
+	// operationAnnounceRevocation is a write, followed by the key ID as 8 bytes. It and the next two need versions.SafetyChecks.
+	operationAnnounceRevocation byte = 10
+	// operationRecoverWithRevocations is operationRecover, and also raises Revocations.FloorTimestamp.
+	operationRecoverWithRevocations byte = 11
+	// operationKnownRevocations is followed by the revision of the client's Revocations as 8 bytes, and by an
+	// allocation or its operationKnownChanges. Without this prefix the revision is zero.
+	operationKnownRevocations byte = 12
 	// operationLimit is the lowest unknown value.
-	operationLimit byte = 10
+	operationLimit byte = 13
 
 	// resultOK is followed, for an allocation, by the first of its consecutive timestamps as 8 bytes,
 	// and for the other reads by a ClockStatus in JSON.
@@ -52,11 +59,15 @@ const (
 	resultStepRefused byte = 4
 	// resultTailChanges is followed by all tail changes, length-prefixed, and by the result of an allocation.
 	resultTailChanges byte = 5
+	// resultRevocations is followed by the Revocations, length-prefixed, and by the result of an allocation or its resultTailChanges.
+	resultRevocations byte = 6
 
 	// The first byte of the saved state is its version. Before the first epoch, only the limit follows.
 	// Afterwards, the limit, the epoch and the Timeline do. Each number has 8 bytes. The tail changes come last.
 	stateVersionLimit byte = 1
 	stateVersionEpoch byte = 2
+	// stateVersionRevocations is followed by the Revocations, length-prefixed, and by a state of another version.
+	stateVersionRevocations byte = 3
 )
 
 const (
@@ -85,6 +96,7 @@ type stateMachine struct {
 	limit, epoch uint64
 	timeline     Timeline
 	tailChanges  []keyspace.TailChange
+	revocations  Revocations
 }
 
 // leaderState exists for one term of leadership.
@@ -108,7 +120,7 @@ type leaderState struct {
 
 type allocation struct {
 	ticket                                     multiraft.ReadTicket
-	count, knownChangeCount                    uint64
+	count, knownChangeCount, knownRevision     uint64
 	watchedHashes, writtenHashes, writeDetails []byte
 	arrivalTime                                time.Duration
 	// clockTime is read once, so the limit proposed then suffices however slowly it commits. It is
@@ -121,7 +133,9 @@ type allocation struct {
 func (c *Clock) OpenStateMachine(host multiraft.Host, state []byte) multiraft.StateMachine {
 	machine := &stateMachine{host: host, clock: c}
 	if len(state) > 0 {
-		reader := codec.NewReader(state)
+		revocations, rest, err := cutRevocations(state, stateVersionRevocations)
+		machine.revocations = revocations
+		reader := codec.NewReader(rest)
 		version := reader.ReadUint8()
 		machine.limit = reader.ReadUint64()
 		if version == stateVersionEpoch {
@@ -129,8 +143,8 @@ func (c *Clock) OpenStateMachine(host multiraft.Host, state []byte) multiraft.St
 			machine.timeline = Timeline{AnchorTime: int64(reader.ReadUint64()), AnchorTimestamp: int64(reader.ReadUint64())}
 			machine.tailChanges = readTailChanges(&reader)
 		}
-		if version != stateVersionLimit && version != stateVersionEpoch || reader.Finish() != nil {
-			invariant.Failf("oracle state=%x is not of version %d or %d", state, stateVersionLimit, stateVersionEpoch)
+		if version != stateVersionLimit && version != stateVersionEpoch || reader.Finish() != nil || err != nil {
+			invariant.Failf("oracle state=%x is not of version %d to %d", state, stateVersionLimit, stateVersionRevocations)
 		}
 	}
 	if c.machine == nil && c.options.Loop.GetUptime()-c.closeUptime > maxUnslewedDuration {
@@ -154,6 +168,11 @@ func (m *stateMachine) Apply(operation, result []byte) []byte {
 		m.addTailChange(value, int(reader.ReadUint8())+1, reader.Len() > 0)
 	case operationType == operationRecover && reader.Err() == nil && value <= math.MaxInt64:
 		m.applyRecovery(value, &reader)
+	case operationType == operationRecoverWithRevocations && reader.Err() == nil && value <= math.MaxInt64:
+		m.applyRecovery(value, &reader)
+		m.resetRevocations()
+	case operationType == operationAnnounceRevocation && reader.Finish() == nil:
+		m.addRevocation(value)
 	case m.IsUnknownWrite(operation):
 		invariant.Failf("committed oracle operation has unknown code=%d", operationType)
 	default:
@@ -173,13 +192,16 @@ func (*stateMachine) IsUnknownWrite(operation []byte) bool {
 // Read implements multiraft.StateMachine.
 func (m *stateMachine) Read(operation, result []byte, ticket multiraft.ReadTicket) []byte {
 	reader := codec.NewReader(operation)
-	operationType, knownChangeCount := reader.ReadUint8(), uint64(0)
+	operationType, knownChangeCount, knownRevision := reader.ReadUint8(), uint64(0), uint64(0)
+	if operationType == operationKnownRevocations {
+		knownRevision, operationType = reader.ReadUint64(), reader.ReadUint8()
+	}
 	if operationType == operationKnownChanges {
 		knownChangeCount, operationType = reader.ReadUvarint(), reader.ReadUint8()
 	}
 	switch operationType {
 	case operationAllocate, operationAllocateForKeys:
-		request := allocation{ticket: ticket, count: reader.ReadUvarint(), knownChangeCount: knownChangeCount, arrivalTime: m.host.GetTime()}
+		request := allocation{ticket: ticket, count: reader.ReadUvarint(), knownChangeCount: knownChangeCount, knownRevision: knownRevision, arrivalTime: m.host.GetTime()}
 		if operationType == operationAllocateForKeys {
 			request.watchedHashes, request.writtenHashes, request.writeDetails = readHashes(&reader), readHashes(&reader), reader.ReadRest()
 		}
@@ -218,6 +240,7 @@ func (m *stateMachine) allocateTimestamps(request *allocation, result []byte) []
 			if !leader.commits.recordWrites(request.writtenHashes, request.writeDetails, first, request.count) {
 				return append(result, resultMalformed)
 			}
+			result = m.appendUnknownRevocations(result, resultRevocations, request.knownRevision)
 			result = m.appendUnknownChanges(result, request.knownChangeCount)
 			return leader.commits.appendWatches(codec.AppendUint64(append(result, resultOK), first), request.watchedHashes, first)
 		}
@@ -277,10 +300,11 @@ func (m *stateMachine) SetLeader(isLeader bool) {
 
 // Save implements multiraft.StateMachine.
 func (m *stateMachine) Save() []byte {
+	state := m.appendUnknownRevocations(nil, stateVersionRevocations, 0)
 	if m.epoch == 0 && len(m.tailChanges) == 0 {
-		return EncodeState(m.limit)
+		return append(state, EncodeState(m.limit)...)
 	}
-	state := []byte{stateVersionEpoch}
+	state = append(state, stateVersionEpoch)
 	for _, value := range [...]uint64{m.limit, m.epoch, uint64(m.timeline.AnchorTime), uint64(m.timeline.AnchorTimestamp)} {
 		state = codec.AppendUint64(state, value)
 	}

@@ -60,7 +60,7 @@ func (m *stateMachine) appendUnknownChanges(result []byte, knownCount uint64) []
 
 // appendKnownCount begins an allocation.
 func (c *Client) appendKnownCount(buffer []byte) []byte {
-	if len(c.tailChanges) == 0 {
+	if buffer = c.appendKnownRevision(buffer); len(c.tailChanges) == 0 {
 		return buffer
 	}
 	return codec.AppendUvarint(append(buffer, operationKnownChanges), len(c.tailChanges))
@@ -68,6 +68,9 @@ func (c *Client) appendKnownCount(buffer []byte) []byte {
 
 // acceptAllocation is decodeAllocation, and records the changes that precede the timestamps in result.
 func (c *Client) acceptAllocation(result []byte, sendErr error, count int, watches ...*Watch) (first uint64, err error) {
+	if sendErr == nil {
+		result, sendErr = c.acceptRevocations(result)
+	}
 	var changes []keyspace.TailChange
 	if sendErr == nil && len(result) > 0 && result[0] == resultTailChanges {
 		reader := codec.NewReader(result[1:])

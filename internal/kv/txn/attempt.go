@@ -172,7 +172,10 @@ func (a *attempt) handleStartTimestamp(startTimestamp uint64, err error) {
 
 func (a *attempt) canSign(timestamp uint64) bool {
 	canSign := a.getOptions().CanSign
-	return a.transaction.IsPresigned || canSign == nil || canSign(timestamp)
+	if a.transaction.IsPresigned {
+		canSign = a.transaction.CanCommit
+	}
+	return canSign == nil || canSign(timestamp)
 }
 
 func (a *attempt) startPrewrites(startTimestamp uint64) {

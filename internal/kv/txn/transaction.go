@@ -30,6 +30,8 @@ type Transaction struct {
 	Handler    Handler
 	// IsPresigned bypasses Options.CanSign and Options.SignRecords.
 	IsPresigned bool
+	// CanCommit, if set, replaces Options.CanSign for a transaction with IsPresigned.
+	CanCommit func(timestamp uint64) bool
 	// Timeline is complete when Handler.Finish is called.
 	Timeline slowtrace.Timeline
 

@@ -57,7 +57,8 @@ func convertEvidenceError(err error) error {
 		err = status.Error(codes.FailedPrecondition, err.Error())
 	case errors.Is(err, txn.ErrNotFound):
 		err = status.Error(codes.NotFound, err.Error())
-	case errors.Is(err, txn.ErrUnavailable), errors.Is(err, sealer.ErrBackupBehind), errors.Is(err, proofs.ErrRootUnavailable), errors.Is(err, sealer.ErrWitnessesBehind):
+	case errors.Is(err, txn.ErrUnavailable), errors.Is(err, txn.ErrCannotSign), errors.Is(err, sealer.ErrBackupBehind),
+		errors.Is(err, proofs.ErrRootUnavailable), errors.Is(err, sealer.ErrWitnessesBehind):
 		err = status.Error(codes.Unavailable, err.Error())
 	}
 	return err

@@ -110,7 +110,7 @@ func New(options Options) *Core {
 		},
 	})
 	core.Sealer = sealer.Start(sealer.Options{
-		Loop: loop, Timing: timing, Logger: options.Logger, Transactions: core.Transactions,
+		Loop: loop, Timing: timing, Logger: options.Logger, Transactions: core.Transactions, Oracle: core.Oracle, Version: core.Version,
 		RecordSigner: options.RecordSigner, CheckpointSigner: options.CheckpointSigner, MaxRoundSize: options.MaxSealingRoundSize,
 	})
 	core.Ledger = ledger.New(core.Transactions, options.RecordSigner.GetKeyID())
@@ -143,7 +143,7 @@ func (c *Core) checkService() error {
 	case !c.Sealer.IsReady():
 		return errors.New("the gateway's signing key is not yet in the evidence log, or is revoked")
 	case !c.Sealer.CanSign(newestTimestamp):
-		return errors.New("the gateway cannot sign: its last check for a revocation of its key is over an hour old")
+		return errors.New("the gateway cannot sign: its last check for a revocation of its key is out of date")
 	case c.Sealer.HasRevokedCheckpointKey():
 		return errors.New("the gateway's checkpoint key is revoked, so it cannot seal")
 	case c.Oracle.IsUnavailable():

@@ -11,6 +11,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // oracleLead exceeds the oracle's window and the age of the sealer's latest bound.
@@ -68,7 +69,8 @@ func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState 
 		}
 	}
 	schedule := keyspace.TailSchedule{InitialCount: s.Transactions.GetTailSchedule().InitialCount, Changes: changes}
-	return oracle.EncodeRecovery(max(highest, knownTimestamp)+uint64(s.Timing.Apply(oracleLead)), inferTailChanges(schedule, laterKeys)), nil
+	limit := max(highest, knownTimestamp) + uint64(s.Timing.Apply(oracleLead))
+	return oracle.EncodeRecovery(limit, inferTailChanges(schedule, laterKeys), s.Version.IsActive(versions.SafetyChecks)), nil
 }
 
 // inferTailChanges returns the changes of schedule, and further ones such that each of keys is in the tail of its timestamp.

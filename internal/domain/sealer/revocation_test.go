@@ -1,0 +1,102 @@
+package sealer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
+	"github.com/kalden/kalden/internal/testing/testcluster"
+)
+
+// loseAnnouncements applies the operation of a range recovery to the oracle. It must run on the loop of gateway.
+func loseAnnouncements(gateway *testcluster.Gateway) {
+	gateway.Router.Send(protocol.KindWrite, gateway.Process.Now()+time.Second, &protocol.EncodedOperation{
+		Key: keyspace.TableOracle.GetStartKey(), Payload: oracle.EncodeRecovery(0, nil, true), Done: func([]byte, error) {},
+	})
+}
+
+func TestNoRecordCommitsAfterTheRevocationOfItsKey(t *testing.T) {
+	for seed := range uint64(4) {
+		h := newHarness(t, seed, 1)
+		revoked, other := h.Gateways[0], h.Gateways[1]
+		for delay := time.Duration(0); delay < 100*time.Millisecond; delay += 200 * time.Microsecond {
+			h.World.After(delay, func() { h.startTransfer(revoked, "funding", "alice") })
+		}
+		h.World.RunFor(40 * time.Millisecond)
+		require.NoError(t, h.revokeKey(other, other.Sealer, revoked.RecordSigner))
+		h.waitForOutcome(h.startTransfer(revoked, "funding", "bob"), kaldenv1.Outcome_NOT_ATTEMPTED)
+		require.NotEmpty(t, h.acknowledgedIDs)
+		require.ErrorContains(t, revoked.CheckReadiness(), "revoked")
+		h.verifyLog(other)
+	}
+}
+
+func TestPausedGatewayCommitsNothingAfterARevocation(t *testing.T) {
+	for _, isAnnouncementLost := range []bool{false, true} {
+		h := newHarness(t, 7, 1)
+		revoked, other := h.Gateways[0], h.Gateways[1]
+		h.World.RunFor(3 * time.Second)
+		revoked.Process.SetPaused(true)
+		require.NoError(t, h.revokeKey(other, other.Sealer, revoked.RecordSigner))
+		if isAnnouncementLost {
+			other.Process.Post(func() { loseAnnouncements(other) })
+			h.World.RunFor(100 * time.Millisecond)
+		}
+		result := h.startTransfer(revoked, "funding", "bob")
+		revoked.Process.SetPaused(false)
+		h.waitForOutcome(result, kaldenv1.Outcome_NOT_ATTEMPTED)
+		h.World.RunFor(3 * time.Second)
+		h.waitForOutcome(h.startTransfer(other, "funding", "bob"), kaldenv1.Outcome_COMMITTED)
+		h.verifyLog(other)
+	}
+}
+
+// forgetfulOracle loses the announcement of keyID once, when the sealer has first seen it.
+type forgetfulOracle struct {
+	*oracle.Client
+	gateway *testcluster.Gateway
+	keyID   evidence.KeyID
+}
+
+func (o *forgetfulOracle) GetRevocations() oracle.Revocations {
+	known := o.Client.GetRevocations()
+	if known.HasKey(uint64(o.keyID)) {
+		o.keyID = 0
+		loseAnnouncements(o.gateway)
+	}
+	return known
+}
+
+func TestRevocationDoesNotCommitWithoutItsAnnouncement(t *testing.T) {
+	h := newHarness(t, 7, 1)
+	target, other := h.Gateways[0], h.Gateways[1]
+	service := h.startExtraSealer(other, sealer.Options{
+		Oracle:       &forgetfulOracle{other.Oracle, other, target.RecordSigner.GetKeyID()},
+		RecordSigner: other.RecordSigner, CheckpointSigner: h.newSigner("checkpoints", evidence.PurposeCheckpoints),
+	})
+	require.ErrorIs(t, h.revokeKey(other, service, target.RecordSigner), txn.ErrCannotSign)
+	require.NoError(t, h.revokeKey(other, service, target.RecordSigner))
+	h.verifyLog(other)
+}
+
+// A gateway of an earlier release would not learn of the revocation in time.
+func TestSigningKeyIsRevokedOnlyAfterTheUpgrade(t *testing.T) {
+	h := newHarnessWithVersion(t, 7, 1, versions.Oldest)
+	target, other := h.Gateways[0], h.Gateways[1]
+	h.World.RunFor(3 * time.Second)
+	require.ErrorIs(t, h.revokeKey(other, other.Sealer, target.RecordSigner), versions.ErrInactive)
+	h.waitForOutcome(h.startTransfer(target, "funding", "bob"), kaldenv1.Outcome_COMMITTED)
+	require.Zero(t, other.Sealer.GetLastHead().AnnouncedFrom)
+	other.Version.ObserveVersion(versions.SafetyChecks)
+	require.NoError(t, h.revokeKey(other, other.Sealer, target.RecordSigner))
+	h.verifyLog(other)
+}
