@@ -8,4 +8,7 @@
 
 **Fix.** Placement now balances at the tested rate first. The pauses, the load during them, and the requirement of no election are unchanged.
 
+It failed again after another shift, also with the pauses removed: the first archive pass split a range 15 s into the 20 s of balancing, and its leader moved 6 s later.
+The pauses now begin only after 8 s without an election.
+
 **Test.** `TestNoElectionWhileMachinesPause`.

@@ -101,7 +101,13 @@ func TestNoElectionWhileMachinesPause(t *testing.T) {
 					Logger: slog.New(slog.NewTextHandler(&logs, nil)),
 				})
 				runLoad(t, bench, workload.Load{Rate: rate, Duration: 20 * time.Second}) // Placement balances the leaders for this rate.
-				electionCount := bench.countElections()
+				// The first archive pass splits a range after about 15 s, and a leader can move some seconds later.
+				electionCount := uint64(0)
+				for waitCount := 0; electionCount != bench.countElections(); waitCount++ {
+					require.Less(t, waitCount, 5, "leaders keep moving without any pause")
+					electionCount = bench.countElections()
+					runLoad(t, bench, workload.Load{Rate: rate, Duration: 8 * time.Second})
+				}
 				logs.Reset()
 				for _, node := range bench.Nodes {
 					pauseRepeatedly(bench, node)
