@@ -22,3 +22,22 @@ only as safe as the checkpoint that the operator gives.
 now a field that it ignores (`TestPreviousReleaseCanContinueAManifest`). It also missed `cp -a COPY/. BACKUP`, which keeps `location/`; a file that
 is named for the last round survives that (`TestOldCopyOverTheOriginalIsRefused`). The model that reviewed the fix found both. A copy that also deletes
 files, or one on S3, still equals an old snapshot (`TestKnownBugOldSnapshotIsRestored`).
+
+## An old copy of format 1 with an old checkpoint
+
+**Found by.** The model that reviewed the first fix.
+
+**How it showed.** The documented command has `--checkpoint`, so an old copy of format 1 was restored whenever the operator's newest checkpoint was as old.
+
+**Cause.** The checkpoint counted as proof of the location, although it only bounds the age from below.
+
+**Fix.** It now suffices only in a directory whose times a writer can have left: `tile/` was born before the last round plus 10 s, and the manifest was not
+modified before its birth. That refuses every copy that preserves times, every copy of a stopped backup, and S3, until `--moved`.
+
+**Test.** `TestOldCopyOfFormat1IsRefusedDespiteAnOldCheckpoint`.
+
+**Cost.** An original of format 1 on S3, or on a file system without birth times, needs `--moved`.
+
+**What remains.** A process that mirrors a running backup without preserving times writes the same bytes, at the same times, as a writer whose cluster then
+stopped. No check separates them (`TestKnownBugLiveCopyOfFormat1IsRestored`). Requiring `--moved` for all of format 1 would refuse the documented restore of an
+original, and the operator would give the flag to both.

@@ -15,3 +15,15 @@ a round has extended it, so one mistaken command does not lock out its owner. `b
 **Cost.** One file, and a field in `PrepareBackupResponse`.
 
 **Rejected, and what remains.** The root key is no identity, since a restored cluster keeps it. Conditional writes of tiles would miss deletions.
+
+## A copy of an earlier writer
+
+**Found by.** The model that reviewed the first fix.
+
+**How it showed.** A second copy that an earlier release had written has no file `cluster`. The log of a restored cluster extends it, so that cluster claimed it.
+
+**Fix.** A restore marks the log's head. Such a cluster claims only a location that is empty, or whose manifest has its ID.
+
+**Test.** `TestRestoredClusterDoesNotClaimTheCopyOfAnEarlierWriter`, `TestRestoreOfARehearsalIsARehearsal`.
+
+**Cost.** A field each in the head, the manifest and `PrepareBackupResponse`.

@@ -52,6 +52,8 @@ type Head struct {
 	AnnouncedFrom uint64 `json:"announced_from,omitempty"`
 	// IsFork is set if a restore has created the log without fencing the original, which may go on.
 	IsFork bool `json:"is_fork,omitempty"`
+	// IsRestored is set if a restore has created the log. Earlier releases did not set it.
+	IsRestored bool `json:"is_restored,omitempty"`
 
 	// version is that of the journal. It is zero, like every field, before the first append.
 	version uint64

@@ -19,7 +19,7 @@ type Rebuilder struct {
 // checkpoint, for a cluster with tailCount evidence tails.
 func NewRebuilder(checkpoint evidence.Checkpoint, signedCheckpoint []byte, tailCount int, isFork bool) *Rebuilder {
 	return &Rebuilder{
-		head:      &Head{RootKey: checkpoint.Certificate.RootKey, TailCount: tailCount, UncommittedFrom: 1, IsFork: isFork},
+		head:      &Head{RootKey: checkpoint.Certificate.RootKey, TailCount: tailCount, UncommittedFrom: 1, IsFork: isFork, IsRestored: true},
 		timestamp: checkpoint.Timestamp, signedCheckpoint: signedCheckpoint,
 	}
 }

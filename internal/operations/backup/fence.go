@@ -93,18 +93,29 @@ func (s *source) checkNoWriter() error {
 
 // checkLocation refuses a copy: it may lack later rounds, and its marker stops no writer.
 func (s *source) checkLocation() error {
-	if s.manifest.LocationID == "" && s.ReleasedCheckpoint == nil {
-		return fmt.Errorf("backup %q is of format 1, which names no location, so it may be an old copy that lacks released receipts; it ends at %s. "+
-			"Give --checkpoint the newest released checkpoint or, if it has the last round of `kalden backup run`, add --moved",
-			s.Store, formatTime(convertTimestamp(s.storedStatus.Timestamp)))
+	if s.manifest.LocationID == "" {
+		return s.checkFormat1Location()
 	}
 	locationID, err := s.Store.GetLocationID()
-	if err != nil || s.manifest.LocationID == "" || s.manifest.isWrittenAt(locationID) {
+	if err != nil || s.manifest.isWrittenAt(locationID) {
 		return err
 	}
 	return fmt.Errorf("backup %q has location_id=%q, but was written at %q, so it may be an old copy that lacks released receipts; it ends at %s. "+
 		"If it has the last round of `kalden backup run`, and the original will never be used again, add --moved",
 		s.Store, locationID, s.manifest.LocationID, formatTime(convertTimestamp(s.storedStatus.Timestamp)))
+}
+
+// checkFormat1Location needs both signs of an original: the file times show not every copy, and the operator's checkpoint may be as old as a copy.
+func (s *source) checkFormat1Location() error {
+	endTime, alternative := convertTimestamp(s.storedStatus.Timestamp), "Its files are not local, have no birth times, or have those of a copy."
+	if directory, isLocal := s.Store.(directoryStore); isLocal && directory.hasTimesOfOriginal(endTime) {
+		if s.ReleasedCheckpoint != nil {
+			return nil
+		}
+		alternative = "Give --checkpoint the newest released checkpoint."
+	}
+	return fmt.Errorf("backup %q is of format 1, which names no location, so it may be an old copy that lacks released receipts; it ends at %s. "+
+		"%s If it has the last round of `kalden backup run`, you can add --moved instead", s.Store, formatTime(endTime), alternative)
 }
 
 func (s *source) checkUnchanged() error {

@@ -40,18 +40,23 @@ type mockCluster struct {
 	timestamp                      uint64
 	attachedID, epoch              uint64
 	releasedCheckpoint             string
+	lossRecord                     []byte
 }
 
 func getAccountID(index int) string { return fmt.Sprint("account-", index) }
 
 // newMockCluster opens accountCount accounts, which may all go negative.
 func newMockCluster(accountCount int) *mockCluster {
+	return newMockClusterAt(accountCount, time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
+}
+
+func newMockClusterAt(accountCount int, startTime time.Time) *mockCluster {
 	rootKey := evidence.DeriveKey("root")
 	c := &mockCluster{
 		rootKey: rootKey, epoch: 1, accountCount: accountCount, random: rand.New(rand.NewPCG(1, 2)),
 		recordSigner:     evidence.CertifyKey(rootKey, evidence.DeriveKey("records"), evidence.PurposeRecords, "gateway-1"),
 		checkpointSigner: evidence.CertifyKey(rootKey, evidence.DeriveKey("checkpoints"), evidence.PurposeCheckpoints, "checkpoints"),
-		timestamp:        uint64(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()),
+		timestamp:        uint64(startTime.UnixNano()),
 	}
 	c.commitRecord(c.recordSigner.GetCertificate().AppendStored(nil, c.issueTimestamp(), "gateway-1"))
 	c.addRecords(accountCount, func(index int) []byte {
@@ -119,7 +124,7 @@ func (c *mockCluster) PrepareBackup(_ context.Context, request *kaldenv1.Prepare
 	}
 	return &kaldenv1.PrepareBackupResponse{
 		Checkpoint: &kaldenv1.SignedCheckpoint{Checkpoint: string(c.signCheckpoint())}, AttachedBackupId: c.attachedID, Epoch: c.epoch,
-		CurrentTimestamp: c.timestamp, MinUnsealedTimestamp: c.timestamp + 1,
+		CurrentTimestamp: c.timestamp, MinUnsealedTimestamp: c.timestamp + 1, LossRecord: c.lossRecord,
 	}, nil
 }
 
@@ -136,7 +141,10 @@ func (c *mockCluster) ScanUncommittedRequests(
 }
 
 func (c *mockCluster) ConfirmBackup(_ context.Context, request *kaldenv1.ConfirmBackupRequest, _ ...grpc.CallOption) (*kaldenv1.ConfirmBackupResponse, error) {
-	if request.RestoreNotice == nil {
+	if request.LossRecord != nil || request.RepairedLossRecord != nil {
+		c.lossRecord = request.LossRecord
+	}
+	if request.Checkpoint != "" {
 		c.releasedCheckpoint = request.Checkpoint
 	}
 	return &kaldenv1.ConfirmBackupResponse{}, nil

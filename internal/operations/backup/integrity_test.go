@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/domain/sealer"
@@ -108,6 +109,32 @@ func TestLostFileIsRememberedAcrossRestarts(t *testing.T) {
 		require.NoError(t, err)
 		cluster.requireRepair(t, cluster.newWriter(store), paths[0])
 	}
+}
+
+// findLossInReadOnlyStore removes a bundle, and returns its path once a writer that cannot write has found that.
+func (c *mockCluster) findLossInReadOnlyStore(t *testing.T, store backup.Store, service kaldenv1.BackupClient) string {
+	lostPath, writer := tiles.GetBundle(0, 300).GetPath(), c.newWriter(store)
+	require.NoError(t, store.RemoveAll(lostPath))
+	_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
+	for writer.Store, writer.Service = newFailingStore(store, 0), service; err == nil; {
+		_, err = writer.RunScanStep(t.Context())
+	}
+	require.ErrorIs(t, err, errInjected)
+	return lostPath
+}
+
+func TestLossThatTheStoreCannotRecordIsRememberedAcrossRestarts(t *testing.T) {
+	cluster := newMockCluster(300)
+	store := cluster.writeBackup(t)
+	lostPath := cluster.findLossInReadOnlyStore(t, store, cluster)
+	cluster.addTransfers(1)
+	writer := cluster.newWriter(store)
+	_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
+	require.ErrorContains(t, err, lostPath)
+	_, err = writer.RunScanStep(t.Context())
+	require.NoError(t, err)
+	cluster.requireRepair(t, writer, lostPath)
+	require.Empty(t, cluster.lossRecord)
 }
 
 // unreadableStore denies the reads of path until it has been written requiredWriteCount times.
@@ -213,6 +240,32 @@ func TestBackupOfFormat1NeedsACheckpointOrMoved(t *testing.T) {
 	options.ReleasedCheckpoint = cluster.signCheckpoint()
 	_, err := runRestore(t.Context(), options)
 	require.NoError(t, err)
+}
+
+// newRestoreOfOldCopy returns the options for a copy of format 1 that lacks a released transfer, with a checkpoint of its own age.
+func newRestoreOfOldCopy(t *testing.T, age time.Duration) restoreOptions {
+	cluster := newMockClusterAt(3, time.Now().Add(-age))
+	original := cluster.writeBackup(t)
+	convertToFormat1(t, original)
+	options := cluster.newRestoreOptions(t, copyBackup(t, original))
+	options.ReleasedCheckpoint = cluster.signCheckpoint()
+	cluster.addTransfers(1)
+	cluster.epoch = 1
+	require.NoError(t, cluster.runRound(t.Context(), original))
+	require.NotEqual(t, string(options.ReleasedCheckpoint), cluster.releasedCheckpoint)
+	return options
+}
+
+func TestOldCopyOfFormat1IsRefusedDespiteAnOldCheckpoint(t *testing.T) {
+	laterCopy, copyWithTimes, remoteCopy := newRestoreOfOldCopy(t, time.Minute), newRestoreOfOldCopy(t, 0), newRestoreOfOldCopy(t, 0)
+	require.NoError(t, os.Chtimes(fmt.Sprint(copyWithTimes.Store, "/manifest"), time.Time{}, time.Now().Add(-time.Minute)))
+	remoteCopy.Store = hookedStore{remoteCopy.Store, func(string) error { return nil }}
+	for _, options := range []restoreOptions{laterCopy, copyWithTimes, remoteCopy} {
+		requireRefusal(t.Context(), t, options, "those of a copy")
+		options.IsMoved = true
+		_, err := runRestore(t.Context(), options)
+		require.NoError(t, err)
+	}
 }
 
 func TestKeyOfTheStoredCheckpointIsCheckedAgainstItsOwnTree(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -62,4 +63,17 @@ func (m *manifest) isWrittenAt(locationID string) bool {
 		return stored.birthTime == current.birthTime
 	}
 	return stored.changeTime == current.changeTime
+}
+
+// maxFirstRoundLag is how long after the timestamp of its last round a short-lived backup can have stored its first tile.
+const maxFirstRoundLag = 10 * time.Second
+
+// hasTimesOfOriginal reports whether a writer whose last round ended at endTime can have created the files. A copy that
+// preserves times has a manifest that was modified before its birth, and any later copy has tiles that are too young.
+func (s directoryStore) hasTimesOfOriginal(endTime time.Time) bool {
+	tileID, tileErr := provenance.ReadFileID(filepath.Join(s.String(), "tile"))
+	manifestID, manifestErr := provenance.ReadFileID(filepath.Join(s.String(), manifestPath))
+	info, statErr := os.Stat(filepath.Join(s.String(), manifestPath))
+	return tileErr == nil && manifestErr == nil && statErr == nil && tileID.BirthTime != 0 &&
+		time.Unix(0, tileID.BirthTime).Before(endTime.Add(maxFirstRoundLag)) && manifestID.BirthTime <= info.ModTime().UnixNano()
 }

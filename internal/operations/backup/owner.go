@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence/tiles"
 )
 
@@ -17,7 +18,8 @@ var ErrOtherCluster = errors.New("the location belongs to another cluster")
 
 // checkOwner precedes the first write of a round. It claims an empty location at once, so that a paused writer
 // cannot overwrite the files of another ledger. One with an export is claimed only after a round has extended that.
-func (w *Writer) checkOwner(clusterID string, hasExtendedExport bool) error {
+func (w *Writer) checkOwner(current *manifest, prepared *kaldenv1.PrepareBackupResponse, hasExtendedExport bool) error {
+	clusterID := prepared.ClusterId
 	// A gateway of an earlier release reports no ID.
 	if clusterID == "" || clusterID == w.ownerID {
 		return nil
@@ -28,8 +30,10 @@ func (w *Writer) checkOwner(clusterID string, hasExtendedExport bool) error {
 		return err
 	}
 	if isAbsent := errors.Is(err, fs.ErrNotExist); !decodeHashedJSON(content, &ownerID) {
-		if _, err := w.Store.ReadFile(tiles.CheckpointPath); !hasExtendedExport && !isLost(err) {
-			return err
+		if !hasExtendedExport {
+			if isEmpty, err := w.checkClaim(current, prepared); err != nil || !isEmpty {
+				return err
+			}
 		}
 		if ownerID = clusterID; isAbsent {
 			err = w.Store.CreateFile(ownerPath, encodeHashedJSON(ownerID))
@@ -41,8 +45,25 @@ func (w *Writer) checkOwner(clusterID string, hasExtendedExport bool) error {
 		}
 	}
 	if ownerID != clusterID {
-		return fmt.Errorf("backup %q has cluster_id=%q, but the cluster %q: %w; back up to a new one", w.Store, ownerID, clusterID, ErrOtherCluster)
+		return newOwnerError(w.Store, ownerID, clusterID)
 	}
 	w.ownerID = ownerID
 	return nil
+}
+
+// checkClaim decides whether a location without ownerPath may be the cluster's. The log of a restored cluster extends
+// that of its predecessor, but all its own backups have its ID from their first round on.
+func (w *Writer) checkClaim(current *manifest, prepared *kaldenv1.PrepareBackupResponse) (isEmpty bool, _ error) {
+	_, err := w.Store.ReadFile(tiles.CheckpointPath)
+	switch isEmpty = isLost(err); {
+	case err != nil && !isEmpty:
+		return false, err
+	case current.ClusterID != prepared.ClusterId && (current.ClusterID != "" || prepared.IsRestored && (!isEmpty || current.Format != 0)):
+		return false, newOwnerError(w.Store, current.ClusterID, prepared.ClusterId)
+	}
+	return isEmpty, nil
+}
+
+func newOwnerError(store Store, ownerID, clusterID string) error {
+	return fmt.Errorf("backup %q has cluster_id=%q, but the cluster %q: %w; back up to a new one", store, ownerID, clusterID, ErrOtherCluster)
 }

@@ -25,7 +25,7 @@ func (c identifiedCluster) PrepareBackup(ctx context.Context, request *kaldenv1.
 	prepared, err := c.mockCluster.PrepareBackup(ctx, request)
 	confirmed, _ := evidence.OpenCheckpoint([]byte(c.releasedCheckpoint), evidence.GetPublicKey(c.rootKey))
 	prepared.ClusterId, prepared.ConfirmedTreeSize, prepared.ConfirmedTimestamp = c.clusterID, confirmed.TreeSize, confirmed.Timestamp
-	prepared.IsFork = c.clusterID == "rehearsal"
+	prepared.IsFork, prepared.IsRestored = c.clusterID == "rehearsal", c.clusterID == "restored"
 	return prepared, err
 }
 
@@ -59,6 +59,21 @@ func TestRestoredClusterDoesNotContinueASecondCopy(t *testing.T) {
 	}
 }
 
+func TestRestoredClusterDoesNotClaimTheCopyOfAnEarlierWriter(t *testing.T) {
+	old := identifiedCluster{newMockCluster(3), "old"}
+	store, restored := old.writeBackup(t), identifiedCluster{old.mockCluster, "restored"}
+	require.ErrorIs(t, restored.runRound(t.Context(), store), backup.ErrOtherCluster)
+	require.NoError(t, old.runRound(t.Context(), store))
+
+	// The manifest replaces a lost file.
+	ownStore := newStore(t)
+	for range 2 {
+		require.NoError(t, restored.runRound(t.Context(), ownStore))
+		require.NoError(t, ownStore.RemoveAll("cluster"))
+		require.ErrorIs(t, old.runRound(t.Context(), ownStore), backup.ErrOtherCluster)
+	}
+}
+
 // clonedStore has the location ID of original, like a block-level clone.
 type clonedStore struct {
 	backup.Store
@@ -89,5 +104,5 @@ func TestRestoreOfARehearsalIsARehearsal(t *testing.T) {
 	require.NoError(t, rehearsal.runRound(t.Context(), options.Store))
 	_, err := runRestore(t.Context(), options)
 	require.NoError(t, err)
-	require.Contains(t, readRows(t, options)[fmt.Sprintf("%d %x", storage.ColumnData, sealer.GetJournalKey())], `"is_fork":true`)
+	require.Contains(t, readRows(t, options)[fmt.Sprintf("%d %x", storage.ColumnData, sealer.GetJournalKey())], `"is_fork":true,"is_restored":true`)
 }

@@ -182,7 +182,9 @@ func (w *Writer) RunScanStep(ctx context.Context) (ScanStep, error) {
 	s, result := &scanner{Store: w.Store, writer: w, lostPath: w.shared.getLostPath()}, &scanResult{progress: previous.getProgress(stored)}
 	var firstLoss sync.Once
 	s.markLost = func(path string) {
-		firstLoss.Do(func() { w.recordLoss(lossRecord{path, previous.getProgress(stored)}) })
+		firstLoss.Do(func() {
+			w.recordLoss(ctx, stored.BackupID, lossRecord{Path: path, Progress: previous.getProgress(stored)})
+		})
 	}
 	var step ScanStep
 	var err error

@@ -52,8 +52,8 @@ type Writer struct {
 	isManifestDurable bool
 	shared            sharedState
 	// These belong to the scan. hasLossRecord is set if the store may have one.
-	hasLossRecord    bool
-	storedLossRecord lossRecord
+	hasLossRecord                    bool
+	lastLossRecord, storedLossRecord lossRecord
 }
 
 // RoundOptions configures RunRound.
@@ -82,9 +82,6 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 		return Status{}, err
 	}
 	stored, next, err := w.loadManifest(locationID)
-	if err == nil && w.shared.getManifest() == nil {
-		err = w.loadLossRecord()
-	}
 	if err != nil {
 		return Status{}, err
 	}
@@ -96,7 +93,10 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 	if err != nil {
 		return Status{}, fmt.Errorf("get checkpoint: %w", err)
 	}
-	if err := w.checkOwner(prepared.ClusterId, false); err != nil {
+	if err = w.checkOwner(&next, prepared, false); err == nil && w.shared.getManifest() == nil {
+		err = w.loadLossRecord(next.BackupID, prepared)
+	}
+	if err != nil {
 		return Status{}, err
 	}
 	w.firstTimestamp = cmp.Or(w.firstTimestamp, prepared.CurrentTimestamp)
@@ -119,7 +119,7 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 		if err := w.exportLog(ctx, stored.SignedCheckpoint, next.SignedCheckpoint); err != nil {
 			return Status{}, err
 		}
-		if err := w.checkOwner(prepared.ClusterId, true); err != nil {
+		if err := w.checkOwner(&next, prepared, true); err != nil {
 			return Status{}, err
 		}
 		err := next.writeTo(w.Store)
@@ -133,7 +133,7 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 	if err := w.shared.finishRound(&next, scanned); err != nil {
 		return Status{}, err
 	}
-	return next.getStatus(), w.confirmRound(ctx, &next)
+	return next.getStatus(), w.confirmRound(ctx, &next, prepared.LossRecord)
 }
 
 // loadManifest returns the stored manifest, which is zero if there is none, and the one to extend.
@@ -169,7 +169,7 @@ func (w *Writer) copySegments(ctx context.Context, next *manifest, prepared *kal
 		}
 	}
 	next.Timestamp, next.TreeSize, next.SignedCheckpoint = checkpoint.Timestamp, checkpoint.TreeSize, signed
-	next.MinUnsealedTimestamp, next.IsFork = prepared.MinUnsealedTimestamp, prepared.IsFork
+	next.MinUnsealedTimestamp, next.IsFork, next.ClusterID = prepared.MinUnsealedTimestamp, prepared.IsFork, cmp.Or(prepared.ClusterId, next.ClusterID)
 	return w.copyUnsealed(ctx, &next.Unsealed, prepared)
 }
 
@@ -226,12 +226,14 @@ func (w *Writer) fetchLeaves(ctx context.Context, startIndex uint64, count int) 
 	return leaves, nil
 }
 
-// confirmRound lets the cluster release the checkpoint of a stored manifest.
-func (w *Writer) confirmRound(ctx context.Context, stored *manifest) error {
+// confirmRound lets the cluster release the checkpoint of a stored manifest, which has no known loss.
+func (w *Writer) confirmRound(ctx context.Context, stored *manifest, repairedLossRecord []byte) error {
 	if err := checkNotRestored(w.Store); err != nil || !stored.IsAttached || w.NeverAttaches {
 		return err
 	}
-	request := &kaldenv1.ConfirmBackupRequest{BackupId: stored.BackupID, Checkpoint: stored.SignedCheckpoint, ScanTimestamp: stored.Scan.CompletedTimestamp}
+	request := &kaldenv1.ConfirmBackupRequest{
+		BackupId: stored.BackupID, Checkpoint: stored.SignedCheckpoint, ScanTimestamp: stored.Scan.CompletedTimestamp, RepairedLossRecord: repairedLossRecord,
+	}
 	if _, err := w.Service.ConfirmBackup(ctx, request); err != nil {
 		return fmt.Errorf("confirm checkpoint: %w", err)
 	}
