@@ -7,7 +7,7 @@ The replacement was refused from then on, and deleted its 16 replicas.
 
 **Cause.** Placement protected a name only while its holder was live, and `init replace` left no trace in the cluster.
 
-**Fix.** Each removal or replacement raises `server_generation` in the topology, and later nodes have it in their configuration. Placement
+**Fix.** Each removal or replacement raises `server_generation` in the operator directory, and later nodes have it in theirs. Placement
 records it from cluster version 4 on, and refuses another store with a lower one. That process exits once no range lists its store. Until then
 it runs, because a range may need its vote.
 
@@ -16,4 +16,4 @@ the second copy of a range. Only the operator knows which of the two cases appli
 
 **Tests.** `TestReplacedServerNeverTakesItsNameBack`, `TestEachSuccessorOfANodeHasAHigherServerGeneration`.
 
-**Cost.** An earlier binary refuses a topology or configuration with the new field. Replacements made by an earlier release are not protected.
+**Cost.** An operator who goes back to a replaced server must raise its generation. See also [replacements during an upgrade](server-replaced-during-upgrade.md).

@@ -4,10 +4,13 @@
 
 **Symptom.** After `init replace` during an upgrade, the previous binary refused the field `server_generation`.
 
-**Cause.** The fix for replaced servers wrote that field whatever the cluster ran.
+**Cause.** The fix for replaced servers wrote that field into the configuration and the topology, whatever the cluster ran.
 
-**Fix.** The generation does not rise while a process has an earlier wire version.
+**Fix.** The value is in `server-generation.json`, in the node's directory and in the operator's.
 
-**Test.** `TestReplacementHasNoServerGenerationBesideAnEarlierRelease`.
+**Failed attempt.** The generation did not rise while a process had an earlier wire version. That left [such servers unprotected](server-replaced-during-upgrade.md),
+and `--unchecked`, which cannot ask, still wrote the field.
 
-**Cost.** A server that is replaced before the upgrade has ended must stay off.
+**Test.** `TestReplacementHasAServerGenerationOutsideTheFilesOfAnEarlierRelease`.
+
+**Cost.** One more file in the directory of a replaced node.

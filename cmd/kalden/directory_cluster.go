@@ -15,7 +15,6 @@ import (
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/internal/base/wait"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/server/membership"
 )
@@ -95,13 +94,6 @@ func (c *directoryCluster) getSeeds() []string {
 		return nil
 	}
 	return c.listed.Seeds
-}
-
-// hasEarlierRelease reports whether a process last ran a binary before versions.SafetyChecks. It accepts a nil receiver.
-func (c *directoryCluster) hasEarlierRelease() bool {
-	return c != nil && slices.ContainsFunc(c.listed.Processes, func(process *kaldenv1.ProcessInfo) bool {
-		return process.WireVersion != 0 && process.WireVersion < uint32(versions.SafetyChecks)
-	})
 }
 
 // requireNoProcess fails with the names of the processes for which isBlocker still holds after c.timeout.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"reflect"
 	"slices"
 
@@ -144,7 +145,7 @@ func (e *memberEditor) requireFreeAddresses(ctx context.Context, members []provi
 }
 
 func (e *memberEditor) changeDirectory(change provision.MemberChange) error {
-	change.Seeds, change.HasEarlierRelease = e.cluster.getSeeds(), e.cluster.hasEarlierRelease()
+	change.Seeds = e.cluster.getSeeds()
 	return e.layout.Update(func(directory *provision.Directory) error { return directory.ChangeMembers(change) })
 }
 
@@ -189,11 +190,32 @@ func (e *memberEditor) replaceMember(ctx context.Context, name, address string) 
 		change.Gateways = append(change.Gateways, moved)
 	} else {
 		change.Nodes = append(change.Nodes, moved)
-		if e.cluster.hasEarlierRelease() {
-			fmt.Fprintf(standardError, "Warning: keep the lost server of %s off. The upgrade is not finished, so the cluster will not refuse it.\n", name)
+	}
+	if e.isUnstarted(member) {
+		// The ranges of a new cluster wait once for all their voters, and an empty store is none of them.
+		entries, _ := os.ReadDir(provision.GetDataDirectory(e.layout.GetNodeDirectory(name)))
+		if change.KeepsData = len(entries) > 0 && moved.Address == member.Address; !change.KeepsData {
+			if err := e.requireNoWait(ctx, member); err != nil {
+				return err
+			}
 		}
 	}
 	return e.createMembers(ctx, change)
+}
+
+// isUnstarted reports whether a store at the address of member has replicas, and has never reported. Placement lists it under that address.
+func (e *memberEditor) isUnstarted(member provision.Member) bool {
+	return e.cluster != nil && slices.ContainsFunc(e.cluster.listed.Processes, func(process *kaldenv1.ProcessInfo) bool { return process.Name == member.Address })
+}
+
+// requireNoWait fails if ranges wait for the unstarted store of member.
+func (e *memberEditor) requireNoWait(ctx context.Context, member provision.Member) error {
+	status, err := e.cluster.Admin.GetStatus(ctx, &kaldenv1.GetStatusRequest{})
+	if slices.ContainsFunc(status.GetWaitingRanges(), func(waiting *kaldenv1.WaitingRanges) bool { return waiting.AwaitedNode == member.Address }) {
+		return fmt.Errorf("the data of %s is still needed: it has never started, and ranges wait for its first store at address=%q: "+
+			"start its original directory once at that address, on any server, or run `kalden node accept-data-loss %[2]s`", member.Name, member.Address)
+	}
+	return err
 }
 
 func newInitRemoveCommand() *cobra.Command {
@@ -247,8 +269,7 @@ func (e *memberEditor) classifyNames(names []string) (nodeNames, gatewayNames []
 			nodeNames = append(nodeNames, name)
 		case !isMember:
 			return nil, nil, fmt.Errorf("name=%q is neither a node nor a gateway of the cluster or of directory=%q", name, e.layout)
-		// Placement lists a store that has replicas, and has never reported, under its address.
-		case slices.ContainsFunc(e.cluster.listed.Processes, func(process *kaldenv1.ProcessInfo) bool { return process.Name == member.Address }):
+		case e.isUnstarted(member):
 			return nil, nil, fmt.Errorf("node %s has never started, but ranges have replicas at its address=%q: start its original directory once at that address, on any server, and then remove it",
 				name, member.Address)
 		}

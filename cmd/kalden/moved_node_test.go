@@ -1,18 +1,19 @@
 package main
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/provision"
-	"github.com/kalden/kalden/internal/testing/knownbug"
+	"github.com/kalden/kalden/internal/server/config"
 )
 
 // moveFirstNode restarts that node, and returns the command of a copy from before, to which its address does not lead.
@@ -21,26 +22,38 @@ func moveFirstNode(t *testing.T, local *devcluster.Cluster) []string {
 	node.Stop()
 	require.NoError(t, os.CopyFS(original, os.DirFS(filepath.Dir(getConfigFile(node)))))
 	require.NoError(t, node.Start())
-	require.NoError(t, local.WaitUntilReady(t.Context()))
+	require.NoError(t, local.WaitUntilHealthy(t.Context()))
 	args := []string{"node", "--config", provision.GetConfigFile(original)}
 	replaceFile(t, args[2], func(content string) string {
+		content = regexp.MustCompile(`"monitoring_address": "[^"]*"`).ReplaceAllString(content, `"monitoring_address": ""`)
 		return strings.Replace(content, `"listen_address": "`+node.Address, `"listen_address": "`+reserveAddress(t), 1)
 	})
 	return args
 }
 
-func TestKnownBugOriginalThatFirstStartsDuringARestartTakesTheName(t *testing.T) {
-	knownbug.ExpectFailure(t, "the original of a moved node, which has never met it, rejoins with an empty store while that one is down", func(t *testing.T) {
-		local := startAdminCluster(t, 3)
-		getStoreID := func() any { return runKaldenJSON(t, "node", "list")["nodes"].([]any)[0].(map[string]any)["store_id"] }
-		original := newKaldenCommand(t, moveFirstNode(t, local)...)
-		expectedID := getStoreID()
-		local.Nodes[0].Stop()
-		require.NoError(t, original.Start())
-		t.Cleanup(func() { _ = original.Wait() })
-		time.Sleep(10 * time.Second)
-		require.Equal(t, expectedID, getStoreID())
-	})
+// The original has never met the moved node, and rejoins with an empty store while that one is down.
+func TestOriginalThatFirstStartsDuringARestartDoesNotTakeTheName(t *testing.T) {
+	t.Parallel()
+	local := startAdminCluster(t, 3)
+	getStoreID := func() any {
+		return runKaldenJSON(t, "node", "list")["nodes"].([]any)[0].(map[string]any)["store_id"]
+	}
+	original := newKaldenCommand(t, moveFirstNode(t, local)...)
+	var output bytes.Buffer
+	original.Stderr = &output
+	expectedID := getStoreID()
+	local.Nodes[0].Stop()
+	require.NoError(t, original.Start())
+	time.Sleep(10 * time.Second)
+	require.Equal(t, expectedID, getStoreID())
+
+	require.NoError(t, local.Nodes[0].Start())
+	defer time.AfterFunc(30*time.Second, func() { _ = original.Process.Kill() }).Stop()
+	require.Error(t, original.Wait())
+	require.Contains(t, output.String(), "does not lead to this process")
+	require.Contains(t, output.String(), "another process already runs this node")
+	require.NoError(t, local.WaitUntilReady(t.Context()))
+	require.Equal(t, expectedID, getStoreID())
 }
 
 func TestOriginalOfAMovedNodeStartsOnlyIfItsAddressLeadsToIt(t *testing.T) {
@@ -58,17 +71,19 @@ func TestOriginalOfAMovedNodeStartsOnlyIfItsAddressLeadsToIt(t *testing.T) {
 	require.NoFileExists(t, markerFile)
 }
 
-func TestReplacementHasNoServerGenerationBesideAnEarlierRelease(t *testing.T) {
+// An earlier release refuses unknown fields, and the replacement or the operator may still run it.
+func TestReplacementHasAServerGenerationOutsideTheFilesOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
-	for wireVersion, isExpected := range map[uint32]bool{3: false, 4: true} {
-		layout := provision.Layout(filepath.Join(t.TempDir(), "bank"))
-		runKalden(t, "init", "--directory", string(layout), "--node", "n1,a,127.0.0.1:7400", "--gateway", "g1,127.0.0.1:7401")
-		topology, err := layout.ReadTopology()
+	layout := provision.Layout(filepath.Join(t.TempDir(), "bank"))
+	runKalden(t, "init", "--directory", string(layout), "--node", "n1,a,"+reserveAddress(t), "--gateway", "g1,"+reserveAddress(t))
+	runKalden(t, "init", "replace", "n1", "--directory", string(layout), "--unchecked", "--timeout", "100ms")
+	configFile := provision.GetConfigFile(layout.GetNodeDirectory("n1"))
+	for _, path := range []string{configFile, filepath.Join(string(layout), "operator", "topology.json")} {
+		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		editor := memberEditor{layout: layout, cluster: &directoryCluster{listed: &kaldenv1.ListProcessesResponse{Processes: []*kaldenv1.ProcessInfo{{WireVersion: wireVersion}}}}}
-		require.NoError(t, editor.changeDirectory(provision.MemberChange{RemovedNames: []string{"n1"}, Nodes: topology.Nodes}))
-		content, err := os.ReadFile(provision.GetConfigFile(layout.GetNodeDirectory("n1")))
-		require.NoError(t, err)
-		require.Equal(t, isExpected, strings.Contains(string(content), "server_generation"), "wire_version=%d", wireVersion)
+		require.NotContains(t, string(content), "server_generation")
 	}
+	settings, err := config.LoadNode(configFile)
+	require.NoError(t, err)
+	require.Positive(t, settings.ServerGeneration)
 }

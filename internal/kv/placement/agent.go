@@ -52,6 +52,10 @@ type AgentOptions struct {
 	Name, Rack, Machine, Address string
 	// ServerGeneration is higher than that of every server which this one has replaced.
 	ServerGeneration uint64
+	// CheckAddress runs outside the loop, and fails unless the process with that ProcessID answers at address.
+	// Without the two, any process can take over the name of its node.
+	CheckAddress func(address string, processID uint64) error
+	ProcessID    uint64
 	// CPUCount is the number of CPUs that the node may use. Zero means any number.
 	CPUCount        int
 	BlockCacheBytes int64
@@ -103,7 +107,7 @@ func NewAgent(options AgentOptions) *Agent {
 	options.CPUCount = cmp.Or(options.CPUCount, maxUsefulCPUCount)
 	return &Agent{options: options, environment: environment{
 		loop: options.Loop, sender: options.Sender, timing: options.Timing, settings: options.Settings.applyDefaults(),
-		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), processID: options.ProcessID, checkAddress: options.CheckAddress,
 	}}
 }
 
@@ -178,7 +182,7 @@ func (a *Agent) sendReport() {
 	for _, descriptor := range a.store.ListStoppedRanges() {
 		nodeReport.StoppedRanges = append(nodeReport.StoppedRanges, stoppedRange{descriptor.ID, descriptor.StartKey})
 	}
-	nodeReport.ServerGeneration, nodeReport.SilentPeers = a.options.ServerGeneration, a.store.ListSilentPeers()
+	nodeReport.ServerGeneration, nodeReport.ProcessID, nodeReport.SilentPeers = a.options.ServerGeneration, a.processID, a.store.ListSilentPeers()
 	nodeReport.NewTails, a.newTails = a.newTails, nil
 	operation := request{Action: actionReport, Node: &a.node, Report: nodeReport}
 	descriptors := a.ranges.listUnconfirmed(max(a.feedback.DescriptorLimit, minDescriptorLimit))

@@ -62,6 +62,8 @@ type leader struct {
 
 	// replacedDeadlines holds the time, on the scale of clock, until which the store of a replaced server counts as running.
 	replacedDeadlines map[protocol.StoreID]time.Duration
+	// addressChecks holds the latest check of each store that has asked for the name of another.
+	addressChecks map[protocol.StoreID]*addressCheck
 	// failedCopies holds the time, on the scale of clock, at which each is forgotten.
 	failedCopies map[failedCopy]time.Duration
 
@@ -73,6 +75,7 @@ func newLeader(machine *stateMachine) *leader {
 	return &leader{
 		stateMachine: machine, lastArrivalTime: machine.host.GetTime(), replacedDeadlines: make(map[protocol.StoreID]time.Duration),
 		observations: make(map[protocol.StoreID]*observation), failedCopies: make(map[failedCopy]time.Duration),
+		addressChecks: make(map[protocol.StoreID]*addressCheck),
 	}
 }
 
@@ -109,6 +112,9 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 		holder.ServerGeneration >= l.getStoredGeneration(nodeReport.ServerGeneration) &&
 		(l.isLive(holder.Store) || l.clock < l.timing.Apply(silenceTimeout)) {
 		return nil, fmt.Errorf("node name %q belongs to the node at %s, which may be live", node.Name, holder.Address)
+	}
+	if isConfirmed, err := l.confirmTakeover(node, nodeReport.ProcessID); !isConfirmed {
+		return new(reportFeedback), err
 	}
 	observed := cmp.Or(l.observations[node.Store], &observation{avoidDeadline: l.clock + nodeReport.AvoidDuration})
 	if !l.isLive(node.Store) {

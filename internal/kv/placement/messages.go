@@ -101,8 +101,9 @@ type stoppedRange struct {
 type report struct {
 	// StartTime is the node's wall clock when it started, in nanoseconds. It reveals a restart.
 	StartTime uint64 `json:"start_time,omitempty"`
-	// ServerGeneration is that of AgentOptions.
+	// ServerGeneration and ProcessID are those of AgentOptions.
 	ServerGeneration uint64 `json:"server_generation,omitempty"`
+	ProcessID        uint64 `json:"process_id,omitempty"`
 	// RecoveringCount counts the replicas that have not caught up since they were opened.
 	RecoveringCount int `json:"recovering_count,omitempty"`
 	// StoppedRanges have a local replica that has stopped on a violated invariant.

@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,7 +30,10 @@ func TestReplacedServerNeverTakesItsNameBack(t *testing.T) {
 	}
 	lost.isDown, replacement.Name = true, lost.Name
 	m.runSteps(2 * silentReportLimit)
-	m.reportAndRegister(replacement.Node, 0)
+	diskless := lost.Node
+	diskless.Store = 100
+	m.reportAndRegister(diskless, 0)
+	require.Equal(t, diskless.Store, getHolder())
 	m.runSteps(2 * silentReportLimit)
 	m.reportAndRegister(lost.Node, 0)
 	require.Equal(t, lost.Store, getHolder(), "the node had only been started without its disk")
@@ -70,4 +75,39 @@ func TestRunningReplacedServerGivesRangesTheQuorumForTheirRepair(t *testing.T) {
 	require.Contains(t, m.reportAndRegister(m.nodes[0].Node, 0).Error, "has been replaced")
 	require.Zero(t, m.getSummary().UnavailableRangeCount)
 	require.True(t, m.runStep(), "no repair has started")
+}
+
+// An earlier release writes no server generation, and its replicas of placement store none.
+func TestSupersededStoreAtAnotherAddressNeedsAHigherServerGeneration(t *testing.T) {
+	m := newModel(t, makeNodes(3, 3), 1)
+	lost, replacement := m.nodes[0], makeNode(3, m.nodes[0].Rack)
+	lost.isDown, replacement.Name = true, lost.Name
+	m.runSteps(2 * silentReportLimit)
+	require.Empty(t, m.reportAndRegister(replacement, 0).Error)
+	m.runSteps(2 * silentReportLimit)
+	require.Contains(t, m.reportAndRegister(lost.Node, 0).Error, "has been replaced")
+	require.True(t, m.reportAndRegister(lost.Node, 1).Feedback.IsRegistrationRequired)
+}
+
+func TestStoreTakesOverANameOnlyIfItsAddressLeadsToItsProcess(t *testing.T) {
+	m := newModel(t, makeNodes(3, 3), 1)
+	node, answeringID := m.nodes[0].Node, uint64(1)
+	node.Store = 100
+	m.machine.checkAddress = func(address string, processID uint64) error {
+		if address != node.Address || processID != answeringID {
+			return errors.New("another process answers")
+		}
+		return nil
+	}
+	sendReport := func(processID uint64) response {
+		m.world.RunFor(time.Second)
+		return m.executeRead(request{Action: actionReport, Node: &node, Report: &report{ProcessID: processID}})
+	}
+	require.False(t, sendReport(3).Feedback.IsRegistrationRequired)
+	require.Contains(t, sendReport(3).Error, "does not lead to this process")
+	require.Contains(t, sendReport(3).Error, "does not lead to this process")
+	answeringID = 3
+	sendReport(3) // The check that was running may have failed.
+	require.True(t, sendReport(3).Feedback.IsRegistrationRequired)
+	require.False(t, sendReport(5).Feedback.IsRegistrationRequired, "the check applies to one process")
 }

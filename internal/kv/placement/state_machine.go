@@ -33,6 +33,9 @@ type environment struct {
 	logger   *slog.Logger
 	timing   protocol.Timing
 	settings Settings
+	// processID and checkAddress are those of AgentOptions.
+	processID    uint64
+	checkAddress func(address string, processID uint64) error
 }
 
 // newClient returns a Client whose deadline is timeout, scaled by the timing, from now.

@@ -49,23 +49,41 @@ func (n *TLSNetwork) isContested(link *connection) bool {
 	return remote != nil && remote.current != nil && remote.process != link.process
 }
 
+// probeProcess returns the ID of the process that answers at address.
+func (n *TLSNetwork) probeProcess(ctx context.Context, address string) (processID, error) {
+	socket, err := dialNode(ctx, address, n.tlsConfig)
+	if err != nil {
+		return 0, err
+	}
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	version, err := exchangeHello(socket, n.options.Version)
+	if err != nil {
+		return 0, err
+	}
+	return exchangeProcessIDs(socket, probeProcessID, version)
+}
+
+// GetProcessID returns the value by which CheckAddress recognizes this process. It is not zero.
+func (n *TLSNetwork) GetProcessID() uint64 { return uint64(n.process) }
+
+// CheckAddress dials address, and fails unless the process with the ID expected answers there.
+func (n *TLSNetwork) CheckAddress(ctx context.Context, address string, expected uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout+n.options.Timing.Apply(handshakeTimeout))
+	defer cancel()
+	owner, err := n.probeProcess(ctx, address)
+	if err == nil && uint64(owner) != expected {
+		return ErrDuplicateProcess
+	}
+	return err
+}
+
 // refuseDuplicate dials the address that the inbound link claims. If another process answers there, it
 // sends duplicateHeader and returns true. An address that does not answer proves nothing.
 func (n *TLSNetwork) refuseDuplicate(link *connection) bool {
 	ctx, cancel := context.WithTimeout(link.ctx, n.options.Timing.Apply(connectTimeout))
 	defer cancel()
-	socket, err := dialNode(ctx, link.identity, n.tlsConfig)
-	if err != nil {
-		return false
-	}
-	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	var owner processID
-	version, err := exchangeHello(socket, n.options.Version)
-	if err == nil {
-		owner, err = exchangeProcessIDs(socket, probeProcessID, version)
-	}
-	if err != nil || owner == link.process {
+	if owner, err := n.probeProcess(ctx, link.identity); err != nil || owner == link.process {
 		return false
 	}
 	n.logWarning("refusing a connection", link.socket.RemoteAddr().String(), fmt.Errorf("%w at address=%q", ErrDuplicateProcess, link.identity))

@@ -46,7 +46,7 @@ func TestReplacementKeepsItsFieldsAndPosition(t *testing.T) {
 	}
 	changed, err := topology.ApplyChange(MemberChange{RemovedNames: []string{"n1"}, Nodes: []Member{lost.MoveTo("c:7500")}})
 	require.NoError(t, err)
-	require.Equal(t, Member{Name: "n1", Rack: "a", Address: "c:7500", ListenAddress: ":7500", MonitoringAddress: "c:9100", ServerGeneration: changed.ServerGeneration}, changed.Nodes[0])
+	require.Equal(t, Member{Name: "n1", Rack: "a", Address: "c:7500", ListenAddress: ":7500", MonitoringAddress: "c:9100"}, changed.Nodes[0])
 	require.Equal(t, []string{"b:7400"}, changed.Seeds)
 
 	_, err = topology.ApplyChange(MemberChange{RemovedNames: []string{"g1"}})

@@ -22,8 +22,8 @@ type MemberChange struct {
 	Nodes, Gateways []Member
 	// Seeds, unless empty, are those of the running cluster, and replace Topology.Seeds.
 	Seeds []string
-	// HasEarlierRelease is set while processes run a release that refuses the field server_generation, which then does not rise.
-	HasEarlierRelease bool
+	// KeepsData makes a replaced node start with the data directory that the cluster's directory has for it.
+	KeepsData bool
 }
 
 // ApplyChange returns the topology after change, or the reason why that is invalid. A replaced member keeps
@@ -54,15 +54,7 @@ func (t Topology) ApplyChange(change MemberChange) (Topology, error) {
 			}
 		}
 	}
-	if len(remainingNodes) < len(t.Nodes) && !change.HasEarlierRelease {
-		// With the time, it also rises in an operator directory that was restored from a backup.
-		t.ServerGeneration = max(t.ServerGeneration+1, uint64(time.Now().Unix()))
-	}
-	addedNodes := slices.Clone(change.Nodes)
-	for index := range addedNodes {
-		addedNodes[index].ServerGeneration = t.ServerGeneration
-	}
-	t.Nodes, t.Gateways = changeMembers(t.Nodes, addedNodes), changeMembers(t.Gateways, change.Gateways)
+	t.Nodes, t.Gateways = changeMembers(t.Nodes, change.Nodes), changeMembers(t.Gateways, change.Gateways)
 	return t, t.validateFields()
 }
 
@@ -78,8 +70,12 @@ func (d *Directory) ChangeMembers(change MemberChange) error {
 	if err != nil {
 		return err
 	}
+	generation, err := d.updateServerGeneration(change)
+	if err != nil {
+		return err
+	}
 	for _, name := range change.RemovedNames {
-		if _, isMember := d.topology.FindMember(name); !isMember {
+		if _, isMember := d.topology.FindMember(name); !isMember || change.KeepsData {
 			continue
 		}
 		if err := errors.Join(d.retireDirectory(d.GetNodeDirectory(name)), d.retireDirectory(d.GetGatewayDirectory(name))); err != nil {
@@ -89,8 +85,10 @@ func (d *Directory) ChangeMembers(change MemberChange) error {
 	d.topology = topology
 	err = errors.Join(
 		forEachMember(change.Nodes, func(_ int, member Member) error {
-			member.ServerGeneration = topology.ServerGeneration
-			return d.createNode(member)
+			if err := d.createNode(member); err != nil || generation == 0 {
+				return err
+			}
+			return config.WriteServerGeneration(d.GetNodeDirectory(member.Name), generation)
 		}),
 		d.createGateways(change.Gateways),
 	)
@@ -101,6 +99,17 @@ func (d *Directory) ChangeMembers(change MemberChange) error {
 		return err
 	}
 	return d.writeTopology()
+}
+
+// updateServerGeneration returns the server generation of the nodes that change adds. It rises whenever a node is removed or replaced.
+func (d *Directory) updateServerGeneration(change MemberChange) (uint64, error) {
+	generation, err := config.ReadServerGeneration(d.getOperatorFile(""))
+	if err != nil || !slices.ContainsFunc(d.topology.Nodes, func(node Member) bool { return slices.Contains(change.RemovedNames, node.Name) }) {
+		return generation, err
+	}
+	// With the time, it also rises in an operator directory that was restored from a backup.
+	generation = max(generation+1, uint64(time.Now().Unix()))
+	return generation, config.WriteServerGeneration(d.getOperatorFile(""), generation)
 }
 
 func (d *Directory) retireDirectory(path string) error {

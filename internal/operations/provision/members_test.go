@@ -51,8 +51,8 @@ func TestEachSuccessorOfANodeHasAHigherServerGeneration(t *testing.T) {
 		for _, change := range changes {
 			require.NoError(t, layout.Update(func(directory *Directory) error { return directory.ChangeMembers(change) }))
 		}
-		var settings config.Node
-		require.NoError(t, config.ReadJSON(GetConfigFile(layout.GetNodeDirectory(member.Name)), &settings))
+		settings, err := config.LoadNode(GetConfigFile(layout.GetNodeDirectory(member.Name)))
+		require.NoError(t, err)
 		require.Greater(t, settings.ServerGeneration, previousGeneration)
 		previousGeneration = settings.ServerGeneration
 	}

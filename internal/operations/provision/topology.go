@@ -33,8 +33,6 @@ type Member struct {
 	Hosts []string `json:"hosts,omitempty"`
 	// CPUAffinity is copied into the process's configuration file.
 	CPUAffinity *config.CPUAffinity `json:"cpu_affinity,omitempty"`
-	// ServerGeneration is Topology.ServerGeneration at the time when a node was added or replaced.
-	ServerGeneration uint64 `json:"server_generation,omitempty"`
 }
 
 // Settings are copied into the configuration file of each process. A zero field selects its default.
@@ -55,8 +53,6 @@ type Topology struct {
 	Gateways []Member `json:"gateways"`
 	// Seeds defaults to the addresses of the first hosts of placement and of the oracle.
 	Seeds []string `json:"seeds,omitempty"`
-	// ServerGeneration rises whenever a node is removed or replaced.
-	ServerGeneration uint64 `json:"server_generation,omitempty"`
 	// EvidenceTailCount and RangesPerTable are those of placement.BootstrapOptions.
 	EvidenceTailCount int      `json:"evidence_tail_count,omitempty"`
 	RangesPerTable    int      `json:"ranges_per_table,omitempty"`
@@ -116,7 +112,6 @@ func (t *Topology) newNodeConfig(member Member) *config.Node {
 		Process: t.newProcessConfig(member, t.Settings.NodeCPUCount),
 		Rack:    member.Rack, Machine: member.Machine, Address: member.Address, DataDirectory: dataDirectory, MonitoringAddress: member.MonitoringAddress,
 		MemoryMiB: cmp.Or(t.Settings.MemoryMiB, DefaultMemoryMiB), Placement: t.Settings.Placement, Archive: t.Settings.Archive,
-		ServerGeneration: member.ServerGeneration,
 	}
 }
 

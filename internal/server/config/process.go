@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"time"
@@ -50,8 +51,8 @@ type Node struct {
 	// Address is the host:port at which other processes reach the node.
 	Address       string `json:"address"`
 	DataDirectory string `json:"data_directory"`
-	// ServerGeneration keeps a replaced server, whose value is lower, from taking the node's name back.
-	ServerGeneration uint64 `json:"server_generation,omitempty"`
+	// ServerGeneration is read from ServerGenerationFileName. It keeps a replaced server, whose value is lower, from taking the node's name back.
+	ServerGeneration uint64 `json:"-"`
 	// AnchorDirectory holds the anchor, which reveals an old copy of DataDirectory. Default: the
 	// flag --anchor-directory, or the directory of this file.
 	AnchorDirectory string `json:"anchor_directory,omitempty"`
@@ -114,6 +115,11 @@ func LoadNode(path string) (*Node, error) {
 	if err := loadProcess(path, node, &node.Process, &node.DataDirectory, &node.AnchorDirectory); err != nil {
 		return nil, err
 	}
+	generation, err := ReadServerGeneration(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	node.ServerGeneration = generation
 	return node, nil
 }
 

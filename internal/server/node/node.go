@@ -54,8 +54,9 @@ type Options struct {
 	Fail func(error)
 
 	Name, Rack, Machine, Address string
-	// ServerGeneration is passed to placement.AgentOptions.
-	ServerGeneration uint64
+	// ServerGeneration, ProcessID and CheckAddress are passed to placement.AgentOptions.
+	ServerGeneration, ProcessID uint64
+	CheckAddress                func(address string, processID uint64) error
 	// Version tracks the cluster version. nil means that versions.Latest is active.
 	Version *versions.Tracker
 	// Seeds are the addresses of nodes that are asked for routes when no other node is known.
@@ -158,7 +159,7 @@ func Open(options Options) (*Node, error) {
 	n.agent = placement.NewAgent(placement.AgentOptions{
 		Loop: options.Loop, Sender: n.router, Logger: options.Logger, Timing: options.Timing, Settings: options.Placement,
 		Name: options.Name, Rack: options.Rack, Machine: options.Machine, Address: options.Address,
-		ServerGeneration: options.ServerGeneration, Fail: options.Fail,
+		ServerGeneration: options.ServerGeneration, ProcessID: options.ProcessID, CheckAddress: options.CheckAddress, Fail: options.Fail,
 		CPUCount: options.CPUCount, BlockCacheBytes: options.MemoryBytes / blockCacheDivisor, GetCacheStatistics: accounts.GetStatistics,
 		GetLockStatus:    n.resolver.GetLockStatus,
 		GetArchiveStatus: n.Archiver.GetStatus,

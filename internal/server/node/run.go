@@ -91,6 +91,8 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 		DataDirectory: settings.DataDirectory, Timing: settings.GetTiming(), MemoryBytes: memoryBytes, ServerGeneration: settings.ServerGeneration,
 		Provenance: anchors, HasSharedAnchor: hasSharedAnchor, Forwarders: settings.Forwarders, Version: member.Version,
 		Placement: settings.Placement.GetSettings(), Archive: settings.Archive.GetSettings(), CPUCount: runtime.GOMAXPROCS(0),
+		ProcessID:    network.GetProcessID(),
+		CheckAddress: func(address string, processID uint64) error { return network.CheckAddress(ctx, address, processID) },
 		MeasureCPUTime: func() time.Duration {
 			usage := eventloop.MeasureProcessUsage()
 			return (usage.UserTime + usage.SystemTime) / time.Duration(runtime.GOMAXPROCS(0))

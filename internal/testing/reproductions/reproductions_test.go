@@ -44,6 +44,7 @@ func TestFixedBugs(t *testing.T) {
 	require.FileExists(t, os.Getenv("KALDEN_BINARY"))
 	paths, err := filepath.Glob("testdata/fixed/*")
 	require.NoError(t, err)
+	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()

@@ -8,5 +8,6 @@ def build_previous_binary():
     atexit.register(shutil.rmtree, source_directory)
     archive = subprocess.check_output(["git", "-C", os.environ["KALDEN_SOURCE"], "archive", "0ed8e51"])
     subprocess.run(["tar", "-x", "-C", source_directory], input=archive, check=True)
-    subprocess.run(["go", "build", "-C", source_directory, "./cmd/kalden"], check=True)
+    # With -trimpath, the build cache applies although each script has another directory.
+    subprocess.run(["go", "build", "-C", source_directory, "-trimpath", "./cmd/kalden"], check=True)
     return source_directory + "/kalden"
