@@ -12,4 +12,4 @@
 
 **Cost.** One read before each attempt of an update, and a map lookup in the prewrite of a retry. Updates through a gateway of the previous release do not wait.
 
-**Open.** A review by another model showed that a transfer to 32 or more accounts, each updated without a pause, still starves: an account forgets the retry once it admits it, although the attempt fails on another. Keeping it until the commit was not tried. `TestKnownBugUpdatesOfManyAccountsStarveATransfer` shows it.
+**Many accounts.** A review by another model showed that a transfer to 32 or more accounts, each updated without a pause, still starved: an account forgot the retry once it admitted it, although the attempt failed on another. It now keeps the retry until its commit, or for 500 ms after its last prewrite. If the transfer is refused instead, updates of those accounts wait that long. `TestUpdatesOfManyAccountsDoNotStarveATransfer` fails without this.

@@ -183,6 +183,9 @@ func (t *accountTable) resolveAccountLock(held *lock, commit uint64) {
 	case held.kind == lockModified:
 		t.commitModified(held, commit)
 	}
+	if commit != held.StartTimestamp {
+		t.observeCommit(held)
+	}
 	t.removeAccountLock(held)
 	t.answerWaiters(target)
 	t.releaseAccount(target)

@@ -20,10 +20,7 @@ type overtakenAdd struct {
 // observeRetry follows the prewrite of a retry that is not an update.
 func (t *accountTable) observeRetry(target *account, firstTimestamp uint64) {
 	oldest, isKnown := t.overtakenAdds[string(target.key)]
-	if target.modified.updateCount == 0 && target.modified.barrierCount == 0 {
-		if oldest.firstTimestamp == firstTimestamp {
-			delete(t.overtakenAdds, string(target.key))
-		}
+	if target.modified.updateCount == 0 && target.modified.barrierCount == 0 && oldest.firstTimestamp != firstTimestamp {
 		return
 	}
 	now := t.host.GetTime()
@@ -34,6 +31,13 @@ func (t *accountTable) observeRetry(target *account, firstTimestamp uint64) {
 	}
 	if oldest.expiryTime <= now || firstTimestamp <= oldest.firstTimestamp {
 		t.overtakenAdds[string(target.key)] = overtakenAdd{firstTimestamp: firstTimestamp, expiryTime: now + maxOvertakenAge}
+	}
+}
+
+// observeCommit ends the wait for a retry. An admission does not, because another account can reject the same attempt.
+func (t *accountTable) observeCommit(committed *lock) {
+	if committed.priority != 0 && t.overtakenAdds[string(committed.key)].firstTimestamp == committed.priority {
+		delete(t.overtakenAdds, string(committed.key))
 	}
 }
 

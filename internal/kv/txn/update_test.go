@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/kv/mvcc"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 func newUpdate(requestKey, accountID string, modifiers Modifiers) *testCall {
@@ -81,25 +80,23 @@ func TestConsecutiveUpdatesDoNotStarveATransfer(t *testing.T) {
 	require.Greater(t, updateCount, 100)
 }
 
-func TestKnownBugUpdatesOfManyAccountsStarveATransfer(t *testing.T) {
-	knownbug.ExpectFailure(t, "a transfer to dozens of accounts, each of which is updated without a pause, fails at its deadline", func(t *testing.T) {
-		const accountCount = 48
-		c, g := newFundedCluster(t)
-		adds, updateCount := []Add{{AccountID: "mint", Guard: testGuard, Amount: -accountCount}}, 0
-		var repeatUpdate func(accountID string)
-		repeatUpdate = func(accountID string) {
-			updateCount++
-			update := newUpdate(fmt.Sprint("limit ", updateCount), accountID, Modifiers{SetsMinimum: true})
-			update.onFinish = func() { repeatUpdate(accountID) }
-			g.startCall(update)
-		}
-		for index := range accountCount {
-			g.runCall(OutcomeCommitted, newOpening(fmt.Sprint(index), 0))
-			adds = append(adds, Add{AccountID: fmt.Sprint(index), Guard: testGuard, Amount: 1})
-			repeatUpdate(fmt.Sprint(index))
-		}
-		for index := range 20 {
-			c.requireOutcome(OutcomeCommitted, g.startCall(newCall(fmt.Sprint("payout ", index), nil, adds...)))
-		}
-	})
+func TestUpdatesOfManyAccountsDoNotStarveATransfer(t *testing.T) {
+	const accountCount = 48
+	c, g := newFundedCluster(t)
+	adds, updateCount := []Add{{AccountID: "mint", Guard: testGuard, Amount: -accountCount}}, 0
+	var repeatUpdate func(accountID string)
+	repeatUpdate = func(accountID string) {
+		updateCount++
+		update := newUpdate(fmt.Sprint("limit ", updateCount), accountID, Modifiers{SetsMinimum: true})
+		update.onFinish = func() { repeatUpdate(accountID) }
+		g.startCall(update)
+	}
+	for index := range accountCount {
+		g.runCall(OutcomeCommitted, newOpening(fmt.Sprint(index), 0))
+		adds = append(adds, Add{AccountID: fmt.Sprint(index), Guard: testGuard, Amount: 1})
+		repeatUpdate(fmt.Sprint(index))
+	}
+	for index := range 20 {
+		c.requireOutcome(OutcomeCommitted, g.startCall(newCall(fmt.Sprint("payout ", index), nil, adds...)))
+	}
 }
