@@ -27,10 +27,8 @@ execution in which a later attempt raises the rollback mark while attempt 1 hold
 removes the lock, and never infers a verdict from the mark. The coordinator uses the same operation to release
 its own primary and to settle an unanswered commit.
 
-A second, non-destructive check of younger locks would shorten the life of a lock that a delayed duplicate
-prewrite leaves while its owner is alive, which blocks reads of that account for up to 2 s. It was left out:
-under overload it adds a check per lock just when latency is high, and connections deliver in order, so such
-locks should be rare.
+A second, non-destructive check of younger locks was left out at first: under overload it adds a check per lock just when latency is high.
+It now exists for the locks that block a read ([delayed-duplicate-prewrite.md](delayed-duplicate-prewrite.md)).
 
 ## Intervals
 

@@ -177,7 +177,7 @@ func TestCollectOrphans(t *testing.T) {
 	isAlive := false
 	policy := &mvcc.OrphanPolicy{
 		IsOwnerAlive:  func(protocol.OwnerID) bool { return isAlive },
-		ElectionGrace: 2, RetryInterval: 5, AgeLimit: 20, ReadTimeout: 30,
+		ElectionGrace: 2, RetryInterval: 5, BlockerAgeLimit: 20, AgeLimit: 20, ReadTimeout: 30,
 	}
 	collect := func(now time.Duration) []mvcc.Orphan {
 		return f.GetMachine(accountKey).CollectOrphans(nil, 10, now, policy)
@@ -195,6 +195,24 @@ func TestCollectOrphans(t *testing.T) {
 
 	expectedStatus := mvcc.LockStatus{Count: 1, OldestAge: 40, OldestKey: accountKey, OldestAttempt: expected[0].Attempt}
 	require.Equal(t, expectedStatus, f.GetMachine(accountKey).GetLockStatus(40))
+}
+
+func TestPrimaryOfABlockingLockIsReadOnceAndDelaysNoCheck(t *testing.T) {
+	f := newFundedFixture(t, 100)
+	f.prewriteAdd(mvcc.StatusOK, 10, 1)
+	f.prewriteAdd(mvcc.StatusOK, 30, 1)
+	f.startAccountRead(20)
+	policy := &mvcc.OrphanPolicy{
+		IsOwnerAlive:    func(protocol.OwnerID) bool { return true },
+		BlockerAgeLimit: 5, AgeLimit: 7, RetryInterval: 5, ReadTimeout: 30,
+	}
+	collectOrphans := func(now time.Duration) []mvcc.Orphan {
+		return f.GetMachine(accountKey).CollectOrphans(nil, 10, now, policy)
+	}
+	require.Empty(t, collectOrphans(4))
+	require.Equal(t, []mvcc.Orphan{{Attempt: *newAttempt(10), Key: accountKey, MayCommit: true}}, collectOrphans(5))
+	require.Empty(t, collectOrphans(6))
+	require.Equal(t, []mvcc.Orphan{{Attempt: *newAttempt(10), Key: accountKey}, {Attempt: *newAttempt(30), Key: accountKey}}, collectOrphans(7))
 }
 
 func TestLockAgeSurvivesSplit(t *testing.T) {

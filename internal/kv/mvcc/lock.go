@@ -64,6 +64,8 @@ type lock struct {
 	reads   []*deferredRead
 	// isStored means that storage has a row for the lock, and isSaved that the row is current.
 	isStored, isSaved bool
+	// wasPrimaryRead means that the resolver has had the lock as an Orphan with MayCommit. It is not replicated.
+	wasPrimaryRead bool
 	// isDecided means that a leader has queued the commit or rollback. queuedCommit is the commit
 	// timestamp, or zero if the lock adds no entry. sequence is the queue number of the prewrite, or zero
 	// unless this replica was leading then. treeIndex is for blockerTree. These four are not replicated, and only reads use them.

@@ -18,6 +18,8 @@ type OrphanPolicy struct {
 	AgeLimit time.Duration
 	// ReservationAgeLimit is AgeLimit for a reservation. It is at most AgeLimit.
 	ReservationAgeLimit time.Duration
+	// BlockerAgeLimit is the age at which the primary of a lock that blocks a read is read, once. It is at most ReservationAgeLimit.
+	BlockerAgeLimit time.Duration
 	// RetryInterval is the time after which a lock that is still present is returned again.
 	RetryInterval time.Duration
 	// ReadTimeout is the time after which a waiting read gets StatusExpired. It exceeds AgeLimit.
@@ -31,6 +33,8 @@ type Orphan struct {
 	Key []byte
 	// IsReservation means that the lock can be dropped without a check.
 	IsReservation bool
+	// MayCommit means that the owner is alive and the lock is young, so its primary must only be read.
+	MayCommit bool
 }
 
 // CollectOrphans appends the orphan locks of the range to orphans, oldest first, until it has
@@ -47,20 +51,26 @@ func (m *Machine) CollectOrphans(orphans []Orphan, maxCount int, now time.Durati
 	}
 	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
 		age, isReservation := now-held.createdAt, held.kind == lockReservation
-		if age < policy.ReservationAgeLimit && len(deadOwners) == 0 {
+		if age < policy.BlockerAgeLimit && len(deadOwners) == 0 {
 			break
 		}
 		isOld := age >= policy.AgeLimit || isReservation && age >= policy.ReservationAgeLimit
 		if isOld {
 			m.expireReads(held, now-policy.ReadTimeout)
 		}
-		if len(orphans) < maxCount && now >= held.retryAt && (isOld || slices.Contains(deadOwners, held.Owner)) {
+		switch {
+		case len(orphans) >= maxCount || now < held.retryAt:
+		case isOld || slices.Contains(deadOwners, held.Owner):
 			held.retryAt = now + policy.RetryInterval
 			orphan := Orphan{Attempt: held.Attempt, IsReservation: isReservation}
 			if held.kind != lockPrimary {
 				orphan.Key = bytes.Clone(held.key)
 			}
 			orphans = append(orphans, orphan)
+		case age >= policy.BlockerAgeLimit && len(held.reads) > 0 && !held.wasPrimaryRead && held.kind != lockPrimary:
+			// A delayed copy of a prewrite leaves a lock that its owner never resolves.
+			held.wasPrimaryRead = true
+			orphans = append(orphans, Orphan{Attempt: held.Attempt, Key: bytes.Clone(held.key), MayCommit: true})
 		}
 	}
 	return orphans

@@ -17,6 +17,7 @@ const (
 	lockAgeLimit         = 2 * time.Second
 	// reservationAgeLimit bounds the time for which a debit that waits for a stuck lock delays others.
 	reservationAgeLimit = 500 * time.Millisecond
+	blockerAgeLimit     = 250 * time.Millisecond
 	resolutionTimeout   = time.Second
 	deferredReadTimeout = 3 * time.Second
 )
@@ -52,6 +53,7 @@ func StartResolver(loop eventloop.Loop, sender protocol.Sender, store Store, tim
 		ElectionGrace:       timing.Apply(electionGrace),
 		AgeLimit:            timing.Apply(lockAgeLimit),
 		ReservationAgeLimit: timing.Apply(reservationAgeLimit),
+		BlockerAgeLimit:     timing.Apply(blockerAgeLimit),
 		RetryInterval:       timing.Apply(resolutionTimeout),
 		ReadTimeout:         timing.Apply(deferredReadTimeout),
 	}}
@@ -88,7 +90,11 @@ func (r *Resolver) resolveOrphans(stateMachine multiraft.StateMachine) {
 			dropReservation(r.sender, now+r.policy.RetryInterval, orphan.Key, orphan.StartTimestamp)
 			continue
 		}
-		checkPrimary(r.sender, now+r.policy.RetryInterval, &orphan.Attempt, func(request *mvcc.Request) {
+		getPrimary := checkPrimary
+		if orphan.MayCommit {
+			getPrimary = readFinalPrimary
+		}
+		getPrimary(r.sender, now+r.policy.RetryInterval, &orphan.Attempt, func(request *mvcc.Request) {
 			if orphan.Key != nil {
 				r.sender.Send(protocol.KindWrite, r.loop.Now()+r.policy.RetryInterval, newResolution(orphan.Key, &orphan.Attempt, request))
 			}
@@ -108,6 +114,19 @@ func checkPrimary(sender protocol.Sender, deadline time.Duration, checked *mvcc.
 					done(&request)
 				}
 			})
+		},
+	})
+}
+
+// readFinalPrimary is checkPrimary without the rollback. It calls done only if the request has a final outcome.
+func readFinalPrimary(sender protocol.Sender, deadline time.Duration, checked *mvcc.Attempt, done func(*mvcc.Request)) {
+	key := keyspace.AppendRequestKey(nil, checked.Primary)
+	sender.Send(protocol.KindRead, deadline, &protocol.EncodedOperation{
+		Key: key, Payload: mvcc.AppendReadRequest(newOperationBuffer(key), key, false),
+		Done: func(result []byte, err error) {
+			if request, err := decodeRequest(decodeReply(result, err)); err == nil && request.State.IsFinal() {
+				done(&request)
+			}
 		},
 	})
 }
