@@ -83,8 +83,7 @@ Each row is a fresh cluster, measured for 6 s after a 3 s warm-up:
 - In the first 2 s an overload cannot be told from a failover, so transfers then wait up to 750 ms before they
   start. They hold no locks meanwhile. That queue also causes the peak of memory.
 - A refused transfer is still decoded, which is most of what it costs.
-- When more than about a quarter of the transfers are stuck, the others queue until the router marks the range
-  unavailable and transfers that touch it are refused at once.
+- When more than about a quarter of the transfers were stuck, the others queued ([stalled-transfers-refuse-others.md](stalled-transfers-refuse-others.md)).
 - There is no fairness between clients, and gateways share capacity in proportion to what each already has.
 
 ## A wider window, and refusals in the client

@@ -106,6 +106,10 @@ type Queue[I Item] struct {
 	keyBuckets [keyBucketCount]keyBucket
 	// Until responsiveEndTick, a recent quick completion shows that stalled items have their own cause.
 	responsiveEndTick int
+	// newlyStalled is the work that has stalled in the last stallTickCount ticks. It estimates the part of active that
+	// will stall too. Until lateEndTick, a stalled item has been served, so they may be the backlog of a busy range.
+	newlyStalled slidingSum
+	lateEndTick  int
 	// batchBulkCost is the bulk work that has started since the last call of endBulkBatch was posted.
 	batchBulkCost int
 	// isStarting is set during Job.Start. An item that ends within it measures no capacity.
@@ -117,6 +121,7 @@ type Queue[I Item] struct {
 func newQueue[I Item](loop eventloop.Loop, timing protocol.Timing, processorCount int, share *capacityShare[I]) *Queue[I] {
 	q := &Queue[I]{loop: loop, share: share, tickInterval: timing.Apply(TickInterval), window: newWindow(processorCount), maxInFlightCost: MaxInFlightCost}
 	q.active, q.activeBulk = newSlidingSum(stallTickCount), newSlidingSum(stallTickCount)
+	q.newlyStalled = newSlidingSum(stallTickCount)
 	q.scheduleStart = eventloop.NewTrigger(loop, func() {
 		q.completionTime = 0
 		share.yield.updateLimits()
@@ -207,6 +212,9 @@ func (q *Queue[I]) canStartItem(starting *flow[I], now time.Duration) bool {
 	countedCost, windowCost := q.inFlightCost, q.window.getCost()
 	if q.tick < q.responsiveEndTick || q.active.total < minWindowCost {
 		countedCost = q.active.total
+	}
+	if q.tick < q.responsiveEndTick && q.tick >= q.lateEndTick {
+		countedCost -= q.newlyStalled.total
 	}
 	if !starting.IsBulk {
 		countedCost -= q.activeBulk.total
@@ -304,6 +312,8 @@ func (q *Queue[I]) recordCompletion(ended I, startTick int, startTime time.Durat
 	q.window.recordCompletion(cost, startTick, q.tick)
 	if tickCount < responsiveTickCount {
 		q.responsiveEndTick = q.tick + windowTickCount
+	} else if tickCount >= stallTickCount {
+		q.lateEndTick = q.tick + historyTickCount
 	}
 	if cost <= maxSampleCost && tickCount < stallTickCount {
 		q.latency.addSample(latencySample{
@@ -316,7 +326,10 @@ func (q *Queue[I]) recordCompletion(ended I, startTick int, startTime time.Durat
 func (q *Queue[I]) advanceTick() {
 	q.tick++
 	q.window.beginTick(q.tick)
+	activeCost := q.active.total
 	q.active.beginTick(q.tick)
+	q.newlyStalled.beginTick(q.tick)
+	q.newlyStalled.addValue(q.tick, activeCost-q.active.total)
 	q.activeBulk.beginTick(q.tick)
 	now := q.loop.Now()
 	for _, current := range q.flows {

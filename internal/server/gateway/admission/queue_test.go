@@ -35,8 +35,9 @@ type admissionModel struct {
 	latencyPerItem time.Duration
 	// busyUntil is when the cluster will have served every started item.
 	busyUntil time.Duration
-	// Every stuckInterval-th item gets no answer before its deadline.
+	// Every stuckInterval-th item gets no answer before its deadline, or one after lateLatency unless that is zero.
 	stuckInterval int
+	lateLatency   time.Duration
 	startedCount  int
 	// If isBatching is set, the cluster serves everything that has arrived as one batch, whose items
 	// all complete together. nextBatch holds their completions.
@@ -113,7 +114,7 @@ func (m *admissionModel) submitItems(itemCount int) {
 func (m *admissionModel) startItem(started *item, done func()) {
 	now := m.loop.Now()
 	if m.startedCount++; started.keyHash == blockedKeyHash || m.stuckInterval > 0 && m.startedCount%m.stuckInterval == 0 {
-		m.loop.After(started.GetDeadline()-now, done)
+		m.loop.After(cmp.Or(m.lateLatency, started.GetDeadline()-now), done)
 		return
 	}
 	if m.isBatching {
