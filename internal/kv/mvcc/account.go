@@ -179,7 +179,7 @@ func (t *accountTable) resolveAccountLock(held *lock, commit uint64) {
 		target.setRow(t.valueBuffer)
 		t.storeOpening(target)
 	case held.kind == lockAdd:
-		target.addEntry(recentEntry{Entry: Entry{StartTimestamp: held.StartTimestamp, CommitTimestamp: commit, Amount: held.amount}})
+		t.recordCommit(target, recentEntry{Entry: Entry{StartTimestamp: held.StartTimestamp, CommitTimestamp: commit, Amount: held.amount}})
 	case held.kind == lockModified:
 		t.commitModified(held, commit)
 	}

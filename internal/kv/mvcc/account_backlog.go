@@ -12,7 +12,7 @@ import (
 const maxShiftedEntryCount = 128
 
 // maxUnnumberedCount bounds the entries that wait in memory behind a lock whose primary is unreachable.
-// At the bound the account admits no further lock. Replicas must agree on it.
+// At the bound the account admits no further lock until it is spilled. Replicas must agree on it.
 const maxUnnumberedCount = 1 << 17
 
 func (a *account) countUnnumbered() int {

@@ -125,7 +125,7 @@ func (t *accountTable) commitModified(held *lock, commit uint64) {
 	target, m := held.account, held.getModifiers()
 	entry := m.newEntry(held.StartTimestamp, commit, held.amount+m.HeldChange)
 	if !m.IsUpdate() {
-		target.addEntry(entry)
+		t.recordCommit(target, entry)
 		return
 	}
 	// No other lock can commit, so no entry has to wait. Those in memory must all have the current status and minimum.

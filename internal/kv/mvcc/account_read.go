@@ -16,6 +16,9 @@ func (a *account) findHead(timestamp uint64) (state head, held int64, isInMemory
 		}
 		return a.entries[count-1].getHead(), a.entries[count-1].held, true
 	}
+	if a.isSpilled() {
+		return a.head, a.terms.Held, true // A read at a later timestamp has ignored the locks.
+	}
 	// Recent timestamps are the common case, so subtract the newer entries from the totals.
 	state, held = head{sequenceNumber: a.head.sequenceNumber + uint64(count-a.numberedCount) - a.hiddenCount, balance: a.balance}, a.held
 	if a.backlog != nil {
@@ -58,7 +61,7 @@ func (t *accountTable) readAccount(key []byte, reader *codec.Reader, result []by
 // numbers and balances that they will get. No lock may still commit at or below high.
 func (a *account) visitUnnumbered(low, high uint64, isDescending bool, visit func(Entry) bool) bool {
 	low = max(low, a.head.commitTimestamp+1)
-	if low > high {
+	if low > high || a.isSpilled() {
 		return true
 	}
 	a.drainBacklog(high)

@@ -48,6 +48,8 @@ func (t *accountTable) applyWrite(operationCode code, key, arguments, result []b
 		return appendStatus(result, StatusMalformed)
 	case operationCode.isAdd(), operationCode == codePrewriteAddFormat1:
 		return appendStatus(result, t.prewriteAdd(operationCode, key, &reader))
+	case operationCode == codeSpillEntries, operationCode == codeNumberSpilledEntries:
+		return appendStatus(result, t.applySpillWrite(operationCode, key, &reader))
 	case operationCode == codePrewritePut:
 		return appendStatus(result, t.prewritePut(key, &reader))
 	default:
@@ -123,13 +125,17 @@ func (t *accountTable) saveUnnumberedEntries(saved *account) {
 		if entry := &entries[index]; !entry.isStored {
 			entry.isStored = true
 			saved.unsavedCount--
-			t.valueBuffer = binary.AppendVarint(codec.AppendUint64(t.valueBuffer[:0], entry.StartTimestamp), entry.Amount)
-			if entry.held != 0 || entry.originalTime != 0 {
-				t.valueBuffer = codec.AppendUvarint(binary.AppendVarint(t.valueBuffer, entry.held), entry.originalTime)
-			}
-			t.rows.Set(storage.ColumnLock, t.buildTaggedKey(saved.key, tagUnnumbered, entry.CommitTimestamp), t.valueBuffer)
+			t.storeUnnumberedEntry(saved, entry)
 		}
 	}
+}
+
+func (t *accountTable) storeUnnumberedEntry(saved *account, entry *recentEntry) {
+	t.valueBuffer = binary.AppendVarint(codec.AppendUint64(t.valueBuffer[:0], entry.StartTimestamp), entry.Amount)
+	if entry.held != 0 || entry.originalTime != 0 {
+		t.valueBuffer = codec.AppendUvarint(binary.AppendVarint(t.valueBuffer, entry.held), entry.originalTime)
+	}
+	t.rows.Set(storage.ColumnLock, t.buildTaggedKey(saved.key, tagUnnumbered, entry.CommitTimestamp), t.valueBuffer)
 }
 
 func (t *accountTable) restoreMemory(rows []storedRow) {
@@ -157,18 +163,28 @@ func (t *accountTable) restoreMemory(rows []storedRow) {
 	for _, row := range entryRows {
 		t.restoreUnnumberedEntry(row)
 	}
+	for locked := range t.iterateLockedAccounts {
+		t.visitSpilled(locked, 0, maxTimestamp, false, func(entry recentEntry) bool {
+			locked.addToTotals(&entry)
+			return true
+		})
+	}
 }
 
-func (t *accountTable) restoreUnnumberedEntry(row storedRow) {
-	tagIndex, reader := len(row.key)-taggedSize, codec.NewReader(row.value)
+func decodeUnnumberedEntry(key, row []byte) recentEntry {
+	reader := codec.NewReader(row)
 	entry := recentEntry{isStored: true}
-	entry.CommitTimestamp, entry.StartTimestamp, entry.Amount = binary.BigEndian.Uint64(row.key[tagIndex+1:]), reader.ReadUint64(), reader.ReadVarint()
+	entry.CommitTimestamp, entry.StartTimestamp, entry.Amount = binary.BigEndian.Uint64(key[len(key)-timestampSize:]), reader.ReadUint64(), reader.ReadVarint()
 	if reader.Len() > 0 {
 		entry.held, entry.originalTime = reader.ReadVarint(), reader.ReadUvarint()
 		entry.IsHidden = entry.Amount == 0 && entry.held != 0
 	}
-	assertRowDecoded(reader.Finish(), row.key)
-	locked := t.acquireAccount(row.key[:tagIndex])
+	assertRowDecoded(reader.Finish(), key)
+	return entry
+}
+
+func (t *accountTable) restoreUnnumberedEntry(row storedRow) {
+	entry, locked := decodeUnnumberedEntry(row.key, row.value), t.acquireAccount(row.key[:len(row.key)-taggedSize])
 	if locked.locks.oldest == nil {
 		invariant.Failf("account key=%x has an unnumbered entry at commit_timestamp=%d, but no lock", locked.key, entry.CommitTimestamp)
 	}

@@ -24,7 +24,7 @@ func (t *accountTable) observeWrite(operationCode code, key, arguments []byte) {
 // decideLock is resolveAccountLock for a write that is only queued.
 func (t *accountTable) decideLock(held *lock, commit uint64) {
 	target := held.account
-	if held.isDecided || held.kind != lockAdd || len(target.decided) == maxDecidedCount {
+	if held.isDecided || held.kind != lockAdd || len(target.decided) == maxDecidedCount || target.isSpilled() {
 		return
 	}
 	if held.isDecided = true; commit > held.StartTimestamp && !target.hasCommit(commit) {

@@ -180,8 +180,9 @@ func (t *accountTable) readEntries(key []byte, reader *codec.Reader, result []by
 // visitEntries visits the range's entries that read selects. target is nil if its row is in another range.
 func (t *accountTable) visitEntries(read *entryRead, target *account, visit func(entry Entry, tail []byte) bool) {
 	needsMore, visitUnnumbered := true, func(entry Entry) bool { return visit(entry, nil) }
+	visitSpilled := func(entry recentEntry) bool { return visit(entry.Entry, nil) }
 	if read.isDescending && target != nil {
-		needsMore = target.visitUnnumbered(read.low, read.high, true, visitUnnumbered)
+		needsMore = target.visitUnnumbered(read.low, read.high, true, visitUnnumbered) && t.visitSpilled(target, read.low, read.high, true, visitSpilled)
 	}
 	if needsMore {
 		t.scanEntries(t.rows, read.accountKey, read.low, read.high, read.isDescending, func(entry Entry, tail []byte) bool {
@@ -191,6 +192,7 @@ func (t *accountTable) visitEntries(read *entryRead, target *account, visit func
 	}
 	if needsMore && !read.isDescending && target != nil {
 		target.visitUnnumbered(read.low, read.high, false, visitUnnumbered)
+		t.visitSpilled(target, read.low, read.high, false, visitSpilled)
 	}
 }
 

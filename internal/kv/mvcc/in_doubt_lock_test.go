@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/kalden/kalden/internal/kv/mvcc"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 func TestLockInDoubtBoundsTheUnnumberedEntries(t *testing.T) {
@@ -23,18 +22,4 @@ func TestLockInDoubtBoundsTheUnnumberedEntries(t *testing.T) {
 	f.prewriteAdd(mvcc.StatusRejected, start+10, 1)
 	f.resolveLock(accountKey, inDoubtStart, 0)
 	f.prewriteAdd(mvcc.StatusOK, start+20, 1)
-}
-
-func TestKnownBugLockInDoubtStopsItsAccount(t *testing.T) {
-	knownbug.ExpectFailure(t, "a lock whose primary is unreachable stops its account's transfers after 131,072 entries", func(t *testing.T) {
-		const inDoubtStart = uint64(1 << 40)
-		f := newFundedFixture(t, 100)
-		f.prewriteAdd(mvcc.StatusOK, inDoubtStart, 1)
-		// One minute at 3,000 transfers a second.
-		for index := range uint64(180_000) {
-			start := inDoubtStart + 10*(index+1)
-			f.prewriteAdd(mvcc.StatusOK, start, 1)
-			f.resolveLock(accountKey, start, start+1)
-		}
-	})
 }

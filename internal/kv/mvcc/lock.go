@@ -22,6 +22,8 @@ const (
 	lockReservation
 	lockModified
 	lockCell
+	// lockSpill belongs to no attempt. See account_spill.go.
+	lockSpill
 )
 
 // scope selects one of the two lists that a lock is on.
@@ -64,8 +66,10 @@ type lock struct {
 	reads   []*deferredRead
 	// isStored means that storage has a row for the lock, and isSaved that the row is current.
 	isStored, isSaved bool
-	// wasPrimaryRead means that the resolver has had the lock as an Orphan with MayCommit. It is not replicated.
+	// wasPrimaryRead means that the resolver has had the lock as an Orphan with MayCommit. checkCount counts the
+	// other times, up to 2. Neither is replicated.
 	wasPrimaryRead bool
+	checkCount     uint8
 	// isDecided means that a leader has queued the commit or rollback. queuedCommit is the commit
 	// timestamp, or zero if the lock adds no entry. sequence is the queue number of the prewrite, or zero
 	// unless this replica was leading then. treeIndex is for blockerTree. These four are not replicated, and only reads use them.
@@ -109,6 +113,14 @@ func (l *lockList) pushLock(added *lock, listScope scope) {
 		l.newest.links[listScope].newer = added
 	}
 	l.newest = added
+}
+
+// makeOldest moves a lock to the front of a list that has another one.
+func (l *lockList) makeOldest(moved *lock, listScope scope) {
+	l.removeLock(moved, listScope)
+	moved.links[listScope].older, moved.links[listScope].newer = nil, l.oldest
+	l.oldest.links[listScope].older = moved
+	l.oldest = moved
 }
 
 func (l *lockList) removeLock(removed *lock, listScope scope) {

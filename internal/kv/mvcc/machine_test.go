@@ -167,6 +167,8 @@ func FuzzOperations(f *testing.F) {
 		mvcc.AppendResolveLock(nil, accountKey, 10, 20),
 		mvcc.AppendReleaseDebit(nil, accountKey, 10),
 		mvcc.AppendDropReservation(nil, accountKey, 10),
+		mvcc.AppendSpillEntries(nil, accountKey),
+		mvcc.AppendNumberSpilledEntries(nil, accountKey),
 		mvcc.AppendAwaitAdmission(nil, accountKey, 20, -100, 10, nil),
 		buildFormat1Prewrite(20, -101, 1),
 		mvcc.AppendPrewriteModified(nil, accountKey, newAttempt(20), 0, testGuard, 0, &mvcc.Modifiers{HeldChange: 50}),

@@ -56,6 +56,8 @@ const (
 	codeSurvey
 	codeReplay
 	codeDigestFrozenRows
+	codeSpillEntries
+	codeNumberSpilledEntries
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
@@ -128,8 +130,12 @@ func (a *Attempt) appendTo(buffer []byte) []byte {
 	return codec.AppendUint64(buffer, a.Owner)
 }
 
-func readAttempt(reader *codec.Reader) (attempt Attempt) {
-	attempt.StartTimestamp = readTimestamp(reader)
+func readAttempt(reader *codec.Reader) Attempt {
+	return readAttemptWithStart(reader, readTimestamp(reader))
+}
+
+func readAttemptWithStart(reader *codec.Reader, startTimestamp uint64) (attempt Attempt) {
+	attempt.StartTimestamp = startTimestamp
 	copy(attempt.Primary[:], reader.ReadFixed(keyspace.DigestSize))
 	attempt.Owner = protocol.OwnerID(reader.ReadUint64())
 	return attempt

@@ -35,6 +35,8 @@ type Orphan struct {
 	IsReservation bool
 	// MayCommit means that the owner is alive and the lock is young, so its primary must only be read.
 	MayCommit bool
+	// SpillWrite, if set, is a write to Key that spills its account or continues its numbering. No primary is checked.
+	SpillWrite []byte
 }
 
 // CollectOrphans appends the orphan locks of the range to orphans, oldest first, until it has
@@ -58,10 +60,13 @@ func (m *Machine) CollectOrphans(orphans []Orphan, maxCount int, now time.Durati
 		if isOld {
 			m.expireReads(held, now-policy.ReadTimeout)
 		}
+		if write := findSpillWrite(held); write != nil && len(orphans) < maxCount {
+			orphans = append(orphans, Orphan{Key: bytes.Clone(held.key), SpillWrite: write})
+		}
 		switch {
-		case len(orphans) >= maxCount || now < held.retryAt:
+		case held.kind == lockSpill || len(orphans) >= maxCount || now < held.retryAt:
 		case isOld || slices.Contains(deadOwners, held.Owner):
-			held.retryAt = now + policy.RetryInterval
+			held.retryAt, held.checkCount = now+policy.RetryInterval, min(held.checkCount+1, 2)
 			orphan := Orphan{Attempt: held.Attempt, IsReservation: isReservation}
 			if held.kind != lockPrimary {
 				orphan.Key = bytes.Clone(held.key)
@@ -109,6 +114,9 @@ func (s *LockStatus) Merge(other LockStatus) {
 // GetLockStatus describes the locks of the range.
 func (m *Machine) GetLockStatus(now time.Duration) LockStatus {
 	oldest := m.locks.oldest
+	for oldest != nil && oldest.kind == lockSpill {
+		oldest = oldest.links[scopeRange].newer
+	}
 	if oldest == nil {
 		return LockStatus{}
 	}

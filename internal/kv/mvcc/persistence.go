@@ -87,7 +87,13 @@ type storedRow struct{ key, value []byte }
 
 func (m *Machine) restoreLocks() {
 	var rows []storedRow
+	var spilledPrefix []byte
 	m.scanLockRows(func(key, row []byte) bool {
+		if spilledPrefix != nil && bytes.HasPrefix(key, spilledPrefix) {
+			return true
+		} else if prefix := getSpilledPrefix(key); prefix != nil {
+			spilledPrefix = prefix
+		}
 		rows = append(rows, storedRow{bytes.Clone(key), bytes.Clone(row)})
 		return true
 	})
@@ -100,7 +106,7 @@ func (m *Machine) decodeLocks(rows []storedRow) (locks []*lock) {
 	for _, row := range rows {
 		reader := codec.NewReader(row.value)
 		content := lockContent{
-			Attempt: readAttempt(&reader), kind: lockKind(reader.ReadUint8()), arrival: reader.ReadUvarint(),
+			Attempt: readAttemptWithStart(&reader, reader.ReadUint64()), kind: lockKind(reader.ReadUint8()), arrival: reader.ReadUvarint(),
 			amount: reader.ReadVarint(), priority: reader.ReadUvarint(), numberingBound: reader.ReadUvarint(),
 		}
 		locks = append(locks, &lock{lockContent: content, indexLink: indexLink[lock]{key: row.key}, value: reader.ReadRest()})

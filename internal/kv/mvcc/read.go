@@ -33,7 +33,7 @@ func (f lockFilter) findBlocker(candidate *lock) *lock {
 
 func (f *lockFilter) selectsLock(held *lock) bool {
 	start := held.StartTimestamp
-	return f.minStart <= start && start <= f.maxStart && start != f.ignoredStart && held.canBlockReads() && !f.bound.excludesLock(held.sequence, start)
+	return held.kind == lockSpill || f.minStart <= start && start <= f.maxStart && start != f.ignoredStart && held.canBlockReads() && !f.bound.excludesLock(held.sequence, start)
 }
 
 // lockWait records the queued prewrite or the lock that a query must wait for. A query that has waited

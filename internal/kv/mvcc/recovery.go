@@ -113,6 +113,10 @@ func (m *Machine) MeasureWatermark() uint64 {
 			for _, entry := range held.account.getUnnumbered() {
 				belowLocks = min(belowLocks, entry.StartTimestamp-1)
 			}
+			m.table.(*accountTable).visitSpilled(held.account, 0, maxTimestamp, false, func(entry recentEntry) bool {
+				belowLocks = min(belowLocks, entry.StartTimestamp-1)
+				return true
+			})
 		}
 	}
 	switch {

@@ -110,6 +110,9 @@ func (t *accountTable) dropLocks() Status {
 	for _, key := range t.listClosedLocks().rowKeys {
 		t.rows.Delete(storage.ColumnLock, key)
 	}
+	if t.locks.oldest != nil && t.locks.oldest.kind == lockSpill {
+		t.rows.ClearColumn(storage.ColumnLock)
+	}
 	t.locks, t.index, t.owners = lockList{}, hashIndex[lock]{}, nil
 	t.saveMemory()
 	return StatusOK

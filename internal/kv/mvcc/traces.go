@@ -83,6 +83,9 @@ func (m *Machine) scanTraces(startKey []byte, source TraceSource, reader *codec.
 				}
 				return true
 			})
+			if locked.isSpilled() {
+				t.addSpilledTraces(&page, locked, startKey, minTimestamp)
+			}
 		}
 	case *evidenceTable:
 		for _, key := range t.listLockedKeys(startKey, page.EndKey) {

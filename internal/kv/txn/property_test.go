@@ -37,7 +37,9 @@ type execution struct {
 	checks     []func(*model, map[Digest]RequestRow)
 }
 
-func TestRandomExecutionsMatchModel(t *testing.T) {
+func TestRandomExecutionsMatchModel(t *testing.T) { runRandomExecutions(t, func(*execution) {}) }
+
+func runRandomExecutions(t *testing.T, afterStep func(*execution)) {
 	outcomeCounts := map[Outcome]int{}
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -58,6 +60,7 @@ func TestRandomExecutionsMatchModel(t *testing.T) {
 			}
 			for range stepCount {
 				e.takeStep()
+				afterStep(e)
 				e.world.RunFor(e.world.DrawDuration(0, time.Duration(1+seed%3*6)*time.Millisecond))
 			}
 			e.verifyHistory()

@@ -150,7 +150,7 @@ func Open(options Options) (*Node, error) {
 	n.router.SetDirectory(func(key []byte, deadline time.Duration, done func([]protocol.Route, error)) {
 		placement.LookupRoutes(n.router, deadline, key, done)
 	})
-	n.resolver = txn.StartResolver(options.Loop, n.router, store, options.Timing)
+	n.resolver = txn.StartResolver(options.Loop, n.router, store, options.Timing, n.Version)
 	timestamps := oracle.NewClient(options.Loop, n.router)
 	n.Archiver = archive.Start(archive.Options{
 		Loop: options.Loop, Sender: n.router, Store: store, Logger: options.Logger, Timing: options.Timing, Settings: options.Archive,

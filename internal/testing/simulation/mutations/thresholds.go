@@ -19,6 +19,8 @@ var lowThresholds = []mutation{
 	{directory: "internal/kv/mvcc", original: "maxDecidedCount = 512", replacement: "maxDecidedCount = 2"},
 	{directory: "internal/kv/mvcc", original: "maxSkippedLockCount = 2048", replacement: "maxSkippedLockCount = 2"},
 	{directory: "internal/kv/mvcc", original: "maxLinearSearchCount = 32", replacement: "maxLinearSearchCount = 1"},
+	{directory: "internal/kv/mvcc", original: "minSpilledEntryCount = 16384", replacement: "minSpilledEntryCount = 1"},
+	{directory: "internal/kv/mvcc", original: "spillStepEntryCount = 8192", replacement: "spillStepEntryCount = 64"},
 }
 
 func newThreshold(constant string, value int) mutation {

@@ -1,0 +1,146 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// Behind a lock whose primary is unreachable, unnumbered entries collect without a bound. A spilled account keeps them only
+// in storage.ColumnLock, and their totals in memory. Its oldest lock then has the kind lockSpill and the start timestamp 0,
+// which no operation can name. That lock blocks every read above the newest numbered entry, and collects the numbering bound
+// of the locks that are removed. The leader's resolver has the entries numbered in steps, the last of which removes it.
+
+// spillStepEntryCount bounds the work of one step. Replicas must agree on it.
+const spillStepEntryCount = 8192
+
+// minSpilledEntryCount is the number of unnumbered entries from which an account behind a lock in doubt is spilled.
+const minSpilledEntryCount = 16384
+
+// AppendSpillEntries encodes the write that spills an account if it has unnumbered entries. It yields StatusOK.
+// It and AppendNumberSpilledEntries need versions.SafetyChecks.
+func AppendSpillEntries(buffer, key []byte) []byte {
+	return beginOperation(buffer, codeSpillEntries, key)
+}
+
+// AppendNumberSpilledEntries encodes one step of the numbering of a spilled account. It yields StatusOK, also for any other account.
+func AppendNumberSpilledEntries(buffer, key []byte) []byte {
+	return beginOperation(buffer, codeNumberSpilledEntries, key)
+}
+
+func (a *account) isSpilled() bool { return a.locks.oldest != nil && a.locks.oldest.kind == lockSpill }
+
+func (t *accountTable) applySpillWrite(operationCode code, key []byte, reader *codec.Reader) Status {
+	if reader.Finish() != nil {
+		return StatusMalformed
+	}
+	switch target := t.accounts.findObject(hashKey(key), key); {
+	case target == nil:
+	case operationCode == codeNumberSpilledEntries && target.isSpilled():
+		t.numberSpilledEntries(target)
+	case operationCode == codeSpillEntries && target.countUnnumbered() > 0 && target.modified.updateCount == 0:
+		t.spillEntries(target) // The commit of an update would have to number them all.
+	}
+	return StatusOK
+}
+
+func (t *accountTable) spillEntries(target *account) {
+	t.saveUnnumberedEntries(target)
+	target.entries, target.index = slices.Clone(target.entries[:target.numberedCount]), nil
+	// The arrival number 0 keeps the lock the oldest when the range is opened again.
+	added := t.insertLock(lockContent{kind: lockSpill}, target.key, nil, target)
+	added.sequence, added.createdAt = 0, t.locks.oldest.createdAt
+	t.locks.makeOldest(added, scopeRange)
+	target.locks.makeOldest(added, scopeAccount)
+}
+
+// recordCommit is account.addEntry for an account that may be spilled.
+func (t *accountTable) recordCommit(target *account, entry recentEntry) {
+	if !target.isSpilled() {
+		target.addEntry(entry)
+		return
+	}
+	if _, isStored := t.rows.Get(storage.ColumnLock, t.buildTaggedKey(target.key, tagUnnumbered, entry.CommitTimestamp)); isStored || entry.CommitTimestamp <= target.head.commitTimestamp {
+		return
+	}
+	t.storeUnnumberedEntry(target, &entry)
+	target.addToTotals(&entry)
+	target.locks.newest.raiseNumberingBound(entry.CommitTimestamp)
+}
+
+func (t *accountTable) numberSpilledEntries(target *account) {
+	spill, hasMore := target.locks.oldest, false
+	t.visitSpilled(target, 0, maxTimestamp, false, func(entry recentEntry) bool {
+		if hasMore = target.countUnnumbered() == spillStepEntryCount; !hasMore {
+			target.entries = append(target.entries, entry)
+		}
+		return !hasMore
+	})
+	if hasMore {
+		t.numberEntries(target, spill.numberingBound)
+		target.entries = target.entries[:target.numberedCount]
+		return
+	}
+	t.resolveAccountLock(spill, spill.StartTimestamp)
+}
+
+// visitSpilled visits the entries in [low, high] of an account if it is spilled. They have no sequence number or balance.
+func (t *accountTable) visitSpilled(target *account, low, high uint64, isDescending bool, visit func(recentEntry) bool) (needsMore bool) {
+	if !target.isSpilled() {
+		return true
+	}
+	startKey := bytes.Clone(t.buildTaggedKey(target.key, tagUnnumbered, max(low, target.head.commitTimestamp+1)))
+	endKey, scan := append(bytes.Clone(t.buildTaggedKey(target.key, tagUnnumbered, high)), 0), t.rows.Scan
+	if needsMore = true; isDescending {
+		scan = t.rows.ScanReverse
+	}
+	scan(storage.ColumnLock, startKey, endKey, func(key, row []byte) bool {
+		needsMore = visit(decodeUnnumberedEntry(key, row))
+		return needsMore
+	})
+	return needsMore
+}
+
+// addSpilledTraces adds the spilled entries from startKey on to page, which it shortens to bound its size.
+func (t *accountTable) addSpilledTraces(page *TracePage, target *account, startKey []byte, minTimestamp uint64) {
+	high, rowCount := uint64(maxTimestamp), 0
+	if bytes.Compare(startKey, keyspace.AppendDescending(bytes.Clone(target.key), high)) > 0 {
+		high = getHistorySplit(startKey, target.key)
+	}
+	t.visitSpilled(target, minTimestamp, high, true, func(entry recentEntry) bool {
+		key := keyspace.AppendDescending(bytes.Clone(target.key), entry.CommitTimestamp)
+		if rowCount++; rowCount > MaxScannedRowCount || bytes.Compare(key, page.EndKey) >= 0 {
+			page.EndKey = getLowerKey(page.EndKey, key)
+			return false
+		}
+		page.Traces = append(page.Traces, decodeTrace(key, entry.appendRow(nil), TracesInPeriods))
+		return true
+	})
+	page.Traces = slices.DeleteFunc(page.Traces, func(trace Trace) bool { return bytes.Compare(trace.Key, page.EndKey) >= 0 })
+}
+
+// getSpilledPrefix returns the prefix of an account's rows of unnumbered entries if key is that of its lockSpill, and else nil.
+func getSpilledPrefix(key []byte) []byte {
+	tagIndex := len(key) - taggedSize
+	if keyspace.GetTable(key) != keyspace.TableAccount || !isAccountKey(key, taggedSize) || key[tagIndex] != tagLock || binary.BigEndian.Uint64(key[tagIndex+1:]) != 0 {
+		return nil
+	}
+	return append(bytes.Clone(key[:tagIndex]), tagUnnumbered)
+}
+
+// findSpillWrite returns the write that the leader owes the account of held, or nil.
+func findSpillWrite(held *lock) []byte {
+	switch target := held.account; {
+	case held.kind == lockSpill && held.numberingBound > target.head.commitTimestamp:
+		return AppendNumberSpilledEntries(nil, held.key)
+	// A lock that outlasts one check is in doubt.
+	case target != nil && target.locks.oldest == held && held.checkCount > 1 && target.countUnnumbered() >= minSpilledEntryCount:
+		return AppendSpillEntries(nil, held.key)
+	default:
+		return nil
+	}
+}

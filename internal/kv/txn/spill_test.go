@@ -1,0 +1,49 @@
+package txn
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
+)
+
+func TestRandomExecutionsWithSpilledAccountsMatchModel(t *testing.T) {
+	runRandomExecutions(t, func(e *execution) {
+		key := buildAccountKey(drawElement(e, accountIDs[:4]))
+		write := drawElement(e, [][]byte{mvcc.AppendSpillEntries(nil, key), mvcc.AppendSpillEntries(nil, key), mvcc.AppendNumberSpilledEntries(nil, key)})
+		e.senders[0].Send(protocol.KindWrite, e.senders[0].process.Now()+time.Second, &protocol.EncodedOperation{Key: key, Payload: write, Done: func([]byte, error) {}})
+	})
+}
+
+func TestResolverSpillsOnlyOnceTheClusterVersionAllows(t *testing.T) {
+	const entryCount = 17_000
+	c, g := newFundedCluster(t)
+	c.resolver.version = versions.NewTracker(versions.Negotiation)
+	inDoubt, key, writeCount := newTransfer("in doubt", "a", "b", 10), buildAccountKey("b"), 0
+	primaryKey := keyspace.AppendRequestKey(nil, inDoubt.Digest)
+	release := c.holdMessages(func(sent message) bool {
+		if encoded, isEncoded := sent.sent.(*protocol.EncodedOperation); isEncoded && string(encoded.Payload) == string(mvcc.AppendSpillEntries(nil, key)) {
+			writeCount++
+		}
+		return string(sent.key) == string(primaryKey) && inDoubt.first.state >= stateCommitting
+	})
+	g.runCall(OutcomeUnknown, inDoubt)
+	for index := range entryCount {
+		g.runCall(OutcomeCommitted, newTransfer(fmt.Sprint(index), "mint", "b", 1))
+	}
+	c.world.RunFor(time.Second)
+	require.Zero(t, writeCount)
+	c.resolver.version.ObserveVersion(versions.SafetyChecks)
+	c.world.RunFor(time.Second)
+	require.NotZero(t, writeCount)
+	release()
+	c.waitUntil(func() bool { return c.getLockCount() == 0 })
+	g.requireBalances(100, entryCount, 0)
+	c.requireEqualReplicas()
+}
