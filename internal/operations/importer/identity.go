@@ -31,42 +31,20 @@ func computeImportID(transfer *kaldenv1.ImportedTransfer) string {
 }
 
 // allowsSameTime reports whether the first new row of checked may follow lastEntry, which has the same time.
-// It leaves a transfer that another import has committed since the start of ImportID to checkLaterTransfers.
+// It leaves the transfers that other imports have committed since the start of ImportID to checkLaterTransfers.
 func (i *importer) allowsSameTime(ctx context.Context, checked *account, lastEntry *kaldenv1.Entry) (bool, error) {
-	if i.report.ExistingTransferCount == 0 || lastEntry.CommitTimestamp < i.firstCommitTimestamp {
+	switch {
+	case i.report.ExistingTransferCount == 0:
 		return i.ImportID != "", nil
+	case i.ImportID != "":
+		return true, i.collectLaterEntries(ctx, checked.id, lastEntry)
 	}
 	signed, err := i.Ledger.GetEvidence(ctx, &kaldenv1.GetEvidenceRequest{TransferId: lastEntry.TransferId})
 	if err != nil {
 		return false, err
 	}
 	committed, err := evidence.ParseRecord(signed.Record)
-	isOwn := committed.RequestDigest == ledger.ComputeImportDigest(i.report.ImportID, uint64(checked.committedIndex))
-	if err != nil || isOwn || i.ImportID == "" {
-		return isOwn, err
-	}
-	committed.Transfer.Force = false // convertTransfer omits it.
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.laterTransferIDs[string(committed.Transfer.AppendBody(nil))] = lastEntry.TransferId
-	return true, nil
-}
-
-// checkLaterTransfers refuses the new rows that equal one of laterTransferIDs.
-func (i *importer) checkLaterTransfers(ctx context.Context) error {
-	if len(i.laterTransferIDs) == 0 {
-		return nil
-	}
-	defer clear(i.laterTransferIDs)
-	return i.readBatches(ctx, "comparing with other imports", i.report.ExistingTransferCount, func(b *batch) bool {
-		for index, transfer := range b.request.Transfers {
-			transferID, isCopy := i.laterTransferIDs[string(convertTransfer(transfer).AppendBody(nil))]
-			if isCopy && !i.addFault(newLineError(b.lines[index], "another file has imported this row, as transfer_id=%d; if it is not a copy, import only the new rows, under a new --import-id", transferID)) {
-				return false
-			}
-		}
-		return true
-	})
+	return committed.RequestDigest == ledger.ComputeImportDigest(i.report.ImportID, uint64(checked.committedIndex)), err
 }
 
 // findFirstCommit sets firstCommitTimestamp if ImportID continues an earlier run. Only the comparison with another body yields a transfer ID.

@@ -56,11 +56,11 @@ type importer struct {
 	lastTransferLine int
 	// firstCommitTimestamp is that of firstTransfer, or zero. ImportID does not vouch for the entries of later imports.
 	firstCommitTimestamp uint64
-	// mutex guards faults and laterTransferIDs.
+	// mutex guards faults and laterEntries.
 	mutex  sync.Mutex
 	faults []*LineError
-	// laterTransferIDs has, by body, the last transfers of accounts that other imports committed after firstCommitTimestamp.
-	laterTransferIDs map[string]uint64
+	// laterEntries has the transfer IDs of the entries from firstCommitTimestamp on that have the time of their account's first new row.
+	laterEntries map[entryHash][]uint64
 }
 
 // Run imports the file at path. It writes nothing unless the whole file passes its checks.
@@ -77,7 +77,7 @@ func Run(ctx context.Context, path string, options Options) (Report, error) {
 	if !info.Mode().IsRegular() {
 		return Report{}, fmt.Errorf("%s must be a regular file, because an import reads it several times", path)
 	}
-	i := &importer{Options: options, source: &source{file: file, info: info, format: options.Format}, accounts: map[string]*account{}, laterTransferIDs: map[string]uint64{}}
+	i := &importer{Options: options, source: &source{file: file, info: info, format: options.Format}, accounts: map[string]*account{}, laterEntries: map[entryHash][]uint64{}}
 	i.report.ImportID = options.ImportID
 	for _, check := range []func(context.Context) error{i.checkFile, i.checkLedger, i.checkEnd, i.checkOtherFormats} {
 		if err := cmp.Or(check(ctx), ctx.Err()); err != nil || len(i.faults) > 0 {
