@@ -359,6 +359,7 @@ func (d *dispatcher[Request, Result]) runTimers(ctx context.Context) {
 		for _, s := range d.streams {
 			s.throttle.handleTick()
 			s.expireCalls()
+			s.leaveUnreadyGateway()
 		}
 		d.releaseRetries()
 		d.dispatchDelayed()

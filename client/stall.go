@@ -47,17 +47,40 @@ func (s *stream[Request, Result]) detectStall(tickLimit int64) bool {
 	return tickCount > tickLimit+int64(s.probeTimeout/tickInterval)
 }
 
-// minProgressBytes in one tick is more than the heartbeats and acknowledgements of one stream of each kind, and less than a full TCP segment.
-const minProgressBytes = 1024
+// A heartbeat takes less than heartbeatBytes, which its receiver deducts. Those that are not received yet stay below idleBurstBytes for
+// each of StreamsPerGateway, and acknowledgements below idleBytesPerTick. With one stream, a full TCP segment counts as progress.
+const (
+	heartbeatBytes   = 64
+	idleBytesPerTick = 32
+	idleBurstBytes   = 256
+	minProgressBytes = 1024
+)
 
 // observeProgress treats a part of a large message as an answer. On a slow link, heartbeats and probes wait behind it.
 func (s *stream[Request, Result]) observeProgress() {
 	c, previous := s.dispatcher.client, s.receivedBytes
-	if s.receivedBytes = c.transportCredentials[s.gatewayIndex].receivedBytes.Load(); s.receivedBytes-previous < minProgressBytes*int64(c.options.StreamsPerGateway) {
+	streamCount := int64(c.options.StreamsPerGateway)
+	s.receivedBytes = c.transportCredentials[s.gatewayIndex].receivedBytes.Load()
+	if s.surplusBytes = max(0, s.surplusBytes+s.receivedBytes-previous-idleBytesPerTick); s.surplusBytes < minProgressBytes+idleBurstBytes*streamCount {
 		return
 	}
+	s.surplusBytes = 0
 	s.unansweredTickCount.Store(0)
 	if tickCount := s.silentTickCount.Load(); tickCount > 0 { // It is negative during callbacks.
 		s.silentTickCount.CompareAndSwap(tickCount, 0)
+	}
+}
+
+// reopenTickCount is one second.
+const reopenTickCount = int64(time.Second / tickInterval)
+
+// leaveUnreadyGateway ends the stream to a client's only address while its gateway is not ready and finishes no call, because a load
+// balancer can give the next stream to another one. The gateway answers what it has received, so no call becomes ambiguous.
+func (s *stream[Request, Result]) leaveUnreadyGateway() {
+	if len(s.dispatcher.client.options.URLs) > 1 || !s.isOpen.Load() || !s.isUnready.Load() {
+		s.unreadyTickCount.Store(0)
+	} else if s.unreadyTickCount.Add(1) == reopenTickCount {
+		s.session.Load().isEnding.Store(true)
+		s.wakeSender()
 	}
 }

@@ -145,3 +145,30 @@ func TestReadDoesNotWaitBehindALargeOne(t *testing.T) {
 	_, err := c.Ledger.GetAccount(t.Context(), &kaldenv1.GetAccountRequest{})
 	require.NoError(t, err)
 }
+
+func TestSlowResultCountsAsProgressWithManyStreams(t *testing.T) {
+	c := connectClient(t, Options{StreamsPerGateway: 8}, (&mockGateway{answerTransfer: commitTransfer}).startServer(t))
+	require.NoError(t, c.Close())
+	s, receivedBytes := c.transfers.streams[0], &c.transportCredentials[0].receivedBytes
+	countSilentTicks := func(bytesPerTick int64) (highestCount int64) {
+		s.silentTickCount.Store(0)
+		for range 100 {
+			receivedBytes.Add(bytesPerTick)
+			s.observeProgress()
+			highestCount = max(highestCount, s.silentTickCount.Add(1))
+		}
+		return highestCount
+	}
+	require.Less(t, countSilentTicks(1250), int64(5), "1 Mbit/s")
+	require.EqualValues(t, 100, countSilentTicks(30), "acknowledgements")
+}
+
+func TestStreamToAnOnlyAddressIsReopenedWhileItsGatewayIsNotReady(t *testing.T) {
+	gateway := &mockGateway{answerTransfer: commitTransfer}
+	c := connectClient(t, Options{}, gateway.startServer(t))
+	requireOutcomes(t, c, 1, kaldenv1.Outcome_COMMITTED)
+	first := c.transfers.streams[0].session.Load()
+	gateway.isUnready.Store(true)
+	waitUntil(t, func() bool { return c.transfers.streams[0].session.Load() != first })
+	requireOutcomes(t, c, 1, kaldenv1.Outcome_COMMITTED)
+}

@@ -41,7 +41,9 @@ type stream[Request, Result any] struct {
 	// and calls have been in flight without a final result.
 	isUnready      atomic.Bool
 	stuckTickCount atomic.Int64
-	throttle       throttle
+	// unreadyTickCount is stuckTickCount with or without calls in flight.
+	unreadyTickCount atomic.Int64
+	throttle         throttle
 	// unaryBytes is the size of the unary requests in flight, which end with the session. Each has at least 1, unless it is to stay.
 	unaryBytes atomic.Int64
 	// unansweredTickCount counts the ticks for which calls or a probe have been in flight without any answer.
@@ -49,8 +51,9 @@ type stream[Request, Result any] struct {
 	isProbing           atomic.Bool
 	// probeTimeout is that of the latest probe. It belongs to runTimers.
 	probeTimeout time.Duration
-	// receivedBytes is that of the connection at the latest tick. It belongs to runTimers.
-	receivedBytes int64
+	// receivedBytes is that of the connection at the latest tick, and surplusBytes the part beyond heartbeats that has not
+	// counted as progress yet. They belong to runTimers.
+	receivedBytes, surplusBytes int64
 	// finishedCount counts the final results since the latest tick.
 	finishedCount atomic.Int64
 	// unansweredCount is the size of unsent and inFlight after the latest call or result.
@@ -70,6 +73,8 @@ type stream[Request, Result any] struct {
 type session struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// isEnding makes the sender close its side.
+	isEnding atomic.Bool
 }
 
 func newStream[Request, Result any](d *dispatcher[Request, Result], gatewayIndex int) *stream[Request, Result] {
@@ -93,12 +98,16 @@ func (s *stream[Request, Result]) enqueueCall(c *call[Request, Result]) bool {
 	isFirst := len(s.unsent) == 1
 	s.mutex.Unlock()
 	if isFirst {
-		select {
-		case s.wakeup <- struct{}{}:
-		default:
-		}
+		s.wakeSender()
 	}
 	return true
+}
+
+func (s *stream[Request, Result]) wakeSender() {
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
 }
 
 // updateUnansweredCount requires mutex.
@@ -137,6 +146,7 @@ func (s *stream[Request, Result]) runSession(ctx context.Context) {
 	s.session.Store(&session{ctx: ctx, cancel: cancel})
 	s.silentTickCount.Store(0)
 	s.unansweredTickCount.Store(0)
+	s.unreadyTickCount.Store(0)
 	s.mutex.Lock()
 	s.isOpen.Store(true)
 	s.mutex.Unlock()
@@ -162,6 +172,10 @@ func (s *stream[Request, Result]) describeError(err error) error {
 func (s *stream[Request, Result]) sendCalls(ctx context.Context, cancel context.CancelCauseFunc, rpc grpc.ClientStream) {
 	var batch []*call[Request, Result]
 	for ctx.Err() == nil {
+		if s.session.Load().isEnding.Load() {
+			_ = rpc.CloseSend() // It always returns nil.
+			return
+		}
 		var message grpc.PreparedMsg
 		var firstID uint64
 		var shouldLinger bool
@@ -233,6 +247,8 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 		s.silentTickCount.Store(math.MinInt64) // Time spent in callbacks is not silence.
 		if len(results) > 0 {
 			s.unansweredTickCount.Store(0)
+		} else {
+			d.client.transportCredentials[s.gatewayIndex].receivedBytes.Add(-heartbeatBytes)
 		}
 		calls = calls[:0]
 		s.mutex.Lock()
@@ -251,6 +267,7 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 		finalCount := counts[attemptFinal]
 		if finalCount > 0 {
 			s.stuckTickCount.Store(0)
+			s.unreadyTickCount.Store(0)
 			s.finishedCount.Add(int64(finalCount))
 		}
 		s.throttle.recordResults(finalCount, counts[attemptOverloaded])

@@ -6,6 +6,7 @@
 
 **Cause.** Only a complete message counted as progress, so the client left each gateway in turn.
 
-**Fix.** A kilobyte that arrives within one tick counts too, times `StreamsPerGateway`: the heartbeats of 32 streams hid a stall. Counting every byte was rejected: a gateway whose event loop is stuck still acknowledges data.
+**Fix.** About a kilobyte beyond the heartbeats counts too. A fixed kilobyte in one tick let the heartbeats of 32 streams hide a stall. A kilobyte
+per stream in one tick failed 8 streams at 4 Mbit/s, as the independent client test, a model, found; the surplus now accumulates across ticks. Counting every byte was rejected: a gateway whose event loop is stuck still acknowledges data.
 
-**Test.** `TestLargeMessagesOnASlowLinkAreNoFailure`.
+**Tests.** `TestLargeMessagesOnASlowLinkAreNoFailure`, `TestSlowResultCountsAsProgressWithManyStreams`.
