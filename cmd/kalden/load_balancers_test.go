@@ -68,15 +68,36 @@ func startLoadBalancer(t *testing.T, c *serverCluster, program, content string) 
 	return clusterFile
 }
 
-// startHTTPLoad posts transfers of 1 from "bank" to a new account, one at a time. finishLoad requires that each
-// committed within httpTransferTimeout, and exactly once.
-func startHTTPLoad(t *testing.T, clusterFile, accountID string) (finishLoad func()) {
-	runKalden(t, "account", "open", accountID, "--currency", "EUR")
+func newHTTPClient(t *testing.T, clusterFile string) (*http.Client, *config.Cluster) {
 	cluster, err := config.LoadCluster(clusterFile)
 	require.NoError(t, err)
 	authorities, err := config.LoadCertificatePool(cluster.CAFile)
 	require.NoError(t, err)
-	httpClient := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}}
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}}, cluster
+}
+
+// requireLongURLsDisableNoGateway requests redirects whose header is too large for nginx.
+func requireLongURLsDisableNoGateway(t *testing.T, clusterFile string) {
+	httpClient, cluster := newHTTPClient(t, clusterFile)
+	getStatusCode := func(path string) int {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, cluster.Gateways[0].URL+path, nil)
+		require.NoError(t, err)
+		response, err := httpClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode
+	}
+	for range 4 {
+		getStatusCode("/console?state=" + strings.Repeat("x", 5000))
+	}
+	require.Equal(t, http.StatusOK, getStatusCode("/readyz"))
+}
+
+// startHTTPLoad posts transfers of 1 from "bank" to a new account, one at a time. finishLoad requires that each
+// committed within httpTransferTimeout, and exactly once.
+func startHTTPLoad(t *testing.T, clusterFile, accountID string) (finishLoad func()) {
+	runKalden(t, "account", "open", accountID, "--currency", "EUR")
+	httpClient, cluster := newHTTPClient(t, clusterFile)
 	postTransfer := func(ctx context.Context, index int) error {
 		body := fmt.Sprintf(`{"request_key": "%s-%d", "postings": [{"debit_account_id": "bank", "credit_account_id": %[1]q, "amount": 1, "currency": "EUR"}]}`, accountID, index)
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, cluster.Gateways[0].URL+"/v1/transfers", strings.NewReader(body))
@@ -135,6 +156,7 @@ func TestLoadBalancersOfTheGuideStopNoTransfer(t *testing.T) {
 		clusterFile, name := startLoadBalancer(t, c, block[1], block[2]), fmt.Sprint(block[1], "-", index)
 		clusterFiles = append(clusterFiles, clusterFile)
 		if finishers = append(finishers, startHTTPLoad(t, clusterFile, name)); block[0] != "" {
+			requireLongURLsDisableNoGateway(t, clusterFile)
 			finishers = append(finishers, startLoad(t, clusterFile, name))
 		}
 	}

@@ -1,0 +1,13 @@
+# nginx that ends TLS never left a gateway that was not ready
+
+**Found by** the independent client test, a model.
+
+**How it showed.** After one gateway lost its links to the nodes, half of the HTTP transfers failed, and so did every call of the Go clients whose streams were there.
+
+**Cause.** The guide's `proxy_next_upstream` lacked `http_503`. The Go client ended a stream only if it knew of a better gateway, which it never does with one URL.
+
+**Fix.** nginx repeats a 503 on the next gateway. The client closes its side of a stream to its only URL after 1 s in which the gateway was not ready and finished no call. Cancelling it would have made the calls in flight `UNKNOWN`.
+
+**Test.** `TestStreamToAnOnlyAddressIsReopenedWhileItsGatewayIsNotReady`.
+
+**Cost.** Behind this nginx, an HTTP call that needs a dead range is tried on each gateway.
