@@ -12,8 +12,7 @@ and committed if a checkpoint or a later record needs it.
 **Test.** `TestRecoveryOfUnansweredCommitThatLostReplicasFinished`, `TestRecoveryFindsWhichUnansweredCommitsAreSealed`, `TestRecoveryAssumesUnansweredCreditThatWasSpent`,
 `TestRecoveryAssumesUnansweredDebitThatLaterRecordNeeds`, `TestAssumedCommitOverdrawsNoPayer`, `TestBackgroundReadsAndScansAreRemembered`.
 
-**Cost.** 384 KiB per gateway, and one checksum per read. Without the journal and the backup, only a root hash tells which of such commits are sealed. The search is exponential, so beyond
-about 20 of which half are, the recovery refuses. Untried: the sealing gateway's `Head.PartialBundle` names the newest leaves.
+**Cost.** 384 KiB per gateway, and one checksum per read. [Which of many such commits are sealed](recovery-many-unanswered-commits.md) is a bug of its own.
 
 **Wrong guesses.** The first fix called this case impossible to detect. It is only impossible to decide. The second tried just none and all of the commits, and ignored who had spent them; the review broke both.
 The third assumed the oldest credits, whatever their payers had spent since, and forgot reversals, closings and audits.

@@ -81,6 +81,31 @@ func TestEvidenceTailRecoversFromLaggingSurvivorAndGateways(t *testing.T) {
 	requireVerified(t, benchmark)
 }
 
+// Only the gateways have the newest records. Their successors cannot show that no other process has answered in between.
+func TestAllRangesRecoverFromLaggingSurvivorAndRestartedGateways(t *testing.T) {
+	local, benchmark, clusterFlag := startRecoveryCluster(t, 3)
+	survivor, victims := local.Nodes[0], local.Nodes[1:]
+	survivor.Kill()
+	_, err := benchmark.Run(t.Context(), workload.Load{Rate: 200, Duration: time.Second})
+	require.NoError(t, err)
+	devcluster.KillProcesses(victims)
+	require.NoError(t, victims[0].EraseData())
+	require.NoError(t, devcluster.StartProcesses(local.Nodes[:2]))
+	arguments := []string{"range", "recover", clusterFlag, victims[0].Name, victims[1].Name, "--without-backup"}
+	for range 2 {
+		for _, gateway := range local.Gateways {
+			gateway.Stop()
+			require.NoError(t, gateway.Start())
+		}
+		waitUntil(t, "the plan has the oracle", func() bool {
+			plan, _, _ := captureKalden(t, append(slices.Clip(arguments), "--dry-run")...)
+			return strings.Contains(plan, "oracle")
+		})
+	}
+	require.Contains(t, runWithAcceptedLoss(t, arguments...), "PASSED")
+	requireVerified(t, benchmark)
+}
+
 func TestAccountRangeRecoversFromLaggingSurvivorWhileTransfersContinue(t *testing.T) {
 	local, benchmark, clusterFlag := startRecoveryCluster(t, 9)
 	survivor, victims := findReplicas(t, local, clusterFlag, "--account", benchmark.GetMerchantID())

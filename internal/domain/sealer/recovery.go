@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/kalden/kalden/evidence"
@@ -17,6 +18,8 @@ const (
 	recoveredEpochGap = 1 << 20
 	// suffixBundleCount bundles are read in one round trip.
 	suffixBundleCount = 64
+	// maxSealedIDCount equals the records that eight gateways remember.
+	maxSealedIDCount = 1 << 20
 )
 
 // newRecoverySealer returns a Sealer without tasks or cached state, which may reach a journal range that no other client can.
@@ -50,6 +53,23 @@ func (s *Sealer) ReadJournalState(task *eventloop.Task, transactions *txn.Client
 	headErr := other.openLog(task)
 	_, attachmentErr := other.readStoredAttachment(task, deadline)
 	return other.GetJournalState(), cmp.Or(headErr, attachmentErr)
+}
+
+func (s *Sealer) rememberSealed(records []txn.Leaf) {
+	for index := range records {
+		if transferID := records[index].StartTimestamp; s.sealedIDCount < maxSealedIDCount {
+			s.sealedIDs = append(s.sealedIDs, transferID)
+		} else {
+			s.sealedIDs[s.sealedIDCount%maxSealedIDCount] = transferID
+		}
+		s.sealedIDCount++
+	}
+}
+
+// ListRecentlySealed returns the IDs of the newest records that this gateway has sealed, and of those that its head names.
+// A root hash alone does not tell which of several possible records a log has.
+func (s *Sealer) ListRecentlySealed() []uint64 {
+	return slices.Concat(s.sealedIDs, s.head.PartialBundle)
 }
 
 // VisitSealedSuffix yields the transfer IDs under head that committed after timestamp, and some earlier ones. It returns

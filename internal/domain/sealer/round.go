@@ -87,10 +87,10 @@ func (s *Sealer) finishRound(task *eventloop.Task, head *Head, carried []txn.Lea
 // appendLeaves signs and stores the successor of head. result must have every unsealed leaf that started by its bound.
 func (s *Sealer) appendLeaves(task *eventloop.Task, head *Head, result scanResult) (next *Head, err error) {
 	var items [][]byte
-	var carried []txn.Leaf
+	var records, carried []txn.Leaf
 	announcedFrom := cmp.Or(head.AnnouncedFrom, s.announcedFrom)
 	task.RunBlocking(func() {
-		records := sortLeaves(result.pages)
+		records = sortLeaves(result.pages)
 		next, items, carried = extendHead(head, records, result.bound)
 		if err = checkOrder(head, records, result.bound); err != nil {
 			return
@@ -107,6 +107,8 @@ func (s *Sealer) appendLeaves(task *eventloop.Task, head *Head, result scanResul
 		s.isCheckpointKeyRevoked = true
 		return nil, fmt.Errorf("checkpoint key %s is revoked: restart the gateway with a new one", keyID)
 	}
+	// Another gateway can read a head whose append has had no answer.
+	s.rememberSealed(records[:next.Tree.Size-head.Tree.Size])
 	if err := s.appendHead(task, head.version, next, items); err != nil {
 		return nil, err
 	}

@@ -98,6 +98,9 @@ type Sealer struct {
 	// before the head's timestamp and committed after it.
 	carried        []txn.Leaf
 	carriedVersion uint64
+	// sealedIDs is a ring of the newest of the sealedIDCount transfer IDs that this gateway has sealed.
+	sealedIDs     []uint64
+	sealedIDCount int
 	// runningAppend is nil unless an append runs in the background. No other append starts meanwhile.
 	runningAppend *backgroundAppend
 	// intervalLength is the span of start timestamps to request in one page, or zero while it is unknown.

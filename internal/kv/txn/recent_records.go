@@ -41,6 +41,8 @@ type recentRecords struct {
 	reads *recentReads
 	// firstTimestamp is the client's first timestamp, which follows all outcomes of earlier processes.
 	firstTimestamp uint64
+	// inheritedTimestamp is the highest one of those outcomes that the logs have taken over.
+	inheritedTimestamp uint64
 }
 
 type outcomeLog struct {
@@ -145,10 +147,14 @@ func (c *Client) ListRecentOutcomes() *RecentOutcomes {
 	return outcomes
 }
 
+func readOutcome(reader *codec.Reader) (kind byte, row Evidence) {
+	return reader.ReadUint8(), Evidence{StartTimestamp: reader.ReadUint64(), CommitTimestamp: reader.ReadUint64(), Value: reader.ReadBytes()}
+}
+
 // addChunk gives isAnswered a key for each element of Unanswered.
 func (o *RecentOutcomes) addChunk(content []byte, isAnswered map[uint64]bool) {
 	for reader := codec.NewReader(content); reader.Len() > 0; {
-		kind, row := reader.ReadUint8(), Evidence{StartTimestamp: reader.ReadUint64(), CommitTimestamp: reader.ReadUint64(), Value: reader.ReadBytes()}
+		kind, row := readOutcome(&reader)
 		if _, isKnown := isAnswered[row.StartTimestamp]; isKnown || kind == recentUnansweredCommit {
 			isAnswered[row.StartTimestamp] = isAnswered[row.StartTimestamp] || kind == recentCommit || kind == recentRollback
 		}

@@ -56,6 +56,9 @@ type RecoveryQuery struct {
 
 // RecoveryAnswer answers the RecoveryQuery with ID.
 type RecoveryAnswer struct {
+	// WireVersion is the node's versions.Latest. It is zero before versions.SafetyChecks.
+	WireVersion uint16 `json:"wire_version,omitempty"`
+
 	ID      uint64       `json:"id"`
 	Reports []WaitReport `json:"reports,omitempty"`
 	// SharedAnchorCount counts the stores whose anchors are all on the device of their data.

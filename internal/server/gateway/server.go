@@ -1,5 +1,5 @@
 // Package gateway runs a gateway process: it connects the API server to the logic that coordinates
-// transactions (package core). A gateway stores nothing of the ledger.
+// transactions (package core). A running gateway stores nothing of the ledger.
 package gateway
 
 import (
@@ -44,7 +44,8 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	}
 	member, memberErr := membership.Open(&settings.Process)
 	describe, describeErr := membership.DescribeGateway(settings, clusterTLS, apiTLS, clientCredentials)
-	if err := errors.Join(memberErr, describeErr); err != nil {
+	clusterID, clusterIDErr := settings.LoadClusterID()
+	if err := errors.Join(memberErr, describeErr, clusterIDErr); err != nil {
 		return err
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
@@ -62,17 +63,14 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	debug.SetGCPercent(gcPercent)
 	defer runtime.KeepAlive(ballast.AllocateUntouched(ballastBytes))
 
-	timing := settings.GetTiming()
-	network := transport.New(transport.Options{Loop: loop, Timing: timing, TLS: clusterTLS, Name: settings.Name, Version: member.Version})
-	logic := core.New(core.Options{
-		Loop: loop, Network: network, Timing: timing, Seeds: settings.Seeds, Logger: slog.Default(), Version: member.Version,
-		TailCount: settings.EvidenceTailCount, RecordSigner: recordSigner, CheckpointSigner: checkpointSigner,
-		SignatureBatchSize: settings.SignatureBatchSize, CPUCount: runtime.GOMAXPROCS(0),
-		MaxTailRate: settings.MaxTailRate, TailShrinkAfter: time.Duration(settings.TailShrinkAfter),
+	network, logic := newCore(settings, clusterTLS, core.Options{
+		Loop: loop, Logger: slog.Default(), Version: member.Version, RecordSigner: recordSigner, CheckpointSigner: checkpointSigner,
 	})
 	if err := openExclusionFile(settings, logic.Recovery.RestoreExclusions); err != nil {
 		return err
 	}
+	outcomes := newOutcomeFile(settings, clusterID)
+	outcomes.loadOutcomes(logic.Transactions)
 	loop.Post(logic.Proofs.StartPolling)
 	server := apiserver.New(apiserver.Options{
 		Settings: settings, Credentials: clientCredentials, Loop: loop, Core: logic,
@@ -89,5 +87,18 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 		return server.ServeAPI(apiCtx, listener, grpcListener, apiTLS)
 	})
 	loop.Run(coreCtx)
+	outcomes.saveOutcomes(logic.Transactions)
 	return group.Wait()
+}
+
+// newCore completes options from settings.
+func newCore(settings *config.Gateway, clusterTLS *tls.Config, options core.Options) (*transport.TLSNetwork, *core.Core) {
+	options.Timing, options.Seeds, options.CPUCount = settings.GetTiming(), settings.Seeds, runtime.GOMAXPROCS(0)
+	options.TailCount, options.SignatureBatchSize = settings.EvidenceTailCount, settings.SignatureBatchSize
+	options.MaxTailRate, options.TailShrinkAfter = settings.MaxTailRate, time.Duration(settings.TailShrinkAfter)
+	network := transport.New(transport.Options{
+		Loop: options.Loop, Timing: options.Timing, TLS: clusterTLS, Name: settings.Name, Version: options.Version, Logger: options.Logger,
+	})
+	options.Network = network
+	return network, core.New(options)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // answerRecoveryQuery handles a protocol.FrameRecovery of a gateway.
@@ -14,7 +15,7 @@ func (n *Node) answerRecoveryQuery(peer string, frame []byte) {
 	}
 	answer := n.Store.HandleRecoveryQuery(query)
 	n.router.ExcludeStores(n.Store.ListAbandonedStores())
-	answer.Names = n.agent.FindNodeNames(query.Addresses)
+	answer.Names, answer.WireVersion = n.agent.FindNodeNames(query.Addresses), uint16(versions.Latest)
 	if query.NeedsRegistry {
 		answer.Registry = n.agent.EncodeRegistry()
 	}

@@ -472,22 +472,52 @@ func TestKnownBugGatewayThatMissedRecoveryServesExcludedStores(t *testing.T) {
 	})
 }
 
-func TestKnownBugRecoveryIsRefusedAfterAcceptedLossOfSpentDeposit(t *testing.T) {
-	knownbug.ExpectFailure(t, "a range recovery offers a loss, and is refused after its acceptance, if a kept record has spent a deposit that no source has", func(t *testing.T) {
-		c := startTotalLossTest(t, 2)
-		callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: "carol", Currency: "EUR"})
-		c.World.RunFor(3 * time.Second)
-		c.killNode(c.survivor, true)
-		for _, transfer := range []proto.Message{newFinalTransfer("deposit", "payer", "carol", 7), newFinalTransfer("spending", "carol", "payee", 7)} {
-			callGateway[*kaldenv1.TransferResult](t, c.run, transfer)
-			slices.Reverse(c.Gateways)
-		}
-		c.loseDisks()
-		c.Gateways[0].Process.Kill(true)
-		c.startGateway(c.Gateways[0])
-		_, err := c.recoverRanges()
-		require.True(t, err == nil || c.command.AcceptedLossID == "", "error=%v", err)
-	})
+// The gateway that has the deposit is silent in the first run. That must not offer a loss whose acceptance would be refused.
+func TestRecoveryOffersNoLossOfSpentDeposit(t *testing.T) {
+	for _, sequel := range []string{"restart", "reconnection"} {
+		t.Run(sequel, func(t *testing.T) {
+			c := startTotalLossTest(t, 2)
+			callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: "carol", Currency: "EUR"})
+			c.World.RunFor(3 * time.Second)
+			c.killNode(c.survivor, true)
+			for _, transfer := range []proto.Message{newFinalTransfer("deposit", "payer", "carol", 7), newFinalTransfer("spending", "carol", "payee", 7)} {
+				callGateway[*kaldenv1.TransferResult](t, c.run, transfer)
+				slices.Reverse(c.Gateways)
+			}
+			c.loseDisks()
+			gateways := c.Gateways
+			if sequel == "restart" {
+				c.Gateways[0].Process.Kill(true)
+				c.startGateway(c.Gateways[0])
+			} else {
+				c.Gateways = gateways[1:]
+			}
+			report, err := c.runCommand()
+			require.ErrorContains(t, err, `needs an earlier record of account_id="carol"`)
+			require.Empty(t, report.GetLossId())
+			c.requireNoRelease()
+			if c.Gateways = gateways; sequel == "reconnection" {
+				c.requireRecovery(false)
+				require.EqualValues(t, 7, c.readPayee().Balance)
+			}
+		})
+	}
+}
+
+func TestRecoveryRefusesEvidenceRowInAnotherTail(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	c.loseDisks()
+	c.stopBefore = func(step kaldenv1.RecoverRangesRequest_Step) bool {
+		return step == kaldenv1.RecoverRangesRequest_REPLAY
+	}
+	_, err := c.runCommand()
+	require.ErrorIs(t, err, errInterrupted)
+	identity := &mvcc.Attempt{StartTimestamp: c.fetchTimestamp()}
+	c.sendWrites(mvcc.AppendPrivileged(nil, mvcc.AppendPrewriteEvidence(nil, keyspace.AppendEvidenceKey(nil, 1, identity.StartTimestamp), identity, []byte("record"))))
+	c.stopBefore = nil
+	_, err = c.runCommand()
+	require.ErrorContains(t, err, "tail_index=1")
+	c.requireNoRelease()
 }
 
 func TestRecoveryKeepsRangeIncompleteThatDiffersFromEvidence(t *testing.T) {
@@ -614,6 +644,61 @@ func TestRecoveryFindsWhichUnansweredCommitsAreSealed(t *testing.T) {
 	c.World.Route = route
 	c.requireRecovery(false)
 	require.EqualValues(t, 307, c.readPayee().Balance)
+}
+
+// No search could find the sealed half. Its sealer names it after any number of bundles, and any gateway within the last.
+func TestRecoveryFindsSealedHalfOfManyUnansweredCommits(t *testing.T) {
+	const commitCount = 60
+	for _, sequel := range []string{"full bundle", "restart of the sealer"} {
+		t.Run(sequel, func(t *testing.T) {
+			c := startTotalLossTest(t, 3)
+			c.killNode(c.survivor, true)
+			c.World.RunFor(3 * time.Second)
+			sealerIndex := slices.IndexFunc(c.Gateways, func(g *Gateway) bool { return g.Sealer.IsActive() })
+			c.Gateways[0], c.Gateways[sealerIndex] = c.Gateways[sealerIndex], c.Gateways[0]
+			sender, route := c.Gateways[1], c.World.Route
+			c.sendUnansweredCommits(sender, commitCount)
+			c.World.RunFor(15 * time.Second)
+			expectedBalance := commitCount / 2
+			for ; sequel == "full bundle" && expectedBalance < commitCount/2+evidence.BundleSize; expectedBalance++ {
+				c.postTransfer(fmt.Sprint("later-", expectedBalance), 1)
+			}
+			c.World.RunFor(3 * time.Second)
+			c.loseDisks()
+			if c.World.Route = route; sequel != "full bundle" {
+				c.Gateways[0].Process.Kill(true)
+				c.startGateway(c.Gateways[0])
+			}
+			c.requireRecovery(sequel != "full bundle")
+			require.EqualValues(t, expectedBalance, c.readPayee().Balance)
+		})
+	}
+}
+
+// sendUnansweredCommits cuts sender off once it has sent commitCount primary commits, of which every second one arrives.
+func (c *rangeLossTest) sendUnansweredCommits(sender *Gateway, commitCount int) {
+	route, isSent := c.World.Route, map[int]bool{}
+	var commits [][]byte
+	for index := range commitCount {
+		key := keyspace.AppendRequestKey(nil, evidence.ComputeRequestDigest(callers[0], fmt.Sprint(index)))
+		commit := mvcc.AppendCommitRequest(nil, key, 1, 2)
+		commits = append(commits, commit[:bytes.Index(commit, key)+len(key)])
+		startFixtureCall(sender, newFinalTransfer(fmt.Sprint(index), "payer", "payee", 1), func(proto.Message, error) {})
+	}
+	c.World.Route = func(from, to string, frame []byte) []time.Duration {
+		if strings.Contains(from+to, sender.name) && len(isSent) == commitCount {
+			return nil
+		}
+		for index, commit := range commits {
+			if offset := bytes.Index(frame, commit); offset >= 0 {
+				isSent[index] = true
+				frame[offset+len(commit)-1] ^= byte(index % 2) // The commit of another key has no effect.
+			}
+		}
+		return route(from, to, frame)
+	}
+	c.World.RunFor(time.Second)
+	require.Len(c.t, isSent, commitCount)
 }
 
 func TestRecoveryAssumesUnansweredCreditThatWasSpent(t *testing.T) {

@@ -164,6 +164,8 @@ func (r *replay) checkGatewayCoverage(tailIndex int, finalTimestamp uint64) (isC
 		switch {
 		case finalTimestamp > gap.getTimestamp(tailIndex):
 			continue
+		case slices.Contains(r.sources.EarlierGateways, gap.name):
+			r.addLossReason("gateway %s runs an earlier release: it has supplied its newest records, but cannot show that it has answered nothing else", gap.name)
 		case gap.processTimestamp == math.MaxUint64:
 			r.addLossReason("gateway %s has not answered: if it runs, make it reachable; otherwise make sure that its process has ended", gap.name)
 		case finalTimestamp <= gap.processTimestamp:

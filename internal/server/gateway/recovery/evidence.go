@@ -92,9 +92,13 @@ func (s *step) supplyRecentOutcomes() (*gatewayState, error) {
 		return state, nil
 	}
 	recent := s.Transactions.ListRecentOutcomes()
-	_, err := s.prepareSupply() // Its timestamp follows those of recent, so their tails are known.
+	now, err := s.prepareSupply() // Its timestamp follows those of recent, so their tails are known.
+	inheritedTimestamp := s.Transactions.GetInheritedTimestamp()
 	if err != nil {
 		return nil, err
+	} else if inheritedTimestamp > now {
+		return nil, fmt.Errorf("%w: the gateway has an outcome with timestamp=%d from before its restart, but the oracle is at timestamp=%d; correct the clocks, and repeat the command",
+			ErrRefused, inheritedTimestamp, now)
 	}
 	state.FirstTimestamp, state.EvictedTimestamps = recent.FirstTimestamp, recent.EvictedTimestamps[:]
 	if _, knownTimestamp := s.Oracle.GetTailChanges(); state.FirstTimestamp > knownTimestamp {
@@ -110,7 +114,7 @@ func (s *step) supplyRecentOutcomes() (*gatewayState, error) {
 			var record evidence.Record
 			_, record, err = evidence.ParseStored(recent.Committed[index].Value)
 			records, isListed[record.TransferID] = append(records, newCommit(recent.Committed[index], record.RequestDigest)), true
-			state.HasRecordedKey = state.HasRecordedKey || record.KeyChange != nil && record.KeyID == state.RecordKeyID
+			state.HasRecordedKey = state.HasRecordedKey || record.KeyChange != nil && record.KeyID == state.RecordKeyID && record.TransferID > inheritedTimestamp
 		}
 		for _, request := range recent.Requests {
 			if !isListed[request.StartTimestamp] {
@@ -232,7 +236,7 @@ func (s *step) requireStoredOutcome(supplied *outcome) error {
 		return err
 	}
 	return fmt.Errorf("%w: an earlier run has completed the ranges without the outcome of transfer_id=%d, which this source has; "+
-		"restore a backup, or give that outcome up: repeat the command without this backup, or after a restart of this gateway", ErrRefused, supplied.StartTimestamp)
+		"restore a backup, or give that outcome up: repeat the command without this backup, or after a restart of this gateway by SIGKILL", ErrRefused, supplied.StartTimestamp)
 }
 
 func (s *step) encodeResolution(resolved *outcome) []byte {

@@ -6,12 +6,10 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
@@ -101,7 +99,7 @@ func searchLeaves(tree evidence.Tree, leaves []searchedLeaf, known *evidence.Che
 	return searchLeaves(tree, leaves[1:], known, remainingCount)
 }
 
-// modelAccount is an account of a lost range that a candidate changes, from its watermark on.
+// modelAccount is an account of a lost range, from its watermark on.
 type modelAccount struct {
 	txn.Account
 	watermark uint64
@@ -126,6 +124,19 @@ func (m *modelAccount) applyAdd(add txn.Add) {
 	if modifiers.SetsStatus {
 		m.Status = modifiers.Status
 	}
+}
+
+// applyEvent changes nothing unless the account admits event. It refuses only what an account range would.
+func (m *modelAccount) applyEvent(event *modelEvent) (isAdmitted bool) {
+	switch {
+	case event.opened == nil && !m.admitsAdd(event.add):
+		return false
+	case event.opened == nil:
+		m.applyAdd(event.add)
+	case !m.Exists:
+		m.Account = *event.opened
+	}
+	return true
 }
 
 func isClosing(add txn.Add) bool {
@@ -153,7 +164,7 @@ func (e *modelEvent) mayEnable(refused txn.Add, account *modelAccount) bool {
 	return e.add.Amount > modifiers.HeldChange || modifiers.IsUpdate()
 }
 
-// accountModel follows those accounts through the records. It only guesses: the account ranges enforce the rules.
+// accountModel follows the accounts that candidates change through the records.
 type accountModel struct {
 	accounts map[string]*modelAccount
 	// events are in commit order, and candidates is indexed by start timestamp.
@@ -163,15 +174,23 @@ type accountModel struct {
 	evaluatedCount int
 }
 
-func (m *accountModel) addEvents(record *evidence.Record, commit uint64, candidate *attempt) {
+// listEvents returns events that do not alias record.
+func listEvents(record *evidence.Record, candidate *attempt) (events []modelEvent) {
 	writes, _ := ledger.PlanRecord(record) // A key change has none.
-	if put := writes.Put; put != nil && m.accounts[put.AccountID] != nil {
-		m.events = append(m.events, modelEvent{txn.Add{AccountID: strings.Clone(put.AccountID)}, &txn.Account{Exists: true, Minimum: put.Minimum}, candidate})
+	if put := writes.Put; put != nil {
+		events = append(events, modelEvent{txn.Add{AccountID: strings.Clone(put.AccountID)}, &txn.Account{Exists: true, Minimum: put.Minimum}, candidate})
 	}
 	for _, add := range writes.Adds {
-		if account := m.accounts[add.AccountID]; account != nil && commit > account.watermark {
-			add.AccountID = strings.Clone(add.AccountID)
-			m.events = append(m.events, modelEvent{add, nil, candidate})
+		add.AccountID, add.Guard = strings.Clone(add.AccountID), ""
+		events = append(events, modelEvent{add, nil, candidate})
+	}
+	return events
+}
+
+func (m *accountModel) addEvents(record *evidence.Record, commit uint64, candidate *attempt) {
+	for _, event := range listEvents(record, candidate) {
+		if account := m.accounts[event.add.AccountID]; account != nil && (event.opened != nil || commit > account.watermark) {
+			m.events = append(m.events, event)
 		}
 	}
 }
@@ -196,13 +215,8 @@ func (m *accountModel) findRefusal() (int, *modelAccount) {
 			account = new(*m.accounts[event.add.AccountID])
 			accounts[event.add.AccountID] = account
 		}
-		switch {
-		case event.opened == nil && !account.admitsAdd(event.add):
+		if !account.applyEvent(&event) {
 			return index, account
-		case event.opened == nil:
-			account.applyAdd(event.add)
-		case !account.Exists:
-			account.Account = *event.opened
 		}
 	}
 	return 0, nil
@@ -242,14 +256,8 @@ func (r *replay) assumeNeededCommits() (err error) {
 		}
 	}
 	for _, next := range candidates {
-		writes, _ := ledger.PlanRecord(next.record)
-		if model.candidates[next.start] = next; writes.Put != nil {
-			writes.Adds = []txn.Add{{AccountID: writes.Put.AccountID}}
-		}
-		for _, add := range writes.Adds {
-			if target := r.findRange(keyspace.AppendAccountKey(nil, add.AccountID)); target != nil && model.accounts[add.AccountID] == nil && err == nil {
-				model.accounts[add.AccountID], err = r.readModelAccount(add.AccountID, target.Recovery.GetWatermark())
-			}
+		if model.candidates[next.start] = next; err == nil {
+			err = r.readModelAccounts(model.accounts, listEvents(next.record, next))
 		}
 	}
 	if err != nil || len(candidates) == 0 {
@@ -265,7 +273,7 @@ func (r *replay) assumeNeededCommits() (err error) {
 	if err != nil {
 		return err
 	}
-	r.task.RunBlocking(func() { model.searchCommits(map[*attempt]bool{}) })
+	r.task.RunBlocking(func() { r.hasFailedSearch = !model.searchCommits(map[*attempt]bool{}) })
 	for _, next := range candidates {
 		if model.assumed[next.digest] == next {
 			next.isUndecided, next.mayBeAcknowledged = false, true
@@ -274,14 +282,4 @@ func (r *replay) assumeNeededCommits() (err error) {
 		}
 	}
 	return nil
-}
-
-func (r *replay) readModelAccount(accountID string, watermark uint64) (*modelAccount, error) {
-	snapshot, err := awaitCall(r.step, func(deadline time.Duration, done func(txn.Snapshot, error)) {
-		r.client.ReadAccounts([]string{accountID}, max(watermark, 1), deadline, done)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &modelAccount{Account: snapshot.Accounts[0], watermark: watermark}, nil
 }

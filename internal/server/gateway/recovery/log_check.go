@@ -91,9 +91,13 @@ func (r *replay) checkLog() error {
 
 func (c *logCheck) addViolation(format string, arguments ...any) {
 	if c.violation == nil {
-		c.violation = fmt.Errorf("%w: %w; the ranges stay incomplete: repeat the command with every gateway running and with --backup, or else restore a backup",
-			ErrRefused, fmt.Errorf(format, arguments...))
+		c.violation = newViolation(format, arguments...)
 	}
+}
+
+func newViolation(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w; the ranges stay incomplete: repeat the command with every gateway running and with --backup, or else restore a backup",
+		ErrRefused, fmt.Errorf(format, arguments...))
 }
 
 // compareCheckpoints tests those below timestamp.

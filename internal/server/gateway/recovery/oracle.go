@@ -25,7 +25,10 @@ func isOracleCommand(command protocol.ForceCommand) bool {
 // oracle's timestamps and changes of the tails.
 func (s *step) requireAllGateways(lostNames []string) error {
 	ownName := s.describeGateway().Name
-	silent := slices.DeleteFunc(s.listSilentGateways(nil), func(name string) bool { return name == ownName || slices.Contains(lostNames, name) })
+	silent := slices.DeleteFunc(s.listSilentGateways(nil), func(name string) bool {
+		// A coordinator outside the gateways has the name of one of them.
+		return name == ownName && !slices.Contains(s.sources.SilentGateways, name) || slices.Contains(lostNames, name) || slices.Contains(s.sources.EarlierGateways, name)
+	})
 	if len(silent) == 0 {
 		return nil
 	}
@@ -69,8 +72,11 @@ func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState 
 		}
 	}
 	schedule := keyspace.TailSchedule{InitialCount: s.Transactions.GetTailSchedule().InitialCount, Changes: changes}
+	if schedule.Changes = inferTailChanges(schedule, laterKeys); len(s.sources.EarlierGateways) > 0 {
+		schedule.Changes = repeatLastChange(schedule)
+	}
 	limit := max(highest, knownTimestamp) + uint64(s.Timing.Apply(oracleLead))
-	return oracle.EncodeRecovery(limit, inferTailChanges(schedule, laterKeys), s.Version.IsActive(versions.SafetyChecks)), nil
+	return oracle.EncodeRecovery(limit, schedule.Changes, s.Version.IsActive(versions.SafetyChecks)), nil
 }
 
 // inferTailChanges returns the changes of schedule, and further ones such that each of keys is in the tail of its timestamp.

@@ -41,6 +41,8 @@ type replay struct {
 	searchedTimestamp uint64
 	// lacksFormat1Source reports that refusals and cancellations of storage format 1 may be lost.
 	lacksFormat1Source bool
+	// hasFailedSearch reports that assumeNeededCommits has found no commits with which the accounts admit every record.
+	hasFailedSearch bool
 	// isDecided reports that an earlier replay has stored its decisions.
 	isDecided bool
 }
@@ -67,7 +69,7 @@ func (s *step) replayOutcomes(request *kaldenv1.RecoverRangesRequest) error {
 		return err
 	}
 	r.isDecided = r.isDecided || len(deciding) > 0 && !slices.ContainsFunc(deciding, isUnfinished) && r.lostRowBound == 0
-	err := runPhases(r.collectUnanswered, r.collectAttempts, r.matchEvidence, r.findMemoryGaps, r.findUnverifiedTimestamp, r.decideAttempts, r.checkLogWithSealedAttempts)
+	err := runPhases(r.checkTails, r.collectUnanswered, r.collectAttempts, r.matchEvidence, r.findMemoryGaps, r.findUnverifiedTimestamp, r.decideAttempts, r.checkLogWithSealedAttempts, r.checkAccounts)
 	var attachment *sealer.Attachment
 	if err == nil && len(r.missing) == 0 {
 		attachment, err = r.chooseAttachment()

@@ -209,7 +209,7 @@ func getNextKey(key []byte) []byte { return append(slices.Clip(key), 0) }
 
 func decodeTracePage(payload []byte) (page mvcc.TracePage, err error) {
 	if err = json.Unmarshal(payload, &page); err == nil && len(page.EndKey) == 0 {
-		err = fmt.Errorf("%w: a node runs an earlier release, which cannot scan traces; upgrade all nodes, and repeat the command", ErrRefused)
+		err = fmt.Errorf("%w: a node runs an earlier release, which cannot scan traces; upgrade all nodes, restart no gateway, and repeat the command", ErrRefused)
 	}
 	return page, err
 }

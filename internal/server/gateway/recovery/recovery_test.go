@@ -66,16 +66,26 @@ func TestInheritedKeyDoesNotIdentifyBackup(t *testing.T) {
 	require.False(t, backup.isKnownTo(sealer.JournalState{Head: &sealer.Head{Timestamp: 20, ActiveKeys: map[evidence.KeyID][]byte{7: {1}}}}))
 }
 
-func TestKnownBugManyUnansweredCommitsBlockRecovery(t *testing.T) {
-	knownbug.ExpectFailure(t, "without the journal and a backup, a range recovery is refused if a checkpoint has only some of many unanswered commits", func(t *testing.T) {
-		var sealed evidence.Tree
-		var leaves []searchedLeaf
-		for index := range byte(60) {
-			if leaves = append(leaves, searchedLeaf{hash: tlog.Hash{index}, candidate: &attempt{}}); index%2 == 1 {
-				sealed.AppendSubtree(0, tlog.Hash{index}, nil)
-			}
+// requireSealedHalfFound gives the search only the root hash of every second of candidateCount leaves.
+func requireSealedHalfFound(t *testing.T, candidateCount byte) {
+	var sealed evidence.Tree
+	var leaves []searchedLeaf
+	for index := range candidateCount {
+		if leaves = append(leaves, searchedLeaf{hash: tlog.Hash{index}, candidate: &attempt{}}); index%2 == 1 {
+			sealed.AppendSubtree(0, tlog.Hash{index}, nil)
 		}
-		_, isFound := searchLeaves(evidence.Tree{}, leaves, &evidence.Checkpoint{TreeSize: sealed.Size, RootHash: sealed.ComputeRoot(nil)}, new(maxSearchedHashCount))
-		require.True(t, isFound)
+	}
+	_, isFound := searchLeaves(evidence.Tree{}, leaves, &evidence.Checkpoint{TreeSize: sealed.Size, RootHash: sealed.ComputeRoot(nil)}, new(maxSearchedHashCount))
+	require.True(t, isFound)
+	for index, leaf := range leaves {
+		require.Equal(t, index%2 == 1, leaf.candidate.decision.State.IsFinal())
+	}
+}
+
+func TestSearchFindsSealedHalfOfFewCommits(t *testing.T) { requireSealedHalfFound(t, 14) }
+
+func TestKnownBugRootHashAloneDoesNotTellWhichCommitsAreSealed(t *testing.T) {
+	knownbug.ExpectFailure(t, "without the journal, a backup and the sealer's memory, a range recovery is refused if a checkpoint has only some of many unanswered commits", func(t *testing.T) {
+		requireSealedHalfFound(t, 60)
 	})
 }

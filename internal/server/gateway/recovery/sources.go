@@ -21,6 +21,8 @@ type sources struct {
 	Gateways []*gatewayState
 	// SilentGateways has the name, or else the URL, of each gateway that has not answered.
 	SilentGateways []string
+	// EarlierGateways has the same of each that runs an earlier release. It supplies its records, and covers nothing.
+	EarlierGateways []string
 	// Backup may be nil, as may KeptCheckpoint, which the operator has.
 	Backup         *BackupState
 	KeptCheckpoint *evidence.Checkpoint
@@ -48,6 +50,8 @@ type gatewayState struct {
 	Unanswered []mvcc.Evidence
 	// UnreadTransferIDs has those of any gateway's Unanswered that no read through this one has shown, in order.
 	UnreadTransferIDs []uint64
+	// SealedTransferIDs has those that this gateway knows to be in the log.
+	SealedTransferIDs []uint64
 	// ExclusionError tells why the gateway has not saved the excluded stores.
 	ExclusionError string
 }
@@ -75,15 +79,16 @@ func (s *step) describeGateway() *gatewayState {
 	records, checkpoints := s.Sealer.GetCertificates()
 	state := &gatewayState{Name: records.Name, RecordKeyID: records.GetKeyID(), CheckpointKeyID: checkpoints.GetKeyID(), Journal: s.Sealer.GetJournalState()}
 	state.TailChanges, state.KnownTimestamp = s.Oracle.GetTailChanges()
+	state.EstimatedTimestamp = s.Transactions.GetInheritedTimestamp()
 	if sample, arrivalTime := s.Sealer.GetNewestSample(); sample > 0 {
-		state.EstimatedTimestamp = sample + uint64(s.Loop.Now()-arrivalTime)
+		state.EstimatedTimestamp = max(state.EstimatedTimestamp, sample+uint64(s.Loop.Now()-arrivalTime))
 	}
 	return state
 }
 
-// listSilentGateways adds the registered gateways, and those of expectedNames, that are not among the sources.
+// listSilentGateways adds the registered gateways, and those of expectedNames, that have not described their memory.
 func (s *step) listSilentGateways(expectedNames []string) []string {
-	names := slices.Concat(s.sources.SilentGateways, expectedNames)
+	names := slices.Concat(s.sources.SilentGateways, s.sources.EarlierGateways, expectedNames)
 	for name := range s.gatewayURLs {
 		names = append(names, name)
 	}

@@ -31,14 +31,16 @@ func (s *step) describeUnanswered(state *gatewayState, unanswered []mvcc.Evidenc
 			*evicted = max(*evicted, row.CommitTimestamp)
 		}
 	}
+	isUnanswered := map[uint64]bool{}
 	for _, sender := range append(slices.Clip(s.sources.Gateways), state) {
 		for _, row := range sender.Unanswered {
-			if !s.mayHaveShown(row) {
+			if isUnanswered[row.StartTimestamp] = true; !s.mayHaveShown(row) {
 				state.UnreadTransferIDs = append(state.UnreadTransferIDs, row.StartTimestamp)
 			}
 		}
 	}
 	state.UnreadTransferIDs = slices.Compact(slices.Sorted(slices.Values(state.UnreadTransferIDs)))
+	state.SealedTransferIDs = slices.DeleteFunc(s.Sealer.ListRecentlySealed(), func(transferID uint64) bool { return !isUnanswered[transferID] })
 	return nil
 }
 
@@ -66,6 +68,13 @@ func (r *replay) collectUnanswered() error {
 			if row.StartTimestamp <= r.bound {
 				sent := r.getAttempt(row.StartTimestamp)
 				sent.digest, sent.stored, sent.record, sent.sentCommit = record.RequestDigest, row.Value, &record, row.CommitTimestamp
+			}
+		}
+	}
+	for _, state := range r.sources.Gateways {
+		for _, transferID := range state.SealedTransferIDs {
+			if sent := r.attempts[transferID]; sent != nil && sent.sentCommit != 0 {
+				sent.isSealed = true
 			}
 		}
 	}
