@@ -504,6 +504,32 @@ func TestRecoveryOffersNoLossOfSpentDeposit(t *testing.T) {
 	}
 }
 
+// The replacement has run since before the survivor's lag, but the replaced gateway has answered afterwards.
+func TestRecoveryDoesNotTakeReplacementForReplacedGateway(t *testing.T) {
+	for _, sequel := range []string{"loss", "restart"} {
+		t.Run(sequel, func(t *testing.T) {
+			c := startTotalLossTest(t, 1)
+			replaced, replacement := c.Gateways[0], &Gateway{name: "replacement"}
+			replacement.RecordSigner = evidence.CertifyKey(c.RootKey, evidence.DeriveKey(replacement.name), evidence.PurposeRecords, replaced.name)
+			c.Gateways = append(c.Gateways, replacement)
+			c.startGateway(replacement)
+			c.World.RunFor(5 * time.Second)
+			c.killNode(c.survivor, true)
+			c.postTransfer("acknowledged", 1)
+			replaced.Process.Kill(true)
+			c.loseDisks()
+			if sequel == "restart" {
+				c.startGateway(replaced)
+				replacement.name = "a-replacement" // It supplies first.
+			}
+			c.Gateways = slices.DeleteFunc(c.Gateways, func(g *Gateway) bool { return !g.Process.IsAlive() })
+			report, err := c.runCommand()
+			require.ErrorContains(t, err, "--accept-loss")
+			require.Contains(t, fmt.Sprint(report.LossReasons), replaced.name)
+		})
+	}
+}
+
 func TestRecoveryRefusesEvidenceRowInAnotherTail(t *testing.T) {
 	c := startTotalLossTest(t, 1)
 	c.loseDisks()

@@ -103,7 +103,7 @@ func (r *replay) findMemoryGaps() error {
 	}
 	for _, state := range r.sources.Gateways {
 		gap := &memoryGap{name: state.Name}
-		if copy(gap.evictedTimestamps[:], state.EvictedTimestamps); !state.HasRecordedKey || slices.Contains(names, state.Name) {
+		if copy(gap.evictedTimestamps[:], state.EvictedTimestamps); !state.HasRecordedKey {
 			gap.processTimestamp = state.FirstTimestamp
 		}
 		r.memoryGaps = append(r.memoryGaps, gap)
@@ -112,6 +112,7 @@ func (r *replay) findMemoryGaps() error {
 }
 
 // listOtherSigners returns the holders of the signing keys that were active recently, and that no answering gateway has.
+// A holder is a process of its own even if such a gateway has its name: a replaced server can run again.
 func (r *replay) listOtherSigners() (names []string, err error) {
 	keys := maps.Clone(r.recentKeyChanges)
 	for _, head := range r.journal.heads {
@@ -130,9 +131,13 @@ func (r *replay) listOtherSigners() (names []string, err error) {
 				return nil, err
 			}
 		}
-		if change == nil {
+		switch {
+		case change == nil:
 			names = append(names, "with key "+keyID.String())
-		} else if change.Purpose == evidence.PurposeRecords {
+		case change.Purpose != evidence.PurposeRecords:
+		case slices.ContainsFunc(r.sources.Gateways, func(state *gatewayState) bool { return state.Name == change.Name }):
+			names = append(names, change.Name+" with its other key "+keyID.String())
+		default:
 			names = append(names, change.Name)
 		}
 	}

@@ -30,6 +30,9 @@ type suppliedGateways struct {
 	States   map[string]*gatewayState
 }
 
+// getID distinguishes a replaced gateway from its replacement.
+func (g *gatewayState) getID() string { return g.Name + " " + g.RecordKeyID.String() }
+
 // readSuppliedGateways omits the states of another recovery.
 func (s *step) readSuppliedGateways(deadline time.Duration) (supplied suppliedGateways, version uint64, err error) {
 	hash := sha256.New()
@@ -52,7 +55,7 @@ func (s *step) recordSuppliedGateway(state gatewayState, isComplete bool) error 
 	state.TailChanges, state.Journal.Head = nil, &sealer.Head{Tree: head.Tree, Timestamp: head.Timestamp, UncommittedFrom: head.UncommittedFrom}
 	return s.retryCall(func(deadline time.Duration) error {
 		supplied, version, err := s.readSuppliedGateways(deadline)
-		earlier := supplied.States[state.Name]
+		earlier := supplied.States[state.getID()]
 		if err != nil || earlier != nil && earlier.FirstTimestamp != state.FirstTimestamp {
 			return err
 		} else if earlier != nil {
@@ -60,10 +63,10 @@ func (s *step) recordSuppliedGateway(state gatewayState, isComplete bool) error 
 				state.EvictedTimestamps[index] = min(state.EvictedTimestamps[index], timestamp)
 			}
 		}
-		supplied.States[state.Name] = &state
+		supplied.States[state.getID()] = &state
 		encoded := protocol.EncodeJSON(supplied)
 		if len(encoded) > maxSuppliedBytes {
-			delete(supplied.States, state.Name)
+			delete(supplied.States, state.getID())
 			encoded = protocol.EncodeJSON(supplied)
 		}
 		_, err = eventloop.Await(s.task, func(done func(txn.JournalHead, error)) {
@@ -78,12 +81,12 @@ func (s *step) addSuppliedGateways() error {
 	return s.retryCall(func(deadline time.Duration) error {
 		supplied, _, err := s.readSuppliedGateways(deadline)
 		for _, current := range s.sources.Gateways {
-			if earlier := supplied.States[current.Name]; earlier != nil {
+			if earlier := supplied.States[current.getID()]; earlier != nil {
 				current.FirstTimestamp, current.EvictedTimestamps, current.HasRecordedKey = earlier.FirstTimestamp, earlier.EvictedTimestamps, earlier.HasRecordedKey
 			}
 		}
-		for _, name := range slices.Sorted(maps.Keys(supplied.States)) {
-			s.sources.Gateways = append(s.sources.Gateways, supplied.States[name])
+		for _, id := range slices.Sorted(maps.Keys(supplied.States)) {
+			s.sources.Gateways = append(s.sources.Gateways, supplied.States[id])
 		}
 		return err
 	})
