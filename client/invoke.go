@@ -68,9 +68,9 @@ func (c *Client) invokeRead(ctx context.Context, request, response proto.Message
 func (c *Client) invokeUnary(ctx context.Context, method string, request, response any) error {
 	attemptCount, lastGatewayIndex := 0, -1
 	lastErr := errNoResponse
-	requestBytes := int64(1 + proto.Size(request.(proto.Message)))
+	requestBytes, adminCallCount := int64(1+proto.Size(request.(proto.Message))), int64(0)
 	if strings.HasPrefix(method, "/"+kaldenv1.Admin_ServiceDesc.ServiceName+"/") {
-		requestBytes = 0 // These calls repair outages, so they stay at a gateway that is not ready.
+		requestBytes, adminCallCount = 0, 1 // These calls repair outages, so they stay at a gateway that is not ready.
 	}
 	var longestErr error
 	var longestDuration time.Duration
@@ -83,9 +83,11 @@ func (c *Client) invokeUnary(ctx context.Context, method string, request, respon
 			attemptCount, lastGatewayIndex = attemptCount+1, s.gatewayIndex
 			startTime := time.Now()
 			s.unaryBytes.Add(requestBytes)
+			s.adminCallCount.Add(adminCallCount)
 			credentials := c.transportCredentials[s.gatewayIndex]
 			presented := credentials.latest.Load()
 			lastErr = credentials.handleRejection(presented, invokeInSession(ctx, s.session.Load(), c.connections[s.gatewayIndex], method, request, response))
+			s.adminCallCount.Add(-adminCallCount)
 			if s.unaryBytes.Add(-requestBytes); lastErr == nil {
 				s.stuckTickCount.Store(0)
 				s.unansweredTickCount.Store(0)

@@ -120,13 +120,14 @@ func (a slowAdmin) RecoverRanges(ctx context.Context, _ *kaldenv1.RecoverRangesR
 }
 
 func TestAdminCallStaysAtUnreadyGateway(t *testing.T) {
-	gateways := []*mockGateway{{}, {}}
-	for _, gateway := range gateways {
-		gateway.admin = slowAdmin{gateway: gateway}
-		gateway.startServer(t)
+	for _, gateways := range [][]*mockGateway{{{}}, {{}, {}}} {
+		for _, gateway := range gateways {
+			gateway.admin = slowAdmin{gateway: gateway}
+			gateway.startServer(t)
+		}
+		_, err := connectClient(t, Options{MaxAttempts: 1, SilenceTimeout: time.Second}, gateways...).Admin.RecoverRanges(t.Context(), &kaldenv1.RecoverRangesRequest{})
+		require.NoError(t, err, "gatewayCount=%d", len(gateways))
 	}
-	_, err := connectClient(t, Options{MaxAttempts: 1, SilenceTimeout: time.Second}, gateways...).Admin.RecoverRanges(t.Context(), &kaldenv1.RecoverRangesRequest{})
-	require.NoError(t, err)
 }
 
 func TestReadDoesNotWaitBehindALargeOne(t *testing.T) {

@@ -46,6 +46,8 @@ type stream[Request, Result any] struct {
 	throttle         throttle
 	// unaryBytes is the size of the unary requests in flight, which end with the session. Each has at least 1, unless it is to stay.
 	unaryBytes atomic.Int64
+	// adminCallCount counts those that are to stay.
+	adminCallCount atomic.Int64
 	// unansweredTickCount counts the ticks for which calls or a probe have been in flight without any answer.
 	unansweredTickCount atomic.Int64
 	isProbing           atomic.Bool
