@@ -87,3 +87,16 @@ func TestReplacementHasAServerGenerationOutsideTheFilesOfAnEarlierRelease(t *tes
 	require.NoError(t, err)
 	require.Positive(t, settings.ServerGeneration)
 }
+
+func TestReplacedGatewayThatRunsAgainExits(t *testing.T) {
+	t.Parallel()
+	c := startServerCluster(t)
+	lost := c.processes["gateway-2"]
+	lost.Kill()
+	c.runAndDeploy("init", "replace", "gateway-2", "--address", reserveAddress(t))
+	c.waitUntilHealthy(3, 2)
+	require.NoError(t, lost.Start())
+	waitUntil(t, "the lost server has exited", func() bool { return strings.Contains(lost.ReadLogTail(5), "kalden: this server has been replaced") })
+	require.Contains(t, runKalden(t, "processes"), "server_generation=")
+	c.waitUntilHealthy(3, 2)
+}

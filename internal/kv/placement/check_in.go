@@ -19,6 +19,8 @@ type ClusterView struct {
 	Version versions.Version `json:"version,omitempty"`
 	// Seeds are the sorted addresses of the hosts of placement and the oracle. It is empty if they are unknown.
 	Seeds []string `json:"seeds,omitempty"`
+	// GatewayGenerations holds the server generation of each gateway for which that is not zero.
+	GatewayGenerations map[string]uint64 `json:"gateway_generations,omitempty"`
 }
 
 // checkInAnswer asks for actionDescribeProcess under Revision if IsDescriptionRequired is set.
@@ -26,6 +28,8 @@ type checkInAnswer struct {
 	ClusterView
 	IsDescriptionRequired bool   `json:"is_description_required,omitempty"`
 	Revision              uint64 `json:"revision,omitempty"`
+	// ServerGeneration is that of the description with Revision, which a replaced gateway must not overwrite.
+	ServerGeneration uint64 `json:"server_generation,omitempty"`
 }
 
 // ProcessStatus describes a member of the cluster. Only Name is set until a node has checked in.
@@ -45,7 +49,8 @@ type ProcessList struct {
 func (c Client) CheckIn(process Process) (ClusterView, error) {
 	change := processChange{Name: process.Name, Digest: process.computeDigest()}
 	result, err := c.executeRequest(protocol.KindRead, request{Action: actionCheckIn, Process: change})
-	if err == nil && result.CheckIn.IsDescriptionRequired && process.Version >= result.CheckIn.Version {
+	isReplaced := process.IsGateway && process.getServerGeneration() < result.CheckIn.ServerGeneration
+	if err == nil && result.CheckIn.IsDescriptionRequired && process.Version >= result.CheckIn.Version && !isReplaced {
 		change.Process = &process
 		_, err = c.executeRequest(protocol.KindWrite, request{Action: actionDescribeProcess, Process: change, Revision: result.CheckIn.Revision})
 	}
@@ -86,12 +91,25 @@ func (l *leader) handleCheckIn(change processChange) checkInAnswer {
 		l.nextReviewTime = now + l.timing.Apply(CheckInInterval)/2
 		l.updateSeeds()
 		l.raiseVersion()
+		l.updateGatewayGenerations()
 	}
-	return checkInAnswer{ClusterView: l.getClusterView(), IsDescriptionRequired: !found || entry.Digest != change.Digest, Revision: entry.Revision}
+	return checkInAnswer{
+		ClusterView: l.getClusterView(), IsDescriptionRequired: !found || entry.Digest != change.Digest,
+		Revision: entry.Revision, ServerGeneration: entry.getServerGeneration(),
+	}
+}
+
+func (l *leader) updateGatewayGenerations() {
+	l.gatewayGenerations = make(map[string]uint64)
+	for _, entry := range l.processes.entries.Values() {
+		if generation := entry.getServerGeneration(); generation > 0 {
+			l.gatewayGenerations[entry.Name] = generation
+		}
+	}
 }
 
 func (l *leader) getClusterView() ClusterView {
-	return ClusterView{Version: l.processes.header.Version, Seeds: l.seeds}
+	return ClusterView{Version: l.processes.header.Version, Seeds: l.seeds, GatewayGenerations: l.gatewayGenerations}
 }
 
 func (l *leader) updateSeeds() {

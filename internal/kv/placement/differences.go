@@ -42,7 +42,9 @@ func findDifferences(processes []ProcessStatus) (differences []Difference) {
 		highestVersion = max(highestVersion, process.Version)
 		addValue(attributeWireVersion, formatWireVersion(process.Version), process.Name)
 		for attribute, value := range process.Attributes {
-			addValue(attribute, value, process.Name)
+			if attribute != ServerGenerationAttribute {
+				addValue(attribute, value, process.Name)
+			}
 		}
 	}
 	for _, attribute := range slices.Sorted(maps.Keys(namesByValue)) {

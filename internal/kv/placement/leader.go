@@ -56,9 +56,10 @@ type leader struct {
 	runningMoves                                          btree.Map[protocol.RangeID, *move]
 	announcements                                         btree.Map[string, announcement]
 
-	// seeds is that of ClusterView. A check-in updates it, and raises the cluster version, from nextReviewTime on.
-	seeds          []string
-	nextReviewTime time.Duration
+	// seeds and gatewayGenerations are those of ClusterView. A check-in updates them, and raises the cluster version, from nextReviewTime on.
+	seeds              []string
+	gatewayGenerations map[string]uint64
+	nextReviewTime     time.Duration
 
 	// replacedDeadlines holds the time, on the scale of clock, until which the store of a replaced server counts as running.
 	replacedDeadlines map[protocol.StoreID]time.Duration

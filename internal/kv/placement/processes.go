@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/fnv"
+	"strconv"
 
 	"github.com/tidwall/btree"
 
@@ -27,6 +28,15 @@ type Process struct {
 	HasFixedSeeds bool `json:"has_fixed_seeds,omitempty"`
 	// Attributes are values that should be equal in all processes that have them.
 	Attributes map[string]string `json:"attributes,omitempty"`
+}
+
+// ServerGenerationAttribute holds the server generation of a gateway as a decimal number, unless that is zero.
+// Unlike other attributes, it may differ between processes.
+const ServerGenerationAttribute = "server_generation"
+
+func (p *Process) getServerGeneration() uint64 {
+	generation, _ := strconv.ParseUint(p.Attributes[ServerGenerationAttribute], 10, 64) // It is zero if absent.
+	return generation
 }
 
 func (p *Process) computeDigest() uint64 {

@@ -21,7 +21,7 @@ const duplicateHeader = math.MaxUint32 - 1
 // ErrDuplicateProcess ends Run if a peer has found another process at this one's advertised address.
 var ErrDuplicateProcess = errors.New("another process already runs this node")
 
-// processID is drawn for each TLSNetwork. It is zero for a binary before versions.SafetyChecks.
+// processID is drawn for each TLSNetwork of a node. It is zero for a binary before versions.SafetyChecks.
 type processID uint64
 
 // probeProcessID marks a connection that only asks for the other end's ID. All others are odd.
@@ -86,14 +86,19 @@ func (n *TLSNetwork) refuseDuplicate(link *connection) bool {
 	if owner, err := n.probeProcess(ctx, link.identity); err != nil || owner == link.process {
 		return false
 	}
-	n.logWarning("refusing a connection", link.socket.RemoteAddr().String(), fmt.Errorf("%w at address=%q", ErrDuplicateProcess, link.identity))
+	n.refuseConnection(link, fmt.Errorf("%w at address=%q", ErrDuplicateProcess, link.identity))
+	return true
+}
+
+// refuseConnection tells the process that has dialed link to stop.
+func (n *TLSNetwork) refuseConnection(link *connection, cause error) {
+	n.logWarning("refusing a connection", link.socket.RemoteAddr().String(), cause)
 	if link.process != 0 {
 		link.socket.isBuffering = false
 		_ = binary.Write(link.secured, binary.BigEndian, uint32(duplicateHeader)) // Otherwise the next dial is refused too.
 	}
 	// Closing with unread input could discard the header. The delay also paces the dials of an earlier binary.
 	wait.Sleep(link.ctx, slowRedialInterval)
-	return true
 }
 
 // closeOtherProcessesLocked closes the connections of remote that lead to another process than link does.

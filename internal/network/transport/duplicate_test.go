@@ -11,7 +11,12 @@ import (
 
 // startDuplicate runs a process that has a certificate for address, but listens elsewhere. It returns the result of Run.
 func (a *authority) startDuplicate(t *testing.T, address string) (*endpoint, chan error) {
-	duplicate, result := newEndpoint(Options{Name: address, Listener: listenLoopback(t), TLS: a.newConfig(t, NodeUnit, address)}), make(chan error, 1)
+	return startRefusable(t, Options{Name: address, Listener: listenLoopback(t), TLS: a.newConfig(t, NodeUnit, address)})
+}
+
+// startRefusable runs a process, and returns the result of Run.
+func startRefusable(t *testing.T, options Options) (*endpoint, chan error) {
+	duplicate, result := newEndpoint(options), make(chan error, 1)
 	ctx, cancel := context.WithCancel(t.Context())
 	go duplicate.options.Loop.(*eventloop.Runner).Run(ctx)
 	go func() {

@@ -115,6 +115,11 @@ func (n *TLSNetwork) serveInbound(accepted *inbound.Connection) {
 		return
 	}
 	n.mutex.Lock()
+	if n.isReplacedGatewayLocked(link) {
+		n.mutex.Unlock()
+		n.refuseReplacedGateway(link)
+		return
+	}
 	name := link.identity
 	if !IsNode(name) {
 		n.gatewayCount++

@@ -73,6 +73,8 @@ func (n *TLSNetwork) readFrames(peerName string, link *connection, deliver func(
 			return
 		case errors.Is(err, ErrDuplicateProcess) && link.isOutbound && n.options.Listener != nil:
 			n.cancel(fmt.Errorf("%w at address=%q, as the node at %s has found", err, n.options.Name, peerName))
+		case errors.Is(err, ErrDuplicateProcess) && n.options.IsGateway:
+			n.cancel(fmt.Errorf("%w, as the node at %s has found", ErrReplacedGateway, peerName))
 		case errors.Is(err, errFrameSize):
 			n.logWarning("closing a connection after an invalid frame", peerName, err)
 		}

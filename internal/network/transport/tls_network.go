@@ -53,6 +53,9 @@ type Options struct {
 	Listener net.Listener
 	// Name is the peer name of this process: for a node, its advertised address.
 	Name string
+	// IsGateway is set for a gateway, which nodes judge by its ServerGeneration.
+	IsGateway        bool
+	ServerGeneration uint64
 	// Version is negotiated with each peer, and learns theirs. nil means a new Tracker.
 	Version *versions.Tracker
 	// Logger receives rate-limited warnings. nil means slog.Default.
@@ -85,6 +88,8 @@ type TLSNetwork struct {
 	peers   map[string]*peer
 	// connections has the peer of every open connection.
 	connections map[*connection]*peer
+	// gatewayGenerations is from the latest SetGatewayGenerations.
+	gatewayGenerations map[string]uint64
 	// earlySends holds the Send calls made before Run.
 	earlySends   []func()
 	gatewayCount uint64
@@ -99,9 +104,13 @@ func New(options Options) *TLSNetwork {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.Version = cmp.Or(options.Version, versions.NewTracker(0))
 	watcher, _ := options.Loop.(socketWatcher)
+	process := processID(rand.Uint64() | 1)
+	if options.IsGateway {
+		process = newGatewayProcessID(options.ServerGeneration)
+	}
 	return &TLSNetwork{
 		watcher:        watcher,
-		process:        processID(rand.Uint64() | 1),
+		process:        process,
 		options:        options,
 		tlsConfig:      newTLSConfig(options.TLS),
 		idleTimeout:    max(idleTimeout, options.Timing.Apply(scaledIdleTimeout)),
@@ -115,7 +124,7 @@ func New(options Options) *TLSNetwork {
 }
 
 // Run posts events to handler until ctx is done, and then closes the listener and all connections
-// and waits for its goroutines. It fails only with ErrDuplicateProcess, or if the listener was closed earlier.
+// and waits for its goroutines. It fails only with ErrDuplicateProcess or ErrReplacedGateway, or if the listener was closed earlier.
 func (n *TLSNetwork) Run(ctx context.Context, handler Handler) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	n.mutex.Lock()
@@ -136,7 +145,7 @@ func (n *TLSNetwork) Run(ctx context.Context, handler Handler) (err error) {
 	} else {
 		<-ctx.Done()
 	}
-	if cancel(nil); errors.Is(context.Cause(ctx), ErrDuplicateProcess) {
+	if cancel(nil); errors.Is(context.Cause(ctx), ErrDuplicateProcess) || errors.Is(context.Cause(ctx), ErrReplacedGateway) {
 		err = context.Cause(ctx)
 	}
 	n.mutex.Lock()

@@ -84,14 +84,19 @@ func (d *Directory) ChangeMembers(change MemberChange) error {
 	}
 	d.topology = topology
 	err = errors.Join(
-		forEachMember(change.Nodes, func(_ int, member Member) error {
-			if err := d.createNode(member); err != nil || generation == 0 {
-				return err
-			}
-			return config.WriteServerGeneration(d.GetNodeDirectory(member.Name), generation)
-		}),
+		forEachMember(change.Nodes, func(_ int, member Member) error { return d.createNode(member) }),
 		d.createGateways(change.Gateways),
 	)
+	if err == nil && generation > 0 {
+		err = errors.Join(
+			forEachMember(change.Nodes, func(_ int, member Member) error {
+				return config.WriteServerGeneration(d.GetNodeDirectory(member.Name), generation)
+			}),
+			forEachMember(change.Gateways, func(_ int, member Member) error {
+				return config.WriteServerGeneration(d.GetGatewayDirectory(member.Name), generation)
+			}),
+		)
+	}
 	if err == nil {
 		err = d.updateClusterFiles(change)
 	}
@@ -101,10 +106,10 @@ func (d *Directory) ChangeMembers(change MemberChange) error {
 	return d.writeTopology()
 }
 
-// updateServerGeneration returns the server generation of the nodes that change adds. It rises whenever a node is removed or replaced.
+// updateServerGeneration returns the server generation of the members that change adds. It rises whenever one is removed or replaced.
 func (d *Directory) updateServerGeneration(change MemberChange) (uint64, error) {
 	generation, err := config.ReadServerGeneration(d.getOperatorFile(""))
-	if err != nil || !slices.ContainsFunc(d.topology.Nodes, func(node Member) bool { return slices.Contains(change.RemovedNames, node.Name) }) {
+	if err != nil || len(change.RemovedNames) == 0 {
 		return generation, err
 	}
 	// With the time, it also rises in an operator directory that was restored from a backup.

@@ -40,6 +40,8 @@ type Process struct {
 	ClusterTLS TLSFiles `json:"cluster_tls"`
 	// StateFile is where the process saves what it learns about the cluster: stateFileName, beside the configuration file.
 	StateFile string `json:"-"`
+	// ServerGeneration is read from ServerGenerationFileName. The cluster refuses a replaced server, whose value is lower.
+	ServerGeneration uint64 `json:"-"`
 }
 
 // Node is the configuration file of `kalden node`.
@@ -51,8 +53,6 @@ type Node struct {
 	// Address is the host:port at which other processes reach the node.
 	Address       string `json:"address"`
 	DataDirectory string `json:"data_directory"`
-	// ServerGeneration is read from ServerGenerationFileName. It keeps a replaced server, whose value is lower, from taking the node's name back.
-	ServerGeneration uint64 `json:"-"`
 	// AnchorDirectory holds the anchor, which reveals an old copy of DataDirectory. Default: the
 	// flag --anchor-directory, or the directory of this file.
 	AnchorDirectory string `json:"anchor_directory,omitempty"`
@@ -115,11 +115,6 @@ func LoadNode(path string) (*Node, error) {
 	if err := loadProcess(path, node, &node.Process, &node.DataDirectory, &node.AnchorDirectory); err != nil {
 		return nil, err
 	}
-	generation, err := ReadServerGeneration(filepath.Dir(path))
-	if err != nil {
-		return nil, err
-	}
-	node.ServerGeneration = generation
 	return node, nil
 }
 
@@ -142,7 +137,11 @@ func loadProcess(path string, file interface{ Validate() error }, process *Proce
 	if err := file.Validate(); err != nil {
 		return fmt.Errorf("validate %s: %w", path, err)
 	}
-	process.StateFile = stateFileName
+	generation, err := ReadServerGeneration(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	process.StateFile, process.ServerGeneration = stateFileName, generation
 	return resolvePaths(path, append(paths, &process.StateFile, &process.ClusterTLS.CAFile, &process.ClusterTLS.CertificateFile, &process.ClusterTLS.KeyFile)...)
 }
 

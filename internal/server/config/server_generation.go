@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 )
 
-// ServerGenerationFileName is beside a node's configuration file. It is no field of that file, because an earlier
+// ServerGenerationFileName is beside the configuration file of a process. It is no field of that file, because an earlier
 // release refuses unknown fields, and a server can be replaced before an upgrade has ended.
 const ServerGenerationFileName = "server-generation.json"
 

@@ -98,6 +98,7 @@ func newCore(settings *config.Gateway, clusterTLS *tls.Config, options core.Opti
 	options.MaxTailRate, options.TailShrinkAfter = settings.MaxTailRate, time.Duration(settings.TailShrinkAfter)
 	network := transport.New(transport.Options{
 		Loop: options.Loop, Timing: options.Timing, TLS: clusterTLS, Name: settings.Name, Version: options.Version, Logger: options.Logger,
+		IsGateway: true, ServerGeneration: settings.ServerGeneration,
 	})
 	options.Network = network
 	return network, core.New(options)

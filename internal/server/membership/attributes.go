@@ -76,6 +76,9 @@ func DescribeNode(settings *config.Node, clusterTLS *tls.Config) (func() placeme
 // DescribeGateway returns the parameter describe of Member.Run for a gateway.
 func DescribeGateway(settings *config.Gateway, clusterTLS, apiTLS *tls.Config, credentials *config.Credentials) (func() placement.Process, error) {
 	d := newDescription(&settings.Process)
+	if settings.ServerGeneration > 0 {
+		d.attributes[placement.ServerGenerationAttribute] = fmt.Sprint(settings.ServerGeneration)
+	}
 	d.addSettings("evidence_tail_count", settings.EvidenceTailCount)
 	d.addSettings("max_tail_rate", settings.MaxTailRate)
 	d.addSettings("tail_shrink_after", settings.TailShrinkAfter)

@@ -29,6 +29,8 @@ type stateFile struct {
 // Member is the membership of one process. Only Version is safe for concurrent use.
 type Member struct {
 	Version *versions.Tracker
+	// OnView, if set, is called on the loop after each successful check-in.
+	OnView func(placement.ClusterView)
 
 	settings        *config.Process
 	configuredSeeds []string
@@ -84,7 +86,10 @@ func (m *Member) Run(ctx context.Context, loop eventloop.Loop, sender protocol.S
 			loop.Post(func() {
 				eventloop.Spawn(loop, func(task *eventloop.Task) {
 					client := placement.Client{Loop: loop, Task: task, Sender: sender, Timing: timing, Deadline: loop.Now() + 2*interval}
-					view, _ := client.CheckIn(process) // The next check-in is the retry.
+					view, err := client.CheckIn(process) // The next check-in is the retry.
+					if err == nil && m.OnView != nil {
+						m.OnView(view)
+					}
 					views <- view
 				})
 			})

@@ -1,0 +1,18 @@
+# A replaced gateway ran again, and committed for a revoked credential
+
+**Found by** the independent test of the operator's tools, a model.
+
+**Symptom.** A gateway's server froze, was replaced, and resumed. It served without limit, with a `credentials.json` that no operator updates.
+It and its replacement overwrote each other's description in placement.
+
+**Cause.** Only nodes had a server generation.
+
+**Fix.** Gateways have one too, as an attribute of their description, which replicas of the previous release store as well. Nodes get the generations with each check-in,
+and close and refuse the connections of a gateway with a lower one. It then exits, and meanwhile does not overwrite the description.
+
+**Rejected.** A gateway that exits when placement tells it to. After each resumption or restart it would serve until that answer, and for as long as placement is down.
+
+**Tests.** `TestReplacedGatewayThatRunsAgainExits`, `TestNodeRefusesAReplacedGatewayAlsoOnAnOpenConnection`.
+
+**Cost.** None per transfer. The refusal begins up to 2 s after the replacement's start. A gateway of the previous release is refused only once the cluster version has risen,
+because a replacement may go back to that release. A gateway that was only removed registers again if it runs, and `kalden status` then shows its outdated credentials.
